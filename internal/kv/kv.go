@@ -1,0 +1,56 @@
+// Package kv is the ordered store as the core sees it. Package disk implements
+// it on Pebble, and package memkv in memory.
+//
+// Read errors are sticky, so that the core need not check each one: after a
+// failure, reads find nothing, and Close or Commit returns the error. Nothing
+// that was read may be used until one of those has returned nil.
+package kv
+
+import "iter"
+
+// A Store is one node's storage. Its methods are safe for concurrent use.
+//
+// Commits are visible at once and become durable in order: a crash keeps the
+// batches up to some point, each whole, and at least those before the last Sync.
+type Store interface {
+	// Snapshot returns the state as of now.
+	Snapshot() Snapshot
+	// Batch starts a set of writes. The core has one open at a time.
+	Batch() Batch
+	// Sync returns once every earlier commit is durable. The core never calls
+	// it while it runs; it asks its host to.
+	Sync() error
+}
+
+// A Reader reads keys in order. It is for one goroutine at a time.
+type Reader interface {
+	// Get returns the key's value, or nil if there is none. The caller may keep
+	// it but not change it. An empty value is not nil.
+	Get(key []byte) []byte
+	// Scan yields the keys in the span with their values. Both are valid only
+	// until the loop's next turn. Gets and scans may be nested in the loop.
+	Scan(span Span) iter.Seq2[[]byte, []byte]
+}
+
+// A Snapshot is an unchanging view of a Store.
+type Snapshot interface {
+	Reader
+	// Close releases the snapshot and returns the first read error.
+	Close() error
+}
+
+// A Batch is an atomic set of writes. Its reads see the store with those writes
+// on top, except that a scan does not see what is written while it runs.
+type Batch interface {
+	Reader
+	// Set and Delete copy their arguments.
+	Set(key, value []byte)
+	Delete(key []byte)
+	// DeleteSpan is for long runs of keys that are not read again soon.
+	DeleteSpan(span Span)
+	// Reset drops the writes so far. A read error stays.
+	Reset()
+	// Commit applies the writes and ends the batch. After a read error it
+	// applies nothing.
+	Commit() error
+}

@@ -1,0 +1,61 @@
+package memory
+
+import (
+	"math"
+	"time"
+)
+
+// Time is an instant, in microseconds since 1970. As a deadline, the zero Time
+// has long passed.
+type Time int64
+
+// UntilErased is the deadline of a record that does not expire.
+const UntilErased Time = math.MaxInt64
+
+// LastTime is the latest instant that RFC 3339 can write: the end of the year 9999.
+const LastTime Time = 253402300799_999999
+
+// TimeOf converts t.
+func TimeOf(t time.Time) Time { return Time(t.UnixMicro()) }
+
+// UTC converts t.
+func (t Time) UTC() time.Time { return time.UnixMicro(int64(t)).UTC() }
+
+// Add returns t+d.
+func (t Time) Add(d time.Duration) Time { return t + Time(d.Microseconds()) }
+
+// Sub returns t-u.
+func (t Time) Sub(u Time) time.Duration { return t.UTC().Sub(u.UTC()) }
+
+func (t Time) String() string {
+	if t == UntilErased {
+		return "until erased"
+	}
+	return t.UTC().Format(time.RFC3339Nano)
+}
+
+// MarshalText writes RFC 3339.
+func (t Time) MarshalText() ([]byte, error) { return t.UTC().MarshalText() }
+
+// UnmarshalText reads RFC 3339.
+func (t *Time) UnmarshalText(text []byte) error {
+	var parsed time.Time
+	err := parsed.UnmarshalText(text)
+	*t = TimeOf(parsed)
+	return err
+}
+
+// A Lifetime says when a record expires. Exactly one field is set; the zero
+// Lifetime is refused.
+type Lifetime struct {
+	TTL      time.Duration // counted from the write's logged time
+	Deadline Time          // an instant, or UntilErased
+}
+
+// DeadlineAt returns the deadline of a record that is written at the given time.
+func (l Lifetime) DeadlineAt(written Time) Time {
+	if l.TTL > 0 {
+		return written.Add(max(l.TTL, time.Microsecond))
+	}
+	return l.Deadline
+}

@@ -1,0 +1,36 @@
+package memory
+
+// A Version is a fleet's protocol version. The first is 1.
+type Version uint32
+
+// StoreVersion is this binary's version of the wire, the log entries and the disk.
+const StoreVersion Version = 1
+
+// A Fleet is a set of processes that share a floor.
+type Fleet string
+
+// The two fleets.
+const (
+	AppFleet   Fleet = "app"   // versioned by the customer's releases
+	StoreFleet Fleet = "store" // versioned by the lethe binary
+)
+
+// Fleets lists both fleets.
+var Fleets = [...]Fleet{AppFleet, StoreFleet}
+
+// PerFleet holds one T for each fleet.
+type PerFleet[T any] struct {
+	App   T `json:"app"`
+	Store T `json:"store"`
+}
+
+// Of returns the fleet's T.
+func (p *PerFleet[T]) Of(fleet Fleet) *T {
+	if fleet == StoreFleet {
+		return &p.Store
+	}
+	return &p.App
+}
+
+// Versions is a version in each fleet: a process's own, or the floors.
+type Versions = PerFleet[Version]

@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"cmp"
+	"unicode/utf8"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Check refuses a request that is wrong whatever the store holds. The storage
+// node calls it on every request, whatever the sender has checked.
+func (r *Request) Check() *memory.Error {
+	if err := CheckOpCount(len(r.Ops)); err != nil {
+		return err
+	}
+	if r.Writes() && (r.ID == memory.Hash{} || r.NotAfter == 0) {
+		return memory.Errorf(memory.InvalidRequest, "a write needs an id and a not-after time")
+	}
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		if err := op.check(r.Owner); err != nil {
+			return InOp(err, i, len(r.Ops))
+		}
+		switch op.Kind {
+		case EraseNamespace, EraseOwner, ListOwners, Locate:
+			if len(r.Ops) > 1 {
+				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
+			}
+		default:
+		}
+	}
+	return nil
+}
+
+// CheckOpCount refuses a batch that is empty or too long.
+func CheckOpCount(count int) *memory.Error {
+	switch {
+	case count == 0:
+		return memory.Errorf(memory.InvalidRequest, "operations is missing or empty")
+	case count > MaxOps:
+		return memory.Errorf(memory.TooLarge, "the batch has %d operations; the limit is %d", count, MaxOps)
+	}
+	return nil
+}
+
+// InOp says which of a batch's operations a refusal is about.
+func InOp(err *memory.Error, index, count int) *memory.Error {
+	if count == 1 {
+		return err
+	}
+	return memory.Errorf(err.Code, "operation %d: %s", index+1, err.Message)
+}
+
+func (op *Op) check(owner string) *memory.Error {
+	name := memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}
+	switch op.Kind {
+	case Get, EraseKey:
+		return name.Check()
+	case Put:
+		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.Check())
+	case Touch:
+		return cmp.Or(name.Check(), op.Lifetime.Check())
+	case List:
+		return cmp.Or(op.checkScope(owner), op.checkScan())
+	case Search:
+		return cmp.Or(op.checkScope(owner), op.checkScan(), op.checkQuery())
+	case ListNamespaces:
+		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
+	case ListOwners:
+		return op.checkScan()
+	case Locate:
+		return nil
+	case EraseNamespace:
+		if op.Namespace.IsRoot() {
+			return memory.Errorf(memory.InvalidRequest, `namespace is missing or empty; to erase everything, use scope "owner"`)
+		}
+		return op.checkScope(owner)
+	case EraseOwner:
+		return op.checkScope(owner)
+	}
+	return memory.Errorf(memory.InvalidRequest, "unknown operation %d", op.Kind)
+}
+
+func (op *Op) checkScope(owner string) *memory.Error {
+	return cmp.Or(memory.CheckText("owner", owner), op.Namespace.Check())
+}
+
+func (op *Op) checkScan() *memory.Error {
+	switch {
+	case op.Limit < 1 || op.Limit > MaxLimit || len(op.Only) > MaxLimit:
+		return memory.Errorf(memory.InvalidRequest, "limit must be from 1 to %d", MaxLimit)
+	case op.Offset < 0 || op.Offset > MaxOffset:
+		return memory.Errorf(memory.InvalidRequest, "offset must be from 0 to %d", MaxOffset)
+	case op.MaxDepth < 0:
+		return memory.Errorf(memory.InvalidRequest, "max_depth must be positive")
+	case op.Filter != nil:
+		return memory.CheckJSON("filter", op.Filter)
+	}
+	return nil
+}
+
+func (op *Op) checkQuery() *memory.Error {
+	switch {
+	case op.Query == "" && op.Embedding == nil:
+		return memory.Errorf(memory.InvalidRequest, "a search needs a query or an embedding")
+	case !utf8.ValidString(op.Query):
+		return memory.Errorf(memory.InvalidRequest, "query is not valid UTF-8")
+	}
+	return op.Embedding.Check()
+}

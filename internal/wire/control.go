@@ -1,0 +1,147 @@
+package wire
+
+import "github.com/lanternway/lethe/internal/memory"
+
+// A Command is one entry of the control group's log. Its parts apply in the
+// order of its fields.
+type Command struct {
+	Found   *Genesis     `json:"found,omitempty"` // ignored once the cluster is founded
+	Reports []NodeReport `json:"reports,omitempty"`
+	Calls   []Call       `json:"calls,omitempty"`
+	Tick    bool         `json:"tick,omitempty"` // advances lease time by one
+}
+
+// Genesis is what a cluster is founded with.
+type Genesis struct {
+	Hasher       memory.Hasher  `json:"hasher"`
+	Members      []Member       `json:"members"`
+	Control      []NodeID       `json:"control"`
+	Shards       int            `json:"shards"`
+	LeaseTicks   Tick           `json:"lease_ticks"`
+	StoreVersion memory.Version `json:"store_version"`
+}
+
+// A NodeReport is what a node tells the control group's leader about itself.
+type NodeReport struct {
+	Node         NodeID         `json:"node"`
+	Address      string         `json:"address"`
+	StoreVersion memory.Version `json:"store_version"`
+	Lost         []NodeID       `json:"lost,omitempty"`  // nodes that were declared lost here
+	Leads        []ShardReport  `json:"leads,omitempty"` // the shards that it leads
+}
+
+// A View is what every node needs of the control group's state. It is never
+// changed in place.
+type View struct {
+	Version uint64 `json:"version"` // rises when the map or the orders change
+	Map     *Map   `json:"map"`
+	Orders  Orders `json:"orders"`
+}
+
+// Verb says what a Call asks for.
+type Verb string
+
+// The verbs, with the fields of Call that they read and of Reply that they fill.
+// All are safe to repeat.
+const (
+	GrantLease   Verb = "lease/grant"   // Lease (ID 0) → Lease; BelowFloor once the version is closed
+	RenewLease   Verb = "lease/renew"   // Lease → Lease; LeaseLapsed if it has ended. An evicted lease comes back unchanged.
+	ReleaseLease Verb = "lease/release" // Lease
+
+	GetStatus Verb = "status" // → Status
+
+	RaiseFloor    Verb = "floor/raise"    // Fleet, Version, Evict → Floor
+	WithdrawRaise Verb = "floor/withdraw" // Fleet → Floor
+	GetFloor      Verb = "floor/get"      // Fleet → Floor
+	ListProofs    Verb = "floor/proofs"   // → Proofs
+
+	StartMigration    Verb = "migrations/start"    // Migration, DryRun, RowsPerSecond → Migration
+	GetMigration      Verb = "migrations/get"      // Name → Migration
+	PaceMigration     Verb = "migrations/pace"     // Name, Paused, RowsPerSecond → Migration
+	CommitMigration   Verb = "migrations/commit"   // Name → Migration
+	RollBackMigration Verb = "migrations/rollback" // Name, Evict → Migration
+
+	SetPolicy    Verb = "policies/set"    // Policy → Policy
+	DeletePolicy Verb = "policies/delete" // Policy.Namespace → Policy
+)
+
+// Reads reports whether the verb changes nothing, and so needs no log entry.
+func (v Verb) Reads() bool {
+	return v == GetStatus || v == GetFloor || v == ListProofs || v == GetMigration
+}
+
+// A Call is a request to the control group.
+type Call struct {
+	Verb          Verb           `json:"verb"`
+	Lease         *LeaseRequest  `json:"lease,omitempty"`
+	Fleet         memory.Fleet   `json:"fleet,omitempty"`
+	Version       memory.Version `json:"version,omitempty"`
+	Evict         bool           `json:"evict,omitempty"`
+	Name          string         `json:"name,omitempty"`
+	Migration     *Migration     `json:"migration,omitempty"`
+	DryRun        bool           `json:"dry_run,omitempty"`
+	Paused        *bool          `json:"paused,omitempty"`          // nil: as it is
+	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
+	Policy        *Policy        `json:"policy,omitempty"`
+}
+
+// A LeaseRequest names a lease and its holder.
+type LeaseRequest struct {
+	ID LeaseID `json:"id,omitempty"`
+	// Nonce is drawn anew for each lease wanted, so that a repeated grant
+	// returns the same lease while that lives.
+	Nonce    uint64          `json:"nonce,omitempty"`
+	Process  string          `json:"process"`
+	Callers  []string        `json:"callers,omitempty"` // who has used it lately, if the holder is a gateway
+	Versions memory.Versions `json:"versions"`
+}
+
+// A Grant is a lease and its period.
+type Grant struct {
+	Token Token `json:"token"`
+	Ticks Tick  `json:"ticks"`
+}
+
+// A Reply answers a Call. After NotLeader, Unavailable or OutcomeUnknown the
+// call may be repeated.
+type Reply struct {
+	Err       *memory.Error    `json:"error,omitempty"`
+	Leader    NodeID           `json:"leader,omitempty"` // a hint, with NotLeader
+	Lease     *Grant           `json:"lease,omitempty"`
+	Status    *Status          `json:"status,omitempty"`
+	Floor     *FloorStatus     `json:"floor,omitempty"`
+	Proofs    []DrainProof     `json:"proofs,omitempty"`
+	Migration *MigrationStatus `json:"migration,omitempty"`
+	Policy    *PolicyStatus    `json:"policy,omitempty"`
+}
+
+// A NodeCall is a request to one node, which works without the control group.
+// With no field set it only asks how the node is.
+type NodeCall struct {
+	DeclareLost NodeID `json:"declare_lost,omitempty"`
+}
+
+// A NodeReply is a node's own account of itself.
+type NodeReply struct {
+	Err    *memory.Error `json:"error,omitempty"`
+	Node   NodeID        `json:"node"`
+	Clock  bool          `json:"clock"` // a majority of its peers agree on the present
+	Groups []GroupState  `json:"groups"`
+	Lost   []NodeID      `json:"lost,omitempty"`
+	// CPUSeconds is the process's user and system time. The node's host fills it in.
+	CPUSeconds float64 `json:"cpu_seconds"`
+}
+
+// GroupState is one replica's state.
+type GroupState struct {
+	Group     GroupID  `json:"group"`
+	Term      uint64   `json:"term"`
+	Leader    NodeID   `json:"leader"`
+	Serving   bool     `json:"serving"` // it leads and may answer reads
+	Applied   uint64   `json:"applied"`
+	LogLength uint64   `json:"log_length"`
+	Rejoining bool     `json:"rejoining,omitempty"`   // it has not yet shown that its disk is current
+	WaitsFor  []NodeID `json:"waiting_for,omitempty"` // the voters that it has yet to hear from
+	Snapshots uint64   `json:"snapshots,omitempty"`   // installed since the process started
+	Digests   uint64   `json:"digests,omitempty"`     // state hashes that a peer's has matched, since then
+}

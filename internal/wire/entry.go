@@ -1,0 +1,60 @@
+package wire
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// EntryKind says what a log entry does. A replica that meets an unknown one stops.
+type EntryKind uint8
+
+// The kinds of entry, with their bodies.
+const (
+	WriteEntry     EntryKind = 1 + iota // Request
+	TimeEntry                           // none: it only advances the logged time
+	FoundEntry                          // Founding, as JSON
+	FenceEntry                          // memory.Versions, as JSON
+	PolicyEntry                         // Policies, as JSON
+	MigrationEntry                      // MigrationOrder, as JSON: begins a step
+	MigrateEntry                        // one batch of a step; package shard owns the body
+	SweepEntry                          // one batch of dead rows; package shard owns the body
+	CommandEntry                        // Command, as JSON; the control group's only kind
+	DigestEntry                         // none: every replica hashes its state here; package node handles it
+)
+
+// An Entry is the data of one Raft entry. Its effect depends only on the log.
+type Entry struct {
+	Kind     EntryKind
+	Time     memory.Time // the proposer's agreed present
+	Proposal uint64      // lets the proposer find who waits for the outcome
+	Body     []byte
+}
+
+// Code is the binary form.
+func (e *Entry) Code(c *codec.Coder) {
+	codec.Uint(c, &e.Kind)
+	codec.Word(c, &e.Time)
+	codec.Uint(c, &e.Proposal)
+	codec.Bytes(c, &e.Body)
+}
+
+// JSONEntry returns an entry of one of the kinds that are JSON.
+func JSONEntry(kind EntryKind, body any) *Entry { return &Entry{Kind: kind, Body: JSON(body)} }
+
+// JSONBody decodes the body of an entry of one of the kinds that are JSON.
+func (e *Entry) JSONBody(body any) error {
+	if err := json.Unmarshal(e.Body, body); err != nil {
+		return fmt.Errorf("log entry of kind %d: %w", e.Kind, err)
+	}
+	return nil
+}
+
+// A Founding is a shard's first entry. A repeat changes nothing.
+type Founding struct {
+	Range  Range           `json:"range"`
+	Hasher memory.Hasher   `json:"hasher"`
+	Fences memory.Versions `json:"fences"`
+}

@@ -1,0 +1,79 @@
+// Package wire defines what processes say to each other and what they log.
+//
+// A client sends a frame and gets one back; a node's frames to its peers get no
+// reply. The first byte of a frame that opens an exchange is its Kind. Data
+// requests and peer traffic are binary (package codec); the rest is JSON.
+package wire
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Kind says what follows in a frame.
+type Kind byte
+
+// The kinds of frame, and what answers them.
+const (
+	DataFrame    Kind = 1 + iota // Request, answered by Response
+	MapFrame                     // MapRequest, answered by MapReply; any node
+	ControlFrame                 // Call, answered by Reply; the control group's leader
+	NodeFrame                    // NodeCall, answered by NodeReply; that node alone
+	PeerFrame                    // Mail, not answered
+)
+
+// JSONFrame returns a frame of one of the kinds that are JSON.
+func JSONFrame(kind Kind, message any) []byte { return append([]byte{byte(kind)}, JSON(message)...) }
+
+// JSON encodes one of this package's types, which cannot fail.
+func JSON(message any) []byte {
+	data, err := json.Marshal(message)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+// Limits and periods that both ends rely on. They are part of the store version.
+const (
+	MaxRequestBytes = 8 << 20
+	MaxRecordsBytes = 24 << 20 // in one response; a list ends its page early to stay below
+	MaxFrameBytes   = 32 << 20
+	MaxOps          = 1000 // in one request
+	MaxLimit        = 1000 // results of one read
+	MaxOffset       = 100_000
+
+	DefaultValidity = 50 * time.Millisecond
+	MaxValidity     = 750 * time.Millisecond
+
+	DefaultNotAfter = 10 * time.Second // how long a write may take to apply, unless it says
+	MaxNotAfter     = 10 * time.Minute // and how long its id is remembered, at least
+
+	TickPeriod = 250 * time.Millisecond // lease time's unit while the control group is up
+)
+
+// Codes that steer a session and never reach its caller. The attempt that got
+// one was not applied, and neither was one that got Unavailable or Overloaded.
+const (
+	NotLeader   memory.Code = "not_leader"   // try the reply's Leader, or another replica
+	Misrouted   memory.Code = "misrouted"    // fetch the map and try again
+	LeaseLapsed memory.Code = "lease_lapsed" // take a new lease and try again
+	TooLate     memory.Code = "too_late"     // NotAfter has passed, and the id is not remembered
+)
+
+// A NodeID names a storage node, and is its Raft id in every group. Zero is no node.
+type NodeID uint64
+
+// A GroupID names a Raft group: a shard, or the control group.
+type GroupID uint64
+
+// ControlGroup is the control group's id. Shards count from 1.
+const ControlGroup GroupID = 0
+
+// A Tick is a point in lease time, which the control group advances.
+type Tick uint64
+
+// A LeaseID names a lease. None is used twice.
+type LeaseID uint64

@@ -1,0 +1,122 @@
+package wire
+
+import (
+	"math"
+	"sort"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A Range is the places whose Point lies from First to Last, both included.
+type Range struct {
+	First uint32 `json:"first"`
+	Last  uint32 `json:"last"`
+}
+
+// Everywhere is the whole hash space.
+var Everywhere = Range{0, math.MaxUint32}
+
+// Contains reports whether the place lies in the range.
+func (r Range) Contains(place memory.Hash) bool {
+	return r.First <= place.Point() && place.Point() <= r.Last
+}
+
+// A Member is a storage node.
+type Member struct {
+	ID      NodeID `json:"id"`
+	Address string `json:"address"`
+	Zone    string `json:"zone,omitempty"`
+	Lost    bool   `json:"lost,omitempty"` // declared lost, and barred for ever
+	Changed uint64 `json:"changed"`        // the Map.Version of the last change
+}
+
+// A Shard is a range of owners and the nodes that hold it.
+type Shard struct {
+	ID       GroupID  `json:"id"`
+	Range    Range    `json:"range"`
+	Replicas []NodeID `json:"replicas"` // the first is the preferred leader
+	Changed  uint64   `json:"changed"`  // the Map.Version of the last change
+}
+
+// A Map is what a client needs to find an owner. It is never changed in place.
+type Map struct {
+	Version uint64        `json:"version"` // 0 until the cluster is founded
+	Hasher  memory.Hasher `json:"hasher"`
+	Control []NodeID      `json:"control"`
+	Members []Member      `json:"members"` // by id
+	Shards  []Shard       `json:"shards"`  // by range
+	// OwnerRenames are the migrations of whole owners that have ever been
+	// active, oldest first. An owner's place is found through them.
+	OwnerRenames []Rename `json:"owner_renames,omitempty"`
+}
+
+// ShardOf returns the shard that holds a place.
+func (m *Map) ShardOf(place memory.Hash) *Shard {
+	return &m.Shards[sort.Search(len(m.Shards), func(i int) bool { return m.Shards[i].Range.Last >= place.Point() })]
+}
+
+// Member returns a node's entry, or nil.
+func (m *Map) Member(id NodeID) *Member {
+	i := sort.Search(len(m.Members), func(i int) bool { return m.Members[i].ID >= id })
+	if i == len(m.Members) || m.Members[i].ID != id {
+		return nil
+	}
+	return &m.Members[i]
+}
+
+// Since returns the map less the members and shards that a holder of the given
+// version has.
+func (m *Map) Since(version uint64) *Map {
+	delta := *m
+	delta.Members = changedSince(m.Members, func(m Member) bool { return m.Changed > version })
+	delta.Shards = changedSince(m.Shards, func(s Shard) bool { return s.Changed > version })
+	return &delta
+}
+
+// With returns the map brought up to date by a delta from Since. Members and
+// shards are added or changed, never removed.
+func (m *Map) With(delta *Map) *Map {
+	if delta.Version <= m.Version {
+		return m
+	}
+	next := *delta
+	next.Members = merge(m.Members, delta.Members, func(m Member) uint64 { return uint64(m.ID) })
+	next.Shards = merge(m.Shards, delta.Shards, func(s Shard) uint64 { return uint64(s.Range.First) })
+	return &next
+}
+
+func changedSince[T any](all []T, changed func(T) bool) (some []T) {
+	for _, item := range all {
+		if changed(item) {
+			some = append(some, item)
+		}
+	}
+	return some
+}
+
+// merge joins two sorted lists. Where keys are equal, newer wins.
+func merge[T any](older, newer []T, key func(T) uint64) (all []T) {
+	for _, item := range newer {
+		for ; len(older) > 0 && key(older[0]) <= key(item); older = older[1:] {
+			if key(older[0]) < key(item) {
+				all = append(all, older[0])
+			}
+		}
+		all = append(all, item)
+	}
+	return append(all, older...)
+}
+
+// A MapRequest asks any node for what has changed since a version.
+type MapRequest struct {
+	Since uint64 `json:"since"`
+}
+
+// A MapReply has a delta, which may be no newer than the asker's map.
+type MapReply struct {
+	Err   *memory.Error `json:"error,omitempty"` // Unavailable until the node knows the map and the time
+	Delta *Map          `json:"delta,omitempty"`
+	Now   memory.Time   `json:"now"`
+	// ControlLeader is a hint, or zero.
+	ControlLeader NodeID `json:"control_leader,omitempty"`
+}

@@ -1,0 +1,152 @@
+package wire
+
+import "github.com/lanternway/lethe/internal/memory"
+
+// Orders are what the control group wants every shard to have in its log. A
+// shard's leader logs the difference and says so in a ShardReport. Orders only
+// move forward, so a shard ignores stale ones.
+type Orders struct {
+	Fences    memory.Versions `json:"fences"`
+	Policies  Policies        `json:"policies"`
+	Migration *MigrationOrder `json:"migration,omitempty"` // the latest, finished or not
+}
+
+// Policies is the whole set of lifetime policies in force.
+type Policies struct {
+	Revision uint64   `json:"revision"` // rises with each change
+	Active   []Policy `json:"active,omitempty"`
+}
+
+// A Policy caps the lifetime of records in a namespace, from their last write.
+type Policy struct {
+	Namespace     memory.Namespace `json:"namespace"`
+	MaxTTLSeconds int64            `json:"max_ttl_seconds"`
+	Version       memory.Version   `json:"version"` // the app floor at which it switches on
+}
+
+// A Pattern describes names. Its parts are text with {variables}; a nil part is
+// left as it is.
+type Pattern struct {
+	Owner     *string   `json:"owner,omitempty"`
+	Namespace *[]string `json:"namespace,omitempty"`
+	Key       *string   `json:"key,omitempty"`
+}
+
+// A Migration is a change of layout, as the operator gave it.
+type Migration struct {
+	Name    string            `json:"name"`
+	Version memory.Version    `json:"version"` // the first app version that uses the new names
+	From    Pattern           `json:"from"`
+	To      Pattern           `json:"to"`
+	Fields  map[string]string `json:"fields,omitempty"` // old field name to new
+}
+
+// RenameState says which of a migration's names are in use.
+type RenameState string
+
+// The states of a Rename.
+const (
+	BothNames RenameState = "both" // open
+	NewNames  RenameState = "new"  // committed
+	OldNames  RenameState = "old"  // rolled back
+)
+
+// A Rename is a migration that is, or once was, active.
+type Rename struct {
+	Migration
+	State RenameState `json:"state"`
+}
+
+// A Phase is one pass of a migration over a shard.
+type Phase string
+
+// The phases. A shard may miss one that the control group gave up on: Check
+// before Abandon, Move before Audit, Audit before Move.
+const (
+	// Check closes the new names, then looks for collisions. It follows nothing.
+	Check Phase = "check"
+	// Abandon opens the new names again, as if nothing had happened. It follows Check.
+	Abandon Phase = "abandon"
+	// Move activates both names and moves rows. It follows Check or a failed Audit.
+	Move Phase = "move"
+	// Commit retires the old names and drops the quarantine. It follows Move.
+	Commit Phase = "commit"
+	// Audit looks for gaps in the erase evidence. It follows Move, finished or not.
+	Audit Phase = "audit"
+	// Restore proves and restores rows, then retires the new names. It follows Audit.
+	Restore Phase = "restore"
+)
+
+// A MigrationOrder tells shards which phase of which migration to run.
+type MigrationOrder struct {
+	Migration
+	Seq   uint64 `json:"seq"`  // counts migrations, from 1
+	Step  uint64 `json:"step"` // counts phases ordered, over all migrations, from 1
+	Phase Phase  `json:"phase"`
+	// DryRun makes Check count without closing any name. Abandon follows.
+	DryRun bool `json:"dry_run,omitempty"`
+
+	// Pacing is up to the shard's leader, and may change within a step.
+	Paused        bool `json:"paused,omitempty"`
+	RowsPerSecond int  `json:"rows_per_second,omitempty"` // per node; 0 is DefaultRowsPerSecond
+}
+
+// Paces of a migration, per node.
+const (
+	DefaultRowsPerSecond = 2000
+	Unthrottled          = -1
+)
+
+// A ShardReport is what a shard's log holds. A leader sends fences and policies
+// only after it has waited out the reply horizon behind them.
+type ShardReport struct {
+	Shard     GroupID                `json:"shard"`
+	Range     Range                  `json:"range"`
+	Index     uint64                 `json:"index"` // of the last entry applied
+	Fences    memory.PerFleet[Fence] `json:"fences"`
+	Policies  uint64                 `json:"policies"` // the Policies.Revision in force
+	Migration Progress               `json:"migration"`
+}
+
+// A Fence is the lowest version that a shard serves, and the entry that said so.
+type Fence struct {
+	Version memory.Version `json:"version"`
+	Index   uint64         `json:"index"`
+}
+
+// Progress is how far a shard has come with the latest migration. Counts run
+// over the whole migration.
+type Progress struct {
+	Seq  uint64 `json:"seq"`
+	Step uint64 `json:"step"`
+	Done bool   `json:"done"` // the step has covered the whole shard
+	Counts
+	Collision *Collision `json:"collision,omitempty"` // the first that Check found
+	Gap       *Gap       `json:"gap,omitempty"`       // the first that this step's Audit found
+}
+
+// Counts are a migration's tallies.
+type Counts struct {
+	ToMove         uint64 `json:"to_move"`    // live rows that Check found under old names
+	Collisions     uint64 `json:"collisions"` // rows that Check objects to
+	Moved          uint64 `json:"moved"`
+	Restored       uint64 `json:"restored"`         // rows back under their old names, MappedBack included
+	MappedBack     uint64 `json:"mapped_back"`      // rows written during the migration, so not in quarantine
+	LeftOutErased  uint64 `json:"left_out_erased"`  // quarantined rows that an erase covered
+	LeftOutExpired uint64 `json:"left_out_expired"` // quarantined rows that had expired
+	EpochsAudited  uint64 `json:"epochs_audited"`   // erases whose evidence the last Audit found
+}
+
+// A Collision is a row that keeps a migration from starting. It holds no name,
+// since it outlives the row; Locate finds the name while the row lives.
+type Collision struct {
+	Row    RowRef `json:"row"`
+	Reason string `json:"reason"`
+}
+
+// A Gap is an erase for which a shard has no evidence.
+type Gap struct {
+	Shard GroupID     `json:"shard"`
+	Place memory.Hash `json:"place"`
+	Epoch uint64      `json:"epoch"`
+}

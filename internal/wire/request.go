@@ -1,0 +1,183 @@
+package wire
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A Token is a lease as its holder presents it.
+type Token struct {
+	ID       LeaseID         `json:"id"`
+	Versions memory.Versions `json:"versions"`
+	LastTick Tick            `json:"last_tick"` // the lease has lapsed once lease time is past this
+}
+
+// A Request is an atomic list of operations on one owner's records. Its reads
+// see the state before its writes, and its writes apply in order.
+type Request struct {
+	Lease    Token
+	Shard    GroupID
+	Owner    string
+	Validity time.Duration // asked for; counted from this attempt's send
+	Ops      []Op
+
+	// Only for requests that write. They are the same in every attempt.
+	ID       memory.Hash
+	NotAfter memory.Time
+	// Fingerprint is a hash of Ops if the caller chose ID, and otherwise zero.
+	// It tells a repeat from another request under the same idempotency key.
+	Fingerprint uint64
+}
+
+// Writes reports whether the request must go through the log.
+func (r *Request) Writes() bool {
+	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Kind.Writes() })
+}
+
+// Reads reports whether the response may hold content, and so can lapse.
+func (r *Request) Reads() bool {
+	return slices.ContainsFunc(r.Ops, func(op Op) bool { return !op.Kind.Writes() })
+}
+
+// Code is the binary form.
+func (r *Request) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Lease.Versions.Store) // first, so that every later version can read it
+	codec.Uint(c, &r.Lease.Versions.App)
+	codec.Uint(c, &r.Lease.ID)
+	codec.Uint(c, &r.Lease.LastTick)
+	codec.Uint(c, &r.Shard)
+	codec.String(c, &r.Owner)
+	codec.Int(c, &r.Validity)
+	count := 0
+	codec.Each(c, &r.Ops, func(op *Op, c *codec.Coder) {
+		count++
+		c.Require(count <= MaxOps)
+		op.Code(c)
+	})
+	if r.Writes() {
+		codec.Fixed(c, r.ID[:])
+		codec.Word(c, &r.NotAfter)
+		codec.Uint(c, &r.Fingerprint)
+	}
+}
+
+// Frame returns the request as a frame.
+func (r *Request) Frame() []byte {
+	return codec.Append(append(make([]byte, 0, 128), byte(DataFrame)), r)
+}
+
+// OpKind says what an Op does.
+type OpKind uint8
+
+// The operations. Writes come last.
+const (
+	Get            OpKind = 1 + iota
+	List                  // last written first
+	Search                // best first
+	ListNamespaces        // those with a live record, sorted
+	ListOwners            // those in Request.Shard with a live record; Request.Owner is empty
+	Locate                // the record that Row points to; Request.Owner is empty
+	Put
+	Touch // a write that changes only the lifetime; it makes a new revision
+	EraseKey
+	EraseNamespace // alone in its request
+	EraseOwner     // alone in its request
+)
+
+// Writes reports whether the operation changes anything.
+func (k OpKind) Writes() bool { return k >= Put }
+
+// Erases reports whether the operation raises the owner's epoch.
+func (k OpKind) Erases() bool { return k >= EraseKey }
+
+// An Op is one operation. Each kind uses the fields that Code lists for it.
+type Op struct {
+	Kind      OpKind
+	Namespace memory.Namespace // a scope in List, Search and EraseNamespace
+	Key       string
+
+	Value      []byte
+	Lifetime   memory.Lifetime
+	Embedding  memory.Vector // the record's in Put, the query in Search
+	Unindexed  bool
+	IfRevision *uint64 // 0: the record must not exist
+	IfEpoch    *uint64 // refused if the owner's epoch is higher
+
+	Query          string
+	Filter         []byte // JSON
+	Limit          int
+	Offset         int
+	Cursor         []byte // from the previous page's Result
+	WithEmbeddings bool
+	Prefix, Suffix memory.Namespace // the label "*" matches any one label
+	MaxDepth       int              // 0: no limit
+	Row            RowRef
+
+	// Only narrows a scanning read to these revisions, from a Result's Ranked.
+	Only []uint64
+}
+
+// A RowRef points to a record without naming it.
+type RowRef struct {
+	Place    memory.Hash `json:"place"`
+	Revision uint64      `json:"revision"`
+}
+
+// Code is the binary form.
+func (r *RowRef) Code(c *codec.Coder) {
+	codec.Fixed(c, r.Place[:])
+	codec.Uint(c, &r.Revision)
+}
+
+// Code is the binary form.
+func (op *Op) Code(c *codec.Coder) {
+	codec.Uint(c, &op.Kind)
+	op.Namespace.Code(c)
+	codec.String(c, &op.Key)
+	switch op.Kind {
+	case Get:
+		codec.Bool(c, &op.WithEmbeddings)
+	case List, ListOwners:
+		codec.Bytes(c, &op.Cursor)
+		op.codeScan(c)
+	case Search:
+		codec.String(c, &op.Query)
+		codec.Bytes(c, &op.Embedding)
+		op.codeScan(c)
+	case ListNamespaces:
+		op.Prefix.Code(c)
+		op.Suffix.Code(c)
+		codec.Int(c, &op.MaxDepth)
+		op.codeScan(c)
+	case Locate:
+		op.Row.Code(c)
+	case Put:
+		codec.Bytes(c, &op.Value)
+		codec.Bytes(c, &op.Embedding)
+		codec.Bool(c, &op.Unindexed)
+		op.codeWrite(c)
+	case Touch:
+		op.codeWrite(c)
+	case EraseKey, EraseNamespace, EraseOwner:
+	default:
+		c.Require(false)
+	}
+}
+
+func (op *Op) codeScan(c *codec.Coder) {
+	codec.Bytes(c, &op.Filter)
+	codec.Int(c, &op.Limit)
+	codec.Int(c, &op.Offset)
+	codec.Bool(c, &op.WithEmbeddings)
+	codec.Each(c, &op.Only, func(revision *uint64, c *codec.Coder) { codec.Uint(c, revision) })
+}
+
+func (op *Op) codeWrite(c *codec.Coder) {
+	codec.Int(c, &op.Lifetime.TTL)
+	codec.Word(c, &op.Lifetime.Deadline)
+	codec.Optional(c, &op.IfRevision)
+	codec.Optional(c, &op.IfEpoch)
+}

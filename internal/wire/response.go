@@ -1,0 +1,110 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A Response answers one attempt at a Request.
+type Response struct {
+	// Err is a refusal. OutcomeUnknown means that this attempt may yet apply.
+	Err *memory.Error
+	// Settled marks the remembered outcome of a write, good or bad. It holds for
+	// every attempt with that id; any other refusal speaks for this attempt alone.
+	Settled bool
+	Leader  NodeID      // a hint, with NotLeader
+	Now     memory.Time // the agreed present, or zero; sessions take NotAfter from it
+	// Validity is how long after this attempt's send the results may be handed on.
+	Validity time.Duration
+	Place    memory.Hash // the owner's
+	Epoch    uint64      // the owner's, in the state that the reads saw
+	Results  []Result    // one for each Op
+}
+
+// Refusal returns the response that carries err.
+func Refusal(err *memory.Error) *Response { return &Response{Err: err} }
+
+// Code is the binary form.
+func (r *Response) Code(c *codec.Coder) {
+	var refusal memory.Error
+	if r.Err != nil {
+		refusal = *r.Err
+	}
+	codec.String(c, &refusal.Code)
+	codec.String(c, &refusal.Message)
+	if c.Decoding() && refusal.Code != "" {
+		r.Err = new(refusal)
+	}
+	codec.Bool(c, &r.Settled)
+	codec.Uint(c, &r.Leader)
+	codec.Word(c, &r.Now)
+	codec.Int(c, &r.Validity)
+	codec.Fixed(c, r.Place[:])
+	codec.Uint(c, &r.Epoch)
+	codec.Each(c, &r.Results, (*Result).Code)
+}
+
+// A Result is what one Op returned.
+type Result struct {
+	// Of a read. ListNamespaces fills in only each record's Namespace, and
+	// ListOwners only its Owner.
+	Records Records
+	Cursor  []byte // nil at the end
+
+	// Ranked replaces Records when a scan took too long for its content to be
+	// valid. The session repeats the Op with these in Only and no Offset or
+	// Cursor, which is quick, and keeps the Cursor above.
+	Ranked []uint64
+
+	// Of a write.
+	Revision  uint64
+	ExpiresAt memory.Time
+	Epoch     uint64 // the owner's, after this Op
+}
+
+// Code is the binary form.
+func (r *Result) Code(c *codec.Coder) {
+	codec.Int(c, &r.Records.count)
+	codec.Bytes(c, &r.Records.packed)
+	c.Require(0 <= r.Records.count && r.Records.count <= min(len(r.Records.packed), MaxLimit))
+	codec.Bytes(c, &r.Cursor)
+	codec.Each(c, &r.Ranked, func(revision *uint64, c *codec.Coder) { codec.Uint(c, revision) })
+	codec.Uint(c, &r.Revision)
+	codec.Int(c, &r.ExpiresAt)
+	codec.Uint(c, &r.Epoch)
+}
+
+// Records is a list of records in binary form. A node appends to it straight
+// from its rows, and a client decodes straight into its own types.
+type Records struct {
+	count  int
+	packed []byte
+}
+
+// Add appends a copy of the record.
+func (rs *Records) Add(record *memory.Record) {
+	c := codec.Encoder(rs.packed)
+	record.Code(&c)
+	rs.count, rs.packed = rs.count+1, c.Buffer()
+}
+
+// Len returns the number of records.
+func (rs *Records) Len() int { return rs.count }
+
+// Size returns the number of bytes.
+func (rs *Records) Size() int { return len(rs.packed) }
+
+// Each calls visit for each record in order.
+func (rs *Records) Each(visit func(memory.Record)) error {
+	c := codec.Decoder(rs.packed)
+	for range rs.count {
+		var record memory.Record
+		if record.Code(&c); c.Failed() {
+			break
+		}
+		visit(record)
+	}
+	return c.Finish()
+}

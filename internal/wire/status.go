@@ -1,0 +1,184 @@
+package wire
+
+import "github.com/lanternway/lethe/internal/memory"
+
+// The types in this file are also the JSON of the admin API. Their lists are
+// never null.
+
+// Status is the whole cluster as the control group sees it.
+type Status struct {
+	Floors     memory.Versions   `json:"floors"`
+	Raises     []FloorStatus     `json:"raises"` // those under way
+	Nodes      []NodeStatus      `json:"nodes"`
+	Shards     []ShardStatus     `json:"shards"`
+	Leases     []Holder          `json:"leases"`
+	Migrations []MigrationStatus `json:"migrations"` // oldest first
+	Policies   []PolicyStatus    `json:"policies"`
+}
+
+// NodeStatus is one storage node.
+type NodeStatus struct {
+	ID           NodeID         `json:"id"`
+	Address      string         `json:"address"`
+	Zone         string         `json:"zone"`
+	StoreVersion memory.Version `json:"store_version"`
+	Lost         bool           `json:"lost"`
+	Control      bool           `json:"control"`        // it votes in the control group
+	LeadsControl bool           `json:"control_leader"` // filled in by the node that answers
+	Up           bool           `json:"up"`             // likewise
+}
+
+// ShardStatus is one shard.
+type ShardStatus struct {
+	ID       GroupID         `json:"id"`
+	Range    Range           `json:"range"`
+	Replicas []NodeID        `json:"replicas"`
+	Fences   memory.Versions `json:"fences"`
+	Leader   NodeID          `json:"leader"` // filled in by the node that answers; 0 if it knows none
+}
+
+// A Holder is a live lease, or a storage node that holds up the store floor.
+type Holder struct {
+	Lease     LeaseID         `json:"lease,omitempty"`
+	Node      NodeID          `json:"node,omitempty"`
+	Process   string          `json:"process"`
+	Callers   []string        `json:"callers"`
+	Versions  memory.Versions `json:"versions"`
+	LapsesIn  float64         `json:"lapses_in_seconds"` // unless it is renewed
+	IsEvicted bool            `json:"evicted"`           // its renewals are refused
+}
+
+// FloorState is how far a raise has come.
+type FloorState string
+
+// The states of a floor.
+const (
+	Draining FloorState = "draining"
+	Fencing  FloorState = "fencing"
+	Raised   FloorState = "raised" // no raise is under way
+)
+
+// FloorStatus is one fleet's floor.
+type FloorStatus struct {
+	Fleet      memory.Fleet   `json:"fleet"`
+	State      FloorState     `json:"state"`
+	Floor      memory.Version `json:"floor"`
+	Target     memory.Version `json:"target"` // the floor, when no raise is under way
+	Evict      bool           `json:"evict"`
+	Holdouts   []Holder       `json:"holdouts"`
+	WaitingFor []string       `json:"waiting_for"` // in words: holdouts, a rollback, silent shards
+	Proof      *DrainProof    `json:"proof"`       // once raised; null for the founding floor
+}
+
+// A DrainProof shows that nothing below a floor can still act.
+type DrainProof struct {
+	Fleet    memory.Fleet   `json:"fleet"`
+	From     memory.Version `json:"from"`
+	Version  memory.Version `json:"version"`
+	RaisedAt memory.Time    `json:"raised_at"`
+	// The ticks at which the door closed, the fence began and the floor rose.
+	ClosedTick Tick `json:"closed_tick"`
+	FenceTick  Tick `json:"fence_tick"`
+	RaisedTick Tick `json:"raised_tick"`
+	// OldLeases is every lease below Version that was live at the close, and
+	// Leases is how each ended.
+	OldLeases []LeaseID    `json:"old_leases"`
+	Leases    []LeaseEnd   `json:"leases"`
+	Shards    []ShardFence `json:"shards"` // by range
+}
+
+// Ending is how a lease ended.
+type Ending string
+
+// The endings.
+const (
+	Released Ending = "released"
+	Lapsed   Ending = "lapsed"
+	Evicted  Ending = "evicted" // it lapsed after its renewals were refused
+)
+
+// A LeaseEnd is one lease's part of a proof.
+type LeaseEnd struct {
+	Lease    LeaseID         `json:"lease"`
+	Process  string          `json:"process"`
+	Versions memory.Versions `json:"versions"`
+	LastTick Tick            `json:"last_tick"`
+	Ended    Ending          `json:"ended"`
+	AtTick   Tick            `json:"at_tick"`
+}
+
+// A ShardFence is one shard's part of a proof.
+type ShardFence struct {
+	Shard GroupID `json:"shard"`
+	Range Range   `json:"range"`
+	Fence
+}
+
+// MigrationState is how far a migration has come.
+type MigrationState string
+
+// The states of a migration.
+const (
+	Preparing   MigrationState = "preparing"
+	Moving      MigrationState = "moving"
+	Moved       MigrationState = "moved"
+	Committing  MigrationState = "committing"
+	Committed   MigrationState = "committed"
+	RollingBack MigrationState = "rolling_back"
+	RolledBack  MigrationState = "rolled_back"
+	Refused     MigrationState = "refused" // a collision
+	Counted     MigrationState = "counted" // a dry run that found none
+)
+
+// MigrationStatus is one migration, with its counts summed over the shards.
+type MigrationStatus struct {
+	Migration
+	State         MigrationState `json:"state"`
+	DryRun        bool           `json:"dry_run"`
+	Paused        bool           `json:"paused"`
+	RowsPerSecond int            `json:"rows_per_second"`
+	StartedAt     memory.Time    `json:"started_at"`
+	Counts
+	WaitingFor []string        `json:"waiting_for"` // in words: leases, the floor, shards
+	Refusal    *string         `json:"refusal"`     // why it, or its last rollback, was refused
+	Collision  *Collision      `json:"collision"`
+	Gap        *Gap            `json:"gap"`
+	Report     *RollbackReport `json:"report"` // once rolled back
+}
+
+// A RollbackReport shows what every shard proved in a rollback.
+type RollbackReport struct {
+	Migration  string          `json:"migration"`
+	Version    memory.Version  `json:"version"`
+	AppFence   memory.Version  `json:"app_fence"` // the highest that had begun, which is below Version
+	FinishedAt memory.Time     `json:"finished_at"`
+	Totals     Counts          `json:"totals"`
+	Shards     []ShardRollback `json:"shards"` // by range
+}
+
+// A ShardRollback is one shard's part of a report.
+type ShardRollback struct {
+	Shard GroupID `json:"shard"`
+	Range Range   `json:"range"`
+	// Log indexes by which the shard had shown its evidence and restored its rows.
+	AuditedAt  uint64 `json:"audited_at"`
+	RestoredAt uint64 `json:"restored_at"`
+	Counts
+}
+
+// PolicyState is how far a change of policy has come.
+type PolicyState string
+
+// The states of a policy.
+const (
+	PolicyWaiting PolicyState = "waiting" // for the app floor, or for shards to log the change
+	PolicyActive  PolicyState = "active"
+	PolicyDeleted PolicyState = "deleted"
+)
+
+// PolicyStatus is one policy.
+type PolicyStatus struct {
+	Policy
+	State      PolicyState `json:"state"`
+	WaitingFor []string    `json:"waiting_for"`
+}
