@@ -17,8 +17,8 @@ type Store interface {
 	Snapshot() Snapshot
 	// Batch starts a set of writes. The core has one open at a time.
 	Batch() Batch
-	// Sync returns once every earlier commit is durable. The core never calls
-	// it while it runs; it asks its host to.
+	// Sync returns once every earlier commit is durable. It is slow, so a node
+	// calls it off its loop.
 	Sync() error
 }
 
