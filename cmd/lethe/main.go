@@ -1,0 +1,72 @@
+// Lethe is a replicated memory store for AI assistants. This one binary is its
+// storage node, its gateway and its command line.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// CLI lists the commands. Each has a file of its own and a method
+// Run(ctx context.Context) error, whose context ends at SIGINT or SIGTERM.
+type CLI struct {
+	Version VersionCmd `cmd:"" help:"Print this binary's version."`
+}
+
+// Exit codes. An error with a method ExitCode() int chooses its own.
+const (
+	exitFailed      = 1
+	exitUsage       = 2
+	exitInterrupted = 130
+)
+
+func main() { os.Exit(run(os.Args[1:])) }
+
+func run(args []string) (exitCode int) {
+	parser := kong.Must(&CLI{},
+		kong.Name("lethe"),
+		kong.Description("A replicated memory store for AI assistants. What has expired or been erased stays gone."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+	)
+	if len(args) == 0 {
+		args = []string{"--help"}
+	}
+	command, err := parser.Parse(args)
+	if err != nil {
+		fmt.Fprintf(os.Stderr, "lethe: %v\nRun %q for usage.\n", err, helpCommand(err))
+		return exitUsage
+	}
+
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	command.BindTo(ctx, (*context.Context)(nil))
+
+	err = command.Run()
+	switch {
+	case err == nil:
+		return 0
+	case ctx.Err() != nil && errors.Is(err, context.Canceled):
+		fmt.Fprintln(os.Stderr, "lethe: interrupted")
+		return exitInterrupted
+	}
+	fmt.Fprintln(os.Stderr, "lethe:", err)
+	if coder := kong.ExitCoder(nil); errors.As(err, &coder) {
+		return coder.ExitCode()
+	}
+	return exitFailed
+}
+
+// helpCommand returns the way to get help on the command that failed to parse.
+func helpCommand(err error) string {
+	if parse, ok := errors.AsType[*kong.ParseError](err); ok && parse.Context != nil && parse.Context.Selected() != nil {
+		return parse.Context.Selected().FullPath() + " --help"
+	}
+	return "lethe --help"
+}
