@@ -1,0 +1,255 @@
+package api
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Decode reads a request into the struct that body points to, and checks it.
+//
+// encoding/json would match "Key" to key, keep the last of two owners, and turn
+// a broken character or a null label into a different name. Each of those could
+// aim a write or an erase at the wrong record, so each is refused here. A null
+// field counts as absent, except that a json.RawMessage takes any JSON as it is.
+func Decode(data []byte, body any) *memory.Error {
+	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
+	if err := checkSyntax(data); err != nil {
+		return err
+	}
+	if fault := decode(gjson.ParseBytes(data), reflect.ValueOf(body).Elem()); fault != nil {
+		if fault.path == "" {
+			fault.path = "the body"
+		}
+		return invalid("%s %s", strings.TrimPrefix(fault.path, "."), fault.problem)
+	}
+	if body, ok := body.(interface{ check() *memory.Error }); ok {
+		return body.check()
+	}
+	return nil
+}
+
+func checkSyntax(data []byte) *memory.Error {
+	switch {
+	case !utf8.Valid(data):
+		return invalid("the text is not valid UTF-8; convert it from the encoding that it is in")
+	case json.Valid(data):
+		return nil
+	case len(bytes.TrimSpace(data)) == 0:
+		return invalid("the body is empty; send a JSON object")
+	}
+	var syntax *json.SyntaxError
+	errors.As(json.Unmarshal(data, new(json.RawMessage)), &syntax)
+	return invalid("not valid JSON at byte %d: %v", syntax.Offset, syntax)
+}
+
+// A fault is what is wrong, and where. The path grows as the decoder unwinds.
+type fault struct{ path, problem string }
+
+func mismatch(want string, got gjson.Result) *fault {
+	return &fault{problem: fmt.Sprintf("must be %s, not %s", want, excerpt(got.Raw))}
+}
+
+func excerpt(text string) string {
+	const most = 40
+	text = strings.TrimSpace(text)
+	if len(text) > most {
+		return strings.ToValidUTF8(text[:most], "") + "..."
+	}
+	return text
+}
+
+var rawType = reflect.TypeFor[json.RawMessage]()
+
+func decode(in gjson.Result, out reflect.Value) *fault {
+	switch target := out.Addr().Interface().(type) {
+	case *json.RawMessage:
+		*target = json.RawMessage(in.Raw)
+		return nil
+	case *time.Time:
+		if target.UnmarshalText([]byte(strings.ToUpper(in.Str))) != nil {
+			return mismatch(`an RFC 3339 time with a zone, such as "2030-01-31T09:00:00Z"`, in)
+		}
+		return nil
+	case encoding.TextUnmarshaler:
+		if err := target.UnmarshalText([]byte(in.Str)); err != nil {
+			return &fault{problem: "is malformed: " + err.Error()}
+		}
+		return nil
+	}
+	switch out.Kind() {
+	case reflect.Pointer:
+		out.Set(reflect.New(out.Type().Elem()))
+		return decode(in, out.Elem())
+	case reflect.Struct:
+		return decodeStruct(in, out)
+	case reflect.Map:
+		return decodeMap(in, out)
+	case reflect.Slice:
+		return decodeSlice(in, out)
+	case reflect.String:
+		out.SetString(in.Str)
+		return checkString(in)
+	case reflect.Bool:
+		if !in.IsBool() {
+			return mismatch("true or false", in)
+		}
+		out.SetBool(in.Bool())
+		return nil
+	default:
+		return decodeNumber(in, out)
+	}
+}
+
+// eachMember calls visit for each member of an object, and refuses repeats.
+func eachMember(in gjson.Result, visit func(name string, member gjson.Result) *fault) (err *fault) {
+	if !in.IsObject() {
+		return mismatch("a JSON object", in)
+	}
+	seen := make(map[string]bool, 8)
+	in.ForEach(func(name, member gjson.Result) bool {
+		if seen[name.Str] {
+			err = &fault{problem: fmt.Sprintf("has the field %q twice", excerpt(name.Str))}
+		} else if err = checkString(name); err == nil {
+			seen[name.Str] = true
+			err = visit(name.Str, member)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func decodeStruct(in gjson.Result, out reflect.Value) *fault {
+	fields := fieldsOf(out.Type())
+	return eachMember(in, func(name string, member gjson.Result) *fault {
+		i := slices.IndexFunc(fields, func(f field) bool { return f.name == name })
+		if i < 0 {
+			return unknownField(name, fields)
+		}
+		target := out.FieldByIndex(fields[i].index)
+		if member.Type == gjson.Null && target.Type() != rawType {
+			return nil
+		}
+		return decode(member, target).under(name)
+	})
+}
+
+func unknownField(name string, fields []field) *fault {
+	problem := fmt.Sprintf("has an unknown field %q; ", excerpt(name))
+	if len(fields) == 0 {
+		return &fault{problem: problem + "it takes none"}
+	}
+	var known []string
+	for _, f := range fields {
+		if strings.EqualFold(f.name, strings.TrimSpace(name)) {
+			return &fault{problem: fmt.Sprintf("%swrite it as %q", problem, f.name)}
+		}
+		known = append(known, f.name)
+	}
+	return &fault{problem: problem + "its fields are " + strings.Join(known, ", ")}
+}
+
+func decodeMap(in gjson.Result, out reflect.Value) *fault {
+	out.Set(reflect.MakeMap(out.Type()))
+	return eachMember(in, func(name string, member gjson.Result) *fault {
+		value := reflect.New(out.Type().Elem()).Elem()
+		err := decode(member, value)
+		out.SetMapIndex(reflect.ValueOf(name), value)
+		return err.under(name)
+	})
+}
+
+// maxItems is more than any list may hold. It keeps a small body of empty
+// items from becoming a large structure.
+const maxItems = 4 * memory.MaxDimensions
+
+func decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
+	if !in.IsArray() {
+		return mismatch("a list", in)
+	}
+	out.Set(reflect.MakeSlice(out.Type(), 0, 0))
+	in.ForEach(func(_, item gjson.Result) bool {
+		i := out.Len()
+		if i == maxItems {
+			err = &fault{problem: "has too many items"}
+			return false
+		}
+		out.Grow(1)
+		out.SetLen(i + 1)
+		if err = decode(item, out.Index(i)); err != nil {
+			err.path = fmt.Sprintf("[%d]%s", i, err.path)
+		}
+		return err == nil
+	})
+	return err
+}
+
+func (f *fault) under(name string) *fault {
+	if f != nil {
+		f.path = "." + excerpt(name) + f.path
+	}
+	return f
+}
+
+var (
+	wholeEscape = regexp.MustCompile(`(?i)\\ud[89ab]..\\ud[c-f]..|\\\\`)
+	surrogate   = regexp.MustCompile(`(?i)\\ud[89a-f]..`)
+)
+
+func checkString(in gjson.Result) *fault {
+	if in.Type != gjson.String {
+		return mismatch("a string", in)
+	}
+	if strings.ContainsRune(in.Str, utf8.RuneError) {
+		if lone := surrogate.FindString(wholeEscape.ReplaceAllString(in.Raw, "")); lone != "" {
+			return &fault{problem: "has " + lone + ", which is half of a surrogate pair and not a character"}
+		}
+	}
+	return nil
+}
+
+func decodeNumber(in gjson.Result, out reflect.Value) *fault {
+	if in.Type != gjson.Number {
+		return mismatch("a number", in)
+	}
+	if out.CanFloat() {
+		f, err := strconv.ParseFloat(in.Raw, out.Type().Bits())
+		if err != nil {
+			return mismatch(fmt.Sprintf("within the range of a %d-bit float", out.Type().Bits()), in)
+		}
+		out.SetFloat(f)
+		return nil
+	}
+	digits := in.Raw
+	if in.Num == math.Trunc(in.Num) && math.Abs(in.Num) < 1<<53 { // 20.0 and 1e3 are whole numbers too
+		digits = strconv.FormatInt(int64(in.Num), 10)
+	}
+	if out.CanInt() {
+		n, err := strconv.ParseInt(digits, 10, out.Type().Bits())
+		if err != nil {
+			return mismatch("a whole number of ordinary size", in)
+		}
+		out.SetInt(n)
+		return nil
+	}
+	n, err := strconv.ParseUint(digits, 10, out.Type().Bits())
+	if err != nil {
+		return mismatch(fmt.Sprintf("a whole number from 0 to %d", uint64(math.MaxUint64)>>(64-out.Type().Bits())), in)
+	}
+	out.SetUint(n)
+	return nil
+}

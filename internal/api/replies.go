@@ -1,0 +1,80 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// A Memory is a live record.
+type Memory struct {
+	Name
+	Value     json.RawMessage `json:"value"`
+	Revision  uint64          `json:"revision"`
+	CreatedAt time.Time       `json:"created_at"`
+	UpdatedAt time.Time       `json:"updated_at"`
+	ExpiresAt *time.Time      `json:"expires_at"`         // nil: until erased
+	Index     *bool           `json:"index,omitzero"`     // only ever false
+	Score     *float64        `json:"score,omitzero"`     // in a search
+	Embedding []float32       `json:"embedding,omitzero"` // if asked for
+}
+
+// Written answers a Put or Touch.
+type Written struct {
+	Revision  uint64     `json:"revision"`
+	ExpiresAt *time.Time `json:"expires_at"`
+	Epoch     uint64     `json:"epoch"`
+}
+
+// Found answers a Get.
+type Found struct {
+	Memory *Memory `json:"memory"`
+	Epoch  uint64  `json:"epoch"`
+}
+
+// A Page answers a List.
+type Page struct {
+	Memories []Memory `json:"memories"`
+	Cursor   *string  `json:"cursor"` // nil at the end
+	Epoch    uint64   `json:"epoch"`
+}
+
+// Hits answers a Search.
+type Hits struct {
+	Memories []Memory `json:"memories"`
+	Epoch    uint64   `json:"epoch"`
+}
+
+// Erased answers an Erase.
+type Erased struct {
+	Receipt string `json:"receipt"`
+	Epoch   uint64 `json:"epoch"`
+}
+
+// Results answers a Batch. Each is the reply that its operation gets alone.
+type Results[T any] struct {
+	Results []T `json:"results"`
+}
+
+// Namespaces answers ListNamespaces.
+type Namespaces struct {
+	Namespaces [][]string `json:"namespaces"`
+}
+
+// Owners answers ListOwners. A page may be short, or empty, before the end.
+type Owners struct {
+	Owners []string `json:"owners"`
+	Cursor *string  `json:"cursor"` // nil at the end
+}
+
+// A Receipt answers GetReceipt.
+type Receipt struct {
+	State    string    `json:"state"`
+	Epoch    uint64    `json:"epoch"`
+	ErasedAt time.Time `json:"erased_at"`
+}
+
+// Nodes says where a Go client finds the cluster.
+type Nodes struct {
+	Nodes   []string `json:"nodes"`
+	Cluster string   `json:"cluster"` // fixed at founding; see Origin
+}

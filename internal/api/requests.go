@@ -1,0 +1,144 @@
+package api
+
+import (
+	"encoding/json"
+	"time"
+)
+
+// A Name identifies a memory. Inside a Batch it has no Owner.
+type Name struct {
+	Owner     string   `json:"owner,omitzero"`
+	Namespace []string `json:"namespace"`
+	Key       string   `json:"key"`
+}
+
+// A Lifetime has exactly one field set. One with none passes here, since it is
+// the storage node that refuses it.
+type Lifetime struct {
+	TTLSeconds      *float64   `json:"ttl_seconds,omitzero"`
+	ExpiresAt       *time.Time `json:"expires_at,omitzero"`
+	KeepUntilErased bool       `json:"keep_until_erased,omitzero"`
+}
+
+// TTL returns TTLSeconds as a duration, or 0 if it is not set.
+func (l Lifetime) TTL() time.Duration {
+	if l.TTLSeconds == nil {
+		return 0
+	}
+	return max(time.Duration(*l.TTLSeconds*float64(time.Second)), time.Microsecond)
+}
+
+// Conditions make a write depend on what its caller has read.
+type Conditions struct {
+	IfRevision *uint64 `json:"if_revision,omitzero"` // 0: the memory must not exist
+	IfEpoch    *uint64 `json:"if_epoch,omitzero"`
+}
+
+// A Put saves a memory. It is also a line of an import or export.
+type Put struct {
+	Name
+	Value json.RawMessage `json:"value,omitzero"`
+	Lifetime
+	Index *bool `json:"index,omitzero"`
+	Conditions
+	Origin      *Origin   `json:"origin,omitzero"`
+	DerivedFrom []Name    `json:"derived_from,omitzero"`
+	Embedding   []float32 `json:"embedding,omitzero"`
+}
+
+// Unindexed reports whether the memory is to be left out of search.
+func (p *Put) Unindexed() bool { return p.Index != nil && !*p.Index }
+
+// A Touch gives a live memory a new lifetime.
+type Touch struct {
+	Name
+	Lifetime
+	Conditions
+}
+
+// A Get reads one memory.
+type Get struct {
+	Name
+	WithEmbeddings bool `json:"with_embeddings,omitzero"`
+}
+
+// A Selection is the memories that a List or Search looks at.
+type Selection struct {
+	Owner          string          `json:"owner,omitzero"`
+	Namespace      []string        `json:"namespace,omitzero"`
+	Filter         json.RawMessage `json:"filter,omitzero"`
+	Limit          *int            `json:"limit,omitzero"`
+	WithEmbeddings bool            `json:"with_embeddings,omitzero"`
+}
+
+// A List reads memories, last written first.
+type List struct {
+	Selection
+	Cursor string `json:"cursor,omitzero"`
+}
+
+// A Search reads memories, best first.
+type Search struct {
+	Selection
+	Query     string    `json:"query,omitzero"`
+	Embedding []float32 `json:"embedding,omitzero"`
+	Offset    int       `json:"offset,omitzero"`
+}
+
+// Scope is how much an Erase covers.
+type Scope string
+
+// The scopes.
+const (
+	KeyScope       Scope = "key"
+	NamespaceScope Scope = "namespace"
+	OwnerScope     Scope = "owner"
+)
+
+// An Erase makes memories unreadable for good.
+type Erase struct {
+	Owner     string   `json:"owner,omitzero"`
+	Scope     Scope    `json:"scope,omitzero"`
+	Namespace []string `json:"namespace,omitzero"`
+	Key       *string  `json:"key,omitzero"`
+}
+
+// A Batch is an atomic list of operations on one owner's memories.
+type Batch struct {
+	Owner      string      `json:"owner"`
+	Operations []Operation `json:"operations"`
+}
+
+// An Operation has exactly one field set.
+type Operation struct {
+	Get    *Get    `json:"get,omitzero"`
+	List   *List   `json:"list,omitzero"`
+	Search *Search `json:"search,omitzero"`
+	Put    *Put    `json:"put,omitzero"`
+	Touch  *Touch  `json:"touch,omitzero"`
+	Erase  *Erase  `json:"erase,omitzero"`
+}
+
+// Writes reports whether the operation changes anything.
+func (op Operation) Writes() bool { return op.Put != nil || op.Touch != nil || op.Erase != nil }
+
+// ListNamespaces reads the namespaces that hold a live memory.
+type ListNamespaces struct {
+	Owner    string   `json:"owner"`
+	Prefix   []string `json:"prefix,omitzero"`
+	Suffix   []string `json:"suffix,omitzero"`
+	MaxDepth *int     `json:"max_depth,omitzero"`
+	Limit    *int     `json:"limit,omitzero"`
+	Offset   int      `json:"offset,omitzero"`
+}
+
+// ListOwners reads the owners that have a live memory.
+type ListOwners struct {
+	Limit  *int   `json:"limit,omitzero"`
+	Cursor string `json:"cursor,omitzero"`
+}
+
+// GetReceipt asks how far an erase has come.
+type GetReceipt struct {
+	Receipt string `json:"receipt"`
+}
