@@ -7,6 +7,7 @@ package wire
 
 import (
 	"encoding/json"
+	"errors"
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -62,6 +63,10 @@ const (
 	LeaseLapsed memory.Code = "lease_lapsed" // take a new lease and try again
 	TooLate     memory.Code = "too_late"     // NotAfter has passed, and the id is not remembered
 )
+
+// ErrNotSent marks a frame that never left its sender. After any other failure
+// the frame may have arrived.
+var ErrNotSent = errors.New("not sent")
 
 // A NodeID names a storage node, and is its Raft id in every group. Zero is no node.
 type NodeID uint64

@@ -60,8 +60,8 @@ type Result struct {
 
 	// Of a write.
 	Revision  uint64
-	ExpiresAt memory.Time
-	Epoch     uint64 // the owner's, after this Op
+	ExpiresAt memory.Time // of an erase: its logged time, which goes into the receipt
+	Epoch     uint64      // the owner's, after this Op
 }
 
 // Code is the binary form.

@@ -1,0 +1,6 @@
+package host
+
+import "golang.org/x/sys/unix"
+
+// On macOS this clock runs on during sleep; CLOCK_UPTIME_RAW is the one that stops.
+const elapsedClock = unix.CLOCK_MONOTONIC_RAW

@@ -1,0 +1,69 @@
+// Package transport carries frames over TCP: calls that get one reply, many at a
+// time on one connection, and one-way sends. A frame arrives at most once.
+//
+// On the wire a frame follows a header of its length and its call number, which
+// the reply repeats. A one-way frame has call number zero.
+package transport
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	headerBytes = 4 + 8
+	oneWay      = 0
+
+	readBufferBytes = 64 << 10
+	// trustedBytes is the most that a header alone makes the reader allocate.
+	trustedBytes = 1 << 20
+)
+
+func appendFrame(buf []byte, call uint64, frame []byte) []byte {
+	buf = binary.BigEndian.AppendUint32(buf, uint32(len(frame)))
+	buf = binary.BigEndian.AppendUint64(buf, call)
+	return append(buf, frame...)
+}
+
+type frameReader struct{ *bufio.Reader }
+
+func newFrameReader(r io.Reader) frameReader {
+	return frameReader{bufio.NewReaderSize(r, readBufferBytes)}
+}
+
+// next returns the next frame, which is the caller's to keep.
+func (r frameReader) next() (call uint64, frame []byte, err error) {
+	header, err := r.Peek(headerBytes)
+	if err != nil {
+		return 0, nil, err
+	}
+	size, call := int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint64(header[4:])
+	if size > wire.MaxFrameBytes {
+		return 0, nil, fmt.Errorf("a frame claims %d bytes; the other end does not speak Lethe's protocol", size)
+	}
+	_, _ = r.Discard(headerBytes) // Peek has shown that they are there
+
+	for len(frame) < size {
+		have := len(frame)
+		more := min(size-have, max(have, trustedBytes))
+		frame = slices.Grow(frame, more)[:have+more]
+		if _, err := io.ReadFull(r, frame[have:]); err != nil {
+			return 0, nil, err
+		}
+	}
+	return call, frame, nil
+}
+
+// hasNext reports whether next would return a frame without waiting.
+func (r frameReader) hasNext() bool {
+	if r.Buffered() < headerBytes {
+		return false
+	}
+	header, _ := r.Peek(headerBytes)
+	return r.Buffered()-headerBytes >= int(binary.BigEndian.Uint32(header))
+}

@@ -1,0 +1,114 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"runtime"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// maxQueuedBytes bounds what waits for one connection, beside the write under way.
+	maxQueuedBytes = 2 * wire.MaxFrameBytes
+	// keptBufferBytes is the largest buffer that is kept for the next write.
+	keptBufferBytes = 1 << 20
+)
+
+var (
+	errQueueFull = errors.New("the connection's queue is full")
+	errTooLarge  = errors.New("the frame is too large")
+)
+
+// An outbox gathers the frames bound for one connection, so that one system call
+// writes all that arrived since the last.
+type outbox struct {
+	kick chan struct{} // tells the writer that there is something to flush
+
+	mu       sync.Mutex
+	queued   []byte
+	lastCall uint64 // the highest call number ever queued
+	written  uint64 // the highest handed to the socket; no call above it has left
+	closed   bool
+
+	flushing sync.Mutex // held across a write; guards spare
+	spare    []byte
+}
+
+func newOutbox() *outbox { return &outbox{kick: make(chan struct{}, 1)} }
+
+// add queues a copy of the frame. It never blocks.
+func (o *outbox) add(call uint64, frame []byte) error {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	switch {
+	case o.closed:
+		return net.ErrClosed
+	case len(frame) > wire.MaxFrameBytes:
+		return errTooLarge
+	case len(o.queued)+len(frame) > maxQueuedBytes:
+		return errQueueFull
+	}
+	o.queued = appendFrame(o.queued, call, frame)
+	o.lastCall = max(o.lastCall, call)
+	return nil
+}
+
+func (o *outbox) size() int {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.queued)
+}
+
+// flushSoon has the writer flush.
+func (o *outbox) flushSoon() {
+	select {
+	case o.kick <- struct{}{}:
+	default:
+	}
+}
+
+// flush writes what is queued, and blocks until the socket has taken it.
+func (o *outbox) flush(conn net.Conn) error {
+	o.flushing.Lock()
+	defer o.flushing.Unlock()
+
+	o.mu.Lock()
+	batch := o.queued
+	if len(batch) == 0 {
+		o.mu.Unlock()
+		return nil
+	}
+	o.queued, o.spare, o.written = o.spare, nil, o.lastCall
+	o.mu.Unlock()
+
+	_, err := conn.Write(batch)
+	if cap(batch) <= keptBufferBytes {
+		o.spare = batch[:0]
+	}
+	return err
+}
+
+// write is the connection's writer. It returns when a write fails or done is closed.
+func (o *outbox) write(conn net.Conn, done <-chan struct{}) error {
+	for {
+		select {
+		case <-done:
+			return nil
+		case <-o.kick:
+		}
+		runtime.Gosched() // senders that are about to run share this write
+		if err := o.flush(conn); err != nil {
+			return err
+		}
+	}
+}
+
+// close drops what is queued, and returns the highest call number that may have left.
+func (o *outbox) close() (written uint64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.closed, o.queued = true, nil
+	return o.written
+}

@@ -1,0 +1,88 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// idlePeriod is how long a connection lasts unused, and how long a call waits for
+// its reply. Each may take up to twice that to be noticed.
+const idlePeriod = time.Minute
+
+// A Pool is the calling side. It keeps one connection to each address, dialled
+// at first use and closed when idle. No method but Close blocks.
+type Pool struct {
+	idlePeriod time.Duration
+	ctx        context.Context
+	cancel     context.CancelFunc
+	running    sync.WaitGroup
+
+	mu    sync.RWMutex
+	conns map[string]*conn // nil once closed
+}
+
+// NewPool returns a Pool with no connections.
+func NewPool() *Pool {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, conns: map[string]*conn{}}
+}
+
+// Call sends a copy of the frame, and calls done once with the reply or an error.
+// If the error is wire.ErrNotSent the frame never left; otherwise it may have
+// arrived. done may run before Call returns, and must not block.
+func (p *Pool) Call(address string, frame []byte, done func(reply []byte, err error)) {
+	if err := p.send(address, frame, done); err != nil {
+		done(nil, notSent(err))
+	}
+}
+
+// Send sends a copy of a frame that gets no reply. It drops the frame if the
+// address cannot be reached or too much is queued for it.
+func (p *Pool) Send(address string, frame []byte) { _ = p.send(address, frame, nil) }
+
+func (p *Pool) send(address string, frame []byte, done func([]byte, error)) error {
+	p.mu.RLock()
+	c := p.conns[address]
+	p.mu.RUnlock()
+	if c == nil {
+		if c = p.open(address); c == nil {
+			return net.ErrClosed
+		}
+	}
+	return c.send(frame, done)
+}
+
+func (p *Pool) open(address string) *conn {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if c := p.conns[address]; c != nil || p.conns == nil {
+		return c
+	}
+	c := newConn()
+	p.conns[address] = c
+	p.running.Go(func() {
+		err := c.run(p.ctx, address, p.idlePeriod)
+		// Forget it first, so that a caller who tries again gets a new one.
+		p.mu.Lock()
+		delete(p.conns, address)
+		p.mu.Unlock()
+		c.fail(err)
+	})
+	return c
+}
+
+// Close closes the connections and fails the calls under way.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.conns = nil
+	p.mu.Unlock()
+	p.cancel()
+	p.running.Wait()
+}
+
+func notSent(cause error) error { return fmt.Errorf("%w: %w", wire.ErrNotSent, cause) }

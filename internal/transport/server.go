@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// flushBytes of replies are written at once, even if more calls are waiting.
+	flushBytes = 128 << 10
+	// farewell is how long a connection that ends has to write its last replies.
+	farewell = time.Second
+	// acceptPause follows a failed accept, as when file descriptors have run out.
+	acceptPause = 50 * time.Millisecond
+)
+
+// A Handler takes a frame, which is its to keep. It may call reply once, then or
+// later and from any goroutine; reply copies its argument and never blocks.
+//
+// It runs on the goroutine that reads the connection, so it sees that
+// connection's frames in order, and holds them up for as long as it takes.
+type Handler func(frame []byte, reply func(frame []byte))
+
+// A Server is the answering side.
+type Server struct {
+	listener net.Listener
+	handle   Handler
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+}
+
+// Serve answers the listener's connections in the background until Close.
+func Serve(listener net.Listener, handle Handler) *Server {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Server{listener: listener, handle: handle, cancel: cancel}
+	s.running.Go(func() { s.accept(ctx) })
+	return s
+}
+
+// Close closes the listener, writes the replies already given, closes the
+// connections and waits until no handler runs.
+func (s *Server) Close() {
+	s.cancel()
+	_ = s.listener.Close()
+	s.running.Wait()
+}
+
+func (s *Server) accept(ctx context.Context) {
+	for ctx.Err() == nil {
+		switch socket, err := s.listener.Accept(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(acceptPause)
+		default:
+			s.running.Go(func() { s.serve(ctx, socket) })
+		}
+	}
+}
+
+func (s *Server) serve(ctx context.Context, socket net.Conn) {
+	ctx, hangUp := context.WithCancel(ctx)
+	a := &answerer{socket: socket, out: newOutbox(), hangUp: hangUp}
+	s.running.Go(func() {
+		defer hangUp()
+		_ = a.out.write(socket, ctx.Done())
+	})
+	context.AfterFunc(ctx, func() {
+		_ = socket.SetReadDeadline(time.Now())
+		_ = socket.SetWriteDeadline(time.Now().Add(farewell))
+	})
+
+	a.read(s.handle)
+	hangUp()
+	_ = a.out.flush(socket)
+	a.out.close()
+	_ = socket.Close()
+}
+
+// An answerer is one incoming connection.
+type answerer struct {
+	socket net.Conn
+	out    *outbox
+	hangUp func()
+	// corked is set while the reader handles a burst of calls. It flushes their
+	// replies itself, in one write and without waking the writer.
+	corked atomic.Bool
+}
+
+func (a *answerer) read(handle Handler) {
+	frames := newFrameReader(a.socket)
+	for {
+		call, frame, err := frames.next()
+		if err != nil {
+			return
+		}
+		a.corked.Store(true)
+		if call == oneWay {
+			handle(frame, func([]byte) {})
+		} else {
+			handle(frame, func(reply []byte) { a.reply(call, reply) })
+		}
+		if frames.hasNext() && a.out.size() < flushBytes {
+			continue
+		}
+		// Blocking here is what slows a caller that does not read its replies.
+		if a.corked.Store(false); a.out.flush(a.socket) != nil {
+			return
+		}
+	}
+}
+
+func (a *answerer) reply(call uint64, frame []byte) {
+	if a.out.add(call, frame) != nil {
+		a.hangUp() // the only way left to tell the caller that no reply will come
+	} else if !a.corked.Load() {
+		a.out.flushSoon()
+	}
+}

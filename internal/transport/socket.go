@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"context"
+	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	dialTimeout = 2 * time.Second
+	// deadAfter is how long sent bytes may go unacknowledged. Without it TCP backs
+	// off for minutes, and a partition would outlast its cause by as long.
+	deadAfter = 4 * time.Second
+)
+
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 10 * time.Second, Interval: 2 * time.Second, Count: 3}
+
+// Listen opens a listener for Serve.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	config := net.ListenConfig{KeepAliveConfig: keepAlive}
+	return config.Listen(ctx, "tcp", address)
+}
+
+func dial(ctx context.Context, address string) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitRetransmission}
+	return dialer.DialContext(ctx, "tcp", address)
+}
+
+func limitRetransmission(_, _ string, socket syscall.RawConn) error {
+	return socket.Control(func(fd uintptr) {
+		// A kernel without the option costs time after a partition, and nothing else.
+		_ = syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, deadAfterOption, int(deadAfter/deadAfterUnit))
+	})
+}
