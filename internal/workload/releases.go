@@ -1,0 +1,208 @@
+package workload
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Releases is the re-keys so far, as a process knows of them. The zero value is
+// a fleet that has had none. It travels as JSON, and a stale copy does no harm.
+type Releases struct {
+	Rekeys []Rekey `json:"rekeys"`
+}
+
+// A Rekey swaps one set of prefixes for another in every name that has them.
+type Rekey struct {
+	Name    string              `json:"name"`
+	Version memory.Version      `json:"version"`
+	State   wire.MigrationState `json:"state"` // empty until it has been started
+	Shelf   int                 `json:"shelf"` // the one that it moves, or -1 for whole owners
+	From    Layout              `json:"from"`
+	To      Layout              `json:"to"`
+}
+
+// A Layout is how the names on a shelf begin, and how its values' fields end.
+type Layout struct {
+	Owner     string           `json:"owner"`
+	Namespace memory.Namespace `json:"namespace"`
+	Key       string           `json:"key"`
+	Fields    string           `json:"fields"`
+}
+
+// A Form is a kind of re-key.
+type Form int
+
+// The forms. Those that move rows rename the values' fields half of the time.
+const (
+	Keys       Form = iota // a new prefix for keys
+	Namespaces             // a new namespace: beside the old, elsewhere, or inside it
+	Everything             // namespace, keys and fields at once
+	SomeOwners             // a new namespace, for the owners that a pattern selects
+	Reclaim                // into a retired namespace, this shelf's or another's
+	Owners                 // a new prefix for whole owners
+	forms
+)
+
+// DrawRekey appends a re-key of one of the given forms, or of any, and returns
+// the migration to start. The one before it must have ended. Whether it is
+// committed or rolled back is up to the caller, who tells Observe.
+//
+// A late write by a reclaimed name can make a later migration collide, so the
+// caller must be ready for it to be refused.
+func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, among ...Form) wire.Migration {
+	form := Form(rng.IntN(int(forms)))
+	if len(among) > 0 {
+		form = among[rng.IntN(len(among))]
+	}
+	fresh := fmt.Sprintf("r%d", len(r.Rekeys)+1)
+	k := Rekey{Name: "rekey-" + fresh, Version: version, Shelf: rng.IntN(len(w.shelves))}
+	k.From = w.layout(r, k.Shelf)
+	k.To = k.From
+	if form == Everything || rng.IntN(2) == 0 {
+		k.To.Fields = "_" + fresh
+	}
+	vacant := w.vacant(r)
+	switch {
+	case form == Owners:
+		k.Shelf, k.From, k.To = -1, Layout{Owner: r.ownerPrefix()}, Layout{Owner: fresh + ":"}
+	case form == Keys || k.From.Namespace.IsRoot():
+		k.To.Key = fresh + ":"
+	case form == Reclaim && len(vacant) > 0:
+		claimed := vacant[rng.IntN(len(vacant))]
+		k.To.Namespace, k.To.Key = claimed.Namespace, claimed.Key
+	default:
+		labels := k.From.Namespace.Labels()
+		k.To.Namespace = memory.NewNamespace([][]string{
+			append(slices.Clone(labels[:len(labels)-1]), fresh),
+			{fresh, labels[len(labels)-1]},
+			append(slices.Clone(labels), fresh),
+		}[rng.IntN(3)]...)
+		if form == Everything {
+			k.To.Key = fresh + ":"
+		}
+		if owner := []rune(w.record(rng.IntN(w.HotOwners), 0).Owner); form == SomeOwners && len(owner) > 1 {
+			k.From.Owner = r.ownerPrefix() + string(owner[0])
+			k.To.Owner = k.From.Owner
+		}
+	}
+	r.Rekeys = append(r.Rekeys, k)
+	return k.migration()
+}
+
+// Observe notes the state that an admin reply gave.
+func (r *Releases) Observe(status *wire.MigrationStatus) {
+	for i := range r.Rekeys {
+		if status != nil && !status.DryRun && r.Rekeys[i].Name == status.Name {
+			r.Rekeys[i].State = status.State
+		}
+	}
+}
+
+// DrawPolicy returns a policy on a shelf or its parent. Most caps are short
+// enough to hide records; the others loosen a policy that was set before.
+func (w *World) DrawPolicy(r *Releases, rng *rand.Rand, version memory.Version) wire.Policy {
+	ns := w.layout(r, rng.IntN(len(w.shelves))).Namespace
+	if rng.IntN(4) == 0 {
+		ns = parent(ns)
+	}
+	seconds := 1 + rng.Int64N(max(int64(w.ShortLife/time.Second), 1))
+	if rng.IntN(4) == 0 {
+		seconds = 3600
+	}
+	return wire.Policy{Namespace: ns, MaxTTLSeconds: seconds, Version: version}
+}
+
+// layout returns a shelf's layout after the committed re-keys.
+func (w *World) layout(r *Releases, shelf int) Layout {
+	layout := Layout{Namespace: w.shelves[shelf]}
+	for _, k := range r.Rekeys {
+		if k.Shelf == shelf && k.State == wire.Committed {
+			layout = k.To
+		}
+	}
+	layout.Owner = ""
+	return layout
+}
+
+func (r *Releases) ownerPrefix() (prefix string) {
+	for _, k := range r.Rekeys {
+		if k.Shelf < 0 && k.State == wire.Committed {
+			prefix = k.To.Owner
+		}
+	}
+	return prefix
+}
+
+// vacant returns the retired layouts whose namespace no record is near.
+func (w *World) vacant(r *Releases) (retired []Layout) {
+	var inUse []memory.Namespace
+	for shelf := range w.shelves {
+		inUse = append(inUse, w.layout(r, shelf).Namespace)
+	}
+	for _, k := range r.Rekeys {
+		switch {
+		case k.Shelf < 0:
+		case k.State == wire.RolledBack:
+			retired = append(retired, k.To)
+		case k.State == wire.Committed && k.From.Owner != "":
+			inUse = append(inUse, k.From.Namespace) // by the owners that were not selected
+		case k.State == wire.Committed:
+			retired = append(retired, k.From)
+		}
+	}
+	return slices.DeleteFunc(retired, func(l Layout) bool {
+		return slices.ContainsFunc(inUse, func(ns memory.Namespace) bool { return ns.Covers(l.Namespace) || l.Namespace.Covers(ns) })
+	})
+}
+
+func (k *Rekey) migration() wire.Migration {
+	m := wire.Migration{Name: k.Name, Version: k.Version}
+	if k.From.Owner != k.To.Owner {
+		m.From.Owner, m.To.Owner = new(literal(k.From.Owner)+"{owner}"), new(literal(k.To.Owner)+"{owner}")
+		return m
+	}
+	if k.From.Owner != "" {
+		m.From.Owner = new(literal(k.From.Owner) + "{owner}")
+	}
+	if !k.From.Namespace.IsRoot() {
+		m.From.Namespace = literals(k.From.Namespace)
+	}
+	if k.From.Namespace != k.To.Namespace {
+		m.To.Namespace = literals(k.To.Namespace)
+	}
+	if k.From.Key != k.To.Key {
+		m.From.Key, m.To.Key = new(k.From.Key+"{id}"), new(k.To.Key+"{id}")
+	}
+	if k.From.Fields != k.To.Fields {
+		m.Fields = map[string]string{
+			textField + k.From.Fields: textField + k.To.Fields,
+			rankField + k.From.Fields: rankField + k.To.Fields,
+		}
+	}
+	return m
+}
+
+var literal = strings.NewReplacer("{", "{{", "}", "}}").Replace
+
+func literals(ns memory.Namespace) *[]string {
+	labels := ns.Labels()
+	for i := range labels {
+		labels[i] = literal(labels[i])
+	}
+	return &labels
+}
+
+// parent returns the namespace above, or ns itself if that is the root.
+func parent(ns memory.Namespace) memory.Namespace {
+	labels := ns.Labels()
+	if len(labels) < 2 {
+		return ns
+	}
+	return memory.NewNamespace(labels[:len(labels)-1]...)
+}
