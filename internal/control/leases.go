@@ -1,0 +1,98 @@
+package control
+
+import (
+	"github.com/lanternway/lethe/internal/lease"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func (m *Machine) grant(req *wire.LeaseRequest) wire.Reply {
+	if l := m.leases.Granted(req); l != nil {
+		return m.renew(l, req)
+	}
+	if err := m.admit(req.Versions); err != nil {
+		return refuse(err)
+	}
+	l, err := m.leases.Grant(req)
+	if err != nil {
+		return refuse(err)
+	}
+	m.save(key(clockKey), m.leases.Clock)
+	m.save(numberKey(leaseKey, l.ID), l)
+	return m.granted(l)
+}
+
+// admit refuses versions to which a floor or a rollback has closed the door.
+func (m *Machine) admit(v memory.Versions) *memory.Error {
+	for _, fleet := range memory.Fleets {
+		f, version := m.floors.Of(fleet), *v.Of(fleet)
+		switch {
+		case version < f.Version:
+			return memory.Errorf(memory.BelowFloor, "%s version %d is below the floor of %d; upgrade this process", fleet, version, f.Version)
+		case f.Shuts(v):
+			return memory.Errorf(memory.BelowFloor,
+				"%s version %d gets no new lease while the floor is being raised to %d; upgrade this process, or withdraw the raise", fleet, version, f.Target())
+		}
+	}
+	if g := m.latest(); g.evicts(v) {
+		return memory.Errorf(memory.Conflict,
+			"app version %d is evicted while migration %q is rolled back; run a version below %d, or wait for the rollback", v.App, g.Order.Name, g.Order.Version)
+	}
+	return nil
+}
+
+func (m *Machine) renew(l *lease.Lease, req *wire.LeaseRequest) wire.Reply {
+	if l == nil {
+		return refuse(memory.Errorf(wire.LeaseLapsed, "lease %d has ended; take a new one", req.ID))
+	}
+	if !m.evicts(l.Versions) {
+		m.leases.Renew(l, req.Callers)
+		m.save(numberKey(leaseKey, l.ID), l)
+	}
+	return m.granted(l)
+}
+
+func (m *Machine) granted(l *lease.Lease) wire.Reply {
+	return wire.Reply{Lease: &wire.Grant{Token: l.Token, Ticks: m.leases.Period}}
+}
+
+func (m *Machine) evicts(v memory.Versions) bool {
+	return m.floors.App.Evicts(v) || m.floors.Store.Evicts(v) || m.latest().evicts(v)
+}
+
+func (m *Machine) release(id wire.LeaseID) wire.Reply {
+	if l := m.leases.Get(id); l != nil {
+		m.leases.End(l)
+		m.ended(l, wire.Released)
+	}
+	return wire.Reply{}
+}
+
+func (m *Machine) tick() {
+	for _, l := range m.leases.Tick() {
+		if m.evicts(l.Versions) {
+			m.ended(l, wire.Evicted)
+		} else {
+			m.ended(l, wire.Lapsed)
+		}
+	}
+	m.save(key(clockKey), m.leases.Clock)
+}
+
+func (m *Machine) ended(l *lease.Lease, how wire.Ending) {
+	m.batch.Delete(numberKey(leaseKey, l.ID))
+	for _, fleet := range memory.Fleets {
+		if end := m.floors.Of(fleet).Drain(l, how, m.leases.Now); end != nil {
+			m.save(fleetKey(endKey, fleet).Uint64(uint64(l.ID)), end)
+		}
+	}
+}
+
+// holders describes the live leases whose versions match.
+func (m *Machine) holders(match func(memory.Versions) bool) []wire.Holder {
+	holders := []wire.Holder{}
+	for _, l := range m.leases.Where(match) {
+		holders = append(holders, m.leases.Holder(l, m.evicts(l.Versions)))
+	}
+	return holders
+}

@@ -1,0 +1,193 @@
+// Package control is the control group's state machine: members, the shard map,
+// leases, floors, migrations and policies.
+//
+// It gives orders and hears reports. A View tells every shard what its log
+// should hold, shards report what it does hold, and a step is done when the
+// reports that show it cover the hash space. So every step can be resumed by
+// any leader from the state alone.
+package control
+
+import (
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/lease"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Machine is one replica's state, in memory and written through to the store.
+// It is for one goroutine, but what it returns is never changed afterwards.
+type Machine struct {
+	binary memory.Version
+
+	cluster  *wire.Map // nil until founded
+	binaries map[wire.NodeID]memory.Version
+	shards   []wire.ShardReport // the latest from each of cluster.Shards; zero while silent
+	shardAt  map[wire.GroupID]int
+	view     *wire.View
+
+	leases     *lease.Table
+	floors     memory.PerFleet[floor.Floor]
+	proofs     []wire.DrainProof // oldest first
+	migrations []*migration      // oldest first; only the last can be unfinished
+	policies   policies
+
+	// Of the entry being applied. The time is for display and decides nothing.
+	batch kv.Batch
+	time  memory.Time
+}
+
+// Apply applies one log entry and returns a reply for each of its calls. After
+// an error the replica must stop, and the batch must not be committed.
+func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, error) {
+	if e.Kind != wire.CommandEntry {
+		return nil, fmt.Errorf("entry %d of the control group has the unknown kind %d; run a newer lethe binary", index, e.Kind)
+	}
+	var cmd wire.Command
+	if err := e.JSONBody(&cmd); err != nil {
+		return nil, err
+	}
+	m.batch, m.time = b, e.Time
+	defer func() { m.batch = nil }()
+
+	if cmd.Found != nil && m.cluster == nil {
+		m.found(cmd.Found)
+	}
+	replies := make([]wire.Reply, len(cmd.Calls))
+	if m.cluster == nil {
+		for i := range replies {
+			replies[i] = refuse(errUnfounded)
+		}
+		return replies, nil
+	}
+	for i := range cmd.Reports {
+		m.hear(&cmd.Reports[i])
+	}
+	m.advance()
+	for i := range cmd.Calls {
+		replies[i] = m.answer(&cmd.Calls[i])
+	}
+	if cmd.Tick {
+		m.tick()
+	}
+	m.advance()
+	m.publish()
+	return replies, m.checkBinary()
+}
+
+// Query answers a call that changes nothing.
+func (m *Machine) Query(call *wire.Call) wire.Reply {
+	switch {
+	case !call.Verb.Reads():
+		return refuse(invalid("%.64q is no verb that only reads; send it through the log", call.Verb))
+	case m.cluster == nil:
+		return refuse(errUnfounded)
+	}
+	return m.answer(call)
+}
+
+// View returns what nodes need to know, or nil until the cluster is founded.
+// It is the same pointer until that changes.
+func (m *Machine) View() *wire.View { return m.view }
+
+// Tick returns lease time.
+func (m *Machine) Tick() wire.Tick { return m.leases.Now }
+
+func (m *Machine) answer(call *wire.Call) wire.Reply {
+	if err := check(call); err != nil {
+		return refuse(err)
+	}
+	switch call.Verb {
+	case wire.GrantLease:
+		return m.grant(call.Lease)
+	case wire.RenewLease:
+		return m.renew(m.leases.Get(call.Lease.ID), call.Lease)
+	case wire.ReleaseLease:
+		return m.release(call.Lease.ID)
+	case wire.GetStatus:
+		return wire.Reply{Status: m.status()}
+	case wire.RaiseFloor:
+		return m.raise(m.floors.Of(call.Fleet), call.Version, call.Evict)
+	case wire.WithdrawRaise:
+		return m.withdraw(m.floors.Of(call.Fleet))
+	case wire.GetFloor:
+		return wire.Reply{Floor: m.floorStatus(m.floors.Of(call.Fleet))}
+	case wire.ListProofs:
+		return m.listProofs(call.Fleet, call.Version)
+	case wire.StartMigration:
+		return m.start(call)
+	case wire.GetMigration:
+		return m.onMigration(call, nil)
+	case wire.PaceMigration:
+		return m.onMigration(call, m.pace)
+	case wire.CommitMigration:
+		return m.onMigration(call, m.commit)
+	case wire.RollBackMigration:
+		return m.onMigration(call, m.rollBack)
+	case wire.SetPolicy:
+		return m.setPolicy(*call.Policy)
+	case wire.DeletePolicy:
+		return m.deletePolicy(call.Policy.Namespace)
+	}
+	return refuse(invalid("there is no verb %.64q; the caller may be newer than the storage nodes", call.Verb))
+}
+
+// advance takes every step that the state allows. A rollback that ends frees a
+// fence, and a floor that rises frees a commit and policies.
+func (m *Machine) advance() {
+	m.advanceMigration()
+	for _, fleet := range memory.Fleets {
+		m.advanceFloor(m.floors.Of(fleet))
+	}
+	m.advanceMigration()
+	m.advancePolicies()
+}
+
+// publish makes a new View if the map or the orders have changed.
+func (m *Machine) publish() {
+	next := m.draftView()
+	if old := m.view; old != nil {
+		if old.Map == next.Map && sameOrders(&old.Orders, &next.Orders) {
+			return
+		}
+		next.Version = old.Version
+	}
+	next.Version++
+	m.view = next
+	m.save(key(viewKey), next.Version)
+}
+
+func (m *Machine) draftView() *wire.View {
+	view := &wire.View{Map: m.cluster, Orders: wire.Orders{
+		Fences:   memory.Versions{App: m.floors.App.Fence(), Store: m.floors.Store.Fence()},
+		Policies: m.policies.Ordered,
+	}}
+	if g := m.latest(); g != nil {
+		view.Orders.Migration = new(g.Order)
+	}
+	return view
+}
+
+func sameOrders(a, b *wire.Orders) bool {
+	if a.Fences != b.Fences || a.Policies.Revision != b.Policies.Revision {
+		return false
+	}
+	x, y := a.Migration, b.Migration
+	if x == nil || y == nil {
+		return x == y
+	}
+	return x.Step == y.Step && x.Paused == y.Paused && x.RowsPerSecond == y.RowsPerSecond
+}
+
+func (m *Machine) checkBinary() error {
+	if fence := m.floors.Store.Fence(); m.binary < fence {
+		return fmt.Errorf("this lethe binary has store version %d, below the cluster's store floor of %d; run a newer binary", m.binary, fence)
+	}
+	return nil
+}
+
+func refuse(err *memory.Error) wire.Reply { return wire.Reply{Err: err} }
+
+var errUnfounded = memory.Errorf(memory.Unavailable, "the cluster is not founded yet; start all its founding nodes and try again")

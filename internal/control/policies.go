@@ -1,0 +1,96 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A policy waits for its floor, then is ordered, then is logged by every shard.
+// Each list has at most one entry for a namespace.
+type policies struct {
+	Waiting []wire.Policy `json:"waiting"`
+	Ordered wire.Policies `json:"ordered"` // shared with Views, so never changed in place
+	// Unlogged is the ordered changes that some shard has yet to report.
+	Unlogged []policyChange `json:"unlogged"`
+}
+
+type policyChange struct {
+	Namespace memory.Namespace `json:"namespace"`
+	Revision  uint64           `json:"revision"`
+}
+
+func (c policyChange) logged(s *wire.ShardReport) bool { return s.Policies >= c.Revision }
+
+func in(ns memory.Namespace) func(wire.Policy) bool {
+	return func(p wire.Policy) bool { return p.Namespace == ns }
+}
+
+func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
+	ps := &m.policies
+	known := slices.ContainsFunc(ps.Waiting, in(p.Namespace)) || slices.ContainsFunc(ps.Ordered.Active, in(p.Namespace))
+	if !known && len(ps.Waiting)+len(ps.Ordered.Active) >= maxPolicies {
+		return refuse(memory.Errorf(memory.TooLarge, "there are %d policies, which is the limit; delete one, or cover several namespaces by their parent", maxPolicies))
+	}
+	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(p.Namespace))
+	if !slices.Contains(ps.Ordered.Active, p) {
+		ps.Waiting = append(ps.Waiting, p)
+	}
+	m.save(key(policiesKey), ps)
+	m.advancePolicies()
+	return wire.Reply{Policy: m.policyStatus(p, wire.PolicyActive)}
+}
+
+func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
+	ps := &m.policies
+	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(ns))
+	if slices.ContainsFunc(ps.Ordered.Active, in(ns)) {
+		ps.order(ns)
+	}
+	m.save(key(policiesKey), ps)
+	return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: ns}, wire.PolicyDeleted)}
+}
+
+// order replaces a namespace's policy with the given one, or with none.
+func (ps *policies) order(ns memory.Namespace, replacement ...wire.Policy) {
+	others := slices.DeleteFunc(slices.Clone(ps.Ordered.Active), in(ns))
+	ps.Ordered = wire.Policies{Revision: ps.Ordered.Revision + 1, Active: append(others, replacement...)}
+	ps.Unlogged = slices.DeleteFunc(ps.Unlogged, func(c policyChange) bool { return c.Namespace == ns })
+	ps.Unlogged = append(ps.Unlogged, policyChange{ns, ps.Ordered.Revision})
+}
+
+func (m *Machine) advancePolicies() {
+	ps, changed := &m.policies, false
+	allowed := func(p wire.Policy) bool { return p.Version <= m.floors.App.Version }
+	for _, p := range ps.Waiting {
+		if allowed(p) {
+			ps.order(p.Namespace, p)
+			changed = true
+		}
+	}
+	ps.Waiting = slices.DeleteFunc(ps.Waiting, allowed)
+	for len(ps.Unlogged) > 0 && floor.Everywhere(m.shards, ps.Unlogged[0].logged) {
+		ps.Unlogged, changed = ps.Unlogged[1:], true
+	}
+	if changed {
+		m.save(key(policiesKey), ps)
+	}
+}
+
+// policyStatus reports the given state, unless the change is still on its way.
+func (m *Machine) policyStatus(p wire.Policy, state wire.PolicyState) *wire.PolicyStatus {
+	status := &wire.PolicyStatus{Policy: p, State: wire.PolicyWaiting, WaitingFor: []string{}}
+	at := slices.IndexFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace })
+	switch {
+	case p.Version > m.floors.App.Version:
+		status.WaitingFor = append(status.WaitingFor, m.waitForFloor(p.Version))
+	case at >= 0:
+		status.WaitingFor = m.waitForShards(m.policies.Unlogged[at].logged, fmt.Sprint("log the policy of ", p.Namespace))
+	default:
+		status.State = state
+	}
+	return status
+}

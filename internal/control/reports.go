@@ -1,0 +1,97 @@
+package control
+
+import (
+	"reflect"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// News returns the part of a report that would change the state, or nil. Nodes
+// report all the time; only news is logged.
+func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
+	if m.cluster == nil {
+		return nil
+	}
+	member := m.cluster.Member(report.Node)
+	if member == nil || member.Lost {
+		return nil
+	}
+	news := &wire.NodeReport{Node: report.Node, Address: report.Address, StoreVersion: report.StoreVersion}
+	for _, id := range report.Lost {
+		if lost := m.cluster.Member(id); lost != nil && !lost.Lost {
+			news.Lost = append(news.Lost, id)
+		}
+	}
+	for _, shard := range report.Leads {
+		if at, known := m.shardAt[shard.Shard]; known && differs(m.shards[at], merge(m.shards[at], shard)) {
+			news.Leads = append(news.Leads, shard)
+		}
+	}
+	if news.Lost == nil && news.Leads == nil && !m.moved(report) && !m.upgraded(report) {
+		return nil
+	}
+	return news
+}
+
+func (m *Machine) moved(r *wire.NodeReport) bool {
+	return r.Address != "" && r.Address != m.cluster.Member(r.Node).Address
+}
+
+func (m *Machine) upgraded(r *wire.NodeReport) bool {
+	return r.StoreVersion != 0 && r.StoreVersion != m.binaries[r.Node]
+}
+
+// hear takes in a report. A stale address or store version is put right by the
+// node's next one.
+func (m *Machine) hear(report *wire.NodeReport) {
+	news := m.News(report)
+	if news == nil {
+		return
+	}
+	if m.upgraded(news) {
+		m.binaries[news.Node] = news.StoreVersion
+		m.save(key(binariesKey), m.binaries)
+	}
+	if m.moved(news) {
+		m.changeMember(news.Node, func(member *wire.Member) { member.Address = news.Address })
+	}
+	for _, id := range news.Lost {
+		m.changeMember(id, func(member *wire.Member) { member.Lost = true })
+	}
+	for _, shard := range news.Leads {
+		known := &m.shards[m.shardAt[shard.Shard]]
+		*known = merge(*known, shard)
+		m.save(numberKey(shardKey, shard.Shard), known)
+	}
+}
+
+func (m *Machine) changeMember(id wire.NodeID, edit func(*wire.Member)) {
+	m.changeMap(func(next *wire.Map) {
+		member := next.Member(id)
+		edit(member)
+		member.Changed = next.Version
+	})
+}
+
+// merge joins two reports of one shard, whichever was sent first. Fences and
+// policies do not go by the index, since a leader holds them back for a while:
+// a new leader may know less of them at a later index than the old one did.
+func merge(known, heard wire.ShardReport) wire.ShardReport {
+	if heard.Index > known.Index {
+		known, heard = heard, known
+	}
+	for _, fleet := range memory.Fleets {
+		if fence := *heard.Fences.Of(fleet); fence.Version > known.Fences.Of(fleet).Version {
+			*known.Fences.Of(fleet) = fence
+		}
+	}
+	known.Policies = max(known.Policies, heard.Policies)
+	return known
+}
+
+// differs reports whether a merged report says more than a higher index.
+func differs(known, merged wire.ShardReport) bool {
+	known.Index = merged.Index
+	return merged.Index != 0 && !reflect.DeepEqual(known, merged)
+}

@@ -1,0 +1,135 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// maxLines is how many leases or shards a waiting_for list names one by one.
+const maxLines = 10
+
+func (m *Machine) status() *wire.Status {
+	s := &wire.Status{
+		Floors:     memory.Versions{App: m.floors.App.Version, Store: m.floors.Store.Version},
+		Raises:     []wire.FloorStatus{},
+		Leases:     m.holders(func(memory.Versions) bool { return true }),
+		Migrations: []wire.MigrationStatus{},
+		Policies:   []wire.PolicyStatus{},
+	}
+	for _, fleet := range memory.Fleets {
+		if f := m.floors.Of(fleet); f.Raise != nil {
+			s.Raises = append(s.Raises, *m.floorStatus(f))
+		}
+	}
+	for _, member := range m.cluster.Members {
+		s.Nodes = append(s.Nodes, wire.NodeStatus{
+			ID: member.ID, Address: member.Address, Zone: member.Zone, StoreVersion: m.binaries[member.ID],
+			Lost: member.Lost, Control: slices.Contains(m.cluster.Control, member.ID),
+		})
+	}
+	for i, shard := range m.cluster.Shards {
+		fences := m.shards[i].Fences
+		s.Shards = append(s.Shards, wire.ShardStatus{
+			ID: shard.ID, Range: shard.Range, Replicas: shard.Replicas,
+			Fences: memory.Versions{App: fences.App.Version, Store: fences.Store.Version},
+		})
+	}
+	for _, g := range m.migrations {
+		s.Migrations = append(s.Migrations, *m.migrationStatus(g))
+	}
+	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
+		s.Policies = append(s.Policies, *m.policyStatus(p, wire.PolicyActive))
+	}
+	return s
+}
+
+func (m *Machine) migrationStatus(g *migration) *wire.MigrationStatus {
+	status := &wire.MigrationStatus{
+		Migration: g.Order.Migration, State: m.state(g), DryRun: g.Order.DryRun, StartedAt: g.StartedAt,
+		Paused: g.Order.Paused, RowsPerSecond: cmp.Or(g.Order.RowsPerSecond, wire.DefaultRowsPerSecond),
+		Counts: m.counts(g), WaitingFor: []string{}, Refusal: g.refusal(), Collision: g.Collision, Report: g.Report,
+	}
+	if g.Gap != nil {
+		status.Gap = new(g.Gap.Gap)
+	}
+	if !g.Finished {
+		status.WaitingFor = append(status.WaitingFor, m.migrationWaits(g)...)
+	}
+	return status
+}
+
+// chores says what each phase asks of a shard.
+var chores = map[wire.Phase]string{
+	wire.Check:   "look for collisions",
+	wire.Abandon: "drop the migration",
+	wire.Move:    "move its rows",
+	wire.Commit:  "retire the old names",
+	wire.Audit:   "show its erase evidence",
+	wire.Restore: "restore its rows",
+}
+
+func (m *Machine) migrationWaits(g *migration) (lines []string) {
+	if g.awaitsLeases() {
+		lines = waitForLeases(m.holders(g.usesNewNames), memory.AppFleet, "stop or downgrade it, or roll back with evict")
+		if !g.Active {
+			lines = append(lines, m.waitForShards(g.began, "log the migration")...)
+		}
+		return lines
+	}
+	if g.Goal == wire.Committed && m.floors.App.Version < g.Order.Version {
+		lines = append(lines, m.waitForFloor(g.Order.Version))
+	}
+	if g.Order.Paused {
+		return append(lines, "the migration to be resumed; it is paused")
+	}
+	return append(lines, m.waitForShards(g.done, chores[g.Order.Phase])...)
+}
+
+func (m *Machine) waitForFloor(version memory.Version) string {
+	line := fmt.Sprintf("the app floor to rise from %d to %d; ", m.floors.App.Version, version)
+	if m.floors.App.Target() >= version {
+		return line + "the raise is under way, and the floor's status shows what holds it up"
+	}
+	return line + "raise it once every process runs that version"
+}
+
+func waitForLeases(holders []wire.Holder, fleet memory.Fleet, advice string) []string {
+	return firstLines(holders, "leases", func(h wire.Holder) string {
+		who := fmt.Sprintf("lease %d of %q at %s version %d", h.Lease, h.Process, fleet, *h.Versions.Of(fleet))
+		if len(h.Callers) > 0 {
+			who += ", used by " + strings.Join(h.Callers, ", ")
+		}
+		if h.IsEvicted {
+			return fmt.Sprintf("%s: evicted; wait %.2f s for it to lapse", who, h.LapsesIn)
+		}
+		return fmt.Sprintf("%s: lapses in %.2f s unless renewed; %s", who, h.LapsesIn, advice)
+	})
+}
+
+func (m *Machine) waitForShards(there func(*wire.ShardReport) bool, chore string) []string {
+	var behind []wire.Shard
+	for i := range m.shards {
+		if !there(&m.shards[i]) {
+			behind = append(behind, m.cluster.Shards[i])
+		}
+	}
+	return firstLines(behind, "shards", func(s wire.Shard) string {
+		return fmt.Sprintf("shard %d to %s; if it stalls, check that most of nodes %v are up", s.ID, chore, s.Replicas)
+	})
+}
+
+func firstLines[T any](all []T, plural string, line func(T) string) []string {
+	lines := []string{}
+	for _, one := range all[:min(len(all), maxLines)] {
+		lines = append(lines, line(one))
+	}
+	if len(all) > maxLines {
+		lines = append(lines, fmt.Sprintf("%d more %s", len(all)-maxLines, plural))
+	}
+	return lines
+}
