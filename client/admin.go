@@ -1,0 +1,211 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The types of the admin calls. They marshal to the JSON of the HTTP API.
+type (
+	// Status is the whole cluster as the control group sees it.
+	Status = wire.Status
+	// A Fleet is a set of processes that share a floor.
+	Fleet = memory.Fleet
+	// FloorStatus is one fleet's floor, with the holdouts of a raise under way.
+	FloorStatus = wire.FloorStatus
+	// A DrainProof shows that nothing below a floor can still act.
+	DrainProof = wire.DrainProof
+	// A Migration is a change of layout.
+	Migration = wire.Migration
+	// A Pattern describes the names on one side of a Migration.
+	Pattern = wire.Pattern
+	// MigrationStatus is a migration's state, counts and refusal.
+	MigrationStatus = wire.MigrationStatus
+	// A RowRef points to a record without naming it. See Client.Locate.
+	RowRef = wire.RowRef
+	// PolicyStatus is a lifetime policy and how far its last change has come.
+	PolicyStatus = wire.PolicyStatus
+	// A NodeID names a storage node.
+	NodeID = wire.NodeID
+	// A Member is a storage node's entry in the shard map.
+	Member = wire.Member
+	// NodeState is a node's own account of itself.
+	NodeState = wire.NodeReply
+)
+
+// The fleets.
+const (
+	AppFleet   = memory.AppFleet
+	StoreFleet = memory.StoreFleet
+)
+
+// The values of FloorStatus.State.
+const (
+	Draining = wire.Draining
+	Fencing  = wire.Fencing
+	Raised   = wire.Raised
+)
+
+// The values of MigrationStatus.State.
+const (
+	Preparing   = wire.Preparing
+	Moving      = wire.Moving
+	Moved       = wire.Moved
+	Committing  = wire.Committing
+	Committed   = wire.Committed
+	RollingBack = wire.RollingBack
+	RolledBack  = wire.RolledBack
+	Refused     = wire.Refused
+	Counted     = wire.Counted
+)
+
+// The values of PolicyStatus.State.
+const (
+	PolicyWaiting = wire.PolicyWaiting
+	PolicyActive  = wire.PolicyActive
+	PolicyDeleted = wire.PolicyDeleted
+)
+
+// Unthrottled, as a number of rows per second, lets a migration go as fast as it can.
+const Unthrottled = wire.Unthrottled
+
+// MigrationOptions say how a migration starts.
+type MigrationOptions struct {
+	DryRun        bool // only count what would move and what collides
+	RowsPerSecond int  // per node; the cluster's default if zero
+}
+
+// A Pace changes how a migration runs. A nil field stays as it is.
+type Pace struct {
+	Paused        *bool
+	RowsPerSecond *int
+}
+
+// A Policy caps the lifetime of records in a namespace, from their last write.
+type Policy struct {
+	Namespace     []string
+	MaxTTLSeconds int64
+	Version       Version // the app floor at which it switches on
+}
+
+// Status reports on the whole cluster. Like all admin calls, it takes no lease
+// and so works at any version.
+func (c *Client) Status(ctx context.Context) (*Status, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.GetStatus})
+	return reply.Status, err
+}
+
+// RaiseFloor starts to raise a fleet's floor; a repeat reports on it. With evict,
+// leases below the version are not renewed.
+func (c *Client) RaiseFloor(ctx context.Context, fleet Fleet, version Version, evict bool) (*FloorStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.RaiseFloor, Fleet: fleet, Version: version, Evict: evict})
+	return reply.Floor, err
+}
+
+// WithdrawRaise calls off a raise whose fence has not begun.
+func (c *Client) WithdrawRaise(ctx context.Context, fleet Fleet) (*FloorStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.WithdrawRaise, Fleet: fleet})
+	return reply.Floor, err
+}
+
+// Floor reports on a fleet's floor.
+func (c *Client) Floor(ctx context.Context, fleet Fleet) (*FloorStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.GetFloor, Fleet: fleet})
+	return reply.Floor, err
+}
+
+// Proofs returns the proof of every raise so far.
+func (c *Client) Proofs(ctx context.Context) ([]DrainProof, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.ListProofs})
+	return reply.Proofs, err
+}
+
+// StartMigration starts a migration; a repeat reports on it.
+func (c *Client) StartMigration(ctx context.Context, m Migration, options MigrationOptions) (*MigrationStatus, error) {
+	call := wire.Call{Verb: wire.StartMigration, Migration: &m, DryRun: options.DryRun}
+	if options.RowsPerSecond != 0 {
+		call.RowsPerSecond = &options.RowsPerSecond
+	}
+	reply, err := c.control(ctx, call)
+	return reply.Migration, err
+}
+
+// Migration reports on a migration.
+func (c *Client) Migration(ctx context.Context, name string) (*MigrationStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.GetMigration, Name: name})
+	return reply.Migration, err
+}
+
+// PaceMigration pauses, resumes or throttles a migration.
+func (c *Client) PaceMigration(ctx context.Context, name string, pace Pace) (*MigrationStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.PaceMigration, Name: name, Paused: pace.Paused, RowsPerSecond: pace.RowsPerSecond})
+	return reply.Migration, err
+}
+
+// CommitMigration starts to retire the old names; a repeat reports on it.
+func (c *Client) CommitMigration(ctx context.Context, name string) (*MigrationStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.CommitMigration, Name: name})
+	return reply.Migration, err
+}
+
+// RollBackMigration starts to restore the old names; a repeat reports on it. With
+// evict, leases at or above the migration's version are not renewed.
+func (c *Client) RollBackMigration(ctx context.Context, name string, evict bool) (*MigrationStatus, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: wire.RollBackMigration, Name: name, Evict: evict})
+	return reply.Migration, err
+}
+
+// SetPolicy sets a namespace's policy; a repeat reports on it.
+func (c *Client) SetPolicy(ctx context.Context, p Policy) (*PolicyStatus, error) {
+	policy := wire.Policy{Namespace: memory.NewNamespace(p.Namespace...), MaxTTLSeconds: p.MaxTTLSeconds, Version: p.Version}
+	return c.changePolicy(ctx, wire.SetPolicy, &policy)
+}
+
+// DeletePolicy removes a namespace's policy; a repeat reports on it. What the
+// policy has hidden stays hidden.
+func (c *Client) DeletePolicy(ctx context.Context, namespace []string) (*PolicyStatus, error) {
+	return c.changePolicy(ctx, wire.DeletePolicy, &wire.Policy{Namespace: memory.NewNamespace(namespace...)})
+}
+
+func (c *Client) changePolicy(ctx context.Context, verb wire.Verb, policy *wire.Policy) (*PolicyStatus, error) {
+	// JSON would quietly turn invalid UTF-8 into some other namespace.
+	if err := policy.Namespace.Check(); err != nil {
+		return nil, err
+	}
+	reply, err := c.control(ctx, wire.Call{Verb: verb, Policy: policy})
+	return reply.Policy, err
+}
+
+func (c *Client) control(ctx context.Context, call wire.Call) (reply wire.Reply, err error) {
+	err = c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Control(&call, &reply, wake) })
+	return reply, err
+}
+
+// Members returns the storage nodes as the Client last heard of them. Ping
+// brings that up to date.
+func (c *Client) Members() []Member { return append([]Member{}, c.link.session.Map().Members...) }
+
+// Node asks the node at an address how it is. It needs no other node.
+func (c *Client) Node(ctx context.Context, address string) (*NodeState, error) {
+	return c.link.askNode(ctx, address, wire.NodeCall{})
+}
+
+// DeclareLost tells the node at an address that another node is gone for ever,
+// and vouches for the disks that remain.
+func (c *Client) DeclareLost(ctx context.Context, address string, lost NodeID) (*NodeState, error) {
+	return c.link.askNode(ctx, address, wire.NodeCall{DeclareLost: lost})
+}
+
+// DeclareLost is Client.DeclareLost without a Client. Dial needs a node that
+// knows the time, and a cluster that has lost nodes may have none.
+func DeclareLost(ctx context.Context, address string, lost NodeID) (*NodeState, error) {
+	return askNodeAlone(ctx, address, wire.NodeCall{DeclareLost: lost})
+}
+
+// Node is Client.Node without a Client, for a cluster that Dial cannot reach.
+func Node(ctx context.Context, address string) (*NodeState, error) {
+	return askNodeAlone(ctx, address, wire.NodeCall{})
+}

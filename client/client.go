@@ -1,0 +1,99 @@
+// Package client is Lethe's Go client. It speaks the binary protocol straight to
+// the storage nodes, holds this process's lease, retries without ever applying a
+// write twice, and returns no data that an acknowledged erase has covered.
+//
+// A Client is safe for concurrent use; a process needs only one.
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+)
+
+// A Version is a protocol version: for the app fleet, the customer's release number.
+type Version = memory.Version
+
+// Options say where the cluster is and who is calling. Set Nodes or Endpoint.
+type Options struct {
+	// Nodes are the host:port addresses of some storage nodes. Any one that is
+	// up leads to the rest.
+	Nodes []string
+	// Endpoint is a gateway's URL. It is asked only for the nodes' addresses.
+	Endpoint string
+	// HTTPClient reaches Endpoint. The default is http.DefaultClient.
+	HTTPClient *http.Client
+
+	// Version is this process's app version. The default is 1.
+	Version Version
+	// Process is the name under which this process holds up a drain. The default
+	// is made of the program, host and process id.
+	Process string
+
+	// Timeout is how long a call keeps trying, unless its context ends first. The
+	// default is 10 s. A read that scans, such as a search, gets six times that.
+	Timeout time.Duration
+}
+
+// A Client is a connection to a cluster.
+type Client struct {
+	link    *link
+	version Version // zero for the process's own
+	caller  string
+}
+
+// Dial returns a Client once a node has answered.
+//
+// It takes no lease. The first call on memories does, and the Client then keeps
+// that lease until Close.
+func Dial(ctx context.Context, options Options) (*Client, error) {
+	options.Version = cmp.Or(options.Version, 1)
+	options.Process = cmp.Or(options.Process, processName())
+	link, err := newLink(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{link: link}
+	if err := c.Ping(ctx); err != nil {
+		link.close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func processName() string {
+	machine, _ := os.Hostname() // the name is only for people, and will do without it
+	return fmt.Sprintf("%s@%s:%d", filepath.Base(os.Args[0]), machine, os.Getpid())
+}
+
+// As returns a view of c that calls on behalf of another process, as a gateway
+// does. It is cheap, and shares c's connections and fate.
+//
+// The lease for that version is held, with the callers' names, until one lease
+// period after the last such call. Version zero is the Client's own.
+func (c *Client) As(version Version, caller string) *Client {
+	return &Client{link: c.link, version: version, caller: caller}
+}
+
+// Ping returns once some node has answered with the shard map.
+func (c *Client) Ping(ctx context.Context) error {
+	return c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.FetchMap(wake) })
+}
+
+// ClusterID returns a string that tells this cluster from any other. It is no secret.
+func (c *Client) ClusterID() string { return c.link.session.Map().Hasher.Text("cluster id").String() }
+
+// Close ends the calls under way and releases the leases, so that they hold up no
+// drain. If the cluster does not answer within two seconds they are left to
+// lapse, and the error is still nil. Close may be called more than once.
+func (c *Client) Close() error {
+	c.link.close()
+	return nil
+}

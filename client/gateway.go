@@ -1,0 +1,100 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+)
+
+const (
+	maxNodeListBytes = 1 << 20
+	// gatewayGap is the least time between two questions to the gateway.
+	gatewayGap = time.Second
+)
+
+// A gateway is where a Client finds the nodes: at first, and again when calls
+// fail, since a cluster may come back on other addresses.
+type gateway struct {
+	endpoint string
+	http     *http.Client
+	timeout  time.Duration
+	stale    chan struct{}
+}
+
+func newGateway(options Options) *gateway {
+	return &gateway{
+		endpoint: strings.TrimRight(options.Endpoint, "/"),
+		http:     cmp.Or(options.HTTPClient, http.DefaultClient),
+		timeout:  cmp.Or(options.Timeout, session.DefaultTimeout),
+		stale:    make(chan struct{}, 1),
+	}
+}
+
+func (g *gateway) nodes(ctx context.Context) ([]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, g.timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.endpoint+"/v1/nodes", nil)
+	if err != nil || request.URL.Host == "" {
+		return nil, memory.Errorf(ErrInvalidRequest, "endpoint %q is not a URL such as http://127.0.0.1:7400", g.endpoint)
+	}
+	nodes, err := g.ask(request)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", memory.Errorf(ErrUnavailable, "no list of nodes from %s; check that a gateway runs there", request.URL.Redacted()), err)
+	}
+	return nodes, nil
+}
+
+func (g *gateway) ask(request *http.Request) ([]string, error) {
+	response, err := g.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, errors.New(response.Status)
+	}
+	var list struct {
+		Nodes []string `json:"nodes"`
+	}
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxNodeListBytes)).Decode(&list); err != nil {
+		return nil, err
+	}
+	if len(list.Nodes) == 0 {
+		return nil, errors.New("the list is empty")
+	}
+	return list.Nodes, nil
+}
+
+func (g *gateway) askAgain() {
+	select {
+	case g.stale <- struct{}{}:
+	default:
+	}
+}
+
+// follow gives the session fresh seeds after each askAgain.
+func (g *gateway) follow(ctx context.Context, s *session.Session) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-g.stale:
+		}
+		if nodes, err := g.nodes(ctx); err == nil {
+			s.SetSeeds(nodes)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(gatewayGap):
+		}
+	}
+}

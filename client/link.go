@@ -1,0 +1,165 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/transport"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// closeTimeout is how long Close waits for the leases to be released.
+const closeTimeout = 2 * time.Second
+
+// A link runs a session on real clocks and sockets.
+type link struct {
+	session *session.Session
+	pool    *transport.Pool
+	alarm   *time.Timer
+	gateway *gateway // nil unless the nodes were found through one
+
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	closing sync.Once
+}
+
+func newLink(ctx context.Context, options Options) (*link, error) {
+	if (len(options.Nodes) == 0) == (options.Endpoint == "") {
+		return nil, memory.Errorf(ErrInvalidRequest, "set exactly one of Options.Nodes and Options.Endpoint")
+	}
+	if options.Timeout < 0 {
+		return nil, memory.Errorf(ErrInvalidRequest, "Options.Timeout must be positive")
+	}
+	l := &link{}
+	if options.Endpoint != "" {
+		var err error
+		l.gateway = newGateway(options)
+		if options.Nodes, err = l.gateway.nodes(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for _, address := range options.Nodes {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return nil, memory.Errorf(ErrInvalidRequest, "node address %q is not host:port", address)
+		}
+	}
+
+	l.pool, l.alarm = transport.NewPool(), time.NewTimer(0)
+	l.session = session.New(session.Config{
+		Seeds:    options.Nodes,
+		Process:  options.Process,
+		Versions: memory.Versions{App: options.Version, Store: memory.StoreVersion},
+		Timeout:  options.Timeout,
+	}, l)
+	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
+	l.running.Go(func() { l.tick(ctx) })
+	if l.gateway != nil {
+		l.running.Go(func() { l.gateway.follow(ctx, l.session) })
+	}
+	return l, nil
+}
+
+// These make a link a session.Host.
+
+func (l *link) Elapsed() time.Duration    { return host.Elapsed() }
+func (l *link) Random(b []byte)           { host.Random(b) }
+func (l *link) Alarm(after time.Duration) { l.alarm.Reset(after) }
+func (l *link) Send(address string, frame []byte, done func([]byte, error)) {
+	l.pool.Call(address, frame, done)
+}
+
+func (l *link) tick(ctx context.Context) {
+	for {
+		select {
+		case <-l.alarm.C:
+			l.session.Tick()
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (l *link) close() {
+	l.closing.Do(func() {
+		released := make(chan struct{})
+		l.session.Close(func() { close(released) })
+		select {
+		case <-released:
+		case <-time.After(closeTimeout):
+		}
+		l.stop()
+		l.running.Wait()
+		l.pool.Close()
+	})
+}
+
+// A waiter is what a goroutine sleeps on during a call. A wake left over from an
+// earlier call costs only a needless Poll, so waiters can be reused.
+type waiter struct {
+	woken chan struct{}
+	wake  func()
+}
+
+var waiters = sync.Pool{New: func() any {
+	woken := make(chan struct{}, 1)
+	return &waiter{woken, func() {
+		select {
+		case woken <- struct{}{}:
+		default:
+		}
+	}}
+}}
+
+// await runs a call on this goroutine until it, or the context, ends.
+func (l *link) await(ctx context.Context, start func(wake func()) *session.Call) error {
+	w := waiters.Get().(*waiter)
+	defer waiters.Put(w)
+	call := start(w.wake)
+	for ctx.Err() == nil {
+		if call.Poll() {
+			return l.outcome(call)
+		}
+		select {
+		case <-w.woken:
+		case <-ctx.Done():
+		}
+	}
+	if call.Abort(); call.Err() == nil {
+		return nil
+	}
+	return fmt.Errorf("%w (%w)", l.outcome(call), ctx.Err())
+}
+
+func (l *link) outcome(call *session.Call) error {
+	err := call.Err()
+	if err == nil {
+		return nil
+	}
+	if l.gateway != nil && (err.Code == ErrUnavailable || err.Code == ErrOutcomeUnknown) {
+		l.gateway.askAgain()
+	}
+	return new(*err) // a copy, since calls share some of their errors
+}
+
+func (l *link) askNode(ctx context.Context, address string, call wire.NodeCall) (*NodeState, error) {
+	var reply NodeState
+	if err := l.await(ctx, func(wake func()) *session.Call { return l.session.AskNode(address, &call, &reply, wake) }); err != nil {
+		return nil, err
+	}
+	return &reply, nil
+}
+
+func askNodeAlone(ctx context.Context, address string, call wire.NodeCall) (*NodeState, error) {
+	l, err := newLink(ctx, Options{Nodes: []string{address}})
+	if err != nil {
+		return nil, err
+	}
+	defer l.close()
+	return l.askNode(ctx, address, call)
+}

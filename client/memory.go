@@ -1,0 +1,206 @@
+package client
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/lanternway/lethe/internal/host"
+)
+
+// A Memory is a live record. Its strings and Value share one buffer with the
+// rest of the reply.
+type Memory struct {
+	Owner     string
+	Namespace []string // never nil
+	Key       string
+	Value     json.RawMessage // byte for byte as it was put
+	Revision  uint64
+	CreatedAt time.Time
+	UpdatedAt time.Time
+	Expiry
+	Unindexed bool      // left out of search
+	Embedding []float32 // only if the read asked for it
+	Score     float64   // only in search results
+}
+
+// An Expiry is a record's deadline as the store reports it. Exactly one field is set.
+type Expiry struct {
+	ExpiresAt   time.Time
+	UntilErased bool
+}
+
+// A Lifetime says when a record expires. Set exactly one field: the zero
+// Lifetime is refused with ErrExpiryRequired.
+type Lifetime struct {
+	TTL         time.Duration // counted from the write, on the cluster's clock
+	ExpiresAt   time.Time
+	UntilErased bool
+}
+
+// Validity says how long the results of a read may be handed on. An erase is
+// acknowledged only after every validity granted before it has run out.
+//
+// The client checks it last thing before it returns. A program that does more
+// work before it passes the data on, as a gateway does, checks Lapsed again and
+// reads again if it has.
+type Validity struct {
+	Granted time.Duration // counted from the read's send
+	until   time.Duration // on host.Elapsed
+}
+
+// Remaining returns the time left, on a clock that counts pauses. It is zero or
+// negative once the results have lapsed.
+func (v Validity) Remaining() time.Duration { return v.until - host.Elapsed() }
+
+// Lapsed reports whether the results may since have been erased.
+func (v Validity) Lapsed() bool { return v.Remaining() <= 0 }
+
+// A GetRequest reads one record.
+type GetRequest struct {
+	Owner         string
+	Namespace     []string
+	Key           string
+	WithEmbedding bool
+}
+
+// A GetResult answers a GetRequest.
+type GetResult struct {
+	Memory   *Memory // nil if there is none
+	Epoch    uint64  // the owner's; see PutRequest.IfEpoch
+	Validity Validity
+}
+
+// A ListRequest reads an owner's records, last written first.
+type ListRequest struct {
+	Owner          string
+	Namespace      []string        // covers the namespaces below it; empty is all
+	Filter         json.RawMessage // conditions on fields of the value
+	Limit          int             // 20 if zero; at most MaxLimit
+	Cursor         string          // from the previous page
+	WithEmbeddings bool
+}
+
+// A ListResult is one page.
+type ListResult struct {
+	Memories []Memory // never nil
+	Cursor   string   // empty at the end; a page may be short without being the last
+	Epoch    uint64
+	Validity Validity
+}
+
+// A SearchRequest ranks an owner's records by cosine similarity.
+type SearchRequest struct {
+	Owner          string
+	Embedding      []float32
+	Query          string // text; the store refuses it for now
+	Namespace      []string
+	Filter         json.RawMessage
+	Limit          int // 10 if zero; at most MaxLimit
+	Offset         int
+	WithEmbeddings bool
+}
+
+// A SearchResult has the best match first.
+type SearchResult struct {
+	Memories []Memory // never nil
+	Epoch    uint64
+	Validity Validity
+}
+
+// A NamespacesRequest lists the namespaces in which an owner has a live record.
+type NamespacesRequest struct {
+	Owner          string
+	Prefix, Suffix []string // the label "*" matches any one label
+	MaxDepth       int      // cuts longer namespaces short; no limit if zero
+	Limit          int      // 100 if zero; at most MaxLimit
+	Offset         int
+}
+
+// A NamespacesResult is sorted by labels.
+type NamespacesResult struct {
+	Namespaces [][]string // never nil
+	Epoch      uint64
+	Validity   Validity
+}
+
+// An OwnersRequest lists the owners that have a live record, in no useful order.
+type OwnersRequest struct {
+	Limit  int    // 100 if zero; at most MaxLimit
+	Cursor string // from the previous page
+}
+
+// An OwnersResult is one page.
+type OwnersResult struct {
+	Owners   []string // never nil
+	Cursor   string   // empty at the end; a page may be empty without being the last
+	Validity Validity
+}
+
+// A PutRequest replaces a whole record.
+type PutRequest struct {
+	Owner     string
+	Namespace []string
+	Key       string
+	Value     json.RawMessage
+	Lifetime  Lifetime
+	Embedding []float32
+	Unindexed bool // leaves the record out of search
+
+	// IfRevision refuses the write with ErrRevisionMismatch unless the record
+	// has this revision. Zero means that it must not exist.
+	IfRevision *uint64
+	// IfEpoch refuses the write with ErrStaleEpoch if anything of the owner's
+	// has been erased since the read that returned this epoch.
+	IfEpoch *uint64
+}
+
+// A TouchRequest gives a live record a new lifetime and a new revision.
+type TouchRequest struct {
+	Owner      string
+	Namespace  []string
+	Key        string
+	Lifetime   Lifetime
+	IfRevision *uint64
+	IfEpoch    *uint64
+}
+
+// A WriteResult answers a put or a touch.
+type WriteResult struct {
+	Revision uint64
+	Expiry
+	Epoch uint64
+}
+
+// An EraseKeyRequest erases one record.
+type EraseKeyRequest struct {
+	Owner     string
+	Namespace []string
+	Key       string
+}
+
+// An EraseResult confirms that no reader hands on what the erase covered.
+type EraseResult struct {
+	Receipt string // holds no names; see Client.Receipt
+	Epoch   uint64
+}
+
+// An Operation is part of a batch: a GetRequest, ListRequest, SearchRequest,
+// PutRequest, TouchRequest or EraseKeyRequest. Its Owner is empty or the batch's.
+type Operation interface{ operation() operation }
+
+// An OperationResult answers an Operation. Exactly one field is set.
+type OperationResult struct {
+	Get    *GetResult
+	List   *ListResult
+	Search *SearchResult
+	Write  *WriteResult // a put or a touch
+	Erase  *EraseResult
+}
+
+// A BatchResult has one result for each operation, in order.
+type BatchResult struct {
+	Results []OperationResult
+	// Validity never lapses if the batch only writes. To read again without
+	// writing again, repeat the batch under the same IdempotencyKey.
+	Validity Validity
+}

@@ -1,0 +1,139 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An operation is a request in the wire's terms. The node checks it; err is only
+// for what those terms cannot express.
+type operation struct {
+	wire.Op
+	owner string
+	err   *Error
+}
+
+// do runs operations, and returns what decode makes of a reply that is still valid.
+func do[T any](ctx context.Context, c *Client, owner string, ops []wire.Op, options []CallOption, decode func(session.Reply) (T, error)) (T, error) {
+	var result T
+	request := session.Request{Owner: owner, Ops: ops, Version: c.version, Caller: c.caller}
+	request.Decode = func(reply session.Reply) (err error) {
+		result, err = decode(reply)
+		return err
+	}
+	for _, option := range options {
+		option(&request)
+	}
+	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&request, wake) }); err != nil {
+		return *new(T), err // result may hold what has lapsed
+	}
+	return result, nil
+}
+
+// one is do for a single operation.
+func one[T any](ctx context.Context, c *Client, op operation, options []CallOption, decode func(answer) (T, error)) (T, error) {
+	if op.err != nil {
+		return *new(T), op.err
+	}
+	return do(ctx, c, op.owner, []wire.Op{op.Op}, options, func(reply session.Reply) (T, error) {
+		return decode(c.answerTo(reply, 0))
+	})
+}
+
+func (r GetRequest) operation() operation {
+	return operation{owner: r.Owner, Op: wire.Op{
+		Kind:           wire.Get,
+		Namespace:      memory.NewNamespace(r.Namespace...),
+		Key:            r.Key,
+		WithEmbeddings: r.WithEmbedding,
+	}}
+}
+
+func (r ListRequest) operation() operation {
+	cursor, err := decodeCursor(r.Cursor)
+	return operation{owner: r.Owner, err: err, Op: wire.Op{
+		Kind:           wire.List,
+		Namespace:      memory.NewNamespace(r.Namespace...),
+		Filter:         r.Filter,
+		Limit:          cmp.Or(r.Limit, 20),
+		Cursor:         cursor,
+		WithEmbeddings: r.WithEmbeddings,
+	}}
+}
+
+func (r SearchRequest) operation() operation {
+	return operation{owner: r.Owner, Op: wire.Op{
+		Kind:           wire.Search,
+		Namespace:      memory.NewNamespace(r.Namespace...),
+		Embedding:      memory.VectorOf(r.Embedding),
+		Query:          r.Query,
+		Filter:         r.Filter,
+		Limit:          cmp.Or(r.Limit, 10),
+		Offset:         r.Offset,
+		WithEmbeddings: r.WithEmbeddings,
+	}}
+}
+
+func (r PutRequest) operation() operation {
+	op := TouchRequest{r.Owner, r.Namespace, r.Key, r.Lifetime, r.IfRevision, r.IfEpoch}.operation()
+	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorOf(r.Embedding), r.Unindexed
+	return op
+}
+
+func (r TouchRequest) operation() operation {
+	lifetime, err := r.Lifetime.convert()
+	return operation{owner: r.Owner, err: err, Op: wire.Op{
+		Kind:       wire.Touch,
+		Namespace:  memory.NewNamespace(r.Namespace...),
+		Key:        r.Key,
+		Lifetime:   lifetime,
+		IfRevision: r.IfRevision,
+		IfEpoch:    r.IfEpoch,
+	}}
+}
+
+func (r EraseKeyRequest) operation() operation {
+	return operation{owner: r.Owner, Op: wire.Op{Kind: wire.EraseKey, Namespace: memory.NewNamespace(r.Namespace...), Key: r.Key}}
+}
+
+func (l Lifetime) convert() (memory.Lifetime, *Error) {
+	switch {
+	case !l.UntilErased:
+		return memory.Lifetime{TTL: l.TTL, Deadline: instant(l.ExpiresAt)}, nil
+	case l.ExpiresAt.IsZero():
+		return memory.Lifetime{TTL: l.TTL, Deadline: memory.UntilErased}, nil
+	}
+	return memory.Lifetime{}, memory.Errorf(ErrInvalidRequest, "give exactly one of ttl_seconds, expires_at and keep_until_erased")
+}
+
+// instant converts a caller's time. Only the zero time becomes zero, which means
+// "not given"; others out of range stay on their own side of it, to be refused.
+func instant(t time.Time) memory.Time {
+	switch {
+	case t.IsZero():
+		return 0
+	case t.After(memory.LastTime.UTC()):
+		return memory.LastTime + 1
+	case t.Before(memory.Time(1).UTC()):
+		return 1
+	}
+	return memory.TimeOf(t)
+}
+
+var errBadCursor = memory.Errorf(ErrInvalidRequest, "cursor is not one that the previous page returned")
+
+func encodeCursor(cursor []byte) string { return base64.RawURLEncoding.EncodeToString(cursor) }
+
+func decodeCursor(text string) ([]byte, *Error) {
+	cursor, err := base64.RawURLEncoding.DecodeString(text)
+	if err != nil {
+		return nil, errBadCursor
+	}
+	return cursor, nil
+}

@@ -1,0 +1,44 @@
+package client
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Limits on a call.
+const (
+	MaxLimit      = wire.MaxLimit    // results of one read
+	MaxOperations = wire.MaxOps      // in one batch
+	MaxValidity   = wire.MaxValidity // of a read's results
+	MaxNotAfter   = wire.MaxNotAfter // how far ahead NotAfter may lie, and how long an IdempotencyKey holds
+)
+
+// A CallOption changes one call. With a zero argument it leaves the default, and
+// a call ignores the options that do not apply to it.
+type CallOption func(*session.Request)
+
+// ValidFor asks that a read's results be valid for d from its send, up to
+// MaxValidity. A later erase of that owner waits until they have lapsed. The
+// default is 50 ms, and more while replies are slow.
+func ValidFor(d time.Duration) CallOption {
+	return func(r *session.Request) { r.Validity = d }
+}
+
+// IdempotencyKey makes a repeat of this write or erase, from any process within
+// MaxNotAfter, return the first result and change nothing. Keys count per owner,
+// and another request under the same key gets ErrConflict.
+//
+// An error speaks for its own call only. After ErrOutcomeUnknown, an
+// ErrUnavailable or ErrBelowFloor from the repeat leaves the first call in doubt.
+func IdempotencyKey(key string) CallOption {
+	return func(r *session.Request) { r.IdempotencyKey = key }
+}
+
+// NotAfter refuses a write or erase with ErrConflict if it cannot be applied by
+// t on the cluster's clock. The default is 10 s after the call begins, and
+// missing that gives ErrUnavailable.
+func NotAfter(t time.Time) CallOption {
+	return func(r *session.Request) { r.NotAfter = instant(t) }
+}

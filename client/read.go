@@ -1,0 +1,71 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Get reads one record. It is no error if there is none.
+func (c *Client) Get(ctx context.Context, r GetRequest, options ...CallOption) (GetResult, error) {
+	return one(ctx, c, r.operation(), options, answer.get)
+}
+
+// List reads one page of records, last written first. See All for every page.
+func (c *Client) List(ctx context.Context, r ListRequest, options ...CallOption) (ListResult, error) {
+	return one(ctx, c, r.operation(), options, answer.list)
+}
+
+// Search reads the records that are most like an embedding. It is exact.
+func (c *Client) Search(ctx context.Context, r SearchRequest, options ...CallOption) (SearchResult, error) {
+	return one(ctx, c, r.operation(), options, answer.search)
+}
+
+// Namespaces lists the namespaces that hold a live record.
+func (c *Client) Namespaces(ctx context.Context, r NamespacesRequest, options ...CallOption) (NamespacesResult, error) {
+	return one(ctx, c, operation{owner: r.Owner, Op: wire.Op{
+		Kind:     wire.ListNamespaces,
+		Prefix:   memory.NewNamespace(r.Prefix...),
+		Suffix:   memory.NewNamespace(r.Suffix...),
+		MaxDepth: r.MaxDepth,
+		Limit:    cmp.Or(r.Limit, 100),
+		Offset:   r.Offset,
+	}}, options, answer.namespaces)
+}
+
+// Locate reads the record that a migration's Collision points to, if it still lives.
+func (c *Client) Locate(ctx context.Context, row RowRef, options ...CallOption) (GetResult, error) {
+	return one(ctx, c, operation{Op: wire.Op{Kind: wire.Locate, Row: row}}, options, answer.get)
+}
+
+// Owners reads one page of owners. See AllOwners for every page.
+func (c *Client) Owners(ctx context.Context, r OwnersRequest, options ...CallOption) (OwnersResult, error) {
+	// The cursor is the point at which a shard begins, then that shard's own cursor.
+	var point memory.Hash
+	const pointBytes = 4
+	cursor, err := decodeCursor(r.Cursor)
+	if err != nil || 0 < len(cursor) && len(cursor) < pointBytes {
+		return OwnersResult{}, errBadCursor
+	}
+	cursor = cursor[copy(point[:pointBytes], cursor):]
+	shard := c.link.session.Map().ShardOf(point).Range
+
+	op := wire.Op{Kind: wire.ListOwners, Limit: cmp.Or(r.Limit, 100), Cursor: cursor}
+	options = append(slices.Clip(options), func(r *session.Request) { r.Place = point })
+	return one(ctx, c, operation{Op: op}, options, func(a answer) (OwnersResult, error) {
+		page := OwnersResult{Owners: make([]string, 0, a.Records.Len()), Validity: a.validity}
+		switch {
+		case a.Cursor != nil:
+			page.Cursor = encodeCursor(slices.Concat(point[:pointBytes], a.Cursor))
+		case shard.Last < wire.Everywhere.Last:
+			page.Cursor = encodeCursor(binary.BigEndian.AppendUint32(nil, shard.Last+1))
+		}
+		err := a.Records.Each(func(r memory.Record) { page.Owners = append(page.Owners, r.Owner) })
+		return page, err
+	})
+}

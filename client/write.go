@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Put saves a record. It returns once a majority of replicas have synced it.
+func (c *Client) Put(ctx context.Context, r PutRequest, options ...CallOption) (WriteResult, error) {
+	return one(ctx, c, r.operation(), options, answer.write)
+}
+
+// Touch gives a record a new lifetime. A dead record gets ErrNotFound.
+func (c *Client) Touch(ctx context.Context, r TouchRequest, options ...CallOption) (WriteResult, error) {
+	return one(ctx, c, r.operation(), options, answer.write)
+}
+
+// EraseKey erases one record. Like every erase, it raises the owner's epoch even
+// if nothing was there, and waits until earlier reads of that owner have lapsed.
+func (c *Client) EraseKey(ctx context.Context, r EraseKeyRequest, options ...CallOption) (EraseResult, error) {
+	return one(ctx, c, r.operation(), options, answer.erase)
+}
+
+// EraseNamespace erases an owner's records in a namespace and below it.
+func (c *Client) EraseNamespace(ctx context.Context, owner string, namespace []string, options ...CallOption) (EraseResult, error) {
+	op := wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace(namespace...)}
+	return one(ctx, c, operation{owner: owner, Op: op}, options, answer.erase)
+}
+
+// EraseOwner erases all of an owner's records. Later writes are visible as usual.
+func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOption) (EraseResult, error) {
+	return one(ctx, c, operation{owner: owner, Op: wire.Op{Kind: wire.EraseOwner}}, options, answer.erase)
+}
+
+// Batch runs operations on one owner's records atomically. Its reads see the
+// state before its writes, unless the batch had to be sent again: a repeat
+// writes nothing, and reads what is there by then.
+func (c *Client) Batch(ctx context.Context, owner string, operations []Operation, options ...CallOption) (BatchResult, error) {
+	ops := make([]wire.Op, len(operations))
+	for i, o := range operations {
+		op := operation{err: memory.Errorf(ErrInvalidRequest, "it is nil")}
+		if o != nil {
+			op = o.operation()
+		}
+		if op.owner != "" && op.owner != owner {
+			op.err = memory.Errorf(ErrInvalidRequest, "its owner is not the batch's; send one batch for each owner")
+		}
+		if op.err != nil {
+			return BatchResult{}, memory.Errorf(op.err.Code, "operation %d: %s", i+1, op.err.Message)
+		}
+		ops[i] = op.Op
+	}
+	return do(ctx, c, owner, ops, options, func(reply session.Reply) (batch BatchResult, err error) {
+		batch = BatchResult{make([]OperationResult, len(ops)), validityOf(reply)}
+		for i := 0; i < len(ops) && err == nil; i++ {
+			batch.Results[i], err = c.answerTo(reply, i).inBatch(ops[i].Kind)
+		}
+		return batch, err
+	})
+}

@@ -1,0 +1,84 @@
+package session
+
+import (
+	"encoding/json"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Control returns a call to the control group's leader, which fills in reply if
+// it ends well. It needs no lease.
+func (s *Session) Control(call *wire.Call, reply *wire.Reply, wake func()) *Call {
+	c := s.newCall(&controlJob{wire.JSONFrame(wire.ControlFrame, call), reply}, wake)
+	c.writes = !call.Verb.Reads()
+	return &c
+}
+
+type controlJob struct {
+	call  []byte
+	reply *wire.Reply
+}
+
+func (j *controlJob) route(c *Call) *group {
+	if routes := c.mappedRoutes(); routes != nil {
+		return routes.control
+	}
+	return nil
+}
+
+func (j *controlJob) frame(*Call) []byte { return j.call }
+
+func (j *controlJob) receive(c *Call, f flight, data []byte) error {
+	var reply wire.Reply
+	if err := json.Unmarshal(data, &reply); err != nil {
+		return err
+	}
+	if reply.Err != nil && isPassing(reply.Err.Code) {
+		c.refused(f, reply.Err, reply.Leader)
+		return nil
+	}
+	// Every verb is safe to repeat, so any other answer holds for all attempts.
+	f.group.answeredBy(f.address)
+	if reply.Err == nil {
+		*j.reply = reply
+	}
+	c.end(reply.Err)
+	return nil
+}
+
+func isPassing(code memory.Code) bool {
+	return code == wire.NotLeader || code == memory.Unavailable || code == memory.Overloaded || code == memory.OutcomeUnknown
+}
+
+// AskNode returns a call to one node, which fills in reply if it ends well. It
+// needs no map, and fails as soon as the node refuses or cannot be reached.
+func (s *Session) AskNode(address string, call *wire.NodeCall, reply *wire.NodeReply, wake func()) *Call {
+	c := s.newCall(&nodeJob{&group{addresses: []string{address}}, wire.JSONFrame(wire.NodeFrame, call), reply}, wake)
+	c.writes = call.DeclareLost != 0
+	return &c
+}
+
+type nodeJob struct {
+	node  *group
+	call  []byte
+	reply *wire.NodeReply
+}
+
+func (j *nodeJob) route(c *Call) *group {
+	if c.obstacle != nil {
+		c.fail(c.obstacle)
+		return nil
+	}
+	return j.node
+}
+
+func (j *nodeJob) frame(*Call) []byte { return j.call }
+
+func (j *nodeJob) receive(c *Call, _ flight, data []byte) error {
+	if err := json.Unmarshal(data, j.reply); err != nil {
+		return err
+	}
+	c.end(j.reply.Err)
+	return nil
+}

@@ -1,0 +1,100 @@
+package session
+
+import (
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// routes is a shard map made ready for use. Only the hints in it ever change.
+type routes struct {
+	*wire.Map
+	history *rekey.History
+	seeds   []string
+
+	shards  []*group // in the order of Map.Shards
+	control *group
+	anyNode *group // the seeds and the members
+}
+
+// A group is nodes of which one can answer, with a hint as to which.
+type group struct {
+	id        wire.GroupID
+	nodes     []wire.NodeID // empty where nodes are known only by address
+	addresses []string
+	leader    atomic.Int32 // an index
+}
+
+// newRoutes keeps the hints of the old routes, and starts the search for any node
+// at a random one, so that a fleet does not all ask the first.
+func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes, random uint64) *routes {
+	r := &routes{Map: m, history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.Control)}
+	for _, shard := range m.Shards {
+		r.shards = append(r.shards, newGroup(m, shard.ID, shard.Replicas))
+	}
+
+	addresses := slices.Clone(seeds)
+	for _, member := range m.Members {
+		if !member.Lost {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	slices.Sort(addresses)
+	r.anyNode = &group{addresses: slices.Compact(addresses)}
+	r.anyNode.leader.Store(int32(random % uint64(max(len(r.anyNode.addresses), 1))))
+
+	if old != nil && old.Version > 0 {
+		r.control.follow(old.control)
+		for i, shard := range m.Shards {
+			r.shards[i].follow(old.shardAt(shard.Range.First))
+		}
+	}
+	return r
+}
+
+func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
+	g := &group{id: id}
+	for _, node := range nodes {
+		if member := m.Member(node); member != nil && !member.Lost {
+			g.nodes, g.addresses = append(g.nodes, node), append(g.addresses, member.Address)
+		}
+	}
+	return g
+}
+
+func (r *routes) shardOf(place memory.Hash) *group { return r.shardAt(place.Point()) }
+
+func (r *routes) shardAt(point uint32) *group {
+	return r.shards[sort.Search(len(r.Shards), func(i int) bool { return r.Shards[i].Range.Last >= point })]
+}
+
+// first returns the first usable address, starting from the likely leader.
+func (g *group) first(usable func(address string) bool) (string, bool) {
+	leader := int(g.leader.Load())
+	for i := range g.addresses {
+		if address := g.addresses[(leader+i)%len(g.addresses)]; usable(address) {
+			return address, true
+		}
+	}
+	return "", false
+}
+
+func (g *group) hint(leader wire.NodeID) { g.point(slices.Index(g.nodes, leader)) }
+
+func (g *group) answeredBy(address string) { g.point(slices.Index(g.addresses, address)) }
+
+func (g *group) follow(old *group) {
+	if len(old.nodes) > 0 {
+		g.hint(old.nodes[old.leader.Load()])
+	}
+}
+
+func (g *group) point(i int) {
+	if i >= 0 && int32(i) != g.leader.Load() {
+		g.leader.Store(int32(i))
+	}
+}

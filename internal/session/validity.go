@@ -1,0 +1,85 @@
+package session
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var errLapsed = memory.Errorf(memory.Unavailable, "replies took longer than they may be relied on, which is %s at most", wire.MaxValidity)
+
+// receiveContent hands a read's results on if they are complete and still valid,
+// and otherwise reads again. If the request also writes, that has been applied by
+// now, and a repeat runs only its reads.
+func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) error {
+	took := c.now - f.sent
+	if !j.scans && !c.writes {
+		c.session.link.observe(took, c.now)
+	}
+	if !j.complete(response, took) {
+		j.readAgain(c, errUnsteady, 0)
+		return nil
+	}
+
+	reply := Reply{response, f.sent + min(response.Validity, wire.MaxValidity)}
+	if err := j.decode(reply); err != nil {
+		return err
+	}
+	// An erase is acknowledged once the validities before it have run out, so
+	// nothing may come between this look at the clock and the caller.
+	if now := c.session.host.Elapsed(); now >= reply.ValidUntil {
+		j.readAgain(c, errLapsed, 2*(now-f.sent))
+		return nil
+	}
+	c.succeed(reply)
+	return nil
+}
+
+// readAgain repeats the request and asks for a longer validity.
+func (j *dataJob) readAgain(c *Call, why *memory.Error, validity time.Duration) {
+	asked := j.attempt.Validity
+	j.attempt.Validity = min(max(validity, 2*asked), wire.MaxValidity)
+	c.obstacle = why
+	if c.startOver(); asked == wire.MaxValidity {
+		c.rest()
+	}
+}
+
+func (j *dataJob) firstValidity(c *Call) time.Duration {
+	switch {
+	case !j.attempt.Reads():
+		return 0
+	case j.Validity > 0:
+		return min(j.Validity, wire.MaxValidity)
+	case c.writes:
+		// It must last through a commit, and a repeat could no longer show the
+		// state before the writes.
+		return wire.MaxValidity
+	}
+	return c.session.link.validity(c.now)
+}
+
+// linkSpeed remembers slow replies for a moment, so that on a slow link or under
+// load not every read has to lapse once. A race here costs only a re-read.
+type linkSpeed struct {
+	needed atomic.Int64 // a validity
+	until  atomic.Int64
+}
+
+const slowSpell = time.Second
+
+func (l *linkSpeed) observe(took, now time.Duration) {
+	if needed := min(2*took, wire.MaxValidity); needed > l.validity(now) {
+		l.needed.Store(int64(needed))
+		l.until.Store(int64(now + slowSpell))
+	}
+}
+
+func (l *linkSpeed) validity(now time.Duration) time.Duration {
+	if needed := time.Duration(l.needed.Load()); needed > 0 && now < time.Duration(l.until.Load()) {
+		return needed
+	}
+	return wire.DefaultValidity
+}
