@@ -1,0 +1,82 @@
+// Package barrier stores rows and decides which of them are visible.
+//
+// A Row is opaque: it can be counted and deleted, but not read. Its name and
+// content are reached through a Live, and only Judge, in this file, makes one.
+// Judge needs no sweeper to have run: it works from the row, the owner's erase
+// state and the shard's rules, all from one snapshot.
+package barrier
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Fate is what has become of a row.
+type Fate uint8
+
+// The fates. The zero Fate is none of them, and is not visible.
+const (
+	Alive Fate = 1 + iota
+	Erased
+	Expired
+	Replaced // by a later write; Judge never sees such a row
+)
+
+// Judge returns a row's fate and, if it is Alive, the way to its content.
+func (o *Owner) Judge(row *Row) (Live, Fate) {
+	if o.erased(row) {
+		return Live{}, Erased
+	}
+	deadline := o.deadline(row)
+	if deadline <= o.Now || o.hiddenByEndedPolicy(row) {
+		return Live{}, Expired
+	}
+	if deadline <= o.present {
+		// It has expired by this node's clock but not by the log. Hiding it now
+		// would let a leader with a slower clock show it again.
+		o.needsTime = true
+	}
+	return Live{o, row, deadline}, Alive
+}
+
+// erased reports whether an owner erase or a namespace erase covers the row. A
+// key erase has deleted its row already.
+//
+// A namespace erase covers the names that a record had at that moment. A row
+// that got its stored name later was written later, or was judged alive when it
+// was moved.
+func (o *Owner) erased(row *Row) bool {
+	if row.epoch < o.State.MinEpoch {
+		return true
+	}
+	for i := range o.State.Pending {
+		pending := &o.State.Pending[i]
+		if row.namedAt() < pending.At.Time && o.Names.at(pending.At).reaches(pending.Namespace, row) {
+			return true
+		}
+	}
+	return false
+}
+
+// deadline is the row's own, or an earlier one that a policy sets.
+func (o *Owner) deadline(row *Row) memory.Time {
+	deadline := row.deadline
+	for i := range o.Policies {
+		policy := &o.Policies[i]
+		if capped := policy.deadline(row); capped < deadline && o.Names.current.reaches(policy.Namespace, row) {
+			deadline = capped
+		}
+	}
+	return deadline
+}
+
+// hiddenByEndedPolicy reports whether a policy that is no longer in force had
+// hidden the row by the time it ended.
+func (o *Owner) hiddenByEndedPolicy(row *Row) bool {
+	return slices.ContainsFunc(o.Ended, func(ended EndedPolicy) bool {
+		return row.namedAt() < ended.At.Time &&
+			ended.deadline(row) <= ended.At.Time &&
+			o.Names.at(ended.At).reaches(ended.Namespace, row)
+	})
+}

@@ -1,0 +1,84 @@
+package barrier
+
+import (
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Every read pays for each pending erase of its owner. So once freePending are
+// waiting for the sweeper, a namespace erase deletes its own first rows, and
+// twice as many for every pendingPerDoubling more. The list can then grow only
+// with the logarithm of the owner's size, and no erase is ever refused.
+const (
+	freePending        = 8
+	firstOwnSweep      = 64
+	pendingPerDoubling = 4
+)
+
+// EraseOwner hides all of the owner's rows. RecordErase comes first.
+func (o *Owner) EraseOwner() {
+	o.State.CoverOwner()
+	o.enlist()
+}
+
+// EraseNamespace hides the rows that have a name in the namespace. RecordErase
+// comes first.
+func (o *Owner) EraseNamespace(ns memory.Namespace) {
+	waiting := len(o.State.Pending)
+	o.State.CoverNamespace(ns, o.Names.Moment(o.Now))
+	if len(o.State.Pending) > max(waiting, freePending) {
+		for range 1 << ((waiting - freePending) / pendingPerDoubling) {
+			if o.Allow(firstOwnSweep); o.sweepPending(&o.State.Pending[waiting]) {
+				o.State.Pending = o.State.Pending[:waiting]
+				break
+			}
+		}
+	}
+	o.enlist()
+}
+
+func pendingKey(place memory.Hash) kv.Key { return kv.In(kv.PendingSpace).Bytes(place[:]) }
+
+// enlist leaves the owner's place for the sweeper.
+func (o *Owner) enlist() {
+	if o.State.Unfinished() {
+		o.batch.Set(pendingKey(o.Place), nil)
+	}
+}
+
+// SweepErased runs one batch of deleting erased rows, and reports whether none
+// are left in the shard.
+func (v *View) SweepErased() (done bool) {
+	for key := range v.reader.Scan(Places(kv.In(kv.PendingSpace), v.Range)) {
+		if v.spent() {
+			return false
+		}
+		o := v.Owner(placeAt(key[1:]))
+		o.sweepErased()
+		if o.Save(); o.State.Unfinished() {
+			return false
+		}
+		v.batch.Delete(key)
+		v.budget.rows++
+	}
+	return true
+}
+
+func (o *Owner) sweepErased() {
+	state := &o.State
+	state.Unswept = o.Visit(o.scan(rowPart, state.Unswept, 0), o.reap)
+	for len(state.Pending) > 0 && !o.spent() && o.sweepPending(&state.Pending[0]) {
+		state.Pending = state.Pending[1:]
+	}
+}
+
+// sweepPending looks where the erased rows were stored at the time. They are
+// still there, because a dead row is never moved.
+func (o *Owner) sweepPending(pending *erase.Pending) (done bool) {
+	scope := o.Names.at(pending.At).history.Reach(pending.Namespace, true)
+	pending.Unswept = o.Visit(o.Rows(scope, pending.Unswept), o.reap)
+	return pending.Unswept == 0
+}
+
+func (o *Owner) reap(row *Row) { o.Reap(row) }

@@ -1,0 +1,57 @@
+package barrier
+
+import (
+	"encoding/binary"
+	"math"
+
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The parts of a place that this package owns. Revisions are inverted in keys,
+// so the newest comes first.
+const (
+	rowPart        = 'b' // revision → row; next to the erase state, which every read needs
+	namePart       = 'i' // hash of the stored name → revision
+	namespacePart  = 'n' // hash of each prefix of the stored namespace, revision → nothing
+	quarantinePart = 'q' // revision → the row as it was before it moved
+	valuePart      = 'v' // revision → a value too large to lie inline
+	embeddingPart  = 'w' // revision → embedding
+)
+
+// Newest is above every revision.
+const Newest uint64 = math.MaxUint64
+
+func (o *Owner) key(part byte, revision uint64) kv.Key {
+	return erase.Key(o.Place, part).Uint64(^revision)
+}
+
+func (o *Owner) nameKey(name memory.Name) kv.Key {
+	hash := o.Hasher.Name(name)
+	return erase.Key(o.Place, namePart).Bytes(hash[:])
+}
+
+func (o *Owner) namespaceKey(ns memory.Namespace, revision uint64) kv.Key {
+	hash := o.Hasher.Namespace(o.Place, ns)
+	return erase.Key(o.Place, namespacePart).Bytes(hash[:]).Uint64(^revision)
+}
+
+// revisionIn returns the revision at the end of a key.
+func revisionIn(key []byte) uint64 { return ^binary.BigEndian.Uint64(key[len(key)-8:]) }
+
+// placeAt returns the place at the start of the rest of a key.
+func placeAt(rest []byte) (place memory.Hash) {
+	copy(place[:], rest)
+	return place
+}
+
+// Places returns the keys that are the prefix followed by a place in the range.
+func Places(prefix kv.Key, r wire.Range) kv.Span {
+	prefix = prefix[:len(prefix):len(prefix)]
+	return kv.Span{Start: prefix.Uint32(r.First), End: kv.Under(prefix.Uint32(r.Last)).End}
+}
+
+// QuarantineSpan is where a place's quarantined rows lie.
+func QuarantineSpan(place memory.Hash) kv.Span { return kv.Under(erase.Key(place, quarantinePart)) }

@@ -1,0 +1,102 @@
+package barrier
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Rules are what a shard's log says about all of its rows.
+type Rules struct {
+	Shard    wire.GroupID
+	Range    wire.Range
+	Hasher   memory.Hasher
+	Names    *Names
+	Policies []Policy
+	Ended    []EndedPolicy
+}
+
+// A Policy caps the lifetime of the records that have any name in a namespace.
+type Policy struct {
+	Namespace     memory.Namespace `json:"namespace"`
+	MaxTTLSeconds int64            `json:"max_ttl_seconds"`
+}
+
+// An EndedPolicy is kept until the rows that it hid have been deleted.
+type EndedPolicy struct {
+	Policy
+	At erase.Moment `json:"at"`
+}
+
+func (p *Policy) deadline(row *Row) memory.Time {
+	if p.MaxTTLSeconds > int64(memory.LastTime-row.updatedAt)/second {
+		return memory.UntilErased
+	}
+	return row.updatedAt + memory.Time(p.MaxTTLSeconds*second)
+}
+
+// Names is a shard's name mapping, now and at every earlier moment.
+type Names struct {
+	*rekey.History
+	renames []wire.Rename
+	current mapping
+	earlier sync.Map // erase.Moment without its time → mapping, compiled on first use
+}
+
+// NewNames compiles the migrations that have been active, oldest first.
+func NewNames(renames []wire.Rename) (*Names, error) {
+	if len(renames) == 0 {
+		return new(Names), nil
+	}
+	history, err := rekey.NewHistory(renames)
+	if err != nil {
+		return nil, fmt.Errorf("the shard's migrations: %w", err)
+	}
+	return &Names{History: history, renames: renames, current: mapping{history}}, nil
+}
+
+// Moment marks the current mapping as the one in force at t.
+func (n *Names) Moment(t memory.Time) erase.Moment {
+	return erase.Moment{Time: t, Renames: len(n.renames), Open: n.Open() != nil}
+}
+
+// knows reports whether the mapping has ever been the one that at marks.
+func (n *Names) knows(at erase.Moment) bool {
+	return at.Renames <= len(n.renames) && (at.Renames > 0 || at.Renames == 0 && !at.Open)
+}
+
+func (n *Names) at(at erase.Moment) mapping {
+	if at.Time = 0; at == n.Moment(0) {
+		return n.current
+	}
+	if known, ok := n.earlier.Load(at); ok {
+		return known.(mapping)
+	}
+	renames := slices.Clone(n.renames[:at.Renames])
+	if at.Open {
+		renames[len(renames)-1].State = wire.BothNames
+	}
+	then, err := NewNames(renames)
+	if err != nil {
+		panic(err) // a part of what has compiled before
+	}
+	n.earlier.Store(at, then.current)
+	return then.current
+}
+
+// A mapping is the names at one moment.
+type mapping struct {
+	history *rekey.History // nil before the first migration
+}
+
+// reaches reports whether the row's record has any name, live or retired, in
+// the namespace.
+func (m mapping) reaches(ns memory.Namespace, row *Row) bool {
+	within := func(name memory.Name) bool { return ns.Covers(name.Namespace) }
+	return within(row.name) || m.history != nil && slices.ContainsFunc(m.history.Aliases(row.name), within)
+}

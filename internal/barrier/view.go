@@ -1,0 +1,166 @@
+package barrier
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A View is a shard's rows in one snapshot or batch, at one logged time.
+//
+// Like the store's, its errors are sticky: nothing read through it may be used
+// until Err has returned nil.
+type View struct {
+	*Rules
+	Now memory.Time // the logged time
+
+	reader    kv.Reader
+	present   memory.Time
+	needsTime bool
+	err       error
+
+	batch   kv.Batch // nil in a View that only reads
+	budget  budget
+	leftOut LeftOut
+}
+
+// Read returns a View for a read that arrives at the given present.
+func Read(r kv.Reader, rules *Rules, logged, present memory.Time) *View {
+	return &View{Rules: rules, Now: logged, reader: r, present: present}
+}
+
+// Edit returns a View for the entry that is applied at the given logged time.
+func Edit(b kv.Batch, rules *Rules, logged memory.Time) *View {
+	return &View{Rules: rules, Now: logged, reader: b, batch: b}
+}
+
+// NeedsTime reports whether the read has met a row that expired between the
+// logged time and the present. It must then be run again, at a later logged time.
+func (v *View) NeedsTime() bool { return v.needsTime }
+
+// Err reports stored data that this package cannot have written.
+func (v *View) Err() error { return v.err }
+
+func (v *View) fail(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+// An Owner is the part of a View that lies under one place.
+type Owner struct {
+	*View
+	Place memory.Hash
+	State erase.State
+}
+
+// Owner reads the erase state of a place.
+func (v *View) Owner(place memory.Hash) *Owner {
+	state, err := erase.Load(v.reader, place)
+	for i := range state.Pending {
+		if !v.Names.knows(state.Pending[i].At) {
+			state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
+			break
+		}
+	}
+	v.fail(err)
+	return &Owner{v, place, state}
+}
+
+// Owners yields the shard's owners, from the given place on.
+func (v *View) Owners(from memory.Hash) iter.Seq[*Owner] {
+	return func(yield func(*Owner) bool) {
+		span := Places(kv.In(kv.OwnerSpace), v.Range)
+		if from.Point() >= v.Range.First {
+			span.Start = kv.In(kv.OwnerSpace).Bytes(from[:])
+		}
+		for span.Contains(span.Start) {
+			place, ok := v.firstPlace(span, 1)
+			if !ok || !yield(v.Owner(place)) {
+				return
+			}
+			span.Start = kv.Under(kv.In(kv.OwnerSpace).Bytes(place[:])).End
+		}
+	}
+}
+
+// firstPlace returns the place at the given offset in the span's first key.
+func (v *View) firstPlace(span kv.Span, offset int) (memory.Hash, bool) {
+	for key := range v.reader.Scan(span) {
+		return placeAt(key[offset:]), true
+	}
+	return memory.Hash{}, false
+}
+
+// Evidence gathers the evidence of the erases since the open migration began.
+func (o *Owner) Evidence(migration uint64) erase.Dossier {
+	return o.State.Since(o.reader, o.Place, migration)
+}
+
+// Named returns the row that is stored under a name, or nil.
+func (o *Owner) Named(name memory.Name) *Row {
+	stored := o.reader.Get(o.nameKey(name))
+	if stored == nil {
+		return nil
+	}
+	revision, _ := binary.Uvarint(stored)
+	row := o.indexed(revision)
+	if row != nil && row.name != name {
+		o.Corrupt(revision, "is indexed under another name")
+		return nil
+	}
+	return row
+}
+
+// Row returns the row with this revision, or nil.
+func (o *Owner) Row(revision uint64) *Row { return o.load(rowPart, revision) }
+
+// indexed returns a row that an index points to.
+func (o *Owner) indexed(revision uint64) *Row {
+	row := o.Row(revision)
+	if row == nil {
+		o.Corrupt(revision, "is in an index but not stored")
+	}
+	return row
+}
+
+func (o *Owner) load(part byte, revision uint64) *Row {
+	stored := o.reader.Get(o.key(part, revision))
+	if stored == nil {
+		return nil
+	}
+	if row := new(Row); o.decode(row, revision, stored) {
+		return row
+	}
+	return nil
+}
+
+func (o *Owner) decode(row *Row, revision uint64, stored []byte) bool {
+	o.budget.bytes += len(stored)
+	row.revision = revision
+	c := codec.Decoder(stored)
+	if row.code(&c); c.Finish() != nil {
+		o.Corrupt(revision, "cannot be decoded")
+		return false
+	}
+	return true
+}
+
+func (o *Owner) apart(part byte, revision uint64) []byte {
+	stored := o.reader.Get(o.key(part, revision))
+	if stored == nil {
+		o.Corrupt(revision, "has lost its value or embedding")
+	}
+	o.budget.bytes += len(stored)
+	return stored
+}
+
+// Corrupt fails the View because of a row that cannot be as it is.
+func (o *Owner) Corrupt(revision uint64, problem string) {
+	o.fail(fmt.Errorf("revision %d of place %s %s", revision, o.Place, problem))
+}

@@ -1,0 +1,111 @@
+package barrier
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Save writes the owner's erase state, which Put and the erases change.
+func (o *Owner) Save() { o.State.Store(o.batch, o.Place) }
+
+// Put stores a record under the next revision, together with its entry in the
+// expiry index. No row may have its name. The record's ExpiresAt is its own
+// deadline; Put returns the one that policies leave it.
+func (o *Owner) Put(record *memory.Record) (revision uint64, expiresAt memory.Time) {
+	o.State.Revision++
+	row := Row{
+		revision:  o.State.Revision,
+		name:      record.Name,
+		epoch:     o.State.Epoch,
+		createdAt: cmp.Or(record.CreatedAt, o.Now),
+		updatedAt: o.Now,
+		deadline:  record.ExpiresAt,
+	}
+	if record.Unindexed {
+		row.flags |= unindexed
+	}
+	if len(record.Embedding) > 0 {
+		row.flags |= hasEmbedding
+		o.batch.Set(o.key(embeddingPart, row.revision), record.Embedding)
+	}
+	expiresAt = o.deadline(&row)
+	o.schedule(&row, expiresAt)
+	o.setValue(&row, record.Value)
+	o.link(&row)
+	return row.revision, expiresAt
+}
+
+// Delete removes a row with all that belongs to it, its quarantined copy included.
+func (o *Owner) Delete(row *Row, why Fate) {
+	o.unlink(row)
+	o.unschedule(row)
+	o.batch.Delete(o.key(rowPart, row.revision))
+	if row.flags&valueApart != 0 {
+		o.batch.Delete(o.key(valuePart, row.revision))
+	}
+	if row.flags&hasEmbedding != 0 {
+		o.batch.Delete(o.key(embeddingPart, row.revision))
+	}
+	if row.movedAt != 0 {
+		if kept := o.Quarantined(row.revision); kept != nil {
+			o.Release(kept, why)
+		}
+	}
+}
+
+// Reap judges a row, and deletes it if it is dead.
+func (o *Owner) Reap(row *Row) (live Live, alive bool) {
+	live, fate := o.Judge(row)
+	if fate != Alive {
+		o.Delete(row, fate)
+	}
+	return live, fate == Alive
+}
+
+// Rename stores the record under another name and layout. It keeps its epoch,
+// revision, deadline and times.
+func (l Live) Rename(name memory.Name, value []byte) {
+	o, row := l.owner, *l.row
+	o.unlink(&row)
+	row.name, row.movedAt = name, o.Now
+	o.setValue(&row, value)
+	o.link(&row)
+}
+
+func (o *Owner) setValue(row *Row, value []byte) {
+	if len(value) > maxInlineBytes {
+		o.batch.Set(o.key(valuePart, row.revision), value)
+		row.flags, row.inline = row.flags|valueApart, nil
+		return
+	}
+	if row.flags&valueApart != 0 {
+		o.batch.Delete(o.key(valuePart, row.revision))
+	}
+	row.flags, row.inline = row.flags&^valueApart, value
+}
+
+// link writes the row and the indexes of its name.
+func (o *Owner) link(row *Row) {
+	o.batch.Set(o.key(rowPart, row.revision), row.encode())
+	o.batch.Set(o.nameKey(row.name), binary.AppendUvarint(nil, row.revision))
+	for prefix := range row.name.Namespace.Prefixes() {
+		o.batch.Set(o.namespaceKey(prefix, row.revision), nil)
+	}
+}
+
+// unlink deletes the indexes of the row's name.
+func (o *Owner) unlink(row *Row) {
+	o.batch.Delete(o.nameKey(row.name))
+	for prefix := range row.name.Namespace.Prefixes() {
+		o.batch.Delete(o.namespaceKey(prefix, row.revision))
+	}
+}
+
+// RecordErase raises the epoch and leaves the evidence of an erase of this
+// scope. Migration counts the open migration, and is zero if none is open.
+func (o *Owner) RecordErase(scope memory.Hash, migration uint64) {
+	o.State.Record(o.batch, o.Place, erase.Evidence{Time: o.Now, Scope: scope}, migration)
+}

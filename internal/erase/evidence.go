@@ -1,0 +1,85 @@
+package erase
+
+import (
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Evidence is what one erase leaves for good.
+type Evidence struct {
+	Time  memory.Time
+	Scope memory.Hash // zero if the erase gave a name that no record can have
+}
+
+// Scope hashes what an erase aims at. A namespace erase has no key, and an owner
+// erase no namespace either. The place stands for all of the owner's names.
+func Scope(hasher memory.Hasher, place memory.Hash, ns memory.Namespace, key string) memory.Hash {
+	return hasher.Name(memory.Name{Owner: string(place[:]), Namespace: ns, Key: key})
+}
+
+// Code is the binary form.
+func (e *Evidence) Code(c *codec.Coder) {
+	codec.Word(c, &e.Time)
+	codec.Fixed(c, e.Scope[:])
+}
+
+// EvidenceKey is where the erase that raised an owner to this epoch is kept.
+func EvidenceKey(place memory.Hash, epoch uint64) kv.Key {
+	return Key(place, evidencePart).Uint64(epoch)
+}
+
+// Record raises the epoch and writes the evidence. Migration counts the open
+// migration, and is zero if none is open.
+func (s *State) Record(b kv.Batch, place memory.Hash, e Evidence, migration uint64) {
+	if migration > s.Migration {
+		s.Migration, s.MigrationEpoch = migration, s.Epoch
+	}
+	s.Epoch++
+	b.Set(EvidenceKey(place, s.Epoch), codec.Append(nil, &e))
+}
+
+// A Dossier is the evidence of one owner's erases since a migration began.
+type Dossier struct {
+	Found   uint64 // erases that have evidence
+	Missing uint64 // the first epoch that has none, or zero
+
+	place  memory.Hash
+	latest map[memory.Hash]uint64 // the last epoch at which each scope was erased
+}
+
+// Since gathers the evidence of the erases since the open migration began.
+// Evidence that cannot be read is missing.
+func (s *State) Since(r kv.Reader, place memory.Hash, migration uint64) (d Dossier) {
+	if s.Migration != migration {
+		return d
+	}
+	d.place, d.latest = place, map[memory.Hash]uint64{}
+	for epoch := s.Epoch; epoch > s.MigrationEpoch; epoch-- {
+		var e Evidence
+		if codec.Decode(r.Get(EvidenceKey(place, epoch)), &e) != nil {
+			d.Missing = epoch
+			continue
+		}
+		d.Found++
+		d.latest[e.Scope] = max(d.latest[e.Scope], epoch)
+	}
+	return d
+}
+
+// Covers reports whether an erase reached a record that has these names and
+// was written at this epoch.
+func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint64) bool {
+	erased := func(ns memory.Namespace, key string) bool { return d.latest[Scope(hasher, d.place, ns, key)] > written }
+	for _, name := range names {
+		if erased(name.Namespace, name.Key) {
+			return true
+		}
+		for prefix := range name.Namespace.Prefixes() {
+			if erased(prefix, "") {
+				return true
+			}
+		}
+	}
+	return erased(memory.Namespace{}, "")
+}

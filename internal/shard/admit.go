@@ -1,0 +1,90 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/search"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Check refuses a request that is wrong whatever the shard holds. A node calls
+// it on arrival, before Read or the log see the request.
+func Check(req *wire.Request) *memory.Error {
+	if err := req.Check(); err != nil {
+		return err
+	}
+	for i := range req.Ops {
+		if err := checkOp(&req.Ops[i]); err != nil {
+			return wire.InOp(err, i, len(req.Ops))
+		}
+	}
+	return nil
+}
+
+func checkOp(op *wire.Op) *memory.Error {
+	if op.Query != "" {
+		return memory.Errorf(memory.InvalidRequest, "search by text is not available; give an embedding and no query")
+	}
+	if _, err := search.ParseFilter(op.Filter); err != nil {
+		return err
+	}
+	_, err := resumeAt(op)
+	return err
+}
+
+// admit refuses a request that this shard must not serve as it stands, and
+// otherwise returns the place that it is about.
+func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) {
+	if !s.Founded() {
+		return place, memory.Errorf(memory.Unavailable, "shard %d is still being founded; try again", s.id)
+	}
+	for _, fleet := range memory.Fleets {
+		if version, fence := *req.Lease.Versions.Of(fleet), s.rules.Fences.Of(fleet).Version; version < fence {
+			return place, memory.Errorf(memory.BelowFloor,
+				"this process runs %s version %d, and the fleet's floor is %d; upgrade it", fleet, version, fence)
+		}
+	}
+	if err := wire.CheckOpCount(len(req.Ops)); err != nil {
+		return place, err
+	}
+	switch op := &req.Ops[0]; op.Kind {
+	case wire.ListOwners:
+		return place, nil
+	case wire.Locate:
+		place = op.Row.Place
+	default:
+		// Another shard may have activated the rename, and then it holds this owner.
+		if s.work.Migration.Ready() && s.closedOwner(req.Owner) {
+			return place, memory.Errorf(wire.Misrouted, "a migration is about to give this name to an owner; try again")
+		}
+		place = s.Place(req.Owner)
+	}
+	if !s.rules.Range.Contains(place) {
+		return place, memory.Errorf(wire.Misrouted, "the owner is not in shard %d; fetch the map", s.id)
+	}
+	return place, nil
+}
+
+// closedOwner reports whether a migration that is being prepared will give this
+// name to an owner.
+func (s *State) closedOwner(owner string) bool {
+	m := s.rules.mapping
+	return s.work.Migration.Closed() && m.RenamesOwners() && m.OwnerSide(owner) == rekey.New
+}
+
+// checkOpen holds back the writes to names that a migration has closed.
+func (s *State) checkOpen(req *wire.Request) *memory.Error {
+	if !s.work.Migration.Closed() {
+		return nil
+	}
+	closed := s.closedOwner(req.Owner)
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		closed = closed || op.Kind.Writes() && op.Key != "" && s.rules.mapping.Side(nameOf(req, op)) == rekey.New
+	}
+	if closed {
+		return memory.Errorf(memory.Unavailable,
+			"the name is closed while migration %q is being prepared; try again once it is moving", s.rules.Migration.Name)
+	}
+	return nil
+}

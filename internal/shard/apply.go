@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An Outcome is what the proposer of an entry needs to know.
+type Outcome struct {
+	// Response answers a WriteEntry. The Results of its reads are left empty.
+	Response *wire.Response
+	// Hid says that the request, or the one that it repeats, erased something.
+	// Its answer must wait out the owner's reply horizon.
+	Hid bool
+	// Rows is how many rows a MigrateEntry or SweepEntry worked on.
+	Rows int
+}
+
+// A step is one entry being applied. It changes its own copy of the state.
+type step struct {
+	*State
+	work  work // replaces the State's if it has changed
+	batch kv.Batch
+	index uint64
+}
+
+// Apply applies the entry at this index of the log. The batch must be empty,
+// because a refused request resets it. After an error the replica must stop,
+// and the batch must not be committed.
+func (s *State) Apply(b kv.Batch, index uint64, e *wire.Entry) (*State, Outcome, error) {
+	st := step{s.At(e.Time), *s.work, b, index}
+	outcome, err := st.apply(e)
+	if err != nil {
+		return nil, Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", s.id, index, err)
+	}
+	if !st.Founded() {
+		return s, outcome, nil
+	}
+	if st.work != *s.work {
+		st.State.work = new(st.work)
+	}
+	st.store(b, s)
+	return st.State, outcome, nil
+}
+
+func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
+	switch e.Kind {
+	case wire.WriteEntry:
+		return st.write(e.Body)
+	case wire.TimeEntry:
+	case wire.FoundEntry:
+		err = order(e, !st.Founded(), st.found)
+	case wire.FenceEntry:
+		err = order(e, st.Founded(), st.fence)
+	case wire.PolicyEntry:
+		err = order(e, st.Founded(), st.setPolicies)
+	case wire.MigrationEntry:
+		err = order(e, st.Founded(), st.beginPhase)
+	case wire.MigrateEntry:
+		err = order(e, st.Founded(), func(batch *migrateBatch) error { return st.migrate(batch, &outcome) })
+	case wire.SweepEntry:
+		err = order(e, st.Founded(), func(batch *sweepBatch) error { return st.sweep(batch, &outcome) })
+	default:
+		err = fmt.Errorf("its kind, %d, is unknown to store version %d", e.Kind, st.binary)
+	}
+	return outcome, err
+}
+
+// order decodes the body of a JSON entry, and applies it if it is in season.
+func order[T any](e *wire.Entry, inSeason bool, apply func(*T) error) error {
+	var body T
+	if err := e.JSONBody(&body); err != nil || !inSeason {
+		return err
+	}
+	return apply(&body)
+}
+
+// edit returns the rows as this entry sees them. The caller ends with settle.
+func (st *step) edit() *barrier.View { return barrier.Edit(st.batch, &st.rules.barrier, st.time) }
+
+// settle takes in what was done to the rows.
+func (st *step) settle(v *barrier.View) error {
+	st.work.Migration.LeftOutErased += v.LeftOut().Erased
+	st.work.Migration.LeftOutExpired += v.LeftOut().Expired
+	return v.Err()
+}
+
+// amend changes a copy of the rules.
+func (st *step) amend(change func(*rules)) error {
+	var amended rules
+	if st.Founded() {
+		amended = *st.rules
+	}
+	change(&amended)
+	st.rules = &amended
+	return cmp.Or(st.checkBinary(), amended.compile(st.id))
+}

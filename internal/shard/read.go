@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Read runs the reads of a request that has passed Check, and leaves the
+// Results of its writes empty.
+//
+// If it meets a row that expired between the logged time and the present, it
+// returns needsTime and no response: the node must log a TimeEntry and ask again.
+// Slow, which may be nil, is asked after each scan. If it reports true, the
+// content would lapse before it arrived, so the Result is Ranked.
+func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool) {
+	place, err := s.admit(req)
+	if err != nil {
+		return wire.Refusal(err), false
+	}
+	v := barrier.Read(r, &s.rules.barrier, s.time, present)
+	o := v.Owner(place)
+	rd := reading{State: s, view: v, owner: o, req: req, slow: slow}
+	results, err := rd.run()
+	switch {
+	case v.Err() != nil:
+		return wire.Refusal(memory.Errorf(memory.Unavailable, "this replica of shard %d is corrupt and must be rebuilt: %v", s.id, v.Err())), false
+	case v.NeedsTime():
+		return nil, true
+	case err != nil:
+		return wire.Refusal(err), false
+	}
+	return &wire.Response{Place: place, Epoch: o.State.Epoch, Results: results}, false
+}
+
+// A reading is the reads of one request.
+type reading struct {
+	*State
+	view  *barrier.View
+	owner *barrier.Owner
+	req   *wire.Request
+	slow  func() bool
+	bytes int // of the records so far
+}
+
+// A response may hold wire.MaxRecordsBytes. Lists end their pages at pageBytes,
+// which leaves room for spareRecords more of any size.
+const (
+	maxRecordBytes = memory.MaxValueBytes + 4*memory.MaxDimensions + 4*memory.MaxNameBytes
+	pageBytes      = 4 << 20
+	spareRecords   = (wire.MaxRecordsBytes - pageBytes) / maxRecordBytes
+)
+
+func (r *reading) run() ([]wire.Result, *memory.Error) {
+	results := make([]wire.Result, len(r.req.Ops))
+	for i := range r.req.Ops {
+		if err := r.read(&r.req.Ops[i], &results[i]); err != nil {
+			return nil, wire.InOp(err, i, len(results))
+		}
+		if r.full() {
+			return nil, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; ask for fewer records", wire.MaxRecordsBytes)
+		}
+	}
+	return results, nil
+}
+
+func (r *reading) full() bool { return r.bytes > wire.MaxRecordsBytes }
+
+func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
+	if err := r.checkNames(op); err != nil {
+		return err
+	}
+	switch op.Kind {
+	case wire.Get:
+		name := nameOf(r.req, op)
+		if live, ok := r.visible(find(r.owner, name)); ok {
+			r.add(op, result, hit{Live: live, name: name})
+		}
+	case wire.Locate:
+		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {
+			r.add(op, result, hit{Live: live, name: live.Name()})
+		}
+	case wire.List, wire.Search, wire.ListNamespaces:
+		return r.scan(op, result)
+	case wire.ListOwners:
+		return r.listOwners(op, result)
+	default:
+	}
+	return nil
+}
+
+func (r *reading) checkNames(op *wire.Op) *memory.Error {
+	switch op.Kind {
+	case wire.Get:
+		return r.checkName(nameOf(r.req, op))
+	case wire.List, wire.Search, wire.ListNamespaces:
+		return r.checkOwner(r.req.Owner)
+	default:
+		return nil
+	}
+}
+
+// visible takes a row, which may be nil, through the barrier.
+func (r *reading) visible(row *barrier.Row) (barrier.Live, bool) {
+	if row == nil {
+		return barrier.Live{}, false
+	}
+	live, fate := r.owner.Judge(row)
+	return live, fate == barrier.Alive
+}
+
+// A hit is a live record and the name that it is shown under.
+type hit struct {
+	barrier.Live
+	name  memory.Name
+	value []byte // in that name's layout, if a filter has needed it already
+	score float64
+}
+
+func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
+	record := h.Header()
+	record.Name, record.Value, record.Score = h.name, h.value, h.score
+	if h.value == nil {
+		record.Value = valueAs(r.owner, h.Live, h.name)
+	}
+	if op.WithEmbeddings {
+		record.Embedding = h.Embedding()
+	}
+	r.append(result, &record)
+}
+
+func (r *reading) append(result *wire.Result, record *memory.Record) {
+	before := result.Records.Size()
+	result.Records.Add(record)
+	r.bytes += result.Records.Size() - before
+}
+
+// rehearseReads returns the refusal that the reads of a request with writes
+// would get. The node runs them afterwards, when it is too late to refuse. Most
+// cannot be refused for what they find, and those need not run on every replica.
+func (s *State) rehearseReads(o *barrier.Owner, req *wire.Request) *memory.Error {
+	r := reading{State: s, view: o.View, owner: o, req: req}
+	records := 0
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		if err := r.checkNames(op); err != nil {
+			return wire.InOp(err, i, len(req.Ops))
+		}
+		switch op.Kind {
+		case wire.Get, wire.List:
+			records++
+		case wire.Search:
+			records += op.Limit
+		case wire.ListNamespaces:
+			records += 1 + op.Limit*2*memory.MaxNameBytes/maxRecordBytes
+		default:
+		}
+	}
+	retired := func(op wire.Op) bool { return r.retiredScope(&op) != nil }
+	if records <= spareRecords && !slices.ContainsFunc(req.Ops, retired) {
+		return nil
+	}
+	_, err := r.run()
+	return err
+}

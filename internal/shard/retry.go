@@ -1,0 +1,110 @@
+package shard
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The outcome of a write is remembered under the window of logged time in which
+// it applied, and kept through the next window. That is longer than any attempt
+// can be accepted, and lets a whole window be deleted at once.
+const (
+	notAfterSlack = time.Minute // for the sender's view of the present
+	windowLength  = wire.MaxNotAfter + 2*notAfterSlack
+)
+
+// A window counts windowLengths, from 1.
+type window uint64
+
+func windowOf(t memory.Time) window { return 1 + window(t)/window(windowLength.Microseconds()) }
+
+func (w window) prefix() kv.Key { return kv.In(kv.RequestSpace).Uint64(uint64(w)) }
+
+func (w window) key(place, id memory.Hash) kv.Key { return w.prefix().Bytes(place[:]).Bytes(id[:]) }
+
+func (w window) outdated(now memory.Time) bool { return w != 0 && w+1 < windowOf(now) }
+
+// windows are those that hold outcomes, the older first. Zero is none.
+type windows [2]window
+
+func (ws *windows) outdated(now memory.Time) bool { return ws[0].outdated(now) || ws[1].outdated(now) }
+
+func (ws *windows) forget(b kv.Batch, r wire.Range, now memory.Time) {
+	for i, w := range ws {
+		if w.outdated(now) {
+			b.DeleteSpan(barrier.Places(w.prefix(), r))
+			ws[i] = 0
+		}
+	}
+}
+
+func (ws *windows) spans(r wire.Range) (spans []kv.Span) {
+	for _, w := range ws {
+		if w != 0 {
+			spans = append(spans, barrier.Places(w.prefix(), r))
+		}
+	}
+	return spans
+}
+
+// A memo is a remembered outcome. It holds no name and no content.
+type memo struct {
+	fingerprint uint64
+	response    wire.Response
+}
+
+// Code is the binary form.
+func (m *memo) Code(c *codec.Coder) {
+	codec.Uint(c, &m.fingerprint)
+	m.response.Code(c)
+}
+
+// recall returns the remembered outcome of a request, or nil.
+func (st *step) recall(place, id memory.Hash) (*memo, error) {
+	for _, w := range st.work.Windows {
+		if w == 0 || w.outdated(st.time) {
+			continue
+		}
+		if stored := st.batch.Get(w.key(place, id)); stored != nil {
+			m := new(memo)
+			if err := codec.Decode(stored, m); err != nil {
+				return nil, fmt.Errorf("the outcome of request %s: %w", id, err)
+			}
+			return m, nil
+		}
+	}
+	return nil, nil
+}
+
+func (st *step) remember(req *wire.Request, response *wire.Response) {
+	ws, now := &st.work.Windows, windowOf(st.time)
+	if ws[1] != now {
+		ws.forget(st.batch, st.rules.Range, st.time)
+		*ws = windows{ws[1], now}
+	}
+	m := memo{req.Fingerprint, *response}
+	if response.Err != nil && response.Err.Code == memory.NameRetired {
+		m.response.Err = memory.Errorf(memory.NameRetired, "a migration has retired the name; read it to learn the current one")
+	}
+	c := codec.Encoder(make([]byte, 0, 96))
+	m.Code(&c)
+	st.batch.Set(now.key(response.Place, req.ID), c.Buffer())
+}
+
+// checkNotAfter refuses a new request that comes too late, or that could come
+// again after its outcome has been forgotten.
+func checkNotAfter(req *wire.Request, now memory.Time) *memory.Error {
+	switch {
+	case now > req.NotAfter:
+		return memory.Errorf(wire.TooLate, "the write reached the log after its not-after time, %s", req.NotAfter)
+	case req.NotAfter > now.Add(wire.MaxNotAfter+notAfterSlack):
+		return memory.Errorf(memory.InvalidRequest, "the not-after time may be at most %s ahead", wire.MaxNotAfter)
+	}
+	return nil
+}

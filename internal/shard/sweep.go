@@ -1,0 +1,50 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A sweepBatch is the body of a SweepEntry. It names no rows: each replica
+// finds the same ones from its own cursors, and judges them at the entry's time.
+type sweepBatch struct {
+	Rows int `json:"rows"` // for each kind of sweeping, so that none starves another
+}
+
+const sweepRows = 128
+
+// NextSweep returns the entry for the next batch of housekeeping, or nil if
+// there is none. Finding that out costs one seek.
+func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
+	if !s.Founded() {
+		return nil
+	}
+	w, now := s.work, max(s.time, present)
+	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
+		return wire.JSONEntry(wire.SweepEntry, sweepBatch{sweepRows})
+	}
+	return nil
+}
+
+func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
+	w, v := &st.work, st.edit()
+	w.Windows.forget(st.batch, st.rules.Range, st.time)
+
+	v.Allow(batch.Rows)
+	v.SweepExpired(&w.Expiry)
+	if w.Erased {
+		v.Allow(batch.Rows)
+		w.Erased = !v.SweepErased()
+	}
+	if w.Reviewing {
+		v.Allow(batch.Rows)
+		w.Reviewing = !v.Pass(&w.Review, func(o *barrier.Owner, from uint64) uint64 { return o.Visit(o.All(from), o.Review) })
+	}
+	outcome.Rows = v.Worked()
+	if err := st.settle(v); err != nil || w.Reviewing || len(st.rules.Ended) == 0 {
+		return err
+	}
+	return st.amend(func(r *rules) { r.Ended = nil })
+}
