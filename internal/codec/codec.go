@@ -33,6 +33,12 @@ func Decoder(buf []byte) Coder { return Coder{buf: buf, decoding: true} }
 // Codable is a type with a binary form.
 type Codable interface{ Code(c *Coder) }
 
+// Func makes a Codable of a function.
+type Func func(c *Coder)
+
+// Code calls f.
+func (f Func) Code(c *Coder) { f(c) }
+
 // Append appends the binary form of v to buf.
 func Append(buf []byte, v Codable) []byte {
 	c := Encoder(buf)

@@ -1,0 +1,96 @@
+// Package clock agrees on the present among nodes whose clocks differ, so that
+// one wild clock neither revives nor destroys a record.
+//
+// A node never uses a wall clock directly. It keeps, for itself and each peer,
+// the wall time at which its own elapsed clock read zero, and takes the median.
+package clock
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// MaxError is how far a sound clock may be from true time, either way.
+	MaxError = 500 * time.Millisecond
+	// A sample is off by up to half of its round trip.
+	maxRoundTrip = 200 * time.Millisecond
+	// Samples of two sound clocks differ by no more than this.
+	maxSpread = 2*MaxError + maxRoundTrip
+
+	// A silent peer's clock still counts for this long: drift stays in the tens
+	// of milliseconds.
+	soundSampleLife = 10 * time.Minute
+	// A wild one must be forgotten soon, or it could side with the next.
+	wildSampleLife = time.Second
+)
+
+type sample struct {
+	origin  memory.Time // that clock's reading when our elapsed clock read zero
+	takenAt time.Duration
+}
+
+// Agreement is one node's agreed present. Only Present is safe for concurrent use.
+type Agreement struct {
+	samples map[wire.NodeID]sample
+	origin  atomic.Int64 // zero while there is no agreement
+}
+
+// Observe notes a peer's clock, which it read between sentAt and now.
+func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time.Duration) {
+	if now-sentAt > maxRoundTrip {
+		return
+	}
+	if a.samples == nil {
+		a.samples = map[wire.NodeID]sample{}
+	}
+	a.samples[peer] = sample{wall.Add(-(sentAt + now) / 2), now}
+}
+
+// Update decides anew from the node's own clock, which it read between before
+// and now, and the samples of its peers.
+func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Time, before, now time.Duration) {
+	a.Observe(self, wall, before, now)
+	clocks := append(slices.Clone(peers), self)
+	origins := make([]memory.Time, 0, len(clocks))
+	for _, id := range clocks {
+		if s, ok := a.samples[id]; ok && now-s.takenAt <= a.life(s) {
+			origins = append(origins, s.origin)
+		} else {
+			delete(a.samples, id)
+		}
+	}
+	a.origin.Store(int64(agree(origins, len(clocks)/2+1)))
+}
+
+func (a *Agreement) life(s sample) time.Duration {
+	if agreed := memory.Time(a.origin.Load()); agreed != 0 && s.origin.Sub(agreed).Abs() <= maxSpread {
+		return soundSampleLife
+	}
+	return wildSampleLife
+}
+
+// agree returns the median, or zero unless a majority lie close together.
+func agree(origins []memory.Time, majority int) memory.Time {
+	slices.Sort(origins)
+	for i := 0; i+majority <= len(origins); i++ {
+		if origins[i+majority-1].Sub(origins[i]) <= maxSpread {
+			return (origins[(len(origins)-1)/2] + origins[len(origins)/2]) / 2
+		}
+	}
+	return 0
+}
+
+// Present returns the agreed time at a reading of the elapsed clock, or zero if
+// no majority agrees. The node must then neither stamp nor serve.
+func (a *Agreement) Present(now time.Duration) memory.Time {
+	origin := memory.Time(a.origin.Load())
+	if origin == 0 {
+		return 0
+	}
+	return origin.Add(now)
+}

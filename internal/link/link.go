@@ -1,0 +1,79 @@
+// Package link carries letters between two nodes, and lets through only those
+// that pass between their current incarnations.
+//
+// A node that restarts may have forgotten what it said, so nothing that an
+// earlier incarnation sent, or was sent, may count once the new one is known.
+// Incarnations are random and have no order. A link therefore takes one for
+// current only when it echoes the link's challenge, and then changes the
+// challenge: an earlier incarnation cannot have seen the new one.
+package link
+
+import (
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// fullBytes is the size at which mail leaves without waiting for Flush.
+const fullBytes = 1 << 20
+
+// A Link is one node's end of its exchange with one peer.
+type Link struct {
+	next wire.Mail // the addresses, and the letters that wait
+	size int
+	send func(frame []byte)
+}
+
+// New returns a link that knows no incarnation of the peer yet.
+func New(self, peer wire.NodeID, incarnation uint64, send func(frame []byte)) *Link {
+	return &Link{next: wire.Mail{From: self, To: peer, FromIncarnation: incarnation, Challenge: 1}, send: send}
+}
+
+// SetCluster marks all later mail as from this cluster.
+func (l *Link) SetCluster(cluster uint64) { l.next.Cluster = cluster }
+
+// Accept reports whether the mail's letters count. If it may be from a new
+// incarnation, it answers with the challenge.
+func (l *Link) Accept(mail *wire.Mail) bool {
+	ours := &l.next
+	foreign := mail.Cluster != ours.Cluster && mail.Cluster != 0 && ours.Cluster != 0
+	switch forUs := mail.ToIncarnation == ours.FromIncarnation; {
+	case foreign || mail.To != ours.From:
+		return false
+	case forUs && mail.FromIncarnation == ours.ToIncarnation:
+		ours.Echo = max(ours.Echo, mail.Challenge)
+		return true
+	case forUs && mail.Echo == ours.Challenge:
+		// Letters that wait were written for the earlier incarnation.
+		ours.Letters, l.size = nil, 0
+		ours.ToIncarnation, ours.Echo = mail.FromIncarnation, mail.Challenge
+		ours.Challenge++
+		return true
+	}
+	greeting := *ours
+	greeting.ToIncarnation, greeting.Echo, greeting.Letters = mail.FromIncarnation, mail.Challenge, nil
+	l.post(&greeting, 0)
+	return false
+}
+
+// Send queues a letter.
+func (l *Link) Send(letter wire.Letter) {
+	l.next.Letters = append(l.next.Letters, letter)
+	if l.size += len(letter.Body); l.size >= fullBytes {
+		l.Flush()
+	}
+}
+
+// Flush sends the letters that wait, as one frame.
+func (l *Link) Flush() {
+	if len(l.next.Letters) == 0 {
+		return
+	}
+	l.post(&l.next, l.size)
+	clear(l.next.Letters)
+	l.next.Letters, l.size = l.next.Letters[:0], 0
+}
+
+func (l *Link) post(mail *wire.Mail, size int) {
+	frame := make([]byte, 0, 64+8*len(mail.Letters)+size)
+	l.send(codec.Append(append(frame, byte(wire.PeerFrame)), mail))
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// One heartbeat between two nodes serves all the groups that they share. Its
+// answer renews leader leases, confirms waiting reads and samples the peer's clock.
+
+func (n *Node) beatAll(now time.Duration) {
+	for _, id := range n.peers.neighbours {
+		n.beat(id, now)
+	}
+}
+
+// beatForReads sends early heartbeats for the reads that wait, one at a time to
+// each peer, so that reads which arrive meanwhile share the next.
+func (n *Node) beatForReads(now time.Duration) {
+	for _, id := range n.peers.neighbours {
+		if p := n.peer(id); p.beatAt <= n.peers.confirmAfter && !p.beatPending {
+			n.beat(id, now)
+		}
+	}
+}
+
+func (n *Node) beat(to wire.NodeID, now time.Duration) {
+	beat := &wire.Beat{SentAt: now}
+	for _, g := range n.groups {
+		if claim, ok := g.replica.Claim(); ok && slices.Contains(g.replica.Voters, to) {
+			beat.Claims = append(beat.Claims, claim)
+		}
+	}
+	p := n.peer(to)
+	p.beatAt, p.beatPending = now, true
+	n.send(to, wire.BeatTopic, 0, beat)
+}
+
+func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) {
+	back := &wire.BeatBack{SentAt: beat.SentAt, Wall: n.host.Wall()}
+	for _, claim := range beat.Claims {
+		if g := n.group(claim.Group); g != nil {
+			if support, ok := g.replica.Support(from, claim, now); ok {
+				back.Supports = append(back.Supports, support)
+			}
+		}
+	}
+	n.send(from, wire.BeatBackTopic, 0, back)
+}
+
+func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Duration) {
+	n.peer(from).beatPending = false
+	n.clock.Observe(from, back.Wall, back.SentAt, now)
+	for _, support := range back.Supports {
+		if g := n.group(support.Group); g != nil {
+			if g.replica.Supported(from, support, back.SentAt, now); len(g.reads) > 0 {
+				g.touch()
+			}
+		}
+	}
+}
+
+func (n *Node) updateClock() {
+	before := n.host.Elapsed()
+	wall := n.host.Wall()
+	now := n.host.Elapsed()
+	agreed := n.clock.Present(now) != 0
+	n.clock.Update(n.cfg.ID, n.peers.neighbours, wall, before, now)
+	if agreed && n.clock.Present(now) == 0 {
+		n.cfg.Logger.Warn("no majority of this node's peers agree on the time; it will not serve until they do")
+	}
+}

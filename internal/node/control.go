@@ -1,0 +1,195 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/control"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node counts as up for this long after it checks in.
+const upFor = 2 * time.Second
+
+// A controlGroup is the control group on one of its voters. Its leader gathers
+// calls and reports, and logs them with one command in flight at a time.
+type controlGroup struct {
+	*group
+	state *control.Machine
+
+	next     wire.Command
+	replies  []func(wire.Reply) // for next.Calls
+	urgent   bool               // next has more than renewals, which wait for a tick
+	inFlight bool
+	tickAt   time.Duration
+
+	// What only the leader knows, from check-ins.
+	heardAt map[wire.NodeID]time.Duration
+	leaders map[wire.GroupID]wire.NodeID
+}
+
+func (n *Node) openControl() (err error) {
+	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}}
+	if err = n.read(func(r kv.Reader) (err error) {
+		c.state, err = control.Load(r, n.cfg.StoreVersion)
+		return err
+	}); err != nil {
+		return err
+	}
+	if c.group, err = n.openGroup(wire.ControlGroup, n.identity.Control, c); err != nil {
+		return err
+	}
+	n.control = c
+	n.meetPeers()
+	return nil
+}
+
+func (c *controlGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+	replies, err := c.state.Apply(b, index, e)
+	if err != nil {
+		return applied{}, discard(b, err)
+	}
+	mark(b)
+	return applied{replies: replies}, c.commit(b)
+}
+
+func (c *controlGroup) install(b kv.Batch) error {
+	state, err := control.Load(b, c.node.cfg.StoreVersion)
+	if err != nil {
+		return discard(b, err)
+	}
+	c.state = state
+	return c.commit(b)
+}
+
+func (c *controlGroup) commit(b kv.Batch) error {
+	if err := b.Commit(); err != nil {
+		return err
+	}
+	return c.node.learn(c.state.Tick(), c.state.View())
+}
+
+func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{kv.Under(kv.In(kv.ControlSpace))} }
+
+func (c *controlGroup) lead(now time.Duration) {
+	if c.inFlight {
+		return
+	}
+	if c.state.View() == nil {
+		c.next.Found, c.urgent = c.node.genesis(), true
+	}
+	if now >= c.tickAt {
+		c.next.Tick, c.urgent = true, true
+		c.tickAt = max(c.tickAt, now-wire.TickPeriod/2) + wire.TickPeriod
+	}
+	c.submit(now)
+}
+
+func (n *Node) genesis() *wire.Genesis {
+	genesis := &wire.Genesis{
+		Members: n.cfg.Founders, Control: n.identity.Control, Shards: n.cfg.Shards,
+		LeaseTicks:   wire.Tick((n.cfg.LeasePeriod + wire.TickPeriod - 1) / wire.TickPeriod),
+		StoreVersion: n.cfg.StoreVersion,
+	}
+	n.host.Random(genesis.Hasher.Key[:])
+	return genesis
+}
+
+func (c *controlGroup) submit(now time.Duration) {
+	if c.inFlight || !c.urgent && c.replica.Leading() {
+		return
+	}
+	e, replies := wire.JSONEntry(wire.CommandEntry, c.next), c.replies
+	e.Time = c.node.clock.Present(now)
+	c.next, c.replies, c.urgent = wire.Command{}, nil, false
+	c.inFlight = c.propose(e, now, proposal{done: func(result *applied) {
+		for i, reply := range replies {
+			if result == nil {
+				reply(wire.Reply{Err: errUnknown})
+			} else {
+				reply(result.replies[i])
+			}
+		}
+		c.inFlight = false
+		c.node.timers.add(now, c.submit)
+	}})
+	if !c.inFlight {
+		for _, reply := range replies {
+			c.redirect(now, reply)
+		}
+	}
+}
+
+func (c *controlGroup) redirect(now time.Duration, reply func(wire.Reply)) {
+	reply(wire.Reply{Err: errNotLeader, Leader: c.replica.Leader(now)})
+}
+
+func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
+	switch {
+	case !c.replica.Leading():
+		c.redirect(now, reply)
+	case c.state.View() == nil:
+		reply(wire.Reply{Err: errStarting})
+	case call.Verb.Reads():
+		c.confirm(now, func(confirmed bool) {
+			if confirmed {
+				reply(c.query(call, now))
+			} else {
+				c.redirect(now, reply)
+			}
+		})
+	default:
+		if len(c.replies) == 0 {
+			// If this node stops leading, no tick will come to answer for it.
+			c.node.timers.add(now+2*wire.TickPeriod, c.hurry)
+		}
+		c.next.Calls, c.replies = append(c.next.Calls, *call), append(c.replies, reply)
+		if call.Verb != wire.RenewLease {
+			c.hurry(now)
+		}
+	}
+}
+
+func (c *controlGroup) hurry(now time.Duration) {
+	if len(c.next.Calls)+len(c.next.Reports) > 0 {
+		c.urgent = true
+		c.submit(now)
+	}
+}
+
+func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
+	reply := c.state.Query(call)
+	if status := reply.Status; status != nil {
+		up := func(id wire.NodeID) bool {
+			heardAt, heard := c.heardAt[id]
+			return heard && now-heardAt < upFor
+		}
+		for i := range status.Nodes {
+			node := &status.Nodes[i]
+			node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID
+		}
+		for i := range status.Shards {
+			if leader := c.leaders[status.Shards[i].ID]; up(leader) {
+				status.Shards[i].Leader = leader
+			}
+		}
+	}
+	return reply
+}
+
+// checkedIn takes a node's heartbeat, and logs its report if that holds news.
+func (c *controlGroup) checkedIn(from wire.NodeID, leading []wire.GroupID, report *wire.NodeReport, now time.Duration) {
+	c.heardAt[from] = now
+	for _, id := range leading {
+		c.leaders[id] = from
+	}
+	if report == nil || c.state.View() == nil {
+		return
+	}
+	if news := c.state.News(report); news != nil {
+		c.next.Reports = slices.DeleteFunc(c.next.Reports, func(r wire.NodeReport) bool { return r.Node == from })
+		c.next.Reports = append(c.next.Reports, *news)
+		c.hurry(now)
+	}
+}

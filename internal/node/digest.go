@@ -1,0 +1,88 @@
+package node
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ErrDiverged stops a replica whose state differs from a majority's.
+var ErrDiverged = errors.New("this node's state differs from its peers'")
+
+// digests has the replicas of a group hash their state at one log index, and compare.
+type digests struct {
+	dueAt   time.Duration
+	latest  map[wire.NodeID]wire.Digest
+	matched uint64
+}
+
+func (g *group) proposeDigestIfDue(now time.Duration) {
+	d := &g.digests
+	if now < d.dueAt {
+		return
+	}
+	changed := g.replica.Log().Applied() > d.latest[g.node.cfg.ID].Index
+	if d.dueAt != 0 && changed {
+		g.propose(&wire.Entry{Kind: wire.DigestEntry}, now, proposal{done: func(*applied) {}})
+	}
+	every := g.node.cfg.DigestEvery
+	d.dueAt = now + every/2 + g.Jitter(every)
+}
+
+func (g *group) startDigest(index uint64) {
+	n := g.node
+	state := n.store.Snapshot()
+	spans := g.machine.spans(state)
+	n.host.Go(func() {
+		hash := sha256.New()
+		for len(spans) > 0 {
+			var pairs []byte
+			pairs, spans = readPairs(state, spans)
+			hash.Write(pairs)
+		}
+		digest, err := wire.Digest{Index: index, Sum: memory.Hash(hash.Sum(nil))}, state.Close()
+		n.post(func(time.Duration) {
+			if n.stop(err); err != nil {
+				return
+			}
+			for _, id := range g.replica.Peers() {
+				g.Send(id, wire.DigestTopic, &digest)
+			}
+			g.compareDigest(n.cfg.ID, digest)
+		})
+	})
+}
+
+func (g *group) compareDigest(from wire.NodeID, digest wire.Digest) {
+	d := &g.digests
+	if digest.Index <= d.latest[from].Index {
+		return
+	}
+	if d.latest == nil {
+		d.latest = map[wire.NodeID]wire.Digest{}
+	}
+	d.latest[from] = digest
+	ours := d.latest[g.node.cfg.ID]
+	if ours.Index != digest.Index {
+		return
+	}
+	votes, agreed := map[memory.Hash]int{}, false
+	for _, id := range g.replica.Peers() {
+		switch theirs := d.latest[id]; {
+		case theirs == ours:
+			agreed = true
+		case theirs.Index == ours.Index:
+			g.node.cfg.Logger.Error("a peer's state differs from this node's", "group", g.id, "index", ours.Index, "peer", id)
+			if votes[theirs.Sum]++; 2*votes[theirs.Sum] > len(g.replica.Voters) {
+				g.node.stop(fmt.Errorf("%w in group %d at entry %d", ErrDiverged, g.id, ours.Index))
+			}
+		}
+	}
+	if agreed {
+		d.matched++
+	}
+}

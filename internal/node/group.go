@@ -1,0 +1,229 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/replica"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A group joins a replica to the machine that its log drives, and to those who
+// wait for it. It is the replica's Env.
+type group struct {
+	node    *Node
+	id      wire.GroupID
+	replica *replica.Replica
+	machine machine
+	dirty   bool
+
+	term      uint64        // in which this node leads, or zero
+	tookOver  time.Duration // when it last began to
+	proposals []proposal    // of that term, in log order
+	reads     []waitingRead
+	proposed  uint64
+
+	snapshots snapshots
+	digests   digests
+}
+
+// A machine is a group's state: a shard's or the control group's.
+type machine interface {
+	// apply adds an entry's effects to the batch, marks it and commits it.
+	apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error)
+	// install commits a batch that replaces the whole state.
+	install(b kv.Batch) error
+	spans(r kv.Reader) []kv.Span
+	// lead starts the work that falls to a ready leader. It runs on every beat.
+	lead(now time.Duration)
+}
+
+// applied is what an entry returned.
+type applied struct {
+	shard.Outcome
+	replies []wire.Reply
+}
+
+type proposal struct {
+	id uint64
+	// before, if set, runs just before the entry applies.
+	before func(e *wire.Entry)
+	// done gets nil if the term ended first. The entry may then still apply.
+	done func(*applied)
+}
+
+type waitingRead struct {
+	arrived time.Duration
+	done    func(confirmed bool)
+}
+
+func (n *Node) openGroup(id wire.GroupID, voters []wire.NodeID, m machine) (*group, error) {
+	g := &group{node: n, id: id, machine: m, proposed: n.random.Uint64()}
+	cfg := replica.Config{Self: n.cfg.ID, Group: id, Voters: voters, DiskCurrent: n.syncer.diskCurrent, QuorumReads: n.cfg.QuorumReads}
+	var err error
+	if g.replica, err = replica.Open(cfg, g, n.store, n.startedAt); err != nil {
+		return nil, err
+	}
+	i, _ := n.groupIndex(id)
+	n.groups = slices.Insert(n.groups, i, g)
+	return g, nil
+}
+
+// touch has the next Flush advance the group.
+func (g *group) touch() {
+	if !g.dirty {
+		g.dirty = true
+		g.node.dirty = append(g.node.dirty, g)
+	}
+}
+
+func (g *group) tick(now time.Duration) {
+	g.touch()
+	g.node.stop(g.replica.Tick(now))
+	g.tickSnapshots(now)
+	if g.replica.Ready() {
+		g.machine.lead(now)
+		g.proposeDigestIfDue(now)
+	}
+	// The log must outlast a snapshot's transfer, or its receiver would need another.
+	slack := 1
+	if len(g.snapshots.outgoing) > 0 {
+		slack = 8
+	}
+	g.node.stop(g.replica.Log().Trim(g.node.cfg.LogEntries, slack))
+}
+
+func (g *group) advance(now time.Duration) {
+	g.dirty = false
+	if g.node.stop(g.replica.Advance(now)); g.node.err != nil {
+		return
+	}
+	g.noteTerm(now)
+	waiting := g.reads
+	g.reads = nil
+	for _, read := range waiting {
+		if confirmed := g.replica.ServesAt(read.arrived); confirmed || g.term == 0 {
+			read.done(confirmed)
+		} else {
+			g.reads = append(g.reads, read)
+		}
+	}
+}
+
+// noteTerm gives up on proposals when the term in which this node led has ended.
+func (g *group) noteTerm(now time.Duration) {
+	term, since := g.replica.Tenure()
+	if term == g.term {
+		return
+	}
+	abandoned := g.proposals
+	g.term, g.proposals = term, nil
+	for _, p := range abandoned {
+		p.done(nil)
+	}
+	if term != 0 {
+		g.node.cfg.Logger.Info("leading", "group", g.id, "term", term)
+		g.tookOver, g.node.peers.confirmAfter = since, now
+	}
+}
+
+// propose appends an entry to the log, unless this node cannot commit it now.
+func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
+	g.noteTerm(now)
+	g.proposed++
+	e.Proposal, p.id = g.proposed, g.proposed
+	if !g.replica.Propose(codec.Append(make([]byte, 0, len(e.Body)+32), e)) {
+		return false
+	}
+	g.proposals = append(g.proposals, p)
+	g.touch()
+	return true
+}
+
+// confirm calls done once a read that arrived at the given time may be served
+// here, or cannot be.
+func (g *group) confirm(arrived time.Duration, done func(confirmed bool)) {
+	g.reads = append(g.reads, waitingRead{arrived, done})
+	if g.replica.Leading() && !g.replica.ServesAt(arrived) {
+		g.node.peers.confirmAfter = max(g.node.peers.confirmAfter, arrived)
+	}
+	g.touch()
+}
+
+// Apply implements replica.Env.
+func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
+	var e wire.Entry
+	if len(raw.GetData()) > 0 {
+		if err := codec.Decode(raw.GetData(), &e); err != nil {
+			return err
+		}
+	}
+	var waiting proposal
+	if len(g.proposals) > 0 && g.proposals[0].id == e.Proposal && raw.GetTerm() == g.term {
+		waiting, g.proposals[0] = g.proposals[0], proposal{}
+		g.proposals = g.proposals[1:]
+	}
+	if waiting.before != nil {
+		waiting.before(&e)
+	}
+
+	var result applied
+	var err error
+	// A new leader's first entry is empty.
+	if b := g.node.store.Batch(); len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry {
+		mark(b)
+		err = b.Commit()
+	} else {
+		result, err = g.machine.apply(b, raw.GetIndex(), &e, mark)
+	}
+	if err != nil {
+		return err
+	}
+	if e.Kind == wire.DigestEntry {
+		g.startDigest(raw.GetIndex())
+	}
+	if waiting.done != nil {
+		waiting.done(&result)
+	}
+	return nil
+}
+
+// Send implements replica.Env.
+func (g *group) Send(to wire.NodeID, topic wire.Topic, body codec.Codable) {
+	g.node.send(to, topic, g.id, body)
+}
+
+// SendRaft implements replica.Env.
+func (g *group) SendRaft(m *raftpb.Message) {
+	if m.GetType() == raftpb.MsgSnap {
+		g.sendSnapshot(m)
+		return
+	}
+	body, err := proto.Marshal(m)
+	g.node.stop(err)
+	g.node.sendLetter(wire.NodeID(m.GetTo()), wire.Letter{Topic: wire.RaftTopic, Group: g.id, Body: body})
+}
+
+// AfterSync implements replica.Env.
+func (g *group) AfterSync(wrote bool, f func()) {
+	g.node.afterSync(wrote, func() {
+		if f != nil {
+			f()
+			g.touch()
+		}
+	})
+}
+
+// Lost implements replica.Env.
+func (g *group) Lost(id wire.NodeID) bool { return g.node.isLost(id) }
+
+// Jitter implements replica.Env.
+func (g *group) Jitter(limit time.Duration) time.Duration {
+	return time.Duration(g.node.random.Int64N(int64(limit)))
+}

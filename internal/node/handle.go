@@ -1,0 +1,112 @@
+package node
+
+import (
+	"cmp"
+	"encoding/json"
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// maxCallBytes bounds the frames that are JSON.
+const maxCallBytes = 1 << 20
+
+var (
+	errStarting  = memory.Errorf(memory.Unavailable, "the node has not joined a cluster yet; a new cluster needs all its nodes up once")
+	errStopped   = memory.Errorf(memory.Unavailable, "the node has stopped")
+	errNoClock   = memory.Errorf(memory.Unavailable, "no majority of the node's peers agree on the time; check their clocks")
+	errNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this group")
+	errUnknown   = memory.Errorf(memory.OutcomeUnknown, "the leader changed before the entry was committed")
+)
+
+// Handle takes a frame from a client or a peer, and keeps it. It calls reply at
+// most once, from any goroutine, and never for a peer's frame.
+func (n *Node) Handle(frame []byte, reply func(frame []byte)) {
+	if len(frame) == 0 {
+		return
+	}
+	switch body := frame[1:]; wire.Kind(frame[0]) {
+	case wire.DataFrame:
+		n.handleRequest(body, reply)
+	case wire.PeerFrame:
+		if mail := new(wire.Mail); codec.Decode(body, mail) == nil {
+			n.post(func(now time.Duration) { n.receive(mail, now) })
+		}
+	case wire.MapFrame:
+		handleJSON(n, body, reply, n.answerMap)
+	case wire.ControlFrame:
+		handleJSON(n, body, reply, n.answerCall)
+	case wire.NodeFrame:
+		handleJSON(n, body, reply, n.answerNodeCall)
+	default:
+		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "unknown kind of frame %d", frame[0])))
+	}
+}
+
+// jsonRefusal decodes as any of the replies that are JSON.
+func jsonRefusal(err *memory.Error) []byte { return wire.JSON(wire.Reply{Err: err}) }
+
+func handleJSON[T any](n *Node, body []byte, reply func([]byte), answer func(*T, time.Duration, func(any))) {
+	call := new(T)
+	if len(body) > maxCallBytes {
+		reply(jsonRefusal(memory.Errorf(memory.TooLarge, "the call has %d bytes; the limit is %d", len(body), maxCallBytes)))
+	} else if err := json.Unmarshal(body, call); err != nil {
+		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "malformed call: %v", err)))
+	} else if reply, ok := n.load.admit(len(body), reply); !ok {
+		reply(jsonRefusal(errOverloaded))
+	} else {
+		n.post(func(now time.Duration) { answer(call, now, func(result any) { reply(wire.JSON(result)) }) })
+	}
+}
+
+func (n *Node) answerMap(req *wire.MapRequest, now time.Duration, reply func(any)) {
+	switch view, present := n.view.Load(), n.clock.Present(now); {
+	case view == nil:
+		reply(wire.MapReply{Err: errStarting})
+	case present == 0:
+		reply(wire.MapReply{Err: errNoClock})
+	default:
+		reply(wire.MapReply{Delta: view.Map.Since(req.Since), Now: present, ControlLeader: n.controlLeader(now)})
+	}
+}
+
+func (n *Node) answerCall(call *wire.Call, now time.Duration, reply func(any)) {
+	if n.control == nil {
+		reply(wire.Reply{Err: errNotLeader, Leader: n.controlLeader(now)})
+		return
+	}
+	n.control.call(call, now, func(r wire.Reply) { reply(r) })
+}
+
+// controlLeader returns who leads the control group as far as this node knows.
+func (n *Node) controlLeader(now time.Duration) (leader wire.NodeID) {
+	if n.control != nil {
+		leader = n.control.replica.Leader(now)
+	}
+	return cmp.Or(leader, n.checkIn.leader)
+}
+
+func (n *Node) answerNodeCall(call *wire.NodeCall, now time.Duration, reply func(any)) {
+	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0}
+	if call.DeclareLost != 0 {
+		state.Err = n.declareLost(call.DeclareLost)
+		n.meetPeers()
+	}
+	state.Lost = n.identity.Lost
+	for _, g := range n.groups {
+		r := g.replica
+		group := wire.GroupState{
+			Group: g.id, Term: r.Term(), Leader: r.Leader(now), Serving: r.Ready(),
+			Applied: r.Log().Applied(), LogLength: uint64(r.Log().Len()),
+			Snapshots: g.snapshots.installed, Digests: g.digests.matched,
+		}
+		if s, ok := g.machine.(*shardGroup); ok && !s.state.Founded() {
+			group.Serving = false
+		}
+		group.Rejoining, group.WaitsFor = r.Rejoining()
+		state.Groups = append(state.Groups, group)
+	}
+	n.afterSync(false, func() { reply(state) })
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ErrDeclaredLost stops a node that comes back after it was declared lost.
+var ErrDeclaredLost = errors.New("this node was declared lost and is barred from the cluster for ever; delete its directory")
+
+func identityKey() kv.Key { return kv.In(kv.NodeSpace).Byte('i') }
+func viewKey() kv.Key     { return kv.In(kv.NodeSpace).Byte('v') }
+
+// identity is what a node knows without the control group.
+type identity struct {
+	ID      wire.NodeID   `json:"id"`
+	Control []wire.NodeID `json:"control"`
+	Lost    []wire.NodeID `json:"lost,omitempty"`
+}
+
+// loadIdentity also returns the last view that the node saved, if any.
+func (n *Node) loadIdentity() (view *wire.View, err error) {
+	if n.founder(n.cfg.ID) == nil {
+		return nil, fmt.Errorf("node %d is not among the founding nodes", n.cfg.ID)
+	}
+	n.identity = identity{ID: n.cfg.ID, Control: controlVoters(n.cfg.Founders)}
+	err = n.read(func(r kv.Reader) error {
+		return errors.Join(readJSON(r, identityKey(), &n.identity), readJSON(r, viewKey(), &view))
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case n.identity.ID != n.cfg.ID:
+		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", n.identity.ID, n.cfg.ID)
+	}
+	return view, n.save(identityKey(), wire.JSON(n.identity))
+}
+
+func readJSON(r kv.Reader, key kv.Key, into any) error {
+	if data := r.Get(key); data != nil {
+		return json.Unmarshal(data, into)
+	}
+	return nil
+}
+
+func (n *Node) save(key kv.Key, value []byte) error {
+	b := n.store.Batch()
+	b.Set(key, value)
+	return b.Commit()
+}
+
+// controlVoters picks three founders, or five of five or more, taking the zones in turn.
+func controlVoters(founders []wire.Member) (voters []wire.NodeID) {
+	left := slices.SortedFunc(slices.Values(founders), func(a, b wire.Member) int { return cmp.Compare(a.ID, b.ID) })
+	size := min(len(left), 3)
+	if len(left) >= 5 {
+		size = 5
+	}
+	taken := map[string]int{}
+	for len(voters) < size {
+		next := slices.MinFunc(left, func(a, b wire.Member) int { return taken[a.Zone] - taken[b.Zone] })
+		left = slices.DeleteFunc(left, func(m wire.Member) bool { return m.ID == next.ID })
+		voters = append(voters, next.ID)
+		taken[next.Zone]++
+	}
+	return voters
+}
+
+func (n *Node) founder(id wire.NodeID) *wire.Member {
+	if i := slices.IndexFunc(n.cfg.Founders, func(m wire.Member) bool { return m.ID == id }); i >= 0 {
+		return &n.cfg.Founders[i]
+	}
+	return nil
+}
+
+// member returns what is known of a node, or nil. The operator's addresses come
+// first, since the map cannot be corrected until the nodes have met.
+func (n *Node) member(id wire.NodeID) *wire.Member {
+	member := n.founder(id)
+	if view := n.view.Load(); member == nil && view != nil {
+		return view.Map.Member(id)
+	}
+	return member
+}
+
+func (n *Node) isLost(id wire.NodeID) bool { return slices.Contains(n.identity.Lost, id) }
+
+// declareLost takes the operator's word that a node will not return. Returning
+// replicas stop waiting for it, and its mail is refused from now on.
+func (n *Node) declareLost(id wire.NodeID) *memory.Error {
+	switch {
+	case n.member(id) == nil:
+		return memory.Errorf(memory.NotFound, "the cluster has no node %d", id)
+	case id == n.cfg.ID:
+		return memory.Errorf(memory.Conflict, "node %d is not lost: it is the one that answers", id)
+	}
+	for _, g := range n.groups {
+		left := slices.DeleteFunc(slices.Clone(g.replica.Voters), func(v wire.NodeID) bool { return v == id || n.isLost(v) })
+		if 2*len(left) <= len(g.replica.Voters) {
+			return memory.Errorf(memory.Conflict, "without node %d, group %d could never have a majority again", id, g.id)
+		}
+	}
+	n.stop(n.bar(id))
+	return nil
+}
+
+func (n *Node) bar(id wire.NodeID) error {
+	switch {
+	case id == n.cfg.ID:
+		return ErrDeclaredLost
+	case n.isLost(id):
+		return nil
+	}
+	n.cfg.Logger.Warn("a node is declared lost", "lost", id)
+	n.identity.Lost = append(n.identity.Lost, id)
+	n.afterSync(true, nil)
+	return n.save(identityKey(), wire.JSON(n.identity))
+}

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Rows in one batch of a migration. Small batches keep writes from queueing
+// behind them.
+const (
+	pacedBatch       = 64
+	unthrottledBatch = 256
+	// A pass that only looks at rows takes this many for the cost of moving one.
+	lookingDiscount = 8
+)
+
+// mover paces the open migration over all the shards that this node leads, one
+// batch at a time, taking the shards in turn.
+type mover struct {
+	busy   bool
+	nextAt time.Duration
+	turn   int
+}
+
+func (n *Node) moveRows(now time.Duration) {
+	m, view := &n.mover, n.view.Load()
+	if m.busy || now < m.nextAt || view == nil || view.Orders.Migration == nil || view.Orders.Migration.Paused {
+		return
+	}
+	order := view.Orders.Migration
+	batch, rate := pacedBatch, cmp.Or(order.RowsPerSecond, wire.DefaultRowsPerSecond)
+	if order.Phase != wire.Move && order.Phase != wire.Restore {
+		batch *= lookingDiscount
+		rate *= lookingDiscount
+	} else if rate < 0 {
+		batch = unthrottledBatch
+	}
+	if rate > 0 {
+		batch = min(batch, rate)
+	}
+
+	shards := *n.shards.Load()
+	for range n.groups {
+		m.turn = (m.turn + 1) % len(n.groups)
+		s := shards[n.groups[m.turn].id]
+		if s == nil || !s.replica.Ready() || !s.state.Founded() {
+			continue
+		}
+		if s.chore(s.state.NextMigrate(batch), now, &m.busy, func(result *applied) { n.batchMoved(result, rate, now) }) {
+			return
+		}
+	}
+	m.nextAt = now + 2*TickEvery
+}
+
+// batchMoved sets the time of the next batch. A paced migration keeps to its
+// rate, and also rests for twice as long as its batch took. A batch takes longer
+// the busier the replicas are, so the migration gives way to other traffic.
+func (n *Node) batchMoved(result *applied, rate int, began time.Duration) {
+	if result == nil || rate < 0 {
+		return
+	}
+	m, now := &n.mover, n.host.Elapsed()
+	// Ticks are coarse, so a batch that began late lets the next begin early.
+	onSchedule := max(m.nextAt, began-TickEvery) + time.Duration(result.Rows)*time.Second/time.Duration(rate)
+	m.nextAt = max(onSchedule, now+min(2*(now-began), time.Second))
+}

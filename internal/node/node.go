@@ -1,0 +1,216 @@
+// Package node is a storage node without its I/O: it routes requests and peers'
+// mail to the replicas of many Raft groups, and syncs and beats once for all.
+//
+// Everything runs on one loop, which the Host provides, except reads. Package
+// server hosts a Node on real clocks, sockets and disks, and package sim hosts
+// the same code on simulated ones.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/clock"
+	"github.com/lanternway/lethe/internal/horizon"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/raftlog"
+	"github.com/lanternway/lethe/internal/replica"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// TickEvery is how often the host calls Tick.
+const TickEvery = 25 * time.Millisecond
+
+// Config describes a node.
+type Config struct {
+	ID wire.NodeID
+	// Founders are the cluster's first nodes, this one included. Every node is
+	// given the same ones, though their addresses may change between runs.
+	Founders     []wire.Member
+	Shards       int           // at founding
+	LeasePeriod  time.Duration // at founding
+	StoreVersion memory.Version
+	QuorumReads  bool          // confirm every read with a quorum, not a leader lease
+	LogEntries   int           // applied entries that a group keeps; 0 is 20,000
+	DigestEvery  time.Duration // how often replicas compare their state; 0 is an hour
+	Logger       *slog.Logger
+}
+
+// A Host is a node's world. Its methods are safe for concurrent use.
+type Host interface {
+	// Elapsed reads a clock that never goes back and counts pauses.
+	Elapsed() time.Duration
+	// Wall reads the machine's clock, which may be anything.
+	Wall() memory.Time
+	Random(b []byte)
+	// Send never blocks, and may drop the frame.
+	Send(to wire.NodeID, address string, frame []byte)
+	// Post runs f on the loop, in order. It never blocks.
+	Post(f func())
+	// Go runs f off the loop.
+	Go(f func())
+}
+
+// A Node is one storage node. Handle is safe for concurrent use; its other
+// methods belong to the loop.
+type Node struct {
+	cfg       Config
+	host      Host
+	store     kv.Store
+	random    *rand.Rand
+	startedAt time.Duration
+
+	// What reads use, off the loop.
+	view    atomic.Pointer[wire.View]
+	shards  atomic.Pointer[map[wire.GroupID]*shardGroup]
+	tick    atomic.Uint64 // lease time, as last heard
+	clock   clock.Agreement
+	horizon horizon.Horizon
+	load    load
+	stopped atomic.Bool
+
+	identity identity
+	syncer   syncer
+	peers    peers
+	checkIn  checkIn
+	mover    mover
+	timers   timers
+	control  *controlGroup // nil unless this node votes there
+	groups   []*group      // by id
+	dirty    []*group      // those that may have work for Flush
+	beatAt   time.Duration
+	err      error
+}
+
+// Open loads a node from its store, which may be empty or an old copy.
+func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error) {
+	cfg.LogEntries = cmp.Or(cfg.LogEntries, 20_000)
+	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
+	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	var seed [32]byte
+	host.Random(seed[:])
+	n := &Node{cfg: cfg, host: host, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
+	n.shards.Store(&map[wire.GroupID]*shardGroup{})
+	n.peers.incarnation = n.random.Uint64() | 1
+
+	view, err := n.loadIdentity()
+	if err == nil {
+		err = n.openSyncer(witness)
+	}
+	if err == nil && slices.Contains(n.identity.Control, cfg.ID) {
+		err = n.openControl()
+	}
+	if err == nil && view != nil {
+		err = n.useView(view)
+	}
+	if err == nil {
+		err = n.startSyncer()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return n, nil
+}
+
+// Tick runs the node's timers.
+func (n *Node) Tick() {
+	n.run(func(now time.Duration) {
+		if now < n.beatAt {
+			return
+		}
+		n.beatAt = now + replica.BeatEvery - TickEvery/2
+		n.updateClock()
+		for _, g := range n.groups {
+			g.tick(now)
+		}
+		n.beatAll(now)
+		n.checkInIfDue(now)
+	})
+}
+
+// Flush does the work that events have left: it advances Raft, sends the mail
+// and starts a sync. An error means that the node has stopped for good.
+func (n *Node) Flush() error {
+	n.run(func(now time.Duration) {
+		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
+			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
+				n.dirty[i].advance(now)
+			}
+			n.dirty = n.dirty[:0]
+			n.timers.fire(now)
+			n.moveRows(now)
+		}
+		if n.err == nil {
+			n.flushMail(now)
+			n.syncIfNeeded()
+		}
+	})
+	return n.err
+}
+
+// HandOver prepares a planned stop by giving leadership away. It reports true
+// once the node leads nothing and owes no reply.
+func (n *Node) HandOver() (done bool) {
+	done = n.load.idle()
+	n.run(func(now time.Duration) {
+		for _, g := range n.groups {
+			g.replica.Leave(now)
+			g.touch()
+			done = done && (!g.replica.Leading() || len(g.replica.Voters) == 1)
+		}
+	})
+	return done || n.err != nil
+}
+
+// post runs f on the loop.
+func (n *Node) post(f func(now time.Duration)) { n.host.Post(func() { n.run(f) }) }
+
+// run is the way into every piece of work on the loop.
+func (n *Node) run(f func(now time.Duration)) {
+	if n.err != nil {
+		return
+	}
+	defer func() {
+		if cause := recover(); cause != nil {
+			err, _ := cause.(error)
+			if !errors.Is(err, raftlog.ErrUnreadable) {
+				panic(cause)
+			}
+			n.stop(err)
+		}
+	}()
+	f(n.host.Elapsed())
+}
+
+// stop ends the node if err is not nil. A node that cannot trust its disk or its
+// state must give no further answer.
+func (n *Node) stop(err error) {
+	if err != nil && n.err == nil {
+		n.err = err
+		n.stopped.Store(true)
+	}
+}
+
+// read runs f on a snapshot, on the loop.
+func (n *Node) read(f func(kv.Reader) error) error {
+	snapshot := n.store.Snapshot()
+	err := f(snapshot)
+	return cmp.Or(snapshot.Close(), err)
+}
+
+func (n *Node) group(id wire.GroupID) *group {
+	if i, ok := n.groupIndex(id); ok {
+		return n.groups[i]
+	}
+	return nil
+}
+
+func (n *Node) groupIndex(id wire.GroupID) (int, bool) {
+	return slices.BinarySearchFunc(n.groups, id, func(g *group, id wire.GroupID) int { return cmp.Compare(g.id, id) })
+}

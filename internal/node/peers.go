@@ -1,0 +1,158 @@
+package node
+
+import (
+	"encoding/binary"
+	"maps"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/link"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// peers is the node's side of its exchanges with other nodes.
+type peers struct {
+	incarnation uint64
+	byID        map[wire.NodeID]*peer
+	withMail    []*peer
+	neighbours  []wire.NodeID // those that share a group with this node, sorted
+	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
+	confirmAfter time.Duration
+}
+
+type peer struct {
+	*link.Link
+	hasMail     bool
+	beatAt      time.Duration
+	beatPending bool
+}
+
+func (n *Node) peer(id wire.NodeID) *peer {
+	p := n.peers.byID[id]
+	if p == nil {
+		p = &peer{Link: link.New(n.cfg.ID, id, n.peers.incarnation, func(frame []byte) {
+			if member := n.member(id); member != nil {
+				n.host.Send(id, member.Address, frame)
+			}
+		})}
+		if n.peers.byID == nil {
+			n.peers.byID = map[wire.NodeID]*peer{}
+		}
+		n.peers.byID[id] = p
+		n.markCluster(p)
+	}
+	return p
+}
+
+func (n *Node) markCluster(p *peer) {
+	if view := n.view.Load(); view != nil {
+		id := view.Map.Hasher.Text("cluster")
+		p.SetCluster(binary.BigEndian.Uint64(id[:]) | 1)
+	}
+}
+
+// meetPeers follows a change in the node's groups or view.
+func (n *Node) meetPeers() {
+	var all []wire.NodeID
+	for _, g := range n.groups {
+		all = append(all, g.replica.Peers()...)
+	}
+	slices.Sort(all)
+	n.peers.neighbours = slices.DeleteFunc(slices.Compact(all), n.isLost)
+	for p := range maps.Values(n.peers.byID) {
+		n.markCluster(p)
+	}
+}
+
+func (n *Node) send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body codec.Codable) {
+	n.sendLetter(to, wire.Letter{Topic: topic, Group: group, Body: codec.Append(nil, body)})
+}
+
+func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
+	if n.isLost(to) && letter.Topic != wire.BarredTopic {
+		return
+	}
+	p := n.peer(to)
+	if p.Send(letter); !p.hasMail {
+		p.hasMail = true
+		n.peers.withMail = append(n.peers.withMail, p)
+	}
+}
+
+func (n *Node) flushMail(now time.Duration) {
+	n.beatForReads(now)
+	for _, p := range n.peers.withMail {
+		p.Flush()
+		p.hasMail = false
+	}
+	n.peers.withMail = n.peers.withMail[:0]
+}
+
+// receive takes a peer's mail. What cannot be decoded is dropped, like lost mail.
+func (n *Node) receive(mail *wire.Mail, now time.Duration) {
+	if mail.From == n.cfg.ID || n.member(mail.From) == nil || !n.peer(mail.From).Accept(mail) {
+		return
+	}
+	if n.isLost(mail.From) {
+		n.sendLetter(mail.From, wire.Letter{Topic: wire.BarredTopic})
+		return
+	}
+	for _, letter := range mail.Letters {
+		if n.err == nil {
+			n.open(mail.From, letter, now)
+		}
+	}
+}
+
+func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
+	switch letter.Topic {
+	case wire.BeatTopic:
+		decoded(letter, func(beat *wire.Beat) { n.answerBeat(from, beat, now) })
+	case wire.BeatBackTopic:
+		decoded(letter, func(back *wire.BeatBack) { n.beatAnswered(from, back, now) })
+	case wire.CheckInTopic:
+		decoded(letter, func(in *wire.CheckIn) { n.send(from, wire.BriefingTopic, 0, n.brief(from, in, now)) })
+	case wire.BriefingTopic:
+		decoded(letter, func(briefing *wire.Briefing) { n.briefed(from, briefing, now) })
+	case wire.BarredTopic:
+		n.stop(ErrDeclaredLost)
+	default:
+		if g := n.group(letter.Group); g != nil && slices.Contains(g.replica.Voters, from) {
+			g.open(from, letter, now)
+		}
+	}
+}
+
+func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
+	g.touch()
+	switch letter.Topic {
+	case wire.RaftTopic:
+		if m := (&raftpb.Message{}); proto.Unmarshal(letter.Body, m) == nil && m.GetType() != raftpb.MsgSnap {
+			g.replica.Step(m, now)
+		}
+	case wire.AskTopic:
+		decoded(letter, func(ask *wire.Ask) { g.replica.Answer(from, ask) })
+	case wire.AnswerTopic:
+		decoded(letter, func(answer *wire.Answer) { g.node.stop(g.replica.Answered(from, answer, now)) })
+	case wire.ChunkTopic:
+		decoded(letter, func(chunk *wire.Chunk) { g.takeChunk(from, chunk, now) })
+	case wire.ChunkAckTopic:
+		decoded(letter, func(ack *wire.Chunk) { g.chunkTaken(from, ack, now) })
+	case wire.DigestTopic:
+		decoded(letter, func(digest *wire.Digest) { g.compareDigest(from, *digest) })
+	default:
+	}
+}
+
+func decoded[T any, P interface {
+	*T
+	codec.Codable
+}](letter wire.Letter, handle func(P)) {
+	if body := P(new(T)); codec.Decode(letter.Body, body) == nil {
+		handle(body)
+	}
+}

@@ -1,0 +1,96 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A request is one attempt at a wire.Request, from its arrival to its answer.
+type request struct {
+	wire.Request
+	body    []byte
+	arrived time.Duration
+	present memory.Time // the agreed time at arrival
+	reply   func([]byte)
+	held    bool // it counts toward the node's load
+}
+
+var (
+	errLeaseLapsed = memory.Errorf(wire.LeaseLapsed, "the lease has lapsed")
+	errNoReplica   = memory.Errorf(wire.Misrouted, "the node has no replica of this shard")
+)
+
+func (n *Node) handleRequest(body []byte, reply func([]byte)) {
+	req := &request{body: body, arrived: n.host.Elapsed(), reply: reply}
+	req.present = n.clock.Present(req.arrived)
+	if err := req.decode(); err != nil {
+		req.refuse(err)
+		return
+	}
+	switch s := (*n.shards.Load())[req.Shard]; {
+	case n.stopped.Load():
+		req.refuse(errStopped)
+	case req.Lease.ID == 0 || uint64(req.Lease.LastTick) < n.tick.Load():
+		// A courtesy, to end stale work early. Safety rests on the shard's fence.
+		req.refuse(errLeaseLapsed)
+	case s == nil:
+		req.refuse(errNoReplica)
+	case req.present == 0:
+		req.refuse(errNoClock)
+	case req.Writes():
+		s.onLoop(req, func(now time.Duration) { s.write(req, now) })
+	default:
+		s.read(req)
+	}
+}
+
+func (req *request) decode() *memory.Error {
+	if len(req.body) > wire.MaxRequestBytes {
+		return memory.Errorf(memory.TooLarge, "the request has %d bytes; the limit is %d", len(req.body), wire.MaxRequestBytes)
+	}
+	if codec.Decode(req.body, &req.Request) != nil {
+		return memory.Errorf(memory.InvalidRequest, "the request is malformed, or has more than %d operations", wire.MaxOps)
+	}
+	if req.Validity <= 0 {
+		req.Validity = wire.DefaultValidity
+	}
+	req.Validity = min(req.Validity, wire.MaxValidity)
+	return shard.Check(&req.Request)
+}
+
+func (req *request) answer(resp *wire.Response) {
+	size := 128
+	for i := range resp.Results {
+		size += 32 + resp.Results[i].Records.Size()
+	}
+	resp.Now = req.present
+	req.reply(codec.Append(make([]byte, 0, size), resp))
+}
+
+func (req *request) refuse(err *memory.Error) { req.answer(wire.Refusal(err)) }
+
+// hold counts a request that will be answered later, or refuses it.
+func (n *Node) hold(req *request) bool {
+	if !req.held {
+		if req.reply, req.held = n.load.admit(len(req.body), req.reply); !req.held {
+			req.refuse(errOverloaded)
+		}
+	}
+	return req.held
+}
+
+// onLoop goes on with a request on the loop.
+func (s *shardGroup) onLoop(req *request, f func(now time.Duration)) {
+	if s.node.hold(req) {
+		s.node.post(f)
+	}
+}
+
+// redirect sends a request on to the shard's leader.
+func (s *shardGroup) redirect(req *request, now time.Duration) {
+	req.answer(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
+}

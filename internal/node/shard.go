@@ -1,0 +1,178 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/internal/horizon"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// sweepEvery is how often a leader looks for dead rows while it finds none.
+const sweepEvery = 400 * time.Millisecond
+
+// A shardGroup is one shard on this node.
+type shardGroup struct {
+	*group
+	places wire.Range
+
+	// mu makes a commit and its state one step, so that a read gets its rows and
+	// the shard's time and rules from one moment. Only the loop writes state.
+	mu    sync.RWMutex
+	state *shard.State
+
+	rulesChangedAt time.Duration // when a fence or policy was last applied
+	ordering       bool          // each of these three has an entry in the log
+	sweeping       bool
+	advancingTime  bool
+	sweepAt        time.Duration
+	needTime       []func(advanced bool) // reads that wait for the next TimeEntry
+}
+
+func (n *Node) openShard(info wire.Shard) error {
+	s := &shardGroup{places: info.Range}
+	err := n.read(func(r kv.Reader) (err error) {
+		s.state, err = shard.Load(r, info.ID, n.cfg.StoreVersion)
+		return err
+	})
+	if err == nil {
+		s.group, err = n.openGroup(info.ID, info.Replicas, s)
+	}
+	if err != nil {
+		return err
+	}
+	shards := maps.Clone(*n.shards.Load())
+	shards[info.ID] = s
+	n.shards.Store(&shards)
+	return nil
+}
+
+func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+	next, outcome, err := s.state.Apply(b, index, e)
+	if err != nil {
+		return applied{}, discard(b, err)
+	}
+	mark(b)
+	err = s.commit(b, next)
+	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry {
+		s.rulesChangedAt = s.node.host.Elapsed()
+	}
+	return applied{Outcome: outcome}, err
+}
+
+// discard ends a batch that has failed. A read error comes first, as the cause.
+func discard(b kv.Batch, err error) error {
+	b.Reset()
+	return cmp.Or(b.Commit(), err)
+}
+
+func (s *shardGroup) install(b kv.Batch) error {
+	next, err := shard.Load(b, s.id, s.node.cfg.StoreVersion)
+	if err != nil {
+		return discard(b, err)
+	}
+	return s.commit(b, next)
+}
+
+func (s *shardGroup) commit(b kv.Batch, next *shard.State) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := b.Commit()
+	if err == nil {
+		s.state = next
+	}
+	return err
+}
+
+func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
+
+func (s *shardGroup) lead(now time.Duration) {
+	s.followOrders(now)
+	s.sweep(now)
+}
+
+// chore logs an entry of the leader's own, and keeps busy set until it is over.
+func (s *shardGroup) chore(e *wire.Entry, now time.Duration, busy *bool, done func(*applied)) bool {
+	if e == nil {
+		return false
+	}
+	e.Time = s.node.clock.Present(now)
+	*busy = e.Time != 0 && s.propose(e, now, proposal{done: func(result *applied) {
+		*busy = false
+		done(result)
+	}})
+	return *busy
+}
+
+// followOrders logs whatever the control group has ordered and the shard lacks.
+func (s *shardGroup) followOrders(now time.Duration) {
+	if s.ordering || !s.replica.Ready() {
+		return
+	}
+	var e *wire.Entry
+	if view := s.node.view.Load(); s.state.Founded() {
+		e = s.state.NextOrder(&view.Orders)
+	} else {
+		e = wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: s.places, Hasher: view.Map.Hasher, Fences: view.Orders.Fences})
+	}
+	s.chore(e, now, &s.ordering, func(*applied) { s.node.timers.add(now, s.followOrders) })
+}
+
+// sweep deletes dead rows in batches, and rests for as long as each batch took.
+func (s *shardGroup) sweep(now time.Duration) {
+	present := s.node.clock.Present(now)
+	if s.sweeping || now < s.sweepAt || present == 0 || !s.replica.Ready() || !s.state.Founded() {
+		return
+	}
+	s.sweepAt = now + sweepEvery
+	var e *wire.Entry
+	if s.node.stop(s.node.read(func(r kv.Reader) error {
+		e = s.state.NextSweep(r, present)
+		return nil
+	})); s.node.err != nil {
+		return
+	}
+	s.chore(e, now, &s.sweeping, func(*applied) {
+		finished := s.node.host.Elapsed()
+		s.sweepAt = finished + (finished - now)
+		s.node.timers.add(s.sweepAt, s.sweep)
+	})
+}
+
+// advanceTime calls done once the logged time has reached present, or cannot.
+func (s *shardGroup) advanceTime(present memory.Time, now time.Duration, done func(advanced bool)) {
+	if s.state.Time() >= present {
+		done(true)
+		return
+	}
+	if !s.advancingTime && !s.chore(&wire.Entry{Kind: wire.TimeEntry}, now, &s.advancingTime, s.timeAdvanced) {
+		done(false)
+		return
+	}
+	s.needTime = append(s.needTime, done)
+}
+
+func (s *shardGroup) timeAdvanced(result *applied) {
+	waiting := s.needTime
+	s.needTime = nil
+	for _, done := range waiting {
+		done(result != nil)
+	}
+}
+
+// report returns what the shard's log holds, once no reply from before its
+// fences and policies can still be handed on.
+func (s *shardGroup) report(now time.Duration) (wire.ShardReport, bool) {
+	_, tookOver := s.replica.Tenure()
+	if !s.replica.Ready() || !s.state.Founded() || now < horizon.Beyond(max(tookOver, s.rulesChangedAt)) {
+		return wire.ShardReport{}, false
+	}
+	report := s.state.Report()
+	report.Index = s.replica.Log().Applied()
+	return report, true
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"cmp"
+	"encoding/binary"
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+)
+
+// A Witness keeps a count that outlives the process but not the machine, and
+// that no copy of the data directory includes.
+//
+// Every sync raises the count, first on the disk and then here, before anything
+// that depends on the sync is sent. If the two agree at a start, only the process
+// died: the disk has all that was ever acknowledged, and no peer need vouch for it.
+type Witness interface {
+	Load() (count uint64, ok bool)
+	Store(count uint64)
+}
+
+func syncCountKey() kv.Key { return kv.In(kv.NodeSpace).Byte('s') }
+
+// syncer makes log writes durable with one sync at a time for all groups.
+type syncer struct {
+	witness     Witness
+	count       uint64
+	diskCurrent bool // as found at the start
+
+	needed  bool     // there are log writes that no sync has begun to cover
+	next    []func() // waiting for those
+	running bool
+	current []func() // waiting for the sync that runs
+}
+
+func (n *Node) openSyncer(witness Witness) error {
+	s := &n.syncer
+	s.witness = witness
+	err := n.read(func(r kv.Reader) error {
+		if stored := r.Get(syncCountKey()); len(stored) == 8 {
+			s.count = binary.BigEndian.Uint64(stored)
+			witnessed, ok := witness.Load()
+			s.diskCurrent = ok && s.count-witnessed <= 1 // one sync may have been under way
+		}
+		return nil
+	})
+	if !s.diskCurrent {
+		// A random start, so that no other copy of the disk fits the counts to come.
+		s.count = n.random.Uint64()
+	}
+	return err
+}
+
+// startSyncer runs once every replica has noted whether it must rejoin.
+func (n *Node) startSyncer() error {
+	n.cfg.Logger.Info("node opened", "disk_known_current", n.syncer.diskCurrent, "groups", len(n.groups))
+	if err := cmp.Or(n.saveSyncCount(), n.store.Sync()); err != nil {
+		return err
+	}
+	n.syncer.witness.Store(n.syncer.count)
+	return nil
+}
+
+func (n *Node) saveSyncCount() error {
+	return n.save(syncCountKey(), binary.BigEndian.AppendUint64(nil, n.syncer.count))
+}
+
+// afterSync calls f, if it is not nil, once all log writes so far are durable.
+// wrote says that there are new ones.
+func (n *Node) afterSync(wrote bool, f func()) {
+	s := &n.syncer
+	switch s.needed = s.needed || wrote; {
+	case f == nil:
+	case s.needed:
+		s.next = append(s.next, f)
+	case s.running:
+		s.current = append(s.current, f)
+	default:
+		f()
+	}
+}
+
+func (n *Node) syncIfNeeded() {
+	s := &n.syncer
+	if s.running || !s.needed {
+		return
+	}
+	s.count++
+	if n.stop(n.saveSyncCount()); n.err != nil {
+		return
+	}
+	s.running, s.needed = true, false
+	s.current, s.next = s.next, nil
+	n.host.Go(func() {
+		err := n.store.Sync()
+		n.post(func(time.Duration) { n.synced(err) })
+	})
+}
+
+func (n *Node) synced(err error) {
+	if n.stop(err); err != nil {
+		return
+	}
+	s := &n.syncer
+	s.witness.Store(s.count)
+	waiting := s.current
+	s.running, s.current = false, nil
+	for _, f := range waiting {
+		f()
+	}
+}

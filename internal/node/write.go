@@ -1,0 +1,95 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A write is a request on its way through the log.
+type write struct {
+	*request
+	shard *shardGroup
+	// The state just before its entry, if it also reads.
+	state    *shard.State
+	snapshot kv.Snapshot
+}
+
+func (s *shardGroup) write(req *request, now time.Duration) {
+	w := &write{request: req, shard: s}
+	p := proposal{done: w.applied}
+	if req.Reads() {
+		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
+	}
+	switch present := s.node.clock.Present(now); {
+	case !s.replica.Leading():
+		s.redirect(req, now)
+	case !s.state.Founded():
+		req.refuse(errUnfounded)
+	case present == 0:
+		req.refuse(errNoClock)
+	case !s.propose(&wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Body: req.body}, now, p):
+		s.redirect(req, now)
+	}
+}
+
+// applied answers a write whose entry a majority has synced.
+func (w *write) applied(result *applied) {
+	if result == nil {
+		w.refuse(errUnknown)
+		return
+	}
+	n, resp := w.shard.node, result.Response
+
+	// An erase has hidden its records by now, but is confirmed only once every
+	// reply that could hold them has lapsed.
+	var confirmAt time.Duration
+	if result.Hid {
+		confirmAt = n.horizon.ClearAt(resp.Place, w.shard.tookOver)
+	}
+	if w.snapshot == nil {
+		w.answerAt(confirmAt, resp)
+		return
+	}
+
+	// The batch's own reads stay valid through that wait. Any later erase is
+	// applied after this note, on this same loop.
+	resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
+	n.host.Go(func() {
+		resp := w.withReads(resp)
+		if err := w.snapshot.Close(); err != nil {
+			n.failRead(w.request, err, errUnknown)
+			return
+		}
+		n.post(func(time.Duration) { w.answerAt(confirmAt, resp) })
+	})
+}
+
+func (w *write) answerAt(at time.Duration, resp *wire.Response) {
+	if at == 0 {
+		w.answer(resp)
+	} else {
+		w.shard.node.timers.add(at, func(time.Duration) { w.answer(resp) })
+	}
+}
+
+// withReads fills in the results of a batch's reads.
+func (w *write) withReads(resp *wire.Response) *wire.Response {
+	if resp.Err != nil {
+		return resp
+	}
+	reads, _ := w.state.Read(w.snapshot, &w.Request, 0, func() bool { return false })
+	if reads.Err != nil {
+		return wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", reads.Err.Message))
+	}
+	resp.Epoch = reads.Epoch
+	for i := range w.Ops {
+		if !w.Ops[i].Kind.Writes() {
+			resp.Results[i] = reads.Results[i]
+		}
+	}
+	return resp
+}

@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// promiseFor is how long a follower refuses other candidates after a
+	// heartbeat. It is also how long a dead leader goes unreplaced.
+	promiseFor = time.Second
+	// Candidates spread out over campaignSpread, and try again after campaignRetry.
+	campaignSpread = 300 * time.Millisecond
+	campaignRetry  = 300 * time.Millisecond
+)
+
+// election is a follower's side of leadership. Its promise is what a leader's
+// lease rests on, so it is kept apart from Raft's state: no message ends it.
+type election struct {
+	promisedTo    wire.NodeID // zero if unknown
+	promisedUntil time.Duration
+	campaignAt    time.Duration
+	campaigns     int // since it last heard from a leader
+}
+
+// forgetPromises starts a replica that may have promised just before it stopped.
+func (r *Replica) forgetPromises(now time.Duration) {
+	if len(r.Voters) > 1 {
+		r.promise(0, now)
+	}
+}
+
+func (r *Replica) promise(to wire.NodeID, now time.Duration) {
+	until := now + promiseFor
+	r.election = election{promisedTo: to, promisedUntil: until, campaignAt: until}
+	if r.Voters[0] != r.Self {
+		r.election.campaignAt += BeatEvery + r.env.Jitter(campaignSpread)
+	}
+}
+
+// Support answers a leader's claim. A replica that has not rejoined has no say.
+func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration) (wire.Support, bool) {
+	if r.raft == nil {
+		return wire.Support{}, false
+	}
+	status := r.raft.BasicStatus()
+	support := wire.Support{
+		Group: r.Group, ClaimTerm: claim.Term, Term: status.GetTerm(), Commit: status.GetCommit(),
+		Promised: claim.InTouch && claim.Term == status.GetTerm(),
+		CanLead:  r.canLead(),
+	}
+	if support.Promised {
+		r.promise(from, now)
+	}
+	return support, true
+}
+
+func (r *Replica) canLead() bool { return r.rejoin == nil && !r.leaving }
+
+// Leader returns who leads as far as this replica knows, or zero.
+func (r *Replica) Leader(now time.Duration) wire.NodeID {
+	switch {
+	case r.leader != nil && r.leader.successor != 0:
+		return r.leader.successor
+	case r.Leading():
+		return r.Self
+	case now < r.election.promisedUntil:
+		return r.election.promisedTo
+	}
+	return 0
+}
+
+// admits keeps from Raft the messages that could elect the wrong node.
+func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		if r.rejoin.objectsTo(wire.LogPosition{Term: m.GetLogTerm(), Index: m.GetIndex()}) {
+			return false
+		}
+		// Only a transfer's votes have a context. The leader gave up its lease first.
+		invited := len(m.GetContext()) > 0
+		promisedElsewhere := now < r.election.promisedUntil && wire.NodeID(m.GetFrom()) != r.election.promisedTo
+		if !invited && (promisedElsewhere || r.Leading()) {
+			return false
+		}
+		if m.GetType() == raftpb.MsgVote {
+			r.awaitElection(now)
+		}
+	case raftpb.MsgPreVoteResp:
+		// It has promised since it asked, and winning would make it vote for itself.
+		return now >= r.election.promisedUntil
+	case raftpb.MsgTimeoutNow:
+		r.awaitElection(now)
+		return r.canLead()
+	default:
+	}
+	return true
+}
+
+// awaitElection leaves time for an election to finish: more after each one that
+// did not, since the network or the disks may be slow.
+func (r *Replica) awaitElection(now time.Duration) {
+	wait := campaignRetry << min(r.election.campaigns/3, 3)
+	r.election.campaignAt = max(r.election.campaignAt, now+wait+r.env.Jitter(wait))
+}
+
+func (r *Replica) tickFollower(now time.Duration) {
+	// A candidate votes for itself, so its own promise binds it too.
+	if now < max(r.election.campaignAt, r.election.promisedUntil) || !r.canLead() {
+		return
+	}
+	r.awaitElection(now)
+	r.election.campaigns++
+	_ = r.raft.Campaign() // fails only for a replica that is no voter
+}

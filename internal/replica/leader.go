@@ -1,0 +1,211 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// leaseFor runs from the send of a heartbeat that a majority answered with a
+	// promise. It is shorter than the promise, for clocks that run at different rates.
+	leaseFor = promiseFor * 9 / 10
+	// A leader that has heard from no majority for outOfTouchAfter stops asking
+	// for promises, so that those who can hear each other elect another.
+	outOfTouchAfter = promiseFor
+	// The preferred leader gets its group back once it has been well for settleFor.
+	settleFor = 3 * time.Second
+)
+
+// leadership is one term as its leader.
+type leadership struct {
+	term      uint64
+	since     time.Duration
+	followers []follower
+	caughtUp  bool // an entry of this term is applied, and so is all before it
+	inTouch   bool
+	// gaveUpLease is set by a transfer. The successor may campaign at any later
+	// time and gets votes despite promises, so it holds for the rest of the term.
+	gaveUpLease bool
+	successor   wire.NodeID // while a transfer runs
+	mustProbe   bool        // some follower lags
+}
+
+type follower struct {
+	id          wire.NodeID
+	heardAt     time.Duration
+	confirmedAt time.Duration // it was in this term at some time after this
+	promisedAt  time.Duration // and promised at some time after this
+	wellSince   time.Duration // it has been able to lead since then; never if it is not
+}
+
+const (
+	longAgo = time.Duration(math.MinInt64 / 2)
+	never   = time.Duration(math.MaxInt64 / 2)
+)
+
+// noteRole follows Raft into and out of leadership. It runs before any message
+// leaves, so a leader stops serving before it can help to elect another.
+func (r *Replica) noteRole(now time.Duration) {
+	status := r.raft.BasicStatus()
+	leads := status.RaftState == raft.StateLeader
+	if r.leader != nil && (!leads || r.leader.term != status.GetTerm()) {
+		r.election = election{promisedTo: r.leader.successor}
+		if r.leader.successor != 0 {
+			r.election.promisedUntil = now + campaignRetry // only so that clients are sent there
+		}
+		r.leader = nil
+		r.publish()
+		r.awaitElection(now)
+	}
+	if leads && r.leader == nil {
+		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true}
+		for _, id := range r.Peers() {
+			r.leader.followers = append(r.leader.followers, follower{id, now, longAgo, longAgo, never})
+		}
+	}
+}
+
+// Leading reports whether the replica leads and hears from a majority.
+func (r *Replica) Leading() bool { return r.leader != nil && r.leader.inTouch }
+
+// Tenure returns the term of a leading replica and when it took over.
+func (r *Replica) Tenure() (term uint64, since time.Duration) {
+	if !r.Leading() {
+		return 0, 0
+	}
+	return r.leader.term, r.leader.since
+}
+
+// Ready reports whether the replica leads, with all that was ever acknowledged
+// in its state.
+func (r *Replica) Ready() bool { return r.Leading() && r.leader.caughtUp }
+
+// ServesAt reports whether a read that arrived at the given time may be answered
+// from any later snapshot of the state: this replica was still the only leader
+// after that time, and had applied all that was acknowledged before it.
+func (r *Replica) ServesAt(arrived time.Duration) bool {
+	return arrived < time.Duration(r.servesUntil.Load())
+}
+
+func (r *Replica) publish() {
+	until := longAgo
+	if l := r.leader; l != nil && l.caughtUp {
+		until = l.majority(func(f *follower) time.Duration { return f.confirmedAt })
+		if !l.gaveUpLease && !r.QuorumReads {
+			until = max(until, l.majority(func(f *follower) time.Duration { return f.promisedAt })+leaseFor)
+		}
+	}
+	r.servesUntil.Store(int64(until))
+}
+
+// majority returns the latest time that a majority has reached. The leader
+// counts as having reached any.
+func (l *leadership) majority(timeOf func(*follower) time.Duration) time.Duration {
+	times := append(make([]time.Duration, 0, 5), never)
+	for i := range l.followers {
+		times = append(times, timeOf(&l.followers[i]))
+	}
+	slices.Sort(times)
+	return times[(len(times)-1)/2]
+}
+
+// Claim returns what the next heartbeat says for this group.
+func (r *Replica) Claim() (wire.Claim, bool) {
+	if r.leader == nil {
+		return wire.Claim{}, false
+	}
+	return wire.Claim{Group: r.Group, Term: r.leader.term, InTouch: r.leader.inTouch}, true
+}
+
+// Supported takes a follower's answer to the heartbeat sent at sentAt.
+func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now time.Duration) {
+	l := r.leader
+	if l == nil || support.ClaimTerm != l.term {
+		return
+	}
+	i := slices.IndexFunc(l.followers, func(f follower) bool { return f.id == from })
+	if i < 0 {
+		return
+	}
+	if support.Term != l.term || support.Commit < r.log.Last().Index {
+		l.mustProbe = true
+	}
+	if support.Term != l.term {
+		return
+	}
+	f := &l.followers[i]
+	switch {
+	case !support.CanLead || now-sentAt > outOfTouchAfter/2:
+		f.wellSince = never
+	case f.wellSince == never || now-f.heardAt > outOfTouchAfter:
+		f.wellSince = now
+	}
+	f.heardAt, f.confirmedAt = now, max(f.confirmedAt, sentAt)
+	if support.Promised {
+		f.promisedAt = max(f.promisedAt, sentAt)
+	}
+	r.publish()
+}
+
+func (r *Replica) tickLeader(now time.Duration) {
+	l := r.leader
+	l.inTouch = now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter
+	if l.mustProbe || l.successor != 0 {
+		l.mustProbe = false
+		r.raft.Tick()
+		l.successor = wire.NodeID(r.raft.BasicStatus().LeadTransferee)
+	}
+	if r.leaving {
+		r.handOver(now)
+	} else if preferred := r.Voters[0]; preferred != r.Self {
+		r.transfer(now, func(f *follower) bool { return f.id == preferred && now-f.wellSince >= settleFor })
+	}
+}
+
+// Leave gives leadership away, if there is a follower to take it, and keeps the
+// replica from leading again.
+func (r *Replica) Leave(now time.Duration) {
+	if r.leaving = true; r.leader != nil {
+		r.handOver(now)
+	}
+}
+
+func (r *Replica) handOver(now time.Duration) {
+	r.transfer(now, func(f *follower) bool { return f.wellSince != never })
+}
+
+// transfer starts handing over to the first suitable follower that keeps up.
+func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
+	l := r.leader
+	for i := range l.followers {
+		f := &l.followers[i]
+		if l.successor != 0 || !suitable(f) || now-f.heardAt > 3*BeatEvery || !r.keepsUp(f.id) {
+			continue
+		}
+		l.gaveUpLease, l.successor, f.wellSince = true, f.id, never
+		r.publish()
+		r.raft.TransferLeader(uint64(f.id))
+	}
+}
+
+// keepsUp reports whether a follower could have the whole log in a moment.
+func (r *Replica) keepsUp(id wire.NodeID) bool {
+	const nearEntries = 256
+	progress := r.progress(id)
+	return progress.State == tracker.StateReplicate && progress.Match+nearEntries >= r.log.Last().Index
+}
+
+func (r *Replica) progress(of wire.NodeID) (found tracker.Progress) {
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if wire.NodeID(id) == of {
+			found = progress
+		}
+	})
+	return found
+}

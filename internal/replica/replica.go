@@ -1,0 +1,244 @@
+// Package replica is one node's part in one Raft group.
+//
+// It wraps etcd's Raft with what that library leaves out: elections and leader
+// leases that run on real time (election.go, leader.go), and a safe return from
+// a disk that may be an old copy (rejoin.go). An idle group costs no timer and
+// no message of its own, because liveness rides on the nodes' heartbeats.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/raftlog"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// BeatEvery is how often a node sends its heartbeats and calls Tick.
+const BeatEvery = 100 * time.Millisecond
+
+// Env is the node as a replica sees it.
+type Env interface {
+	// Send sends a letter about this group.
+	Send(to wire.NodeID, topic wire.Topic, body codec.Codable)
+	// SendRaft sends a Raft message. A MsgSnap still lacks its data.
+	SendRaft(m *raftpb.Message)
+	// AfterSync calls f once all log writes so far are durable, in the order asked.
+	// wrote says that there are new ones. f may be nil.
+	AfterSync(wrote bool, f func())
+	// Apply adds a committed entry's effects to the batch and commits it.
+	// It calls mark on the batch last.
+	Apply(entry *raftpb.Entry, mark func(kv.Batch)) error
+	// Install replaces the state with a snapshot's data, in the same way.
+	Install(data []byte, mark func(kv.Batch)) error
+	// Lost reports whether a node has been declared lost.
+	Lost(id wire.NodeID) bool
+	// Jitter returns a random duration below limit.
+	Jitter(limit time.Duration) time.Duration
+}
+
+// Config describes a replica.
+type Config struct {
+	Self        wire.NodeID
+	Group       wire.GroupID
+	Voters      []wire.NodeID // the first is the preferred leader
+	DiskCurrent bool          // the disk is known to be as the last process left it
+	QuorumReads bool          // take no leader lease
+}
+
+// A Replica belongs to its node's loop. Only ServesAt is safe elsewhere.
+type Replica struct {
+	Config
+	env   Env
+	store kv.Store
+	log   *raftlog.Log
+
+	raft     *raft.RawNode // nil until a rejoining replica has heard from every voter
+	rejoin   *rejoin       // nil once the log is known to be current
+	election election
+	leader   *leadership // nil unless Raft leads
+	leaving  bool
+
+	servesUntil atomic.Int64
+}
+
+// Open loads a replica from the store, or starts an empty one.
+func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, error) {
+	l, err := raftlog.Open(store, cfg.Group, cfg.Voters)
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{Config: cfg, env: env, store: store, log: l}
+	r.forgetPromises(now)
+	if cfg.DiskCurrent && l.Header.Vouched {
+		return r, r.startRaft()
+	}
+	r.rejoin = &rejoin{}
+	l.Header.Vouched = false
+	return r, r.saveHeader()
+}
+
+var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+func (r *Replica) startRaft() (err error) {
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.Self),
+		Storage:                   r.log,
+		Applied:                   r.log.Applied(),
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		// Only a leader with work to do ticks, so these pace its probes and end a
+		// transfer that hangs.
+		HeartbeatTick:    1,
+		ElectionTick:     int(promiseFor / BeatEvery),
+		MaxSizePerMsg:    1 << 20,
+		MaxInflightMsgs:  512,
+		MaxInflightBytes: 8 << 20,
+		Logger:           quiet,
+	})
+	return err
+}
+
+func (r *Replica) saveHeader() error {
+	b := r.store.Batch()
+	r.log.SaveHeader(b)
+	r.env.AfterSync(true, nil)
+	return b.Commit()
+}
+
+// Log returns the replica's log.
+func (r *Replica) Log() *raftlog.Log { return r.log }
+
+// Peers returns the other voters.
+func (r *Replica) Peers() []wire.NodeID {
+	return slices.DeleteFunc(slices.Clone(r.Voters), func(id wire.NodeID) bool { return id == r.Self })
+}
+
+// Term returns the replica's Raft term.
+func (r *Replica) Term() uint64 {
+	if r.raft == nil {
+		return r.log.Header.Term
+	}
+	return r.raft.BasicStatus().GetTerm()
+}
+
+// Tick runs the replica's timers.
+func (r *Replica) Tick(now time.Duration) error {
+	switch {
+	case r.leader != nil:
+		r.tickLeader(now)
+	case r.raft != nil:
+		r.tickFollower(now)
+	}
+	if r.rejoin != nil {
+		return r.tickRejoin(now)
+	}
+	return nil
+}
+
+// Step takes a peer's Raft message.
+func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
+	if r.raft == nil || !r.admits(m, now) {
+		return
+	}
+	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
+	_ = r.raft.Step(m) // refuses only what no voter sends
+	r.noteRole(now)
+	if deposed {
+		// A returning replica asked for a new term. The followers' promises are
+		// to this node, so it alone can be elected at once.
+		r.election.campaignAt = now
+	}
+}
+
+// Propose appends data to the log, unless this replica cannot commit it now.
+func (r *Replica) Propose(data []byte) bool { return r.Leading() && r.raft.Propose(data) == nil }
+
+// SnapshotSent tells Raft how sending a snapshot ended.
+func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
+	status := raft.SnapshotFailure
+	if delivered {
+		status = raft.SnapshotFinish
+	}
+	r.raft.ReportSnapshot(uint64(to), status)
+}
+
+// Advance does all that Raft has ready: it sends, writes the log and applies.
+func (r *Replica) Advance(now time.Duration) error {
+	for r.raft != nil && r.raft.HasReady() {
+		r.noteRole(now)
+		for _, m := range r.raft.Ready().Messages {
+			var err error
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				err = r.append(m)
+			case raft.LocalApplyThread:
+				err = r.apply(m)
+			default:
+				r.env.SendRaft(m)
+			}
+			if err != nil {
+				return fmt.Errorf("group %d: %w", r.Group, err)
+			}
+		}
+	}
+	return r.vouchIfCaughtUp()
+}
+
+func (r *Replica) append(m *raftpb.Message) error {
+	voted := m.Term != nil && (m.GetTerm() != r.log.Header.Term || m.GetVote() != r.log.Header.Vote)
+	var err error
+	if voted {
+		r.log.Header.Term, r.log.Header.Vote = m.GetTerm(), m.GetVote()
+		err = r.saveHeader()
+	}
+	if snapshot := m.GetSnapshot(); snapshot != nil && err == nil {
+		at := wire.LogPosition{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+		err = r.env.Install(snapshot.GetData(), func(b kv.Batch) { r.log.Restart(b, at) })
+	}
+	if len(m.GetEntries()) > 0 && err == nil {
+		b := r.store.Batch()
+		err = errors.Join(r.log.Append(b, m.GetEntries()), b.Commit())
+	}
+	// The responses are the acknowledgements and votes, ours to ourselves included.
+	r.env.AfterSync(m.GetSnapshot() != nil || len(m.GetEntries()) > 0, func() { r.deliver(m.GetResponses()) })
+	return err
+}
+
+func (r *Replica) apply(m *raftpb.Message) error {
+	for _, entry := range m.GetEntries() {
+		if entry.GetType() != raftpb.EntryNormal {
+			return fmt.Errorf("entry %d is of a kind that this binary does not know", entry.GetIndex())
+		}
+		if err := r.env.Apply(entry, func(b kv.Batch) { r.log.MarkApplied(b, entry.GetIndex()) }); err != nil {
+			return fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
+		}
+		if r.leader != nil && !r.leader.caughtUp && entry.GetTerm() == r.leader.term {
+			r.leader.caughtUp = true
+			r.publish()
+		}
+	}
+	r.deliver(m.GetResponses())
+	return nil
+}
+
+func (r *Replica) deliver(responses []*raftpb.Message) {
+	for _, m := range responses {
+		if wire.NodeID(m.GetTo()) == r.Self {
+			_ = r.raft.Step(m) // Raft takes its own responses
+		} else {
+			r.env.SendRaft(m)
+		}
+	}
+}

@@ -1,0 +1,217 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Mail is all that one node has to say to another at one moment, for all the
+// groups that they share. It may be lost, repeated or reordered.
+type Mail struct {
+	From, To NodeID
+	Cluster  uint64 // derived from the cluster's key; 0 until the sender knows it
+	// An incarnation is one run of a node's process. Package link explains these.
+	FromIncarnation, ToIncarnation uint64
+	Challenge, Echo                uint64
+	Letters                        []Letter
+}
+
+// Code is the binary form.
+func (m *Mail) Code(c *codec.Coder) {
+	codec.Uint(c, &m.From)
+	codec.Uint(c, &m.To)
+	codec.Word(c, &m.Cluster)
+	codec.Word(c, &m.FromIncarnation)
+	codec.Word(c, &m.ToIncarnation)
+	codec.Uint(c, &m.Challenge)
+	codec.Uint(c, &m.Echo)
+	codec.Each(c, &m.Letters, (*Letter).Code)
+}
+
+// Topic says what a Letter's body is.
+type Topic uint8
+
+// The topics, with their bodies. A node skips one that it does not know.
+const (
+	RaftTopic     Topic = 1 + iota // a raftpb.Message
+	BeatTopic                      // Beat
+	BeatBackTopic                  // BeatBack
+	AskTopic                       // Ask
+	AnswerTopic                    // Answer
+	ChunkTopic                     // Chunk
+	ChunkAckTopic                  // Chunk, without its data
+	DigestTopic                    // Digest
+	CheckInTopic                   // CheckIn
+	BriefingTopic                  // Briefing
+	BarredTopic                    // none: the receiver has been declared lost
+)
+
+// A Letter is one message in a Mail.
+type Letter struct {
+	Topic Topic
+	Group GroupID
+	Body  []byte
+}
+
+// Code is the binary form.
+func (l *Letter) Code(c *codec.Coder) {
+	codec.Uint(c, &l.Topic)
+	codec.Uint(c, &l.Group)
+	codec.Bytes(c, &l.Body)
+}
+
+// A Beat is the one heartbeat between two nodes. It asks for the receiver's
+// clock, and for its support in each group that the sender leads.
+type Beat struct {
+	SentAt time.Duration // on the sender's clock
+	Claims []Claim
+}
+
+// Code is the binary form.
+func (b *Beat) Code(c *codec.Coder) {
+	codec.Int(c, &b.SentAt)
+	codec.Each(c, &b.Claims, (*Claim).Code)
+}
+
+// A Claim says that the sender leads a group.
+type Claim struct {
+	Group   GroupID
+	Term    uint64
+	InTouch bool // it hears from a majority, so followers should stand by it
+}
+
+// Code is the binary form.
+func (cl *Claim) Code(c *codec.Coder) {
+	codec.Uint(c, &cl.Group)
+	codec.Uint(c, &cl.Term)
+	codec.Bool(c, &cl.InTouch)
+}
+
+// A BeatBack answers a Beat.
+type BeatBack struct {
+	SentAt   time.Duration // the Beat's
+	Wall     memory.Time   // the answering node's own clock
+	Supports []Support
+}
+
+// Code is the binary form.
+func (b *BeatBack) Code(c *codec.Coder) {
+	codec.Int(c, &b.SentAt)
+	codec.Word(c, &b.Wall)
+	codec.Each(c, &b.Supports, (*Support).Code)
+}
+
+// A Support answers a Claim. It supports the claimant only if the terms are equal.
+type Support struct {
+	Group     GroupID
+	ClaimTerm uint64
+	Term      uint64
+	Commit    uint64
+	Promised  bool // the follower will refuse other candidates for a while
+	CanLead   bool // it would take over if asked
+}
+
+// Code is the binary form.
+func (s *Support) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Group)
+	codec.Uint(c, &s.ClaimTerm)
+	codec.Uint(c, &s.Term)
+	codec.Uint(c, &s.Commit)
+	codec.Bool(c, &s.Promised)
+	codec.Bool(c, &s.CanLead)
+}
+
+// A LogPosition identifies a Raft entry.
+type LogPosition struct{ Term, Index uint64 }
+
+// Behind reports whether a log that ends at p loses an election to one that ends at q.
+func (p LogPosition) Behind(q LogPosition) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+// Code is the binary form.
+func (p *LogPosition) Code(c *codec.Coder) {
+	codec.Uint(c, &p.Term)
+	codec.Uint(c, &p.Index)
+}
+
+// An Ask is a returning replica's question to another voter.
+type Ask struct{ Round uint64 }
+
+// Code is the binary form.
+func (a *Ask) Code(c *codec.Coder) { codec.Uint(c, &a.Round) }
+
+// An Answer tells a returning replica what it may have forgotten.
+type Answer struct {
+	Round uint64
+	Term  uint64
+	Last  LogPosition
+	Match LogPosition // from a leader: the last entry that it believes the asker has
+}
+
+// Code is the binary form.
+func (a *Answer) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Round)
+	codec.Uint(c, &a.Term)
+	a.Last.Code(c)
+	a.Match.Code(c)
+}
+
+// A Chunk is one part of a group's state on its way to a replica that is too far
+// behind for the log.
+type Chunk struct {
+	Transfer uint64
+	Seq      uint64
+	Pairs    []byte // keys and values
+	Message  []byte // in the last chunk only: Raft's MsgSnap
+}
+
+// Code is the binary form.
+func (ch *Chunk) Code(c *codec.Coder) {
+	codec.Uint(c, &ch.Transfer)
+	codec.Uint(c, &ch.Seq)
+	codec.Bytes(c, &ch.Pairs)
+	codec.Bytes(c, &ch.Message)
+}
+
+// A Digest is the hash of a replica's state at a log index.
+type Digest struct {
+	Index uint64
+	Sum   memory.Hash
+}
+
+// Code is the binary form.
+func (d *Digest) Code(c *codec.Coder) {
+	codec.Uint(c, &d.Index)
+	codec.Fixed(c, d.Sum[:])
+}
+
+// A CheckIn is a node's heartbeat to the control group's leader.
+type CheckIn struct {
+	View    uint64    // the version that it has
+	Leading []GroupID // the shards that it leads
+	Report  []byte    // a NodeReport as JSON, when it has changed and now and then
+}
+
+// Code is the binary form.
+func (ci *CheckIn) Code(c *codec.Coder) {
+	codec.Uint(c, &ci.View)
+	codec.Each(c, &ci.Leading, func(id *GroupID, c *codec.Coder) { codec.Uint(c, id) })
+	codec.Bytes(c, &ci.Report)
+}
+
+// A Briefing answers a CheckIn.
+type Briefing struct {
+	Leader NodeID // of the control group, as far as the sender knows
+	Tick   Tick
+	View   []byte // a View as JSON, if the sender has a newer one
+}
+
+// Code is the binary form.
+func (b *Briefing) Code(c *codec.Coder) {
+	codec.Uint(c, &b.Leader)
+	codec.Uint(c, &b.Tick)
+	codec.Bytes(c, &b.View)
+}
