@@ -130,6 +130,8 @@ type NodeReply struct {
 	Lost   []NodeID      `json:"lost,omitempty"`
 	// CPUSeconds is the process's user and system time. The node's host fills it in.
 	CPUSeconds float64 `json:"cpu_seconds"`
+	// Wall is the machine's own clock, which may be wrong. The host fills it in too.
+	Wall memory.Time `json:"wall"`
 }
 
 // GroupState is one replica's state.
