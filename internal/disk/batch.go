@@ -61,9 +61,8 @@ func (b *batch) Reset() { b.writes.Reset() }
 func (b *batch) Commit() error {
 	s, writes := b.store, b.writes
 	b.writes = nil // Pebble hands it to the next batch
-	if s.Err() == nil {
-		s.blow(writes.Commit(pebble.NoSync))
-		s.blow(s.chain.extend(s.db))
+	if s.Err() == nil && !writes.Empty() {
+		s.blow(s.chain.commit(writes))
 	}
 	s.blow(writes.Close())
 	return s.Err()

@@ -67,7 +67,6 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.blow, // Pebble would retry for ever
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
-			WALCreated:      func(pebble.WALCreateInfo) { s.chain.due.Store(true) },
 		},
 		CacheSize:    cacheBytes,
 		MemTableSize: uint64(min(max(cacheBytes/16, 256<<10), 64<<20)),

@@ -1,0 +1,4 @@
+package disk
+
+// Flush moves the store's writes from memory into tables.
+func Flush(s *Store) error { return s.await(s.db.Flush) }
