@@ -1,0 +1,97 @@
+package dev
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+)
+
+const loopback = "127.0.0.1"
+
+// chooseAddresses finds free addresses. Nodes get those of the directory's last
+// run if they can, so that clients which outlived it find them again.
+func chooseAddresses(dir string, cfg Config) (nodes, gateways []string, err error) {
+	var held reservations
+	defer held.release()
+
+	path := filepath.Join(dir, "nodes.json")
+	switch data, err := os.ReadFile(path); {
+	case errors.Is(err, fs.ErrNotExist):
+		nodes = make([]string, cfg.Nodes)
+	case err != nil:
+		return nil, nil, err
+	case json.Unmarshal(data, &nodes) != nil:
+		return nil, nil, fmt.Errorf("%s is damaged; remove it, and give the same --nodes as before", path)
+	case len(nodes) != cfg.Nodes:
+		return nil, nil, fmt.Errorf("%s holds a cluster of %d nodes, not %d; give --nodes %d, or choose another --dir", dir, len(nodes), cfg.Nodes, len(nodes))
+	}
+	if gateways, err = held.consecutive(cmp.Or(cfg.Listen, loopback+":0"), cfg.Gateways); err != nil {
+		return nil, nil, err
+	}
+	for i, old := range nodes {
+		if old == "" || held.take(old) != nil {
+			if nodes[i], err = held.any(loopback); err != nil {
+				return nil, nil, err
+			}
+		}
+	}
+	return nodes, gateways, writeJSON(path, nodes)
+}
+
+// reservations hold addresses until all are chosen, so that none is chosen twice.
+type reservations []net.Listener
+
+func (r *reservations) take(address string) error {
+	listener, err := net.Listen("tcp", address)
+	if err == nil {
+		*r = append(*r, listener)
+	}
+	return err
+}
+
+// any takes a port below those that kernels give to outgoing connections, one of
+// which could otherwise take it while its process is down.
+func (r *reservations) any(host string) (address string, err error) {
+	const lowest, highest = 15000, 32767
+	for range 100 {
+		address = net.JoinHostPort(host, strconv.Itoa(lowest+rand.IntN(highest-lowest)))
+		if err = r.take(address); err == nil {
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("found no free port: %w", err)
+}
+
+func (r *reservations) consecutive(first string, count int) ([]string, error) {
+	host, portText, _ := net.SplitHostPort(first)
+	port, err := strconv.ParseUint(portText, 10, 16)
+	if err != nil {
+		return nil, fmt.Errorf("--listen %q is not a host and a port, such as 127.0.0.1:7400", first)
+	}
+	addresses := make([]string, count)
+	for i := range addresses {
+		if port == 0 {
+			addresses[i], err = r.any(host)
+		} else {
+			addresses[i] = net.JoinHostPort(host, strconv.Itoa(int(port)+i))
+			err = r.take(addresses[i])
+		}
+		if err != nil {
+			return nil, fmt.Errorf("%w; choose another --listen", err)
+		}
+	}
+	return addresses, nil
+}
+
+func (r *reservations) release() {
+	for _, listener := range *r {
+		listener.Close()
+	}
+}

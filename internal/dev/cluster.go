@@ -1,0 +1,217 @@
+// Package dev runs a cluster of child processes on loopback. It is behind
+// `lethe dev`, and lets drills and tests kill, pause and restart each process.
+package dev
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/internal/dirlock"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Config describes a cluster.
+type Config struct {
+	Binary   string // the lethe binary; this one if empty
+	Dir      string // the same directory brings the same data back
+	Nodes    int
+	Gateways int
+	// Listen is the first gateway's address, and the others take the ports after
+	// it. If it is empty or has port 0, they find free ports.
+	Listen string
+	Lease  time.Duration // the node's default if zero; counts only at founding
+	Shards int           // likewise
+
+	NodeArgs    func(id wire.NodeID) []string // more flags for a node; may be nil
+	GatewayArgs []string                      // more flags for every gateway
+	// OnExit, if set, hears of each process that ends before Close.
+	OnExit func(p *Process)
+}
+
+// A Cluster is a set of child processes. One that dies stays down.
+type Cluster struct {
+	Dir      string     // absolute
+	Nodes    []*Process // Nodes[i] has id i+1
+	Gateways []*Process
+
+	lock   io.Closer
+	onExit func(*Process)
+	mu     sync.Mutex // for the processes' state and the file that lists them
+	closed bool
+}
+
+// Start starts a cluster and returns once it serves. ctx bounds only that wait.
+func Start(ctx context.Context, cfg Config) (*Cluster, error) {
+	c, err := New(cfg)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Start(ctx); err != nil {
+		return nil, errors.Join(err, c.Close())
+	}
+	return c, nil
+}
+
+// New takes the directory and settles the addresses, but starts nothing.
+func New(cfg Config) (_ *Cluster, err error) {
+	if cfg.Nodes < 1 || cfg.Gateways < 0 {
+		return nil, errors.New("--nodes must be at least 1, and --gateways at least 0")
+	}
+	if cfg.Binary == "" {
+		if cfg.Binary, err = os.Executable(); err != nil {
+			return nil, err
+		}
+	}
+	c := &Cluster{onExit: cfg.OnExit}
+	if cfg.Binary, err = filepath.Abs(cfg.Binary); err != nil {
+		return nil, err
+	}
+	if c.Dir, err = filepath.Abs(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if c.lock, err = dirlock.Take(c.Dir); err != nil {
+		return nil, err
+	}
+	nodes, gateways, err := chooseAddresses(c.Dir, cfg)
+	if err != nil {
+		return nil, errors.Join(err, c.lock.Close())
+	}
+	for i, address := range nodes {
+		c.Nodes = append(c.Nodes, c.newProcess(Node, i+1, address))
+	}
+	for _, p := range c.Nodes {
+		p.Argv = []string{cfg.Binary, "node", "--id", fmt.Sprint(p.ID), "--dir", p.Dir, "--peers", c.Peers()}
+		if cfg.Lease != 0 {
+			p.Argv = append(p.Argv, "--lease="+cfg.Lease.String())
+		}
+		if cfg.Shards != 0 {
+			p.Argv = append(p.Argv, fmt.Sprint("--shards=", cfg.Shards))
+		}
+		if cfg.NodeArgs != nil {
+			p.Argv = append(p.Argv, cfg.NodeArgs(p.ID)...)
+		}
+	}
+	for i, address := range gateways {
+		p := c.newProcess(Gateway, i+1, address)
+		p.Argv = append([]string{cfg.Binary, "gateway", "--listen", address, "--nodes", strings.Join(nodes, ",")}, cfg.GatewayArgs...)
+		c.Gateways = append(c.Gateways, p)
+	}
+	return c, nil
+}
+
+// Start starts every process that is down, and returns once the cluster serves.
+func (c *Cluster) Start(ctx context.Context) error {
+	for _, role := range [][]*Process{c.Nodes, c.Gateways} {
+		for _, p := range role {
+			if !p.Running() {
+				if err := p.Start(); err != nil {
+					return err
+				}
+			}
+		}
+		if err := c.Ready(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Processes returns the nodes and then the gateways.
+func (c *Cluster) Processes() []*Process { return slices.Concat(c.Nodes, c.Gateways) }
+
+// Process returns the one with a name such as "node-1" or "gateway-1", or nil.
+func (c *Cluster) Process(name string) *Process {
+	for _, p := range c.Processes() {
+		if p.Name == name {
+			return p
+		}
+	}
+	return nil
+}
+
+// Addresses returns the nodes' addresses, for client.Options.
+func (c *Cluster) Addresses() (addresses []string) {
+	for _, p := range c.Nodes {
+		addresses = append(addresses, p.Address)
+	}
+	return addresses
+}
+
+// Peers returns the value of the nodes' --peers flag.
+func (c *Cluster) Peers() string {
+	var peers []string
+	for _, p := range c.Nodes {
+		peers = append(peers, fmt.Sprintf("%d=%s", p.ID, p.Address))
+	}
+	return strings.Join(peers, ",")
+}
+
+// Endpoint returns the first gateway's URL.
+func (c *Cluster) Endpoint() string { return c.Gateways[0].URL() }
+
+// Close stops every process, and leaves the data in place.
+func (c *Cluster) Close() error {
+	c.mu.Lock()
+	again := c.closed
+	c.closed = true
+	c.mu.Unlock()
+	if again {
+		return nil
+	}
+	// Gateways go first and gently, to release their leases. The nodes would have
+	// no one to hand over to.
+	var gateways sync.WaitGroup
+	for _, p := range c.Gateways {
+		gateways.Go(func() { _ = p.Stop() }) // if it failed, it is down all the same
+	}
+	gateways.Wait()
+	var err error
+	for _, p := range c.Nodes {
+		p.Kill()
+		err = cmp.Or(err, p.ForgetWitness())
+	}
+	return errors.Join(err, c.lock.Close())
+}
+
+// publish writes processes.json. The caller holds c.mu.
+func (c *Cluster) publish() error {
+	type entry struct {
+		Name    string   `json:"name"`
+		Role    Role     `json:"role"`
+		Pid     int      `json:"pid"`
+		Running bool     `json:"running"`
+		Address string   `json:"address"`
+		Dir     string   `json:"dir"`
+		Log     string   `json:"log"`
+		Argv    []string `json:"argv"`
+	}
+	var entries []entry
+	for _, p := range c.Processes() {
+		if p.run != nil { // no pid 0, which to kill(1) means a whole group
+			entries = append(entries, entry{p.Name, p.Role, p.run.process.Pid, !p.run.ended(), p.Address, p.Dir, p.LogPath, p.Argv})
+		}
+	}
+	return writeJSON(filepath.Join(c.Dir, "processes.json"), entries)
+}
+
+// writeJSON replaces a file in one step, since a script may be reading it.
+func writeJSON(path string, v any) error {
+	data, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := os.WriteFile(path+".new", append(data, '\n'), 0o600); err != nil {
+		return err
+	}
+	return os.Rename(path+".new", path)
+}

@@ -1,0 +1,5 @@
+package witness
+
+import "os"
+
+func bootID() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") }

@@ -1,0 +1,106 @@
+// Package witness keeps a node's sync counter in the machine's memory, outside
+// the data directory. The counter survives the process but not the machine, so a
+// disk that has reached it is no old copy, and lost nothing to a power cut.
+package witness
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"syscall"
+	"unsafe"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Witness is a small file, mapped into memory so that a Store is one
+// instruction, which no kill can tear.
+type Witness struct{ page *page }
+
+type page struct {
+	// next is the count plus one, or zero if there is none.
+	next atomic.Uint64
+	// boot makes the file worthless after a reboot, in case its folder is on a
+	// disk. There it could outlive a power cut with a count that is too low.
+	boot [sha256.Size]byte
+}
+
+const pageSize = int(unsafe.Sizeof(page{}))
+
+// Path returns the file for a node and its data directory. An empty folder
+// stands for the machine's memory file system, or its temporary directory.
+func Path(folder, dataDir string, id wire.NodeID) (string, error) {
+	dataDir, err := filepath.Abs(dataDir)
+	if err != nil {
+		return "", err
+	}
+	// Two spellings of one directory must not get a witness each: the one left
+	// behind would vouch for an old copy.
+	if dataDir, err = filepath.EvalSymlinks(dataDir); err != nil {
+		return "", err
+	}
+	sum := sha256.Sum256([]byte(dataDir))
+	return filepath.Join(cmp.Or(folder, defaultFolder()), fmt.Sprintf("lethe-%x-node%d", sum[:12], id)), nil
+}
+
+func defaultFolder() string {
+	const memory = "/dev/shm"
+	if info, err := os.Stat(memory); err == nil && info.IsDir() {
+		return memory
+	}
+	return os.TempDir()
+}
+
+// Open maps the file at path for the rest of the process's life. It makes the
+// file if there is none.
+func Open(path string) (*Witness, error) {
+	boot, err := bootID()
+	if err != nil {
+		return nil, fmt.Errorf("identify this boot: %w", err)
+	}
+	return open(path, sha256.Sum256(boot))
+}
+
+func open(path string, boot [sha256.Size]byte) (*Witness, error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var stat syscall.Stat_t
+	if err := syscall.Fstat(int(f.Fd()), &stat); err != nil {
+		return nil, err
+	}
+	if int(stat.Uid) != os.Geteuid() || stat.Mode&0o077 != 0 {
+		return nil, errors.New(path + " is open to other users")
+	}
+	if stat.Size < int64(pageSize) {
+		// Written, not just extended: on a full file system a hole would fault.
+		if _, err := f.Write(make([]byte, pageSize)); err != nil {
+			return nil, err
+		}
+	}
+	mapped, err := syscall.Mmap(int(f.Fd()), 0, pageSize, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, fmt.Errorf("map %s: %w", path, err)
+	}
+	p := (*page)(unsafe.Pointer(&mapped[0]))
+	if p.boot != boot {
+		p.next.Store(0)
+		p.boot = boot
+	}
+	return &Witness{p}, nil
+}
+
+// Load returns the last count that was stored since the machine booted.
+func (w *Witness) Load() (count uint64, ok bool) {
+	next := w.page.next.Load()
+	return max(next, 1) - 1, next > 0
+}
+
+// Store sets the count.
+func (w *Witness) Store(count uint64) { w.page.next.Store(count + 1) }
