@@ -62,9 +62,10 @@ func (o *Owner) erased(row *Row) bool {
 // deadline is the row's own, or an earlier one that a policy sets.
 func (o *Owner) deadline(row *Row) memory.Time {
 	deadline := row.deadline
-	for i := range o.Policies {
-		policy := &o.Policies[i]
-		if capped := policy.deadline(row); capped < deadline && o.Names.current.reaches(policy.Namespace, row) {
+	for i := range o.policies {
+		policy := &o.policies[i]
+		capped := policy.deadline(row)
+		if capped < deadline && row.storedIn(policy.scope) && o.Names.current.reaches(policy.Namespace, row) {
 			deadline = capped
 		}
 	}
@@ -74,7 +75,7 @@ func (o *Owner) deadline(row *Row) memory.Time {
 // hiddenByEndedPolicy reports whether a policy that is no longer in force had
 // hidden the row by the time it ended.
 func (o *Owner) hiddenByEndedPolicy(row *Row) bool {
-	return slices.ContainsFunc(o.Ended, func(ended EndedPolicy) bool {
+	return slices.ContainsFunc(o.ended, func(ended EndedPolicy) bool {
 		return row.namedAt() < ended.At.Time &&
 			ended.deadline(row) <= ended.At.Time &&
 			o.Names.at(ended.At).reaches(ended.Namespace, row)

@@ -24,9 +24,11 @@ const (
 // Newest is above every revision.
 const Newest uint64 = math.MaxUint64
 
-func (o *Owner) key(part byte, revision uint64) kv.Key {
-	return erase.Key(o.Place, part).Uint64(^revision)
+func revisionKey(place memory.Hash, part byte, revision uint64) kv.Key {
+	return erase.Key(place, part).Uint64(^revision)
 }
+
+func (o *Owner) key(part byte, revision uint64) kv.Key { return revisionKey(o.Place, part, revision) }
 
 func (o *Owner) nameKey(name memory.Name) kv.Key {
 	hash := o.Hasher.Name(name)
@@ -53,5 +55,7 @@ func Places(prefix kv.Key, r wire.Range) kv.Span {
 	return kv.Span{Start: prefix.Uint32(r.First), End: kv.Under(prefix.Uint32(r.Last)).End}
 }
 
-// QuarantineSpan is where a place's quarantined rows lie.
-func QuarantineSpan(place memory.Hash) kv.Span { return kv.Under(erase.Key(place, quarantinePart)) }
+// QuarantineKey is where the row of this revision is kept while in quarantine.
+func QuarantineKey(row wire.RowRef) kv.Key {
+	return revisionKey(row.Place, quarantinePart, row.Revision)
+}

@@ -1,6 +1,8 @@
 package barrier
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/memory"
 )
@@ -37,6 +39,10 @@ const (
 func (r *Row) Revision() uint64 { return r.revision }
 
 func (r *Row) namedAt() memory.Time { return max(r.updatedAt, r.movedAt) }
+
+func (r *Row) storedIn(scope []memory.Namespace) bool {
+	return slices.ContainsFunc(scope, func(ns memory.Namespace) bool { return ns.Covers(r.name.Namespace) })
+}
 
 func (r *Row) code(c *codec.Coder) {
 	codec.Uint(c, &r.flags)

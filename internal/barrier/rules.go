@@ -13,12 +13,29 @@ import (
 
 // Rules are what a shard's log says about all of its rows.
 type Rules struct {
-	Shard    wire.GroupID
-	Range    wire.Range
-	Hasher   memory.Hasher
-	Names    *Names
-	Policies []Policy
-	Ended    []EndedPolicy
+	Shard  wire.GroupID
+	Range  wire.Range
+	Hasher memory.Hasher
+	Names  *Names
+
+	policies []activePolicy
+	ended    []EndedPolicy
+}
+
+// WithPolicies returns the rules with these policies.
+func (r Rules) WithPolicies(active []Policy, ended []EndedPolicy) Rules {
+	r.policies, r.ended = make([]activePolicy, len(active)), ended
+	for i, policy := range active {
+		r.policies[i] = activePolicy{policy, r.Names.Reach(policy.Namespace, true)}
+	}
+	return r
+}
+
+// An activePolicy knows where its rows can be stored, which spares all other
+// rows the work of finding their names.
+type activePolicy struct {
+	Policy
+	scope []memory.Namespace
 }
 
 // A Policy caps the lifetime of the records that have any name in a namespace.

@@ -27,7 +27,7 @@ func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		credit, sparseBelow := patience, uint64(0)
 		for row := range o.scan(rowPart, from, o.State.ErasedRevision) {
-			if slices.ContainsFunc(scope, func(ns memory.Namespace) bool { return ns.Covers(row.name.Namespace) }) {
+			if row.storedIn(scope) {
 				if !yield(row) {
 					return
 				}

@@ -80,7 +80,7 @@ func (v *View) Owners(from memory.Hash) iter.Seq[*Owner] {
 			span.Start = kv.In(kv.OwnerSpace).Bytes(from[:])
 		}
 		for span.Contains(span.Start) {
-			place, ok := v.firstPlace(span, 1)
+			place, ok := v.firstPlace(span)
 			if !ok || !yield(v.Owner(place)) {
 				return
 			}
@@ -89,10 +89,9 @@ func (v *View) Owners(from memory.Hash) iter.Seq[*Owner] {
 	}
 }
 
-// firstPlace returns the place at the given offset in the span's first key.
-func (v *View) firstPlace(span kv.Span, offset int) (memory.Hash, bool) {
+func (v *View) firstPlace(span kv.Span) (memory.Hash, bool) {
 	for key := range v.reader.Scan(span) {
-		return placeAt(key[offset:]), true
+		return placeAt(key[1:]), true
 	}
 	return memory.Hash{}, false
 }

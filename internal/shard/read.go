@@ -151,7 +151,7 @@ func (s *State) rehearseReads(o *barrier.Owner, req *wire.Request) *memory.Error
 		}
 		switch op.Kind {
 		case wire.Get, wire.List:
-			records++
+			records += max(1, len(op.Only))
 		case wire.Search:
 			records += op.Limit
 		case wire.ListNamespaces:

@@ -99,7 +99,7 @@ func (s *selection) list(result *wire.Result) {
 			skip--
 			continue
 		}
-		if count := result.Records.Len(); count == s.op.Limit || count > 0 && s.bytes >= pageBytes {
+		if count := result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
 			result.Cursor = binary.BigEndian.AppendUint64(nil, h.Revision())
 			break
 		}
@@ -110,6 +110,9 @@ func (s *selection) list(result *wire.Result) {
 		result.Records = wire.Records{}
 	}
 }
+
+// pageFull ends a page of large records early, unless the page is fixed already.
+func (s *selection) pageFull() bool { return s.bytes >= pageBytes && s.op.Only == nil || s.full() }
 
 func (s *selection) search(result *wire.Result) {
 	nearest := search.NewNearest(s.op.Embedding, s.op.Offset+s.op.Limit)

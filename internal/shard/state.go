@@ -107,7 +107,7 @@ func (r *rules) compile(id wire.GroupID) error {
 	if err != nil {
 		return err
 	}
-	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, Policies: r.Policies, Ended: r.Ended}
+	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names}.WithPolicies(r.Policies, r.Ended)
 	if r.Migration != nil {
 		var invalid *memory.Error
 		if r.mapping, invalid = rekey.Compile(*r.Migration); invalid != nil {
