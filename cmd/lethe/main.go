@@ -16,6 +16,9 @@ import (
 // CLI lists the commands. Each has a file of its own and a method
 // Run(ctx context.Context) error, whose context ends at SIGINT or SIGTERM.
 type CLI struct {
+	Dev     DevCmd     `cmd:"" help:"Run a whole cluster on this machine."`
+	Node    NodeCmd    `cmd:"" help:"Run or repair one storage node."`
+	Gateway GatewayCmd `cmd:"" help:"Run one HTTP gateway."`
 	Version VersionCmd `cmd:"" help:"Print this binary's version."`
 }
 

@@ -26,16 +26,20 @@ import (
 // a broken character or a null label into a different name. Each of those could
 // aim a write or an erase at the wrong record, so each is refused here. A null
 // field counts as absent, except that a json.RawMessage takes any JSON as it is.
-func Decode(data []byte, body any) *memory.Error {
+func Decode(data []byte, body any) *memory.Error { return DecodeAs("the body", data, body) }
+
+// DecodeAs is Decode for JSON that its errors should call by another name.
+func DecodeAs(subject string, data []byte, body any) *memory.Error {
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
-	if err := checkSyntax(data); err != nil {
+	if err := checkSyntax(subject, data); err != nil {
 		return err
 	}
 	if fault := decode(gjson.ParseBytes(data), reflect.ValueOf(body).Elem()); fault != nil {
-		if fault.path == "" {
-			fault.path = "the body"
+		path, inField := strings.CutPrefix(fault.path, ".")
+		if !inField {
+			path = subject + path
 		}
-		return invalid("%s %s", strings.TrimPrefix(fault.path, "."), fault.problem)
+		return invalid("%s %s", path, fault.problem)
 	}
 	if body, ok := body.(interface{ check() *memory.Error }); ok {
 		return body.check()
@@ -43,18 +47,18 @@ func Decode(data []byte, body any) *memory.Error {
 	return nil
 }
 
-func checkSyntax(data []byte) *memory.Error {
+func checkSyntax(subject string, data []byte) *memory.Error {
 	switch {
 	case !utf8.Valid(data):
-		return invalid("the text is not valid UTF-8; convert it from the encoding that it is in")
+		return invalid("%s is not valid UTF-8; convert it from the encoding that it is in", subject)
 	case json.Valid(data):
 		return nil
 	case len(bytes.TrimSpace(data)) == 0:
-		return invalid("the body is empty; send a JSON object")
+		return invalid("%s is empty; it must be JSON", subject)
 	}
 	var syntax *json.SyntaxError
 	errors.As(json.Unmarshal(data, new(json.RawMessage)), &syntax)
-	return invalid("not valid JSON at byte %d: %v", syntax.Offset, syntax)
+	return invalid("%s is not valid JSON, at byte %d: %v", subject, syntax.Offset, syntax)
 }
 
 // A fault is what is wrong, and where. The path grows as the decoder unwinds.

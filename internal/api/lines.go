@@ -41,7 +41,7 @@ func ReadLines(r io.Reader) iter.Seq2[*Line, error] {
 			}
 			blank := line.Err == nil && len(bytes.TrimSpace(data)) == 0
 			if !blank && line.Err == nil {
-				line.Err = Decode(data, &line.Put)
+				line.Err = DecodeAs("the line", data, &line.Put)
 			}
 			if !blank && !yield(line, nil) || err != nil {
 				return

@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+
+	"github.com/lanternway/lethe/internal/gateway"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// GatewayCmd is `lethe gateway`.
+type GatewayCmd struct {
+	Listen          string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: ${default}). Whoever can reach it can read and erase everything."`
+	Nodes           []string       `required:"" placeholder:"HOST:PORT" help:"Some storage nodes. Any one that is up leads to the rest."`
+	ProtocolVersion memory.Version `placeholder:"N" help:"Run no request above this app version."`
+	Sidecar         bool           `help:"Serve one caller: a request that declares no version runs at --protocol-version."`
+	Name            string         `help:"What to call this process when it holds up a drain (default: its host and pid)."`
+	AllowHost       []string       `placeholder:"NAME" help:"On loopback, also answer to this host name, as from a proxy."`
+}
+
+// Validate is called by the parser.
+func (c *GatewayCmd) Validate() error {
+	if c.Sidecar && c.ProtocolVersion == 0 {
+		return errors.New("--sidecar needs --protocol-version, the version of its caller")
+	}
+	return nil
+}
+
+// Run serves until it is stopped.
+func (c *GatewayCmd) Run(ctx context.Context) error {
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	logger.Info("gateway listening", "address", listener.Addr().String())
+	return gateway.Serve(ctx, listener, gateway.Options{
+		Nodes: c.Nodes, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
+	})
+}

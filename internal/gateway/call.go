@@ -1,0 +1,134 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A call is one POST on its way to the cluster.
+type call struct {
+	headers
+	client  *client.Client // at the caller's version
+	arrived time.Duration  // on host.Elapsed
+
+	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
+	wrote    bool             // it has applied writes as well as read
+}
+
+func (c *call) options() []client.CallOption {
+	return []client.CallOption{client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter)}
+}
+
+// post makes a route of a function from a request's body to a reply's.
+func post[Body any](handle func(*call, context.Context, *Body) (any, error)) route {
+	return route{http.MethodPost, func(g *gateway, w http.ResponseWriter, r *http.Request) error {
+		select {
+		case g.slots <- struct{}{}:
+			defer func() { <-g.slots }()
+		default:
+			return memory.Errorf(memory.Overloaded, "this gateway has %d requests under way; try again shortly, or use another", maxRequests)
+		}
+		buffer := buffers.Get().(*bytes.Buffer)
+		defer recycle(buffer)
+
+		c, body := &call{arrived: host.Elapsed()}, new(Body)
+		var err error
+		if c.headers, err = g.readHeaders(r); err != nil {
+			return err
+		}
+		if err := readBody(w, r, buffer, body); err != nil {
+			return err
+		}
+		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+		defer cancel()
+		cluster, err := g.cluster(ctx)
+		if err != nil {
+			return err
+		}
+		c.client = cluster.As(c.version, c.process)
+		return g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) })
+	}}
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycle(buffer *bytes.Buffer) {
+	if buffer.Cap() <= 1<<20 {
+		buffer.Reset()
+		buffers.Put(buffer)
+	}
+}
+
+// readBody does not look at the content type, so that `curl -d` works.
+func readBody(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body any) error {
+	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, api.MaxBodyBytes)); err != nil {
+		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
+			return memory.Errorf(memory.TooLarge, "the body has more than %d bytes; send less at a time", api.MaxBodyBytes)
+		}
+		return memory.Errorf(memory.InvalidRequest, "the body did not arrive whole (%v); send it again", err)
+	}
+	if buffer.Len() == 0 {
+		buffer.WriteString("{}")
+	}
+	if err := api.Decode(buffer.Bytes(), body); err != nil {
+		return err
+	}
+	return nil
+}
+
+const maxLapses = 4
+
+// respond writes a reply only if it is still valid once it has been encoded.
+// Otherwise an erase may have been acknowledged meanwhile, and it reads again.
+func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
+	for range maxLapses {
+		reply, err := handle()
+		if err != nil {
+			return c.failure(err)
+		}
+		buffer.Reset()
+		buffer.Write(api.Append(buffer.AvailableBuffer(), reply))
+		if c.validity != nil {
+			taken, left := host.Elapsed()-c.arrived, c.validity.Remaining()
+			if left <= 0 {
+				g.metrics.lapses.Inc()
+				c.validFor = client.MaxValidity
+				continue
+			}
+			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
+		}
+		writeJSON(w, http.StatusOK, buffer.Bytes())
+		return nil
+	}
+	return c.failure(memory.Errorf(memory.Unavailable, "each reply lapsed before this gateway could send it; ask for fewer memories"))
+}
+
+// validFor is the validity for a caller that counts from its own send, which
+// came before the request's arrival and so before the read's send. That makes
+// the grant itself safe to pass on. A slow request would use the grant up, so it
+// gets all the time from its arrival to the true end.
+func validFor(granted, taken, left time.Duration) time.Duration {
+	if taken < granted/2 {
+		return min(granted, taken+left)
+	}
+	return taken + left
+}
+
+// failure keeps a batch that has been applied from being reported as refused
+// when it is only the second go at its reads that failed.
+func (c *call) failure(err error) error {
+	if c.wrote {
+		return memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads lapsed and could not be repeated: %v", err)
+	}
+	return err
+}

@@ -1,0 +1,153 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/api"
+)
+
+// From request bodies to the client's requests.
+
+func (c *call) operation(owner string, op api.Operation) client.Operation {
+	switch {
+	case op.Get != nil:
+		return getRequest(op.Get)
+	case op.List != nil:
+		return listRequest(op.List)
+	case op.Search != nil:
+		return searchRequest(op.Search)
+	case op.Put != nil:
+		return c.putRequest(owner, op.Put)
+	case op.Touch != nil:
+		return touchRequest(op.Touch)
+	default:
+		return eraseKeyRequest(op.Erase)
+	}
+}
+
+func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
+	request := client.PutRequest{
+		Owner: owner, Namespace: p.Namespace, Key: p.Key,
+		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, Unindexed: p.Unindexed(),
+		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch,
+	}
+	if p.IfRevision == nil && p.Origin != nil && p.Origin.Is(c.client.ClusterID(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
+		request.IfRevision = &p.Origin.Revision
+	}
+	return request
+}
+
+func touchRequest(t *api.Touch) client.TouchRequest {
+	return client.TouchRequest{
+		Owner: t.Owner, Namespace: t.Namespace, Key: t.Key,
+		Lifetime: lifetime(t.Lifetime), IfRevision: t.IfRevision, IfEpoch: t.IfEpoch,
+	}
+}
+
+func lifetime(l api.Lifetime) client.Lifetime {
+	return client.Lifetime{TTL: l.TTL(), ExpiresAt: orZero(l.ExpiresAt), UntilErased: l.KeepUntilErased}
+}
+
+func getRequest(g *api.Get) client.GetRequest {
+	return client.GetRequest{Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings}
+}
+
+func listRequest(l *api.List) client.ListRequest {
+	return client.ListRequest{
+		Owner: l.Owner, Namespace: l.Namespace, Filter: l.Filter, Limit: orZero(l.Limit), WithEmbeddings: l.WithEmbeddings,
+		Cursor: l.Cursor,
+	}
+}
+
+func searchRequest(s *api.Search) client.SearchRequest {
+	return client.SearchRequest{
+		Owner: s.Owner, Namespace: s.Namespace, Filter: s.Filter, Limit: orZero(s.Limit), WithEmbeddings: s.WithEmbeddings,
+		Query: s.Query, Embedding: s.Embedding, Offset: s.Offset,
+	}
+}
+
+func eraseKeyRequest(e *api.Erase) client.EraseKeyRequest {
+	return client.EraseKeyRequest{Owner: e.Owner, Namespace: e.Namespace, Key: *e.Key}
+}
+
+func orZero[T any](optional *T) (value T) {
+	if optional != nil {
+		value = *optional
+	}
+	return value
+}
+
+// From the client's results to reply bodies.
+
+func operationReply(r client.OperationResult) any {
+	switch {
+	case r.Get != nil:
+		return found(r.Get)
+	case r.List != nil:
+		return page(r.List)
+	case r.Search != nil:
+		return hits(r.Search)
+	case r.Write != nil:
+		return written(r.Write)
+	default:
+		return api.Erased(*r.Erase)
+	}
+}
+
+func written(r *client.WriteResult) *api.Written {
+	return &api.Written{Revision: r.Revision, ExpiresAt: expiresAt(&r.Expiry), Epoch: r.Epoch}
+}
+
+func found(r *client.GetResult) *api.Found {
+	reply := &api.Found{Epoch: r.Epoch}
+	if r.Memory != nil {
+		reply.Memory = new(memoryOf(r.Memory))
+	}
+	return reply
+}
+
+func page(r *client.ListResult) *api.Page {
+	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch}
+	for i := range r.Memories {
+		reply.Memories[i] = memoryOf(&r.Memories[i])
+	}
+	return reply
+}
+
+func hits(r *client.SearchResult) *api.Hits {
+	reply := &api.Hits{Memories: make([]api.Memory, len(r.Memories)), Epoch: r.Epoch}
+	for i := range r.Memories {
+		reply.Memories[i] = memoryOf(&r.Memories[i])
+		reply.Memories[i].Score = &r.Memories[i].Score
+	}
+	return reply
+}
+
+func memoryOf(m *client.Memory) api.Memory {
+	reply := api.Memory{
+		Name:  api.Name{Owner: m.Owner, Namespace: m.Namespace, Key: m.Key},
+		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
+	}
+	if len(m.Embedding) > 0 {
+		reply.Embedding = m.Embedding
+	}
+	if m.Unindexed {
+		reply.Index = new(false)
+	}
+	return reply
+}
+
+func expiresAt(e *client.Expiry) *time.Time {
+	if e.UntilErased {
+		return nil
+	}
+	return &e.ExpiresAt
+}
+
+func cursor(text string) *string {
+	if text == "" {
+		return nil
+	}
+	return &text
+}

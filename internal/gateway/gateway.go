@@ -1,0 +1,124 @@
+// Package gateway serves the HTTP interface, on top of the Go client. It keeps
+// no state but its leases, and caches nothing.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// Options configure a gateway.
+type Options struct {
+	Nodes   []string
+	Process string // its name in a drain; the client's default if empty
+	// Version, if set, is the highest app version at which a request runs.
+	Version memory.Version
+	// Sidecar makes Version that of a request which declares none.
+	Sidecar bool
+	// AllowHosts are further names by which a gateway on loopback may be called.
+	AllowHosts []string
+	Logger     *slog.Logger
+}
+
+const (
+	maxRequests    = 4096 // at once
+	requestTimeout = 90 * time.Second
+	connectTimeout = 5 * time.Second // that a request waits for a gateway which has just started
+	drainTimeout   = 15 * time.Second
+)
+
+type gateway struct {
+	Options
+	guard   guard
+	metrics *metrics
+	slots   chan struct{} // one for each request under way
+
+	connected chan struct{}
+	client    *client.Client // set before connected is closed
+}
+
+// Serve answers on the listener until ctx ends. Then it finishes the requests
+// under way and releases its leases. The nodes need not be up when it starts.
+func Serve(ctx context.Context, listener net.Listener, options Options) error {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	g := &gateway{
+		Options:   options,
+		guard:     newGuard(listener.Addr(), options.AllowHosts),
+		metrics:   newMetrics(),
+		slots:     make(chan struct{}, maxRequests),
+		connected: make(chan struct{}),
+	}
+	server := &http.Server{
+		Handler:           g,
+		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       time.Minute,
+		WriteTimeout:      time.Minute + requestTimeout,
+		IdleTimeout:       2 * time.Minute,
+		MaxHeaderBytes:    64 << 10,
+		ErrorLog:          slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn),
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	failed := make(chan error, 1)
+	go func() {
+		failed <- server.Serve(listener)
+		stop()
+	}()
+
+	err := g.connect(ctx)
+	if g.client != nil {
+		defer g.client.Close()
+		<-ctx.Done()
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		server.Close()
+	}
+	if serving := <-failed; !errors.Is(serving, http.ErrServerClosed) {
+		return serving
+	}
+	return err
+}
+
+// connect tries until a node answers or ctx ends.
+func (g *gateway) connect(ctx context.Context) error {
+	for {
+		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, Version: g.Version, Process: g.Process})
+		switch {
+		case err == nil:
+			g.client = c
+			close(g.connected)
+			g.Logger.Info("connected to the cluster", "nodes", len(c.Members()))
+			return nil
+		case ctx.Err() != nil:
+			return nil
+		case !errors.Is(err, memory.Unavailable):
+			return err
+		}
+		g.Logger.Warn("no storage node has answered; still trying", "error", err)
+	}
+}
+
+func (g *gateway) cluster(ctx context.Context) (*client.Client, error) {
+	select {
+	case <-g.connected:
+		return g.client, nil
+	default:
+	}
+	select {
+	case <-g.connected:
+		return g.client, nil
+	case <-ctx.Done():
+	case <-time.After(connectTimeout):
+	}
+	return nil, memory.Errorf(memory.Unavailable, "this gateway has not reached a storage node yet; check that those in its --nodes are up")
+}

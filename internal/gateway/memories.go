@@ -1,0 +1,95 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/api"
+)
+
+func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
+	result, err := c.client.Put(ctx, c.putRequest(body.Owner, body), c.options()...)
+	return written(&result), err
+}
+
+func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
+	result, err := c.client.Touch(ctx, touchRequest(body), c.options()...)
+	return written(&result), err
+}
+
+func (c *call) get(ctx context.Context, body *api.Get) (any, error) {
+	result, err := c.client.Get(ctx, getRequest(body), c.options()...)
+	c.validity = &result.Validity
+	return found(&result), err
+}
+
+func (c *call) list(ctx context.Context, body *api.List) (any, error) {
+	result, err := c.client.List(ctx, listRequest(body), c.options()...)
+	c.validity = &result.Validity
+	return page(&result), err
+}
+
+func (c *call) search(ctx context.Context, body *api.Search) (any, error) {
+	result, err := c.client.Search(ctx, searchRequest(body), c.options()...)
+	c.validity = &result.Validity
+	return hits(&result), err
+}
+
+func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (any, error) {
+	result, err := c.client.Namespaces(ctx, client.NamespacesRequest{
+		Owner: body.Owner, Prefix: body.Prefix, Suffix: body.Suffix,
+		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Offset: body.Offset,
+	}, c.options()...)
+	c.validity = &result.Validity
+	return api.Namespaces{Namespaces: result.Namespaces}, err
+}
+
+func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
+	result, err := c.client.Owners(ctx, client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor}, c.options()...)
+	c.validity = &result.Validity
+	return api.Owners{Owners: result.Owners, Cursor: cursor(result.Cursor)}, err
+}
+
+func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
+	var result client.EraseResult
+	switch body.Scope {
+	case api.KeyScope:
+		result, err = c.client.EraseKey(ctx, eraseKeyRequest(body), c.options()...)
+	case api.NamespaceScope:
+		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, c.options()...)
+	case api.OwnerScope:
+		result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...)
+	}
+	return api.Erased(result), err
+}
+
+func (c *call) receipt(ctx context.Context, body *api.GetReceipt) (any, error) {
+	status, err := c.client.Receipt(ctx, body.Receipt)
+	return api.Receipt{State: string(status.State), Epoch: status.Epoch, ErasedAt: status.ErasedAt}, err
+}
+
+func (c *call) batch(ctx context.Context, body *api.Batch) (any, error) {
+	reads := slices.ContainsFunc(body.Operations, func(op api.Operation) bool { return !op.Writes() })
+	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)
+	if reads && writes && c.idempotencyKey == "" {
+		c.idempotencyKey = rand.Text() // reading again must not write again
+	}
+	operations := make([]client.Operation, len(body.Operations))
+	for i, op := range body.Operations {
+		operations[i] = c.operation(body.Owner, op)
+	}
+	batch, err := c.client.Batch(ctx, body.Owner, operations, c.options()...)
+	if err != nil {
+		return nil, err
+	}
+	if c.wrote = writes; reads {
+		c.validity = &batch.Validity
+	}
+	reply := api.Results[any]{Results: make([]any, len(batch.Results))}
+	for i, result := range batch.Results {
+		reply.Results[i] = operationReply(result)
+	}
+	return reply, nil
+}

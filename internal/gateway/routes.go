@@ -1,0 +1,151 @@
+package gateway
+
+import (
+	"context"
+	_ "embed"
+	"errors"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A route writes a 200 itself, and leaves a refusal to its caller.
+type route struct {
+	method string
+	serve  func(*gateway, http.ResponseWriter, *http.Request) error
+}
+
+var routes = map[string]route{
+	"/healthz":      {http.MethodGet, (*gateway).health},
+	"/readyz":       {http.MethodGet, (*gateway).readiness},
+	"/metrics":      {http.MethodGet, (*gateway).scrape},
+	"/openapi.json": {http.MethodGet, (*gateway).describe},
+	api.PathNodes:   {http.MethodGet, (*gateway).nodes},
+
+	api.PathPut:        post((*call).put),
+	api.PathGet:        post((*call).get),
+	api.PathList:       post((*call).list),
+	api.PathSearch:     post((*call).search),
+	api.PathTouch:      post((*call).touch),
+	api.PathBatch:      post((*call).batch),
+	api.PathNamespaces: post((*call).namespaces),
+	api.PathOwners:     post((*call).owners),
+	api.PathErase:      post((*call).erase),
+	api.PathReceipt:    post((*call).receipt),
+
+	api.PathStatus:            post((*call).status),
+	api.PathFloorGet:          post((*call).floor),
+	api.PathFloorRaise:        post((*call).raiseFloor),
+	api.PathFloorWithdraw:     post((*call).withdrawRaise),
+	api.PathFloorProofs:       post((*call).proofs),
+	api.PathMigrationStart:    post((*call).startMigration),
+	api.PathMigrationGet:      post((*call).migration),
+	api.PathMigrationPace:     post((*call).paceMigration),
+	api.PathMigrationCommit:   post((*call).commitMigration),
+	api.PathMigrationRollback: post((*call).rollBackMigration),
+	api.PathLocate:            post((*call).locate),
+	api.PathPolicySet:         post((*call).setPolicy),
+	api.PathPolicyDelete:      post((*call).deletePolicy),
+}
+
+func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	start := host.Elapsed()
+	path, status := r.URL.Path, 0
+	route, known := routes[path]
+	if !known {
+		path = "other" // a stray path may hold a user's name
+	}
+	err := g.guard.check(r)
+	switch {
+	case err != nil:
+	case !known:
+		err = memory.Errorf(memory.NotFound, "there is no such path; GET /openapi.json lists them all")
+	case r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet):
+		w.Header().Set("Allow", route.method)
+		status, err = http.StatusMethodNotAllowed, memory.Errorf(memory.InvalidRequest, "%s takes a %s", path, route.method)
+	default:
+		err = route.serve(g, w, r)
+	}
+	outcome := "ok"
+	if err != nil {
+		refusal := refusalOf(err)
+		if status == 0 {
+			status = api.HTTPStatus(refusal.Code)
+		}
+		writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
+		outcome = string(refusal.Code)
+	}
+	g.metrics.observe(path, outcome, host.Elapsed()-start)
+}
+
+// refusalOf takes an error without a code for the one that promises nothing.
+func refusalOf(err error) *memory.Error {
+	if refusal, ok := errors.AsType[*memory.Error](err); ok {
+		return refusal
+	}
+	return memory.Errorf(memory.OutcomeUnknown, "%v", err)
+}
+
+func writeJSON(w http.ResponseWriter, status int, body []byte) {
+	header := w.Header()
+	header.Set("Content-Type", "application/json")
+	header.Set("Content-Length", strconv.Itoa(len(body)+1))
+	header.Set("Cache-Control", "no-store")
+	header.Set("X-Content-Type-Options", "nosniff")
+	w.WriteHeader(status)
+	// A write fails only if the caller has gone.
+	_, _ = w.Write(body)
+	_, _ = w.Write([]byte{'\n'})
+}
+
+func (g *gateway) health(w http.ResponseWriter, _ *http.Request) error {
+	writeJSON(w, http.StatusOK, []byte(`{"ok":true}`))
+	return nil
+}
+
+// readiness asks any node, and not the control group, without which a gateway
+// goes on serving.
+func (g *gateway) readiness(w http.ResponseWriter, r *http.Request) error {
+	ctx, cancel := context.WithTimeout(r.Context(), time.Second)
+	defer cancel()
+	c, err := g.cluster(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.Ping(ctx); err != nil {
+		return err
+	}
+	return g.health(w, r)
+}
+
+func (g *gateway) scrape(w http.ResponseWriter, r *http.Request) error {
+	g.metrics.handler.ServeHTTP(w, r)
+	return nil
+}
+
+//go:embed openapi.json
+var openAPI []byte
+
+func (g *gateway) describe(w http.ResponseWriter, _ *http.Request) error {
+	writeJSON(w, http.StatusOK, openAPI)
+	return nil
+}
+
+func (g *gateway) nodes(w http.ResponseWriter, r *http.Request) error {
+	c, err := g.cluster(r.Context())
+	if err != nil {
+		return err
+	}
+	reply := api.Nodes{Cluster: c.ClusterID()}
+	for _, member := range c.Members() {
+		if !member.Lost {
+			reply.Nodes = append(reply.Nodes, member.Address)
+		}
+	}
+	writeJSON(w, http.StatusOK, api.Append(nil, reply))
+	return nil
+}

@@ -1,0 +1,98 @@
+package remote
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+type reply struct {
+	body       []byte
+	lapses     bool
+	validUntil time.Duration // on host.Elapsed
+}
+
+// exchange is one round trip. Version 0 declares none.
+func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Version) (reply, error) {
+	request, err := g.newRequest(ctx, req, version)
+	if err != nil {
+		return reply{}, err
+	}
+	sent := host.Elapsed()
+	response, err := g.http.Do(request)
+	if err != nil {
+		return reply{}, g.unanswered(ctx, req, err)
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err != nil {
+		return reply{}, g.unanswered(ctx, req, err)
+	}
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+		g.date.Store(date.Unix())
+	}
+	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "application/json" {
+		var failure api.Failure
+		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" {
+			return reply{}, failure.Error
+		}
+		return reply{}, g.unanswered(ctx, req, fmt.Errorf("its reply (%s) is not a Lethe gateway's", response.Status))
+	}
+	validFor, err := strconv.Atoi(response.Header.Get(api.HeaderValidFor))
+	return reply{body, err == nil, sent + time.Duration(validFor)*time.Millisecond}, nil
+}
+
+func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Version) (*http.Request, error) {
+	method, body := http.MethodGet, []byte(nil)
+	if req.Body != nil {
+		method, body = http.MethodPost, api.Append(nil, req.Body)
+	}
+	request, err := http.NewRequestWithContext(ctx, method, g.Endpoint+req.Path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	if version != 0 {
+		request.Header.Set(api.HeaderVersion, strconv.FormatUint(uint64(version), 10))
+	}
+	if g.Process != "" {
+		request.Header.Set(api.HeaderProcess, g.Process)
+	}
+	if req.IdempotencyKey != "" {
+		request.Header.Set(api.HeaderIdempotencyKey, req.IdempotencyKey)
+	}
+	if req.Validity != 0 {
+		request.Header.Set(api.HeaderValidFor, strconv.FormatInt(req.Validity.Milliseconds(), 10))
+	}
+	return request, nil
+}
+
+// unanswered explains a call that got no reply from a gateway.
+func (g *Gateway) unanswered(ctx context.Context, req Request, cause error) error {
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	code := memory.Unavailable
+	if op, ok := errors.AsType[*net.OpError](cause); ok && op.Op == "dial" {
+		cause = op.Err
+	} else if req.writes() {
+		code = memory.OutcomeUnknown
+	}
+	return memory.Errorf(code, "no answer from %s: %v. Start a cluster with `lethe dev`, or name its gateway with --endpoint", g.Endpoint, cause)
+}
+
+// Passing reports whether the same call may succeed a little later.
+func Passing(err error) bool {
+	return errors.Is(err, memory.Unavailable) || errors.Is(err, memory.Overloaded) || errors.Is(err, memory.OutcomeUnknown)
+}
