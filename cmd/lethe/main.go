@@ -11,11 +11,27 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/lanternway/lethe/internal/show"
 )
 
 // CLI lists the commands. Each has a file of its own and a method
 // Run(ctx context.Context) error, whose context ends at SIGINT or SIGTERM.
 type CLI struct {
+	Put    PutCmd    `cmd:"" group:"Memories" help:"Save a memory."`
+	Get    GetCmd    `cmd:"" group:"Memories" help:"Print one memory's value."`
+	List   ListCmd   `cmd:"" group:"Memories" help:"List an owner's memories, last written first."`
+	Search SearchCmd `cmd:"" group:"Memories" help:"Find the memories most like an embedding."`
+	Touch  TouchCmd  `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
+	Erase  EraseCmd  `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
+	Import ImportCmd `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
+	Export ExportCmd `cmd:"" group:"Memories" help:"Write memories as JSON Lines."`
+
+	Status  StatusCmd  `cmd:"" group:"Operations" help:"Show the cluster."`
+	Floor   FloorCmd   `cmd:"" group:"Operations" help:"Shut out old versions, with proof."`
+	Migrate MigrateCmd `cmd:"" group:"Operations" help:"Re-key memories; commit or roll back."`
+	Policy  PolicyCmd  `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
+
 	Dev     DevCmd     `cmd:"" help:"Run a whole cluster on this machine."`
 	Node    NodeCmd    `cmd:"" help:"Run or repair one storage node."`
 	Gateway GatewayCmd `cmd:"" help:"Run one HTTP gateway."`
@@ -59,7 +75,7 @@ func run(args []string) (exitCode int) {
 		fmt.Fprintln(os.Stderr, "lethe: interrupted")
 		return exitInterrupted
 	}
-	fmt.Fprintln(os.Stderr, "lethe:", err)
+	fmt.Fprintln(os.Stderr, "lethe:", show.SafeLines(err.Error()))
 	if coder := kong.ExitCoder(nil); errors.As(err, &coder) {
 		return coder.ExitCode()
 	}

@@ -21,13 +21,15 @@ type Line struct {
 	Err    *memory.Error // why the line is not a put body
 }
 
-// ReadLines streams JSON Lines of put bodies, in UTF-8 or, after a byte order
-// mark, UTF-16. It skips blank lines. A bad line is yielded with its Err, and
-// reading goes on; an error from the reader is yielded last.
+// UTF8 reads a text file, which is UTF-16 if its byte order mark says so. Broken
+// UTF-8 is passed on unmended, for Decode to refuse.
+func UTF8(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
+
+// ReadLines streams JSON Lines of put bodies, and skips blank lines. A bad line
+// is yielded with its Err, and reading goes on; an error from r is yielded last.
 func ReadLines(r io.Reader) iter.Seq2[*Line, error] {
 	return func(yield func(*Line, error) bool) {
-		// The fallback passes broken UTF-8 on unmended, so that Decode sees it.
-		text := bufio.NewReaderSize(transform.NewReader(r, unicode.BOMOverride(transform.Nop)), MaxBodyBytes)
+		text := bufio.NewReaderSize(UTF8(r), MaxBodyBytes)
 		for number := 1; ; number++ {
 			data, err := text.ReadSlice('\n')
 			line := &Line{Number: number, Size: len(data)}

@@ -62,6 +62,11 @@ func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Ve
 	if err != nil {
 		return nil, err
 	}
+	if req.writes() {
+		// net/http would resend it unasked, and a refused second connection would
+		// pass for a write that was never sent.
+		request.GetBody = nil
+	}
 	request.Header.Set("Content-Type", "application/json")
 	if version != 0 {
 		request.Header.Set(api.HeaderVersion, strconv.FormatUint(uint64(version), 10))

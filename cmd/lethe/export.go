@@ -1,0 +1,61 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/transfer"
+)
+
+// ExportCmd is `lethe export`.
+type ExportCmd struct {
+	Owner *string `short:"o" help:"Export only this owner (default: all)."`
+	RemoteFlags
+}
+
+// Run writes JSON Lines to standard output, and all else to standard error.
+func (c *ExportCmd) Run(ctx context.Context) error {
+	summaryAsJSON := c.JSON
+	c.JSON = false // a refusal must not land among the memories
+	return c.with(func(out console) (err error) {
+		var ticker show.Ticker
+		exporter := transfer.Exporter{Gateway: out.Gateway, Out: os.Stdout, Progress: func(counts transfer.Exported) {
+			if ticker.Due() {
+				fmt.Fprintf(os.Stderr, "%s so far\n", describeExport(counts))
+			}
+		}}
+		if stdoutIsTerminal() {
+			exporter.Out = safeWriter{os.Stdout}
+		}
+		if c.Owner != nil {
+			err = exporter.Owner(ctx, *c.Owner)
+		} else {
+			err = exporter.All(ctx)
+		}
+		switch {
+		case err != nil:
+			return fmt.Errorf("the export is incomplete: %w", err)
+		case summaryAsJSON:
+			fmt.Fprintf(os.Stderr, "%s\n", api.Append(nil, exporter.Exported))
+		default:
+			fmt.Fprintf(os.Stderr, "Exported %s.\n", describeExport(exporter.Exported))
+		}
+		return nil
+	})
+}
+
+func describeExport(counts transfer.Exported) string {
+	return show.Count(counts.Memories, "memory", "memories") + " of " + show.Count(counts.Owners, "owner", "owners")
+}
+
+// A safeWriter takes whole lines.
+type safeWriter struct{ io.Writer }
+
+func (w safeWriter) Write(lines []byte) (int, error) {
+	_, err := io.WriteString(w.Writer, show.SafeLines(string(lines)))
+	return len(lines), err
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// FloorCmd is `lethe floor`.
+type FloorCmd struct {
+	Show     FloorShowCmd     `cmd:"" default:"withargs" help:"Show the floor, and who holds up a raise."`
+	Raise    FloorRaiseCmd    `cmd:"" help:"Shut out every version below the given one, for good."`
+	Withdraw FloorWithdrawCmd `cmd:"" help:"Call off a raise that is still draining."`
+	Proofs   FloorProofsCmd   `cmd:"" help:"List the proofs of past raises."`
+	Proof    FloorProofCmd    `cmd:"" help:"Show the proof of one raise."`
+	Verify   FloorVerifyCmd   `cmd:"" help:"Check a proof from its JSON, without a cluster."`
+}
+
+// FleetFlags choose a fleet.
+type FleetFlags struct {
+	Fleet memory.Fleet `enum:"app,store" default:"app" help:"app, for your releases, or store, for the lethe binary."`
+	RemoteFlags
+}
+
+func (f *FleetFlags) fleet() *api.Fleet { return &api.Fleet{Fleet: f.Fleet} }
+
+// FloorShowCmd is `lethe floor show`.
+type FloorShowCmd struct{ FleetFlags }
+
+// Run prints the floor.
+func (c *FloorShowCmd) Run(ctx context.Context) error {
+	return askOnce(ctx, &c.RemoteFlags, api.PathFloorGet, c.fleet(), show.Floor)
+}
+
+// FloorRaiseCmd is `lethe floor raise`.
+type FloorRaiseCmd struct {
+	Version memory.Version `arg:"" help:"The lowest version that may still run."`
+	Evict   bool           `help:"Refuse the renewals of older leases, rather than wait for their processes to stop."`
+	Wait    bool           `help:"Return once the floor has risen, and show meanwhile who holds it up."`
+	FleetFlags
+}
+
+// Run starts a raise, or reports on it.
+func (c *FloorRaiseCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		floor, err := remote.Call[wire.FloorStatus](ctx, out.Gateway, api.PathFloorRaise, &api.Raise{Fleet: *c.fleet(), Version: c.Version, Evict: c.Evict})
+		if err == nil && c.Wait {
+			// Repeating the raise would undo another operator's withdrawal.
+			over := func(f *wire.FloorStatus) bool { return f.Floor >= c.Version || f.Target != c.Version }
+			floor, err = follow(ctx, out, floor, api.PathFloorGet, c.fleet(), over, show.Floor)
+		}
+		if err != nil {
+			return err
+		}
+		if floor.Target < c.Version || c.Wait && floor.Floor < c.Version {
+			return memory.Errorf(memory.Conflict, "the raise to %d was withdrawn, and the floor is still %d; run this again to start anew", c.Version, floor.Floor)
+		}
+		return out.print(floor, func(w io.Writer) {
+			if show.Floor(w, floor); floor.Floor < c.Version {
+				fmt.Fprintln(w, "The raise goes on by itself. To follow it, add --wait.")
+			}
+		})
+	})
+}
+
+// FloorWithdrawCmd is `lethe floor withdraw`.
+type FloorWithdrawCmd struct{ FleetFlags }
+
+// Run calls off a raise.
+func (c *FloorWithdrawCmd) Run(ctx context.Context) error {
+	return askOnce(ctx, &c.RemoteFlags, api.PathFloorWithdraw, c.fleet(), show.Floor)
+}
+
+// FloorProofsCmd is `lethe floor proofs`.
+type FloorProofsCmd struct{ RemoteFlags }
+
+// Run lists the proofs of both fleets.
+func (c *FloorProofsCmd) Run(ctx context.Context) error {
+	return askOnce(ctx, &c.RemoteFlags, api.PathFloorProofs, struct{}{}, func(w io.Writer, all *api.Proofs) { show.Proofs(w, all.Proofs) })
+}
+
+// FloorProofCmd is `lethe floor proof`.
+type FloorProofCmd struct {
+	Version memory.Version `arg:"" help:"The version to which the floor rose."`
+	FleetFlags
+}
+
+// Run prints one proof.
+func (c *FloorProofCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		all, err := remote.Call[api.Proofs](ctx, out.Gateway, api.PathFloorProofs, struct{}{})
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(all.Proofs, func(p wire.DrainProof) bool { return p.Fleet == c.Fleet && p.Version == c.Version })
+		if i < 0 {
+			return memory.Errorf(memory.NotFound, "the %s floor has not been raised to %d; `lethe floor proofs` lists the raises", c.Fleet, c.Version)
+		}
+		return out.print(&all.Proofs[i], func(w io.Writer) { show.Proof(w, &all.Proofs[i]) })
+	})
+}

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/transfer"
+)
+
+// ImportCmd is `lethe import`.
+type ImportCmd struct {
+	File string `arg:"" help:"JSON Lines of put bodies, or - for standard input."`
+	RemoteFlags
+}
+
+// Run saves every line that it can, and fails if any was refused.
+func (c *ImportCmd) Run(ctx context.Context) error {
+	input, err := openInput(c.File)
+	if err != nil {
+		return err
+	}
+	defer input.Close()
+	return c.with(func(out console) error {
+		var ticker show.Ticker
+		importer := transfer.Importer{
+			Gateway: out.Gateway,
+			Refused: func(line int, why *memory.Error) {
+				fmt.Fprintf(os.Stderr, "line %d: %s\n", line, show.Safe(why.Error()))
+			},
+			Progress: func(counts transfer.Imported) {
+				if ticker.Due() {
+					fmt.Fprintf(os.Stderr, "%s so far\n", show.Count(counts.Imported, "memory", "memories"))
+				}
+			},
+		}
+		counts, err := importer.Run(ctx, input)
+		if err != nil {
+			if counts.Imported > 0 {
+				fmt.Fprintf(os.Stderr, "At least %s got in. Importing the file again overwrites them.\n", show.Count(counts.Imported, "memory", "memories"))
+			}
+			return err
+		}
+		if counts.Refused > 0 {
+			err = fmt.Errorf("%s refused, as named above; mend and import those lines", show.Count(counts.Refused, "line was", "lines were"))
+		}
+		return errors.Join(err, out.print(counts, func(w io.Writer) { describeImport(w, counts) }))
+	})
+}
+
+func describeImport(w io.Writer, counts transfer.Imported) {
+	fmt.Fprintf(w, "Imported %s.\n", show.Count(counts.Imported, "memory", "memories"))
+	skipped := func(lines int, why string) {
+		if lines > 0 {
+			fmt.Fprintf(w, "Skipped %s: %s.\n", show.Count(lines, "line", "lines"), why)
+		}
+	}
+	skipped(counts.Expired, "expires_at has passed")
+	skipped(counts.Erased, "the owner has had an erase since the export")
+	skipped(counts.Changed, "the memory was rewritten or has gone since the export")
+}

@@ -1,0 +1,102 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// MigrateListCmd is `lethe migrate list`.
+type MigrateListCmd struct{ RemoteFlags }
+
+// Run lists every migration.
+func (c *MigrateListCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		status, err := remote.Call[wire.Status](ctx, out.Gateway, api.PathStatus, struct{}{})
+		if err != nil {
+			return err
+		}
+		var open *wire.MigrationStatus
+		var meter show.Meter
+		if last := len(status.Migrations) - 1; last >= 0 && !ended(&status.Migrations[last]) {
+			if open, err = measure(ctx, out, &status.Migrations[last], &meter); err != nil {
+				return err
+			}
+			status.Migrations[last] = *open
+		}
+		reply := struct {
+			Migrations []wire.MigrationStatus `json:"migrations"`
+		}{status.Migrations}
+		return out.print(reply, func(w io.Writer) {
+			if show.Migrations(w, status.Migrations); open != nil {
+				fmt.Fprintln(w)
+				show.Migration(w, open, &meter)
+			}
+		})
+	})
+}
+
+// measure watches a busy migration for long enough to tell its rate.
+func measure(ctx context.Context, out console, m *wire.MigrationStatus, meter *show.Meter) (*wire.MigrationStatus, error) {
+	until := time.Now().Add(2 * time.Second)
+	done := func(m *wire.MigrationStatus) bool {
+		meter.Note(m, time.Now())
+		return out.json || !show.Busy(m) || time.Now().After(until)
+	}
+	return follow(ctx, out, m, api.PathMigrationGet, &api.Migration{Name: m.Name}, done, func(io.Writer, *wire.MigrationStatus) {})
+}
+
+// MigrateShowCmd is `lethe migrate show`.
+type MigrateShowCmd struct {
+	MigrationFlags
+	Wait bool `help:"Return once the step under way is done, and show progress meanwhile."`
+}
+
+// Run prints one migration.
+func (c *MigrateShowCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		m, err := remote.Call[wire.MigrationStatus](ctx, out.Gateway, api.PathMigrationGet, c.migration())
+		if err != nil {
+			return err
+		}
+		var meter show.Meter
+		if c.Wait {
+			m, err = watch(ctx, out, m, api.PathMigrationGet, c.migration(), &meter, func(m *wire.MigrationStatus) bool {
+				return m.State != wire.Moved && !ended(m)
+			})
+		} else {
+			m, err = measure(ctx, out, m, &meter)
+		}
+		if err != nil {
+			return err
+		}
+		return printMigration(ctx, out, m, func(w io.Writer) {
+			show.Layout(w, m)
+			show.Migration(w, m, &meter)
+		})
+	})
+}
+
+// MigrateReportCmd is `lethe migrate report`.
+type MigrateReportCmd struct{ MigrationFlags }
+
+// Run prints a rollback's report.
+func (c *MigrateReportCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		m, err := remote.Call[wire.MigrationStatus](ctx, out.Gateway, api.PathMigrationGet, c.migration())
+		if err != nil {
+			return err
+		}
+		if m.Report == nil {
+			return memory.Errorf(memory.NotFound, "%s is %s, and only a rollback that has restored rows leaves a report; see `lethe migrate show`", m.Name, m.State)
+		}
+		return out.print(m.Report, func(w io.Writer) { show.Report(w, m.Report) })
+	})
+}

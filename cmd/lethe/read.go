@@ -1,0 +1,70 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/show"
+)
+
+// GetCmd is `lethe get`.
+type GetCmd struct {
+	NameFlags
+	RemoteFlags
+}
+
+// Run prints a memory's value. With --json, a missing memory is a null and no failure.
+func (c *GetCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		found, err := ask(ctx, out, api.PathGet, &api.Get{Name: c.name()}, func(w io.Writer, found *api.Found) {
+			if found.Memory != nil {
+				fmt.Fprintln(w, show.JSON(found.Memory.Value, false))
+			}
+		})
+		if err == nil && found.Memory == nil && !c.JSON {
+			return errors.New("no such memory: it was never saved, has expired or was erased. `lethe list` shows those that live")
+		}
+		return err
+	})
+}
+
+// SelectionFlags are what list and search share.
+type SelectionFlags struct {
+	ScopeFlags
+	Filter decodedFlag[json.RawMessage] `placeholder:"JSON" help:"Conditions on fields of the value, such as '{\"kind\": \"fact\"}'."`
+	Limit  *int                         `placeholder:"N" help:"At most this many, up to 1000 (default: 20 in a list, 10 in a search)."`
+}
+
+func (f *SelectionFlags) selection() api.Selection {
+	return api.Selection{Owner: f.Owner, Namespace: f.Namespace.labels, Filter: f.Filter.value, Limit: f.Limit}
+}
+
+// ListCmd is `lethe list`.
+type ListCmd struct {
+	SelectionFlags
+	Cursor string `help:"Go on from the previous page."`
+	RemoteFlags
+}
+
+// Run prints a page of memories, last written first.
+func (c *ListCmd) Run(ctx context.Context) error {
+	return askOnce(ctx, &c.RemoteFlags, api.PathList, &api.List{Selection: c.selection(), Cursor: c.Cursor}, show.Page)
+}
+
+// SearchCmd is `lethe search`.
+type SearchCmd struct {
+	SelectionFlags
+	Embedding decodedFlag[[]float32] `required:"" placeholder:"JSON" help:"The list of numbers to compare with."`
+	Offset    int                    `placeholder:"N" help:"Skip this many of the best."`
+	RemoteFlags
+}
+
+// Run prints the memories most like an embedding, best first.
+func (c *SearchCmd) Run(ctx context.Context) error {
+	search := &api.Search{Selection: c.selection(), Embedding: c.Embedding.value, Offset: c.Offset}
+	return askOnce(ctx, &c.RemoteFlags, api.PathSearch, search, func(w io.Writer, hits *api.Hits) { show.Memories(w, hits.Memories) })
+}

@@ -1,0 +1,16 @@
+package main
+
+import (
+	"context"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/show"
+)
+
+// StatusCmd is `lethe status`.
+type StatusCmd struct{ RemoteFlags }
+
+// Run prints the floors, nodes, leases, migrations and policies.
+func (c *StatusCmd) Run(ctx context.Context) error {
+	return askOnce(ctx, &c.RemoteFlags, api.PathStatus, struct{}{}, show.Status)
+}

@@ -1,0 +1,137 @@
+package transfer
+
+import (
+	"context"
+	"hash/maphash"
+	"io"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/remote"
+)
+
+// Imported counts the lines of an import by what became of them.
+type Imported struct {
+	Imported int `json:"imported"`
+	Expired  int `json:"skipped_expired"`
+	Erased   int `json:"skipped_erased"`  // the owner has had an erase since the export
+	Changed  int `json:"skipped_changed"` // rewritten, or gone, since the export
+	Refused  int `json:"refused"`
+}
+
+// An Importer saves JSON Lines of put bodies. Owners proceed side by side, and
+// each owner's lines apply in the order of the file.
+type Importer struct {
+	Gateway *remote.Gateway
+	// Neither callback runs beside another call of either.
+	Refused  func(line int, why *memory.Error)
+	Progress func(Imported)
+
+	mu     sync.Mutex
+	counts Imported
+}
+
+const (
+	lanes       = 64       // an owner always takes the same one
+	windowBytes = 32 << 20 // read but not yet saved
+	batchLines  = 256
+	batchBytes  = 1 << 20
+)
+
+// Run imports to the end of the input, passing over lines that are refused. It
+// stops early only if the input or the cluster fails.
+func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) {
+	// This fails at once on a wrong endpoint, where a batch would be retried.
+	if _, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil); err != nil {
+		return Imported{}, err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	window := semaphore.NewWeighted(windowBytes)
+	var queues [lanes]chan *api.Line
+	for i := range queues {
+		queues[i] = make(chan *api.Line, 16*batchLines)
+		group.Go(func() error { return im.runLane(ctx, queues[i], window) })
+	}
+	// A read of a pipe cannot be interrupted, so the group does not wait for one.
+	dealt := make(chan error, 1)
+	go func() { dealt <- im.deal(ctx, input, queues[:], window) }()
+	err := group.Wait()
+	if err == nil {
+		err = <-dealt
+	}
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	return im.counts, err
+}
+
+// deal gives each line to its owner's lane.
+func (im *Importer) deal(ctx context.Context, input io.Reader, queues []chan *api.Line, window *semaphore.Weighted) error {
+	for _, queue := range queues {
+		defer close(queue)
+	}
+	seed := maphash.MakeSeed()
+	for line, err := range api.ReadLines(input) {
+		if err != nil {
+			return err
+		}
+		if line.Err != nil {
+			im.refuse(line, line.Err)
+			continue
+		}
+		if err := window.Acquire(ctx, int64(line.Size)); err != nil {
+			return err
+		}
+		select {
+		case queues[maphash.String(seed, line.Put.Owner)%lanes] <- line:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// runLane takes whatever has queued up while it was busy, so batches grow by
+// themselves and a trickle of input is not kept waiting.
+func (im *Importer) runLane(ctx context.Context, queue chan *api.Line, window *semaphore.Weighted) error {
+	for {
+		var first *api.Line
+		select {
+		case first = <-queue:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if first == nil {
+			return nil
+		}
+		byOwner := map[string][]*api.Line{first.Put.Owner: {first}}
+		size := first.Size
+		for range len(queue) {
+			line := <-queue
+			byOwner[line.Put.Owner], size = append(byOwner[line.Put.Owner], line), size+line.Size
+		}
+		for _, lines := range byOwner {
+			if err := im.save(ctx, lines); err != nil {
+				return err
+			}
+		}
+		window.Release(int64(size))
+	}
+}
+
+func (im *Importer) count(counter *int, lines int) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	*counter += lines
+	im.Progress(im.counts)
+}
+
+func (im *Importer) refuse(line *api.Line, why *memory.Error) {
+	im.mu.Lock()
+	defer im.mu.Unlock()
+	im.counts.Refused++
+	im.Refused(line.Number, why)
+}
