@@ -1,0 +1,76 @@
+package clock_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/clock"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	epoch = memory.Time(1_800_000_000_000_000) // true time when the elapsed clock reads zero
+	ms    = time.Millisecond
+	year  = 365 * 24 * time.Hour
+)
+
+// errors says how far off each node's clock is. Node 1 is the one that decides.
+type errors map[wire.NodeID]time.Duration
+
+// look has node 1 sample the given clocks, and returns its error.
+func look(a *clock.Agreement, now time.Duration, clocks errors) (time.Duration, bool) {
+	for id, off := range clocks {
+		a.Observe(id, epoch.Add(now+off), now, now)
+	}
+	a.Update(1, []wire.NodeID{2, 3}, epoch.Add(now+clocks[1]), now, now)
+	present := a.Present(now)
+	return present.Sub(epoch.Add(now)), present != 0
+}
+
+func TestAgreement(t *testing.T) {
+	for name, tc := range map[string]struct {
+		clocks errors
+		want   time.Duration
+		agreed bool
+	}{
+		"sound clocks":            {errors{1: -500 * ms, 2: 100 * ms, 3: 500 * ms}, 100 * ms, true},
+		"its own is years ahead":  {errors{1: 30 * year, 2: -500 * ms, 3: 500 * ms}, 500 * ms, true},
+		"a peer is years behind":  {errors{1: 200 * ms, 2: -30 * year, 3: 500 * ms}, 200 * ms, true},
+		"one peer, in agreement":  {errors{1: -500 * ms, 2: 500 * ms}, 0, true},
+		"one peer, and who knows": {errors{1: 0, 2: time.Hour}, 0, false},
+		"alone":                   {errors{1: 0}, 0, false},
+		"all apart":               {errors{1: 0, 2: time.Hour, 3: -time.Hour}, 0, false},
+	} {
+		if got, agreed := look(new(clock.Agreement), time.Minute, tc.clocks); agreed != tc.agreed || agreed && got != tc.want {
+			t.Errorf("%s: off by %v, agreed %v; want %v, %v", name, got, agreed, tc.want, tc.agreed)
+		}
+	}
+}
+
+func TestSilentPeerOutvotesAClockThatGoesWild(t *testing.T) {
+	a := new(clock.Agreement)
+	look(a, 0, errors{1: 0, 2: 0, 3: 0})
+	if got, agreed := look(a, 5*time.Minute, errors{1: year, 2: 0}); !agreed || got != 0 {
+		t.Errorf("off by %v, agreed %v", got, agreed)
+	}
+	if _, agreed := look(a, time.Hour, errors{1: year, 2: 0}); agreed {
+		t.Error("an hour-old sample still counts")
+	}
+}
+
+func TestWildClocksAtDifferentTimesDoNotAgree(t *testing.T) {
+	a := new(clock.Agreement)
+	look(a, 0, errors{1: 0, 2: 0, 3: year})
+	if got, agreed := look(a, 10*time.Second, errors{1: 0, 2: year}); agreed {
+		t.Errorf("agreed on a time that is off by %v", got)
+	}
+}
+
+func TestSlowRoundTripIsNoSample(t *testing.T) {
+	a := new(clock.Agreement)
+	a.Observe(2, epoch, 0, time.Second)
+	if _, agreed := look(a, time.Second, errors{1: 0}); agreed {
+		t.Error("a sample that may be 500 ms stale counts")
+	}
+}

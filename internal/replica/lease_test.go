@@ -1,0 +1,132 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/replica"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestPausedLeaderStopsServing(t *testing.T) {
+	g := newGroup(t)
+	g.members[1].paused = true
+	g.run(2 * time.Second)
+	if serving := g.serving(); len(serving) != 1 || serving[0] == 1 {
+		t.Fatalf("nodes %v serve", serving)
+	}
+	g.members[1].paused = false
+	g.wantConverged()
+	g.wantServing(1) // the preferred leader gets its group back
+}
+
+// An answer confirms only the reads that arrived before its heartbeat was sent,
+// however late it comes.
+func TestDelayedAnswerConfirmsNoLaterRead(t *testing.T) {
+	g := newGroup(t)
+	claim, _ := g.members[1].Claim()
+	sentAt := g.now
+	support, _ := g.members[2].Support(1, claim, g.now)
+	g.members[1].paused = true
+	g.run(3 * time.Second)
+	if g.members[1].Supported(2, support, sentAt, g.now); g.members[1].ServesAt(g.now) {
+		t.Fatal("the deposed leader serves")
+	}
+}
+
+func TestNewLeaderServesOnlyAfterAnEntryOfItsOwn(t *testing.T) {
+	g := newGroup(t)
+	g.intercept = func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp }
+	g.isolate(1)
+	g.run(3 * time.Second)
+	if !g.members[2].Leading() && !g.members[3].Leading() {
+		t.Fatal("nobody was elected")
+	}
+	g.wantServing()
+	g.intercept = nil
+	g.heal()
+	g.wantConverged()
+}
+
+// Node 3 never hears the leader, so it keeps asking for votes.
+func TestPromiseSurvivesARestart(t *testing.T) {
+	g := newGroup(t)
+	g.sever(1, 3)
+	g.run(3 * time.Second)
+	g.wantServing(1)
+
+	g.sever(1, 2)
+	g.start(2, g.members[2].disk, true)
+	g.run(3 * time.Second) // fails if 2 or 3 serves within the lease
+	if serving := g.serving(); len(serving) != 1 || serving[0] == 1 {
+		t.Fatalf("nodes %v serve", serving)
+	}
+}
+
+// A follower that asked for votes and then promised must not act on the replies.
+func TestLatePreVoteDoesNotBreakAPromise(t *testing.T) {
+	g := newGroup(t)
+	var late *raftpb.Message
+	g.intercept = func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgPreVoteResp && m.GetTo() == 2 && !m.GetReject() {
+			late = m
+		}
+		return m.GetType() == raftpb.MsgPreVoteResp
+	}
+	g.members[1].paused = true
+	g.run(2 * time.Second)
+
+	g.sever(1, 3)
+	claim, _ := g.members[1].Claim()
+	support, _ := g.members[2].Support(1, claim, g.now)
+	g.members[1].Supported(2, support, g.now, g.now)
+	g.wantServing(1)
+
+	g.members[2].Step(late, g.now)
+	g.run(5 * replica.BeatEvery)
+	g.wantServing(1)
+}
+
+// The successor's votes pass over promises, whenever it comes to ask for them.
+func TestTransferEndsTheLeaseForTheTerm(t *testing.T) {
+	g := newGroup(t)
+	var invitation *raftpb.Message
+	g.intercept = func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgTimeoutNow {
+			invitation = m
+		}
+		return m == invitation
+	}
+	g.members[1].Leave(g.now)
+	g.run(3 * time.Second)
+	if !g.members[1].ServesAt(g.now - 1) {
+		t.Fatal("a quorum no longer confirms reads")
+	}
+
+	g.isolate(1)
+	successor := wire.NodeID(invitation.GetTo())
+	g.members[successor].Step(invitation, g.now)
+	g.run(2 * replica.BeatEvery)
+	g.wantServing(successor)
+}
+
+func TestLeaderThatCannotHearIsReplaced(t *testing.T) {
+	g := newGroup(t)
+	g.cut[[2]wire.NodeID{2, 1}], g.cut[[2]wire.NodeID{3, 1}] = true, true
+	g.run(3 * time.Second)
+	if serving := g.serving(); len(serving) != 1 || serving[0] == 1 {
+		t.Fatalf("nodes %v serve", serving)
+	}
+}
+
+func TestIdleGroupSendsNoRaftMessage(t *testing.T) {
+	g := newGroup(t)
+	g.intercept = func(m *raftpb.Message) bool {
+		t.Fatalf("sent %v", m)
+		return false
+	}
+	g.run(time.Minute)
+	g.wantServing(1)
+}
