@@ -1,0 +1,39 @@
+# Leader leases on the nodes' heartbeat
+
+**Problem.** A read should cost no Raft message, and a node with a hundred idle groups should cost
+nothing. etcd's lease reads count ticks, so a paused leader serves stale data, and its elections need
+every group to tick.
+
+**Options.**
+
+| Option | Why not |
+|---|---|
+| `ReadOnlyLeaseBased` | Stale after a pause. |
+| `ReadIndex` | A round of Raft messages per batch of reads, per group, and idle groups must still tick. |
+| Claims on one heartbeat per pair of nodes | Chosen. |
+
+Followers never tick. A follower's promise, kept outside Raft, is both its election timer and the base
+of the lease. A leader ticks only when a heartbeat's answer shows that a follower lags. Raft's random
+election timeout is never used, so the simulator need not replace `crypto/rand`.
+
+Quorum reads are the same mechanism with a lease of length zero (`--quorum-reads`), and are what a leader
+falls back on after it has begun a transfer.
+
+**One check, at arrival.** The design checks the lease after the snapshot. That is not needed. If the
+node was the only leader at some moment after the request arrived, then its state from then on has all
+that was acknowledged before, and any successor takes over after the reader's send, so the successor's
+750 ms wait covers the validity. The same holds for "all that was committed at its arrival is applied":
+only what the leader has applied has been acknowledged or shown to anyone.
+
+**A fourth hole in promises.** The design lists three ways round a follower's refusal to vote: a
+restart, a transfer and a higher term. There is another. A follower asks for pre-votes, then hears the
+leader again and promises, and then a late pre-vote arrives. It becomes a candidate, votes for itself,
+and wins with one other vote inside the lease. So a follower drops pre-vote replies while its promise
+runs (`TestLatePreVoteDoesNotBreakAPromise`).
+
+**A leader that can send but not hear** would hold its followers by their promises for ever. Its claims
+say whether it hears from a majority, and only those that do are promised.
+
+**The horizon is an array, not a map.** A map of owners needs a lock on every read and pruning. 65,536
+atomic slots need neither. Two owners that share a slot can make an erase wait one validity for nothing:
+at 10,000 reads a second on a node, under 1% of erases of idle owners.

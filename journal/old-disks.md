@@ -1,0 +1,35 @@
+# Replicas that come back with an old disk
+
+**Problem.** Raft assumes that a disk keeps what it synced. A restored volume or a replaced disk does
+not, and a replica on one can elect a leader that lacks acknowledged writes, or erases.
+
+The design's rule is kept: ask every other voter, take the highest term with the vote spent, and vote
+for no log behind the best one reported. Four things in it had to change.
+
+**"The next term if its log is shorter than `Match`" is not enough.** Node 1 leads term 1, is cut off, and
+appends ten entries that are never committed. Its disk is copied. Node 2 leads term 2, overwrites that
+tail on node 1, and has `Match` = 4 for it. Node 1 restarts from the copy, whose log is 11 long, so it
+is not shorter. The next heartbeat says "commit 4", and Raft trusts a heartbeat without checking terms:
+node 1 applies entries that were never committed. The answer now carries the term at `Match` too, and
+the replica must hold that very entry (`TestOldDiskWithADeposedLeadersTail`).
+
+**The best log reported may be out of reach for ever.** After a power loss, node 1 reports a tail that
+was never committed. Its disk is then swapped for an older copy, which is within the fault model. Nodes 2
+and 3 now refuse every log that exists. So a replica asks again until it has caught up, and keeps the
+lowest bound of any whole round (`TestUnreachableBoundIsAskedAgain`). Replacing single answers was
+rejected: with five voters, an entry can move from a voter that has yet to answer again to ones that
+answered earlier, and be missed.
+
+**An empty disk is an old disk.** The design has it join as a new replica, which needs a change of
+membership, and so a leader and the control group. As the oldest possible copy it needs nothing new.
+Founding a cluster is then the same code again, with every answer empty.
+
+**The witness is not a plain counter.** After a reboot, a node that starts from a copy at count 50 would
+count on from there, and a later swap to another copy at count 100 would pass as current. A start that the
+witness does not vouch for draws a random count, and a disk is current only if it is level with the
+witness or one sync ahead. A replica also stores that it is still rejoining, so that a crash in the
+middle does not turn into a clean bill of health.
+
+**Earlier incarnations.** A nonce per question would protect only the answers. Votes, acknowledgements
+and heartbeats in flight to or from the earlier process are as dangerous, so package `link` drops them
+for all groups at once.
