@@ -71,7 +71,7 @@ func (p *Process) Next(r *Releases, now check.Time) *Call {
 func (p *Process) Load(r *Releases, i int) *Call {
 	var record Record
 	if len(p.world.Input) > 0 {
-		record = p.world.Input[i]
+		record = p.world.own(p.world.Input[i])
 	} else {
 		record = p.world.record(i%p.world.Owners, i/p.world.Owners)
 	}

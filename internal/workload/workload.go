@@ -32,6 +32,9 @@ type Config struct {
 	// ShortLife bounds the lifetimes that are meant to run out, and the caps of
 	// policies. The default is 4 s.
 	ShortLife time.Duration
+	// Suffix is added to each owner, so that every round of a long run can have
+	// fresh owners, and be judged apart.
+	Suffix string
 	// Input, if there is any, replaces the made-up owners and records.
 	Input []Record `json:"-"`
 }
@@ -143,11 +146,16 @@ func (w *World) keys(owner int) int {
 // mix-up of names meets a record.
 func (w *World) record(owner, key int) Record {
 	if w.byOwner != nil {
-		return *w.byOwner[owner][key]
+		return w.own(*w.byOwner[owner][key])
 	}
-	return Record{Name: memory.Name{
+	return w.own(Record{Name: memory.Name{
 		Owner:     fmt.Sprintf("%s-%d", [...]string{"user", "team"}[owner%2], owner),
 		Namespace: madeUp[key%len(madeUp)],
 		Key:       fmt.Sprintf("k%d", key/len(madeUp)),
-	}}
+	}})
+}
+
+func (w *World) own(record Record) Record {
+	record.Owner += w.Suffix
+	return record
 }

@@ -1,0 +1,200 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// An erasure is the erases that cover the same records.
+type erasure struct {
+	placed     []*write // by epoch
+	firstAcked []*write // for each of those, the first to be acknowledged from there on
+	open       []*write // whose epoch is not known, by start
+}
+
+// A cover says that an erasure reaches a record, or may have.
+type cover struct {
+	*erasure
+	surely bool
+}
+
+func (r *request) hasEpoch() bool { return r.minEpoch == r.maxEpoch }
+
+// placeErases accounts for every epoch, and tells each record which erases cover it.
+func (o *owner) placeErases() {
+	var open []*request
+	byEpoch := map[uint64]*write{}
+	for w := range o.writes(unknown, acknowledged) {
+		if !w.op.Kind.Erases() {
+			continue
+		}
+		o.erases = append(o.erases, w)
+		switch other := byEpoch[w.lowEpoch()]; {
+		case !w.hasEpoch() && w.raises == 1:
+			open = append(open, w.request)
+		case !w.hasEpoch():
+		case other != nil:
+			o.violate(w.end, []Promise{Gone, Linearizable}, "two erases made epoch %d", w.lowEpoch()).cite(other.call, w.call)
+		default:
+			byEpoch[w.lowEpoch()] = w
+		}
+	}
+	o.fillGaps(byEpoch, open)
+
+	type key struct {
+		scope
+		eras
+	}
+	var keys []key
+	erasures := map[key]*erasure{}
+	for _, w := range o.erases {
+		k := key{w.scope(), o.erasOf(w.start, w.end)}
+		if erasures[k] == nil {
+			keys, erasures[k] = append(keys, k), &erasure{}
+		}
+		if e := erasures[k]; w.hasEpoch() {
+			e.placed = append(e.placed, w)
+		} else {
+			e.open = append(e.open, w)
+		}
+		o.countErase(w, k.eras)
+	}
+	for _, k := range keys {
+		e := erasures[k]
+		e.index()
+		if k.key == "" {
+			for _, r := range o.records { // in any order: each is on its own
+				o.attach(r, e, k.scope, k.eras)
+			}
+			continue
+		}
+		for _, t := range cmp.Or(first(e.placed), first(e.open)).targets {
+			o.attach(t.record, e, k.scope, k.eras)
+		}
+	}
+}
+
+func first(writes []*write) *write {
+	if len(writes) == 0 {
+		return nil
+	}
+	return writes[0]
+}
+
+// fillGaps deals with the epochs that no acknowledged erase made. Each needs an
+// erase of unknown outcome, and where only one fits, that one has applied.
+func (o *owner) fillGaps(byEpoch map[uint64]*write, open []*request) {
+	var epoch uint64
+	for _, known := range o.known {
+		for epoch < known.epoch {
+			if epoch++; byEpoch[epoch] != nil {
+				continue
+			}
+			var fitting []*request
+			var available uint64
+			for _, r := range open {
+				if r.start <= known.at && !r.hasEpoch() {
+					available += r.erases
+					if r.minEpoch < epoch && epoch <= r.maxEpoch+r.erases {
+						fitting = append(fitting, r)
+					}
+				}
+			}
+			switch {
+			case len(fitting) == 0 || available <= uint64(len(o.gaps)):
+				o.violate(known.at, []Promise{Linearizable}, "no erase accounts for epoch %d: one applied twice, or though refused", epoch).
+					cite(known.epochFrom)
+				return
+			case len(fitting) == 1 && fitting[0].erases == 1 && fitting[0].minEpoch >= last(o.gaps):
+				r := fitting[0]
+				r.minEpoch, r.maxEpoch, r.end = epoch-1, epoch-1, min(r.end, known.at)
+			default:
+				o.gaps = append(o.gaps, epoch)
+			}
+		}
+	}
+}
+
+func last(epochs []uint64) uint64 {
+	if len(epochs) == 0 {
+		return 0
+	}
+	return epochs[len(epochs)-1]
+}
+
+func (e *erasure) index() {
+	slices.SortStableFunc(e.placed, func(a, b *write) int { return cmp.Compare(a.lowEpoch(), b.lowEpoch()) })
+	e.firstAcked = make([]*write, len(e.placed))
+	var best *write
+	for i, w := range slices.Backward(e.placed) {
+		if w.outcome == acknowledged && (best == nil || w.end < best.end) {
+			best = w
+		}
+		e.firstAcked[i] = best
+	}
+}
+
+// after returns the index of the first placed erase above an epoch.
+func (e *erasure) after(epoch uint64) int {
+	return sort.Search(len(e.placed), func(i int) bool { return e.placed[i].lowEpoch() > epoch })
+}
+
+func (o *owner) attach(r *record, e *erasure, s scope, during eras) {
+	some, all := false, true
+	for era := during.first; era <= during.last; era++ {
+		covered := slices.ContainsFunc(o.namesOf(r, era).all, s.has)
+		some, all = some || covered, all && covered
+	}
+	if some {
+		r.erasures = append(r.erasures, cover{e, all})
+	}
+}
+
+func (o *owner) countErase(w *write, during eras) {
+	if w.outcome != acknowledged {
+		return
+	}
+	if during.first.isOpen() {
+		o.count(EraseDuringRekey)
+	}
+	if w.op.Key != "" && o.meaning(w.scope().name(), during.first).standing == retired {
+		o.count(EraseByRetiredName)
+	}
+}
+
+// findErases notes the erases that surely cover a version.
+func findErases(v *write) {
+	for _, c := range v.record.erasures {
+		i := c.after(v.highEpoch())
+		if !c.surely || i == len(c.placed) {
+			continue
+		}
+		if w := c.placed[i]; v.erasedBy == nil || w.lowEpoch() < v.erasedBy.lowEpoch() {
+			v.erasedBy = w
+		}
+		if w := c.firstAcked[i]; w != nil && (v.firstAcked == nil || w.end < v.firstAcked.end) {
+			v.firstAcked = w
+		}
+	}
+}
+
+// mayBeErased reports whether an erase can have covered a version by some epoch and time.
+func (o *owner) mayBeErased(v *write, epoch uint64, by Time) bool {
+	gap, _ := slices.BinarySearch(o.gaps, v.lowEpoch()+1)
+	roomForOpen := gap < len(o.gaps) && o.gaps[gap] <= epoch || epoch > o.knownBefore(Never).epoch
+	for _, c := range v.record.erasures {
+		if i := c.after(v.lowEpoch()); i < len(c.placed) && c.placed[i].lowEpoch() <= epoch && c.placed[i].asked <= by {
+			return true
+		}
+		if roomForOpen && len(c.open) > 0 && c.open[0].asked <= by {
+			return true
+		}
+	}
+	return false
+}
+
+// mayHaveEpochAbove reports whether the owner's epoch can have passed one by some time.
+func (o *owner) mayHaveEpochAbove(epoch uint64, by Time) bool {
+	return uint64(sort.Search(len(o.erases), func(i int) bool { return o.erases[i].asked > by })) > epoch
+}

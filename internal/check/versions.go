@@ -1,0 +1,188 @@
+package check
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// buildVersions lines up each record's writes, and works out when each ends.
+func (o *owner) buildVersions() {
+	for w := range o.writes(unknown, acknowledged) {
+		isVersion := w.position != 0 && w.record != nil
+		if !isVersion && !w.op.Kind.Erases() && (w.outcome == acknowledged || w.revision == 0) {
+			o.loose = append(o.loose, w)
+			for _, t := range w.targets {
+				t.record.loose = append(t.record.loose, w)
+			}
+		}
+		if w.outcome == unknown && w == w.writes[0] && w.end != Never {
+			o.test(Linearizable, UnknownApplied)
+		} else if w.outcome == unknown && w == w.writes[0] {
+			o.count(UnknownOpen)
+		}
+	}
+	for _, r := range o.log {
+		for _, w := range r.writes {
+			if w.record != nil {
+				o.addVersion(w)
+			}
+		}
+	}
+}
+
+// addVersion appends a write to its record. A key erase in a batch is a version
+// too, since its position may be known when its epoch is not.
+func (o *owner) addVersion(v *write) {
+	v.previous = v.record.latest(v.position)
+	v.record.versions = append(v.record.versions, v)
+	if v.previous != nil {
+		v.previous.replacedBy = v
+	}
+	if v.op.Kind.Erases() {
+		return
+	}
+	if v.source == nil && v.previous != nil && !v.record.mayGetLoosePut(v.end) {
+		v.source = v.previous.source
+	}
+	v.window = o.windowOfAny(v, v.record, span{v.start, v.end})
+	findErases(v)
+	if v.outcome == acknowledged && !v.shown.has(v.call.Results[v.index].ExpiresAt) {
+		o.violate(v.end, []Promise{Saved}, "a write was acknowledged with another expiry than it asked for").cite(v.call)
+	}
+}
+
+// latest returns the record's last version up to a position, or nil.
+func (r *record) latest(position uint64) *write {
+	if i := sort.Search(len(r.versions), func(i int) bool { return r.versions[i].position > position }); i > 0 {
+		return r.versions[i-1]
+	}
+	return nil
+}
+
+func (r *record) mayGetLoosePut(by Time) bool {
+	return slices.ContainsFunc(r.loose, func(w *write) bool { return w.op.Kind == wire.Put && w.start <= by })
+}
+
+func (v *write) isReplacedAt(position uint64) bool {
+	return v.replacedBy != nil && v.replacedBy.position <= position
+}
+
+// isErasedAt reports whether the version is an erase, or one up to the epoch surely covers it.
+func (v *write) isErasedAt(epoch uint64) bool {
+	return v.op.Kind.Erases() || v.erasedBy != nil && v.erasedBy.lowEpoch() <= epoch
+}
+
+// A probe is a look at a record that did not find a version.
+type probe struct {
+	*Call
+	snapshot
+	// exact means that nothing after the snapshot can have applied.
+	exact bool
+	// overlooks reports whether the probe would pass over a live write. It may be nil.
+	overlooks func(*write) bool
+}
+
+// mayBeGone reports whether anything explains a version's absence.
+func (o *owner) mayBeGone(v *write, p *probe) bool {
+	if v.opens <= p.End || o.mayBeErased(v, p.epoch, p.End) {
+		return true
+	}
+	// A later write explains it only if that one could go unseen as well.
+	for w := v.replacedBy; !p.exact && w != nil && w.start <= p.End && w.minEpoch+w.erases <= p.epoch; w = w.replacedBy {
+		if w.op.Kind.Erases() || w.opens <= p.End || p.overlooks != nil && p.overlooks(w) {
+			return true
+		}
+	}
+	return o.mayBeLost(v, p)
+}
+
+// mayBeLost reports whether a loose write can have replaced a version, and then
+// expired. Each can do that only once.
+func (o *owner) mayBeLost(v *write, p *probe) bool {
+	r := v.record
+	fits, shortLived := false, 0
+	for _, w := range r.loose {
+		if w.start > p.End || w.position != 0 && w.position < v.position {
+			continue
+		}
+		if p.overlooks != nil && p.overlooks(w) {
+			return true
+		}
+		fits = fits || o.windowOf(w.op, r, span{max(w.start, v.start), p.End}).opens <= p.End
+	}
+	if !fits || v.isLoss {
+		return fits
+	}
+	by := max(r.lastLoss, p.End)
+	for _, w := range r.loose {
+		if w.start <= by && o.windowOf(w.op, r, span{w.start, by}).opens <= by {
+			shortLived++
+		}
+	}
+	if v.isLoss = r.losses < shortLived; v.isLoss {
+		r.losses, r.lastLoss = r.losses+1, by
+	}
+	return v.isLoss
+}
+
+// sawLive notes a call that found the version live.
+func (v *write) sawLive(call *Call) {
+	if v.lastSeen == nil || call.Start > v.lastSeen.Start {
+		v.lastSeen = call
+	}
+}
+
+// sawGone notes a call that found the version gone. Whatever the cause, that is final.
+func (v *write) sawGone(call *Call) {
+	if v.firstMiss == nil || call.End < v.firstMiss.End {
+		v.firstMiss = call
+	}
+}
+
+// checkVersions judges each version by all that was seen of it.
+func (o *owner) checkVersions() {
+	for _, r := range o.log {
+		for _, v := range r.writes {
+			if v.lastSeen == nil || v.record == nil {
+				continue
+			}
+			if v.firstMiss != nil && v.firstMiss.End < v.lastSeen.Start {
+				o.violate(v.lastSeen.End, o.blame(v, v.lastSeen, Gone, Linearizable), "a record came back after it was seen to be gone").
+					cite(v, v.firstMiss, v.lastSeen)
+			}
+			if m := o.rollbackOver(v); m != nil && m.ended.latest < v.lastSeen.Start {
+				o.test(ProvenRollback, LiveAfterRollback)
+			}
+			if v.outcome == acknowledged {
+				o.countSurvival(span{v.end, v.lastSeen.Start})
+			}
+		}
+	}
+}
+
+// countSurvival counts a write that was acknowledged before a crash and read after it.
+func (j *judge) countSurvival(lived span) {
+	within := func(starts []Time) bool {
+		i, _ := slices.BinarySearch(starts, lived.from)
+		return i < len(starts) && starts[i] < lived.until
+	}
+	if within(j.crashes) {
+		j.test(Saved, ReadAfterCrash)
+	}
+	if within(j.powerLosses) {
+		j.count(ReadAfterPowerLoss)
+	}
+}
+
+// faultStarts returns when the faults of some kinds began, in order.
+func (j *judge) faultStarts(kinds ...FaultKind) (starts []Time) {
+	for _, fault := range j.Faults {
+		if slices.Contains(kinds, fault.Kind) {
+			starts = append(starts, fault.Start)
+		}
+	}
+	slices.Sort(starts)
+	return starts
+}
