@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/dev"
+)
+
+// DevCmd is `lethe dev`.
+type DevCmd struct {
+	Nodes    int           `default:"3" help:"Storage nodes. They find free ports."`
+	Gateways int           `default:"1" help:"HTTP gateways."`
+	Dir      string        `default:"lethe-data" help:"Where data, logs and processes.json go. The same directory brings the same data back."`
+	Listen   string        `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
+	Founding foundingFlags `embed:""`
+}
+
+const devStartLimit = 2 * time.Minute
+
+// Run keeps a cluster up until ctx ends.
+func (d *DevCmd) Run(ctx context.Context) error {
+	if err := d.Founding.check(); err != nil {
+		return err
+	}
+	var ready atomic.Bool
+	starting, cancel := context.WithTimeout(ctx, devStartLimit)
+	defer cancel()
+	cluster, err := dev.Start(starting, dev.Config{
+		Dir: d.Dir, Nodes: d.Nodes, Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
+		OnExit: func(p *dev.Process) {
+			if ready.Load() {
+				fmt.Fprintf(os.Stderr, "%s has stopped, and stays down. Its log is %s, and processes.json has its argv.\n", p.Name, p.LogPath)
+			}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	for _, p := range cluster.Nodes {
+		fmt.Printf("%-10s %s\n", p.Name, p.Address)
+	}
+	for _, p := range cluster.Gateways {
+		fmt.Printf("%-10s %s\n", p.Name, p.URL())
+	}
+	fmt.Printf("%-10s %s\n", "data", cluster.Dir)
+	ready.Store(true)
+	fmt.Println("ready")
+	<-ctx.Done()
+	return cluster.Close()
+}

@@ -1,0 +1,170 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/server"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// NodeCmd is `lethe node`.
+type NodeCmd struct {
+	Run         NodeRunCmd     `cmd:"" default:"withargs" help:"Run a storage node. The word run may be left out."`
+	Status      NodeStatusCmd  `cmd:"" help:"Ask each node how it is. Works without the control group."`
+	DeclareLost DeclareLostCmd `cmd:"" help:"Tell the surviving nodes that one will never return."`
+	Discard     NodeDiscardCmd `cmd:"" help:"Delete a stopped node's damaged store, so that it rebuilds from its peers."`
+}
+
+// Help shows the usual way to run a node.
+func (NodeCmd) Help() string {
+	return "To run one: lethe node --id ID --dir DIR --peers ID=HOST:PORT[@ZONE],...\n\n`lethe node run --help` lists its flags."
+}
+
+// NodeRunCmd is `lethe node run`.
+type NodeRunCmd struct {
+	ID       wire.NodeID   `required:"" help:"This node's id in --peers."`
+	Dir      string        `required:"" help:"The data directory. If it is empty, the node rebuilds from its peers."`
+	Cluster  peersFlag     `embed:""`
+	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen. Required unless this node's address in --peers is on loopback, which is then the default."`
+	Founding foundingFlags `embed:""`
+
+	CacheMB       int64         `name:"cache-mb" default:"512" help:"Memory for the store's cache and write buffers."`
+	QuorumReads   bool          `help:"Confirm every read with a quorum rather than a leader lease."`
+	LogEntries    uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
+	DigestEvery   time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
+	WitnessDir    string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
+	ProfileListen string        `placeholder:"HOST:PORT" help:"Serve Go's profiles there, under /debug/pprof/."`
+
+	ClockFile string                 `hidden:"" help:"For drills: a file with an offset for the wall clock, such as -500ms."`
+	Via       map[wire.NodeID]string `hidden:"" help:"For drills: ID=ADDRESS sends that peer's mail through a relay."`
+}
+
+// foundingFlags count only at a cluster's first start.
+type foundingFlags struct {
+	Lease  time.Duration `default:"10s" help:"How long a silent process keeps its lease. Set at a cluster's first start."`
+	Shards int           `placeholder:"N" help:"Shards (default: 4 for each node). Set at a cluster's first start."`
+}
+
+const (
+	shardsPerNode = 4
+	maxShards     = 1 << 16
+	minLease      = 4 * wire.TickPeriod
+)
+
+func (f foundingFlags) check() error {
+	switch {
+	case f.Lease < minLease:
+		return fmt.Errorf("--lease must be at least %v", minLease)
+	case f.Shards < 0 || f.Shards > maxShards:
+		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
+	}
+	return nil
+}
+
+// Run serves until ctx ends or the node fails.
+func (r *NodeRunCmd) Run(ctx context.Context) error {
+	self, err := r.Cluster.Peers.member(r.ID)
+	if err := cmp.Or(err, r.Founding.check()); err != nil {
+		return err
+	}
+	switch {
+	case r.Dir == "":
+		return errors.New("--dir is empty")
+	case r.CacheMB < 1 || r.DigestEvery < 0:
+		return errors.New("--cache-mb and --digest-every must be positive")
+	case r.Listen == "" && !isLoopback(self.Address):
+		return fmt.Errorf("%s is not on loopback, and a node serves anyone who can reach it; if that network is trusted, add --listen %[1]s", self.Address)
+	}
+	if err := serveProfiles(r.ProfileListen); err != nil {
+		return err
+	}
+	return server.Run(ctx, server.Config{
+		Node: node.Config{
+			ID:           r.ID,
+			Founders:     r.Cluster.Peers,
+			Shards:       cmp.Or(r.Founding.Shards, shardsPerNode*len(r.Cluster.Peers)),
+			LeasePeriod:  r.Founding.Lease,
+			StoreVersion: memory.StoreVersion,
+			QuorumReads:  r.QuorumReads,
+			LogEntries:   int(r.LogEntries),
+			DigestEvery:  r.DigestEvery,
+			Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", r.ID),
+		},
+		Dir:        r.Dir,
+		Listen:     cmp.Or(r.Listen, self.Address),
+		WitnessDir: r.WitnessDir,
+		CacheBytes: r.CacheMB << 20,
+		Faults:     server.Faults{ClockFile: r.ClockFile, Via: r.Via},
+	})
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
+}
+
+// serveProfiles serves for the rest of the process's life, if there is an address.
+func serveProfiles(address string) error {
+	if address == "" {
+		return nil
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("--profile-listen: %w", err)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	go func() { _ = http.Serve(listener, mux) }()
+	return nil
+}
+
+type peersFlag struct {
+	Peers peers `required:"" env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"All founding nodes. Give every node the same list."`
+}
+
+// peers are sorted by id.
+type peers []wire.Member
+
+// UnmarshalText reads the value of --peers.
+func (p *peers) UnmarshalText(text []byte) error {
+	*p = nil
+	for item := range strings.SplitSeq(string(text), ",") {
+		idText, place, _ := strings.Cut(strings.TrimSpace(item), "=")
+		address, zone, _ := strings.Cut(place, "@")
+		host, portText, _ := net.SplitHostPort(address)
+		id, badID := strconv.ParseUint(idText, 10, 32)
+		port, badPort := strconv.ParseUint(portText, 10, 16)
+		if badID != nil || badPort != nil || id == 0 || port == 0 || host == "" {
+			return fmt.Errorf("%q is not ID=HOST:PORT or ID=HOST:PORT@ZONE, with an id from 1", item)
+		}
+		if slices.ContainsFunc(*p, func(m wire.Member) bool { return m.ID == wire.NodeID(id) || m.Address == address }) {
+			return fmt.Errorf("%q repeats an id or an address", item)
+		}
+		*p = append(*p, wire.Member{ID: wire.NodeID(id), Address: address, Zone: zone})
+	}
+	slices.SortFunc(*p, func(a, b wire.Member) int { return cmp.Compare(a.ID, b.ID) })
+	return nil
+}
+
+func (p peers) member(id wire.NodeID) (wire.Member, error) {
+	if i := slices.IndexFunc(p, func(m wire.Member) bool { return m.ID == id }); i >= 0 {
+		return p[i], nil
+	}
+	return wire.Member{}, fmt.Errorf("--peers has no node %d", id)
+}

@@ -1,0 +1,185 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/server"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The commands in this file talk to nodes directly, since they are needed when
+// gateways and the control group may be down.
+
+const nodeAnswerLimit = 3 * time.Second
+
+// A nodeAnswer is a node's state, or why it gave none.
+type nodeAnswer struct {
+	ID      wire.NodeID       `json:"id"`
+	Address string            `json:"address"`
+	State   *client.NodeState `json:"state,omitempty"`
+	Error   string            `json:"error,omitempty"`
+}
+
+// askEach asks all the nodes at once.
+func askEach(ctx context.Context, nodes peers, ask func(ctx context.Context, address string) (*client.NodeState, error)) []nodeAnswer {
+	ctx, cancel := context.WithTimeout(ctx, nodeAnswerLimit)
+	defer cancel()
+	answers := make([]nodeAnswer, len(nodes))
+	var asking sync.WaitGroup
+	for i, m := range nodes {
+		asking.Go(func() {
+			a := nodeAnswer{ID: m.ID, Address: m.Address}
+			switch state, err := ask(ctx, m.Address); {
+			case err != nil:
+				a.Error = err.Error()
+			case state.Node != m.ID:
+				a.Error = fmt.Sprintf("node %d answers at that address; correct --peers", state.Node)
+			default:
+				a.State = state
+			}
+			answers[i] = a
+		})
+	}
+	asking.Wait()
+	return answers
+}
+
+func (a nodeAnswer) String() string {
+	line := fmt.Sprintf("node %d at %s: ", a.ID, a.Address)
+	if a.State == nil {
+		return line + a.Error
+	}
+	var leading, rejoining int
+	var awaited []wire.NodeID
+	for _, g := range a.State.Groups {
+		if g.Serving {
+			leading++
+		}
+		if g.Rejoining {
+			rejoining, awaited = rejoining+1, append(awaited, g.WaitsFor...)
+		}
+	}
+	line += fmt.Sprintf("leads %d of its %d groups", leading, len(a.State.Groups))
+	if rejoining > 0 {
+		slices.Sort(awaited)
+		line += fmt.Sprintf("; is rejoining %d and waits for nodes %v", rejoining, slices.Compact(awaited))
+	}
+	if !a.State.Clock {
+		line += "; has no majority that agrees on the time"
+	}
+	if len(a.State.Lost) > 0 {
+		line += fmt.Sprintf("; knows nodes %v as lost", a.State.Lost)
+	}
+	return line
+}
+
+// printAnswers fails if some node gave no state.
+func printAnswers(answers []nodeAnswer, asJSON bool) (err error) {
+	for _, a := range answers {
+		if !asJSON {
+			fmt.Println(a)
+		}
+		if a.State == nil {
+			err = errors.New("not every node answered")
+		}
+	}
+	if asJSON {
+		return errors.Join(json.NewEncoder(os.Stdout).Encode(answers), err)
+	}
+	return err
+}
+
+// NodeStatusCmd is `lethe node status`.
+type NodeStatusCmd struct {
+	Cluster peersFlag `embed:""`
+	JSON    bool      `help:"Print each replica's state as JSON."`
+}
+
+// Run prints a line for each node.
+func (s *NodeStatusCmd) Run(ctx context.Context) error {
+	return printAnswers(askEach(ctx, s.Cluster.Peers, client.Node), s.JSON)
+}
+
+// DeclareLostCmd is `lethe node declare-lost`.
+type DeclareLostCmd struct {
+	ID      wire.NodeID `arg:"" help:"The node that is gone."`
+	Cluster peersFlag   `embed:""`
+	Yes     bool        `help:"Accept the risk."`
+	JSON    bool        `help:"Print the surviving nodes' states as JSON."`
+}
+
+const declareLostRisk = `A node that restarts after a reboot waits for every other replica, because its disk may be an old copy. ` +
+	`Declaring a node lost ends that wait, and bars the lost node for ever.
+
+You vouch that the remaining disks are current: none was restored from a copy, replaced or discarded. ` +
+	`If one was, acknowledged writes can be lost and erased records can come back. If the node can be started again, start it instead.`
+
+// Help explains the risk.
+func (DeclareLostCmd) Help() string { return declareLostRisk }
+
+// Run tells every surviving node. It is safe to repeat.
+func (d *DeclareLostCmd) Run(ctx context.Context) error {
+	if _, err := d.Cluster.Peers.member(d.ID); err != nil {
+		return err
+	}
+	var survivors peers
+	before := askEach(ctx, d.Cluster.Peers, client.Node)
+	for i, a := range before {
+		switch {
+		case a.ID == d.ID && a.State != nil:
+			return fmt.Errorf("node %d is not lost: it answers at %s", d.ID, a.Address)
+		case a.ID != d.ID && !slices.ContainsFunc(before, a.isKnownLostBy):
+			survivors = append(survivors, d.Cluster.Peers[i])
+		}
+	}
+	if !slices.ContainsFunc(before, func(a nodeAnswer) bool { return a.State != nil }) {
+		return errors.New("no node answers; start the surviving nodes first, and check --peers")
+	}
+	if !d.Yes {
+		return fmt.Errorf("nothing was changed.\n\n%s\n\nTo declare node %d lost, repeat this command with --yes", declareLostRisk, d.ID)
+	}
+	after := askEach(ctx, survivors, func(ctx context.Context, address string) (*client.NodeState, error) {
+		// Only a node that has just given the expected id: the address may be another cluster's.
+		if a := before[slices.IndexFunc(before, func(a nodeAnswer) bool { return a.Address == address })]; a.State == nil {
+			return nil, errors.New(a.Error)
+		}
+		return client.DeclareLost(ctx, address, d.ID)
+	})
+	if printAnswers(after, d.JSON) != nil {
+		return fmt.Errorf("not every surviving node has taken node %d as lost; mend what is shown above, and repeat this command", d.ID)
+	}
+	return nil
+}
+
+func (a nodeAnswer) isKnownLostBy(other nodeAnswer) bool {
+	return other.State != nil && slices.Contains(other.State.Lost, a.ID)
+}
+
+// NodeDiscardCmd is `lethe node discard`. It is not a flag of `lethe node`, where
+// it could stay in a service's command line and wipe the disk at every start.
+type NodeDiscardCmd struct {
+	Dir   string `required:"" help:"The node's data directory."`
+	Force bool   `help:"Discard a store in which the node found no damage."`
+}
+
+// Help gives the condition under which no data is lost.
+func (NodeDiscardCmd) Help() string {
+	return "Do this to one node at a time, and only while the others are up. In a cluster of one node it deletes the only copy."
+}
+
+// Run deletes the store.
+func (d *NodeDiscardCmd) Run() error {
+	if err := server.Discard(d.Dir, d.Force); err != nil {
+		return err
+	}
+	fmt.Println("Discarded. Start the node as before, and it rebuilds from its peers.")
+	return nil
+}

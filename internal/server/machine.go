@@ -1,0 +1,101 @@
+package server
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/transport"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// handOverLimit bounds a planned stop. A node with no one to hand over to waits
+// this long.
+const handOverLimit = 5 * time.Second
+
+// A machine is the real node.Host.
+type machine struct {
+	peers *transport.Pool
+	via   map[wire.NodeID]string
+	skew  clockSkew
+
+	mu     sync.Mutex
+	posted []func()
+	wake   chan struct{} // holds a token whenever posted is not empty
+}
+
+func newMachine(faults Faults) *machine {
+	m := &machine{peers: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}, wake: make(chan struct{}, 1)}
+	m.skew.refresh()
+	return m
+}
+
+func (*machine) Elapsed() time.Duration { return host.Elapsed() }
+func (m *machine) Wall() memory.Time    { return host.Wall().Add(m.skew.offset()) }
+func (*machine) Random(b []byte)        { host.Random(b) }
+func (*machine) Go(f func())            { go f() }
+
+func (m *machine) Send(to wire.NodeID, address string, frame []byte) {
+	if detour, ok := m.via[to]; ok {
+		address = detour
+	}
+	m.peers.Send(address, frame)
+}
+
+func (m *machine) Post(f func()) {
+	m.mu.Lock()
+	m.posted = append(m.posted, f)
+	m.mu.Unlock()
+	select {
+	case m.wake <- struct{}{}:
+	default:
+	}
+}
+
+// runPosted runs all that has been posted, and returns their slice for the next
+// call. The busier the node, the longer the burst that one Flush serves.
+func (m *machine) runPosted(spare []func()) []func() {
+	m.mu.Lock()
+	burst := m.posted
+	m.posted = spare
+	m.mu.Unlock()
+	for _, f := range burst {
+		f()
+	}
+	clear(burst)
+	return burst[:0]
+}
+
+// loop drives the node until it fails or, once ctx has ended, has handed over.
+func (m *machine) loop(ctx context.Context, n *node.Node, log *slog.Logger) error {
+	ticker := time.NewTicker(node.TickEvery)
+	defer ticker.Stop()
+	var (
+		spare    []func()
+		stop     = ctx.Done()
+		deadline <-chan time.Time // set while the node is leaving
+	)
+	for {
+		select {
+		case <-m.wake:
+			spare = m.runPosted(spare)
+		case <-ticker.C:
+			m.skew.refresh()
+			n.Tick()
+		case <-stop:
+			log.Info("handing over before a planned stop")
+			stop, deadline = nil, time.After(handOverLimit)
+		case <-deadline:
+			log.Warn("stopping although the hand-over is not complete", "waited", handOverLimit)
+			return nil
+		}
+		left := deadline != nil && n.HandOver()
+		if err := n.Flush(); err != nil || left {
+			return err
+		}
+	}
+}

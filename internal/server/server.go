@@ -1,0 +1,107 @@
+// Package server runs a storage node on a real disk, network and clock.
+package server
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/dirlock"
+	"github.com/lanternway/lethe/internal/disk"
+	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/transport"
+	"github.com/lanternway/lethe/internal/wire"
+	"github.com/lanternway/lethe/internal/witness"
+)
+
+// Config is a node and where it lives.
+type Config struct {
+	Node       node.Config
+	Dir        string
+	Listen     string
+	WitnessDir string // empty for the machine's memory file system
+	CacheBytes int64
+	Faults     Faults
+}
+
+// Run serves until the node fails, or until ctx ends and it has handed its work
+// over. The process must then exit. Run leaves the store as a kill would, so
+// that there is one way to stop and one to recover, and both are always in use.
+func Run(ctx context.Context, cfg Config) error {
+	lock, err := dirlock.Take(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := refuseDamaged(cfg.Dir); err != nil {
+		return err
+	}
+	return advise(cfg.Dir, serve(ctx, cfg))
+}
+
+func serve(ctx context.Context, cfg Config) error {
+	listener, err := transport.Listen(ctx, cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; free that address, or give another in --peers and --listen", err)
+	}
+	counter, err := openWitness(cfg)
+	if err != nil {
+		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)
+	}
+	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: cfg.CacheBytes, Logger: cfg.Node.Logger})
+	if err != nil {
+		return err
+	}
+	m := newMachine(cfg.Faults)
+
+	// The node runs apart, because a failed disk may never let it return.
+	stopped := make(chan error, 1)
+	go func() {
+		n, err := node.Open(cfg.Node, m, store, counter)
+		if err != nil {
+			stopped <- err
+			return
+		}
+		calls := transport.Serve(listener, m.describing(n.Handle))
+		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
+		if err = m.loop(ctx, n, cfg.Node.Logger); err == nil {
+			calls.Close() // writes the last replies
+		}
+		stopped <- err
+	}()
+	select {
+	case err = <-stopped:
+	case <-store.Failed():
+	}
+	if failure := store.Err(); failure != nil {
+		return failure // the cause of whatever the node made of it
+	}
+	return err
+}
+
+func openWitness(cfg Config) (*witness.Witness, error) {
+	path, err := witness.Path(cfg.WitnessDir, cfg.Dir, cfg.Node.ID)
+	if err != nil {
+		return nil, err
+	}
+	return witness.Open(path)
+}
+
+// describing adds to a node's account of itself what only its machine knows.
+func (m *machine) describing(handle transport.Handler) transport.Handler {
+	return func(frame []byte, reply func([]byte)) {
+		if len(frame) == 0 || wire.Kind(frame[0]) != wire.NodeFrame {
+			handle(frame, reply)
+			return
+		}
+		handle(frame, func(answer []byte) {
+			var account wire.NodeReply
+			if json.Unmarshal(answer, &account) == nil {
+				account.CPUSeconds, account.Wall = host.CPUSeconds(), m.Wall()
+				answer = wire.JSON(account)
+			}
+			reply(answer)
+		})
+	}
+}
