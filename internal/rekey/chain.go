@@ -25,6 +25,22 @@ type step struct {
 	*Mapping
 	state      wire.RenameState
 	ownerStage int
+	rivals     []int // the later steps that might claim a name which this one retired
+}
+
+// extend appends a step. Finding rivals here keeps the search for a record's
+// aliases, which reads may need for every row, from being quadratic.
+func extend(steps []step, next step) []step {
+	for i, s := range steps {
+		retired := &s.from
+		if s.rolledBack() {
+			retired = &s.to
+		}
+		if apart := retired.excludes(&next.to) || s.owners && retired.owner.excludes(next.to.owner); !apart {
+			steps[i].rivals = append(steps[i].rivals, len(steps))
+		}
+	}
+	return append(steps, next)
 }
 
 func (s step) committed() bool  { return s.state == wire.NewNames }
@@ -137,7 +153,7 @@ func (c chain) lastHolder(n memory.Name, stage int) (origin memory.Name, had boo
 // appendAliases appends the other names of the line at n that no step has
 // claimed since, newest first.
 func (c chain) appendAliases(aliases []memory.Name, n memory.Name) []memory.Name {
-	for i := len(c.steps) - 1; i >= 0; i-- {
+	for i := range slices.Backward(c.steps) {
 		side, twin, ok := c.pair(i, n)
 		if !ok {
 			continue
@@ -153,7 +169,7 @@ func (c chain) appendAliases(aliases []memory.Name, n memory.Name) []memory.Name
 }
 
 func (c chain) claimedAfter(step int, n memory.Name) bool {
-	for i := step + 1; i < len(c.steps); i++ {
+	for _, i := range c.steps[step].rivals {
 		if side, twin, _ := c.pair(i, n); side == New && c.claims(i, n, twin) {
 			return true
 		}

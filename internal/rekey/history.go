@@ -37,7 +37,7 @@ func NewHistory(renames []wire.Rename) (*History, error) {
 		if err != nil {
 			return nil, fmt.Errorf("migration %d of the history: %w", i+1, err)
 		}
-		s := step{mapping, rename.State, len(h.owners.steps)}
+		s := step{Mapping: mapping, state: rename.State, ownerStage: len(h.owners.steps)}
 		switch {
 		case rename.State == wire.BothNames && i == len(renames)-1:
 			h.open = mapping
@@ -45,9 +45,9 @@ func NewHistory(renames []wire.Rename) (*History, error) {
 			return nil, fmt.Errorf("migration %d of %d in the history cannot be in state %q", i+1, len(renames), rename.State)
 		}
 		if mapping.owners {
-			h.owners.steps = append(h.owners.steps, s)
+			h.owners.steps = extend(h.owners.steps, s)
 		} else {
-			h.rows = append(h.rows, s)
+			h.rows = extend(h.rows, s)
 		}
 	}
 	return h, nil

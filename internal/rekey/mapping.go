@@ -59,7 +59,7 @@ func (m *Mapping) compilePatterns(from, to wire.Pattern) *memory.Error {
 		return err
 	}
 	m.owners = from.Owner != nil && *from.Owner != *to.Owner
-	m.namespaces = !slices.EqualFunc(m.from.labels, m.to.labels, template.equal)
+	m.namespaces = !slices.EqualFunc(m.from.labels, m.to.labels, sameTemplate)
 	if m.owners && (len(m.from.labels)+len(m.to.labels) > 0 || from.Key != nil) {
 		return invalid("a migration renames either whole owners or rows within owners; leave out namespace and key, or run two migrations")
 	}

@@ -56,6 +56,16 @@ func (p *pattern) uses() (used [maxVariables]bool) {
 	return used
 }
 
+// excludes reports whether it is plain that no namespace and key fit both patterns.
+func (p *pattern) excludes(other *pattern) bool {
+	for i := range min(len(p.labels), len(other.labels)) {
+		if p.labels[i].excludes(&other.labels[i]) {
+			return true
+		}
+	}
+	return p.key.excludes(other.key)
+}
+
 func (p *pattern) match(n memory.Name, b *bindings) bool {
 	return p.matchScope(n, b) && (p.key == nil || p.key.match(n.Key, b))
 }

@@ -130,6 +130,18 @@ func (t *template) known(b *bindings) bool {
 	return !slices.ContainsFunc(t.holes, func(h hole) bool { return !b.bound[h.variable] })
 }
 
-func (t template) equal(other template) bool {
-	return t.prefix == other.prefix && slices.Equal(t.holes, other.holes)
+// excludes reports whether it is plain that no text fits both templates. A nil
+// one fits any text.
+func (t *template) excludes(other *template) bool {
+	if t == nil || other == nil {
+		return false
+	}
+	if len(t.holes)+len(other.holes) == 0 {
+		return t.prefix != other.prefix
+	}
+	return !strings.HasPrefix(t.prefix, other.prefix) && !strings.HasPrefix(other.prefix, t.prefix)
+}
+
+func sameTemplate(a, b template) bool {
+	return a.prefix == b.prefix && slices.Equal(a.holes, b.holes)
 }

@@ -1,0 +1,65 @@
+# What a retired name means
+
+## The problem
+
+An erase by any name that a record has had must reach it, and must reach no other record. Nothing
+stores a record's past names: they are worked out from the list of migrations. After a few of them a
+name can be a true past name of one record and, at once, the new form of another record's retired name
+(a *mixed* name, such as an old key in a new namespace).
+
+## First rule, and how it failed on paper
+
+One recursion over all migrations: a name that fits `to` means whatever its twin meant, and its own past
+counts only if that leads nowhere.
+
+1. **It erases the wrong user.** Commit `{id}` → `u:{id}`, then `{id}` → `acme:{id}`. A user who began as
+   `acme:x` is now `acme:u:acme:x`, and nobody has held `acme:x` since. The rule takes `acme:x` as the new
+   form of the retired `x`, so it erases that other user and leaves the right one.
+2. **It mixes owners and rows.** A place comes from owner renames alone. Once case 1 is repaired, a claimed
+   owner with a retired row would follow the row's past to another owner, in another shard.
+3. **It is exponential.** It recurses on both the name and its twin, and k migrations of different labels
+   give a record 2^k mixed aliases.
+
+## Second guess: a name's own past always wins
+
+This loses data. Commit `a` → `b`, rename all keys, then commit `c` → `a`. The old (`a`, `k`) has not
+been given to any record, because (`c`, `k`) was retired by then. So it stays an alias, and erasing the
+now live namespace `a` erases the records in `b`.
+
+The opposite, that fitting `to` always claims a name, revives: after `notes/{id}` → `episodic/note:{id}`
+and then `{id}` → `v2:{id}` everywhere, a record that began as (`notes`, `v2:y`) escapes an erase of `notes`.
+
+## The rule (`internal/rekey/chain.go`)
+
+- Owners and rows are resolved apart: the owner through owner renames alone, then the row, with the name
+  that this owner had at each step. No name can lead out of its owner's place.
+- A name reaches the last record that can have had it. A later migration **claims** it only by giving it
+  to a live name, or by taking over its namespace.
+- Only if no record that lives has had the name does a mixed name follow its twin. Mixed names are not
+  aliases, so a record has at most one alias per migration.
+- A name whose record was proved absent by a later collision check is `Gone`. A gone owner keeps its
+  abandoned place, so its erases raise nobody else's epoch.
+
+One cost remains: retirement is carried along. Committing a migration *from* names that are all retired
+retires their new forms as well, until another migration claims them.
+
+`Compile` refuses patterns under which no name is old (`acme:{id}` → `{id}`). Every existing row would be
+a collision, and the operator would learn that only after all writes had been closed.
+
+## Evidence
+
+A model that follows actual records forward, with patterns done by regular expressions, agrees with
+`Resolve`, `Aliases`, `Reach` and `Root` on 9,000 random chains of 3 to 12 migrations. Its one failure was
+the model's own: it judged an owner's claim by one row's liveness.
+
+`go test ./internal/rekey -bench History`, on a shared 2.8 GHz guest, with a 13-label name that *every*
+migration rewrites:
+
+| Migrations | Resolve a live name | Resolve the oldest name | Aliases |
+|---|---|---|---|
+| 0 | 10 ns | 10 ns | 55 ns |
+| 1 | 0.8 µs | 2.4 µs | 1 µs |
+| 100 | 0.1 ms | 0.16 ms | 2.2 ms |
+
+Aliases is quadratic here because these patterns are mostly variables. Steps whose literal parts differ
+are ruled out once, when the history is built.
