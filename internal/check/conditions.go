@@ -138,7 +138,7 @@ func (o *owner) mayFail(w *write) bool {
 
 // mayBeRetired reports whether an operation can rightly get name_retired.
 func (o *owner) mayBeRetired(call *Call, op *Op) bool {
-	name, during := scopeOf(call, op).name(), o.erasOf(call.Start, call.End)
+	s, during := scopeOf(call, op), o.erasOf(call.Start, call.End)
 	if op.Kind.Erases() {
 		return false
 	}
@@ -146,10 +146,10 @@ func (o *owner) mayBeRetired(call *Call, op *Op) bool {
 		during.first = 0 // a repeat gets the first call's refusal
 	}
 	if op.Key == "" {
-		name.Key = "any key"
+		s.key = "any key"
 	}
 	for e := during.first; e <= during.last; e++ {
-		if o.meaning(name, e).standing != live {
+		if o.meaning(s, e).standing != live {
 			return true
 		}
 	}
@@ -160,7 +160,8 @@ func (o *owner) mayBeRetired(call *Call, op *Op) bool {
 		if m.outcome == wire.RolledBack {
 			dropped = &m.to
 		}
-		if _, fits := dropped.bindScope(name, map[string]string{}); fits && dropped.key != nil {
+		s.owner = o.called[e][0]
+		if _, fits := dropped.bindScope(s.name(), map[string]string{}); fits && dropped.key != nil {
 			return true
 		}
 	}

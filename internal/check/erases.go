@@ -143,7 +143,7 @@ func (e *erasure) after(epoch uint64) int {
 func (o *owner) attach(r *record, e *erasure, s scope, during eras) {
 	some, all := false, true
 	for era := during.first; era <= during.last; era++ {
-		covered := slices.ContainsFunc(o.namesOf(r, era).all, s.has)
+		covered := o.reaches(s, r, era)
 		some, all = some || covered, all && covered
 	}
 	if some {
@@ -158,7 +158,7 @@ func (o *owner) countErase(w *write, during eras) {
 	if during.first.isOpen() {
 		o.count(EraseDuringRekey)
 	}
-	if w.op.Key != "" && o.meaning(w.scope().name(), during.first).standing == retired {
+	if w.op.Key != "" && o.meaning(w.scope(), during.first).standing == retired {
 		o.count(EraseByRetiredName)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -87,8 +86,7 @@ func (o *owner) limitsOf(r *record) []limit {
 	for _, p := range o.policies {
 		during := o.erasOf(p.began.earliest, p.ended.latest)
 		covered := func(e era) bool {
-			return e <= during.last &&
-				slices.ContainsFunc(o.namesOf(r, e).all, func(n memory.Name) bool { return p.Namespace.Covers(n.Namespace) })
+			return e <= during.last && o.reaches(scope{namespace: p.Namespace}, r, e)
 		}
 		for e := during.first; e <= during.last; e++ {
 			if !covered(e) {

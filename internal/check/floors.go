@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A milestone is a time by which the app floor had reached some stage.
+// A milestone is a time by which a floor had reached some stage.
 type milestone struct {
 	version memory.Version
 	at      Time
@@ -38,7 +38,7 @@ func (all *milestones) note(version memory.Version, at Time) {
 	}
 }
 
-// floors is the app floor over time.
+// floors is one fleet's floor over time.
 type floors struct{ asks, fences, raises milestones }
 
 // asked is the earliest that the floor can have reached a version.
@@ -50,11 +50,27 @@ func (f *floors) fenced(version memory.Version) Time { return f.fences.first(ver
 // raised is when the floor was seen to have reached the version.
 func (f *floors) raised(version memory.Version) Time { return f.raises.first(version) }
 
-// readFloors fills in j.floors, and judges what the admin replies say of floors.
+func (j *judge) floorsOf(fleet memory.Fleet) *floors {
+	if fleet == memory.StoreFleet {
+		return &j.storeFloors
+	}
+	return &j.floors
+}
+
+// overtaken returns when some floor, by one of the measures above, passed a caller.
+func (j *judge) overtaken(call *Call, measure func(*floors, memory.Version) Time) Time {
+	at := measure(&j.floors, call.Version+1)
+	if call.StoreVersion != 0 {
+		at = min(at, measure(&j.storeFloors, call.StoreVersion+1))
+	}
+	return at
+}
+
+// readFloors fills in the floors, and judges what the admin replies say of floors.
 func (j *judge) readFloors() {
 	for _, step := range j.steps {
-		if step.Call.Verb == wire.RaiseFloor && step.Call.Fleet == memory.AppFleet {
-			j.floors.asks.note(step.Call.Version, step.Start)
+		if step.Call.Verb == wire.RaiseFloor {
+			j.floorsOf(step.Call.Fleet).asks.note(step.Call.Version, step.Start)
 		}
 	}
 	type raise struct {
@@ -65,7 +81,8 @@ func (j *judge) readFloors() {
 	for _, step := range j.steps {
 		proofs := step.Reply.Proofs
 		if status := step.Reply.Status; status != nil {
-			j.observeFloor(status.Floors.App, step)
+			j.observeFloor(memory.AppFleet, status.Floors.App, step)
+			j.observeFloor(memory.StoreFleet, status.Floors.Store, step)
 		}
 		if floor := step.Reply.Floor; floor != nil {
 			if floor.Proof != nil {
@@ -88,27 +105,26 @@ func (j *judge) readFloors() {
 }
 
 func (j *judge) observeRaise(floor *wire.FloorStatus, step *Step) {
-	if floor.Fleet != memory.AppFleet {
-		return
-	}
-	j.observeFloor(floor.Floor, step)
+	j.observeFloor(floor.Fleet, floor.Floor, step)
 	switch {
 	case floor.State == wire.Fencing:
-		j.floors.fences.note(floor.Target, step.End)
-	case floor.State == wire.Raised && floor.Floor > 1 && (floor.Proof == nil || floor.Proof.Version != floor.Floor):
-		j.violate(step.End, []Promise{Fenced}, "the app floor is %d, and there is no proof of it", floor.Floor).cite(step)
+		j.floorsOf(floor.Fleet).fences.note(floor.Target, step.End)
+	case floor.State == wire.Raised && floor.Floor > 1 && floor.Fleet == memory.AppFleet &&
+		(floor.Proof == nil || floor.Proof.Version != floor.Floor):
+		j.violate(step.End, []Promise{Fenced}, "the %s floor is %d, and there is no proof of it", floor.Fleet, floor.Floor).cite(step)
 	}
 }
 
-func (j *judge) observeFloor(floor memory.Version, step *Step) {
+func (j *judge) observeFloor(fleet memory.Fleet, floor memory.Version, step *Step) {
+	floors := j.floorsOf(fleet)
 	switch {
-	case j.floors.raised(floor+1) < step.Start:
-		j.violate(step.End, []Promise{Fenced}, "the app floor fell to %d", floor).cite(step)
-	case j.floors.asked(floor) > step.End:
+	case floors.raised(floor+1) < step.Start:
+		j.violate(step.End, []Promise{Fenced}, "the %s floor fell to %d", fleet, floor).cite(step)
+	case fleet == memory.AppFleet && floors.asked(floor) > step.End: // the store's begins at its binary's version
 		j.violate(step.End, []Promise{Fenced}, "the app floor rose to %d unasked", floor).cite(step)
 	}
-	j.floors.fences.note(floor, step.End)
-	j.floors.raises.note(floor, step.End)
+	floors.fences.note(floor, step.End)
+	floors.raises.note(floor, step.End)
 }
 
 func verifyLeases(p *wire.DrainProof) error {
@@ -178,13 +194,12 @@ func tiles[T any](parts []T, rangeOf func(T) wire.Range) bool {
 // checkFence judges one call by the floor. Content must not arrive after the
 // raise; a write may still be acknowledged if it began before.
 func (j *judge) checkFence(call *Call) {
-	raised := j.floors.raised(call.Version + 1)
+	raised := j.overtaken(call, (*floors).raised)
 	switch {
 	case call.End <= raised || raised == Never:
 	case call.Err == memory.BelowFloor:
 		j.test(Fenced, FencedCall)
 	case call.Err == "" && (call.Start > raised || call.reads()):
-		j.violate(call.End, []Promise{Fenced}, "a process at version %d was served after the floor rose above it at %s",
-			call.Version, j.clock(raised)).cite(call)
+		j.violate(call.End, []Promise{Fenced}, "a process was served after the floor rose above it at %s", j.clock(raised)).cite(call)
 	}
 }

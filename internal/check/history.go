@@ -37,9 +37,12 @@ type History struct {
 type Call struct {
 	Process string         `json:"process"`
 	Version memory.Version `json:"version"` // the app version
-	Owner   string         `json:"owner"`
-	ID      string         `json:"id,omitempty"` // the idempotency key, if the caller chose one
-	Ops     []Op           `json:"ops"`
+	// StoreVersion is that of the client's binary, or zero if it is not of interest.
+	StoreVersion memory.Version `json:"store_version,omitempty"`
+
+	Owner string `json:"owner"`
+	ID    string `json:"id,omitempty"` // the idempotency key, if the caller chose one
+	Ops   []Op   `json:"ops"`
 
 	Start Time `json:"start"`
 	// End is when the caller had the reply. If the reply can lapse, it is an

@@ -26,12 +26,12 @@ type judge struct {
 	origin Time    // of the times in explanations
 	steps  []*Step // by end
 
-	floors     floors
-	migrations []*migration
-	active     []*migration // those that had two names in use
-	eraBegins  []moment
-	layouts    map[layout]*layout
-	policies   []*policy
+	floors, storeFloors floors
+	migrations          []*migration
+	active              []*migration // those that had two names in use
+	eraBegins           []moment
+	layouts             map[layout]*layout
+	policies            []*policy
 
 	crashes, powerLosses []Time
 }
@@ -57,7 +57,7 @@ func Judge(h *History, opts Options) *Report {
 
 	owners := j.callsByOwner()
 	for _, name := range slices.Sorted(maps.Keys(owners)) {
-		j.judgeOwner(owners[name])
+		j.judgeOwner(name, owners[name])
 	}
 	j.checkService()
 	return &j.report
@@ -113,6 +113,7 @@ func (j *judge) count(c Case) { j.report.Hard[c]++ }
 // An owner is the checker's model of one place.
 type owner struct {
 	*judge
+	called   [][]string              // by era
 	records  map[memory.Name]*record // by origin
 	meanings map[nameInEra]meaning
 
@@ -150,9 +151,9 @@ func (o *owner) record(origin memory.Name) *record {
 	return o.records[origin]
 }
 
-func (j *judge) judgeOwner(calls []*Call) {
+func (j *judge) judgeOwner(name string, calls []*Call) {
 	o := &owner{
-		judge: j, records: map[memory.Name]*record{}, meanings: map[nameInEra]meaning{},
+		judge: j, called: j.ownerNames(name), records: map[memory.Name]*record{}, meanings: map[nameInEra]meaning{},
 		byRevision: map[uint64]*write{}, views: map[viewKey]*view{},
 	}
 	slices.SortStableFunc(calls, func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) })

@@ -2,49 +2,13 @@ package check
 
 import (
 	"slices"
-	"sort"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// An era is a stretch in which names keep their meaning. Era 0 is before the
-// first migration, and each migration adds two: while it is open, and after.
-type era int
-
-func openEra(migration int) era { return era(2*migration + 1) }
-
-func (e era) isOpen() bool { return e%2 == 1 }
-
-// before returns the era that e's migration began in.
-func (e era) before() era { return (e - 1) / 2 * 2 }
-
-// migrationOf returns the latest migration of an era other than the first.
-func (j *judge) migrationOf(e era) *migration { return j.active[(e-1)/2] }
-
-// eras is those that a call can have taken effect in. It is mostly just one.
-type eras struct{ first, last era }
-
-func (j *judge) readEras() {
-	j.eraBegins = []moment{{}}
-	for _, m := range j.migrations {
-		if m.mayBeActive() {
-			j.active, j.eraBegins = append(j.active, m), append(j.eraBegins, m.began, m.ended)
-		}
-	}
-	for e := len(j.eraBegins) - 2; e > 0; e-- {
-		j.eraBegins[e].latest = min(j.eraBegins[e].latest, j.eraBegins[e+1].latest)
-		j.eraBegins[e].earliest = min(j.eraBegins[e].earliest, j.eraBegins[e+1].earliest)
-	}
-}
-
-func (j *judge) erasOf(start, end Time) eras {
-	later := j.eraBegins[1:]
-	return eras{
-		era(sort.Search(len(later), func(i int) bool { return later[i].latest >= start })),
-		era(sort.Search(len(later), func(i int) bool { return later[i].earliest > end || later[i].earliest == Never })),
-	}
-}
+// Owners and rows are renamed apart: any name of an owner goes with any name of
+// its rows. So the names of rows, here, have no owner.
 
 // firstOwner returns what an owner was called before any migration.
 func (j *judge) firstOwner(name string, e era) string {
@@ -58,19 +22,48 @@ func (j *judge) firstOwner(name string, e era) string {
 	return name
 }
 
+// ownerNames returns an owner's live names in each era, the old before the new.
+func (j *judge) ownerNames(first string) [][]string {
+	called := [][]string{{first}}
+	for _, m := range j.active {
+		was := called[len(called)-1]
+		open, after := was, was
+		if twin, side := m.twin(memory.Name{Owner: was[0]}); m.renamesOwners() && side == oldSide {
+			if open = []string{was[0], twin.Owner}; m.outcome == wire.Committed {
+				after = open[1:]
+			}
+		}
+		called = append(called, open, after)
+	}
+	return called
+}
+
+// twin is migration.twin for one of this owner's rows.
+func (o *owner) twin(row memory.Name, e era) (memory.Name, side) {
+	m := o.migrationOf(e)
+	if m.renamesOwners() {
+		return row, neither
+	}
+	row.Owner = o.called[e][0]
+	twin, side := m.twin(row)
+	twin.Owner = ""
+	return twin, side
+}
+
 type standing int
 
 const (
 	live    standing = iota
 	retired          // only erases reach the record
+	mixed            // retired, and only the new form of a name that the record had
 	void             // retired, and its record cannot exist
 )
 
 // A meaning is what a name stands for in one era.
 type meaning struct {
 	standing standing
-	origin   memory.Name // the record's name before any migration, which identifies it
-	current  memory.Name // a live name of it
+	origin   memory.Name // the row's name before any migration, which identifies the record
+	current  memory.Name // a live name of the row
 }
 
 type nameInEra struct {
@@ -78,43 +71,60 @@ type nameInEra struct {
 	era  era
 }
 
-func (o *owner) meaning(n memory.Name, e era) meaning {
-	if e == 0 {
-		return meaning{live, n, n}
-	}
-	found, ok := o.meanings[nameInEra{n, e}]
-	if !ok {
-		found = o.resolve(n, e)
-		o.meanings[nameInEra{n, e}] = found
+// meaning resolves the name that an operation is aimed at.
+func (o *owner) meaning(s scope, e era) meaning {
+	found := o.rowMeaning(s.row(), e)
+	if !slices.Contains(o.called[e], s.owner) {
+		found.standing = max(found.standing, retired)
 	}
 	return found
 }
 
-func (o *owner) resolve(n memory.Name, e era) meaning {
-	m := o.migrationOf(e)
-	committed := !e.isOpen() && m.outcome == wire.Committed
-	rolledBack := !e.isOpen() && !committed
-	was := o.meaning(n, e.before())
-
-	// A new name is claimed for the record that its twin stood for.
-	if twin, side := m.twin(n); side == newSide {
-		claim := o.meaning(twin, e.before())
-		_, claimSide := m.twin(claim.current)
-		switch {
-		case claim.standing == live && !rolledBack:
-			return meaning{live, claim.origin, n}
-		case claim.standing == live || claim.standing == retired && claimSide == oldSide:
-			was = meaning{retired, claim.origin, claim.current}
-		}
+func (o *owner) rowMeaning(row memory.Name, e era) meaning {
+	if e == 0 {
+		return meaning{live, row, row}
 	}
-	switch twin, side := m.twin(was.current); {
-	case was.standing == void:
+	found, ok := o.meanings[nameInEra{row, e}]
+	if !ok {
+		found = o.resolve(row, e)
+		o.meanings[nameInEra{row, e}] = found
+	}
+	return found
+}
+
+func (o *owner) resolve(row memory.Name, e era) meaning {
+	committed := !e.isOpen() && o.migrationOf(e).outcome == wire.Committed
+	twin, side := o.twin(row, e)
+	var was meaning
+	if side != newSide || !o.isClaimed(row, twin, e) {
+		was = o.rowMeaning(row, e.before())
+	}
+	if side == newSide && was.standing != retired {
+		was = o.rowMeaning(twin, e.before())
+		_, side := o.twin(was.current, e)
+		switch {
+		case was.standing == live && (committed || e.isOpen()):
+			return meaning{live, was.origin, row}
+		case was.standing == live:
+			return meaning{retired, was.origin, twin}
+		case was.standing == void || side != oldSide:
+			return meaning{standing: void}
+		}
+		was.standing = mixed
+	}
+	switch twin, side := o.twin(was.current, e); {
 	case side == oldSide && committed:
-		was.standing, was.current = retired, twin
-	case side == newSide && was.standing == retired:
+		was.standing, was.current = max(was.standing, retired), twin
+	case side == newSide:
 		was.standing = void
 	}
 	return was
+}
+
+// isClaimed reports whether a migration takes one of its new names from the
+// record that had it: for another record, or along with the whole namespace.
+func (o *owner) isClaimed(row, twin memory.Name, e era) bool {
+	return twin.Namespace != row.Namespace || o.rowMeaning(twin, e.before()).standing == live
 }
 
 // A face is a live name of a record, and the layout of the value under it.
@@ -122,50 +132,52 @@ type face struct {
 	memory.Name
 	hash   uint64
 	layout *layout
-	isNew  bool // of the open migration's two
 }
 
 // names is what one record is called in one era.
 type names struct {
-	live []face
-	all  []memory.Name // with the retired ones
+	live []face        // the old before the new
+	rows []memory.Name // all that reach it, live or retired
 }
 
 func (o *owner) namesOf(r *record, e era) *names {
 	if r.names == nil {
 		r.names = make([]*names, len(o.eraBegins))
-		r.names[0] = &names{[]face{{Name: r.origin, hash: hashName(r.origin)}}, []memory.Name{r.origin}}
+		r.names[0] = &names{[]face{newFace(o.called[0][0], r.origin, nil)}, []memory.Name{r.origin}}
 	}
 	if r.names[e] == nil {
-		r.names[e] = o.rename(r, o.namesOf(r, e.before()), e)
+		r.names[e] = o.rename(o.namesOf(r, e.before()), e)
 	}
 	return r.names[e]
 }
 
+func newFace(owner string, row memory.Name, l *layout) face {
+	row.Owner = owner
+	return face{row, hashName(row), l}
+}
+
 // rename carries a record's names through the migration of an era.
-func (o *owner) rename(r *record, were *names, e era) *names {
-	m, candidates := o.migrationOf(e), slices.Clip(were.all)
-	for _, n := range were.all {
-		if twin, side := m.twin(n); side != neither {
-			candidates = append(candidates, twin)
-		}
-	}
-	if len(candidates) == len(were.all) {
+func (o *owner) rename(were *names, e era) *names {
+	if len(were.live) == 0 {
 		return were
 	}
-	are := &names{}
-	for _, n := range candidates {
-		meaning := o.meaning(n, e)
-		if meaning.origin != r.origin || meaning.standing == void || slices.Contains(are.all, n) {
-			continue
+	m, old, owners := o.migrationOf(e), were.live[0], o.called[e.before()+1]
+	are := &names{live: were.live, rows: slices.DeleteFunc(slices.Clone(were.rows), func(row memory.Name) bool {
+		twin, side := o.twin(row, e)
+		return side == newSide && o.isClaimed(row, twin, e)
+	})}
+	switch twin, side := o.twin(memory.Name{Namespace: old.Namespace, Key: old.Key}, e); {
+	case side == newSide:
+		return &names{} // the migration would have been refused if the record were there
+	case side == oldSide || len(owners) > 1:
+		are.live = []face{old, newFace(owners[len(owners)-1], twin, o.layoutAfter(old.layout, m))}
+		if side == oldSide {
+			are.rows = append(are.rows, twin)
 		}
-		are.all = append(are.all, n)
-		if meaning.standing == live && len(were.live) > 0 {
-			f := were.live[0]
-			if f.isNew = n != f.Name; f.isNew {
-				f.Name, f.hash, f.layout = n, hashName(n), o.layoutAfter(f.layout, m)
-			}
-			are.live = append(are.live, f)
+		if !e.isOpen() && m.outcome == wire.Committed {
+			are.live = are.live[1:]
+		} else if !e.isOpen() {
+			are.live = are.live[:1]
 		}
 	}
 	return are
@@ -189,6 +201,8 @@ func (s scope) name() memory.Name {
 	return memory.Name{Owner: s.owner, Namespace: s.namespace, Key: s.key}
 }
 
+func (s scope) row() memory.Name { return memory.Name{Namespace: s.namespace, Key: s.key} }
+
 func (s scope) has(n memory.Name) bool {
 	if s.key != "" {
 		return n == s.name()
@@ -200,9 +214,18 @@ func (s scope) has(n memory.Name) bool {
 func (o *owner) faceIn(r *record, s scope, e era, version memory.Version) (shown *face) {
 	faces := o.namesOf(r, e).live
 	for i := range faces {
-		if s.has(faces[i].Name) && (shown == nil || faces[i].isNew == (version >= o.migrationOf(e).Version)) {
+		if s.has(faces[i].Name) && (shown == nil || version >= o.migrationOf(e).Version) {
 			shown = &faces[i]
 		}
 	}
 	return shown
+}
+
+// reaches reports whether an erase of the scope covers a record.
+func (o *owner) reaches(s scope, r *record, e era) bool {
+	if s.key != "" {
+		meaning := o.meaning(s, e)
+		return meaning.standing != void && meaning.origin == r.origin
+	}
+	return slices.ContainsFunc(o.namesOf(r, e).rows, func(row memory.Name) bool { return s.namespace.Covers(row.Namespace) })
 }

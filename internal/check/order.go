@@ -125,9 +125,8 @@ func (o *owner) narrow() {
 		earlier.maxEpoch = max(earlier.minEpoch, min(earlier.maxEpoch, later.maxEpoch-min(earlier.erases, later.maxEpoch)))
 	}
 	for _, r := range o.log {
-		if raised := o.floors.raised(r.call.Version + 1); r.start > raised {
-			o.violate(r.end, []Promise{Fenced}, "a write of version %d landed after the floor rose above it at %s",
-				r.call.Version, o.clock(raised)).cite(r.call)
+		if raised := o.overtaken(r.call, (*floors).raised); r.start > raised {
+			o.violate(r.end, []Promise{Fenced}, "a write landed after the floor rose above its process at %s", o.clock(raised)).cite(r.call)
 		}
 	}
 }

@@ -221,7 +221,7 @@ func (h *hearing) selects(v *write, f *face) bool {
 func (h *hearing) score(v *write) float64 { return similarity(h.op.Embedding, v.source.op.Embedding) }
 
 func (h *hearing) checkGet() {
-	meaning := h.meaning(h.scope.name(), h.era)
+	meaning := h.meaning(h.scope, h.era)
 	r := h.records[meaning.origin]
 	switch {
 	case meaning.standing != live:

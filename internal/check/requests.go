@@ -167,8 +167,8 @@ func (o *owner) split(r *request) {
 func (o *owner) aim(w *write) {
 	s, during := w.scope(), o.erasOf(w.start, w.end)
 	for e := during.last; e >= during.first; e-- {
-		meaning := o.meaning(s.name(), e)
-		if meaning.standing == void || meaning.standing == retired && w.op.Kind != wire.EraseKey {
+		meaning := o.meaning(s, e)
+		if meaning.standing == void || meaning.standing != live && w.op.Kind != wire.EraseKey {
 			continue
 		}
 		t := target{record: o.record(meaning.origin)}

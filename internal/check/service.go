@@ -76,7 +76,7 @@ func lacksExpiry(op Op) bool {
 
 // isExpected reports whether a failure is the right answer, or is judged elsewhere.
 func (j *judge) isExpected(call *Call) bool {
-	if call.isSettled() && call.writes() || call.Err == memory.NameRetired || j.floors.asked(call.Version+1) <= call.End {
+	if call.isSettled() && call.writes() || call.Err == memory.NameRetired || j.overtaken(call, (*floors).asked) <= call.End {
 		return true
 	}
 	for _, m := range j.migrations {

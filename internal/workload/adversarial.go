@@ -48,6 +48,9 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 	call, writes := &Call{}, false
 	for range count {
 		kind := kinds[p.rng.IntN(len(kinds))]
+		if kind > wire.EraseKey && owner >= p.world.HotOwners {
+			kind = wire.EraseKey // or soon no owner would have anything left to re-key
+		}
 		record := p.world.record(owner, p.hotKey(owner))
 		name := p.anyName(r.aliases(record.Name, p.Version), kind, count > 1)
 		if call.Owner == "" {

@@ -7,13 +7,9 @@
 package workload
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -44,34 +40,6 @@ type Record struct {
 	memory.Name
 	Value     json.RawMessage `json:"value"`
 	Embedding []float32       `json:"embedding"`
-}
-
-// ReadInput reads JSON Lines of put bodies. Lifetimes and conditions are the
-// workload's to choose, so it ignores those in the file.
-func ReadInput(r io.Reader) ([]Record, error) {
-	var records []Record
-	lines := bufio.NewScanner(r)
-	lines.Buffer(nil, 4*memory.MaxValueBytes)
-	for number := 1; lines.Scan(); number++ {
-		if len(bytes.TrimSpace(lines.Bytes())) == 0 {
-			continue
-		}
-		var record Record
-		if err := json.Unmarshal(lines.Bytes(), &record); err != nil {
-			return nil, fmt.Errorf("line %d is not a put body: %w", number, err)
-		}
-		if err := cmp.Or(record.Check(), memory.CheckJSON("value", record.Value), memory.VectorOf(record.Embedding).Check()); err != nil {
-			return nil, fmt.Errorf("line %d: %w", number, err)
-		}
-		records = append(records, record)
-	}
-	if err := lines.Err(); err != nil {
-		return nil, err
-	}
-	if len(records) == 0 {
-		return nil, errors.New("the input has no records; give one put body on each line")
-	}
-	return records, nil
 }
 
 // A World is the owners and logical records of a run. It never changes, so
