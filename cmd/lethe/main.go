@@ -32,10 +32,13 @@ type CLI struct {
 	Migrate MigrateCmd `cmd:"" group:"Operations" help:"Re-key memories; commit or roll back."`
 	Policy  PolicyCmd  `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
 
+	Drill   DrillCmd   `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
 	Dev     DevCmd     `cmd:"" help:"Run a whole cluster on this machine."`
 	Node    NodeCmd    `cmd:"" help:"Run or repair one storage node."`
 	Gateway GatewayCmd `cmd:"" help:"Run one HTTP gateway."`
 	Version VersionCmd `cmd:"" help:"Print this binary's version."`
+
+	DrillWorker DrillWorkerCmd `cmd:"" hidden:""`
 }
 
 // Exit codes. An error with a method ExitCode() int chooses its own.

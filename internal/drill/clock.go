@@ -1,0 +1,53 @@
+package drill
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/host"
+)
+
+// A clock is the one true clock of a drill: the wall clock as it stood at the
+// start, carried forward by host.Elapsed, which a machine's processes share.
+type clock struct{ Origin check.Time }
+
+func newClock() clock { return clock{check.Time(host.Wall().Add(-host.Elapsed()))} }
+
+func (c clock) now() check.Time { return c.Origin + check.Time(host.Elapsed().Microseconds()) }
+
+func between(start, end check.Time) time.Duration {
+	return time.Duration(end-start) * time.Microsecond
+}
+
+const (
+	// patience is how long anything may go without progress before that is a stall.
+	patience  = 2 * time.Minute
+	pollEvery = 100 * time.Millisecond
+)
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// await polls until nothing is missing. When patience runs out, it says what still was.
+func await(ctx context.Context, what string, missing func() error) error {
+	for deadline := time.Now().Add(patience); ; {
+		err := missing()
+		if err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			return fmt.Errorf("stalled: waited %s for %s: %w", patience, what, err)
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+}
