@@ -66,6 +66,11 @@ func (j *judge) overtaken(call *Call, measure func(*floors, memory.Version) Time
 	return at
 }
 
+// outlasts reports whether the floors passed one caller later than another.
+func (j *judge) outlasts(a, b *Call) bool {
+	return j.overtaken(a, (*floors).raised) > j.overtaken(b, (*floors).raised)
+}
+
 // readFloors fills in the floors, and judges what the admin replies say of floors.
 func (j *judge) readFloors() {
 	for _, step := range j.steps {

@@ -121,7 +121,7 @@ func (o *owner) choose(s *sighting, found placement, touches []*write, tangled m
 	for _, other := range fitting {
 		tangled[other.request] = true
 		w.start, w.orElse = min(w.start, other.start), append(w.orElse, other.op)
-		if o.overtaken(other.call, (*floors).raised) > o.overtaken(w.call, (*floors).raised) {
+		if o.outlasts(other.call, w.call) {
 			w.call = other.call
 		}
 	}

@@ -265,7 +265,7 @@ func (h *hearing) checkMiss(v *write, overlooks func(*write) bool) {
 		h.note(Linearizable, ReadInsideWindow)
 	}
 	for e := h.during.first; e <= h.during.last; e++ {
-		if f := h.faceIn(v.record, h.scope, e, h.Version); f == nil || !h.surelySelects(v, f) {
+		if f := h.faceIn(v.record, h.scope, e, h.Version); f == nil || !h.surelySelects(v, f) || h.mayList(f) {
 			return
 		}
 	}

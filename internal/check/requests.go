@@ -19,7 +19,7 @@ const (
 // A request is the writes of one call, and of its repeats under the same id.
 // They apply together, once or never.
 type request struct {
-	call    *Call // the one that settled it, or else the first
+	call    *Call // the one that settled it, or else one that may have applied it
 	outcome outcome
 	writes  []*write
 	erases  uint64
@@ -123,7 +123,9 @@ func (o *owner) attempt(r *request, call *Call) {
 			r.outcome = acknowledged
 		}
 	case r.end == Never && call.Err == memory.OutcomeUnknown:
-		r.outcome = unknown
+		if r.outcome != unknown || o.outlasts(call, r.call) {
+			r.call, r.outcome = call, unknown
+		}
 	}
 }
 

@@ -124,11 +124,19 @@ func (h *hearing) checkSearch() {
 	}
 }
 
+func compareNamespaces(a, b memory.Namespace) int { return slices.Compare(a.Labels(), b.Labels()) }
+
+// mayList reports whether a listing holds the face's namespace, or ended before it.
+func (h *hearing) mayList(f *face) bool {
+	listed := h.result.Namespaces
+	return slices.Contains(listed, f.Namespace) ||
+		len(listed) > 0 && len(listed) >= h.op.Limit && compareNamespaces(f.Namespace, listed[len(listed)-1]) > 0
+}
+
 func (h *hearing) checkNamespaces() {
 	listed := h.result.Namespaces
-	compare := func(a, b memory.Namespace) int { return slices.Compare(a.Labels(), b.Labels()) }
 	for i := 1; i < len(listed); i++ {
-		if compare(listed[i-1], listed[i]) >= 0 {
+		if compareNamespaces(listed[i-1], listed[i]) >= 0 {
 			h.find([]Promise{Linearizable}, "namespaces are not sorted, or one is listed twice")
 			return
 		}
@@ -138,7 +146,7 @@ func (h *hearing) checkNamespaces() {
 		if v.closes >= h.End && (v.firstAcked == nil || v.firstAcked.end >= h.End) {
 			inhabited[f.Namespace] = true
 		}
-		if !slices.Contains(listed, f.Namespace) && (len(listed) < h.op.Limit || compare(f.Namespace, listed[len(listed)-1]) < 0) {
+		if !h.mayList(f) {
 			h.checkMiss(v, nil)
 		}
 	}

@@ -87,7 +87,19 @@ func (j *judge) isExpected(call *Call) bool {
 	return slices.ContainsFunc(call.Ops, func(op Op) bool {
 		return call.Err == memory.ExpiryRequired && lacksExpiry(op) ||
 			call.Err == memory.InvalidRequest && op.Deadline != 0 && op.Deadline <= call.End.plus(clockError) ||
-			j.mayBeClosed(call, &op)
+			call.Err == memory.Conflict && j.mayNotMap(call, &op) || j.mayBeClosed(call, &op)
+	})
+}
+
+// mayNotMap reports whether a put had a field of the other layout while a migration was under way.
+func (j *judge) mayNotMap(call *Call, op *Op) bool {
+	return slices.ContainsFunc(j.migrations, func(m *migration) bool {
+		_, side := m.twin(scopeOf(call, op).name())
+		foreign := m.Fields
+		if side == oldSide {
+			foreign = invert(m.Fields)
+		}
+		return side != neither && m.began.earliest <= call.End && renameFields(op.Value, foreign) != op.Value
 	})
 }
 

@@ -42,11 +42,15 @@ func convert(value string, from, to *layout) string {
 	case to.descendsFrom(from):
 		return renameFields(convert(value, from, to.before), to.fields.Fields)
 	}
+	return convert(renameFields(value, invert(from.fields.Fields)), from.before, to)
+}
+
+func invert(renames map[string]string) map[string]string {
 	back := map[string]string{}
-	for old, renamed := range from.fields.Fields {
+	for old, renamed := range renames {
 		back[renamed] = old
 	}
-	return convert(renameFields(value, back), from.before, to)
+	return back
 }
 
 // renameFields changes the names of top-level fields and no other byte.
