@@ -69,7 +69,7 @@ const (
 	PolicyDeleted = wire.PolicyDeleted
 )
 
-// Unthrottled, as a number of rows per second, lets a migration go as fast as it can.
+// Unthrottled is the number of rows per second that lets a migration go as fast as it can.
 const Unthrottled = wire.Unthrottled
 
 // MigrationOptions say how a migration starts.

@@ -240,11 +240,13 @@ func (c *Call) lastObstacle() string {
 	return " (last: " + c.obstacle.Message + ")"
 }
 
-// fail ends the call without the store's word on its outcome. This is the one
-// place that decides whether a write can be said not to have applied.
+// inDoubt reports whether the call is a write that may have applied, or may yet.
+func (c *Call) inDoubt() bool { return c.writes && (c.doubt || len(c.flights) > 0) }
+
+// fail ends the call without the store's word on its outcome.
 func (c *Call) fail(err *memory.Error) {
 	switch {
-	case c.writes && (c.doubt || len(c.flights) > 0):
+	case c.inDoubt():
 		err = memory.Errorf(memory.OutcomeUnknown, "this may have been applied: %s. To find out, read it back or repeat it under the same idempotency key", err.Message)
 	case c.keyed && mayFollowSuccess(err.Code):
 		err = memory.Errorf(err.Code, "%s. This request changed nothing, but an earlier one with its idempotency key may have", err.Message)

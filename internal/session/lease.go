@@ -142,6 +142,7 @@ func (s *Session) tendLeases(now time.Duration) (next time.Duration) {
 		case now >= dropAt && (!l.wanted || s.closed.Load()):
 			s.release(l)
 			return true
+		case l.busy:
 		case held && (l.doubted || now >= l.renewAt):
 			s.ask(l, wire.RenewLease, now)
 		case held:

@@ -1,6 +1,9 @@
 package session
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A mailbox is the part of a Call that others reach. The Session's lock guards it.
 type mailbox struct {
@@ -53,8 +56,8 @@ func (s *Session) sleep(c *Call, due time.Duration, parked bool, news uint64) bo
 
 func (s *Session) wakeIf(should func(*Call) bool) {
 	// Backwards, because unlist fills each hole from the end.
-	for i := len(s.sleepers) - 1; i >= 0; i-- {
-		if c := s.sleepers[i]; should(c) {
+	for _, c := range slices.Backward(s.sleepers) {
+		if should(c) {
 			s.rouse(c)
 		}
 	}

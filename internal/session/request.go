@@ -49,7 +49,8 @@ type dataJob struct {
 	Request
 	call    Call
 	attempt wire.Request
-	ranking *ranking // while the content of a slow scan is being fetched
+	sentTo  memory.Hash // the owner's place at the latest attempt
+	ranking *ranking    // while the content of a slow scan is being fetched
 	scans   bool
 }
 
@@ -103,8 +104,14 @@ func (j *dataJob) route(c *Call) *group {
 	if !ok {
 		return nil
 	}
-	shard := routes.shardOf(j.place(routes))
-	j.attempt.Lease, j.attempt.Shard = token, shard.id
+	place := j.place(routes)
+	if place != j.sentTo && c.inDoubt() {
+		// Ids are remembered by place, so the new one would take this for a first attempt.
+		c.fail(memory.Errorf(memory.Unavailable, "a migration renamed the owner meanwhile"))
+		return nil
+	}
+	shard := routes.shardOf(place)
+	j.sentTo, j.attempt.Lease, j.attempt.Shard = place, token, shard.id
 	if c.attempts == 0 {
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {

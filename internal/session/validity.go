@@ -8,6 +8,11 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// batchValidity is the default for reads beside writes. It is generous, because a
+// repeat can no longer show the state before the writes. But it leaves room below
+// wire.MaxValidity for the next batch's erase to wait it out.
+const batchValidity = 250 * time.Millisecond
+
 var errLapsed = memory.Errorf(memory.Unavailable, "replies took longer than they may be relied on, which is %s at most", wire.MaxValidity)
 
 // receiveContent hands a read's results on if they are complete and still valid,
@@ -29,8 +34,8 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 	}
 	// An erase is acknowledged once the validities before it have run out, so
 	// nothing may come between this look at the clock and the caller.
-	if now := c.session.host.Elapsed(); now >= reply.ValidUntil {
-		j.readAgain(c, errLapsed, 2*(now-f.sent))
+	if c.readClock(); c.now >= reply.ValidUntil {
+		j.readAgain(c, errLapsed, 2*(c.now-f.sent))
 		return nil
 	}
 	c.succeed(reply)
@@ -54,9 +59,7 @@ func (j *dataJob) firstValidity(c *Call) time.Duration {
 	case j.Validity > 0:
 		return min(j.Validity, wire.MaxValidity)
 	case c.writes:
-		// It must last through a commit, and a repeat could no longer show the
-		// state before the writes.
-		return wire.MaxValidity
+		return batchValidity
 	}
 	return c.session.link.validity(c.now)
 }
