@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -57,10 +58,10 @@ func (s *shardGroup) serve(req *request) {
 	snapshot := n.store.Snapshot()
 	s.mu.RUnlock()
 
-	resp, needsTime := state.Read(snapshot, &req.Request, req.present, func() bool {
+	resp, needsTime, corrupt := state.Read(snapshot, &req.Request, req.present, func() bool {
 		return n.host.Elapsed()-req.arrived > slowScan
 	})
-	switch err := snapshot.Close(); {
+	switch err := cmp.Or(snapshot.Close(), corrupt); {
 	case err != nil:
 		n.failRead(req, err, errStopped)
 	case needsTime:

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
@@ -59,8 +60,8 @@ func (w *write) applied(result *applied) {
 	// applied after this note, on this same loop.
 	resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
 	n.host.Go(func() {
-		resp := w.withReads(resp)
-		if err := w.snapshot.Close(); err != nil {
+		resp, corrupt := w.withReads(resp)
+		if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {
 			n.failRead(w.request, err, errUnknown)
 			return
 		}
@@ -77,13 +78,16 @@ func (w *write) answerAt(at time.Duration, resp *wire.Response) {
 }
 
 // withReads fills in the results of a batch's reads.
-func (w *write) withReads(resp *wire.Response) *wire.Response {
+func (w *write) withReads(resp *wire.Response) (*wire.Response, error) {
 	if resp.Err != nil {
-		return resp
+		return resp, nil
 	}
-	reads, _ := w.state.Read(w.snapshot, &w.Request, 0, func() bool { return false })
+	reads, _, err := w.state.Read(w.snapshot, &w.Request, 0, nil)
+	if err != nil {
+		return nil, err
+	}
 	if reads.Err != nil {
-		return wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", reads.Err.Message))
+		return wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", reads.Err.Message)), nil
 	}
 	resp.Epoch = reads.Epoch
 	for i := range w.Ops {
@@ -91,5 +95,5 @@ func (w *write) withReads(resp *wire.Response) *wire.Response {
 			resp.Results[i] = reads.Results[i]
 		}
 	}
-	return resp
+	return resp, nil
 }

@@ -40,7 +40,10 @@ func (b *bench) listsWithin(namespace string, found, rows int) {
 	const rowBytes = 550
 	b.view(func(s kv.Reader) {
 		m := &meter{Reader: s}
-		resp, _ := b.state.Read(m, b.request("ada", list(namespace, 20)), 0, nil)
+		resp, _, err := b.state.Read(m, b.request("ada", list(namespace, 20)), 0, nil)
+		if err != nil {
+			b.Fatal(err)
+		}
 		if got := resp.Results[0].Records.Len(); got != found || m.bytes > rows*rowBytes {
 			b.Fatalf("the list found %d records by reading %d bytes, want %d within %d", got, m.bytes, found, rows*rowBytes)
 		}

@@ -92,16 +92,15 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 		return wire.Refusal(err), false
 	}
 	if !req.Writes() {
-		needsTime := false
-		if r.view(func(s kv.Reader) { resp, needsTime = r.state.Read(s, req, present, slow) }); needsTime {
+		if resp = r.read(r.state, req, present, slow); resp == nil {
 			r.apply(present, &wire.Entry{Kind: wire.TimeEntry})
-			r.view(func(s kv.Reader) { resp, _ = r.state.Read(s, req, present, slow) })
+			resp = r.read(r.state, req, present, slow)
 		}
 		return resp, false
 	}
 	var reads *wire.Response
 	if req.Reads() {
-		r.view(func(s kv.Reader) { reads, _ = r.state.At(present).Read(s, req, 0, slow) })
+		reads = r.read(r.state.At(present), req, 0, slow)
 	}
 	outcome := r.apply(present, writeEntry(req))
 	if resp = outcome.Response; resp.Err == nil && reads != nil {
@@ -115,6 +114,18 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 		}
 	}
 	return resp, outcome.Hid
+}
+
+// read returns nil if the logged time must advance first.
+func (r *replica) read(state *shard.State, req *wire.Request, present memory.Time, slow func() bool) (resp *wire.Response) {
+	r.view(func(s kv.Reader) {
+		var needsTime bool
+		var err error
+		if resp, needsTime, err = state.Read(s, req, present, slow); err != nil || needsTime != (resp == nil) {
+			r.Fatalf("Read returned %v, %v, %v", resp, needsTime, err)
+		}
+	})
+	return resp
 }
 
 func writeEntry(req *wire.Request) *wire.Entry {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/barrier"
@@ -16,24 +17,26 @@ import (
 // returns needsTime and no response: the node must log a TimeEntry and ask again.
 // Slow, which may be nil, is asked after each scan. If it reports true, the
 // content would lapse before it arrived, so the Result is Ranked.
-func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool) {
-	place, err := s.admit(req)
-	if err != nil {
-		return wire.Refusal(err), false
+//
+// An error means that the store is corrupt, and the replica must stop.
+func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
+	place, refusal := s.admit(req)
+	if refusal != nil {
+		return wire.Refusal(refusal), false, nil
 	}
 	v := barrier.Read(r, &s.rules.barrier, s.time, present)
 	o := v.Owner(place)
 	rd := reading{State: s, view: v, owner: o, req: req, slow: slow}
-	results, err := rd.run()
+	results, refusal := rd.run()
 	switch {
 	case v.Err() != nil:
-		return wire.Refusal(memory.Errorf(memory.Unavailable, "this replica of shard %d is corrupt and must be rebuilt: %v", s.id, v.Err())), false
+		return nil, false, fmt.Errorf("this replica of shard %d is corrupt and must be rebuilt: %w", s.id, v.Err())
 	case v.NeedsTime():
-		return nil, true
-	case err != nil:
-		return wire.Refusal(err), false
+		return nil, true, nil
+	case refusal != nil:
+		return wire.Refusal(refusal), false, nil
 	}
-	return &wire.Response{Place: place, Epoch: o.State.Epoch, Results: results}, false
+	return &wire.Response{Place: place, Epoch: o.State.Epoch, Results: results}, false, nil
 }
 
 // A reading is the reads of one request.

@@ -196,7 +196,11 @@ func TestDamageStopsTheReplica(t *testing.T) {
 	if err := (tamper.Saved{Key: []byte(row.Key), Value: []byte(row.Value[:9])}).Plant(store); err != nil {
 		t.Fatal(err)
 	}
-	b.refused(memory.Unavailable, b.request("ada", list("", 1)))
+	b.view(func(s kv.Reader) {
+		if resp, _, err := b.state.Read(s, b.request("ada", list("", 1)), 0, nil); err == nil {
+			t.Errorf("a list passed over a row that it could not decode: %+v", resp)
+		}
+	})
 	if _, err := b.try(b.tick(), b.state.NextMigrate(10)); err == nil {
 		t.Error("a migration passed over a row that it could not decode")
 	}
