@@ -132,3 +132,15 @@ func (d *drill) beginIncident(name string, excuse check.FaultKind) (end func()) 
 		}
 	}
 }
+
+// excuse lets the calls of some workers fail, and no others.
+func (d *drill) excuse(whom func(*member) bool) (end func()) {
+	began := d.clock.now()
+	return func() {
+		for _, m := range d.fleet.everyone() {
+			if whom(m) {
+				d.ledger.addFault(check.Fault{Kind: check.ProcessPaused, Target: m.Name, Start: began, End: d.clock.now()})
+			}
+		}
+	}
+}

@@ -89,12 +89,12 @@ func (b *blow) freeze(ctx context.Context, p *dev.Process, ask func(context.Cont
 }
 
 func (b *blow) pauseGateway(ctx context.Context) (string, error) {
-	defer b.excuseGatewayUsers()()
+	defer b.excuse(throughGateway)()
 	return b.freeze(ctx, b.cluster.Gateways[0], b.askGateway)
 }
 
 func (b *blow) killGateway(ctx context.Context) (string, error) {
-	defer b.excuseGatewayUsers()()
+	defer b.excuse(throughGateway)()
 	gateway := b.cluster.Gateways[0]
 	if err := b.crash(ctx, nil, gateway); err != nil {
 		return "", err
@@ -119,17 +119,7 @@ func (d *drill) askGateway(ctx context.Context) error {
 	return nil
 }
 
-// excuseGatewayUsers lets the calls through the gateway fail, and no others.
-func (b *blow) excuseGatewayUsers() (end func()) {
-	began := b.clock.now()
-	return func() {
-		for _, m := range b.fleet.everyone() {
-			if m.Gateway != "" {
-				b.ledger.addFault(check.Fault{Kind: check.ProcessPaused, Target: m.Name, Start: began, End: b.clock.now()})
-			}
-		}
-	}
-}
+func throughGateway(m *member) bool { return m.Gateway != "" }
 
 func (b *blow) pauseWorker(ctx context.Context) (string, error) {
 	b.fleet.staffing.Lock()

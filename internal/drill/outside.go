@@ -138,12 +138,13 @@ func (w *watcher) endSpell() {
 	}
 	// A leader serves on its lease for a moment after it is cut off.
 	const unseen = check.Time(2 * time.Second / time.Microsecond)
-	name, kind, spell := "outside", check.FaultKind("outside"), span{w.lastWell - unseen, w.clock.now()}
+	name, spell := "outside", span{w.lastWell - unseen, w.clock.now()}
+	w.ledger.addFault(check.Fault{Kind: "outside", Start: spell.start, End: spell.end})
 	if w.restarted {
-		name, kind = "outside-restart", check.Crash
+		name = "outside-restart"
+		w.ledger.addFault(check.Fault{Kind: check.Crash, Start: w.lastWell, End: spell.end})
 	}
 	w.incidents.add(name, spell)
-	w.ledger.addFault(check.Fault{Kind: kind, Start: spell.start, End: spell.end})
 	w.say("The trouble ended after %s.", seconds(between(w.lastWell, spell.end)))
 	w.troubled, w.restarted = false, false
 }

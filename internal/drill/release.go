@@ -54,7 +54,7 @@ func (d *drill) canary(ctx context.Context, version memory.Version) (*wire.Migra
 		return nil, nil
 	}
 	d.say("Release %d: re-keying %s to %s.", version, inWords(rekey.From), inWords(rekey.To))
-	if err := d.roll(ctx, version, d.rng.IntN(d.Processes), d.Processes); err != nil {
+	if err := d.roll(ctx, version, max(1, d.rng.IntN(d.Processes)), d.Processes); err != nil {
 		return nil, err
 	}
 	return rekey, d.dwell(ctx)
@@ -66,10 +66,10 @@ func (d *drill) rekeyAndRollBack(ctx context.Context, version memory.Version) er
 		return err
 	}
 	evict := d.oneIn(3)
-	if !evict {
-		if err := d.staff(ctx); err != nil {
-			return err
-		}
+	if evict {
+		defer d.excuse(func(m *member) bool { return m.Version == version })()
+	} else if err := d.staff(ctx); err != nil {
+		return err
 	}
 	if rekey, err = d.rollBack(ctx, rekey.Name, evict); err != nil {
 		return err
@@ -106,12 +106,9 @@ func (d *drill) rekeyAndCommit(ctx context.Context, version memory.Version) erro
 // rollOut brings all but one process to the version, evicts that one, and lets it
 // knock on the raised floor for a while. Sometimes a first raise is withdrawn.
 func (d *drill) rollOut(ctx context.Context, version memory.Version) error {
+	defer d.excuse(func(m *member) bool { return m.Version < version })()
 	if d.oneIn(4) {
-		if _, err := d.pursue(ctx, raising(version, false), answered); err != nil {
-			return err
-		}
-		_, err := d.pursue(ctx, wire.Call{Verb: wire.WithdrawRaise, Fleet: memory.AppFleet}, answered)
-		if err != nil && !errors.Is(err, memory.Conflict) { // too late: no old lease was left
+		if err := d.falseStart(ctx, version); err != nil {
 			return err
 		}
 	}
@@ -124,6 +121,17 @@ func (d *drill) rollOut(ctx context.Context, version memory.Version) error {
 	}
 	d.say("Release %d: the floor has risen.", version)
 	return cmp.Or(sleep(ctx, time.Second), d.staff(ctx))
+}
+
+func (d *drill) falseStart(ctx context.Context, version memory.Version) error {
+	if _, err := d.pursue(ctx, raising(version, false), answered); err != nil {
+		return err
+	}
+	_, err := d.pursue(ctx, wire.Call{Verb: wire.WithdrawRaise, Fleet: memory.AppFleet}, answered)
+	if errors.Is(err, memory.Conflict) {
+		return nil // too late: faults had ended every old lease
+	}
+	return err
 }
 
 // capLifetimes ships a policy that hides records, then changes and removes it.
