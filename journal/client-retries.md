@@ -27,3 +27,7 @@ simulator runs too, and there is one timer for each client rather than for each 
   place of a new name. A write in doubt whose place changes now ends as `outcome_unknown`.
 - *An empty reply needs no validity*, which would let a slow scan that finds nothing finish. But a straggler could
   then return success after its fence. The session fetches a revision that cannot exist instead, which is quick.
+- *A slow scan's follow-up is the reply.* That was a wrong answer, which the simulator and the drill both found: the
+  rows were those of the scan's snapshot, but the epoch and a batch's other reads were the follow-up's. A reply
+  could show an erase and miss a put before it, and `if_epoch` would have accepted work from before the erase. Now
+  the reply is the first snapshot as a whole, and the follow-up only shows that its records still live.

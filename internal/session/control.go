@@ -10,13 +10,13 @@ import (
 // Control returns a call to the control group's leader, which fills in reply if
 // it ends well. It needs no lease.
 func (s *Session) Control(call *wire.Call, reply *wire.Reply, wake func()) *Call {
-	c := s.newCall(&controlJob{wire.JSONFrame(wire.ControlFrame, call), reply}, wake)
+	c := s.newCall(&controlJob{*call, reply}, wake)
 	c.writes = !call.Verb.Reads()
 	return &c
 }
 
 type controlJob struct {
-	call  []byte
+	call  wire.Call
 	reply *wire.Reply
 }
 
@@ -27,7 +27,13 @@ func (j *controlJob) route(c *Call) *group {
 	return nil
 }
 
-func (j *controlJob) frame(*Call) []byte { return j.call }
+func (j *controlJob) frame(c *Call) []byte {
+	if c.attempts == 0 && j.call.Verb.Administers() {
+		// Its time is up before the call gives up, so that it cannot overtake the next.
+		j.call.ID, j.call.NotAfter = c.session.random()|1, c.session.clock.at(c.now).Add(min(c.budget*4/5, wire.DefaultNotAfter))
+	}
+	return wire.JSONFrame(wire.ControlFrame, &j.call)
+}
 
 func (j *controlJob) receive(c *Call, f flight, data []byte) error {
 	var reply wire.Reply
@@ -36,6 +42,10 @@ func (j *controlJob) receive(c *Call, f flight, data []byte) error {
 	}
 	if reply.Err != nil && isPassing(reply.Err.Code) {
 		c.refused(f, reply.Err, reply.Leader)
+		return nil
+	}
+	if reply.Err != nil && reply.Err.Code == wire.TooLate {
+		c.fail(memory.Errorf(memory.Unavailable, "%s", reply.Err.Message))
 		return nil
 	}
 	// Every verb is safe to repeat, so any other answer holds for all attempts.

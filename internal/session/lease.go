@@ -137,12 +137,11 @@ func (s *Session) tendLeases(now time.Duration) (next time.Duration) {
 		}
 
 		switch {
-		case l.busy && (!held || now < dropAt):
-			return false // even at Close, so that a lease on its way is released too
+		case l.busy && !held: // kept even at Close, so that the lease on its way is released too
 		case now >= dropAt && (!l.wanted || s.closed.Load()):
 			s.release(l)
 			return true
-		case l.busy:
+		case l.busy: // with a renewal, whose end brings another look
 		case held && (l.doubted || now >= l.renewAt):
 			s.ask(l, wire.RenewLease, now)
 		case held:

@@ -189,3 +189,19 @@ func TestCloseEndsCallsAndReleasesEveryLease(t *testing.T) {
 	equal(w, "releases, with the lease that was on its way", len(w.callsOf(wire.ReleaseLease)), 2)
 	w.expect(request(wire.Put), memory.Unavailable)
 }
+
+func TestOneRenewalAtATimeWhileACallWaitsForIt(t *testing.T) {
+	w := newWorld(t)
+	w.expect(as(1, "a"), "")
+	w.lapse()
+	w.control = func(string, *wire.Call) *outcome { return &silence }
+	c := w.session.Start(new(as(1, "a")), func() {})
+	for range 4 { // by now the call waits for the lease; then its owner stalls
+		c.Poll()
+		w.runFor(10 * ms)
+	}
+	w.runFor(2 * leasePeriod)
+	if len(w.calls) > 30 {
+		t.Fatalf("%d control calls", len(w.calls))
+	}
+}

@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -14,57 +13,68 @@ var errUnsteady = memory.Errorf(memory.Unavailable, "the records that a long sca
 // fresh scan. Revisions count from one.
 const noRevision = 0
 
-// A ranking is what slow scans found. No validity could outlast such a scan, so
-// the request is repeated for just those revisions, which is quick.
+// A ranking is a response that took too long to be handed on. To scan again would
+// take as long, so a quick follow-up asks for just the records that were found.
+//
+// The answer is still the ranking's snapshot as a whole: its epoch, its cursors,
+// and the absence of all else. The follow-up adds only the content that was left
+// out, and a fresh validity, by showing that every record still lives.
 type ranking struct {
-	ops   []wire.Op
-	scans []scan
+	*wire.Response
+	followUp []wire.Op
 }
 
-type scan struct {
-	op     int
-	found  int
-	cursor []byte
-}
+func isRanked(result wire.Result) bool { return result.Ranked != nil }
 
-// complete reports whether the response has all its content. If not, it has set
-// up the attempt that comes next.
-func (j *dataJob) complete(response *wire.Response, took time.Duration) bool {
-	if j.ranking != nil && !j.ranking.holds(response) {
-		// To leave out a record that was overwritten would be to miss a live one.
-		j.ranking, j.attempt.Ops = nil, j.Ops
-		return false
-	}
-	complete := true
-	for i := range response.Results {
-		result := &response.Results[i]
-		slowAndEmpty := took >= response.Validity && result.Records.Len() == 0 && scans(j.Ops[i]) && j.attempt.Ops[i].Only == nil
-		if result.Ranked != nil || slowAndEmpty {
-			if j.ranking == nil {
-				j.ranking = &ranking{ops: slices.Clone(j.Ops)}
+func newRanking(ops []wire.Op, response *wire.Response) *ranking {
+	r := &ranking{response, slices.Clone(ops)}
+	for i, result := range response.Results {
+		op := &r.followUp[i]
+		switch {
+		case isRanked(result):
+			op.Only = result.Ranked
+		case op.Kind != wire.List && !scans(*op):
+			continue
+		case result.Records.Len() == 0:
+			op.Only = []uint64{noRevision}
+		case op.Kind == wire.ListNamespaces:
+			continue // its records have no revisions, but it was quick enough not to be ranked
+		default:
+			for _, found := range identities(result) {
+				op.Only = append(op.Only, found.revision)
 			}
-			j.ranking.add(i, result)
-			j.attempt.Ops, complete = j.ranking.ops, false
 		}
+		op.Offset, op.Cursor = 0, nil
 	}
-	if complete && j.ranking != nil {
-		for _, scan := range j.ranking.scans {
-			response.Results[scan.op].Cursor = scan.cursor
-		}
-	}
-	return complete
+	return r
 }
 
-func (r *ranking) add(i int, result *wire.Result) {
-	op := &r.ops[i]
-	op.Only, op.Offset, op.Cursor = result.Ranked, 0, nil
-	if op.Only == nil {
-		op.Only = []uint64{noRevision}
+// refreshed returns the answer, or nil if one of its records has gone. To leave
+// that one out would not do: if it was overwritten, a live record would be missed.
+func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
+	answer := *r.Response
+	answer.Validity, answer.Results = followUp.Validity, slices.Clone(r.Results)
+	for i, fetched := range followUp.Results {
+		switch result := &answer.Results[i]; {
+		case isRanked(*result):
+			if fetched.Records.Len() != len(result.Ranked) {
+				return nil
+			}
+			result.Records, result.Ranked = fetched.Records, nil
+		case result.Records.Len() > 0 && !slices.Equal(identities(*result), identities(fetched)):
+			return nil
+		}
 	}
-	r.scans = append(r.scans, scan{i, len(result.Ranked), result.Cursor})
+	return &answer
 }
 
-// holds reports whether every record that was ranked is still there.
-func (r *ranking) holds(response *wire.Response) bool {
-	return !slices.ContainsFunc(r.scans, func(s scan) bool { return response.Results[s.op].Records.Len() != s.found })
+type identity struct {
+	name     memory.Name
+	revision uint64
+}
+
+func identities(result wire.Result) (all []identity) {
+	// Malformed records fail later, when the caller decodes them.
+	_ = result.Records.Each(func(r memory.Record) { all = append(all, identity{r.Name, r.Revision}) })
+	return all
 }

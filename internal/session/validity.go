@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -19,12 +20,18 @@ var errLapsed = memory.Errorf(memory.Unavailable, "replies took longer than they
 // and otherwise reads again. If the request also writes, that has been applied by
 // now, and a repeat runs only its reads.
 func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) error {
-	took := c.now - f.sent
 	if !j.scans && !c.writes {
-		c.session.link.observe(took, c.now)
+		c.session.link.observe(c.now-f.sent, c.now)
 	}
-	if !j.complete(response, took) {
-		j.readAgain(c, errUnsteady, 0)
+	if j.ranking != nil {
+		if response = j.ranking.refreshed(response); response == nil {
+			j.ranking = nil
+			j.readAgain(c, errUnsteady, 0)
+			return nil
+		}
+	} else if slices.ContainsFunc(response.Results, isRanked) {
+		j.ranking = newRanking(j.Ops, response)
+		j.readAgain(c, errLapsed, 0)
 		return nil
 	}
 
@@ -35,15 +42,22 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 	// An erase is acknowledged once the validities before it have run out, so
 	// nothing may come between this look at the clock and the caller.
 	if c.readClock(); c.now >= reply.ValidUntil {
-		j.readAgain(c, errLapsed, 2*(c.now-f.sent))
+		needed := 2 * (c.now - f.sent)
+		if j.scans && j.ranking == nil {
+			j.ranking, needed = newRanking(j.Ops, response), 0
+		}
+		j.readAgain(c, errLapsed, needed)
 		return nil
 	}
 	c.succeed(reply)
 	return nil
 }
 
-// readAgain repeats the request and asks for a longer validity.
+// readAgain repeats the request, or its follow-up, and asks for a longer validity.
 func (j *dataJob) readAgain(c *Call, why *memory.Error, validity time.Duration) {
+	if j.attempt.Ops = j.Ops; j.ranking != nil {
+		j.attempt.Ops = j.ranking.followUp
+	}
 	asked := j.attempt.Validity
 	j.attempt.Validity = min(max(validity, 2*asked), wire.MaxValidity)
 	c.obstacle = why

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -157,6 +158,65 @@ func TestSlowScans(t *testing.T) {
 			equal(w, "records", valueOf(c), test.want)
 			equal(w, "cursor", string(c.Reply().Results[0].Cursor), "next")
 			equal(w, "the caller's offset", r.Ops[0].Offset, 2)
+		})
+	}
+}
+
+// records returns a result with a record for each revision, whose value is that digit.
+func records(revisions ...uint64) (result wire.Result) {
+	for _, revision := range revisions {
+		result.Records.Add(&memory.Record{Revision: revision, Value: []byte{'0' + byte(revision)}})
+	}
+	return result
+}
+
+// Between a slow scan and its follow-up come a put of revision 5 and an erase of
+// something else. A reply with the erase's epoch but without the put is no state
+// that the store was ever in.
+func TestASlowScanAnswersFromOneSnapshot(t *testing.T) {
+	type results = []wire.Result
+	none, ranked := records(), wire.Result{Ranked: []uint64{2, 1}}
+	for name, test := range map[string]struct {
+		kinds                []wire.OpKind
+		first, followUp, now results
+		want                 string // the epoch, and each operation's revisions
+	}{
+		"ranked":               {[]wire.OpKind{wire.Search}, results{ranked}, results{records(2, 1)}, nil, "10 21"},
+		"empty":                {[]wire.OpKind{wire.Search}, results{none}, results{none}, nil, "10 "},
+		"lapsed with content":  {[]wire.OpKind{wire.Search}, results{records(2)}, results{records(2)}, nil, "10 2"},
+		"beside a write":       {[]wire.OpKind{wire.Search, wire.EraseKey}, results{none, none}, results{none, none}, nil, "10  "},
+		"a get that was empty": {[]wire.OpKind{wire.Search, wire.Get}, results{ranked, none}, results{records(2, 1), records(5)}, nil, "10 21 "},
+		"a get that changed": {
+			[]wire.OpKind{wire.Search, wire.Get}, results{ranked, records(3)}, results{records(2, 1), records(5)},
+			results{records(5, 2, 1), records(5)}, "11 521 5",
+		},
+		"content that was erased": {
+			[]wire.OpKind{wire.List, wire.Search}, results{records(3, 2), none}, results{records(2), none},
+			results{records(5, 2), records(5)}, "11 52 5",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.data = func(a attempt) outcome {
+				epoch, took, o := uint64(11), ms, answer(a, test.now...)
+				switch {
+				case a.address != "n1":
+					return redirect(1)
+				case len(w.attempts) == 1:
+					epoch, took, o = 10, 800*ms, answer(a, test.first...)
+				case a.Ops[0].Only != nil:
+					o = answer(a, test.followUp...)
+				}
+				o.reply.(*wire.Response).Epoch = epoch
+				return o.delayed(took)
+			}
+			reply := w.expect(request(test.kinds...), "").Reply()
+			got := fmt.Sprint(reply.Epoch)
+			for _, result := range reply.Results {
+				got += " "
+				w.must(result.Records.Each(func(r memory.Record) { got += string(r.Value) }))
+			}
+			equal(w, "reply", got, test.want)
 		})
 	}
 }
