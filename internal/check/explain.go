@@ -63,6 +63,10 @@ func (j *judge) clock(t Time) string {
 	return fmt.Sprintf("%.6fs", float64(t-j.origin)/float64(second))
 }
 
+func (j *judge) describeExpiry(got Time, w *write) string {
+	return fmt.Sprintf("expires_at %s, not from %s to %s", j.clock(got), j.clock(w.shown.from), j.clock(w.shown.until))
+}
+
 func (j *judge) describeWrite(w *write) string {
 	if w == nil {
 		return ""

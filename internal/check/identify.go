@@ -148,8 +148,8 @@ func (o *owner) putOf(s *sighting) (placement, bool) {
 		return found, ok
 	}
 	during := o.erasOf(s.first.Start, s.first.End)
-	for e := during.last; e >= during.first; e-- {
-		for _, t := range found.put.targets {
+	for _, t := range found.put.targets {
+		for e := max(during.first, t.since); e <= during.last; e++ {
 			for _, f := range o.namesOf(t.record, e).live {
 				if f.hash == s.row.Name && found.put.render(t.layout, f.layout).hash == s.row.Value {
 					return placement{found.put, t}, true
@@ -167,8 +167,7 @@ func (o *owner) indexValues() {
 			continue
 		}
 		for _, t := range w.targets {
-			during := o.erasOf(w.start, Never)
-			for e := during.first; e <= during.last; e++ {
+			for e, last := t.since, o.erasOf(0, o.finish).last; e <= last; e++ {
 				for _, f := range o.namesOf(t.record, e).live {
 					o.byValue[w.render(t.layout, f.layout).hash] = placement{w, t}
 				}

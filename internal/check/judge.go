@@ -23,6 +23,7 @@ type judge struct {
 	*History
 	Options
 	report Report
+	finish Time // when the last answered call ended
 	origin Time    // of the times in explanations
 	steps  []*Step // by end
 
@@ -42,7 +43,10 @@ func Judge(h *History, opts Options) *Report {
 	j := &judge{History: h, Options: opts, origin: Never, layouts: map[layout]*layout{}}
 	j.report.Add(&Report{Calls: len(h.Calls)})
 	for i := range h.Calls {
-		j.origin = min(j.origin, h.Calls[i].Start)
+		call := &h.Calls[i]
+		if j.origin = min(j.origin, call.Start); call.End != Never {
+			j.finish = max(j.finish, call.End)
+		}
 	}
 	for i := range h.Steps {
 		j.origin, j.steps = min(j.origin, h.Steps[i].Start), append(j.steps, &h.Steps[i])

@@ -127,6 +127,9 @@ const (
 // twin returns the side that a name is on, and its name on the other.
 func (m *migration) twin(n memory.Name) (memory.Name, side) {
 	if twin, ok := m.to.rewrite(n, &m.from); ok {
+		if _, isNew := m.to.rewrite(twin, &m.from); isNew {
+			return n, neither // it is the new name of no old one
+		}
 		return twin, newSide
 	}
 	if twin, ok := m.from.rewrite(n, &m.to); ok {

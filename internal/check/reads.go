@@ -146,7 +146,7 @@ func (h *hearing) checkRow(row *Row) {
 	case !h.selects(v, f):
 		h.find([]Promise{Linearizable}, "a record was returned that the read leaves out", v)
 	case !v.shown.has(row.ExpiresAt):
-		h.find(h.blame(v, h.Call, Saved), "a record was returned with another expiry than it was given", v)
+		h.find(h.blame(v, h.Call, Saved), "a record was returned with "+h.describeExpiry(row.ExpiresAt, v), v)
 	case h.era == h.during.first && len(h.active) > 0:
 		h.countFace(v, f)
 	}

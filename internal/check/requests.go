@@ -65,6 +65,7 @@ type write struct {
 type target struct {
 	record *record
 	layout *layout
+	since  era
 }
 
 // The owner's epoch just after the write lay between these.
@@ -168,18 +169,18 @@ func (o *owner) split(r *request) {
 // aim finds the records that a write's name can have meant.
 func (o *owner) aim(w *write) {
 	s, during := w.scope(), o.erasOf(w.start, w.end)
-	for e := during.last; e >= during.first; e-- {
+	for e := during.first; e <= during.last; e++ {
 		meaning := o.meaning(s, e)
 		if meaning.standing == void || meaning.standing != live && w.op.Kind != wire.EraseKey {
 			continue
 		}
-		t := target{record: o.record(meaning.origin)}
+		t := target{record: o.record(meaning.origin), since: e}
 		if w.op.Kind == wire.Put {
 			if f := o.faceIn(t.record, s, e, 0); f != nil {
 				t.layout = f.layout
 			}
 		}
-		if !slices.Contains(w.targets, t) {
+		if !slices.ContainsFunc(w.targets, func(u target) bool { return u.record == t.record && u.layout == t.layout }) {
 			w.targets = append(w.targets, t)
 		}
 	}

@@ -12,10 +12,7 @@ import (
 // checkService demands that the calls outside faults were served. Without it, a
 // store that refuses everything would keep every promise.
 func (j *judge) checkService() {
-	recovery, finish := Time(j.Recovery.Microseconds()), j.origin
-	for i := range j.Calls {
-		finish = max(finish, j.Calls[i].Start)
-	}
+	recovery := Time(j.Recovery.Microseconds())
 	troubles := j.troubles(recovery)
 	var failed []any
 	calls, failures := 0, 0
@@ -24,7 +21,7 @@ func (j *judge) checkService() {
 		if call.Err == memory.ExpiryRequired && slices.ContainsFunc(call.Ops, lacksExpiry) {
 			j.test(Saved, NoExpiryRefused)
 		}
-		cutOff := call.End == Never && call.Start+recovery > finish
+		cutOff := call.End == Never && call.Start+recovery > j.finish
 		if cutOff || troubles[""].overlap(call) || troubles[call.Process].overlap(call) {
 			continue
 		}
@@ -36,7 +33,7 @@ func (j *judge) checkService() {
 	}
 	j.report.Tested[Available] += calls - failures
 	if float64(calls-failures) < j.MinServed*float64(calls) {
-		j.violate(finish, []Promise{Available}, "%d of %d calls outside faults failed; %g%% must be served", failures, calls, 100*j.MinServed).
+		j.violate(j.finish, []Promise{Available}, "%d of %d calls outside faults failed; %g%% must be served", failures, calls, 100*j.MinServed).
 			cite(failed...)
 	}
 }

@@ -48,8 +48,11 @@ func (o *owner) addVersion(v *write) {
 	}
 	v.window = o.windowOfAny(v, v.record, span{v.start, v.end})
 	findErases(v)
-	if v.outcome == acknowledged && !v.shown.has(v.call.Results[v.index].ExpiresAt) {
-		o.violate(v.end, []Promise{Saved}, "a write was acknowledged with another expiry than it asked for").cite(v.call)
+	if v.outcome != acknowledged {
+		return
+	}
+	if got := v.call.Results[v.index].ExpiresAt; !v.shown.has(got) {
+		o.violate(v.end, []Promise{Saved}, "a write was acknowledged with %s", o.describeExpiry(got, v)).cite(v)
 	}
 }
 
