@@ -6,6 +6,7 @@
 package clock
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,7 @@ type sample struct {
 type Agreement struct {
 	samples map[wire.NodeID]sample
 	origin  atomic.Int64 // zero while there is no agreement
+	last    memory.Time  // the latest origin that was agreed
 }
 
 // Observe notes a peer's clock, which it read between sentAt and now.
@@ -64,7 +66,9 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 			delete(a.samples, id)
 		}
 	}
-	a.origin.Store(int64(agree(origins, len(clocks)/2+1)))
+	origin := agree(origins, len(clocks)/2+1, a.last)
+	a.origin.Store(int64(origin))
+	a.last = cmp.Or(origin, a.last)
 }
 
 func (a *Agreement) life(s sample) time.Duration {
@@ -75,11 +79,14 @@ func (a *Agreement) life(s sample) time.Duration {
 }
 
 // agree returns the median, or zero unless a majority lie close together.
-func agree(origins []memory.Time, majority int) memory.Time {
+// The last agreement breaks a tie: of two clocks one may be wild, and their mean
+// would follow it halfway.
+func agree(origins []memory.Time, majority int, last memory.Time) memory.Time {
 	slices.Sort(origins)
 	for i := 0; i+majority <= len(origins); i++ {
 		if origins[i+majority-1].Sub(origins[i]) <= maxSpread {
-			return (origins[(len(origins)-1)/2] + origins[len(origins)/2]) / 2
+			low, high := origins[(len(origins)-1)/2], origins[len(origins)/2]
+			return min(max(cmp.Or(last, (low+high)/2), low), high)
 		}
 	}
 	return 0

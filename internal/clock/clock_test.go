@@ -74,3 +74,12 @@ func TestSlowRoundTripIsNoSample(t *testing.T) {
 		t.Error("a sample that may be 500 ms stale counts")
 	}
 }
+
+func TestLastAgreementBreaksTheTieOfTwoClocks(t *testing.T) {
+	a := new(clock.Agreement)
+	look(a, 0, errors{1: 500 * ms, 2: 500 * ms})
+	look(a, time.Second, errors{1: 500 * ms, 2: year})
+	if got, agreed := look(a, 2*time.Second, errors{1: 500 * ms, 2: 1600 * ms}); !agreed || got != 500*ms {
+		t.Errorf("off by %v, agreed %v", got, agreed)
+	}
+}
