@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/floor"
@@ -114,6 +115,20 @@ func TestWithdrawOpensTheDoorAndEndsEviction(t *testing.T) {
 	want(t, "state", c.ok(wire.Call{Verb: wire.WithdrawRaise, Fleet: app}).Floor.State, wire.Raised)
 	want(t, "renewed until", c.ok(onLease(wire.RenewLease, token.ID)).Lease.Token.LastTick, token.LastTick+1)
 	c.ok(grant("b", 1))
+}
+
+func TestLateCopyOfACallChangesNothing(t *testing.T) {
+	c, first := newCluster(t), raise(app, 2, false)
+	first.ID, first.NotAfter = 1, 1000
+	c.refused(first, memory.Unavailable, "clocks")
+	c.time = 1
+	c.ok(grant("a", 1))
+	c.ok(first)
+	c.ok(wire.Call{Verb: wire.WithdrawRaise, Fleet: app})
+	c.time, c.Machine = 1000, load(t, c.store)
+	want(t, "the target after a copy", c.ok(first).Floor.Target, 1)
+	c.time = c.time.Add(time.Minute)
+	c.refused(first, wire.TooLate, "again")
 }
 
 func TestStoreFloorWaitsForNodes(t *testing.T) {

@@ -23,6 +23,7 @@ type cluster struct {
 	t      testing.TB
 	store  *memkv.Store
 	log    []*wire.Entry
+	time   memory.Time // of new entries
 	shards []wire.ShardReport
 }
 
@@ -58,7 +59,7 @@ func newCluster(t testing.TB) *cluster { return found(t, genesis(3, 3, 3)) }
 
 func (c *cluster) apply(cmd wire.Command) []wire.Reply {
 	c.t.Helper()
-	c.log = append(c.log, wire.JSONEntry(wire.CommandEntry, cmd))
+	c.log = append(c.log, &wire.Entry{Kind: wire.CommandEntry, Time: c.time, Body: wire.JSON(cmd)})
 	b := c.store.Batch()
 	replies, err := c.Apply(b, uint64(len(c.log)), c.log[len(c.log)-1])
 	if err == nil {
@@ -172,9 +173,9 @@ func (c *cluster) wantFloor(fleet memory.Fleet, state wire.FloorState, waitsFor 
 	return got
 }
 
-func (c *cluster) wantMigration(name string, state wire.MigrationState, waitsFor string) *wire.MigrationStatus {
+func (c *cluster) wantMigration(state wire.MigrationState, waitsFor string) *wire.MigrationStatus {
 	c.t.Helper()
-	got := c.ok(named(wire.GetMigration, name)).Migration
+	got := c.ok(named(wire.GetMigration, "m")).Migration
 	if got.State != state || !strings.Contains(strings.Join(got.WaitingFor, "\n"), waitsFor) {
 		c.t.Fatalf("got %s, want %s and waiting for %q", wire.JSON(got), state, waitsFor)
 	}

@@ -33,8 +33,10 @@ type Machine struct {
 	proofs     []wire.DrainProof // oldest first
 	migrations []*migration      // oldest first; only the last can be unfinished
 	policies   policies
+	calls      []remembered
 
-	// Of the entry being applied. The time is for display and decides nothing.
+	// Of the entry being applied. Its time only ends calls that come too late; no
+	// lease, floor or migration moves by it.
 	batch kv.Batch
 	time  memory.Time
 }
@@ -62,12 +64,13 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 		}
 		return replies, nil
 	}
+	m.forgetCalls()
 	for i := range cmd.Reports {
 		m.hear(&cmd.Reports[i])
 	}
 	m.advance()
 	for i := range cmd.Calls {
-		replies[i] = m.answer(&cmd.Calls[i])
+		replies[i] = m.once(&cmd.Calls[i])
 	}
 	if cmd.Tick {
 		m.tick()

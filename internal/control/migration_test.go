@@ -14,7 +14,7 @@ func moved(t *testing.T) *cluster {
 	c := newCluster(t)
 	c.ok(start("m", 2))
 	c.settle()
-	c.wantMigration("m", wire.Moved, "")
+	c.wantMigration(wire.Moved, "")
 	return c
 }
 
@@ -26,10 +26,10 @@ func TestMigrationPreparesUntilBothNamesWorkEverywhere(t *testing.T) {
 	c.report(c.follow(2, true))
 	want(t, "the owner rename", c.View().Map.OwnerRenames[0].State, wire.BothNames)
 	c.settle(0, 1)
-	c.wantMigration("m", wire.Preparing, "shard 3")
+	c.wantMigration(wire.Preparing, "shard 3")
 	c.report(c.follow(2, false))
 	c.ok(wire.Call{Verb: wire.PaceMigration, Name: "m", Paused: new(true)})
-	c.wantMigration("m", wire.Moving, "paused")
+	c.wantMigration(wire.Moving, "paused")
 	want(t, "the pause in the orders", c.View().Orders.Migration.Paused, true)
 
 	want(t, "a repeat", c.ok(start("m", 2)).Migration.State, wire.Moving)
@@ -42,7 +42,7 @@ func TestCommitWaitsForTheFloorAndShutsOutRollback(t *testing.T) {
 	c := moved(t)
 	c.ok(commit)
 	c.settle()
-	c.wantMigration("m", wire.Committing, "floor to rise from 1 to 2")
+	c.wantMigration(wire.Committing, "floor to rise from 1 to 2")
 	c.refused(rollBack, memory.RollbackRefused, "commit")
 	c.ok(raise(app, 2, false))
 	want(t, "the phase while fencing", c.View().Orders.Migration.Phase, wire.Move)
@@ -66,7 +66,7 @@ func TestRollbackWaitsForNewLeasesAndHoldsTheFence(t *testing.T) {
 	c.ok(raise(app, 2, false))
 	c.settle()
 	c.wantFloor(app, wire.Draining, "rollback")
-	c.wantMigration("m", wire.RollingBack, `"new"`)
+	c.wantMigration(wire.RollingBack, `"new"`)
 
 	c.ok(wire.Call{Verb: wire.RollBackMigration, Name: "m", Evict: true})
 	c.refused(grant("newer", 3), memory.Conflict, "evicted")
@@ -77,7 +77,7 @@ func TestRollbackWaitsForNewLeasesAndHoldsTheFence(t *testing.T) {
 	want(t, "the phase with a shard silent", c.View().Orders.Migration.Phase, wire.Audit)
 	c.ok(grant("newer", 3))
 	c.settle()
-	want(t, "verdict", control.VerifyRollback(c.wantMigration("m", wire.RolledBack, "").Report), nil)
+	want(t, "verdict", control.VerifyRollback(c.wantMigration(wire.RolledBack, "").Report), nil)
 	want(t, "the owner rename", c.View().Map.OwnerRenames[0].State, wire.OldNames)
 	want(t, "the floor afterwards", c.wantFloor(app, wire.Raised, "").Floor, 2)
 }
@@ -89,7 +89,7 @@ func TestGapRefusesRollbackUntilItIsTriedAgain(t *testing.T) {
 	audit.Migration.Gap = &wire.Gap{Shard: 2, Epoch: 17}
 	c.report(audit)
 	c.settle()
-	want(t, "the gap", c.wantMigration("m", wire.Moved, "").Gap.Epoch, 17)
+	want(t, "the gap", c.wantMigration(wire.Moved, "").Gap.Epoch, 17)
 	c.ticks(100)
 	c.refused(rollBack, memory.RollbackRefused, "epoch 17")
 	c.ticks(2)
@@ -97,7 +97,7 @@ func TestGapRefusesRollbackUntilItIsTriedAgain(t *testing.T) {
 	c.ticks(100)
 	c.ok(rollBack)
 	c.settle()
-	want(t, "the refusal afterwards", c.wantMigration("m", wire.RolledBack, "").Refusal, nil)
+	want(t, "the refusal afterwards", c.wantMigration(wire.RolledBack, "").Refusal, nil)
 	want(t, "owner renames", len(c.View().Map.OwnerRenames), 1)
 }
 
@@ -112,13 +112,13 @@ func TestMigrationsThatMoveNothing(t *testing.T) {
 	c.ok(dryRun)
 	c.refused(commit, memory.Conflict, "dry run")
 	c.settle()
-	c.wantMigration("m", wire.Counted, "")
+	c.wantMigration(wire.Counted, "")
 
 	c.ok(dryRun)
 	collide()
 	want(t, "a dry run after a collision", c.View().Orders.Migration.Phase, wire.Check)
 	c.settle()
-	want(t, "collisions", c.wantMigration("m", wire.Refused, "").Collisions, 1)
+	want(t, "collisions", c.wantMigration(wire.Refused, "").Collisions, 1)
 
 	c.ok(start("m", 3))
 	collide()
@@ -129,7 +129,7 @@ func TestMigrationsThatMoveNothing(t *testing.T) {
 	c.ok(start("m", 2))
 	c.ok(rollBack)
 	c.settle()
-	c.wantMigration("m", wire.RolledBack, "")
+	c.wantMigration(wire.RolledBack, "")
 	want(t, "owner renames", len(c.View().Map.OwnerRenames), 0)
 	want(t, "migrations", len(c.ok(wire.Call{Verb: wire.GetStatus}).Status.Migrations), 1)
 }

@@ -23,6 +23,7 @@ const (
 	leaseKey     = 'l' // lease id: lease.Lease
 	mapKey       = 'm' // wire.Map
 	proofKey     = 'p' // position: wire.DrainProof
+	repeatKey    = 'r' // call id: remembered
 	shardKey     = 's' // shard id: wire.ShardReport
 	viewKey      = 'v' // the View's version
 	policiesKey  = 'y' // policies
@@ -58,6 +59,7 @@ func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 	each(l, key(proofKey), func(p *wire.DrainProof) { m.proofs = append(m.proofs, *p) })
 	each(l, key(migrationKey), func(g *migration) { m.migrations = append(m.migrations, g) })
 	each(l, key(policiesKey), func(p *policies) { m.policies = *p })
+	each(l, key(repeatKey), func(c *remembered) { m.calls = append(m.calls, *c) })
 	m.view = m.draftView()
 	each(l, key(viewKey), func(version *uint64) { m.view.Version = *version })
 	if l.err != nil {

@@ -70,6 +70,11 @@ func (v Verb) Reads() bool {
 	return v == GetStatus || v == GetFloor || v == ListProofs || v == GetMigration
 }
 
+// Administers reports whether the verb is an operator's, and may change something.
+func (v Verb) Administers() bool {
+	return !v.Reads() && v != GrantLease && v != RenewLease && v != ReleaseLease
+}
+
 // A Call is a request to the control group.
 type Call struct {
 	Verb          Verb           `json:"verb"`
@@ -83,6 +88,11 @@ type Call struct {
 	Paused        *bool          `json:"paused,omitempty"`          // nil: as it is
 	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
 	Policy        *Policy        `json:"policy,omitempty"`
+
+	// A session gives these to all attempts at a call that Administers, so that
+	// one which arrives late cannot undo a later call.
+	ID       uint64      `json:"id,omitempty"`
+	NotAfter memory.Time `json:"not_after,omitempty"`
 }
 
 // A LeaseRequest names a lease and its holder.

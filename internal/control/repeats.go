@@ -1,0 +1,76 @@
+package control
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Repeating a call is safe, but a copy that arrives late is not: a raise would
+// undo the withdrawal that followed it. So a call with an id takes effect once.
+// The id is remembered until its not-after time, and is refused from then on.
+type remembered struct {
+	ID       uint64        `json:"id"`
+	NotAfter memory.Time   `json:"not_after"`
+	Refusal  *memory.Error `json:"refusal"`
+}
+
+const (
+	maxRemembered = 10_000
+	clockSlack    = 10 * time.Second
+)
+
+// once answers a call from the log.
+func (m *Machine) once(call *wire.Call) wire.Reply {
+	if call.ID == 0 || !call.Verb.Administers() || check(call) != nil {
+		return m.answer(call)
+	}
+	switch at := slices.IndexFunc(m.calls, func(c remembered) bool { return c.ID == call.ID }); {
+	case at >= 0 && m.calls[at].Refusal != nil:
+		return refuse(m.calls[at].Refusal)
+	case at >= 0:
+		return m.reportOn(call)
+	case m.time == 0:
+		return refuse(memory.Errorf(memory.Unavailable, "no majority of the control group agrees on the time; check the nodes' clocks"))
+	case call.NotAfter < m.time:
+		return refuse(memory.Errorf(wire.TooLate, "the call did not reach the control group in time; make it again"))
+	case call.NotAfter > m.time.Add(wire.MaxNotAfter):
+		return refuse(invalid("not_after may be at most %v ahead", wire.MaxNotAfter))
+	case len(m.calls) >= maxRemembered:
+		return refuse(memory.Errorf(memory.Overloaded, "the control group has had too many admin calls lately; poll less often"))
+	}
+	reply := m.answer(call)
+	m.calls = append(m.calls, remembered{call.ID, call.NotAfter, reply.Err})
+	m.save(numberKey(repeatKey, call.ID), m.calls[len(m.calls)-1])
+	return reply
+}
+
+// reportOn says where the subject of a call stands, without making the call again.
+func (m *Machine) reportOn(call *wire.Call) wire.Reply {
+	switch f := m.floors.Of(call.Fleet); {
+	case call.Verb == wire.RaiseFloor && call.Version <= f.Version:
+		return wire.Reply{Floor: m.raisedStatus(f, call.Version)}
+	case call.Verb == wire.RaiseFloor || call.Verb == wire.WithdrawRaise:
+		return wire.Reply{Floor: m.floorStatus(f)}
+	case call.Verb == wire.SetPolicy:
+		return wire.Reply{Policy: m.policyStatus(*call.Policy, wire.PolicyActive)}
+	case call.Verb == wire.DeletePolicy:
+		return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: call.Policy.Namespace}, wire.PolicyDeleted)}
+	case call.Verb == wire.StartMigration:
+		return m.onMigration(&wire.Call{Name: call.Migration.Name}, nil)
+	}
+	return m.onMigration(call, nil)
+}
+
+// forgetCalls drops the ids that no leader's clock would admit again.
+func (m *Machine) forgetCalls() {
+	m.calls = slices.DeleteFunc(m.calls, func(c remembered) bool {
+		over := c.NotAfter.Add(clockSlack) < m.time
+		if over {
+			m.batch.Delete(numberKey(repeatKey, c.ID))
+		}
+		return over
+	})
+}
