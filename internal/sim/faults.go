@@ -1,0 +1,291 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/kv/memkv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A fault runs from its injection to its healing, in a task of its own. It
+// reports false if it does not fit the fault model just now.
+type fault struct {
+	name   Case
+	weight int
+	run    func(w *world, victim *machine) bool
+}
+
+const plannedRestart Case = "planned_restart"
+
+var faults = []fault{
+	{Case(check.Crash), 3, (*world).crash},
+	{Case(check.PowerLoss), 3, (*world).powerLoss},
+	{"blackout", 1, (*world).blackout},
+	{"old_disk", 3, (*world).oldDisk},
+	{"empty_disk", 2, (*world).emptyDisk},
+	{"failed_disk", 1, (*world).failDisk},
+	{"slow_disk", 2, (*world).slowDownDisk},
+	{"lost_node", 1, (*world).loseNode},
+	{plannedRestart, 2, (*world).restartGently},
+	{"paused_node", 3, (*world).pauseNode},
+	{"partition", 4, (*world).partition},
+	{"cut_path", 3, (*world).cutPath},
+	{"lag", 2, (*world).lag},
+	{"clock_step", 3, (*world).stepClock},
+	{"wild_clock", 2, (*world).wildClock},
+	{"paused_client", 2, (*world).pauseClient},
+	{"killed_client", 1, (*world).killClient},
+}
+
+var errDisk = errors.New("injected disk failure")
+
+// storm injects faults, which overlap, until calmAt.
+func (w *world) storm() {
+	var urn []fault
+	for _, f := range faults {
+		if w.allows(f) {
+			urn = append(urn, slices.Repeat([]fault{f}, f.weight)...)
+		}
+	}
+	if w.Lose+w.Repeat+w.Delay+w.Stall > 0 {
+		w.history.Faults = append(w.history.Faults, check.Fault{Kind: "bad_weather", Start: w.time(), End: timeAt(w.calmAt)})
+	}
+	for w.stormy = true; w.now < w.calmAt; w.sleep(w.withinStorm(w.between(0, 2*w.FaultEvery))) {
+		w.anyMachine().keepImage()
+		if len(urn) > 0 {
+			f, victim := pick(w.dice, urn...), w.anyMachine()
+			w.after(nil, 0, func() {
+				w.tracef(victim.name, "FAULT %s", f.name)
+				w.during(f.name, func() bool { return f.run(w, victim) })
+				w.tracef(victim.name, "HEALED %s", f.name)
+			})
+		}
+	}
+	w.stormy = false
+}
+
+// during records a fault for the checker, even if the run ends before it does.
+func (w *world) during(name Case, run func() bool) {
+	start, injected := w.time(), true
+	defer func() {
+		if injected {
+			w.count(name)
+			w.history.Faults = append(w.history.Faults, check.Fault{Kind: check.FaultKind(name), Start: start, End: w.time()})
+		}
+	}()
+	injected = run()
+}
+
+func (w *world) anyMachine() *machine { return pick(w.dice, w.machines...) }
+
+func (m *machine) keepImage() { m.image = m.disk.Copy() }
+
+func (w *world) withinStorm(d time.Duration) time.Duration { return max(min(d, w.calmAt-w.now), 0) }
+
+// spell draws how long a fault lasts: often about as long as an election.
+func (w *world) spell() time.Duration {
+	return w.withinStorm(pick(w.dice, w.anyScale(5*time.Millisecond, 8*time.Second), w.between(500*time.Millisecond, 3*time.Second)))
+}
+
+// keepDown starts a dead node again after a spell, perhaps with another binary.
+func (w *world) keepDown(m *machine) bool {
+	m.held++
+	w.sleep(w.spell())
+	// While the operator upgrades the nodes, they stay upgraded.
+	if m.held--; w.MixedBinaries && w.founded() && m.server == nil && (w.oldestBinary == 1 || w.cases[storeFloorRaised] > 0) {
+		m.binary = pick[memory.Version](w.dice, 1, 2, 2)
+	}
+	w.boot(m)
+	return true
+}
+
+func (w *world) founded() bool { return w.operator.Map().Version > 0 }
+
+func (w *world) crash(m *machine) bool {
+	w.kill(m, true)
+	return w.keepDown(m)
+}
+
+func (w *world) powerLoss(m *machine) bool {
+	w.kill(m, false)
+	w.dropUnsynced(m)
+	m.witness = witness{}
+	return w.keepDown(m)
+}
+
+func (w *world) blackout(*machine) bool {
+	for _, m := range w.machines {
+		w.after(nil, 0, func() { w.during(Case(check.PowerLoss), func() bool { return w.powerLoss(m) }) })
+	}
+	return true
+}
+
+func (w *world) oldDisk(m *machine) bool { return w.swapDisk(m, m.image.Copy()) }
+
+func (w *world) emptyDisk(m *machine) bool { return w.swapDisk(m, memkv.New()) }
+
+// swapDisk makes a node forget. The fault model allows one such node until it
+// has caught up for good, and a lost node never does.
+func (w *world) swapDisk(m *machine, disk *memkv.Store) bool {
+	if w.lost != nil || w.forgetful != nil && w.forgetful != m || !w.founded() {
+		return false
+	}
+	w.kill(m, true)
+	if m.disk = disk; w.oneIn(2) {
+		m.witness = witness{}
+	}
+	if w.forgetful == nil {
+		w.forgetful = m
+		w.after(nil, 0, func() { w.awaitCatchUp(m) })
+	}
+	return w.keepDown(m)
+}
+
+func (w *world) awaitCatchUp(m *machine) {
+	for {
+		server := m.server
+		if w.caughtUp(w.askNode(m, wire.NodeCall{})) && server == m.server && m.disk.Sync() == nil {
+			w.tracef(m.name, "has caught up")
+			w.count(forgetfulCaughtUp)
+			w.forgetful = nil
+			return
+		}
+		w.sleep(w.between(0, pollEvery))
+	}
+}
+
+// caughtUp reports whether a node has all its replicas, and none is rejoining.
+func (w *world) caughtUp(reply *wire.NodeReply) bool {
+	if reply == nil {
+		return false
+	}
+	for _, shard := range w.operator.Map().Shards {
+		if slices.Contains(shard.Replicas, reply.Node) && !slices.ContainsFunc(reply.Groups, func(g wire.GroupState) bool { return g.Group == shard.ID }) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(reply.Groups, func(g wire.GroupState) bool { return g.Rejoining })
+}
+
+func (w *world) failDisk(m *machine) bool {
+	disk := m.disk
+	disk.Fail(pick(w.dice, memkv.Reads, memkv.Commits, memkv.Syncs), errDisk)
+	w.sleep(w.spell())
+	disk.Fail(0, nil)
+	return true
+}
+
+func (w *world) slowDownDisk(m *machine) bool {
+	extra := w.anyScale(20*time.Millisecond, 3*time.Second)
+	m.slowSyncs += extra
+	w.sleep(w.spell())
+	m.slowSyncs -= extra
+	return true
+}
+
+// loseNode has the operator declare a node lost. Sometimes the operator is
+// wrong, and the node still runs or comes back.
+func (w *world) loseNode(lost *machine) bool {
+	if w.lost != nil || w.forgetful != nil || !w.founded() || w.oldestBinary == 2 {
+		return false
+	}
+	w.lost = lost
+	if !w.oneIn(3) {
+		w.kill(lost, false)
+		lost.held++
+	}
+	w.sleep(w.spell())
+	for _, m := range w.machines {
+		w.after(nil, w.spell(), func() {
+			for m != lost && w.askNode(m, wire.NodeCall{DeclareLost: lost.id}) == nil {
+				w.sleep(w.between(0, pollEvery))
+			}
+		})
+	}
+	w.sleep(w.withinStorm(8 * time.Second))
+	return true
+}
+
+func (w *world) restartGently(m *machine) bool {
+	s, handedOver := m.server, false
+	for deadline := w.now + 2*time.Second; s != nil && !s.dead && !handedOver && w.now < deadline; w.sleep(10 * time.Millisecond) {
+		if s.node != nil {
+			s.Post(func() { handedOver = s.node.HandOver() })
+		}
+	}
+	w.kill(m, true)
+	return w.keepDown(m)
+}
+
+func (w *world) pause(p *process) bool {
+	d := w.spell()
+	p.pausedUntil = max(p.pausedUntil, w.now+d)
+	w.sleep(d)
+	return true
+}
+
+func (w *world) pauseNode(m *machine) bool { return m.server != nil && w.pause(&m.server.process) }
+
+func (w *world) pauseClient(*machine) bool {
+	return w.pause(&pick(w.dice, w.fleet.apps[:]...).client.process)
+}
+
+func (w *world) killClient(*machine) bool {
+	victim := pick(w.dice, w.fleet.apps[:]...).client
+	victim.dead = true
+	for i, a := range w.fleet.apps {
+		if a.client == victim {
+			w.replace(i)
+		}
+	}
+	return true
+}
+
+// partition cuts a side off from the rest, in one direction or both. Each
+// client site is on either side or hears both, as a deposed leader's clients may.
+func (w *world) partition(m *machine) bool {
+	const outside, inside, both = 0, 1, 2
+	var sides [maxSites]int
+	sides[m.site], sides[pick(w.dice, m, w.anyMachine()).site] = inside, inside
+	for i := range clientSites {
+		sides[w.Nodes+i] = pick(w.dice, outside, inside, both, both)
+	}
+	mute := pick(w.dice, outside, inside, both, both)
+	return w.impair(path{cuts: 1}, func(from, to site) bool {
+		return sides[from]+sides[to] == outside+inside && (mute == both || sides[from] == mute)
+	})
+}
+
+func (w *world) cutPath(m *machine) bool {
+	other, twoWay := w.anyMachine().site, w.oneIn(2)
+	return other != m.site && w.impair(path{cuts: 1}, func(from, to site) bool {
+		return from == m.site && to == other || twoWay && from == other && to == m.site
+	})
+}
+
+func (w *world) lag(m *machine) bool {
+	inbound := w.oneIn(2)
+	return w.impair(path{lag: w.anyScale(30*time.Millisecond, 4*time.Second)}, func(from, to site) bool {
+		return inbound && to == m.site || !inbound && from == m.site
+	})
+}
+
+func (w *world) impair(by path, affects func(from, to site) bool) bool {
+	add := func(sign int) {
+		for from := range site(maxSites) {
+			for to := range site(maxSites) {
+				if p := &w.paths[from][to]; affects(from, to) {
+					p.cuts, p.lag = p.cuts+sign*by.cuts, p.lag+time.Duration(sign)*by.lag
+				}
+			}
+		}
+	}
+	add(1)
+	w.sleep(w.spell())
+	add(-1)
+	return true
+}

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A fleet is the apps that are meant to run. The last ones share a gateway.
+type fleet struct {
+	version memory.Version
+	apps    [4]*app
+	gateway *client
+}
+
+const firstOnGateway = 2
+
+// replace starts the current release in one of the fleet's places. The app that
+// was there may straggle on for a while.
+func (w *world) replace(i int) {
+	f := &w.fleet
+	if old := f.apps[i]; old != nil {
+		w.after(nil, pick(w.dice, 0, 0, w.between(0, 8*time.Second)), func() { old.retired = true })
+	}
+	if i < firstOnGateway {
+		f.apps[i] = w.startApp(f.version, nil)
+		return
+	}
+	if f.gateway == nil || f.gateway.dead || f.gateway.versions.Store < w.oldestBinary {
+		f.gateway = w.newClient("gateway", 1)
+	}
+	f.apps[i] = w.startApp(f.version, f.gateway)
+}
+
+// roll replaces every app, each in its own time.
+func (w *world) roll(version memory.Version) {
+	w.tracef("fleet", "rolls to version %d", version)
+	w.fleet.version = version
+	for i := range w.fleet.apps {
+		w.after(nil, w.between(0, time.Second), func() { w.replace(i) })
+	}
+}
+
+// clientBinary draws the store version of a new client.
+func (w *world) clientBinary() memory.Version {
+	if w.MixedBinaries {
+		return pick(w.dice, w.oldestBinary, 2)
+	}
+	return 1
+}

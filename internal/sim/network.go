@@ -1,0 +1,93 @@
+package sim
+
+import (
+	"bytes"
+	"errors"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A site is a place on the network: one for each node, then a few for clients.
+type site int
+
+const (
+	clientSites = 3
+	maxSites    = 5 + clientSites
+)
+
+// A path is one direction between two sites. Faults overlap, so both are sums.
+type path struct {
+	cuts int
+	lag  time.Duration
+}
+
+var errReset = errors.New("connection reset")
+
+// travel returns how long a frame takes, and whether it gets there.
+func (w *world) travel(from, to site) (took time.Duration, arrives bool) {
+	path := w.paths[from][to]
+	took = w.between(w.Latency/2, w.Latency) + path.lag
+	if w.stormy && w.oneIn(w.Delay) {
+		took += w.anyScale(time.Millisecond, 5*time.Second)
+	}
+	return took, path.cuts == 0 && (!w.stormy || !w.oneIn(w.Lose))
+}
+
+// sendMail carries a frame between nodes. It goes to whichever incarnation runs
+// when it arrives.
+func (w *world) sendMail(from, to *machine, frame []byte) {
+	w.traceFrame(from.name, to.name, frame)
+	for again := true; again; again = w.stormy && w.oneIn(w.Repeat) {
+		if took, arrives := w.travel(from.site, to.site); arrives {
+			w.after(nil, took, func() {
+				if to.server != nil {
+					to.server.receive(bytes.Clone(frame), nil)
+				}
+			})
+		}
+	}
+}
+
+// sendCall carries a client's frame and the reply to it. As with TCP, neither
+// is ever repeated or reaches another incarnation.
+func (w *world) sendCall(from *client, to *machine, frame []byte, done func([]byte, error)) {
+	w.traceFrame(from.name, to.name, frame)
+	server, ended := to.server, false
+	end := func(after time.Duration, reply []byte, err error) {
+		w.after(&from.process, after, func() {
+			if !ended {
+				ended = true
+				done(reply, err)
+			}
+		})
+	}
+	// What is lost is sent again much later, or the connection breaks, or nothing is heard.
+	stream := func(from, to site, deliver func(after time.Duration)) {
+		switch took, arrives := w.travel(from, to); {
+		case arrives:
+			deliver(took)
+		case w.oneIn(2):
+			deliver(w.anyScale(200*time.Millisecond, 12*time.Second))
+		case !w.oneIn(4):
+			end(w.anyScale(time.Millisecond, 5*time.Second), nil, errReset)
+		}
+	}
+	if server == nil {
+		end(w.anyScale(w.Latency, time.Second), nil, wire.ErrNotSent)
+		return
+	}
+	server.onHangUp = append(server.onHangUp, func() {
+		if !ended {
+			end(w.Latency, nil, errReset)
+		}
+	})
+	stream(from.site, to.site, func(after time.Duration) {
+		w.after(nil, after, func() {
+			server.receive(bytes.Clone(frame), func(reply []byte) {
+				w.traceReply(to.name, from.name, wire.Kind(frame[0]), reply)
+				stream(to.site, from.site, func(after time.Duration) { end(after, reply, nil) })
+			})
+		})
+	})
+}

@@ -1,0 +1,64 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/workload"
+)
+
+// A profile is what sets one seed apart. Each leaves some faults out, so that
+// the others are not drowned and can reach deeper.
+type profile struct {
+	Nodes, Shards int
+	QuorumReads   bool
+	LogEntries    int
+	LeasePeriod   time.Duration
+	MixedBinaries bool // nodes and clients run store versions 1 and 2
+	Workload      workload.Config
+
+	Latency  time.Duration // one way, at most, when nothing is wrong
+	SyncTime time.Duration // likewise
+	Think    time.Duration // the longest rest between a client's bursts of calls
+
+	Faults     []string
+	FaultEvery time.Duration
+	EarlyStorm bool // the faults begin before the cluster is founded
+	// All through the storm, one time in so many, or never:
+	Lose, Repeat, Delay int // for each frame
+	Stall               int // for each step of a read; a node's loop stalls less often
+}
+
+func drawProfile(d dice) profile {
+	sometimes := func(odds ...int) int { return pick(d, 0, pick(d, odds...)) }
+	p := profile{
+		Nodes:         pick(d, 3, 3, 5),
+		Shards:        pick(d, 1, 2, 3, 4),
+		QuorumReads:   d.oneIn(3),
+		LogEntries:    pick(d, 8, 30, 200),
+		LeasePeriod:   pick(d, time.Second, 2*time.Second, 4*time.Second),
+		MixedBinaries: d.oneIn(3),
+		Workload: workload.Config{
+			Seed: d.Uint64(), Owners: pick(d, 2, 4, 6), Keys: pick(d, 8, 12, 24), ValueBytes: pick(d, 8, 8, 8, 3000),
+			Adversarial: 0.9, ShortLife: pick(d, 2*time.Second, 4*time.Second),
+		},
+		Latency:    d.anyScale(200*time.Microsecond, 15*time.Millisecond),
+		SyncTime:   d.anyScale(200*time.Microsecond, 20*time.Millisecond),
+		Think:      d.between(400*time.Millisecond, 1500*time.Millisecond),
+		FaultEvery: d.anyScale(700*time.Millisecond, 6*time.Second),
+		EarlyStorm: d.oneIn(8),
+		Lose:       sometimes(10, 50, 500),
+		Repeat:     sometimes(10, 100),
+		Delay:      sometimes(20, 200),
+		Stall:      sometimes(30, 300),
+	}
+	keep := pick(d, 1, 2, 2, 4)
+	for _, f := range faults {
+		if d.oneIn(keep) {
+			p.Faults = append(p.Faults, string(f.name))
+		}
+	}
+	return p
+}
+
+func (p *profile) allows(f fault) bool { return slices.Contains(p.Faults, string(f.name)) }
