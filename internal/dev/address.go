@@ -15,12 +15,27 @@ import (
 
 const loopback = "127.0.0.1"
 
-// chooseAddresses finds free addresses. Nodes get those of the directory's last
-// run if they can, so that clients which outlived it find them again.
-func chooseAddresses(dir string, cfg Config) (nodes, gateways []string, err error) {
-	var held reservations
-	defer held.release()
+// reservations keep a cluster's ports from other clusters, also while a process
+// is down. Each is a UDP socket on the same port, which leaves TCP to the process.
+type reservations []net.PacketConn
 
+func (r *reservations) take(address string) error {
+	marker, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	probe, err := net.Listen("tcp", address)
+	if err != nil {
+		marker.Close()
+		return err
+	}
+	*r = append(*r, marker)
+	return probe.Close()
+}
+
+// choose finds free addresses. Nodes get those of the directory's last
+// run if they can, so that clients which outlived it find them again.
+func (r *reservations) choose(dir string, cfg Config) (nodes, gateways []string, err error) {
 	path := filepath.Join(dir, "nodes.json")
 	switch data, err := os.ReadFile(path); {
 	case errors.Is(err, fs.ErrNotExist):
@@ -32,28 +47,17 @@ func chooseAddresses(dir string, cfg Config) (nodes, gateways []string, err erro
 	case len(nodes) != cfg.Nodes:
 		return nil, nil, fmt.Errorf("%s holds a cluster of %d nodes, not %d; give --nodes %d, or choose another --dir", dir, len(nodes), cfg.Nodes, len(nodes))
 	}
-	if gateways, err = held.consecutive(cmp.Or(cfg.Listen, loopback+":0"), cfg.Gateways); err != nil {
+	if gateways, err = r.consecutive(cmp.Or(cfg.Listen, loopback+":0"), cfg.Gateways); err != nil {
 		return nil, nil, err
 	}
 	for i, old := range nodes {
-		if old == "" || held.take(old) != nil {
-			if nodes[i], err = held.any(loopback); err != nil {
+		if old == "" || r.take(old) != nil {
+			if nodes[i], err = r.any(loopback); err != nil {
 				return nil, nil, err
 			}
 		}
 	}
 	return nodes, gateways, writeJSON(path, nodes)
-}
-
-// reservations hold addresses until all are chosen, so that none is chosen twice.
-type reservations []net.Listener
-
-func (r *reservations) take(address string) error {
-	listener, err := net.Listen("tcp", address)
-	if err == nil {
-		*r = append(*r, listener)
-	}
-	return err
 }
 
 // any takes a port below those that kernels give to outgoing connections, one of
@@ -84,14 +88,14 @@ func (r *reservations) consecutive(first string, count int) ([]string, error) {
 			err = r.take(addresses[i])
 		}
 		if err != nil {
-			return nil, fmt.Errorf("%w; choose another --listen", err)
+			return nil, fmt.Errorf("no room for a gateway: %w; choose another --listen", err)
 		}
 	}
 	return addresses, nil
 }
 
 func (r *reservations) release() {
-	for _, listener := range *r {
-		listener.Close()
+	for _, marker := range *r {
+		marker.Close()
 	}
 }

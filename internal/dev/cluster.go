@@ -45,6 +45,7 @@ type Cluster struct {
 	Gateways []*Process
 
 	lock   io.Closer
+	ports  reservations
 	onExit func(*Process)
 	mu     sync.Mutex // for the processes' state and the file that lists them
 	closed bool
@@ -82,8 +83,9 @@ func New(cfg Config) (_ *Cluster, err error) {
 	if c.lock, err = dirlock.Take(c.Dir); err != nil {
 		return nil, err
 	}
-	nodes, gateways, err := chooseAddresses(c.Dir, cfg)
+	nodes, gateways, err := c.ports.choose(c.Dir, cfg)
 	if err != nil {
+		c.ports.release()
 		return nil, errors.Join(err, c.lock.Close())
 	}
 	for i, address := range nodes {
@@ -180,6 +182,7 @@ func (c *Cluster) Close() error {
 		p.Kill()
 		err = cmp.Or(err, p.ForgetWitness())
 	}
+	c.ports.release()
 	return errors.Join(err, c.lock.Close())
 }
 

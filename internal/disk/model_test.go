@@ -32,7 +32,7 @@ var (
 		return append([]byte{'k'}, rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 0xff}), 0, 3).Draw(t, "key")...)
 	})
 	spans = rapid.OneOf(rapid.Just(kv.Under([]byte{'k'})), rapid.Map(keys, kv.Under), rapid.Custom(func(t *rapid.T) kv.Span {
-		return kv.Span{keys.Draw(t, "start"), keys.Draw(t, "end")}
+		return kv.Span{Start: keys.Draw(t, "start"), End: keys.Draw(t, "end")}
 	}))
 )
 

@@ -106,8 +106,19 @@ func TestCatchUpBySnapshot(t *testing.T) {
 		r.progress()
 	}
 	r.await(r.Nodes[0], "keeping its logs short", func(g wire.GroupState) bool { return g.LogLength <= 4*kept })
+	state, err := r.Nodes[0].State(t.Context())
+	r.must(err)
+	busy := map[wire.GroupID]bool{} // by chance, a shard may have no owner
+	for _, g := range state.Groups {
+		if g.Group != wire.ControlGroup && g.Applied > 4*kept {
+			busy[g.Group] = true
+		}
+	}
+	if len(busy) == 0 {
+		t.Fatalf("no shard has outgrown its log: %+v", state.Groups)
+	}
 	r.restart()
-	r.await(absent, "restored from snapshots", func(g wire.GroupState) bool { return g.Snapshots > 0 || g.Group == wire.ControlGroup })
+	r.await(absent, "restored from snapshots", func(g wire.GroupState) bool { return g.Snapshots > 0 || !busy[g.Group] })
 	r.proveWhole(absent)
 }
 

@@ -25,7 +25,7 @@ type rig struct {
 	*dev.Cluster
 	t       *testing.T
 	client  *client.Client
-	writers [16]writer // enough to meet every shard
+	writers [16]writer // several for each shard, as a rule
 	refused atomic.Pointer[error]
 	stop    func()
 }

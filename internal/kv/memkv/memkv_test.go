@@ -11,7 +11,7 @@ import (
 // Package disk holds both stores to one model. These tests cover what only
 // this one can do.
 
-var everything = kv.Span{[]byte("a"), []byte("z")}
+var everything = kv.Span{Start: []byte("a"), End: []byte("z")}
 
 func set(s *memkv.Store, key string) error {
 	b := s.Batch()
