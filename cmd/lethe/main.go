@@ -33,6 +33,7 @@ type CLI struct {
 	Policy  PolicyCmd  `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
 
 	Drill   DrillCmd   `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
+	Bench   BenchCmd   `cmd:"" help:"Measure a running cluster, and check every answer."`
 	Dev     DevCmd     `cmd:"" help:"Run a whole cluster on this machine."`
 	Node    NodeCmd    `cmd:"" help:"Run or repair one storage node."`
 	Gateway GatewayCmd `cmd:"" help:"Run one HTTP gateway."`

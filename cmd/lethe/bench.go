@@ -1,0 +1,109 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// BenchCmd is `lethe bench`.
+type BenchCmd struct {
+	RemoteFlags
+	HTTP         bool     `group:"Connection" help:"Make the calls through the gateway, not the Go client."`
+	MoreGateways []string `group:"Connection" placeholder:"URL" help:"With --http, spread the calls over these too."`
+
+	Owners     int        `group:"Data" default:"1000" help:"Owners; each run makes new ones."`
+	Records    int        `group:"Data" default:"100" help:"Records loaded for each owner."`
+	ValueBytes int        `group:"Data" default:"400" help:"The size of each value."`
+	Namespace  labelsFlag `group:"Data" default:"bench" placeholder:"A/B" help:"Where the records go (default: ${default})."`
+	Skew       float64    `group:"Data" default:"0.99" help:"Zipf's exponent for drawing owners; 0 is uniform."`
+
+	Lists     int `group:"A turn" default:"6" help:"Lists of the newest records."`
+	Gets      int `group:"A turn" default:"3" help:"Gets by key."`
+	Puts      int `group:"A turn" default:"1" help:"Puts of new records, which live for 24 hours."`
+	ListLimit int `group:"A turn" default:"20" help:"Records in each list."`
+
+	Rate        float64       `group:"Load" placeholder:"N" help:"Turns a second, in an open loop (default: a closed loop)."`
+	Concurrency int           `group:"Load" placeholder:"N" help:"Calls under way at most (default: 64, or 1024 with --rate)."`
+	Warmup      time.Duration `group:"Load" default:"2s" help:"How long to run before measuring."`
+	Duration    time.Duration `group:"Load" default:"10s" help:"How long to measure."`
+}
+
+// Run measures, prints the report, and fails if any answer was wrong.
+func (b *BenchCmd) Run(ctx context.Context) error {
+	cfg, err := b.config()
+	if err != nil {
+		return err
+	}
+	return b.with(func(c console) error {
+		store, closeStore, err := b.connect(ctx, c.Gateway)
+		if err != nil {
+			return err
+		}
+		defer closeStore()
+		report, err := bench.Run(ctx, store, cfg, os.Stderr)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(c.print(report, report.Print), report.Err())
+	})
+}
+
+func (b *BenchCmd) config() (bench.Config, error) {
+	cfg := bench.Config{
+		Owners: b.Owners, Records: b.Records, ValueBytes: b.ValueBytes, Namespace: b.Namespace.labels, Skew: b.Skew, Seed: rand.Uint64N(1 << 48),
+		Lists: b.Lists, Gets: b.Gets, Puts: b.Puts, ListLimit: b.ListLimit,
+		Rate: b.Rate, Concurrency: cmp.Or(b.Concurrency, 64), Warmup: b.Warmup, Duration: b.Duration,
+	}
+	if b.Rate > 0 {
+		cfg.Concurrency = cmp.Or(b.Concurrency, 1024)
+	}
+	switch {
+	case len(b.MoreGateways) > 0 && !b.HTTP:
+		return cfg, errors.New("--more-gateways needs --http")
+	case b.ListLimit > client.MaxLimit:
+		return cfg, fmt.Errorf("--list-limit must be at most %d", client.MaxLimit)
+	}
+	return cfg, cfg.Check()
+}
+
+// connect settles on one app version, as a release would keep to.
+func (b *BenchCmd) connect(ctx context.Context, first *remote.Gateway) (store bench.Store, closeStore func(), err error) {
+	version := b.ProtocolVersion
+	if version == 0 {
+		floor, err := remote.Call[wire.FloorStatus](ctx, first, api.PathFloorGet, &api.Fleet{Fleet: memory.AppFleet})
+		if err != nil {
+			return nil, nil, err
+		}
+		version = floor.Target
+	}
+	const process = "lethe-bench"
+	var gateways []*remote.Gateway
+	for _, endpoint := range append([]string{first.Endpoint}, b.MoreGateways...) {
+		gateway, err := remote.New(remote.Options{Endpoint: endpoint, Version: version, Process: process})
+		if err != nil {
+			return nil, nil, err
+		}
+		gateways = append(gateways, gateway)
+	}
+	c, err := client.Dial(ctx, client.Options{Endpoint: first.Endpoint, Version: version, Process: process})
+	if err != nil {
+		return nil, nil, err
+	}
+	native := &bench.Native{Client: c, Version: version}
+	if store = native; b.HTTP {
+		store = bench.HTTP{Native: native, Gateways: gateways}
+	}
+	return store, func() { c.Close() }, nil
+}

@@ -1,0 +1,160 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// lateLimit is how long after its end an open loop still sends overdue calls.
+// The rest count as unanswered.
+const lateLimit = 5 * time.Second
+
+// A phase is one stretch of turns. Its calls are numbered from 0, turn after turn.
+type phase struct {
+	*run
+	began  time.Time
+	length time.Duration
+	offset int // keeps its draws apart from another phase's
+	next   atomic.Int64
+}
+
+// drive runs turns for a time, and returns once none is under way.
+func (r *run) drive(ctx context.Context, title string, length time.Duration) *tally {
+	tallies := newTallies(r.Concurrency)
+	r.phases++
+	p := &phase{run: r, began: time.Now(), length: length, offset: r.phases << 40}
+	defer r.showProgress(func() string {
+		return fmt.Sprintf("%s: %v of %v, %s", title, time.Since(p.began).Round(time.Second), length, &r.faults)
+	})()
+	var workers sync.WaitGroup
+	for i := range r.Concurrency {
+		w := &worker{phase: p, tally: tallies[i%len(tallies)]}
+		if r.Rate > 0 {
+			workers.Go(func() { w.openLoop(ctx) })
+		} else {
+			workers.Go(func() { w.closedLoop(ctx) })
+		}
+	}
+	workers.Wait()
+	total := sum(tallies)
+	sent, perTurn := int(p.next.Load()), r.callsPerTurn()
+	for call := sent; call < min(p.scheduled(), sent+perTurn); call++ {
+		// This call was never sent, nor its like in any later turn.
+		total.calls[r.operationOf(call)] += int64((p.scheduled() - call + perTurn - 1) / perTurn)
+	}
+	return total
+}
+
+// scheduled returns the number of calls that an open loop is to make.
+func (p *phase) scheduled() int { return int(math.Ceil(p.Rate*p.length.Seconds())) * p.callsPerTurn() }
+
+func (c *Config) operationOf(call int) operation {
+	switch call %= c.callsPerTurn(); {
+	case call < c.Lists:
+		return list
+	case call < c.Lists+c.Gets:
+		return get
+	}
+	return put
+}
+
+// A worker makes one call at a time.
+type worker struct {
+	*phase
+	tally *tally
+	page  []Record
+}
+
+// closedLoop makes whole turns, each call as soon as the last has returned.
+func (w *worker) closedLoop(ctx context.Context) {
+	for ctx.Err() == nil && time.Since(w.began) < w.length {
+		end := int(w.next.Add(int64(w.callsPerTurn())))
+		for call := end - w.callsPerTurn(); call < end; call++ {
+			w.call(ctx, call, time.Now())
+		}
+	}
+}
+
+// openLoop takes calls from an even schedule that waits for no answer. If every
+// worker is busy a call goes out late, and its latency includes the wait.
+func (w *worker) openLoop(ctx context.Context) {
+	interval := float64(time.Second) / (w.Rate * float64(w.callsPerTurn()))
+	for ctx.Err() == nil && time.Since(w.began) < w.length+lateLimit {
+		call := int(w.next.Add(1)) - 1
+		if call >= w.scheduled() {
+			return
+		}
+		intended := w.began.Add(time.Duration(float64(call) * interval))
+		sleepUntil(ctx, intended)
+		w.call(ctx, call, intended)
+	}
+}
+
+// sleepUntil takes naps, since a select on ctx would have every worker contend
+// for one channel.
+func sleepUntil(ctx context.Context, t time.Time) {
+	for wait := time.Until(t); wait > 0 && ctx.Err() == nil; wait = time.Until(t) {
+		time.Sleep(min(wait, 250*time.Millisecond))
+	}
+}
+
+func (w *worker) call(ctx context.Context, call int, intended time.Time) {
+	owner := w.owners[w.data.ownerOf(w.offset+call/w.callsPerTurn())]
+	var failed, wrong error
+	op := w.operationOf(call)
+	switch op {
+	case list:
+		failed, wrong = w.list(ctx, owner)
+	case get:
+		failed, wrong = w.get(ctx, owner, w.data.draw(getStream, w.offset+call))
+	case put:
+		failed, wrong = w.put(ctx, owner)
+	}
+	w.tally.add(op, time.Since(intended), failed == nil, wrong == nil)
+	w.faults.noteFailed(failed)
+	w.faults.noteWrong(wrong)
+}
+
+func (w *worker) list(ctx context.Context, owner *ledger) (failed, wrong error) {
+	due := owner.beginList()
+	if w.page, failed = w.store.List(ctx, owner.owner, w.Namespace, w.ListLimit, w.page[:0]); failed != nil {
+		return failed, nil
+	}
+	defer clear(w.page) // lets go of the reply
+	wrong = owner.checkList(due, w.page)
+	if store, ok := w.store.(Rekeyed); ok && errors.Is(wrong, errForeign) {
+		if failed = store.MapBack(ctx, w.page); failed != nil {
+			return failed, nil
+		}
+		wrong = owner.checkList(due, w.page)
+	}
+	return nil, wrong
+}
+
+func (w *worker) get(ctx context.Context, owner *ledger, random uint64) (failed, wrong error) {
+	seq, due := owner.beginGet(random)
+	got, found, failed := w.store.Get(ctx, owner.name(seq))
+	if failed != nil {
+		return failed, nil
+	}
+	return nil, owner.checkGet(seq, due, &got, found)
+}
+
+func (w *worker) put(ctx context.Context, owner *ledger) (failed, wrong error) {
+	write := owner.beginWrite()
+	revision, failed := w.store.Put(ctx, owner.record(write.seq))
+	if failed == nil {
+		return nil, owner.checkWrite(write, revision)
+	}
+	if code := memory.CodeOf(failed); code == "" || code == memory.OutcomeUnknown {
+		return failed, nil
+	}
+	return failed, owner.checkRefusal(write)
+}

@@ -1,0 +1,85 @@
+package bench
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/remote"
+)
+
+// HTTP is Lethe through its gateways, each call through any one of them. What is
+// not measured still goes through the Go client.
+type HTTP struct {
+	*Native
+	Gateways []*remote.Gateway
+}
+
+func (s HTTP) gateway() *remote.Gateway { return s.Gateways[rand.IntN(len(s.Gateways))] }
+
+func httpRecord(m *api.Memory) Record { return Record{Name(m.Name), m.Value, m.Revision} }
+
+// Put implements Store.
+func (s HTTP) Put(ctx context.Context, r Record) (uint64, error) {
+	body := &api.Put{Name: api.Name(r.Name), Value: r.Value, Lifetime: api.Lifetime{TTLSeconds: new(Lifetime.Seconds())}}
+	written, err := remote.Call[api.Written](ctx, s.gateway(), api.PathPut, body)
+	if err != nil {
+		return 0, err
+	}
+	return written.Revision, nil
+}
+
+// Get implements Store.
+func (s HTTP) Get(ctx context.Context, n Name) (Record, bool, error) {
+	got, err := remote.Call[api.Found](ctx, s.gateway(), api.PathGet, &api.Get{Name: api.Name(n)})
+	if err != nil || got.Memory == nil {
+		return Record{}, false, err
+	}
+	return httpRecord(got.Memory), true, nil
+}
+
+// List implements Store.
+func (s HTTP) List(ctx context.Context, owner string, namespace []string, limit int, page []Record) ([]Record, error) {
+	body := &api.List{Selection: api.Selection{Owner: owner, Namespace: namespace, Limit: &limit}}
+	got, err := remote.Call[api.Page](ctx, s.gateway(), api.PathList, body)
+	if err != nil {
+		return page, err
+	}
+	for i := range got.Memories {
+		page = append(page, httpRecord(&got.Memories[i]))
+	}
+	return page, nil
+}
+
+// CPUSeconds implements Store. It counts the gateways as well as the nodes.
+func (s HTTP) CPUSeconds(ctx context.Context) map[string]float64 {
+	meters := s.meters()
+	for i, g := range s.Gateways {
+		meters[fmt.Sprintf("gateway-%d", i+1)] = func(ctx context.Context) (float64, error) { return scrapeCPU(ctx, g.Endpoint) }
+	}
+	return readAll(ctx, meters)
+}
+
+func scrapeCPU(ctx context.Context, endpoint string) (float64, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, endpoint+"/metrics", nil)
+	if err != nil {
+		return 0, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	for lines := bufio.NewScanner(response.Body); lines.Scan(); {
+		if seconds, ok := strings.CutPrefix(lines.Text(), "process_cpu_seconds_total "); ok {
+			return strconv.ParseFloat(seconds, 64)
+		}
+	}
+	return 0, errors.New("its metrics have no CPU time")
+}

@@ -1,0 +1,53 @@
+package bench
+
+import (
+	"context"
+	"time"
+)
+
+// Lifetime is how long every record is saved for.
+const Lifetime = 24 * time.Hour
+
+// A Name identifies a record.
+type Name struct {
+	Owner     string
+	Namespace []string
+	Key       string
+}
+
+// A Record is what a store keeps. The bench never writes a name twice.
+type Record struct {
+	Name
+	Value []byte
+	// Revision is the record's rank in its owner's order: positive, never shared,
+	// and higher than that of any put acknowledged before its own began.
+	Revision uint64
+}
+
+// A Store is a system under test, behind its own client. It is called from many
+// goroutines. A write's error promises that nothing was written only if it has a
+// memory.Code other than OutcomeUnknown.
+type Store interface {
+	// Put saves a record, and returns its revision.
+	Put(ctx context.Context, r Record) (revision uint64, err error)
+	// Get returns a record, if there is one.
+	Get(ctx context.Context, n Name) (r Record, found bool, err error)
+	// List appends an owner's newest records to page, newest first.
+	List(ctx context.Context, owner string, namespace []string, limit int, page []Record) ([]Record, error)
+
+	// Load puts records of one owner, in order. Neither it nor Erase is measured.
+	Load(ctx context.Context, records []Record) (revisions []uint64, err error)
+	// Erase removes a record.
+	Erase(ctx context.Context, n Name) error
+
+	// CPUSeconds returns the time that each server process has used so far, by a
+	// name for that process. It is NaN for one that did not answer.
+	CPUSeconds(ctx context.Context) map[string]float64
+}
+
+// Rekeyed is a Store whose lists may rightly show records in another layout than
+// they were written in.
+type Rekeyed interface {
+	// MapBack puts such records back into the old layout.
+	MapBack(ctx context.Context, page []Record) error
+}
