@@ -3,6 +3,7 @@ package barrier
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
@@ -51,7 +52,7 @@ func placeAt(rest []byte) (place memory.Hash) {
 
 // Places returns the keys that are the prefix followed by a place in the range.
 func Places(prefix kv.Key, r wire.Range) kv.Span {
-	prefix = prefix[:len(prefix):len(prefix)]
+	prefix = slices.Clip(prefix)
 	return kv.Span{Start: prefix.Uint32(r.First), End: kv.Under(prefix.Uint32(r.Last)).End}
 }
 

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -36,7 +37,7 @@ func pickTwo[T any](d dice, from []T) (*T, *T) {
 func (d dice) name() memory.Name {
 	labels := pick(d, places)
 	if d.oneIn(4) {
-		labels = append(labels[:len(labels):len(labels)], marker+"below")
+		labels = append(slices.Clip(labels), marker+"below")
 	}
 	return memory.Name{
 		Owner:     strings.Replace(pick(d, ownerForms), "{n}", fmt.Sprint(d.IntN(2)), 1),

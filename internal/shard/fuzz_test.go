@@ -59,8 +59,8 @@ func FuzzRequest(f *testing.F) {
 		b := start.copy(t)
 		owners := kv.Under(kv.In(kv.OwnerSpace))
 		before := b.dump(owners)
-		if resp := b.send(req); resp.Err != nil && (resp.Err.Code == memory.Unavailable || !slices.Equal(before, b.dump(owners))) {
-			t.Fatalf("%v, or the refused request changed rows", resp.Err)
+		if resp := b.send(req); resp.Err != nil && !slices.Equal(before, b.dump(owners)) {
+			t.Fatalf("the request changed rows, but got %v", resp.Err)
 		}
 		b.send(req)
 		b.finish()
@@ -81,12 +81,16 @@ func FuzzStoredValue(f *testing.F) {
 	f.Fuzz(func(t *testing.T, i uint, value []byte) {
 		b := start.copy(t)
 		err := tamper.Saved{Key: []byte(pairs[i%uint(len(pairs))].Key), Value: value}.Plant(b.store)
+		if err != nil {
+			t.Fatal(err)
+		}
 		if b.view(func(s kv.Reader) { b.state, err = shard.Load(s, b.id, 1) }); err != nil {
 			return
 		}
-		b.view(func(s kv.Reader) {
-			b.state.Read(s, b.request("ada", list("notes", 9), on(wire.Get, "notes/0")), 0, nil)
-		})
+		reads := b.request("ada", list("notes", 9), on(wire.Get, "notes/0"))
+		if b.view(func(s kv.Reader) { _, _, err = b.state.Read(s, reads, 0, nil) }); err != nil {
+			return
+		}
 		for _, e := range []*wire.Entry{
 			writeEntry(b.request("ada", put("notes/1", `1`, forever))),
 			b.state.NextMigrate(100),

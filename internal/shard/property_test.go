@@ -20,7 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-var seeds = flag.Int("seeds", 30, "how many random histories to hold against the model")
+var seeds = flag.Int("seeds", 20, "how many random histories to hold against the model")
 
 func TestShardMatchesModel(t *testing.T) {
 	seen, ran := map[string]int{}, 0

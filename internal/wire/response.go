@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/codec"
@@ -89,6 +90,9 @@ func (rs *Records) Add(record *memory.Record) {
 	record.Code(&c)
 	rs.count, rs.packed = rs.count+1, c.Buffer()
 }
+
+// Grow makes room for this many more bytes.
+func (rs *Records) Grow(bytes int) { rs.packed = slices.Grow(rs.packed, bytes) }
 
 // Len returns the number of records.
 func (rs *Records) Len() int { return rs.count }
