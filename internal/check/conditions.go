@@ -87,11 +87,15 @@ func (o *owner) checkRefusals(calls []*Call) {
 		}
 	}
 	for _, call := range calls {
-		if call.Err != memory.NameRetired {
-			continue
-		}
-		o.count(RetiredRefused)
-		if !slices.ContainsFunc(call.Ops, func(op Op) bool { return o.mayBeRetired(call, &op) }) {
+		isRetired := func(op Op) bool { return o.mayBeRetired(call, &op) }
+		switch {
+		case call.Err == memory.OutcomeUnknown && call.ID != "" && call.reads():
+			// A repeat whose reads are refused must not say that its writes never applied.
+			o.excused[call] = slices.ContainsFunc(call.Ops, isRetired)
+		case call.Err != memory.NameRetired:
+		case slices.ContainsFunc(call.Ops, isRetired):
+			o.count(RetiredRefused)
+		default:
 			o.violate(call.End, []Promise{Linearizable}, "a call got name_retired, but it is an erase or its names are live").cite(call)
 		}
 	}

@@ -147,12 +147,14 @@ func (o *owner) putOf(s *sighting) (placement, bool) {
 	if !ok || len(found.put.targets) == 1 {
 		return found, ok
 	}
-	during := o.erasOf(s.first.Start, s.first.End)
+	// Of two records that fit, the later is taken: a put to a new name before its
+	// migration was active would, as a rule, have made that migration collide.
+	during, fitting := o.erasOf(s.first.Start, s.first.End), target{}
 	for _, t := range found.put.targets {
 		for e := max(during.first, t.since); e <= during.last; e++ {
 			for _, f := range o.namesOf(t.record, e).live {
-				if f.hash == s.row.Name && found.put.render(t.layout, f.layout).hash == s.row.Value {
-					return placement{found.put, t}, true
+				if t.record != fitting.record && f.hash == s.row.Name && found.put.render(t.layout, f.layout).hash == s.row.Value {
+					fitting, found.target = t, t
 				}
 			}
 		}

@@ -23,7 +23,7 @@ type judge struct {
 	*History
 	Options
 	report Report
-	finish Time // when the last answered call ended
+	finish Time    // when the last answered call ended
 	origin Time    // of the times in explanations
 	steps  []*Step // by end
 
@@ -35,12 +35,13 @@ type judge struct {
 	policies            []*policy
 
 	crashes, powerLosses []Time
+	excused              map[*Call]bool // failures that only their owner's names explain
 }
 
 // Judge returns the verdict on a history, which it does not change.
 func Judge(h *History, opts Options) *Report {
 	opts.MinServed, opts.Recovery = cmp.Or(opts.MinServed, 0.99), cmp.Or(opts.Recovery, 5*time.Second)
-	j := &judge{History: h, Options: opts, origin: Never, layouts: map[layout]*layout{}}
+	j := &judge{History: h, Options: opts, origin: Never, layouts: map[layout]*layout{}, excused: map[*Call]bool{}}
 	j.report.Add(&Report{Calls: len(h.Calls)})
 	for i := range h.Calls {
 		call := &h.Calls[i]

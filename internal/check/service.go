@@ -73,7 +73,8 @@ func lacksExpiry(op Op) bool {
 
 // isExpected reports whether a failure is the right answer, or is judged elsewhere.
 func (j *judge) isExpected(call *Call) bool {
-	if call.isSettled() && call.writes() || call.Err == memory.NameRetired || j.overtaken(call, (*floors).asked) <= call.End {
+	if call.isSettled() && call.writes() || call.Err == memory.NameRetired || j.excused[call] ||
+		j.overtaken(call, (*floors).asked) <= call.End {
 		return true
 	}
 	for _, m := range j.migrations {

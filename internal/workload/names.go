@@ -45,8 +45,8 @@ func (r *Releases) aliases(original memory.Name, version memory.Version) aliases
 		k := &r.Rekeys[i]
 		renamed, ok := k.apply(all.usual)
 		switch {
-		case !ok || k.State == "" || k.State == wire.Refused:
-		case k.State == wire.Preparing:
+		case !ok || k.State == "" || k.State == wire.Refused || k.State == wire.RolledBack && !k.Active:
+		case !k.Active:
 			all.pending = append(all.pending, renamed)
 		case k.State == wire.Committed || k.State != wire.RolledBack && version >= k.Version:
 			all.usual, all.others = renamed, append(all.others, all.usual)

@@ -22,9 +22,12 @@ type Rekey struct {
 	Name    string              `json:"name"`
 	Version memory.Version      `json:"version"`
 	State   wire.MigrationState `json:"state"` // empty until it has been started
-	Shelf   int                 `json:"shelf"` // the one that it moves, or -1 for whole owners
-	From    Layout              `json:"from"`
-	To      Layout              `json:"to"`
+	// Active is set once every shard is known to have had both names. A commit
+	// or rollback can be asked for before that.
+	Active bool   `json:"active"`
+	Shelf  int    `json:"shelf"` // the one that it moves, or -1 for whole owners
+	From   Layout `json:"from"`
+	To     Layout `json:"to"`
 }
 
 // A Layout is how the names on a shelf begin, and how its values' fields end.
@@ -98,8 +101,9 @@ func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, a
 // Observe notes the state that an admin reply gave.
 func (r *Releases) Observe(status *wire.MigrationStatus) {
 	for i := range r.Rekeys {
-		if status != nil && !status.DryRun && r.Rekeys[i].Name == status.Name {
-			r.Rekeys[i].State = status.State
+		if k := &r.Rekeys[i]; status != nil && !status.DryRun && k.Name == status.Name {
+			k.State = status.State
+			k.Active = k.Active || k.State == wire.Moving || k.State == wire.Moved || k.State == wire.Committed || status.Report != nil
 		}
 	}
 }
@@ -147,7 +151,7 @@ func (w *World) vacant(r *Releases) (retired []Layout) {
 	}
 	for _, k := range r.Rekeys {
 		switch {
-		case k.Shelf < 0:
+		case k.Shelf < 0 || !k.Active:
 		case k.State == wire.RolledBack:
 			retired = append(retired, k.To)
 		case k.State == wire.Committed && k.From.Owner != "":
