@@ -34,7 +34,7 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 			},
 			Progress: func(counts transfer.Imported) {
 				if ticker.Due() {
-					fmt.Fprintf(os.Stderr, "%s so far\n", show.Count(counts.Imported, "memory", "memories"))
+					fmt.Fprintf(os.Stderr, "%s so far\n", show.Count(counts.Lines(), "line", "lines"))
 				}
 			},
 		}

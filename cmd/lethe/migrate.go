@@ -105,7 +105,7 @@ func (f *MigrationFlags) drive(ctx context.Context, path string, body any, pendi
 			return err
 		}
 		if m.State == wire.Refused {
-			err = errors.New("the migration was refused and nothing has moved. Erase or rewrite the rows that collide, or change the patterns, and start it again")
+			err = errors.New("the migration was refused, and nothing has moved")
 		}
 		return errors.Join(err, printMigration(ctx, out, m, func(w io.Writer) { show.Migration(w, m, &meter) }))
 	})

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/memory"
@@ -20,14 +21,16 @@ type PolicyCmd struct {
 	Delete PolicyDeleteCmd `cmd:"" help:"Remove a cap. What it has hidden stays hidden."`
 }
 
+// policies is the part of the cluster's status that is about them.
+type policies struct {
+	Policies []wire.PolicyStatus `json:"policies"`
+}
+
 // PolicyListCmd is `lethe policy list`.
 type PolicyListCmd struct{ RemoteFlags }
 
 // Run lists the policies.
 func (c *PolicyListCmd) Run(ctx context.Context) error {
-	type policies struct {
-		Policies []wire.PolicyStatus `json:"policies"`
-	}
 	return askOnce(ctx, &c.RemoteFlags, api.PathStatus, struct{}{}, func(w io.Writer, all *policies) { show.Policies(w, all.Policies) })
 }
 
@@ -42,14 +45,36 @@ func (f *PolicyFlags) change(ctx context.Context, path string, body any) error {
 	return f.with(func(out console) error {
 		policy, err := remote.Call[wire.PolicyStatus](ctx, out.Gateway, path, body)
 		if err == nil && f.Wait {
-			done := func(p *wire.PolicyStatus) bool { return p.State != wire.PolicyWaiting }
-			policy, err = follow(ctx, out, policy, path, body, done, show.Policy)
+			policy, err = awaitPolicy(ctx, out, policy, path, body)
 		}
 		if err != nil {
 			return err
 		}
 		return out.print(policy, func(w io.Writer) { show.Policy(w, policy) })
 	})
+}
+
+// awaitPolicy watches the status while the wait may be long. Repeating a set
+// for hours would bring back a policy that another operator has deleted.
+func awaitPolicy(ctx context.Context, out console, policy *wire.PolicyStatus, path string, body any) (*wire.PolicyStatus, error) {
+	if path == api.PathPolicyDelete {
+		return follow(ctx, out, policy, path, body, func(p *wire.PolicyStatus) bool { return p.State != wire.PolicyWaiting }, show.Policy)
+	}
+	settled := func(all *policies) bool {
+		i := slices.IndexFunc(all.Policies, func(p wire.PolicyStatus) bool { return p.Policy == policy.Policy })
+		if i >= 0 {
+			policy = &all.Policies[i]
+		}
+		return i < 0 || policy.State != wire.PolicyWaiting
+	}
+	progress := func(w io.Writer, _ *policies) { show.Policy(w, policy) }
+	if _, err := follow(ctx, out, &policies{[]wire.PolicyStatus{*policy}}, api.PathStatus, struct{}{}, settled, progress); err != nil {
+		return nil, err
+	}
+	if policy.State == wire.PolicyWaiting {
+		return nil, memory.Errorf(memory.Conflict, "the policy was changed or deleted meanwhile; see `lethe policy list`")
+	}
+	return policy, nil
 }
 
 // PolicySetCmd is `lethe policy set`.

@@ -111,14 +111,16 @@ func askOnce[Reply any](ctx context.Context, f *RemoteFlags, path string, body a
 func follow[Reply any](ctx context.Context, c console, reply *Reply, path string, body any,
 	done func(*Reply) bool, progress func(io.Writer, *Reply),
 ) (*Reply, error) {
-	const pollEvery, patience = 200 * time.Millisecond, time.Minute
+	const patience = time.Minute
+	pause := 50 * time.Millisecond
 	var ticker show.Ticker
 	for answered := time.Now(); !done(reply); {
 		if ticker.Due() {
 			progress(os.Stderr, reply)
 		}
 		select {
-		case <-time.After(pollEvery):
+		case <-time.After(pause):
+			pause = min(pause+pause/4, 500*time.Millisecond)
 		case <-ctx.Done():
 			fmt.Fprintln(os.Stderr, "The cluster carries on without this command.")
 			return nil, ctx.Err()

@@ -85,7 +85,8 @@ func decode(in gjson.Result, out reflect.Value) *fault {
 		*target = json.RawMessage(in.Raw)
 		return nil
 	case *time.Time:
-		if target.UnmarshalText([]byte(strings.ToUpper(in.Str))) != nil {
+		// RFC 3339 allows lower case, and a space for the T. Go does not.
+		if target.UnmarshalText([]byte(strings.Replace(strings.ToUpper(in.Str), " ", "T", 1))) != nil {
 			return mismatch(`an RFC 3339 time with a zone, such as "2030-01-31T09:00:00Z"`, in)
 		}
 		return nil

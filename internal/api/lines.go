@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"errors"
 	"io"
 	"iter"
@@ -25,31 +26,49 @@ type Line struct {
 // UTF-8 is passed on unmended, for Decode to refuse.
 func UTF8(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOverride(transform.Nop)) }
 
+// ErrArray means that a file is one JSON array. Some of its lines might pass for
+// put bodies, so none is read.
+var ErrArray = errors.New("the file is a JSON array, not JSON Lines; convert it with `jq -c '.[]'`")
+
 // ReadLines streams JSON Lines of put bodies, and skips blank lines. A bad line
-// is yielded with its Err, and reading goes on; an error from r is yielded last.
+// is yielded with its Err, and reading goes on; any other error is yielded last.
 func ReadLines(r io.Reader) iter.Seq2[*Line, error] {
 	return func(yield func(*Line, error) bool) {
 		text := bufio.NewReaderSize(UTF8(r), MaxBodyBytes)
-		for number := 1; ; number++ {
+		for number, first, ended := 1, true, false; !ended; number++ {
 			data, err := text.ReadSlice('\n')
 			line := &Line{Number: number, Size: len(data)}
 			for errors.Is(err, bufio.ErrBufferFull) {
 				line.Err = memory.Errorf(memory.TooLarge, "the line is longer than %d bytes; put each record on a line of its own", MaxBodyBytes)
 				_, err = text.ReadSlice('\n')
 			}
-			if err != nil && !errors.Is(err, io.EOF) {
+			ended = errors.Is(err, io.EOF)
+			switch trimmed := bytes.TrimSpace(data); {
+			case err != nil && !ended:
 				yield(nil, err)
 				return
+			case line.Err != nil:
+			case len(trimmed) == 0:
+				continue
+			case first && trimmed[0] == '[':
+				yield(nil, ErrArray)
+				return
+			default:
+				line.Err = decodeLine(data, &line.Put)
 			}
-			blank := line.Err == nil && len(bytes.TrimSpace(data)) == 0
-			if !blank && line.Err == nil {
-				line.Err = DecodeAs("the line", data, &line.Put)
-			}
-			if !blank && !yield(line, nil) || err != nil {
+			if first = false; !yield(line, nil) {
 				return
 			}
 		}
 	}
+}
+
+func decodeLine(data []byte, put *Put) *memory.Error {
+	err := DecodeAs("the line", data, put)
+	if err != nil && !json.Valid(data) {
+		err.Message += "; each line must be one whole JSON object, and end in LF or CRLF"
+	}
+	return err
 }
 
 // AppendLine appends a put body as one line. Line breaks in its value become

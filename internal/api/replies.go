@@ -58,6 +58,7 @@ type Results[T any] struct {
 // Namespaces answers ListNamespaces.
 type Namespaces struct {
 	Namespaces [][]string `json:"namespaces"`
+	Epoch      uint64     `json:"epoch"`
 }
 
 // Owners answers ListOwners. A page may be short, or empty, before the end.

@@ -43,7 +43,7 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (any, e
 		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Offset: body.Offset,
 	}, c.options()...)
 	c.validity = &result.Validity
-	return api.Namespaces{Namespaces: result.Namespaces}, err
+	return api.Namespaces{Namespaces: result.Namespaces, Epoch: result.Epoch}, err
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {

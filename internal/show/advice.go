@@ -11,8 +11,6 @@ func Advice(code memory.Code) string {
 		return "Raise or drop --protocol-version. If you gave none, this gateway's own is too low: use a newer gateway."
 	case memory.RevisionMismatch, memory.StaleEpoch:
 		return "`lethe get --json` shows the current revision and epoch."
-	case memory.RollbackRefused:
-		return "`lethe migrate` shows where the migration stands. A re-key can also be undone by a new one with --from and --to swapped."
 	case memory.OutcomeUnknown:
 		return "It may have been applied. Read to find out, or run the command again."
 	default:

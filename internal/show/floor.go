@@ -21,29 +21,32 @@ func Floor(w io.Writer, f *wire.FloorStatus) {
 		waitingFor(w, f.WaitingFor)
 		return
 	}
-	for _, h := range f.Holdouts[:min(len(f.Holdouts), mostListed)] {
+	for _, h := range f.Holdouts[:min(len(f.Holdouts), mostHoldouts)] {
 		line(w, "  held up by %s at version %d: %s", holder(h), *h.Versions.Of(f.Fleet), outlook(h))
 	}
-	more(w, len(f.Holdouts))
+	more(w, len(f.Holdouts)-mostHoldouts)
 	if !f.Evict && f.Fleet == memory.AppFleet {
 		line(w, "  Upgrade or stop them, add --evict to refuse their renewals, or run `lethe floor withdraw`.")
 	}
 }
 
-// mostListed keeps a fleet of thousands from flooding the screen.
-const mostListed = 10
+// Thousands of processes or shards must not flood the screen.
+const (
+	mostHoldouts = 10
+	mostReasons  = 3
+)
 
-func more(w io.Writer, total int) {
-	if total > mostListed {
-		line(w, "  and %s more; --json lists them all", number(total-mostListed))
+func more(w io.Writer, unlisted int) {
+	if unlisted > 0 {
+		line(w, "  and %s more; --json lists them all", number(unlisted))
 	}
 }
 
 func waitingFor(w io.Writer, reasons []string) {
-	for _, reason := range reasons[:min(len(reasons), mostListed)] {
+	for _, reason := range reasons[:min(len(reasons), mostReasons)] {
 		line(w, "  waiting for: %s", reason)
 	}
-	more(w, len(reasons))
+	more(w, len(reasons)-mostReasons)
 }
 
 func holder(h wire.Holder) string {

@@ -3,6 +3,7 @@ package show
 import (
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/api"
 )
@@ -37,7 +38,7 @@ func Page(w io.Writer, page *api.Page) {
 
 // Written confirms a put or touch.
 func Written(w io.Writer, written *api.Written) {
-	line(w, "Saved as revision %d; expires %s.", written.Revision, Expiry(written.ExpiresAt))
+	line(w, "Saved as revision %d, until %s.", written.Revision, strings.TrimPrefix(Expiry(written.ExpiresAt), "until "))
 }
 
 // Erased confirms an erase.

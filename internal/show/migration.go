@@ -88,14 +88,15 @@ func migrationState(m *wire.MigrationStatus) string {
 	return string(m.State)
 }
 
-// Progress writes where a migration stands, and what it waits for.
+// Progress writes where a migration stands, and its rate or else what it waits for.
 func Progress(w io.Writer, m *wire.MigrationStatus, meter *Meter) {
-	pace := ""
+	state := fmt.Sprintf("%s: %s, %s", m.Name, migrationState(m), progress(m))
 	if rate := meter.rate(); rate > 0 && Busy(m) {
 		done, total := rowsOf(m)
-		pace = fmt.Sprintf(", %s a second, about %s left", number(uint64(rate+0.5)), seconds(float64(total-done)/rate))
+		line(w, "%s, %s a second, about %s left.", state, number(uint64(rate+0.5)), seconds(float64(total-done)/rate))
+		return
 	}
-	line(w, "%s: %s, %s%s.", m.Name, migrationState(m), progress(m), pace)
+	line(w, "%s.", state)
 	waitingFor(w, m.WaitingFor)
 }
 

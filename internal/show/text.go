@@ -78,7 +78,7 @@ func number[N int | uint64](n N) string {
 // Expiry returns a deadline, of which nil is none.
 func Expiry(deadline *time.Time) string {
 	if deadline == nil {
-		return "when erased"
+		return "until erased"
 	}
 	return deadline.Format(time.RFC3339)
 }

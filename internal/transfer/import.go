@@ -23,6 +23,9 @@ type Imported struct {
 	Refused  int `json:"refused"`
 }
 
+// Lines returns the sum.
+func (c Imported) Lines() int { return c.Imported + c.Expired + c.Erased + c.Changed + c.Refused }
+
 // An Importer saves JSON Lines of put bodies. Owners proceed side by side, and
 // each owner's lines apply in the order of the file.
 type Importer struct {
