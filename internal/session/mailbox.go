@@ -25,9 +25,15 @@ func (m *mailbox) asleep() bool { return m.slot != 0 }
 
 func (s *Session) deliver(c *Call, a arrival) {
 	s.mu.Lock()
-	defer s.mu.Unlock()
 	c.arrivals = append(c.arrivals, a)
-	s.rouse(c)
+	wake := c.asleep() && !c.errand
+	if s.unlist(c); c.errand {
+		s.tickAt(0)
+	}
+	s.mu.Unlock()
+	if wake {
+		c.wake() // outside the lock, since it may cost a system call
+	}
 }
 
 // collect takes what has arrived for a call, which is awake from then on.
@@ -58,15 +64,9 @@ func (s *Session) wakeIf(should func(*Call) bool) {
 	// Backwards, because unlist fills each hole from the end.
 	for _, c := range slices.Backward(s.sleepers) {
 		if should(c) {
-			s.rouse(c)
+			s.unlist(c)
+			c.wake()
 		}
-	}
-}
-
-func (s *Session) rouse(c *Call) {
-	if c.asleep() {
-		s.unlist(c)
-		c.wake()
 	}
 }
 

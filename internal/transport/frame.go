@@ -48,6 +48,10 @@ func (r frameReader) next() (call uint64, frame []byte, err error) {
 	}
 	_, _ = r.Discard(headerBytes) // Peek has shown that they are there
 
+	// Appending what has arrived spares clearing the memory first.
+	arrived, _ := r.Peek(min(size, r.Buffered()))
+	frame = append(frame, arrived...)
+	_, _ = r.Discard(len(arrived))
 	for len(frame) < size {
 		have := len(frame)
 		more := min(size-have, max(have, trustedBytes))

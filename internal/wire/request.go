@@ -66,7 +66,11 @@ func (r *Request) Code(c *codec.Coder) {
 
 // Frame returns the request as a frame.
 func (r *Request) Frame() []byte {
-	return codec.Append(append(make([]byte, 0, 128), byte(DataFrame)), r)
+	size := 128 // a guess, which saves growing the buffer around each value
+	for i := range r.Ops {
+		size += 32 + len(r.Ops[i].Value) + len(r.Ops[i].Embedding)
+	}
+	return codec.Append(append(make([]byte, 0, size), byte(DataFrame)), r)
 }
 
 // OpKind says what an Op does.
