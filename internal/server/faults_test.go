@@ -64,6 +64,14 @@ func TestPlannedRestartFailsNoRequest(t *testing.T) {
 	}
 }
 
+func TestPlannedStopEndsWithNoOneToTakeOver(t *testing.T) {
+	r := newRig(t)
+	r.Nodes[1].Kill()
+	r.Nodes[2].Kill()
+	expect(t, "", r.Nodes[0].Stop(), true)
+	r.restart()
+}
+
 // Node 1 and node 2 alone acknowledge some writes. Then node 1 forgets them, and
 // must not make a majority with node 3, which never had them.
 func TestForgetfulDiskWaitsForEveryVoter(t *testing.T) {

@@ -2,7 +2,6 @@ package server
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"time"
 
@@ -12,10 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
-
-// handOverLimit bounds a planned stop. A node with no one to hand over to waits
-// this long.
-const handOverLimit = 5 * time.Second
 
 // A machine is the real node.Host.
 type machine struct {
@@ -71,14 +66,10 @@ func (m *machine) runPosted(spare []func()) []func() {
 }
 
 // loop drives the node until it fails or, once ctx has ended, has handed over.
-func (m *machine) loop(ctx context.Context, n *node.Node, log *slog.Logger) error {
+func (m *machine) loop(ctx context.Context, n *node.Node) error {
 	ticker := time.NewTicker(node.TickEvery)
 	defer ticker.Stop()
-	var (
-		spare    []func()
-		stop     = ctx.Done()
-		deadline <-chan time.Time // set while the node is leaving
-	)
+	var spare []func()
 	for {
 		select {
 		case <-m.wake:
@@ -86,14 +77,8 @@ func (m *machine) loop(ctx context.Context, n *node.Node, log *slog.Logger) erro
 		case <-ticker.C:
 			m.skew.refresh()
 			n.Tick()
-		case <-stop:
-			log.Info("handing over before a planned stop")
-			stop, deadline = nil, time.After(handOverLimit)
-		case <-deadline:
-			log.Warn("stopping although the hand-over is not complete", "waited", handOverLimit)
-			return nil
 		}
-		left := deadline != nil && n.HandOver()
+		left := ctx.Err() != nil && n.HandOver()
 		if err := n.Flush(); err != nil || left {
 			return err
 		}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"time"
 
 	"github.com/lanternway/lethe/internal/dirlock"
 	"github.com/lanternway/lethe/internal/disk"
@@ -14,6 +15,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 	"github.com/lanternway/lethe/internal/witness"
 )
+
+// handOverLimit bounds a planned stop. A node with no one to hand over to waits
+// this long.
+const handOverLimit = 5 * time.Second
 
 // Config is a node and where it lives.
 type Config struct {
@@ -65,7 +70,7 @@ func serve(ctx context.Context, cfg Config) error {
 		}
 		calls := transport.Serve(listener, m.describing(n.Handle))
 		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
-		if err = m.loop(ctx, n, cfg.Node.Logger); err == nil {
+		if err = m.loop(ctx, n); err == nil {
 			calls.Close() // writes the last replies
 		}
 		stopped <- err
@@ -73,6 +78,13 @@ func serve(ctx context.Context, cfg Config) error {
 	select {
 	case err = <-stopped:
 	case <-store.Failed():
+	case <-ctx.Done():
+		cfg.Node.Logger.Info("handing over before a planned stop")
+		select {
+		case err = <-stopped:
+		case <-time.After(handOverLimit):
+			cfg.Node.Logger.Warn("stopping although the hand-over is not complete", "waited", handOverLimit)
+		}
 	}
 	if failure := store.Err(); failure != nil {
 		return failure // the cause of whatever the node made of it
