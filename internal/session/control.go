@@ -22,6 +22,7 @@ type controlJob struct {
 
 func (j *controlJob) route(c *Call) *group {
 	if routes := c.mappedRoutes(); routes != nil {
+		j.call.Cluster = routes.cluster
 		return routes.control
 	}
 	return nil

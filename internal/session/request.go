@@ -111,7 +111,7 @@ func (j *dataJob) route(c *Call) *group {
 		return nil
 	}
 	shard := routes.shardOf(place)
-	j.sentTo, j.attempt.Lease, j.attempt.Shard = place, token, shard.id
+	j.sentTo, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id
 	if c.attempts == 0 {
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {

@@ -13,6 +13,7 @@ import (
 // routes is a shard map made ready for use. Only the hints in it ever change.
 type routes struct {
 	*wire.Map
+	cluster uint64 // Map.Cluster, worked out once
 	history *rekey.History
 	seeds   []string
 
@@ -32,7 +33,7 @@ type group struct {
 // newRoutes keeps the hints of the old routes, and starts the search for any node
 // at a random one, so that a fleet does not all ask the first.
 func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes, random uint64) *routes {
-	r := &routes{Map: m, history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.Control)}
+	r := &routes{Map: m, cluster: m.Cluster(), history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.Control)}
 	for _, shard := range m.Shards {
 		r.shards = append(r.shards, newGroup(m, shard.ID, shard.Replicas))
 	}

@@ -169,6 +169,13 @@ func TestBadMapsAreNotUsed(t *testing.T) {
 	equal(w, "the map after another cluster's", w.session.Map().Version, 1)
 }
 
+func TestFramesNameTheirCluster(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	equal(w, "in a request", w.last().Cluster, w.shardMap.Cluster())
+	equal(w, "in a control call", w.calls[0].Cluster, w.shardMap.Cluster())
+}
+
 func TestControlCalls(t *testing.T) {
 	w := newWorld(t)
 	var reply wire.Reply

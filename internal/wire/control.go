@@ -77,6 +77,7 @@ func (v Verb) Administers() bool {
 
 // A Call is a request to the control group.
 type Call struct {
+	Cluster       uint64         `json:"cluster,omitempty"` // as in Request
 	Verb          Verb           `json:"verb"`
 	Lease         *LeaseRequest  `json:"lease,omitempty"`
 	Fleet         memory.Fleet   `json:"fleet,omitempty"`

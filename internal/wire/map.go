@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"encoding/binary"
 	"math"
 	"sort"
 
@@ -48,6 +49,13 @@ type Map struct {
 	// OwnerRenames are the migrations of whole owners that have ever been
 	// active, oldest first. An owner's place is found through them.
 	OwnerRenames []Rename `json:"owner_renames,omitempty"`
+}
+
+// Cluster returns a number, never zero, that tells this cluster from any other.
+// Addresses get reused, so a frame may well reach a stranger.
+func (m *Map) Cluster() uint64 {
+	id := m.Hasher.Text("cluster")
+	return binary.BigEndian.Uint64(id[:]) | 1
 }
 
 // ShardOf returns the shard that holds a place.

@@ -19,6 +19,7 @@ type Token struct {
 // see the state before its writes, and its writes apply in order.
 type Request struct {
 	Lease    Token
+	Cluster  uint64 // the sender's Map.Cluster; a node of another cluster refuses the request
 	Shard    GroupID
 	Owner    string
 	Validity time.Duration // asked for; counted from this attempt's send
@@ -48,6 +49,7 @@ func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Lease.Versions.App)
 	codec.Uint(c, &r.Lease.ID)
 	codec.Uint(c, &r.Lease.LastTick)
+	codec.Word(c, &r.Cluster)
 	codec.Uint(c, &r.Shard)
 	codec.String(c, &r.Owner)
 	codec.Int(c, &r.Validity)
