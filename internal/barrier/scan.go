@@ -21,8 +21,8 @@ const (
 )
 
 // Rows yields the rows that are stored under any of the namespaces in scope,
-// newest first, from the given revision down. It stops where the last owner
-// erase begins, so that pile costs nothing, swept or not.
+// of which none covers another, newest first from the given revision down. It
+// stops where the last owner erase begins, so that pile costs nothing, swept or not.
 func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		credit, sparseBelow := patience, uint64(0)
@@ -59,7 +59,6 @@ func (o *Owner) byIndex(scope []memory.Namespace, from uint64, yield func(*Row) 
 		}
 		slices.Sort(revisions)
 		slices.Reverse(revisions)
-		revisions = slices.Compact(revisions)
 		for _, revision := range revisions[:min(len(revisions), indexChunk)] {
 			if row := o.indexed(revision); row == nil || !yield(row) {
 				return

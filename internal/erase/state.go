@@ -84,7 +84,7 @@ func (s *State) Unfinished() bool { return s.Unswept > 0 || len(s.Pending) > 0 }
 
 // CoverOwner hides every row written so far. The erase must have been recorded.
 func (s *State) CoverOwner() {
-	if s.Revision > s.ErasedRevision || s.Unswept > 0 {
+	if s.Revision > s.ErasedRevision {
 		s.Unswept = s.Revision
 	}
 	s.MinEpoch, s.ErasedRevision, s.Pending = s.Epoch, s.Revision, nil

@@ -78,6 +78,17 @@ func TestASparseNamespaceIsListedByItsIndex(t *testing.T) {
 	}
 }
 
+func TestTheTurnToTheIndexLosesNoRow(t *testing.T) {
+	b := newBench(t)
+	b.fill("ada", "notes", 2, forever)
+	for i := range 200 {
+		if found := records(b.ok("ada", list("notes", 20))); len(found) != 2 {
+			t.Fatalf("behind %d other rows the list finds %d records", i, len(found))
+		}
+		b.fill("ada", fmt.Sprint("chat/", i), 1, forever)
+	}
+}
+
 func TestPastErasesDoNotSlowAListEvenWithoutASweeper(t *testing.T) {
 	b := newBench(t)
 	for i := range 30 {

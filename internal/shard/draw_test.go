@@ -58,7 +58,7 @@ func (d dice) value() []byte {
 		field = fields[1]
 	}
 	if d.oneIn(5) {
-		padding = 2010 + d.IntN(16) // a renamed field can take it over the inline limit
+		padding = 2020 + d.IntN(5) // a renamed field can take it over the inline limit
 	}
 	return fmt.Appendf(nil, `{"n":%d,%q:"%s%s"}`, d.IntN(4), field, marker, strings.Repeat(".", padding))
 }

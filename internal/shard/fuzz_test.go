@@ -19,8 +19,7 @@ import (
 // half done, a pending erase, and an ended and an active policy.
 func busy(t testing.TB) *bench {
 	b := newBench(t)
-	b.run(wire.Migration{Name: "first", Version: 1, From: wire.Pattern{Namespace: &[]string{"old"}}, To: wire.Pattern{Namespace: &[]string{"notes"}}},
-		wire.Check, wire.Move, wire.Commit)
+	b.run(renaming("old", "notes"), wire.Check, wire.Move, wire.Commit)
 	b.fill("ada", "notes/erased", 2, forever)
 	b.fill("ada", "notes", 4, ttl(time.Hour))
 	b.setPolicies(wire.Policy{Namespace: ns("old"), MaxTTLSeconds: 60})

@@ -292,6 +292,10 @@ var notesToEpisodic = wire.Migration{
 	Fields:  map[string]string{"text": "content"},
 }
 
+func renaming(from, to string) wire.Migration {
+	return wire.Migration{Name: to, Version: 1, From: wire.Pattern{Namespace: &[]string{from}}, To: wire.Pattern{Namespace: &[]string{to}}}
+}
+
 func ns(path string) memory.Namespace {
 	return memory.NewNamespace(strings.FieldsFunc(path, func(r rune) bool { return r == '/' })...)
 }

@@ -24,6 +24,17 @@ func TestSlowLeaderCannotShowWhatAFastOneHid(t *testing.T) {
 	b.refused(memory.NotFound, b.request("ada", wire.Op{Kind: wire.Touch, Key: "k", Lifetime: forever}))
 }
 
+func TestARecordLivesUntilJustBeforeItsDeadline(t *testing.T) {
+	b := newBench(t)
+	deadline := b.ok("ada", put("k", `1`, ttl(time.Second))).ExpiresAt
+	for i, want := range []int{1, 0} {
+		resp, _ := b.do(deadline-1+memory.Time(i), b.request("ada", on(wire.Get, "k")), nil)
+		if got := resp.Results[0].Records.Len(); got != want {
+			t.Errorf("%d µs after the deadline a get finds %d records", i-1, got)
+		}
+	}
+}
+
 // redis/redis#4765: one command had a lookup of its own.
 func TestEveryReadPassesTheBarrier(t *testing.T) {
 	for name, kill := range map[string]func(*bench){
@@ -89,6 +100,19 @@ func TestLooseningAPolicyRevivesNothing(t *testing.T) {
 			b.holds("ada", "chat/spared")
 		}
 	}
+}
+
+func TestClaimingAPolicysNamespaceRevivesNothing(t *testing.T) {
+	b := newBench(t)
+	b.ok("ada", put("a/k", `1`, forever))
+	b.setPolicies(wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 30})
+	b.run(renaming("a", "b"), wire.Check, wire.Move, wire.Commit)
+	b.run(renaming("c", "a"), wire.Check)
+	b.holds("ada", "b/k")
+	b.wait(time.Minute)
+	b.holds("ada")
+	b.run(renaming("c", "a"), wire.Move)
+	b.holds("ada")
 }
 
 func TestTighteningAPolicyGetsExistingRowsSwept(t *testing.T) {
