@@ -62,6 +62,7 @@ func (f *fleet) join(m *member) (pending func() error) {
 // roll brings the slots from first up to end to a version, one at a time. Each
 // new process is at work before the old one stops.
 func (d *drill) roll(ctx context.Context, version memory.Version, first, end int) error {
+	var leaving errgroup.Group
 	for slot := first; slot < end; slot++ {
 		var former *member
 		var err error
@@ -70,14 +71,14 @@ func (d *drill) roll(ctx context.Context, version memory.Version, first, end int
 			former, err = d.fill(ctx, slot, version)
 		}
 		d.fleet.staffing.Unlock()
-		if err == nil && former != nil {
-			err = former.retire(ctx)
+		if former != nil {
+			leaving.Go(func() error { return former.retire(ctx) })
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return nil
+	return leaving.Wait()
 }
 
 // staff brings the whole fleet to the drill's version.

@@ -30,9 +30,10 @@ func (l *ledger) addStep(step check.Step) {
 	defer l.mu.Unlock()
 	steps := l.history.Steps
 	if n := len(steps); n >= 2 && sameNews(steps[n-2], step) && sameNews(steps[n-1], step) {
-		steps = steps[:n-1]
+		steps[n-1] = step
+	} else {
+		l.history.Steps = append(l.history.Steps, step)
 	}
-	l.history.Steps = append(steps, step)
 }
 
 func sameNews(a, b check.Step) bool {

@@ -185,7 +185,7 @@ func (d *drill) expiry(ctx context.Context) error {
 	const lifetime, grace = 3 * time.Second, 2 * time.Second
 	sample := d.sample()
 	revisions := make([]uint64, len(sample))
-	if err := d.whole(ctx); err != nil {
+	if err := inOrder(ctx, d.whole, d.omitLifetime); err != nil {
 		return err
 	}
 	err := d.withClerk(ctx, len(sample), func(ctx context.Context, c *clerk, i int) error {
@@ -214,6 +214,16 @@ func (d *drill) expiry(ctx context.Context) error {
 	}
 	d.say("Asked for each of the expired memories: %d came back.", returned.Load())
 	return beat(ctx)
+}
+
+func (d *drill) omitLifetime(ctx context.Context) error {
+	return d.withClerk(ctx, 1, func(ctx context.Context, c *clerk, i int) error {
+		if _, _, err := c.insist(ctx, c.put(i, memory.Lifetime{})); !errors.Is(err, memory.ExpiryRequired) {
+			return cmp.Or(err, errors.New("a put without a lifetime was accepted"))
+		}
+		d.say("A put without a lifetime is refused with expiry_required.")
+		return nil
+	})
 }
 
 func (d *drill) crashLeader(ctx context.Context, down time.Duration) error {
