@@ -120,7 +120,7 @@ func (w *world) work(a *app) {
 
 // perform makes one call and records it. Nothing pauses between the session's
 // last look at the validity and the recorded end.
-func (w *world) perform(a *app, call *workload.Call) *memory.Error {
+func (w *world) perform(a *app, call *workload.Call) (served bool) {
 	start, at := w.time(), len(w.history.Calls)
 	w.history.Calls = append(w.history.Calls, a.Begin(call, start))
 	replies := 0
@@ -150,5 +150,5 @@ func (w *world) perform(a *app, call *workload.Call) *memory.Error {
 	}
 	event.StoreVersion = a.client.versions.Store
 	w.traceCall(event, ended.Err())
-	return ended.Err()
+	return ended.Err() == nil
 }

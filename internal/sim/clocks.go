@@ -11,15 +11,15 @@ import (
 // A stopwatch is a process's elapsed clock, which has its own zero and rate.
 type stopwatch struct {
 	zero time.Duration
-	ppm  time.Duration // how much faster than true time it runs
+	ppm  int // how much faster than true time it runs
 }
 
 func (w *world) newStopwatch() stopwatch {
-	return stopwatch{zero: w.now - w.anyScale(time.Millisecond, time.Hour), ppm: w.between(-50, 50)}
+	return stopwatch{zero: w.now - w.anyScale(time.Millisecond, time.Hour), ppm: w.IntN(101) - 50}
 }
 
 func (s stopwatch) read(now time.Duration) time.Duration {
-	return now - s.zero + (now-s.zero)*s.ppm/1e6
+	return now - s.zero + (now-s.zero)*time.Duration(s.ppm)/1e6
 }
 
 // soundSkew draws a clock's error, often the greatest allowed.
@@ -55,7 +55,7 @@ func (w *world) canTellClocksApart() bool {
 func (w *world) beforeBoot() {
 	w.boots++
 	if m := w.wildMachine(); w.Nodes == 3 && m.skew.Abs() > clock.MaxError && m.skew.Abs() < plainlyWild {
-		m.skew *= plainlyWild / clock.MaxError
+		m.skew *= 4
 	}
 }
 

@@ -76,6 +76,7 @@ func (w *world) takeBack(old, next memory.Version, rekey string) bool {
 func (w *world) startRekey(version memory.Version) string {
 	var spec wire.Migration
 	w.changeReleases(func(r *workload.Releases) { spec = w.records.DrawRekey(r, w.Rand, version) })
+	w.openRekey = spec.Name
 	get := wire.Call{Verb: wire.GetMigration, Name: spec.Name}
 	prepared := func(r wire.Reply) bool { return r.Migration.State != wire.Preparing }
 	if w.oneIn(8) {
@@ -83,7 +84,11 @@ func (w *world) startRekey(version memory.Version) string {
 		w.poll(get, prepared)
 	}
 	w.must(wire.Call{Verb: wire.StartMigration, Migration: &spec, RowsPerSecond: new(pick(w.dice, 0, wire.Unthrottled, 5, 20))})
-	if !w.oneIn(8) {
+	if w.oneIn(8) {
+		// The operator hurries on. Someone still watches, or the checker would have
+		// to allow for either set of names all along.
+		w.after(nil, 0, func() { w.poll(get, prepared) })
+	} else {
 		w.poll(get, prepared)
 	}
 	if w.oneIn(5) {
@@ -109,6 +114,7 @@ func (w *world) finishRekey(verb wire.Verb, name string) bool {
 		case status.Gap != nil:
 			w.fail("a rollback found a gap, though no evidence was removed: %s", *status.Refusal)
 		case status.State == wire.Committed, status.State == wire.Refused, status.State == wire.RolledBack:
+			w.openRekey = ""
 			w.count(Case("re-keys " + status.State))
 			if status.Report != nil {
 				w.verified(control.VerifyRollback(status.Report))
@@ -207,7 +213,7 @@ func (w *world) ask(call wire.Call) wire.Reply {
 		step := &w.history.Steps[at]
 		step.End, step.Reply = w.time(), reply
 		w.traceStep(step)
-		if reply.Migration != nil {
+		if reply.Migration != nil && reply.Migration.Name == w.openRekey {
 			w.changeReleases(func(r *workload.Releases) { r.Observe(reply.Migration) })
 		}
 		if err == nil || err.Code != memory.Unavailable && err.Code != memory.OutcomeUnknown {

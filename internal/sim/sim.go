@@ -71,6 +71,7 @@ type world struct {
 
 	records         *workload.World
 	releases        *workload.Releases
+	openRekey       string
 	policies        []memory.Namespace // those that were set, oldest first
 	oldestBinary    memory.Version     // that is still being deployed
 	storeRaiseAsked bool
@@ -183,8 +184,8 @@ func (w *world) readBack() {
 	a := w.newApp(w.fleet.version, nil)
 	for owner := range w.records.Owners {
 		for call := a.ReadBack(w.releases, owner); call != nil; call = call.NextPage() {
-			if err := w.perform(a, call); err != nil {
-				w.fail("the last read of %q failed: %w", call.Owner, err)
+			if !w.perform(a, call) {
+				w.fail("the last read of %q failed", call.Owner)
 			}
 		}
 	}

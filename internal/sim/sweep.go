@@ -29,7 +29,10 @@ func Sweep(seeds iter.Seq[uint64], workers int) iter.Seq[*Result] {
 // Seeds yields count seeds in a row.
 func Seeds(first, count uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
-		for i := uint64(0); i < count && yield(first+i); i++ {
+		for i := range count {
+			if !yield(first + i) {
+				return
+			}
 		}
 	}
 }

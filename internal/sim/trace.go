@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3"
@@ -107,10 +108,7 @@ type logWatcher struct {
 var loggedCases = map[string]Case{"leading": elected, "installing a snapshot": snapshotInstalled}
 
 func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
-	line := r.Message
-	for attr := range r.Attrs {
-		line += " " + attr.String()
-	}
+	line := fmt.Sprint(r.Message, " ", slices.Collect(r.Attrs))
 	l.world.tracef(l.machine.name, "logs: %s", line)
 	if c, ok := loggedCases[r.Message]; ok {
 		l.world.count(c)
