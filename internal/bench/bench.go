@@ -34,8 +34,8 @@ type Config struct {
 
 	Rate        float64       `json:"rate"`        // turns a second; 0 is a closed loop
 	Concurrency int           `json:"concurrency"` // calls under way at most
-	Warmup      time.Duration `json:"-"`
-	Duration    time.Duration `json:"-"`
+	Warmup      time.Duration `json:"warmup_ns"`
+	Duration    time.Duration `json:"duration_ns"`
 }
 
 // Check refuses a run that cannot be made.

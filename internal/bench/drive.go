@@ -21,8 +21,8 @@ type phase struct {
 	*run
 	began  time.Time
 	length time.Duration
-	offset int // keeps its draws apart from another phase's
-	next   atomic.Int64
+	offset int          // keeps its draws apart from another phase's
+	next   atomic.Int64 // in a closed loop, the first call not yet taken
 }
 
 // drive runs turns for a time, and returns once none is under way.
@@ -34,17 +34,18 @@ func (r *run) drive(ctx context.Context, title string, length time.Duration) *ta
 		return fmt.Sprintf("%s: %v of %v, %s", title, time.Since(p.began).Round(time.Second), length, &r.faults)
 	})()
 	var workers sync.WaitGroup
+	due := make(chan int)
 	for i := range r.Concurrency {
 		w := &worker{phase: p, tally: tallies[i%len(tallies)]}
 		if r.Rate > 0 {
-			workers.Go(func() { w.openLoop(ctx) })
+			workers.Go(func() { w.openLoop(ctx, due) })
 		} else {
 			workers.Go(func() { w.closedLoop(ctx) })
 		}
 	}
+	sent, perTurn := p.dispatch(ctx, due), r.callsPerTurn()
 	workers.Wait()
 	total := sum(tallies)
-	sent, perTurn := int(p.next.Load()), r.callsPerTurn()
 	for call := sent; call < min(p.scheduled(), sent+perTurn); call++ {
 		// This call was never sent, nor its like in any later turn.
 		total.calls[r.operationOf(call)] += int64((p.scheduled() - call + perTurn - 1) / perTurn)
@@ -52,8 +53,30 @@ func (r *run) drive(ctx context.Context, title string, length time.Duration) *ta
 	return total
 }
 
-// scheduled returns the number of calls that an open loop is to make.
+// scheduled returns the number of calls that an open loop is to make; a closed one has none.
 func (p *phase) scheduled() int { return int(math.Ceil(p.Rate*p.length.Seconds())) * p.callsPerTurn() }
+
+func (p *phase) dueAt(call int) time.Time {
+	return p.began.Add(time.Duration(float64(call) * float64(time.Second) / (p.Rate * float64(p.callsPerTurn()))))
+}
+
+// dispatch hands out calls on an even schedule that waits for no answer. If every
+// worker is busy a call goes out late, and its latency includes the wait.
+func (p *phase) dispatch(ctx context.Context, due chan<- int) (sent int) {
+	defer close(due)
+	timer := time.NewTimer(0)
+	for ; sent < p.scheduled() && ctx.Err() == nil && time.Since(p.began) < p.length+lateLimit; sent++ {
+		if wait := time.Until(p.dueAt(sent)); wait > 0 {
+			timer.Reset(wait)
+			select {
+			case <-timer.C:
+			case <-ctx.Done():
+			}
+		}
+		due <- sent
+	}
+	return sent
+}
 
 func (c *Config) operationOf(call int) operation {
 	switch call %= c.callsPerTurn(); {
@@ -82,26 +105,10 @@ func (w *worker) closedLoop(ctx context.Context) {
 	}
 }
 
-// openLoop takes calls from an even schedule that waits for no answer. If every
-// worker is busy a call goes out late, and its latency includes the wait.
-func (w *worker) openLoop(ctx context.Context) {
-	interval := float64(time.Second) / (w.Rate * float64(w.callsPerTurn()))
-	for ctx.Err() == nil && time.Since(w.began) < w.length+lateLimit {
-		call := int(w.next.Add(1)) - 1
-		if call >= w.scheduled() {
-			return
-		}
-		intended := w.began.Add(time.Duration(float64(call) * interval))
-		sleepUntil(ctx, intended)
-		w.call(ctx, call, intended)
-	}
-}
-
-// sleepUntil takes naps, since a select on ctx would have every worker contend
-// for one channel.
-func sleepUntil(ctx context.Context, t time.Time) {
-	for wait := time.Until(t); wait > 0 && ctx.Err() == nil; wait = time.Until(t) {
-		time.Sleep(min(wait, 250*time.Millisecond))
+// openLoop makes the calls that it is handed.
+func (w *worker) openLoop(ctx context.Context, due <-chan int) {
+	for call := range due {
+		w.call(ctx, call, w.dueAt(call))
 	}
 }
 
