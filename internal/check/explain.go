@@ -55,6 +55,16 @@ func (c citation) cite(evidence ...any) {
 	}
 }
 
+// String lists the calls as violations cite them.
+func (h *History) String() string {
+	j := newJudge(h, Options{})
+	var lines []string
+	for i := range h.Calls {
+		lines = append(lines, j.describeCall(&h.Calls[i]))
+	}
+	return strings.Join(lines, "\n")
+}
+
 // clock writes a time in seconds since the history's first event.
 func (j *judge) clock(t Time) string {
 	if t == Never {

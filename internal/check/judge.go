@@ -40,6 +40,16 @@ type judge struct {
 
 // Judge returns the verdict on a history, which it does not change.
 func Judge(h *History, opts Options) *Report {
+	j := newJudge(h, opts)
+	owners := j.callsByOwner()
+	for _, name := range slices.Sorted(maps.Keys(owners)) {
+		j.judgeOwner(name, owners[name])
+	}
+	j.checkService()
+	return &j.report
+}
+
+func newJudge(h *History, opts Options) *judge {
 	opts.MinServed, opts.Recovery = cmp.Or(opts.MinServed, 0.99), cmp.Or(opts.Recovery, 5*time.Second)
 	j := &judge{History: h, Options: opts, origin: Never, layouts: map[layout]*layout{}, excused: map[*Call]bool{}}
 	j.report.Add(&Report{Calls: len(h.Calls)})
@@ -59,13 +69,7 @@ func Judge(h *History, opts Options) *Report {
 	j.migrations = j.readMigrations()
 	j.readEras()
 	j.readPolicies()
-
-	owners := j.callsByOwner()
-	for _, name := range slices.Sorted(maps.Keys(owners)) {
-		j.judgeOwner(name, owners[name])
-	}
-	j.checkService()
-	return &j.report
+	return j
 }
 
 // callsByOwner splits the calls by place, which a renamed owner keeps.

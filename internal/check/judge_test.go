@@ -149,7 +149,7 @@ func BenchmarkJudge(b *testing.B) {
 		cfg   workload.Config
 	}{
 		{"seed", 2000, hunting},
-		{"hot owners", 30_000, workload.Config{Adversarial: 0.3, Owners: 10, Keys: 400}},
+		{"hot owners", 300_000, workload.Config{Adversarial: 0.3, Owners: 10, Keys: 200}},
 	} {
 		b.Run(size.name, func(b *testing.B) {
 			history := record(1, size.calls, sound, size.cfg)

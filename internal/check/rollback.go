@@ -12,8 +12,8 @@ func (j *judge) checkRollback(m *migration, status *wire.MigrationStatus, step *
 	if !m.wasActive {
 		return
 	}
-	asked, problem := j.firstAsked(wire.RollBackMigration, m.Name), ""
-	report := status.Report
+	asked, report := j.firstAsked(wire.RollBackMigration, m.Name), status.Report
+	var problem string
 	switch {
 	case j.floors.fenced(m.Version) < asked:
 		problem = "a fence at its version had begun"

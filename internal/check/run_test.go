@@ -146,7 +146,13 @@ func (r *run) step(call wire.Call, change func() wire.Reply, then func()) {
 	r.Steps = append(r.Steps, check.Step{Start: start, End: start + 1, Call: call})
 }
 
+// A long run stops changing the rules, since the sound store is slow with many.
+func (r *run) isLong() bool { return r.version > 16 }
+
 func (r *run) release() {
+	if r.isLong() {
+		return
+	}
 	r.version++
 	m := r.world.DrawRekey(&r.releases, r.rng, r.version)
 	status := func(state wire.MigrationState) wire.Reply {
@@ -192,6 +198,9 @@ func raised(version memory.Version) wire.Reply {
 }
 
 func (r *run) policy() {
+	if r.isLong() {
+		return
+	}
 	policy := r.world.DrawPolicy(&r.releases, r.rng, 1)
 	r.step(wire.Call{Verb: wire.SetPolicy, Policy: &policy}, func() wire.Reply {
 		r.policies[policy.Namespace] = time.Duration(policy.MaxTTLSeconds) * time.Second

@@ -48,7 +48,7 @@ func (h *hearing) candidates() iter.Seq2[*write, *face] {
 			all[kept] = v
 			more = v.position > h.position || yield(v, h.faceIn(v.record, h.scope, h.era, h.Version))
 		}
-		view.versions = append(all[:i], all[kept:]...)
+		view.versions = slices.Delete(all, i, kept)
 	}
 }
 

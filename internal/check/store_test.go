@@ -158,7 +158,8 @@ func (s *store) flip(row memory.Record, to rekey.Side) (memory.Record, bool) {
 	return row, true
 }
 
-func (s *store) read(o *owner, owner string, op wire.Op, version memory.Version) check.Result {
+// scan returns what a read can show, newest first.
+func (s *store) scan(o *owner, owner string, op wire.Op, version memory.Version) []memory.Record {
 	fits := func(r memory.Record) bool {
 		if op.Kind == wire.Get {
 			return r.Name == memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}
@@ -184,15 +185,19 @@ func (s *store) read(o *owner, owner string, op wire.Op, version memory.Version)
 			found = append(found, row)
 		}
 	}
-	result := check.Result{Epoch: o.epoch}
-	switch {
-	case op.Kind == wire.ListNamespaces:
+	return found
+}
+
+func (s *store) read(o *owner, owner string, op wire.Op, version memory.Version) check.Result {
+	result, found := check.Result{Epoch: o.epoch}, s.scan(o, owner, op, version)
+	switch op.Kind {
+	case wire.ListNamespaces:
 		for _, row := range found {
 			result.Namespaces = append(result.Namespaces, row.Namespace)
 		}
 		slices.SortFunc(result.Namespaces, func(a, b memory.Namespace) int { return slices.Compare(a.Labels(), b.Labels()) })
 		result.Namespaces, found = slices.Compact(result.Namespaces), nil
-	case op.Kind == wire.Search:
+	case wire.Search:
 		found = slices.DeleteFunc(found, func(r memory.Record) bool { return r.Unindexed })
 		if s.flaw == searchesOnlyNewest {
 			found = found[:min(len(found), op.Limit)]
@@ -201,7 +206,7 @@ func (s *store) read(o *owner, owner string, op wire.Op, version memory.Version)
 			return cmp.Compare(cosine(op.Embedding, b.Embedding), cosine(op.Embedding, a.Embedding))
 		})
 		found = found[:min(len(found), op.Limit)]
-	case op.Kind == wire.List:
+	case wire.List:
 		if s.flaw == listsOldestFirst {
 			slices.Reverse(found)
 		}
@@ -212,6 +217,7 @@ func (s *store) read(o *owner, owner string, op wire.Op, version memory.Version)
 			found = found[:op.Limit]
 			result.Cursor = binary.BigEndian.AppendUint64(nil, found[op.Limit-1].Revision)
 		}
+	default:
 	}
 	for _, row := range found {
 		result.Rows = append(result.Rows, check.RowOf(row.Name, row.Value, row.Revision, s.deadline(row)))
