@@ -16,6 +16,7 @@ type Case string
 
 const (
 	elected           Case = "elections won"
+	deposedProbed     Case = "former leaders probed after an election"
 	snapshotInstalled Case = "snapshots installed"
 	digestsMatched    Case = "replicas whose state hash matched a peer's"
 	writesDropped     Case = "deaths that dropped unsynced writes"
@@ -33,7 +34,7 @@ const (
 // required lists the cases that a good range of seeds meets.
 func required() []Case {
 	cases := []Case{
-		elected, snapshotInstalled, digestsMatched, writesDropped, forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor,
+		elected, deposedProbed, snapshotInstalled, digestsMatched, writesDropped, forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor,
 		readStalled, replyHeld, replyLapsed, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}

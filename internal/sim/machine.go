@@ -21,6 +21,7 @@ type machine struct {
 	image   *memkv.Store // the disk at some earlier time
 	witness witness
 	binary  memory.Version
+	ledIn   map[wire.GroupID]uint64 // the last term in which it led each group
 
 	skew      time.Duration // of its wall clock
 	slowSyncs time.Duration // added to each, at most

@@ -129,6 +129,7 @@ func (w *world) script() {
 func (w *world) found() {
 	for i := range w.Nodes {
 		m := &machine{id: wire.NodeID(i + 1), name: fmt.Sprint("node", i+1), site: site(i), disk: memkv.New(), binary: 1, skew: w.soundSkew()}
+		m.ledIn = map[wire.GroupID]uint64{}
 		m.keepImage()
 		w.machines = append(w.machines, m)
 		w.founders = append(w.founders, wire.Member{ID: m.id, Address: m.name, Zone: fmt.Sprint("zone", i%3)})

@@ -105,16 +105,16 @@ type logWatcher struct {
 	machine *machine
 }
 
-var loggedCases = map[string]Case{"leading": elected, "installing a snapshot": snapshotInstalled}
-
 func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
-	line := fmt.Sprint(r.Message, " ", slices.Collect(r.Attrs))
-	l.world.tracef(l.machine.name, "logs: %s", line)
-	if c, ok := loggedCases[r.Message]; ok {
-		l.world.count(c)
-	}
-	if r.Level >= slog.LevelError {
-		l.world.fail("%s logged: %s", l.machine.name, line)
+	w, attrs := l.world, slices.Collect(r.Attrs)
+	w.tracef(l.machine.name, "logs: %s %v", r.Message, attrs)
+	switch {
+	case r.Level >= slog.LevelError:
+		w.fail("%s logged: %s %v", l.machine.name, r.Message, attrs)
+	case r.Message == "leading":
+		w.elected(l.machine, attrs[0].Value.Any().(wire.GroupID), attrs[1].Value.Uint64())
+	case r.Message == "installing a snapshot":
+		w.count(snapshotInstalled)
 	}
 	return nil
 }
