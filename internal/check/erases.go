@@ -106,7 +106,7 @@ func (o *owner) fillGaps(byEpoch map[uint64]*write, open []*request) {
 				o.violate(known.at, []Promise{Linearizable}, "no erase accounts for epoch %d: one applied twice, or though refused", epoch).
 					cite(known.epochFrom)
 				return
-			case len(fitting) == 1 && fitting[0].erases == 1 && fitting[0].minEpoch >= last(o.gaps):
+			case len(fitting) == 1 && fitting[0].erases == 1 && !o.hasGapAbove(fitting[0].minEpoch):
 				r := fitting[0]
 				r.minEpoch, r.maxEpoch, r.end = epoch-1, epoch-1, min(r.end, known.at)
 			default:
@@ -116,11 +116,8 @@ func (o *owner) fillGaps(byEpoch map[uint64]*write, open []*request) {
 	}
 }
 
-func last(epochs []uint64) uint64 {
-	if len(epochs) == 0 {
-		return 0
-	}
-	return epochs[len(epochs)-1]
+func (o *owner) hasGapAbove(epoch uint64) bool {
+	return len(o.gaps) > 0 && o.gaps[len(o.gaps)-1] > epoch
 }
 
 func (e *erasure) index() {

@@ -1,10 +1,12 @@
 package check
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -45,9 +47,9 @@ type policy struct {
 // take hold at any time from its first call until one is reported done.
 func (j *judge) readPolicies() {
 	var changes []*policy
-	for _, step := range j.steps {
+	for _, step := range slices.SortedStableFunc(slices.Values(j.steps), func(a, b *Step) int { return cmp.Compare(a.Start, b.Start) }) {
 		deleted := step.Call.Verb == wire.DeletePolicy
-		if step.Call.Policy == nil || step.Call.Verb != wire.SetPolicy && !deleted {
+		if step.Call.Policy == nil || step.Call.Verb != wire.SetPolicy && !deleted || step.wasInvalid() {
 			continue
 		}
 		change := &policy{*step.Call.Policy, moment{step.Start, Never}, moment{Never, Never}, deleted}
@@ -68,6 +70,10 @@ func (j *judge) readPolicies() {
 		}
 	}
 	j.policies = slices.DeleteFunc(changes, func(p *policy) bool { return p.deleted })
+}
+
+func (s *Step) wasInvalid() bool {
+	return s.Reply.Err != nil && s.Reply.Err.Code == memory.InvalidRequest
 }
 
 // A limit is a policy's cap while it covers one record.

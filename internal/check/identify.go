@@ -1,6 +1,7 @@
 package check
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -179,7 +180,7 @@ func (o *owner) indexValues() {
 }
 
 // writes yields the writes with one of the outcomes.
-func (o *owner) writes(outcomes ...outcome) func(yield func(*write) bool) {
+func (o *owner) writes(outcomes ...outcome) iter.Seq[*write] {
 	return func(yield func(*write) bool) {
 		for _, r := range o.requests {
 			for _, w := range r.writes {

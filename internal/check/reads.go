@@ -34,7 +34,7 @@ func (o *owner) checkReads() {
 			o.report.Tested[Linearizable]++
 		}
 		// Around a change of names, a reply must be right by one era's names as a whole.
-		h.read, h.scope, h.during, h.findings = r, scopeOf(r.Call, r.op), o.erasOf(r.Start, r.End), nil
+		h.read, h.scope, h.during = r, scopeOf(r.Call, r.op), o.erasOf(r.Start, r.End)
 		var findings []*finding
 		for h.era = h.during.first; h.era <= h.during.last; h.era++ {
 			h.findings = nil

@@ -3,7 +3,6 @@ package check
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -168,7 +167,7 @@ func (r *Report) String() string {
 	for _, c := range Cases {
 		lines = append(lines, fmt.Sprintf("%9d %s", r.Hard[c], c))
 	}
-	for v := range slices.Values(r.Violations) {
+	for _, v := range r.Violations {
 		lines = append(lines, v.String())
 	}
 	return strings.Join(lines, "\n")

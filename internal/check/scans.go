@@ -52,7 +52,7 @@ func (h *hearing) candidates() iter.Seq2[*write, *face] {
 	}
 }
 
-// overlooks reports whether the read's filter may pass over a later write of the record with this face.
+// overlooks tells whether a list may pass over a later write of the record with this face.
 func (h *hearing) overlooks(f *face) func(*write) bool {
 	return func(w *write) bool { return h.op.After != 0 || !h.surelySelects(w, f) }
 }

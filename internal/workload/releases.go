@@ -115,6 +115,9 @@ func (w *World) DrawPolicy(r *Releases, rng *rand.Rand, version memory.Version) 
 	if rng.IntN(4) == 0 {
 		ns = parent(ns)
 	}
+	if ns.IsRoot() {
+		ns = memory.NewNamespace("unused") // the input has no namespaces, and the root can have no policy
+	}
 	seconds := 1 + rng.Int64N(max(int64(w.ShortLife/time.Second), 1))
 	if rng.IntN(4) == 0 {
 		seconds = 3600
