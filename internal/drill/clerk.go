@@ -21,7 +21,7 @@ type clerk struct {
 	names *workload.Releases
 }
 
-const clerkCalls = 32 // at once
+const clerkCalls = 128 // at once
 
 // withClerk runs n tasks, and then releases the clerk's lease.
 func (d *drill) withClerk(ctx context.Context, n int, task func(ctx context.Context, c *clerk, i int) error) error {

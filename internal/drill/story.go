@@ -117,7 +117,8 @@ func (d *drill) badRekey(ctx context.Context) error {
 	if rekey, err = d.rollBack(ctx, rekey.Name, false); err != nil {
 		return err
 	}
-	d.say("Rolled back: %s restored, %d of them written meanwhile; %s left out.", count(rekey.Restored, "row"), rekey.MappedBack, count(rekey.LeftOutErased, "erased row"))
+	d.say("Rolled back: %s restored, with %s made meanwhile; %s left out.",
+		count(rekey.Restored, "row"), count(rekey.MappedBack, "write"), count(rekey.LeftOutErased, "erased row"))
 	_, err = d.readBack(ctx)
 	return cmp.Or(err, beat(ctx))
 }
