@@ -126,6 +126,7 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 // useView bars the nodes that a view calls lost, and opens the shards that it puts here.
 func (n *Node) useView(view *wire.View) error {
 	n.view.Store(view)
+	n.cluster.Store(view.Map.Cluster())
 	for _, member := range view.Map.Members {
 		if member.Lost {
 			if err := n.bar(member.ID); err != nil {

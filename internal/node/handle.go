@@ -15,6 +15,7 @@ const maxCallBytes = 1 << 20
 
 var (
 	errStarting  = memory.Errorf(memory.Unavailable, "the node has not joined a cluster yet; a new cluster needs all its nodes up once")
+	errStranger  = memory.Errorf(memory.Unavailable, "the node at this address belongs to another cluster, or to none yet")
 	errStopped   = memory.Errorf(memory.Unavailable, "the node has stopped")
 	errNoClock   = memory.Errorf(memory.Unavailable, "no majority of the node's peers agree on the time; check their clocks")
 	errNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this group")
@@ -73,11 +74,14 @@ func (n *Node) answerMap(req *wire.MapRequest, now time.Duration, reply func(any
 }
 
 func (n *Node) answerCall(call *wire.Call, now time.Duration, reply func(any)) {
-	if n.control == nil {
+	switch {
+	case call.Cluster != n.cluster.Load():
+		reply(wire.Reply{Err: errStranger})
+	case n.control == nil:
 		reply(wire.Reply{Err: errNotLeader, Leader: n.controlLeader(now)})
-		return
+	default:
+		n.control.call(call, now, func(r wire.Reply) { reply(r) })
 	}
-	n.control.call(call, now, func(r wire.Reply) { reply(r) })
 }
 
 // controlLeader returns who leads the control group as far as this node knows.

@@ -69,6 +69,7 @@ type Node struct {
 	// What reads use, off the loop.
 	view    atomic.Pointer[wire.View]
 	shards  atomic.Pointer[map[wire.GroupID]*shardGroup]
+	cluster atomic.Uint64 // from the view's map; zero before the first
 	tick    atomic.Uint64 // lease time, as last heard
 	clock   clock.Agreement
 	horizon horizon.Horizon

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"encoding/binary"
 	"maps"
 	"slices"
 	"time"
@@ -43,16 +42,9 @@ func (n *Node) peer(id wire.NodeID) *peer {
 			n.peers.byID = map[wire.NodeID]*peer{}
 		}
 		n.peers.byID[id] = p
-		n.markCluster(p)
+		p.SetCluster(n.cluster.Load())
 	}
 	return p
-}
-
-func (n *Node) markCluster(p *peer) {
-	if view := n.view.Load(); view != nil {
-		id := view.Map.Hasher.Text("cluster")
-		p.SetCluster(binary.BigEndian.Uint64(id[:]) | 1)
-	}
 }
 
 // meetPeers follows a change in the node's groups or view.
@@ -64,7 +56,7 @@ func (n *Node) meetPeers() {
 	slices.Sort(all)
 	n.peers.neighbours = slices.DeleteFunc(slices.Compact(all), n.isLost)
 	for p := range maps.Values(n.peers.byID) {
-		n.markCluster(p)
+		p.SetCluster(n.cluster.Load())
 	}
 }
 

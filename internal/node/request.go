@@ -34,6 +34,8 @@ func (n *Node) handleRequest(body []byte, reply func([]byte)) {
 	switch s := (*n.shards.Load())[req.Shard]; {
 	case n.stopped.Load():
 		req.refuse(errStopped)
+	case req.Cluster != n.cluster.Load():
+		req.refuse(errStranger)
 	case req.Lease.ID == 0 || uint64(req.Lease.LastTick) < n.tick.Load():
 		// A courtesy, to end stale work early. Safety rests on the shard's fence.
 		req.refuse(errLeaseLapsed)
