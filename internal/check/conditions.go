@@ -56,17 +56,19 @@ func (o *owner) checkWasLive(w *write) {
 			o.violate(w.end, []Promise{Linearizable}, "a write applied though its if_revision was not the record's").cite(v, w)
 			return
 		}
-	} else if w.record.mayGetLoosePut(w.end) && (w.source == nil || slices.Contains(w.record.loose, w.source)) {
+	} else if w.record.mayGet(wire.Put, w.end) && (w.source == nil || slices.Contains(w.record.loose, w.source)) {
 		return
 	}
+	// A touch that nobody saw may have come between, and given the record more time.
+	mayBeTouched := v != nil && w.op.IfRevision == nil && w.record.mayGet(wire.Touch, min(v.closes, w.end))
 	switch {
 	case v == nil:
 		o.violate(w.end, []Promise{Linearizable}, "a touch applied to a record that was never put").cite(w)
-	case v.isErasedAt(w.lowEpoch()) || v.closes < w.start:
+	case v.isErasedAt(w.lowEpoch()) || v.closes < w.start && !mayBeTouched:
 		o.violate(w.end, o.blame(v, call, Gone, Linearizable), "a write took an erased or expired record for a live one").cite(v, v.erasedBy, w)
 	case w.op.Kind == wire.Touch && v.source != nil && w.source != nil && v.source != w.source:
 		o.violate(w.end, []Promise{Linearizable}, "a touch changed the value to an earlier one").cite(w.source, v, w)
-	default:
+	case !mayBeTouched:
 		v.sawLive(call)
 	}
 }

@@ -43,7 +43,7 @@ func (o *owner) addVersion(v *write) {
 	if v.op.Kind.Erases() {
 		return
 	}
-	if v.source == nil && v.previous != nil && !v.record.mayGetLoosePut(v.end) {
+	if v.source == nil && v.previous != nil && !v.record.mayGet(wire.Put, v.end) {
 		v.source = v.previous.source
 	}
 	v.window = o.windowOfAny(v, v.record, span{v.start, v.end})
@@ -64,8 +64,9 @@ func (r *record) latest(position uint64) *write {
 	return nil
 }
 
-func (r *record) mayGetLoosePut(by Time) bool {
-	return slices.ContainsFunc(r.loose, func(w *write) bool { return w.op.Kind == wire.Put && w.start <= by })
+// mayGet reports whether a loose write of some kind can have applied by some time.
+func (r *record) mayGet(kind wire.OpKind, by Time) bool {
+	return slices.ContainsFunc(r.loose, func(w *write) bool { return w.op.Kind == kind && w.start <= by })
 }
 
 func (v *write) isReplacedAt(position uint64) bool {
