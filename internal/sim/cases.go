@@ -15,20 +15,21 @@ import (
 type Case string
 
 const (
-	elected           Case = "elections won"
-	deposedProbed     Case = "former leaders probed after an election"
-	snapshotInstalled Case = "snapshots installed"
-	digestsMatched    Case = "replicas whose state hash matched a peer's"
-	writesDropped     Case = "deaths that dropped unsynced writes"
-	forgetfulCaughtUp Case = "old or empty disks that caught up"
-	stoppedByDisk     Case = "nodes stopped by a failed disk"
-	stoppedAsLost     Case = "nodes stopped as lost"
-	stoppedBelowFloor Case = "nodes stopped below the store floor"
-	readStalled       Case = "reads stalled inside a node"
-	replyHeld         Case = "replies held by a paused client"
-	replyLapsed       Case = "replies that lapsed and were read again"
-	raiseWithdrawn    Case = "raises withdrawn"
-	storeFloorRaised  Case = "store floors raised"
+	elected                Case = "elections won"
+	deposedProbed          Case = "former leaders probed after an election"
+	snapshotInstalled      Case = "snapshots installed"
+	largeSnapshotInstalled Case = "snapshots of several chunks installed" // too rare to require
+	digestsMatched         Case = "replicas whose state hash matched a peer's"
+	writesDropped          Case = "deaths that dropped unsynced writes"
+	forgetfulCaughtUp      Case = "old or empty disks that caught up"
+	stoppedByDisk          Case = "nodes stopped by a failed disk"
+	stoppedAsLost          Case = "nodes stopped as lost"
+	stoppedBelowFloor      Case = "nodes stopped below the store floor"
+	readStalled            Case = "reads stalled inside a node"
+	replyHeld              Case = "replies held by a paused client"
+	replyLapsed            Case = "replies that lapsed and were read again"
+	raiseWithdrawn         Case = "raises withdrawn"
+	storeFloorRaised       Case = "store floors raised"
 )
 
 // required lists the cases that a good range of seeds meets.

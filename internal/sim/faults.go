@@ -19,7 +19,10 @@ type fault struct {
 	run    func(w *world, victim *machine) bool
 }
 
-const plannedRestart Case = "planned_restart"
+const (
+	plannedRestart Case = "planned_restart"
+	pausedClient   Case = "paused_client"
+)
 
 var faults = []fault{
 	{Case(check.Crash), 3, (*world).crash},
@@ -37,7 +40,7 @@ var faults = []fault{
 	{"lag", 2, (*world).lag},
 	{"clock_step", 3, (*world).stepClock},
 	{"wild_clock", 2, (*world).wildClock},
-	{"paused_client", 2, (*world).pauseClient},
+	{pausedClient, 2, (*world).pauseClient},
 	{"killed_client", 1, (*world).killClient},
 }
 
@@ -47,7 +50,7 @@ var errDisk = errors.New("injected disk failure")
 func (w *world) storm() {
 	var urn []fault
 	for _, f := range faults {
-		if w.allows(f) {
+		if w.allows(f.name) {
 			urn = append(urn, slices.Repeat([]fault{f}, f.weight)...)
 		}
 	}
@@ -221,17 +224,18 @@ func (w *world) restartGently(m *machine) bool {
 	return w.keepDown(m)
 }
 
-func (w *world) pause(p *process) bool {
-	d := w.spell()
+func (w *world) pauseFor(p *process, d time.Duration) bool {
 	p.pausedUntil = max(p.pausedUntil, w.now+d)
 	w.sleep(d)
 	return true
 }
 
-func (w *world) pauseNode(m *machine) bool { return m.server != nil && w.pause(&m.server.process) }
+func (w *world) pauseNode(m *machine) bool {
+	return m.server != nil && w.pauseFor(&m.server.process, w.spell())
+}
 
 func (w *world) pauseClient(*machine) bool {
-	return w.pause(&pick(w.dice, w.fleet.apps[:]...).client.process)
+	return w.pauseFor(&pick(w.dice, w.fleet.apps[:]...).client.process, w.spell())
 }
 
 func (w *world) killClient(*machine) bool {
@@ -242,50 +246,5 @@ func (w *world) killClient(*machine) bool {
 			w.replace(i)
 		}
 	}
-	return true
-}
-
-// partition cuts a side off from the rest, in one direction or both. Each
-// client site is on either side or hears both, as a deposed leader's clients may.
-func (w *world) partition(m *machine) bool {
-	const outside, inside, both = 0, 1, 2
-	var sides [maxSites]int
-	sides[m.site], sides[pick(w.dice, m, w.anyMachine()).site] = inside, inside
-	for i := range clientSites {
-		sides[w.Nodes+i] = pick(w.dice, outside, inside, both, both)
-	}
-	mute := pick(w.dice, outside, inside, both, both)
-	return w.impair(path{cuts: 1}, func(from, to site) bool {
-		return sides[from]+sides[to] == outside+inside && (mute == both || sides[from] == mute)
-	})
-}
-
-func (w *world) cutPath(m *machine) bool {
-	other, twoWay := w.anyMachine().site, w.oneIn(2)
-	return other != m.site && w.impair(path{cuts: 1}, func(from, to site) bool {
-		return from == m.site && to == other || twoWay && from == other && to == m.site
-	})
-}
-
-func (w *world) lag(m *machine) bool {
-	inbound := w.oneIn(2)
-	return w.impair(path{lag: w.anyScale(30*time.Millisecond, 4*time.Second)}, func(from, to site) bool {
-		return inbound && to == m.site || !inbound && from == m.site
-	})
-}
-
-func (w *world) impair(by path, affects func(from, to site) bool) bool {
-	add := func(sign int) {
-		for from := range site(maxSites) {
-			for to := range site(maxSites) {
-				if p := &w.paths[from][to]; affects(from, to) {
-					p.cuts, p.lag = p.cuts+sign*by.cuts, p.lag+time.Duration(sign)*by.lag
-				}
-			}
-		}
-	}
-	add(1)
-	w.sleep(w.spell())
-	add(-1)
 	return true
 }

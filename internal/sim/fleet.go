@@ -15,12 +15,11 @@ type fleet struct {
 
 const firstOnGateway = 2
 
-// replace starts the current release in one of the fleet's places. The app that
-// was there may straggle on for a while.
+// replace starts the current release in one of the fleet's places.
 func (w *world) replace(i int) {
 	f := &w.fleet
 	if old := f.apps[i]; old != nil {
-		w.after(nil, pick(w.dice, 0, 0, w.between(0, 8*time.Second)), func() { old.retired = true })
+		w.after(nil, 0, func() { w.retire(old) })
 	}
 	if i < firstOnGateway {
 		f.apps[i] = w.startApp(f.version, nil)
@@ -30,6 +29,17 @@ func (w *world) replace(i int) {
 		f.gateway = w.newClient("gateway", 1)
 	}
 	f.apps[i] = w.startApp(f.version, f.gateway)
+}
+
+// retire stops an app. It may straggle on for a while, or be paused past its
+// lease with work in hand.
+func (w *world) retire(a *app) {
+	if w.stormy && !a.shared && w.allows(pausedClient) && w.oneIn(4) {
+		w.during(pausedClient, func() bool { return w.pauseFor(&a.client.process, w.withinStorm(w.LeasePeriod+w.spell())) })
+		w.sleep(w.Think)
+	}
+	w.sleep(pick(w.dice, 0, 0, w.between(0, 8*time.Second)))
+	a.retired = true
 }
 
 // roll replaces every app, each in its own time.

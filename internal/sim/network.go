@@ -91,3 +91,48 @@ func (w *world) sendCall(from *client, to *machine, frame []byte, done func([]by
 		})
 	})
 }
+
+// partition cuts a side off from the rest, in one direction or both. Each
+// client site is on either side or hears both, as a deposed leader's clients may.
+func (w *world) partition(m *machine) bool {
+	const outside, inside, both = 0, 1, 2
+	var sides [maxSites]int
+	sides[m.site], sides[pick(w.dice, m, w.anyMachine()).site] = inside, inside
+	for i := range clientSites {
+		sides[w.Nodes+i] = pick(w.dice, outside, inside, both, both)
+	}
+	mute := pick(w.dice, outside, inside, both, both)
+	return w.impair(path{cuts: 1}, func(from, to site) bool {
+		return sides[from]+sides[to] == outside+inside && (mute == both || sides[from] == mute)
+	})
+}
+
+func (w *world) cutPath(m *machine) bool {
+	other, twoWay := w.anyMachine().site, w.oneIn(2)
+	return other != m.site && w.impair(path{cuts: 1}, func(from, to site) bool {
+		return from == m.site && to == other || twoWay && from == other && to == m.site
+	})
+}
+
+func (w *world) lag(m *machine) bool {
+	inbound := w.oneIn(2)
+	return w.impair(path{lag: w.anyScale(30*time.Millisecond, 4*time.Second)}, func(from, to site) bool {
+		return inbound && to == m.site || !inbound && from == m.site
+	})
+}
+
+func (w *world) impair(by path, affects func(from, to site) bool) bool {
+	add := func(sign int) {
+		for from := range site(maxSites) {
+			for to := range site(maxSites) {
+				if p := &w.paths[from][to]; affects(from, to) {
+					p.cuts, p.lag = p.cuts+sign*by.cuts, p.lag+time.Duration(sign)*by.lag
+				}
+			}
+		}
+	}
+	add(1)
+	w.sleep(w.spell())
+	add(-1)
+	return true
+}

@@ -21,7 +21,7 @@ type profile struct {
 	SyncTime time.Duration // likewise
 	Think    time.Duration // the longest rest between a client's bursts of calls
 
-	Faults     []string
+	Faults     []Case
 	FaultEvery time.Duration
 	EarlyStorm bool // the faults begin before the cluster is founded
 	// All through the storm, one time in so many, or never:
@@ -52,13 +52,16 @@ func drawProfile(d dice) profile {
 		Delay:      sometimes(20, 200),
 		Stall:      sometimes(30, 300),
 	}
+	if d.oneIn(40) { // costly, but only so does a snapshot take several chunks
+		p.Shards, p.Workload.Owners, p.Workload.Keys, p.Workload.ValueBytes = 1, 4, 24, 24<<10
+	}
 	keep := pick(d, 1, 2, 2, 4)
 	for _, f := range faults {
 		if d.oneIn(keep) {
-			p.Faults = append(p.Faults, string(f.name))
+			p.Faults = append(p.Faults, f.name)
 		}
 	}
 	return p
 }
 
-func (p *profile) allows(f fault) bool { return slices.Contains(p.Faults, string(f.name)) }
+func (p *profile) allows(fault Case) bool { return slices.Contains(p.Faults, fault) }

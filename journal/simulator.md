@@ -1,0 +1,47 @@
+# The simulator
+
+**Problem.** The promises must hold when any process pauses at any step. Real processes reach such a
+moment by luck and cannot repeat it.
+
+## How to pause in the middle of a step
+
+| Option | Verdict |
+|---|---|
+| Run each event to its end | Cannot stop a read between its leadership check and its snapshot, where the reply horizon is decided |
+| Hooks in the node | The product would carry test code |
+| Run each event in a pooled `iter.Pull` coroutine, and suspend it in `Host.Elapsed`, `Host.Go` and `Sync` | Chosen. The node holds no lock there, and operators and faults become straight-line code |
+
+A session reads its clock under its lock, so clients are paused between polls and in `Request.Decode` instead.
+A sync takes effect at its first or its last instant, at random: either alone hides one kind of bug.
+
+A seed is about 40 simulated seconds and 1,250 calls, and costs 0.27 to 0.31 CPU-seconds. The profile is flat:
+a quarter is applying entries, and an eighth is the in-memory store.
+
+## What the first 3,000 seeds found
+
+1. **A late admin call undid a later one** (5 seeds). The session sent `raise` to a silent node, then to another,
+   which answered. The operator withdrew. Then the first copy arrived, raised again and fenced the running release.
+   "Safe to repeat" is not "safe to reorder". Admin calls now carry an id and a not-after time, like writes.
+   A sequence number for each session was rejected: a gateway's concurrent calls would supersede each other.
+2. **A ranked scan mixed two snapshots** (about 1 seed in 30). The ranking came from the first and the epoch from the
+   second, so a reply claimed to have seen an erase and missed a put before it. `if_epoch` would have accepted stale
+   work. The reply is now the first snapshot as a whole.
+3. **The median of two clocks is their mean** (5 seeds). With one node of three gone, a sound clock at +0.5 s and a wild
+   one at +1.7 s agree, on a time that is 1.1 s off. The last agreement now breaks the tie. A node that starts with
+   one peer in reach has none, and no rule can help it: clocks 1 s apart may be (-0.5, +0.5) or (+0.5, +1.5). That case is
+   now stated as outside the fault model, and in clusters of three the simulator makes a slightly wild clock plainly
+   wild before a node starts.
+4. **A session spun for ever** when a lease was being renewed, doubted and idle at once.
+
+Most other failures were false alarms of the checker, where a call overlapped a change of names. An operator who did
+not poll left that overlap open for seconds, so a second one now watches.
+
+## Histories alone miss overlapping leaders
+
+Sixteen bugs were planted by hand, with 300 seeds for each. Eleven were caught, all by seed 26. Three survivors
+were broken lease rules: a lease kept through a transfer, a promise forgotten in a restart, a vote despite a promise.
+They open a window of under a second, and a client must both write and read one record inside it. So after each election
+the simulator now reads from every former leader itself. Seeds 3, 216 and 26 catch the three.
+
+Two still survive 300 seeds: a link that accepts an earlier incarnation's mail, and admin calls without ids (1 seed in 600).
+Both have tests in their own packages.
