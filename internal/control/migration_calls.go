@@ -103,7 +103,7 @@ func (m *Machine) commit(g *migration, call *wire.Call) *memory.Error {
 }
 
 func (m *Machine) rollBack(g *migration, call *wire.Call) *memory.Error {
-	const goForward = "to get the old layout back, start a migration in the other direction once this one is committed"
+	const goForward = "commit it, then start another migration, to names that can be told from the current ones"
 	refused := func(format string, args ...any) *memory.Error {
 		return memory.Errorf(memory.RollbackRefused, "migration %q cannot be rolled back: %s", call.Name, fmt.Sprintf(format, args...))
 	}
