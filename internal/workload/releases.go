@@ -63,7 +63,7 @@ func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, a
 	if len(among) > 0 {
 		form = among[rng.IntN(len(among))]
 	}
-	fresh := fmt.Sprintf("r%d", len(r.Rekeys)+1)
+	fresh := fmt.Sprintf("%s%d", w.mark, len(r.Rekeys)+1)
 	k := Rekey{Name: "rekey-" + fresh, Version: version, Shelf: rng.IntN(len(w.shelves))}
 	k.From = w.layout(r, k.Shelf)
 	k.To = k.From

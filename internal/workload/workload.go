@@ -10,6 +10,8 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -48,6 +50,7 @@ type World struct {
 	Config
 	byOwner [][]*Record        // of the input
 	shelves []memory.Namespace // the namespaces that re-keys move
+	mark    string             // with a number, it begins the names that re-keys make, and none of the input
 }
 
 // madeUp are the namespaces of made-up records. The first three are shelves,
@@ -66,7 +69,7 @@ func New(cfg Config) *World {
 	cfg.Owners, cfg.Keys = cmp.Or(cfg.Owners, 8), cmp.Or(cfg.Keys, 24)
 	cfg.HotOwners, cfg.ValueBytes = cmp.Or(cfg.HotOwners, 2), cmp.Or(cfg.ValueBytes, 16)
 	cfg.ShortLife = cmp.Or(cfg.ShortLife, 4*time.Second)
-	w := &World{Config: cfg, shelves: madeUp[:maxShelves]}
+	w := &World{Config: cfg, shelves: madeUp[:maxShelves], mark: "r"}
 	if len(cfg.Input) > 0 {
 		w.index()
 	}
@@ -96,6 +99,16 @@ func (w *World) index() {
 		w.shelves = []memory.Namespace{{}}
 	}
 	w.Owners = len(w.byOwner)
+	for slices.ContainsFunc(w.Input, w.bearsMark) {
+		w.mark += "r"
+	}
+}
+
+func (w *World) bearsMark(record Record) bool {
+	return slices.ContainsFunc(append(record.Namespace.Labels(), record.Owner, record.Key), func(part string) bool {
+		rest, marked := strings.CutPrefix(part, w.mark)
+		return marked && rest != "" && '0' <= rest[0] && rest[0] <= '9'
+	})
 }
 
 // Records returns how many logical records there are.

@@ -11,11 +11,12 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// awkward is a user's input: repeated values of any type, and names that look like patterns.
+// awkward is a user's input: repeated values of any type, and names that look like patterns or like fresh ones.
 var awkward = []Record{
 	{Name: memory.Name{Owner: "{ü}", Namespace: memory.NewNamespace("{a}", ""), Key: "{k}"}, Value: []byte(`1`)},
 	{Name: memory.Name{Owner: "{ü}", Key: "no namespace"}, Value: []byte(`1`), Embedding: []float32{1, 2}},
 	{Name: memory.Name{Owner: "x", Namespace: memory.NewNamespace("turns"), Key: "D1:1"}, Value: []byte(`{"text": "hi"}`)},
+	{Name: memory.Name{Owner: "x", Namespace: memory.NewNamespace("turns", "r1"), Key: "r2:k"}, Value: []byte(`null`)},
 }
 
 func worlds(seed uint64) []*World {
