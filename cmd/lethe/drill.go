@@ -29,7 +29,8 @@ type DrillCmd struct {
 	Rate      int           `placeholder:"N" help:"Calls a second, in all (default: 600, or fewer for large records)."`
 	Seed      *uint64       `placeholder:"N" help:"Decides the calls, releases and faults, but not their timing (default: random)."`
 	Lease     time.Duration `default:"6s" help:"How long a silent process keeps its lease."`
-	Dir       string        `placeholder:"DIR" help:"Where the drill makes its directory, which it keeps only if it fails (default: the temporary directory)."`
+	Dir       string        `placeholder:"DIR" help:"Where the drill makes its directory (default: the temporary directory)."`
+	Keep      bool          `help:"Keep that directory, with the logs and the last round's history, even if the drill passes."`
 
 	Faults   []string      `placeholder:"all|NAME" help:"In place of the story, run random releases under these faults."`
 	Duration time.Duration `default:"1m" help:"The least time to spend on --faults, or on a running cluster."`
@@ -73,7 +74,7 @@ func (c *DrillCmd) Run(ctx context.Context) error {
 
 func (c *DrillCmd) options() (o drill.Options, err error) {
 	o = drill.Options{
-		Dir: c.Dir, Lease: c.Lease, Gateway: c.Gateway, Processes: c.Processes, Records: cmp.Or(c.Records, 2000),
+		Dir: c.Dir, Keep: c.Keep, Lease: c.Lease, Gateway: c.Gateway, Processes: c.Processes, Records: cmp.Or(c.Records, 2000),
 		Seed:   *cmp.Or(c.Seed, new(rand.Uint64N(1_000_000))),
 		Faults: c.Faults, Duration: c.Duration, Round: c.Round, Tamper: c.Tamper,
 	}

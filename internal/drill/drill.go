@@ -76,7 +76,7 @@ func Run(ctx context.Context, options Options, out io.Writer) (*Report, error) {
 	if ctx.Err() != nil || errors.Is(err, errUnfit) {
 		return nil, errors.Join(cmp.Or(ctx.Err(), err), os.RemoveAll(dir))
 	}
-	if d.report.conclude(err, time.Since(d.began)); !d.report.Passed {
+	if d.report.conclude(err, time.Since(d.began)); !d.report.Passed || d.Keep {
 		d.report.Kept = dir
 		return d.report, nil
 	}
@@ -124,7 +124,7 @@ func (d *drill) round(ctx context.Context, play func(context.Context) error) err
 	if verdict.Wrong() != nil {
 		err = cmp.Or(err, errBroken)
 	}
-	if err != nil {
+	if err != nil || d.Keep {
 		return errors.Join(err, save(filepath.Join(d.dir, "history.json"), history))
 	}
 	return nil

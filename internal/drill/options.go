@@ -14,6 +14,7 @@ import (
 type Options struct {
 	Binary string // the lethe binary, for nodes, gateways and workers
 	Dir    string // where the drill makes its directory; the system's temporary one if empty
+	Keep   bool   // keep that directory even if the drill passes
 	Seed   uint64
 
 	Nodes int

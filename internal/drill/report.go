@@ -120,11 +120,12 @@ func (r *Report) Print(out io.Writer) {
 		fmt.Fprintf(w, "\n%s\n", show.SafeLines(v.String()))
 	}
 	if r.Error != "" {
-		fmt.Fprintf(w, "\nThe drill did not finish: %s\n", show.SafeLines(r.Error))
+		fmt.Fprintf(w, "\nThe drill did not finish: %s\n", show.SafeLines(strings.ReplaceAll(r.Error, "\t", "    ")))
 	}
 	if r.Passed {
 		fmt.Fprintln(w, "\nAll five promises hold.")
-	} else {
+	}
+	if r.Kept != "" {
 		fmt.Fprintf(w, "\nThe logs and the history are in %s. The seed was %d.\n", r.Kept, r.Seed)
 	}
 }

@@ -142,22 +142,18 @@ func (d *drill) goodRekey(ctx context.Context) error {
 	return beat(ctx)
 }
 
-// moveRows starts a re-key for the next release and waits until its rows have
-// moved. The user's own names may collide with the new ones, so it has a few tries.
+// moveRows starts a re-key for the next release and waits until its rows have moved.
 func (d *drill) moveRows(ctx context.Context, form workload.Form) (*wire.MigrationStatus, error) {
 	d.newest++
-	for _, form := range []workload.Form{form, form, workload.Keys, workload.Owners} {
-		rekey, err := d.startRekey(ctx, d.newest, 0, form)
-		switch {
-		case err != nil:
-			return nil, err
-		case rekey.State != wire.Refused:
-			d.say("A re-key for version %d starts: %s becomes %s.", rekey.Version, inWords(rekey.From), inWords(rekey.To))
-			return d.follow(ctx, rekey.Name, wire.Moved)
-		}
-		d.say("A re-key to %s is refused, since records collide with it. Trying another.", inWords(rekey.To))
+	rekey, err := d.startRekey(ctx, d.newest, 0, form)
+	if err != nil {
+		return nil, err
 	}
-	return nil, errors.New("the records collide with every re-key that the drill tried")
+	if rekey.State == wire.Refused {
+		return nil, errors.New("a re-key to unused names was refused: " + *rekey.Refusal)
+	}
+	d.say("A re-key for version %d starts: %s becomes %s.", rekey.Version, inWords(rekey.From), inWords(rekey.To))
+	return d.follow(ctx, rekey.Name, wire.Moved)
 }
 
 func inWords(p wire.Pattern) string {
