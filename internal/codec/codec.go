@@ -20,6 +20,7 @@ var ErrMalformed = errors.New("malformed encoding")
 // decoding error it leaves all further fields as they are.
 type Coder struct {
 	buf      []byte
+	read     int // how much of buf has been decoded
 	decoding bool
 	failed   bool
 }
@@ -54,7 +55,7 @@ func Decode(buf []byte, v Codable) error {
 }
 
 // Buffer returns what has been encoded, or what is left to decode.
-func (c *Coder) Buffer() []byte { return c.buf }
+func (c *Coder) Buffer() []byte { return c.buf[c.read:] }
 
 // Decoding reports the Coder's direction.
 func (c *Coder) Decoding() bool { return c.decoding }
@@ -65,48 +66,66 @@ func (c *Coder) Failed() bool { return c.failed }
 // Require marks the input as malformed unless ok.
 func (c *Coder) Require(ok bool) {
 	if c.decoding && !ok {
-		c.failed, c.buf = true, nil
+		c.failed, c.read = true, len(c.buf)
 	}
 }
 
 // Finish reports whether the input was well formed and has been used up.
 func (c *Coder) Finish() error {
-	if c.failed || len(c.buf) > 0 {
+	if c.failed || c.read < len(c.buf) {
 		return ErrMalformed
 	}
 	return nil
 }
 
 func (c *Coder) take(n uint64) []byte {
-	if c.Require(n <= uint64(len(c.buf))); c.failed {
+	rest := c.buf[c.read:]
+	if n > uint64(len(rest)) {
+		c.failed, c.read = true, len(c.buf)
 		return nil
 	}
-	taken := c.buf[:n:n]
-	c.buf = c.buf[n:]
-	return taken
+	c.read += int(n)
+	return rest[:n:n]
+}
+
+func (c *Coder) putUint(x uint64) {
+	for ; x >= 0x80; x >>= 7 {
+		c.buf = append(c.buf, byte(x)|0x80)
+	}
+	c.buf = append(c.buf, byte(x))
+}
+
+// takeUint returns zero once the input is malformed.
+func (c *Coder) takeUint() uint64 {
+	rest := c.buf[c.read:]
+	if len(rest) > 0 && rest[0] < 0x80 {
+		c.read++
+		return uint64(rest[0])
+	}
+	x, n := binary.Uvarint(rest)
+	c.read += max(n, 0)
+	c.Require(n > 0)
+	return x
 }
 
 // Uint codes an unsigned number in one to ten bytes.
 func Uint[T ~uint8 | ~uint32 | ~uint64](c *Coder, v *T) {
 	if !c.decoding {
-		c.buf = binary.AppendUvarint(c.buf, uint64(*v))
+		c.putUint(uint64(*v))
 		return
 	}
-	x, n := binary.Uvarint(c.buf)
-	if c.Require(n > 0 && uint64(T(x)) == x); !c.failed {
-		*v, c.buf = T(x), c.buf[n:]
+	x := c.takeUint()
+	if c.Require(uint64(T(x)) == x); !c.failed {
+		*v = T(x)
 	}
 }
 
 // Int codes a signed number in one to ten bytes.
 func Int[T ~int | ~int64](c *Coder, v *T) {
 	if !c.decoding {
-		c.buf = binary.AppendVarint(c.buf, int64(*v))
-		return
-	}
-	x, n := binary.Varint(c.buf)
-	if c.Require(n > 0); !c.failed {
-		*v, c.buf = T(x), c.buf[n:]
+		c.putUint(uint64(int64(*v)<<1 ^ int64(*v)>>63))
+	} else if x := c.takeUint(); !c.failed {
+		*v = T(int64(x>>1) ^ -int64(x&1))
 	}
 }
 
@@ -149,24 +168,22 @@ func Fixed(c *Coder, v []byte) {
 
 // Bytes codes a byte slice. An empty one decodes as nil.
 func Bytes[T ~[]byte](c *Coder, v *T) {
-	n := uint64(len(*v))
-	Uint(c, &n)
 	if !c.decoding {
+		c.putUint(uint64(len(*v)))
 		c.buf = append(c.buf, *v...)
-	} else if *v = nil; n > 0 {
-		*v = c.take(n)
+	} else if *v = c.take(c.takeUint()); len(*v) == 0 {
+		*v = nil
 	}
 }
 
 // String codes a string.
 func String[T ~string](c *Coder, v *T) {
-	n := uint64(len(*v))
-	Uint(c, &n)
 	if !c.decoding {
+		c.putUint(uint64(len(*v)))
 		c.buf = append(c.buf, *v...)
 		return
 	}
-	b := c.take(n)
+	b := c.take(c.takeUint())
 	*v = T(unsafe.String(unsafe.SliceData(b), len(b)))
 }
 
