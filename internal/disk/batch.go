@@ -3,31 +3,66 @@ package disk
 import (
 	"errors"
 	"iter"
+	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/lethe/internal/kv"
 )
 
-// A batch holds nothing open between calls, so it may be dropped without a commit.
+// A batch starts as a short list, which its commit adds to the pending writes.
+// If it grows long, scans or deletes a span, it becomes one of Pebble's own.
+//
+// It holds nothing open between calls, so it may be dropped without a commit.
 type batch struct {
-	store  *Store
-	writes *pebble.Batch
+	store   *Store
+	short   *writes
+	indexed *pebble.Batch // replaces short
 }
 
+const maxShortWrites = 128
+
+var shortLists = sync.Pool{New: func() any { return new(writes) }}
+
 // Batch implements kv.Store.
-func (s *Store) Batch() kv.Batch { return &batch{s, s.db.NewIndexedBatch()} }
+func (s *Store) Batch() kv.Batch { return &batch{store: s, short: shortLists.Get().(*writes)} }
+
+func (b *batch) index() *pebble.Batch {
+	if b.indexed == nil {
+		b.store.drain()
+		b.indexed = b.store.db.NewIndexedBatch()
+		b.store.blow(b.short.copyTo(b.indexed))
+	}
+	return b.indexed
+}
 
 func (b *batch) Get(key []byte) []byte {
-	if b.store.Err() != nil {
+	s := b.store
+	if s.Err() != nil {
 		return nil
 	}
-	value, pin, err := b.writes.Get(key)
+	var from pebble.Reader = b.indexed
+	if b.indexed == nil {
+		hash := hashOf(key)
+		for _, w := range slices.Backward(b.short.list) {
+			if w.hash == hash {
+				if value, found := b.short.match(w, key); found {
+					return value
+				}
+			}
+		}
+		if value, found := s.pending.lookup(hash, key); found {
+			return value
+		}
+		from = s.db
+	}
+	value, pin, err := from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
 	}
-	if value = b.store.keep(value, err); err == nil {
-		b.store.blow(pin.Close())
+	if value = s.keep(value, err); err == nil {
+		s.blow(pin.Close())
 	}
 	return value
 }
@@ -37,7 +72,7 @@ func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 		if isEmpty(span) || b.store.Err() != nil {
 			return
 		}
-		it, err := b.writes.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+		it, err := b.index().NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 		if err == nil {
 			b.store.walk(it, yield)
 			err = it.Close()
@@ -46,24 +81,48 @@ func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-func (b *batch) Set(key, value []byte) { b.store.blow(b.writes.Set(key, value, nil)) }
+func (b *batch) isShort() bool { return b.indexed == nil && len(b.short.list) < maxShortWrites }
 
-func (b *batch) Delete(key []byte) { b.store.blow(b.writes.Delete(key, nil)) }
-
-func (b *batch) DeleteSpan(span kv.Span) {
-	if !isEmpty(span) {
-		b.store.blow(b.writes.DeleteRange(span.Start, span.End, nil))
+func (b *batch) Set(key, value []byte) {
+	if value == nil {
+		value = []byte{}
+	}
+	if b.isShort() {
+		b.short.add(hashOf(key), key, value)
+	} else {
+		b.store.blow(b.index().Set(key, value, nil))
 	}
 }
 
-func (b *batch) Reset() { b.writes.Reset() }
+func (b *batch) Delete(key []byte) {
+	if b.isShort() {
+		b.short.add(hashOf(key), key, nil)
+	} else {
+		b.store.blow(b.index().Delete(key, nil))
+	}
+}
+
+func (b *batch) DeleteSpan(span kv.Span) {
+	if !isEmpty(span) {
+		b.store.blow(b.index().DeleteRange(span.Start, span.End, nil))
+	}
+}
+
+func (b *batch) Reset() {
+	if b.short.reset(); b.indexed != nil {
+		b.indexed.Reset()
+	}
+}
 
 func (b *batch) Commit() error {
-	s, writes := b.store, b.writes
-	b.writes = nil // Pebble hands it to the next batch
-	if s.Err() == nil && !writes.Empty() {
-		s.blow(s.chain.commit(writes))
+	s := b.store
+	if b.indexed != nil {
+		s.commit(b.indexed)
+	} else if s.Err() == nil {
+		s.add(b.short)
 	}
-	s.blow(writes.Close())
+	b.short.reset()
+	shortLists.Put(b.short)
+	b.short, b.indexed = nil, nil // both go on to other batches
 	return s.Err()
 }

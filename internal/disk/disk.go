@@ -32,8 +32,9 @@ const defaultCacheBytes = 512 << 20
 // A Store is an open directory.
 type Store struct {
 	*fuse
-	db    *pebble.DB
-	chain chain
+	db      *pebble.DB
+	chain   chain
+	pending pending
 }
 
 var _ kv.Store = (*Store)(nil)
@@ -41,7 +42,7 @@ var _ kv.Store = (*Store)(nil)
 // Open opens the store in dir, or makes an empty one. All that it finds there
 // is durable by the time it returns.
 func Open(dir string, opts Options) (*Store, error) {
-	s := &Store{fuse: newFuse()}
+	s := &Store{fuse: newFuse(), pending: pending{latest: map[uint64]int{}}}
 	err := s.await(func() (err error) {
 		if s.db, err = pebble.Open(dir, s.pebbleOptions(opts)); err != nil {
 			return err
@@ -84,8 +85,16 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 // Sync implements kv.Store. Commits only append to Pebble's log, so one empty
 // record, synced, makes them all durable.
 func (s *Store) Sync() error {
-	return s.await(func() error { return s.db.LogData(nil, pebble.Sync) })
+	return s.await(func() error {
+		s.drain()
+		return s.db.LogData(nil, pebble.Sync)
+	})
 }
 
 // Close syncs and closes the store. No snapshot may be open, and no call under way.
-func (s *Store) Close() error { return s.await(s.db.Close) }
+func (s *Store) Close() error {
+	return s.await(func() error {
+		s.drain()
+		return s.db.Close()
+	})
+}

@@ -1,4 +1,7 @@
 package disk
 
 // Flush moves the store's writes from memory into tables.
-func Flush(s *Store) error { return s.await(s.db.Flush) }
+func Flush(s *Store) error {
+	s.drain()
+	return s.await(s.db.Flush)
+}

@@ -26,7 +26,7 @@ var allKeys = pebble.IterOptions{UseL6Filters: true}
 func (s *Store) Snapshot() kv.Snapshot {
 	snap := &snapshot{store: s}
 	snap.iters = snap.room[:0]
-	if s.Err() == nil {
+	if s.drain(); s.Err() == nil {
 		snap.add(s.db.NewIter(&allKeys))
 	}
 	return snap
