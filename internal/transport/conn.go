@@ -53,6 +53,14 @@ func (c *conn) send(frame []byte, done func([]byte, error)) error {
 	return nil
 }
 
+// busy reports whether so many calls are under way that more will follow at once.
+func (c *conn) busy() bool {
+	const many = 16
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return len(c.pending) >= many
+}
+
 // run dials and serves the connection, and returns why it ended.
 func (c *conn) run(ctx context.Context, address string, idlePeriod time.Duration) error {
 	socket, err := dial(ctx, address)
@@ -61,7 +69,7 @@ func (c *conn) run(ctx context.Context, address string, idlePeriod time.Duration
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.read(socket) })
-	group.Go(func() error { return c.out.write(socket, ctx.Done()) })
+	group.Go(func() error { return c.out.write(socket, ctx.Done(), c.busy) })
 	group.Go(func() error { return c.watch(ctx, idlePeriod) })
 	<-ctx.Done()
 	_ = socket.Close()

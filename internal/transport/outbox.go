@@ -5,6 +5,7 @@ import (
 	"net"
 	"runtime"
 	"sync"
+	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -14,6 +15,8 @@ const (
 	maxQueuedBytes = 2 * wire.MaxFrameBytes
 	// keptBufferBytes is the largest buffer that is kept for the next write.
 	keptBufferBytes = 1 << 20
+	// linger is how long frames gather on a busy connection.
+	linger = 300 * time.Microsecond
 )
 
 var (
@@ -91,14 +94,20 @@ func (o *outbox) flush(conn net.Conn) error {
 }
 
 // write is the connection's writer. It returns when a write fails or done is closed.
-func (o *outbox) write(conn net.Conn, done <-chan struct{}) error {
+// While busy reports true it lets frames gather, since a write costs far more
+// than a frame.
+func (o *outbox) write(conn net.Conn, done <-chan struct{}, busy func() bool) error {
 	for {
 		select {
 		case <-done:
 			return nil
 		case <-o.kick:
 		}
-		runtime.Gosched() // senders that are about to run share this write
+		if busy() {
+			time.Sleep(linger)
+		} else {
+			runtime.Gosched() // senders that are about to run share this write
+		}
 		if err := o.flush(conn); err != nil {
 			return err
 		}

@@ -67,7 +67,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	a := &answerer{socket: socket, out: newOutbox(), hangUp: hangUp}
 	s.running.Go(func() {
 		defer hangUp()
-		_ = a.out.write(socket, ctx.Done())
+		_ = a.out.write(socket, ctx.Done(), func() bool { return false })
 	})
 	context.AfterFunc(ctx, func() {
 		_ = socket.SetReadDeadline(time.Now())
