@@ -131,6 +131,7 @@ func (g *group) wantConverged() {
 	if serving := g.serving(); len(serving) != 1 || !g.write(serving[0], "last") {
 		g.t.Fatalf("nodes %v serve, and no write gets through", serving)
 	}
+	g.run(2 * replica.BeatEvery) // followers hear of a commit with the next probe
 	for _, m := range g.members[1:] {
 		if rejoining, _ := m.Rejoining(); rejoining || g.committed[m.Log().Applied()] != "last" {
 			g.t.Fatalf("node %d is at entry %d, rejoining %v", m.Self, m.Log().Applied(), rejoining)

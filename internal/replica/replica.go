@@ -68,6 +68,7 @@ type Replica struct {
 	election election
 	leader   *leadership // nil unless Raft leads
 	leaving  bool
+	probing  bool // an empty append may be Raft's way to find where a follower's log ends
 
 	servesUntil atomic.Int64
 }
@@ -153,6 +154,7 @@ func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
 		return
 	}
 	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
+	r.probing = r.probing || m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject()
 	_ = r.raft.Step(m) // refuses only what no voter sends
 	r.noteRole(now)
 	if deposed {
@@ -186,14 +188,24 @@ func (r *Replica) Advance(now time.Duration) error {
 			case raft.LocalApplyThread:
 				err = r.apply(m)
 			default:
-				r.env.SendRaft(m)
+				if !r.onlyAnnouncesCommit(m) {
+					r.env.SendRaft(m)
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("group %d: %w", r.Group, err)
 			}
 		}
 	}
+	r.probing = false
 	return r.vouchIfCaughtUp()
+}
+
+// onlyAnnouncesCommit picks the empty appends that Raft sends after each commit,
+// which would double the messages. Followers serve no reads, so they can learn of
+// it from the next append or probe.
+func (r *Replica) onlyAnnouncesCommit(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && !r.probing
 }
 
 func (r *Replica) append(m *raftpb.Message) error {
