@@ -42,7 +42,7 @@ type NodeRunCmd struct {
 	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen. Required unless this node's address in --peers is on loopback, which is then the default."`
 	Founding foundingFlags `embed:""`
 
-	CacheMB       int64         `name:"cache-mb" default:"512" help:"Memory for the store's cache and write buffers."`
+	MemoryMB      int64         `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
 	QuorumReads   bool          `help:"Confirm every read with a quorum rather than a leader lease."`
 	LogEntries    uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
 	DigestEvery   time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
@@ -61,6 +61,7 @@ type foundingFlags struct {
 
 const (
 	shardsPerNode = 4
+	minMemoryMB   = 64
 	maxShards     = 1 << 16
 	minLease      = 4 * wire.TickPeriod
 )
@@ -84,8 +85,10 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	switch {
 	case r.Dir == "":
 		return errors.New("--dir is empty")
-	case r.CacheMB < 1 || r.DigestEvery < 0:
-		return errors.New("--cache-mb and --digest-every must be positive")
+	case r.MemoryMB < minMemoryMB || r.MemoryMB > 1<<30:
+		return fmt.Errorf("--memory-mb must be at least %d", minMemoryMB)
+	case r.DigestEvery < 0:
+		return errors.New("--digest-every must be positive")
 	case r.Listen == "" && !isLoopback(self.Address):
 		return fmt.Errorf("%s is not on loopback, and a node serves anyone who can reach it; if that network is trusted, add --listen %[1]s", self.Address)
 	}
@@ -104,11 +107,11 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			DigestEvery:  r.DigestEvery,
 			Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", r.ID),
 		},
-		Dir:        r.Dir,
-		Listen:     cmp.Or(r.Listen, self.Address),
-		WitnessDir: r.WitnessDir,
-		CacheBytes: r.CacheMB << 20,
-		Faults:     server.Faults{ClockFile: r.ClockFile, Via: r.Via},
+		Dir:         r.Dir,
+		Listen:      cmp.Or(r.Listen, self.Address),
+		WitnessDir:  r.WitnessDir,
+		MemoryBytes: r.MemoryMB << 20,
+		Faults:      server.Faults{ClockFile: r.ClockFile, Via: r.Via},
 	})
 }
 

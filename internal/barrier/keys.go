@@ -60,3 +60,8 @@ func Places(prefix kv.Key, r wire.Range) kv.Span {
 func QuarantineKey(row wire.RowRef) kv.Key {
 	return revisionKey(row.Place, quarantinePart, row.Revision)
 }
+
+// RowsAndNames is the part of a place that lists and gets need, newest row first.
+func RowsAndNames(place memory.Hash) kv.Span {
+	return kv.Span{Start: erase.Key(place, rowPart), End: erase.Key(place, namespacePart)}
+}

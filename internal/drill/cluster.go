@@ -29,7 +29,7 @@ func (d *drill) open(ctx context.Context) (err error) {
 	}
 	d.addresses, d.gateway = d.cluster.Addresses(), d.cluster.Endpoint()
 	for _, node := range d.cluster.Nodes {
-		node.Argv = append(node.Argv, "--cache-mb=64", "--clock-file="+clockFile(node))
+		node.Argv = append(node.Argv, "--memory-mb=256", "--clock-file="+clockFile(node))
 		if len(d.Faults) > 0 {
 			// Short logs make replicas catch up by snapshot, and frequent state
 			// hashes show a replica that has gone astray.

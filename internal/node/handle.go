@@ -23,7 +23,8 @@ var (
 )
 
 // Handle takes a frame from a client or a peer, and keeps it. It calls reply at
-// most once, from any goroutine, and never for a peer's frame.
+// most once, from any goroutine, and never for a peer's frame. Reply must not
+// keep its argument.
 func (n *Node) Handle(frame []byte, reply func(frame []byte)) {
 	if len(frame) == 0 {
 		return

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/cache"
 	"github.com/lanternway/lethe/internal/clock"
 	"github.com/lanternway/lethe/internal/horizon"
 	"github.com/lanternway/lethe/internal/kv"
@@ -39,6 +40,7 @@ type Config struct {
 	QuorumReads  bool          // confirm every read with a quorum, not a leader lease
 	LogEntries   int           // applied entries that a group keeps; 0 is 20,000
 	DigestEvery  time.Duration // how often replicas compare their state; 0 is an hour
+	CacheBytes   int64         // for the owners' caches; 0 is 128 MiB
 	Logger       *slog.Logger
 }
 
@@ -73,6 +75,7 @@ type Node struct {
 	tick    atomic.Uint64 // lease time, as last heard
 	clock   clock.Agreement
 	horizon horizon.Horizon
+	cached  cache.Budget
 	load    load
 	stopped atomic.Bool
 
@@ -97,6 +100,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	var seed [32]byte
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
+	n.cached.Limit = cmp.Or(cfg.CacheBytes, 128<<20)
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
 
@@ -153,6 +157,17 @@ func (n *Node) Flush() error {
 		}
 	})
 	return n.err
+}
+
+// Busy reports whether enough writes are in flight for the host to gain by
+// gathering events before the next Flush. One caller alone never makes it so.
+func (n *Node) Busy() bool {
+	const several = 4
+	proposals := 0
+	for _, g := range n.groups {
+		proposals += len(g.proposals)
+	}
+	return proposals >= several
 }
 
 // HandOver prepares a planned stop by giving leadership away. It reports true

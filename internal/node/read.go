@@ -2,9 +2,10 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -23,7 +24,7 @@ func (s *shardGroup) read(req *request) {
 		s.onLoop(req, func(now time.Duration) {
 			s.confirm(req.arrived, func(confirmed bool) { s.resume(req, confirmed, now) })
 		})
-	case !slices.ContainsFunc(req.Ops, mayRunLong):
+	case !req.mayRunLong():
 		s.serve(req)
 	case s.node.hold(req):
 		s.node.host.Go(func() { s.serve(req) })
@@ -31,8 +32,17 @@ func (s *shardGroup) read(req *request) {
 }
 
 // mayRunLong picks the reads that must not hold up others on their connection.
-func mayRunLong(op wire.Op) bool {
-	return op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Limit > 100)
+func (req *request) mayRunLong() bool {
+	const shortRecords = 100
+	records := 0
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		if op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Offset > 0) {
+			return true
+		}
+		records += max(op.Limit, 1)
+	}
+	return records > shortRecords
 }
 
 // resume takes a read off the loop again once what it waited for has happened.
@@ -46,24 +56,19 @@ func (s *shardGroup) resume(req *request, ok bool, now time.Duration) {
 
 // serve answers a read for which this node's leadership has been confirmed.
 func (s *shardGroup) serve(req *request) {
-	n := s.node
 	s.mu.RLock()
-	state := s.state
-	if !state.Founded() {
+	place, validity := s.grant(req, req.Validity)
+	resp, needsTime, hit := s.readCache(req, place)
+	var err error
+	if hit {
 		s.mu.RUnlock()
-		req.refuse(errUnfounded)
-		return
+	} else {
+		resp, needsTime, err = s.readStore(req, place)
 	}
-	validity := s.grant(req, req.Validity)
-	snapshot := n.store.Snapshot()
-	s.mu.RUnlock()
 
-	resp, needsTime, corrupt := state.Read(snapshot, &req.Request, req.present, func() bool {
-		return n.host.Elapsed()-req.arrived > slowScan
-	})
-	switch err := cmp.Or(snapshot.Close(), corrupt); {
+	switch {
 	case err != nil:
-		n.failRead(req, err, errStopped)
+		s.node.failRead(req, err, errStopped)
 	case needsTime:
 		// Hiding an expired row is final only once the log says that it has expired.
 		s.onLoop(req, func(now time.Duration) {
@@ -75,17 +80,52 @@ func (s *shardGroup) serve(req *request) {
 	}
 }
 
+// readCache tries a short read on the cache alone, under the read lock.
+func (s *shardGroup) readCache(req *request, place memory.Hash) (resp *wire.Response, needsTime, hit bool) {
+	cached := s.cache.Reader(place)
+	if cached == nil || req.mayRunLong() {
+		return nil, false, false
+	}
+	resp, needsTime, err := s.state.Read(cached, &req.Request, req.present, nil)
+	return resp, needsTime, err == nil && !cached.Missed
+}
+
+// readStore takes a snapshot, releases the read lock, and reads. A short read
+// leaves what it needed in the cache.
+func (s *shardGroup) readStore(req *request, place memory.Hash) (resp *wire.Response, needsTime bool, err error) {
+	n, state := s.node, s.state
+	snapshot := n.store.Snapshot()
+	recorder := s.cache.Record(snapshot, place)
+	s.mu.RUnlock()
+
+	var from kv.Reader = snapshot
+	if !req.mayRunLong() {
+		from = recorder
+		recorder.Prefetch(barrier.RowsAndNames(place))
+	}
+	resp, needsTime, err = state.Read(from, &req.Request, req.present, func() bool {
+		return n.host.Elapsed()-req.arrived > slowScan
+	})
+	if err = cmp.Or(snapshot.Close(), err); err == nil && !req.mayRunLong() {
+		s.mu.Lock()
+		s.cache.Fill(recorder)
+		s.mu.Unlock()
+	}
+	return resp, needsTime, err
+}
+
 // grant notes a validity for the owners whose records the reply may hold. The
-// caller has the state to itself, and takes its snapshot afterwards.
-func (s *shardGroup) grant(req *request, asked time.Duration) time.Duration {
+// caller has the state to itself, and reads afterwards.
+func (s *shardGroup) grant(req *request, asked time.Duration) (place memory.Hash, granted time.Duration) {
 	switch op := &req.Ops[0]; op.Kind {
 	case wire.ListOwners:
-		return s.node.horizon.GrantAll(req.arrived, asked)
+		return place, s.node.horizon.GrantAll(req.arrived, asked)
 	case wire.Locate:
-		return s.node.horizon.Grant(op.Row.Place, req.arrived, asked)
+		place = op.Row.Place
 	default:
-		return s.node.horizon.Grant(s.state.Place(req.Owner), req.arrived, asked)
+		place = s.state.Place(req.Owner)
 	}
+	return place, s.node.horizon.Grant(place, req.arrived, asked)
 }
 
 // failRead stops the node, from any goroutine, because its disk has failed a read.

@@ -65,12 +65,8 @@ func (req *request) decode() *memory.Error {
 }
 
 func (req *request) answer(resp *wire.Response) {
-	size := 128
-	for i := range resp.Results {
-		size += 32 + resp.Results[i].Records.Size()
-	}
 	resp.Now = req.present
-	req.reply(codec.Append(make([]byte, 0, size), resp))
+	resp.Send(req.reply)
 }
 
 func (req *request) refuse(err *memory.Error) { req.answer(wire.Refusal(err)) }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/cache"
 	"github.com/lanternway/lethe/internal/horizon"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -25,6 +26,8 @@ type shardGroup struct {
 	// the shard's time and rules from one moment. Only the loop writes state.
 	mu    sync.RWMutex
 	state *shard.State
+	cache *cache.Cache
+	batch *cache.Batch // each entry's, in turn
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these three has an entry in the log
@@ -35,7 +38,8 @@ type shardGroup struct {
 }
 
 func (n *Node) openShard(info wire.Shard) error {
-	s := &shardGroup{places: info.Range}
+	s := &shardGroup{places: info.Range, cache: cache.New(&n.cached)}
+	s.batch = s.cache.NewBatch(s.mu.RLocker())
 	err := n.read(func(r kv.Reader) (err error) {
 		s.state, err = shard.Load(r, info.ID, n.cfg.StoreVersion)
 		return err
@@ -53,12 +57,13 @@ func (n *Node) openShard(info wire.Shard) error {
 }
 
 func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
-	next, outcome, err := s.state.Apply(b, index, e)
+	s.batch.Begin(b)
+	next, outcome, err := s.state.Apply(s.batch, index, e)
 	if err != nil {
 		return applied{}, discard(b, err)
 	}
 	mark(b)
-	err = s.commit(b, next)
+	err = s.commit(next, s.batch.Commit)
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
 	}
@@ -76,13 +81,16 @@ func (s *shardGroup) install(b kv.Batch) error {
 	if err != nil {
 		return discard(b, err)
 	}
-	return s.commit(b, next)
+	return s.commit(next, func() error {
+		s.cache.Clear()
+		return b.Commit()
+	})
 }
 
-func (s *shardGroup) commit(b kv.Batch, next *shard.State) error {
+func (s *shardGroup) commit(next *shard.State, commit func() error) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	err := b.Commit()
+	err := commit()
 	if err == nil {
 		s.state = next
 	}

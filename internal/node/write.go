@@ -58,7 +58,7 @@ func (w *write) applied(result *applied) {
 
 	// The batch's own reads stay valid through that wait. Any later erase is
 	// applied after this note, on this same loop.
-	resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
+	_, resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
 	n.host.Go(func() {
 		resp, corrupt := w.withReads(resp)
 		if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {

@@ -12,6 +12,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// linger is how long a busy node lets work gather. A round of its loop costs
+// about the same in wake-ups, system calls and syncs, whatever it carries.
+const linger = 2 * time.Millisecond
+
 // A machine is the real node.Host.
 type machine struct {
 	peers *transport.Pool
@@ -81,6 +85,9 @@ func (m *machine) loop(ctx context.Context, n *node.Node) error {
 		left := ctx.Err() != nil && n.HandOver()
 		if err := n.Flush(); err != nil || left {
 			return err
+		}
+		if n.Busy() {
+			time.Sleep(linger)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"runtime/debug"
 	"time"
 
 	"github.com/lanternway/lethe/internal/dirlock"
@@ -22,12 +23,12 @@ const handOverLimit = 5 * time.Second
 
 // Config is a node and where it lives.
 type Config struct {
-	Node       node.Config
-	Dir        string
-	Listen     string
-	WitnessDir string // empty for the machine's memory file system
-	CacheBytes int64
-	Faults     Faults
+	Node        node.Config
+	Dir         string
+	Listen      string
+	WitnessDir  string // empty for the machine's memory file system
+	MemoryBytes int64
+	Faults      Faults
 }
 
 // Run serves until the node fails, or until ctx ends and it has handed its work
@@ -54,7 +55,11 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)
 	}
-	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: cfg.CacheBytes, Logger: cfg.Node.Logger})
+	// The owners' caches are on Go's heap, which grows to twice what is live.
+	storeBytes := cfg.MemoryBytes * 3 / 10
+	cfg.Node.CacheBytes = cfg.MemoryBytes / 4
+	debug.SetMemoryLimit(cfg.MemoryBytes * 9 / 10)
+	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: storeBytes, Logger: cfg.Node.Logger})
 	if err != nil {
 		return err
 	}

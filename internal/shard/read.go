@@ -123,11 +123,6 @@ type hit struct {
 	score float64
 }
 
-const (
-	recordOverhead = 80 // a usual namespace, the times and the lengths
-	maxGuessBytes  = 32 << 10
-)
-
 func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
 	record := h.Header()
 	record.Name, record.Value, record.Score = h.name, h.value, h.score
@@ -136,11 +131,6 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
 	}
 	if op.WithEmbeddings {
 		record.Embedding = h.Embedding()
-	}
-	if result.Records.Len() == 0 {
-		// Guess that the rest are like the first, rather than copy them all as the page grows.
-		size := recordOverhead + len(record.Owner) + len(record.Key) + len(record.Value) + len(record.Embedding)
-		result.Records.Grow(max(size, min(size*op.Limit, maxGuessBytes)))
 	}
 	r.append(result, &record)
 }

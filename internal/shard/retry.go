@@ -66,15 +66,20 @@ func (m *memo) Code(c *codec.Coder) {
 }
 
 // recall returns the remembered outcome of a request, or nil.
-func (st *step) recall(place, id memory.Hash) (*memo, error) {
+func (st *step) recall(place memory.Hash, req *wire.Request) (*memo, error) {
+	// All attempts with a random id share their not-after time, so one that is
+	// later than any so far is the first. That saves most writes a lookup.
+	if req.Fingerprint == 0 && req.NotAfter > st.latestNotAfter {
+		return nil, nil
+	}
 	for _, w := range st.work.Windows {
 		if w == 0 || w.outdated(st.time) {
 			continue
 		}
-		if stored := st.batch.Get(w.key(place, id)); stored != nil {
+		if stored := st.batch.Get(w.key(place, req.ID)); stored != nil {
 			m := new(memo)
 			if err := codec.Decode(stored, m); err != nil {
-				return nil, fmt.Errorf("the outcome of request %s: %w", id, err)
+				return nil, fmt.Errorf("the outcome of request %s: %w", req.ID, err)
 			}
 			return m, nil
 		}
@@ -87,6 +92,9 @@ func (st *step) remember(req *wire.Request, response *wire.Response) {
 	if ws[1] != now {
 		ws.forget(st.batch, st.rules.Range, st.time)
 		*ws = windows{ws[1], now}
+	}
+	if req.Fingerprint == 0 {
+		st.latestNotAfter = max(st.latestNotAfter, req.NotAfter)
 	}
 	m := memo{req.Fingerprint, *response}
 	if response.Err != nil && response.Err.Code == memory.NameRetired {

@@ -28,8 +28,10 @@ type State struct {
 	id     wire.GroupID
 	binary memory.Version
 	time   memory.Time
-	work   *work
-	rules  *rules // nil until the shard is founded
+	// latestNotAfter is the latest of any remembered request whose id is random.
+	latestNotAfter memory.Time
+	work           *work
+	rules          *rules // nil until the shard is founded
 }
 
 // The keys under kv.ShardSpace and the shard's id. Package barrier has one more.
@@ -81,19 +83,21 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 	}
 	err = errors.Join(err, json.Unmarshal(r.Get(prefix(id).Byte(workPart)), s.work), s.rules.compile(id))
 	storedTime := r.Get(prefix(id).Byte(timePart))
-	if len(storedTime) != 8 {
+	if len(storedTime) != 16 {
 		err = errors.Join(err, errors.New("it has no logged time"))
 	}
 	if err != nil {
 		return nil, fmt.Errorf("the state of shard %d is corrupt: %w", id, err)
 	}
 	s.time = memory.Time(binary.BigEndian.Uint64(storedTime))
+	s.latestNotAfter = memory.Time(binary.BigEndian.Uint64(storedTime[8:]))
 	return s, nil
 }
 
 // store writes what has changed since before.
 func (s *State) store(b kv.Batch, before *State) {
-	b.Set(prefix(s.id).Byte(timePart), binary.BigEndian.AppendUint64(nil, uint64(s.time)))
+	times := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(s.time))
+	b.Set(prefix(s.id).Byte(timePart), binary.BigEndian.AppendUint64(times, uint64(s.latestNotAfter)))
 	if s.work != before.work || !before.Founded() {
 		b.Set(prefix(s.id).Byte(workPart), wire.JSON(s.work))
 	}

@@ -23,7 +23,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
-	switch m, err := st.recall(place, req.ID); {
+	switch m, err := st.recall(place, req); {
 	case err != nil:
 		return Outcome{}, err
 	case m != nil:

@@ -85,6 +85,7 @@ func (w *world) sendCall(from *client, to *machine, frame []byte, done func([]by
 	stream(from.site, to.site, func(after time.Duration) {
 		w.after(nil, after, func() {
 			server.receive(bytes.Clone(frame), func(reply []byte) {
+				reply = bytes.Clone(reply)
 				w.traceReply(to.name, from.name, wire.Kind(frame[0]), reply)
 				stream(to.site, from.site, func(after time.Duration) { end(after, reply, nil) })
 			})

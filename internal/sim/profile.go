@@ -13,6 +13,7 @@ type profile struct {
 	Nodes, Shards int
 	QuorumReads   bool
 	LogEntries    int
+	CacheBytes    int64
 	LeasePeriod   time.Duration
 	MixedBinaries bool // nodes and clients run store versions 1 and 2
 	Workload      workload.Config
@@ -36,6 +37,7 @@ func drawProfile(d dice) profile {
 		Shards:        pick(d, 1, 2, 3, 4),
 		QuorumReads:   d.oneIn(3),
 		LogEntries:    pick(d, 8, 30, 200),
+		CacheBytes:    pick[int64](d, 4<<10, 32<<10, 1<<20),
 		LeasePeriod:   pick(d, time.Second, 2*time.Second, 4*time.Second),
 		MixedBinaries: d.oneIn(3),
 		Workload: workload.Config{

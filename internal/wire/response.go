@@ -1,7 +1,7 @@
 package wire
 
 import (
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/codec"
@@ -47,6 +47,24 @@ func (r *Response) Code(c *codec.Coder) {
 	codec.Each(c, &r.Results, (*Result).Code)
 }
 
+// A buffer has room for most responses. A larger one grows out of it.
+type buffer [16 << 10]byte
+
+var buffers = sync.Pool{New: func() any { return new(buffer) }}
+
+// Send lends the response's binary form to send, and uses the response up.
+func (r *Response) Send(send func(frame []byte)) {
+	frame := buffers.Get().(*buffer)
+	send(codec.Append(frame[:0], r))
+	buffers.Put(frame)
+	for i := range r.Results {
+		if records := &r.Results[i].Records; cap(records.packed) == len(buffer{}) {
+			buffers.Put((*buffer)(records.packed[:len(buffer{})]))
+			*records = Records{}
+		}
+	}
+}
+
 // A Result is what one Op returned.
 type Result struct {
 	// Of a read. ListNamespaces fills in only each record's Namespace, and
@@ -86,13 +104,13 @@ type Records struct {
 
 // Add appends a copy of the record.
 func (rs *Records) Add(record *memory.Record) {
+	if rs.packed == nil {
+		rs.packed = buffers.Get().(*buffer)[:0]
+	}
 	c := codec.Encoder(rs.packed)
 	record.Code(&c)
 	rs.count, rs.packed = rs.count+1, c.Buffer()
 }
-
-// Grow makes room for this many more bytes.
-func (rs *Records) Grow(bytes int) { rs.packed = slices.Grow(rs.packed, bytes) }
 
 // Len returns the number of records.
 func (rs *Records) Len() int { return rs.count }

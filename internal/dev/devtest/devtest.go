@@ -79,7 +79,7 @@ func Start(t testing.TB, cfg dev.Config) *dev.Cluster {
 	cfg.Dir, cfg.Nodes, cfg.Shards = cmp.Or(cfg.Dir, t.TempDir()), cmp.Or(cfg.Nodes, 3), cmp.Or(cfg.Shards, 4)
 	moreArgs := cfg.NodeArgs
 	cfg.NodeArgs = func(id wire.NodeID) []string {
-		args := []string{"--cache-mb=32"}
+		args := []string{"--memory-mb=128"}
 		if moreArgs != nil {
 			args = append(args, moreArgs(id)...)
 		}

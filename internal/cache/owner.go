@@ -1,0 +1,131 @@
+package cache
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// What the bookkeeping weighs, beside keys and values.
+const (
+	ownerBytes = 320
+	pairBytes  = 80
+)
+
+// minRoom lets the run of a new owner grow to a page or two.
+const minRoom = 32 << 10
+
+// An owner is what is known of one place. Values are never changed in place, so
+// a reader may keep them.
+type owner struct {
+	place memory.Hash
+	used  atomic.Bool // since eviction last looked
+
+	// Single keys. A nil value means that the store has none.
+	state      []byte
+	knowsState bool
+	points     map[string][]byte // by the rest of the key
+	pointBytes int64
+
+	// One span of which every key is known: the newest rows, as a rule.
+	span kv.Span
+	run  []pair
+	// Writes may grow the run's bytes up to room. Then its end is given up.
+	runBytes, room int64
+
+	fills int // how often a read has missed
+}
+
+type pair struct{ key, value []byte }
+
+// newPair copies a key and its value into one allocation.
+func newPair(key, value []byte) pair {
+	both := slices.Concat(key, value)
+	return pair{both[:len(key):len(key)], both[len(key):]}
+}
+
+func (p pair) bytes() int64 { return int64(pairBytes + len(p.key) + len(p.value)) }
+
+// isState picks the erase state, the one key that ends with its part. Every
+// request reads it and every write sets it, so it is kept on followers too.
+func isState(key []byte) bool { return len(key) == placeEnd+1 }
+
+func (o *owner) search(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(o.run, key, func(p pair, key []byte) int { return bytes.Compare(p.key, key) })
+}
+
+func (o *owner) get(key []byte) (value []byte, known bool) {
+	switch {
+	case isState(key):
+		return o.state, o.knowsState
+	case o.span.Contains(key):
+		if i, found := o.search(key); found {
+			return o.run[i].value, true
+		}
+		return nil, true
+	}
+	value, known = o.points[string(key[placeEnd:])]
+	return value, known
+}
+
+// learn keeps a single key's value.
+func (o *owner) learn(key, value []byte) {
+	if isState(key) {
+		o.pointBytes += int64(len(value) - len(o.state))
+		o.state, o.knowsState = value, true
+		return
+	}
+	if o.forget(key); o.points == nil {
+		o.points = map[string][]byte{}
+	}
+	o.points[string(key[placeEnd:])] = value
+	o.pointBytes += pair{key, value}.bytes()
+}
+
+func (o *owner) forget(key []byte) (wasKnown bool) {
+	value, known := o.points[string(key[placeEnd:])]
+	if known {
+		delete(o.points, string(key[placeEnd:]))
+		o.pointBytes -= pair{key, value}.bytes()
+	}
+	return known
+}
+
+// learnRun replaces the known span.
+func (o *owner) learnRun(span kv.Span, run []pair) {
+	o.span, o.run, o.runBytes = span, run, 0
+	for _, p := range run {
+		o.runBytes += p.bytes()
+	}
+	o.room = max(o.room, 2*o.runBytes, minRoom)
+}
+
+func (o *owner) bytes() int64 { return ownerBytes + o.pointBytes + o.runBytes }
+
+// write follows a commit. A nil value is a delete. It copies what it keeps.
+func (o *owner) write(key, value []byte) {
+	if isState(key) || o.forget(key) && value != nil {
+		o.learn(key, bytes.Clone(value))
+	}
+	if !o.span.Contains(key) {
+		return
+	}
+	i, found := o.search(key)
+	if found {
+		o.runBytes -= o.run[i].bytes()
+		o.run = slices.Delete(o.run, i, i+1)
+	}
+	if value != nil {
+		o.run = slices.Insert(o.run, i, newPair(key, value))
+		o.runBytes += o.run[i].bytes()
+	}
+	for o.runBytes > o.room {
+		last := len(o.run) - 1
+		o.runBytes -= o.run[last].bytes()
+		o.span.End = bytes.Clone(o.run[last].key)
+		o.run = slices.Delete(o.run, last, last+1)
+	}
+}
