@@ -38,6 +38,10 @@ type BenchCmd struct {
 	Concurrency int           `group:"Load" placeholder:"N" help:"Calls under way at most (default: 64, or 1024 with --rate)."`
 	Warmup      time.Duration `group:"Load" default:"2s" help:"How long to run before measuring."`
 	Duration    time.Duration `group:"Load" default:"10s" help:"How long to measure."`
+
+	Rekey     bool     `group:"Re-key" help:"Then, under the same load, re-key the run's records, roll that back, and check every record."`
+	Erases    int      `group:"Re-key" default:"1000" help:"Erases to make while rows move there and back."`
+	RekeyRate rateFlag `group:"Re-key" placeholder:"N" help:"Rows a second per node, or max."`
 }
 
 // Run measures, prints the report, and fails if any answer was wrong.
@@ -69,7 +73,12 @@ func (b *BenchCmd) config() (bench.Config, error) {
 	if b.Rate > 0 {
 		cfg.Concurrency = cmp.Or(b.Concurrency, 1024)
 	}
+	if b.Rekey {
+		cfg.Rekey = &bench.Rekey{Erases: b.Erases, RowsPerSecond: int(b.RekeyRate)}
+	}
 	switch {
+	case !b.Rekey && b.RekeyRate != 0:
+		return cfg, errors.New("--rekey-rate needs --rekey")
 	case len(b.MoreGateways) > 0 && !b.HTTP:
 		return cfg, errors.New("--more-gateways needs --http")
 	case b.ListLimit > client.MaxLimit:

@@ -36,6 +36,8 @@ type Config struct {
 	Concurrency int           `json:"concurrency"` // calls under way at most
 	Warmup      time.Duration `json:"warmup_ns"`
 	Duration    time.Duration `json:"duration_ns"`
+
+	Rekey *Rekey `json:"rekey,omitempty"` // follows the measurement
 }
 
 // Check refuses a run that cannot be made.
@@ -55,6 +57,8 @@ func (c *Config) Check() error {
 		return errors.New("concurrency must be at least 1")
 	case c.Duration <= 0 || c.Warmup < 0:
 		return errors.New("the duration must be positive, and the warm-up not negative")
+	case c.Rekey != nil && c.Rekey.Erases < 0:
+		return errors.New("the number of erases must not be negative")
 	}
 	return nil
 }
@@ -85,31 +89,35 @@ func Run(ctx context.Context, store Store, cfg Config, progress io.Writer) (*Rep
 	for i := range cfg.Owners {
 		r.owners = append(r.owners, newLedger(r.data, i))
 	}
-	if err := r.load(ctx); err != nil {
+	if err := r.eachOwner(ctx, "loading", r.loadOwner); err != nil {
 		return nil, fmt.Errorf("loading: %w", err)
 	}
-	r.drive(ctx, "warming up", cfg.Warmup)
+	r.drive(ctx, r.newPhase(cfg.Warmup), timed("warming up", cfg.Warmup))
 
 	before := store.CPUSeconds(ctx)
 	ownBefore, began := host.CPUSeconds(), time.Now()
-	tally := r.drive(ctx, "measuring", cfg.Duration)
+	tally := r.drive(ctx, r.newPhase(cfg.Duration), timed("measuring", cfg.Duration))
 	own, took := host.CPUSeconds()-ownBefore, max(time.Since(began), cfg.Duration)
 	cpu := cpuBetween(before, store.CPUSeconds(ctx), own)
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	}
-	return r.report(tally, took, cpu), nil
+	rollback, err := r.rekey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return r.report(tally, took, cpu, rollback), nil
 }
 
 const (
-	loaders      = 16
+	loaders      = 64
 	batchRecords = 100
 	batchBytes   = 1 << 20
 )
 
-func (r *run) load(ctx context.Context) error {
-	var loaded atomic.Int64
-	defer r.showProgress(func() string { return fmt.Sprintf("loading: %d of %d owners", loaded.Load(), r.Owners) })()
+func (r *run) eachOwner(ctx context.Context, title string, work func(context.Context, *ledger) error) error {
+	var done atomic.Int64
+	defer r.showProgress(func() string { return fmt.Sprintf("%s: %d of %d owners", title, done.Load(), r.Owners) })()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(loaders)
 	for _, owner := range r.owners {
@@ -117,8 +125,8 @@ func (r *run) load(ctx context.Context) error {
 			break
 		}
 		group.Go(func() error {
-			defer loaded.Add(1)
-			return r.loadOwner(ctx, owner)
+			defer done.Add(1)
+			return work(ctx, owner)
 		})
 	}
 	return group.Wait()

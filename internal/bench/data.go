@@ -56,6 +56,7 @@ func (d *data) draw(stream, index int) uint64 {
 const (
 	turnStream = -1 - iota
 	getStream
+	eraseStream
 )
 
 // ownerOf draws a turn's owner. The standard library's Zipf needs an exponent above 1.
@@ -65,7 +66,10 @@ func (d *data) ownerOf(turn int) int {
 	return owner
 }
 
-func (d *data) ownerName(owner int) string { return fmt.Sprintf("bench-%012x-%d", d.Seed, owner) }
+// runName begins the name of each of the run's owners.
+func (d *data) runName() string { return fmt.Sprintf("bench-%012x", d.Seed) }
+
+func (d *data) ownerName(owner int) string { return fmt.Sprintf("%s-%d", d.runName(), owner) }
 
 func (d *data) textOf(owner, seq int) []byte {
 	return d.text[d.draw(owner, seq)%textWindows:][:d.ValueBytes-len(valueHead)-len(valueTail)]

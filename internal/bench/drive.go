@@ -20,19 +20,33 @@ const lateLimit = 5 * time.Second
 type phase struct {
 	*run
 	began  time.Time
-	length time.Duration
+	nanos  atomic.Int64 // its length
 	offset int          // keeps its draws apart from another phase's
 	next   atomic.Int64 // in a closed loop, the first call not yet taken
 }
 
-// drive runs turns for a time, and returns once none is under way.
-func (r *run) drive(ctx context.Context, title string, length time.Duration) *tally {
-	tallies := newTallies(r.Concurrency)
+func (r *run) newPhase(length time.Duration) *phase {
 	r.phases++
-	p := &phase{run: r, began: time.Now(), length: length, offset: r.phases << 40}
-	defer r.showProgress(func() string {
-		return fmt.Sprintf("%s: %v of %v, %s", title, time.Since(p.began).Round(time.Second), length, &r.faults)
-	})()
+	p := &phase{run: r, began: time.Now(), offset: r.phases << 40}
+	p.nanos.Store(int64(length))
+	return p
+}
+
+func (p *phase) length() time.Duration { return time.Duration(p.nanos.Load()) }
+
+// end cuts the phase short.
+func (p *phase) end() { p.nanos.Store(int64(time.Since(p.began))) }
+
+// timed describes the progress of a phase whose length is known.
+func timed(title string, length time.Duration) func() string {
+	began := time.Now()
+	return func() string { return fmt.Sprintf("%s: %v of %v", title, time.Since(began).Round(time.Second), length) }
+}
+
+// drive runs a phase's turns, and returns once none is under way.
+func (r *run) drive(ctx context.Context, p *phase, progress func() string) *tally {
+	tallies := newTallies(r.Concurrency)
+	defer r.showProgress(func() string { return fmt.Sprintf("%s, %s", progress(), &r.faults) })()
 	var workers sync.WaitGroup
 	due := make(chan int)
 	for i := range r.Concurrency {
@@ -54,7 +68,9 @@ func (r *run) drive(ctx context.Context, title string, length time.Duration) *ta
 }
 
 // scheduled returns the number of calls that an open loop is to make; a closed one has none.
-func (p *phase) scheduled() int { return int(math.Ceil(p.Rate*p.length.Seconds())) * p.callsPerTurn() }
+func (p *phase) scheduled() int {
+	return int(math.Ceil(p.Rate*p.length().Seconds())) * p.callsPerTurn()
+}
 
 func (p *phase) dueAt(call int) time.Time {
 	return p.began.Add(time.Duration(float64(call) * float64(time.Second) / (p.Rate * float64(p.callsPerTurn()))))
@@ -65,7 +81,7 @@ func (p *phase) dueAt(call int) time.Time {
 func (p *phase) dispatch(ctx context.Context, due chan<- int) (sent int) {
 	defer close(due)
 	timer := time.NewTimer(0)
-	for ; sent < p.scheduled() && ctx.Err() == nil && time.Since(p.began) < p.length+lateLimit; sent++ {
+	for ; sent < p.scheduled() && ctx.Err() == nil && time.Since(p.began) < p.length()+lateLimit; sent++ {
 		if wait := time.Until(p.dueAt(sent)); wait > 0 {
 			timer.Reset(wait)
 			select {
@@ -97,7 +113,7 @@ type worker struct {
 
 // closedLoop makes whole turns, each call as soon as the last has returned.
 func (w *worker) closedLoop(ctx context.Context) {
-	for ctx.Err() == nil && time.Since(w.began) < w.length {
+	for ctx.Err() == nil && time.Since(w.began) < w.length() {
 		end := int(w.next.Add(int64(w.callsPerTurn())))
 		for call := end - w.callsPerTurn(); call < end; call++ {
 			w.call(ctx, call, time.Now())
@@ -130,28 +146,28 @@ func (w *worker) call(ctx context.Context, call int, intended time.Time) {
 }
 
 func (w *worker) list(ctx context.Context, owner *ledger) (failed, wrong error) {
-	due := owner.beginList()
+	due, began := owner.beginList()
 	if w.page, failed = w.store.List(ctx, owner.owner, w.Namespace, w.ListLimit, w.page[:0]); failed != nil {
 		return failed, nil
 	}
 	defer clear(w.page) // lets go of the reply
-	wrong = owner.checkList(due, w.page)
+	wrong = owner.checkList(due, began, w.page)
 	if store, ok := w.store.(Rekeyed); ok && errors.Is(wrong, errForeign) {
 		if failed = store.MapBack(ctx, w.page); failed != nil {
 			return failed, nil
 		}
-		wrong = owner.checkList(due, w.page)
+		wrong = owner.checkList(due, began, w.page)
 	}
 	return nil, wrong
 }
 
 func (w *worker) get(ctx context.Context, owner *ledger, random uint64) (failed, wrong error) {
-	seq, due := owner.beginGet(random)
+	seq, due, began := owner.beginGet(random)
 	got, found, failed := w.store.Get(ctx, owner.name(seq))
 	if failed != nil {
 		return failed, nil
 	}
-	return nil, owner.checkGet(seq, due, &got, found)
+	return nil, owner.checkGet(seq, due, began, &got, found)
 }
 
 func (w *worker) put(ctx context.Context, owner *ledger) (failed, wrong error) {

@@ -25,6 +25,7 @@ type ledger struct {
 	mu        sync.Mutex
 	revisions []uint64 // by number; or inDoubt, or dead
 	newest    []entry  // the confirmed records that a list could show, newest first; never changed in place
+	erasures
 }
 
 const (
@@ -38,7 +39,7 @@ type entry struct {
 }
 
 func newLedger(d *data, index int) *ledger {
-	return &ledger{data: d, index: index, owner: d.ownerName(index)}
+	return &ledger{data: d, index: index, owner: d.ownerName(index), erasures: erasures{oneErase: make(chan struct{}, 1)}}
 }
 
 func (l *ledger) name(seq int) Name { return Name{l.owner, l.data.Namespace, strconv.Itoa(seq)} }
@@ -87,6 +88,9 @@ func (l *ledger) beginWrite() write {
 		w.after = l.newest[0].revision
 	}
 	l.revisions = append(l.revisions, inDoubt)
+	if l.erasingAll {
+		l.expose(w.seq)
+	}
 	return w
 }
 
@@ -117,19 +121,19 @@ func (l *ledger) checkRefusal(w write) error {
 
 // beginGet picks a record: one time in three the newest, which a stale store
 // lacks, and otherwise any. It reports whether the store must have it.
-func (l *ledger) beginGet(random uint64) (seq int, due bool) {
+func (l *ledger) beginGet(random uint64) (seq int, due bool, began moment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if random%3 == 0 && len(l.newest) > 0 {
-		return l.newest[0].seq, true
+		return l.newest[0].seq, true, l.now
 	}
 	seq = int(random / 3 % uint64(len(l.revisions)))
-	return seq, l.revisions[seq] != inDoubt && l.revisions[seq] != dead
+	return seq, l.revisions[seq] != inDoubt && l.revisions[seq] != dead, l.now
 }
 
-func (l *ledger) checkGet(seq int, due bool, got *Record, found bool) error {
+func (l *ledger) checkGet(seq int, due bool, began moment, got *Record, found bool) error {
 	if !found {
-		if due {
+		if due && !l.mayLack(seq) {
 			return l.wrong("a get misses key %d", seq)
 		}
 		return nil
@@ -141,22 +145,49 @@ func (l *ledger) checkGet(seq int, due bool, got *Record, found bool) error {
 	if gotSeq != seq {
 		return l.wrong("a get of key %d returned key %d", seq, gotSeq)
 	}
+	return l.checkShown(seq, got.Revision, began)
+}
+
+// checkShown judges a record that a read has returned.
+func (l *ledger) checkShown(seq int, revision uint64, began moment) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.confirm(seq, got.Revision)
+	if l.erasedBefore(seq, began) {
+		return l.wrong("key %d was erased, but was returned", seq)
+	}
+	return l.confirm(seq, revision)
 }
 
 // beginList returns the records that a list must show, unless newer ones fill it.
-func (l *ledger) beginList() (due []entry) {
+func (l *ledger) beginList() (due []entry, began moment) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.newest
+	return l.newest, l.now
 }
 
-func (l *ledger) checkList(due []entry, page []Record) error {
+func (l *ledger) checkList(due []entry, began moment, page []Record) error {
 	if len(page) > l.data.ListLimit {
 		return l.wrong("a list of %d returned %d records", l.data.ListLimit, len(page))
 	}
+	return l.checkPage(due, began, page, len(page) == l.data.ListLimit)
+}
+
+// beginReadBack returns every confirmed record, newest first.
+func (l *ledger) beginReadBack() (due []entry, began moment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for seq, revision := range l.revisions {
+		if revision != inDoubt && revision != dead {
+			due = append(due, entry{seq, revision})
+		}
+	}
+	slices.SortFunc(due, func(a, b entry) int { return cmp.Compare(b.revision, a.revision) })
+	return due, l.now
+}
+
+// checkPage judges records, newest first. Only a full page may end before what is due.
+func (l *ledger) checkPage(due []entry, began moment, page []Record, full bool) error {
+	due = l.untouched(due)
 	for i := range page {
 		got := &page[i]
 		seq, err := l.checkContent(got)
@@ -169,15 +200,13 @@ func (l *ledger) checkList(due []entry, page []Record) error {
 		case len(due) > 0 && due[0].revision > got.Revision:
 			err = l.wrong("a list misses key %d", due[0].seq)
 		default:
-			l.mu.Lock()
-			err = l.confirm(seq, got.Revision)
-			l.mu.Unlock()
+			err = l.checkShown(seq, got.Revision, began)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	if len(page) < l.data.ListLimit && len(due) > 0 {
+	if !full && len(due) > 0 {
 		return l.wrong("a list misses key %d", due[0].seq)
 	}
 	return nil

@@ -4,10 +4,46 @@ import (
 	"context"
 	"slices"
 
+	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
+
+// Nodes implements Migrator.
+func (s *Native) Nodes() int { return len(s.meters()) }
+
+// Migrate implements Migrator.
+func (s *Native) Migrate(ctx context.Context, m wire.Migration, rowsPerSecond int) (*wire.MigrationStatus, error) {
+	m.Version = s.Version + 1
+	return s.Client.StartMigration(ctx, m, client.MigrationOptions{RowsPerSecond: rowsPerSecond})
+}
+
+// RollBack implements Migrator.
+func (s *Native) RollBack(ctx context.Context, name string) (*wire.MigrationStatus, error) {
+	return s.Client.RollBackMigration(ctx, name, false)
+}
+
+// EraseAll implements Migrator.
+func (s *Native) EraseAll(ctx context.Context, owner string, namespace []string) (err error) {
+	if namespace == nil {
+		_, err = s.Client.EraseOwner(ctx, owner)
+	} else {
+		_, err = s.Client.EraseNamespace(ctx, owner, namespace)
+	}
+	return err
+}
+
+// All implements Migrator.
+func (s *Native) All(ctx context.Context, owner string) (records []Record, err error) {
+	for m, err := range s.Client.All(ctx, client.ListRequest{Owner: owner}) {
+		if err != nil {
+			return nil, err
+		}
+		records = append(records, nativeRecord(&m))
+	}
+	return records, nil
+}
 
 // MapBack implements Rekeyed. The bench writes old names, but where both names of
 // a re-key fit a list, a caller at the migration's version is shown the new ones.

@@ -37,7 +37,9 @@ type Report struct {
 	Put      Calls   `json:"put"`
 	Read     Calls   `json:"read"` // lists and gets together
 
-	// These include the load and the warm-up.
+	Rollback *Rollback `json:"rollback,omitempty"`
+
+	// These include the load, the warm-up and the re-key.
 	Wrong         int64     `json:"wrong"`
 	WrongExamples []string  `json:"wrong_examples"`
 	Failures      []Failure `json:"failures"`
@@ -93,10 +95,10 @@ func (t *tally) of(ops ...operation) (c Calls) {
 	return c
 }
 
-func (r *run) report(t *tally, took time.Duration, cpu CPU) *Report {
+func (r *run) report(t *tally, took time.Duration, cpu CPU, rollback *Rollback) *Report {
 	all, turns := t.of(list, get, put), float64(t.correct)/float64(r.callsPerTurn())
 	report := &Report{
-		Config: r.Config, Seconds: took.Seconds(), CPU: cpu, Unmet: []string{},
+		Config: r.Config, Seconds: took.Seconds(), CPU: cpu, Rollback: rollback, Unmet: []string{},
 		Turns: turns, TurnsPerSecond: turns / took.Seconds(), TurnsPerCPUSecond: turns / cpu.Total,
 		Answered: float64(all.Answered) / float64(max(all.Calls, 1)),
 		List:     t.of(list), Get: t.of(get), Put: t.of(put), Read: t.of(list, get),
@@ -162,5 +164,8 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "\n%.0f correct turns per CPU-second\n", r.TurnsPerCPUSecond)
 	if len(r.Unmet) > 0 {
 		fmt.Fprintf(w, "This figure counts only with: %s.\n", strings.Join(r.Unmet, "; "))
+	}
+	if r.Rollback != nil {
+		r.Rollback.print(w, r.Read.P99)
 	}
 }

@@ -3,6 +3,8 @@ package bench
 import (
 	"context"
 	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Lifetime is how long every record is saved for.
@@ -50,4 +52,18 @@ type Store interface {
 type Rekeyed interface {
 	// MapBack puts such records back into the old layout.
 	MapBack(ctx context.Context, page []Record) error
+}
+
+// A Migrator is a Store that can re-key its records and roll that back.
+type Migrator interface {
+	// Nodes returns how many storage nodes share the work.
+	Nodes() int
+	// Migrate starts a migration, at the first version above the store's own. A repeat reports on it.
+	Migrate(ctx context.Context, m wire.Migration, rowsPerSecond int) (*wire.MigrationStatus, error)
+	// RollBack starts its rollback. A repeat reports on it.
+	RollBack(ctx context.Context, name string) (*wire.MigrationStatus, error)
+	// EraseAll removes an owner's records in a namespace, or the whole owner if that is nil.
+	EraseAll(ctx context.Context, owner string, namespace []string) error
+	// All returns an owner's records in every namespace, newest first.
+	All(ctx context.Context, owner string) ([]Record, error)
 }
