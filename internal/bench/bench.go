@@ -68,9 +68,11 @@ const maxListBytes = 20 << 20
 
 func (c *Config) callsPerTurn() int { return c.Lists + c.Gets + c.Puts }
 
-// A run is one benchmark's state.
-type run struct {
+// A Bench is a set of owners in a store, and all that is known of their records.
+type Bench struct {
+	// Config's turn and load may be changed between measurements.
 	Config
+
 	store    Store
 	data     *data
 	owners   []*ledger
@@ -82,32 +84,54 @@ type run struct {
 // Run loads new data into the store, warms up and measures. Wrong answers and
 // failed calls are in the report; an error means that there was no measurement.
 func Run(ctx context.Context, store Store, cfg Config, progress io.Writer) (*Report, error) {
-	if err := cfg.Check(); err != nil {
-		return nil, err
-	}
-	r := &run{Config: cfg, store: store, data: newData(&cfg), progress: progress}
-	for i := range cfg.Owners {
-		r.owners = append(r.owners, newLedger(r.data, i))
-	}
-	if err := r.eachOwner(ctx, "loading", r.loadOwner); err != nil {
-		return nil, fmt.Errorf("loading: %w", err)
-	}
-	r.drive(ctx, r.newPhase(cfg.Warmup), timed("warming up", cfg.Warmup))
-
-	before := store.CPUSeconds(ctx)
-	ownBefore, began := host.CPUSeconds(), time.Now()
-	tally := r.drive(ctx, r.newPhase(cfg.Duration), timed("measuring", cfg.Duration))
-	own, took := host.CPUSeconds()-ownBefore, max(time.Since(began), cfg.Duration)
-	cpu := cpuBetween(before, store.CPUSeconds(ctx), own)
-	if ctx.Err() != nil {
-		return nil, ctx.Err()
-	}
-	rollback, err := r.rekey(ctx)
+	b, err := Load(ctx, store, cfg, progress)
 	if err != nil {
 		return nil, err
 	}
-	return r.report(tally, took, cpu, rollback), nil
+	return b.Measure(ctx)
 }
+
+// Load puts new data into the store.
+func Load(ctx context.Context, store Store, cfg Config, progress io.Writer) (*Bench, error) {
+	if err := cfg.Check(); err != nil {
+		return nil, err
+	}
+	b := &Bench{Config: cfg, store: store, data: newData(&cfg), progress: progress}
+	for i := range cfg.Owners {
+		b.owners = append(b.owners, newLedger(b.data, i))
+	}
+	if err := b.eachOwner(ctx, "loading", b.loadOwner); err != nil {
+		return nil, fmt.Errorf("loading: %w", err)
+	}
+	return b, nil
+}
+
+// Measure warms up and measures. Its report has the faults since the last one.
+func (b *Bench) Measure(ctx context.Context) (*Report, error) {
+	if err := b.Check(); err != nil {
+		return nil, err
+	}
+	b.drive(ctx, b.newPhase(b.Warmup), timed("warming up", b.Warmup))
+
+	before := b.store.CPUSeconds(ctx)
+	ownBefore, began := host.CPUSeconds(), time.Now()
+	tally := b.drive(ctx, b.newPhase(b.Duration), timed("measuring", b.Duration))
+	own, took := host.CPUSeconds()-ownBefore, max(time.Since(began), b.Duration)
+	cpu := cpuBetween(before, b.store.CPUSeconds(ctx), own)
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	}
+	rollback, err := b.rekey(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report := b.report(tally, took, cpu, rollback)
+	b.faults = faults{}
+	return report, nil
+}
+
+// Owner returns the name of the owner with a rank; 0 is the busiest.
+func (b *Bench) Owner(rank int) string { return b.owners[rank].owner }
 
 const (
 	loaders      = 64
@@ -115,12 +139,12 @@ const (
 	batchBytes   = 1 << 20
 )
 
-func (r *run) eachOwner(ctx context.Context, title string, work func(context.Context, *ledger) error) error {
+func (b *Bench) eachOwner(ctx context.Context, title string, work func(context.Context, *ledger) error) error {
 	var done atomic.Int64
-	defer r.showProgress(func() string { return fmt.Sprintf("%s: %d of %d owners", title, done.Load(), r.Owners) })()
+	defer b.showProgress(func() string { return fmt.Sprintf("%s: %d of %d owners", title, done.Load(), b.Owners) })()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(loaders)
-	for _, owner := range r.owners {
+	for _, owner := range b.owners {
 		if ctx.Err() != nil {
 			break
 		}
@@ -134,15 +158,15 @@ func (r *run) eachOwner(ctx context.Context, title string, work func(context.Con
 
 // loadOwner saves one record too many and erases the newest, so that a store
 // which shows dead records has one to show at the head of every list.
-func (r *run) loadOwner(ctx context.Context, owner *ledger) error {
-	for left := r.Records + 1; left > 0; {
-		batch := make([]Record, min(left, batchRecords, batchBytes/r.ValueBytes))
+func (b *Bench) loadOwner(ctx context.Context, owner *ledger) error {
+	for left := b.Records + 1; left > 0; {
+		batch := make([]Record, min(left, batchRecords, batchBytes/b.ValueBytes))
 		writes := make([]write, len(batch))
 		for i := range batch {
 			writes[i] = owner.beginWrite()
 			batch[i] = owner.record(writes[i].seq)
 		}
-		revisions, err := r.store.Load(ctx, batch)
+		revisions, err := b.store.Load(ctx, batch)
 		if err != nil {
 			return err
 		}
@@ -150,22 +174,22 @@ func (r *run) loadOwner(ctx context.Context, owner *ledger) error {
 			return fmt.Errorf("a batch of %d records got %d revisions", len(batch), len(revisions))
 		}
 		for i, w := range writes {
-			r.faults.noteWrong(owner.checkWrite(w, revisions[i]))
+			b.faults.noteWrong(owner.checkWrite(w, revisions[i]))
 		}
 		left -= len(batch)
 	}
-	owner.markDead(r.Records)
-	return r.store.Erase(ctx, owner.name(r.Records))
+	owner.markDead(b.Records)
+	return b.store.Erase(ctx, owner.name(b.Records))
 }
 
 // showProgress writes a line every two seconds until it is stopped.
-func (r *run) showProgress(line func() string) (stop func()) {
+func (b *Bench) showProgress(line func() string) (stop func()) {
 	done := make(chan struct{})
 	go func() {
 		for ticks := time.Tick(2 * time.Second); ; {
 			select {
 			case <-ticks:
-				fmt.Fprintln(r.progress, line())
+				fmt.Fprintln(b.progress, line())
 			case <-done:
 				return
 			}

@@ -18,16 +18,16 @@ const lateLimit = 5 * time.Second
 
 // A phase is one stretch of turns. Its calls are numbered from 0, turn after turn.
 type phase struct {
-	*run
+	*Bench
 	began  time.Time
 	nanos  atomic.Int64 // its length
 	offset int          // keeps its draws apart from another phase's
 	next   atomic.Int64 // in a closed loop, the first call not yet taken
 }
 
-func (r *run) newPhase(length time.Duration) *phase {
-	r.phases++
-	p := &phase{run: r, began: time.Now(), offset: r.phases << 40}
+func (b *Bench) newPhase(length time.Duration) *phase {
+	b.phases++
+	p := &phase{Bench: b, began: time.Now(), offset: b.phases << 40}
 	p.nanos.Store(int64(length))
 	return p
 }
@@ -44,25 +44,25 @@ func timed(title string, length time.Duration) func() string {
 }
 
 // drive runs a phase's turns, and returns once none is under way.
-func (r *run) drive(ctx context.Context, p *phase, progress func() string) *tally {
-	tallies := newTallies(r.Concurrency)
-	defer r.showProgress(func() string { return fmt.Sprintf("%s, %s", progress(), &r.faults) })()
+func (b *Bench) drive(ctx context.Context, p *phase, progress func() string) *tally {
+	tallies := newTallies(b.Concurrency)
+	defer b.showProgress(func() string { return fmt.Sprintf("%s, %s", progress(), &b.faults) })()
 	var workers sync.WaitGroup
 	due := make(chan int)
-	for i := range r.Concurrency {
+	for i := range b.Concurrency {
 		w := &worker{phase: p, tally: tallies[i%len(tallies)]}
-		if r.Rate > 0 {
+		if b.Rate > 0 {
 			workers.Go(func() { w.openLoop(ctx, due) })
 		} else {
 			workers.Go(func() { w.closedLoop(ctx) })
 		}
 	}
-	sent, perTurn := p.dispatch(ctx, due), r.callsPerTurn()
+	sent, perTurn := p.dispatch(ctx, due), b.callsPerTurn()
 	workers.Wait()
 	total := sum(tallies)
 	for call := sent; call < min(p.scheduled(), sent+perTurn); call++ {
 		// This call was never sent, nor its like in any later turn.
-		total.calls[r.operationOf(call)] += int64((p.scheduled() - call + perTurn - 1) / perTurn)
+		total.calls[b.operationOf(call)] += int64((p.scheduled() - call + perTurn - 1) / perTurn)
 	}
 	return total
 }

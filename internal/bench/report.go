@@ -95,16 +95,16 @@ func (t *tally) of(ops ...operation) (c Calls) {
 	return c
 }
 
-func (r *run) report(t *tally, took time.Duration, cpu CPU, rollback *Rollback) *Report {
-	all, turns := t.of(list, get, put), float64(t.correct)/float64(r.callsPerTurn())
+func (b *Bench) report(t *tally, took time.Duration, cpu CPU, rollback *Rollback) *Report {
+	all, turns := t.of(list, get, put), float64(t.correct)/float64(b.callsPerTurn())
 	report := &Report{
-		Config: r.Config, Seconds: took.Seconds(), CPU: cpu, Rollback: rollback, Unmet: []string{},
+		Config: b.Config, Seconds: took.Seconds(), CPU: cpu, Rollback: rollback, Unmet: []string{},
 		Turns: turns, TurnsPerSecond: turns / took.Seconds(), TurnsPerCPUSecond: turns / cpu.Total,
 		Answered: float64(all.Answered) / float64(max(all.Calls, 1)),
 		List:     t.of(list), Get: t.of(get), Put: t.of(put), Read: t.of(list, get),
-		Wrong:         r.faults.wrong,
-		WrongExamples: append([]string{}, r.faults.examples...),
-		Failures:      append([]Failure{}, r.faults.failures...),
+		Wrong:         b.faults.wrong,
+		WrongExamples: append([]string{}, b.faults.examples...),
+		Failures:      append([]Failure{}, b.faults.failures...),
 	}
 	require := func(met bool, condition string, args ...any) {
 		if !met {
@@ -113,7 +113,7 @@ func (r *run) report(t *tally, took time.Duration, cpu CPU, rollback *Rollback) 
 	}
 	require(report.Wrong == 0, "no wrong answer")
 	require(report.Answered >= minAnswered, "%g%% of calls answered", 100*minAnswered)
-	require(r.Rate > 0, "an open loop")
+	require(b.Rate > 0, "an open loop")
 	require(report.Read.P99 <= maxReadP99Ms, "read p99 within %d ms", maxReadP99Ms)
 	require(len(cpu.Unknown) == 0, "the CPU time of %s", strings.Join(cpu.Unknown, ", "))
 	return report

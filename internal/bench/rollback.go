@@ -48,7 +48,7 @@ const (
 
 // A rehearsal is a Rekey under way.
 type rehearsal struct {
-	*run
+	*Bench
 	migrator  Migrator
 	migration wire.Migration
 	status    atomic.Pointer[wire.MigrationStatus]
@@ -56,18 +56,18 @@ type rehearsal struct {
 	erased    atomic.Int64
 }
 
-func (r *run) rekey(ctx context.Context) (*Rollback, error) {
-	if r.Rekey == nil {
+func (b *Bench) rekey(ctx context.Context) (*Rollback, error) {
+	if b.Rekey == nil {
 		return nil, nil
 	}
-	migrator, ok := r.store.(Migrator)
+	migrator, ok := b.store.(Migrator)
 	if !ok {
 		return nil, errors.New("this store cannot re-key")
 	}
-	name := r.data.runName()
-	h := &rehearsal{run: r, migrator: migrator, migration: wire.Migration{
+	name := b.data.runName()
+	h := &rehearsal{Bench: b, migrator: migrator, migration: wire.Migration{
 		Name:   name,
-		From:   wire.Pattern{Owner: new(name + "-{n}"), Namespace: &r.Namespace, Key: new("{id}")},
+		From:   wire.Pattern{Owner: new(name + "-{n}"), Namespace: &b.Namespace, Key: new("{id}")},
 		To:     wire.Pattern{Namespace: &[]string{name}, Key: new(newKeyPrefix + "{id}")},
 		Fields: map[string]string{"text": "content"},
 	}}
