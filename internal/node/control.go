@@ -29,15 +29,10 @@ type controlGroup struct {
 	leaders map[wire.GroupID]wire.NodeID
 }
 
-func (n *Node) openControl() (err error) {
+func (n *Node) openControl() error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}}
-	if err = n.read(func(r kv.Reader) (err error) {
-		c.state, err = control.Load(r, n.cfg.StoreVersion)
-		return err
-	}); err != nil {
-		return err
-	}
-	if c.group, err = n.openGroup(wire.ControlGroup, n.identity.Control, c); err != nil {
+	c.group = n.newGroup(wire.ControlGroup, c)
+	if err := c.start(n.identity.Control); err != nil {
 		return err
 	}
 	n.control = c
@@ -51,24 +46,18 @@ func (c *controlGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(
 		return applied{}, discard(b, err)
 	}
 	mark(b)
-	return applied{replies: replies}, c.commit(b)
-}
-
-func (c *controlGroup) install(b kv.Batch) error {
-	state, err := control.Load(b, c.node.cfg.StoreVersion)
-	if err != nil {
-		return discard(b, err)
-	}
-	c.state = state
-	return c.commit(b)
-}
-
-func (c *controlGroup) commit(b kv.Batch) error {
 	if err := b.Commit(); err != nil {
-		return err
+		return applied{}, err
 	}
-	return c.node.learn(c.state.Tick(), c.state.View())
+	return applied{replies: replies}, c.node.learn(c.state.Tick(), c.state.View())
 }
+
+func (c *controlGroup) load(r kv.Reader) (err error) {
+	c.state, err = control.Load(r, c.node.cfg.StoreVersion)
+	return err
+}
+
+func (c *controlGroup) clear(b kv.Batch) error { return b.Commit() }
 
 func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{kv.Under(kv.In(kv.ControlSpace))} }
 

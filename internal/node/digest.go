@@ -41,7 +41,7 @@ func (g *group) startDigest(index uint64) {
 		hash := sha256.New()
 		for len(spans) > 0 {
 			var pairs []byte
-			pairs, spans = readPairs(state, spans)
+			pairs, spans = n.readPairs(state, spans)
 			hash.Write(pairs)
 		}
 		digest, err := wire.Digest{Index: index, Sum: memory.Hash(hash.Sum(nil))}, state.Close()

@@ -37,8 +37,11 @@ type group struct {
 type machine interface {
 	// apply adds an entry's effects to the batch, marks it and commits it.
 	apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error)
-	// install commits a batch that replaces the whole state.
-	install(b kv.Batch) error
+	// load reads the state from the store.
+	load(r kv.Reader) error
+	// clear commits a batch that deletes the whole state. Nothing is applied
+	// before the next load.
+	clear(b kv.Batch) error
 	spans(r kv.Reader) []kv.Span
 	// lead starts the work that falls to a ready leader. It runs on every beat.
 	lead(now time.Duration)
@@ -63,16 +66,26 @@ type waitingRead struct {
 	done    func(confirmed bool)
 }
 
-func (n *Node) openGroup(id wire.GroupID, voters []wire.NodeID, m machine) (*group, error) {
-	g := &group{node: n, id: id, machine: m, proposed: n.random.Uint64()}
-	cfg := replica.Config{Self: n.cfg.ID, Group: id, Voters: voters, DiskCurrent: n.syncer.diskCurrent, QuorumReads: n.cfg.QuorumReads}
-	var err error
-	if g.replica, err = replica.Open(cfg, g, n.store, n.startedAt); err != nil {
-		return nil, err
+func (n *Node) newGroup(id wire.GroupID, m machine) *group {
+	return &group{node: n, id: id, machine: m, proposed: n.random.Uint64()}
+}
+
+// start loads the group from the store, and adds it to its node.
+func (g *group) start(voters []wire.NodeID) (err error) {
+	n := g.node
+	if err = n.recoverInstall(g.id); err != nil {
+		return err
 	}
-	i, _ := n.groupIndex(id)
+	if err = n.read(g.machine.load); err != nil {
+		return err
+	}
+	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Voters: voters, DiskCurrent: n.syncer.diskCurrent, QuorumReads: n.cfg.QuorumReads}
+	if g.replica, err = replica.Open(cfg, g, n.store, n.startedAt); err != nil {
+		return err
+	}
+	i, _ := n.groupIndex(g.id)
 	n.groups = slices.Insert(n.groups, i, g)
-	return g, nil
+	return nil
 }
 
 // touch has the next Flush advance the group.
@@ -91,12 +104,7 @@ func (g *group) tick(now time.Duration) {
 		g.machine.lead(now)
 		g.proposeDigestIfDue(now)
 	}
-	// The log must outlast a snapshot's transfer, or its receiver would need another.
-	slack := 1
-	if len(g.snapshots.outgoing) > 0 {
-		slack = 8
-	}
-	g.node.stop(g.replica.Log().Trim(g.node.cfg.LogEntries, slack))
+	g.node.stop(g.replica.Log().Trim(g.node.cfg.LogEntries, g.logSlack(now)))
 }
 
 func (g *group) advance(now time.Duration) {

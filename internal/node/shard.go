@@ -40,14 +40,8 @@ type shardGroup struct {
 func (n *Node) openShard(info wire.Shard) error {
 	s := &shardGroup{places: info.Range, cache: cache.New(&n.cached)}
 	s.batch = s.cache.NewBatch(s.mu.RLocker())
-	err := n.read(func(r kv.Reader) (err error) {
-		s.state, err = shard.Load(r, info.ID, n.cfg.StoreVersion)
-		return err
-	})
-	if err == nil {
-		s.group, err = n.openGroup(info.ID, info.Replicas, s)
-	}
-	if err != nil {
+	s.group = n.newGroup(info.ID, s)
+	if err := s.start(info.Replicas); err != nil {
 		return err
 	}
 	shards := maps.Clone(*n.shards.Load())
@@ -76,15 +70,17 @@ func discard(b kv.Batch, err error) error {
 	return cmp.Or(b.Commit(), err)
 }
 
-func (s *shardGroup) install(b kv.Batch) error {
-	next, err := shard.Load(b, s.id, s.node.cfg.StoreVersion)
-	if err != nil {
-		return discard(b, err)
-	}
+func (s *shardGroup) load(r kv.Reader) error {
+	next, err := shard.Load(r, s.id, s.node.cfg.StoreVersion)
 	return s.commit(next, func() error {
 		s.cache.Clear()
-		return b.Commit()
+		return err
 	})
+}
+
+// clear leaves the shard unfounded, for any read that was confirmed long ago.
+func (s *shardGroup) clear(b kv.Batch) error {
+	return s.commit(shard.Unfounded(s.id, s.node.cfg.StoreVersion), b.Commit)
 }
 
 func (s *shardGroup) commit(next *shard.State, commit func() error) error {

@@ -58,7 +58,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 	return support, true
 }
 
-func (r *Replica) canLead() bool { return r.rejoin == nil && !r.leaving }
+func (r *Replica) canLead() bool { return r.rejoin == nil && !r.leaving && !r.installing }
 
 // Leader returns who leads as far as this replica knows, or zero.
 func (r *Replica) Leader(now time.Duration) wire.NodeID {

@@ -189,14 +189,12 @@ func (m *member) Apply(entry *raftpb.Entry, mark func(kv.Batch)) error {
 		g.t.Fatalf("node %d applies %q as entry %d, which was committed as %q", m.Self, data, entry.GetIndex(), known)
 	}
 	g.committed[entry.GetIndex()] = data
-	return m.Install(nil, mark)
-}
-
-func (m *member) Install(_ []byte, mark func(kv.Batch)) error {
 	b := m.disk.Batch()
 	mark(b)
 	return b.Commit()
 }
+
+func (m *member) Install(func(kv.Batch), func()) error { panic("these tests trim no log") }
 
 func (m *member) Lost(id wire.NodeID) bool { return id == m.group.lost }
 

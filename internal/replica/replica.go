@@ -39,8 +39,9 @@ type Env interface {
 	// Apply adds a committed entry's effects to the batch and commits it.
 	// It calls mark on the batch last.
 	Apply(entry *raftpb.Entry, mark func(kv.Batch)) error
-	// Install replaces the state with a snapshot's data, in the same way.
-	Install(data []byte, mark func(kv.Batch)) error
+	// Install replaces the state with that of the snapshot last stepped. It calls
+	// mark on the batch after which that is certain, and done when it is over.
+	Install(mark func(kv.Batch), done func()) error
 	// Lost reports whether a node has been declared lost.
 	Lost(id wire.NodeID) bool
 	// Jitter returns a random duration below limit.
@@ -63,12 +64,13 @@ type Replica struct {
 	store kv.Store
 	log   *raftlog.Log
 
-	raft     *raft.RawNode // nil until a rejoining replica has heard from every voter
-	rejoin   *rejoin       // nil once the log is known to be current
-	election election
-	leader   *leadership // nil unless Raft leads
-	leaving  bool
-	probing  bool // an empty append may be Raft's way to find where a follower's log ends
+	raft       *raft.RawNode // nil until a rejoining replica has heard from every voter
+	rejoin     *rejoin       // nil once the log is known to be current
+	election   election
+	leader     *leadership // nil unless Raft leads
+	leaving    bool
+	installing bool // a snapshot; Raft's work waits meanwhile
+	probing    bool // an empty append may be Raft's way to find where a follower's log ends
 
 	servesUntil atomic.Int64
 }
@@ -150,7 +152,7 @@ func (r *Replica) Tick(now time.Duration) error {
 
 // Step takes a peer's Raft message.
 func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
-	if r.raft == nil || !r.admits(m, now) {
+	if r.raft == nil || r.installing || !r.admits(m, now) {
 		return
 	}
 	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
@@ -178,7 +180,7 @@ func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
 
 // Advance does all that Raft has ready: it sends, writes the log and applies.
 func (r *Replica) Advance(now time.Duration) error {
-	for r.raft != nil && r.raft.HasReady() {
+	for r.raft != nil && !r.installing && r.raft.HasReady() {
 		r.noteRole(now)
 		for _, m := range r.raft.Ready().Messages {
 			var err error
@@ -209,6 +211,8 @@ func (r *Replica) onlyAnnouncesCommit(m *raftpb.Message) bool {
 }
 
 func (r *Replica) append(m *raftpb.Message) error {
+	// The responses are the acknowledgements and votes, ours to ourselves included.
+	respond := func(wrote bool) { r.env.AfterSync(wrote, func() { r.deliver(m.GetResponses()) }) }
 	voted := m.Term != nil && (m.GetTerm() != r.log.Header.Term || m.GetVote() != r.log.Header.Vote)
 	var err error
 	if voted {
@@ -217,14 +221,19 @@ func (r *Replica) append(m *raftpb.Message) error {
 	}
 	if snapshot := m.GetSnapshot(); snapshot != nil && err == nil {
 		at := wire.LogPosition{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
-		err = r.env.Install(snapshot.GetData(), func(b kv.Batch) { r.log.Restart(b, at) })
+		r.installing = true
+		err = r.env.Install(func(b kv.Batch) { r.log.Restart(b, at) }, func() {
+			r.installing = false
+			respond(true)
+		})
 	}
 	if len(m.GetEntries()) > 0 && err == nil {
 		b := r.store.Batch()
 		err = errors.Join(r.log.Append(b, m.GetEntries()), b.Commit())
 	}
-	// The responses are the acknowledgements and votes, ours to ourselves included.
-	r.env.AfterSync(m.GetSnapshot() != nil || len(m.GetEntries()) > 0, func() { r.deliver(m.GetResponses()) })
+	if !r.installing {
+		respond(len(m.GetEntries()) > 0)
+	}
 	return err
 }
 

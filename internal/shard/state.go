@@ -69,9 +69,14 @@ type work struct {
 	Windows   windows              `json:"request_windows"`
 }
 
+// Unfounded returns the state of a shard that has nothing in the store.
+func Unfounded(id wire.GroupID, binaryVersion memory.Version) *State {
+	return &State{id: id, binary: binaryVersion, work: new(work)}
+}
+
 // Load reads a shard's state, for a binary of the given store version.
 func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, error) {
-	s := &State{id: id, binary: binaryVersion, work: new(work)}
+	s := Unfounded(id, binaryVersion)
 	storedRules := r.Get(prefix(id).Byte(rulesPart))
 	if storedRules == nil {
 		return s, nil

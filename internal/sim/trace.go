@@ -114,7 +114,7 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 	case r.Message == "leading":
 		w.elected(l.machine, attrs[0].Value.Any().(wire.GroupID), attrs[1].Value.Uint64())
 	case r.Message == "installing a snapshot":
-		if w.count(snapshotInstalled); attrs[1].Value.Int64() > 600<<10 {
+		if w.count(snapshotInstalled); attrs[1].Value.Uint64() > 2 {
 			w.count(largeSnapshotInstalled)
 		}
 	}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A snapshot may be far larger than memory, so it is installed in three steps:
+//
+//  1. Its chunks are staged in the store as they arrive.
+//  2. Once all are there and Raft accepts it, one batch deletes the old state,
+//     restarts the log and marks the chunks as the group's state.
+//  3. The chunks are unpacked, one for each turn of the loop. After a crash that
+//     is finished before the group opens.
+//
+// Nothing reads the state in between, so rows, erases and evidence are never seen apart.
+
+// A node takes only this many long snapshots at once, to leave room for its own work.
+const maxIncoming = 2
+
+type incoming struct {
+	transfer uint64
+	next     uint64
+	heardAt  time.Duration
+	whole    bool // it is with Raft, or being unpacked
+	accepted bool
+}
+
+func stagedKey(id wire.GroupID) kv.Key   { return kv.In(kv.NodeSpace).Byte('c').Uint64(uint64(id)) }
+func acceptedKey(id wire.GroupID) kv.Key { return kv.In(kv.NodeSpace).Byte('m').Uint64(uint64(id)) }
+
+func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration) {
+	in := g.snapshots.incoming
+	if in == nil || in.transfer != chunk.Transfer {
+		if chunk.Seq != 1 || in != nil && in.whole || chunk.Message == nil && g.othersIncoming() >= maxIncoming {
+			return
+		}
+		g.dropIncoming()
+		in = &incoming{transfer: chunk.Transfer, next: 1}
+		g.snapshots.incoming = in
+	}
+	if in.heardAt = now; chunk.Seq == in.next && !in.whole {
+		in.next++
+		g.node.stop(g.node.save(stagedKey(g.id).Uint64(chunk.Seq), chunk.Pairs))
+		if chunk.Message != nil && g.node.err == nil {
+			g.offerSnapshot(in, chunk.Message, now)
+		}
+	}
+	if chunk.Seq < in.next {
+		g.Send(from, wire.ChunkAckTopic, &wire.Chunk{Transfer: chunk.Transfer, Seq: chunk.Seq})
+	}
+}
+
+// offerSnapshot gives Raft the message that the chunks belong to. If Raft wants
+// it, the group's next advance calls Install.
+func (g *group) offerSnapshot(in *incoming, message []byte, now time.Duration) {
+	in.whole = true
+	if m := (&raftpb.Message{}); proto.Unmarshal(message, m) == nil {
+		g.replica.Step(m, now)
+	}
+	if g.node.stop(g.replica.Advance(now)); !in.accepted {
+		g.dropIncoming()
+	}
+}
+
+func (g *group) othersIncoming() (count int) {
+	for _, other := range g.node.groups {
+		if other != g && other.snapshots.incoming != nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (g *group) dropIncoming() {
+	if g.snapshots.incoming != nil {
+		g.snapshots.incoming = nil
+		g.node.stop(g.node.dropStaged(g.id))
+	}
+}
+
+func (n *Node) dropStaged(id wire.GroupID) error {
+	b := n.store.Batch()
+	return cmp.Or(n.read(func(r kv.Reader) error {
+		deleteAll(b, r, kv.Under(stagedKey(id)))
+		return nil
+	}), b.Commit())
+}
+
+// deleteAll spares the store a range deletion, which slows its reads for a
+// while, unless the span is long.
+func deleteAll(b kv.Batch, r kv.Reader, span kv.Span) {
+	const few = 64
+	count := 0
+	for key := range r.Scan(span) {
+		if count++; count > few {
+			b.DeleteSpan(span)
+			return
+		}
+		b.Delete(key)
+	}
+}
+
+// Install implements replica.Env.
+func (g *group) Install(mark func(kv.Batch), done func()) error {
+	n := g.node
+	g.snapshots.incoming.accepted = true
+	n.cfg.Logger.Info("installing a snapshot", "group", g.id, "chunks", g.snapshots.incoming.next-1)
+	b := n.store.Batch()
+	if err := n.read(func(r kv.Reader) error {
+		for _, span := range g.machine.spans(r) {
+			deleteAll(b, r, span)
+		}
+		return nil
+	}); err != nil {
+		return discard(b, err)
+	}
+	b.Set(acceptedKey(g.id), nil)
+	mark(b)
+
+	var unpack func(time.Duration)
+	unpack = func(time.Duration) {
+		finished, err := n.unpackChunk(g.id)
+		if n.stop(err); err == nil && !finished {
+			n.post(unpack)
+		} else if err == nil {
+			g.snapshots.incoming, g.snapshots.installed = nil, g.snapshots.installed+1
+			n.stop(n.read(g.machine.load))
+			done()
+		}
+	}
+	n.post(unpack)
+	return g.machine.clear(b)
+}
+
+// unpackChunk moves the first staged chunk into place.
+func (n *Node) unpackChunk(id wire.GroupID) (finished bool, err error) {
+	b := n.store.Batch()
+	var pairs []byte
+	if err := n.read(func(r kv.Reader) error {
+		for key, value := range r.Scan(kv.Under(stagedKey(id))) {
+			b.Delete(key)
+			pairs = bytes.Clone(value)
+			return nil
+		}
+		b.Delete(acceptedKey(id))
+		finished = true
+		return nil
+	}); err != nil {
+		return false, discard(b, err)
+	}
+	c := codec.Decoder(pairs)
+	for len(c.Buffer()) > 0 {
+		var key, value []byte
+		codec.Bytes(&c, &key)
+		codec.Bytes(&c, &value)
+		b.Set(key, value)
+	}
+	if err := c.Finish(); err != nil {
+		return false, discard(b, err)
+	}
+	return finished, b.Commit()
+}
+
+// recoverInstall finishes or drops the snapshot that a crash has interrupted.
+func (n *Node) recoverInstall(id wire.GroupID) error {
+	finished := true
+	err := n.read(func(r kv.Reader) error {
+		finished = r.Get(acceptedKey(id)) == nil
+		return nil
+	})
+	for err == nil && !finished {
+		finished, err = n.unpackChunk(id)
+	}
+	if err != nil {
+		return err
+	}
+	return n.dropStaged(id)
+}
