@@ -35,6 +35,9 @@ type member struct {
 	group  *group
 	disk   *memkv.Store
 	paused bool
+	// While its disk is slow, what waits for a sync gathers in unsynced.
+	slowDisk bool
+	unsynced []func()
 }
 
 var voters = []wire.NodeID{1, 2, 3}
@@ -178,9 +181,17 @@ func (m *member) SendRaft(msg *raftpb.Message) {
 }
 
 func (m *member) AfterSync(_ bool, f func()) {
-	if f != nil {
+	switch {
+	case f == nil:
+	case m.slowDisk:
+		m.unsynced = append(m.unsynced, f)
+	default:
 		m.group.queue = append(m.group.queue, f)
 	}
+}
+
+func (m *member) finishSync() {
+	m.group.queue, m.slowDisk, m.unsynced = append(m.group.queue, m.unsynced...), false, nil
 }
 
 func (m *member) Apply(entry *raftpb.Entry, mark func(kv.Batch)) error {

@@ -89,6 +89,28 @@ func TestLatePreVoteDoesNotBreakAPromise(t *testing.T) {
 	g.wantServing(1)
 }
 
+// The late reply may be the follower's own, which waits for a sync.
+func TestOwnLatePreVoteDoesNotBreakAPromise(t *testing.T) {
+	g := newGroup(t)
+	g.intercept = func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgPreVote && m.GetFrom() == 3 }
+	g.members[1].paused, g.members[2].slowDisk = true, true
+	g.run(2 * time.Second)
+
+	g.isolate(1)
+	claim, _ := g.members[1].Claim()
+	support, _ := g.members[2].Support(1, claim, g.now)
+	g.members[1].Supported(2, support, g.now, g.now)
+	g.wantServing(1)
+
+	g.members[2].finishSync()
+	g.run(5 * replica.BeatEvery)
+	g.wantServing(1)
+	g.intercept = nil
+	g.heal()
+	g.members[1].paused = false
+	g.wantConverged()
+}
+
 // The successor's votes pass over promises, whenever it comes to ask for them.
 func TestTransferEndsTheLeaseForTheTerm(t *testing.T) {
 	g := newGroup(t)

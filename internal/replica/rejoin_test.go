@@ -62,6 +62,29 @@ func TestOldDiskWithADeposedLeadersTail(t *testing.T) {
 	g.wantConverged()
 }
 
+// Node 2 forgets an entry that the leader has yet to sync, and hears from node 3
+// before that has it. If the leader then tells node 3 that it is committed, and
+// dies, no answer that node 2 has knows of it.
+func TestOldDiskBesideALeaderThatHasNotSynced(t *testing.T) {
+	g := newGroup(t)
+	synced, old := g.members[1].disk.Copy(), g.members[2].disk.Copy()
+	g.members[1].slowDisk = true
+	g.sever(1, 3)
+	g.write(1, "not synced by the leader")
+
+	g.heal()
+	g.sever(1, 2)
+	g.start(2, old, false)
+	g.run(500 * time.Millisecond)
+
+	g.heal()
+	g.isolate(3)
+	g.start(1, synced, true)
+	g.run(3 * time.Second)
+	g.heal()
+	g.wantConverged()
+}
+
 // The best log that nodes 2 and 3 were told of then vanishes with node 1's disk.
 func TestUnreachableBoundIsAskedAgain(t *testing.T) {
 	g := newGroup(t)

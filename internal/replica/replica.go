@@ -72,6 +72,8 @@ type Replica struct {
 	installing bool // a snapshot; Raft's work waits meanwhile
 	probing    bool // an empty append may be Raft's way to find where a follower's log ends
 
+	synced uint64 // the log's end at the latest sync
+
 	servesUntil atomic.Int64
 }
 
@@ -190,9 +192,7 @@ func (r *Replica) Advance(now time.Duration) error {
 			case raft.LocalApplyThread:
 				err = r.apply(m)
 			default:
-				if !r.onlyAnnouncesCommit(m) {
-					r.env.SendRaft(m)
-				}
+				r.send(m)
 			}
 			if err != nil {
 				return fmt.Errorf("group %d: %w", r.Group, err)
@@ -201,6 +201,18 @@ func (r *Replica) Advance(now time.Duration) error {
 	}
 	r.probing = false
 	return r.vouchIfCaughtUp()
+}
+
+// send calls no entry committed before this replica has synced it. Two followers
+// are a majority for Raft, but one of them may since have come back on an old
+// disk, and it relies on finding in the leader's log all that it helped to commit.
+func (r *Replica) send(m *raftpb.Message) {
+	if m.GetCommit() > r.synced {
+		m.Commit = new(r.synced)
+	}
+	if !r.onlyAnnouncesCommit(m) {
+		r.env.SendRaft(m)
+	}
 }
 
 // onlyAnnouncesCommit picks the empty appends that Raft sends after each commit,
@@ -212,7 +224,13 @@ func (r *Replica) onlyAnnouncesCommit(m *raftpb.Message) bool {
 
 func (r *Replica) append(m *raftpb.Message) error {
 	// The responses are the acknowledgements and votes, ours to ourselves included.
-	respond := func(wrote bool) { r.env.AfterSync(wrote, func() { r.deliver(m.GetResponses()) }) }
+	respond := func(wrote bool) {
+		last := r.log.Last().Index
+		r.env.AfterSync(wrote, func() {
+			r.synced = last
+			r.deliver(m.GetResponses())
+		})
+	}
 	voted := m.Term != nil && (m.GetTerm() != r.log.Header.Term || m.GetVote() != r.log.Header.Vote)
 	var err error
 	if voted {
@@ -256,10 +274,13 @@ func (r *Replica) apply(m *raftpb.Message) error {
 
 func (r *Replica) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
-		if wire.NodeID(m.GetTo()) == r.Self {
-			_ = r.raft.Step(m) // Raft takes its own responses
-		} else {
+		switch {
+		case wire.NodeID(m.GetTo()) != r.Self:
 			r.env.SendRaft(m)
+		case m.GetType() == raftpb.MsgPreVoteResp && r.election.campaigns == 0:
+			// It has promised while its own pre-vote waited for a sync.
+		default:
+			_ = r.raft.Step(m) // Raft takes its own responses
 		}
 	}
 }
