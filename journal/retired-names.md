@@ -63,3 +63,11 @@ migration rewrites:
 
 Aliases is quadratic here because these patterns are mostly variables. Steps whose literal parts differ
 are ruled out once, when the history is built.
+
+## A list that came back empty
+
+A black-box check found the runbook's own re-key, `notes/{id}` → `episodic/v2/note:{id}`, failing after a
+rollback: the bad release listed `episodic/v2` and was told that there was nothing. A list was refused only if
+*every* key of its namespace was retired, and here only the `note:` keys were. Refusing everyone would shut
+out, for good, whoever keeps other keys there. So the refusal goes to callers at the migration's version, who
+are known to look for those keys. After a commit the floor keeps the old callers out anyway.

@@ -24,6 +24,7 @@ type chain struct {
 type step struct {
 	*Mapping
 	state      wire.RenameState
+	version    memory.Version
 	ownerStage int
 	rivals     []int // the later steps that might claim a name which this one retired
 }

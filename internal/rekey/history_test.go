@@ -111,7 +111,7 @@ func TestScopes(t *testing.T) {
 				t.Errorf("%s: %s reaches %v, want %v", wire.JSON(c.history), c.ns, got, want)
 			}
 		}
-		if got, retired := h.RetiredNamespace("x", ns); retired != (c.moved != "") || retired && got != namespace(c.moved) {
+		if got, retired := h.RetiredNamespace("x", ns, 1); retired != (c.moved != "") || retired && got != namespace(c.moved) {
 			t.Errorf("%s: %s is retired (%t) to %v, want %q", wire.JSON(c.history), c.ns, retired, got, c.moved)
 		}
 	}

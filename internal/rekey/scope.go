@@ -58,18 +58,20 @@ func withImage(reach []memory.Namespace, prefix memory.Namespace, source, target
 	return append(slices.DeleteFunc(reach, image.Covers), image)
 }
 
-// RetiredNamespace reports whether every key directly in ns is retired and has
-// moved out of ns, and if so where to. When in doubt it reports false.
-func (h *History) RetiredNamespace(owner string, ns memory.Namespace) (current memory.Namespace, retired bool) {
+// RetiredNamespace reports whether every key that a caller at this version can
+// expect directly in ns is retired and has moved out of ns, and if so where to.
+// When in doubt it reports false.
+func (h *History) RetiredNamespace(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
 	if !h.renamesRows() {
 		return ns, false
 	}
 	owner, status := h.ResolveOwner(owner)
-	rows, anyKey := h.rowsOf(owner), memory.Name{Owner: owner, Namespace: ns, Key: anyText}
-	if status == Gone || !rows.vacated(anyKey) {
+	rows := h.rowsOf(owner)
+	expected, vacated := rows.vacated(memory.Name{Owner: owner, Namespace: ns, Key: anyText}, caller)
+	if status == Gone || !vacated {
 		return ns, false
 	}
-	moved, status := rows.resolve(anyKey, len(h.rows))
+	moved, status := rows.resolve(expected, len(h.rows))
 	labels := moved.Namespace.Labels()
 	if i := slices.IndexFunc(labels, func(label string) bool { return strings.Contains(label, anyText) }); i >= 0 {
 		labels = labels[:i] // the rest depends on the key
@@ -80,19 +82,30 @@ func (h *History) RetiredNamespace(owner string, ns memory.Namespace) (current m
 	return current, true
 }
 
-// vacated reports whether a step has retired every key in a namespace, and none
-// since has brought any in.
-func (c chain) vacated(anyKey memory.Name) bool {
+// vacated reports whether a step has retired every key that the caller expects
+// in a namespace, and none since has brought any in. It returns the most general
+// such name.
+func (c chain) vacated(anyKey memory.Name, caller memory.Version) (expected memory.Name, _ bool) {
 	for i, s := range slices.Backward(c.steps) {
 		if !s.namespaces {
 			continue
 		}
-		if !s.rolledBack() && s.to.matchScope(c.asOf(i, anyKey), new(bindings)) {
-			return false
+		var b bindings
+		inNew := s.to.matchScope(c.asOf(i, anyKey), &b)
+		if inNew && !s.rolledBack() {
+			break
 		}
-		if side, _, _ := c.pair(i, anyKey); side == Old && s.committed() || side == New && s.rolledBack() {
-			return true
+		if expected = anyKey; inNew && caller == s.version && s.to.key != nil {
+			// Other keys may be in use there, but the release that was rolled back
+			// looks for its own, and must not be told that there are none.
+			for v := range variable(maxVariables) {
+				b.bind(v, anyText)
+			}
+			expected.Key = s.to.key.render(&b)
+		}
+		if side, _, _ := c.pair(i, expected); side == Old && s.committed() || side == New && s.rolledBack() {
+			return expected, true
 		}
 	}
-	return false
+	return anyKey, false
 }

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -192,5 +193,43 @@ func TestBatchesAreBounded(t *testing.T) {
 	}
 	if rows := b.apply(b.tick(), b.state.NextMigrate(1000)).Rows; rows < 1 || rows > 4 {
 		t.Errorf("one batch moved %d rows of 300 KB", rows)
+	}
+}
+
+// Only some keys of the namespace were the migration's, so others may list it.
+func TestRolledBackReleaseIsNotToldThatItsNamespaceIsEmpty(t *testing.T) {
+	b := newBench(t)
+	listAt := func(owner string, version memory.Version) *wire.Request {
+		req := b.request(owner, list("episodic/v2", 10))
+		req.Lease.Versions.App = version
+		return req
+	}
+	b.ok("ada", put("notes/k", `1`, forever))
+	b.run(notesToEpisodic, wire.Check, wire.Move, wire.Audit, wire.Restore)
+	if resp := b.refused(memory.NameRetired, listAt("ada", notesToEpisodic.Version)); !strings.Contains(resp.Err.Message, "notes") {
+		t.Errorf("the refusal does not give the current namespace: %s", resp.Err)
+	}
+	if resp := b.send(listAt("ada", notesToEpisodic.Version+1)); resp.Err != nil {
+		t.Errorf("a later release is refused: %s", resp.Err)
+	}
+
+	again := notesToEpisodic
+	again.To.Key = new("other:{id}")
+	b.run(again, wire.Check, wire.Move)
+	if resp := b.send(listAt("bob", again.Version)); resp.Err != nil {
+		t.Errorf("the namespace is in use again, and still refused: %s", resp.Err)
+	}
+}
+
+func TestAListThatGoesOnAfterARollbackSkipsNoMatch(t *testing.T) {
+	b := newBench(t)
+	b.ok("ada", put("a/last", `{"text":1}`, forever), put("notes/between", `{"text":1}`, forever), put("a/first", `{"text":1}`, forever))
+	b.run(notesToEpisodic, wire.Check, wire.Move)
+	op := list("", 1)
+	b.version, op.Filter = 2, []byte(`{"text":1}`) // which the new layout does not match
+	op.Cursor = b.ok("ada", op).Cursor
+	b.run(notesToEpisodic, wire.Audit, wire.Restore)
+	if got := records(b.ok("ada", op))[0].Key; got != "between" {
+		t.Errorf("the second page has %q", got)
 	}
 }

@@ -51,7 +51,7 @@ func (r *reading) retiredScope(op *wire.Op) *memory.Error {
 	if op.Kind != wire.List && op.Kind != wire.Search || op.Cursor != nil || op.Only != nil || op.Offset > 0 {
 		return nil
 	}
-	if current, retired := r.names().RetiredNamespace(r.req.Owner, op.Namespace); retired {
+	if current, retired := r.names().RetiredNamespace(r.req.Owner, op.Namespace, r.req.Lease.Versions.App); retired {
 		return memory.Errorf(memory.NameRetired, "a migration has retired this namespace; use %s", current)
 	}
 	return nil
@@ -93,17 +93,19 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 }
 
 func (s *selection) list(result *wire.Result) {
-	skip := s.op.Offset
+	skip, next := s.op.Offset, s.from
 	for h := range s.hits() {
 		if skip > 0 {
 			skip--
 			continue
 		}
 		if count := result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
-			result.Cursor = binary.BigEndian.AppendUint64(nil, h.Revision())
+			result.Cursor = binary.BigEndian.AppendUint64(nil, next)
 			break
 		}
 		s.add(s.op, result, h)
+		// Not the next hit: a row in between may be one by the time the list goes on.
+		next = h.Revision() - 1
 	}
 	if result.Records.Len() > 0 && s.tooSlow() {
 		_ = result.Records.Each(func(record memory.Record) { result.Ranked = append(result.Ranked, record.Revision) }) // just encoded
@@ -187,8 +189,8 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 	return nil
 }
 
-// resumeAt reads a cursor, which is the revision or the place of the first
-// record of the next page. Neither changes in a migration.
+// resumeAt reads a cursor, which is the revision or the place at which the
+// next page starts. Neither changes in a migration.
 func resumeAt(op *wire.Op) (at barrier.Cursor, _ *memory.Error) {
 	switch {
 	case len(op.Cursor) == 0:
