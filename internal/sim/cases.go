@@ -16,7 +16,9 @@ type Case string
 
 const (
 	elected                Case = "elections won"
-	deposedProbed          Case = "former leaders probed after an election"
+	deposedProbed          Case = "former leaders that refused a read just after an election"
+	inspected              Case = "owners listed just after an election or a swing of the clocks"
+	trapSprung             Case = "faults that waited for a turning point"
 	snapshotInstalled      Case = "snapshots installed"
 	largeSnapshotInstalled Case = "snapshots of several chunks installed" // too rare to require
 	digestsMatched         Case = "replicas whose state hash matched a peer's"
@@ -27,6 +29,7 @@ const (
 	stoppedBelowFloor      Case = "nodes stopped below the store floor"
 	readStalled            Case = "reads stalled inside a node"
 	replyHeld              Case = "replies held by a paused client"
+	replyDawdled           Case = "replies handed on as their validity ran out"
 	replyLapsed            Case = "replies that lapsed and were read again"
 	raiseWithdrawn         Case = "raises withdrawn"
 	storeFloorRaised       Case = "store floors raised"
@@ -35,8 +38,9 @@ const (
 // required lists the cases that a good range of seeds meets.
 func required() []Case {
 	cases := []Case{
-		elected, deposedProbed, snapshotInstalled, digestsMatched, writesDropped, forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor,
-		readStalled, replyHeld, replyLapsed, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
+		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, digestsMatched, writesDropped, forgetfulCaughtUp,
+		stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed, adriftClient,
+		raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
 	for _, f := range faults {

@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
 	"github.com/lanternway/lethe/internal/workload"
 )
 
@@ -20,6 +23,9 @@ type client struct {
 	versions  memory.Versions
 	stopwatch stopwatch
 	alarms    int
+	// A client that is adrift cannot reach the control group, and no node notices
+	// that its lease has lapsed. Only the shards' fences can stop it.
+	adrift bool
 }
 
 func (w *world) newClient(kind string, app memory.Version) *client {
@@ -45,6 +51,14 @@ func (c *client) Elapsed() time.Duration { return c.stopwatch.read(c.world.now) 
 func (c *client) Random(b []byte) { c.world.fill(b) }
 
 func (c *client) Send(address string, frame []byte, done func([]byte, error)) {
+	var req wire.Request
+	switch kind := wire.Kind(frame[0]); {
+	case c.adrift && kind == wire.ControlFrame:
+		return
+	case c.adrift && kind == wire.DataFrame && codec.Decode(frame[1:], &req) == nil:
+		req.Lease.LastTick = math.MaxUint64
+		frame = req.Frame()
+	}
 	at := slices.IndexFunc(c.world.machines, func(m *machine) bool { return m.name == address })
 	c.world.sendCall(c, c.world.machines[at], frame, done)
 }
@@ -87,6 +101,10 @@ func (w *world) startApp(version memory.Version, gateway *client) *app {
 		a.workers++
 		w.after(&a.client.process, 0, func() { w.work(a) })
 	}
+	if w.Dawdlers {
+		a.workers++
+		w.after(&a.client.process, 0, func() { w.dawdle(a) })
+	}
 	return a
 }
 
@@ -113,32 +131,62 @@ func (w *world) work(a *app) {
 			w.sleep(w.anyScale(10*time.Microsecond, 50*time.Millisecond))
 		}
 	}
+	a.leave()
+}
+
+// dawdle lists whole owners, and hands each reply on in its last valid instant.
+// An erase or a raise that is confirmed too soon then overtakes it.
+func (w *world) dawdle(a *app) {
+	for !a.retired && w.now < w.calmAt {
+		call := a.ReadBack(a.releases, w.IntN(w.records.Owners))
+		w.performHolding(a, call, wire.MaxValidity, func(reply session.Reply) {
+			if left := reply.ValidUntil - a.client.Elapsed() - time.Millisecond; left > 0 {
+				w.count(replyDawdled)
+				w.sleep(left)
+			}
+		})
+		w.sleep(w.between(0, w.Think))
+	}
+	a.leave()
+}
+
+// leave ends one of the app's workers.
+func (a *app) leave() {
 	if a.workers--; a.workers == 0 && !a.shared {
 		a.client.Close(func() { a.client.dead = true })
 	}
 }
 
-// perform makes one call and records it. Nothing pauses between the session's
-// last look at the validity and the recorded end.
+// perform makes one call and records it.
 func (w *world) perform(a *app, call *workload.Call) (served bool) {
-	start, at := w.time(), len(w.history.Calls)
-	w.history.Calls = append(w.history.Calls, a.Begin(call, start))
-	replies := 0
-	request := &session.Request{Owner: call.Owner, Ops: call.Ops, IdempotencyKey: call.ID, Decode: func(session.Reply) error {
-		if replies++; replies == 2 {
-			w.count(replyLapsed)
-		}
+	var validity time.Duration
+	if w.oneIn(8) {
+		validity = w.anyScale(time.Millisecond, time.Second)
+	}
+	return w.performHolding(a, call, validity, func(session.Reply) {
 		if w.stormy && w.oneIn(w.Stall) {
 			w.count(replyHeld)
 			w.sleep(w.withinStorm(w.anyScale(10*time.Millisecond, 3*time.Second)))
 		}
+	})
+}
+
+// performHolding lets hold keep each reply for a while. Nothing pauses between
+// the session's last look at the validity and the recorded end.
+func (w *world) performHolding(a *app, call *workload.Call, validity time.Duration, hold func(session.Reply)) (served bool) {
+	start, at := w.time(), len(w.history.Calls)
+	w.history.Calls = append(w.history.Calls, a.Begin(call, start))
+	replies := 0
+	request := &session.Request{Owner: call.Owner, Ops: call.Ops, IdempotencyKey: call.ID, Validity: validity}
+	request.Decode = func(reply session.Reply) error {
+		if replies++; replies == 2 {
+			w.count(replyLapsed)
+		}
+		hold(reply)
 		return nil
-	}}
+	}
 	if a.shared {
 		request.Version, request.Caller = a.Version, a.Name
-	}
-	if w.oneIn(8) {
-		request.Validity = w.anyScale(time.Millisecond, time.Second)
 	}
 	ended := a.client.await(func(wake func()) *session.Call { return a.client.Start(request, wake) })
 

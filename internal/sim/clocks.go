@@ -32,6 +32,26 @@ func (w *world) stepClock(m *machine) bool {
 	return true
 }
 
+// swingClocks takes the agreed present as far ahead as it can be, and then as far
+// back. What has expired at the first look must not be there at the second.
+func (w *world) swingClocks(*machine) bool {
+	const untilAgreed = 250 * time.Millisecond
+	for _, skew := range []time.Duration{clock.MaxError, -clock.MaxError} {
+		for _, m := range w.machines {
+			if m.skew.Abs() <= clock.MaxError {
+				m.skew = skew
+			}
+		}
+		w.sleep(w.withinStorm(untilAgreed))
+		for _, shard := range w.operator.Map().Shards {
+			for _, id := range shard.Replicas {
+				w.inspect(w.machines[id-1], shard.ID)
+			}
+		}
+	}
+	return true
+}
+
 // A clock that is off by plainlyWild agrees with no sound one. One that is off
 // by less takes a third clock, or an earlier agreement, to be found out. A node
 // that starts with one peer in reach has neither, so that is outside the fault model.

@@ -22,6 +22,7 @@ type fault struct {
 const (
 	plannedRestart Case = "planned_restart"
 	pausedClient   Case = "paused_client"
+	adriftClient   Case = "adrift_client"
 )
 
 var faults = []fault{
@@ -39,6 +40,7 @@ var faults = []fault{
 	{"cut_path", 3, (*world).cutPath},
 	{"lag", 2, (*world).lag},
 	{"clock_step", 3, (*world).stepClock},
+	{"clock_swing", 2, (*world).swingClocks},
 	{"wild_clock", 2, (*world).wildClock},
 	{pausedClient, 2, (*world).pauseClient},
 	{"killed_client", 1, (*world).killClient},
@@ -60,15 +62,21 @@ func (w *world) storm() {
 	for w.stormy = true; w.now < w.calmAt; w.sleep(w.withinStorm(w.between(0, 2*w.FaultEvery))) {
 		w.anyMachine().keepImage()
 		if len(urn) > 0 {
-			f, victim := pick(w.dice, urn...), w.anyMachine()
-			w.after(nil, 0, func() {
-				w.tracef(victim.name, "FAULT %s", f.name)
-				w.during(f.name, func() bool { return f.run(w, victim) })
-				w.tracef(victim.name, "HEALED %s", f.name)
-			})
+			w.deal(pick(w.dice, urn...), w.anyMachine())
+			if w.oneIn(w.Trap) {
+				w.traps = append(w.traps, trap{pick(w.dice, urn...), pick(w.dice, turns...)})
+			}
 		}
 	}
-	w.stormy = false
+	w.stormy, w.traps = false, nil
+}
+
+func (w *world) deal(f fault, victim *machine) {
+	w.after(nil, 0, func() {
+		w.tracef(victim.name, "FAULT %s", f.name)
+		w.during(f.name, func() bool { return f.run(w, victim) })
+		w.tracef(victim.name, "HEALED %s", f.name)
+	})
 }
 
 // during records a fault for the checker, even if the run ends before it does.

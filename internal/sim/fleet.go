@@ -31,12 +31,20 @@ func (w *world) replace(i int) {
 	f.apps[i] = w.startApp(f.version, f.gateway)
 }
 
-// retire stops an app. It may straggle on for a while, or be paused past its
-// lease with work in hand.
+// retire stops an app. It may straggle on for a while, be paused past its
+// lease with work in hand, or go adrift.
 func (w *world) retire(a *app) {
 	if w.stormy && !a.shared && w.allows(pausedClient) && w.oneIn(4) {
 		w.during(pausedClient, func() bool { return w.pauseFor(&a.client.process, w.withinStorm(w.LeasePeriod+w.spell())) })
 		w.sleep(w.Think)
+	}
+	if w.stormy && !a.shared && w.Adrift && w.oneIn(2) {
+		w.during(adriftClient, func() bool {
+			a.client.adrift = true
+			w.sleep(w.withinStorm(w.LeasePeriod + w.between(0, 8*time.Second)))
+			a.client.adrift = false
+			return true
+		})
 	}
 	w.sleep(pick(w.dice, 0, 0, w.between(0, 8*time.Second)))
 	a.retired = true

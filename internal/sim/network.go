@@ -22,6 +22,13 @@ type path struct {
 	lag  time.Duration
 }
 
+// A run ends once its nodes have sent maxMailed bytes. Logs that Raft cannot
+// reconcile make them send without end, and that would fill the memory.
+const (
+	maxMailed    = 1 << 30
+	mailOverhead = 2 << 10
+)
+
 var errReset = errors.New("connection reset")
 
 // travel returns how long a frame takes, and whether it gets there.
@@ -38,9 +45,16 @@ func (w *world) travel(from, to site) (took time.Duration, arrives bool) {
 // when it arrives.
 func (w *world) sendMail(from, to *machine, frame []byte) {
 	w.traceFrame(from.name, to.name, frame)
+	if w.mailed += len(frame) + mailOverhead; w.mailed > maxMailed {
+		w.fail("no progress: the nodes flood each other with mail")
+	}
+	var held time.Duration
+	if w.springOnMail(from, to, frame) && w.oneIn(3) {
+		held = w.spell()
+	}
 	for again := true; again; again = w.stormy && w.oneIn(w.Repeat) {
 		if took, arrives := w.travel(from.site, to.site); arrives {
-			w.after(nil, took, func() {
+			w.after(nil, held+took, func() {
 				if to.server != nil {
 					to.server.receive(bytes.Clone(frame), nil)
 				}
@@ -87,6 +101,7 @@ func (w *world) sendCall(from *client, to *machine, frame []byte, done func([]by
 			server.receive(bytes.Clone(frame), func(reply []byte) {
 				reply = bytes.Clone(reply)
 				w.traceReply(to.name, from.name, wire.Kind(frame[0]), reply)
+				w.springOnReply(to, wire.Kind(frame[0]), reply)
 				stream(to.site, from.site, func(after time.Duration) { end(after, reply, nil) })
 			})
 		})

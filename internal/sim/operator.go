@@ -50,10 +50,8 @@ func (w *world) release() {
 		w.ask(wire.Call{Verb: wire.CommitMigration, Name: rekey})
 	}
 	w.raise(memory.AppFleet, next)
-	if rekey != "" {
-		if w.oneIn(2) {
-			w.ask(wire.Call{Verb: wire.RollBackMigration, Name: rekey}) // too late
-		}
+	// A rollback comes too late now. If it is taken, the checker must see its end.
+	if rekey != "" && (w.oneIn(2) || !w.finishRekey(wire.RollBackMigration, rekey)) {
 		w.finishRekey(wire.CommitMigration, rekey)
 	}
 }

@@ -25,8 +25,11 @@ type profile struct {
 	Faults     []Case
 	FaultEvery time.Duration
 	EarlyStorm bool // the faults begin before the cluster is founded
+	Dawdlers   bool // each app also has a reader that keeps its replies for as long as it may
+	Adrift     bool // old apps may outlive their leases
 	// All through the storm, one time in so many, or never:
 	Lose, Repeat, Delay int // for each frame
+	Trap                int // for each fault, another is laid as a trap
 	Stall               int // for each step of a read; a node's loop stalls less often
 }
 
@@ -49,6 +52,9 @@ func drawProfile(d dice) profile {
 		Think:      d.between(400*time.Millisecond, 1500*time.Millisecond),
 		FaultEvery: d.anyScale(700*time.Millisecond, 6*time.Second),
 		EarlyStorm: d.oneIn(8),
+		Dawdlers:   d.oneIn(4),
+		Adrift:     d.oneIn(3),
+		Trap:       pick(d, 0, 1, 1, 3),
 		Lose:       sometimes(10, 50, 500),
 		Repeat:     sometimes(10, 100),
 		Delay:      sometimes(20, 200),

@@ -59,11 +59,13 @@ type world struct {
 	founders []wire.Member
 	machines []*machine
 	paths    [maxSites][maxSites]path
+	mailed   int
 	fleet    fleet
 	operator *client
 	named    int
 
 	stormy    bool
+	traps     []trap
 	calmAt    time.Duration
 	forgetful *machine // has an old or empty disk, and has not caught up
 	lost      *machine

@@ -1,0 +1,70 @@
+package sim
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A trap is a fault that waits for a turning point, and then strikes one of the
+// nodes involved. At a random time it would seldom meet one.
+type trap struct {
+	fault
+	turn
+}
+
+// A turn is a kind of message. The zero turn is the acknowledgement of a write.
+type turn struct {
+	topic wire.Topic
+	raft  raftpb.MessageType
+}
+
+var turns = []turn{
+	{}, {},
+	{wire.RaftTopic, raftpb.MsgPreVote},
+	{wire.RaftTopic, raftpb.MsgPreVoteResp},
+	{wire.RaftTopic, raftpb.MsgVote},
+	{wire.RaftTopic, raftpb.MsgVoteResp},
+	{wire.RaftTopic, raftpb.MsgTimeoutNow},
+	{wire.RaftTopic, raftpb.MsgTimeoutNow},
+	{topic: wire.AnswerTopic},
+	{topic: wire.ChunkTopic},
+}
+
+// spring sets off the oldest trap that waits for this turn, if there is one.
+func (w *world) spring(at turn, among ...*machine) bool {
+	i := slices.IndexFunc(w.traps, func(t trap) bool { return t.turn == at })
+	if i < 0 || w.now >= w.calmAt {
+		return false
+	}
+	w.count(trapSprung)
+	w.deal(w.traps[i].fault, pick(w.dice, among...))
+	w.traps = slices.Delete(w.traps, i, i+1)
+	return true
+}
+
+func (w *world) springOnMail(from, to *machine, frame []byte) bool {
+	var mail wire.Mail
+	if len(w.traps) == 0 || codec.Decode(frame[1:], &mail) != nil {
+		return false
+	}
+	return slices.ContainsFunc(mail.Letters, func(letter wire.Letter) bool {
+		const longestVote = 64 // which spares decoding the entries
+		var m raftpb.Message
+		if letter.Topic == wire.RaftTopic && len(letter.Body) <= longestVote {
+			_ = proto.Unmarshal(letter.Body, &m)
+		}
+		return w.spring(turn{letter.Topic, m.GetType()}, from, to)
+	})
+}
+
+func (w *world) springOnReply(from *machine, kind wire.Kind, reply []byte) {
+	var resp wire.Response
+	if len(w.traps) > 0 && kind == wire.DataFrame && codec.Decode(reply, &resp) == nil && resp.Settled && resp.Err == nil {
+		w.spring(turn{}, from)
+	}
+}
