@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// lethe is Lethe through its Go client.
+type lethe struct {
+	*bench.Native
+	servers  *servers
+	cluster  *dev.Cluster
+	profiler string // the first node's address for profiles
+}
+
+func (l *lethe) CPUSeconds(ctx context.Context) map[string]float64 { return l.servers.CPUSeconds(ctx) }
+
+func startLethe(ctx context.Context, s *servers) (bench.Store, error) { return startCluster(ctx, s, 0) }
+
+func startCluster(ctx context.Context, s *servers, gateways int) (*lethe, error) {
+	ports, err := freePorts(replicas)
+	if err != nil {
+		return nil, err
+	}
+	cluster, err := dev.New(dev.Config{
+		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: gateways,
+		NodeArgs: func(id wire.NodeID) []string {
+			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.atClose(func() {
+		for _, p := range cluster.Processes() {
+			p.Kill()
+		}
+		cluster.Close()
+	})
+	for _, p := range cluster.Processes() {
+		p.Argv = s.pinned(p.Argv...)
+	}
+	if err := cluster.Start(ctx); err != nil {
+		return nil, err
+	}
+	for _, p := range cluster.Processes() {
+		s.pids[p.Name] = p.Pid()
+	}
+	l := &lethe{servers: s, cluster: cluster, profiler: loopback + ":" + ports[0]}
+	c, err := l.dial(ctx, 1)
+	l.Native = &bench.Native{Client: c, Version: 1}
+	return l, err
+}
+
+// dial returns one more client, which is closed with the servers at the latest.
+func (l *lethe) dial(ctx context.Context, version client.Version) (*client.Client, error) {
+	process := "compare-v" + strconv.Itoa(int(version))
+	c, err := client.Dial(ctx, client.Options{Nodes: l.cluster.Addresses(), Version: version, Process: process})
+	if err == nil {
+		l.servers.atClose(func() { c.Close() })
+	}
+	return c, err
+}
+
+// letheHTTP is Lethe through one gateway, which shares the nodes' cores.
+type letheHTTP struct {
+	bench.HTTP
+	servers *servers
+}
+
+func (l letheHTTP) CPUSeconds(ctx context.Context) map[string]float64 {
+	return l.servers.CPUSeconds(ctx)
+}
+
+func startLetheHTTP(ctx context.Context, s *servers) (bench.Store, error) {
+	l, err := startCluster(ctx, s, 1)
+	if err != nil {
+		return nil, err
+	}
+	gateway, err := remote.New(remote.Options{Endpoint: l.cluster.Endpoint(), Version: l.Version, Process: "compare"})
+	return letheHTTP{bench.HTTP{Native: l.Native, Gateways: []*remote.Gateway{gateway}}, s}, err
+}

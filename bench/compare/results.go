@@ -1,0 +1,99 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+)
+
+// results are the figures of all runs, in the order in which they were first noted.
+type results struct {
+	figures []*figure
+	curves  []line
+}
+
+type figure struct {
+	name   string
+	scored bool // more is better, and Lethe is compared with the best peer
+	runs   map[string][]float64
+}
+
+func (t *trial) score(name string, value float64) {
+	t.results.add(t.current+": "+name, t.system.name, value).scored = true
+}
+
+func (t *trial) note(name string, value float64) {
+	t.results.add(t.current+": "+name, t.system.name, value)
+}
+
+func (r *results) add(name, system string, value float64) *figure {
+	at := slices.IndexFunc(r.figures, func(f *figure) bool { return f.name == name })
+	if at < 0 {
+		at, r.figures = len(r.figures), append(r.figures, &figure{name: name, runs: map[string][]float64{}})
+	}
+	f := r.figures[at]
+	f.runs[system] = append(f.runs[system], value)
+	return f
+}
+
+func median(values []float64) float64 {
+	sorted := slices.Sorted(slices.Values(values))
+	return (sorted[(len(sorted)-1)/2] + sorted[len(sorted)/2]) / 2
+}
+
+// ratio divides the last Lethe's median by the best peer's.
+func (f *figure) ratio(systems []system) (ratio float64, ok bool) {
+	var ours, best float64
+	for _, s := range systems {
+		switch runs := f.runs[s.name]; {
+		case len(runs) == 0:
+		case s.ours:
+			ours, ok = median(runs), true
+		default:
+			best = max(best, median(runs))
+		}
+	}
+	return ours / best, ok && f.scored && best > 0
+}
+
+// print writes each figure's median for each system, and then every run.
+func (r *results) print(w io.Writer, systems []system) {
+	fmt.Fprintln(w)
+	for _, f := range r.figures {
+		fmt.Fprint(w, f.name)
+		if ratio, ok := f.ratio(systems); ok {
+			fmt.Fprintf(w, " (%.2f of the best peer)", ratio)
+		}
+		fmt.Fprintln(w)
+		table := tabwriter.NewWriter(w, 0, 0, 1, ' ', 0)
+		for _, s := range systems {
+			var runs []string
+			for _, value := range f.runs[s.name] {
+				runs = append(runs, number(value))
+			}
+			if len(runs) > 0 {
+				fmt.Fprintf(table, "  %s\t%s\t(%s)\n", s.name, number(median(f.runs[s.name])), strings.Join(runs, " "))
+			}
+		}
+		table.Flush()
+	}
+}
+
+// printRatio writes the ratio of the first scored figure.
+func (r *results) printRatio(w io.Writer, systems []system) {
+	if at := slices.IndexFunc(r.figures, func(f *figure) bool { return f.scored }); at >= 0 {
+		if ratio, ok := r.figures[at].ratio(systems); ok {
+			fmt.Fprintf(w, "lethe / best peer: %.2f\n", ratio)
+		}
+	}
+}
+
+func number(value float64) string {
+	if value >= 100 {
+		return strconv.FormatFloat(value, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(value, 'f', 2, 64)
+}

@@ -1,0 +1,199 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// servers are the processes of one cluster.
+type servers struct {
+	command []string
+	dir     string
+	cores   string
+	user    *syscall.Credential // nil for this process's own
+
+	pids     map[string]int
+	cleanups []func()
+}
+
+// pinned returns a command line that runs on the servers' cores.
+func (s *servers) pinned(argv ...string) []string {
+	return append([]string{"taskset", "-c", s.cores}, argv...)
+}
+
+func (s *servers) cmd(argv ...string) *exec.Cmd {
+	argv = s.pinned(argv...)
+	cmd := exec.Command(argv[0], argv[1:]...)
+	cmd.Dir = s.dir
+	cmd.SysProcAttr = &syscall.SysProcAttr{Credential: s.user, Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// prepare runs a tool to its end.
+func (s *servers) prepare(argv ...string) error {
+	if output, err := s.cmd(argv...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%s: %w: %s", argv[0], err, output)
+	}
+	return nil
+}
+
+// launch starts a server.
+func (s *servers) launch(name string, argv ...string) error {
+	log, err := os.Create(filepath.Join(s.dir, name+".log"))
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := s.cmd(argv...)
+	cmd.Stdout, cmd.Stderr = log, log
+	if err := cmd.Start(); err != nil {
+		return err
+	}
+	s.pids[name] = cmd.Process.Pid
+	s.atClose(func() {
+		_ = cmd.Process.Signal(stopSignal(argv[0])) // it may have died
+		_ = cmd.Wait()
+	})
+	return nil
+}
+
+// stopSignal ends a server at once, and PostgreSQL's children and shared memory with it.
+func stopSignal(binary string) os.Signal {
+	if filepath.Base(binary) == "postgres" {
+		return syscall.SIGQUIT
+	}
+	return syscall.SIGKILL
+}
+
+func (s *servers) atClose(f func()) { s.cleanups = append(s.cleanups, f) }
+
+func (s *servers) close() {
+	for _, f := range slices.Backward(s.cleanups) {
+		f()
+	}
+	os.RemoveAll(s.dir)
+	unix.Sync() // or the next system would pay for this one's writes
+}
+
+// await repeats try until it succeeds, for up to a minute.
+func (s *servers) await(ctx context.Context, try func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	for {
+		err := try(ctx)
+		if err == nil {
+			return nil
+		}
+		if !sleep(ctx, 50*time.Millisecond) {
+			return fmt.Errorf("the servers did not start: %w%s", err, s.lastWords())
+		}
+	}
+}
+
+func (s *servers) lastWords() (words string) {
+	for name := range s.pids {
+		log, _ := os.ReadFile(filepath.Join(s.dir, name+".log"))
+		words += fmt.Sprintf("\n%s: %s", name, log[max(0, len(log)-500):])
+	}
+	return words
+}
+
+// sleep reports whether the whole time passed.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// CPUSeconds implements bench.Store. It asks the kernel, the same way for every
+// system, and counts each server's child processes.
+func (s *servers) CPUSeconds(context.Context) map[string]float64 {
+	seconds := map[string]float64{}
+	for name, pid := range s.pids {
+		seconds[name] = cpuSeconds(pid)
+	}
+	return seconds
+}
+
+func cpuSeconds(pid int) float64 {
+	const ticksPerSecond, schedulerClock = 100, 2
+	var own unix.Timespec
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil || unix.ClockGettime(int32(^pid<<3|schedulerClock), &own) != nil {
+		return math.NaN()
+	}
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+	endedUser, _ := strconv.ParseFloat(fields[13], 64)
+	endedSystem, _ := strconv.ParseFloat(fields[14], 64)
+	seconds := float64(own.Nano())/1e9 + (endedUser+endedSystem)/ticksPerSecond
+	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
+	if err != nil {
+		return math.NaN()
+	}
+	for child := range strings.FieldsSeq(string(children)) {
+		pid, _ := strconv.Atoi(child)
+		if used := cpuSeconds(pid); !math.IsNaN(used) { // or it has just ended
+			seconds += used
+		}
+	}
+	return seconds
+}
+
+// settle waits, for up to 15 s, until the servers have done what a load left them.
+func (s *servers) settle(ctx context.Context) {
+	const step, idleCores = 250 * time.Millisecond, 0.3
+	total := func() (sum float64) {
+		for _, seconds := range s.CPUSeconds(ctx) {
+			sum += seconds
+		}
+		return sum
+	}
+	for range 15 * time.Second / step {
+		if before := total(); !sleep(ctx, step) || total()-before < idleCores*step.Seconds() {
+			break
+		}
+	}
+	unix.Sync()
+}
+
+// largestMiB returns the resident memory of the largest server.
+func (s *servers) largestMiB() (largest float64) {
+	for _, pid := range s.pids {
+		var size, resident int
+		statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+		if _, err := fmt.Sscan(string(statm), &size, &resident); err == nil {
+			largest = max(largest, float64(resident*os.Getpagesize())/(1<<20))
+		}
+	}
+	return largest
+}
+
+func freePorts(n int) (ports []string, err error) {
+	for range n {
+		listener, err := net.Listen("tcp", loopback+":0")
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		ports = append(ports, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+	}
+	return ports, nil
+}
+
+const loopback = "127.0.0.1"
