@@ -177,7 +177,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 
 func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 	switch err := response.Err; {
-	case response.Settled:
+	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
 	case err.Code == wire.TooLate && j.NotAfter != 0:
 		c.fail(memory.Errorf(memory.Conflict, "its not-after time, %s, has passed", j.NotAfter))

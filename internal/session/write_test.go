@@ -32,6 +32,7 @@ func TestWhatBecomesOfAWrite(t *testing.T) {
 
 		{"doubt, then the remembered result", []outcome{brokenConn, refusal(unknown), silence, garbage, served}, ""},
 		{"doubt, then the remembered refusal", []outcome{brokenConn, settled(memory.RevisionMismatch)}, memory.RevisionMismatch},
+		{"doubt, then a refusal that every attempt gets", []outcome{brokenConn, refusal(memory.ExpiryRequired)}, memory.ExpiryRequired},
 		{"doubt, then no node", []outcome{brokenConn, refusedDial}, unknown},
 		{"doubt, then fenced", []outcome{brokenConn, refusal(memory.BelowFloor)}, unknown},
 		{"doubt, then too late", []outcome{brokenConn, refusal(wire.TooLate)}, unknown},
