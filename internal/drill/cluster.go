@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +78,10 @@ func (d *drill) whole(ctx context.Context) error {
 	goal := map[wire.GroupID]uint64{}
 	return await(ctx, "every replica to catch up", func() error {
 		states, err := d.survey(ctx)
-		if err = cmp.Or(err, trouble(states)); err != nil {
+		if err != nil {
+			return err
+		}
+		if err := trouble(states); err != nil {
 			return err
 		}
 		for node, g := range replicas(states) {
