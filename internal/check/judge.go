@@ -23,7 +23,7 @@ type judge struct {
 	*History
 	Options
 	report Report
-	finish Time    // when the last answered call ended
+	finish Time    // when the last call began or was answered
 	origin Time    // of the times in explanations
 	steps  []*Step // by end
 
@@ -55,7 +55,7 @@ func newJudge(h *History, opts Options) *judge {
 	j.report.Add(&Report{Calls: len(h.Calls)})
 	for i := range h.Calls {
 		call := &h.Calls[i]
-		if j.origin = min(j.origin, call.Start); call.End != Never {
+		if j.origin, j.finish = min(j.origin, call.Start), max(j.finish, call.Start); call.End != Never {
 			j.finish = max(j.finish, call.End)
 		}
 	}
@@ -149,7 +149,7 @@ type record struct {
 	met      int // the stamp of the last hearing whose reply held it
 
 	unnamedTouches int // revisions that some loose touch must have made
-	losses         int // versions that some loose write must have replaced
+	losses         []loss
 	lastLoss       Time
 }
 

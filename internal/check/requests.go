@@ -56,7 +56,6 @@ type write struct {
 	firstAcked *write // of all that do
 	lastSeen   *Call  // the last to start of the calls that found it live
 	firstMiss  *Call  // the first to end of those that found it gone
-	isLoss     bool   // a loose write has been spent on explaining its absence
 
 	seenRenamed, seenConverted bool
 }

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"slices"
 	"sort"
 
@@ -94,17 +95,33 @@ func (o *owner) mayBeGone(v *write, p *probe) bool {
 		return true
 	}
 	// A later write explains it only if that one could go unseen as well.
+	lost := loss{v.position, v.position}
 	for w := v.replacedBy; !p.exact && w != nil && w.start <= p.End && w.minEpoch+w.erases <= p.epoch; w = w.replacedBy {
 		if w.op.Kind.Erases() || w.opens <= p.End || p.overlooks != nil && p.overlooks(w) {
 			return true
 		}
+		lost.last = w.position
 	}
-	return o.mayBeLost(v, p)
+	return o.mayBeLost(v, lost, p)
 }
 
-// mayBeLost reports whether a loose write can have replaced a version, and then
-// expired. Each can do that only once.
-func (o *owner) mayBeLost(v *write, p *probe) bool {
+// A loss is the positions of a record's versions, of which a loose write must have replaced one.
+type loss struct{ first, last uint64 }
+
+// writesFor returns the fewest loose writes that explain all the losses.
+func writesFor(losses []loss) (writes int) {
+	var replaced uint64
+	for _, l := range slices.SortedFunc(slices.Values(losses), func(a, b loss) int { return cmp.Compare(a.last, b.last) }) {
+		if writes == 0 || l.first > replaced {
+			writes, replaced = writes+1, l.last
+		}
+	}
+	return writes
+}
+
+// mayBeLost reports whether a loose write can have replaced a version, or a later
+// one that the probe may have met, and then expired. Each can do that only once.
+func (o *owner) mayBeLost(v *write, lost loss, p *probe) bool {
 	r := v.record
 	fits, shortLived := false, 0
 	for _, w := range r.loose {
@@ -116,7 +133,7 @@ func (o *owner) mayBeLost(v *write, p *probe) bool {
 		}
 		fits = fits || o.windowOf(w.op, r, span{max(w.start, v.start), p.End}).opens <= p.End
 	}
-	if !fits || v.isLoss {
+	if !fits || slices.Contains(r.losses, lost) {
 		return fits
 	}
 	by := max(r.lastLoss, p.End)
@@ -125,10 +142,12 @@ func (o *owner) mayBeLost(v *write, p *probe) bool {
 			shortLived++
 		}
 	}
-	if v.isLoss = r.losses < shortLived; v.isLoss {
-		r.losses, r.lastLoss = r.losses+1, by
+	losses := append(r.losses, lost)
+	if writesFor(losses) > shortLived {
+		return false
 	}
-	return v.isLoss
+	r.losses, r.lastLoss = losses, by
+	return true
 }
 
 // sawLive notes a call that found the version live.
