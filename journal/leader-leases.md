@@ -31,6 +31,11 @@ leader again and promises, and then a late pre-vote arrives. It becomes a candid
 and wins with one other vote inside the lease. So a follower drops pre-vote replies while its promise
 runs (`TestLatePreVoteDoesNotBreakAPromise`).
 
+That filter looked only at mail, and missed the follower's own pre-vote, which Raft hands back after the
+node's next sync. With a slow disk the order is: the peer's pre-vote, the promise, then its own. Two nodes then
+served at once. Its own is now dropped too if it has promised since it asked
+(`TestOwnLatePreVoteDoesNotBreakAPromise`). This was found by reading; the simulator had not met it.
+
 **A leader that can send but not hear** would hold its followers by their promises for ever. Its claims
 say whether it hears from a majority, and only those that do are promised.
 

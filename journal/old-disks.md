@@ -33,3 +33,12 @@ middle does not turn into a clean bill of health.
 **Earlier incarnations.** A nonce per question would protect only the answers. Votes, acknowledgements
 and heartbeats in flight to or from the earlier process are as dangerous, so package `link` drops them
 for all groups at once.
+
+**Answers are not taken at one moment.** Raft lets a leader commit with two followers' acknowledgements,
+before its own sync. Node 2 acknowledges an entry, comes back on an old disk, and hears from node 3, which
+does not have it yet. Node 3 then gets it, and the leader counts node 2's old acknowledgement and tells node 3
+that it is committed. The leader is killed with the entry unsynced, restarts at once, and answers node 2
+without it. Nodes 1 and 2 elect a leader and overwrite what node 3 has applied. So a leader announces no commit
+beyond its own synced log: whatever anyone knows to be committed is then in that node's answer
+(`TestOldDiskBesideALeaderThatHasNotSynced`). It costs nothing, since a leader applies only what it has synced.
+This was found by reading; the simulator had not met it.
