@@ -1,6 +1,7 @@
 package memory
 
 import (
+	"fmt"
 	"math"
 	"time"
 )
@@ -37,12 +38,18 @@ func (t Time) String() string {
 // MarshalText writes RFC 3339.
 func (t Time) MarshalText() ([]byte, error) { return t.UTC().MarshalText() }
 
-// UnmarshalText reads RFC 3339.
+// UnmarshalText reads RFC 3339. An offset can take a time out of the years that
+// can be written again, and such a time is refused.
 func (t *Time) UnmarshalText(text []byte) error {
 	var parsed time.Time
-	err := parsed.UnmarshalText(text)
+	if err := parsed.UnmarshalText(text); err != nil {
+		return err
+	}
+	if year := parsed.UTC().Year(); year < 0 || year > 9999 {
+		return fmt.Errorf("the time %s is not in the years 0 to 9999", text)
+	}
 	*t = TimeOf(parsed)
-	return err
+	return nil
 }
 
 // A Lifetime says when a record expires. Exactly one field is set; the zero
