@@ -26,12 +26,16 @@ type ReceiptStatus struct {
 // Receipt reports on the erase that returned the receipt. A string that is not
 // a receipt gets ErrInvalidRequest, and one from another cluster ErrNotFound.
 func (c *Client) Receipt(_ context.Context, text string) (ReceiptStatus, error) {
+	return openReceipt(text, c.link.session.Map().Hasher)
+}
+
+func openReceipt(text string, hasher memory.Hasher) (ReceiptStatus, error) {
 	var r receipt
 	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	if err != nil || codec.Decode(data, &r) != nil {
 		return ReceiptStatus{}, memory.Errorf(ErrInvalidRequest, "this is not a receipt; pass the string that an erase returned")
 	}
-	if subtle.ConstantTimeCompare([]byte(text), []byte(r.sealed(c.link.session.Map().Hasher))) != 1 {
+	if subtle.ConstantTimeCompare([]byte(text), []byte(r.sealed(hasher))) != 1 {
 		return ReceiptStatus{}, memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster")
 	}
 	return ReceiptStatus{Erased, r.epoch, r.at.UTC()}, nil

@@ -2,6 +2,7 @@ package control
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/lanternway/lethe/internal/floor"
@@ -47,7 +48,13 @@ func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 		return m, l.err
 	}
 	each(l, key(binariesKey), func(b *map[wire.NodeID]memory.Version) { m.binaries = *b })
-	each(l, key(shardKey), func(s *wire.ShardReport) { m.shards[m.shardAt[s.Shard]] = *s })
+	each(l, key(shardKey), func(s *wire.ShardReport) {
+		if at, ok := m.shardAt[s.Shard]; ok {
+			m.shards[at] = *s
+		} else {
+			l.fail(numberKey(shardKey, s.Shard), errors.New("it reports on a shard that the map lacks"))
+		}
+	})
 	each(l, key(clockKey), func(c *lease.Clock) { m.leases.Clock = *c })
 	each(l, key(leaseKey), m.leases.Add)
 	each(l, key(floorKey), func(f *floor.Floor) { *m.floors.Of(f.Fleet) = *f })
@@ -74,6 +81,10 @@ type loader struct {
 	err    error
 }
 
+func (l *loader) fail(k []byte, err error) {
+	l.err = fmt.Errorf("the control group's key %x is corrupt; empty this node's directory so that it is rebuilt from its peers: %w", k, err)
+}
+
 // each decodes the values under a prefix, in order.
 func each[T any](l *loader, prefix kv.Key, use func(*T)) {
 	if l.err != nil {
@@ -82,7 +93,7 @@ func each[T any](l *loader, prefix kv.Key, use func(*T)) {
 	for k, data := range l.reader.Scan(kv.Under(prefix)) {
 		value := new(T)
 		if err := json.Unmarshal(data, value); err != nil {
-			l.err = fmt.Errorf("the control group's key %x is corrupt; empty this node's directory so that it is rebuilt from its peers: %w", k, err)
+			l.fail(k, err)
 			return
 		}
 		use(value)
