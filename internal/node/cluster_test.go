@@ -1,0 +1,249 @@
+package node_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv/memkv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var dawn = memory.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+
+// A cluster is nodes with one shard, for tests that tell a story. Its network and
+// disks take next to no time, and nothing goes wrong unless the test says so.
+type cluster struct {
+	testing.TB
+	now      time.Duration
+	queue    []func()
+	random   *rand.ChaCha8
+	founders []wire.Member
+	members  []*member
+	id       uint64
+	requests uint64
+}
+
+// A member is a machine, and the Host and Witness of the node on it.
+type member struct {
+	*cluster
+	id      wire.NodeID
+	binary  memory.Version
+	disk    *memkv.Store
+	witness *uint64
+	node    *node.Node // nil while it is down
+	stopped error
+	mayStop bool
+}
+
+// newCluster starts a node for each store version.
+func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
+	c := &cluster{TB: t, random: rand.NewChaCha8([32]byte{})}
+	for i, version := range binaries {
+		m := &member{cluster: c, id: wire.NodeID(i + 1), binary: version, disk: memkv.New()}
+		c.members = append(c.members, m)
+		c.founders = append(c.founders, wire.Member{ID: m.id, Address: fmt.Sprint("node", m.id)})
+	}
+	for _, m := range c.members {
+		m.start()
+	}
+	c.until("the cluster is founded", func() bool { return c.leader() != nil })
+	c.id = ask[wire.MapReply](c.leader(), wire.MapFrame, wire.MapRequest{}).Delta.Cluster()
+	return c
+}
+
+func (m *member) start() {
+	cfg := node.Config{
+		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: 8, DigestEvery: time.Second,
+	}
+	n, err := node.Open(cfg, m, m.disk, m)
+	m.node = n
+	m.stop(err)
+}
+
+func (m *member) kill() { m.node, m.disk = nil, m.disk.Copy() }
+
+func (m *member) stop(err error) {
+	if m.stopped = err; err == nil {
+		return
+	}
+	if m.kill(); !m.mayStop {
+		m.Fatalf("node %d stopped: %v", m.id, err)
+	}
+}
+
+func (m *member) Elapsed() time.Duration { return m.now }
+func (m *member) Wall() memory.Time      { return dawn.Add(m.now) }
+func (m *member) Random(b []byte)        { _, _ = m.random.Read(b) }
+func (m *member) Store(count uint64)     { m.witness = &count }
+
+func (m *member) Load() (uint64, bool) {
+	if m.witness == nil {
+		return 0, false
+	}
+	return *m.witness, true
+}
+
+func (m *member) Send(to wire.NodeID, _ string, frame []byte) {
+	if peer := m.members[to-1]; peer.node != nil {
+		frame := bytes.Clone(frame)
+		peer.Go(func() { peer.node.Handle(frame, nil) })
+	}
+}
+
+func (m *member) Post(f func()) {
+	m.Go(func() {
+		f()
+		m.stop(m.node.Flush())
+	})
+}
+
+func (m *member) Go(f func()) {
+	disk := m.disk // each incarnation has its own
+	m.queue = append(m.queue, func() {
+		if m.disk == disk {
+			f()
+		}
+	})
+}
+
+// until lets time pass until a condition holds.
+func (c *cluster) until(what string, holds func() bool) {
+	c.Helper()
+	for deadline := c.now + time.Minute; ; c.now += node.TickEvery {
+		for len(c.queue) > 0 {
+			next := c.queue[0]
+			c.queue, c.now = c.queue[1:], c.now+time.Microsecond
+			next()
+		}
+		if holds() {
+			return
+		}
+		if c.now > deadline {
+			c.Fatalf("waited in vain until %s", what)
+		}
+		for _, m := range c.members {
+			if m.node != nil {
+				m.Post(m.node.Tick)
+			}
+		}
+	}
+}
+
+func (c *cluster) wait(d time.Duration) {
+	end := c.now + d
+	c.until("time has passed", func() bool { return c.now >= end })
+}
+
+// exchange returns the node's one reply to a frame, or nil if it stops first.
+func (m *member) exchange(frame []byte) (reply []byte) {
+	m.Helper()
+	m.node.Handle(frame, func(answer []byte) {
+		if reply != nil {
+			m.Error("a frame was answered twice")
+		}
+		reply = bytes.Clone(answer)
+	})
+	m.until("the node answers", func() bool { return reply != nil || m.node == nil })
+	return reply
+}
+
+func ask[T any](m *member, kind wire.Kind, message any) (reply T) {
+	m.Helper()
+	if err := json.Unmarshal(m.exchange(wire.JSONFrame(kind, message)), &reply); err != nil {
+		m.Fatal(err)
+	}
+	return reply
+}
+
+// shard returns the state of the node's replica, which is zero if it has none.
+func (m *member) shard() wire.GroupState {
+	if m.node != nil {
+		for _, g := range ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{}).Groups {
+			if g.Group != wire.ControlGroup {
+				return g
+			}
+		}
+	}
+	return wire.GroupState{}
+}
+
+func (c *cluster) leader() *member {
+	for _, m := range c.members {
+		if m.shard().Serving {
+			return m
+		}
+	}
+	return nil
+}
+
+// call makes an admin call of whichever node leads the control group.
+func (c *cluster) call(call wire.Call) (reply wire.Reply) {
+	c.Helper()
+	call.Cluster = c.id
+	c.until("the control group takes "+string(call.Verb), func() bool {
+		for _, m := range c.members {
+			if m.node == nil {
+				continue
+			}
+			if reply = ask[wire.Reply](m, wire.ControlFrame, call); reply.Err == nil {
+				return true
+			}
+		}
+		return false
+	})
+	return reply
+}
+
+func (c *cluster) request(ops ...wire.Op) []byte {
+	req := wire.Request{
+		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: 2}},
+		Cluster: c.id, Shard: 1, Owner: "ada", Ops: ops, NotAfter: dawn.Add(c.now + time.Minute),
+	}
+	c.requests++
+	binary.BigEndian.PutUint64(req.ID[:], c.requests)
+	return req.Frame()
+}
+
+// try returns the result of an operation at one node, if that serves it.
+func (m *member) try(op wire.Op) (result wire.Result, served bool) {
+	m.Helper()
+	var resp wire.Response
+	if m.node == nil || codec.Decode(m.exchange(m.request(op)), &resp) != nil || resp.Err != nil {
+		return result, false
+	}
+	return resp.Results[0], true
+}
+
+// do has some node serve an operation.
+func (c *cluster) do(op wire.Op) (result wire.Result) {
+	c.Helper()
+	c.until("a node serves", func() (served bool) {
+		for i := 0; i < len(c.members) && !served; i++ {
+			result, served = c.members[i].try(op)
+		}
+		return served
+	})
+	return result
+}
+
+func (c *cluster) expect(key string, records int) {
+	c.Helper()
+	if result := c.do(get(key)); result.Records.Len() != records {
+		c.Fatalf("after %v a get of %q finds %d records, want %d", c.now, key, result.Records.Len(), records)
+	}
+}
+
+func get(key string) wire.Op { return wire.Op{Kind: wire.Get, Key: key} }
+
+func put(key string, ttl time.Duration) wire.Op {
+	return wire.Op{Kind: wire.Put, Key: key, Value: []byte(`{"text":1}`), Lifetime: memory.Lifetime{TTL: ttl}}
+}
