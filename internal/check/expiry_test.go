@@ -29,6 +29,8 @@ func TestEdgesOfTheExpiryWindow(t *testing.T) {
 	get := func(at check.Time, rows ...check.Row) check.Call {
 		return check.Call{Version: 1, Owner: "o", Start: at - ms, End: at, Ops: []check.Op{{Kind: wire.Get, Key: "k"}}, Results: []check.Result{{Rows: rows}}}
 	}
+	slowGet := get(5000 * ms)
+	slowGet.Start = 1500 * ms
 	first, row := put("1", ttl, start, 1), check.RowOf(memory.Name{Owner: "o", Key: "k"}, []byte("1"), 1, memory.Time(start+ttl))
 	opens, closes := start+ttl-1000*ms, end+ttl+2000*ms
 	for name, test := range map[string]struct {
@@ -45,6 +47,9 @@ func TestEdgesOfTheExpiryWindow(t *testing.T) {
 		"kept by an unseen touch":  {[]check.Call{first, touch(opens, 0), touch(closes+1, 3)}, "", ""},
 		"an unseen touch too late": {[]check.Call{first, touch(closes+1, 0), touch(closes+2, 3)}, check.Gone, "expired"},
 		"replaced unseen":          {[]check.Call{first, put("2", ms, 2000*ms, 0), get(3000 * ms)}, "", ""},
+		"replaced unseen, and missed by a read from before": {
+			[]check.Call{first, slowGet, put("2", ttl, 2000*ms, 2), put("3", ms, 3000*ms, 0), get(6000 * ms)}, "", "",
+		},
 		"replaced unseen twice by one put": {
 			[]check.Call{first, put("2", ms, 2000*ms, 0), get(3000 * ms), put("3", ttl, 4000*ms, 3), get(5000 * ms)}, check.Saved, "missing",
 		},
