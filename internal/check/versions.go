@@ -142,7 +142,7 @@ func (o *owner) mayBeLost(v *write, lost loss, p *probe) bool {
 			shortLived++
 		}
 	}
-	losses := append(r.losses, lost)
+	losses := slices.Concat(r.losses, []loss{lost})
 	if writesFor(losses) > shortLived {
 		return false
 	}
