@@ -13,6 +13,30 @@ var cases = map[string]func(context.Context, *trial) error{
 	"curve":  curve,
 	"puts":   peakOf(mix{puts: 1}),
 	"writes": peakOf(mix{lists: 2, gets: 1, puts: 6}),
+	"search": search,
+
+	"change":    letheOnly(change),
+	"erase":     letheOnly(eraseWhileRead),
+	"history":   letheOnly(history),
+	"expiry":    letheOnly(expiry),
+	"big-owner": letheOnly(bigOwner),
+	"overload":  letheOnly(overload),
+}
+
+// letheOnly is a case that holds Lethe to its own quiet figures.
+func letheOnly(run func(context.Context, *trial, *lethe) error) func(context.Context, *trial) error {
+	return func(ctx context.Context, t *trial) error {
+		l, ok := t.store.(*lethe)
+		if !ok {
+			return nil
+		}
+		if t.peakRate == 0 {
+			if _, err := t.peak(ctx, standardTurn); err != nil {
+				return err
+			}
+		}
+		return run(ctx, t, l)
+	}
 }
 
 // probe is the length of a measurement that only looks for a load, and so warms up.
@@ -30,7 +54,11 @@ func (t *trial) peak(ctx context.Context, m mix) (*bench.Report, error) {
 			best, fastest = workers, r.TurnsPerSecond
 		}
 	}
-	return t.measure(ctx, load{m, 0, best, t.Duration})
+	r, err := t.measure(ctx, load{m, 0, best, t.Duration})
+	if err == nil && m == standardTurn {
+		t.peakRate = r.TurnsPerSecond
+	}
+	return r, err
 }
 
 // highest steps down from the peak to the first open loop whose figure counts. It

@@ -11,6 +11,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// benchVersion leaves room for an older release to be rolled out.
+const benchVersion = 2
+
 // lethe is Lethe through its Go client.
 type lethe struct {
 	*bench.Native
@@ -53,8 +56,8 @@ func startCluster(ctx context.Context, s *servers, gateways int) (*lethe, error)
 		s.pids[p.Name] = p.Pid()
 	}
 	l := &lethe{servers: s, cluster: cluster, profiler: loopback + ":" + ports[0]}
-	c, err := l.dial(ctx, 1)
-	l.Native = &bench.Native{Client: c, Version: 1}
+	c, err := l.dial(ctx, benchVersion)
+	l.Native = &bench.Native{Client: c, Version: benchVersion}
 	return l, err
 }
 

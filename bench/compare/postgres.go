@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -23,6 +24,9 @@ import (
 type postgres struct {
 	*servers
 	readers, writers *pgxpool.Pool
+
+	createVectors func() error // once, since only searches need pgvector
+	oneOwner      sync.Mutex
 }
 
 const postgresSchema = `
@@ -40,6 +44,10 @@ func startPostgres(ctx context.Context, s *servers) (bench.Store, error) {
 		return nil, err
 	}
 	p := &postgres{servers: s}
+	p.createVectors = sync.OnceValue(func() error {
+		_, err := p.writers.Exec(ctx, vectorSchema)
+		return err
+	})
 	for pool, connections := range map[**pgxpool.Pool]int{&p.readers: tune("PGR", 24), &p.writers: tune("PGW", 64)} {
 		url := fmt.Sprintf("postgres://bench@%s:%s/postgres?sslmode=disable&pool_max_conns=%d", loopback, ports[0], connections)
 		if *pool, err = pgxpool.New(ctx, url); err != nil {
@@ -126,7 +134,7 @@ func (p *postgres) List(ctx context.Context, owner string, namespace []string, l
 }
 
 // read takes the rows raw, which is far cheaper than scanning them.
-func (p *postgres) read(ctx context.Context, query, owner string, namespace []string, arg int64, page []bench.Record) ([]bench.Record, error) {
+func (p *postgres) read(ctx context.Context, query, owner string, namespace []string, arg any, page []bench.Record) ([]bench.Record, error) {
 	rows, err := p.readers.Query(context.WithoutCancel(ctx), query, owner, arg)
 	if err != nil {
 		return page, err

@@ -131,6 +131,13 @@ func (s *servers) CPUSeconds(context.Context) map[string]float64 {
 	return seconds
 }
 
+func (s *servers) totalCPUSeconds() (total float64) {
+	for _, pid := range s.pids {
+		total += cpuSeconds(pid)
+	}
+	return total
+}
+
 func cpuSeconds(pid int) float64 {
 	const ticksPerSecond, schedulerClock = 100, 2
 	var own unix.Timespec
@@ -158,14 +165,8 @@ func cpuSeconds(pid int) float64 {
 // settle waits, for up to 15 s, until the servers have done what a load left them.
 func (s *servers) settle(ctx context.Context) {
 	const step, idleCores = 250 * time.Millisecond, 0.3
-	total := func() (sum float64) {
-		for _, seconds := range s.CPUSeconds(ctx) {
-			sum += seconds
-		}
-		return sum
-	}
 	for range 15 * time.Second / step {
-		if before := total(); !sleep(ctx, step) || total()-before < idleCores*step.Seconds() {
+		if before := s.totalCPUSeconds(); !sleep(ctx, step) || s.totalCPUSeconds()-before < idleCores*step.Seconds() {
 			break
 		}
 	}

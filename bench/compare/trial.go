@@ -24,6 +24,9 @@ type trial struct {
 	store   bench.Store
 	bench   *bench.Bench
 	current string // the case
+
+	loadRate float64 // records a second
+	peakRate float64 // standard turns a second; 0 until measured
 }
 
 func (t *trial) run(ctx context.Context, seed uint64) error {
@@ -45,6 +48,7 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 	if t.bench, err = bench.Load(ctx, t.store, cfg, io.Discard); err != nil {
 		return err
 	}
+	t.loadRate = float64(t.Owners*t.Records) / time.Since(began).Seconds()
 	if err := t.settle(ctx); err != nil {
 		return err
 	}

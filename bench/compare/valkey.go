@@ -55,7 +55,7 @@ func (l valkeyLayout) start(ctx context.Context, s *servers) (bench.Store, error
 		argv := []string{
 			s.command[0], "--bind", loopback, "--port", port, "--dir", name, "--save", "",
 			"--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-percentage", "0",
-			"--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0", "--latency-tracking", "no",
+			"--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0", "--latency-tracking", "no", "--hz", "50",
 		}
 		if i >= l.primaries {
 			argv = append(argv, "--replicaof", loopback, ports[i%l.primaries])
@@ -88,9 +88,7 @@ func dialValkey(ctx context.Context, s *servers, port string) (*valkeyGroup, err
 		return nil, err
 	}
 	s.atClose(func() { close(g.writes); g.Close() })
-	for range tune("WRITERS", 3) {
-		go g.commit(ctx)
-	}
+	go g.commit(context.WithoutCancel(ctx))
 	return g, s.await(ctx, func(ctx context.Context) error {
 		info, err := g.Do(ctx, g.B().Info().Section("replication").Build()).ToString()
 		if err == nil && strings.Count(info, "state=online") < replicas-1 {
@@ -108,26 +106,22 @@ func tune(name string, otherwise int) int {
 }
 
 // commit sends all waiting writes behind one WAITAOF. That command blocks its
-// connection, so one for each put would take the pipelining from writes.
+// connection, so one for each put would take the pipelining from writes. It then
+// rests, because the primary serves no reads while it syncs.
 func (g *valkeyGroup) commit(ctx context.Context) {
-	ctx = context.WithoutCancel(ctx)
 	for first := range g.writes {
 		waiting, commands := []valkeyWrite{first}, first.commands
-		for more := true; more && len(g.writes) > 0; {
-			var w valkeyWrite
-			select {
-			case w, more = <-g.writes:
-			default:
-				more = false
-			}
-			if more {
-				waiting, commands = append(waiting, w), append(commands, w.commands...)
-			}
+		for range len(g.writes) {
+			w := <-g.writes
+			waiting, commands = append(waiting, w), append(commands, w.commands...)
 		}
-		err := g.Dedicated(func(c valkey.DedicatedClient) error { return syncWrites(ctx, c, commands) })
-		for _, w := range waiting {
-			w.done <- err
-		}
+		go func() {
+			err := g.Dedicated(func(c valkey.DedicatedClient) error { return syncWrites(ctx, c, commands) })
+			for _, w := range waiting {
+				w.done <- err
+			}
+		}()
+		time.Sleep(time.Duration(tune("REST", 4)) * time.Millisecond)
 	}
 }
 
