@@ -113,3 +113,13 @@ func TestRollbackDecisions(t *testing.T) {
 		t.Run(name, func(t *testing.T) { expect(t, test.history, test.promise, test.words) })
 	}
 }
+
+// A call without an end is excused only if the history ends soon after its start.
+func TestAStoreThatFallsSilentIsNotLive(t *testing.T) {
+	get := check.Call{Version: 1, Owner: "o", End: ms, Ops: []check.Op{{Kind: wire.Get, Key: "k"}}, Results: []check.Result{{}}}
+	calls := []check.Call{get}
+	for get.End, get.Results, get.Err = check.Never, nil, memory.OutcomeUnknown; len(calls) < 60; calls = append(calls, get) {
+		get.Start += 1000 * ms
+	}
+	expect(t, check.History{Calls: calls}, check.Available, "outside faults failed")
+}
