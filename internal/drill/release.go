@@ -106,7 +106,6 @@ func (d *drill) rekeyAndCommit(ctx context.Context, version memory.Version) erro
 // rollOut brings all but one process to the version, evicts that one, and lets it
 // knock on the raised floor for a while. Sometimes a first raise is withdrawn.
 func (d *drill) rollOut(ctx context.Context, version memory.Version) error {
-	defer d.excuse(func(m *member) bool { return m.Version < version })()
 	if d.oneIn(4) {
 		if err := d.falseStart(ctx, version); err != nil {
 			return err
@@ -116,6 +115,7 @@ func (d *drill) rollOut(ctx context.Context, version memory.Version) error {
 		return err
 	}
 	d.version = version
+	defer d.excuseBelow(version)()
 	if _, err := d.pursue(ctx, raising(version, true), floorRaised); err != nil {
 		return err
 	}
@@ -123,7 +123,13 @@ func (d *drill) rollOut(ctx context.Context, version memory.Version) error {
 	return cmp.Or(sleep(ctx, time.Second), d.staff(ctx))
 }
 
+// excuseBelow is for as long as a raise has closed the door, and no longer.
+func (d *drill) excuseBelow(version memory.Version) (end func()) {
+	return d.excuse(func(m *member) bool { return m.Version < version })
+}
+
 func (d *drill) falseStart(ctx context.Context, version memory.Version) error {
+	defer d.excuseBelow(version)()
 	if _, err := d.pursue(ctx, raising(version, false), answered); err != nil {
 		return err
 	}
