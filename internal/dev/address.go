@@ -61,9 +61,10 @@ func (r *reservations) choose(dir string, cfg Config) (nodes, gateways []string,
 }
 
 // any takes a port below those that kernels give to outgoing connections, one of
-// which could otherwise take it while its process is down.
+// which could otherwise take it while its process is down. Those mostly begin at
+// 32768, but at 16384 on some systems.
 func (r *reservations) any(host string) (address string, err error) {
-	const lowest, highest = 15000, 32767
+	const lowest, highest = 10000, 16384
 	for range 100 {
 		address = net.JoinHostPort(host, strconv.Itoa(lowest+rand.IntN(highest-lowest)))
 		if err = r.take(address); err == nil {
