@@ -70,15 +70,18 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
 		},
 		CacheSize:    cacheBytes,
-		MemTableSize: uint64(min(max(cacheBytes/16, 256<<10), 64<<20)),
+		MemTableSize: uint64(min(max(cacheBytes/8, 256<<10), 64<<20)),
 		// A stalled commit stalls the node's heartbeats too, so stall late.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,
-		L0CompactionThreshold:       2,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		// Every flush spans the whole key space, so each compaction of level 0
+		// rewrites all of the level below. Let several flushes share it.
+		L0CompactionThreshold: 8,
 	}
+	o.TargetFileSizes[0] = int64(o.MemTableSize / 4)
 	// The other levels inherit these. A block holds about one page of a list.
-	o.Levels[0] = pebble.LevelOptions{BlockSize: 16 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
 	return o
 }
 
