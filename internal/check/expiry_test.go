@@ -46,6 +46,8 @@ func TestEdgesOfTheExpiryWindow(t *testing.T) {
 		"touched too late":         {[]check.Call{first, touch(closes+1, 3)}, check.Gone, "expired"},
 		"kept by an unseen touch":  {[]check.Call{first, touch(opens, 0), touch(closes+1, 3)}, "", ""},
 		"an unseen touch too late": {[]check.Call{first, touch(closes+1, 0), touch(closes+2, 3)}, check.Gone, "expired"},
+		"beyond an unseen touch":   {[]check.Call{first, touch(opens, 0), touch(closes+2*ttl, 3)}, check.Gone, "expired"},
+		"kept by two of them":      {[]check.Call{first, touch(opens, 0), touch(closes, 0), touch(closes+2*ttl, 4)}, "", ""},
 		"replaced unseen":          {[]check.Call{first, put("2", ms, 2000*ms, 0), get(3000 * ms)}, "", ""},
 		"replaced unseen, and missed by a read from before": {
 			[]check.Call{first, slowGet, put("2", ttl, 2000*ms, 2), put("3", ms, 3000*ms, 0), get(6000 * ms)}, "", "",

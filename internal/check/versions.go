@@ -70,6 +70,23 @@ func (r *record) mayGet(kind wire.OpKind, by Time) bool {
 	return slices.ContainsFunc(r.loose, func(w *write) bool { return w.op.Kind == kind && w.start <= by })
 }
 
+// keptUntil bounds how far the loose touches begun by some time can have put off
+// a window's close. Each applies once, and only while the record lives.
+func (r *record) keptUntil(closes, by Time) Time {
+	var lifetimes Time
+	for _, w := range r.loose {
+		if w.op.Kind != wire.Touch || w.start > by {
+			continue
+		}
+		if given := w.op.deadline(0).plus(grace); w.op.TTL != 0 {
+			lifetimes += given
+		} else {
+			closes = max(closes, given)
+		}
+	}
+	return closes.plus(lifetimes)
+}
+
 func (v *write) isReplacedAt(position uint64) bool {
 	return v.replacedBy != nil && v.replacedBy.position <= position
 }
