@@ -2,7 +2,6 @@ package search
 
 import (
 	"cmp"
-	"encoding/binary"
 	"math"
 	"slices"
 
@@ -33,7 +32,7 @@ func NewNearest(query memory.Vector, keep int) *Nearest {
 	for i := range n.query {
 		n.query[i] = float64(query.At(i))
 	}
-	_, n.squares = n.products(query)
+	_, n.squares = products(n.query, query)
 	return n
 }
 
@@ -43,7 +42,7 @@ func (n *Nearest) Offer(id uint64, v memory.Vector) (ranked bool) {
 	if len(v) != 4*len(n.query) {
 		return false
 	}
-	dot, squares := n.products(v)
+	dot, squares := products(n.query, v)
 	cosine := dot / math.Sqrt(squares*n.squares)
 	if math.IsNaN(cosine) {
 		return false
@@ -56,18 +55,6 @@ func (n *Nearest) Offer(id uint64, v memory.Vector) (ranked bool) {
 		n.worst = new(n.Best()[n.keep-1])
 	}
 	return true
-}
-
-// products returns v's dot product with the query and with itself. The product
-// of two float32s is exact in a float64, and neither these sums nor their product
-// can overflow or vanish there, so magnitude does not matter and every machine
-// gets the same score.
-func (n *Nearest) products(v memory.Vector) (dot, squares float64) {
-	for _, q := range n.query {
-		x := float64(math.Float32frombits(binary.LittleEndian.Uint32(v)))
-		dot, squares, v = dot+q*x, squares+x*x, v[4:]
-	}
-	return dot, squares
 }
 
 // Best returns the hits so far, best first. They are valid until the next Offer.

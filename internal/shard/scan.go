@@ -118,10 +118,9 @@ func (s *selection) pageFull() bool { return s.bytes >= pageBytes && s.op.Only =
 
 func (s *selection) search(result *wire.Result) {
 	nearest := search.NewNearest(s.op.Embedding, s.op.Offset+s.op.Limit)
-	for h := range s.hits() {
-		if h.Searchable() {
-			nearest.Offer(h.Revision(), h.Embedding())
-		}
+	selected := func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) }
+	for revision, embedding := range s.owner.Embeddings(selected) {
+		nearest.Offer(revision, embedding)
 	}
 	best, slow := nearest.Best(), s.tooSlow()
 	for _, found := range best[min(s.op.Offset, len(best)):] {

@@ -1,0 +1,48 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestSearchRanksOnlyTheEmbeddingsThatItSelects(t *testing.T) {
+	b := newBench(t)
+	const count = 2500
+	var ops []wire.Op
+	for i := range count {
+		namespace := "dense"
+		if i%500 == 7 {
+			namespace = "sparse"
+		}
+		op := put(fmt.Sprint(namespace, "/", i), "{}", forever)
+		if i%10 != 1 {
+			op.Embedding = memory.VectorOf([]float32{count, float32(i)}) // the oldest is the nearest
+		}
+		if ops = append(ops, op); len(ops) == 50 {
+			b.ok("ada", ops...)
+			ops = nil
+		}
+	}
+	for _, c := range []struct {
+		namespace string
+		only      []uint64
+		want      []string
+	}{
+		{"dense", nil, []string{"0", "2", "3", "4", "5", "6", "8"}},
+		{"sparse", nil, []string{"7", "507", "1007", "1507", "2007"}},
+		{"dense", []uint64{5, 900, 5, 8, 1}, []string{"0", "4", "899"}},
+	} {
+		op := wire.Op{Kind: wire.Search, Namespace: ns(c.namespace), Embedding: memory.VectorOf([]float32{1, 0}), Limit: 7, Only: c.only}
+		var got []string
+		for _, r := range records(b.ok("ada", op)) {
+			got = append(got, r.Key)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("in %s, of %v: found %v, want %v", c.namespace, c.only, got, c.want)
+		}
+	}
+}
