@@ -45,7 +45,7 @@ const probe = time.Second
 // peak finds the number of workers with which a closed loop is fastest, and measures that.
 func (t *trial) peak(ctx context.Context, m mix) (*bench.Report, error) {
 	best, fastest := 0, 0.0
-	for _, workers := range []int{16, 64, 256, 1024} {
+	for _, workers := range []int{64, 256, 1024, 4096} {
 		r, err := t.measure(ctx, load{m, 0, workers, probe})
 		if err != nil {
 			return nil, err

@@ -59,9 +59,9 @@ func plot(systems []system, lines []line) []byte {
 			if l.system != s.name {
 				continue
 			}
-			path := ""
+			var path []byte
 			for _, p := range l.points {
-				path += fmt.Sprintf(" %.0f,%.0f", x(p.rate), y(p.p99))
+				path = fmt.Appendf(path, " %.0f,%.0f", x(p.rate), y(p.p99))
 			}
 			draw(`<polyline points="%s" fill="none" stroke="%s" stroke-width="1.5"/>`, path[1:], colour)
 		}

@@ -48,7 +48,7 @@ func startPostgres(ctx context.Context, s *servers) (bench.Store, error) {
 		_, err := p.writers.Exec(ctx, vectorSchema)
 		return err
 	})
-	for pool, connections := range map[**pgxpool.Pool]int{&p.readers: tune("PGR", 24), &p.writers: tune("PGW", 64)} {
+	for pool, connections := range map[**pgxpool.Pool]int{&p.readers: 32, &p.writers: 128} {
 		url := fmt.Sprintf("postgres://bench@%s:%s/postgres?sslmode=disable&pool_max_conns=%d", loopback, ports[0], connections)
 		if *pool, err = pgxpool.New(ctx, url); err != nil {
 			return nil, err

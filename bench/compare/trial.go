@@ -57,7 +57,7 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 	for _, t.current = range t.Case {
 		fmt.Printf("  %s\n", t.current)
 		if err := cases[t.current](ctx, t); err != nil {
-			return fmt.Errorf("%s: %w", t.current, err)
+			return fmt.Errorf("%s: %w%s", t.current, err, t.servers.lastWords())
 		}
 	}
 	return nil
@@ -114,7 +114,7 @@ func (t *trial) measure(ctx context.Context, l load) (*bench.Report, error) {
 		fmt.Printf("      %d failed like this: %s\n", f.Calls, f.Example)
 	}
 	if len(r.CPU.Unknown) > 0 {
-		return nil, fmt.Errorf("%v died%s", r.CPU.Unknown, t.servers.lastWords())
+		return nil, fmt.Errorf("%v died", r.CPU.Unknown)
 	}
 	return r, r.Err()
 }

@@ -79,8 +79,7 @@ func dialValkey(ctx context.Context, s *servers, port string) (*valkeyGroup, err
 	err := s.await(ctx, func(context.Context) (err error) {
 		g.Client, err = valkey.NewClient(valkey.ClientOption{
 			InitAddress: []string{loopback + ":" + port}, ForceSingleClient: true, DisableCache: true,
-			AlwaysPipelining: true, PipelineMultiplex: tune("MUX", -1), YieldBeforeFlush: tune("YIELD", 1) == 1,
-			MaxFlushDelay: time.Duration(tune("DELAY", 0)) * time.Microsecond,
+			AlwaysPipelining: true, PipelineMultiplex: -1, YieldBeforeFlush: true, // one connection, in few writes
 		})
 		return err
 	})
@@ -98,12 +97,8 @@ func dialValkey(ctx context.Context, s *servers, port string) (*valkeyGroup, err
 	})
 }
 
-func tune(name string, otherwise int) int {
-	if n, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return n
-	}
-	return otherwise
-}
+// commitRest was the best of 0, 2, 4, 8 and 16 ms.
+const commitRest = 8 * time.Millisecond
 
 // commit sends all waiting writes behind one WAITAOF. That command blocks its
 // connection, so one for each put would take the pipelining from writes. It then
@@ -121,7 +116,7 @@ func (g *valkeyGroup) commit(ctx context.Context) {
 				w.done <- err
 			}
 		}()
-		time.Sleep(time.Duration(tune("REST", 4)) * time.Millisecond)
+		time.Sleep(commitRest)
 	}
 }
 
