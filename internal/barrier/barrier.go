@@ -65,7 +65,7 @@ func (o *Owner) deadline(row *Row) memory.Time {
 	for i := range o.policies {
 		policy := &o.policies[i]
 		capped := policy.deadline(row)
-		if capped < deadline && row.storedIn(policy.scope) && o.Names.current.reaches(policy.Namespace, row) {
+		if capped < deadline && row.storedIn(policy.scope) && o.Names.current.caps(policy.Namespace, row) {
 			deadline = capped
 		}
 	}
@@ -78,6 +78,6 @@ func (o *Owner) hiddenByEndedPolicy(row *Row) bool {
 	return slices.ContainsFunc(o.ended, func(ended EndedPolicy) bool {
 		return row.namedAt() < ended.At.Time &&
 			ended.deadline(row) <= ended.At.Time &&
-			o.Names.at(ended.At).reaches(ended.Namespace, row)
+			o.Names.at(ended.At).caps(ended.Namespace, row)
 	})
 }

@@ -111,6 +111,13 @@ type mapping struct {
 	history *rekey.History // nil before the first migration
 }
 
+// caps reports whether a policy on the namespace covers the row. Unlike an erase,
+// a policy does not reach by a name that was rolled back: it would go on deleting
+// records for a release that has been withdrawn.
+func (m mapping) caps(ns memory.Namespace, row *Row) bool {
+	return mapping{m.history.Lasting()}.reaches(ns, row)
+}
+
 // reaches reports whether the row's record has any name, live or retired, in
 // the namespace.
 func (m mapping) reaches(ns memory.Namespace, row *Row) bool {

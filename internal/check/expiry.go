@@ -82,7 +82,8 @@ type limit struct {
 	maybe, surely span
 }
 
-// limitsOf returns the caps that a record comes under, by any of its names.
+// limitsOf returns the caps that a record comes under, by any of its names that
+// was not rolled back.
 func (o *owner) limitsOf(r *record) []limit {
 	if r.limits != nil || len(o.policies) == 0 {
 		return r.limits
@@ -92,7 +93,7 @@ func (o *owner) limitsOf(r *record) []limit {
 	for _, p := range o.policies {
 		during := o.erasOf(p.began.earliest, p.ended.latest)
 		covered := func(e era) bool {
-			return e <= during.last && o.reaches(scope{namespace: p.Namespace}, r, e)
+			return e <= during.last && anyWithin(o.namesOf(r, e).lasting, p.Namespace)
 		}
 		for e := during.first; e <= during.last; e++ {
 			if !covered(e) {

@@ -136,14 +136,15 @@ type face struct {
 
 // names is what one record is called in one era.
 type names struct {
-	live []face        // the old before the new
-	rows []memory.Name // all that reach it, live or retired
+	live    []face        // the old before the new
+	rows    []memory.Name // all that reach it, live or retired
+	lasting []memory.Name // the same, had no migration that was rolled back ever begun
 }
 
 func (o *owner) namesOf(r *record, e era) *names {
 	if r.names == nil {
 		r.names = make([]*names, len(o.eraBegins))
-		r.names[0] = &names{[]face{newFace(o.called[0][0], r.origin, nil)}, []memory.Name{r.origin}}
+		r.names[0] = &names{[]face{newFace(o.called[0][0], r.origin, nil)}, []memory.Name{r.origin}, []memory.Name{r.origin}}
 	}
 	if r.names[e] == nil {
 		r.names[e] = o.rename(o.namesOf(r, e.before()), e)
@@ -162,23 +163,29 @@ func (o *owner) rename(were *names, e era) *names {
 		return were
 	}
 	m, old, owners := o.migrationOf(e), were.live[0], o.called[e.before()+1]
-	are := &names{live: were.live, rows: slices.DeleteFunc(slices.Clone(were.rows), func(row memory.Name) bool {
-		twin, side := o.twin(row, e)
-		return side == newSide && o.isClaimed(row, twin, e)
-	})}
+	unclaimed := func(rows []memory.Name) []memory.Name {
+		return slices.DeleteFunc(slices.Clone(rows), func(row memory.Name) bool {
+			twin, side := o.twin(row, e)
+			return side == newSide && o.isClaimed(row, twin, e)
+		})
+	}
+	are := &names{were.live, unclaimed(were.rows), unclaimed(were.lasting)}
 	switch twin, side := o.twin(memory.Name{Namespace: old.Namespace, Key: old.Key}, e); {
 	case side == newSide:
 		return &names{} // the migration would have been refused if the record were there
 	case side == oldSide || len(owners) > 1:
 		are.live = []face{old, newFace(owners[len(owners)-1], twin, o.layoutAfter(old.layout, m))}
 		if side == oldSide {
-			are.rows = append(are.rows, twin)
+			are.rows, are.lasting = append(are.rows, twin), append(are.lasting, twin)
 		}
 		if !e.isOpen() && m.outcome == wire.Committed {
 			are.live = are.live[1:]
 		} else if !e.isOpen() {
 			are.live = are.live[:1]
 		}
+	}
+	if !e.isOpen() && m.outcome != wire.Committed {
+		are.lasting = were.lasting
 	}
 	return are
 }
@@ -227,5 +234,9 @@ func (o *owner) reaches(s scope, r *record, e era) bool {
 		meaning := o.meaning(s, e)
 		return meaning.standing != void && meaning.origin == r.origin
 	}
-	return slices.ContainsFunc(o.namesOf(r, e).rows, func(row memory.Name) bool { return s.namespace.Covers(row.Namespace) })
+	return anyWithin(o.namesOf(r, e).rows, s.namespace)
+}
+
+func anyWithin(rows []memory.Name, ns memory.Namespace) bool {
+	return slices.ContainsFunc(rows, func(row memory.Name) bool { return ns.Covers(row.Namespace) })
 }

@@ -116,7 +116,7 @@ func (s *store) admit(owner string, op wire.Op) error {
 func (s *store) deadline(row memory.Record) memory.Time {
 	deadline := row.ExpiresAt
 	for ns, limit := range s.policies {
-		if slices.ContainsFunc(s.names.Aliases(row.Name), func(n memory.Name) bool { return ns.Covers(n.Namespace) }) {
+		if slices.ContainsFunc(s.names.Lasting().Aliases(row.Name), func(n memory.Name) bool { return ns.Covers(n.Namespace) }) {
 			deadline = min(deadline, row.UpdatedAt.Add(limit))
 		}
 	}

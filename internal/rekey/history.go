@@ -2,6 +2,7 @@ package rekey
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -27,6 +28,8 @@ type History struct {
 	owners chain
 	rows   []step
 	open   *Mapping
+	// lasting leaves out the migrations that were rolled back. It is nil if none was.
+	lasting *History
 }
 
 // NewHistory compiles renames, oldest first. Only the last may be open.
@@ -50,7 +53,21 @@ func NewHistory(renames []wire.Rename) (*History, error) {
 			h.rows = extend(h.rows, s)
 		}
 	}
+	if lasting := slices.DeleteFunc(slices.Clone(renames), func(r wire.Rename) bool { return r.State == wire.OldNames }); len(lasting) < len(renames) {
+		var err error
+		if h.lasting, err = NewHistory(lasting); err != nil {
+			return nil, err
+		}
+	}
 	return h, nil
+}
+
+// Lasting returns the history as if no migration that was rolled back had ever begun.
+func (h *History) Lasting() *History {
+	if h == nil || h.lasting == nil {
+		return h
+	}
+	return h.lasting
 }
 
 // Open returns the migration whose old and new names are both live, or nil.

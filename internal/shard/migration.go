@@ -65,9 +65,10 @@ func (st *step) switchNames(before wire.RenameState) error {
 		earlier := r.Renames
 		if before != "" {
 			earlier = earlier[:len(earlier)-1]
-		} else if len(r.Policies) > 0 {
-			// Records gain names, and lose those that the migration claims. So
-			// a policy may come to cover other rows than it has so far.
+		}
+		if names != wire.NewNames && len(r.Policies) > 0 {
+			// Records gain or lose names, so a policy may come to cover other
+			// rows than it has so far.
 			st.endPolicies(r, func(barrier.Policy) bool { return true })
 		}
 		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names})

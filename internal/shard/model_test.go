@@ -53,13 +53,13 @@ func answerOf(resp *wire.Response) answer {
 	return a
 }
 
-func (m *model) within(r memory.Record, ns memory.Namespace) bool {
-	return slices.ContainsFunc(m.history.Aliases(r.Name), func(n memory.Name) bool { return ns.Covers(n.Namespace) })
+func within(h *rekey.History, r memory.Record, ns memory.Namespace) bool {
+	return slices.ContainsFunc(h.Aliases(r.Name), func(n memory.Name) bool { return ns.Covers(n.Namespace) })
 }
 
 func (m *model) deadline(r memory.Record) memory.Time {
 	for _, p := range m.policies {
-		if m.within(r, p.Namespace) {
+		if within(m.history.Lasting(), r, p.Namespace) {
 			r.ExpiresAt = min(r.ExpiresAt, r.UpdatedAt.Add(time.Duration(p.MaxTTLSeconds)*time.Second))
 		}
 	}
@@ -186,7 +186,7 @@ func (m *model) erase(kind wire.OpKind, name memory.Name) {
 		}
 	} else if owner, status := m.history.ResolveOwner(name.Owner); status != rekey.Gone {
 		owner = m.key(memory.Name{Owner: owner, Key: "any"}).Owner
-		m.delete(func(r memory.Record) bool { return r.Owner == owner && m.within(r, name.Namespace) })
+		m.delete(func(r memory.Record) bool { return r.Owner == owner && within(m.history, r, name.Namespace) })
 	}
 }
 

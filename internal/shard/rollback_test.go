@@ -233,3 +233,23 @@ func TestAListThatGoesOnAfterARollbackSkipsNoMatch(t *testing.T) {
 		t.Errorf("the second page has %q", got)
 	}
 }
+
+// A policy that a withdrawn release set on its own names must not go on to
+// delete the records under their old ones.
+func TestPolicyEndsWithItsRolledBackNames(t *testing.T) {
+	b, m := newBench(t), renaming("notes", "journal")
+	b.ok("ana", put("notes/old", `1`, ttl(time.Hour)))
+	b.run(m, wire.Check, wire.Move)
+	b.setPolicies(wire.Policy{Namespace: ns("journal"), MaxTTLSeconds: 60})
+	b.wait(50 * time.Second)
+	b.ok("ana", put("notes/new", `2`, ttl(time.Hour)))
+	b.run(m, wire.Audit)
+	b.begin(m, wire.Restore)
+	b.wait(20 * time.Second)
+	b.finish()
+
+	b.wait(10 * time.Minute)
+	b.holds("ana", "notes/new")
+	b.sweep()
+	b.holds("ana", "notes/new")
+}
