@@ -111,7 +111,7 @@ func Migration(w io.Writer, m *wire.MigrationStatus, meter *Meter) {
 	case m.State == wire.Counted:
 		line(w, "Nothing has changed. To go ahead, run the same command without --dry-run.")
 	case m.State == wire.Moved:
-		line(w, "Both names work. Next: `lethe floor raise %d` and `lethe migrate commit %s`, or `lethe migrate rollback %s`.", m.Version, name, name)
+		line(w, "Both names work. Next: `lethe floor raise %d` and `lethe migrate commit %s` or, while the floor is below %[1]d, `lethe migrate rollback %[2]s`.", m.Version, name)
 	case m.State == wire.RolledBack && m.Report != nil:
 		line(w, "For the proof: `lethe migrate report %s`.", name)
 	case m.State == wire.Committed || m.State == wire.RolledBack || m.State == wire.Refused:
