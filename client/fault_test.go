@@ -125,3 +125,30 @@ func TestDial(t *testing.T) {
 	notANode := client.Options{Nodes: []string{notAGateway.Listener.Addr().String()}, Timeout: 300 * time.Millisecond}
 	refused(t, client.ErrUnavailable, errOf(client.Dial(ctx, notANode)))
 }
+
+// The erase has to wait out another reader's long validity, and each other's.
+func TestBatchReturnsWhatItErases(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, devtest.Start(t, dev.Config{}), client.Options{Timeout: time.Minute})
+	var takers errgroup.Group
+	for i := range 6 {
+		key := strconv.Itoa(i)
+		_, err := u.Put(u.ctx, client.PutRequest{Owner: "queue", Key: key, Value: []byte(key), Lifetime: client.Lifetime{UntilErased: true}})
+		same(t, err, nil)
+	}
+	_, err := u.List(u.ctx, client.ListRequest{Owner: "queue"}, client.ValidFor(client.MaxValidity))
+	same(t, err, nil)
+	for i := range 6 {
+		takers.Go(func() error {
+			key := strconv.Itoa(i)
+			taken, err := u.Batch(u.ctx, "queue", []client.Operation{
+				client.GetRequest{Owner: "queue", Key: key}, client.EraseKeyRequest{Owner: "queue", Key: key},
+			})
+			if err == nil && taken.Results[0].Get.Memory == nil {
+				return fmt.Errorf("record %s was erased but not returned", key)
+			}
+			return err
+		})
+	}
+	same(t, takers.Wait(), nil)
+}

@@ -29,6 +29,8 @@ type shardGroup struct {
 	cache *cache.Cache
 	batch *cache.Batch // each entry's, in turn
 
+	taking map[memory.Hash]int // by owner, the batches in the log that read and erase
+
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these three has an entry in the log
 	sweeping       bool
@@ -38,7 +40,7 @@ type shardGroup struct {
 }
 
 func (n *Node) openShard(info wire.Shard) error {
-	s := &shardGroup{places: info.Range, cache: cache.New(&n.cached)}
+	s := &shardGroup{places: info.Range, cache: cache.New(&n.cached), taking: map[memory.Hash]int{}}
 	s.batch = s.cache.NewBatch(s.mu.RLocker())
 	s.group = n.newGroup(info.ID, s)
 	if err := s.start(info.Replicas); err != nil {

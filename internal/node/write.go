@@ -17,6 +17,28 @@ type write struct {
 	// The state just before its entry, if it also reads.
 	state    *shard.State
 	snapshot kv.Snapshot
+	taking   *memory.Hash // the owner's place, if it reads and erases
+}
+
+// A batch that reads and erases is answered only when the owner's earlier replies
+// have lapsed, and its own reads must still be valid then. Otherwise it would be
+// repeated, and its reads would miss what it had erased. So it is logged only if
+// that wait, a commit and its own validity fit in the longest validity.
+const (
+	takingValidity  = wire.MaxValidity / 3
+	commitAllowance = 150 * time.Millisecond
+)
+
+var errRepliesOut = memory.Errorf(memory.Unavailable,
+	"other replies for this owner stay valid for too long for a batch to both read and erase; read first, and erase in a second request")
+
+// fitsHorizon counts the owner's other such batches that are in the log already,
+// since each will add its validity to the wait.
+func (s *shardGroup) fitsHorizon(req *request, now time.Duration) bool {
+	req.Validity = min(req.Validity, takingValidity)
+	place := s.state.Place(req.Owner)
+	wait := max(s.node.horizon.ClearAt(place, s.tookOver), now+commitAllowance) - req.arrived
+	return wait+time.Duration(s.taking[place]+1)*takingValidity <= wire.MaxValidity
 }
 
 func (s *shardGroup) write(req *request, now time.Duration) {
@@ -25,6 +47,8 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	if req.Reads() {
 		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
 	}
+	takes := req.Reads() && req.Erases()
+	s.noteTerm(now)
 	switch present := s.node.clock.Present(now); {
 	case !s.replica.Leading():
 		s.redirect(req, now)
@@ -32,13 +56,23 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errUnfounded)
 	case present == 0:
 		req.refuse(errNoClock)
+	case takes && !s.fitsHorizon(req, now):
+		req.refuse(errRepliesOut)
 	case !s.propose(&wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Body: req.body}, now, p):
 		s.redirect(req, now)
+	case takes:
+		w.taking = new(s.state.Place(req.Owner))
+		s.taking[*w.taking]++
 	}
 }
 
 // applied answers a write whose entry a majority has synced.
 func (w *write) applied(result *applied) {
+	if w.taking != nil {
+		if w.shard.taking[*w.taking]--; w.shard.taking[*w.taking] == 0 {
+			delete(w.shard.taking, *w.taking)
+		}
+	}
 	if result == nil {
 		w.refuse(errUnknown)
 		return

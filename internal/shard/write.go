@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/codec"
@@ -48,7 +47,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	o.Save()
 	st.work.Erased = st.work.Erased || o.State.Unfinished()
 	st.remember(req, response)
-	return Outcome{Response: response, Hid: erases(req)}, st.settle(v)
+	return Outcome{Response: response, Hid: req.Erases()}, st.settle(v)
 }
 
 // repeat answers a request whose id is remembered.
@@ -58,7 +57,7 @@ func (st *step) repeat(req *wire.Request, place memory.Hash, m *memo) (Outcome, 
 		conflict := memory.Errorf(memory.Conflict, "this idempotency key was used for a different request; use a new one")
 		return Outcome{Response: wire.Refusal(conflict)}, nil
 	}
-	outcome, v := Outcome{Response: &m.response, Hid: applied && erases(req)}, st.edit()
+	outcome, v := Outcome{Response: &m.response, Hid: applied && req.Erases()}, st.edit()
 	if applied && req.Reads() {
 		// The reads run again. Their refusal would say that nothing was written.
 		if refusal := st.rehearseReads(v.Owner(place), req); refusal != nil {
@@ -67,10 +66,6 @@ func (st *step) repeat(req *wire.Request, place memory.Hash, m *memo) (Outcome, 
 		}
 	}
 	return outcome, v.Err()
-}
-
-func erases(req *wire.Request) bool {
-	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Kind.Erases() })
 }
 
 // A writing is the writes of one request.

@@ -43,6 +43,11 @@ func (r *Request) Reads() bool {
 	return slices.ContainsFunc(r.Ops, func(op Op) bool { return !op.Kind.Writes() })
 }
 
+// Erases reports whether the answer must wait out the owner's earlier replies.
+func (r *Request) Erases() bool {
+	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Kind.Erases() })
+}
+
 // Code is the binary form.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Lease.Versions.Store) // first, so that every later version can read it
