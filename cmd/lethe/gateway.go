@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime/debug"
 
 	"github.com/lanternway/lethe/internal/gateway"
 	"github.com/lanternway/lethe/internal/memory"
@@ -35,6 +36,9 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(400) // a gateway keeps next to nothing, and would collect all the time
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	logger.Info("gateway listening", "address", listener.Addr().String())

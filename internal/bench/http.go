@@ -10,6 +10,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/tidwall/gjson"
+
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/remote"
 )
@@ -47,14 +49,37 @@ func (s HTTP) Get(ctx context.Context, n Name) (Record, bool, error) {
 // List implements Store.
 func (s HTTP) List(ctx context.Context, owner string, namespace []string, limit int, page []Record) ([]Record, error) {
 	body := &api.List{Selection: api.Selection{Owner: owner, Namespace: namespace, Limit: &limit}}
-	got, err := remote.Call[api.Page](ctx, s.gateway(), api.PathList, body)
-	if err != nil {
-		return page, err
+	start := len(page)
+	err := s.gateway().Send(ctx, remote.Request{Path: api.PathList, Body: body}, func(reply []byte) error {
+		page = page[:start]
+		for _, m := range gjson.GetBytes(reply, "memories").ForEach {
+			page = append(page, parseRecord(m))
+		}
+		return nil
+	})
+	return page, err
+}
+
+// parseRecord takes only the fields that are checked. With encoding/json, a page
+// would cost its caller more than it costs the gateway and the nodes.
+func parseRecord(m gjson.Result) (r Record) {
+	for field, value := range m.ForEach {
+		switch field.Str {
+		case "owner":
+			r.Owner = value.Str
+		case "namespace":
+			for _, label := range value.ForEach {
+				r.Namespace = append(r.Namespace, label.Str)
+			}
+		case "key":
+			r.Key = value.Str
+		case "value":
+			r.Value = []byte(value.Raw)
+		case "revision":
+			r.Revision = value.Uint()
+		}
 	}
-	for i := range got.Memories {
-		page = append(page, httpRecord(&got.Memories[i]))
-	}
-	return page, nil
+	return r
 }
 
 // CPUSeconds implements Store. It counts the gateways as well as the nodes.

@@ -5,6 +5,7 @@ import (
 	_ "embed"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -97,9 +98,8 @@ func writeJSON(w http.ResponseWriter, status int, body []byte) {
 	header.Set("Cache-Control", "no-store")
 	header.Set("X-Content-Type-Options", "nosniff")
 	w.WriteHeader(status)
-	// A write fails only if the caller has gone.
-	_, _ = w.Write(body)
-	_, _ = w.Write([]byte{'\n'})
+	// Written apart, the newline of a long reply would cost a packet of its own.
+	_, _ = w.Write(append(body, '\n')) // fails only if the caller has gone
 }
 
 func (g *gateway) health(w http.ResponseWriter, _ *http.Request) error {
@@ -131,7 +131,7 @@ func (g *gateway) scrape(w http.ResponseWriter, r *http.Request) error {
 var openAPI []byte
 
 func (g *gateway) describe(w http.ResponseWriter, _ *http.Request) error {
-	writeJSON(w, http.StatusOK, openAPI)
+	writeJSON(w, http.StatusOK, slices.Clip(openAPI))
 	return nil
 }
 

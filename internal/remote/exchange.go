@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -35,7 +34,9 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 		return reply{}, g.unanswered(ctx, req, err)
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
+	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, 1<<20)+bytes.MinRead))
+	_, err = buffer.ReadFrom(response.Body)
+	body := buffer.Bytes()
 	if err != nil {
 		return reply{}, g.unanswered(ctx, req, err)
 	}
