@@ -1,7 +1,8 @@
 # The baseline
 
-**Commit `4b87c0c`** is the first at which `lethe drill` was run and passed on a fresh machine: all five promises held,
-with 1,755, 6,903, 22,766, 120 and 1,470 cases. Later speed work is measured against it.
+**Commit `4b87c0c`** is the first with the drill, the bench and tests of the whole path; earlier ones were not tried. On a
+fresh machine `lethe drill` passes there: all five promises held, with 1,755, 6,903, 22,766, 120 and 1,470 cases.
+Later speed work is measured against it.
 
 On an idle 32-vCPU virtual machine (AMD EPYC), with a new cluster for each run:
 

@@ -10,6 +10,7 @@ import (
 // cases each measure something on a loaded cluster, and note their figures.
 var cases = map[string]func(context.Context, *trial) error{
 	"turn":   turn,
+	"light":  light,
 	"curve":  curve,
 	"puts":   peakOf(mix{puts: 1}),
 	"writes": peakOf(mix{lists: 2, gets: 1, puts: 6}),
@@ -95,6 +96,18 @@ func turn(ctx context.Context, t *trial) error {
 	t.score("turns/s, read p99 within 10 ms", counted.TurnsPerSecond)
 	t.score("turns per CPU-s at peak", peak.TurnsPerCPUSecond)
 	t.score("turns/s at peak", peak.TurnsPerSecond)
+	return nil
+}
+
+// light measures a load too thin for anything to be batched.
+func light(ctx context.Context, t *trial) error {
+	r, err := t.measure(ctx, openLoop(standardTurn, 200, t.Duration))
+	if err != nil {
+		return err
+	}
+	t.score("turns per CPU-s", r.TurnsPerCPUSecond)
+	t.note("read p50, ms", r.Read.P50)
+	t.note("read p99, ms", r.Read.P99)
 	return nil
 }
 
