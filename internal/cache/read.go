@@ -63,11 +63,17 @@ const (
 	maxValueBytes = 64 << 10
 	// Loading a small owner whole costs about as much as this many misses.
 	missesBeforeLoad = 4
+	// maxScanned is how many keys a read may step over and still be short.
+	maxScanned = 1024
 )
 
-// A Recorder reads a snapshot, and notes what it finds in one place.
+// A Recorder serves a short read from a snapshot, and notes what it finds in one
+// place. Once it has Overrun, it has cut a scan short, and nothing that it
+// returned may be used.
 type Recorder struct {
 	kv.Reader
+	Overrun bool
+	scanned int
 	place   memory.Hash
 	commits uint32
 	loads   bool
@@ -90,7 +96,7 @@ func (r *Recorder) Prefetch(span kv.Span) {
 		return
 	}
 	for range r.Scan(span) {
-		if r.bytes > maxFillBytes {
+		if r.scanned--; r.bytes > maxFillBytes {
 			break
 		}
 	}
@@ -124,6 +130,10 @@ func (r *Recorder) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 			r.span = kv.Span{Start: bytes.Clone(span.Start), End: bytes.Clone(span.Start)}
 		}
 		for key, value := range r.Reader.Scan(span) {
+			if r.scanned++; r.scanned > maxScanned {
+				r.Overrun = true
+				return
+			}
 			if noting = noting && r.note(key, value); noting {
 				r.run = append(r.run, newPair(key, value))
 				r.span.End = append(append(r.span.End[:0], key...), 0)

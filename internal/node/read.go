@@ -42,7 +42,7 @@ func (req *request) mayRunLong() bool {
 		}
 		records += max(op.Limit, 1)
 	}
-	return records > shortRecords
+	return records > shortRecords || req.overran
 }
 
 // resume takes a read off the loop again once what it waited for has happened.
@@ -74,7 +74,12 @@ func (s *shardGroup) serve(req *request) {
 		s.onLoop(req, func(now time.Duration) {
 			s.advanceTime(req.present, now, func(advanced bool) { s.resume(req, advanced, now) })
 		})
+	case resp == nil:
+		s.read(req) // as a long read
 	default:
+		if pile := resp.Pile; pile.Revision != 0 {
+			s.node.post(func(now time.Duration) { s.sweepPile(pile, now) })
+		}
 		resp.Validity = validity
 		req.answer(resp)
 	}
@@ -91,7 +96,7 @@ func (s *shardGroup) readCache(req *request, place memory.Hash) (resp *wire.Resp
 }
 
 // readStore takes a snapshot, releases the read lock, and reads. A short read
-// leaves what it needed in the cache.
+// leaves what it needed in the cache, or has no response if it proves long.
 func (s *shardGroup) readStore(req *request, place memory.Hash) (resp *wire.Response, needsTime bool, err error) {
 	n, state := s.node, s.state
 	snapshot := n.store.Snapshot()
@@ -106,6 +111,10 @@ func (s *shardGroup) readStore(req *request, place memory.Hash) (resp *wire.Resp
 	resp, needsTime, err = state.Read(from, &req.Request, req.present, func() bool {
 		return n.host.Elapsed()-req.arrived > slowScan
 	})
+	if recorder.Overrun {
+		req.overran = true
+		return nil, false, snapshot.Close()
+	}
 	if err = cmp.Or(snapshot.Close(), err); err == nil && !req.mayRunLong() {
 		s.mu.Lock()
 		s.cache.Fill(recorder)

@@ -16,6 +16,7 @@ type request struct {
 	arrived time.Duration
 	present memory.Time // the agreed time at arrival
 	reply   func([]byte)
+	overran bool // it was taken for a short read, and is not
 	held    bool // it counts toward the node's load
 }
 

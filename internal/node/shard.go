@@ -32,8 +32,9 @@ type shardGroup struct {
 	taking map[memory.Hash]int // by owner, the batches in the log that read and erase
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
-	ordering       bool          // each of these three has an entry in the log
+	ordering       bool          // each of these four has an entry in the log
 	sweeping       bool
+	sweepingPile   bool
 	advancingTime  bool
 	sweepAt        time.Duration
 	needTime       []func(advanced bool) // reads that wait for the next TimeEntry
@@ -147,6 +148,19 @@ func (s *shardGroup) sweep(now time.Duration) {
 		finished := s.node.host.Elapsed()
 		s.sweepAt = finished + (finished - now)
 		s.node.timers.add(s.sweepAt, s.sweep)
+	})
+}
+
+// sweepPile deletes the dead rows that a read has had to step over, since their
+// turn may be minutes away.
+func (s *shardGroup) sweepPile(pile wire.RowRef, now time.Duration) {
+	if s.sweepingPile || pile.Revision == 0 {
+		return
+	}
+	s.chore(shard.SweepPile(pile), now, &s.sweepingPile, func(result *applied) {
+		if result != nil {
+			s.node.timers.add(now, func(now time.Duration) { s.sweepPile(result.Pile, now) })
+		}
 	})
 }
 

@@ -18,6 +18,8 @@ type Outcome struct {
 	Hid bool
 	// Rows is how many rows a MigrateEntry or SweepEntry worked on.
 	Rows int
+	// Pile is where the pile of a SweepEntry goes on, if it does.
+	Pile wire.RowRef
 }
 
 // A step is one entry being applied. It changes its own copy of the state.

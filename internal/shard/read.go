@@ -36,8 +36,15 @@ func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow f
 	case refusal != nil:
 		return wire.Refusal(refusal), false, nil
 	}
-	return &wire.Response{Place: place, Epoch: o.State.Epoch, Results: results}, false, nil
+	resp := &wire.Response{Place: place, Epoch: o.State.Epoch, Results: results}
+	if rd.dead >= pileRows {
+		resp.Pile = wire.RowRef{Place: place, Revision: rd.firstDead}
+	}
+	return resp, false, nil
 }
+
+// pileRows is how many dead rows in a read's way are worth an entry.
+const pileRows = 64
 
 // A reading is the reads of one request.
 type reading struct {
@@ -47,6 +54,9 @@ type reading struct {
 	req   *wire.Request
 	slow  func() bool
 	bytes int // of the records so far
+
+	dead      int    // rows stepped over
+	firstDead uint64 // the newest revision among them
 }
 
 // A response may hold wire.MaxRecordsBytes. Lists end their pages at pageBytes,
@@ -112,6 +122,9 @@ func (r *reading) visible(row *barrier.Row) (barrier.Live, bool) {
 		return barrier.Live{}, false
 	}
 	live, fate := r.owner.Judge(row)
+	if fate != barrier.Alive {
+		r.dead, r.firstDead = r.dead+1, max(r.firstDead, row.Revision())
+	}
 	return live, fate == barrier.Alive
 }
 

@@ -7,10 +7,12 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A sweepBatch is the body of a SweepEntry. It names no rows: each replica
-// finds the same ones from its own cursors, and judges them at the entry's time.
+// A sweepBatch is the body of a SweepEntry. Each replica
+// finds the same rows from its own cursors, and judges them at the entry's time.
 type sweepBatch struct {
 	Rows int `json:"rows"` // for each kind of sweeping, so that none starves another
+	// Pile, if set, replaces all kinds with one owner's rows from there down.
+	Pile *wire.RowRef `json:"pile,omitempty"`
 }
 
 const sweepRows = 128
@@ -23,12 +25,37 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
 	}
 	w, now := s.work, max(s.time, present)
 	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
-		return wire.JSONEntry(wire.SweepEntry, sweepBatch{sweepRows})
+		return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows})
 	}
 	return nil
 }
 
+// SweepPile returns the entry that deletes the dead rows at the top of a pile.
+func SweepPile(pile wire.RowRef) *wire.Entry {
+	return wire.JSONEntry(wire.SweepEntry, sweepBatch{sweepRows, &pile})
+}
+
+func (st *step) sweepPile(batch *sweepBatch, outcome *Outcome) error {
+	if !st.rules.Range.Contains(batch.Pile.Place) {
+		return nil
+	}
+	v, found := st.edit(), false
+	o := v.Owner(batch.Pile.Place)
+	v.Allow(batch.Rows)
+	next := o.Visit(o.All(batch.Pile.Revision), func(row *barrier.Row) {
+		_, alive := o.Reap(row)
+		found = found || !alive
+	})
+	if outcome.Rows = v.Worked(); found {
+		outcome.Pile = wire.RowRef{Place: o.Place, Revision: next}
+	}
+	return st.settle(v)
+}
+
 func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
+	if batch.Pile != nil {
+		return st.sweepPile(batch, outcome)
+	}
 	w, v := &st.work, st.edit()
 	w.Windows.forget(st.batch, st.rules.Range, st.time)
 

@@ -22,6 +22,9 @@ type Response struct {
 	Place    memory.Hash // the owner's
 	Epoch    uint64      // the owner's, in the state that the reads saw
 	Results  []Result    // one for each Op
+
+	// Pile is where a read began to step over many dead rows. It is for the node, and is not sent.
+	Pile RowRef
 }
 
 // Refusal returns the response that carries err.

@@ -1,0 +1,45 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The rows expire just after a sweep's turn, so the next is 4 s away.
+func TestPileOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("kept", time.Hour))
+	const turn = memory.Time(4_000_000)
+	deadline := (dawn.Add(c.now)/turn+3)*turn + 1
+	for i := range 1500 {
+		op := put(fmt.Sprint(i), 0)
+		op.Lifetime.Deadline = deadline
+		c.do(op)
+	}
+	leader := c.awaitLead()
+	c.until("they expire", func() bool { return dawn.Add(c.now) > deadline })
+	c.do(put("newest", time.Hour))
+
+	list, answered := wire.Op{Kind: wire.List, Limit: 20}, false
+	if leader.node.Handle(leader.request(list), func([]byte) { answered = true }); answered {
+		t.Error("the list stepped over the pile on its connection's goroutine")
+	}
+	if result := c.do(list); result.Records.Len() != 2 || !answered {
+		t.Errorf("a list finds %d records, want 2", result.Records.Len())
+	}
+
+	c.wait(time.Second)
+	keys, snapshot := 0, leader.disk.Snapshot()
+	defer snapshot.Close()
+	for range snapshot.Scan(kv.Under(kv.In(kv.OwnerSpace))) {
+		keys++
+	}
+	if keys > 10 {
+		t.Errorf("%d keys are left of 2 records", keys)
+	}
+}
