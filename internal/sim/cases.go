@@ -20,7 +20,7 @@ const (
 	inspected              Case = "owners listed just after an election or a swing of the clocks"
 	trapSprung             Case = "faults that waited for a turning point"
 	snapshotInstalled      Case = "snapshots installed"
-	largeSnapshotInstalled Case = "snapshots of several chunks installed" // too rare to require
+	largeSnapshotInstalled Case = "snapshots of several chunks installed"
 	digestsMatched         Case = "replicas whose state hash matched a peer's"
 	writesDropped          Case = "deaths that dropped unsynced writes"
 	forgetfulCaughtUp      Case = "old or empty disks that caught up"
@@ -38,9 +38,9 @@ const (
 // required lists the cases that a good range of seeds meets.
 func required() []Case {
 	cases := []Case{
-		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, digestsMatched, writesDropped, forgetfulCaughtUp,
-		stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed, adriftClient,
-		raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
+		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, digestsMatched, writesDropped,
+		forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
+		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
 	for _, f := range faults {

@@ -38,6 +38,8 @@ var faults = []fault{
 	{"paused_node", 3, (*world).pauseNode},
 	{"partition", 4, (*world).partition},
 	{"cut_path", 3, (*world).cutPath},
+	{"flapping", 2, (*world).flap},
+	{"siege", 3, (*world).siege},
 	{"lag", 2, (*world).lag},
 	{"clock_step", 3, (*world).stepClock},
 	{"clock_swing", 2, (*world).swingClocks},
@@ -191,11 +193,14 @@ func (w *world) failDisk(m *machine) bool {
 }
 
 func (w *world) slowDownDisk(m *machine) bool {
-	extra := w.anyScale(20*time.Millisecond, 3*time.Second)
-	m.slowSyncs += extra
-	w.sleep(w.spell())
-	m.slowSyncs -= extra
+	w.slowSyncsFor(w.spell(), m, w.anyScale(20*time.Millisecond, 3*time.Second))
 	return true
+}
+
+func (w *world) slowSyncsFor(d time.Duration, m *machine, extra time.Duration) {
+	m.slowSyncs += extra
+	w.sleep(d)
+	m.slowSyncs -= extra
 }
 
 // loseNode has the operator declare a node lost. Sometimes the operator is

@@ -97,6 +97,9 @@ func (w *world) sendCall(from *client, to *machine, frame []byte, done func([]by
 		}
 	})
 	stream(from.site, to.site, func(after time.Duration) {
+		if from == w.operator && w.stormy && w.Delay > 0 && w.oneIn(8) {
+			after += w.withinStorm(w.between(time.Second, 8*time.Second)) // until after its next steps
+		}
 		w.after(nil, after, func() {
 			server.receive(bytes.Clone(frame), func(reply []byte) {
 				reply = bytes.Clone(reply)
@@ -130,6 +133,24 @@ func (w *world) cutPath(m *machine) bool {
 	})
 }
 
+// flap cuts, slows and heals each link between two nodes in its own rhythm, which
+// is about that of an election.
+func (w *world) flap(*machine) bool {
+	until := w.now + w.withinStorm(w.between(3*time.Second, 10*time.Second))
+	for a := range site(w.Nodes) {
+		for b := range a {
+			w.after(nil, 0, func() {
+				for w.now < until {
+					by := pick(w.dice, path{}, path{cuts: 1}, path{cuts: 1}, path{lag: w.between(0, time.Second)})
+					w.impairFor(min(w.between(500*time.Millisecond, 2*time.Second), until-w.now), by, link(a, b))
+				}
+			})
+		}
+	}
+	w.sleep(until - w.now)
+	return true
+}
+
 func (w *world) lag(m *machine) bool {
 	inbound := w.oneIn(2)
 	return w.impair(path{lag: w.anyScale(30*time.Millisecond, 4*time.Second)}, func(from, to site) bool {
@@ -137,7 +158,17 @@ func (w *world) lag(m *machine) bool {
 	})
 }
 
+// link picks both paths between two sites.
+func link(a, b site) func(from, to site) bool {
+	return func(from, to site) bool { return from == a && to == b || from == b && to == a }
+}
+
 func (w *world) impair(by path, affects func(from, to site) bool) bool {
+	w.impairFor(w.spell(), by, affects)
+	return true
+}
+
+func (w *world) impairFor(d time.Duration, by path, affects func(from, to site) bool) {
 	add := func(sign int) {
 		for from := range site(maxSites) {
 			for to := range site(maxSites) {
@@ -148,7 +179,6 @@ func (w *world) impair(by path, affects func(from, to site) bool) bool {
 		}
 	}
 	add(1)
-	w.sleep(w.spell())
+	w.sleep(d)
 	add(-1)
-	return true
 }

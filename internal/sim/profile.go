@@ -69,6 +69,15 @@ func drawProfile(d dice) profile {
 			p.Faults = append(p.Faults, f.name)
 		}
 	}
+	// A few seeds go for one mechanism, with nothing else to get in the way.
+	switch d.IntN(12) {
+	case 0:
+		p.Faults, p.FaultEvery, p.Trap, p.Lose, p.Delay, p.Stall = []Case{"siege"}, 3*time.Second, 0, 0, 0, 0
+		p.Nodes, p.Shards, p.Workload.Owners, p.QuorumReads = 3, 4, 2, false
+	case 1:
+		p.Faults, p.FaultEvery = []Case{"old_disk", "empty_disk", "partition", "lag", "slow_disk"}, 700*time.Millisecond
+		p.Nodes = 3
+	}
 	return p
 }
 

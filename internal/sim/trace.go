@@ -18,7 +18,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Nothing in this file rolls the dice, so a trace does not change the run.
+// A trace rolls no dice, so it does not change the run.
 
 func (w *world) tracef(who, format string, args ...any) {
 	if w.Trace != nil {
@@ -114,6 +114,7 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 	case r.Message == "leading":
 		w.elected(l.machine, attrs[0].Value.Any().(wire.GroupID), attrs[1].Value.Uint64())
 	case r.Message == "installing a snapshot":
+		w.spring(snapshotAccepted, l.machine)
 		if w.count(snapshotInstalled); attrs[1].Value.Uint64() > 2 {
 			w.count(largeSnapshotInstalled)
 		}

@@ -17,22 +17,18 @@ type trap struct {
 	turn
 }
 
-// A turn is a kind of message. The zero turn is the acknowledgement of a write.
-type turn struct {
-	topic wire.Topic
-	raft  raftpb.MessageType
-}
+// A turn is one of these, or the type of a Raft message.
+type turn string
+
+const (
+	writeAcknowledged turn = "a write is acknowledged"
+	rejoinAnswered    turn = "a returning replica is answered"
+	snapshotAccepted  turn = "a snapshot is accepted"
+)
 
 var turns = []turn{
-	{}, {},
-	{wire.RaftTopic, raftpb.MsgPreVote},
-	{wire.RaftTopic, raftpb.MsgPreVoteResp},
-	{wire.RaftTopic, raftpb.MsgVote},
-	{wire.RaftTopic, raftpb.MsgVoteResp},
-	{wire.RaftTopic, raftpb.MsgTimeoutNow},
-	{wire.RaftTopic, raftpb.MsgTimeoutNow},
-	{topic: wire.AnswerTopic},
-	{topic: wire.ChunkTopic},
+	writeAcknowledged, writeAcknowledged, rejoinAnswered, snapshotAccepted, snapshotAccepted,
+	"MsgPreVote", "MsgPreVoteResp", "MsgVote", "MsgVoteResp", "MsgTimeoutNow", "MsgTimeoutNow",
 }
 
 // spring sets off the oldest trap that waits for this turn, if there is one.
@@ -55,16 +51,16 @@ func (w *world) springOnMail(from, to *machine, frame []byte) bool {
 	return slices.ContainsFunc(mail.Letters, func(letter wire.Letter) bool {
 		const longestVote = 64 // which spares decoding the entries
 		var m raftpb.Message
-		if letter.Topic == wire.RaftTopic && len(letter.Body) <= longestVote {
-			_ = proto.Unmarshal(letter.Body, &m)
+		if letter.Topic == wire.RaftTopic && len(letter.Body) <= longestVote && proto.Unmarshal(letter.Body, &m) == nil {
+			return w.spring(turn(m.GetType().String()), from, to)
 		}
-		return w.spring(turn{letter.Topic, m.GetType()}, from, to)
+		return letter.Topic == wire.AnswerTopic && w.spring(rejoinAnswered, from, to)
 	})
 }
 
 func (w *world) springOnReply(from *machine, kind wire.Kind, reply []byte) {
 	var resp wire.Response
 	if len(w.traps) > 0 && kind == wire.DataFrame && codec.Decode(reply, &resp) == nil && resp.Settled && resp.Err == nil {
-		w.spring(turn{}, from)
+		w.spring(writeAcknowledged, from)
 	}
 }
