@@ -1,0 +1,29 @@
+package main
+
+import "github.com/lanternway/lethe/internal/check"
+
+var livenessBugs = []bug{
+	{
+		name: "every-read-refused", promise: check.Available,
+		mistake: "A node keeps every promise by answering no read.",
+		edits: []edit{{"node/read.go",
+			`resp.Validity = validity`,
+			`resp = wire.Refusal(errUnfounded); resp.Validity = validity`}},
+	},
+	{
+		name: "leader-keeps-old-match", promise: check.Available,
+		mistake: "A returning replica does not ask for a new term, so its leader never sends what it forgot.",
+		edits: []edit{{"replica/rejoin.go",
+			`answer.Term++`,
+			``}},
+		sign: lostLog,
+	},
+	{
+		name: "lease-never-lapses", promise: check.Available,
+		mistake: "A lease never lapses, so a dead process holds up a raise for ever.",
+		edits: []edit{{"lease/lease.go",
+			`l != nil && l.LastTick == t.Now {`,
+			`l != nil && false {`}},
+		sign: stuck,
+	},
+}
