@@ -24,6 +24,7 @@ func TestPausedLeaderStopsServing(t *testing.T) {
 
 // An answer confirms only the reads that arrived before its heartbeat was sent,
 // however late it comes.
+// etcd-io/etcd#20418: after a pause, an old confirmation passed for a new one.
 func TestDelayedAnswerConfirmsNoLaterRead(t *testing.T) {
 	g := newGroup(t)
 	claim, _ := g.members[1].Claim()
@@ -36,6 +37,7 @@ func TestDelayedAnswerConfirmsNoLaterRead(t *testing.T) {
 	}
 }
 
+// etcd-io/etcd#7331: a new leader served before it had committed an entry.
 func TestNewLeaderServesOnlyAfterAnEntryOfItsOwn(t *testing.T) {
 	g := newGroup(t)
 	g.intercept = func(m *raftpb.Message) bool { return m.GetType() == raftpb.MsgApp }
