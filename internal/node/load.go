@@ -6,16 +6,16 @@ import (
 	"github.com/lanternway/lethe/internal/memory"
 )
 
-// Limits on the requests that a node has taken and not yet answered.
-const (
-	maxHeldRequests = 16 << 10
-	maxHeldBytes    = 256 << 20
-)
+// maxHeldRequests bounds those that a node has taken and not yet answered.
+const maxHeldRequests = 16 << 10
 
 var errOverloaded = memory.Errorf(memory.Overloaded, "the node has too many requests in hand; try again shortly")
 
 // load counts the requests that were not answered at once.
-type load struct{ requests, bytes atomic.Int64 }
+type load struct {
+	maxBytes        int64
+	requests, bytes atomic.Int64
+}
 
 // admit returns the reply function of a request that will be answered later, or
 // false if the node has too many.
@@ -24,7 +24,7 @@ func (l *load) admit(size int, reply func([]byte)) (func([]byte), bool) {
 		l.requests.Add(-1)
 		l.bytes.Add(-int64(size))
 	}
-	if requests, bytes := l.requests.Add(1), l.bytes.Add(int64(size)); requests > maxHeldRequests || bytes > maxHeldBytes {
+	if requests, bytes := l.requests.Add(1), l.bytes.Add(int64(size)); requests > maxHeldRequests || bytes > l.maxBytes {
 		release()
 		return reply, false
 	}

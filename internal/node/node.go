@@ -101,6 +101,8 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
 	n.cached.Limit = cmp.Or(cfg.CacheBytes, 128<<20)
+	// A write in the log takes several times its own size.
+	n.load.maxBytes = max(n.cached.Limit/4, 2*wire.MaxRequestBytes)
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
 
