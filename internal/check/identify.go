@@ -151,8 +151,9 @@ func (o *owner) putOf(s *sighting) (placement, bool) {
 	// Of two records that fit, the later is taken: a put to a new name before its
 	// migration was active would, as a rule, have made that migration collide.
 	during, fitting := o.erasOf(s.first.Start, s.first.End), target{}
+	applied := o.erasOf(found.put.start, o.givenBy(s.row.Revision))
 	for _, t := range found.put.targets {
-		for e := max(during.first, t.since); e <= during.last; e++ {
+		for e := max(during.first, t.since); t.since <= applied.last && e <= during.last; e++ {
 			for _, f := range o.namesOf(t.record, e).live {
 				if t.record != fitting.record && f.hash == s.row.Name && found.put.render(t.layout, f.layout).hash == s.row.Value {
 					fitting, found.target = t, t
@@ -161,6 +162,17 @@ func (o *owner) putOf(s *sighting) (placement, bool) {
 		}
 	}
 	return found, true
+}
+
+// givenBy returns when a revision had surely been given out, by the writes acknowledged with it or a later one.
+func (o *owner) givenBy(revision uint64) Time {
+	by := Never
+	for w := range o.writes(acknowledged) {
+		if w.revision >= revision {
+			by = min(by, w.end)
+		}
+	}
+	return by
 }
 
 func (o *owner) indexValues() {
