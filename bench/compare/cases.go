@@ -51,7 +51,7 @@ func (t *trial) peak(ctx context.Context, m mix) (*bench.Report, error) {
 		if err != nil {
 			return nil, err
 		}
-		if r.TurnsPerSecond > fastest {
+		if r.TurnsPerSecond > 1.1*fastest { // more workers cost CPU, so they must earn it
 			best, fastest = workers, r.TurnsPerSecond
 		}
 	}
