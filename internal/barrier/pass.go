@@ -12,7 +12,7 @@ const maxBatchBytes = 1 << 20
 
 // A budget bounds the work of one log entry. It counts only what all replicas
 // see alike, so they all stop at the same row.
-type budget struct{ allowed, rows, bytes int }
+type budget struct{ allowed, rows, bytes, skipped int }
 
 // Allow starts a batch of at most this many rows.
 func (v *View) Allow(rows int) {
@@ -21,6 +21,16 @@ func (v *View) Allow(rows int) {
 
 // Worked returns the number of rows that the View's batches have worked on.
 func (v *View) Worked() int { return v.budget.rows }
+
+// LooksPerRow is how many rows can be looked at for the cost of moving one.
+const LooksPerRow = 8
+
+// Skip lowers the price of the row being visited, which has only been looked at.
+func (v *View) Skip() {
+	if v.budget.skipped++; v.budget.skipped%LooksPerRow != 0 {
+		v.budget.rows--
+	}
+}
 
 func (v *View) spent() bool {
 	return v.budget.rows >= v.budget.allowed || v.budget.bytes >= maxBatchBytes || v.err != nil

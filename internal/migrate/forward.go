@@ -55,6 +55,8 @@ func (p pass) move(o *barrier.Owner, from uint64) uint64 {
 			live.Quarantine()
 			p.flip(o, live)
 			p.Moved++
+		} else if alive {
+			o.Skip()
 		}
 	})
 }

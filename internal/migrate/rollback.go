@@ -32,6 +32,8 @@ func (p pass) restore(o *barrier.Owner, from uint64) uint64 {
 			o.Delete(row, fate)
 		case p.mapping.Side(live.Name()) == rekey.New:
 			p.restoreRow(o, evidence, live)
+		default:
+			o.Skip()
 		}
 	})
 	if next == 0 {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -12,8 +13,6 @@ import (
 const (
 	pacedBatch       = 64
 	unthrottledBatch = 256
-	// A pass that only looks at rows takes this many for the cost of moving one.
-	lookingDiscount = 8
 )
 
 // mover paces the open migration over all the shards that this node leads, one
@@ -32,8 +31,9 @@ func (n *Node) moveRows(now time.Duration) {
 	order := view.Orders.Migration
 	batch, rate := pacedBatch, cmp.Or(order.RowsPerSecond, wire.DefaultRowsPerSecond)
 	if order.Phase != wire.Move && order.Phase != wire.Restore {
-		batch *= lookingDiscount
-		rate *= lookingDiscount
+		// These passes only look at rows.
+		batch *= barrier.LooksPerRow
+		rate *= barrier.LooksPerRow
 	} else if rate < 0 {
 		batch = unthrottledBatch
 	}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -252,4 +253,21 @@ func TestPolicyEndsWithItsRolledBackNames(t *testing.T) {
 	b.holds("ana", "notes/new")
 	b.sweep()
 	b.holds("ana", "notes/new")
+}
+
+func TestRowsThatStayCostLittleOfThePace(t *testing.T) {
+	b := newBench(t)
+	b.fill("ada", "other", 800, forever)
+	b.fill("ada", "notes", 10, forever)
+	for _, phases := range [][2]wire.Phase{{wire.Check, wire.Move}, {wire.Audit, wire.Restore}} {
+		b.run(notesToEpisodic, phases[0])
+		b.begin(notesToEpisodic, phases[1])
+		rows := 0
+		for e := b.state.NextMigrate(16); e != nil; e = b.state.NextMigrate(16) {
+			rows += b.apply(b.tick(), e).Rows
+		}
+		if want := 10 + 800/barrier.LooksPerRow; rows != want {
+			t.Errorf("%s was charged for %d rows, want %d", phases[1], rows, want)
+		}
+	}
 }
