@@ -15,17 +15,10 @@ const (
 	unthrottledBatch = 256
 )
 
-// mover paces the open migration over all the shards that this node leads, one
-// batch at a time, taking the shards in turn.
-type mover struct {
-	busy   bool
-	nextAt time.Duration
-	turn   int
-}
-
+// moveRows paces the open migration.
 func (n *Node) moveRows(now time.Duration) {
-	m, view := &n.mover, n.view.Load()
-	if m.busy || now < m.nextAt || view == nil || view.Orders.Migration == nil || view.Orders.Migration.Paused {
+	view := n.view.Load()
+	if view == nil || view.Orders.Migration == nil || view.Orders.Migration.Paused {
 		return
 	}
 	order := view.Orders.Migration
@@ -41,18 +34,9 @@ func (n *Node) moveRows(now time.Duration) {
 		batch = min(batch, rate)
 	}
 
-	shards := *n.shards.Load()
-	for range n.groups {
-		m.turn = (m.turn + 1) % len(n.groups)
-		s := shards[n.groups[m.turn].id]
-		if s == nil || !s.replica.Ready() || !s.state.Founded() {
-			continue
-		}
-		if s.chore(s.state.NextMigrate(batch), now, &m.busy, func(result *applied) { n.batchMoved(result, rate, now) }) {
-			return
-		}
-	}
-	m.nextAt = now + 2*TickEvery
+	n.mover.next(n, now, func(s *shardGroup) bool {
+		return s.chore(s.state.NextMigrate(batch), now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })
+	})
 }
 
 // batchMoved sets the time of the next batch. A paced migration keeps to its

@@ -83,7 +83,8 @@ type Node struct {
 	syncer   syncer
 	peers    peers
 	checkIn  checkIn
-	mover    mover
+	mover    rota
+	sweeper  rota
 	timers   timers
 	control  *controlGroup // nil unless this node votes there
 	groups   []*group      // by id
@@ -152,6 +153,7 @@ func (n *Node) Flush() error {
 			n.dirty = n.dirty[:0]
 			n.timers.fire(now)
 			n.moveRows(now)
+			n.sweepRows(now)
 		}
 		if n.err == nil {
 			n.flushMail(now)

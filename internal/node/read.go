@@ -78,7 +78,7 @@ func (s *shardGroup) serve(req *request) {
 		s.read(req) // as a long read
 	default:
 		if pile := resp.Pile; pile.Revision != 0 {
-			s.node.post(func(now time.Duration) { s.sweepPile(pile, now) })
+			s.node.post(func(time.Duration) { s.notePile(pile) })
 		}
 		resp.Validity = validity
 		req.answer(resp)

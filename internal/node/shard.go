@@ -14,9 +14,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// sweepEvery is how often a leader looks for dead rows while it finds none.
-const sweepEvery = 400 * time.Millisecond
-
 // A shardGroup is one shard on this node.
 type shardGroup struct {
 	*group
@@ -32,12 +29,13 @@ type shardGroup struct {
 	taking map[memory.Hash]int // by owner, the batches in the log that read and erase
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
-	ordering       bool          // each of these four has an entry in the log
-	sweeping       bool
-	sweepingPile   bool
+	ordering       bool          // each of these two has an entry in the log
 	advancingTime  bool
-	sweepAt        time.Duration
 	needTime       []func(advanced bool) // reads that wait for the next TimeEntry
+
+	sweepAt   time.Duration
+	pile      wire.RowRef // of dead rows in the way of reads, or zero
+	sweptPile bool        // with its last batch
 }
 
 func (n *Node) openShard(info wire.Shard) error {
@@ -98,23 +96,7 @@ func (s *shardGroup) commit(next *shard.State, commit func() error) error {
 
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
 
-func (s *shardGroup) lead(now time.Duration) {
-	s.followOrders(now)
-	s.sweep(now)
-}
-
-// chore logs an entry of the leader's own, and keeps busy set until it is over.
-func (s *shardGroup) chore(e *wire.Entry, now time.Duration, busy *bool, done func(*applied)) bool {
-	if e == nil {
-		return false
-	}
-	e.Time = s.node.clock.Present(now)
-	*busy = e.Time != 0 && s.propose(e, now, proposal{done: func(result *applied) {
-		*busy = false
-		done(result)
-	}})
-	return *busy
-}
+func (s *shardGroup) lead(now time.Duration) { s.followOrders(now) }
 
 // followOrders logs whatever the control group has ordered and the shard lacks.
 func (s *shardGroup) followOrders(now time.Duration) {
@@ -128,40 +110,6 @@ func (s *shardGroup) followOrders(now time.Duration) {
 		e = wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: s.places, Hasher: view.Map.Hasher, Fences: view.Orders.Fences})
 	}
 	s.chore(e, now, &s.ordering, func(*applied) { s.node.timers.add(now, s.followOrders) })
-}
-
-// sweep deletes dead rows in batches, and rests for as long as each batch took.
-func (s *shardGroup) sweep(now time.Duration) {
-	present := s.node.clock.Present(now)
-	if s.sweeping || now < s.sweepAt || present == 0 || !s.replica.Ready() || !s.state.Founded() {
-		return
-	}
-	s.sweepAt = now + sweepEvery
-	var e *wire.Entry
-	if s.node.stop(s.node.read(func(r kv.Reader) error {
-		e = s.state.NextSweep(r, present)
-		return nil
-	})); s.node.err != nil {
-		return
-	}
-	s.chore(e, now, &s.sweeping, func(*applied) {
-		finished := s.node.host.Elapsed()
-		s.sweepAt = finished + (finished - now)
-		s.node.timers.add(s.sweepAt, s.sweep)
-	})
-}
-
-// sweepPile deletes the dead rows that a read has had to step over, since their
-// turn may be minutes away.
-func (s *shardGroup) sweepPile(pile wire.RowRef, now time.Duration) {
-	if s.sweepingPile || pile.Revision == 0 {
-		return
-	}
-	s.chore(shard.SweepPile(pile), now, &s.sweepingPile, func(result *applied) {
-		if result != nil {
-			s.node.timers.add(now, func(now time.Duration) { s.sweepPile(result.Pile, now) })
-		}
-	})
 }
 
 // advanceTime calls done once the logged time has reached present, or cannot.

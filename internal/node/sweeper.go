@@ -1,0 +1,55 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// sweepEvery is how often a shard's leader looks for dead rows while it finds none.
+const sweepEvery = 400 * time.Millisecond
+
+// sweepRows deletes dead rows in batches. It rests for as long as each batch
+// took, so a mass expiry gives way to other traffic.
+func (n *Node) sweepRows(now time.Duration) {
+	n.sweeper.next(n, now, func(s *shardGroup) bool {
+		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
+			finished := n.host.Elapsed()
+			n.sweeper.nextAt = finished + min(finished-now, time.Second)
+			if s.sweptPile {
+				s.pile = wire.RowRef{}
+				if result != nil {
+					s.pile = result.Pile
+				}
+			}
+		})
+	})
+}
+
+// nextSweep takes turns between a pile that a read has met, whose own turn may be
+// minutes away, and the rows that are due.
+func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
+	hasPile := s.pile.Revision != 0
+	if now >= s.sweepAt && (s.sweptPile || !hasPile) {
+		s.node.stop(s.node.read(func(r kv.Reader) error {
+			e = s.state.NextSweep(r, s.node.clock.Present(now))
+			return nil
+		}))
+		if e == nil {
+			s.sweepAt = now + sweepEvery
+		}
+	}
+	if s.sweptPile = e == nil && hasPile; s.sweptPile {
+		return shard.SweepPile(s.pile)
+	}
+	return e
+}
+
+// notePile keeps to one pile at a time. Reads will meet the others again.
+func (s *shardGroup) notePile(pile wire.RowRef) {
+	if s.pile.Revision == 0 {
+		s.pile = pile
+	}
+}
