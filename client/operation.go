@@ -19,31 +19,36 @@ type operation struct {
 	err   *Error
 }
 
-// do runs operations, and returns what decode makes of a reply that is still valid.
-func do[T any](ctx context.Context, c *Client, owner string, ops []wire.Op, options []CallOption, decode func(session.Reply) (T, error)) (T, error) {
-	var result T
-	request := session.Request{Owner: owner, Ops: ops, Version: c.version, Caller: c.caller}
-	request.Decode = func(reply session.Reply) (err error) {
-		result, err = decode(reply)
-		return err
-	}
-	for _, option := range options {
-		option(&request)
-	}
-	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&request, wake) }); err != nil {
-		return *new(T), err // result may hold what has lapsed
-	}
-	return result, nil
+// An exchange is a request and its result, in one allocation.
+type exchange[T any] struct {
+	request session.Request
+	only    [1]wire.Op // room for the request's Ops
+	result  T          // set by the request's Decode
 }
 
-// one is do for a single operation.
+// do runs the request, and returns what was made of a reply that is still valid.
+func (e *exchange[T]) do(ctx context.Context, c *Client, options []CallOption) (T, error) {
+	e.request.Version, e.request.Caller = c.version, c.caller
+	for _, option := range options {
+		option(&e.request)
+	}
+	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake) }); err != nil {
+		return *new(T), err // the result may hold what has lapsed
+	}
+	return e.result, nil
+}
+
+// one runs a single operation.
 func one[T any](ctx context.Context, c *Client, op operation, options []CallOption, decode func(answer) (T, error)) (T, error) {
 	if op.err != nil {
 		return *new(T), op.err
 	}
-	return do(ctx, c, op.owner, []wire.Op{op.Op}, options, func(reply session.Reply) (T, error) {
-		return decode(c.answerTo(reply, 0))
-	})
+	e := &exchange[T]{only: [1]wire.Op{op.Op}}
+	e.request = session.Request{Owner: op.owner, Ops: e.only[:], Decode: func(reply session.Reply) (err error) {
+		e.result, err = decode(c.answerTo(reply, 0))
+		return err
+	}}
+	return e.do(ctx, c, options)
 }
 
 func (r GetRequest) operation() operation {

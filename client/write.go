@@ -53,11 +53,13 @@ func (c *Client) Batch(ctx context.Context, owner string, operations []Operation
 		}
 		ops[i] = op.Op
 	}
-	return do(ctx, c, owner, ops, options, func(reply session.Reply) (batch BatchResult, err error) {
-		batch = BatchResult{make([]OperationResult, len(ops)), validityOf(reply)}
+	var e exchange[BatchResult]
+	e.request = session.Request{Owner: owner, Ops: ops, Decode: func(reply session.Reply) (err error) {
+		e.result = BatchResult{make([]OperationResult, len(ops)), validityOf(reply)}
 		for i := 0; i < len(ops) && err == nil; i++ {
-			batch.Results[i], err = c.answerTo(reply, i).inBatch(ops[i].Kind)
+			e.result.Results[i], err = c.answerTo(reply, i).inBatch(ops[i].Kind)
 		}
-		return batch, err
-	})
+		return err
+	}}
+	return e.do(ctx, c, options)
 }

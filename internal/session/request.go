@@ -52,6 +52,13 @@ type dataJob struct {
 	sentTo  memory.Hash // the owner's place at the latest attempt
 	ranking *ranking    // while the content of a slow scan is being fetched
 	scans   bool
+
+	// Room for what most calls need: one attempt at one operation.
+	flight   [1]flight
+	tried    [1]string
+	arrival  [1]arrival
+	response wire.Response
+	result   [1]wire.Result
 }
 
 // Start returns the call for a request. Nothing is sent before its first Poll.
@@ -60,6 +67,7 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 	j := &dataJob{Request: *r, attempt: wire.Request{Owner: r.Owner, Ops: r.Ops}}
 	j.call = s.newCall(j, wake)
 	c := &j.call
+	c.flights, c.tried, c.arrivals = j.flight[:0], j.tried[:0], j.arrival[:0]
 	c.writes = j.attempt.Writes()
 	c.keyed = c.writes && r.IdempotencyKey != ""
 	if j.scans = slices.ContainsFunc(r.Ops, scans); j.scans {
@@ -151,7 +159,12 @@ func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 func (j *dataJob) frame(*Call) []byte { return j.attempt.Frame() }
 
 func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
-	response := new(wire.Response)
+	response := &j.response
+	if f.attempt == 1 {
+		response.Results = j.result[:0]
+	} else {
+		response = new(wire.Response) // a ranking may hold on to the first
+	}
 	if err := codec.Decode(reply, response); err != nil {
 		return err
 	}
