@@ -121,3 +121,51 @@ func TestCacheAgreesWithTheStore(t *testing.T) {
 		}
 	}
 }
+
+func TestAnOwnerThatOutgrowsItsRunStaysCached(t *testing.T) {
+	store, budget := memkv.New(), &cache.Budget{Limit: 1 << 30}
+	c := cache.New(budget)
+	var place memory.Hash
+	key := func(part byte, n uint32) kv.Key { return kv.In(kv.OwnerSpace).Bytes(place[:]).Byte(part).Uint32(^n) }
+	for range 5 { // enough misses to have it loaded whole
+		snapshot := store.Snapshot()
+		recorder := c.Record(snapshot, place)
+		recorder.Prefetch(kv.Span{Start: key('b', 1<<20), End: key('n', 0)})
+		snapshot.Close()
+		c.Fill(recorder)
+	}
+
+	batch, want := c.NewBatch(new(sync.Mutex)), map[string][]byte{}
+	write := func(key, value []byte) {
+		if batch.Begin(store.Batch()); value == nil {
+			batch.Delete(key)
+		} else {
+			batch.Set(key, value)
+		}
+		if err := batch.Commit(); err != nil {
+			t.Fatal(err)
+		}
+		want[string(key)] = value
+	}
+	for n := range uint32(600) {
+		write(key('b', n), fmt.Appendf(nil, "%500d", n))
+		write(key('i', n), fmt.Append(nil, n))
+	}
+	for n := range uint32(50) {
+		write(key('b', 3*n), []byte("changed"))
+		write(key('b', 3*n+1), nil)
+	}
+	for key, value := range want {
+		r := c.Reader(place)
+		if got := r.Get([]byte(key)); !bytes.Equal(got, value) || r.Missed && value != nil {
+			t.Fatalf("key %x: got %q, want %q; missed: %v", key, got, value, r.Missed)
+		}
+	}
+
+	for n := range uint32(20_000) {
+		write(key('b', 600+n), make([]byte, 1000))
+	}
+	if budget.Used() > 5<<20 {
+		t.Fatalf("writes alone gave one owner %d bytes", budget.Used())
+	}
+}

@@ -18,6 +18,9 @@ const (
 // minRoom lets the run of a new owner grow to a page or two.
 const minRoom = 32 << 10
 
+// maxSpillBytes bounds the single keys that writes add to an owner.
+const maxSpillBytes = 4 << 20
+
 // An owner is what is known of one place. Values are never changed in place, so
 // a reader may keep them.
 type owner struct {
@@ -35,6 +38,9 @@ type owner struct {
 	run  []pair
 	// Writes may grow the run's bytes up to room. Then its end is given up.
 	runBytes, room int64
+	// The span as it was when the owner was loaded whole. What the run has no room
+	// for there is kept as single keys, or a busy owner's gets would all miss once.
+	loaded kv.Span
 
 	fills int // how often a read has missed
 }
@@ -107,7 +113,7 @@ func (o *owner) bytes() int64 { return ownerBytes + o.pointBytes + o.runBytes }
 
 // write follows a commit. A nil value is a delete. It copies what it keeps.
 func (o *owner) write(key, value []byte) {
-	if isState(key) || o.forget(key) && value != nil {
+	if isState(key) || (o.forget(key) || o.spills(key, value)) && value != nil {
 		o.learn(key, bytes.Clone(value))
 	}
 	if !o.span.Contains(key) {
@@ -123,9 +129,16 @@ func (o *owner) write(key, value []byte) {
 		o.runBytes += o.run[i].bytes()
 	}
 	for o.runBytes > o.room {
-		last := len(o.run) - 1
-		o.runBytes -= o.run[last].bytes()
-		o.span.End = bytes.Clone(o.run[last].key)
-		o.run = slices.Delete(o.run, last, last+1)
+		last := o.run[len(o.run)-1]
+		o.runBytes -= last.bytes()
+		o.span.End = bytes.Clone(last.key)
+		o.run = slices.Delete(o.run, len(o.run)-1, len(o.run))
+		if o.spills(last.key, last.value) {
+			o.learn(last.key, last.value)
+		}
 	}
+}
+
+func (o *owner) spills(key, value []byte) bool {
+	return o.loaded.Contains(key) && !o.span.Contains(key) && o.pointBytes+int64(len(value)) <= maxSpillBytes
 }

@@ -159,7 +159,9 @@ func (c *Cache) Fill(r *Recorder) {
 		// A later page must not push out the first, nor a short one a longer.
 		if r.span.Start != nil && (o.span.Start == nil ||
 			cmp.Or(bytes.Compare(o.span.Start, r.span.Start), bytes.Compare(r.span.End, o.span.End)) > 0) {
-			o.learnRun(r.span, r.run)
+			if o.learnRun(r.span, r.run); r.loads {
+				o.loaded = r.span
+			}
 		}
 		for _, p := range r.points {
 			if _, known := o.get(p.key); !known {
