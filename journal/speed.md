@@ -25,6 +25,45 @@ in one read would need a snapshot anyway, and opening one is much of the cost.
 Gets of random keys rarely hit a cache that holds only what was read. So an owner that has missed four
 times is loaded whole, up to 192 KiB, which costs about as much as those misses.
 
+Still 15 to 25% of gets missed, while lists had stopped missing. A busy owner soon outgrows the room of its
+run, the name index at the run's end goes first, and then each new record misses once. Now what a loaded owner's
+run has no room for is kept as single keys, up to 4 MiB. An owner beyond that misses as before, so a long run
+gains less than these, which had 1,000 owners and were about 10 s long. They alternate, on cores that other work shared,
+and the later ones also have the client that allocates less.
+
+| At 4,000 turns a second | Before | After |
+|---|---|---|
+| Share of a node's CPU in reads from a snapshot | 6.0, 6.8, 5.2% | no samples |
+| Node µs a turn | 752, 763, 697 | 655, 662, 745 |
+| Read p99, ms | 19, 24, 14 | 8, 9, 13 |
+
+A larger run was not tried: each put inserts into it, at a cost that grows with its length.
+
+## The client's cost is waking threads
+
+A quarter of the client's profile is the Go scheduler, mostly `futex`: a burst of replies makes many goroutines
+runnable, and each idle thread that is woken for one wakes the next. Three alternating runs of the same client:
+
+| Client's cores | Closed loop, µs a turn | At 4,000 turns a second | Context switches a turn, at 4,000 |
+|---|---|---|---|
+| 8 | 292, 292, 229 | 367, 390, 400 | 4 |
+| 2 | 143, 166, 162 | 205, 247, 239 | 1.5 |
+
+The turns a second were the same. So a comparison depends on how many idle cores its driver has, and nothing
+that was tried inside the library comes near that. The runs vary by 15%, so the second to fifth rows are
+medians of 11 slices of 0.4 s, interleaved in one process.
+
+| Tried | Closed loop, µs a turn | At 4,000 turns a second | Kept |
+|---|---|---|---|
+| 14 allocations a call, not 21, on 2 cores | 206, 215, 206 to 178, 178, 211 | 261, 285, 265 to 252, 245, 249 | Yes, though on 8 cores it does not show |
+| A pool of calls | 296 to 287 | 382 to 373 | No: a late reply could reach a reused call |
+| The caller hands a list's memory back: 15 KB allocated a turn, not 106 | 287 to 275 | 373 to 394 | No: a mistake would show one owner's data as another's |
+| Not selecting on the context, to see what that could save | 287 to 280 | 373 to 407 | No |
+| Gathering writes for 1 ms once 3 calls are pending, not for 0.3 ms at 16 | 287 to 288 | 373 to 349 | No: it adds 0.8 ms to the median read |
+| Woken callers wake each other in turn, to stay on one core | 261, 241 to 229, 297 | 352, 342 to 386, 390 | No: each hand-over still wakes a thread, and switches rose by a fifth |
+
+`host.Elapsed` is 4% of the client. Go's own clock is cheaper but stops during a suspend, so it was left alone.
+
 ## Request ids
 
 Looking for an id that is not there was 6% of a node's CPU. A filter in memory would have to be rebuilt at
@@ -51,6 +90,8 @@ out: a list would no longer be one scan, and they are one more place for erased 
 ## What did not help
 
 - **Gathering the client's writes for longer.** 0.3, 1, 2 and 4 ms gave 264, 307, 269 and 275 µs a turn.
+- **The first 16 bytes of each key inline in the cache's run**, so that a search follows no pointers. A cached get
+  went from 5.1-5.7 µs to 4.2-4.8 and a list stayed at 9. That is 3 µs a turn, for a larger run that each put shifts.
 - **More memory.** 4 GB a node instead of 1 GB made no difference on a million records.
 
 ## What is left
@@ -58,8 +99,8 @@ out: a list would no longer be one scan, and they are one more place for erased 
 - **Writes.** A put costs each replica 55 to 60 µs, against a budget of about 12. Most is Pebble: seven
   inserts into the memtable, a lookup of the name that usually finds nothing, and compaction. The Raft log is
   about half of the bytes, and a log of its own has not been tried.
-- **The client.** The same client costs 116 µs a turn on one thread, 175 on two and about 260 on ten. The
-  difference is wake-ups, locks and memory that crosses cores. Its profile is flat; a call makes about 20
-  allocations, and a list's are 14 KB.
+- **The client's wake-ups**, as above.
+- **A cached read** costs a node about 9 µs for a list and 5 for a get when its rows are not in the processor's
+  cache. It makes 29 or 15 small allocations, a tenth of that time.
 
 ## Side by side
