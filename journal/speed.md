@@ -64,6 +64,10 @@ medians of 11 slices of 0.4 s, interleaved in one process.
 
 `host.Elapsed` is 4% of the client. Go's own clock is cheaper but stops during a suspend, so it was left alone.
 
+Both changes that were kept, in `bench/compare` with 1,000 owners, on cores that another benchmark shared: 1,384,
+1,116 and 1,027 turns per CPU-second within the latency limit before, and 1,488, 1,210 and 1,105 after. At peak
+the noise hides any change: 1,447, 1,254 and 915 before, and 1,417, 1,059 and 1,453 after.
+
 ## Request ids
 
 Looking for an id that is not there was 6% of a node's CPU. A filter in memory would have to be rebuilt at
