@@ -152,3 +152,25 @@ func TestBatchReturnsWhatItErases(t *testing.T) {
 	}
 	same(t, takers.Wait(), nil)
 }
+
+func TestCallsBeyondTheLimitAreRefusedUnsent(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1})
+	u := newUser(t, cluster, client.Options{Timeout: time.Minute})
+	same(t, cluster.Nodes[0].Pause(), nil)
+	const limit, beyond = 4096, 10
+	ended := make(chan error)
+	for range limit + beyond {
+		go func() {
+			_, err := u.Get(u.ctx, client.GetRequest{Owner: "ana", Key: "k"})
+			ended <- err
+		}()
+	}
+	for range beyond {
+		same(t, client.CodeOf(<-ended), client.ErrOverloaded)
+	}
+	same(t, cluster.Nodes[0].Resume(), nil)
+	for range limit {
+		same(t, <-ended, nil)
+	}
+}

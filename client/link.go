@@ -22,6 +22,7 @@ type link struct {
 	session *session.Session
 	pool    *transport.Pool
 	alarm   *time.Timer
+	slots   slots
 	gateway *gateway // nil unless the nodes were found through one
 
 	stop    context.CancelFunc
@@ -36,7 +37,7 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 	if options.Timeout < 0 {
 		return nil, memory.Errorf(ErrInvalidRequest, "Options.Timeout must be positive")
 	}
-	l := &link{}
+	l := &link{slots: slots{taken: make(chan struct{}, maxCalls)}}
 	if options.Endpoint != "" {
 		var err error
 		l.gateway = newGateway(options)

@@ -32,6 +32,10 @@ func (e *exchange[T]) do(ctx context.Context, c *Client, options []CallOption) (
 	for _, option := range options {
 		option(&e.request)
 	}
+	if err := c.link.slots.take(ctx); err != nil {
+		return e.result, err
+	}
+	defer c.link.slots.release()
 	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake) }); err != nil {
 		return *new(T), err // the result may hold what has lapsed
 	}
