@@ -134,6 +134,9 @@ func (s *shardGroup) grant(req *request, asked time.Duration) (place memory.Hash
 	default:
 		place = s.state.Place(req.Owner)
 	}
+	if asked > takingValidity && s.taking[place] > 0 && !req.Writes() {
+		asked = takingValidity
+	}
 	return place, s.node.horizon.Grant(place, req.arrived, asked)
 }
 

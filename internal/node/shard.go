@@ -26,7 +26,7 @@ type shardGroup struct {
 	cache *cache.Cache
 	batch *cache.Batch // each entry's, in turn
 
-	taking map[memory.Hash]int // by owner, the batches in the log that read and erase
+	taking map[memory.Hash]int // by owner, the batches in the log that read and erase; changed under mu
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these two has an entry in the log

@@ -32,13 +32,31 @@ const (
 var errRepliesOut = memory.Errorf(memory.Unavailable,
 	"other replies for this owner stay valid for too long for a batch to both read and erase; read first, and erase in a second request")
 
-// fitsHorizon counts the owner's other such batches that are in the log already,
-// since each will add its validity to the wait.
-func (s *shardGroup) fitsHorizon(req *request, now time.Duration) bool {
-	req.Validity = min(req.Validity, takingValidity)
-	place := s.state.Place(req.Owner)
-	wait := max(s.node.horizon.ClearAt(place, s.tookOver), now+commitAllowance) - req.arrived
-	return wait+time.Duration(s.taking[place]+1)*takingValidity <= wire.MaxValidity
+// beginTaking reports whether the batch fits. It counts the owner's other such
+// batches that are in the log already, since each will add its validity to the
+// wait. Until endTaking, the owner's readers cannot make that wait much longer.
+func (w *write) beginTaking(now time.Duration) bool {
+	s, place := w.shard, w.shard.state.Place(w.Owner)
+	w.Validity = min(w.Validity, takingValidity)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	wait := max(s.node.horizon.ClearAt(place, s.tookOver), now+commitAllowance) - w.arrived
+	if wait+time.Duration(s.taking[place]+1)*takingValidity > wire.MaxValidity {
+		return false
+	}
+	w.taking = &place
+	s.taking[place]++
+	return true
+}
+
+func (w *write) endTaking() {
+	if s, place := w.shard, w.taking; place != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if s.taking[*place]--; s.taking[*place] == 0 {
+			delete(s.taking, *place)
+		}
+	}
 }
 
 func (s *shardGroup) write(req *request, now time.Duration) {
@@ -47,7 +65,6 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	if req.Reads() {
 		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
 	}
-	takes := req.Reads() && req.Erases()
 	s.noteTerm(now)
 	switch present := s.node.clock.Present(now); {
 	case !s.replica.Leading():
@@ -56,23 +73,17 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errUnfounded)
 	case present == 0:
 		req.refuse(errNoClock)
-	case takes && !s.fitsHorizon(req, now):
+	case req.Reads() && req.Erases() && !w.beginTaking(now):
 		req.refuse(errRepliesOut)
 	case !s.propose(&wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Body: req.body}, now, p):
+		w.endTaking()
 		s.redirect(req, now)
-	case takes:
-		w.taking = new(s.state.Place(req.Owner))
-		s.taking[*w.taking]++
 	}
 }
 
 // applied answers a write whose entry a majority has synced.
 func (w *write) applied(result *applied) {
-	if w.taking != nil {
-		if w.shard.taking[*w.taking]--; w.shard.taking[*w.taking] == 0 {
-			delete(w.shard.taking, *w.taking)
-		}
-	}
+	defer w.endTaking()
 	if result == nil {
 		w.refuse(errUnknown)
 		return
