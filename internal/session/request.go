@@ -115,7 +115,10 @@ func (j *dataJob) route(c *Call) *group {
 	place := j.place(routes)
 	if place != j.sentTo && c.inDoubt() {
 		// Ids are remembered by place, so the new one would take this for a first attempt.
-		c.fail(memory.Errorf(memory.Unavailable, "a migration renamed the owner meanwhile"))
+		// But an erase that is only waiting out earlier replies will yet be answered.
+		if !slices.ContainsFunc(c.flights, func(f flight) bool { return c.now < f.resendAt }) {
+			c.fail(memory.Errorf(memory.Unavailable, "a migration renamed the owner meanwhile"))
+		}
 		return nil
 	}
 	shard := routes.shardOf(place)
