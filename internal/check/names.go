@@ -99,7 +99,9 @@ func (o *owner) resolve(row memory.Name, e era) meaning {
 	if side != newSide || !o.isClaimed(row, twin, e) {
 		was = o.rowMeaning(row, e.before())
 	}
-	if side == newSide && was.standing != retired {
+	// The name's own past wins, unless this migration shows that its record cannot exist.
+	_, heldOn := o.twin(was.current, e)
+	if side == newSide && (was.standing != retired || heldOn == newSide) {
 		was = o.rowMeaning(twin, e.before())
 		_, side := o.twin(was.current, e)
 		switch {

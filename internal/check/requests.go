@@ -167,9 +167,11 @@ func (o *owner) split(r *request) {
 
 // aim finds the records that a write's name can have meant.
 func (o *owner) aim(w *write) {
-	s, during := w.scope(), o.erasOf(w.start, w.end)
+	s, during, mayMiss := w.scope(), o.erasOf(w.start, w.end), false
 	for e := during.first; e <= during.last; e++ {
 		meaning := o.meaning(s, e)
+		// A put by a void name is refused, but an erase applies, to nothing.
+		mayMiss = mayMiss || meaning.standing == void && w.op.Kind == wire.EraseKey
 		if meaning.standing == void || meaning.standing != live && w.op.Kind != wire.EraseKey {
 			continue
 		}
@@ -184,7 +186,7 @@ func (o *owner) aim(w *write) {
 		}
 	}
 	switch {
-	case len(w.targets) == 1:
+	case len(w.targets) == 1 && !mayMiss:
 		w.target = w.targets[0]
 	case len(w.targets) == 0 && w.outcome == acknowledged && w.op.Kind != wire.EraseKey:
 		o.violate(w.end, []Promise{Linearizable}, "a write by a retired name was acknowledged").cite(w.call)
