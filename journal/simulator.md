@@ -45,3 +45,8 @@ the simulator now reads from every former leader itself. Seeds 3, 216 and 26 cat
 
 Two still survive 300 seeds: a link that accepts an earlier incarnation's mail, and admin calls without ids (1 seed in 600).
 Both have tests in their own packages.
+
+**A record that expired 1.07 s early** (seed 18349 at `954c509`). A sample took the middle of its round trip, so a
+lopsided trip put the agreed present up to 100 ms outside the range of the sound clocks. Widening the checker's window to
+1.2 s would have hidden it. A sample now takes the point of its round trip that is nearest the last agreement, which
+lies between two sound times (`TestLopsidedRoundTripAddsNoError`).

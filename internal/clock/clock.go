@@ -18,7 +18,7 @@ import (
 const (
 	// MaxError is how far a sound clock may be from true time, either way.
 	MaxError = 500 * time.Millisecond
-	// A sample is off by up to half of its round trip.
+	// A sample is known only to within its round trip.
 	maxRoundTrip = 200 * time.Millisecond
 	// Samples of two sound clocks differ by no more than this.
 	maxSpread = 2*MaxError + maxRoundTrip
@@ -50,7 +50,10 @@ func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time
 	if a.samples == nil {
 		a.samples = map[wire.NodeID]sample{}
 	}
-	a.samples[peer] = sample{wall.Add(-(sentAt + now) / 2), now}
+	// Of all that the round trip allows, take what is nearest the last agreement.
+	// That lies between two sound times, so a lopsided trip adds no error.
+	earliest, latest := wall.Add(-now), wall.Add(-sentAt)
+	a.samples[peer] = sample{nearest(a.last, earliest, latest), now}
 }
 
 // Update decides anew from the node's own clock, which it read between before
@@ -85,11 +88,16 @@ func agree(origins []memory.Time, majority int, last memory.Time) memory.Time {
 	slices.Sort(origins)
 	for i := 0; i+majority <= len(origins); i++ {
 		if origins[i+majority-1].Sub(origins[i]) <= maxSpread {
-			low, high := origins[(len(origins)-1)/2], origins[len(origins)/2]
-			return min(max(cmp.Or(last, (low+high)/2), low), high)
+			return nearest(last, origins[(len(origins)-1)/2], origins[len(origins)/2])
 		}
 	}
 	return 0
+}
+
+// nearest returns the time from low to high that is nearest to last, or the
+// middle if there is no last.
+func nearest(last, low, high memory.Time) memory.Time {
+	return min(max(cmp.Or(last, (low+high)/2), low), high)
 }
 
 // Present returns the agreed time at a reading of the elapsed clock, or zero if

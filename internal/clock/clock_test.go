@@ -83,3 +83,16 @@ func TestLastAgreementBreaksTheTieOfTwoClocks(t *testing.T) {
 		t.Errorf("off by %v, agreed %v", got, agreed)
 	}
 }
+
+// Both peers are as slow as a sound clock may be, and their answers are held up
+// on the way back, which makes them look slower still.
+func TestLopsidedRoundTripAddsNoError(t *testing.T) {
+	a, slow := new(clock.Agreement), errors{1: -500 * ms, 2: -500 * ms, 3: -500 * ms}
+	look(a, 0, slow)
+	const sentAt, now = time.Second, time.Second + 190*ms
+	a.Observe(2, epoch.Add(sentAt+slow[2]), sentAt, now)
+	a.Observe(3, epoch.Add(sentAt+slow[3]), sentAt, now)
+	if got, agreed := look(a, now, errors{1: slow[1]}); !agreed || got != -500*ms {
+		t.Errorf("off by %v, agreed %v", got, agreed)
+	}
+}
