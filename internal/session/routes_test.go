@@ -213,3 +213,20 @@ func TestAskNodeNeedsNoMapAndFailsAtOnce(t *testing.T) {
 	w.ends(w.begin(ask), memory.Unavailable)
 	equal(w, "time taken", w.now-began, ms)
 }
+
+func TestAWaitingEraseOutlivesNewsOfItsOwnersRename(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.data = func(a attempt) outcome {
+		slow := serve(a, "")
+		slow.after = wire.MaxValidity
+		w.shardMap.Version, w.shardMap.OwnerRenames = 2, tenants
+		w.begin(w.session.FetchMap)
+		return slow
+	}
+	r := request(wire.EraseKey)
+	r.Owner = "acme:ada"
+	w.expect(r, "")
+	equal(w, "the map's version", w.session.Map().Version, 2)
+	equal(w, "attempts", len(w.attempts), 2)
+}
