@@ -1,0 +1,36 @@
+# What the long runs found
+
+Short runs had passed everything. About 390,000 simulator seeds, hour-long drills and runs on separate
+machines then raised these alarms. Each was replayed, or judged again from its kept history.
+
+| Alarm | How rare | Cause | Fix |
+|---|---|---|---|
+| A later page misses a row | 2 seeds in 45,000 | The cursor named the next hit, and a migration brought rows above it into the list | The store: the cursor follows the last row shown |
+| A planned restart fails a call | Once in an hour | A closed connection turned `expiry_required` into `outcome_unknown` | The session: no attempt at such a write can apply |
+| A restarted node cannot listen | Once in half an hour | An outgoing connection took its port; that kernel's range began at 16384 | `lethe dev` picks lower ports |
+| A live record is missing | 4 seeds in 45,000 | An unseen short-lived write was spent on the wrong version | The checker |
+| One record twice | 1 seed in 66,000 | A slow put was placed in a later migration | The checker |
+| A live record is missing | 2 of 6 drills, after 80 to 90 re-keys | It had been erased by a true past name, which the model called void | The checker |
+| A replaced version is returned | 1 seed in 100,000 | An erase that raced a claim on its name was taken as sure | The checker |
+| A record expires 1.07 s early | 1 seed in 100,000 | Clocks swung by 1 s after a slow sample | None yet |
+
+A seed makes about six migrations, so only the hour-long drills met the names that come back after dozens.
+
+## The early expiry
+
+A sample of a peer's clock may be off by 100 ms, once when a record is stamped and once when it is judged.
+Adding 200 ms to every lifetime would keep it within 1 s, but only 50 ms of the 2 s after a deadline are
+unspent. Keeping a peer's older sample while it still fits would make the error rarer and its bound twice as wide. Neither was done.
+
+## The pace of a re-key
+
+- A second re-key on one cluster ran at 633 rows a second per node, where the first had 1,434. The first guess was a
+  busy owner's shard finishing last. In fact each row that a pass only looked at was charged as a row moved. At an
+  eighth of that price the second run has 1,282.
+- Halving the default pace to 1,000 did not bring read p99 reliably within 1.5 times the quiet one (1.74 and 1.31 on one
+  machine, against 1.60, 2.04 and 1.59), and once fell to 433 rows a second. The default stays at 2,000.
+
+## Measuring a node's loss
+
+An open loop's longest wait was 11 s after a kill, though the elections took 1.3 s. The client could not get its
+replies fast enough from two nodes, so that figure was its own backlog. A second, light client now measures the gap.
