@@ -48,5 +48,7 @@ Both have tests in their own packages.
 
 **A record that expired 1.07 s early** (seed 18349 at `954c509`). A sample took the middle of its round trip, so a
 lopsided trip put the agreed present up to 100 ms outside the range of the sound clocks. Widening the checker's window to
-1.2 s would have hidden it. A sample now takes the point of its round trip that is nearest the last agreement, which
-lies between two sound times (`TestLopsidedRoundTripAddsNoError`).
+1.2 s would have hidden it. A sample now takes the point of its round trip that is nearest the last agreement,
+so a spell of lopsided trips moves it little (`TestLopsidedRoundTripAddsLittleError`). That alone was worse than the middle:
+the elapsed clock's drift went unchecked until it left the round trip, up to 190 ms. So a sample also leans toward the middle,
+a little faster than drift (`TestDriftDoesNotHideInSlowRoundTrips`), and the worst case is the middle's again.

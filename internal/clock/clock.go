@@ -28,6 +28,9 @@ const (
 	soundSampleLife = 10 * time.Minute
 	// A wild one must be forgotten soon, or it could side with the next.
 	wildSampleLife = time.Second
+
+	// Elapsed clocks drift by at most one part in 1,000.
+	leanRatio = 800
 )
 
 type sample struct {
@@ -50,10 +53,16 @@ func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time
 	if a.samples == nil {
 		a.samples = map[wire.NodeID]sample{}
 	}
-	// Of all that the round trip allows, take what is nearest the last agreement.
-	// That lies between two sound times, so a lopsided trip adds no error.
+	// Of all that the round trip allows, take what is nearest the last agreement,
+	// so that a spell of lopsided trips adds little error. But lean toward the
+	// middle faster than the elapsed clock can drift, or drift would go unchecked.
 	earliest, latest := wall.Add(-now), wall.Add(-sentAt)
-	a.samples[peer] = sample{nearest(a.last, earliest, latest), now}
+	expected := a.last
+	if previous, ok := a.samples[peer]; ok && expected != 0 {
+		lean := (now - previous.takenAt) / leanRatio
+		expected = nearest((earliest+latest)/2, expected.Add(-lean), expected.Add(lean))
+	}
+	a.samples[peer] = sample{nearest(expected, earliest, latest), now}
 }
 
 // Update decides anew from the node's own clock, which it read between before

@@ -86,13 +86,32 @@ func TestLastAgreementBreaksTheTieOfTwoClocks(t *testing.T) {
 
 // Both peers are as slow as a sound clock may be, and their answers are held up
 // on the way back, which makes them look slower still.
-func TestLopsidedRoundTripAddsNoError(t *testing.T) {
+func TestLopsidedRoundTripAddsLittleError(t *testing.T) {
 	a, slow := new(clock.Agreement), errors{1: -500 * ms, 2: -500 * ms, 3: -500 * ms}
 	look(a, 0, slow)
 	const sentAt, now = time.Second, time.Second + 190*ms
 	a.Observe(2, epoch.Add(sentAt+slow[2]), sentAt, now)
 	a.Observe(3, epoch.Add(sentAt+slow[3]), sentAt, now)
-	if got, agreed := look(a, now, errors{1: slow[1]}); !agreed || got != -500*ms {
+	if got, agreed := look(a, now, errors{1: slow[1]}); !agreed || (got+500*ms).Abs() > 2*ms {
 		t.Errorf("off by %v, agreed %v", got, agreed)
+	}
+}
+
+// Every round trip is slow enough to hide the drift of the elapsed clock.
+func TestDriftDoesNotHideInSlowRoundTrips(t *testing.T) {
+	const trip = 190 * ms
+	for _, drift := range []time.Duration{1000, -1000} {
+		for _, lopsided := range []time.Duration{0, trip / 2, -trip / 2} {
+			a := new(clock.Agreement)
+			truth := func(elapsed time.Duration) memory.Time { return epoch.Add(elapsed + elapsed/drift) }
+			for now := time.Second; now < 10*time.Minute; now += 100 * ms {
+				a.Observe(2, truth(now-trip/2+lopsided), now-trip, now)
+				a.Observe(3, truth(now-trip/2+lopsided), now-trip, now)
+				a.Update(1, []wire.NodeID{2, 3}, truth(now), now, now)
+				if off := a.Present(now).Sub(truth(now)); off.Abs() > lopsided.Abs()+ms {
+					t.Fatalf("drift 1/%d, trips lopsided by %v: off by %v after %v", drift, lopsided, off, now)
+				}
+			}
+		}
 	}
 }
