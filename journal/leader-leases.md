@@ -42,3 +42,16 @@ say whether it hears from a majority, and only those that do are promised.
 **The horizon is an array, not a map.** A map of owners needs a lock on every read and pruning. 65,536
 atomic slots need neither. Two owners that share a slot can make an erase wait one validity for nothing:
 at 10,000 reads a second on a node, under 1% of erases of idle owners.
+
+**Measured against quorum reads** (`compare --lethe 'lethe --quorum-reads' --lethe lethe --case turn,light --owners 1000
+--duration 4s` at `e8491d5`, in turns, on a machine shared with other work):
+
+| | Quorum reads | Leases |
+|---|---|---|
+| Turns per CPU-second at peak | 1,065, 954, 893 | 1,050, 1,213, 1,112 |
+| Highest turns/s with read p99 within 10 ms | 824, 596, 1,418 | 7,213, 8,025, 4,032 |
+| Turns per CPU-second at that rate | 250, 203, 292 | 1,118, 1,369, 894 |
+| At 200 turns/s: per CPU-second | 108, 102, 90 | 163, 212, 146 |
+| At 200 turns/s: read p50, ms | 0.84, 0.96, 0.86 | 0.64, 0.58, 0.74 |
+
+At peak, batching makes a quorum nearly free. Leases win on latency: with quorum reads, p99 passed 10 ms at a fifth of the peak or less.

@@ -108,3 +108,11 @@ out: a list would no longer be one scan, and they are one more place for erased 
   cache. It makes 29 or 15 small allocations, a tenth of that time.
 
 ## Side by side
+
+The baseline (`4b87c0c`) and `e8491d5` took turns, each with its own `lethe bench`: 5,000 owners with 200 records, a closed loop
+of 256, nodes on 6 cores. Other work shared the machine, and hit the last run.
+
+| | Turns per CPU-second | Turns/s | Read p99, ms |
+|---|---|---|---|
+| Baseline | 507, 506, 459 | 2,727, 3,473, 2,960 | 35, 27, 29 |
+| With the cache | 1,093, 1,146, 987 | 7,067, 7,362, 3,938 | 5.5, 4.5, 17 |

@@ -22,11 +22,13 @@ type figure struct {
 }
 
 func (t *trial) score(name string, value float64) {
-	t.results.add(t.current+": "+name, t.system.name, value).scored = true
+	t.note(name, value).scored = true
 }
 
-func (t *trial) note(name string, value float64) {
-	t.results.add(t.current+": "+name, t.system.name, value)
+// note also prints the figure at once, so that an interrupted run still shows it.
+func (t *trial) note(name string, value float64) *figure {
+	fmt.Printf("    %s: %s\n", name, number(value))
+	return t.results.add(t.current+": "+name, t.system.name, value)
 }
 
 func (r *results) add(name, system string, value float64) *figure {
