@@ -27,8 +27,8 @@ func release(name string, from, to wire.Pattern, end wire.MigrationState) []chec
 	}
 }
 
-func callOn(kind wire.OpKind, start, end check.Time, result check.Result, key string, labels ...string) check.Call {
-	op := check.Op{Kind: kind, Namespace: memory.NewNamespace(labels...), Key: key}
+func callOn(kind wire.OpKind, start, end check.Time, result check.Result, labels ...string) check.Call {
+	op := check.Op{Kind: kind, Namespace: memory.NewNamespace(labels...), Key: "k"}
 	if kind == wire.Put {
 		op.Value, op.Deadline = "1", check.Never
 	}
@@ -36,10 +36,10 @@ func callOn(kind wire.OpKind, start, end check.Time, result check.Result, key st
 }
 
 func TestErasesByRetiredNames(t *testing.T) {
-	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "k", "a")
+	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
 	erased := check.Result{Epoch: 1}
 	kept := func(key string, labels ...string) check.Result {
-		name := memory.Name{Owner: "o", Namespace: memory.NewNamespace(labels...), Key: key}
+		name := memory.Name{Owner: "o", Namespace: memory.NewNamespace(labels...), Key: "k"}
 		return check.Result{Epoch: 1, Rows: []check.Row{check.RowOf(name, []byte("1"), 1, memory.Time(check.Never))}}
 	}
 
@@ -50,9 +50,9 @@ func TestErasesByRetiredNames(t *testing.T) {
 		release("away", pattern("x:{id}", "a"), pattern("{id}", "c"), wire.Committed),
 		release("back", pattern("{id}", "c"), pattern("{id}", "a"), wire.Committed),
 	)...)
-	erase := callOn(wire.EraseKey, 9000*ms, 9001*ms, erased, "k", "a", "b")
-	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, erased, "k", "a")}}, "", "")
-	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, kept("k", "a"), "k", "a")}}, check.Gone, "erased")
+	erase := callOn(wire.EraseKey, 9000*ms, 9001*ms, erased, "a", "b")
+	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, erased, "a")}}, "", "")
+	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, kept("k", "a"), "a")}}, check.Gone, "erased")
 
 	// The last migration claims the name a k, for a record that cannot exist.
 	claimed := script(slices.Concat(
@@ -60,9 +60,9 @@ func TestErasesByRetiredNames(t *testing.T) {
 		release("second", pattern("{id}", "c"), pattern("{id}", "d"), wire.Committed),
 		release("claim", pattern("{id}", "c"), pattern("{id}", "a"), wire.RolledBack),
 	)...)
-	get := callOn(wire.Get, 9100*ms, 9101*ms, kept("k", "b"), "k", "b")
+	get := callOn(wire.Get, 9100*ms, 9101*ms, kept("k", "b"), "b")
 	eraseInBatch := func(end check.Time) check.Call {
-		batch, other := callOn(wire.EraseKey, 4500*ms, end, erased, "k", "a"), put.Ops[0]
+		batch, other := callOn(wire.EraseKey, 4500*ms, end, erased, "a"), put.Ops[0]
 		other.Namespace, other.Value = memory.NewNamespace("other"), "2"
 		batch.Ops, batch.Results = append(batch.Ops, other), append(batch.Results, check.Result{Epoch: 1, Revision: 2, ExpiresAt: check.Never})
 		return batch
