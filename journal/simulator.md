@@ -51,4 +51,4 @@ lopsided trip put the agreed present up to 100 ms outside the range of the sound
 1.2 s would have hidden it. A sample now takes the point of its round trip that is nearest the last agreement,
 so a spell of lopsided trips moves it little (`TestLopsidedRoundTripAddsLittleError`). That alone was worse than the middle:
 the elapsed clock's drift went unchecked until it left the round trip, up to 190 ms. So a sample also leans toward the middle,
-a little faster than drift (`TestDriftDoesNotHideInSlowRoundTrips`), and the worst case is the middle's again.
+five times as fast as drift, since 1.25 times fell behind when samples were lost (`TestDriftDoesNotHideInSlowRoundTrips`), and the worst case is the middle's again.

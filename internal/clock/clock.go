@@ -29,8 +29,9 @@ const (
 	// A wild one must be forgotten soon, or it could side with the next.
 	wildSampleLife = time.Second
 
-	// Elapsed clocks drift by at most one part in 1,000.
-	leanRatio = 800
+	// Elapsed clocks drift by at most one part in 1,000. The median passes on only
+	// part of each sample's lean, so that is several times as fast.
+	leanRatio = 200
 )
 
 type sample struct {

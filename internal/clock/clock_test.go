@@ -1,6 +1,7 @@
 package clock_test
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -92,23 +93,29 @@ func TestLopsidedRoundTripAddsLittleError(t *testing.T) {
 	const sentAt, now = time.Second, time.Second + 190*ms
 	a.Observe(2, epoch.Add(sentAt+slow[2]), sentAt, now)
 	a.Observe(3, epoch.Add(sentAt+slow[3]), sentAt, now)
-	if got, agreed := look(a, now, errors{1: slow[1]}); !agreed || (got+500*ms).Abs() > 2*ms {
+	if got, agreed := look(a, now, errors{1: slow[1]}); !agreed || (got+500*ms).Abs() > 10*ms {
 		t.Errorf("off by %v, agreed %v", got, agreed)
 	}
 }
 
-// Every round trip is slow enough to hide the drift of the elapsed clock.
+// Every round trip is slow enough to hide the drift of the elapsed clock, half of
+// the samples are lost, and the node's own clock may be no help.
 func TestDriftDoesNotHideInSlowRoundTrips(t *testing.T) {
 	const trip = 190 * ms
-	for _, drift := range []time.Duration{1000, -1000} {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, tc := range [][2]time.Duration{{1000, 0}, {-1000, 0}, {1000, year}, {1000, -year}, {-1000, year}, {-1000, -year}} {
+		drift, own := tc[0], tc[1]
 		for _, lopsided := range []time.Duration{0, trip / 2, -trip / 2} {
 			a := new(clock.Agreement)
 			truth := func(elapsed time.Duration) memory.Time { return epoch.Add(elapsed + elapsed/drift) }
 			for now := time.Second; now < 10*time.Minute; now += 100 * ms {
-				a.Observe(2, truth(now-trip/2+lopsided), now-trip, now)
-				a.Observe(3, truth(now-trip/2+lopsided), now-trip, now)
-				a.Update(1, []wire.NodeID{2, 3}, truth(now), now, now)
-				if off := a.Present(now).Sub(truth(now)); off.Abs() > lopsided.Abs()+ms {
+				for _, peer := range []wire.NodeID{2, 3} {
+					if now == time.Second || random.IntN(2) == 0 {
+						a.Observe(peer, truth(now-trip/2+lopsided), now-trip, now)
+					}
+				}
+				a.Update(1, []wire.NodeID{2, 3}, truth(now).Add(own), now, now)
+				if off := a.Present(now).Sub(truth(now)); off.Abs() > lopsided.Abs()+5*ms {
 					t.Fatalf("drift 1/%d, trips lopsided by %v: off by %v after %v", drift, lopsided, off, now)
 				}
 			}
