@@ -38,7 +38,7 @@ func callOn(kind wire.OpKind, start, end check.Time, result check.Result, labels
 func TestErasesByRetiredNames(t *testing.T) {
 	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
 	erased := check.Result{Epoch: 1}
-	kept := func(key string, labels ...string) check.Result {
+	kept := func(labels ...string) check.Result {
 		name := memory.Name{Owner: "o", Namespace: memory.NewNamespace(labels...), Key: "k"}
 		return check.Result{Epoch: 1, Rows: []check.Row{check.RowOf(name, []byte("1"), 1, memory.Time(check.Never))}}
 	}
@@ -52,7 +52,7 @@ func TestErasesByRetiredNames(t *testing.T) {
 	)...)
 	erase := callOn(wire.EraseKey, 9000*ms, 9001*ms, erased, "a", "b")
 	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, erased, "a")}}, "", "")
-	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, kept("k", "a"), "a")}}, check.Gone, "erased")
+	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, kept("a"), "a")}}, check.Gone, "erased")
 
 	// The last migration claims the name a k, for a record that cannot exist.
 	claimed := script(slices.Concat(
@@ -60,7 +60,7 @@ func TestErasesByRetiredNames(t *testing.T) {
 		release("second", pattern("{id}", "c"), pattern("{id}", "d"), wire.Committed),
 		release("claim", pattern("{id}", "c"), pattern("{id}", "a"), wire.RolledBack),
 	)...)
-	get := callOn(wire.Get, 9100*ms, 9101*ms, kept("k", "b"), "b")
+	get := callOn(wire.Get, 9100*ms, 9101*ms, kept("b"), "b")
 	eraseInBatch := func(end check.Time) check.Call {
 		batch, other := callOn(wire.EraseKey, 4500*ms, end, erased, "a"), put.Ops[0]
 		other.Namespace, other.Value = memory.NewNamespace("other"), "2"
