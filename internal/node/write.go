@@ -63,6 +63,8 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	w := &write{request: req, shard: s}
 	p := proposal{done: w.applied}
 	if req.Reads() {
+		// A shorter one could lapse on the way, and a repeat's reads come after its writes.
+		req.Validity = max(req.Validity, takingValidity)
 		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
 	}
 	s.noteTerm(now)
