@@ -1,6 +1,6 @@
 # What the long runs found
 
-Short runs had passed everything. About 390,000 simulator seeds, hour-long drills and runs on separate
+Short runs had passed everything. About 400,000 simulator seeds, hour-long drills and runs on separate
 machines then raised these alarms. Each was replayed, or judged again from its kept history.
 
 | Alarm | How rare | Cause | Fix |
@@ -12,15 +12,10 @@ machines then raised these alarms. Each was replayed, or judged again from its k
 | One record twice | 1 seed in 66,000 | A slow put was placed in a later migration | The checker |
 | A live record is missing | 2 of 6 drills, after 80 to 90 re-keys | It had been erased by a true past name, which the model called void | The checker |
 | A replaced version is returned | 1 seed in 100,000 | An erase that raced a claim on its name was taken as sure | The checker |
-| A record expires 1.07 s early | 1 seed in 100,000 | Clocks swung by 1 s after a slow sample | None yet |
+| A record expires 1.07 s early | 1 seed in 100,000 | Clocks swung by 1 s after a slow sample | The store: see [the simulator](simulator.md) |
+| A batch fails outside any fault | 2 seeds in 100,000 | It was repeated just after a commit had retired a name that it read | The store: a longer validity |
 
 A seed makes about six migrations, so only the hour-long drills met the names that come back after dozens.
-
-## The early expiry
-
-A sample of a peer's clock may be off by 100 ms, once when a record is stamped and once when it is judged.
-Adding 200 ms to every lifetime would keep it within 1 s, but only 50 ms of the 2 s after a deadline are
-unspent. Keeping a peer's older sample while it still fits would make the error rarer and its bound twice as wide. Neither was done.
 
 ## The pace of a re-key
 
