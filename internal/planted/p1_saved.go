@@ -96,8 +96,8 @@ var savedBugs = []bug{
 		name: "wild-clock-believed", promise: check.Saved,
 		mistake: "The agreed present is the latest clock, not the median.",
 		edits: []edit{{"clock/clock.go",
-			`return min(max(cmp.Or(last, (low+high)/2), low), high)`,
-			`return max(low, high, origins[len(origins)-1])`}},
+			`return nearest(last, origins[(len(origins)-1)/2], origins[len(origins)/2])`,
+			`return origins[len(origins)-1]`}},
 	},
 	{
 		name: "late-admin-call-applies", promise: check.Saved,

@@ -82,8 +82,8 @@ var goneBugs = []bug{
 		name: "slow-clock-believed", promise: check.Gone,
 		mistake: "The agreed present is the earliest clock, not the median.",
 		edits: []edit{{"clock/clock.go",
-			`return min(max(cmp.Or(last, (low+high)/2), low), high)`,
-			`return min(low, high, origins[0])`}},
+			`return nearest(last, origins[(len(origins)-1)/2], origins[len(origins)/2])`,
+			`return origins[0]`}},
 	},
 	{
 		name: "move-renews-lifetime", promise: check.Gone,
