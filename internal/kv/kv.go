@@ -20,6 +20,9 @@ type Store interface {
 	// Sync returns once every earlier commit is durable. It is slow, so a node
 	// calls it off its loop.
 	Sync() error
+	// Size estimates the bytes that a span takes. Replicas may differ on it, and
+	// it may read the disk, so a node calls it off its loop too.
+	Size(span Span) uint64
 }
 
 // A Reader reads keys in order. It is for one goroutine at a time.

@@ -95,7 +95,7 @@ func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wir
 		if json.Unmarshal(in.Report, &report) != nil {
 			report = nil
 		}
-		n.control.checkedIn(from, in.Leading, report, now)
+		n.control.checkedIn(from, in, report, now)
 	}
 	return briefing
 }

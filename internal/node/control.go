@@ -27,10 +27,11 @@ type controlGroup struct {
 	// What only the leader knows, from check-ins.
 	heardAt map[wire.NodeID]time.Duration
 	leaders map[wire.GroupID]wire.NodeID
+	loads   map[wire.GroupID]wire.ShardLoad
 }
 
 func (n *Node) openControl() error {
-	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}}
+	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(n.identity.Control); err != nil {
 		return err
@@ -168,10 +169,13 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 }
 
 // checkedIn takes a node's heartbeat, and logs its report if that holds news.
-func (c *controlGroup) checkedIn(from wire.NodeID, leading []wire.GroupID, report *wire.NodeReport, now time.Duration) {
+func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wire.NodeReport, now time.Duration) {
 	c.heardAt[from] = now
-	for _, id := range leading {
+	for _, id := range in.Leading {
 		c.leaders[id] = from
+	}
+	for _, load := range in.Loads {
+		c.loads[load.Shard] = load
 	}
 	if report == nil || c.state.View() == nil {
 		return

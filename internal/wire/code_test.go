@@ -66,9 +66,9 @@ func messages() []codec.Codable {
 		&wire.BeatBack{SentAt: 1, Wall: 2, Supports: []wire.Support{{Group: 3, ClaimTerm: 4, Term: 5, Commit: 6, Promised: true}, {CanLead: true}}},
 		&wire.Ask{Round: 1},
 		&wire.Answer{Round: 1, Term: 2, Last: wire.LogPosition{Term: 3, Index: 4}, Match: wire.LogPosition{Term: 5, Index: 6}},
-		&wire.Chunk{Transfer: 1, Seq: 2, Pairs: []byte{3}, Message: []byte{4}},
+		&wire.Chunk{Transfer: 1, Seq: 2, Range: wire.Range{First: 5, Last: 6}, Split: wire.LogPosition{Term: 7, Index: 8}, Pairs: []byte{3}, Message: []byte{4}},
 		&wire.Digest{Index: 1, Sum: memory.Hash{2}},
-		&wire.CheckIn{View: 1, Leading: []wire.GroupID{2, 3}, Report: []byte{4}},
+		&wire.CheckIn{View: 1, Leading: []wire.GroupID{2, 3}, Report: []byte{4}, Loads: []wire.ShardLoad{{Shard: 2, Bytes: 5, Requests: 6, BytesCut: 7, RequestsCut: 8}}},
 		&wire.Briefing{Leader: 1, Tick: 2, View: []byte{3}},
 	}
 	ops := validOps()

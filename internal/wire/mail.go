@@ -164,14 +164,20 @@ func (a *Answer) Code(c *codec.Coder) {
 type Chunk struct {
 	Transfer uint64
 	Seq      uint64
-	Pairs    []byte // keys and values
-	Message  []byte // in the last chunk only: Raft's MsgSnap
+	// A shard's range in this state, and the entry of the latest split that led to it.
+	Range   Range
+	Split   LogPosition
+	Pairs   []byte // keys and values
+	Message []byte // in the last chunk only: Raft's MsgSnap
 }
 
 // Code is the binary form.
 func (ch *Chunk) Code(c *codec.Coder) {
 	codec.Uint(c, &ch.Transfer)
 	codec.Uint(c, &ch.Seq)
+	codec.Uint(c, &ch.Range.First)
+	codec.Uint(c, &ch.Range.Last)
+	ch.Split.Code(c)
 	codec.Bytes(c, &ch.Pairs)
 	codec.Bytes(c, &ch.Message)
 }
@@ -190,9 +196,10 @@ func (d *Digest) Code(c *codec.Coder) {
 
 // A CheckIn is a node's heartbeat to the control group's leader.
 type CheckIn struct {
-	View    uint64    // the version that it has
-	Leading []GroupID // the shards that it leads
-	Report  []byte    // a NodeReport as JSON, when it has changed and now and then
+	View    uint64      // the version that it has
+	Leading []GroupID   // the shards that it leads
+	Report  []byte      // a NodeReport as JSON, when it has changed and now and then
+	Loads   []ShardLoad // of those, whenever they have been measured anew
 }
 
 // Code is the binary form.
@@ -200,6 +207,7 @@ func (ci *CheckIn) Code(c *codec.Coder) {
 	codec.Uint(c, &ci.View)
 	codec.Each(c, &ci.Leading, func(id *GroupID, c *codec.Coder) { codec.Uint(c, id) })
 	codec.Bytes(c, &ci.Report)
+	codec.Each(c, &ci.Loads, (*ShardLoad).Code)
 }
 
 // A Briefing answers a CheckIn.
