@@ -26,7 +26,7 @@ const (
 func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		credit, sparseBelow := patience, uint64(0)
-		for row := range o.scan(rowPart, from, o.State.ErasedRevision) {
+		for row := range o.worthJudging(from, o.State.ErasedRevision) {
 			if row.storedIn(scope) {
 				if !yield(row) {
 					return

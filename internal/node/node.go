@@ -41,6 +41,7 @@ type Config struct {
 	LogEntries   int           // applied entries that a group keeps; 0 is 20,000
 	DigestEvery  time.Duration // how often replicas compare their state; 0 is an hour
 	CacheBytes   int64         // for the owners' caches; 0 is 128 MiB
+	Cores        int           // that the node may use; they bound its long reads
 	Logger       *slog.Logger
 }
 
@@ -77,6 +78,7 @@ type Node struct {
 	horizon horizon.Horizon
 	cached  cache.Budget
 	load    load
+	lanes   [huge + 1]*lanes // by length; short reads need none
 	stopped atomic.Bool
 
 	identity identity
@@ -104,6 +106,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	n.cached.Limit = cmp.Or(cfg.CacheBytes, 128<<20)
 	// A write in the log takes several times its own size.
 	n.load.maxBytes = max(n.cached.Limit/4, 2*wire.MaxRequestBytes)
+	n.openLanes()
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
 

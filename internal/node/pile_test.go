@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -41,5 +42,38 @@ func TestPileOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
 	}
 	if keys > 10 {
 		t.Errorf("%d keys are left of 2 records", keys)
+	}
+}
+
+func TestPileIsCrossedOnce(t *testing.T) {
+	c := newCluster(t, 1)
+	leader := c.awaitLead()
+	for i := range 1500 {
+		if i%1400 == 0 {
+			c.do(put(fmt.Sprint("kept", i), time.Hour))
+		}
+		c.do(put(fmt.Sprint(i), time.Minute))
+	}
+	c.now += time.Minute
+	c.do(put("newest", time.Hour))
+
+	// The second list is sent before the sweeper can know of the pile.
+	list, counts := wire.Op{Kind: wire.List, Limit: 20}, []int{}
+	count := func(frame []byte) {
+		var resp wire.Response
+		if codec.Decode(frame, &resp) != nil || resp.Err != nil {
+			t.Fatal(resp.Err)
+		}
+		counts = append(counts, resp.Results[0].Records.Len())
+	}
+	leader.node.Handle(leader.request(list), func(frame []byte) {
+		count(frame)
+		if leader.node.Handle(leader.request(list), count); len(counts) != 2 {
+			t.Error("the second list was a long read too")
+		}
+	})
+	c.until("both are answered", func() bool { return len(counts) == 2 })
+	if counts[0] != 3 || counts[1] != 3 {
+		t.Errorf("the lists find %v records, want 3", counts)
 	}
 }

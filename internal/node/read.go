@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -14,48 +13,60 @@ import (
 // content is fetched afresh.
 const slowScan = wire.MaxValidity / 3
 
-var errUnfounded = memory.Errorf(memory.Unavailable, "the shard is still starting")
+var (
+	errUnfounded = memory.Errorf(memory.Unavailable, "the shard is still starting")
+	errNoLane    = memory.Errorf(memory.Overloaded, "the node has too many searches and other long reads waiting; send fewer")
+)
 
-// read answers a request that changes nothing. Under a leader lease it runs on
-// the caller's goroutine and sends no message.
+// read answers a request that changes nothing. Under a leader lease a short one
+// runs on the caller's goroutine and sends no message.
 func (s *shardGroup) read(req *request) {
-	switch {
+	switch req.length = req.likelyLength(); {
 	case !s.replica.ServesAt(req.arrived):
 		s.onLoop(req, func(now time.Duration) {
 			s.confirm(req.arrived, func(confirmed bool) { s.resume(req, confirmed, now) })
 		})
-	case !req.mayRunLong():
-		s.serve(req)
-	case s.node.hold(req):
-		s.node.host.Go(func() { s.serve(req) })
+	case req.length == short:
+		s.serve(req, nil)
+	default:
+		s.serveLong(req)
 	}
 }
 
-// mayRunLong picks the reads that must not hold up others on their connection.
-func (req *request) mayRunLong() bool {
+func (req *request) likelyLength() length {
 	const shortRecords = 100
 	records := 0
 	for i := range req.Ops {
 		op := &req.Ops[i]
-		if op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Offset > 0) {
-			return true
+		if records += max(op.Limit, 1); records > shortRecords ||
+			op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Offset > 0) {
+			return long
 		}
-		records += max(op.Limit, 1)
 	}
-	return records > shortRecords || req.overran
+	return short
 }
 
 // resume takes a read off the loop again once what it waited for has happened.
 func (s *shardGroup) resume(req *request, ok bool, now time.Duration) {
-	if ok {
-		s.node.host.Go(func() { s.serve(req) })
-	} else {
+	switch {
+	case !ok:
 		s.redirect(req, now)
+	case req.length == short:
+		s.node.host.Go(func() { s.serve(req, nil) })
+	default:
+		s.serveLong(req)
 	}
 }
 
-// serve answers a read for which this node's leadership has been confirmed.
-func (s *shardGroup) serve(req *request) {
+func (s *shardGroup) serveLong(req *request) {
+	if s.node.hold(req) && !s.node.inLane(req, func(p *pace) { s.serve(req, p) }) {
+		req.refuse(errNoLane)
+	}
+}
+
+// serve answers a read for which this node's leadership has been confirmed. A
+// short read has no pace.
+func (s *shardGroup) serve(req *request, p *pace) {
 	s.mu.RLock()
 	place, validity := s.grant(req, req.Validity)
 	resp, needsTime, hit := s.readCache(req, place)
@@ -63,7 +74,7 @@ func (s *shardGroup) serve(req *request) {
 	if hit {
 		s.mu.RUnlock()
 	} else {
-		resp, needsTime, err = s.readStore(req, place)
+		resp, needsTime, err = s.readStore(req, place, p)
 	}
 
 	switch {
@@ -75,7 +86,8 @@ func (s *shardGroup) serve(req *request) {
 			s.advanceTime(req.present, now, func(advanced bool) { s.resume(req, advanced, now) })
 		})
 	case resp == nil:
-		s.read(req) // as a long read
+		req.length++
+		s.serveLong(req)
 	default:
 		if pile := resp.Pile; pile.Revision != 0 {
 			s.node.post(func(time.Duration) { s.notePile(pile) })
@@ -88,7 +100,7 @@ func (s *shardGroup) serve(req *request) {
 // readCache tries a short read on the cache alone, under the read lock.
 func (s *shardGroup) readCache(req *request, place memory.Hash) (resp *wire.Response, needsTime, hit bool) {
 	cached := s.cache.Reader(place)
-	if cached == nil || req.mayRunLong() {
+	if cached == nil || req.length != short {
 		return nil, false, false
 	}
 	resp, needsTime, err := s.state.Read(cached, &req.Request, req.present, nil)
@@ -96,31 +108,42 @@ func (s *shardGroup) readCache(req *request, place memory.Hash) (resp *wire.Resp
 }
 
 // readStore takes a snapshot, releases the read lock, and reads. A short read
-// leaves what it needed in the cache, or has no response if it proves long.
-func (s *shardGroup) readStore(req *request, place memory.Hash) (resp *wire.Response, needsTime bool, err error) {
+// leaves what it needed in the cache. One that proves longer than it was taken
+// for has no response.
+func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *wire.Response, needsTime bool, err error) {
 	n, state := s.node, s.state
 	snapshot := n.store.Snapshot()
 	recorder := s.cache.Record(snapshot, place)
+	guide := &barrier.Guide{Reader: recorder, Place: place, Known: s.gaps.of(place, req.arrived)}
 	s.mu.RUnlock()
 
-	var from kv.Reader = snapshot
-	if !req.mayRunLong() {
-		from = recorder
+	began := n.host.Elapsed()
+	if p != nil {
+		p.Reader, guide.Reader = snapshot, p
+	} else if guide.Known.Width() == 0 {
 		recorder.Prefetch(barrier.RowsAndNames(place))
 	}
-	resp, needsTime, err = state.Read(from, &req.Request, req.present, func() bool {
+	resp, needsTime, err = state.Read(guide, &req.Request, req.present, func() bool {
 		return n.host.Elapsed()-req.arrived > slowScan
 	})
-	if recorder.Overrun {
-		req.overran = true
+	if recorder.Overrun || p != nil && p.overrun {
 		return nil, false, snapshot.Close()
 	}
-	if err = cmp.Or(snapshot.Close(), err); err == nil && !req.mayRunLong() {
+	if err = cmp.Or(snapshot.Close(), err); err != nil {
+		return nil, false, err
+	}
+	if foundGap(guide) {
+		now := n.host.Elapsed()
+		s.mu.Lock()
+		s.gaps.note(place, guide.Widest, now-began, now)
+		s.mu.Unlock()
+	}
+	if p == nil {
 		s.mu.Lock()
 		s.cache.Fill(recorder)
 		s.mu.Unlock()
 	}
-	return resp, needsTime, err
+	return resp, needsTime, nil
 }
 
 // grant notes a validity for the owners whose records the reply may hold. The

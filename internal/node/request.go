@@ -16,8 +16,8 @@ type request struct {
 	arrived time.Duration
 	present memory.Time // the agreed time at arrival
 	reply   func([]byte)
-	overran bool // it was taken for a short read, and is not
-	held    bool // it counts toward the node's load
+	length  length // of a read, as far as is known
+	held    bool   // it counts toward the node's load
 }
 
 var (

@@ -24,6 +24,7 @@ type shardGroup struct {
 	mu    sync.RWMutex
 	state *shard.State
 	cache *cache.Cache
+	gaps  gaps
 	batch *cache.Batch // each entry's, in turn
 
 	taking map[memory.Hash]int // by owner, the batches in the log that read and erase; changed under mu

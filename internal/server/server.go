@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -58,6 +59,7 @@ func serve(ctx context.Context, cfg Config) error {
 	// The owners' caches are on Go's heap, which grows to twice what is live.
 	storeBytes := cfg.MemoryBytes * 3 / 10
 	cfg.Node.CacheBytes = cfg.MemoryBytes / 4
+	cfg.Node.Cores = runtime.GOMAXPROCS(0)
 	debug.SetMemoryLimit(cfg.MemoryBytes * 9 / 10)
 	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: storeBytes, Logger: cfg.Node.Logger})
 	if err != nil {
