@@ -77,6 +77,7 @@ type ListRequest struct {
 	Filter         json.RawMessage // conditions on fields of the value
 	Limit          int             // 20 if zero; at most MaxLimit
 	Cursor         string          // from the previous page
+	Offset         int             // records to pass over; a Cursor costs less
 	WithEmbeddings bool
 }
 
@@ -88,11 +89,12 @@ type ListResult struct {
 	Validity Validity
 }
 
-// A SearchRequest ranks an owner's records by cosine similarity.
+// A SearchRequest ranks an owner's records by their words, by the cosine
+// similarity of their embeddings or, given both, by a fusion of the two.
 type SearchRequest struct {
 	Owner          string
 	Embedding      []float32
-	Query          string // text; the store refuses it for now
+	Query          string // text, looked for in the strings and numbers of values
 	Namespace      []string
 	Filter         json.RawMessage
 	Limit          int // 10 if zero; at most MaxLimit

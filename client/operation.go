@@ -72,6 +72,7 @@ func (r ListRequest) operation() operation {
 		Filter:         r.Filter,
 		Limit:          cmp.Or(r.Limit, 20),
 		Cursor:         cursor,
+		Offset:         r.Offset,
 		WithEmbeddings: r.WithEmbeddings,
 	}}
 }

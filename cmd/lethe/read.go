@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/show"
@@ -58,13 +59,16 @@ func (c *ListCmd) Run(ctx context.Context) error {
 // SearchCmd is `lethe search`.
 type SearchCmd struct {
 	SelectionFlags
-	Embedding decodedFlag[[]float32] `required:"" placeholder:"JSON" help:"The list of numbers to compare with."`
+	Query     string                 `short:"q" placeholder:"TEXT" help:"The words to look for. With --embedding, both count."`
+	Words     []string               `arg:"" optional:"" help:"The same as --query."`
+	Embedding decodedFlag[[]float32] `placeholder:"JSON" help:"The list of numbers to compare with."`
 	Offset    int                    `placeholder:"N" help:"Skip this many of the best."`
 	RemoteFlags
 }
 
-// Run prints the memories most like an embedding, best first.
+// Run prints the memories that match best, best first.
 func (c *SearchCmd) Run(ctx context.Context) error {
-	search := &api.Search{Selection: c.selection(), Embedding: c.Embedding.value, Offset: c.Offset}
+	query := strings.TrimSpace(c.Query + " " + strings.Join(c.Words, " "))
+	search := &api.Search{Selection: c.selection(), Query: query, Embedding: c.Embedding.value, Offset: c.Offset}
 	return askOnce(ctx, &c.RemoteFlags, api.PathSearch, search, func(w io.Writer, hits *api.Hits) { show.Memories(w, hits.Memories) })
 }

@@ -75,6 +75,7 @@ type Selection struct {
 type List struct {
 	Selection
 	Cursor string `json:"cursor,omitzero"`
+	Offset int    `json:"offset,omitzero"`
 }
 
 // A Search reads memories, best first.

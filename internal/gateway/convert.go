@@ -56,7 +56,7 @@ func getRequest(g *api.Get) client.GetRequest {
 func listRequest(l *api.List) client.ListRequest {
 	return client.ListRequest{
 		Owner: l.Owner, Namespace: l.Namespace, Filter: l.Filter, Limit: orZero(l.Limit), WithEmbeddings: l.WithEmbeddings,
-		Cursor: l.Cursor,
+		Cursor: l.Cursor, Offset: l.Offset,
 	}
 }
 

@@ -65,7 +65,10 @@ func testReads(t *testing.T, c *caller) {
 	if !slices.Contains(owners, "reads") || !slices.Contains(owners, "values") {
 		t.Errorf("the owners are %q", owners)
 	}
-	c.refused(400, memory.InvalidRequest, api.PathSearch, `{"owner": "reads", "query": "tea"}`)
+	c.refused(400, memory.InvalidRequest, api.PathSearch, `{"owner": "reads"}`)
+	c.ok(api.PathPut, `{"owner": "words", "key": "k", "value": {"text": "She painted it"}, "ttl_seconds": 600}`)
+	c.ok(api.PathSearch, `{"owner": "words", "query": "Who paints?"}`).has(t, "memories.#.key", `["k"]`)
+	c.ok(api.PathList, `{"owner": "words", "offset": 1}`).has(t, "memories", `[]`)
 	c.refused(400, memory.InvalidRequest, api.PathList, `{"owner": "reads", "cursor": "?"}`)
 	c.refused(400, memory.InvalidRequest, api.PathList, `{"owner": "reads", "filter": {"i": {"$near": 1}}}`)
 }

@@ -60,12 +60,27 @@ func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
 			if fetched.Records.Len() != len(result.Ranked) {
 				return nil
 			}
-			result.Records, result.Ranked = fetched.Records, nil
+			result.Records, result.Ranked, result.Scores = scored(fetched.Records, result.Scores), nil, nil
 		case result.Records.Len() > 0 && !slices.Equal(identities(*result), identities(fetched)):
 			return nil
 		}
 	}
 	return &answer
+}
+
+// scored gives a search's records the scores of its ranking. The follow-up cannot
+// work them out again, since they depend on the records that were not found.
+func scored(fetched wire.Records, scores []float64) (records wire.Records) {
+	if len(scores) == 0 {
+		return fetched
+	}
+	if fetched.Each(func(r memory.Record) {
+		r.Score = scores[records.Len()]
+		records.Add(&r)
+	}) != nil {
+		return fetched // to fail when the caller decodes them
+	}
+	return records
 }
 
 type identity struct {

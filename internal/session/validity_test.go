@@ -140,6 +140,19 @@ func (w *world) slowScans(live []uint64, rankings ...[]uint64) {
 	}
 }
 
+func TestSlowSearchKeepsItsScores(t *testing.T) {
+	ranked := &wire.Response{Results: []wire.Result{{Ranked: []uint64{2, 1}, Scores: []float64{7, 3}}}}
+	fetched := &wire.Response{Results: make([]wire.Result, 1)}
+	fetched.Results[0].Records.Add(&memory.Record{Revision: 2})
+	fetched.Results[0].Records.Add(&memory.Record{Revision: 1})
+	var scores []float64
+	answer := newRanking([]wire.Op{{Kind: wire.Search}}, ranked).refreshed(fetched)
+	err := answer.Results[0].Records.Each(func(r memory.Record) { scores = append(scores, r.Score) })
+	if err != nil || !slices.Equal(scores, []float64{7, 3}) {
+		t.Errorf("the scores are %v (%v)", scores, err)
+	}
+}
+
 func TestSlowScans(t *testing.T) {
 	for name, test := range map[string]struct {
 		rankings [][]uint64

@@ -22,9 +22,6 @@ func Check(req *wire.Request) *memory.Error {
 }
 
 func checkOp(op *wire.Op) *memory.Error {
-	if op.Query != "" {
-		return memory.Errorf(memory.InvalidRequest, "search by text is not available; give an embedding and no query")
-	}
 	if _, err := search.ParseFilter(op.Filter); err != nil {
 		return err
 	}

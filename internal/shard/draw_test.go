@@ -67,6 +67,17 @@ func (d dice) embedding() memory.Vector {
 	return memory.VectorOf([]float32{1, float32(d.IntN(5)), float32(d.IntN(5))}[:2+min(1, d.IntN(8))])
 }
 
+// query draws text, an embedding or both. The words are those of a value's "n".
+func (d dice) query() (text string, embedding memory.Vector) {
+	if d.oneIn(3) {
+		return "", d.embedding()
+	}
+	if d.oneIn(2) {
+		embedding = d.embedding()
+	}
+	return fmt.Sprint(d.IntN(4), d.IntN(4)), embedding
+}
+
 func (d dice) lifetime(now memory.Time) memory.Lifetime {
 	switch d.IntN(6) {
 	case 0:
@@ -103,7 +114,7 @@ func (d dice) op(name memory.Name, now memory.Time) wire.Op {
 			op.Filter = fmt.Appendf(nil, `{"n":{"$gt":0},%q:{"$gt":""}}`, pick(d, fields))
 		}
 		if op.Kind == wire.Search {
-			op.Embedding = d.embedding()
+			op.Query, op.Embedding = d.query()
 		}
 		if op.Kind == wire.ListNamespaces {
 			op.Namespace, op.Prefix = memory.Namespace{}, op.Namespace

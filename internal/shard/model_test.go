@@ -235,7 +235,7 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 		all := m.selected(op, name, version)
 		res.Records, res.More = page(all, op), len(all) > op.Offset+op.Limit
 	case wire.Search:
-		res.Records = page(ranked(m.selected(op, name, version), op.Embedding), op)
+		res.Records = page(ranked(m.selected(op, name, version), op), op)
 	default:
 		name.Namespace = op.Prefix
 		res.Records = page(namespacesOf(m.selected(op, name, version)), op)
@@ -269,14 +269,25 @@ func (m *model) selected(op wire.Op, scope memory.Name, version memory.Version) 
 	return found
 }
 
-func ranked(all []memory.Record, query memory.Vector) (found []memory.Record) {
+func ranked(all []memory.Record, op wire.Op) (found []memory.Record) {
+	nearest, values := search.NewNearest(op.Embedding, len(all)), map[uint64][]byte{}
 	for _, r := range all {
-		if one := search.NewNearest(query, 1); !r.Unindexed && one.Offer(0, r.Embedding) {
-			r.Score = one.Best()[0].Score
-			found = append(found, r)
+		if !r.Unindexed {
+			nearest.Offer(r.Revision, r.Embedding)
+			values[r.Revision] = r.Value
 		}
 	}
-	slices.SortStableFunc(found, func(a, b memory.Record) int { return cmp.Compare(b.Score, a.Score) })
+	hits := nearest.Best()
+	if byText := search.Text(op.Query, maps.All(values), len(all)); op.Embedding == nil {
+		hits = byText
+	} else if op.Query != "" {
+		hits = search.Fuse(byText, hits, len(all))
+	}
+	for _, hit := range hits {
+		r := all[slices.IndexFunc(all, func(r memory.Record) bool { return r.Revision == hit.ID })]
+		r.Score = hit.Score
+		found = append(found, r)
+	}
 	return found
 }
 

@@ -179,8 +179,12 @@ func (w *world) send(owner string, ops ...wire.Op) {
 	if resp.Err == nil && resp.Results[0].Ranked != nil {
 		w.seen["ranked"]++
 		req.Ops[0].Only, req.Ops[0].Offset = resp.Results[0].Ranked, 0
+		scores := resp.Results[0].Scores
 		resp, _ = s.do(w.now, req, func() bool { return true })
 		got.Results[0].Records = records(resp.Results[0])
+		for i, score := range scores {
+			got.Results[0].Records[i].Score = score
+		}
 	}
 	if !reflect.DeepEqual(got, want) {
 		w.Fatalf("%.3000s", fmt.Sprintf("after %s\nrequest %+v\n got %v\nwant %v", wire.JSON(w.renames), req, got, want))

@@ -102,7 +102,6 @@ func TestApplyRefusesAPutWithoutALifetime(t *testing.T) {
 func TestBadReadsAreRefusedOnArrival(t *testing.T) {
 	b := newBench(t)
 	for _, op := range []wire.Op{
-		{Kind: wire.Search, Limit: 1, Query: "words"},
 		{Kind: wire.List, Limit: 1, Filter: []byte(`{"a":{"$near":1}}`)},
 		{Kind: wire.List, Limit: 1, Cursor: []byte("short")},
 	} {

@@ -116,23 +116,6 @@ func (s *selection) list(result *wire.Result) {
 // pageFull ends a page of large records early, unless the page is fixed already.
 func (s *selection) pageFull() bool { return s.bytes >= pageBytes && s.op.Only == nil || s.full() }
 
-func (s *selection) search(result *wire.Result) {
-	nearest := search.NewNearest(s.op.Embedding, s.op.Offset+s.op.Limit)
-	selected := func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) }
-	for revision, embedding := range s.owner.Embeddings(selected) {
-		nearest.Offer(revision, embedding)
-	}
-	best, slow := nearest.Best(), s.tooSlow()
-	for _, found := range best[min(s.op.Offset, len(best)):] {
-		if slow {
-			result.Ranked = append(result.Ranked, found.ID)
-		} else if h, ok := s.match(s.owner.Row(found.ID)); ok && !s.full() {
-			h.score = found.Score
-			s.add(s.op, result, h)
-		}
-	}
-}
-
 func (s *selection) namespaces(result *wire.Result) {
 	op := s.op
 	labels := op.Prefix.Labels()

@@ -79,6 +79,7 @@ type Result struct {
 	// valid. The session repeats the Op with these in Only and no Offset or
 	// Cursor, which is quick, and keeps the Cursor above.
 	Ranked []uint64
+	Scores []float64 // of a Search: one for each of Ranked
 
 	// Of a write.
 	Revision  uint64
@@ -93,6 +94,10 @@ func (r *Result) Code(c *codec.Coder) {
 	c.Require(0 <= r.Records.count && r.Records.count <= min(len(r.Records.packed), MaxLimit))
 	codec.Bytes(c, &r.Cursor)
 	codec.Each(c, &r.Ranked, func(revision *uint64, c *codec.Coder) { codec.Uint(c, revision) })
+	if len(r.Ranked) > 0 {
+		codec.Each(c, &r.Scores, func(score *float64, c *codec.Coder) { codec.Float(c, score) })
+		c.Require(len(r.Scores) == 0 || len(r.Scores) == len(r.Ranked))
+	}
 	codec.Uint(c, &r.Revision)
 	codec.Int(c, &r.ExpiresAt)
 	codec.Uint(c, &r.Epoch)

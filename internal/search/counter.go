@@ -1,0 +1,172 @@
+package search
+
+import (
+	"slices"
+	"strings"
+	"unicode/utf8"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+)
+
+// A counter finds a query's terms in the strings and numbers of JSON values.
+// The names of fields are no part of the text.
+type counter struct {
+	kinds *kinds
+	terms map[string]int32 // their numbers
+	sieve sieve
+	known map[string]int32 // the term of each word as it was written, or noTerm
+
+	// Of the value that is being counted.
+	length uint32
+	counts []uint32 // by term
+	found  []int32  // the terms with a count
+}
+
+const (
+	noTerm        = -1
+	maxKnownWords = 1 << 15
+)
+
+// A posting says how often a term occurs in a value.
+type posting struct {
+	term  int32
+	count uint32
+}
+
+func newCounter(terms []string) *counter {
+	c := &counter{kinds: commonKinds(), terms: map[string]int32{}, known: map[string]int32{}, counts: make([]uint32, len(terms))}
+	for i, term := range terms {
+		c.terms[term] = int32(i)
+		c.sieve.add(term)
+	}
+	return c
+}
+
+// count appends a value's postings, in the order of the terms, and returns its
+// length in words. It keeps no reference to the value, which is valid JSON.
+func (c *counter) count(postings []posting, value []byte) (_ []posting, length uint32) {
+	c.length, c.found = 0, c.found[:0]
+	c.json(unsafe.String(unsafe.SliceData(value), len(value)))
+	slices.Sort(c.found)
+	for _, term := range c.found {
+		postings = append(postings, posting{term, c.counts[term]})
+		c.counts[term] = 0
+	}
+	return postings, c.length
+}
+
+func (c *counter) json(value string) {
+	for i := 0; i < len(value); {
+		end := i + 1
+		switch b := value[i]; {
+		case b == '"':
+			end = endOfString(value, i)
+			if literal := value[i:end]; namesField(value[end:]) {
+				break
+			} else if strings.IndexByte(literal, '\\') < 0 {
+				c.text(literal)
+			} else {
+				c.text(stringOf(gjson.Parse(literal)))
+			}
+		case isDigit(b):
+			for end < len(value) && (isDigit(value[end]) || value[end] == '.') {
+				end++
+			}
+			c.text(value[i:end])
+		}
+		i = end
+	}
+}
+
+func isDigit(b byte) bool { return '0' <= b && b <= '9' }
+
+// endOfString returns the index after the string that starts at the given one.
+func endOfString(value string, start int) int {
+	for end := start + 1; ; {
+		quote := strings.IndexByte(value[end:], '"')
+		if quote < 0 {
+			return len(value)
+		}
+		before := value[end : end+quote]
+		if end += quote + 1; (len(before)-len(strings.TrimRight(before, `\`)))%2 == 0 {
+			return end
+		}
+	}
+}
+
+func namesField(rest string) bool {
+	for len(rest) > 0 && rest[0] <= ' ' {
+		rest = rest[1:]
+	}
+	return len(rest) > 0 && rest[0] == ':'
+}
+
+// text is where a search spends its time, so ASCII takes a path of its own.
+func (c *counter) text(text string) {
+	kinds := c.kinds
+	for i := 0; i < len(text); i++ {
+		start := i
+		for i < len(text) && text[i] < utf8.RuneSelf && kinds[text[i]] == spaced {
+			i++
+		}
+		switch {
+		case i < len(text) && text[i] >= utf8.RuneSelf:
+			for i < len(text) && text[i] != ' ' {
+				i++
+			}
+			kinds.eachRun(text[start:i], c.run)
+		case i > start:
+			if c.length++; c.sieve.passesASCII(text[start:i]) {
+				c.word(text[start:i])
+			}
+		}
+	}
+}
+
+func (c *counter) run(run string, of kind) {
+	if of == spaced {
+		c.length++
+		c.word(run)
+		return
+	}
+	passed := false // the character before
+	c.kinds.eachCharacter(run, func(character, pair string) {
+		if c.length++; passed {
+			c.add(c.number(pair))
+		}
+		if passed = c.sieve.passes(character); passed {
+			c.add(c.number(character))
+		}
+	})
+}
+
+func (c *counter) word(word string) {
+	term, ok := c.known[word]
+	if !ok {
+		term = noTerm
+		if folded := fold(word); c.sieve.passes(folded) {
+			term = c.number(stem(folded))
+		}
+		if len(c.known) < maxKnownWords && len(word) <= maxStemmedBytes {
+			c.known[strings.Clone(word)] = term
+		}
+	}
+	c.add(term)
+}
+
+func (c *counter) number(text string) int32 {
+	if term, ok := c.terms[text]; ok {
+		return term
+	}
+	return noTerm
+}
+
+func (c *counter) add(term int32) {
+	if term == noTerm {
+		return
+	}
+	if c.counts[term]++; c.counts[term] == 1 {
+		c.found = append(c.found, term)
+	}
+}

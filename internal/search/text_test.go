@@ -1,0 +1,148 @@
+package search
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func numbered(values ...string) iter.Seq2[uint64, []byte] {
+	encoded := make([][]byte, len(values))
+	for i, value := range values {
+		encoded[i] = []byte(value)
+	}
+	return func(yield func(uint64, []byte) bool) {
+		for i := 0; i < len(encoded) && yield(uint64(i), encoded[i]); i++ {
+		}
+	}
+}
+
+func TestWhatMatches(t *testing.T) {
+	for _, c := range []struct{ query, match, miss string }{
+		{"Paintings", `"she PAINTED it"`, `"a pain"`},
+		{"dies", `"dying"`, `"diet"`},
+		{"what is Ana's dog?", `"Ana"`, `"what is it's"`},
+		{"the who", `"The Who"`, `"them"`},
+		{"tea", `{"a": [{"b": "x\ntea"}]}`, `{"tea" : "steam", "a\\": "\"", "\"tea": true}`},
+		{"94107", `{"zip": 94107}`, `{"zip": 194107}`},
+		{"cafe", `"un Caf\u00e9"`, `"cafard"`},
+		{"café", "\"“cafe\u0301”\"", `"caf"`},
+		{"STRASSE", `"Straße"`, `"Strauß"`},
+		{"gpu", `"新しいＧＰＵです"`, `"cpu"`},
+		{"ёлки", `"Купил ЕЛКУ"`, `"ел"`},
+		{"мой", `"мой"`, `"дом"`},
+		{"καφές", `"ΚΑΦΕΣ"`, `"τσάι"`},
+		{"كتاب", `"كِتَاب"`, `"كلب"`},
+		{"किताब", `"मेरी किताब"`, `"कातिब"`},
+		{"北京", `"我住在北京。"`, `"我住在东京，在北方"`},
+		{"猫", `"养了一只猫"`, `"养了一只狗"`},
+		{"我的猫叫什么", `"猫很可爱"`, `"今天下雨"`},
+		{"コーヒーが好き", `"ｺｰﾋｰ"`, `"ビール"`},
+		{"고양이", `"고양이를 키운다"`, `"강아지"`},
+		{"กาแฟ", `"ฉันชอบกาแฟ"`, `"ฉันชอบชา"`},
+	} {
+		if hits := Text(c.query, numbered(c.miss, c.match), 10); len(hits) != 1 || hits[0].ID != 1 {
+			t.Errorf("%q should find %s and not %s, but found %v", c.query, c.match, c.miss, hits)
+		}
+	}
+	if hits := Text("?! 🙂", numbered(`"?! 🙂"`), 10); len(hits) > 0 {
+		t.Errorf("a query without words found %v", hits)
+	}
+}
+
+func TestScoresAreBM25(t *testing.T) {
+	hits := Text("tea cake", numbered(`"tea tea milk"`, `"tea"`, `["cake", "tea"]`, `"milk milk"`), 10)
+	part := func(holders, count, length float64) float64 {
+		return math.Log(1+(4-holders+0.5)/(holders+0.5)) * count * 1.9 / (count + 0.9*(0.6+0.4*length/2))
+	}
+	want := []Hit{{2, part(1, 1, 2) + part(3, 1, 2)}, {0, part(3, 2, 3)}, {1, part(3, 1, 1)}}
+	if !slices.EqualFunc(hits, want, func(a, b Hit) bool { return a.ID == b.ID && math.Abs(a.Score-b.Score) < 1e-12 }) {
+		t.Errorf("got %v, want %v", hits, want)
+	}
+}
+
+// The sieve and the path for ASCII are only short cuts.
+func TestEveryTextIsFoundByItsTerms(t *testing.T) {
+	pieces := strings.Split(`a|Y|d|e|i|s|ing|ed|ies|ly|7| |,|"|\|é|É|ß|ж|ая|猫|ｶ|ﾞ|ー|’|`+"\u0301|\n", "|")
+	rapid.Check(t, func(t *rapid.T) {
+		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(pieces)).Draw(t, "text"), "")
+		value, _ := json.Marshal(text)
+		for _, term := range queryTerms(text) {
+			if postings, _ := newCounter([]string{term}).count(nil, value); len(postings) != 1 {
+				t.Fatalf("%q is not found in %s", term, value)
+			}
+		}
+	})
+}
+
+func TestTooManyMatchesAreScannedAgain(t *testing.T) {
+	const words = "0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15"
+	values := slices.Repeat([]string{`"` + words + `"`}, maxPostings/16+10)
+	last := len(values) - 1
+	values[3], values[last] = `"`+words+` rare rare"`, `"`+words+` rare"`
+	scans, all := 0, numbered(values...)
+	hits := Text(words+" rare", func(yield func(uint64, []byte) bool) { scans++; all(yield) }, 3)
+	if scans != 2 || len(hits) != 3 || hits[0].ID != 3 || hits[1].ID != uint64(last) || hits[2].ID != uint64(last-1) {
+		t.Errorf("%d scans found %v", scans, hits)
+	}
+}
+
+func TestFuse(t *testing.T) {
+	got := Fuse([]Hit{{1, 8}, {2, 6}, {5, 2}}, []Hit{{3, 0.75}, {2, 0.5}, {1, -0.25}, {4, -0.25}}, 4)
+	if want := []Hit{{2, 0.75}, {3, 0.5}, {1, 0.5}, {5, 0.125}}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	if got := Fuse(nil, []Hit{{1, 0.25}}, 4); !slices.Equal(got, []Hit{{1, 0.5}}) {
+		t.Errorf("one embedding alone gives %v", got)
+	}
+}
+
+func FuzzText(f *testing.F) {
+	f.Add("Painted 猫が", `{"a": ["paints\n", 1.5e3, "\ud800猫"]}`)
+	f.Fuzz(func(t *testing.T, query, value string) {
+		for _, hit := range Text(query, numbered(value, `""`), 2) {
+			if !(hit.Score > 0) || math.IsInf(hit.Score, 0) {
+				t.Errorf("the score is %v", hit.Score)
+			}
+		}
+	})
+}
+
+func BenchmarkText(b *testing.B) {
+	for name, script := range map[string]struct {
+		first, letters rune
+		gap            string
+	}{"Latin": {'a', 26, " "}, "Cyrillic": {'а', 32, " "}, "Han": {'一', 3000, ""}} {
+		random := rand.New(rand.NewPCG(1, 2))
+		vocabulary := make([]string, 10_000)
+		for i := range vocabulary {
+			for range 2 + random.IntN(6) {
+				vocabulary[i] += string(script.first + random.Int32N(script.letters))
+			}
+		}
+		zipf := rand.NewZipf(random, 1.1, 2, uint64(len(vocabulary)-1))
+		text := func(size int) (text string) {
+			for len(text) < size {
+				text += vocabulary[zipf.Uint64()] + script.gap
+			}
+			return text
+		}
+		values := make([]string, 3000)
+		for i := range values {
+			values[i] = fmt.Sprintf(`{"text": %q}`, text(385))
+		}
+		query, all := text(40), numbered(values...)
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				Text(query, all, 10)
+			}
+		})
+	}
+}

@@ -1,0 +1,61 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/search"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// fusedDepth is how much of each ranking is fused. It is the same for every
+// page, so that pages agree, and covers the last that can be asked for.
+const fusedDepth = wire.MaxOffset + wire.MaxLimit
+
+func (s *selection) search(result *wire.Result) {
+	best, slow := s.rank(), s.tooSlow()
+	for _, found := range best[min(s.op.Offset, len(best)):] {
+		if slow {
+			result.Ranked, result.Scores = append(result.Ranked, found.ID), append(result.Scores, found.Score)
+		} else if h, ok := s.match(s.owner.Row(found.ID)); ok && !s.full() {
+			h.score = found.Score
+			s.add(s.op, result, h)
+		}
+	}
+}
+
+func (s *selection) rank() []search.Hit {
+	keep := s.op.Offset + s.op.Limit
+	switch {
+	case s.op.Query == "":
+		return s.byEmbedding(keep)
+	case s.op.Only != nil:
+		// These scores depend on the records that were not asked for. The session has them.
+		hits := make([]search.Hit, min(len(s.op.Only), keep))
+		for i := range hits {
+			hits[i].ID = s.op.Only[i]
+		}
+		return hits
+	case s.op.Embedding == nil:
+		return s.byText(keep)
+	}
+	return search.Fuse(s.byText(fusedDepth), s.byEmbedding(fusedDepth), keep)
+}
+
+func (s *selection) byEmbedding(keep int) []search.Hit {
+	nearest := search.NewNearest(s.op.Embedding, keep)
+	selected := func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) }
+	for revision, embedding := range s.owner.Embeddings(selected) {
+		nearest.Offer(revision, embedding)
+	}
+	return nearest.Best()
+}
+
+// byText takes each value in its stored layout: another differs only in the names of fields.
+func (s *selection) byText(keep int) []search.Hit {
+	return search.Text(s.op.Query, func(yield func(uint64, []byte) bool) {
+		for h := range s.hits() {
+			if !h.Header().Unindexed && !yield(h.Revision(), h.Value()) {
+				return
+			}
+		}
+	}, keep)
+}
