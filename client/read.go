@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -45,26 +44,18 @@ func (c *Client) Locate(ctx context.Context, row RowRef, options ...CallOption) 
 
 // Owners reads one page of owners. See AllOwners for every page.
 func (c *Client) Owners(ctx context.Context, r OwnersRequest, options ...CallOption) (OwnersResult, error) {
-	// The cursor is the point at which a shard begins, then that shard's own cursor.
-	var point memory.Hash
-	const pointBytes = 4
+	// The cursor is the place at which the page begins, whichever shard has it now.
+	var place memory.Hash
 	cursor, err := decodeCursor(r.Cursor)
-	if err != nil || 0 < len(cursor) && len(cursor) < pointBytes {
+	if err != nil || len(cursor) != 0 && len(cursor) != len(place) {
 		return OwnersResult{}, errBadCursor
 	}
-	cursor = cursor[copy(point[:pointBytes], cursor):]
-	shard := c.link.session.Map().ShardOf(point).Range
+	copy(place[:], cursor)
 
 	op := wire.Op{Kind: wire.ListOwners, Limit: cmp.Or(r.Limit, 100), Cursor: cursor}
-	options = append(slices.Clip(options), func(r *session.Request) { r.Place = point })
+	options = append(slices.Clip(options), func(r *session.Request) { r.Place = place })
 	return one(ctx, c, operation{Op: op}, options, func(a answer) (OwnersResult, error) {
-		page := OwnersResult{Owners: make([]string, 0, a.Records.Len()), Validity: a.validity}
-		switch {
-		case a.Cursor != nil:
-			page.Cursor = encodeCursor(slices.Concat(point[:pointBytes], a.Cursor))
-		case shard.Last < wire.Everywhere.Last:
-			page.Cursor = encodeCursor(binary.BigEndian.AppendUint32(nil, shard.Last+1))
-		}
+		page := OwnersResult{Owners: make([]string, 0, a.Records.Len()), Cursor: encodeCursor(a.Cursor), Validity: a.validity}
 		err := a.Records.Each(func(r memory.Record) { page.Owners = append(page.Owners, r.Owner) })
 		return page, err
 	})

@@ -112,7 +112,7 @@ func (v *View) SweepExpired(at *ExpiryCursor) {
 	var o *Owner
 	for due := range v.calendar(v.reader, at.Due, uint64(v.Now)/second) {
 		span := Places(bucketKey(due), v.Range)
-		if due == at.Due && at.Revision != 0 {
+		if due == at.Due && at.Revision != 0 && at.Place.Point() >= v.Range.First { // a child inherits its cursor
 			span.Start = expiryKey(due, at.Place, at.Revision)
 		}
 		for key := range v.reader.Scan(span) {

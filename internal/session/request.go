@@ -16,7 +16,7 @@ import (
 type Request struct {
 	Owner string
 	Ops   []wire.Op
-	Place memory.Hash // of ListOwners: any place in the shard to list
+	Place memory.Hash // of ListOwners: where the page begins
 
 	// Version is the app version of the Caller that the request is made for. Zero
 	// is the process's own, whose lease is then kept until Close.
@@ -51,6 +51,7 @@ type dataJob struct {
 	attempt wire.Request
 	sentTo  memory.Hash // the owner's place at the latest attempt
 	ranking *ranking    // while the content of a slow scan is being fetched
+	detour  *detour
 	scans   bool
 
 	// Room for what most calls need: one attempt at one operation.
@@ -121,7 +122,7 @@ func (j *dataJob) route(c *Call) *group {
 		}
 		return nil
 	}
-	shard := routes.shardOf(place)
+	shard := j.detour.around(routes.shardOf(place), place)
 	j.sentTo, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id
 	if c.attempts == 0 {
 		j.attempt.Validity = j.firstValidity(c)
@@ -195,6 +196,8 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 	switch err := response.Err; {
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
+	case response.Heir != 0 && response.Heir != j.attempt.Shard:
+		j.followHeir(c, f, response.Heir)
 	case err.Code == wire.TooLate && j.NotAfter != 0:
 		c.fail(memory.Errorf(memory.Conflict, "its not-after time, %s, has passed", j.NotAfter))
 	case err.Code == wire.TooLate:

@@ -46,7 +46,10 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 	}
 	switch op := &req.Ops[0]; op.Kind {
 	case wire.ListOwners:
-		return place, nil
+		if len(op.Cursor) == 0 {
+			return place, nil
+		}
+		copy(place[:], op.Cursor)
 	case wire.Locate:
 		place = op.Row.Place
 	default:

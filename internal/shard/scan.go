@@ -151,7 +151,7 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 	for o := range r.view.Owners(at.Place) {
 		if result.Records.Len() == op.Limit || started && skip == 0 && r.slow != nil && r.slow() {
 			result.Cursor = o.Place[:]
-			break
+			return nil
 		}
 		started = true
 		for row := range o.Rows(barrier.Anywhere, barrier.Newest) {
@@ -167,6 +167,11 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 			}
 			break
 		}
+	}
+	// Only the shard knows where it ends: the caller's map may not show a split yet.
+	if last := r.rules.Range.Last; last < wire.Everywhere.Last {
+		result.Cursor = make([]byte, len(at.Place))
+		binary.BigEndian.PutUint32(result.Cursor, last+1)
 	}
 	return nil
 }

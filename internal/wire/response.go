@@ -16,6 +16,7 @@ type Response struct {
 	// every attempt with that id; any other refusal speaks for this attempt alone.
 	Settled bool
 	Leader  NodeID      // a hint, with NotLeader
+	Heir    GroupID     // with Misrouted: the shard on the same nodes that a split has given the place to
 	Now     memory.Time // the agreed present, or zero; sessions take NotAfter from it
 	// Validity is how long after this attempt's send the results may be handed on.
 	Validity time.Duration
@@ -43,6 +44,7 @@ func (r *Response) Code(c *codec.Coder) {
 	}
 	codec.Bool(c, &r.Settled)
 	codec.Uint(c, &r.Leader)
+	codec.Uint(c, &r.Heir)
 	codec.Word(c, &r.Now)
 	codec.Int(c, &r.Validity)
 	codec.Fixed(c, r.Place[:])
