@@ -20,6 +20,8 @@ type Outcome struct {
 	Rows int
 	// Pile is where the pile of a SweepEntry goes on, if it does.
 	Pile wire.RowRef
+	// Child is the state of the shard that a SplitEntry has made.
+	Child *State
 }
 
 // A step is one entry being applied. It changes its own copy of the state.
@@ -66,6 +68,8 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 		err = order(e, st.Founded(), func(batch *migrateBatch) error { return st.migrate(batch, &outcome) })
 	case wire.SweepEntry:
 		err = order(e, st.Founded(), func(batch *sweepBatch) error { return st.sweep(batch, &outcome) })
+	case wire.SplitEntry:
+		err = order(e, st.Founded(), func(order *wire.Splitting) error { return st.split(order, &outcome) })
 	default:
 		err = fmt.Errorf("its kind, %d, is unknown to store version %d", e.Kind, st.binary)
 	}

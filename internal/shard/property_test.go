@@ -38,7 +38,7 @@ func TestShardMatchesModel(t *testing.T) {
 	}
 	for _, event := range []string{
 		"record", "repeat", "ranked", "erase by a retired name", "collision", "dry run", "commit", "rollback", "second move",
-		"left out", "mapped back", "name_retired", "conflict", "stale_epoch", "revision_mismatch", "not_found", "unavailable",
+		"split", "split in a pass", "left out", "mapped back", "name_retired", "conflict", "stale_epoch", "revision_mismatch", "not_found", "unavailable",
 	} {
 		if ran >= 20 && seen[event] == 0 {
 			t.Errorf("no history had the case %q", event)
@@ -47,8 +47,8 @@ func TestShardMatchesModel(t *testing.T) {
 	t.Log(seen)
 }
 
-// A world is two shards on one store, and the model. Each shard has a second
-// replica on a store of its own, which restarts all the time.
+// A world is two shards on one store, which split, and the model. Each shard has a
+// second replica on another store, which restarts all the time.
 type world struct {
 	*testing.T
 	dice
@@ -88,7 +88,23 @@ func (w *world) wait(d time.Duration) memory.Time {
 func (w *world) tick() memory.Time { return w.wait(time.Millisecond) }
 
 func (w *world) shardOf(owner string) *replica {
-	return w.shards[hasher.Owner(w.history.Root(owner)).Point()>>31]
+	return w.shards[w.indexOf(hasher.Owner(w.history.Root(owner)))]
+}
+
+func (w *world) indexOf(place memory.Hash) int {
+	return slices.IndexFunc(w.shards, func(s *replica) bool { return s.state.Range().Contains(place) })
+}
+
+// split cuts a shard just below or above an owner. The model is not told.
+func (w *world) split() {
+	place := hasher.Owner(w.history.Root(w.aim().Owner))
+	i := w.indexOf(place)
+	if child := w.shards[i].split(w.tick(), wire.GroupID(len(w.shards)+1), place.Point()+uint32(w.IntN(2))); child != nil {
+		w.shards = slices.Insert(w.shards, i+1, child)
+		if w.seen["split"]++; child.state.NextMigrate(1) != nil {
+			w.seen["split in a pass"]++
+		}
+	}
 }
 
 // populate makes up for the erases, which would otherwise leave little to migrate.
@@ -125,6 +141,8 @@ func (w *world) live(events int) {
 			pick(w.dice, w.shards).echo.reload()
 		case n < 50:
 			w.compare()
+		case n < 51 && len(w.shards) < 6 && w.oneIn(2):
+			w.split()
 		default:
 			w.batch(name)
 		}
@@ -375,13 +393,22 @@ func (w *world) compare() {
 			for _, r := range records(resp.Results[0]) {
 				owners = append(owners, r.Owner)
 			}
-			op.Cursor = resp.Results[0].Cursor
+			if op.Cursor = resp.Results[0].Cursor; op.Cursor != nil && !s.state.Range().Contains(memory.Hash(op.Cursor)) {
+				if want := s.state.Range().Last + 1; memory.Hash(op.Cursor).Point() != want {
+					w.Fatalf("the owners of shard %d end with the cursor %x, not at %x", s.id, op.Cursor, want)
+				}
+				break
+			}
 		}
 		pairs := s.dump()
-		if !slices.Equal(pairs, s.echo.dump(allKeys)) {
-			w.Fatalf("the spans of shard %d differ from its other replica's store", s.id)
+		if !slices.Equal(pairs, s.echo.dump()) {
+			w.Fatalf("the spans of shard %d differ from its other replica's", s.id)
 		}
 		spanned = append(spanned, pairs...)
+	}
+	// The other replicas are on two stores, which the first and the last shard reach.
+	if echoed := len(w.shards[0].echo.dump(allKeys)) + len(w.shards[len(w.shards)-1].echo.dump(allKeys)); echoed != len(spanned) {
+		w.Fatalf("the other replicas' stores hold %d keys, and their spans %d", echoed, len(spanned))
 	}
 	if slices.Sort(owners); !slices.Equal(owners, w.owners()) {
 		w.Fatalf("the owners are %q, want %q", owners, w.owners())

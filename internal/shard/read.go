@@ -22,7 +22,7 @@ import (
 func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
 	place, refusal := s.admit(req)
 	if refusal != nil {
-		return wire.Refusal(refusal), false, nil
+		return s.refusal(place, refusal), false, nil
 	}
 	v := barrier.Read(r, &s.rules.barrier, s.time, present)
 	o := v.Owner(place)

@@ -53,6 +53,7 @@ type rules struct {
 	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
 	Renames        []wire.Rename               `json:"renames,omitempty"`
 	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
+	Heir           *Heir                       `json:"heir,omitempty"`
 
 	// Compiled from the above.
 	barrier barrier.Rules

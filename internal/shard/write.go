@@ -20,7 +20,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	place, refusal := st.admit(req)
 	if refusal != nil {
-		return Outcome{Response: wire.Refusal(refusal)}, nil
+		return Outcome{Response: st.refusal(place, refusal)}, nil
 	}
 	switch m, err := st.recall(place, req); {
 	case err != nil:

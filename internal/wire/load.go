@@ -6,6 +6,7 @@ import "github.com/lanternway/lethe/internal/codec"
 // keeps the latest in memory; it is never logged.
 type ShardLoad struct {
 	Shard    GroupID
+	Range    Range  // that was measured
 	Bytes    uint64 // on one replica's disk, roughly
 	Requests uint64 // a second, over the last ten or so
 
@@ -17,6 +18,8 @@ type ShardLoad struct {
 // Code is the binary form.
 func (l *ShardLoad) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Shard)
+	codec.Uint(c, &l.Range.First)
+	codec.Uint(c, &l.Range.Last)
 	codec.Uint(c, &l.Bytes)
 	codec.Uint(c, &l.Requests)
 	codec.Uint(c, &l.BytesCut)
