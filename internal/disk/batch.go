@@ -3,7 +3,6 @@ package disk
 import (
 	"errors"
 	"iter"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,52 +10,59 @@ import (
 	"github.com/lanternway/lethe/internal/kv"
 )
 
-// A batch starts as a short list, which its commit adds to the pending writes.
-// If it grows long, scans or deletes a span, it becomes one of Pebble's own.
+// A batch is a list of writes. If it scans, or reads when it has grown long, it
+// also copies them into an indexed batch of Pebble's, which is never committed.
 //
 // It holds nothing open between calls, so it may be dropped without a commit.
 type batch struct {
 	store   *Store
-	short   *writes
-	indexed *pebble.Batch // replaces short
+	writes  *writes
+	indexed *pebble.Batch
+	copied  int // writes
 }
 
-const maxShortWrites = 128
+// maxSearched is the longest list that a get looks through.
+const maxSearched = 2048
 
-var shortLists = sync.Pool{New: func() any { return new(writes) }}
+var spareLists = sync.Pool{New: func() any { return new(writes) }}
 
 // Batch implements kv.Store.
-func (s *Store) Batch() kv.Batch { return &batch{store: s, short: shortLists.Get().(*writes)} }
+func (s *Store) Batch() kv.Batch { return &batch{store: s, writes: spareLists.Get().(*writes)} }
 
 func (b *batch) index() *pebble.Batch {
 	if b.indexed == nil {
 		b.store.drain()
 		b.indexed = b.store.db.NewIndexedBatch()
-		b.store.blow(b.short.copyTo(b.indexed))
 	}
+	for _, w := range b.writes.list[b.copied:] {
+		b.store.blow(b.writes.copyTo(b.indexed, w))
+	}
+	b.copied = len(b.writes.list)
 	return b.indexed
 }
 
 func (b *batch) Get(key []byte) []byte {
 	s := b.store
-	if s.Err() != nil {
+	switch {
+	case s.Err() != nil:
 		return nil
+	case kv.IsEntry(key):
+		return s.entry(key)
+	case len(b.writes.list) > maxSearched:
+		return s.get(b.index(), key)
 	}
-	var from pebble.Reader = b.indexed
-	if b.indexed == nil {
-		hash := hashOf(key)
-		for _, w := range slices.Backward(b.short.list) {
-			if w.hash == hash {
-				if value, found := b.short.match(w, key); found {
-					return value
-				}
-			}
-		}
-		if value, found := s.pending.lookup(hash, key); found {
-			return value
-		}
-		from = s.db
+	hash := hashOf(key)
+	if value, found := b.writes.lookup(hash, key); found {
+		return value
 	}
+	if value, found := s.pending.lookup(hash, key); found {
+		return value
+	}
+	return s.get(s.db, key)
+}
+
+// get returns a copy of what Pebble has under a key.
+func (s *Store) get(from pebble.Reader, key []byte) []byte {
 	value, pin, err := from.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil
@@ -68,61 +74,48 @@ func (b *batch) Get(key []byte) []byte {
 }
 
 func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		if isEmpty(span) || b.store.Err() != nil {
-			return
+	return b.store.withEntries(span, func(yield func(key, value []byte) bool) {
+		if !isEmpty(span) && b.store.Err() == nil {
+			b.store.scan(b.index(), span)(yield)
 		}
-		it, err := b.index().NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	})
+}
+
+// scan yields what Pebble has in a span.
+func (s *Store) scan(from pebble.Reader, span kv.Span) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		it, err := from.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 		if err == nil {
-			b.store.walk(it, yield)
+			s.walk(it, yield)
 			err = it.Close()
 		}
-		b.store.blow(err)
+		s.blow(err)
 	}
 }
 
-func (b *batch) isShort() bool { return b.indexed == nil && len(b.short.list) < maxShortWrites }
-
-func (b *batch) Set(key, value []byte) {
-	if value == nil {
-		value = []byte{}
-	}
-	if b.isShort() {
-		b.short.add(hashOf(key), key, value)
-	} else {
-		b.store.blow(b.index().Set(key, value, nil))
-	}
-}
-
-func (b *batch) Delete(key []byte) {
-	if b.isShort() {
-		b.short.add(hashOf(key), key, nil)
-	} else {
-		b.store.blow(b.index().Delete(key, nil))
-	}
-}
+func (b *batch) Set(key, value []byte) { b.writes.add(setKey, hashOf(key), key, value) }
+func (b *batch) Delete(key []byte)     { b.writes.add(deleteKey, hashOf(key), key, nil) }
 
 func (b *batch) DeleteSpan(span kv.Span) {
 	if !isEmpty(span) {
-		b.store.blow(b.index().DeleteRange(span.Start, span.End, nil))
+		b.writes.add(deleteSpan, 0, span.Start, span.End)
 	}
 }
 
 func (b *batch) Reset() {
-	if b.short.reset(); b.indexed != nil {
-		b.indexed.Reset()
+	if b.writes.reset(); b.indexed != nil {
+		b.store.blow(b.indexed.Close())
+		b.indexed, b.copied = nil, 0
 	}
 }
 
 func (b *batch) Commit() error {
 	s := b.store
-	if b.indexed != nil {
-		s.commit(b.indexed)
-	} else if s.Err() == nil {
-		s.add(b.short)
+	if s.Err() == nil && len(b.writes.list) > 0 {
+		s.commit(b.writes)
 	}
-	b.short.reset()
-	shortLists.Put(b.short)
-	b.short, b.indexed = nil, nil // both go on to other batches
+	b.Reset()
+	spareLists.Put(b.writes)
+	b.writes = nil // it goes on to another batch
 	return s.Err()
 }

@@ -1,4 +1,8 @@
-// Package disk is a kv.Store on Pebble.
+// Package disk is a kv.Store on a commit log and Pebble.
+//
+// A commit is appended to the log, and a sync touches nothing else. Raft entries
+// stay there (entries.go). All other writes go on to Pebble in sorted bulk
+// (pending.go), and are replayed after a crash unless it has flushed them.
 //
 // The store is fail-stop. At the first failed write, sync or read it stops
 // changing the disk, which is then as a crash would have left it, and every
@@ -9,7 +13,9 @@ package disk
 
 import (
 	"cmp"
+	"errors"
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -33,8 +39,12 @@ const defaultCacheBytes = 512 << 20
 type Store struct {
 	*fuse
 	db      *pebble.DB
-	chain   chain
+	log     commitLog
+	entries entries
 	pending pending
+
+	drainer, syncer, shedder worker
+	shedding                 sync.Mutex
 }
 
 var _ kv.Store = (*Store)(nil)
@@ -42,21 +52,43 @@ var _ kv.Store = (*Store)(nil)
 // Open opens the store in dir, or makes an empty one. All that it finds there
 // is durable by the time it returns.
 func Open(dir string, opts Options) (*Store, error) {
-	s := &Store{fuse: newFuse(), pending: pending{latest: map[uint64]int{}}}
+	s := &Store{fuse: newFuse(), entries: newEntries(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
+	o := s.pebbleOptions(opts)
+	s.log = commitLog{fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
+	o.FS = logFirstFS{o.FS, &s.log}
+	s.drainer.work = s.drain
+	s.syncer.work = func() { s.blow(s.log.sync()) }
+	s.shedder.work = func() { s.blow(s.shedOldFiles()) }
 	err := s.await(func() (err error) {
-		if s.db, err = pebble.Open(dir, s.pebbleOptions(opts)); err != nil {
+		if s.db, err = pebble.Open(dir, o); err != nil {
 			return err
 		}
-		if err = s.chain.load(s.db); err != nil {
-			s.db.Close()
+		if err = s.recover(); err != nil {
+			return errors.Join(err, s.db.Close(), s.log.close())
 		}
-		return err
+		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
 	return s, nil
 }
+
+// logFirstFS syncs the commit log before Pebble writes a table. A crash must not
+// leave a commit's keys in a table, and lose its Raft entries with the log.
+type logFirstFS struct {
+	vfs.FS
+	log *commitLog
+}
+
+func (fs logFirstFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := fs.log.sync(); err != nil {
+		return nil, err
+	}
+	return fs.FS.Create(name, category)
+}
+
+func (fs logFirstFS) Unwrap() vfs.FS { return fs.FS }
 
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	cacheBytes := cmp.Or(opts.CacheBytes, defaultCacheBytes)
@@ -69,6 +101,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 			BackgroundError: s.blow, // Pebble would retry for ever
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
 		},
+		DisableWAL:   true,
 		CacheSize:    cacheBytes,
 		MemTableSize: uint64(min(max(cacheBytes/8, 256<<10), 64<<20)),
 		// A stalled commit stalls the node's heartbeats too, so stall late.
@@ -85,19 +118,15 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	return o
 }
 
-// Sync implements kv.Store. Commits only append to Pebble's log, so one empty
-// record, synced, makes them all durable.
-func (s *Store) Sync() error {
-	return s.await(func() error {
-		s.drain()
-		return s.db.LogData(nil, pebble.Sync)
-	})
-}
+// Sync implements kv.Store.
+func (s *Store) Sync() error { return s.await(s.log.sync) }
 
 // Close syncs and closes the store. No snapshot may be open, and no call under way.
 func (s *Store) Close() error {
 	return s.await(func() error {
-		s.drain()
-		return s.db.Close()
+		s.drainer.stop()
+		s.syncer.stop()
+		s.shedder.stop()
+		return errors.Join(s.log.sync(), s.db.Close(), s.log.close())
 	})
 }

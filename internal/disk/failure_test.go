@@ -1,9 +1,11 @@
 package disk_test
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -17,26 +19,7 @@ import (
 	"github.com/lanternway/lethe/internal/kv"
 )
 
-// faultyFS is errorfs, which by itself spares the logs that Pebble reuses.
-type faultyFS struct {
-	*errorfs.FS
-	inject errorfs.InjectorFunc
-}
-
-func faulty(fs vfs.FS, inject errorfs.InjectorFunc) vfs.FS {
-	return faultyFS{errorfs.Wrap(fs, inject), inject}
-}
-
-func (fs faultyFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	f, err := fs.FS.ReuseForWrite(oldName, newName, category)
-	if err != nil {
-		return nil, err
-	}
-	return errorfs.WrapFile(f, errorfs.InjectorFunc(func(op errorfs.Op) error {
-		op.Path = newName
-		return fs.inject(op)
-	})), nil
-}
+func faulty(fs vfs.FS, inject errorfs.InjectorFunc) vfs.FS { return errorfs.Wrap(fs, inject) }
 
 func TestDiskErrorsStopTheStore(t *testing.T) {
 	writes := []errorfs.OpKind{errorfs.OpFileWrite}
@@ -188,7 +171,7 @@ func TestDamageIsNoticed(t *testing.T) {
 					store.Close()
 				}
 				if errors.Is(err, disk.ErrCorrupt) {
-					refused[strings.Trim(name, "0123456789.-")]++
+					refused[strings.Trim(cmp.Or(filepath.Ext(name), name), "0123456789.-")]++
 				} else if err != nil {
 					t.Errorf("damage to %s: %v", name, err)
 				}
@@ -207,18 +190,17 @@ func TestDamagedManifestLeavesNoHole(t *testing.T) {
 		b.Set([]byte(key), nil)
 		must(t, b.Commit())
 	}
-	const manifest, firstLog = dir + "/MANIFEST-000001", dir + "/000002.log"
+	const manifest = dir + "/MANIFEST-000001"
 	store := open(t, fs)
 	set(store, "k in a table")
 	recordOfFlush := len(readFile(t, fs, manifest))
-	must(t, disk.Flush(store))
+	must(t, store.ShedLog()) // flushes, and deletes the first log
 	set(store, "k in the log")
 	must(t, store.Close())
 
 	data := readFile(t, fs, manifest)
 	data[recordOfFlush]++
 	writeFile(t, fs, manifest, data)
-	must(t, fs.RemoveAll(firstLog)) // flushed, and kept only to be overwritten
 	if _, err := disk.Open(dir, small(fs)); !errors.Is(err, disk.ErrCorrupt) || !strings.Contains(err.Error(), "missing") {
 		t.Fatalf("Open = %v, want a complaint about missing writes", err)
 	}

@@ -32,10 +32,6 @@ func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return fs.open(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
-func (fs fusedFS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.open(func() (vfs.File, error) { return fs.FS.ReuseForWrite(oldName, newName, category) })
-}
-
 // OpenDir opens a directory so that it can be synced.
 func (fs fusedFS) OpenDir(name string) (vfs.File, error) {
 	return fs.open(func() (vfs.File, error) { return fs.FS.OpenDir(name) })

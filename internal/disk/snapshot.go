@@ -52,6 +52,9 @@ func (s *snapshot) idle(span kv.Span) *pebble.Iterator {
 }
 
 func (s *snapshot) Get(key []byte) []byte {
+	if kv.IsEntry(key) {
+		return s.store.entry(key)
+	}
 	it := s.idle(kv.Span{})
 	if it == nil {
 		return nil
@@ -65,7 +68,7 @@ func (s *snapshot) Get(key []byte) []byte {
 }
 
 func (s *snapshot) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
+	return s.store.withEntries(span, func(yield func(key, value []byte) bool) {
 		if isEmpty(span) {
 			return
 		}
@@ -74,7 +77,7 @@ func (s *snapshot) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 			s.store.walk(it, yield)
 			s.depth--
 		}
-	}
+	})
 }
 
 func (s *snapshot) Close() error {

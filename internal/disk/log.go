@@ -1,0 +1,174 @@
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// A position counts the bytes of the commit log since the store was made.
+type position uint64
+
+// A commitLog is every commit, in files that are named after their first
+// position. Each sync appends one frame. No file is written twice or used again.
+type commitLog struct {
+	fs        vfs.FS
+	dir       string
+	fileBytes position
+	grown     func() // called when a new file has begun
+
+	mu    sync.Mutex
+	frame []byte // the next, which begins at next
+	next  position
+
+	syncing sync.Mutex
+	tail    vfs.File
+	tailAt  position
+	spare   []byte
+
+	listing sync.RWMutex
+	files   []logFile // oldest first; the last is the tail
+}
+
+type logFile struct {
+	start  position
+	reader vfs.File
+}
+
+const logName, draftName = "commits-%016x.log", "commits-next.log"
+
+func (l *commitLog) path(start position) string {
+	return l.fs.PathJoin(l.dir, fmt.Sprintf(logName, start))
+}
+
+// append returns where the data will lie, and how much now waits for a sync.
+func (l *commitLog) append(data []byte) (at position, unsynced int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.frame) == 0 {
+		l.frame = append(l.frame, make([]byte, frameHeader)...)
+	}
+	at = l.next + position(len(l.frame))
+	l.frame = append(l.frame, data...)
+	return at, len(l.frame)
+}
+
+// sync returns once all that was appended before is durable.
+func (l *commitLog) sync() error { return l.syncAndCut(l.fileBytes) }
+
+// syncAndCut also begins a new file, if the tail has reached the given size.
+func (l *commitLog) syncAndCut(size position) error {
+	l.syncing.Lock()
+	defer l.syncing.Unlock()
+	l.mu.Lock()
+	frame, at := l.frame, l.next
+	end := at + position(len(frame))
+	l.frame, l.next = l.spare, end
+	l.mu.Unlock()
+
+	if l.spare = emptied(frame); len(frame) > 0 {
+		seal(frame, at)
+		if _, err := l.tail.Write(frame); err != nil {
+			return err
+		}
+		if err := l.tail.SyncData(); err != nil {
+			return err
+		}
+	}
+	if l.tail == nil || end-l.tailAt < size { // Pebble also flushes during recovery
+		return nil
+	}
+	defer l.grown()
+	return cmp.Or(l.tail.Close(), l.begin(end))
+}
+
+// begin makes a new tail. If a file has its name, that is replaced in one step.
+func (l *commitLog) begin(start position) (err error) {
+	draft := l.fs.PathJoin(l.dir, draftName)
+	if l.tail, err = l.fs.Create(draft, vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	l.tailAt = start
+	return cmp.Or(l.fs.Rename(draft, l.path(start)), syncDir(l.fs, l.dir), l.list(start))
+}
+
+func (l *commitLog) list(start position) error {
+	reader, err := l.fs.Open(l.path(start))
+	if err == nil {
+		l.listing.Lock()
+		defer l.listing.Unlock()
+		l.files = append(l.files, logFile{start, reader})
+	}
+	return err
+}
+
+func syncDir(fs vfs.FS, path string) error {
+	dir, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// listed returns the files as of now. They stay open until removeBefore.
+func (l *commitLog) listed() []logFile {
+	l.listing.RLock()
+	defer l.listing.RUnlock()
+	return slices.Clone(l.files)
+}
+
+var errRemoved = errors.New("that part of the commit log has been removed")
+
+// read fills data from a position.
+func (l *commitLog) read(data []byte, at position) error {
+	err := l.readWritten(data, at)
+	if errors.Is(err, io.EOF) { // it may still be in memory
+		err = cmp.Or(l.sync(), l.readWritten(data, at))
+	}
+	return err
+}
+
+func (l *commitLog) readWritten(data []byte, at position) error {
+	l.listing.RLock()
+	defer l.listing.RUnlock()
+	for _, f := range slices.Backward(l.files) {
+		if f.start <= at {
+			if n, err := f.reader.ReadAt(data, int64(at-f.start)); n < len(data) {
+				return err
+			}
+			return nil
+		}
+	}
+	return errRemoved
+}
+
+// removeBefore deletes the files that end at or before a position.
+func (l *commitLog) removeBefore(first position) (err error) {
+	l.listing.Lock()
+	count := 0
+	for count+1 < len(l.files) && l.files[count+1].start <= first {
+		count++
+	}
+	old := l.files[:count]
+	l.files = l.files[count:]
+	l.listing.Unlock()
+	for _, f := range old {
+		err = errors.Join(err, f.reader.Close(), l.fs.Remove(l.path(f.start)))
+	}
+	return err
+}
+
+func (l *commitLog) close() (err error) {
+	for _, f := range l.files {
+		err = errors.Join(err, f.reader.Close())
+	}
+	if l.tail != nil {
+		err = errors.Join(err, l.tail.Close())
+	}
+	return err
+}

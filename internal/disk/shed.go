@@ -1,0 +1,108 @@
+package disk
+
+import "cmp"
+
+// The commit log keeps this many files, each half a memtable long. That lets the
+// entries of busy groups die in it, and bounds what a restart reads. Old files
+// then wait for Pebble's next flush, but no more than maxWaitingFiles of them.
+const (
+	keptFiles       = 16
+	maxWaitingFiles = 6
+)
+
+// ShedLog deletes every file of the commit log that has been written to, once
+// Pebble's tables hold all that is live in them.
+func (s *Store) ShedLog() error {
+	return s.await(func() error { return cmp.Or(s.log.syncAndCut(1), s.shed(1, 0)) })
+}
+
+func (s *Store) shedOldFiles() error {
+	return s.await(func() error { return s.shed(keptFiles, maxWaitingFiles) })
+}
+
+func (s *Store) shed(kept, maxWaiting int) error {
+	s.shedding.Lock()
+	defer s.shedding.Unlock()
+	if err := s.removeShed(); err != nil {
+		return err
+	}
+	files := s.log.listed()
+	for i := range len(files) - kept {
+		if files[i].start >= s.pending.mark.first {
+			if err := s.empty(files[i], files[i+1].start); err != nil {
+				return err
+			}
+		}
+	}
+	if len(files)-kept <= maxWaiting {
+		return nil
+	}
+	return cmp.Or(s.db.Flush(), s.removeShed(), syncDir(s.log.fs, s.log.dir))
+}
+
+// removeShed deletes the files that no recovery will need.
+func (s *Store) removeShed() error {
+	m, err := s.flushedMark()
+	return cmp.Or(err, s.log.removeBefore(m.first))
+}
+
+// empty gives Pebble all that is live in the oldest file that is still needed.
+func (s *Store) empty(f logFile, end position) error {
+	s.drain() // or a delete that is older than an entry could follow it into Pebble
+	if s.entries.anyBefore(end) {
+		if _, err := f.replay(end, s.moveEntries); err != nil {
+			return err
+		}
+	}
+	s.pending.handing.Lock()
+	defer s.pending.handing.Unlock()
+	s.pending.mark.first = end
+	s.hand(s.db.NewBatch())
+	return s.Err()
+}
+
+func (e *entries) anyBefore(end position) (found bool) {
+	e.mu.Lock()
+	tree := e.tree.Clone()
+	e.mu.Unlock()
+	tree.Ascend(func(ref entryRef) bool {
+		found = ref.at < end
+		return !found
+	})
+	return found
+}
+
+// moveEntries moves the live entries of one frame. Should one be deleted
+// meanwhile, that write reaches Pebble after this one.
+func (s *Store) moveEntries(ws *writes, at position) {
+	s.pending.handing.Lock()
+	defer s.pending.handing.Unlock()
+	var moved []entryRef
+	b := s.db.NewBatch()
+	for _, w := range ws.list {
+		if !ws.setsEntry(w) {
+			continue
+		}
+		if ref, ok := s.entries.find(ws.key(w)); ok && ref.at == at+position(w.keyEnd) {
+			s.blow(ws.copyTo(b, w))
+			moved = append(moved, ref)
+		}
+	}
+	if len(moved) == 0 {
+		s.blow(b.Close())
+		return
+	}
+	s.hand(b)
+	s.entries.forget(moved)
+}
+
+// forget drops the refs, except where an entry has been replaced since.
+func (e *entries) forget(refs []entryRef) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, ref := range refs {
+		if current, _ := e.tree.Get(ref); current == ref {
+			e.tree.Delete(ref)
+		}
+	}
+}
