@@ -19,14 +19,6 @@ var savedBugs = []bug{
 		sign: lostLog,
 	},
 	{
-		name: "sync-without-drain", promise: check.Saved,
-		mistake: "A sync leaves out the commits that have yet to be handed to Pebble.",
-		edits: []edit{{"disk/disk.go",
-			"s.drain()\n\t\treturn s.db.LogData",
-			`return s.db.LogData`}},
-		test: test{"disk", "TestPowerLossKeepsWholeBatchesInOrder"},
-	},
-	{
 		name: "old-disk-votes", promise: check.Saved,
 		mistake: "A replica on an old or empty disk votes and campaigns before it has caught up.",
 		edits: []edit{{"replica/rejoin.go",

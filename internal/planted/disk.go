@@ -1,0 +1,39 @@
+package main
+
+import "github.com/lanternway/lethe/internal/check"
+
+// The simulator's store is in memory, so tests of package disk catch these.
+var diskBugs = []bug{
+	{
+		name: "sync-only-writes", promise: check.Saved,
+		mistake: "A sync writes the commit log and does not wait for the disk.",
+		edits: []edit{{"disk/log.go",
+			`if err := l.tail.SyncData(); err != nil {`,
+			`if err := error(nil); err != nil {`}},
+		test: test{"disk", "TestPowerLossKeepsWholeBatchesInOrder"},
+	},
+	{
+		name: "flush-overtakes-log", promise: check.Saved,
+		mistake: "A table holds the state after Raft entries that were never synced.",
+		edits: []edit{{"disk/disk.go",
+			`o.FS = logFirstFS{o.FS, &s.log}`,
+			``}},
+		test: test{"disk", "TestFlushDoesNotOvertakeTheLog"},
+	},
+	{
+		name: "log-removed-before-flush", promise: check.Saved,
+		mistake: "A file of the commit log is deleted while Pebble has its writes only in memory.",
+		edits: []edit{{"disk/recover.go",
+			`OnlyReadGuaranteedDurable: true`,
+			``}},
+		test: test{"disk", "TestPowerLossKeepsEntriesWithTheirState"},
+	},
+	{
+		name: "shed-drops-entries", promise: check.Saved,
+		mistake: "A quiet group's entries go with the file that they were written to.",
+		edits: []edit{{"disk/shed.go",
+			`if s.entries.anyBefore(end) {`,
+			`if false {`}},
+		test: test{"disk", "TestShedLogLeavesNoOldFile"},
+	},
+}
