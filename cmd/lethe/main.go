@@ -34,6 +34,7 @@ type CLI struct {
 
 	Drill   DrillCmd   `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
 	Bench   BenchCmd   `cmd:"" help:"Measure a running cluster, and check every answer."`
+	Standin StandinCmd `cmd:"" help:"Run a customer's week on a cluster of any size, and check every answer."`
 	Dev     DevCmd     `cmd:"" help:"Run a whole cluster on this machine."`
 	Node    NodeCmd    `cmd:"" help:"Run or repair one storage node."`
 	Gateway GatewayCmd `cmd:"" help:"Run one HTTP gateway."`
