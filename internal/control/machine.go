@@ -68,6 +68,9 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 	for i := range cmd.Reports {
 		m.hear(&cmd.Reports[i])
 	}
+	for _, order := range cmd.Moves {
+		m.orderMove(order)
+	}
 	m.advance()
 	for i := range cmd.Calls {
 		replies[i] = m.once(&cmd.Calls[i])

@@ -28,7 +28,12 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 			news.Leads = append(news.Leads, shard)
 		}
 	}
-	if news.Lost == nil && news.Leads == nil && !m.moved(report) && !m.upgraded(report) {
+	for _, end := range report.Moved {
+		if m.awaits(end) {
+			news.Moved = append(news.Moved, end)
+		}
+	}
+	if news.Lost == nil && news.Moved == nil && news.Leads == nil && !m.moved(report) && !m.upgraded(report) {
 		return nil
 	}
 	return news
@@ -58,6 +63,9 @@ func (m *Machine) hear(report *wire.NodeReport) {
 	}
 	for _, id := range news.Lost {
 		m.changeMember(id, func(member *wire.Member) { member.Lost = true })
+	}
+	for _, end := range news.Moved {
+		m.endMove(end)
 	}
 	for _, shard := range news.Leads {
 		known := &m.shards[m.shardAt[shard.Shard]]

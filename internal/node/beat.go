@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
@@ -29,7 +28,7 @@ func (n *Node) beatForReads(now time.Duration) {
 func (n *Node) beat(to wire.NodeID, now time.Duration) {
 	beat := &wire.Beat{SentAt: now}
 	for _, g := range n.groups {
-		if claim, ok := g.replica.Claim(); ok && slices.Contains(g.replica.Voters, to) {
+		if claim, ok := g.replica.Claim(); ok && g.replica.Has(to) {
 			beat.Claims = append(beat.Claims, claim)
 		}
 	}
@@ -67,7 +66,7 @@ func (n *Node) updateClock() {
 	wall := n.host.Wall()
 	now := n.host.Elapsed()
 	agreed := n.clock.Present(now) != 0
-	n.clock.Update(n.cfg.ID, n.peers.neighbours, wall, before, now)
+	n.clock.Update(n.cfg.ID, n.peers.clocks, wall, before, now)
 	if agreed && n.clock.Present(now) == 0 {
 		n.cfg.Logger.Warn("no majority of this node's peers agree on the time; it will not serve until they do")
 	}

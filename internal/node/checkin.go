@@ -37,7 +37,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	to := n.controlLeader(now)
 	if to == 0 {
 		c.turn++
-		to = n.identity.Control[c.turn%len(n.identity.Control)]
+		to = n.contact(c.turn)
 	}
 
 	in, report := n.describe(now)
@@ -66,7 +66,8 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 		in.View = view.Version
 	}
 	report := wire.NodeReport{
-		Node: n.cfg.ID, Address: n.founder(n.cfg.ID).Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost,
+		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost,
+		Moved: n.movesEnded(),
 	}
 	for _, g := range n.groups {
 		if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() {
@@ -134,13 +135,7 @@ func (n *Node) useView(view *wire.View) error {
 			}
 		}
 	}
-	for _, info := range view.Map.Shards {
-		if slices.Contains(info.Replicas, n.cfg.ID) && n.group(info.ID) == nil {
-			if err := n.openShard(info); err != nil {
-				return err
-			}
-		}
-	}
+	err := n.takeSeats(view)
 	n.meetPeers()
-	return nil
+	return err
 }

@@ -30,10 +30,10 @@ type controlGroup struct {
 	loads   map[wire.GroupID]wire.ShardLoad
 }
 
-func (n *Node) openControl() error {
+func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
 	c.group = n.newGroup(wire.ControlGroup, c)
-	if err := c.start(n.identity.Control); err != nil {
+	if err := c.start(roster); err != nil {
 		return err
 	}
 	n.control = c

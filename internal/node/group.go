@@ -21,6 +21,7 @@ type group struct {
 	id      wire.GroupID
 	replica *replica.Replica
 	machine machine
+	listed  *wire.Shard // its entry in the map, if it has one yet
 	dirty   bool
 
 	term      uint64        // in which this node leads, or zero
@@ -71,7 +72,7 @@ func (n *Node) newGroup(id wire.GroupID, m machine) *group {
 }
 
 // start loads the group from the store, and adds it to its node.
-func (g *group) start(voters []wire.NodeID) (err error) {
+func (g *group) start(roster wire.Roster) (err error) {
 	n := g.node
 	if err = n.recoverInstall(g.id); err != nil {
 		return err
@@ -79,7 +80,7 @@ func (g *group) start(voters []wire.NodeID) (err error) {
 	if err = n.read(g.machine.load); err != nil {
 		return err
 	}
-	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Voters: voters, DiskCurrent: n.syncer.diskCurrent, QuorumReads: n.cfg.QuorumReads}
+	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: n.syncer.diskCurrent, QuorumReads: n.cfg.QuorumReads}
 	if g.replica, err = replica.Open(cfg, g, n.store, n.startedAt); err != nil {
 		return err
 	}
@@ -102,6 +103,9 @@ func (g *group) tick(now time.Duration) {
 	g.tickSnapshots(now)
 	if g.replica.Ready() {
 		g.machine.lead(now)
+		if move := g.move(); move != nil {
+			g.replica.Pursue(move, now)
+		}
 		g.proposeDigestIfDue(now)
 	}
 	g.node.stop(g.replica.Log().Trim(g.node.cfg.LogEntries, g.logSlack(now)))
@@ -184,7 +188,7 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 	var result applied
 	var err error
 	// A new leader's first entry is empty.
-	if b := g.node.store.Batch(); len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry {
+	if b := g.node.store.Batch(); len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry || e.Kind == wire.RosterEntry {
 		mark(b)
 		err = b.Commit()
 	} else {
@@ -227,6 +231,9 @@ func (g *group) AfterSync(wrote bool, f func()) {
 		}
 	})
 }
+
+// RosterChanged implements replica.Env.
+func (g *group) RosterChanged() { g.node.meetPeers() }
 
 // Lost implements replica.Env.
 func (g *group) Lost(id wire.NodeID) bool { return g.node.isLost(id) }

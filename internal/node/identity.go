@@ -21,13 +21,15 @@ func viewKey() kv.Key     { return kv.In(kv.NodeSpace).Byte('v') }
 // identity is what a node knows without the control group.
 type identity struct {
 	ID      wire.NodeID   `json:"id"`
-	Control []wire.NodeID `json:"control"`
+	Control []wire.NodeID `json:"control"` // the founding voters; none at a node that joined later
 	Lost    []wire.NodeID `json:"lost,omitempty"`
 }
 
 // loadIdentity also returns the last view that the node saved, if any.
 func (n *Node) loadIdentity() (view *wire.View, err error) {
-	if n.founder(n.cfg.ID) == nil {
+	if self := n.founder(n.cfg.ID); self != nil {
+		n.cfg.Address = self.Address
+	} else if len(n.cfg.Contacts) == 0 {
 		return nil, fmt.Errorf("node %d is not among the founding nodes", n.cfg.ID)
 	}
 	n.identity = identity{ID: n.cfg.ID, Control: controlVoters(n.cfg.Founders)}
@@ -73,9 +75,11 @@ func controlVoters(founders []wire.Member) (voters []wire.NodeID) {
 	return voters
 }
 
-func (n *Node) founder(id wire.NodeID) *wire.Member {
-	if i := slices.IndexFunc(n.cfg.Founders, func(m wire.Member) bool { return m.ID == id }); i >= 0 {
-		return &n.cfg.Founders[i]
+func (n *Node) founder(id wire.NodeID) *wire.Member { return among(n.cfg.Founders, id) }
+
+func among(members []wire.Member, id wire.NodeID) *wire.Member {
+	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.ID == id }); i >= 0 {
+		return &members[i]
 	}
 	return nil
 }
@@ -85,9 +89,22 @@ func (n *Node) founder(id wire.NodeID) *wire.Member {
 func (n *Node) member(id wire.NodeID) *wire.Member {
 	member := n.founder(id)
 	if view := n.view.Load(); member == nil && view != nil {
-		return view.Map.Member(id)
+		member = view.Map.Member(id)
 	}
-	return member
+	return cmp.Or(member, among(n.cfg.Contacts, id))
+}
+
+// contact returns whom to ask, at each turn, for the control group's leader and
+// the view. Every fourth is any member, since the voters that it knows may be gone.
+func (n *Node) contact(turn int) wire.NodeID {
+	voters, members := n.identity.Control, slices.Concat(n.cfg.Founders, n.cfg.Contacts)
+	if view := n.view.Load(); view != nil {
+		voters, members = view.Map.ControlGroup().Holders(), view.Map.Members
+	}
+	if len(voters) == 0 || turn%4 == 0 {
+		return members[n.random.IntN(len(members))].ID
+	}
+	return voters[(turn-turn/4)%len(voters)]
 }
 
 func (n *Node) isLost(id wire.NodeID) bool { return slices.Contains(n.identity.Lost, id) }

@@ -64,7 +64,7 @@ func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration
 func (g *group) offerSnapshot(in *incoming, message []byte, now time.Duration) {
 	in.whole = true
 	if m := (&raftpb.Message{}); proto.Unmarshal(message, m) == nil {
-		g.replica.Step(m, now)
+		g.node.stop(g.replica.StepSnapshot(m, now))
 	}
 	if g.node.stop(g.replica.Advance(now)); !in.accepted {
 		g.dropIncoming()
@@ -109,18 +109,22 @@ func deleteAll(b kv.Batch, r kv.Reader, span kv.Span) {
 	}
 }
 
+func (g *group) deleteState(b kv.Batch) error {
+	return g.node.read(func(r kv.Reader) error {
+		for _, span := range g.machine.spans(r) {
+			deleteAll(b, r, span)
+		}
+		return nil
+	})
+}
+
 // Install implements replica.Env.
 func (g *group) Install(mark func(kv.Batch), done func()) error {
 	n := g.node
 	g.snapshots.incoming.accepted = true
 	n.cfg.Logger.Info("installing a snapshot", "group", g.id, "chunks", g.snapshots.incoming.next-1)
 	b := n.store.Batch()
-	if err := n.read(func(r kv.Reader) error {
-		for _, span := range g.machine.spans(r) {
-			deleteAll(b, r, span)
-		}
-		return nil
-	}); err != nil {
+	if err := g.deleteState(b); err != nil {
 		return discard(b, err)
 	}
 	b.Set(acceptedKey(g.id), nil)

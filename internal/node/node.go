@@ -31,9 +31,14 @@ const TickEvery = 25 * time.Millisecond
 // Config describes a node.
 type Config struct {
 	ID wire.NodeID
-	// Founders are the cluster's first nodes, this one included. Every node is
-	// given the same ones, though their addresses may change between runs.
-	Founders     []wire.Member
+	// Founders are the cluster's first nodes. Each of them is given the same ones,
+	// though their addresses may change between runs.
+	Founders []wire.Member
+	// A node that joined later has its own address instead, and some members to
+	// ask for the map.
+	Address  string
+	Contacts []wire.Member
+
 	Shards       int           // at founding
 	LeasePeriod  time.Duration // at founding
 	StoreVersion memory.Version
@@ -114,8 +119,11 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	if err == nil {
 		err = n.openSyncer(witness)
 	}
-	if err == nil && slices.Contains(n.identity.Control, cfg.ID) {
-		err = n.openControl()
+	if err == nil && view == nil && slices.Contains(n.identity.Control, cfg.ID) {
+		err = n.openControl(wire.Roster{Voters: n.identity.Control})
+	}
+	if err == nil && view != nil {
+		err = n.openStored(view)
 	}
 	if err == nil && view != nil {
 		err = n.useView(view)
@@ -140,6 +148,7 @@ func (n *Node) Tick() {
 		for _, g := range n.groups {
 			g.tick(now)
 		}
+		n.vacateSeats(now)
 		n.beatAll(now)
 		n.checkInIfDue(now)
 	})

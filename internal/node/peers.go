@@ -19,6 +19,7 @@ type peers struct {
 	byID        map[wire.NodeID]*peer
 	withMail    []*peer
 	neighbours  []wire.NodeID // those that share a group with this node, sorted
+	clocks      []wire.NodeID // those of them that vote there, and so have a say in the time
 	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
 	confirmAfter time.Duration
 }
@@ -49,12 +50,18 @@ func (n *Node) peer(id wire.NodeID) *peer {
 
 // meetPeers follows a change in the node's groups or view.
 func (n *Node) meetPeers() {
-	var all []wire.NodeID
+	var members, voters []wire.NodeID
 	for _, g := range n.groups {
-		all = append(all, g.replica.Peers()...)
+		members, voters = append(members, g.replica.Peers()...), append(voters, g.replica.Voters...)
 	}
-	slices.Sort(all)
-	n.peers.neighbours = slices.DeleteFunc(slices.Compact(all), n.isLost)
+	if view := n.view.Load(); view != nil && len(n.groups) == 0 {
+		members, voters = slices.Clone(view.Map.Control), slices.Clone(view.Map.Control) // it still tells clients the time
+	}
+	others := func(ids []wire.NodeID) []wire.NodeID {
+		slices.Sort(ids)
+		return slices.DeleteFunc(slices.Compact(ids), func(id wire.NodeID) bool { return id == n.cfg.ID || n.isLost(id) })
+	}
+	n.peers.neighbours, n.peers.clocks = others(members), others(voters)
 	for p := range maps.Values(n.peers.byID) {
 		p.SetCluster(n.cluster.Load())
 	}
@@ -113,8 +120,10 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)
 	default:
-		if g := n.group(letter.Group); g != nil && slices.Contains(g.replica.Voters, from) {
+		if g := n.group(letter.Group); g != nil {
 			g.open(from, letter, now)
+		} else if letter.Topic == wire.AskTopic {
+			decoded(letter, func(ask *wire.Ask) { n.answerForAbsent(from, letter.Group, ask) })
 		}
 	}
 }
@@ -130,6 +139,8 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(ask *wire.Ask) { g.replica.Answer(from, ask) })
 	case wire.AnswerTopic:
 		decoded(letter, func(answer *wire.Answer) { g.node.stop(g.replica.Answered(from, answer, now)) })
+	case wire.RosterTopic:
+		decoded(letter, func(roster *wire.Roster) { g.node.stop(g.replica.Compare(from, roster)) })
 	case wire.ChunkTopic:
 		decoded(letter, func(chunk *wire.Chunk) { g.takeChunk(from, chunk, now) })
 	case wire.ChunkAckTopic:

@@ -43,7 +43,7 @@ func (n *Node) openShard(info wire.Shard) error {
 	s := &shardGroup{places: info.Range, cache: cache.New(&n.cached), taking: map[memory.Hash]int{}}
 	s.batch = s.cache.NewBatch(s.mu.RLocker())
 	s.group = n.newGroup(info.ID, s)
-	if err := s.start(info.Replicas); err != nil {
+	if err := s.start(info.Roster()); err != nil {
 		return err
 	}
 	shards := maps.Clone(*n.shards.Load())

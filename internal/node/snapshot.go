@@ -112,7 +112,7 @@ func (g *group) endSnapshots(ended func(*outgoing) bool) {
 
 func (g *group) tickSnapshots(now time.Duration) {
 	g.endSnapshots(func(out *outgoing) bool {
-		if now-out.takenAt > giveUpAfter || out.message.GetTerm() != g.replica.Term() {
+		if now-out.takenAt > giveUpAfter || out.message.GetTerm() != g.replica.Term() || !g.replica.Has(out.to) {
 			g.replica.SnapshotSent(out.to, false)
 			return true
 		}

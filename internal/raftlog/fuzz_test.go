@@ -14,8 +14,8 @@ import (
 
 // Whatever a stored value decays into, a log that opens has its applied entry.
 func FuzzStoredValue(f *testing.F) {
-	store, voters := memkv.New(), []wire.NodeID{1}
-	l, err := raftlog.Open(store, 1, voters)
+	store, roster := memkv.New(), wire.Roster{Voters: []wire.NodeID{1}}
+	l, err := raftlog.Open(store, 1, roster)
 	if err != nil {
 		f.Fatal(err)
 	}
@@ -40,7 +40,7 @@ func FuzzStoredValue(f *testing.F) {
 		if b.Set(keys[i%uint(len(keys))], value); b.Commit() != nil {
 			t.Fatal("the commit failed")
 		}
-		if l, err := raftlog.Open(damaged, 1, voters); err == nil {
+		if l, err := raftlog.Open(damaged, 1, roster); err == nil {
 			if _, err := l.Term(l.Applied()); err != nil {
 				t.Fatal(err)
 			}

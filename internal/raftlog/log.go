@@ -27,6 +27,8 @@ type Header struct {
 	// Vouched is set while the disk is known to hold all that this replica has
 	// ever acknowledged, provided that it is as the last process left it.
 	Vouched bool
+	// Roster is the newest that the replica knows to be committed.
+	Roster wire.Roster
 }
 
 type slot struct {
@@ -42,7 +44,6 @@ type Log struct {
 	base    wire.LogPosition // the entry before the first that is kept
 	store   kv.Store
 	group   wire.GroupID
-	voters  *raftpb.ConfState
 	slots   []slot
 	applied uint64
 }
@@ -56,17 +57,15 @@ func (l *Log) codeHeader(c *codec.Coder) {
 	codec.Uint(c, &l.Header.Term)
 	codec.Uint(c, &l.Header.Vote)
 	codec.Bool(c, &l.Header.Vouched)
+	l.Header.Roster.Code(c)
 	l.base.Code(c)
 }
 
 func (l *Log) codeApplied(c *codec.Coder) { codec.Uint(c, &l.applied) }
 
-// Open loads a group's log, which is empty if the store has none.
-func Open(store kv.Store, group wire.GroupID, voters []wire.NodeID) (*Log, error) {
-	l := &Log{store: store, group: group, voters: &raftpb.ConfState{}}
-	for _, id := range voters {
-		l.voters.Voters = append(l.voters.Voters, uint64(id))
-	}
+// Open loads a group's log, which is empty and has the given roster if the store has none.
+func Open(store kv.Store, group wire.GroupID, roster wire.Roster) (*Log, error) {
+	l := &Log{store: store, group: group, Header: Header{Roster: roster}}
 	snapshot := store.Snapshot()
 	if err := errors.Join(l.load(snapshot), snapshot.Close()); err != nil {
 		return nil, fmt.Errorf("log of group %d: %w", group, err)
@@ -74,8 +73,14 @@ func Open(store kv.Store, group wire.GroupID, voters []wire.NodeID) (*Log, error
 	return l, nil
 }
 
+// Exists reports whether the store has a log of the group.
+func Exists(r kv.Reader, group wire.GroupID) bool {
+	return r.Get((&Log{group: group}).headerKey()) != nil
+}
+
 func (l *Log) load(r kv.Reader) error {
 	if header := r.Get(l.headerKey()); header != nil {
+		l.Header = Header{}
 		if err := codec.Decode(header, codec.Func(l.codeHeader)); err != nil {
 			return err
 		}
@@ -173,6 +178,22 @@ func (l *Log) Restart(b kv.Batch, at wire.LogPosition) {
 	l.MarkApplied(b, at.Index)
 }
 
+// Delete removes the log from the store. It must not be written to again.
+func (l *Log) Delete(b kv.Batch) {
+	l.drop(b, l.base.Index+1, l.Last().Index)
+	b.Delete(l.headerKey())
+	b.Delete(l.appliedKey())
+}
+
+// DropFirst drops entry 1, which must be applied, so that Raft sends a snapshot
+// to any follower whose log is empty.
+func (l *Log) DropFirst() error {
+	if l.base.Index > 0 {
+		return nil
+	}
+	return l.cut(1)
+}
+
 // Trim cuts the applied entries to half of the limits once they pass them.
 // slack multiplies the limits.
 func (l *Log) Trim(maxEntries, slack int) error {
@@ -187,10 +208,14 @@ func (l *Log) Trim(maxEntries, slack int) error {
 	for over(applied[cut:], 2) {
 		cut++
 	}
+	return l.cut(cut)
+}
+
+func (l *Log) cut(count int) error {
 	b := l.store.Batch()
-	base := l.Position(l.base.Index + uint64(cut))
+	base := l.Position(l.base.Index + uint64(count))
 	l.drop(b, l.base.Index+1, base.Index)
-	l.base, l.slots = base, l.slots[cut:]
+	l.base, l.slots = base, l.slots[count:]
 	l.SaveHeader(b)
 	return b.Commit()
 }
@@ -198,7 +223,19 @@ func (l *Log) Trim(maxEntries, slack int) error {
 // InitialState is for Raft. The commit index is not stored: what is applied was
 // committed, and the leader tells the rest.
 func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(l.Header.Term), Vote: new(l.Header.Vote), Commit: new(l.applied)}, l.voters, nil
+	return &raftpb.HardState{Term: new(l.Header.Term), Vote: new(l.Header.Vote), Commit: new(l.applied)}, l.ConfState(), nil
+}
+
+// ConfState returns the roster in Raft's form.
+func (l *Log) ConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, id := range l.Header.Roster.Voters {
+		state.Voters = append(state.Voters, uint64(id))
+	}
+	if id := l.Header.Roster.Learner; id != 0 {
+		state.Learners = []uint64{uint64(id)}
+	}
+	return state
 }
 
 // FirstIndex is for Raft.
@@ -220,10 +257,12 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	return l.at(index).term, nil
 }
 
-// Snapshot is for Raft. It describes the applied state; the data travels apart.
+// Snapshot is for Raft. It describes the applied state, which travels apart. Its
+// data is the roster.
 func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
 	at := l.Position(l.applied)
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{ConfState: l.voters, Index: new(at.Index), Term: new(at.Term)}}, nil
+	metadata := &raftpb.SnapshotMetadata{ConfState: l.ConfState(), Index: new(at.Index), Term: new(at.Term)}
+	return &raftpb.Snapshot{Metadata: metadata, Data: codec.Append(nil, &l.Header.Roster)}, nil
 }
 
 // Entries is for Raft.

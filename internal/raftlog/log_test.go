@@ -24,7 +24,7 @@ func TestLogMatchesAModel(t *testing.T) {
 		}
 		store, term := memkv.New(), uint64(1)
 		open := func() *raftlog.Log {
-			l, err := raftlog.Open(store, 7, []wire.NodeID{1, 2, 3})
+			l, err := raftlog.Open(store, 7, wire.Roster{Voters: []wire.NodeID{1, 2, 3}})
 			must(err)
 			return l
 		}

@@ -36,13 +36,16 @@ func (r *Replica) forgetPromises(now time.Duration) {
 func (r *Replica) promise(to wire.NodeID, now time.Duration) {
 	until := now + promiseFor
 	r.election = election{promisedTo: to, promisedUntil: until, campaignAt: until}
-	if r.Voters[0] != r.Self {
+	if r.Preferred != r.Self {
 		r.election.campaignAt += BeatEvery + r.env.Jitter(campaignSpread)
 	}
 }
 
 // Support answers a leader's claim. A replica that has not rejoined has no say.
 func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration) (wire.Support, bool) {
+	if claim.Roster > r.Version {
+		r.showRoster(from)
+	}
 	if r.raft == nil {
 		return wire.Support{}, false
 	}
@@ -114,5 +117,8 @@ func (r *Replica) tickFollower(now time.Duration) {
 	}
 	r.awaitElection(now)
 	r.election.campaigns++
-	_ = r.raft.Campaign() // fails only for a replica that is no voter
+	for _, id := range r.Peers() {
+		r.showRoster(id)
+	}
+	_ = r.raft.Campaign() // does nothing at a replica that is no voter
 }

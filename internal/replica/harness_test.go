@@ -62,7 +62,7 @@ func (g *group) must(err error) {
 func (g *group) start(id wire.NodeID, disk *memkv.Store, current bool) {
 	m := &member{group: g, disk: disk}
 	var err error
-	m.Replica, err = replica.Open(replica.Config{Self: id, Voters: voters, DiskCurrent: current}, m, disk, g.now)
+	m.Replica, err = replica.Open(replica.Config{Self: id, Roster: wire.Roster{Voters: voters}, DiskCurrent: current}, m, disk, g.now)
 	g.must(err)
 	g.members[id] = m
 }
@@ -168,6 +168,8 @@ func (m *member) Send(to wire.NodeID, _ wire.Topic, body codec.Codable) {
 		switch body := body.(type) {
 		case *wire.Ask:
 			peer.Answer(m.Self, body)
+		case *wire.Roster:
+			m.group.must(peer.Compare(m.Self, body))
 		case *wire.Answer:
 			m.group.must(peer.Answered(m.Self, body, m.group.now))
 		}
@@ -206,6 +208,8 @@ func (m *member) Apply(entry *raftpb.Entry, mark func(kv.Batch)) error {
 }
 
 func (m *member) Install(func(kv.Batch), func()) error { panic("these tests trim no log") }
+
+func (m *member) RosterChanged() {}
 
 func (m *member) Lost(id wire.NodeID) bool { return id == m.group.lost }
 

@@ -29,6 +29,7 @@ type leadership struct {
 	followers []follower
 	caughtUp  bool // an entry of this term is applied, and so is all before it
 	inTouch   bool
+	changing  bool // it has logged a roster that it has yet to apply
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
 	// time and gets votes despite promises, so it holds for the rest of the term.
 	gaveUpLease bool
@@ -38,6 +39,7 @@ type leadership struct {
 
 type follower struct {
 	id          wire.NodeID
+	votes       bool
 	heardAt     time.Duration
 	confirmedAt time.Duration // it was in this term at some time after this
 	promisedAt  time.Duration // and promised at some time after this
@@ -65,10 +67,29 @@ func (r *Replica) noteRole(now time.Duration) {
 	}
 	if leads && r.leader == nil {
 		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true}
-		for _, id := range r.Peers() {
-			r.leader.followers = append(r.leader.followers, follower{id, now, longAgo, longAgo, never})
-		}
+		r.enlist(now)
 	}
+}
+
+// enlist makes the followers those of the roster.
+func (r *Replica) enlist(now time.Duration) {
+	var followers []follower
+	for _, id := range r.Peers() {
+		f := follower{id: id, heardAt: now, confirmedAt: longAgo, promisedAt: longAgo, wellSince: never}
+		if known := r.leader.follower(id); known != nil {
+			f = *known
+		}
+		f.votes = r.Votes(id)
+		followers = append(followers, f)
+	}
+	r.leader.followers = followers
+}
+
+func (l *leadership) follower(id wire.NodeID) *follower {
+	if i := slices.IndexFunc(l.followers, func(f follower) bool { return f.id == id }); i >= 0 {
+		return &l.followers[i]
+	}
+	return nil
 }
 
 // Leading reports whether the replica leads and hears from a majority.
@@ -107,9 +128,11 @@ func (r *Replica) publish() {
 // majority returns the latest time that a majority has reached. The leader
 // counts as having reached any.
 func (l *leadership) majority(timeOf func(*follower) time.Duration) time.Duration {
-	times := append(make([]time.Duration, 0, 5), never)
+	times := append(make([]time.Duration, 0, 6), never)
 	for i := range l.followers {
-		times = append(times, timeOf(&l.followers[i]))
+		if l.followers[i].votes {
+			times = append(times, timeOf(&l.followers[i]))
+		}
 	}
 	slices.Sort(times)
 	return times[(len(times)-1)/2]
@@ -120,7 +143,7 @@ func (r *Replica) Claim() (wire.Claim, bool) {
 	if r.leader == nil {
 		return wire.Claim{}, false
 	}
-	return wire.Claim{Group: r.Group, Term: r.leader.term, InTouch: r.leader.inTouch}, true
+	return wire.Claim{Group: r.Group, Term: r.leader.term, InTouch: r.leader.inTouch, Roster: r.Version}, true
 }
 
 // Supported takes a follower's answer to the heartbeat sent at sentAt.
@@ -129,8 +152,8 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	if l == nil || support.ClaimTerm != l.term {
 		return
 	}
-	i := slices.IndexFunc(l.followers, func(f follower) bool { return f.id == from })
-	if i < 0 {
+	f := l.follower(from)
+	if f == nil {
 		return
 	}
 	if support.Term != l.term || support.Commit < r.log.Last().Index {
@@ -139,7 +162,6 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	if support.Term != l.term {
 		return
 	}
-	f := &l.followers[i]
 	switch {
 	case !support.CanLead || now-sentAt > outOfTouchAfter/2:
 		f.wellSince = never
@@ -163,8 +185,8 @@ func (r *Replica) tickLeader(now time.Duration) {
 	}
 	if r.leaving {
 		r.handOver(now)
-	} else if preferred := r.Voters[0]; preferred != r.Self {
-		r.transfer(now, func(f *follower) bool { return f.id == preferred && now-f.wellSince >= settleFor })
+	} else if r.Preferred != r.Self {
+		r.transfer(now, func(f *follower) bool { return f.id == r.Preferred && now-f.wellSince >= settleFor })
 	}
 }
 
@@ -177,15 +199,15 @@ func (r *Replica) Leave(now time.Duration) {
 }
 
 func (r *Replica) handOver(now time.Duration) {
-	r.transfer(now, func(f *follower) bool { return f.wellSince != never })
+	r.transfer(now, func(*follower) bool { return true })
 }
 
-// transfer starts handing over to the first suitable follower that keeps up.
+// transfer starts handing over to the first suitable voter that is fit.
 func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 	l := r.leader
 	for i := range l.followers {
 		f := &l.followers[i]
-		if l.successor != 0 || !suitable(f) || now-f.heardAt > 3*BeatEvery || !r.keepsUp(f.id) {
+		if l.successor != 0 || !f.votes || !suitable(f) || !r.fit(f, now) {
 			continue
 		}
 		l.gaveUpLease, l.successor, f.wellSince = true, f.id, never
@@ -194,10 +216,13 @@ func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 	}
 }
 
-// keepsUp reports whether a follower could have the whole log in a moment.
-func (r *Replica) keepsUp(id wire.NodeID) bool {
+// fit reports whether a follower is well, and could have the whole log in a moment.
+func (r *Replica) fit(f *follower, now time.Duration) bool {
 	const nearEntries = 256
-	progress := r.progress(id)
+	if f.wellSince == never || now-f.heardAt > 3*BeatEvery {
+		return false
+	}
+	progress := r.progress(f.id)
 	return progress.State == tracker.StateReplicate && progress.Match+nearEntries >= r.log.Last().Index
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -11,8 +12,9 @@ import (
 // is the oldest copy of all. A replica on such a disk has forgotten votes and
 // acknowledgements that others still count on. So it comes back in three steps:
 //
-//  1. It takes no part in Raft until every other voter has answered. From its
-//     answer on, a voter ignores this node's earlier incarnations (package link).
+//  1. It takes no part in Raft until every other member has answered, of the
+//     newest roster that any answer holds. From its answer on, a member ignores
+//     this node's earlier incarnations (package link).
 //  2. It takes the highest term that it was told, with its vote spent. From here
 //     it follows a leader, but it does not campaign, and does not vote for a log
 //     behind the best one reported, which holds all that it ever acknowledged.
@@ -20,6 +22,9 @@ import (
 //
 // A new cluster and a power loss on every machine are the same case. One old
 // disk in a group at a time is tolerated.
+//
+// The learner is asked too, since it may have been a voter one roster ago or be
+// one in the next. A newcomer need not wait for all; see neverVoted.
 type rejoin struct {
 	round   uint64
 	answers map[wire.NodeID]wire.Answer // of this round
@@ -34,7 +39,7 @@ const askAgainAfter = 500 * time.Millisecond
 func (j *rejoin) objectsTo(last wire.LogPosition) bool { return j != nil && last.Behind(j.best) }
 
 // Rejoining reports whether the replica has yet to show that its log is current,
-// and the voters whose silence keeps it out of Raft.
+// and the members whose silence keeps it out of Raft.
 func (r *Replica) Rejoining() (rejoining bool, waitsFor []wire.NodeID) {
 	if r.raft == nil {
 		waitsFor = r.unanswered()
@@ -43,6 +48,9 @@ func (r *Replica) Rejoining() (rejoining bool, waitsFor []wire.NodeID) {
 }
 
 func (r *Replica) unanswered() []wire.NodeID {
+	if r.neverVoted() {
+		return nil
+	}
 	return slices.DeleteFunc(r.Peers(), func(id wire.NodeID) bool {
 		_, answered := r.rejoin.answers[id]
 		return answered || r.env.Lost(id)
@@ -53,23 +61,27 @@ func (r *Replica) tickRejoin(now time.Duration) error {
 	if now < r.rejoin.askAt {
 		return nil
 	}
+	if j := r.rejoin; !r.Votes(r.Self) && now > j.askAt+askAgainAfter && r.answeredByMajority(math.MaxUint64) {
+		// The round may be waiting for a dead voter, and the leader may say more now.
+		j.round, j.answers, j.askAt = j.round+1, nil, now
+	}
 	for _, id := range r.unanswered() {
 		r.env.Send(id, wire.AskTopic, &wire.Ask{Round: r.rejoin.round})
 	}
 	return r.closeRound(now)
 }
 
-// Answer tells a returning voter where this replica stands, even if it is
+// Answer tells a returning replica where this replica stands, even if it is
 // returning too.
 func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask) {
-	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last()}
+	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last(), Roster: r.Roster, Steady: r.mayChange()}
 	if r.leader != nil {
 		answer.Match = r.log.Position(r.progress(to).Match)
 	}
 	r.env.Send(to, wire.AnswerTopic, answer)
 }
 
-// Answered takes a voter's answer.
+// Answered takes a peer's answer.
 func (r *Replica) Answered(from wire.NodeID, answer *wire.Answer, now time.Duration) error {
 	j := r.rejoin
 	if j == nil || answer.Round != j.round {
@@ -79,16 +91,45 @@ func (r *Replica) Answered(from wire.NodeID, answer *wire.Answer, now time.Durat
 		j.answers = map[wire.NodeID]wire.Answer{}
 	}
 	j.answers[from] = *answer
+	if err := r.Adopt(answer.Roster); err != nil {
+		return err
+	}
 	return r.closeRound(now)
+}
+
+// neverVoted reports whether the answers show that this replica has not been a
+// voter since it joined: a leader has logged no such roster, and a majority know of
+// no later leader. It then has no vote to forget, and the dead voter whose place
+// it takes cannot hold it up.
+func (r *Replica) neverVoted() bool {
+	return r.Joining(r.Self) && slices.ContainsFunc(r.Voters, func(id wire.NodeID) bool {
+		answer := r.rejoin.answers[id]
+		return answer.Steady && answer.Roster.Version == r.Version && r.answeredByMajority(answer.Term)
+	})
+}
+
+// answeredByMajority reports whether most voters have answered, with no higher term.
+func (r *Replica) answeredByMajority(term uint64) bool {
+	count := 0
+	for _, id := range r.Voters {
+		if answer, ok := r.rejoin.answers[id]; ok && answer.Term <= term {
+			count++
+		}
+	}
+	return 2*count > len(r.Voters)
 }
 
 func (r *Replica) closeRound(now time.Duration) error {
 	j := r.rejoin
+	if !r.Has(r.Self) {
+		return nil // until it is added, or deleted
+	}
 	if len(r.unanswered()) > 0 {
 		return nil
 	}
 	term, best := r.Term(), wire.LogPosition{}
-	for _, answer := range j.answers {
+	for _, id := range r.Peers() {
+		answer := j.answers[id]
 		if best.Behind(answer.Last) {
 			best = answer.Last
 		}
@@ -109,7 +150,9 @@ func (r *Replica) closeRound(now time.Duration) error {
 		}
 		return nil
 	}
-	j.best = best
+	if j.best = best; r.Joining(r.Self) {
+		r.promise(0, now) // as the replica that this node had before may have
+	}
 	r.log.Header.Term, r.log.Header.Vote = term, uint64(r.Self)
 	if err := r.saveHeader(); err != nil {
 		return err

@@ -2,8 +2,9 @@
 //
 // It wraps etcd's Raft with what that library leaves out: elections and leader
 // leases that run on real time (election.go, leader.go), and a safe return from
-// a disk that may be an old copy (rejoin.go). An idle group costs no timer and
-// no message of its own, because liveness rides on the nodes' heartbeats.
+// a disk that may be an old copy (rejoin.go), both through changes of membership
+// (roster.go, move.go). An idle group costs no timer and no message of its own,
+// because liveness rides on the nodes' heartbeats.
 package replica
 
 import (
@@ -42,6 +43,8 @@ type Env interface {
 	// Install replaces the state with that of the snapshot last stepped. It calls
 	// mark on the batch after which that is certain, and done when it is over.
 	Install(mark func(kv.Batch), done func()) error
+	// RosterChanged says that the replica has other peers.
+	RosterChanged()
 	// Lost reports whether a node has been declared lost.
 	Lost(id wire.NodeID) bool
 	// Jitter returns a random duration below limit.
@@ -52,14 +55,16 @@ type Env interface {
 type Config struct {
 	Self        wire.NodeID
 	Group       wire.GroupID
-	Voters      []wire.NodeID // the first is the preferred leader
-	DiskCurrent bool          // the disk is known to be as the last process left it
-	QuorumReads bool          // take no leader lease
+	wire.Roster      // to begin with, unless the store has one; the replica keeps it current
+	DiskCurrent bool // the disk is known to be as the last process left it
+	QuorumReads bool // take no leader lease
 }
 
 // A Replica belongs to its node's loop. Only ServesAt is safe elsewhere.
 type Replica struct {
 	Config
+	Preferred wire.NodeID // as the leader
+
 	env   Env
 	store kv.Store
 	log   *raftlog.Log
@@ -79,16 +84,17 @@ type Replica struct {
 
 // Open loads a replica from the store, or starts an empty one.
 func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, error) {
-	l, err := raftlog.Open(store, cfg.Group, cfg.Voters)
+	l, err := raftlog.Open(store, cfg.Group, cfg.Roster)
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Config: cfg, env: env, store: store, log: l}
+	r := &Replica{Config: cfg, Preferred: cfg.Voters[0], env: env, store: store, log: l}
+	r.Roster = l.Header.Roster
 	r.forgetPromises(now)
 	if cfg.DiskCurrent && l.Header.Vouched {
 		return r, r.startRaft()
 	}
-	r.rejoin = &rejoin{}
+	r.rejoin = &rejoin{round: uint64(env.Jitter(never))}
 	l.Header.Vouched = false
 	return r, r.saveHeader()
 }
@@ -125,9 +131,15 @@ func (r *Replica) saveHeader() error {
 // Log returns the replica's log.
 func (r *Replica) Log() *raftlog.Log { return r.log }
 
-// Peers returns the other voters.
+// Close ends the replica's part in its group for good.
+func (r *Replica) Close() {
+	r.raft, r.rejoin, r.leader, r.election = nil, nil, nil, election{}
+	r.publish()
+}
+
+// Peers returns the other members.
 func (r *Replica) Peers() []wire.NodeID {
-	return slices.DeleteFunc(slices.Clone(r.Voters), func(id wire.NodeID) bool { return id == r.Self })
+	return slices.DeleteFunc(r.Members(), func(id wire.NodeID) bool { return id == r.Self })
 }
 
 // Term returns the replica's Raft term.
@@ -154,12 +166,12 @@ func (r *Replica) Tick(now time.Duration) error {
 
 // Step takes a peer's Raft message.
 func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
-	if r.raft == nil || r.installing || !r.admits(m, now) {
+	if r.raft == nil || r.installing || r.fromEarlierStint(m) || !r.admits(m, now) {
 		return
 	}
 	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
 	r.probing = r.probing || m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject()
-	_ = r.raft.Step(m) // refuses only what no voter sends
+	_ = r.raft.Step(m) // refuses only what no member sends
 	r.noteRole(now)
 	if deposed {
 		// A returning replica asked for a new term. The followers' promises are
@@ -190,7 +202,7 @@ func (r *Replica) Advance(now time.Duration) error {
 			case raft.LocalAppendThread:
 				err = r.append(m)
 			case raft.LocalApplyThread:
-				err = r.apply(m)
+				err = r.apply(m, now)
 			default:
 				r.send(m)
 			}
@@ -245,6 +257,9 @@ func (r *Replica) append(m *raftpb.Message) error {
 			respond(true)
 		})
 	}
+	if err == nil {
+		err = r.adoptPremises(m.GetEntries())
+	}
 	if len(m.GetEntries()) > 0 && err == nil {
 		b := r.store.Batch()
 		err = errors.Join(r.log.Append(b, m.GetEntries()), b.Commit())
@@ -255,12 +270,17 @@ func (r *Replica) append(m *raftpb.Message) error {
 	return err
 }
 
-func (r *Replica) apply(m *raftpb.Message) error {
+func (r *Replica) apply(m *raftpb.Message, now time.Duration) (err error) {
 	for _, entry := range m.GetEntries() {
-		if entry.GetType() != raftpb.EntryNormal {
-			return fmt.Errorf("entry %d is of a kind that this binary does not know", entry.GetIndex())
+		switch mark := func(b kv.Batch) { r.log.MarkApplied(b, entry.GetIndex()) }; entry.GetType() {
+		case raftpb.EntryNormal:
+			err = r.env.Apply(entry, mark)
+		case raftpb.EntryConfChange:
+			err = r.applyChange(entry, mark, now)
+		default:
+			err = errors.New("it is of a kind that this binary does not know")
 		}
-		if err := r.env.Apply(entry, func(b kv.Batch) { r.log.MarkApplied(b, entry.GetIndex()) }); err != nil {
+		if err != nil {
 			return fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
 		}
 		if r.leader != nil && !r.leader.caughtUp && entry.GetTerm() == r.leader.term {
@@ -275,7 +295,9 @@ func (r *Replica) apply(m *raftpb.Message) error {
 func (r *Replica) deliver(responses []*raftpb.Message) {
 	for _, m := range responses {
 		switch {
+		case r.raft == nil: // closed
 		case wire.NodeID(m.GetTo()) != r.Self:
+			r.markStint(m)
 			r.env.SendRaft(m)
 		case m.GetType() == raftpb.MsgPreVoteResp && r.election.campaigns == 0:
 			// It has promised while its own pre-vote waited for a sync.

@@ -207,7 +207,9 @@ func (c *Call) receiveAll() {
 func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 	switch err.Code {
 	case wire.NotLeader:
-		f.group.hint(leader)
+		if f.group.hint(leader); leader != 0 && !slices.Contains(f.group.nodes, leader) {
+			c.session.suspectMap(misroutedMapGap) // the group has moved
+		}
 		c.next = c.now
 	case memory.OutcomeUnknown:
 		c.doubt, c.next = true, c.now

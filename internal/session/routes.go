@@ -33,9 +33,9 @@ type group struct {
 // newRoutes keeps the hints of the old routes, and starts the search for any node
 // at a random one, so that a fleet does not all ask the first.
 func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes, random uint64) *routes {
-	r := &routes{Map: m, cluster: m.Cluster(), history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.Control)}
+	r := &routes{Map: m, cluster: m.Cluster(), history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.ControlGroup().Holders())}
 	for _, shard := range m.Shards {
-		r.shards = append(r.shards, newGroup(m, shard.ID, shard.Replicas))
+		r.shards = append(r.shards, newGroup(m, shard.ID, shard.Holders()))
 	}
 
 	addresses := slices.Clone(seeds)

@@ -7,6 +7,7 @@ import "github.com/lanternway/lethe/internal/memory"
 type Command struct {
 	Found   *Genesis     `json:"found,omitempty"` // ignored once the cluster is founded
 	Reports []NodeReport `json:"reports,omitempty"`
+	Moves   []MoveOrder  `json:"moves,omitempty"`
 	Calls   []Call       `json:"calls,omitempty"`
 	Tick    bool         `json:"tick,omitempty"` // advances lease time by one
 }
@@ -28,6 +29,7 @@ type NodeReport struct {
 	StoreVersion memory.Version `json:"store_version"`
 	Lost         []NodeID       `json:"lost,omitempty"`  // nodes that were declared lost here
 	Leads        []ShardReport  `json:"leads,omitempty"` // the shards that it leads
+	Moved        []MoveEnd      `json:"moved,omitempty"`
 }
 
 // A View is what every node needs of the control group's state. It is never
@@ -153,6 +155,7 @@ type GroupState struct {
 	Serving   bool     `json:"serving"` // it leads and may answer reads
 	Applied   uint64   `json:"applied"`
 	LogLength uint64   `json:"log_length"`
+	Roster    Roster   `json:"roster"`
 	Rejoining bool     `json:"rejoining,omitempty"`   // it has not yet shown that its disk is current
 	WaitsFor  []NodeID `json:"waiting_for,omitempty"` // the voters that it has yet to hear from
 	Snapshots uint64   `json:"snapshots,omitempty"`   // installed since the process started

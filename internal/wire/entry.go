@@ -23,6 +23,7 @@ const (
 	SweepEntry                          // one batch of dead rows; package shard owns the body
 	CommandEntry                        // Command, as JSON; the control group's only kind
 	DigestEntry                         // none: every replica hashes its state here; package node handles it
+	RosterEntry                         // RosterChange, as JSON; package replica handles it
 )
 
 // An Entry is the data of one Raft entry. Its effect depends only on the log.

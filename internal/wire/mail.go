@@ -46,6 +46,7 @@ const (
 	CheckInTopic                   // CheckIn
 	BriefingTopic                  // Briefing
 	BarredTopic                    // none: the receiver has been declared lost
+	RosterTopic                    // Roster
 )
 
 // A Letter is one message in a Mail.
@@ -80,6 +81,7 @@ type Claim struct {
 	Group   GroupID
 	Term    uint64
 	InTouch bool // it hears from a majority, so followers should stand by it
+	Roster  RosterVersion
 }
 
 // Code is the binary form.
@@ -87,6 +89,7 @@ func (cl *Claim) Code(c *codec.Coder) {
 	codec.Uint(c, &cl.Group)
 	codec.Uint(c, &cl.Term)
 	codec.Bool(c, &cl.InTouch)
+	codec.Uint(c, &cl.Roster)
 }
 
 // A BeatBack answers a Beat.
@@ -145,10 +148,14 @@ func (a *Ask) Code(c *codec.Coder) { codec.Uint(c, &a.Round) }
 
 // An Answer tells a returning replica what it may have forgotten.
 type Answer struct {
-	Round uint64
-	Term  uint64
-	Last  LogPosition
-	Match LogPosition // from a leader: the last entry that it believes the asker has
+	Round  uint64
+	Term   uint64
+	Last   LogPosition
+	Match  LogPosition // from a leader: the last entry that it believes the asker has
+	Roster Roster
+	// Steady is from a leader whose log holds no later roster, nor any entry of
+	// an earlier term that it has yet to apply.
+	Steady bool
 }
 
 // Code is the binary form.
@@ -157,6 +164,8 @@ func (a *Answer) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Term)
 	a.Last.Code(c)
 	a.Match.Code(c)
+	a.Roster.Code(c)
+	codec.Bool(c, &a.Steady)
 }
 
 // A Chunk is one part of a group's state on its way to a replica that is too far

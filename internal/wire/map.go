@@ -28,15 +28,20 @@ type Member struct {
 	Address string `json:"address"`
 	Zone    string `json:"zone,omitempty"`
 	Lost    bool   `json:"lost,omitempty"` // declared lost, and barred for ever
-	Changed uint64 `json:"changed"`        // the Map.Version of the last change
+	// Draining has its replicas move away. With Lost, the node has been removed.
+	Draining bool   `json:"draining,omitempty"`
+	Ticket   uint64 `json:"ticket,omitempty"` // with which it joined; see Join
+	Changed  uint64 `json:"changed"`          // the Map.Version of the last change
 }
 
 // A Shard is a range of owners and the nodes that hold it.
 type Shard struct {
-	ID       GroupID  `json:"id"`
-	Range    Range    `json:"range"`
-	Replicas []NodeID `json:"replicas"` // the first is the preferred leader
-	Changed  uint64   `json:"changed"`  // the Map.Version of the last change
+	ID       GroupID     `json:"id"`
+	Range    Range       `json:"range"`
+	Replicas []NodeID    `json:"replicas"`        // the first is the preferred leader
+	Move     *Relocation `json:"move,omitempty"`  // under way
+	Moved    MoveID      `json:"moved,omitempty"` // the last that ended
+	Changed  uint64      `json:"changed"`         // the Map.Version of the last change
 }
 
 // A Map is what a client needs to find an owner. It is never changed in place.
@@ -44,6 +49,7 @@ type Map struct {
 	Version uint64        `json:"version"` // 0 until the cluster is founded
 	Hasher  memory.Hasher `json:"hasher"`
 	Control []NodeID      `json:"control"`
+	Seats   ControlSeats  `json:"control_seats,omitzero"`
 	Members []Member      `json:"members"` // by id
 	Shards  []Shard       `json:"shards"`  // by range
 	// OwnerRenames are the migrations of whole owners that have ever been

@@ -1,0 +1,126 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/raftlog"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node has a replica of each group that the map lists it for, and of each whose
+// roster has it. It deletes one only when neither does.
+
+// takeSeats opens the replicas that a view puts here, and tells each what it says.
+func (n *Node) takeSeats(view *wire.View) error {
+	for info := range view.Map.Groups {
+		if n.group(info.ID) == nil && info.Holds(n.cfg.ID) {
+			if err := n.openGroup(info); err != nil {
+				return err
+			}
+		}
+		if g := n.group(info.ID); g != nil {
+			g.listed = info
+			g.replica.Preferred = info.Destined()[0]
+			if err := g.replica.Adopt(info.Roster()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// openStored opens the replicas on the disk, even those that are due to be deleted.
+func (n *Node) openStored(view *wire.View) error {
+	var stored []*wire.Shard
+	err := n.read(func(r kv.Reader) error {
+		for info := range view.Map.Groups {
+			if raftlog.Exists(r, info.ID) {
+				stored = append(stored, info)
+			}
+		}
+		return nil
+	})
+	for i := 0; i < len(stored) && err == nil; i++ {
+		err = n.openGroup(stored[i])
+	}
+	return err
+}
+
+func (n *Node) openGroup(info *wire.Shard) error {
+	if info.ID == wire.ControlGroup {
+		return n.openControl(info.Roster())
+	}
+	return n.openShard(*info)
+}
+
+// answerForAbsent answers a returning replica of a group that has none here. The
+// map's roster tells one that remembers this node how the group has gone on.
+func (n *Node) answerForAbsent(to wire.NodeID, id wire.GroupID, ask *wire.Ask) {
+	if view := n.view.Load(); view != nil {
+		if info := view.Map.Group(id); info != nil {
+			n.send(to, wire.AnswerTopic, id, &wire.Answer{Round: ask.Round, Roster: info.Roster()})
+		}
+	}
+}
+
+// movesEnded returns the moves that this node's groups have finished and the map has not.
+func (n *Node) movesEnded() (ended []wire.MoveEnd) {
+	for _, g := range n.groups {
+		if move := g.move(); move != nil && g.replica.Version == wire.After(move.ID) {
+			ended = append(ended, wire.MoveEnd{Group: g.id, Move: move.ID})
+		}
+	}
+	return ended
+}
+
+func (g *group) move() *wire.Relocation {
+	if g.listed == nil {
+		return nil
+	}
+	return g.listed.Move
+}
+
+// vacateSeats deletes one replica that has moved away, if there is one.
+func (n *Node) vacateSeats(now time.Duration) {
+	if i := slices.IndexFunc(n.groups, (*group).movedAway); i >= 0 && n.err == nil {
+		n.stop(n.groups[i].destroy(now))
+	}
+}
+
+func (g *group) movedAway() bool {
+	self, in := g.node.cfg.ID, g.snapshots.incoming
+	if g.listed == nil || g.listed.Holds(self) || in != nil && in.whole {
+		return false
+	}
+	return g.replica.Version < wire.After(g.listed.Moved) || !g.replica.Has(self)
+}
+
+func (g *group) destroy(now time.Duration) error {
+	n := g.node
+	n.cfg.Logger.Info("deleting a replica that has moved away", "group", g.id)
+	g.endSnapshots(func(*outgoing) bool { return true })
+	g.dropIncoming()
+	g.replica.Close()
+	g.advance(now) // answers those who wait
+
+	n.groups = slices.DeleteFunc(n.groups, func(other *group) bool { return other == g })
+	if g.id == wire.ControlGroup {
+		n.control = nil
+	}
+	shards := maps.Clone(*n.shards.Load())
+	delete(shards, g.id)
+	n.shards.Store(&shards)
+	n.meetPeers()
+
+	b := n.store.Batch()
+	if err := g.deleteState(b); err != nil {
+		return discard(b, err)
+	}
+	g.replica.Log().Delete(b)
+	n.afterSync(true, nil)
+	return cmp.Or(g.machine.clear(b), n.read(g.machine.load))
+}

@@ -1,0 +1,148 @@
+package wire
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/codec"
+)
+
+// A Roster is the membership of one group. It is never changed in place.
+//
+// A move changes it in steps of one node, each a log entry: a newcomer joins as
+// the learner and then votes; one that leaves becomes the learner and then goes.
+type Roster struct {
+	Version RosterVersion `json:"version"`
+	Voters  []NodeID      `json:"voters"`
+	Learner NodeID        `json:"learner,omitempty"`
+	// JoinedAt is the version that added the learner, or zero if that is leaving.
+	JoinedAt RosterVersion `json:"joined_at,omitempty"`
+}
+
+// A RosterVersion orders a group's committed rosters: by move, then by step.
+type RosterVersion uint64
+
+const stepsPerMove = 1 << 16
+
+// After returns the version of the roster in which a move ends. Move 0 is the founding.
+func After(move MoveID) RosterVersion { return RosterVersion(move) * stepsPerMove }
+
+// Toward returns the version of a move's next step, unless that is its last.
+func (v RosterVersion) Toward(move MoveID) RosterVersion { return max(v, After(move-1)) + 1 }
+
+// Votes reports whether the node is a voter.
+func (r *Roster) Votes(id NodeID) bool { return slices.Contains(r.Voters, id) }
+
+// Has reports whether the node is a voter or the learner.
+func (r *Roster) Has(id NodeID) bool { return id == r.Learner || r.Votes(id) }
+
+// Joining reports whether the node is the learner, and on its way in.
+func (r *Roster) Joining(id NodeID) bool { return id == r.Learner && r.JoinedAt != 0 }
+
+// Members returns the voters and the learner, in a new slice.
+func (r *Roster) Members() []NodeID {
+	members := slices.Clone(r.Voters)
+	if r.Learner != 0 {
+		members = append(members, r.Learner)
+	}
+	return members
+}
+
+// Code is the binary form.
+func (r *Roster) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Version)
+	codec.Each(c, &r.Voters, func(id *NodeID, c *codec.Coder) { codec.Uint(c, id) })
+	codec.Uint(c, &r.Learner)
+	codec.Uint(c, &r.JoinedAt)
+}
+
+// A RosterChange is one step of a move. From was committed before it was logged.
+type RosterChange struct {
+	From Roster `json:"from"`
+	To   Roster `json:"to"`
+}
+
+// A MoveID is the version of the map that ordered a move.
+type MoveID uint64
+
+// A Relocation is a move under way. It cannot be withdrawn, since the
+// group may have obeyed it already, but a later one can take its place.
+type Relocation struct {
+	ID     MoveID   `json:"id"`
+	Voters []NodeID `json:"voters"` // the first is the preferred leader
+	// Earlier are the nodes of the moves that it took the place of.
+	Earlier []NodeID `json:"earlier,omitempty"`
+}
+
+// A MoveOrder asks the control group for a move. If the voters stay the same, it
+// only changes the preferred leader.
+type MoveOrder struct {
+	Group   GroupID  `json:"group"`
+	Voters  []NodeID `json:"voters"`
+	Changed uint64   `json:"changed"` // it is dropped if the group's entry has changed since
+}
+
+// A MoveEnd reports that a group has finished a move.
+type MoveEnd struct {
+	Group GroupID `json:"group"`
+	Move  MoveID  `json:"move"`
+}
+
+// Roster returns the last committed roster that the map knows of.
+func (s *Shard) Roster() Roster { return Roster{Version: After(s.Moved), Voters: s.Replicas} }
+
+// Destined returns the voters that the group will have, the preferred leader first.
+func (s *Shard) Destined() []NodeID {
+	if s.Move != nil {
+		return s.Move.Voters
+	}
+	return s.Replicas
+}
+
+// Holds reports whether the node is among the Holders.
+func (s *Shard) Holds(id NodeID) bool {
+	return slices.Contains(s.Replicas, id) || s.Move != nil && (slices.Contains(s.Move.Voters, id) || slices.Contains(s.Move.Earlier, id))
+}
+
+// Holders returns every node that may be in the group's roster.
+func (s *Shard) Holders() []NodeID {
+	if s.Move == nil {
+		return s.Replicas
+	}
+	var holders []NodeID
+	for _, id := range slices.Concat(s.Move.Voters, s.Replicas, s.Move.Earlier) {
+		if !slices.Contains(holders, id) {
+			holders = append(holders, id)
+		}
+	}
+	return holders
+}
+
+// ControlSeats is what the map holds of the control group, besides its voters.
+// The fields are those of a Shard.
+type ControlSeats struct {
+	Move    *Relocation `json:"move,omitempty"`
+	Moved   MoveID      `json:"moved,omitempty"`
+	Changed uint64      `json:"changed,omitempty"`
+}
+
+// ControlGroup describes the control group as if it were a shard.
+func (m *Map) ControlGroup() *Shard {
+	return &Shard{ID: ControlGroup, Replicas: m.Control, Move: m.Seats.Move, Moved: m.Seats.Moved, Changed: m.Seats.Changed}
+}
+
+// Groups yields the control group and then the shards.
+func (m *Map) Groups(yield func(*Shard) bool) {
+	for i, more := 0, yield(m.ControlGroup()); more && i < len(m.Shards); i++ {
+		more = yield(&m.Shards[i])
+	}
+}
+
+// Group returns a group's entry, or nil. It takes time in proportion to the map.
+func (m *Map) Group(id GroupID) *Shard {
+	for group := range m.Groups {
+		if group.ID == id {
+			return group
+		}
+	}
+	return nil
+}
