@@ -26,7 +26,7 @@ func Random(b []byte) { _, _ = rand.Read(b) } // it never fails
 
 func read(clock int32) time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(clock, &now); err != nil {
+	if err := getTime(clock, &now); err != nil {
 		panic("host: no promise can be kept without a clock: " + err.Error())
 	}
 	return time.Duration(now.Nano())

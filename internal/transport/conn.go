@@ -20,7 +20,8 @@ var (
 
 // A conn is one outgoing connection. It takes frames from before it is dialled.
 type conn struct {
-	out *outbox
+	out      *outbox
+	gatherer *gatherer
 
 	mu       sync.Mutex
 	pending  map[uint64]func([]byte, error)
@@ -28,7 +29,9 @@ type conn struct {
 	used     bool // since the last look for idleness
 }
 
-func newConn() *conn { return &conn{out: newOutbox(), pending: map[uint64]func([]byte, error){}} }
+func newConn(g *gatherer) *conn {
+	return &conn{out: newOutbox(), gatherer: g, pending: map[uint64]func([]byte, error){}}
+}
 
 // send queues a call, or a one-way frame if done is nil.
 func (c *conn) send(frame []byte, done func([]byte, error)) error {
@@ -42,23 +45,18 @@ func (c *conn) send(frame []byte, done func([]byte, error)) error {
 		c.lastCall++
 		call = c.lastCall
 	}
-	if err := c.out.add(call, frame); err != nil {
+	first, err := c.out.add(call, frame)
+	if err != nil {
 		return err
 	}
 	if done != nil {
 		c.pending[call] = done
+		c.gatherer.calls.Add(1)
 	}
-	c.used = true
-	c.out.flushSoon()
+	if c.used = true; first {
+		c.gatherer.schedule(c.out)
+	}
 	return nil
-}
-
-// busy reports whether so many calls are under way that more will follow at once.
-func (c *conn) busy() bool {
-	const many = 16
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return len(c.pending) >= many
 }
 
 // run dials and serves the connection, and returns why it ended.
@@ -69,7 +67,7 @@ func (c *conn) run(ctx context.Context, address string, idlePeriod time.Duration
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.read(socket) })
-	group.Go(func() error { return c.out.write(socket, ctx.Done(), c.busy) })
+	group.Go(func() error { return c.out.write(socket, ctx.Done()) })
 	group.Go(func() error { return c.watch(ctx, idlePeriod) })
 	<-ctx.Done()
 	_ = socket.Close()
@@ -88,6 +86,7 @@ func (c *conn) read(socket net.Conn) error {
 		delete(c.pending, call)
 		c.mu.Unlock()
 		if done != nil {
+			c.gatherer.calls.Add(-1)
 			done(reply, nil)
 		}
 	}
@@ -143,5 +142,6 @@ func (c *conn) takeUpTo(last uint64) map[uint64]func([]byte, error) {
 			delete(c.pending, call)
 		}
 	}
+	c.gatherer.calls.Add(-int64(len(taken)))
 	return taken
 }

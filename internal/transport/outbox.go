@@ -5,7 +5,6 @@ import (
 	"net"
 	"runtime"
 	"sync"
-	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -15,8 +14,6 @@ const (
 	maxQueuedBytes = 2 * wire.MaxFrameBytes
 	// keptBufferBytes is the largest buffer that is kept for the next write.
 	keptBufferBytes = 1 << 20
-	// linger is how long frames gather on a busy connection.
-	linger = 300 * time.Microsecond
 )
 
 var (
@@ -41,21 +38,23 @@ type outbox struct {
 
 func newOutbox() *outbox { return &outbox{kick: make(chan struct{}, 1)} }
 
-// add queues a copy of the frame. It never blocks.
-func (o *outbox) add(call uint64, frame []byte) error {
+// add queues a copy of the frame, and reports whether it is the first since a flush.
+// It never blocks.
+func (o *outbox) add(call uint64, frame []byte) (first bool, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
 	case o.closed:
-		return net.ErrClosed
+		return false, net.ErrClosed
 	case len(frame) > wire.MaxFrameBytes:
-		return errTooLarge
+		return false, errTooLarge
 	case len(o.queued)+len(frame) > maxQueuedBytes:
-		return errQueueFull
+		return false, errQueueFull
 	}
+	first = len(o.queued) == 0
 	o.queued = appendFrame(o.queued, call, frame)
 	o.lastCall = max(o.lastCall, call)
-	return nil
+	return first, nil
 }
 
 func (o *outbox) size() int {
@@ -94,20 +93,14 @@ func (o *outbox) flush(conn net.Conn) error {
 }
 
 // write is the connection's writer. It returns when a write fails or done is closed.
-// While busy reports true it lets frames gather, since a write costs far more
-// than a frame.
-func (o *outbox) write(conn net.Conn, done <-chan struct{}, busy func() bool) error {
+func (o *outbox) write(conn net.Conn, done <-chan struct{}) error {
 	for {
 		select {
 		case <-done:
 			return nil
 		case <-o.kick:
 		}
-		if busy() {
-			time.Sleep(linger)
-		} else {
-			runtime.Gosched() // senders that are about to run share this write
-		}
+		runtime.Gosched() // senders that are about to run share this write
 		if err := o.flush(conn); err != nil {
 			return err
 		}

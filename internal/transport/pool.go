@@ -21,6 +21,7 @@ type Pool struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
+	gatherer   *gatherer
 
 	mu    sync.RWMutex
 	conns map[string]*conn // nil once closed
@@ -29,7 +30,7 @@ type Pool struct {
 // NewPool returns a Pool with no connections.
 func NewPool() *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, conns: map[string]*conn{}}
+	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, gatherer: newGatherer(), conns: map[string]*conn{}}
 }
 
 // Call sends a copy of the frame, and calls done once with the reply or an error.
@@ -63,7 +64,7 @@ func (p *Pool) open(address string) *conn {
 	if c := p.conns[address]; c != nil || p.conns == nil {
 		return c
 	}
-	c := newConn()
+	c := newConn(p.gatherer)
 	p.conns[address] = c
 	p.running.Go(func() {
 		err := c.run(p.ctx, address, p.idlePeriod)

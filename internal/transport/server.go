@@ -57,7 +57,7 @@ func (s *Server) accept(ctx context.Context) {
 		case err != nil:
 			time.Sleep(acceptPause)
 		default:
-			s.running.Go(func() { s.serve(ctx, socket) })
+			s.running.Go(func() { s.serve(ctx, quiet(socket)) })
 		}
 	}
 }
@@ -67,7 +67,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	a := &answerer{socket: socket, out: newOutbox(), hangUp: hangUp}
 	s.running.Go(func() {
 		defer hangUp()
-		_ = a.out.write(socket, ctx.Done(), func() bool { return false })
+		_ = a.out.write(socket, ctx.Done())
 	})
 	context.AfterFunc(ctx, func() {
 		_ = socket.SetReadDeadline(time.Now())
@@ -115,7 +115,7 @@ func (a *answerer) read(handle Handler) {
 }
 
 func (a *answerer) reply(call uint64, frame []byte) {
-	if a.out.add(call, frame) != nil {
+	if _, err := a.out.add(call, frame); err != nil {
 		a.hangUp() // the only way left to tell the caller that no reply will come
 	} else if !a.corked.Load() {
 		a.out.flushSoon()

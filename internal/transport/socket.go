@@ -24,7 +24,8 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 
 func dial(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitRetransmission}
-	return dialer.DialContext(ctx, "tcp", address)
+	socket, err := dialer.DialContext(ctx, "tcp", address)
+	return quiet(socket), err
 }
 
 func limitRetransmission(_, _ string, socket syscall.RawConn) error {

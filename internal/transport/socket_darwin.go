@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -10,3 +11,6 @@ const (
 	deadAfterOption = unix.TCP_RXT_CONNDROPTIME
 	deadAfterUnit   = time.Second
 )
+
+// quiet changes nothing here, where system calls must go through the C library.
+func quiet(socket net.Conn) net.Conn { return socket }
