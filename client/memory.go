@@ -154,6 +154,10 @@ type PutRequest struct {
 	// IfEpoch refuses the write with ErrStaleEpoch if anything of the owner's
 	// has been erased since the read that returned this epoch.
 	IfEpoch *uint64
+	// MayBeResent is for a put made on behalf of a caller that retries without an
+	// idempotency key. It is refused with ErrRecentlyErased if an earlier such put
+	// saved the same value under this name, and that was erased in the last minute.
+	MayBeResent bool
 }
 
 // A TouchRequest gives a live record a new lifetime and a new revision.

@@ -17,6 +17,7 @@ type DevCmd struct {
 	Dir      string        `default:"lethe-data" help:"Where data, logs and processes.json go. The same directory brings the same data back."`
 	Listen   string        `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
 	Founding foundingFlags `embed:""`
+	Doors    doorFlags     `embed:""`
 }
 
 const devStartLimit = 2 * time.Minute
@@ -31,6 +32,7 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	defer cancel()
 	cluster, err := dev.Start(starting, dev.Config{
 		Dir: d.Dir, Nodes: d.Nodes, Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
+		GatewayArgs: d.Doors.args(),
 		OnExit: func(p *dev.Process) {
 			if ready.Load() {
 				fmt.Fprintf(os.Stderr, "%s has stopped, and stays down. Its log is %s, and processes.json has its argv.\n", p.Name, p.LogPath)

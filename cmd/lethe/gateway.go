@@ -21,6 +21,7 @@ type GatewayCmd struct {
 	Sidecar         bool           `help:"Serve one caller: a request that declares no version runs at --protocol-version."`
 	Name            string         `help:"What to call this process when it holds up a drain (default: its host and pid)."`
 	AllowHost       []string       `placeholder:"NAME" help:"On loopback, also answer to this host name, as from a proxy."`
+	Doors           doorFlags      `embed:""`
 }
 
 // Validate is called by the parser.
@@ -44,5 +45,6 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	logger.Info("gateway listening", "address", listener.Addr().String())
 	return gateway.Serve(ctx, listener, gateway.Options{
 		Nodes: c.Nodes, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
+		Doors: c.Doors.doors(),
 	})
 }

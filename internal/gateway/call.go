@@ -15,14 +15,25 @@ import (
 	"github.com/lanternway/lethe/internal/memory"
 )
 
-// A call is one POST on its way to the cluster.
+// A call is one request on its way to the cluster.
 type call struct {
 	headers
+	doors   *Doors
 	client  *client.Client // at the caller's version
 	arrived time.Duration  // on host.Elapsed
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	wrote    bool             // it has applied writes as well as read
+
+	mayBeResent bool         // its caller retries a put without an id
+	renewed     []api.Memory // whose lifetimes it has renewed
+}
+
+// rely notes that the reply holds what a read returned.
+func (c *call) rely(v *client.Validity) {
+	if c.validity == nil || v.Remaining() < c.validity.Remaining() {
+		c.validity = v
+	}
 }
 
 func (c *call) options() []client.CallOption {
@@ -30,8 +41,16 @@ func (c *call) options() []client.CallOption {
 }
 
 // post makes a route of a function from a request's body to a reply's.
-func post[Body any](handle func(*call, context.Context, *Body) (any, error)) route {
-	return route{http.MethodPost, func(g *gateway, w http.ResponseWriter, r *http.Request) error {
+func post[Body, Reply any](handle func(*call, context.Context, *Body) (Reply, error)) route {
+	return route{http.MethodPost: door(readBody[Body], handle)}
+}
+
+// door is the one way from a request to the cluster.
+func door[Body, Reply any](
+	read func(http.ResponseWriter, *http.Request, *bytes.Buffer, *Body) error,
+	handle func(*call, context.Context, *Body) (Reply, error),
+) handler {
+	return func(g *gateway, w http.ResponseWriter, r *http.Request) error {
 		select {
 		case g.slots <- struct{}{}:
 			defer func() { <-g.slots }()
@@ -41,12 +60,12 @@ func post[Body any](handle func(*call, context.Context, *Body) (any, error)) rou
 		buffer := buffers.Get().(*bytes.Buffer)
 		defer recycle(buffer)
 
-		c, body := &call{arrived: host.Elapsed()}, new(Body)
+		c, body := &call{doors: &g.Doors, arrived: host.Elapsed()}, new(Body)
 		var err error
 		if c.headers, err = g.readHeaders(r); err != nil {
 			return err
 		}
-		if err := readBody(w, r, buffer, body); err != nil {
+		if err := read(w, r, buffer, body); err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
@@ -57,7 +76,7 @@ func post[Body any](handle func(*call, context.Context, *Body) (any, error)) rou
 		}
 		c.client = cluster.As(c.version, c.process)
 		return g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) })
-	}}
+	}
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -70,7 +89,7 @@ func recycle(buffer *bytes.Buffer) {
 }
 
 // readBody does not look at the content type, so that `curl -d` works.
-func readBody(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body any) error {
+func readBody[Body any](w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body *Body) error {
 	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, api.MaxBodyBytes)); err != nil {
 		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
 			return memory.Errorf(memory.TooLarge, "the body has more than %d bytes; send less at a time", api.MaxBodyBytes)
@@ -88,13 +107,21 @@ func readBody(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body
 
 const maxLapses = 4
 
+// noContent is the reply that is sent as a 204.
+type noContent struct{}
+
 // respond writes a reply only if it is still valid once it has been encoded.
 // Otherwise an erase may have been acknowledged meanwhile, and it reads again.
 func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
 	for range maxLapses {
+		c.validity = nil
 		reply, err := handle()
 		if err != nil {
 			return c.failure(err)
+		}
+		if _, empty := reply.(noContent); empty {
+			w.WriteHeader(http.StatusNoContent)
+			return nil
 		}
 		buffer.Reset()
 		buffer.Write(api.Append(buffer.AvailableBuffer(), reply))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -26,6 +27,13 @@ type Options struct {
 	// AllowHosts are further names by which a gateway on loopback may be called.
 	AllowHosts []string
 	Logger     *slog.Logger
+	Doors
+}
+
+// Doors configure what a gateway serves beside its own interface.
+type Doors struct {
+	Templates       Templates    // find the owner in a LangGraph namespace
+	DefaultLifetime api.Lifetime // of what is saved through a door without one; if zero, that is refused
 }
 
 const (

@@ -94,7 +94,7 @@ func (c *caller) do(method, path, body string, headers ...string) reply {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	if item := c.spec.Paths.Value(path); item != nil && item.GetOperation(method) != nil {
+	if item := c.spec.Paths.Value(request.URL.Path); item != nil && item.GetOperation(method) != nil {
 		request.Body = io.NopCloser(strings.NewReader(body))
 		c.validate(&routers.Route{Spec: c.spec, PathItem: item, Operation: item.GetOperation(method)}, request, response, data)
 	}
@@ -107,7 +107,7 @@ func (c *caller) validate(route *routers.Route, request *http.Request, response 
 	c.t.Helper()
 	request.Header.Set("Content-Type", "application/json")
 	input := &openapi3filter.RequestValidationInput{Request: request, Route: route}
-	if response.StatusCode == http.StatusOK {
+	if response.StatusCode < http.StatusMultipleChoices {
 		c.succeeded[request.URL.Path] = true
 		if err := openapi3filter.ValidateRequest(request.Context(), input); err != nil {
 			c.t.Errorf("%s took a request that the OpenAPI file forbids: %v", request.URL.Path, err)

@@ -19,36 +19,36 @@ func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
 	return written(&result), err
 }
 
-func (c *call) get(ctx context.Context, body *api.Get) (any, error) {
+func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
 	result, err := c.client.Get(ctx, getRequest(body), c.options()...)
-	c.validity = &result.Validity
+	c.rely(&result.Validity)
 	return found(&result), err
 }
 
-func (c *call) list(ctx context.Context, body *api.List) (any, error) {
+func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
 	result, err := c.client.List(ctx, listRequest(body), c.options()...)
-	c.validity = &result.Validity
+	c.rely(&result.Validity)
 	return page(&result), err
 }
 
-func (c *call) search(ctx context.Context, body *api.Search) (any, error) {
+func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) {
 	result, err := c.client.Search(ctx, searchRequest(body), c.options()...)
-	c.validity = &result.Validity
+	c.rely(&result.Validity)
 	return hits(&result), err
 }
 
-func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (any, error) {
+func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Namespaces, error) {
 	result, err := c.client.Namespaces(ctx, client.NamespacesRequest{
 		Owner: body.Owner, Prefix: body.Prefix, Suffix: body.Suffix,
 		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Offset: body.Offset,
 	}, c.options()...)
-	c.validity = &result.Validity
+	c.rely(&result.Validity)
 	return api.Namespaces{Namespaces: result.Namespaces, Epoch: result.Epoch}, err
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
 	result, err := c.client.Owners(ctx, client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor}, c.options()...)
-	c.validity = &result.Validity
+	c.rely(&result.Validity)
 	return api.Owners{Owners: result.Owners, Cursor: cursor(result.Cursor)}, err
 }
 
@@ -70,7 +70,7 @@ func (c *call) receipt(ctx context.Context, body *api.GetReceipt) (any, error) {
 	return api.Receipt{State: string(status.State), Epoch: status.Epoch, ErasedAt: status.ErasedAt}, err
 }
 
-func (c *call) batch(ctx context.Context, body *api.Batch) (any, error) {
+func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
 	reads := slices.ContainsFunc(body.Operations, func(op api.Operation) bool { return !op.Writes() })
 	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)
 	if reads && writes && c.idempotencyKey == "" {
@@ -85,9 +85,9 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (any, error) {
 		return nil, err
 	}
 	if c.wrote = writes; reads {
-		c.validity = &batch.Validity
+		c.rely(&batch.Validity)
 	}
-	reply := api.Results[any]{Results: make([]any, len(batch.Results))}
+	reply := &api.Results[any]{Results: make([]any, len(batch.Results))}
 	for i, result := range batch.Results {
 		reply.Results[i] = operationReply(result)
 	}

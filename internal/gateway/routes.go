@@ -4,9 +4,11 @@ import (
 	"context"
 	_ "embed"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/api"
@@ -14,18 +16,25 @@ import (
 	"github.com/lanternway/lethe/internal/memory"
 )
 
-// A route writes a 200 itself, and leaves a refusal to its caller.
-type route struct {
-	method string
-	serve  func(*gateway, http.ResponseWriter, *http.Request) error
+// A route is a path's handlers, by method.
+type route map[string]handler
+
+// A handler writes a success itself, and leaves a refusal to its caller.
+type handler func(*gateway, http.ResponseWriter, *http.Request) error
+
+func (r route) handler(method string) handler {
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	return r[method]
 }
 
 var routes = map[string]route{
-	"/healthz":      {http.MethodGet, (*gateway).health},
-	"/readyz":       {http.MethodGet, (*gateway).readiness},
-	"/metrics":      {http.MethodGet, (*gateway).scrape},
-	"/openapi.json": {http.MethodGet, (*gateway).describe},
-	api.PathNodes:   {http.MethodGet, (*gateway).nodes},
+	"/healthz":      {http.MethodGet: (*gateway).health},
+	"/readyz":       {http.MethodGet: (*gateway).readiness},
+	"/metrics":      {http.MethodGet: (*gateway).scrape},
+	"/openapi.json": {http.MethodGet: (*gateway).describe},
+	api.PathNodes:   {http.MethodGet: (*gateway).nodes},
 
 	api.PathPut:        post((*call).put),
 	api.PathGet:        post((*call).get),
@@ -37,6 +46,11 @@ var routes = map[string]route{
 	api.PathOwners:     post((*call).owners),
 	api.PathErase:      post((*call).erase),
 	api.PathReceipt:    post((*call).receipt),
+
+	api.PathOK:             {http.MethodGet: (*gateway).health},
+	api.PathItems:          itemRoute,
+	api.PathItemSearch:     post((*call).searchItems),
+	api.PathItemNamespaces: post((*call).itemNamespaces),
 
 	api.PathStatus:            post((*call).status),
 	api.PathFloorGet:          post((*call).floor),
@@ -65,11 +79,12 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 	case !known:
 		err = memory.Errorf(memory.NotFound, "there is no such path; GET /openapi.json lists them all")
-	case r.Method != route.method && (r.Method != http.MethodHead || route.method != http.MethodGet):
-		w.Header().Set("Allow", route.method)
-		status, err = http.StatusMethodNotAllowed, memory.Errorf(memory.InvalidRequest, "%s takes a %s", path, route.method)
+	case route.handler(r.Method) == nil:
+		methods := slices.Sorted(maps.Keys(route))
+		w.Header().Set("Allow", strings.Join(methods, ", "))
+		status, err = http.StatusMethodNotAllowed, memory.Errorf(memory.InvalidRequest, "%s takes a %s", path, strings.Join(methods, " or "))
 	default:
-		err = route.serve(g, w, r)
+		err = route.handler(r.Method)(g, w, r)
 	}
 	outcome := "ok"
 	if err != nil {

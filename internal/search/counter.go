@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -19,8 +20,8 @@ type counter struct {
 
 	// Of the value that is being counted.
 	length uint32
-	counts []uint32 // by term
-	found  []int32  // the terms with a count
+	counts []uint32  // by term
+	found  []posting // the terms with a count
 }
 
 const (
@@ -43,17 +44,17 @@ func newCounter(terms []string) *counter {
 	return c
 }
 
-// count appends a value's postings, in the order of the terms, and returns its
-// length in words. It keeps no reference to the value, which is valid JSON.
-func (c *counter) count(postings []posting, value []byte) (_ []posting, length uint32) {
+// count returns a value's postings, in the order of the terms, and its length in
+// words. The postings are valid until the next call. The value is valid JSON.
+func (c *counter) count(value []byte) (_ []posting, length uint32) {
 	c.length, c.found = 0, c.found[:0]
 	c.json(unsafe.String(unsafe.SliceData(value), len(value)))
-	slices.Sort(c.found)
-	for _, term := range c.found {
-		postings = append(postings, posting{term, c.counts[term]})
-		c.counts[term] = 0
+	slices.SortFunc(c.found, func(a, b posting) int { return cmp.Compare(a.term, b.term) })
+	for i := range c.found {
+		p := &c.found[i]
+		p.count, c.counts[p.term] = c.counts[p.term], 0
 	}
-	return postings, c.length
+	return c.found, c.length
 }
 
 func (c *counter) json(value string) {
@@ -62,12 +63,8 @@ func (c *counter) json(value string) {
 		switch b := value[i]; {
 		case b == '"':
 			end = endOfString(value, i)
-			if literal := value[i:end]; namesField(value[end:]) {
-				break
-			} else if strings.IndexByte(literal, '\\') < 0 {
-				c.text(literal)
-			} else {
-				c.text(stringOf(gjson.Parse(literal)))
+			if !namesField(value[end:]) {
+				c.text(unescaped(value[i:end]))
 			}
 		case isDigit(b):
 			for end < len(value) && (isDigit(value[end]) || value[end] == '.') {
@@ -93,6 +90,14 @@ func endOfString(value string, start int) int {
 			return end
 		}
 	}
+}
+
+// unescaped may leave the quotes, which are no part of a word.
+func unescaped(literal string) string {
+	if strings.IndexByte(literal, '\\') < 0 {
+		return literal
+	}
+	return stringOf(gjson.Parse(literal))
 }
 
 func namesField(rest string) bool {
@@ -167,6 +172,6 @@ func (c *counter) add(term int32) {
 		return
 	}
 	if c.counts[term]++; c.counts[term] == 1 {
-		c.found = append(c.found, term)
+		c.found = append(c.found, posting{term: term})
 	}
 }

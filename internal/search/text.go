@@ -37,13 +37,12 @@ func Text(query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
 		tooMany  bool
 	)
 	for id, value := range values {
-		held, length := len(postings), uint32(0)
-		postings, length = counter.count(postings, value)
-		stats.add(postings[held:], length)
-		if tooMany = tooMany || len(postings) > maxPostings; tooMany {
-			matches, postings = nil, postings[:0]
-		} else if len(postings) > held {
-			matches = append(matches, match{id, length, uint32(len(postings) - held)})
+		found, length := counter.count(value)
+		stats.add(found, length)
+		if tooMany = tooMany || len(postings)+len(found) > maxPostings; tooMany {
+			matches, postings = nil, nil
+		} else if len(found) > 0 {
+			matches, postings = append(matches, match{id, length, uint32(len(found))}), append(postings, found...)
 		}
 	}
 
@@ -54,7 +53,7 @@ func Text(query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
 	}
 	if tooMany {
 		for id, value := range values {
-			if found, length := counter.count(postings[:0], value); len(found) > 0 {
+			if found, length := counter.count(value); len(found) > 0 {
 				top.offer(Hit{id, score(found, length)})
 			}
 		}

@@ -19,8 +19,7 @@ func numbered(values ...string) iter.Seq2[uint64, []byte] {
 		encoded[i] = []byte(value)
 	}
 	return func(yield func(uint64, []byte) bool) {
-		for i := 0; i < len(encoded) && yield(uint64(i), encoded[i]); i++ {
-		}
+		slices.All(encoded)(func(i int, value []byte) bool { return yield(uint64(i), value) })
 	}
 }
 
@@ -75,7 +74,7 @@ func TestEveryTextIsFoundByItsTerms(t *testing.T) {
 		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(pieces)).Draw(t, "text"), "")
 		value, _ := json.Marshal(text)
 		for _, term := range queryTerms(text) {
-			if postings, _ := newCounter([]string{term}).count(nil, value); len(postings) != 1 {
+			if postings, _ := newCounter([]string{term}).count(value); len(postings) != 1 {
 				t.Fatalf("%q is not found in %s", term, value)
 			}
 		}

@@ -35,7 +35,11 @@ func (st *step) write(body []byte) (Outcome, error) {
 	v := st.edit()
 	o := v.Owner(place)
 	response := &wire.Response{Settled: true, Place: place, Epoch: o.State.Epoch}
-	if response.Err = st.rehearseReads(o, req); response.Err == nil {
+	resent, err := st.checkResent(o, req)
+	if err != nil {
+		return Outcome{}, err
+	}
+	if response.Err = cmp.Or(resent, st.rehearseReads(o, req)); response.Err == nil {
 		w := writing{st, o, req, o.State.Epoch}
 		response.Results, response.Err = w.run()
 	}
@@ -47,6 +51,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	o.Save()
 	st.work.Erased = st.work.Erased || o.State.Unfinished()
 	st.remember(req, response)
+	st.rememberContent(o, req, response.Results)
 	return Outcome{Response: response, Hid: req.Erases()}, st.settle(v)
 }
 

@@ -116,6 +116,8 @@ type Op struct {
 	Unindexed  bool
 	IfRevision *uint64 // 0: the record must not exist
 	IfEpoch    *uint64 // refused if the owner's epoch is higher
+	// MayBeResent refuses a Put if one with the same name and value came before an erase of the last minute.
+	MayBeResent bool
 
 	Query          string
 	Filter         []byte // JSON
@@ -169,6 +171,7 @@ func (op *Op) Code(c *codec.Coder) {
 		codec.Bytes(c, &op.Value)
 		codec.Bytes(c, &op.Embedding)
 		codec.Bool(c, &op.Unindexed)
+		codec.Bool(c, &op.MayBeResent)
 		op.codeWrite(c)
 	case Touch:
 		op.codeWrite(c)
