@@ -55,10 +55,7 @@ func (b *batch) Get(key []byte) []byte {
 	if value, found := b.writes.lookup(hash, key); found {
 		return value
 	}
-	if value, found := s.pending.lookup(hash, key); found {
-		return value
-	}
-	return s.get(s.db, key)
+	return s.getFiltered(hash, key)
 }
 
 // get returns a copy of what Pebble has under a key.

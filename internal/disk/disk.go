@@ -42,9 +42,10 @@ type Store struct {
 	log     commitLog
 	entries entries
 	pending pending
+	filter  filter
 
-	drainer, syncer, shedder worker
-	shedding                 sync.Mutex
+	drainer, syncer, shedder, reader worker
+	shedding                         sync.Mutex
 }
 
 var _ kv.Store = (*Store)(nil)
@@ -55,7 +56,9 @@ func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{fuse: newFuse(), entries: newEntries(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
 	o := s.pebbleOptions(opts)
 	s.log = commitLog{fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
-	o.FS = logFirstFS{o.FS, &s.log}
+	o.FS = pebbleFS{o.FS, &s.log}
+	s.filter = newFilter(o.CacheSize / 32)
+	s.reader.work = s.readFamilies
 	s.drainer.work = s.drain
 	s.syncer.work = func() { s.blow(s.log.sync()) }
 	s.shedder.work = func() { s.blow(s.shedOldFiles()) }
@@ -73,22 +76,6 @@ func Open(dir string, opts Options) (*Store, error) {
 	}
 	return s, nil
 }
-
-// logFirstFS syncs the commit log before Pebble writes a table. A crash must not
-// leave a commit's keys in a table, and lose its Raft entries with the log.
-type logFirstFS struct {
-	vfs.FS
-	log *commitLog
-}
-
-func (fs logFirstFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.log.sync(); err != nil {
-		return nil, err
-	}
-	return fs.FS.Create(name, category)
-}
-
-func (fs logFirstFS) Unwrap() vfs.FS { return fs.FS }
 
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	cacheBytes := cmp.Or(opts.CacheBytes, defaultCacheBytes)
@@ -124,6 +111,7 @@ func (s *Store) Sync() error { return s.await(s.log.sync) }
 // Close syncs and closes the store. No snapshot may be open, and no call under way.
 func (s *Store) Close() error {
 	return s.await(func() error {
+		s.reader.stop()
 		s.drainer.stop()
 		s.syncer.stop()
 		s.shedder.stop()

@@ -99,8 +99,9 @@ func (s *Store) entry(key []byte) []byte {
 func (s *Store) fetch(ref entryRef, buffer []byte) []byte {
 	value := slices.Grow(buffer[:0], int(ref.size)+1)[:ref.size] // not nil
 	err := s.log.read(value, ref.at)
-	if errors.Is(err, errRemoved) {
-		return s.entry(ref.key[:])
+	if errors.Is(err, errRemoved) { // since the ref was found
+		s.drain()
+		return s.get(s.db, ref.key[:])
 	}
 	if err == nil && checksum(value, ref.at) != ref.checksum {
 		err = errors.New("it fails its checksum")

@@ -153,6 +153,7 @@ func (s *Store) absorb(ws *writes, at position) (waiting int) {
 	}
 	p.end = max(p.end, at+position(len(ws.data)))
 	p.any.Store(true)
+	s.filter.follow(ws)
 	return len(p.filling.data)
 }
 
