@@ -43,6 +43,7 @@ type NodeRunCmd struct {
 	Founding foundingFlags `embed:""`
 
 	MemoryMB      int64         `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
+	ShardMB       uint32        `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: 512)."`
 	QuorumReads   bool          `help:"Confirm every read with a quorum rather than a leader lease."`
 	LogEntries    uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
 	DigestEvery   time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
@@ -62,7 +63,6 @@ type foundingFlags struct {
 const (
 	shardsPerNode = 4
 	minMemoryMB   = 64
-	maxShards     = 1 << 16
 	minLease      = 4 * wire.TickPeriod
 )
 
@@ -70,8 +70,8 @@ func (f foundingFlags) check() error {
 	switch {
 	case f.Lease < minLease:
 		return fmt.Errorf("--lease must be at least %v", minLease)
-	case f.Shards < 0 || f.Shards > maxShards:
-		return fmt.Errorf("--shards must be from 1 to %d", maxShards)
+	case f.Shards < 0 || f.Shards > wire.MaxShards:
+		return fmt.Errorf("--shards must be from 1 to %d", wire.MaxShards)
 	}
 	return nil
 }
@@ -102,6 +102,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			Shards:       cmp.Or(r.Founding.Shards, shardsPerNode*len(r.Cluster.Peers)),
 			LeasePeriod:  r.Founding.Lease,
 			StoreVersion: memory.StoreVersion,
+			ShardBytes:   uint64(r.ShardMB) << 20,
 			QuorumReads:  r.QuorumReads,
 			LogEntries:   int(r.LogEntries),
 			DigestEvery:  r.DigestEvery,

@@ -132,6 +132,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.onMigration(call, m.commit)
 	case wire.RollBackMigration:
 		return m.onMigration(call, m.rollBack)
+	case wire.SplitShard:
+		return m.split(call.At)
 	case wire.SetPolicy:
 		return m.setPolicy(*call.Policy)
 	case wire.DeletePolicy:

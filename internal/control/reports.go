@@ -24,7 +24,12 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 		}
 	}
 	for _, shard := range report.Leads {
-		if at, known := m.shardAt[shard.Shard]; known && differs(m.shards[at], merge(m.shards[at], shard)) {
+		at, known := m.shardAt[shard.Shard]
+		if known {
+			// One from before a split speaks only for what the shard has kept.
+			shard.Range.Last = min(shard.Range.Last, m.cluster.Shards[at].Range.Last)
+		}
+		if known && differs(m.shards[at], merge(m.shards[at], shard)) || m.newborn(&shard) {
 			news.Leads = append(news.Leads, shard)
 		}
 	}
@@ -68,6 +73,9 @@ func (m *Machine) hear(report *wire.NodeReport) {
 		m.endMove(end)
 	}
 	for _, shard := range news.Leads {
+		if m.newborn(&shard) {
+			m.endSplit(&shard)
+		}
 		known := &m.shards[m.shardAt[shard.Shard]]
 		*known = merge(*known, shard)
 		m.save(numberKey(shardKey, shard.Shard), known)

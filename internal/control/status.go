@@ -114,7 +114,8 @@ func waitForLeases(holders []wire.Holder, fleet memory.Fleet, advice string) []s
 func (m *Machine) waitForShards(there func(*wire.ShardReport) bool, chore string) []string {
 	var behind []wire.Shard
 	for i := range m.shards {
-		if !there(&m.shards[i]) {
+		// A shard that has split answers for its child until that has reported.
+		if !there(&m.shards[i]) || m.shards[i].Range != m.cluster.Shards[i].Range {
 			behind = append(behind, m.cluster.Shards[i])
 		}
 	}

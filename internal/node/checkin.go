@@ -52,6 +52,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	} else if now < c.nextAt && in.View != 0 {
 		return
 	}
+	in.Loads, n.gauges.fresh = n.gauges.fresh, nil
 	c.nextAt = now + checkInEvery - 2*TickEvery - TickEvery/2
 	if to == n.cfg.ID {
 		n.briefed(to, n.brief(to, in, now), now)

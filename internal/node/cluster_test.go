@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type cluster struct {
 	members  []*member
 	id       uint64
 	requests uint64
+	target   wire.GroupID                                        // the shard that requests go to
+	loses    func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
 }
 
 // A member is a machine, and the Host and Witness of the node on it.
@@ -46,7 +49,7 @@ type member struct {
 
 // newCluster starts a node for each store version.
 func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
-	c := &cluster{TB: t, random: rand.NewChaCha8([32]byte{})}
+	c := &cluster{TB: t, target: 1, random: rand.NewChaCha8([32]byte{})}
 	for i, version := range binaries {
 		m := &member{cluster: c, id: wire.NodeID(i + 1), binary: version, disk: memkv.New()}
 		c.members = append(c.members, m)
@@ -95,6 +98,10 @@ func (m *member) Load() (uint64, bool) {
 func (m *member) Send(to wire.NodeID, _ string, frame []byte) {
 	if peer := m.members[to-1]; peer.node != nil {
 		frame := bytes.Clone(frame)
+		if mail := new(wire.Mail); m.loses != nil && codec.Decode(frame[1:], mail) == nil {
+			mail.Letters = slices.DeleteFunc(mail.Letters, func(letter wire.Letter) bool { return m.loses(m.id, to, letter) })
+			frame = codec.Append([]byte{frame[0]}, mail)
+		}
 		peer.Go(func() { peer.node.Handle(frame, nil) })
 	}
 }
@@ -168,7 +175,7 @@ func ask[T any](m *member, kind wire.Kind, message any) (reply T) {
 func (m *member) shard() wire.GroupState {
 	if m.node != nil {
 		for _, g := range ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{}).Groups {
-			if g.Group != wire.ControlGroup {
+			if g.Group == m.target {
 				return g
 			}
 		}
@@ -206,7 +213,7 @@ func (c *cluster) call(call wire.Call) (reply wire.Reply) {
 func (c *cluster) request(ops ...wire.Op) []byte {
 	req := wire.Request{
 		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: 2}},
-		Cluster: c.id, Shard: 1, Owner: "ada", Ops: ops, NotAfter: dawn.Add(c.now + time.Minute),
+		Cluster: c.id, Shard: c.target, Owner: "ada", Ops: ops, NotAfter: dawn.Add(c.now + time.Minute),
 	}
 	c.requests++
 	binary.BigEndian.PutUint64(req.ID[:], c.requests)

@@ -23,6 +23,7 @@ type controlGroup struct {
 	urgent   bool               // next has more than renewals, which wait for a tick
 	inFlight bool
 	tickAt   time.Duration
+	splitAt  time.Duration
 
 	// What only the leader knows, from check-ins.
 	heardAt map[wire.NodeID]time.Duration
@@ -33,7 +34,7 @@ type controlGroup struct {
 func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
 	c.group = n.newGroup(wire.ControlGroup, c)
-	if err := c.start(roster); err != nil {
+	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
 		return err
 	}
 	n.control = c
@@ -63,6 +64,7 @@ func (c *controlGroup) clear(b kv.Batch) error { return b.Commit() }
 func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{kv.Under(kv.In(kv.ControlSpace))} }
 
 func (c *controlGroup) lead(now time.Duration) {
+	c.orderSplits(now)
 	if c.inFlight {
 		return
 	}

@@ -72,7 +72,7 @@ func (n *Node) newGroup(id wire.GroupID, m machine) *group {
 }
 
 // start loads the group from the store, and adds it to its node.
-func (g *group) start(roster wire.Roster) (err error) {
+func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	n := g.node
 	if err = n.recoverInstall(g.id); err != nil {
 		return err
@@ -80,7 +80,7 @@ func (g *group) start(roster wire.Roster) (err error) {
 	if err = n.read(g.machine.load); err != nil {
 		return err
 	}
-	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: n.syncer.diskCurrent, QuorumReads: n.cfg.QuorumReads}
+	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: diskCurrent, QuorumReads: n.cfg.QuorumReads}
 	if g.replica, err = replica.Open(cfg, g, n.store, n.startedAt); err != nil {
 		return err
 	}

@@ -111,6 +111,7 @@ func (n *Node) answerNodeCall(call *wire.NodeCall, now time.Duration, reply func
 			group.Serving = false
 		}
 		group.Rejoining, group.WaitsFor = r.Rejoining()
+		group.Rejoining = group.Rejoining || r.MayBearForgotten()
 		state.Groups = append(state.Groups, group)
 	}
 	n.afterSync(false, func() { reply(state) })

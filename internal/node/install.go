@@ -28,6 +28,7 @@ const maxIncoming = 2
 
 type incoming struct {
 	transfer uint64
+	places   wire.Range
 	next     uint64
 	heardAt  time.Duration
 	whole    bool // it is with Raft, or being unpacked
@@ -39,12 +40,15 @@ func acceptedKey(id wire.GroupID) kv.Key { return kv.In(kv.NodeSpace).Byte('m').
 
 func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration) {
 	in := g.snapshots.incoming
+	if (in == nil || !in.whole) && g.postpones(chunk, now) {
+		return
+	}
 	if in == nil || in.transfer != chunk.Transfer {
 		if chunk.Seq != 1 || in != nil && in.whole || chunk.Message == nil && g.othersIncoming() >= maxIncoming {
 			return
 		}
 		g.dropIncoming()
-		in = &incoming{transfer: chunk.Transfer, next: 1}
+		in = &incoming{transfer: chunk.Transfer, places: chunk.Range, next: 1}
 		g.snapshots.incoming = in
 	}
 	if in.heardAt = now; chunk.Seq == in.next && !in.whole {
@@ -139,6 +143,7 @@ func (g *group) Install(mark func(kv.Batch), done func()) error {
 			g.snapshots.incoming, g.snapshots.installed = nil, g.snapshots.installed+1
 			n.stop(n.read(g.machine.load))
 			done()
+			n.followRanges()
 		}
 	}
 	n.post(unpack)

@@ -46,6 +46,7 @@ type Config struct {
 	LogEntries   int           // applied entries that a group keeps; 0 is 20,000
 	DigestEvery  time.Duration // how often replicas compare their state; 0 is an hour
 	CacheBytes   int64         // for the owners' caches; 0 is 128 MiB
+	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB
 	Cores        int           // that the node may use; they bound its long reads
 	Logger       *slog.Logger
 }
@@ -90,6 +91,7 @@ type Node struct {
 	syncer   syncer
 	peers    peers
 	checkIn  checkIn
+	gauges   gauges
 	mover    rota
 	sweeper  rota
 	timers   timers
@@ -104,6 +106,7 @@ type Node struct {
 func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error) {
 	cfg.LogEntries = cmp.Or(cfg.LogEntries, 20_000)
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
+	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	var seed [32]byte
 	host.Random(seed[:])
@@ -123,7 +126,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 		err = n.openControl(wire.Roster{Voters: n.identity.Control})
 	}
 	if err == nil && view != nil {
-		err = n.openStored(view)
+		err = n.openStored()
 	}
 	if err == nil && view != nil {
 		err = n.useView(view)
@@ -150,6 +153,7 @@ func (n *Node) Tick() {
 		}
 		n.vacateSeats(now)
 		n.beatAll(now)
+		n.measureIfDue(now)
 		n.checkInIfDue(now)
 	})
 }

@@ -132,7 +132,7 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	g.touch()
 	switch letter.Topic {
 	case wire.RaftTopic:
-		if m := (&raftpb.Message{}); proto.Unmarshal(letter.Body, m) == nil && m.GetType() != raftpb.MsgSnap {
+		if m := (&raftpb.Message{}); proto.Unmarshal(letter.Body, m) == nil && m.GetType() != raftpb.MsgSnap && !g.wouldReplay(m) {
 			g.replica.Step(m, now)
 		}
 	case wire.AskTopic:

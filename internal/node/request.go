@@ -45,8 +45,10 @@ func (n *Node) handleRequest(body []byte, reply func([]byte)) {
 	case req.present == 0:
 		req.refuse(errNoClock)
 	case req.Writes():
+		s.count(req)
 		s.onLoop(req, func(now time.Duration) { s.write(req, now) })
 	default:
+		s.count(req)
 		s.read(req)
 	}
 }

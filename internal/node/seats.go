@@ -17,8 +17,8 @@ import (
 // takeSeats opens the replicas that a view puts here, and tells each what it says.
 func (n *Node) takeSeats(view *wire.View) error {
 	for info := range view.Map.Groups {
-		if n.group(info.ID) == nil && info.Holds(n.cfg.ID) {
-			if err := n.openGroup(info); err != nil {
+		if n.group(info.ID) == nil && info.Holds(n.cfg.ID) && !n.awaitsBirth(info) {
+			if err := n.openGroup(info.ID, info.Roster()); err != nil {
 				return err
 			}
 		}
@@ -30,31 +30,28 @@ func (n *Node) takeSeats(view *wire.View) error {
 			}
 		}
 	}
-	return nil
+	return n.openHeirs()
 }
 
-// openStored opens the replicas on the disk, even those that are due to be deleted.
-func (n *Node) openStored(view *wire.View) error {
-	var stored []*wire.Shard
+// openStored opens the replicas on the disk, even those that the map has yet to
+// show or that are due to be deleted.
+func (n *Node) openStored() error {
+	var stored []wire.GroupID
 	err := n.read(func(r kv.Reader) error {
-		for info := range view.Map.Groups {
-			if raftlog.Exists(r, info.ID) {
-				stored = append(stored, info)
-			}
-		}
+		stored = raftlog.Groups(r)
 		return nil
 	})
 	for i := 0; i < len(stored) && err == nil; i++ {
-		err = n.openGroup(stored[i])
+		err = n.openGroup(stored[i], wire.Roster{})
 	}
 	return err
 }
 
-func (n *Node) openGroup(info *wire.Shard) error {
-	if info.ID == wire.ControlGroup {
-		return n.openControl(info.Roster())
+func (n *Node) openGroup(id wire.GroupID, roster wire.Roster) error {
+	if id == wire.ControlGroup {
+		return n.openControl(roster)
 	}
-	return n.openShard(*info)
+	return n.openShard(id, roster, n.syncer.diskCurrent)
 }
 
 // answerForAbsent answers a returning replica of a group that has none here. The
@@ -88,6 +85,7 @@ func (g *group) move() *wire.Relocation {
 func (n *Node) vacateSeats(now time.Duration) {
 	if i := slices.IndexFunc(n.groups, (*group).movedAway); i >= 0 && n.err == nil {
 		n.stop(n.groups[i].destroy(now))
+		n.followRanges()
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 // A shardGroup is one shard on this node.
 type shardGroup struct {
 	*group
-	places wire.Range
+	meter meter
 
 	// mu makes a commit and its state one step, so that a read gets its rows and
 	// the shard's time and rules from one moment. Only the loop writes state.
@@ -39,15 +39,15 @@ type shardGroup struct {
 	sweptPile bool        // with its last batch
 }
 
-func (n *Node) openShard(info wire.Shard) error {
-	s := &shardGroup{places: info.Range, cache: cache.New(&n.cached), taking: map[memory.Hash]int{}}
+func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
+	s := &shardGroup{cache: cache.New(&n.cached), taking: map[memory.Hash]int{}}
 	s.batch = s.cache.NewBatch(s.mu.RLocker())
-	s.group = n.newGroup(info.ID, s)
-	if err := s.start(info.Roster()); err != nil {
+	s.group = n.newGroup(id, s)
+	if err := s.start(roster, diskCurrent); err != nil {
 		return err
 	}
 	shards := maps.Clone(*n.shards.Load())
-	shards[info.ID] = s
+	shards[id] = s
 	n.shards.Store(&shards)
 	return nil
 }
@@ -59,6 +59,9 @@ func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv
 		return applied{}, discard(b, err)
 	}
 	mark(b)
+	if outcome.Child != nil {
+		return applied{Outcome: outcome}, s.divide(b, next, outcome.Child)
+	}
 	err = s.commit(next, s.batch.Commit)
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
@@ -97,7 +100,10 @@ func (s *shardGroup) commit(next *shard.State, commit func() error) error {
 
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
 
-func (s *shardGroup) lead(now time.Duration) { s.followOrders(now) }
+func (s *shardGroup) lead(now time.Duration) {
+	s.followOrders(now)
+	s.followSplit(now)
+}
 
 // followOrders logs whatever the control group has ordered and the shard lacks.
 func (s *shardGroup) followOrders(now time.Duration) {
@@ -107,8 +113,8 @@ func (s *shardGroup) followOrders(now time.Duration) {
 	var e *wire.Entry
 	if view := s.node.view.Load(); s.state.Founded() {
 		e = s.state.NextOrder(&view.Orders)
-	} else {
-		e = wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: s.places, Hasher: view.Map.Hasher, Fences: view.Orders.Fences})
+	} else if places, ok := view.Map.FoundingRange(s.id); ok {
+		e = wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Hasher: view.Map.Hasher, Fences: view.Orders.Fences})
 	}
 	s.chore(e, now, &s.ordering, func(*applied) { s.node.timers.add(now, s.followOrders) })
 }

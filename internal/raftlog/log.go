@@ -27,6 +27,9 @@ type Header struct {
 	// Vouched is set while the disk is known to hold all that this replica has
 	// ever acknowledged, provided that it is as the last process left it.
 	Vouched bool
+	// Doubted is the highest index that any log had at one of its rejoins. What
+	// the replica did on applying an entry up to there may have been forgotten.
+	Doubted uint64
 	// Roster is the newest that the replica knows to be committed.
 	Roster wire.Roster
 }
@@ -49,7 +52,7 @@ type Log struct {
 }
 
 func (l *Log) key(part byte) kv.Key     { return kv.In(kv.LogSpace).Uint64(uint64(l.group)).Byte(part) }
-func (l *Log) headerKey() kv.Key        { return l.key('h') }
+func (l *Log) headerKey() kv.Key        { return headers().Uint64(uint64(l.group)) }
 func (l *Log) appliedKey() kv.Key       { return l.key('a') }
 func (l *Log) entryKey(i uint64) kv.Key { return l.key('e').Uint64(i) }
 
@@ -57,6 +60,7 @@ func (l *Log) codeHeader(c *codec.Coder) {
 	codec.Uint(c, &l.Header.Term)
 	codec.Uint(c, &l.Header.Vote)
 	codec.Bool(c, &l.Header.Vouched)
+	codec.Uint(c, &l.Header.Doubted)
 	l.Header.Roster.Code(c)
 	l.base.Code(c)
 }
@@ -71,11 +75,6 @@ func Open(store kv.Store, group wire.GroupID, roster wire.Roster) (*Log, error) 
 		return nil, fmt.Errorf("log of group %d: %w", group, err)
 	}
 	return l, nil
-}
-
-// Exists reports whether the store has a log of the group.
-func Exists(r kv.Reader, group wire.GroupID) bool {
-	return r.Get((&Log{group: group}).headerKey()) != nil
 }
 
 func (l *Log) load(r kv.Reader) error {

@@ -153,6 +153,7 @@ func (r *Replica) closeRound(now time.Duration) error {
 	if j.best = best; r.Joining(r.Self) {
 		r.promise(0, now) // as the replica that this node had before may have
 	}
+	r.log.Header.Doubted = max(r.log.Header.Doubted, best.Index)
 	r.log.Header.Term, r.log.Header.Vote = term, uint64(r.Self)
 	if err := r.saveHeader(); err != nil {
 		return err

@@ -88,7 +88,7 @@ func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, err
 	if err != nil {
 		return nil, err
 	}
-	r := &Replica{Config: cfg, Preferred: cfg.Voters[0], env: env, store: store, log: l}
+	r := &Replica{Config: cfg, Preferred: l.Header.Roster.Voters[0], env: env, store: store, log: l}
 	r.Roster = l.Header.Roster
 	r.forgetPromises(now)
 	if cfg.DiskCurrent && l.Header.Vouched {

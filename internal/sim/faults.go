@@ -161,7 +161,7 @@ func (w *world) swapDisk(m *machine, disk *memkv.Store) bool {
 func (w *world) awaitCatchUp(m *machine) {
 	for {
 		server := m.server
-		if w.caughtUp(w.askNode(m, wire.NodeCall{})) && server == m.server && m.disk.Sync() == nil {
+		if w.caughtUp(w.askNode(m, wire.NodeCall{})) && w.knowsEverySplit() && server == m.server && m.disk.Sync() == nil {
 			w.tracef(m.name, "has caught up")
 			w.count(forgetfulCaughtUp)
 			w.forgetful = nil

@@ -20,6 +20,7 @@ func (w *world) elected(winner *machine, group wire.GroupID, term uint64) {
 		return
 	}
 	w.inspect(winner, group)
+	w.childElected(group)
 	for _, m := range w.machines {
 		if m == winner || m.ledIn[group] == 0 {
 			continue

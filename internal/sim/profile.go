@@ -14,6 +14,8 @@ type profile struct {
 	QuorumReads   bool
 	LogEntries    int
 	CacheBytes    int64
+	ShardBytes    uint64
+	SplitEvery    time.Duration // by an operator, or never
 	LeasePeriod   time.Duration
 	MixedBinaries bool // nodes and clients run store versions 1 and 2
 	Workload      workload.Config
@@ -41,6 +43,8 @@ func drawProfile(d dice) profile {
 		QuorumReads:   d.oneIn(3),
 		LogEntries:    pick(d, 8, 30, 200),
 		CacheBytes:    pick[int64](d, 4<<10, 32<<10, 1<<20),
+		ShardBytes:    pick[uint64](d, 0, 0, 0, 4<<10),
+		SplitEvery:    pick(d, 0, 2*time.Second, 5*time.Second),
 		LeasePeriod:   pick(d, time.Second, 2*time.Second, 4*time.Second),
 		MixedBinaries: d.oneIn(3),
 		Workload: workload.Config{

@@ -70,6 +70,7 @@ type world struct {
 	forgetful *machine // has an old or empty disk, and has not caught up
 	lost      *machine
 	boots     int
+	births    []*birth
 
 	records         *workload.World
 	releases        *workload.Releases
@@ -115,6 +116,9 @@ func (w *world) script() {
 		w.load()
 		w.calmAt += w.now
 		w.after(nil, 0, w.storm)
+	}
+	if w.SplitEvery > 0 {
+		w.after(nil, 0, w.orderSplits)
 	}
 	w.awaits = "the operator"
 	w.operate()

@@ -113,6 +113,8 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 		w.fail("%s logged: %s %v", l.machine.name, r.Message, attrs)
 	case r.Message == "leading":
 		w.elected(l.machine, attrs[0].Value.Any().(wire.GroupID), attrs[1].Value.Uint64())
+	case r.Message == "split":
+		w.split(l.machine, attrs)
 	case r.Message == "installing a snapshot":
 		w.spring(snapshotAccepted, l.machine)
 		if w.count(snapshotInstalled); attrs[1].Value.Uint64() > 2 {

@@ -27,7 +27,7 @@ const (
 )
 
 var turns = []turn{
-	writeAcknowledged, writeAcknowledged, rejoinAnswered, snapshotAccepted, snapshotAccepted,
+	writeAcknowledged, writeAcknowledged, rejoinAnswered, snapshotAccepted, snapshotAccepted, splitApplied, splitApplied,
 	"MsgPreVote", "MsgPreVoteResp", "MsgVote", "MsgVoteResp", "MsgTimeoutNow", "MsgTimeoutNow",
 }
 
@@ -60,7 +60,11 @@ func (w *world) springOnMail(from, to *machine, frame []byte) bool {
 
 func (w *world) springOnReply(from *machine, kind wire.Kind, reply []byte) {
 	var resp wire.Response
-	if len(w.traps) > 0 && kind == wire.DataFrame && codec.Decode(reply, &resp) == nil && resp.Settled && resp.Err == nil {
+	switch {
+	case kind != wire.DataFrame || len(w.traps)+len(w.births) == 0 || codec.Decode(reply, &resp) != nil:
+	case resp.Heir != 0:
+		w.count(heirFollowed)
+	case resp.Settled && resp.Err == nil:
 		w.spring(writeAcknowledged, from)
 	}
 }

@@ -63,6 +63,8 @@ const (
 	CommitMigration   Verb = "migrations/commit"   // Name → Migration
 	RollBackMigration Verb = "migrations/rollback" // Name, Evict → Migration
 
+	SplitShard Verb = "shards/split" // At
+
 	SetPolicy    Verb = "policies/set"    // Policy → Policy
 	DeletePolicy Verb = "policies/delete" // Policy.Namespace → Policy
 )
@@ -91,6 +93,7 @@ type Call struct {
 	Paused        *bool          `json:"paused,omitempty"`          // nil: as it is
 	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
 	Policy        *Policy        `json:"policy,omitempty"`
+	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
 
 	// A session gives these to all attempts at a call that Administers, so that
 	// one which arrives late cannot undo a later call.

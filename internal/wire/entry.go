@@ -23,6 +23,7 @@ const (
 	SweepEntry                          // one batch of dead rows; package shard owns the body
 	CommandEntry                        // Command, as JSON; the control group's only kind
 	DigestEntry                         // none: every replica hashes its state here; package node handles it
+	SplitEntry                          // Splitting, as JSON
 	RosterEntry                         // RosterChange, as JSON; package replica handles it
 )
 

@@ -38,10 +38,12 @@ type Member struct {
 type Shard struct {
 	ID       GroupID     `json:"id"`
 	Range    Range       `json:"range"`
-	Replicas []NodeID    `json:"replicas"`        // the first is the preferred leader
-	Move     *Relocation `json:"move,omitempty"`  // under way
-	Moved    MoveID      `json:"moved,omitempty"` // the last that ended
-	Changed  uint64      `json:"changed"`         // the Map.Version of the last change
+	Parent   GroupID     `json:"parent,omitempty"` // the shard that it split from, unless it was founded with the cluster
+	Split    *Split      `json:"split,omitempty"`  // ordered, and perhaps carried out already
+	Replicas []NodeID    `json:"replicas"`         // the first is the preferred leader
+	Move     *Relocation `json:"move,omitempty"`   // under way
+	Moved    MoveID      `json:"moved,omitempty"`  // the last that ended
+	Changed  uint64      `json:"changed"`          // the Map.Version of the last change
 }
 
 // A Map is what a client needs to find an owner. It is never changed in place.
@@ -65,8 +67,11 @@ func (m *Map) Cluster() uint64 {
 }
 
 // ShardOf returns the shard that holds a place.
-func (m *Map) ShardOf(place memory.Hash) *Shard {
-	return &m.Shards[sort.Search(len(m.Shards), func(i int) bool { return m.Shards[i].Range.Last >= place.Point() })]
+func (m *Map) ShardOf(place memory.Hash) *Shard { return m.ShardAt(place.Point()) }
+
+// ShardAt returns the shard whose range has a point.
+func (m *Map) ShardAt(point uint32) *Shard {
+	return &m.Shards[sort.Search(len(m.Shards), func(i int) bool { return m.Shards[i].Range.Last >= point })]
 }
 
 // Member returns a node's entry, or nil.

@@ -1,0 +1,93 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node's shards share one store, so no two of its replicas may hold the same
+// place, however far either lags behind a split. A replica's range only shrinks,
+// and the batch that shrinks it hands the rest to a child or deletes it. An empty
+// replica gets a range in two ways, and both are guarded here: from a snapshot,
+// or from the first entries of its log.
+
+// claim returns the places that the replica holds, or that its log may yet fill.
+func (s *shardGroup) claim() (wire.Range, bool) {
+	switch in := s.snapshots.incoming; {
+	case in != nil && in.accepted:
+		return in.places, true
+	case s.state.Founded():
+		return s.state.Range(), true
+	case s.replica.Log().Last().Index > 0:
+		return s.node.view.Load().Map.FoundingRange(s.id)
+	}
+	return wire.Range{}, false
+}
+
+// claimed reports whether a replica of another shard claims any of the places.
+func (n *Node) claimed(places wire.Range, except wire.GroupID) bool {
+	return slices.ContainsFunc(n.groups, func(g *group) bool {
+		s, ok := g.machine.(*shardGroup)
+		if !ok || s.id == except {
+			return false
+		}
+		claim, ok := s.claim()
+		return ok && claim.Overlaps(places)
+	})
+}
+
+// labelChunks tells the receiver of a snapshot what it will hold.
+func (g *group) labelChunks(chunk *wire.Chunk) {
+	if s, ok := g.machine.(*shardGroup); ok {
+		chunk.Range, _ = s.claim()
+		if heir := s.state.Heir(); heir != nil {
+			chunk.Split = heir.Entry()
+		}
+	}
+}
+
+// postpones reports whether a chunk must wait. Its sender will try again.
+//
+// A replica whose log holds a split applies it rather than skip it by a snapshot,
+// which would delete the child's rows. It may be one of the majority that
+// committed the split, and so of the only majority that is sure to have them.
+func (g *group) postpones(chunk *wire.Chunk, now time.Duration) bool {
+	if g.id == wire.ControlGroup {
+		return false
+	}
+	if m := (&raftpb.Message{}); chunk.Message != nil && proto.Unmarshal(chunk.Message, m) == nil && g.replica.MustApply(chunk.Split, m, now) {
+		return true
+	}
+	return g.node.claimed(chunk.Range, g.id)
+}
+
+// wouldReplay picks the append that would start an empty replica on a range that
+// its shard no longer has. The leader will send a snapshot instead, since it
+// drops its log's first entry after a split.
+func (g *group) wouldReplay(m *raftpb.Message) bool {
+	if g.id == wire.ControlGroup || m.GetType() != raftpb.MsgApp || m.GetIndex() > 0 || g.replica.Log().Last().Index > 0 {
+		return false
+	}
+	shards := g.node.view.Load().Map
+	founding, ok := shards.FoundingRange(g.id)
+	return ok && founding != shards.ShardAt(founding.First).Range
+}
+
+// awaitsBirth reports whether a shard's rows lie here in an ancestor that has yet
+// to apply the split. An empty replica would have them all sent again.
+func (n *Node) awaitsBirth(info *wire.Shard) bool {
+	return info.Parent != 0 && n.claimed(wire.Range{First: info.Range.First, Last: info.Range.First}, info.ID)
+}
+
+// followRanges opens the replicas that waited for another to give up their places.
+func (n *Node) followRanges() {
+	if view := n.view.Load(); view != nil && n.err == nil {
+		n.stop(n.takeSeats(view))
+		n.meetPeers()
+	}
+}

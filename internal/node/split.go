@@ -1,0 +1,107 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/control"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// orderSplits has the control group's leader act on the loads that it has heard.
+func (c *controlGroup) orderSplits(now time.Duration) {
+	if view := c.state.View(); view != nil && now >= c.splitAt {
+		c.splitAt = now + measureEvery
+		for _, call := range control.DueSplits(view.Map, c.loads) {
+			c.call(&call, now, func(wire.Reply) {})
+		}
+	}
+}
+
+// followSplit logs the split that the map orders, if the shard has yet to.
+func (s *shardGroup) followSplit(now time.Duration) {
+	if s.ordering || !s.replica.Settled() || !s.state.Founded() {
+		return
+	}
+	if s.state.Heir() != nil {
+		s.node.stop(s.replica.Log().DropFirst()) // see wouldReplay
+	}
+	info := s.listed
+	if info == nil || info.Split == nil || info.Split.At > s.state.Range().Last || s.replica.Version != info.Roster().Version {
+		return
+	}
+	order := wire.Splitting{Split: *info.Split, Roster: info.Roster(), Leader: s.node.cfg.ID, Term: s.replica.Term()}
+	s.chore(wire.JSONEntry(wire.SplitEntry, order), now, &s.ordering, func(result *applied) {
+		if result != nil && result.Child != nil {
+			s.node.timers.add(now, func(now time.Duration) { s.takeChild(order.Child, now) })
+		}
+	})
+}
+
+// takeChild campaigns in the child once it can win. Followers learn of a commit
+// from the next entry, so when that is committed a majority have borne the child.
+func (s *shardGroup) takeChild(id wire.GroupID, now time.Duration) {
+	s.chore(&wire.Entry{Kind: wire.TimeEntry}, now, &s.ordering, func(result *applied) {
+		if child := s.node.group(id); child != nil && result != nil {
+			child.replica.CampaignNow(s.node.host.Elapsed())
+			child.touch()
+		}
+	})
+}
+
+// divide commits the batch of a split. The child starts here with the rows that
+// lie here, unless it has no use for them; then they are deleted.
+func (s *shardGroup) divide(b kv.Batch, parent, child *shard.State) error {
+	n, heir := s.node, parent.Heir()
+	// A replica of the child that is open already is empty, and waits for a snapshot.
+	born := n.group(heir.Child) == nil && n.wants(heir)
+	if born {
+		s.replica.Bear(b, heir.Child, heir.Roster, heir.Entry())
+	} else {
+		for _, span := range child.Spans(b) {
+			deleteAll(b, b, span)
+		}
+	}
+	s.meter.rounds = 0
+	if err := s.commit(parent, func() error {
+		s.cache.Clear()
+		return b.Commit()
+	}); err != nil {
+		return err
+	}
+	n.cfg.Logger.Info("split", "group", s.id, "child", heir.Child, "at", heir.At, "born_here", born)
+	if born {
+		// Its header is as new as this batch, whatever the rest of the disk is.
+		if err := n.openShard(heir.Child, heir.Roster, true); err != nil {
+			return err
+		}
+		n.group(heir.Child).replica.Inherit(heir.Leader, n.host.Elapsed())
+	}
+	n.followRanges()
+	return nil
+}
+
+// wants reports whether the child of a split belongs on this node.
+func (n *Node) wants(heir *shard.Heir) bool {
+	info := n.view.Load().Map.ShardAt(heir.At)
+	return heir.Roster.Votes(n.cfg.ID) && (info.ID != heir.Child || info.Holds(n.cfg.ID))
+}
+
+// openHeirs opens, empty, the children that this node has missed by a snapshot and
+// that the map lacks. A child may need this vote before it can report.
+func (n *Node) openHeirs() error {
+	for _, g := range slices.Clone(n.groups) {
+		s, ok := g.machine.(*shardGroup)
+		if !ok {
+			continue
+		}
+		if heir := s.state.Heir(); heir != nil && n.group(heir.Child) == nil && n.wants(heir) && n.view.Load().Map.ShardAt(heir.At).ID != heir.Child {
+			if err := n.openShard(heir.Child, heir.Roster, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

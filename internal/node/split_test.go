@@ -1,0 +1,170 @@
+package node_test
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv/memkv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// In these tests shard 1 gives the one owner to its child.
+const parent, child wire.GroupID = 1, 2
+
+func (c *cluster) orderSplit() {
+	shards := ask[wire.MapReply](c.leader(), wire.MapFrame, wire.MapRequest{}).Delta
+	c.call(wire.Call{Verb: wire.SplitShard, At: shards.Hasher.Owner("ada").Point()})
+}
+
+func (c *cluster) split() {
+	c.orderSplit()
+	c.target = child
+	c.until("the map shows the child", func() bool {
+		leader := c.leader()
+		return leader != nil && len(ask[wire.MapReply](leader, wire.MapFrame, wire.MapRequest{}).Delta.Shards) == 2
+	})
+}
+
+// outrunParent fills the parent's log with writes that it refuses.
+func (c *cluster) outrunParent() {
+	defer func(target wire.GroupID) { c.target = target }(c.target)
+	c.target = parent
+	for range 40 {
+		c.until("the parent has a leader", func() bool { return c.leader() != nil })
+		c.leader().try(put("refused", time.Hour))
+	}
+	c.wait(time.Second)
+}
+
+func TestSplitWhileAVoterIsDownMovesNoRows(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	away := c.awaitLead()
+	c.do(put("k", time.Hour))
+	away.kill()
+	c.until("another node leads", func() bool { return c.leader() != nil })
+	c.split()
+	c.expect("k", 1)
+
+	away.start()
+	c.awaitLead()
+	c.expect("k", 1)
+	if snapshots := away.shard().Snapshots; snapshots > 0 {
+		t.Fatalf("the child needed %d snapshots", snapshots)
+	}
+}
+
+func TestChildServesWhileTheControlGroupIsDown(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	leader := c.awaitLead()
+	c.do(put("k", time.Hour))
+	split := false
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		split = split || letter.Group == child
+		return split && letter.Topic == wire.RaftTopic && letter.Group == wire.ControlGroup
+	}
+	c.orderSplit()
+	c.until("the parent names its heir", func() bool {
+		var resp wire.Response
+		return codec.Decode(leader.exchange(c.request(get("k"))), &resp) == nil && resp.Heir == child
+	})
+	c.target = child
+	c.expect("k", 1)
+	for _, m := range c.members {
+		m.kill()
+		m.start()
+	}
+	c.do(put("later", time.Hour))
+	c.expect("k", 1)
+	if shards := ask[wire.MapReply](leader, wire.MapFrame, wire.MapRequest{}).Delta.Shards; len(shards) != 1 {
+		t.Fatal("the control group has heard of the split")
+	}
+}
+
+// cockroachdb/cockroach#73462: a snapshot took a replica past a split, and the child's old rows stayed.
+// cockroachdb/cockroach#7875: an empty replica of a child could be caught up from a log without its rows.
+func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
+	for _, disk := range []string{"its own", "empty"} {
+		c := newCluster(t, 1, 1, 1)
+		away := c.awaitLead()
+		c.do(put("erased", time.Hour))
+		c.do(put("kept", time.Hour))
+		away.kill()
+		c.until("another node leads", func() bool { return c.leader() != nil })
+		c.split()
+		c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+		if disk == "empty" {
+			away.disk = memkv.New()
+		} else {
+			c.outrunParent()
+		}
+		away.start()
+		if c.awaitLead(); away.shard().Snapshots == 0 {
+			t.Fatalf("with %s disk the child needed no snapshot", disk)
+		}
+		c.expect("erased", 0)
+		c.expect("kept", 1)
+		c.awaitSameState()
+	}
+}
+
+// cockroachdb/cockroach#16749: applying a split overwrote what the child's replica had voted.
+func TestOldDiskThatReplaysASplitForgetsNoWrite(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	leader, rewound, behind := c.awaitLead(), c.members[1], c.members[2]
+	c.wait(2 * time.Second)
+	image := rewound.disk.Copy()
+	c.split()
+	behind.kill()
+	c.do(put("k", time.Hour))
+
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool { return from == leader.id && letter.Group == child }
+	rewound.kill()
+	rewound.disk = image
+	rewound.start()
+	behind.start()
+	c.until("the old disk has borne the child again", func() bool { return rewound.shard().Applied > 0 })
+	leader.kill()
+	if c.wait(5 * time.Second); c.leader() != nil {
+		t.Fatal("the two replicas that lack the write have elected one of them")
+	}
+	c.loses = nil
+	leader.start()
+	c.expect("k", 1)
+}
+
+func TestReplicaThatCommittedASplitDoesNotSkipIt(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	leader, witness, away := c.awaitLead(), c.members[1], c.members[2]
+	away.kill()
+	c.do(put("k", time.Hour))
+	c.outrun()
+
+	// The witness acknowledges the split, and does not learn that it is committed.
+	logged, cut := false, true
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		if letter.Group == parent && to == witness.id && cut {
+			if logged {
+				return true
+			}
+			logged = bytes.Contains(letter.Body, fmt.Appendf(nil, `"child":%d`, child))
+		}
+		return letter.Group == child
+	}
+	c.orderSplit()
+	c.until("the split is logged", func() bool { return logged })
+	away.start()
+	c.outrunParent()
+	cut = false
+	c.until("all have the parent's state", func() bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.shard().Applied < 80 })
+	})
+
+	leader.kill()
+	leader.disk, c.loses, c.target = memkv.New(), nil, child
+	leader.start()
+	c.expect("k", 1)
+}
