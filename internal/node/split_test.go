@@ -158,6 +158,9 @@ func TestReplicaThatCommittedASplitDoesNotSkipIt(t *testing.T) {
 	c.until("the split is logged", func() bool { return logged })
 	away.start()
 	c.outrunParent()
+	leader.kill() // and with it what it knew of the witness's log
+	leader.start()
+	c.outrunParent()
 	cut = false
 	c.until("all have the parent's state", func() bool {
 		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.shard().Applied < 80 })
