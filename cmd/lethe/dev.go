@@ -27,6 +27,9 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	if err := d.Founding.check(); err != nil {
 		return err
 	}
+	if _, err := d.Doors.doors(); err != nil {
+		return err
+	}
 	var ready atomic.Bool
 	starting, cancel := context.WithTimeout(ctx, devStartLimit)
 	defer cancel()

@@ -2,8 +2,10 @@ package main
 
 import (
 	"fmt"
+	"os"
 
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/embed"
 	"github.com/lanternway/lethe/internal/gateway"
 	"github.com/lanternway/lethe/internal/show"
 )
@@ -32,18 +34,38 @@ func (f *lifetimeFlag) UnmarshalText(text []byte) error {
 type doorFlags struct {
 	LanggraphOwner []gateway.Template `group:"LangGraph and MCP" sep:"none" placeholder:"TEMPLATE" help:"Where a LangGraph namespace has its owner, such as 'memories/{owner}'. Repeat it for more; the first that fits wins."`
 	DefaultTTL     lifetimeFlag       `group:"LangGraph and MCP" placeholder:"30d" help:"The lifetime of what is saved there without one, or until-erased (default: refuse it)."`
+	MCPOwner       string             `group:"LangGraph and MCP" placeholder:"OWNER" help:"The one owner whose memories /mcp serves (default: the one in the header Lethe-Owner)."`
+	MCPForgetAll   bool               `group:"LangGraph and MCP" help:"On /mcp, also offer the tool that erases all of an owner's memories."`
+
+	EmbedURL   string `group:"Embedding" and:"embed" placeholder:"URL" help:"Send the text of puts and searches that have no embedding to this OpenAI-compatible API, such as http://127.0.0.1:11434/v1. Its key is read from LETHE_EMBED_API_KEY."`
+	EmbedModel string `group:"Embedding" and:"embed" placeholder:"NAME" help:"The model to ask it for."`
 }
 
-func (f *doorFlags) doors() gateway.Doors {
-	return gateway.Doors{Templates: f.LanggraphOwner, DefaultLifetime: f.DefaultTTL.Lifetime}
+func (f *doorFlags) doors() (doors gateway.Doors, err error) {
+	doors = gateway.Doors{Templates: f.LanggraphOwner, DefaultLifetime: f.DefaultTTL.Lifetime, MCPOwner: f.MCPOwner, MCPForgetAll: f.MCPForgetAll}
+	if f.EmbedURL != "" {
+		if doors.Embedder, err = embed.New(f.EmbedURL, f.EmbedModel, os.Getenv("LETHE_EMBED_API_KEY")); err != nil {
+			return doors, fmt.Errorf("--embed-url: %w", err)
+		}
+	}
+	return doors, nil
 }
 
 func (f *doorFlags) args() (args []string) {
-	for _, template := range f.LanggraphOwner {
-		args = append(args, "--langgraph-owner="+template.String())
+	pass := func(flag, value string) {
+		if value != "" {
+			args = append(args, flag+"="+value)
+		}
 	}
-	if f.DefaultTTL.text != "" {
-		args = append(args, "--default-ttl="+f.DefaultTTL.text)
+	for _, template := range f.LanggraphOwner {
+		pass("--langgraph-owner", template.String())
+	}
+	pass("--default-ttl", f.DefaultTTL.text)
+	pass("--mcp-owner", f.MCPOwner)
+	pass("--embed-url", f.EmbedURL)
+	pass("--embed-model", f.EmbedModel)
+	if f.MCPForgetAll {
+		args = append(args, "--mcp-forget-all")
 	}
 	return args
 }

@@ -34,6 +34,10 @@ func (c *GatewayCmd) Validate() error {
 
 // Run serves until it is stopped.
 func (c *GatewayCmd) Run(ctx context.Context) error {
+	doors, err := c.Doors.doors()
+	if err != nil {
+		return err
+	}
 	listener, err := net.Listen("tcp", c.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; choose another address with --listen", err)
@@ -45,6 +49,6 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	logger.Info("gateway listening", "address", listener.Addr().String())
 	return gateway.Serve(ctx, listener, gateway.Options{
 		Nodes: c.Nodes, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
-		Doors: c.Doors.doors(),
+		Doors: doors,
 	})
 }

@@ -21,7 +21,7 @@ type CLI struct {
 	Put    PutCmd    `cmd:"" group:"Memories" help:"Save a memory."`
 	Get    GetCmd    `cmd:"" group:"Memories" help:"Print one memory's value."`
 	List   ListCmd   `cmd:"" group:"Memories" help:"List an owner's memories, last written first."`
-	Search SearchCmd `cmd:"" group:"Memories" help:"Find the memories most like an embedding."`
+	Search SearchCmd `cmd:"" group:"Memories" help:"Find memories by their words, by an embedding, or by both."`
 	Touch  TouchCmd  `cmd:"" group:"Memories" help:"Give a memory a new lifetime."`
 	Erase  EraseCmd  `cmd:"" group:"Memories" help:"Erase a memory, a namespace or an owner, for good."`
 	Import ImportCmd `cmd:"" group:"Memories" help:"Save memories from JSON Lines."`
@@ -38,6 +38,7 @@ type CLI struct {
 	Dev     DevCmd     `cmd:"" help:"Run a whole cluster on this machine."`
 	Node    NodeCmd    `cmd:"" help:"Run or repair one storage node."`
 	Gateway GatewayCmd `cmd:"" help:"Run one HTTP gateway."`
+	MCP     MCPCmd     `cmd:"" name:"mcp" help:"Serve one owner's memories over MCP, on standard input and output."`
 	Version VersionCmd `cmd:"" help:"Print this binary's version."`
 
 	DrillWorker DrillWorkerCmd `cmd:"" hidden:""`

@@ -37,7 +37,9 @@ func (c *call) rely(v *client.Validity) {
 }
 
 func (c *call) options() []client.CallOption {
-	return []client.CallOption{client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter)}
+	return []client.CallOption{
+		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter),
+	}
 }
 
 // post makes a route of a function from a request's body to a reply's.
@@ -107,6 +109,8 @@ func readBody[Body any](w http.ResponseWriter, r *http.Request, buffer *bytes.Bu
 
 const maxLapses = 4
 
+var errLapsed = memory.Errorf(memory.Unavailable, "each reply lapsed before this gateway could send it; ask for fewer memories")
+
 // noContent is the reply that is sent as a 204.
 type noContent struct{}
 
@@ -137,7 +141,7 @@ func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, 
 		writeJSON(w, http.StatusOK, buffer.Bytes())
 		return nil
 	}
-	return c.failure(memory.Errorf(memory.Unavailable, "each reply lapsed before this gateway could send it; ask for fewer memories"))
+	return c.failure(errLapsed)
 }
 
 // validFor is the validity for a caller that counts from its own send, which

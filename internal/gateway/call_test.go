@@ -31,7 +31,7 @@ func TestAReplyHeldAcrossAnEraseIsReadAgain(t *testing.T) {
 			{Get: &api.Get{Name: api.Name{Key: "secret"}}},
 			{Put: &api.Put{Name: api.Name{Key: "other"}, Value: []byte("2"), Lifetime: api.Lifetime{KeepUntilErased: true}}},
 		}}
-		g, c, w := &gateway{metrics: newMetrics()}, &call{client: cluster, arrived: host.Elapsed()}, httptest.NewRecorder()
+		g, c, w := &gateway{metrics: newMetrics()}, &call{doors: new(Doors), client: cluster, arrived: host.Elapsed()}, httptest.NewRecorder()
 		held := false
 		err := g.respond(w, c, new(bytes.Buffer), func() (any, error) {
 			if held && secondTry != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/embed"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -34,6 +35,9 @@ type Options struct {
 type Doors struct {
 	Templates       Templates    // find the owner in a LangGraph namespace
 	DefaultLifetime api.Lifetime // of what is saved through a door without one; if zero, that is refused
+	MCPOwner        string       // if empty, each request names its own
+	MCPForgetAll    bool
+	Embedder        *embed.Endpoint // nil: text is not embedded
 }
 
 const (

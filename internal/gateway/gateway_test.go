@@ -179,6 +179,8 @@ func testGets(t *testing.T, c *caller) {
 	for _, path := range []string{"/healthz", "/readyz", "/openapi.json"} {
 		c.do(http.MethodGet, path, "")
 	}
+	c.ok(pathMCP, `{"jsonrpc": "2.0", "id": 1, "method": "tools/list"}`, "Content-Type: application/json", "Accept: application/json, text/event-stream").
+		has(t, "result.tools.#", "5")
 	c.do(http.MethodGet, api.PathNodes, "").has(t, "nodes.#", "3")
 	c.do(http.MethodGet, "/v1/memories/ana", "").isRefusal(t, 404, memory.NotFound)
 	c.do(http.MethodGet, api.PathGet, "").isRefusal(t, 405, memory.InvalidRequest)

@@ -10,6 +10,9 @@ import (
 )
 
 func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
+	if err := c.embed(ctx, api.Operation{Put: body}); err != nil {
+		return nil, err
+	}
 	result, err := c.client.Put(ctx, c.putRequest(body.Owner, body), c.options()...)
 	return written(&result), err
 }
@@ -32,6 +35,9 @@ func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
 }
 
 func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) {
+	if err := c.embed(ctx, api.Operation{Search: body}); err != nil {
+		return nil, err
+	}
 	result, err := c.client.Search(ctx, searchRequest(body), c.options()...)
 	c.rely(&result.Validity)
 	return hits(&result), err
@@ -75,6 +81,9 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)
 	if reads && writes && c.idempotencyKey == "" {
 		c.idempotencyKey = rand.Text() // reading again must not write again
+	}
+	if err := c.embed(ctx, body.Operations...); err != nil {
+		return nil, err
 	}
 	operations := make([]client.Operation, len(body.Operations))
 	for i, op := range body.Operations {

@@ -1,0 +1,35 @@
+package main
+
+import (
+	"context"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/toolbox"
+)
+
+// MCPCmd is `lethe mcp`.
+type MCPCmd struct {
+	Owner      string       `short:"o" required:"" help:"Whose memories the model works with."`
+	DefaultTTL lifetimeFlag `placeholder:"30d" help:"The lifetime of what is saved without one, or until-erased (default: the model must choose)."`
+	ForgetAll  bool         `help:"Also offer the tool that erases all of the owner's memories."`
+	RemoteFlags
+}
+
+// Run serves until standard input ends. The gateway need not be up when it starts.
+func (c *MCPCmd) Run(ctx context.Context) error {
+	if err := memory.CheckText("--owner", c.Owner); err != nil {
+		return err
+	}
+	return c.with(func(out console) error {
+		tools := &toolbox.Toolbox{
+			Owner: c.Owner, DefaultLifetime: c.DefaultTTL.Lifetime, ForgetAll: c.ForgetAll,
+			Store: func(ctx context.Context, path string, body any, prepare func([]byte) error) error {
+				return out.Send(ctx, remote.Request{Path: path, Body: body}, prepare)
+			},
+		}
+		return tools.Server().Run(ctx, &mcp.StdioTransport{})
+	})
+}
