@@ -17,6 +17,8 @@ type Rules struct {
 	Range  wire.Range
 	Hasher memory.Hasher
 	Names  *Names
+	// RevisionBase is below every revision that is given out. A restore raises it.
+	RevisionBase uint64
 
 	policies []activePolicy
 	ended    []EndedPolicy
@@ -42,6 +44,14 @@ type activePolicy struct {
 type Policy struct {
 	Namespace     memory.Namespace `json:"namespace"`
 	MaxTTLSeconds int64            `json:"max_ttl_seconds"`
+}
+
+// PoliciesOf returns the policies of an order.
+func PoliciesOf(ordered wire.Policies) (active []Policy) {
+	for _, p := range ordered.Active {
+		active = append(active, Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds})
+	}
+	return active
 }
 
 // An EndedPolicy is kept until the rows that it hid have been deleted.

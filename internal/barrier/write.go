@@ -15,7 +15,7 @@ func (o *Owner) Save() { o.State.Store(o.batch, o.Place) }
 // expiry index. No row may have its name. The record's ExpiresAt is its own
 // deadline; Put returns the one that policies leave it.
 func (o *Owner) Put(record *memory.Record) (revision uint64, expiresAt memory.Time) {
-	o.State.Revision++
+	o.State.Revision = max(o.State.Revision, o.RevisionBase) + 1
 	row := Row{
 		revision:  o.State.Revision,
 		name:      record.Name,
@@ -24,6 +24,11 @@ func (o *Owner) Put(record *memory.Record) (revision uint64, expiresAt memory.Ti
 		updatedAt: o.Now,
 		deadline:  record.ExpiresAt,
 	}
+	return row.revision, o.insert(&row, record)
+}
+
+// insert stores a row with its record's content.
+func (o *Owner) insert(row *Row, record *memory.Record) (expiresAt memory.Time) {
 	if record.Unindexed {
 		row.flags |= unindexed
 	}
@@ -31,11 +36,11 @@ func (o *Owner) Put(record *memory.Record) (revision uint64, expiresAt memory.Ti
 		row.flags |= hasEmbedding
 		o.batch.Set(o.key(embeddingPart, row.revision), record.Embedding)
 	}
-	expiresAt = o.deadline(&row)
-	o.schedule(&row, expiresAt)
-	o.setValue(&row, record.Value)
-	o.link(&row)
-	return row.revision, expiresAt
+	expiresAt = o.deadline(row)
+	o.schedule(row, expiresAt)
+	o.setValue(row, record.Value)
+	o.link(row)
+	return expiresAt
 }
 
 // Delete removes a row with all that belongs to it, its quarantined copy included.

@@ -34,6 +34,8 @@ func check(call *wire.Call) *memory.Error {
 		return cmp.Or(checkName(call.Name), checkPace(call.RowsPerSecond))
 	case wire.SetPolicy, wire.DeletePolicy:
 		return checkPolicy(call)
+	case wire.SetTarget, wire.RestoreBackup:
+		return checkBackupCall(call.Backup)
 	default:
 		return nil
 	}

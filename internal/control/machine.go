@@ -8,6 +8,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/lanternway/lethe/internal/floor"
@@ -33,6 +34,7 @@ type Machine struct {
 	proofs     []wire.DrainProof // oldest first
 	migrations []*migration      // oldest first; only the last can be unfinished
 	policies   policies
+	backups    backups
 	calls      []remembered
 
 	// Of the entry being applied. Its time only ends calls that come too late; no
@@ -71,6 +73,9 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 	for _, order := range cmd.Moves {
 		m.orderMove(order)
 	}
+	for i := range cmd.Errands {
+		m.errandDone(&cmd.Errands[i])
+	}
 	m.advance()
 	for i := range cmd.Calls {
 		replies[i] = m.once(&cmd.Calls[i])
@@ -102,7 +107,7 @@ func (m *Machine) View() *wire.View { return m.view }
 func (m *Machine) Tick() wire.Tick { return m.leases.Now }
 
 func (m *Machine) answer(call *wire.Call) wire.Reply {
-	if err := check(call); err != nil {
+	if err := cmp.Or(check(call), m.admitWhileRestoring(call.Verb)); err != nil {
 		return refuse(err)
 	}
 	switch call.Verb {
@@ -134,6 +139,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.onMigration(call, m.rollBack)
 	case wire.SplitShard:
 		return m.split(call.At)
+	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.StopBackups, wire.RestoreBackup:
+		return m.answerBackups(call)
 	case wire.SetPolicy:
 		return m.setPolicy(*call.Policy)
 	case wire.DeletePolicy:
@@ -151,6 +158,7 @@ func (m *Machine) advance() {
 	}
 	m.advanceMigration()
 	m.advancePolicies()
+	m.advanceBackups()
 }
 
 // publish makes a new View if the map or the orders have changed.
@@ -171,6 +179,7 @@ func (m *Machine) draftView() *wire.View {
 	view := &wire.View{Map: m.cluster, Orders: wire.Orders{
 		Fences:   memory.Versions{App: m.floors.App.Fence(), Store: m.floors.Store.Fence()},
 		Policies: m.policies.Ordered,
+		Backup:   m.backups.Order,
 	}}
 	if g := m.latest(); g != nil {
 		view.Orders.Migration = new(g.Order)
@@ -179,7 +188,7 @@ func (m *Machine) draftView() *wire.View {
 }
 
 func sameOrders(a, b *wire.Orders) bool {
-	if a.Fences != b.Fences || a.Policies.Revision != b.Policies.Revision {
+	if a.Fences != b.Fences || a.Policies.Revision != b.Policies.Revision || a.Backup.Step != b.Backup.Step {
 		return false
 	}
 	x, y := a.Migration, b.Migration

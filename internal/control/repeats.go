@@ -60,6 +60,8 @@ func (m *Machine) reportOn(call *wire.Call) wire.Reply {
 		return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: call.Policy.Namespace}, wire.PolicyDeleted)}
 	case call.Verb == wire.SplitShard:
 		return wire.Reply{}
+	case call.Backup != nil:
+		return wire.Reply{Backups: m.backupsStatus()}
 	case call.Verb == wire.StartMigration:
 		return m.onMigration(&wire.Call{Name: call.Migration.Name}, nil)
 	}

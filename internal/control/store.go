@@ -21,6 +21,7 @@ const (
 	endKey       = 'e' // fleet, lease id: wire.LeaseEnd, of the raise under way
 	floorKey     = 'f' // fleet: floor.Floor
 	migrationKey = 'g' // sequence number: migration
+	backupsKey   = 'k' // backups
 	leaseKey     = 'l' // lease id: lease.Lease
 	mapKey       = 'm' // wire.Map
 	proofKey     = 'p' // position: wire.DrainProof
@@ -66,6 +67,7 @@ func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 	each(l, key(proofKey), func(p *wire.DrainProof) { m.proofs = append(m.proofs, *p) })
 	each(l, key(migrationKey), func(g *migration) { m.migrations = append(m.migrations, g) })
 	each(l, key(policiesKey), func(p *policies) { m.policies = *p })
+	each(l, key(backupsKey), func(b *backups) { m.backups = *b })
 	each(l, key(repeatKey), func(c *remembered) { m.calls = append(m.calls, *c) })
 	m.view = m.draftView()
 	each(l, key(viewKey), func(version *uint64) { m.view.Version = *version })

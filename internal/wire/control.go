@@ -5,11 +5,12 @@ import "github.com/lanternway/lethe/internal/memory"
 // A Command is one entry of the control group's log. Its parts apply in the
 // order of its fields.
 type Command struct {
-	Found   *Genesis     `json:"found,omitempty"` // ignored once the cluster is founded
-	Reports []NodeReport `json:"reports,omitempty"`
-	Moves   []MoveOrder  `json:"moves,omitempty"`
-	Calls   []Call       `json:"calls,omitempty"`
-	Tick    bool         `json:"tick,omitempty"` // advances lease time by one
+	Found   *Genesis       `json:"found,omitempty"` // ignored once the cluster is founded
+	Reports []NodeReport   `json:"reports,omitempty"`
+	Moves   []MoveOrder    `json:"moves,omitempty"`
+	Errands []ErrandResult `json:"errands,omitempty"`
+	Calls   []Call         `json:"calls,omitempty"`
+	Tick    bool           `json:"tick,omitempty"` // advances lease time by one
 }
 
 // Genesis is what a cluster is founded with.
@@ -71,7 +72,7 @@ const (
 
 // Reads reports whether the verb changes nothing, and so needs no log entry.
 func (v Verb) Reads() bool {
-	return v == GetStatus || v == GetFloor || v == ListProofs || v == GetMigration
+	return v == GetStatus || v == GetBackups || v == GetFloor || v == ListProofs || v == GetMigration
 }
 
 // Administers reports whether the verb is an operator's, and may change something.
@@ -93,6 +94,7 @@ type Call struct {
 	Paused        *bool          `json:"paused,omitempty"`          // nil: as it is
 	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
 	Policy        *Policy        `json:"policy,omitempty"`
+	Backup        *BackupCall    `json:"backup,omitempty"`
 	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
 
 	// A session gives these to all attempts at a call that Administers, so that
@@ -129,6 +131,7 @@ type Reply struct {
 	Proofs    []DrainProof     `json:"proofs,omitempty"`
 	Migration *MigrationStatus `json:"migration,omitempty"`
 	Policy    *PolicyStatus    `json:"policy,omitempty"`
+	Backups   *Backups         `json:"backups,omitempty"`
 }
 
 // A NodeCall is a request to one node, which works without the control group.

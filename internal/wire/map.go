@@ -57,6 +57,16 @@ type Map struct {
 	// OwnerRenames are the migrations of whole owners that have ever been
 	// active, oldest first. An owner's place is found through them.
 	OwnerRenames []Rename `json:"owner_renames,omitempty"`
+	// Places is set in a restored cluster, whose owners keep the places that they had.
+	Places *memory.Hasher `json:"places,omitempty"`
+}
+
+// Placer returns the hasher that gives owners their places.
+func (m *Map) Placer() memory.Hasher {
+	if m.Places != nil {
+		return *m.Places
+	}
+	return m.Hasher
 }
 
 // Cluster returns a number, never zero, that tells this cluster from any other.

@@ -9,6 +9,7 @@ type Orders struct {
 	Fences    memory.Versions `json:"fences"`
 	Policies  Policies        `json:"policies"`
 	Migration *MigrationOrder `json:"migration,omitempty"` // the latest, finished or not
+	Backup    BackupOrder     `json:"backup,omitzero"`
 }
 
 // Policies is the whole set of lifetime policies in force.
@@ -106,6 +107,7 @@ type ShardReport struct {
 	Fences    memory.PerFleet[Fence] `json:"fences"`
 	Policies  uint64                 `json:"policies"` // the Policies.Revision in force
 	Migration Progress               `json:"migration"`
+	Backup    BackupProgress         `json:"backup,omitzero"`
 }
 
 // A Fence is the lowest version that a shard serves, and the entry that said so.

@@ -1,0 +1,278 @@
+package control
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// backups is the target, and what is at it. Shards do their share by the order.
+// The rest is errands, which the leader does and then logs the results of.
+type backups struct {
+	Order  wire.BackupOrder `json:"order"`
+	State  wire.TargetState `json:"state"` // empty for none
+	Target wire.Target      `json:"target"`
+	Stream uint64           `json:"stream"`
+
+	Kept  []wire.Backup `json:"kept"`
+	Prune memory.Time   `json:"prune"` // the backups up to this one are being deleted
+
+	Problem string `json:"problem"` // of the last errand
+	Silence string `json:"silence"` // of the last pulse
+
+	Restore *restore `json:"restore"`
+}
+
+// Limits on a target.
+const (
+	maxLocation = 1000
+	maxKept     = 1000
+)
+
+func (m *Machine) saveBackups() { m.save(key(backupsKey), &m.backups) }
+
+// order changes what shards are told.
+func (b *backups) order(change func(*wire.BackupOrder)) {
+	change(&b.Order)
+	b.Order.Step++
+}
+
+func checkBackupCall(call *wire.BackupCall) *memory.Error {
+	if call == nil || call.Location == "" || len(call.Location) > maxLocation {
+		return invalid("location must be an absolute path or s3://BUCKET/PREFIX, of at most %d bytes", maxLocation)
+	}
+	t := call.Target
+	if strings.HasPrefix(t.Location, "s3://") && strings.Contains(t.Location, "@") {
+		return invalid("a location is stored and shown, so it holds no credentials; put them in each node's environment")
+	}
+	if min(t.EverySeconds, t.RetentionSeconds) < 0 || max(t.EverySeconds, t.RetentionSeconds) > maxTTLSeconds {
+		return invalid("every_seconds and retention_seconds must be from 1 to %d", maxTTLSeconds)
+	}
+	return nil
+}
+
+func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
+	var err *memory.Error
+	switch b := &m.backups; {
+	case call.Verb == wire.GetBackups:
+		return wire.Reply{Backups: m.backupsStatus()}
+	case m.time == 0:
+		err = memory.Errorf(memory.Unavailable, "no majority of the control group agrees on the time; check the nodes' clocks")
+	case call.Verb == wire.SetTarget:
+		err = m.setTarget(call.Backup.Target)
+	case call.Verb == wire.RestoreBackup:
+		err = m.startRestore(call.Backup)
+	case call.Verb == wire.StopBackups:
+		m.stopBackups(call.Backup != nil && call.Backup.TargetLost)
+	case b.State != wire.TargetInUse:
+		err = memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")
+	case b.Order.Take == 0 && len(b.Kept) >= maxKept:
+		err = memory.Errorf(memory.TooLarge, "there are %d backups, which is the limit; shorten the retention", maxKept)
+	case b.Order.Take == 0:
+		m.takeBackup()
+	}
+	if err != nil {
+		return refuse(err)
+	}
+	m.saveBackups()
+	return wire.Reply{Backups: m.backupsStatus()}
+}
+
+func (m *Machine) setTarget(t wire.Target) *memory.Error {
+	b := &m.backups
+	if b.State != "" && (b.Target.Location != t.Location || b.State == wire.TargetLeaves) {
+		return memory.Errorf(memory.Conflict, "the cluster still has the target %s; let `lethe backup stop` finish first", b.Target.Location)
+	}
+	t.RetentionSeconds = cmp.Or(t.RetentionSeconds, b.Target.RetentionSeconds, int64(wire.DefaultRetention/time.Second))
+	t.EverySeconds = cmp.Or(t.EverySeconds, b.Target.EverySeconds, min(int64(wire.DefaultBackupEvery/time.Second), max(t.RetentionSeconds/2, 1)))
+	switch {
+	case t.RetentionSeconds < 2*t.EverySeconds:
+		return invalid("a retention of %v could leave no backup between two that are %v apart; make it at least twice that", t.Retention(), t.Every())
+	case t.RetentionSeconds/t.EverySeconds >= maxKept:
+		return invalid("a backup every %v for %v makes more than %d; take fewer, or keep them for less long", t.Every(), t.Retention(), maxKept)
+	}
+	if b.Target = t; b.State == "" {
+		b.State, b.Stream, b.Problem = wire.TargetSet, m.newStream(), ""
+	}
+	return nil
+}
+
+func (m *Machine) newStream() uint64 { return (m.cluster.Cluster() + 2*uint64(m.time)) | 1 }
+
+// stopBackups keeps the evidence flowing until the backups that need it are gone,
+// unless the operator vouches for that.
+func (m *Machine) stopBackups(targetLost bool) {
+	b := &m.backups
+	switch {
+	case b.State == "":
+	case targetLost:
+		b.dropTarget()
+	default:
+		b.State = wire.TargetLeaves
+		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
+	}
+}
+
+func (b *backups) dropTarget() {
+	*b = backups{Order: wire.BackupOrder{Step: b.Order.Step + 1}, Restore: b.Restore}
+}
+
+func (m *Machine) takeBackup() {
+	b, at := &m.backups, m.time
+	if len(b.Kept) > 0 {
+		at = max(at, b.Kept[len(b.Kept)-1].Time+1)
+	}
+	b.Kept = append(b.Kept, wire.Backup{Time: max(at, b.Prune+1)})
+	b.order(func(o *wire.BackupOrder) { o.Take = b.Kept[len(b.Kept)-1].Time })
+}
+
+// advanceBackups keeps to the schedule and the retention.
+func (m *Machine) advanceBackups() {
+	b := &m.backups
+	if m.advanceRestore(); b.State != wire.TargetInUse || m.time == 0 || m.restoring() {
+		return
+	}
+	step, prune := b.Order.Step, b.Prune
+	for _, kept := range b.Kept {
+		if m.time >= kept.Time.Add(b.Target.Retention()) {
+			b.Prune = max(b.Prune, kept.Time)
+		}
+	}
+	due := len(b.Kept) == 0 || len(b.Kept) < maxKept && m.time >= b.Kept[len(b.Kept)-1].Time.Add(b.Target.Every())
+	switch {
+	case b.Order.Take != 0 && b.Order.Take <= b.Prune:
+		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
+	case b.Order.Take == 0 && due:
+		m.takeBackup()
+	}
+	if b.Order.Step != step || b.Prune != prune {
+		m.saveBackups()
+	}
+}
+
+func (b *backups) hasPart(s *wire.ShardReport) bool { return s.Backup.Part.Backup == b.Order.Take }
+
+// parts returns those that are finished of the backup under way, by range. The
+// halves of a shard that split after its snapshot report the same one.
+func (m *Machine) parts() (parts []wire.Part) {
+	for i := range m.shards {
+		if m.backups.hasPart(&m.shards[i]) {
+			parts = append(parts, m.shards[i].Backup.Part)
+		}
+	}
+	slices.SortFunc(parts, func(a, b wire.Part) int { return cmp.Compare(a.Range.First, b.Range.First) })
+	return slices.Compact(parts)
+}
+
+// Errand returns the work at the target that the state waits for, or nil.
+func (m *Machine) Errand() *wire.Errand {
+	b := &m.backups
+	e := &wire.Errand{Target: b.Target, Stream: b.Stream}
+	switch {
+	case m.restoring():
+		return m.restoreErrand()
+	case b.State == "":
+		return nil
+	case b.State == wire.TargetSet:
+		e.Kind = wire.ClaimErrand
+	case b.State == wire.TargetLeaves:
+		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
+			return nil
+		}
+		e.Kind = wire.VacateErrand
+	case b.Prune != 0:
+		e.Kind, e.Backup = wire.PruneErrand, b.Prune
+	case b.Order.Take != 0 && floor.Everywhere(m.shards, b.hasPart):
+		e.Kind, e.Backup, e.Parts, e.Places = wire.SealErrand, b.Order.Take, m.parts(), m.cluster.Placer()
+	default:
+		return nil
+	}
+	return e
+}
+
+// Pulse returns the errand to repeat for as long as there is a target, or nil.
+func (m *Machine) Pulse() *wire.Errand {
+	if b := &m.backups; b.State == wire.TargetInUse {
+		return &wire.Errand{Kind: wire.PulseErrand, Target: b.Target, Stream: b.Stream}
+	}
+	return nil
+}
+
+// ErrandNews reports whether a result would change the state.
+func (m *Machine) ErrandNews(r *wire.ErrandResult) bool {
+	b, wanted := &m.backups, m.Errand
+	if r.Errand.Kind == wire.PulseErrand {
+		wanted = m.Pulse
+	}
+	if e := wanted(); e == nil || e.Kind != r.Errand.Kind || e.Stream != r.Errand.Stream || e.Backup != r.Errand.Backup {
+		return false
+	}
+	if r.Errand.Kind == wire.PulseErrand {
+		return r.Problem != b.Silence
+	}
+	return r.Problem == "" || r.Problem != b.Problem
+}
+
+func (m *Machine) errandDone(r *wire.ErrandResult) {
+	if !m.ErrandNews(r) {
+		return
+	}
+	defer m.saveBackups()
+	b := &m.backups
+	if r.Errand.Kind == wire.PulseErrand {
+		b.Silence = r.Problem
+		return
+	}
+	switch b.Problem = r.Problem; {
+	case m.restoring():
+		m.restoreErrandDone(r)
+	case r.Problem != "" && b.State == wire.TargetSet:
+		b.dropTarget()
+		b.Problem = fmt.Sprintf("%s cannot be the backup target: %s", r.Errand.Target.Location, r.Problem)
+	case r.Problem != "":
+	case r.Errand.Kind == wire.ClaimErrand:
+		b.State = wire.TargetInUse
+		b.order(func(o *wire.BackupOrder) { o.Stream = wire.Stream{Location: b.Target.Location, ID: b.Stream} })
+	case r.Errand.Kind == wire.VacateErrand:
+		b.dropTarget()
+	case r.Errand.Kind == wire.PruneErrand:
+		b.Kept, b.Prune = slices.DeleteFunc(b.Kept, func(kept wire.Backup) bool { return kept.Time <= b.Prune }), 0
+	default:
+		last := &b.Kept[len(b.Kept)-1]
+		*last = wire.BackupOf(last.Time, m.parts())
+		last.Complete = true
+		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
+	}
+}
+
+func (m *Machine) backupsStatus() *wire.Backups {
+	b := &m.backups
+	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}}
+	if b.State != "" {
+		status.Target = new(b.Target)
+	}
+	if problem := cmp.Or(b.Problem, b.Silence); problem != "" {
+		status.Problem = &problem
+	}
+	if b.Order.Take != 0 {
+		status.Kept[len(b.Kept)-1] = wire.BackupOf(b.Order.Take, m.parts())
+		status.WaitingFor = m.waitForShards(b.hasPart, "write its part of the backup")
+	}
+	if b.Restore != nil {
+		m.describeRestore(status)
+	}
+	var problems []string
+	for i := range m.shards {
+		if s := &m.shards[i]; s.Backup.Problem != "" && s.Backup.Step == b.Order.Step && len(problems) < maxLines {
+			problems = append(problems, fmt.Sprintf("shard %d, which fails and tries again: %s", s.Shard, s.Backup.Problem))
+		}
+	}
+	status.WaitingFor = append(status.WaitingFor, problems...)
+	return status
+}

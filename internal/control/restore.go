@@ -1,0 +1,188 @@
+package control
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A restore takes a new cluster through these steps:
+//
+//	closing   Every shard shows that it never held a record, and stops serving.
+//	checking  The leader shows that the backup is whole, and its evidence too.
+//	loading   The cluster takes on the lost one's rules, and shards prove and load their rows.
+//	opening   The target has been taken over, and shards serve.
+//
+// It can be refused in the first two, which change nothing. After those it waits
+// for whatever is in its way.
+type restore struct {
+	wire.RestoreStatus
+	Stream uint64 `json:"stream"`
+}
+
+// restoring reports whether the cluster is closed, or has yet to open.
+func (m *Machine) restoring() bool { return m.backups.Restore != nil && m.backups.Restore.Running() }
+
+func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
+	b := &m.backups
+	if r := b.Restore; r != nil && r.State != wire.RestoreRefused {
+		if r.Location == call.Location && r.Rehearsal == call.Rehearsal && (call.Time == 0 || call.Time == r.Backup) && r.Running() {
+			return nil
+		}
+		return memory.Errorf(memory.Conflict, "this cluster is %s from %s; restore into a new one", r.State, r.Location)
+	}
+	if b.State != "" || len(m.migrations) > 0 || m.policies.Ordered.Revision > 0 || len(m.policies.Waiting) > 0 ||
+		m.floors.App.Raise != nil || m.floors.Store.Raise != nil {
+		return memory.Errorf(memory.Conflict, "this cluster has had a backup target, a migration or a policy, or is raising a floor; restore into a new one")
+	}
+	b.Problem, b.Restore = "", &restore{Stream: m.newStream(), RestoreStatus: wire.RestoreStatus{
+		State: wire.RestoreClosing, Location: call.Location, Backup: call.Time, Rehearsal: call.Rehearsal, StartedAt: m.time,
+	}}
+	b.order(func(o *wire.BackupOrder) { o.Closed = true })
+	return nil
+}
+
+// admitWhileRestoring keeps other changes of the rules from crossing the restore's.
+func (m *Machine) admitWhileRestoring(verb wire.Verb) *memory.Error {
+	changesRules := []wire.Verb{wire.RaiseFloor, wire.StartMigration, wire.CommitMigration, wire.RollBackMigration,
+		wire.SetPolicy, wire.DeletePolicy, wire.SetTarget, wire.TakeBackup, wire.StopBackups}
+	if m.restoring() && slices.Contains(changesRules, verb) {
+		return memory.Errorf(memory.Conflict, "the cluster is being restored from a backup; wait for that to end")
+	}
+	return nil
+}
+
+func (b *backups) obeyed(s *wire.ShardReport) bool { return s.Backup.Step == b.Order.Step }
+
+func (b *backups) loaded(s *wire.ShardReport) bool { return b.obeyed(s) && s.Backup.Loaded }
+
+func (m *Machine) advanceRestore() {
+	if !m.restoring() {
+		return
+	}
+	b, r := &m.backups, m.backups.Restore
+	used := func(s wire.ShardReport) bool { return b.obeyed(&s) && !s.Backup.Closed }
+	switch {
+	case r.State == wire.RestoreClosing && slices.ContainsFunc(m.shards, used):
+		b.refuseRestore("this cluster has held records; restore into a new one")
+	case r.State == wire.RestoreClosing && floor.Everywhere(m.shards, b.obeyed):
+		r.State = wire.RestoreChecking
+	case r.State == wire.RestoreLoading && r.Rehearsal && floor.Everywhere(m.shards, b.loaded):
+		m.open()
+	case r.State == wire.RestoreOpening && floor.Everywhere(m.shards, b.obeyed):
+		if r.State = wire.Restored; b.State == wire.TargetInUse {
+			m.takeBackup() // so that the next restore need not go through two clusters' evidence
+		}
+	default:
+		return
+	}
+	m.saveBackups()
+}
+
+func (b *backups) refuseRestore(why string) {
+	b.Restore.State, b.Restore.Refusal, b.Problem = wire.RestoreRefused, &why, ""
+	b.order(func(o *wire.BackupOrder) { o.Closed = false })
+}
+
+// restoreErrand takes the target over only once every shard's journal has begun
+// there. From then on a restore of any older backup needs those journals too.
+func (m *Machine) restoreErrand() *wire.Errand {
+	switch b, r := &m.backups, m.backups.Restore; {
+	case r.State == wire.RestoreChecking:
+		e := &wire.Errand{Kind: wire.PlanErrand, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup}
+		if !r.Rehearsal {
+			e.Since = r.StartedAt
+		}
+		return e
+	case r.State == wire.RestoreLoading && floor.Everywhere(m.shards, b.loaded):
+		return &wire.Errand{Kind: wire.ClaimErrand, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After}
+	}
+	return nil
+}
+
+func (m *Machine) restoreErrandDone(result *wire.ErrandResult) {
+	b, plan := &m.backups, result.Plan
+	switch {
+	case result.Errand.Kind == wire.ClaimErrand && result.Problem == "":
+		b.State, b.Target, b.Stream = wire.TargetInUse, result.Errand.Target, result.Errand.Stream
+		m.open()
+	case result.Errand.Kind == wire.ClaimErrand:
+	case plan == nil:
+		b.refuseRestore(result.Problem)
+	case len(m.oldNodes(plan.Fences.Store)) > 0:
+		b.refuseRestore(fmt.Sprintf("the backup's cluster had a store floor of %d; upgrade every node first", plan.Fences.Store))
+	default:
+		r := b.Restore
+		r.State, r.Backup, r.Rows = wire.RestoreLoading, plan.Backup, plan.Rows
+		m.inherit(plan)
+		b.order(func(o *wire.BackupOrder) { o.Restore = plan })
+		if !r.Rehearsal {
+			b.Kept, b.Order.Stream = result.Kept, wire.Stream{Location: r.Location, ID: r.Stream}
+		}
+	}
+}
+
+// inherit takes on the rules of the lost cluster. A fence that any of its shards
+// had logged followed a finished drain, so it is the floor here.
+func (m *Machine) inherit(plan *wire.RestorePlan) {
+	for _, fleet := range memory.Fleets {
+		f := m.floors.Of(fleet)
+		f.Version = max(f.Version, *plan.Fences.Of(fleet))
+		m.saveFloor(f)
+		for _, l := range m.leases.Where(f.Shuts) {
+			m.leases.End(l)
+			m.ended(l, wire.Evicted)
+		}
+	}
+
+	m.policies.Ordered = wire.Policies{Revision: plan.Policies.Revision}
+	for _, p := range plan.Policies.Active {
+		p.Version = m.floors.App.Version
+		m.policies.Ordered.Active = append(m.policies.Ordered.Active, p)
+	}
+	m.save(key(policiesKey), &m.policies)
+
+	var ownerRenames []wire.Rename
+	for i, rename := range plan.Renames {
+		g := &migration{Order: plan.Order(i), StartedAt: m.time, Active: true, Finished: rename.State != wire.BothNames}
+		g.Goal = map[wire.RenameState]wire.MigrationState{wire.NewNames: wire.Committed, wire.OldNames: wire.RolledBack}[rename.State]
+		m.migrations = append(m.migrations, g)
+		m.saveMigration(g)
+		if renamesOwners(g) {
+			ownerRenames = append(ownerRenames, rename)
+		}
+	}
+	m.changeMap(func(next *wire.Map) { next.Places, next.OwnerRenames = &plan.Places, ownerRenames })
+}
+
+func (m *Machine) open() {
+	b := &m.backups
+	b.Restore.State, b.Restore.Tally = wire.RestoreOpening, m.tally()
+	b.order(func(o *wire.BackupOrder) { o.Closed, o.Restore = false, nil })
+}
+
+func (m *Machine) tally() (sum wire.Tally) {
+	for i := range m.shards {
+		sum.Add(m.shards[i].Backup.Tally)
+	}
+	return sum
+}
+
+func (m *Machine) describeRestore(status *wire.Backups) {
+	b := &m.backups
+	status.Restore = new(b.Restore.RestoreStatus)
+	switch b.Restore.State {
+	case wire.RestoreClosing:
+		status.WaitingFor = m.waitForShards(b.obeyed, "close")
+	case wire.RestoreChecking:
+		status.WaitingFor = []string{"the check that the backup's cluster has stopped, and that its evidence has no gap"}
+	case wire.RestoreLoading:
+		status.Restore.Tally, status.WaitingFor = m.tally(), m.waitForShards(b.loaded, "load its rows")
+	case wire.RestoreOpening:
+		status.WaitingFor = m.waitForShards(b.obeyed, "open")
+	case wire.Restored, wire.RestoreRefused:
+	}
+}

@@ -1,0 +1,227 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// The verbs of backups. Each fills in Reply.Backups, and all but the first carry
+// a Call.Backup.
+const (
+	GetBackups    Verb = "backups/get"
+	SetTarget     Verb = "backups/set"     // Backup.Target
+	TakeBackup    Verb = "backups/take"    // joins the one under way, if there is one
+	StopBackups   Verb = "backups/stop"    // Backup.TargetLost
+	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal
+)
+
+// Unconfirmed answers a write that has applied, and whose evidence has yet to
+// reach the backup target. A session reports it as OutcomeUnknown.
+const Unconfirmed memory.Code = "unconfirmed"
+
+// A BackupCall holds the arguments of the verbs of backups.
+type BackupCall struct {
+	Target
+	TargetLost bool        `json:"target_lost,omitempty"`
+	Time       memory.Time `json:"backup,omitzero"` // zero: the newest
+	Rehearsal  bool        `json:"rehearsal,omitempty"`
+}
+
+// A Target is where backups go, how often and for how long. A period of zero
+// stays as it is, or takes its default.
+type Target struct {
+	Location         string `json:"location"`
+	EverySeconds     int64  `json:"every_seconds"`
+	RetentionSeconds int64  `json:"retention_seconds"`
+}
+
+// The defaults of a Target.
+const (
+	DefaultBackupEvery = 24 * time.Hour
+	DefaultRetention   = 7 * 24 * time.Hour
+)
+
+// Every is the time from the start of one backup to the next.
+func (t Target) Every() time.Duration { return time.Duration(t.EverySeconds) * time.Second }
+
+// Retention is the time from the start of a backup to its deletion.
+func (t Target) Retention() time.Duration { return time.Duration(t.RetentionSeconds) * time.Second }
+
+// A Stream is one cluster's unbroken use of a target. The zero Stream is none.
+type Stream struct {
+	Location string `json:"location,omitempty"`
+	ID       uint64 `json:"id,omitempty"`
+}
+
+// A BackupOrder is the part of Orders that is about backups and restores. It is
+// a state to be in, so a shard may miss any step but the last.
+type BackupOrder struct {
+	Step   uint64      `json:"step"`            // rises with each change
+	Stream Stream      `json:"stream,omitzero"` // gets evidence before it is confirmed
+	Take   memory.Time `json:"take,omitzero"`   // names the backup under way
+	// Closed has a shard that never held a record refuse all requests.
+	Closed  bool         `json:"closed,omitempty"`
+	Restore *RestorePlan `json:"restore,omitempty"` // for closed shards to load
+}
+
+// Rules are the orders that decide what is served, and to whom.
+type Rules struct {
+	Fences   memory.Versions `json:"fences"`
+	Policies Policies        `json:"policies"`
+	Renames  []Rename        `json:"renames,omitempty"`
+}
+
+// A RestorePlan is a backup whose evidence is complete, and the rules that its
+// cluster had reached when it was lost.
+type RestorePlan struct {
+	Target Target        `json:"target"`
+	Backup memory.Time   `json:"backup"`
+	Rows   uint64        `json:"rows"`
+	After  uint64        `json:"after"` // the last stream to have used the target
+	Places memory.Hasher `json:"places"`
+	Time   memory.Time   `json:"time"` // at which rows are judged; later than all evidence
+	Rules
+}
+
+// Order returns the order that leaves shards at the end of the i'th rename.
+func (p *RestorePlan) Order(i int) MigrationOrder {
+	phase := map[RenameState]Phase{BothNames: Move, NewNames: Commit, OldNames: Restore}[p.Renames[i].State]
+	return MigrationOrder{Migration: p.Renames[i].Migration, Seq: uint64(i + 1), Step: uint64(i + 1), Phase: phase}
+}
+
+// BackupProgress is how far a shard has come with the BackupOrder.
+type BackupProgress struct {
+	Step    uint64 `json:"step"`
+	Closed  bool   `json:"closed,omitempty"`
+	Part    Part   `json:"part,omitzero"`    // of the latest backup that it has finished
+	Loaded  bool   `json:"loaded,omitempty"` // it holds all that the restore has for it
+	Tally   Tally  `json:"tally,omitzero"`
+	Problem string `json:"problem,omitempty"` // why its last try at either failed
+}
+
+// A Part is one snapshot of one shard, within a backup.
+type Part struct {
+	Backup memory.Time `json:"backup"`
+	Shard  GroupID     `json:"shard"`
+	Time   memory.Time `json:"time"` // the shard's logged time
+	Range  Range       `json:"range"`
+	Rows   uint64      `json:"rows"`
+	Bytes  uint64      `json:"bytes"`
+}
+
+// A Tally is what has become of a backup's rows in a restore.
+type Tally struct {
+	Restored uint64 `json:"restored"`
+	Erased   uint64 `json:"left_out_erased"`
+	Expired  uint64 `json:"left_out_expired"`
+	// Unfit rows had been overwritten, and do not fit the layout of a later re-key.
+	Unfit uint64 `json:"left_out_unfit"`
+}
+
+// Add adds another tally.
+func (t *Tally) Add(more Tally) {
+	*t = Tally{t.Restored + more.Restored, t.Erased + more.Erased, t.Expired + more.Expired, t.Unfit + more.Unfit}
+}
+
+// An Errand is work at the target, which falls to the control group's leader.
+type Errand struct {
+	Kind   ErrandKind  `json:"kind"`
+	Target Target      `json:"target"`
+	Stream uint64      `json:"stream,omitempty"`
+	After  uint64      `json:"after,omitempty"` // Claim: the stream that must be the last, or zero for an unused target
+	Backup memory.Time `json:"backup,omitzero"` // Seal and Plan: this one; Prune: this one and all before it
+
+	Parts  []Part        `json:"-"` // Seal
+	Places memory.Hasher `json:"-"` // Seal
+	Since  memory.Time   `json:"-"` // Plan: a pulse after this shows a cluster alive; zero if that does not matter
+}
+
+// ErrandKind says what an Errand does.
+type ErrandKind string
+
+// The kinds of errand.
+const (
+	ClaimErrand  ErrandKind = "claim"  // makes a stream the target's last
+	PulseErrand  ErrandKind = "pulse"  // shows that the cluster lives, and that the target works
+	SealErrand   ErrandKind = "seal"   // completes a backup
+	PruneErrand  ErrandKind = "prune"  // deletes old backups, and the evidence that only they need
+	VacateErrand ErrandKind = "vacate" // deletes everything
+	PlanErrand   ErrandKind = "plan"   // checks that a backup can be restored
+)
+
+// An ErrandResult is how an errand went.
+type ErrandResult struct {
+	Errand  Errand       `json:"errand"`
+	Problem string       `json:"problem,omitempty"`
+	Plan    *RestorePlan `json:"plan,omitempty"`
+	Kept    []Backup     `json:"kept,omitempty"` // with a Plan: the backups at the target
+}
+
+// Backups is the state of a cluster's backups, and the JSON of the admin API.
+type Backups struct {
+	State      TargetState    `json:"state"`
+	Target     *Target        `json:"target"`
+	Problem    *string        `json:"problem"` // the last failure to use or to set the target
+	Kept       []Backup       `json:"backups"` // oldest first; only the last can be under way
+	Restore    *RestoreStatus `json:"restore"` // the latest
+	WaitingFor []string       `json:"waiting_for"`
+}
+
+// TargetState says whether a cluster has a backup target.
+type TargetState string
+
+// The states of a target.
+const (
+	NoTarget     TargetState = "none"
+	TargetSet    TargetState = "setting"
+	TargetInUse  TargetState = "active"
+	TargetLeaves TargetState = "stopping"
+)
+
+// A Backup is named by the time at which it began.
+type Backup struct {
+	Time     memory.Time `json:"time"`
+	Complete bool        `json:"complete"`
+	Rows     uint64      `json:"rows"`
+	Bytes    uint64      `json:"bytes"`
+}
+
+// BackupOf describes the backup that has these parts.
+func BackupOf(backup memory.Time, parts []Part) Backup {
+	sum := Backup{Time: backup}
+	for _, part := range parts {
+		sum.Rows, sum.Bytes = sum.Rows+part.Rows, sum.Bytes+part.Bytes
+	}
+	return sum
+}
+
+// RestoreStatus is how far a restore has come.
+type RestoreStatus struct {
+	State     RestoreState `json:"state"`
+	Location  string       `json:"location"`
+	Backup    memory.Time  `json:"backup,omitzero"`
+	Rehearsal bool         `json:"rehearsal"`
+	StartedAt memory.Time  `json:"started_at"`
+	Rows      uint64       `json:"rows"` // in the backup
+	Tally
+	Refusal *string `json:"refusal"`
+}
+
+// RestoreState is a step of a restore. The cluster serves nothing before the last two.
+type RestoreState string
+
+// The states of a restore.
+const (
+	RestoreClosing  RestoreState = "closing"
+	RestoreChecking RestoreState = "checking"
+	RestoreLoading  RestoreState = "loading"
+	RestoreOpening  RestoreState = "opening"
+	Restored        RestoreState = "restored"
+	RestoreRefused  RestoreState = "refused"
+)
+
+// Running reports whether the restore, which may be nil, has begun and not ended.
+func (r *RestoreStatus) Running() bool {
+	return r != nil && r.State != Restored && r.State != RestoreRefused
+}
