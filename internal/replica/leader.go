@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lanternway/lethe/internal/wire"
@@ -27,7 +28,8 @@ type leadership struct {
 	term      uint64
 	since     time.Duration
 	followers []follower
-	caughtUp  bool // an entry of this term is applied, and so is all before it
+	proposed  []*raftpb.Entry // since the last advance
+	caughtUp  bool            // an entry of this term is applied, and so is all before it
 	inTouch   bool
 	changing  bool // it has logged a roster that it has yet to apply
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
@@ -212,6 +214,7 @@ func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 		}
 		l.gaveUpLease, l.successor, f.wellSince = true, f.id, never
 		r.publish()
+		r.submit()
 		r.raft.TransferLeader(uint64(f.id))
 	}
 }

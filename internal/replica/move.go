@@ -28,6 +28,7 @@ func (r *Replica) Pursue(move *wire.Relocation, now time.Duration) {
 		r.transfer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) })
 	case !next.Votes(r.Learner) || r.fit(r.leader.follower(r.Learner), now):
 		e := wire.JSONEntry(wire.RosterEntry, wire.RosterChange{From: r.Roster, To: next})
+		r.submit()
 		// Raft needs only to know that this is a change; reconfigure tells it which.
 		r.leader.changing = r.raft.ProposeConfChange(&raftpb.ConfChange{Context: codec.Append(nil, e)}) == nil
 	}

@@ -180,9 +180,6 @@ func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
 	}
 }
 
-// Propose appends data to the log, unless this replica cannot commit it now.
-func (r *Replica) Propose(data []byte) bool { return r.Leading() && r.raft.Propose(data) == nil }
-
 // SnapshotSent tells Raft how sending a snapshot ended.
 func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
 	status := raft.SnapshotFailure
@@ -194,7 +191,7 @@ func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
 
 // Advance does all that Raft has ready: it sends, writes the log and applies.
 func (r *Replica) Advance(now time.Duration) error {
-	for r.raft != nil && !r.installing && r.raft.HasReady() {
+	for r.submit(); r.raft != nil && !r.installing && r.raft.HasReady(); r.submit() {
 		r.noteRole(now)
 		for _, m := range r.raft.Ready().Messages {
 			var err error
