@@ -13,16 +13,12 @@ import (
 // the parent's reports leave the child's range uncovered, or date from before the
 // split and so hold for the child too.
 
-const (
-	// No shard with fewer requests a second is hot.
-	minHotRequests = 1000
-	// splitsAtOnce is how many one decision orders.
-	splitsAtOnce = 4
-)
+// splitsAtOnce is how many one decision orders.
+const splitsAtOnce = 4
 
-// DueSplits returns the calls for the shards that most need to split. A shard is
-// hot if it has more than half of an average node's requests, for then no
-// placement can even out the nodes.
+// DueSplits returns the calls for the shards that most need to split. A busy shard
+// is hot if it has more than half of an average node's requests, for then moving
+// whole shards can hardly even out the nodes.
 func DueSplits(m *wire.Map, loads map[wire.GroupID]wire.ShardLoad) (calls []wire.Call) {
 	var nodes, requests uint64
 	for _, member := range m.Members {
@@ -30,18 +26,24 @@ func DueSplits(m *wire.Map, loads map[wire.GroupID]wire.ShardLoad) (calls []wire
 			nodes++
 		}
 	}
-	var measured []wire.ShardLoad
+	var candidates []wire.ShardLoad
+	unmeasured := 0
 	for _, shard := range m.Shards {
-		if load, ok := loads[shard.ID]; ok && load.Range == shard.Range {
-			if requests += load.Requests; !shard.Changing() && load.BytesCut|load.RequestsCut != 0 {
-				measured = append(measured, load)
-			}
+		load := loads[shard.ID]
+		if load.Shard == 0 || load.Range != shard.Range {
+			unmeasured++
+			continue
+		}
+		if requests += load.Requests; !shard.Changing() && load.BytesCut|load.RequestsCut != 0 {
+			candidates = append(candidates, load)
 		}
 	}
-	slices.SortStableFunc(measured, func(a, b wire.ShardLoad) int { return cmp.Compare(b.Requests, a.Requests) })
-	for _, load := range measured {
+	// Against part of the cluster's requests, any shard would look hot.
+	mayBeHot := nodes > 1 && 10*unmeasured <= len(m.Shards)
+	slices.SortStableFunc(candidates, func(a, b wire.ShardLoad) int { return cmp.Compare(b.Requests, a.Requests) })
+	for _, load := range candidates {
 		at := load.BytesCut
-		if nodes > 1 && load.Requests >= minHotRequests && 2*nodes*load.Requests > requests {
+		if mayBeHot && 2*nodes*load.Requests > requests {
 			at = cmp.Or(load.RequestsCut, at)
 		}
 		if at != 0 && len(calls) < min(splitsAtOnce, wire.MaxShards-len(m.Shards)) {

@@ -91,25 +91,29 @@ func TestShardHasOneSplitAtATime(t *testing.T) {
 
 func TestWhichShardsAreDueToSplit(t *testing.T) {
 	m := found(t, genesis(3, 3, 12)).View().Map
+	const unheard = 1
 	for name, test := range map[string]struct {
 		others uint64
 		first  wire.ShardLoad
 		want   string
 	}{
-		"busy like the rest":   {9000, wire.ShardLoad{Requests: 9000, RequestsCut: 7}, "[]"},
-		"hot":                  {1000, wire.ShardLoad{Requests: 9000, RequestsCut: 7, BytesCut: 8}, "[7]"},
-		"hot for one owner":    {1000, wire.ShardLoad{Requests: 9000}, "[]"},
-		"busiest of the idle":  {0, wire.ShardLoad{Requests: 900, RequestsCut: 7}, "[]"},
-		"large":                {0, wire.ShardLoad{RequestsCut: 7, BytesCut: 8}, "[8]"},
-		"large before a split": {0, wire.ShardLoad{Range: wire.Everywhere, BytesCut: 8}, "[]"},
+		"busy like the rest":       {9000, wire.ShardLoad{Requests: 9000, RequestsCut: 7}, "[]"},
+		"hot":                      {1000, wire.ShardLoad{Requests: 9000, RequestsCut: 7, BytesCut: 8}, "[7]"},
+		"hot for one owner":        {1000, wire.ShardLoad{Requests: 9000}, "[]"},
+		"the first to be heard of": {unheard, wire.ShardLoad{Requests: 9000, RequestsCut: 7}, "[]"},
+		"large":                    {0, wire.ShardLoad{RequestsCut: 7, BytesCut: 8}, "[8]"},
+		"large before a split":     {0, wire.ShardLoad{Range: wire.Everywhere, BytesCut: 8}, "[]"},
 	} {
 		loads := map[wire.GroupID]wire.ShardLoad{}
 		for _, s := range m.Shards {
-			loads[s.ID] = wire.ShardLoad{Range: s.Range, Requests: test.others, RequestsCut: s.Range.Last}
+			if test.others != unheard {
+				loads[s.ID] = wire.ShardLoad{Shard: s.ID, Range: s.Range, Requests: test.others, RequestsCut: s.Range.Last}
+			}
 		}
 		if test.first.Range == (wire.Range{}) {
 			test.first.Range = m.Shards[0].Range
 		}
+		test.first.Shard = 1
 		loads[1] = test.first
 		var points []uint32
 		for _, call := range control.DueSplits(m, loads) {

@@ -16,6 +16,11 @@ const (
 	measureEvery = 2 * time.Second
 	// One request in sampleEvery has its place noted.
 	sampleEvery = 16
+	// A shard may be hot only once it has had busyRate requests a second for as many
+	// rounds as its rate remembers. A burst is no reason to split, and when a whole
+	// cluster's load rises, some node is the first to report it.
+	busyRate   = 1000
+	rateMemory = 5
 )
 
 // A meter counts a shard's requests, and knows where some recent ones fell.
@@ -24,9 +29,10 @@ type meter struct {
 	points [128]atomic.Uint32
 
 	// Of the loop.
-	counted uint64 // the count at the last measurement
-	rate    float64
-	rounds  int // of measurement, since this node began to lead
+	counted    uint64 // the count at the last measurement
+	rate       float64
+	rounds     int // of measurement, since this node began to lead
+	busyRounds int // the latest of those in a row
 }
 
 // gauges is the node's rounds of measurement.
@@ -75,7 +81,6 @@ func (n *Node) measureIfDue(now time.Duration) {
 
 // measure reports false until this node has led for a whole round.
 func (s *shardGroup) measure(elapsed time.Duration) (wire.ShardLoad, bool) {
-	const memory = 5 // rounds
 	m, count := &s.meter, s.meter.count.Load()
 	rate := float64(count-m.counted) / elapsed.Seconds()
 	if m.counted = count; !s.replica.Ready() || !s.state.Founded() {
@@ -83,11 +88,14 @@ func (s *shardGroup) measure(elapsed time.Duration) (wire.ShardLoad, bool) {
 		return wire.ShardLoad{}, false
 	}
 	if m.rounds++; m.rounds == 1 {
+		m.busyRounds = 0
 		return wire.ShardLoad{}, false
 	}
-	m.rate += (rate - m.rate) / float64(min(m.rounds-1, memory))
+	m.rate += (rate - m.rate) / float64(min(m.rounds-1, rateMemory))
 	load := wire.ShardLoad{Shard: s.id, Range: s.state.Range(), Requests: uint64(math.Round(m.rate))}
-	if m.rounds > memory { // a burst is no reason to split
+	if m.busyRounds++; rate < busyRate {
+		m.busyRounds = 0
+	} else if m.busyRounds >= rateMemory {
 		load.RequestsCut = m.cut(load.Range)
 	}
 	return load, true

@@ -11,7 +11,7 @@ type ShardLoad struct {
 	Requests uint64 // a second, over the last ten or so
 
 	// The points at which a split would best halve each figure. Zero means that no
-	// split would help, or for bytes that the shard is not too large.
+	// split would help, or that the figure is too low to call for one.
 	BytesCut, RequestsCut uint32
 }
 
