@@ -107,8 +107,9 @@ func (r *Rules) ExpiryDue(reader kv.Reader, at ExpiryCursor, present memory.Time
 	return false
 }
 
-// SweepExpired runs one batch of reviewing the rows that have come due.
-func (v *View) SweepExpired(at *ExpiryCursor) {
+// SweepExpired runs one batch of reviewing the rows that have come due, and
+// reports whether it is sure that none is left.
+func (v *View) SweepExpired(at *ExpiryCursor) (done bool) {
 	var o *Owner
 	for due := range v.calendar(v.reader, at.Due, uint64(v.Now)/second) {
 		span := Places(bucketKey(due), v.Range)
@@ -118,7 +119,7 @@ func (v *View) SweepExpired(at *ExpiryCursor) {
 		for key := range v.reader.Scan(span) {
 			*at = ExpiryCursor{due, Cursor{placeAt(key[1+8:]), revisionIn(key)}}
 			if v.spent() {
-				return
+				return false
 			}
 			if o == nil || o.Place != at.Place {
 				o = v.Owner(at.Place)
@@ -131,7 +132,8 @@ func (v *View) SweepExpired(at *ExpiryCursor) {
 		v.batch.Delete(v.calendarKey(due))
 		*at = ExpiryCursor{Due: due + 1}
 		if v.budget.rows++; v.spent() {
-			return
+			return false
 		}
 	}
+	return true
 }

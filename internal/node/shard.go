@@ -114,7 +114,7 @@ func (s *shardGroup) followOrders(now time.Duration) {
 	if view := s.node.view.Load(); s.state.Founded() {
 		e = s.state.NextOrder(&view.Orders)
 	} else if places, ok := view.Map.FoundingRange(s.id); ok {
-		e = wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Hasher: view.Map.Hasher, Fences: view.Orders.Fences})
+		e = wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Hasher: view.Map.Hasher, Fences: view.Orders.Fences, Replicas: s.replica.Members()})
 	}
 	s.chore(e, now, &s.ordering, func(*applied) { s.node.timers.add(now, s.followOrders) })
 }

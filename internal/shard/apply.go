@@ -70,6 +70,10 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 		err = order(e, st.Founded(), func(batch *sweepBatch) error { return st.sweep(batch, &outcome) })
 	case wire.SplitEntry:
 		err = order(e, st.Founded(), func(order *wire.Splitting) error { return st.split(order, &outcome) })
+	case wire.RosterEntry:
+		err = order(e, st.Founded(), st.noteHolders)
+	case wire.PurgeEntry:
+		err = order(e, st.Founded(), st.confirmPurge)
 	default:
 		err = fmt.Errorf("its kind, %d, is unknown to store version %d", e.Kind, st.binary)
 	}

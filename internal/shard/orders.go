@@ -24,7 +24,10 @@ func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
 }
 
 func (st *step) found(founding *wire.Founding) error {
-	if err := st.amend(func(r *rules) { r.Range, r.Hasher = founding.Range, founding.Hasher }); err != nil {
+	st.work.Swept = st.time
+	if err := st.amend(func(r *rules) {
+		r.Range, r.Hasher, r.Holders = founding.Range, founding.Hasher, r.Holders.With(founding.Replicas, st.time)
+	}); err != nil {
 		return err
 	}
 	return st.fence(&founding.Fences)

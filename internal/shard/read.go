@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,11 +27,11 @@ func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow f
 	}
 	v := barrier.Read(r, &s.rules.barrier, s.time, present)
 	o := v.Owner(place)
-	rd := reading{State: s, view: v, owner: o, req: req, slow: slow}
+	rd := reading{State: s, reader: r, view: v, owner: o, req: req, slow: slow}
 	results, refusal := rd.run()
 	switch {
-	case v.Err() != nil:
-		return nil, false, fmt.Errorf("this replica of shard %d is corrupt and must be rebuilt: %w", s.id, v.Err())
+	case cmp.Or(v.Err(), rd.corrupt) != nil:
+		return nil, false, fmt.Errorf("this replica of shard %d is corrupt and must be rebuilt: %w", s.id, cmp.Or(v.Err(), rd.corrupt))
 	case v.NeedsTime():
 		return nil, true, nil
 	case refusal != nil:
@@ -49,11 +50,13 @@ const pileRows = 64
 // A reading is the reads of one request.
 type reading struct {
 	*State
-	view  *barrier.View
-	owner *barrier.Owner
-	req   *wire.Request
-	slow  func() bool
-	bytes int // of the records so far
+	reader  kv.Reader // for what is no row
+	view    *barrier.View
+	owner   *barrier.Owner
+	req     *wire.Request
+	slow    func() bool
+	bytes   int // of the records so far
+	corrupt error
 
 	dead      int    // rows stepped over
 	firstDead uint64 // the newest revision among them
@@ -100,6 +103,8 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 		return r.scan(op, result)
 	case wire.ListOwners:
 		return r.listOwners(op, result)
+	case wire.GetPurge:
+		r.reportPurge(op, result)
 	default:
 	}
 	return nil

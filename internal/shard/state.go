@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/migrate"
+	"github.com/lanternway/lethe/internal/purge"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -36,6 +37,7 @@ type State struct {
 
 // The keys under kv.ShardSpace and the shard's id. Package barrier has one more.
 const (
+	purgePart = 'p' // and a logged time
 	rulesPart = 'r'
 	timePart  = 't'
 	workPart  = 'w'
@@ -53,6 +55,7 @@ type rules struct {
 	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
 	Renames        []wire.Rename               `json:"renames,omitempty"`
 	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
+	Holders        purge.Ledger                `json:"holders"`
 	Heir           *Heir                       `json:"heir,omitempty"`
 
 	// Compiled from the above.
@@ -68,6 +71,8 @@ type work struct {
 	Reviewing bool                 `json:"reviewing"` // rows are being held against changed policies
 	Review    barrier.Cursor       `json:"review"`
 	Windows   windows              `json:"request_windows"`
+	Swept     memory.Time          `json:"swept"` // when a sweep last left nothing to do
+	LastErase memory.Time          `json:"last_erase"`
 }
 
 // Unfounded returns the state of a shard that has nothing in the store.

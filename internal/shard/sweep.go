@@ -25,10 +25,13 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
 	}
 	w, now := s.work, max(s.time, present)
 	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
-		return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows})
+		return Sweep()
 	}
 	return nil
 }
+
+// Sweep returns the entry for a batch of housekeeping, whether or not there is any.
+func Sweep() *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows}) }
 
 // SweepPile returns the entry that deletes the dead rows at the top of a pile.
 func SweepPile(pile wire.RowRef) *wire.Entry {
@@ -60,7 +63,7 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	w.Windows.forget(st.batch, st.rules.Range, st.time)
 
 	v.Allow(batch.Rows)
-	v.SweepExpired(&w.Expiry)
+	noneExpired := v.SweepExpired(&w.Expiry)
 	if w.Erased {
 		v.Allow(batch.Rows)
 		w.Erased = !v.SweepErased()
@@ -68,6 +71,9 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	if w.Reviewing {
 		v.Allow(batch.Rows)
 		w.Reviewing = !v.Pass(&w.Review, func(o *barrier.Owner, from uint64) uint64 { return o.Visit(o.All(from), o.Review) })
+	}
+	if noneExpired && !w.Erased && !w.Reviewing {
+		w.Swept = st.time
 	}
 	outcome.Rows = v.Worked()
 	if err := st.settle(v); err != nil || w.Reviewing || len(st.rules.Ended) == 0 {

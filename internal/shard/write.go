@@ -50,6 +50,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	o.Save()
 	st.work.Erased = st.work.Erased || o.State.Unfinished()
+	if req.Erases() {
+		st.work.LastErase = st.time
+	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
 	return Outcome{Response: response, Hid: req.Erases()}, st.settle(v)

@@ -22,7 +22,7 @@ func (r *Request) Check() *memory.Error {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ListOwners, Locate:
+		case EraseNamespace, EraseOwner, ListOwners, Locate, GetPurge:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -68,7 +68,7 @@ func (op *Op) check(owner string) *memory.Error {
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
 	case ListOwners:
 		return op.checkScan()
-	case Locate:
+	case Locate, GetPurge:
 		return nil
 	case EraseNamespace:
 		if op.Namespace.IsRoot() {

@@ -23,6 +23,7 @@ const (
 	SweepEntry                          // one batch of dead rows; package shard owns the body
 	CommandEntry                        // Command, as JSON; the control group's only kind
 	DigestEntry                         // none: every replica hashes its state here; package node handles it
+	PurgeEntry                          // PurgeClaim, as JSON
 	SplitEntry                          // Splitting, as JSON
 	RosterEntry                         // RosterChange, as JSON; package replica handles it
 )
@@ -56,7 +57,8 @@ func (e *Entry) JSONBody(body any) error {
 
 // A Founding is a shard's first entry. A repeat changes nothing.
 type Founding struct {
-	Range  Range           `json:"range"`
-	Hasher memory.Hasher   `json:"hasher"`
-	Fences memory.Versions `json:"fences"`
+	Range    Range           `json:"range"`
+	Hasher   memory.Hasher   `json:"hasher"`
+	Fences   memory.Versions `json:"fences"`
+	Replicas []NodeID        `json:"replicas"`
 }

@@ -91,6 +91,7 @@ const (
 	ListNamespaces        // those with a live record, sorted
 	ListOwners            // those in Request.Shard with a live record; Request.Owner is empty
 	Locate                // the record that Row points to; Request.Owner is empty
+	GetPurge              // of the erase at Row.Place and ErasedAt; Request.Owner is empty
 	Put
 	Touch // a write that changes only the lifetime; it makes a new revision
 	EraseKey
@@ -128,6 +129,7 @@ type Op struct {
 	Prefix, Suffix memory.Namespace // the label "*" matches any one label
 	MaxDepth       int              // 0: no limit
 	Row            RowRef
+	ErasedAt       memory.Time
 
 	// Only narrows a scanning read to these revisions, from a Result's Ranked.
 	Only []uint64
@@ -167,6 +169,9 @@ func (op *Op) Code(c *codec.Coder) {
 		op.codeScan(c)
 	case Locate:
 		op.Row.Code(c)
+	case GetPurge:
+		op.Row.Code(c)
+		codec.Word(c, &op.ErasedAt)
 	case Put:
 		codec.Bytes(c, &op.Value)
 		codec.Bytes(c, &op.Embedding)

@@ -83,6 +83,8 @@ type Result struct {
 	Ranked []uint64
 	Scores []float64 // of a Search: one for each of Ranked
 
+	Report []byte // of a GetPurge: a Purge
+
 	// Of a write.
 	Revision  uint64
 	ExpiresAt memory.Time // of an erase: its logged time, which goes into the receipt
@@ -100,6 +102,7 @@ func (r *Result) Code(c *codec.Coder) {
 		codec.Each(c, &r.Scores, func(score *float64, c *codec.Coder) { codec.Float(c, score) })
 		c.Require(len(r.Scores) == 0 || len(r.Scores) == len(r.Ranked))
 	}
+	codec.Bytes(c, &r.Report)
 	codec.Uint(c, &r.Revision)
 	codec.Int(c, &r.ExpiresAt)
 	codec.Uint(c, &r.Epoch)

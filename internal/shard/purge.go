@@ -1,0 +1,53 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func (s *State) purgeHistory() kv.Key { return prefix(s.id).Byte(purgePart) }
+
+// Swept returns the logged time at which the shard last had no erased row, and
+// none in an expiry bucket that was due.
+func (s *State) Swept() memory.Time { return s.work.Swept }
+
+// OwedPurges returns the nodes whose confirmation the shard waits for.
+func (s *State) OwedPurges() (nodes []wire.NodeID) {
+	for _, holder := range s.rules.Holders {
+		if holder.Owes(s.work.LastErase) {
+			nodes = append(nodes, holder.Node)
+		}
+	}
+	return nodes
+}
+
+// NextPurge returns the entry that logs a claim, or nil if that is no news.
+func (s *State) NextPurge(claim *wire.PurgeClaim) *wire.Entry {
+	if !s.Founded() || !s.rules.Holders.IsNews(claim, s.work.LastErase) {
+		return nil
+	}
+	return wire.JSONEntry(wire.PurgeEntry, claim)
+}
+
+// noteHolders comes before a newcomer is sent anything.
+func (st *step) noteHolders(change *wire.RosterChange) error {
+	return st.amend(func(r *rules) {
+		r.Holders = r.Holders.With(change.From.Members(), st.time).With(change.To.Members(), st.time)
+	})
+}
+
+func (st *step) confirmPurge(claim *wire.PurgeClaim) error {
+	if !st.rules.Holders.IsNews(claim, st.work.LastErase) {
+		return nil
+	}
+	return st.amend(func(r *rules) { r.Holders = r.Holders.Confirm(st.batch, st.purgeHistory(), claim, st.time) })
+}
+
+func (r *reading) reportPurge(op *wire.Op, result *wire.Result) {
+	report, err := r.rules.Holders.Report(r.reader, r.purgeHistory(), op.ErasedAt)
+	if r.corrupt = err; err == nil {
+		result.Report = codec.Append(nil, report)
+	}
+}

@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A PurgeAsk is a leader's question to a node that holds its shard, or once did.
+type PurgeAsk struct{ Range Range }
+
+// Code is the binary form.
+func (a *PurgeAsk) Code(c *codec.Coder) {
+	codec.Uint(c, &a.Range.First)
+	codec.Uint(c, &a.Range.Last)
+}
+
+// A PurgeClaim says what a node's last purge has taken out of its files, of the
+// range that it was asked about.
+type PurgeClaim struct {
+	Node      NodeID      `json:"node"`
+	Through   memory.Time `json:"through,omitempty"`   // all that was dead by this logged time
+	Absent    memory.Time `json:"absent,omitempty"`    // everything: at this time it had no replica there
+	Destroyed bool        `json:"destroyed,omitempty"` // an operator's word, in place of the node's
+}
+
+// Code is the binary form of what a node can say for itself.
+func (p *PurgeClaim) Code(c *codec.Coder) {
+	codec.Word(c, &p.Through)
+	codec.Word(c, &p.Absent)
+}
+
+// A Purge is how far the bytes of one erase have left the disks.
+type Purge struct {
+	At       memory.Time // when the last replica confirmed, or zero
+	Replicas []ReplicaPurge
+}
+
+// A ReplicaPurge is one node's part in a Purge.
+type ReplicaPurge struct {
+	Node    NodeID
+	At      memory.Time // zero until it has confirmed
+	Former  bool
+	Vouched bool
+}
+
+// Code is the binary form.
+func (p *Purge) Code(c *codec.Coder) {
+	codec.Word(c, &p.At)
+	codec.Each(c, &p.Replicas, func(r *ReplicaPurge, c *codec.Coder) {
+		codec.Uint(c, &r.Node)
+		codec.Word(c, &r.At)
+		codec.Bool(c, &r.Former)
+		codec.Bool(c, &r.Vouched)
+	})
+}
