@@ -158,7 +158,7 @@ func TestCallsBeyondTheLimitAreRefusedUnsent(t *testing.T) {
 	cluster := devtest.Start(t, dev.Config{Nodes: 1})
 	u := newUser(t, cluster, client.Options{Timeout: time.Minute})
 	same(t, cluster.Nodes[0].Pause(), nil)
-	const limit, beyond = 4096, 10
+	const limit, beyond = 12 << 10, 10
 	ended := make(chan error)
 	for range limit + beyond {
 		go func() {

@@ -37,7 +37,7 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 	if options.Timeout < 0 {
 		return nil, memory.Errorf(ErrInvalidRequest, "Options.Timeout must be positive")
 	}
-	l := &link{slots: slots{taken: make(chan struct{}, maxCalls)}}
+	l := new(link)
 	if options.Endpoint != "" {
 		var err error
 		l.gateway = newGateway(options)

@@ -32,7 +32,7 @@ func (e *exchange[T]) do(ctx context.Context, c *Client, options []CallOption) (
 	for _, option := range options {
 		option(&e.request)
 	}
-	if err := c.link.slots.take(ctx); err != nil {
+	if err := c.link.slots.take(); err != nil {
 		return e.result, err
 	}
 	defer c.link.slots.release()

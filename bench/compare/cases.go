@@ -28,6 +28,9 @@ var cases = map[string]func(context.Context, *trial) error{
 func letheOnly(run func(context.Context, *trial, *lethe) error) func(context.Context, *trial) error {
 	return func(ctx context.Context, t *trial) error {
 		l, ok := t.store.(*lethe)
+		if c, isCrowd := t.store.(*crowd); isCrowd {
+			l, ok = c.lethe, true
+		}
 		if !ok {
 			return nil
 		}
@@ -50,6 +53,9 @@ func (t *trial) peak(ctx context.Context, m mix) (*bench.Report, error) {
 		r, err := t.measure(ctx, load{m, 0, workers, probe})
 		if err != nil {
 			return nil, err
+		}
+		if overloaded(r) > 0 {
+			break // these workers would spin on refusals, and understate the peak
 		}
 		if r.TurnsPerSecond > 1.1*fastest { // more workers cost CPU, so they must earn it
 			best, fastest = workers, r.TurnsPerSecond

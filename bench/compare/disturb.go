@@ -167,16 +167,21 @@ func overload(ctx context.Context, t *trial, _ *lethe) error {
 	if err != nil {
 		return err
 	}
-	var refused int64
-	for _, f := range r.Failures {
-		if f.Code == client.ErrOverloaded {
-			refused = f.Calls
-		}
-	}
 	t.note("share of the peak served", r.TurnsPerSecond/t.peakRate)
-	t.note("share of calls refused as overloaded", float64(refused)/float64(r.Read.Calls+r.Put.Calls))
+	t.note("share of calls refused as overloaded", float64(overloaded(r))/float64(r.Read.Calls+r.Put.Calls))
+	t.note("share of the peak's puts served", float64(r.Put.Answered)/r.Seconds/t.peakRate)
 	t.note("read p50, refusals included, ms", r.Read.P50)
 	t.note("largest node before, MiB", before)
 	t.note("largest node meanwhile, MiB", most)
 	return nil
+}
+
+// overloaded returns how many calls were refused as overloaded.
+func overloaded(r *bench.Report) int64 {
+	for _, f := range r.Failures {
+		if f.Code == client.ErrOverloaded {
+			return f.Calls
+		}
+	}
+	return 0
 }

@@ -25,7 +25,7 @@ type write struct {
 // repeated, and its reads would miss what it had erased. So it is logged only if
 // that wait, a commit and its own validity fit in the longest validity.
 const (
-	takingValidity  = wire.MaxValidity / 3
+	takingValidity  = wire.BatchValidity
 	commitAllowance = 150 * time.Millisecond
 )
 

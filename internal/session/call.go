@@ -60,6 +60,8 @@ type Call struct {
 	errand  bool
 	writes  bool // so the caller must be told if its outcome is in doubt
 	keyed   bool // an earlier request may have had its id
+	light   bool // so a gauge must admit it
+	gauge   *gauge
 
 	started, now time.Duration
 	polled       bool
@@ -93,8 +95,11 @@ func (c *Call) Poll() (done bool) {
 	s := c.session
 	for !c.done {
 		news := s.news.Load()
-		c.readClock()
-		if c.receiveAll(); c.done {
+		fresh := !c.polled
+		if c.readClock(); !fresh {
+			c.receiveAll()
+		}
+		if c.done {
 			break
 		}
 		switch {
@@ -153,6 +158,14 @@ func (c *Call) attempt() {
 		c.session.suspectMap(unreachableMapGap)
 		c.rest()
 		return
+	}
+	if c.light && c.attempts == 0 {
+		gauge := c.session.gauges.of(address, c.writes)
+		if !gauge.admit(c.now) {
+			c.fail(errQueueStands)
+			return
+		}
+		c.gauge = gauge
 	}
 	if slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address }) {
 		c.resend *= 2
@@ -262,4 +275,9 @@ func mayFollowSuccess(code memory.Code) bool {
 	return code == memory.Unavailable || code == memory.Overloaded || code == memory.BelowFloor
 }
 
-func (c *Call) end(err *memory.Error) { c.done, c.err = true, err }
+func (c *Call) end(err *memory.Error) {
+	if c.gauge != nil {
+		c.gauge.release()
+	}
+	c.done, c.err, c.gauge = true, err, nil
+}

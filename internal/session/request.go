@@ -42,6 +42,9 @@ type Reply struct {
 // scanFactor is how many times longer than others a read that scans may take.
 const scanFactor = 6
 
+// overloadPatience is how long a read keeps trying a node that says it is overloaded.
+const overloadPatience = 250 * time.Millisecond
+
 var errMismatch = errors.New("the response does not fit the request")
 
 // A dataJob is a Request under way.
@@ -71,7 +74,8 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 	c.flights, c.tried, c.arrivals = j.flight[:0], j.tried[:0], j.arrival[:0]
 	c.writes = j.attempt.Writes()
 	c.keyed = c.writes && r.IdempotencyKey != ""
-	if j.scans = slices.ContainsFunc(r.Ops, scans); j.scans {
+	c.light = light(r.Ops)
+	if j.scans = !c.light && slices.ContainsFunc(r.Ops, scans); j.scans {
 		c.budget, c.resend = scanFactor*c.budget, scanFactor*c.resend
 	}
 	if err := checkSize(r); err != nil {
@@ -180,7 +184,9 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	case len(response.Results) != len(j.Ops):
 		return errMismatch
 	}
-	f.group.answeredBy(f.address)
+	if f.group.answeredBy(f.address); c.gauge != nil && f.attempt == 1 {
+		c.gauge.observe(f.sent, c.now)
+	}
 	if j.attempt.Reads() {
 		return j.receiveContent(c, f, response)
 	}
@@ -198,6 +204,8 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		c.end(err)
 	case response.Heir != 0 && response.Heir != j.attempt.Shard:
 		j.followHeir(c, f, response.Heir)
+	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now-c.started > overloadPatience:
+		c.fail(err)
 	case err.Code == wire.TooLate && j.NotAfter != 0:
 		c.fail(memory.Errorf(memory.Conflict, "its not-after time, %s, has passed", j.NotAfter))
 	case err.Code == wire.TooLate:

@@ -68,6 +68,7 @@ type Session struct {
 	routes atomic.Pointer[routes]
 	clock  clusterClock
 	link   linkSpeed
+	gauges gauges
 	closed atomic.Bool
 	news   atomic.Uint64 // counts new maps and lease outcomes, which parked calls wait for
 

@@ -9,11 +9,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// batchValidity is the default for reads beside writes. It is generous, because a
-// repeat can no longer show the state before the writes. But it leaves room below
-// wire.MaxValidity for the next batch's erase to wait it out.
-const batchValidity = 250 * time.Millisecond
-
 var errLapsed = memory.Errorf(memory.Unavailable, "replies took longer than they may be relied on, which is %s at most", wire.MaxValidity)
 
 // receiveContent hands a read's results on if they are complete and still valid,
@@ -73,7 +68,7 @@ func (j *dataJob) firstValidity(c *Call) time.Duration {
 	case j.Validity > 0:
 		return min(j.Validity, wire.MaxValidity)
 	case c.writes:
-		return batchValidity
+		return wire.BatchValidity
 	}
 	return c.session.link.validity(c.now)
 }

@@ -81,8 +81,10 @@ func (q *quietSocket) Read(buf []byte) (int, error) {
 }
 
 func (q *quietSocket) Write(buf []byte) (written int, err error) {
-	for n := 0; written < len(buf) && err == nil; written += n {
+	for written < len(buf) && err == nil {
+		var n int
 		n, err = q.write.run("write", buf[written:], q.raw.Write)
+		written += n
 	}
 	return written, err
 }

@@ -48,6 +48,10 @@ const (
 
 	DefaultValidity = 50 * time.Millisecond
 	MaxValidity     = 750 * time.Millisecond
+	// BatchValidity is for reads beside writes. It is generous, because a repeat can
+	// no longer show the state before the writes. But it leaves room below
+	// MaxValidity for the next batch's erase to wait it out.
+	BatchValidity = MaxValidity / 3
 
 	DefaultNotAfter = 10 * time.Second // how long a write may take to apply, unless it says
 	MaxNotAfter     = 10 * time.Minute // and how long its id is remembered, at least

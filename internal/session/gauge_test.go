@@ -1,0 +1,79 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A mill is a node that serves one read at a time, and its clients' gauges.
+type mill struct {
+	cost, link time.Duration
+	gauges     []*gauge
+	now, free  time.Duration
+	queue      []milled
+}
+
+type milled struct {
+	gauge      *gauge
+	sent, done time.Duration
+}
+
+func newMill(clients int) *mill {
+	m := &mill{cost: 100 * time.Microsecond}
+	for range clients {
+		m.gauges = append(m.gauges, new(gauges).of("node", false))
+	}
+	return m
+}
+
+// offer sends a multiple of what the node can serve.
+func (m *mill) offer(load float64, length time.Duration) (served, refused int, slowest time.Duration) {
+	for i, end := 0, m.now+length; m.now < end; i, m.now = i+1, m.now+time.Duration(float64(m.cost)/load) {
+		for ; len(m.queue) > 0 && m.queue[0].done <= m.now; m.queue = m.queue[1:] {
+			call := m.queue[0]
+			call.gauge.observe(call.sent, call.done)
+			call.gauge.release()
+			served, slowest = served+1, max(slowest, call.done-call.sent)
+		}
+		if g := m.gauges[i%len(m.gauges)]; g.admit(m.now) {
+			m.free = max(m.free, m.now) + m.cost
+			m.queue = append(m.queue, milled{g, m.now, m.free + m.link})
+		} else {
+			refused++
+		}
+	}
+	return served, refused, slowest
+}
+
+func TestAFloodIsRefusedAndTheNodeStaysBusy(t *testing.T) {
+	for _, clients := range []int{1, 30} {
+		m := newMill(clients)
+		m.offer(0.5, time.Second)
+		if _, _, slowest := m.offer(3, 2*time.Second); slowest > wire.MaxValidity {
+			t.Errorf("%d clients: as the flood began a call took %v", clients, slowest)
+		}
+		if served, _, slowest := m.offer(3, 30*time.Second); served < 290_000 || slowest > wire.MaxValidity/3 {
+			t.Errorf("%d clients: %d of a possible 300,000 were served, the slowest in %v", clients, served, slowest)
+		}
+		m.offer(0.5, time.Second)
+		if _, refused, _ := m.offer(0.9, time.Second); refused > 0 {
+			t.Errorf("%d clients: %d were refused after the flood", clients, refused)
+		}
+	}
+}
+
+func TestAStallOrASlowLinkIsNoFlood(t *testing.T) {
+	m := newMill(1)
+	m.offer(0.5, time.Second)
+	m.free = m.now + 1500*time.Millisecond
+	if _, refused, _ := m.offer(0.5, 5*time.Second); refused > 0 {
+		t.Errorf("%d were refused because of a stall", refused)
+	}
+	m.link = 200 * time.Millisecond
+	m.offer(0.5, 10*time.Second)
+	if _, refused, _ := m.offer(0.5, time.Second); refused > 0 {
+		t.Errorf("%d are still refused 10 s after the link got slow", refused)
+	}
+}
