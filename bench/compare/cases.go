@@ -22,6 +22,7 @@ var cases = map[string]func(context.Context, *trial) error{
 	"expiry":    letheOnly(expiry),
 	"big-owner": letheOnly(bigOwner),
 	"overload":  letheOnly(overload),
+	"text":      letheOnly(text),
 }
 
 // letheOnly is a case that holds Lethe to its own quiet figures.

@@ -13,10 +13,10 @@ import (
 // A counter finds a query's terms in the strings and numbers of JSON values.
 // The names of fields are no part of the text.
 type counter struct {
-	kinds *kinds
-	terms map[string]int32 // their numbers
-	sieve sieve
-	known map[string]int32 // the term of each word as it was written, or noTerm
+	alphabet *alphabet
+	terms    map[string]int32 // their numbers
+	sieve    sieve
+	known    map[string]int32 // the term of each word as it was written, or noTerm
 
 	// Of the value that is being counted.
 	length uint32
@@ -36,7 +36,7 @@ type posting struct {
 }
 
 func newCounter(terms []string) *counter {
-	c := &counter{kinds: commonKinds(), terms: map[string]int32{}, known: map[string]int32{}, counts: make([]uint32, len(terms))}
+	c := &counter{alphabet: commonAlphabet(), terms: map[string]int32{}, known: map[string]int32{}, counts: make([]uint32, len(terms))}
 	for i, term := range terms {
 		c.terms[term] = int32(i)
 		c.sieve.add(term)
@@ -109,7 +109,7 @@ func namesField(rest string) bool {
 
 // text is where a search spends its time, so ASCII takes a path of its own.
 func (c *counter) text(text string) {
-	kinds := c.kinds
+	kinds := &c.alphabet.kinds
 	for i := 0; i < len(text); i++ {
 		start := i
 		for i < len(text) && text[i] < utf8.RuneSelf && kinds[text[i]] == spaced {
@@ -120,7 +120,7 @@ func (c *counter) text(text string) {
 			for i < len(text) && text[i] != ' ' {
 				i++
 			}
-			kinds.eachRun(text[start:i], c.run)
+			c.alphabet.eachRun(text[start:i], c.run)
 		case i > start:
 			if c.length++; c.sieve.passesASCII(text[start:i]) {
 				c.word(text[start:i])
@@ -131,28 +131,29 @@ func (c *counter) text(text string) {
 
 func (c *counter) run(run string, of kind) {
 	if of == spaced {
-		c.length++
-		c.word(run)
+		if c.length++; c.sieve.passesWord(run) {
+			c.word(run)
+		}
 		return
 	}
-	passed := false // the character before
-	c.kinds.eachCharacter(run, func(character, pair string) {
-		if c.length++; passed {
-			c.add(c.number(pair))
+	run = c.alphabet.normal(run)
+	for start, r := range run {
+		if start > 0 && c.alphabet.kind(r) == mark {
+			continue
 		}
-		if passed = c.sieve.passes(character); passed {
-			c.add(c.number(character))
+		if c.length++; c.sieve.passes(r) {
+			end := c.alphabet.endOfCharacter(run, start)
+			if c.add(c.number(run[start:end])); end < len(run) {
+				c.add(c.number(run[start:c.alphabet.endOfCharacter(run, end)]))
+			}
 		}
-	})
+	}
 }
 
 func (c *counter) word(word string) {
 	term, ok := c.known[word]
 	if !ok {
-		term = noTerm
-		if folded := fold(word); c.sieve.passes(folded) {
-			term = c.number(stem(folded))
-		}
+		term = c.number(stem(fold(word)))
 		if len(c.known) < maxKnownWords && len(word) <= maxStemmedBytes {
 			c.known[strings.Clone(word)] = term
 		}

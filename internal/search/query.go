@@ -5,6 +5,8 @@ import (
 	"strings"
 	"unicode"
 	"unicode/utf8"
+
+	"golang.org/x/text/unicode/norm"
 )
 
 // functionWords give an English question its form and say nothing of its
@@ -19,10 +21,10 @@ var functionWords = strings.Fields(`
 // count only in a query that has nothing else.
 func queryTerms(query string) []string {
 	var terms, spare []string
-	kinds := commonKinds()
-	kinds.eachRun(query, func(run string, of kind) {
+	alphabet := commonAlphabet()
+	alphabet.eachRun(query, func(run string, of kind) {
 		if of == unspaced {
-			terms = append(terms, unspacedTerms(kinds, run)...)
+			terms = append(terms, unspacedTerms(alphabet, alphabet.normal(run))...)
 		} else if word := fold(run); slices.Contains(functionWords, word) {
 			spare = append(spare, stem(word))
 		} else {
@@ -37,14 +39,17 @@ func queryTerms(query string) []string {
 }
 
 // unspacedTerms takes a run of one or two characters for a word. A longer one
-// gives its pairs, and its Han characters, each of which may be a word too.
-func unspacedTerms(kinds *kinds, run string) []string {
+// gives its pairs of characters, which stand in for the words that only a
+// dictionary could find, and its Han characters, each of which may be a word too.
+func unspacedTerms(a *alphabet, run string) []string {
 	var characters, pairs []string
-	kinds.eachCharacter(run, func(character, pair string) {
-		if characters = append(characters, character); pair != "" {
-			pairs = append(pairs, pair)
+	for start := 0; start < len(run); {
+		end := a.endOfCharacter(run, start)
+		if characters = append(characters, run[start:end]); end < len(run) {
+			pairs = append(pairs, run[start:a.endOfCharacter(run, end)])
 		}
-	})
+		start = end
+	}
 	switch len(pairs) {
 	case 0:
 		return characters
@@ -58,14 +63,16 @@ func unspacedTerms(kinds *kinds, run string) []string {
 // fold and stem them.
 type sieve struct {
 	seconds [utf8.RuneSelf]uint32 // for a first ASCII character, a set of second ones
-	firsts  [1 << 12]bool         // by the low bits of any first character
+	firsts  [1 << 12]bool         // by the low bits of a first character, or of its initial
+	recent  [1 << 8]struct{ letter, initial rune }
 }
 
 // either gives both cases of an ASCII letter the same bit.
 func either(second byte) uint32 { return 1 << (second % 32) }
 
 func (s *sieve) add(term string) {
-	s.firsts[int(firstRune(term))%len(s.firsts)] = true
+	first := firstRune(term)
+	s.firsts[int(first)%len(s.firsts)], s.firsts[int(initial(first))%len(s.firsts)] = true, true
 	if term == "" || !isASCII(term) {
 		return
 	}
@@ -82,5 +89,18 @@ func (s *sieve) passesASCII(word string) bool {
 	return s.seconds[word[0]]&either(word[min(1, len(word)-1)]) != 0
 }
 
-// passes takes a folded word or a character.
-func (s *sieve) passes(word string) bool { return s.firsts[int(firstRune(word))%len(s.firsts)] }
+// passesWord takes any spaced word as it was written.
+func (s *sieve) passesWord(word string) bool {
+	letter := firstRune(word)
+	known := &s.recent[int(letter)%len(s.recent)]
+	if known.letter != letter {
+		known.letter, known.initial = letter, initial(letter)
+	}
+	return s.passes(known.initial)
+}
+
+func (s *sieve) passes(first rune) bool { return s.firsts[int(first)%len(s.firsts)] }
+
+// initial is what a letter has in common with the start of every term that a
+// word which starts with it can have.
+func initial(letter rune) rune { return firstRune(norm.NFD.String(fold(string(letter)))) }

@@ -69,7 +69,7 @@ func TestScoresAreBM25(t *testing.T) {
 
 // The sieve and the path for ASCII are only short cuts.
 func TestEveryTextIsFoundByItsTerms(t *testing.T) {
-	pieces := strings.Split(`a|Y|d|e|i|s|ing|ed|ies|ly|7| |,|"|\|é|É|ß|ж|ая|猫|ｶ|ﾞ|ー|’|`+"\u0301|\n", "|")
+	pieces := strings.Split(`a|Y|d|e|i|s|ing|ed|ies|ly|7| |,|"|\|é|É|ß|ж|и|Й|ﬁ|ᄀ|ᅡ|ำ|ก|ая|猫|ｶ|ﾞ|ー|’|`+"\u0301|\u0306|\n", "|")
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(pieces)).Draw(t, "text"), "")
 		value, _ := json.Marshal(text)

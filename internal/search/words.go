@@ -38,29 +38,36 @@ func classify(r rune) kind {
 	return spaced
 }
 
-// kinds remembers classify for the characters that nearly all text is made of.
-type kinds [1 << 16]kind
+// An alphabet remembers what is slow to find out about the characters that
+// nearly all text is made of.
+type alphabet struct {
+	kinds [1 << 16]kind
+	whole [1 << 16]bool // unspaced, and left alone by normalization whatever comes before
+}
 
-var commonKinds = sync.OnceValue(func() *kinds {
-	table := new(kinds)
-	for r := range table {
-		table[r] = classify(rune(r))
+var commonAlphabet = sync.OnceValue(func() *alphabet {
+	a := new(alphabet)
+	for r := range a.kinds {
+		if a.kinds[r] = classify(rune(r)); a.kinds[r] == unspaced {
+			text := string(rune(r))
+			a.whole[r] = norm.NFKC.IsNormalString(text) && norm.NFKC.PropertiesString(text).BoundaryBefore()
+		}
 	}
-	return table
+	return a
 })
 
-func (k *kinds) of(r rune) kind {
-	if int(r) < len(k) {
-		return k[r]
+func (a *alphabet) kind(r rune) kind {
+	if int(r) < len(a.kinds) {
+		return a.kinds[r]
 	}
 	return classify(r)
 }
 
 // eachRun visits the longest runs of spaced or of unspaced characters.
-func (k *kinds) eachRun(text string, visit func(run string, of kind)) {
+func (a *alphabet) eachRun(text string, visit func(run string, of kind)) {
 	start, current := 0, separator
 	for i, r := range text {
-		if next := k.of(r); next != current && next != mark {
+		if next := a.kind(r); next != current && next != mark {
 			if current != separator {
 				visit(text[start:i], current)
 			}
@@ -72,26 +79,24 @@ func (k *kinds) eachRun(text string, visit func(run string, of kind)) {
 	}
 }
 
-// eachCharacter visits the characters of an unspaced run, each with its marks,
-// and the pair that it makes with the one before, which the first lacks. Pairs
-// stand in for the words that only a dictionary could find.
-func (k *kinds) eachCharacter(run string, visit func(character, pair string)) {
-	run = norm.NFKC.String(run)
-	previous, start := -1, 0
-	emit := func(end int) {
-		if previous < 0 {
-			visit(run[start:end], "")
-		} else {
-			visit(run[start:end], run[previous:end])
-		}
-		previous, start = start, end
-	}
-	for i, r := range run {
-		if i > 0 && k.of(r) != mark {
-			emit(i)
+// normal gives an unspaced run the form in which it is compared.
+func (a *alphabet) normal(run string) string {
+	for _, r := range run {
+		if int(r) >= len(a.whole) || !a.whole[r] {
+			return norm.NFKC.String(run)
 		}
 	}
-	emit(len(run))
+	return run
+}
+
+// endOfCharacter returns where the character at start ends, with its marks.
+func (a *alphabet) endOfCharacter(run string, start int) int {
+	for i, r := range run[start:] {
+		if i > 0 && a.kind(r) != mark {
+			return start + i
+		}
+	}
+	return len(run)
 }
 
 // fold takes from a word its case, its width, and the accents and vowel points
