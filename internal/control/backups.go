@@ -70,7 +70,7 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 		err = m.startRestore(call.Backup)
 	case call.Verb == wire.StopBackups:
 		m.stopBackups(call.Backup != nil && call.Backup.TargetLost)
-	case b.State != wire.TargetInUse:
+	case b.State != wire.TargetActive:
 		err = memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")
 	case b.Order.Take == 0 && len(b.Kept) >= maxKept:
 		err = memory.Errorf(memory.TooLarge, "there are %d backups, which is the limit; shorten the retention", maxKept)
@@ -86,7 +86,7 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 
 func (m *Machine) setTarget(t wire.Target) *memory.Error {
 	b := &m.backups
-	if b.State != "" && (b.Target.Location != t.Location || b.State == wire.TargetLeaves) {
+	if b.State != "" && (b.Target.Location != t.Location || b.State == wire.TargetStopping) {
 		return memory.Errorf(memory.Conflict, "the cluster still has the target %s; let `lethe backup stop` finish first", b.Target.Location)
 	}
 	t.RetentionSeconds = cmp.Or(t.RetentionSeconds, b.Target.RetentionSeconds, int64(wire.DefaultRetention/time.Second))
@@ -98,7 +98,7 @@ func (m *Machine) setTarget(t wire.Target) *memory.Error {
 		return invalid("a backup every %v for %v makes more than %d; take fewer, or keep them for less long", t.Every(), t.Retention(), maxKept)
 	}
 	if b.Target = t; b.State == "" {
-		b.State, b.Stream, b.Problem = wire.TargetSet, m.newStream(), ""
+		b.State, b.Stream, b.Problem = wire.TargetSetting, m.newStream(), ""
 	}
 	return nil
 }
@@ -114,7 +114,7 @@ func (m *Machine) stopBackups(targetLost bool) {
 	case targetLost:
 		b.dropTarget()
 	default:
-		b.State = wire.TargetLeaves
+		b.State = wire.TargetStopping
 		b.order(func(o *wire.BackupOrder) { o.Take = 0 })
 	}
 }
@@ -135,7 +135,7 @@ func (m *Machine) takeBackup() {
 // advanceBackups keeps to the schedule and the retention.
 func (m *Machine) advanceBackups() {
 	b := &m.backups
-	if m.advanceRestore(); b.State != wire.TargetInUse || m.time == 0 || m.restoring() {
+	if m.advanceRestore(); b.State != wire.TargetActive || m.time == 0 || m.restoring() {
 		return
 	}
 	step, prune := b.Order.Step, b.Prune
@@ -179,9 +179,9 @@ func (m *Machine) Errand() *wire.Errand {
 		return m.restoreErrand()
 	case b.State == "":
 		return nil
-	case b.State == wire.TargetSet:
+	case b.State == wire.TargetSetting:
 		e.Kind = wire.ClaimErrand
-	case b.State == wire.TargetLeaves:
+	case b.State == wire.TargetStopping:
 		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
 			return nil
 		}
@@ -198,7 +198,7 @@ func (m *Machine) Errand() *wire.Errand {
 
 // Pulse returns the errand to repeat for as long as there is a target, or nil.
 func (m *Machine) Pulse() *wire.Errand {
-	if b := &m.backups; b.State == wire.TargetInUse {
+	if b := &m.backups; b.State == wire.TargetActive {
 		return &wire.Errand{Kind: wire.PulseErrand, Target: b.Target, Stream: b.Stream}
 	}
 	return nil
@@ -232,12 +232,12 @@ func (m *Machine) errandDone(r *wire.ErrandResult) {
 	switch b.Problem = r.Problem; {
 	case m.restoring():
 		m.restoreErrandDone(r)
-	case r.Problem != "" && b.State == wire.TargetSet:
+	case r.Problem != "" && b.State == wire.TargetSetting:
 		b.dropTarget()
 		b.Problem = fmt.Sprintf("%s cannot be the backup target: %s", r.Errand.Target.Location, r.Problem)
 	case r.Problem != "":
 	case r.Errand.Kind == wire.ClaimErrand:
-		b.State = wire.TargetInUse
+		b.State = wire.TargetActive
 		b.order(func(o *wire.BackupOrder) { o.Stream = wire.Stream{Location: b.Target.Location, ID: b.Stream} })
 	case r.Errand.Kind == wire.VacateErrand:
 		b.dropTarget()

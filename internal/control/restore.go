@@ -73,7 +73,7 @@ func (m *Machine) advanceRestore() {
 	case r.State == wire.RestoreLoading && r.Rehearsal && floor.Everywhere(m.shards, b.loaded):
 		m.open()
 	case r.State == wire.RestoreOpening && floor.Everywhere(m.shards, b.obeyed):
-		if r.State = wire.Restored; b.State == wire.TargetInUse {
+		if r.State = wire.Restored; b.State == wire.TargetActive {
 			m.takeBackup() // so that the next restore need not go through two clusters' evidence
 		}
 	default:
@@ -107,7 +107,7 @@ func (m *Machine) restoreErrandDone(result *wire.ErrandResult) {
 	b, plan := &m.backups, result.Plan
 	switch {
 	case result.Errand.Kind == wire.ClaimErrand && result.Problem == "":
-		b.State, b.Target, b.Stream = wire.TargetInUse, result.Errand.Target, result.Errand.Stream
+		b.State, b.Target, b.Stream = wire.TargetActive, result.Errand.Target, result.Errand.Stream
 		m.open()
 	case result.Errand.Kind == wire.ClaimErrand:
 	case plan == nil:

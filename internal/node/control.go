@@ -25,6 +25,8 @@ type controlGroup struct {
 	tickAt   time.Duration
 	splitAt  time.Duration
 
+	errands, pulses runner
+
 	// What only the leader knows, from check-ins.
 	heardAt map[wire.NodeID]time.Duration
 	leaders map[wire.GroupID]wire.NodeID
@@ -71,6 +73,7 @@ func (c *controlGroup) lead(now time.Duration) {
 	if c.state.View() == nil {
 		c.next.Found, c.urgent = c.node.genesis(), true
 	}
+	c.runErrands(now)
 	if now >= c.tickAt {
 		c.next.Tick, c.urgent = true, true
 		c.tickAt = max(c.tickAt, now-wire.TickPeriod/2) + wire.TickPeriod

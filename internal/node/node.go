@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/cache"
 	"github.com/lanternway/lethe/internal/clock"
 	"github.com/lanternway/lethe/internal/horizon"
@@ -49,6 +50,8 @@ type Config struct {
 	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB
 	Cores        int           // that the node may use; they bound its long reads
 	Logger       *slog.Logger
+	// OpenTarget returns the backup target at a location. It is called off the loop.
+	OpenTarget func(location string) (backup.Bucket, error)
 }
 
 // A Host is a node's world. Its methods are safe for concurrent use.
@@ -94,6 +97,7 @@ type Node struct {
 	gauges   gauges
 	mover    rota
 	sweeper  rota
+	copying  int // shards that it is backing up or restoring
 	timers   timers
 	control  *controlGroup // nil unless this node votes there
 	groups   []*group      // by id

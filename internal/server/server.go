@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/lanternway/lethe/internal/bucket"
 	"github.com/lanternway/lethe/internal/dirlock"
 	"github.com/lanternway/lethe/internal/disk"
 	"github.com/lanternway/lethe/internal/host"
@@ -58,6 +59,7 @@ func serve(ctx context.Context, cfg Config) error {
 	}
 	// The owners' caches are on Go's heap, which grows to twice what is live.
 	storeBytes := cfg.MemoryBytes * 3 / 10
+	cfg.Node.OpenTarget = new(bucket.Cache).Open
 	cfg.Node.CacheBytes = cfg.MemoryBytes / 4
 	cfg.Node.Cores = runtime.GOMAXPROCS(0)
 	debug.SetMemoryLimit(cfg.MemoryBytes * 9 / 10)

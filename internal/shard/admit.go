@@ -35,6 +35,9 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 	if !s.Founded() {
 		return place, memory.Errorf(memory.Unavailable, "shard %d is still being founded; try again", s.id)
 	}
+	if s.Closed() {
+		return place, errRestoring
+	}
 	for _, fleet := range memory.Fleets {
 		if version, fence := *req.Lease.Versions.Of(fleet), s.rules.Fences.Of(fleet).Version; version < fence {
 			return place, memory.Errorf(memory.BelowFloor,

@@ -16,6 +16,9 @@ type Outcome struct {
 	// Hid says that the request, or the one that it repeats, erased something.
 	// Its answer must wait out the owner's reply horizon.
 	Hid bool
+	// Note is how far the journal must have reached the backup target before the
+	// request is answered.
+	Note uint64
 	// Rows is how many rows a MigrateEntry or SweepEntry worked on.
 	Rows int
 	// Pile is where the pile of a SweepEntry goes on, if it does.
@@ -44,6 +47,7 @@ func (s *State) Apply(b kv.Batch, index uint64, e *wire.Entry) (*State, Outcome,
 	if !st.Founded() {
 		return s, outcome, nil
 	}
+	st.noteRules(s)
 	if st.work != *s.work {
 		st.State.work = new(st.work)
 	}
@@ -67,13 +71,15 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 	case wire.MigrateEntry:
 		err = order(e, st.Founded(), func(batch *migrateBatch) error { return st.migrate(batch, &outcome) })
 	case wire.SweepEntry:
-		err = order(e, st.Founded(), func(batch *sweepBatch) error { return st.sweep(batch, &outcome) })
+		err = order(e, st.Founded() && !st.Closed(), func(batch *sweepBatch) error { return st.sweep(batch, &outcome) })
 	case wire.SplitEntry:
 		err = order(e, st.Founded(), func(order *wire.Splitting) error { return st.split(order, &outcome) })
 	case wire.RosterEntry:
 		err = order(e, st.Founded(), st.noteHolders)
 	case wire.PurgeEntry:
 		err = order(e, st.Founded(), st.confirmPurge)
+	case wire.BackupEntry:
+		err = st.applyBackup(e.Body)
 	default:
 		err = fmt.Errorf("its kind, %d, is unknown to store version %d", e.Kind, st.binary)
 	}

@@ -13,6 +13,8 @@ func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
 	switch {
 	case !s.Founded():
 		return nil
+	case orders.Backup.Step > s.work.Copying.Step: // first, since a restore brings the other rules with it
+		return (&backupChange{Order: &orders.Backup}).entry()
 	case orders.Fences.App > s.rules.Fences.App.Version, orders.Fences.Store > s.rules.Fences.Store.Version:
 		return wire.JSONEntry(wire.FenceEntry, orders.Fences)
 	case orders.Policies.Revision > s.rules.PolicyRevision:
@@ -47,10 +49,7 @@ func (st *step) setPolicies(policies *wire.Policies) error {
 	if policies.Revision <= st.rules.PolicyRevision {
 		return nil
 	}
-	var active []barrier.Policy
-	for _, p := range policies.Active {
-		active = append(active, barrier.Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds})
-	}
+	active := barrier.PoliciesOf(*policies)
 	return st.amend(func(r *rules) {
 		st.endPolicies(r, func(p barrier.Policy) bool { return !slices.Contains(active, p) })
 		r.PolicyRevision, r.Policies = policies.Revision, active

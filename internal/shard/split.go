@@ -47,12 +47,14 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	// A pass goes on from the same cursor in both, each within its range, so every
 	// row is still visited once. What has been counted stays with the parent.
 	child.work.Migration.Counts = wire.Counts{}
+	child.work.Copying.Tally = wire.Tally{}
 	child.State.work = &child.work
 
 	from := prefix(st.id)
 	for key, value := range st.batch.Scan(kv.Under(from)) {
 		st.batch.Set(prefix(child.id).Bytes(key[len(from):]), value)
 	}
+	st.splitJournal(&child, kept)
 	child.store(st.batch, Unfounded(child.id, child.binary))
 	outcome.Child = child.State
 	return st.amend(func(r *rules) { r.Range, r.Heir = kept, &Heir{*order, given, st.index} })

@@ -57,6 +57,7 @@ type rules struct {
 	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
 	Holders        purge.Ledger                `json:"holders"`
 	Heir           *Heir                       `json:"heir,omitempty"`
+	RevisionBase   uint64                      `json:"revision_base,omitempty"`
 
 	// Compiled from the above.
 	barrier barrier.Rules
@@ -71,6 +72,8 @@ type work struct {
 	Reviewing bool                 `json:"reviewing"` // rows are being held against changed policies
 	Review    barrier.Cursor       `json:"review"`
 	Windows   windows              `json:"request_windows"`
+	Journal   journal              `json:"journal,omitzero"`
+	Copying   copying              `json:"copying,omitzero"`
 	Swept     memory.Time          `json:"swept"` // when a sweep last left nothing to do
 	LastErase memory.Time          `json:"last_erase"`
 }
@@ -122,7 +125,7 @@ func (r *rules) compile(id wire.GroupID) error {
 	if err != nil {
 		return err
 	}
-	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names}.WithPolicies(r.Policies, r.Ended)
+	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, RevisionBase: r.RevisionBase}.WithPolicies(r.Policies, r.Ended)
 	if r.Migration != nil {
 		var invalid *memory.Error
 		if r.mapping, invalid = rekey.Compile(*r.Migration); invalid != nil {
@@ -165,10 +168,11 @@ func (s *State) names() *barrier.Names { return s.rules.barrier.Names }
 
 // Report says what the shard's log holds, except for the Index.
 func (s *State) Report() wire.ShardReport {
-	report := wire.ShardReport{Shard: s.id, Migration: s.work.Migration.Progress}
+	report := wire.ShardReport{Shard: s.id, Migration: s.work.Migration.Progress, Backup: s.work.Copying.BackupProgress}
 	if s.Founded() {
 		report.Range, report.Fences, report.Policies = s.rules.Range, s.rules.Fences, s.rules.PolicyRevision
 	}
+	s.work.Journal.holdBack(&report)
 	return report
 }
 

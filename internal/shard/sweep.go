@@ -20,7 +20,7 @@ const sweepRows = 128
 // NextSweep returns the entry for the next batch of housekeeping, or nil if
 // there is none. Finding that out costs one seek.
 func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
-	if !s.Founded() {
+	if !s.Founded() || s.Closed() { // a restore may file rows that are due already
 		return nil
 	}
 	w, now := s.work, max(s.time, present)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
@@ -39,8 +40,8 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
+	w := writing{step: st, owner: o, req: req, epoch: o.State.Epoch}
 	if response.Err = cmp.Or(resent, st.rehearseReads(o, req)); response.Err == nil {
-		w := writing{st, o, req, o.State.Epoch}
 		response.Results, response.Err = w.run()
 	}
 	if response.Err != nil {
@@ -55,7 +56,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
-	return Outcome{Response: response, Hid: req.Erases()}, st.settle(v)
+	return Outcome{Response: response, Hid: req.Erases(), Note: st.record(w.notes)}, st.settle(v)
 }
 
 // repeat answers a request whose id is remembered.
@@ -66,6 +67,9 @@ func (st *step) repeat(req *wire.Request, place memory.Hash, m *memo) (Outcome, 
 		return Outcome{Response: wire.Refusal(conflict)}, nil
 	}
 	outcome, v := Outcome{Response: &m.response, Hid: applied && req.Erases()}, st.edit()
+	if applied {
+		outcome.Note = st.work.Journal.noteBehind(req)
+	}
 	if applied && req.Reads() {
 		// The reads run again. Their refusal would say that nothing was written.
 		if refusal := st.rehearseReads(v.Owner(place), req); refusal != nil {
@@ -82,6 +86,7 @@ type writing struct {
 	owner *barrier.Owner
 	req   *wire.Request
 	epoch uint64 // the owner's, before the request
+	notes []backup.Note
 }
 
 func (w *writing) run() ([]wire.Result, *memory.Error) {
@@ -134,6 +139,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			if op.Kind == wire.Touch {
 				record.Value, record.Embedding, record.Unindexed = valueAs(o, live, record.Name), live.Embedding(), old.Unindexed
 			}
+			w.noteDeadline(live, record.ExpiresAt)
 			o.Delete(row, barrier.Replaced)
 		}
 	}
@@ -163,26 +169,32 @@ func (w *writing) erase(op *wire.Op) {
 	o, name := w.owner, nameOf(w.req, op)
 	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
 		o.RecordErase(memory.Hash{}, w.openMigration())
+		w.noteErase(memory.Hash{})
 		return
 	}
-	record := func(ns memory.Namespace, key string) {
-		o.RecordErase(erase.Scope(o.Hasher, o.Place, ns, key), w.openMigration())
+	record := func(ns memory.Namespace, key string) (scope memory.Hash) {
+		scope = erase.Scope(o.Hasher, o.Place, ns, key)
+		o.RecordErase(scope, w.openMigration())
+		return scope
 	}
 	switch op.Kind {
 	case wire.EraseOwner:
-		record(memory.Namespace{}, "")
+		w.noteErase(record(memory.Namespace{}, ""))
 		o.EraseOwner()
 	case wire.EraseNamespace:
-		record(name.Namespace, "")
+		w.noteErase(record(name.Namespace, ""))
 		o.EraseNamespace(name.Namespace)
 	default:
 		record(name.Namespace, name.Key)
+		var reached memory.Hash
 		if current, status := w.names().Resolve(name); status != rekey.Gone {
+			reached = erase.Scope(o.Hasher, o.Place, current.Namespace, current.Key)
 			if row := find(o, current); row != nil {
 				if _, alive := o.Reap(row); alive {
 					o.Delete(row, barrier.Erased)
 				}
 			}
 		}
+		w.noteErase(reached)
 	}
 }

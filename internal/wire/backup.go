@@ -173,10 +173,10 @@ type TargetState string
 
 // The states of a target.
 const (
-	NoTarget     TargetState = "none"
-	TargetSet    TargetState = "setting"
-	TargetInUse  TargetState = "active"
-	TargetLeaves TargetState = "stopping"
+	NoTarget       TargetState = "none"
+	TargetSetting  TargetState = "setting"
+	TargetActive   TargetState = "active"
+	TargetStopping TargetState = "stopping"
 )
 
 // A Backup is named by the time at which it began.

@@ -26,6 +26,7 @@ const (
 	PurgeEntry                          // PurgeClaim, as JSON
 	SplitEntry                          // Splitting, as JSON
 	RosterEntry                         // RosterChange, as JSON; package replica handles it
+	BackupEntry                         // a step of a backup or a restore; package shard owns the body
 )
 
 // An Entry is the data of one Raft entry. Its effect depends only on the log.

@@ -1,0 +1,163 @@
+// Package backup copies shards to a target, and brings them back without anything
+// that has been erased, or has expired, since.
+//
+// A backup alone cannot do that. So each shard also keeps a journal of whatever
+// hides rows, and sends it to the target before any of it is confirmed. A restore
+// first shows that the journals have no gap, and then takes each row through all
+// that happened after its backup.
+//
+//	lineage                              the streams that have used the target
+//	pulse                                when its cluster was last alive
+//	evidence/STREAM/SHARD/notes/FROM-TO  a run of a journal
+//	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least
+//	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
+//	backups/TIME/SHARD-TIME/index        written after its chunks
+//	backups/TIME/manifest                written after its parts
+//
+// Whatever takes a Bucket blocks, so a node calls it off its loop.
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Bucket is a target. Its methods are safe for concurrent use, and what one
+// caller has put, the next finds.
+type Bucket interface {
+	// Put returns once the object is durable. It is never seen in part.
+	Put(name string, data []byte) error
+	// Get returns the objects in order, with nil for any that does not exist.
+	Get(names ...string) ([][]byte, error)
+	// List returns the names that begin with the prefix, sorted.
+	List(prefix string) ([]string, error)
+	// Delete passes over names that do not exist.
+	Delete(names ...string) error
+}
+
+// The ways in which an object can be of no use.
+var (
+	ErrMissing = errors.New("is missing")
+	ErrDamaged = errors.New("is damaged")
+)
+
+const (
+	lineageName    = "lineage"
+	pulseName      = "pulse"
+	evidencePrefix = "evidence/"
+	backupsPrefix  = "backups/"
+	manifestName   = "manifest"
+	indexName      = "index"
+	timeLayout     = "20060102T150405.000000Z"
+)
+
+func streamPrefix(stream uint64) string { return fmt.Sprintf("%s%016x/", evidencePrefix, stream) }
+
+func backupPrefix(backup memory.Time) string {
+	return backupsPrefix + backup.UTC().Format(timeLayout) + "/"
+}
+
+func partPrefix(p wire.Part) string {
+	return fmt.Sprintf("%s%d-%d/", backupPrefix(p.Backup), p.Shard, p.Time)
+}
+
+func chunkName(p wire.Part, i int) string { return fmt.Sprintf("%s%06d", partPrefix(p), i) }
+
+// backupOf returns the backup that an object belongs to, and its name within that.
+func backupOf(name string) (backup memory.Time, within string, ok bool) {
+	text, within, _ := strings.Cut(strings.TrimPrefix(name, backupsPrefix), "/")
+	t, err := time.Parse(timeLayout, text)
+	return memory.TimeOf(t), within, err == nil
+}
+
+// An object is the magic, a checksum and the compressed body. The checksum covers
+// the name too, so that no object can pass for another.
+const magic = "lethe backup 1\n"
+
+func checksum(name string, compressed []byte) []byte {
+	hash := sha256.New()
+	hash.Write([]byte(name + "\n"))
+	hash.Write(compressed)
+	return hash.Sum(nil)
+}
+
+func pack(name string, body []byte) []byte {
+	compressed := s2.Encode(nil, body)
+	return bytes.Join([][]byte{[]byte(magic), checksum(name, compressed), compressed}, nil)
+}
+
+func unpack(name string, object []byte) ([]byte, error) {
+	if object == nil {
+		return nil, fmt.Errorf("%s %w", name, ErrMissing)
+	}
+	rest, ok := bytes.CutPrefix(object, []byte(magic))
+	if ok && len(rest) > sha256.Size && bytes.Equal(rest[:sha256.Size], checksum(name, rest[sha256.Size:])) {
+		if body, err := s2.Decode(nil, rest[sha256.Size:]); err == nil {
+			return body, nil
+		}
+	}
+	return nil, fmt.Errorf("%s %w", name, ErrDamaged)
+}
+
+func get(b Bucket, name string) ([]byte, error) {
+	objects, err := b.Get(name)
+	if err != nil {
+		return nil, err
+	}
+	return unpack(name, objects[0])
+}
+
+func putJSON(b Bucket, name string, value any) error {
+	return b.Put(name, pack(name, wire.JSON(value)))
+}
+
+// getJSON decodes each of the objects into a T.
+func getJSON[T any](b Bucket, names ...string) ([]T, error) {
+	objects, err := b.Get(names...)
+	if err != nil {
+		return nil, err
+	}
+	values := make([]T, len(names))
+	for i, name := range names {
+		body, err := unpack(name, objects[i])
+		if err != nil {
+			return nil, err
+		}
+		if json.Unmarshal(body, &values[i]) != nil {
+			return nil, fmt.Errorf("%s %w", name, ErrDamaged)
+		}
+	}
+	return values, nil
+}
+
+func getOne[T any](b Bucket, name string) (value T, err error) {
+	values, err := getJSON[T](b, name)
+	if err != nil {
+		return value, err
+	}
+	return values[0], nil
+}
+
+func deleteUnder(b Bucket, prefix string, chosen func(name string) bool) error {
+	names, err := b.List(prefix)
+	if err != nil {
+		return err
+	}
+	var doomed []string
+	for _, name := range names {
+		if chosen(name) {
+			doomed = append(doomed, name)
+		}
+	}
+	return b.Delete(doomed...)
+}

@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// An item is the unit of a chunk, and of a restore's log entry. Owners come in
+// the order of their places, each with its counters first. No item depends on how
+// rows are stored.
+type item struct {
+	kind  itemKind
+	place memory.Hash
+
+	epoch    uint64
+	revision uint64
+	evidence erase.Evidence
+	record   barrier.Carried
+}
+
+type itemKind uint8
+
+const (
+	ownerItem    itemKind = 1 + iota // epoch, revision
+	evidenceItem                     // epoch, evidence
+	recordItem                       // record
+)
+
+// Code is the binary form.
+func (it *item) Code(c *codec.Coder) {
+	codec.Uint(c, &it.kind)
+	codec.Fixed(c, it.place[:])
+	switch it.kind {
+	case ownerItem:
+		codec.Uint(c, &it.epoch)
+		codec.Uint(c, &it.revision)
+	case evidenceItem:
+		codec.Uint(c, &it.epoch)
+		it.evidence.Code(c)
+	case recordItem:
+		it.record.Code(c)
+	default:
+		c.Require(false)
+	}
+}
+
+// next decodes the first of some items, and returns the rest.
+func (it *item) next(items []byte) (rest []byte, err error) {
+	c := codec.Decoder(items)
+	*it = item{}
+	if it.Code(&c); c.Failed() {
+		return nil, codec.ErrMalformed
+	}
+	return c.Buffer(), nil
+}
+
+// Store stores the items of a Load. Storing them again changes nothing.
+func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
+	var it item
+	for len(items) > 0 {
+		if items, err = it.next(items); err != nil {
+			return err
+		}
+		switch it.kind {
+		case ownerItem:
+			state := erase.State{Epoch: it.epoch, Revision: it.revision}
+			state.Store(b, it.place)
+		case evidenceItem:
+			b.Set(erase.EvidenceKey(it.place, it.epoch), codec.Append(nil, &it.evidence))
+		case recordItem:
+			owner := barrier.Owner{View: v, Place: it.place}
+			owner.Adopt(&it.record)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// loadBytes keeps a Load from holding up a node's loop for long.
+const loadBytes = 256 << 10
+
+// A Checkpoint is where a shard's restore goes on: every owner below the place
+// is whole, and the tally is theirs.
+type Checkpoint struct {
+	Place memory.Hash `json:"place"`
+	Tally wire.Tally  `json:"tally"`
+	Done  bool        `json:"done"`
+}
+
+// A Load is proven items for one log entry.
+type Load struct {
+	Items []byte
+	Next  Checkpoint
+}
+
+// A Loader reads a range of places from a backup, whatever shards they were in.
+type Loader struct {
+	plan   *wire.RestorePlan
+	places wire.Range
+	from   memory.Hash
+	source *source
+	parts  []wire.Part // still to be opened
+
+	part  *partReader
+	owner *history
+	tally wire.Tally
+	load  Load
+}
+
+// A partReader is the part that a Loader is in.
+type partReader struct {
+	wire.Part
+	chunks []memory.Hash
+	chunk  int    // the next to fetch
+	items  []byte // the rest of the last
+
+	eras  []*era
+	notes map[memory.Hash][]Note
+	noted []memory.Hash // the places that have notes, and have yet to be loaded
+}
+
+// NewLoader returns a Loader that goes on from a checkpoint.
+func NewLoader(plan *wire.RestorePlan, places wire.Range, from Checkpoint) *Loader {
+	return &Loader{plan: plan, places: places, from: from.Place, tally: from.Tally, load: Load{Next: from}}
+}
+
+// Step returns the next Load. After an error the Loader is of no more use.
+func (l *Loader) Step(b Bucket) (_ Load, err error) {
+	if l.source == nil {
+		if l.source, err = openSource(b, l.plan.Backup); err != nil {
+			return Load{}, err
+		}
+		l.parts = l.source.Parts
+	}
+	for l.load.Items = nil; err == nil && len(l.load.Items) < loadBytes && !l.load.Next.Done; {
+		err = l.advance()
+	}
+	return l.load, err
+}
+
+func (l *Loader) advance() (err error) {
+	switch p := l.part; {
+	case p == nil && len(l.parts) == 0:
+		l.load.Next = Checkpoint{Tally: l.tally, Done: true}
+	case p == nil:
+		part := l.parts[0]
+		if l.parts = l.parts[1:]; part.Range.Last >= max(l.places.First, l.from.Point()) && part.Range.First <= l.places.Last {
+			err = l.openPart(part)
+		}
+	case len(p.items) > 0:
+		err = l.nextItem(p)
+	case p.chunk < len(p.chunks) && (p.chunk == 0 || p.chunks[p.chunk-1].Point() <= l.places.Last):
+		p.items, err = get(l.source.bucket, chunkName(p.Part, p.chunk))
+		p.chunk++
+	case len(p.noted) > 0:
+		err = l.beginOwner(item{kind: ownerItem, place: p.noted[0]})
+	default:
+		l.part = nil
+	}
+	return err
+}
+
+func (l *Loader) before(place memory.Hash) bool {
+	return place.Point() < l.places.First || place.Compare(l.from) < 0
+}
+
+func (l *Loader) wants(place memory.Hash) bool { return !l.before(place) && l.places.Contains(place) }
+
+func (l *Loader) openPart(part wire.Part) error {
+	idx, notes, err := l.source.open(part)
+	if err != nil {
+		return err
+	}
+	p := &partReader{Part: part, chunks: idx.Chunks, notes: map[memory.Hash][]Note{}}
+	p.chunk = sort.Search(len(p.chunks), func(i int) bool { return !l.before(p.chunks[i]) })
+
+	first := Note{Time: part.Time, Era: &Era{Range: part.Range, Rules: idx.Rules}}
+	last := Note{Time: l.plan.Time, Era: &Era{Range: wire.Everywhere, Rules: l.plan.Rules}}
+	for _, note := range slices.Concat([]Note{first}, notes, []Note{last}) {
+		if note.Era != nil {
+			e, err := compile(*note.Era, note.Time, l.plan.Places)
+			if err != nil {
+				return err
+			}
+			p.eras = append(p.eras, e)
+		} else if l.wants(note.Place) {
+			p.notes[note.Place] = append(p.notes[note.Place], note)
+		}
+	}
+	p.noted, l.part = slices.SortedFunc(maps.Keys(p.notes), memory.Hash.Compare), p
+	return nil
+}
+
+func (l *Loader) nextItem(p *partReader) error {
+	var it item
+	rest, err := it.next(p.items)
+	switch {
+	case err != nil:
+		return fmt.Errorf("%s %w", chunkName(p.Part, p.chunk-1), ErrDamaged)
+	case len(p.noted) > 0 && p.noted[0].Compare(it.place) < 0:
+		// This owner is newer than the backup. Its epoch must not fall either.
+		return l.beginOwner(item{kind: ownerItem, place: p.noted[0]})
+	}
+	switch p.items = rest; {
+	case !l.wants(it.place):
+	case it.kind == ownerItem:
+		return l.beginOwner(it)
+	case it.kind == evidenceItem || l.owner.prove(&it.record, &l.tally):
+		l.add(it)
+	}
+	return nil
+}
+
+func (l *Loader) beginOwner(owner item) (err error) {
+	p := l.part
+	if len(p.noted) > 0 && p.noted[0] == owner.place {
+		p.noted = p.noted[1:]
+	}
+	if l.owner, err = newHistory(owner.place, owner.epoch, p.eras, p.notes[owner.place]); err != nil {
+		return err
+	}
+	l.load.Next = Checkpoint{Place: owner.place, Tally: l.tally}
+	owner.epoch += uint64(len(l.owner.erases))
+	l.add(owner)
+	for _, note := range l.owner.erases {
+		l.add(item{kind: evidenceItem, place: owner.place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
+	}
+	return nil
+}
+
+func (l *Loader) add(it item) { l.load.Items = codec.Append(l.load.Items, &it) }

@@ -1,0 +1,83 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// NewPlan shows that a backup has all its chunks and that its evidence has no
+// gap. A backup of zero means the newest. The plan's Time is that of the last
+// evidence.
+func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
+	kept, err := List(b)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, candidate := range slices.Backward(kept) {
+		if backup == 0 && candidate.Complete {
+			backup = candidate.Time
+		}
+	}
+	if backup == 0 {
+		return nil, nil, errors.New("the target holds no complete backup")
+	}
+	s, err := openSource(b, backup)
+	if err != nil {
+		return nil, nil, err
+	}
+	names, err := b.List(backupPrefix(backup))
+	if err != nil {
+		return nil, nil, err
+	}
+
+	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.streams.last(), Places: s.Places}
+	for _, part := range s.Parts {
+		idx, notes, err := s.open(part)
+		if err != nil {
+			return nil, nil, err
+		}
+		for i := range idx.Chunks {
+			if _, found := slices.BinarySearch(names, chunkName(part, i)); !found {
+				return nil, nil, fmt.Errorf("%s %w", chunkName(part, i), ErrMissing)
+			}
+		}
+		plan.Time = max(plan.Time, part.Time)
+		takeFurthest(&plan.Rules, idx.Rules)
+		for _, note := range notes {
+			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
+				takeFurthest(&plan.Rules, note.Era.Rules)
+			}
+		}
+	}
+	return plan, kept, nil
+}
+
+// takeFurthest moves each rule on to where a shard had got. Orders only move
+// forward, so one that any shard has logged was given.
+func takeFurthest(rules *wire.Rules, shard wire.Rules) {
+	rules.Fences = memory.Versions{App: max(rules.Fences.App, shard.Fences.App), Store: max(rules.Fences.Store, shard.Fences.Store)}
+	if shard.Policies.Revision > rules.Policies.Revision {
+		rules.Policies = shard.Policies
+	}
+	if stage(shard.Renames) > stage(rules.Renames) {
+		rules.Renames = shard.Renames
+	}
+}
+
+// Verify reads all of a backup and its evidence as a restore at the given time
+// would, and stores nothing. It calls progress as it goes.
+func Verify(b Bucket, plan *wire.RestorePlan, at memory.Time, progress func(wire.Tally)) (wire.Tally, error) {
+	judged := *plan
+	judged.Time = max(plan.Time, at)
+	for loader := NewLoader(&judged, wire.Everywhere, Checkpoint{}); ; {
+		load, err := loader.Step(b)
+		if err != nil || load.Next.Done {
+			return load.Next.Tally, err
+		}
+		progress(load.Next.Tally)
+	}
+}

@@ -1,0 +1,181 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/migrate"
+	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A restored row lives through all that it missed, one era at a time. Within an
+// era names and policies stand still, so there the barrier judges its deadline,
+// and the evidence is held against its names, as in a rollback. Between eras it
+// is renamed as the migration would have renamed it.
+
+// An era is an Era, compiled.
+type era struct {
+	Era
+	began    memory.Time
+	rules    barrier.Rules
+	mappings []*rekey.Mapping // one for each rename
+}
+
+func compile(e Era, began memory.Time, hasher memory.Hasher) (*era, error) {
+	names, err := barrier.NewNames(e.Renames)
+	if err != nil {
+		return nil, err
+	}
+	compiled := &era{Era: e, began: began}
+	compiled.rules = barrier.Rules{Range: e.Range, Hasher: hasher, Names: names}.WithPolicies(barrier.PoliciesOf(e.Policies), nil)
+	for _, rename := range e.Renames {
+		mapping, invalid := rekey.Compile(rename.Migration)
+		if invalid != nil {
+			return nil, invalid
+		}
+		compiled.mappings = append(compiled.mappings, mapping)
+	}
+	return compiled, nil
+}
+
+// stage counts the changes of names so far: each rename begins, and then ends.
+func stage(renames []wire.Rename) int {
+	if len(renames) > 0 && renames[len(renames)-1].State == wire.BothNames {
+		return 2*len(renames) - 1
+	}
+	return 2 * len(renames)
+}
+
+// A chapter is what happened to one owner in one era.
+type chapter struct {
+	*era
+	ended     memory.Time
+	erases    erase.Dossier
+	deadlines map[memory.Hash]memory.Time // the earliest that each name was given
+}
+
+// A history is what happened to one owner after its backup.
+type history struct {
+	place    memory.Hash
+	chapters []chapter
+	erases   []Note // by epoch
+}
+
+var errMovedOn = errors.New("the target has evidence that is newer than this restore, so its cluster is still running; restore again, into a new cluster")
+
+// newHistory takes the eras and the owner's notes, both by time. The last era is
+// the restore's own, and the owner was at the given epoch before the notes.
+func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*history, error) {
+	h, final := &history{place: place}, eras[len(eras)-1]
+	for _, e := range eras {
+		if !e.Range.Contains(place) {
+			continue
+		}
+		if n := len(h.chapters); n > 0 {
+			if stage(e.Renames) < stage(h.chapters[n-1].Renames) {
+				return nil, errMovedOn
+			}
+			h.chapters[n-1].ended = e.began
+		}
+		h.chapters = append(h.chapters, chapter{era: e, ended: final.began})
+	}
+	at := 0
+	for _, note := range notes {
+		for at < len(h.chapters)-1 && note.Time > h.chapters[at].ended {
+			at++
+		}
+		if note.Epoch == 0 {
+			h.chapters[at].shorten(note)
+			continue
+		}
+		if epoch++; note.Epoch != epoch {
+			return nil, fmt.Errorf("%w: nothing shows the erase that took the owner at %s to epoch %d", ErrGap, place, epoch)
+		}
+		h.chapters[at].erases.Add(place, note.Scope, note.Epoch)
+		h.erases = append(h.erases, note)
+	}
+	return h, nil
+}
+
+func (c *chapter) shorten(note Note) {
+	if c.deadlines == nil {
+		c.deadlines = map[memory.Hash]memory.Time{}
+	}
+	if known, ok := c.deadlines[note.Scope]; !ok || note.Deadline < known {
+		c.deadlines[note.Scope] = note.Deadline
+	}
+}
+
+// prove reports whether a record is still alive, and if so gives it the name, the
+// layout and the deadline that it has by now.
+func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool) {
+	reached := stage(h.chapters[0].Renames)
+	for i := range h.chapters {
+		c := &h.chapters[i]
+		fits := true
+		for ; reached < stage(c.Renames); reached++ {
+			fits = fits && c.advance(record, reached)
+		}
+		switch {
+		case !fits:
+			tally.Unfit++
+			return false
+		case h.erased(record, c):
+			tally.Erased++
+			return false
+		case c.rules.Expired(record, c.ended):
+			tally.Expired++
+			return false
+		}
+	}
+	// A migration that is still open is left with all its rows moved.
+	if last := h.chapters[len(h.chapters)-1]; reached%2 == 1 && !turn(record, last.mappings[reached/2], rekey.Old) {
+		tally.Unfit++
+		return false
+	}
+	tally.Restored++
+	return true
+}
+
+// erased holds the record against a chapter's evidence, under every name that it
+// had then. If it lives on, it has the earliest deadline that it was given.
+func (h *history) erased(record *barrier.Carried, c *chapter) bool {
+	if c.erases.Found == 0 && c.deadlines == nil {
+		return false
+	}
+	names := c.rules.Names.Aliases(record.Name)
+	for _, name := range names {
+		if deadline, ok := c.deadlines[erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key)]; ok {
+			record.ExpiresAt = min(record.ExpiresAt, deadline)
+		}
+	}
+	return c.erases.Covers(c.rules.Hasher, names, record.Epoch)
+}
+
+// advance takes a record through the change of names that follows a stage. The
+// migration's check never saw a row that had been overwritten, so it may not fit.
+func (e *era) advance(record *barrier.Carried, stage int) (fits bool) {
+	mapping := e.mappings[stage/2]
+	switch {
+	case stage%2 == 0:
+		return mapping.Side(record.Name) != rekey.New
+	case e.Renames[stage/2].State == wire.NewNames:
+		return turn(record, mapping, rekey.Old)
+	default:
+		return turn(record, mapping, rekey.New)
+	}
+}
+
+// turn gives a record that is on one side of a mapping its other layout.
+func turn(record *barrier.Carried, mapping *rekey.Mapping, from rekey.Side) (fits bool) {
+	if mapping.Side(record.Name) != from {
+		return true
+	}
+	var problem string
+	record.Name, record.Value, problem = migrate.Translate(mapping, record.Name, record.Value)
+	return problem == ""
+}

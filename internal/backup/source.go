@@ -1,0 +1,105 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A manifest makes a backup complete.
+type manifest struct {
+	Stream uint64        `json:"stream"`
+	Target wire.Target   `json:"target"`
+	Places memory.Hasher `json:"places"`
+	Parts  []wire.Part   `json:"parts"` // by range
+}
+
+// List returns the backups at a target, oldest first. One whose manifest is
+// missing or damaged is not complete.
+func List(b Bucket) (backups []wire.Backup, _ error) {
+	names, err := b.List(backupsPrefix)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		backup, within, ok := backupOf(name)
+		if !ok {
+			continue
+		}
+		if len(backups) == 0 || backups[len(backups)-1].Time != backup {
+			backups = append(backups, wire.Backup{Time: backup})
+		}
+		if within != manifestName {
+			continue
+		}
+		switch m, err := getOne[manifest](b, name); {
+		case err == nil:
+			last := &backups[len(backups)-1]
+			*last = wire.BackupOf(backup, m.Parts)
+			last.Complete = true
+		case !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrMissing):
+			return nil, err
+		}
+	}
+	return backups, nil
+}
+
+// A source is a backup that is being read.
+type source struct {
+	bucket Bucket
+	manifest
+	streams lineage
+	later   []Note // of the clusters that were restored from this one
+}
+
+func openSource(b Bucket, backup memory.Time) (s *source, err error) {
+	s = &source{bucket: b}
+	if s.manifest, err = getOne[manifest](b, backupPrefix(backup)+manifestName); err != nil {
+		return nil, err
+	}
+	if s.streams, err = readLineage(b); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrGap, err)
+	}
+	at := slices.Index(s.streams, s.Stream)
+	if at < 0 {
+		return nil, fmt.Errorf("%w: %s is missing or another cluster's, so nothing shows who used the target after this backup", ErrGap, lineageName)
+	}
+	for _, stream := range s.streams[at+1:] {
+		notes, err := readStream(b, stream)
+		if err != nil {
+			return nil, err
+		}
+		s.later = append(s.later, notes...)
+	}
+	return s, checkCover(s.Parts)
+}
+
+func checkCover(parts []wire.Part) error {
+	var ranges []wire.Range
+	for _, part := range parts {
+		ranges = append(ranges, part.Range)
+	}
+	return floor.Cover(ranges)
+}
+
+// open returns a part's index, and all notes that have followed it, by time. The
+// logged time of a place never goes back, through splits and restores.
+func (s *source) open(part wire.Part) (index, []Note, error) {
+	idx, err := getOne[index](s.bucket, partPrefix(part)+indexName)
+	if err != nil {
+		return idx, nil, err
+	}
+	notes, err := readJournal(s.bucket, s.Stream, idx.After)
+	for _, note := range s.later {
+		if note.Era != nil || part.Range.Contains(note.Place) {
+			notes = append(notes, note)
+		}
+	}
+	slices.SortStableFunc(notes, func(a, b Note) int { return cmp.Compare(a.Time, b.Time) })
+	return idx, notes, err
+}

@@ -1,0 +1,92 @@
+package backup
+
+import (
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// chunkBytes is the size of a chunk before it is compressed.
+const chunkBytes = 2 << 20
+
+// An index describes a part.
+type index struct {
+	After  Position      `json:"after"` // the last note that the snapshot reflects
+	Rules  wire.Rules    `json:"rules"`
+	Chunks []memory.Hash `json:"chunks"` // the last place in each
+}
+
+// A Writer copies one snapshot of a shard. Rows pass the barrier, so no backup
+// holds what was erased before it began.
+type Writer struct {
+	Part wire.Part
+
+	reader kv.Reader
+	view   *barrier.View
+	index  index
+	at     barrier.Cursor
+	chunk  []byte
+	last   memory.Hash
+}
+
+// NewWriter returns the Writer of a snapshot that has these rules, and has
+// reached this logged time and this note.
+func NewWriter(backup memory.Time, r kv.Reader, compiled *barrier.Rules, rules wire.Rules, logged memory.Time, after Position) *Writer {
+	return &Writer{
+		Part:   wire.Part{Backup: backup, Shard: compiled.Shard, Time: logged, Range: compiled.Range},
+		reader: r, view: barrier.Read(r, compiled, logged, logged), index: index{After: after, Rules: rules},
+	}
+}
+
+// Step writes one chunk, and reports whether it was the last. After an error the
+// Writer is of no more use. The part counts only if the snapshot closes well.
+func (w *Writer) Step(b Bucket) (done bool, err error) {
+	w.chunk = w.chunk[:0]
+	if done = w.fill(); w.view.Err() != nil {
+		return false, w.view.Err()
+	}
+	if len(w.chunk) > 0 {
+		name := chunkName(w.Part, len(w.index.Chunks))
+		object := pack(name, w.chunk)
+		w.Part.Bytes += uint64(len(object))
+		w.index.Chunks = append(w.index.Chunks, w.last)
+		err = b.Put(name, object)
+	}
+	if err == nil && done {
+		err = putJSON(b, partPrefix(w.Part)+indexName, w.index)
+	}
+	return done, err
+}
+
+func (w *Writer) fill() (done bool) {
+	for o := range w.view.Owners(w.at.Place) {
+		if o.Place != w.at.Place || w.at.Revision == 0 {
+			if w.at = (barrier.Cursor{Place: o.Place}); len(w.chunk) >= chunkBytes {
+				return false
+			}
+			w.at.Revision = barrier.Newest
+			w.add(item{kind: ownerItem, epoch: o.State.Epoch, revision: o.State.Revision})
+			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place) {
+				w.add(item{kind: evidenceItem, epoch: epoch, evidence: evidence})
+			}
+		}
+		for row := range o.Rows(barrier.Anywhere, w.at.Revision) {
+			if w.at.Revision = row.Revision(); len(w.chunk) >= chunkBytes {
+				return false
+			}
+			if live, fate := o.Judge(row); fate == barrier.Alive {
+				w.add(item{kind: recordItem, record: live.Carry()})
+				w.Part.Rows++
+			}
+		}
+	}
+	return true
+}
+
+func (w *Writer) add(it item) {
+	it.place, w.last = w.at.Place, w.at.Place
+	w.chunk = codec.Append(w.chunk, &it)
+}

@@ -1,0 +1,110 @@
+package bucket
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// An s3 is a prefix in a bucket.
+type s3 struct {
+	client         minio.Core
+	bucket, prefix string
+}
+
+// Its callers try again themselves, and can say meanwhile what they wait for.
+const (
+	callTimeout = 30 * time.Second
+	listTimeout = 10 * time.Minute
+	tries       = 2
+)
+
+// openS3 reads s3://BUCKET/PREFIX?endpoint=URL&region=NAME. Credentials come from
+// the environment alone: nothing is looked up, and nothing is asked for them.
+func openS3(location string) (*s3, error) {
+	const form = "s3://BUCKET/PREFIX?endpoint=URL&region=NAME"
+	u, err := url.Parse(location)
+	if err != nil || u.Host == "" {
+		return nil, errors.New("an S3 target is written " + form)
+	}
+	query := u.Query()
+	region := cmp.Or(query.Get("region"), "us-east-1")
+	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3."+region+".amazonaws.com"))
+	query.Del("region")
+	query.Del("endpoint")
+	switch {
+	case len(query) > 0:
+		return nil, errors.New("an S3 target has no other parameters than in " + form)
+	case err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "":
+		return nil, errors.New("the endpoint of an S3 target is a URL without a path, such as https://s3.example.com:8333")
+	}
+	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
+	if id == "" || secret == "" {
+		return nil, errors.New("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are not set; every node needs them for an S3 target, and so do backup list and verify")
+	}
+	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
+		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: tries,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("the S3 target: %w", err)
+	}
+	return &s3{*client, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
+}
+
+func (s *s3) Put(name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
+		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	return err
+}
+
+func (s *s3) Get(names ...string) ([][]byte, error) {
+	objects := make([][]byte, len(names))
+	return objects, each(names, func(i int, name string) error {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		defer body.Close()
+		objects[i], err = io.ReadAll(body)
+		return err
+	})
+}
+
+func (s *s3) List(prefix string) (names []string, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
+	defer cancel()
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+	}
+	slices.Sort(names)
+	return names, ctx.Err()
+}
+
+func (s *s3) Delete(names ...string) error {
+	return each(names, func(_ int, name string) error {
+		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+		defer cancel()
+		return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})
+	})
+}
