@@ -191,7 +191,7 @@ func erase(t *testing.T, u user) {
 	same(t, u.has(), "later")
 
 	status := must(u.Receipt(u.ctx, erased.Receipt))(t)
-	same(t, status, client.ReceiptStatus{State: client.Erased, Epoch: 3, ErasedAt: status.ErasedAt})
+	same(t, status, client.ReceiptStatus{State: client.Erased, Epoch: 3, ErasedAt: status.ErasedAt, Replicas: []client.ReplicaPurge{{Node: 1}, {Node: 2}, {Node: 3}}})
 	if before := later.ExpiresAt.Add(-time.Hour).Sub(status.ErasedAt); before <= 0 || before > devtest.Patience {
 		t.Fatalf("the receipt has the erase %s before the next write", before)
 	}

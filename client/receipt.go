@@ -8,37 +8,70 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // ReceiptState is how far an erase has come.
 type ReceiptState string
 
-// Erased means that no reader returns the records. Their bytes may still be on disks.
-const Erased ReceiptState = "erased"
+// The states of a receipt.
+const (
+	Erased ReceiptState = "erased" // no reader returns the records
+	Purged ReceiptState = "purged" // and their bytes have left every replica's files
+)
 
 // A ReceiptStatus reports on one erase.
 type ReceiptStatus struct {
 	State    ReceiptState
 	Epoch    uint64
 	ErasedAt time.Time
+	PurgedAt time.Time // zero until then
+	Replicas []ReplicaPurge
+}
+
+// A ReplicaPurge is a node that has held the erased records, or may have.
+type ReplicaPurge struct {
+	Node     NodeID
+	PurgedAt time.Time // zero until it has confirmed
+	Former   bool      // the records' shard has moved off it
+	Vouched  bool      // an operator confirmed in its place, having destroyed its disk
 }
 
 // Receipt reports on the erase that returned the receipt. A string that is not
 // a receipt gets ErrInvalidRequest, and one from another cluster ErrNotFound.
-func (c *Client) Receipt(_ context.Context, text string) (ReceiptStatus, error) {
-	return openReceipt(text, c.link.session.Map().Hasher)
+func (c *Client) Receipt(ctx context.Context, text string, options ...CallOption) (ReceiptStatus, error) {
+	r, err := openReceipt(text, c.link.session.Map().Hasher)
+	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place}, ErasedAt: r.at}
+	return one(ctx, c, operation{Op: op, err: err}, options, func(a answer) (ReceiptStatus, error) {
+		var purge wire.Purge
+		err := codec.Decode(a.Report, &purge)
+		status := ReceiptStatus{State: Erased, Epoch: r.epoch, ErasedAt: r.at.UTC(), PurgedAt: timeOrZero(purge.At)}
+		if purge.At != 0 {
+			status.State = Purged
+		}
+		for _, replica := range purge.Replicas {
+			status.Replicas = append(status.Replicas, ReplicaPurge{replica.Node, timeOrZero(replica.At), replica.Former, replica.Vouched})
+		}
+		return status, err
+	})
 }
 
-func openReceipt(text string, hasher memory.Hasher) (ReceiptStatus, error) {
-	var r receipt
+func timeOrZero(t memory.Time) time.Time {
+	if t == 0 {
+		return time.Time{}
+	}
+	return t.UTC()
+}
+
+func openReceipt(text string, hasher memory.Hasher) (r receipt, _ *memory.Error) {
 	data, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	if err != nil || codec.Decode(data, &r) != nil {
-		return ReceiptStatus{}, memory.Errorf(ErrInvalidRequest, "this is not a receipt; pass the string that an erase returned")
+		return r, memory.Errorf(ErrInvalidRequest, "this is not a receipt; pass the string that an erase returned")
 	}
 	if subtle.ConstantTimeCompare([]byte(text), []byte(r.sealed(hasher))) != 1 {
-		return ReceiptStatus{}, memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster")
+		return r, memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster")
 	}
-	return ReceiptStatus{Erased, r.epoch, r.at.UTC()}, nil
+	return r, nil
 }
 
 // A receipt names an erase without naming its owner. It is sealed only after

@@ -14,8 +14,8 @@ func FuzzReceipt(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		if status, err := openReceipt(text, hasher); (err == nil) != (text == issued) || err == nil && status.Epoch != 3 {
-			t.Errorf("%q: got %+v, %v", text, status, err)
+		if opened, err := openReceipt(text, hasher); (err == nil) != (text == issued) || err == nil && opened.epoch != 3 {
+			t.Errorf("%q: got %+v, %v", text, opened, err)
 		}
 	})
 }

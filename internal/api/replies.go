@@ -69,9 +69,19 @@ type Owners struct {
 
 // A Receipt answers GetReceipt.
 type Receipt struct {
-	State    string    `json:"state"`
-	Epoch    uint64    `json:"epoch"`
-	ErasedAt time.Time `json:"erased_at"`
+	State    string         `json:"state"`
+	Epoch    uint64         `json:"epoch"`
+	ErasedAt time.Time      `json:"erased_at"`
+	PurgedAt *time.Time     `json:"purged_at"`
+	Replicas []ReplicaPurge `json:"replicas"`
+}
+
+// A ReplicaPurge is one node's part in a Receipt.
+type ReplicaPurge struct {
+	Node     uint64     `json:"node"`
+	PurgedAt *time.Time `json:"purged_at"`
+	Former   bool       `json:"former"`
+	Vouched  bool       `json:"vouched"`
 }
 
 // Nodes says where a Go client finds the cluster.

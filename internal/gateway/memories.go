@@ -71,11 +71,6 @@ func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	return api.Erased(result), err
 }
 
-func (c *call) receipt(ctx context.Context, body *api.GetReceipt) (any, error) {
-	status, err := c.client.Receipt(ctx, body.Receipt)
-	return api.Receipt{State: string(status.State), Epoch: status.Epoch, ErasedAt: status.ErasedAt}, err
-}
-
 func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
 	reads := slices.ContainsFunc(body.Operations, func(op api.Operation) bool { return !op.Writes() })
 	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)

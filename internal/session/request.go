@@ -141,7 +141,7 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 	switch op := &j.Ops[0]; op.Kind {
 	case wire.ListOwners:
 		return j.Place
-	case wire.Locate:
+	case wire.Locate, wire.GetPurge:
 		return op.Row.Place
 	default:
 		return routes.Hasher.Owner(routes.history.Root(j.Owner))

@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"io"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/show"
+)
+
+// ReceiptCmd is `lethe receipt`.
+type ReceiptCmd struct {
+	Receipt string `arg:"" help:"What the erase returned. Put -- before one that starts with a dash."`
+	Wait    bool   `help:"Wait until the bytes have left every replica."`
+	RemoteFlags
+}
+
+// Run reports on an erase.
+func (c *ReceiptCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		body := &api.GetReceipt{Receipt: c.Receipt}
+		receipt, err := remote.Call[api.Receipt](ctx, out.Gateway, api.PathReceipt, body)
+		if err == nil && c.Wait {
+			receipt, err = follow(ctx, out, receipt, api.PathReceipt, body, func(r *api.Receipt) bool { return r.PurgedAt != nil }, show.Receipt)
+		}
+		if err != nil {
+			return err
+		}
+		return out.print(receipt, func(w io.Writer) { show.Receipt(w, receipt) })
+	})
+}
