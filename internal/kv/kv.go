@@ -6,7 +6,10 @@
 // that was read may be used until one of those has returned nil.
 package kv
 
-import "iter"
+import (
+	"iter"
+	"time"
+)
 
 // A Store is one node's storage. Its methods are safe for concurrent use.
 //
@@ -20,6 +23,10 @@ type Store interface {
 	// Sync returns once every earlier commit is durable. It is slow, so a node
 	// calls it off its loop.
 	Sync() error
+	// Purge returns once no file holds what was deleted or overwritten before the
+	// call. It paces itself to take up to about spread, and waits for the snapshots
+	// that are open at the call.
+	Purge(spread time.Duration) error
 	// Size estimates the bytes that a span takes. Replicas may differ on it, and
 	// it may read the disk, so a node calls it off its loop too.
 	Size(span Span) uint64

@@ -188,7 +188,7 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 	var result applied
 	var err error
 	// A new leader's first entry is empty.
-	if b := g.node.store.Batch(); len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry || e.Kind == wire.RosterEntry {
+	if b := g.node.store.Batch(); len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry || e.Kind == wire.RosterEntry && g.id == wire.ControlGroup {
 		mark(b)
 		err = b.Commit()
 	} else {

@@ -49,6 +49,7 @@ type Config struct {
 	CacheBytes   int64         // for the owners' caches; 0 is 128 MiB
 	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB
 	Cores        int           // that the node may use; they bound its long reads
+	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	Logger       *slog.Logger
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
@@ -97,6 +98,7 @@ type Node struct {
 	gauges   gauges
 	mover    rota
 	sweeper  rota
+	purger   purger
 	copying  int // shards that it is backing up or restoring
 	timers   timers
 	control  *controlGroup // nil unless this node votes there
@@ -111,6 +113,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	cfg.LogEntries = cmp.Or(cfg.LogEntries, 20_000)
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
 	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
+	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	var seed [32]byte
 	host.Random(seed[:])
@@ -159,6 +162,7 @@ func (n *Node) Tick() {
 		n.beatAll(now)
 		n.measureIfDue(now)
 		n.checkInIfDue(now)
+		n.tickPurge(now)
 	})
 }
 

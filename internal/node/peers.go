@@ -117,6 +117,12 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(in *wire.CheckIn) { n.send(from, wire.BriefingTopic, 0, n.brief(from, in, now)) })
 	case wire.BriefingTopic:
 		decoded(letter, func(briefing *wire.Briefing) { n.briefed(from, briefing, now) })
+	case wire.PurgeAskTopic:
+		decoded(letter, func(ask *wire.PurgeAsk) {
+			n.send(from, wire.PurgeClaimTopic, letter.Group, n.purger.done.claim(ask.Range))
+		})
+	case wire.PurgeClaimTopic:
+		decoded(letter, func(claim *wire.PurgeClaim) { n.purgeClaimed(from, letter.Group, claim, now) })
 	case wire.BarredTopic:
 		n.stop(ErrDeclaredLost)
 	default:

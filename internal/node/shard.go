@@ -34,6 +34,8 @@ type shardGroup struct {
 	advancingTime  bool
 	needTime       []func(advanced bool) // reads that wait for the next TimeEntry
 
+	askAboutPurgesAt time.Duration
+
 	sweepAt   time.Duration
 	pile      wire.RowRef // of dead rows in the way of reads, or zero
 	sweptPile bool        // with its last batch
@@ -101,6 +103,7 @@ func (s *shardGroup) commit(next *shard.State, commit func() error) error {
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
 
 func (s *shardGroup) lead(now time.Duration) {
+	s.askAboutPurges(now)
 	s.followOrders(now)
 	s.followSplit(now)
 }

@@ -37,7 +37,9 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 			e = s.state.NextSweep(r, s.node.clock.Present(now))
 			return nil
 		}))
-		if e == nil {
+		if e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery) {
+			e = shard.Sweep() // only to log that nothing is left
+		} else if e == nil {
 			s.sweepAt = now + sweepEvery
 		}
 	}

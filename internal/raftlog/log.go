@@ -210,6 +210,14 @@ func (l *Log) Trim(maxEntries, slack int) error {
 	return l.cut(cut)
 }
 
+// TrimThrough drops the entries up to an index that has been applied.
+func (l *Log) TrimThrough(index uint64) error {
+	if index <= l.base.Index {
+		return nil
+	}
+	return l.cut(int(index - l.base.Index))
+}
+
 func (l *Log) cut(count int) error {
 	b := l.store.Batch()
 	base := l.Position(l.base.Index + uint64(count))

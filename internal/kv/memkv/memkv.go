@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/google/btree"
 
@@ -70,6 +71,9 @@ func (s *Store) Sync() error {
 	s.synced, s.unsynced = s.current, nil
 	return nil
 }
+
+// Purge implements kv.Store. Only unsynced batches keep what they have deleted.
+func (s *Store) Purge(time.Duration) error { return s.Sync() }
 
 // Unsynced returns the number of batches that a power loss may drop.
 func (s *Store) Unsynced() int {

@@ -1,0 +1,177 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A pass takes deleted bytes out of the node's files:
+//
+//  1. It notes how far each replica has swept, and where its log is.
+//  2. It gives followers time to get that far, and trims the logs to there.
+//  3. The store rewrites whatever could hide a deleted key.
+//
+// The node can then claim the noted times. Config.PurgeWithin is shared out so
+// that a row which just misses one pass is gone in time after the next.
+const (
+	passesEvery = 3  // and up to half as much again by id, so that replicas drift apart
+	sweepsEvery = 16 // a leader logs that nothing is left, if no sweep has said so
+	waitsUpTo   = 16 // at each of the first two steps, for a replica that is catching up
+	spreadsOver = 8
+)
+
+// followersNeed is the pause before step 2, unless the deadline leaves less.
+const followersNeed = 30 * time.Second
+
+func lastPassKey() kv.Key { return kv.In(kv.NodeSpace).Byte('p') }
+
+type purger struct {
+	dueAt    memory.Time
+	waitsTil time.Duration // of the step that waits, or zero
+	running  *pass
+	done     *pass // the last since the process started
+}
+
+type pass struct {
+	began   memory.Time
+	marks   []mark
+	trims   []trim
+	trimAt  time.Duration
+	trimmed bool
+}
+
+type mark struct {
+	places wire.Range
+	swept  memory.Time
+}
+
+type trim struct {
+	group   *group
+	applied uint64
+}
+
+func (n *Node) purgeShare(share time.Duration) time.Duration { return n.cfg.PurgeWithin / share }
+
+func (n *Node) tickPurge(now time.Duration) {
+	p, present := &n.purger, n.clock.Present(now)
+	switch {
+	case present == 0:
+	case p.dueAt == 0:
+		n.stop(n.resumePurges(present))
+	case p.running == nil && present >= p.dueAt:
+		if p.waited(now, n.purgeShare(waitsUpTo), n.allShards(func(s *shardGroup) bool {
+			return present.Sub(s.state.Swept()) < 2*n.purgeShare(sweepsEvery)
+		})) {
+			p.running = n.markShards(present, now)
+		}
+	case p.running != nil && !p.running.trimmed && now >= p.running.trimAt:
+		if p.waited(now, n.purgeShare(waitsUpTo), n.allShards(func(s *shardGroup) bool { return s.logSlack(now) == 1 })) {
+			n.finishPass(p.running)
+		}
+	}
+}
+
+// waited reports whether a step may go ahead: all is ready, or its patience has run out.
+func (p *purger) waited(now, patience time.Duration, ready bool) bool {
+	if p.waitsTil == 0 {
+		p.waitsTil = now + patience
+	}
+	if !ready && now < p.waitsTil {
+		return false
+	}
+	p.waitsTil = 0
+	return true
+}
+
+func (n *Node) allShards(holds func(*shardGroup) bool) bool {
+	return !slices.ContainsFunc(n.groups, func(g *group) bool {
+		s, ok := g.machine.(*shardGroup)
+		return ok && !holds(s)
+	})
+}
+
+// resumePurges keeps to the schedule across restarts. An empty store starts one.
+func (n *Node) resumePurges(present memory.Time) error {
+	last := present
+	if err := n.read(func(r kv.Reader) error { return readJSON(r, lastPassKey(), &last) }); err != nil {
+		return err
+	}
+	return n.schedulePass(min(last, present))
+}
+
+func (n *Node) schedulePass(last memory.Time) error {
+	every := n.purgeShare(passesEvery)
+	n.purger.dueAt = last.Add(every + every*time.Duration(n.cfg.ID%8)/16)
+	return n.save(lastPassKey(), wire.JSON(last))
+}
+
+func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
+	p := &pass{began: present, trimAt: now + min(followersNeed, n.purgeShare(waitsUpTo))}
+	for _, g := range n.groups {
+		s, ok := g.machine.(*shardGroup)
+		if !ok {
+			continue
+		}
+		p.trims = append(p.trims, trim{g, g.replica.Log().Applied()})
+		if places, ok := s.claim(); ok {
+			p.marks = append(p.marks, mark{places, s.state.Swept()})
+		}
+		if in := g.snapshots.incoming; in != nil {
+			p.marks = append(p.marks, mark{places: in.places}) // staged, and of unknown age
+		}
+	}
+	return p
+}
+
+func (n *Node) finishPass(p *pass) {
+	for _, t := range p.trims {
+		if n.group(t.group.id) == t.group {
+			n.stop(t.group.replica.Log().TrimThrough(t.applied))
+		}
+	}
+	p.trims, p.trimmed = nil, true
+	n.host.Go(func() {
+		err := n.store.Purge(n.purgeShare(spreadsOver))
+		n.post(func(time.Duration) {
+			if n.stop(err); n.err == nil {
+				n.cfg.Logger.Info("purged", "through", p.through())
+				n.purger.running, n.purger.done = nil, p
+				n.stop(n.schedulePass(p.began))
+			}
+		})
+	})
+}
+
+// through returns the time by which all that was dead has left this node.
+func (p *pass) through() memory.Time {
+	through := p.began
+	for _, m := range p.marks {
+		through = min(through, m.swept)
+	}
+	return through
+}
+
+// claim returns what the pass, which may be nil, did for a range of places.
+func (p *pass) claim(places wire.Range) *wire.PurgeClaim {
+	if p == nil {
+		return &wire.PurgeClaim{}
+	}
+	through, held, whole := memory.LastTime, false, false
+	for _, m := range p.marks {
+		if m.places.Overlaps(places) {
+			through, held = min(through, m.swept), true
+			whole = whole || m.places.First <= places.First && places.Last <= m.places.Last
+		}
+	}
+	switch {
+	case whole:
+		return &wire.PurgeClaim{Through: through}
+	case held:
+		return &wire.PurgeClaim{}
+	}
+	return &wire.PurgeClaim{Absent: p.began}
+}
