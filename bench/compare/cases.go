@@ -15,6 +15,7 @@ var cases = map[string]func(context.Context, *trial) error{
 	"puts":   peakOf(mix{puts: 1}),
 	"writes": peakOf(mix{lists: 2, gets: 1, puts: 6}),
 	"search": search,
+	"cold":   cold,
 
 	"change":    letheOnly(change),
 	"erase":     letheOnly(eraseWhileRead),

@@ -34,7 +34,11 @@ func startCluster(ctx context.Context, s *servers, gateways int) (*lethe, error)
 	cluster, err := dev.New(dev.Config{
 		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: gateways,
 		NodeArgs: func(id wire.NodeID) []string {
-			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
+			args := append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
+			if s.memoryMB > 0 {
+				args = append(args, "--memory-mb", strconv.Itoa(s.memoryMB))
+			}
+			return args
 		},
 	})
 	if err != nil {

@@ -29,6 +29,7 @@ type options struct {
 	Owners   int           `default:"5000" help:"Owners loaded."`
 	Records  int           `default:"200" help:"Records loaded for each owner."`
 	Skew     float64       `default:"0.99" help:"Zipf's exponent for drawing owners; 0 is uniform."`
+	MemoryMB int           `name:"memory-mb" help:"Each replica's memory, for Lethe and PostgreSQL (default: Lethe's own default, and 4 GB of buffers)."`
 	Duration time.Duration `default:"5s" help:"The length of a measurement."`
 
 	ServerCores string `default:"0-5" help:"The cores that all servers share."`

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -87,7 +88,7 @@ func launchPostgres(s *servers, ports []string) error {
 		argv := []string{s.command[0], "-D", name(i), "-h", loopback, "-p", ports[i], "-k", ""}
 		for _, setting := range []string{
 			"synchronous_standby_names=ANY 1 (*)", "primary_conninfo=user=bench host=" + loopback + " port=" + ports[0],
-			"shared_buffers=4GB", "max_connections=400", "max_wal_size=16GB", "wal_keep_size=8GB", "checkpoint_timeout=1h",
+			fmt.Sprintf("shared_buffers=%dMB", cmp.Or(s.memoryMB, 4096)), "max_connections=400", "max_wal_size=16GB", "wal_keep_size=8GB", "checkpoint_timeout=1h",
 			"plan_cache_mode=force_generic_plan", "enable_seqscan=off", "enable_bitmapscan=off", "jit=off", "track_activities=off",
 		} {
 			argv = append(argv, "-c", setting)

@@ -20,10 +20,11 @@ import (
 
 // servers are the processes of one cluster.
 type servers struct {
-	command []string
-	dir     string
-	cores   string
-	user    *syscall.Credential // nil for this process's own
+	command  []string
+	dir      string
+	cores    string
+	memoryMB int                 // for each; 0 leaves it to the system
+	user     *syscall.Credential // nil for this process's own
 
 	pids     map[string]int
 	cleanups []func()

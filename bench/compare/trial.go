@@ -34,7 +34,7 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 	if err != nil {
 		return err
 	}
-	t.servers = &servers{command: t.system.command, dir: dir, cores: t.ServerCores, pids: map[string]int{}}
+	t.servers = &servers{command: t.system.command, dir: dir, cores: t.ServerCores, memoryMB: t.MemoryMB, pids: map[string]int{}}
 	defer t.servers.close()
 	if t.store, err = t.system.start(ctx, t.servers); err != nil {
 		return err
