@@ -31,8 +31,10 @@ type cluster struct {
 	members  []*member
 	id       uint64
 	requests uint64
-	target   wire.GroupID                                        // the shard that requests go to
-	loses    func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
+
+	logEntries int                                                 // from each node's next start
+	target     wire.GroupID                                        // the shard that requests go to
+	loses      func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
 }
 
 // A member is a machine, and the Host and Witness of the node on it.
@@ -49,7 +51,7 @@ type member struct {
 
 // newCluster starts a node for each store version.
 func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
-	c := &cluster{TB: t, target: 1, random: rand.NewChaCha8([32]byte{})}
+	c := &cluster{TB: t, target: 1, logEntries: 8, random: rand.NewChaCha8([32]byte{})}
 	for i, version := range binaries {
 		m := &member{cluster: c, id: wire.NodeID(i + 1), binary: version, disk: memkv.New()}
 		c.members = append(c.members, m)
@@ -65,7 +67,7 @@ func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
 
 func (m *member) start() {
 	cfg := node.Config{
-		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: 8, DigestEvery: time.Second,
+		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: m.logEntries, DigestEvery: time.Second,
 	}
 	n, err := node.Open(cfg, m, m.disk, m)
 	m.node = n

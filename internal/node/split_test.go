@@ -29,6 +29,15 @@ func (c *cluster) split() {
 	})
 }
 
+// keepLogs has a node that returns catch up from the log, however long elections take.
+func (c *cluster) keepLogs() {
+	c.logEntries = 1000
+	for _, m := range c.members {
+		m.kill()
+		m.start()
+	}
+}
+
 // outrunParent fills the parent's log with writes that it refuses.
 func (c *cluster) outrunParent() {
 	defer func(target wire.GroupID) { c.target = target }(c.target)
@@ -42,6 +51,7 @@ func (c *cluster) outrunParent() {
 
 func TestSplitWhileAVoterIsDownMovesNoRows(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
+	c.keepLogs()
 	away := c.awaitLead()
 	c.do(put("k", time.Hour))
 	away.kill()
@@ -114,6 +124,7 @@ func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
 // cockroachdb/cockroach#16749: applying a split overwrote what the child's replica had voted.
 func TestOldDiskThatReplaysASplitForgetsNoWrite(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
+	c.keepLogs()
 	leader, rewound, behind := c.awaitLead(), c.members[1], c.members[2]
 	c.wait(2 * time.Second)
 	image := rewound.disk.Copy()

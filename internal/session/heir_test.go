@@ -25,5 +25,5 @@ func TestCallFollowsASplitThatNoMapShows(t *testing.T) {
 	w.expect(request(wire.Put), "")
 	equal(w, "attempts", len(w.attempts)-before, 3)
 	equal(w, "the id of the last", w.last().ID, w.attempts[before].ID)
-	equal(w, "the time spent resting", w.now-began < minBackoff/2, true)
+	equal(w, "the time taken, at a millisecond for each", w.now-began, 3*ms)
 }
