@@ -57,7 +57,10 @@ func (t *trial) peak(ctx context.Context, m mix) (*bench.Report, error) {
 			return nil, err
 		}
 		if overloaded(r) > 0 {
-			break // these workers would spin on refusals, and understate the peak
+			// These workers spin on refusals. They would understate the peak, and so
+			// would the limit that they leave behind for a moment.
+			sleep(ctx, 2*time.Second)
+			break
 		}
 		if r.TurnsPerSecond > 1.1*fastest { // more workers cost CPU, so they must earn it
 			best, fastest = workers, r.TurnsPerSecond

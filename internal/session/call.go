@@ -160,12 +160,10 @@ func (c *Call) attempt() {
 		return
 	}
 	if c.light && c.attempts == 0 {
-		gauge := c.session.gauges.of(address, c.writes)
-		if !gauge.admit(c.now) {
+		if c.gauge = c.session.gauges.admit(address, c.writes, c.now); c.gauge == nil {
 			c.fail(errQueueStands)
 			return
 		}
-		c.gauge = gauge
 	}
 	if slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address }) {
 		c.resend *= 2

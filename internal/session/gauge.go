@@ -52,24 +52,31 @@ const (
 
 var errQueueStands = memory.Errorf(memory.Overloaded, "a node gets more calls than it keeps up with; slow down and try again")
 
-// gauges holds a *gauge for each gaugeKey.
+// gauges holds a *gaugePair for each address.
 type gauges struct{ sync.Map }
 
-type gaugeKey struct {
-	address string
-	writes  bool
-}
+type gaugePair struct{ reads, writes gauge }
 
-func (gs *gauges) of(address string, writes bool) *gauge {
-	g, ok := gs.Load(gaugeKey{address, writes})
+// admit returns the gauge that must release the call, or nil if it is refused.
+// Writes are refused whenever reads are, or they would crowd those out.
+func (gs *gauges) admit(address string, writes bool, now time.Duration) *gauge {
+	found, ok := gs.Load(address)
 	if !ok {
-		fresh := &gauge{tolerance: readTolerance, base: never, slowSince: never}
-		if writes {
-			fresh.tolerance = writeTolerance
-		}
-		g, _ = gs.LoadOrStore(gaugeKey{address, writes}, fresh)
+		found, _ = gs.LoadOrStore(address, &gaugePair{
+			gauge{tolerance: readTolerance, base: never, slowSince: never},
+			gauge{tolerance: writeTolerance, base: never, slowSince: never},
+		})
 	}
-	return g.(*gauge)
+	pair := found.(*gaugePair)
+	if pair.reads.full(now) || writes && pair.writes.full(now) {
+		return nil
+	}
+	g := &pair.reads
+	if writes {
+		g = &pair.writes
+	}
+	g.under.Add(1)
+	return g
 }
 
 // light picks the requests that are slow only when they queue. The node bounds the others.
@@ -85,15 +92,12 @@ func light(ops []wire.Op) bool {
 	return true
 }
 
-func (g *gauge) admit(now time.Duration) bool {
-	if now < time.Duration(g.limitTo.Load()) && g.under.Load() >= g.limit.Load() {
-		if !g.refused.Load() {
-			g.refused.Store(true)
-		}
-		return false
+func (g *gauge) full(now time.Duration) bool {
+	full := now < time.Duration(g.limitTo.Load()) && g.under.Load() >= g.limit.Load()
+	if full && !g.refused.Load() {
+		g.refused.Store(true)
 	}
-	g.under.Add(1)
-	return true
+	return full
 }
 
 // release ends a call that was admitted.

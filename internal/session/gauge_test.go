@@ -10,7 +10,7 @@ import (
 // A mill is a node that serves one read at a time, and its clients' gauges.
 type mill struct {
 	cost, link time.Duration
-	gauges     []*gauge
+	gauges     []gauges
 	now, free  time.Duration
 	queue      []milled
 }
@@ -21,11 +21,7 @@ type milled struct {
 }
 
 func newMill(clients int) *mill {
-	m := &mill{cost: 100 * time.Microsecond}
-	for range clients {
-		m.gauges = append(m.gauges, new(gauges).of("node", false))
-	}
-	return m
+	return &mill{cost: 100 * time.Microsecond, gauges: make([]gauges, clients)}
 }
 
 // offer sends a multiple of what the node can serve.
@@ -37,7 +33,7 @@ func (m *mill) offer(load float64, length time.Duration) (served, refused int, s
 			call.gauge.release()
 			served, slowest = served+1, max(slowest, call.done-call.sent)
 		}
-		if g := m.gauges[i%len(m.gauges)]; g.admit(m.now) {
+		if g := m.gauges[i%len(m.gauges)].admit("node", false, m.now); g != nil {
 			m.free = max(m.free, m.now) + m.cost
 			m.queue = append(m.queue, milled{g, m.now, m.free + m.link})
 		} else {
