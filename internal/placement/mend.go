@@ -1,0 +1,126 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ControlSize returns how many voters the control group of so many nodes has.
+func ControlSize(nodes int) int {
+	if nodes >= 5 {
+		return 5
+	}
+	return min(nodes, Replication)
+}
+
+// size returns how many voters a group should have. Only the control group ever
+// shrinks, and not below three.
+func (p *plan) size(g *group) int {
+	size := min(p.staying, Replication)
+	if g.ID == wire.ControlGroup {
+		size = ControlSize(p.staying)
+	}
+	return max(size, min(len(g.held), Replication))
+}
+
+// keeps reports whether a voter, or a newcomer that is to become one, may stay.
+func (g *group) keeps(n *node) bool { return n.stays() && (g.held.has(n) || n.silent < giveUpAfter) }
+
+// mend replaces the voters that are gone or draining, and brings the group to its size.
+func (p *plan) mend(g *group) {
+	size := p.size(g)
+	if !p.open(g) || len(g.voters) == size && !slices.ContainsFunc(g.voters, func(n *node) bool { return !g.keeps(n) }) {
+		return
+	}
+	// A move that is under way may be holding the very place that it now waits for.
+	if g.Move == nil && !g.sender().free() {
+		return
+	}
+	voters := slices.DeleteFunc(slices.Clone(g.voters), func(n *node) bool { return !g.keeps(n) })
+	for len(voters) > size {
+		worst := slices.MaxFunc(voters, func(a, b *node) int {
+			return cmp.Or(cmp.Compare(a.silent, b.silent), voters.inZone(a.Zone)-voters.inZone(b.Zone), cmp.Compare(a.ID, b.ID))
+		})
+		voters = slices.DeleteFunc(voters, func(n *node) bool { return n == worst })
+	}
+	kept := len(voters)
+	for len(voters) < size {
+		n := p.recruit(g, voters)
+		if n == nil {
+			break
+		}
+		voters = append(voters, n)
+	}
+	if len(voters) < size {
+		// With too few nodes for all, those that cannot be replaced keep their places.
+		for _, n := range g.voters {
+			if len(voters) < len(g.voters) && !voters.has(n) {
+				voters = append(voters, n)
+			}
+		}
+		if len(voters.less(g.voters)) == 0 {
+			return
+		}
+	}
+	if kept < len(voters) && !voters.has(g.voters[0]) {
+		voters[0], voters[kept] = voters[kept], voters[0] // the newcomer inherits the lead
+	}
+	p.order(g, voters)
+}
+
+// spreadOverZones takes a voter out of a zone that has more than its share.
+func (p *plan) spreadOverZones(g *group) {
+	if !p.calm(g) || g.voters.crowding() <= leastCrowding(len(g.voters), p.zones) || !g.sender().free() {
+		return
+	}
+	crowded := slices.MaxFunc(g.voters, func(a, b *node) int {
+		return cmp.Or(g.voters.inZone(a.Zone)-g.voters.inZone(b.Zone), cmp.Compare(a.replicas, b.replicas))
+	})
+	i := slices.Index(g.voters, crowded)
+	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil {
+		if voters := g.voters.with(i, n); voters.crowding() < g.voters.crowding() {
+			p.order(g, voters)
+		}
+	}
+}
+
+func leastCrowding(voters, zones int) (pairs int) {
+	for i := range voters {
+		pairs += i / zones
+	}
+	return pairs
+}
+
+// recruit returns the best node to add to some voters, or nil if there is none or
+// all in the best zones are busy.
+func (p *plan) recruit(g *group, voters team) *node {
+	type rank struct {
+		crowding, busy, copies, excessPeers int
+		load                                float64
+	}
+	var best *node
+	var lowest rank
+	trial := append(slices.Clone(voters), nil)
+	for _, n := range p.usable {
+		r := rank{crowding: voters.inZone(n.Zone), load: n.replicas}
+		if voters.has(n) || best != nil && r.crowding > lowest.crowding {
+			continue
+		}
+		if !g.held.has(n) {
+			r.copies, r.busy = 1, n.moves/movesPerNode
+		}
+		if trial[len(voters)] = n; g.ID != wire.ControlGroup {
+			r.excessPeers = max(trial.mostPeers()-maxPeers, 0)
+		}
+		if best == nil || cmp.Or(r.crowding-lowest.crowding, r.copies-lowest.copies, r.excessPeers-lowest.excessPeers,
+			r.busy-lowest.busy, cmp.Compare(r.load, lowest.load)) < 0 {
+			best, lowest = n, r
+		}
+	}
+	if lowest.busy > 0 {
+		return nil
+	}
+	return best
+}

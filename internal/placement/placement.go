@@ -1,0 +1,197 @@
+// Package placement decides which nodes hold each group, and which leads it.
+//
+// Plan is a pure function of the map and of what the control group's leader has
+// heard lately. It first mends groups (mend.go), and then evens out replicas and
+// leaders (balance.go). It takes moves under way as done, so that calling it again
+// and again converges.
+package placement
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// Replication is how many nodes hold a shard.
+	Replication = 3
+	// A node sends or receives at most movesPerNode replicas at once.
+	movesPerNode = 2
+	// maxOrders bounds one plan's work, and the size of its log entry.
+	maxOrders = 64
+	// A newcomer that is silent for giveUpAfter loses its place to another.
+	giveUpAfter = 30 * time.Second
+)
+
+// Facts are what a plan is made from.
+type Facts struct {
+	Map *wire.Map
+	// Health tells whether a node is up, and for how long it has been silent if not, or zero.
+	Health       func(wire.NodeID) (up bool, silent time.Duration)
+	ReplaceAfter time.Duration
+	Loads        map[wire.GroupID]wire.ShardLoad
+	// Rested tells whether a shard may be moved merely for balance.
+	Rested func(wire.GroupID) bool
+	Seed   uint64 // differs from plan to plan, so that each looks at other nodes
+}
+
+// Plan returns the moves to begin now.
+func Plan(facts Facts) []wire.MoveOrder {
+	p := survey(facts)
+	for _, g := range p.groups {
+		p.mend(g)
+	}
+	for _, g := range p.groups {
+		p.spreadOverZones(g)
+	}
+	p.balanceReplicas()
+	p.balanceLeaders()
+	return p.orders
+}
+
+// A plan is the cluster as it will be once all moves are done.
+type plan struct {
+	Facts
+	random  *rand.Rand
+	groups  []*group // the control group first
+	usable  []*node  // those that may take replicas, by id
+	zones   int      // of those
+	staying int      // nodes that are not on their way out, up or not
+	orders  []wire.MoveOrder
+}
+
+type node struct {
+	*wire.Member
+	up, gone bool
+	silent   time.Duration
+
+	shards   []*group
+	peers    []peer
+	replicas float64 // the weight of its shards
+	leads    float64 // the heat of those that it is to lead
+	moves    int     // in which it sends or receives
+}
+
+type peer struct {
+	node   *node
+	shards int // that the two share
+}
+
+type group struct {
+	*wire.Shard
+	held         team // by the map's last word
+	voters       team // the preferred leader first
+	weight, heat float64
+	ordered      bool // by this plan
+}
+
+func survey(facts Facts) *plan {
+	p := &plan{Facts: facts, random: rand.New(rand.NewPCG(facts.Seed, 0))}
+	nodes, zones := map[wire.NodeID]*node{}, map[string]bool{}
+	for i := range facts.Map.Members {
+		n := &node{Member: &facts.Map.Members[i]}
+		n.up, n.silent = facts.Health(n.ID)
+		n.up, n.gone = n.up && !n.Lost, n.Lost || !n.up && n.silent > facts.ReplaceAfter
+		if nodes[n.ID] = n; n.stays() {
+			p.staying++
+		}
+		if n.usable() {
+			p.usable, zones[n.Zone] = append(p.usable, n), true
+		}
+	}
+	p.zones = len(zones)
+
+	teamOf := func(ids []wire.NodeID) team {
+		t := make(team, len(ids))
+		for i, id := range ids {
+			t[i] = nodes[id]
+		}
+		return t
+	}
+	scale := newScale(facts)
+	for shard := range facts.Map.Groups {
+		g := &group{Shard: shard, held: teamOf(shard.Replicas), voters: teamOf(shard.Destined())}
+		g.weight, g.heat = scale.weigh(facts.Loads[g.ID])
+		p.groups = append(p.groups, g)
+		g.count(1)
+		if g.Move != nil && g.held.hasMajority() {
+			g.occupy()
+		}
+	}
+	return p
+}
+
+func (n *node) stays() bool  { return !n.gone && !n.Draining }
+func (n *node) usable() bool { return n.up && n.stays() }
+func (n *node) free() bool   { return n.moves < movesPerNode }
+
+// count adds a shard to its voters' figures, or with -1 takes it away.
+func (g *group) count(sign int) {
+	if g.ID == wire.ControlGroup {
+		return
+	}
+	g.voters[0].leads += float64(sign) * g.heat
+	for _, n := range g.voters {
+		if n.replicas += float64(sign) * g.weight; sign > 0 {
+			n.shards = append(n.shards, g)
+		} else {
+			n.shards = slices.DeleteFunc(n.shards, func(other *group) bool { return other == g })
+		}
+		for _, other := range g.voters {
+			if other != n {
+				n.share(other, sign)
+			}
+		}
+	}
+}
+
+func (n *node) peerAt(other *node) int {
+	return slices.IndexFunc(n.peers, func(p peer) bool { return p.node == other })
+}
+
+func (n *node) share(other *node, shards int) {
+	if i := n.peerAt(other); i < 0 {
+		n.peers = append(n.peers, peer{other, shards})
+	} else if n.peers[i].shards += shards; n.peers[i].shards == 0 {
+		n.peers = slices.Delete(n.peers, i, i+1)
+	}
+}
+
+// sender returns the node that most likely leads the group. Some must be up.
+func (g *group) sender() *node {
+	return g.held[slices.IndexFunc(g.held, func(n *node) bool { return n.up })]
+}
+
+// occupy counts the copies that a group's move needs, unless they cannot be made now.
+func (g *group) occupy() {
+	for _, n := range g.voters {
+		if n.up && !g.held.has(n) {
+			n.moves++
+			g.sender().moves++
+		}
+	}
+}
+
+// open reports whether the group can take an order from this plan.
+func (p *plan) open(g *group) bool {
+	return len(p.orders) < maxOrders && !g.ordered && g.held.hasMajority()
+}
+
+// calm reports whether the group is open, and nothing is wrong or under way in it.
+func (p *plan) calm(g *group) bool {
+	return p.open(g) && g.Move == nil && !slices.ContainsFunc(g.voters, func(n *node) bool { return !n.usable() })
+}
+
+func (p *plan) order(g *group, voters team) {
+	g.count(-1)
+	g.voters, g.ordered = voters, true
+	g.count(1)
+	g.occupy()
+	order := wire.MoveOrder{Group: g.ID, Changed: g.Changed}
+	for _, n := range voters {
+		order.Voters = append(order.Voters, n.ID)
+	}
+	p.orders = append(p.orders, order)
+}
