@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -17,6 +18,7 @@ type DevCmd struct {
 	Dir      string        `default:"lethe-data" help:"Where data, logs and processes.json go. The same directory brings the same data back."`
 	Listen   string        `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
 	Founding foundingFlags `embed:""`
+	Repair   repairFlags   `embed:""`
 	Doors    doorFlags     `embed:""`
 }
 
@@ -24,7 +26,7 @@ const devStartLimit = 2 * time.Minute
 
 // Run keeps a cluster up until ctx ends.
 func (d *DevCmd) Run(ctx context.Context) error {
-	if err := d.Founding.check(); err != nil {
+	if err := cmp.Or(d.Founding.check(), d.Repair.check()); err != nil {
 		return err
 	}
 	if _, err := d.Doors.doors(); err != nil {
@@ -35,7 +37,7 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	defer cancel()
 	cluster, err := dev.Start(starting, dev.Config{
 		Dir: d.Dir, Nodes: d.Nodes, Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
-		GatewayArgs: d.Doors.args(),
+		GatewayArgs: d.Doors.args(), ReplaceAfter: d.Repair.ReplaceAfter,
 		OnExit: func(p *dev.Process) {
 			if ready.Load() {
 				fmt.Fprintf(os.Stderr, "%s has stopped, and stays down. Its log is %s, and processes.json has its argv.\n", p.Name, p.LogPath)

@@ -25,22 +25,28 @@ import (
 type NodeCmd struct {
 	Run         NodeRunCmd     `cmd:"" default:"withargs" help:"Run a storage node. The word run may be left out."`
 	Status      NodeStatusCmd  `cmd:"" help:"Ask each node how it is. Works without the control group."`
+	CanStop     NodeCanStopCmd `cmd:"" help:"Succeed only if the cluster can do without a node just now."`
+	Drain       NodeDrainCmd   `cmd:"" help:"Move all of a node's replicas to other nodes."`
+	Remove      NodeRemoveCmd  `cmd:"" help:"Drain a node, running or not, and then bar it for ever."`
 	DeclareLost DeclareLostCmd `cmd:"" help:"Tell the surviving nodes that one will never return."`
 	Discard     NodeDiscardCmd `cmd:"" help:"Delete a stopped node's damaged store, so that it rebuilds from its peers."`
 }
 
 // Help shows the usual way to run a node.
 func (NodeCmd) Help() string {
-	return "To run one: lethe node --id ID --dir DIR --peers ID=HOST:PORT[@ZONE],...\n\n`lethe node run --help` lists its flags."
+	return "To found a cluster: lethe node --id ID --dir DIR --peers ID=HOST:PORT[@ZONE],...\n\n" +
+		"To add a node: lethe node --join HOST:PORT --dir DIR --listen HOST:PORT\n\n`lethe node run --help` lists its flags."
 }
 
 // NodeRunCmd is `lethe node run`.
 type NodeRunCmd struct {
-	ID       wire.NodeID   `required:"" help:"This node's id in --peers."`
+	ID       wire.NodeID   `help:"This node's id in --peers. With --join, the member whose place it takes."`
 	Dir      string        `required:"" help:"The data directory. If it is empty, the node rebuilds from its peers."`
-	Cluster  peersFlag     `embed:""`
+	Peers    peers         `env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"All founding nodes. Give each of them the same list."`
+	Joining  joinFlags     `embed:""`
 	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen. Required unless this node's address in --peers is on loopback, which is then the default."`
 	Founding foundingFlags `embed:""`
+	Repair   repairFlags   `embed:""`
 
 	MemoryMB      int64         `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
 	ShardMB       uint32        `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: 512)."`
@@ -78,8 +84,7 @@ func (f foundingFlags) check() error {
 
 // Run serves until ctx ends or the node fails.
 func (r *NodeRunCmd) Run(ctx context.Context) error {
-	self, err := r.Cluster.Peers.member(r.ID)
-	if err := cmp.Or(err, r.Founding.check()); err != nil {
+	if err := cmp.Or(r.Founding.check(), r.Repair.check()); err != nil {
 		return err
 	}
 	switch {
@@ -89,24 +94,30 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("--memory-mb must be at least %d", minMemoryMB)
 	case r.DigestEvery < 0:
 		return errors.New("--digest-every must be positive")
-	case r.Listen == "" && !isLoopback(self.Address):
-		return fmt.Errorf("%s is not on loopback, and a node serves anyone who can reach it; if that network is trusted, add --listen %[1]s", self.Address)
+	}
+	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	self, contacts, err := r.takeSeat(ctx, logger)
+	if err != nil {
+		return err
 	}
 	if err := serveProfiles(r.ProfileListen); err != nil {
 		return err
 	}
 	return server.Run(ctx, server.Config{
 		Node: node.Config{
-			ID:           r.ID,
-			Founders:     r.Cluster.Peers,
-			Shards:       cmp.Or(r.Founding.Shards, shardsPerNode*len(r.Cluster.Peers)),
+			ID:           self.ID,
+			Founders:     r.Peers,
+			Address:      self.Address,
+			Contacts:     contacts,
+			ReplaceAfter: r.Repair.ReplaceAfter,
+			Shards:       cmp.Or(r.Founding.Shards, shardsPerNode*len(r.Peers)),
 			LeasePeriod:  r.Founding.Lease,
 			StoreVersion: memory.StoreVersion,
 			ShardBytes:   uint64(r.ShardMB) << 20,
 			QuorumReads:  r.QuorumReads,
 			LogEntries:   int(r.LogEntries),
 			DigestEvery:  r.DigestEvery,
-			Logger:       slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", r.ID),
+			Logger:       logger.With("node", self.ID),
 		},
 		Dir:         r.Dir,
 		Listen:      cmp.Or(r.Listen, self.Address),
@@ -139,7 +150,7 @@ func serveProfiles(address string) error {
 }
 
 type peersFlag struct {
-	Peers peers `required:"" env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"All founding nodes. Give every node the same list."`
+	Peers peers `required:"" env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"Some nodes, such as the founders. The rest are found from them."`
 }
 
 // peers are sorted by id.

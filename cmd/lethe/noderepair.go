@@ -52,6 +52,25 @@ func askEach(ctx context.Context, nodes peers, ask func(ctx context.Context, add
 	return answers
 }
 
+// everyone adds to some nodes the members that any of them knows, but none that was removed.
+func everyone(ctx context.Context, some peers) peers {
+	known := &wire.Map{}
+	for _, a := range askEach(ctx, some, client.NodeWithMap) {
+		if a.State != nil && a.State.Map != nil && a.State.Map.Version > known.Version {
+			known = a.State.Map
+		}
+	}
+	all := peers(slices.Clone(known.Members))
+	for _, given := range some {
+		if i := slices.IndexFunc(all, func(m wire.Member) bool { return m.ID == given.ID }); i < 0 {
+			all = append(all, given)
+		} else if all[i].Ticket == 0 {
+			all[i].Address = given.Address
+		}
+	}
+	return slices.DeleteFunc(all, func(m wire.Member) bool { return m.Lost && m.Draining })
+}
+
 func (a nodeAnswer) String() string {
 	line := fmt.Sprintf("node %d at %s: ", a.ID, a.Address)
 	if a.State == nil {
@@ -105,7 +124,7 @@ type NodeStatusCmd struct {
 
 // Run prints a line for each node.
 func (s *NodeStatusCmd) Run(ctx context.Context) error {
-	return printAnswers(askEach(ctx, s.Cluster.Peers, client.Node), s.JSON)
+	return printAnswers(askEach(ctx, everyone(ctx, s.Cluster.Peers), client.Node), s.JSON)
 }
 
 // DeclareLostCmd is `lethe node declare-lost`.
@@ -127,6 +146,7 @@ func (DeclareLostCmd) Help() string { return declareLostRisk }
 
 // Run tells every surviving node. It is safe to repeat.
 func (d *DeclareLostCmd) Run(ctx context.Context) error {
+	d.Cluster.Peers = everyone(ctx, d.Cluster.Peers)
 	if _, err := d.Cluster.Peers.member(d.ID); err != nil {
 		return err
 	}

@@ -32,6 +32,8 @@ func check(call *wire.Call) *memory.Error {
 		return cmp.Or(checkMigration(call.Migration), checkPace(call.RowsPerSecond))
 	case wire.GetMigration, wire.PaceMigration, wire.CommitMigration, wire.RollBackMigration:
 		return cmp.Or(checkName(call.Name), checkPace(call.RowsPerSecond))
+	case wire.JoinNode, wire.GetNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode:
+		return checkMember(call)
 	case wire.SetPolicy, wire.DeletePolicy:
 		return checkPolicy(call)
 	case wire.SetTarget, wire.RestoreBackup:

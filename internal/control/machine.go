@@ -137,6 +137,14 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.onMigration(call, m.commit)
 	case wire.RollBackMigration:
 		return m.onMigration(call, m.rollBack)
+	case wire.JoinNode:
+		return m.join(call)
+	case wire.GetNode:
+		return m.onMember(call, nil)
+	case wire.DrainNode, wire.RemoveNode:
+		return m.onMember(call, m.drain)
+	case wire.UndrainNode:
+		return m.onMember(call, m.undrain)
 	case wire.SplitShard:
 		return m.split(call.At)
 	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.StopBackups, wire.RestoreBackup:

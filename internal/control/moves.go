@@ -3,6 +3,7 @@ package control
 import (
 	"slices"
 
+	"github.com/lanternway/lethe/internal/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -49,8 +50,8 @@ func (m *Machine) orderMove(order wire.MoveOrder) {
 	})
 }
 
-// maySeat reports whether the voters are distinct members, of which none that is
-// on its way out of the cluster is new to the group.
+// maySeat reports whether the voters are enough distinct members, and none that
+// is new to the group is on its way out of the cluster.
 func (m *Machine) maySeat(group *wire.Shard, voters []wire.NodeID) bool {
 	for i, id := range voters {
 		member := m.cluster.Member(id)
@@ -58,7 +59,7 @@ func (m *Machine) maySeat(group *wire.Shard, voters []wire.NodeID) bool {
 			return false
 		}
 	}
-	return len(voters) >= len(group.Replicas)
+	return len(voters) >= min(len(group.Replicas), placement.Replication)
 }
 
 func (m *Machine) awaits(end wire.MoveEnd) bool {

@@ -58,6 +58,8 @@ func (m *Machine) reportOn(call *wire.Call) wire.Reply {
 		return wire.Reply{Policy: m.policyStatus(*call.Policy, wire.PolicyActive)}
 	case call.Verb == wire.DeletePolicy:
 		return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: call.Policy.Namespace}, wire.PolicyDeleted)}
+	case call.Node != nil:
+		return m.onMember(call, nil)
 	case call.Verb == wire.SplitShard:
 		return wire.Reply{}
 	case call.Backup != nil:

@@ -26,16 +26,17 @@ func (m *Machine) status() *wire.Status {
 			s.Raises = append(s.Raises, *m.floorStatus(f))
 		}
 	}
+	holdings := m.holdings()
 	for _, member := range m.cluster.Members {
-		s.Nodes = append(s.Nodes, wire.NodeStatus{
-			ID: member.ID, Address: member.Address, Zone: member.Zone, StoreVersion: m.binaries[member.ID],
-			Lost: member.Lost, Control: slices.Contains(m.cluster.Control, member.ID),
-		})
+		s.Nodes = append(s.Nodes, m.nodeStatus(&member, holdings))
 	}
 	for i, shard := range m.cluster.Shards {
-		fences := m.shards[i].Fences
+		fences, movingTo := m.shards[i].Fences, []wire.NodeID{}
+		if shard.Move != nil {
+			movingTo = shard.Move.Voters
+		}
 		s.Shards = append(s.Shards, wire.ShardStatus{
-			ID: shard.ID, Range: shard.Range, Replicas: shard.Replicas,
+			ID: shard.ID, Range: shard.Range, Replicas: shard.Replicas, MovingTo: movingTo,
 			Fences: memory.Versions{App: fences.App.Version, Store: fences.Store.Version},
 		})
 	}

@@ -28,9 +28,10 @@ type Config struct {
 	Gateways int
 	// Listen is the first gateway's address, and the others take the ports after
 	// it. If it is empty or has port 0, they find free ports.
-	Listen string
-	Lease  time.Duration // the node's default if zero; counts only at founding
-	Shards int           // likewise
+	Listen       string
+	Lease        time.Duration // the node's default if zero; counts only at founding
+	Shards       int           // likewise
+	ReplaceAfter time.Duration // the node's default if zero
 
 	NodeArgs    func(id wire.NodeID) []string // more flags for a node; may be nil
 	GatewayArgs []string                      // more flags for every gateway
@@ -44,6 +45,7 @@ type Cluster struct {
 	Nodes    []*Process // Nodes[i] has id i+1
 	Gateways []*Process
 
+	config Config
 	lock   io.Closer
 	ports  reservations
 	onExit func(*Process)
@@ -88,6 +90,7 @@ func New(cfg Config) (_ *Cluster, err error) {
 		c.ports.release()
 		return nil, errors.Join(err, c.lock.Close())
 	}
+	c.config = cfg
 	for i, address := range nodes {
 		c.Nodes = append(c.Nodes, c.newProcess(Node, i+1, address))
 	}
@@ -99,9 +102,7 @@ func New(cfg Config) (_ *Cluster, err error) {
 		if cfg.Shards != 0 {
 			p.Argv = append(p.Argv, fmt.Sprint("--shards=", cfg.Shards))
 		}
-		if cfg.NodeArgs != nil {
-			p.Argv = append(p.Argv, cfg.NodeArgs(p.ID)...)
-		}
+		p.Argv = append(p.Argv, cfg.nodeArgs(p.ID)...)
 	}
 	for i, address := range gateways {
 		p := c.newProcess(Gateway, i+1, address)
@@ -109,6 +110,35 @@ func New(cfg Config) (_ *Cluster, err error) {
 		c.Gateways = append(c.Gateways, p)
 	}
 	return c, nil
+}
+
+func (cfg Config) nodeArgs(id wire.NodeID) (args []string) {
+	if cfg.ReplaceAfter != 0 {
+		args = append(args, "--replace-after="+cfg.ReplaceAfter.String())
+	}
+	if cfg.NodeArgs != nil {
+		args = append(args, cfg.NodeArgs(id)...)
+	}
+	return args
+}
+
+// Join starts one more node, and returns once the cluster serves with it. No other
+// method may run meanwhile. The node is not part of the directory's next run.
+func (c *Cluster) Join(ctx context.Context) (*Process, error) {
+	address, err := c.ports.any(loopback)
+	if err != nil {
+		return nil, err
+	}
+	p := c.newProcess(Node, len(c.Nodes)+1, address)
+	p.Argv = []string{c.config.Binary, "node", "--join", strings.Join(c.Addresses(), ","), "--dir", p.Dir, "--listen", address}
+	p.Argv = append(p.Argv, c.config.nodeArgs(p.ID)...)
+	c.mu.Lock()
+	c.Nodes = append(c.Nodes, p)
+	c.mu.Unlock()
+	if err := p.Start(); err != nil {
+		return nil, err
+	}
+	return p, c.Ready(ctx)
 }
 
 // Start starts every process that is down, and returns once the cluster serves.

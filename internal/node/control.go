@@ -24,6 +24,7 @@ type controlGroup struct {
 	inFlight bool
 	tickAt   time.Duration
 	splitAt  time.Duration
+	planner  planner
 
 	errands, pulses runner
 
@@ -67,6 +68,7 @@ func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{kv.Under(kv
 
 func (c *controlGroup) lead(now time.Duration) {
 	c.orderSplits(now)
+	c.planMoves(now)
 	if c.inFlight {
 		return
 	}
@@ -155,14 +157,17 @@ func (c *controlGroup) hurry(now time.Duration) {
 
 func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 	reply := c.state.Query(call)
+	up := func(id wire.NodeID) bool {
+		heardAt, heard := c.heardAt[id]
+		return heard && now-heardAt < upFor
+	}
+	describe := func(node *wire.NodeStatus) { node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID }
+	if reply.Node != nil {
+		describe(reply.Node)
+	}
 	if status := reply.Status; status != nil {
-		up := func(id wire.NodeID) bool {
-			heardAt, heard := c.heardAt[id]
-			return heard && now-heardAt < upFor
-		}
 		for i := range status.Nodes {
-			node := &status.Nodes[i]
-			node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID
+			describe(&status.Nodes[i])
 		}
 		for i := range status.Shards {
 			if leader := c.leaders[status.Shards[i].ID]; up(leader) {

@@ -233,7 +233,10 @@ func (g *group) AfterSync(wrote bool, f func()) {
 }
 
 // RosterChanged implements replica.Env.
-func (g *group) RosterChanged() { g.node.meetPeers() }
+func (g *group) RosterChanged() {
+	g.node.cfg.Logger.Info("has a new roster", "group", g.id, "roster", g.replica.Roster)
+	g.node.meetPeers()
+}
 
 // Lost implements replica.Env.
 func (g *group) Lost(id wire.NodeID) bool { return g.node.isLost(id) }

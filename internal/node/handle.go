@@ -99,6 +99,9 @@ func (n *Node) answerNodeCall(call *wire.NodeCall, now time.Duration, reply func
 		state.Err = n.declareLost(call.DeclareLost)
 		n.meetPeers()
 	}
+	if view := n.view.Load(); call.Map && view != nil {
+		state.Map = view.Map
+	}
 	state.Lost = n.identity.Lost
 	for _, g := range n.groups {
 		r := g.replica

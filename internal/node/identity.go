@@ -9,11 +9,12 @@ import (
 
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // ErrDeclaredLost stops a node that comes back after it was declared lost.
-var ErrDeclaredLost = errors.New("this node was declared lost and is barred from the cluster for ever; delete its directory")
+var ErrDeclaredLost = errors.New("this node was removed or declared lost, and is barred from the cluster for ever; delete its directory")
 
 func identityKey() kv.Key { return kv.In(kv.NodeSpace).Byte('i') }
 func viewKey() kv.Key     { return kv.In(kv.NodeSpace).Byte('v') }
@@ -61,11 +62,7 @@ func (n *Node) save(key kv.Key, value []byte) error {
 // controlVoters picks three founders, or five of five or more, taking the zones in turn.
 func controlVoters(founders []wire.Member) (voters []wire.NodeID) {
 	left := slices.SortedFunc(slices.Values(founders), func(a, b wire.Member) int { return cmp.Compare(a.ID, b.ID) })
-	size := min(len(left), 3)
-	if len(left) >= 5 {
-		size = 5
-	}
-	taken := map[string]int{}
+	size, taken := placement.ControlSize(len(left)), map[string]int{}
 	for len(voters) < size {
 		next := slices.MinFunc(left, func(a, b wire.Member) int { return taken[a.Zone] - taken[b.Zone] })
 		left = slices.DeleteFunc(left, func(m wire.Member) bool { return m.ID == next.ID })
@@ -75,23 +72,27 @@ func controlVoters(founders []wire.Member) (voters []wire.NodeID) {
 	return voters
 }
 
-func (n *Node) founder(id wire.NodeID) *wire.Member { return among(n.cfg.Founders, id) }
-
-func among(members []wire.Member, id wire.NodeID) *wire.Member {
-	if i := slices.IndexFunc(members, func(m wire.Member) bool { return m.ID == id }); i >= 0 {
-		return &members[i]
+func (n *Node) founder(id wire.NodeID) *wire.Member {
+	if i := slices.IndexFunc(n.cfg.Founders, func(m wire.Member) bool { return m.ID == id }); i >= 0 {
+		return &n.cfg.Founders[i]
 	}
 	return nil
 }
 
-// member returns what is known of a node, or nil. The operator's addresses come
-// first, since the map cannot be corrected until the nodes have met.
+// member returns what is known of a node, or nil. The operator's address of a
+// founder comes first, since the map cannot be corrected until the nodes have met.
+// A node with a ticket announces its own.
 func (n *Node) member(id wire.NodeID) *wire.Member {
-	member := n.founder(id)
-	if view := n.view.Load(); member == nil && view != nil {
-		member = view.Map.Member(id)
+	member := (&wire.Map{Members: n.cfg.Contacts}).Member(id)
+	if view := n.view.Load(); view != nil {
+		if listed := view.Map.Member(id); member == nil || listed != nil && listed.Changed >= member.Changed {
+			member = listed
+		}
 	}
-	return cmp.Or(member, among(n.cfg.Contacts, id))
+	if member != nil && member.Ticket != 0 {
+		return member
+	}
+	return cmp.Or(n.founder(id), member)
 }
 
 // contact returns whom to ask, at each turn, for the control group's leader and

@@ -35,8 +35,8 @@ type Config struct {
 	// Founders are the cluster's first nodes. Each of them is given the same ones,
 	// though their addresses may change between runs.
 	Founders []wire.Member
-	// A node that joined later has its own address instead, and some members to
-	// ask for the map.
+	// A node that joined later has its own address instead, and the members that it
+	// has heard of, by id.
 	Address  string
 	Contacts []wire.Member
 
@@ -50,6 +50,7 @@ type Config struct {
 	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB
 	Cores        int           // that the node may use; they bound its long reads
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
+	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
 	Logger       *slog.Logger
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
@@ -114,6 +115,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
 	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
+	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	var seed [32]byte
 	host.Random(seed[:])

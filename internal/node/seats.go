@@ -18,6 +18,7 @@ import (
 func (n *Node) takeSeats(view *wire.View) error {
 	for info := range view.Map.Groups {
 		if n.group(info.ID) == nil && info.Holds(n.cfg.ID) && !n.awaitsBirth(info) {
+			n.cfg.Logger.Info("making a replica", "group", info.ID, "map", view.Map.Version)
 			if err := n.openGroup(info.ID, info.Roster()); err != nil {
 				return err
 			}

@@ -20,7 +20,7 @@ func ControlSize(nodes int) int {
 func (p *plan) size(g *group) int {
 	size := min(p.staying, Replication)
 	if g.ID == wire.ControlGroup {
-		size = ControlSize(p.staying)
+		size = max(ControlSize(len(p.usable)), min(len(g.voters), ControlSize(p.staying)))
 	}
 	return max(size, min(len(g.held), Replication))
 }
@@ -54,8 +54,10 @@ func (p *plan) mend(g *group) {
 		voters = append(voters, n)
 	}
 	if len(voters) < size {
-		// With too few nodes for all, those that cannot be replaced keep their places.
-		for _, n := range g.voters {
+		// Those that cannot be replaced keep their places. One that drains is better
+		// than a newcomer that has died.
+		live := slices.DeleteFunc(slices.Concat(g.voters, g.held), func(n *node) bool { return !n.up })
+		for _, n := range slices.Concat(live, g.voters) {
 			if len(voters) < len(g.voters) && !voters.has(n) {
 				voters = append(voters, n)
 			}

@@ -176,7 +176,7 @@ func (g *group) occupy() {
 
 // open reports whether the group can take an order from this plan.
 func (p *plan) open(g *group) bool {
-	return len(p.orders) < maxOrders && !g.ordered && g.held.hasMajority()
+	return len(p.orders) < maxOrders && !g.ordered && g.Split == nil && g.held.hasMajority()
 }
 
 // calm reports whether the group is open, and nothing is wrong or under way in it.

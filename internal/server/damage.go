@@ -23,7 +23,7 @@ func damageFile(dir string) string { return filepath.Join(dir, "damaged") }
 func advise(dir string, err error) error {
 	switch {
 	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, node.ErrDiverged):
-		return errors.Join(damaged(dir, err), writeSynced(damageFile(dir), err.Error()))
+		return errors.Join(damaged(dir, err), WriteSynced(damageFile(dir), err.Error()))
 	case errors.Is(err, disk.ErrFull):
 		return fmt.Errorf("%w\nNothing that was acknowledged is lost. Make room for %s and start the node again", err, dir)
 	case errors.Is(err, disk.ErrFailed):
@@ -66,7 +66,7 @@ func Discard(dir string, force bool) error {
 			return fmt.Errorf("the node has found no damage in %s; to delete its copy of the data anyway, add --force", dir)
 		}
 		// An interrupted discard must not leave half a store that looks sound.
-		if err := writeSynced(damageFile(dir), "its store was being discarded"); err != nil {
+		if err := WriteSynced(damageFile(dir), "its store was being discarded"); err != nil {
 			return err
 		}
 	}
@@ -80,7 +80,8 @@ func Discard(dir string, force bool) error {
 	return os.Remove(damageFile(dir))
 }
 
-func writeSynced(path, text string) error {
+// WriteSynced writes a small file, and returns once it is durable.
+func WriteSynced(path, text string) error {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		return err
 	}

@@ -14,13 +14,18 @@ import (
 // Status writes the whole cluster.
 func Status(w io.Writer, s *wire.Status) {
 	leads, holds := map[wire.NodeID]int{}, map[wire.NodeID]int{}
+	moving := 0
 	for _, shard := range s.Shards {
 		leads[shard.Leader]++
+		moving += min(len(shard.MovingTo), 1)
 		for _, node := range shard.Replicas {
 			holds[node]++
 		}
 	}
 	line(w, "Floors: app %d, store %d. %s, %d without a leader.", s.Floors.App, s.Floors.Store, Count(len(s.Shards), "shard", "shards"), leads[0])
+	if moving > 0 {
+		line(w, "%s moving.", Count(moving, "shard is", "shards are"))
+	}
 	for _, raise := range s.Raises {
 		Floor(w, &raise)
 	}
@@ -42,8 +47,14 @@ func Status(w io.Writer, s *wire.Status) {
 
 func nodeState(n wire.NodeStatus) string {
 	switch {
+	case n.Lost && n.Draining && n.Groups == 0:
+		return "removed"
 	case n.Lost:
 		return "lost"
+	case n.Up && n.Draining && n.Groups == 0:
+		return "drained"
+	case n.Up && n.Draining:
+		return "draining"
 	case n.Up:
 		return "up"
 	}

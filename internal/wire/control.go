@@ -64,6 +64,12 @@ const (
 	CommitMigration   Verb = "migrations/commit"   // Name → Migration
 	RollBackMigration Verb = "migrations/rollback" // Name, Evict → Migration
 
+	JoinNode    Verb = "nodes/join"    // Node, Version (of the store) → Node
+	GetNode     Verb = "nodes/get"     // Node.ID → Node
+	DrainNode   Verb = "nodes/drain"   // Node.ID → Node
+	UndrainNode Verb = "nodes/undrain" // Node.ID → Node
+	RemoveNode  Verb = "nodes/remove"  // Node.ID → Node; it drains a node that still holds replicas
+
 	SplitShard Verb = "shards/split" // At
 
 	SetPolicy    Verb = "policies/set"    // Policy → Policy
@@ -72,7 +78,7 @@ const (
 
 // Reads reports whether the verb changes nothing, and so needs no log entry.
 func (v Verb) Reads() bool {
-	return v == GetStatus || v == GetBackups || v == GetFloor || v == ListProofs || v == GetMigration
+	return v == GetStatus || v == GetNode || v == GetBackups || v == GetFloor || v == ListProofs || v == GetMigration
 }
 
 // Administers reports whether the verb is an operator's, and may change something.
@@ -95,6 +101,7 @@ type Call struct {
 	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
 	Policy        *Policy        `json:"policy,omitempty"`
 	Backup        *BackupCall    `json:"backup,omitempty"`
+	Node          *Member        `json:"node,omitempty"`
 	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
 
 	// A session gives these to all attempts at a call that Administers, so that
@@ -131,6 +138,7 @@ type Reply struct {
 	Proofs    []DrainProof     `json:"proofs,omitempty"`
 	Migration *MigrationStatus `json:"migration,omitempty"`
 	Policy    *PolicyStatus    `json:"policy,omitempty"`
+	Node      *NodeStatus      `json:"node,omitempty"`
 	Backups   *Backups         `json:"backups,omitempty"`
 }
 
@@ -138,6 +146,7 @@ type Reply struct {
 // With no field set it only asks how the node is.
 type NodeCall struct {
 	DeclareLost NodeID `json:"declare_lost,omitempty"`
+	Map         bool   `json:"map,omitempty"` // asks for the map too
 }
 
 // A NodeReply is a node's own account of itself.
@@ -147,6 +156,7 @@ type NodeReply struct {
 	Clock  bool          `json:"clock"` // a majority of its peers agree on the present
 	Groups []GroupState  `json:"groups"`
 	Lost   []NodeID      `json:"lost,omitempty"`
+	Map    *Map          `json:"map,omitempty"`
 	// CPUSeconds is the process's user and system time. The node's host fills it in.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// Wall is the machine's own clock, which may be wrong. The host fills it in too.

@@ -30,7 +30,7 @@ type Member struct {
 	Lost    bool   `json:"lost,omitempty"` // declared lost, and barred for ever
 	// Draining has its replicas move away. With Lost, the node has been removed.
 	Draining bool   `json:"draining,omitempty"`
-	Ticket   uint64 `json:"ticket,omitempty"` // with which it joined; see Join
+	Ticket   uint64 `json:"ticket,omitempty"` // drawn by a node that joins; founders have none
 	Changed  uint64 `json:"changed"`          // the Map.Version of the last change
 }
 

@@ -137,6 +137,17 @@ func (m *Map) Groups(yield func(*Shard) bool) {
 	}
 }
 
+// Neighbourhood returns the holders of all the groups that a node holds, by id.
+func (m *Map) Neighbourhood(id NodeID) (nodes []NodeID) {
+	for group := range m.Groups {
+		if group.Holds(id) {
+			nodes = append(nodes, group.Holders()...)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes)
+}
+
 // Group returns a group's entry, or nil. It takes time in proportion to the map.
 func (m *Map) Group(id GroupID) *Shard {
 	for group := range m.Groups {

@@ -23,6 +23,8 @@ type NodeStatus struct {
 	Zone         string         `json:"zone"`
 	StoreVersion memory.Version `json:"store_version"`
 	Lost         bool           `json:"lost"`
+	Draining     bool           `json:"draining"`       // with Lost, it has been removed
+	Groups       int            `json:"groups"`         // that it holds or is about to, the control group included
 	Control      bool           `json:"control"`        // it votes in the control group
 	LeadsControl bool           `json:"control_leader"` // filled in by the node that answers
 	Up           bool           `json:"up"`             // likewise
@@ -33,6 +35,7 @@ type ShardStatus struct {
 	ID       GroupID         `json:"id"`
 	Range    Range           `json:"range"`
 	Replicas []NodeID        `json:"replicas"`
+	MovingTo []NodeID        `json:"moving_to"` // empty unless a move is under way
 	Fences   memory.Versions `json:"fences"`
 	Leader   NodeID          `json:"leader"` // filled in by the node that answers; 0 if it knows none
 }

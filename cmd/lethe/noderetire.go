@@ -1,0 +1,150 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const nodePollEvery = 250 * time.Millisecond
+
+// MemberFlags name a node, and the way to its cluster.
+type MemberFlags struct {
+	ID       wire.NodeID `arg:"" help:"The node's id."`
+	Endpoint string      `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"A gateway, to find the nodes by (default: ${default})."`
+	Nodes    []string    `placeholder:"HOST:PORT" help:"Some storage nodes, in place of a gateway."`
+}
+
+func (f *MemberFlags) with(ctx context.Context, work func(*client.Client) error) error {
+	options := client.Options{Nodes: f.Nodes}
+	if len(f.Nodes) == 0 {
+		options.Endpoint = f.Endpoint
+	}
+	c, err := client.Dial(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	return work(c)
+}
+
+func pause(ctx context.Context) error {
+	select {
+	case <-time.After(nodePollEvery):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// awaitDrained waits until the map lists the node for no group, and the node, if
+// it answers, has deleted its replicas.
+func awaitDrained(ctx context.Context, c *client.Client, node *client.NodeStatus) error {
+	var ticker show.Ticker
+	for node.Groups > 0 || stillHolds(ctx, c, node) {
+		if ticker.Due() {
+			fmt.Fprintf(os.Stderr, "Node %d is still in %s. They move while enough other nodes are up; see lethe status.\n",
+				node.ID, show.Count(node.Groups, "group", "groups"))
+		}
+		if err := pause(ctx); err != nil {
+			fmt.Fprintln(os.Stderr, "The cluster carries on without this command.")
+			return err
+		}
+		if next, err := c.GetNode(ctx, node.ID); err == nil {
+			node = next
+		} else if !errors.Is(err, client.ErrUnavailable) {
+			return err
+		}
+		if !node.Draining {
+			return fmt.Errorf("the drain of node %d was cancelled", node.ID)
+		}
+	}
+	return nil
+}
+
+func stillHolds(ctx context.Context, c *client.Client, node *client.NodeStatus) bool {
+	ctx, cancel := context.WithTimeout(ctx, nodeAnswerLimit)
+	defer cancel()
+	state, err := c.Node(ctx, node.Address)
+	return err == nil && state.Node == node.ID && len(state.Groups) > 0
+}
+
+// NodeDrainCmd is `lethe node drain`.
+type NodeDrainCmd struct {
+	MemberFlags
+	NoWait bool `xor:"mode" help:"Return once the drain has begun."`
+	Cancel bool `xor:"mode" help:"Let the node hold replicas again."`
+}
+
+// Run returns once the node holds nothing. It is safe to repeat.
+func (d *NodeDrainCmd) Run(ctx context.Context) error {
+	return d.with(ctx, func(c *client.Client) error {
+		change, outcome := c.DrainNode, "Node %d holds nothing, and gets nothing new. It may be stopped or removed.\n"
+		if d.Cancel {
+			change, outcome = c.UndrainNode, "Node %d may hold replicas again.\n"
+		} else if d.NoWait {
+			outcome = "Node %d is draining.\n"
+		}
+		node, err := change(ctx, d.ID)
+		if err == nil && !d.Cancel && !d.NoWait {
+			err = awaitDrained(ctx, c, node)
+		}
+		if err == nil {
+			fmt.Printf(outcome, d.ID)
+		}
+		return err
+	})
+}
+
+// NodeRemoveCmd is `lethe node remove`.
+type NodeRemoveCmd struct{ MemberFlags }
+
+// Run drains the node, and then bars it. It is safe to repeat.
+func (r *NodeRemoveCmd) Run(ctx context.Context) error {
+	return r.with(ctx, func(c *client.Client) error {
+		node, err := c.DrainNode(ctx, r.ID)
+		for removed := false; err == nil && !removed; {
+			if err = awaitDrained(ctx, c, node); err == nil {
+				node, err = c.RemoveNode(ctx, r.ID)
+				removed = err == nil && node.Lost
+			}
+		}
+		if err == nil {
+			fmt.Printf("Node %d is removed, and stops if it is running. Wipe its disk, which erases no longer reach.\n", r.ID)
+		}
+		return err
+	})
+}
+
+// NodeCanStopCmd is `lethe node can-stop`.
+type NodeCanStopCmd struct {
+	MemberFlags
+	Wait time.Duration `placeholder:"DURATION" help:"Keep asking for this long."`
+}
+
+// Run fails unless every group of the node can do without it.
+func (s *NodeCanStopCmd) Run(ctx context.Context) error {
+	return s.with(ctx, func(c *client.Client) error {
+		for deadline := time.Now().Add(s.Wait); ; {
+			switch hazards, err := c.StopHazards(ctx, s.ID); {
+			case err != nil:
+				return err
+			case len(hazards) == 0:
+				fmt.Printf("Node %d may be stopped.\n", s.ID)
+				return nil
+			case time.Now().After(deadline):
+				return fmt.Errorf("do not stop node %d now:\n  %s", s.ID, strings.Join(hazards, "\n  "))
+			}
+			if err := pause(ctx); err != nil {
+				return err
+			}
+		}
+	})
+}

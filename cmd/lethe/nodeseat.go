@@ -1,0 +1,72 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/lanternway/lethe/internal/join"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// joinFlags are for a node that is no founder.
+type joinFlags struct {
+	Join      []string `placeholder:"HOST:PORT" help:"Some nodes of a running cluster, which gives this one its id. Give it at every start, in place of --peers."`
+	Advertise string   `placeholder:"HOST:PORT" help:"With --join, where others reach this node (default: --listen)."`
+	Zone      string   `help:"With --join, this node's zone."`
+}
+
+type repairFlags struct {
+	ReplaceAfter time.Duration `default:"5m" help:"How long a node may stay away before its replicas are rebuilt elsewhere. Give every node the same."`
+}
+
+func (f repairFlags) check() error {
+	if f.ReplaceAfter < time.Second {
+		return errors.New("--replace-after must be at least 1s")
+	}
+	return nil
+}
+
+// takeSeat returns this node, and for one that has joined also the other members.
+func (r *NodeRunCmd) takeSeat(ctx context.Context, logger *slog.Logger) (self wire.Member, contacts []wire.Member, err error) {
+	flags := r.Joining
+	if len(flags.Join) == 0 {
+		self, err = r.founder()
+		return self, nil, err
+	}
+	r.Peers = nil // which the environment may have set
+	self.Address = cmp.Or(flags.Advertise, r.Listen)
+	host, portText, _ := net.SplitHostPort(self.Address)
+	switch port, _ := strconv.ParseUint(portText, 10, 16); {
+	case r.Listen == "":
+		return self, nil, errors.New("--join needs --listen HOST:PORT")
+	case host == "" || port == 0 || net.ParseIP(host).IsUnspecified():
+		return self, nil, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
+	}
+	seat, err := join.Take(ctx, join.Config{Dir: r.Dir, Seeds: flags.Join, Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger})
+	if err != nil {
+		return self, nil, err
+	}
+	self.ID = seat.ID
+	return self, seat.Contacts, nil
+}
+
+func (r *NodeRunCmd) founder() (wire.Member, error) {
+	self, err := r.Peers.member(r.ID)
+	switch {
+	case r.ID == 0 || len(r.Peers) == 0:
+		return self, errors.New("give --id and --peers to found a cluster, or --join to add this node to one")
+	case err != nil:
+		return self, fmt.Errorf("%w; to add a node to a running cluster, use --join", err)
+	case r.Joining.Advertise != "" || r.Joining.Zone != "":
+		return self, errors.New("--advertise and --zone go with --join; a founder's address and zone are in --peers")
+	case r.Listen == "" && !isLoopback(self.Address):
+		return self, fmt.Errorf("%s is not on loopback, and a node serves anyone who can reach it; if that network is trusted, add --listen %[1]s", self.Address)
+	}
+	return self, nil
+}
