@@ -41,6 +41,7 @@ func required() []Case {
 		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, digestsMatched, writesDropped,
 		forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		shardSplit, splitInRekey, splitReplayed, heirFollowed, parentProbed,
+		purgeSearched,
 		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}

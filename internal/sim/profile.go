@@ -16,6 +16,7 @@ type profile struct {
 	CacheBytes    int64
 	ShardBytes    uint64
 	SplitEvery    time.Duration // by an operator, or never
+	PurgeWithin   time.Duration // zero for the default, which no run reaches
 	LeasePeriod   time.Duration
 	MixedBinaries bool // nodes and clients run store versions 1 and 2
 	Workload      workload.Config
@@ -45,6 +46,7 @@ func drawProfile(d dice) profile {
 		CacheBytes:    pick[int64](d, 4<<10, 32<<10, 1<<20),
 		ShardBytes:    pick[uint64](d, 0, 0, 0, 4<<10),
 		SplitEvery:    pick(d, 0, 2*time.Second, 5*time.Second),
+		PurgeWithin:   pick(d, 0, 4*time.Second, 12*time.Second),
 		LeasePeriod:   pick(d, time.Second, 2*time.Second, 4*time.Second),
 		MixedBinaries: d.oneIn(3),
 		Workload: workload.Config{

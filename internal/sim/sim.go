@@ -120,6 +120,9 @@ func (w *world) script() {
 	if w.SplitEvery > 0 {
 		w.after(nil, 0, w.orderSplits)
 	}
+	if w.PurgeWithin > 0 {
+		w.after(nil, 0, w.auditPurges)
+	}
 	w.awaits = "the operator"
 	w.operate()
 	w.sleep(max(w.calmAt+recoverWithin+time.Second-w.now, 0))

@@ -1,0 +1,90 @@
+package sim
+
+import (
+	"bytes"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	purgeSearched   Case = "confirmed purges whose disks were searched"
+	formerConfirmed Case = "purges confirmed by a former replica"
+)
+
+// auditPurges saves a record outside the workload and erases it. It searches each
+// disk that the receipt confirms, and all of them once that says purged.
+func (w *world) auditPurges() {
+	for w.now < w.calmAt {
+		owner, oldDisks := w.newName("audited")+".", w.cases["old_disk"]
+		put := wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}}
+		if w.audit(owner, put) == nil {
+			continue
+		}
+		w.sleep(w.between(0, w.PurgeWithin))
+		erased := w.audit(owner, pick(w.dice, wire.Op{Kind: wire.EraseOwner}, wire.Op{Kind: wire.EraseKey, Key: "k"}))
+		for purged := false; erased != nil && !purged && w.now < w.calmAt+recoverWithin; w.sleep(3 * pollEvery) {
+			at := erased.Results[0].ExpiresAt
+			var report wire.Purge
+			if resp := w.audit("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place}, ErasedAt: at}); resp != nil && codec.Decode(resp.Results[0].Report, &report) != nil {
+				w.fail("a receipt cannot be decoded")
+			}
+			if w.cases["old_disk"] != oldDisks {
+				break // a copy of a disk is beyond any purge
+			}
+			w.searchDisks(owner, at, &report)
+			purged = report.At != 0
+		}
+	}
+}
+
+// audit makes a call that the checker does not see, and returns nil if it fails.
+func (w *world) audit(owner string, op wire.Op) *wire.Response {
+	c := w.newClient("auditor", w.fleet.version)
+	defer c.Close(func() { c.dead = true })
+	call := c.await(func(wake func()) *session.Call {
+		return c.Start(&session.Request{Owner: owner, Ops: []wire.Op{op}}, wake)
+	})
+	if call.Err() != nil {
+		w.sleep(pollEvery)
+		return nil
+	}
+	return call.Reply().Response
+}
+
+func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Purge) {
+	for _, m := range w.machines {
+		confirmed := report.At != 0
+		for _, replica := range report.Replicas {
+			if replica.Node == m.id && replica.At != 0 && replica.Former {
+				w.count(formerConfirmed)
+			}
+			confirmed = confirmed || replica.Node == m.id && replica.At != 0
+		}
+		if !confirmed {
+			continue
+		}
+		w.count(purgeSearched)
+		for _, disk := range []kv.Store{m.disk.Copy(), m.disk.PowerLoss(0)} {
+			for key, value := range disk.Snapshot().Scan(kv.Span{Start: []byte{0}, End: []byte{0xff}}) {
+				if bytes.Contains(value, []byte(owner)) && !loggedAfter(key, value, erasedAt) {
+					w.fail("%s still holds %s under %q, though its purge is confirmed: %+v", m.name, owner, key, report)
+				}
+			}
+		}
+	}
+}
+
+// loggedAfter picks the repeats that came after the erase. They are later writes
+// like any other, and go with a later pass.
+func loggedAfter(key, value []byte, erasedAt memory.Time) bool {
+	raw, e := &raftpb.Entry{}, &wire.Entry{}
+	return key[0] == kv.LogSpace && proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && e.Time > erasedAt
+}
