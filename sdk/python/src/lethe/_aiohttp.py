@@ -1,0 +1,49 @@
+"""HTTP on asyncio."""
+
+import asyncio
+import io
+import ssl
+from collections.abc import AsyncGenerator
+
+import aiohttp
+
+from ._http import CONNECTIONS
+from ._session import NoReply, Reply, Request
+
+
+class AsyncPool:
+    """The connections of one event loop."""
+
+    def __init__(self, tls: ssl.SSLContext | None) -> None:
+        # A call waits here before its clocks start, or a long queue would use up each reply's validity.
+        self.turn = asyncio.Semaphore(CONNECTIONS)
+        connector = aiohttp.TCPConnector(limit=0, ssl=tls or True)
+        self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+        self._closer = _closer(self._session)
+
+    async def send(self, request: Request) -> Reply | NoReply:
+        timeout = aiohttp.ClientTimeout(total=request.timeout)
+        body = request.body if len(request.body) < 1 << 20 else io.BytesIO(request.body)  # which is sent in parts
+        try:
+            async with self._session.post(
+                request.url, data=body, headers=request.headers, timeout=timeout, allow_redirects=False
+            ) as response:
+                return Reply(response.status, response.headers, await response.read())
+        except aiohttp.ClientConnectorError as cause:
+            return NoReply(cause, sent=False, hopeless=isinstance(cause, aiohttp.ClientConnectorCertificateError))
+        except (aiohttp.ClientError, TimeoutError) as cause:
+            return NoReply(cause, sent=True)
+
+    async def close_with_loop(self) -> None:
+        await anext(self._closer)
+
+    async def close(self) -> None:
+        await self._closer.aclose()
+
+
+async def _closer(session: aiohttp.ClientSession) -> AsyncGenerator[None, None]:
+    """An event loop finishes its open generators when it ends. It has no other hook for that."""
+    try:
+        yield
+    finally:
+        await session.close()

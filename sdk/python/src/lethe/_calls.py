@@ -1,0 +1,261 @@
+"""Each call of the clients, as a plan. Durations are seconds."""
+
+import math
+from collections import deque
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
+from datetime import datetime, timedelta
+from typing import Any
+
+from . import _results
+from ._clock import MAX_VALIDITY, Validity
+from ._operations import EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
+from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
+from ._session import Options, Plan, Session
+
+
+def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key: str | None) -> Options:
+    return Options(
+        reads=not all(op.writes for op in ops),
+        writes=any(op.writes for op in ops),
+        scans=any(isinstance(op, Search) or (isinstance(op, List) and op.filter) for op in ops),
+        valid_for=valid_for,
+        idempotency_key=idempotency_key,
+    )
+
+
+def single(
+    session: Session, owner: str, op: Operation, *, valid_for: float | None = None, idempotency_key: str | None = None
+) -> Plan[Any]:
+    path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
+    return session._call(path, op.body() | {"owner": owner}, op.decode, _options([op], valid_for, idempotency_key))
+
+
+def put(
+    session: Session,
+    owner: str,
+    namespace: Namespace,
+    key: str,
+    value: Any,
+    *,
+    ttl: float | timedelta | None = None,
+    expires_at: datetime | None = None,
+    keep_until_erased: bool = False,
+    embedding: Iterable[float] | None = None,
+    index: bool = True,
+    derived_from: Sequence[Source] = (),
+    if_revision: int | None = None,
+    if_epoch: int | None = None,
+    idempotency_key: str | None = None,
+) -> Plan[Written]:
+    """Saves any JSON value, in place of the whole memory with that name.
+
+    Give exactly one of ttl, expires_at and keep_until_erased. With if_revision (0: must not exist) the write needs
+    the memory to be as you read it. With if_epoch it needs nothing of the owner's to have been erased since.
+    """
+    op = Put(
+        namespace,
+        key,
+        value,
+        ttl=ttl,
+        expires_at=expires_at,
+        keep_until_erased=keep_until_erased,
+        embedding=embedding,
+        index=index,
+        derived_from=derived_from,
+        if_revision=if_revision,
+        if_epoch=if_epoch,
+    )
+    return single(session, owner, op, idempotency_key=idempotency_key)
+
+
+def touch(
+    session: Session,
+    owner: str,
+    namespace: Namespace,
+    key: str,
+    *,
+    ttl: float | timedelta | None = None,
+    expires_at: datetime | None = None,
+    keep_until_erased: bool = False,
+    if_revision: int | None = None,
+    if_epoch: int | None = None,
+    idempotency_key: str | None = None,
+) -> Plan[Written]:
+    """Gives a live memory a new lifetime, or raises NotFoundError."""
+    op = Touch(
+        namespace,
+        key,
+        ttl=ttl,
+        expires_at=expires_at,
+        keep_until_erased=keep_until_erased,
+        if_revision=if_revision,
+        if_epoch=if_epoch,
+    )
+    return single(session, owner, op, idempotency_key=idempotency_key)
+
+
+def get(
+    session: Session,
+    owner: str,
+    namespace: Namespace,
+    key: str,
+    *,
+    with_embeddings: bool = False,
+    valid_for: float | None = None,
+) -> Plan[Found]:
+    """Reads one memory."""
+    return single(session, owner, Get(namespace, key, with_embeddings=with_embeddings), valid_for=valid_for)
+
+
+def list_page(
+    session: Session,
+    owner: str,
+    namespace: Namespace = (),
+    *,
+    filter: Mapping[str, Any] | None = None,
+    limit: int = 20,
+    offset: int = 0,
+    cursor: str | None = None,
+    with_embeddings: bool = False,
+    valid_for: float | None = None,
+) -> Plan[Page]:
+    """Reads one page of the memories in a namespace and below it, last written first."""
+    op = List(namespace, filter=filter, limit=limit, offset=offset, cursor=cursor, with_embeddings=with_embeddings)
+    return single(session, owner, op, valid_for=valid_for)
+
+
+def search(
+    session: Session,
+    owner: str,
+    namespace: Namespace = (),
+    *,
+    query: str | None = None,
+    embedding: Iterable[float] | None = None,
+    filter: Mapping[str, Any] | None = None,
+    limit: int = 10,
+    offset: int = 0,
+    with_embeddings: bool = False,
+    valid_for: float | None = None,
+) -> Plan[Page]:
+    """Reads the memories that best match a text, an embedding or both."""
+    op = Search(
+        namespace,
+        query=query,
+        embedding=embedding,
+        filter=filter,
+        limit=limit,
+        offset=offset,
+        with_embeddings=with_embeddings,
+    )
+    return single(session, owner, op, valid_for=valid_for)
+
+
+def batch(
+    session: Session,
+    owner: str,
+    operations: Iterable[Operation],
+    *,
+    valid_for: float | None = None,
+    idempotency_key: str | None = None,
+) -> Plan[list[Any]]:
+    """Runs operations atomically, and gives their results in order.
+
+    The reads see the state before the writes, unless they lapse or their reply is lost. Then they run again,
+    while the writes apply once.
+    """
+    ops = list(operations)
+
+    def decode(reply: Json, validity: Validity) -> list[Any]:
+        return [op.decode(result, validity) for op, result in zip(ops, reply["results"], strict=True)]
+
+    body = {"owner": owner, "operations": [{op.verb: op.body()} for op in ops]}
+    return session._call("/v1/memories/batch", body, decode, _options(ops, valid_for, idempotency_key))
+
+
+def namespaces(
+    session: Session,
+    owner: str,
+    *,
+    prefix: Namespace = (),
+    suffix: Namespace = (),
+    max_depth: int | None = None,
+    limit: int = 100,
+    offset: int = 0,
+    valid_for: float | None = None,
+) -> Plan[Namespaces]:
+    """Reads the namespaces that hold a live memory. In prefix and suffix, "*" is any one label."""
+    body = {
+        "owner": owner,
+        "prefix": prefix,
+        "suffix": suffix,
+        "max_depth": max_depth,
+        "limit": limit,
+        "offset": offset,
+    }
+    return session._call(
+        "/v1/namespaces/list", body, _results.namespaces, Options(reads=True, scans=True, valid_for=valid_for)
+    )
+
+
+def owners(session: Session, *, limit: int = 100, cursor: str | None = None) -> Plan[Owners]:
+    """Reads one page of the owners that have a live memory."""
+    return session._call(
+        "/v1/owners/list", {"limit": limit, "cursor": cursor}, _results.owners, Options(reads=True, scans=True)
+    )
+
+
+def erase_key(
+    session: Session, owner: str, namespace: Namespace, key: str, *, idempotency_key: str | None = None
+) -> Plan[Erased]:
+    """Erases one memory. Once this returns, no reader gets it."""
+    return single(session, owner, EraseKey(namespace, key), idempotency_key=idempotency_key)
+
+
+def erase_namespace(
+    session: Session, owner: str, namespace: Namespace, *, idempotency_key: str | None = None
+) -> Plan[Erased]:
+    """Erases the memories in a namespace and below it."""
+    body = {"owner": owner, "scope": "namespace", "namespace": namespace}
+    return session._call("/v1/erase", body, _results.erased, Options(writes=True, idempotency_key=idempotency_key))
+
+
+def erase_owner(session: Session, owner: str, *, idempotency_key: str | None = None) -> Plan[Erased]:
+    """Erases all that an owner has."""
+    body = {"owner": owner, "scope": "owner"}
+    return session._call("/v1/erase", body, _results.erased, Options(writes=True, idempotency_key=idempotency_key))
+
+
+def receipt(session: Session, receipt: str) -> Plan[Receipt]:
+    """Asks how far an erase has come."""
+    return session._call("/v1/receipts/get", {"receipt": receipt}, _results.receipt, Options())
+
+
+class Walk:
+    """A way through every page of a list, on which each memory is still valid as it is handed out."""
+
+    def __init__(self, session: Session, owner: str, op: List) -> None:
+        self._session, self._owner, self._op = session, owner, op
+        self._page: Page | None = None
+        self._ahead: deque[Memory] = deque()
+        self._last: float = math.inf  # the revision handed out last; they fall along a list
+        self._valid_for: float | None = None
+
+    def take(self) -> Memory | None:
+        """Gives the next memory, or None if that takes a call of fill."""
+        if not self._ahead or self._page is None or self._page.validity.lapsed:
+            return None
+        self._last = self._ahead[0].revision
+        return self._ahead.popleft()
+
+    def fill(self) -> Plan[bool]:
+        """Reads the next page, or the same again if it has lapsed. It is false at the end."""
+        if self._ahead:
+            self._valid_for = MAX_VALIDITY
+        elif self._page is not None:
+            if self._page.cursor is None:
+                return False
+            self._op = replace(self._op, cursor=self._page.cursor)
+        self._page = page = yield from single(self._session, self._owner, self._op, valid_for=self._valid_for)
+        self._ahead = deque(memory for memory in page if memory.revision < self._last)
+        return True

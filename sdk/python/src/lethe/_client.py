@@ -1,0 +1,186 @@
+"""The blocking and the asyncio client, which carry out the same plans."""
+
+import asyncio
+import functools
+import os
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
+from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar
+
+from . import _calls
+from ._http import BlockingPool
+from ._operations import List, Namespace
+from ._results import Memory
+from ._session import Plan, Request, Session
+
+if TYPE_CHECKING:
+    from ._aiohttp import AsyncPool
+
+P = ParamSpec("P")
+T = TypeVar("T")
+
+
+class Runner(Session):
+    """Carries out plans, on connections that belong to the calling process or event loop."""
+
+    @functools.cached_property
+    def _pools(self) -> dict[int, BlockingPool]:
+        return {}
+
+    @functools.cached_property
+    def _async_pools(self) -> "dict[asyncio.AbstractEventLoop, AsyncPool]":
+        return {}
+
+    def _run(self, plan: Plan[T]) -> T:
+        # A forked child that used its parent's connections could be handed the parent's replies.
+        pid = os.getpid()
+        pool = self._pools.get(pid) or self._pools.setdefault(pid, BlockingPool(self._tls))
+        outcome = None
+        while True:
+            try:
+                step = plan.send(outcome)
+            except StopIteration as end:
+                result: T = end.value
+                return result
+            if isinstance(step, Request):
+                outcome = pool.send(step)
+            else:
+                time.sleep(step)
+
+    async def _arun(self, plan: Plan[T]) -> T:
+        pool = self._async_pools.get(asyncio.get_running_loop()) or await self._open_async_pool()
+        outcome = None
+        async with pool.turn:
+            while True:
+                try:
+                    step = plan.send(outcome)
+                except StopIteration as end:
+                    result: T = end.value
+                    return result
+                if isinstance(step, Request):
+                    outcome = await pool.send(step)
+                else:
+                    await asyncio.sleep(step)
+
+    async def _open_async_pool(self) -> "AsyncPool":
+        from ._aiohttp import AsyncPool  # slow to import, and of no use to a blocking program
+
+        for loop in list(self._async_pools):
+            if loop.is_closed():
+                self._async_pools.pop(loop, None)
+        pool = self._async_pools[asyncio.get_running_loop()] = AsyncPool(self._tls)
+        await pool.close_with_loop()
+        return pool
+
+    def _close(self) -> None:
+        if pool := self._pools.pop(os.getpid(), None):
+            pool.close()
+
+    async def _aclose(self) -> None:
+        if pool := self._async_pools.pop(asyncio.get_running_loop(), None):
+            await pool.close()
+
+
+def _blocking(call: Callable[Concatenate[Session, P], Plan[T]]) -> Callable[Concatenate[Runner, P], T]:
+    @functools.wraps(call, assigned=("__name__", "__doc__"))
+    def method(self: Runner, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return self._run(call(self, *args, **kwargs))
+
+    return method
+
+
+def _awaitable(
+    call: Callable[Concatenate[Session, P], Plan[T]],
+) -> Callable[Concatenate[Runner, P], Coroutine[Any, Any, T]]:
+    @functools.wraps(call, assigned=("__name__", "__doc__"))
+    async def method(self: Runner, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await self._arun(call(self, *args, **kwargs))
+
+    return method
+
+
+class Lethe(Runner):
+    """A blocking client. A process needs one, which its threads and forked children can share."""
+
+    put = _blocking(_calls.put)
+    touch = _blocking(_calls.touch)
+    get = _blocking(_calls.get)
+    list = _blocking(_calls.list_page)
+    search = _blocking(_calls.search)
+    batch = _blocking(_calls.batch)
+    namespaces = _blocking(_calls.namespaces)
+    owners = _blocking(_calls.owners)
+    erase_key = _blocking(_calls.erase_key)
+    erase_namespace = _blocking(_calls.erase_namespace)
+    erase_owner = _blocking(_calls.erase_owner)
+    receipt = _blocking(_calls.receipt)
+
+    def all(
+        self,
+        owner: str,
+        namespace: Namespace = (),
+        *,
+        filter: Mapping[str, Any] | None = None,
+        page_size: int = 200,
+        with_embeddings: bool = False,
+    ) -> Iterator[Memory]:
+        """Yields every memory that a list covers. Each is valid as it is yielded, however slow the loop."""
+        walk = _calls.Walk(
+            self, owner, List(namespace, filter=filter, limit=page_size, with_embeddings=with_embeddings)
+        )
+        while self._run(walk.fill()):
+            yield from iter(walk.take, None)
+
+    def close(self) -> None:
+        """Closes the idle connections. A later call opens new ones."""
+        self._close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+
+class AsyncLethe(Runner):
+    """An asyncio client, with the calls of Lethe. A write that is cancelled may have been applied."""
+
+    put = _awaitable(_calls.put)
+    touch = _awaitable(_calls.touch)
+    get = _awaitable(_calls.get)
+    list = _awaitable(_calls.list_page)
+    search = _awaitable(_calls.search)
+    batch = _awaitable(_calls.batch)
+    namespaces = _awaitable(_calls.namespaces)
+    owners = _awaitable(_calls.owners)
+    erase_key = _awaitable(_calls.erase_key)
+    erase_namespace = _awaitable(_calls.erase_namespace)
+    erase_owner = _awaitable(_calls.erase_owner)
+    receipt = _awaitable(_calls.receipt)
+
+    async def all(
+        self,
+        owner: str,
+        namespace: Namespace = (),
+        *,
+        filter: Mapping[str, Any] | None = None,
+        page_size: int = 200,
+        with_embeddings: bool = False,
+    ) -> AsyncIterator[Memory]:
+        """Yields every memory that a list covers. Each is valid as it is yielded, however slow the loop."""
+        walk = _calls.Walk(
+            self, owner, List(namespace, filter=filter, limit=page_size, with_embeddings=with_embeddings)
+        )
+        while await self._arun(walk.fill()):
+            for memory in iter(walk.take, None):
+                yield memory
+
+    async def close(self) -> None:
+        """Closes this event loop's connections, as the end of asyncio.run does too."""
+        await self._aclose()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()

@@ -1,0 +1,122 @@
+"""One exception for each error code."""
+
+
+class LetheError(Exception):
+    """A refusal. The message may quote your own names, so think before you log it.
+
+    A write that raises anything but OutcomeUnknownError was not applied.
+    """
+
+    code = "unknown"
+
+
+class InvalidRequestError(LetheError):
+    """The request is malformed."""
+
+    code = "invalid_request"
+
+
+class ExpiryRequiredError(LetheError):
+    """A write gave no lifetime."""
+
+    code = "expiry_required"
+
+
+class TooLargeError(LetheError):
+    """The request, or its reply, is over a limit."""
+
+    code = "too_large"
+
+
+class UnauthenticatedError(LetheError):
+    """The API key is missing or unknown."""
+
+    code = "unauthenticated"
+
+
+class ForbiddenError(LetheError):
+    """The caller may not do this."""
+
+    code = "forbidden"
+
+
+class BelowFloorError(LetheError):
+    """This app version is below the fleet's floor."""
+
+    code = "below_floor"
+
+
+class NotFoundError(LetheError):
+    """There is no such live memory, or no such receipt."""
+
+    code = "not_found"
+
+
+class RevisionMismatchError(LetheError):
+    """The memory is not at ``if_revision``."""
+
+    code = "revision_mismatch"
+
+
+class StaleEpochError(LetheError):
+    """Something of the owner's was erased after ``if_epoch``."""
+
+    code = "stale_epoch"
+
+
+class NameRetiredError(LetheError):
+    """A migration has retired the name; the message gives the current one."""
+
+    code = "name_retired"
+
+
+class RollbackRefusedError(LetheError):
+    """A rollback could not be proven safe."""
+
+    code = "rollback_refused"
+
+
+class RecentlyErasedError(LetheError):
+    """The write may be a retry from before an erase."""
+
+    code = "recently_erased"
+
+
+class NeedsFloorError(LetheError):
+    """The feature needs a higher version floor."""
+
+    code = "needs_floor"
+
+
+class ConflictError(LetheError):
+    """The request contradicts another, such as one with the same idempotency key."""
+
+    code = "conflict"
+
+
+class OverloadedError(LetheError):
+    """The cluster turned the call away until its timeout."""
+
+    code = "overloaded"
+
+
+class UnavailableError(LetheError):
+    """The call was not served before its timeout."""
+
+    code = "unavailable"
+
+
+class OutcomeUnknownError(LetheError):
+    """The write may have been applied. Read it back, or repeat it under the same idempotency key."""
+
+    code = "outcome_unknown"
+
+
+_BY_CODE = {kind.code: kind for kind in LetheError.__subclasses__()}
+
+
+def error_for(code: str, message: str) -> LetheError:
+    """Keeps a code that is newer than this package, on a plain LetheError."""
+    error = _BY_CODE.get(code, LetheError)(message)
+    error.code = code
+    return error

@@ -1,0 +1,167 @@
+"""The operations on one owner's memories, as a batch takes them. Each is a method of the clients too."""
+
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import KW_ONLY, dataclass
+from datetime import datetime, timedelta
+from typing import Any, ClassVar
+
+from . import _results
+from ._errors import InvalidRequestError
+from ._results import Json
+
+# Not Sequence[str], which a bare string would pass for.
+Namespace = tuple[str, ...] | list[str]
+Source = tuple[Namespace, str]
+"""The namespace and key of another memory of the same owner."""
+
+
+def _lifetime(ttl: float | timedelta | None, expires_at: datetime | None, keep_until_erased: bool) -> Json:
+    if expires_at is not None and expires_at.utcoffset() is None:
+        raise InvalidRequestError("expires_at has no time zone; give it one, as in datetime.now(UTC)")
+    return {
+        "ttl_seconds": ttl.total_seconds() if isinstance(ttl, timedelta) else ttl,
+        "expires_at": expires_at and expires_at.isoformat(),
+        "keep_until_erased": keep_until_erased,
+    }
+
+
+def _vector(embedding: Iterable[float] | None) -> list[float] | None:
+    """Takes NumPy's arrays and numbers too, which are not JSON."""
+    return None if embedding is None else list(map(float, embedding))
+
+
+@dataclass(frozen=True, slots=True)
+class Get:
+    """Reads one memory, and gives a Found."""
+
+    namespace: Namespace
+    key: str
+    _: KW_ONLY
+    with_embeddings: bool = False
+
+    verb: ClassVar = "get"
+    writes: ClassVar = False
+    decode = staticmethod(_results.found)
+
+    def body(self) -> Json:
+        return {"namespace": self.namespace, "key": self.key, "with_embeddings": self.with_embeddings}
+
+
+@dataclass(frozen=True, slots=True)
+class _Selection:
+    namespace: Namespace = ()
+    _: KW_ONLY
+    filter: Mapping[str, Any] | None = None
+    limit: int | None = None
+    offset: int = 0
+    with_embeddings: bool = False
+
+    writes: ClassVar = False
+    decode = staticmethod(_results.page)
+
+    def selection(self) -> Json:
+        return {
+            "namespace": self.namespace,
+            "filter": self.filter,
+            "limit": self.limit,
+            "offset": self.offset,
+            "with_embeddings": self.with_embeddings,
+        }
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class List(_Selection):
+    """Reads memories, last written first, and gives a Page."""
+
+    cursor: str | None = None
+
+    verb: ClassVar = "list"
+
+    def body(self) -> Json:
+        return self.selection() | {"cursor": self.cursor}
+
+
+@dataclass(frozen=True, slots=True, kw_only=True)
+class Search(_Selection):
+    """Reads memories, best first, and gives a Page."""
+
+    query: str | None = None
+    embedding: Iterable[float] | None = None
+
+    verb: ClassVar = "search"
+
+    def body(self) -> Json:
+        return self.selection() | {"query": self.query, "embedding": _vector(self.embedding)}
+
+
+@dataclass(frozen=True, slots=True)
+class _Write:
+    namespace: Namespace
+    key: str
+    _: KW_ONLY
+    ttl: float | timedelta | None = None
+    expires_at: datetime | None = None
+    keep_until_erased: bool = False
+    if_revision: int | None = None
+    if_epoch: int | None = None
+
+    writes: ClassVar = True
+    decode = staticmethod(_results.written)
+
+    def terms(self) -> Json:
+        return {
+            "namespace": self.namespace,
+            "key": self.key,
+            "if_revision": self.if_revision,
+            "if_epoch": self.if_epoch,
+            **_lifetime(self.ttl, self.expires_at, self.keep_until_erased),
+        }
+
+
+@dataclass(frozen=True, slots=True)
+class Touch(_Write):
+    """Gives a live memory a new lifetime, and gives a Written."""
+
+    verb: ClassVar = "touch"
+
+    def body(self) -> Json:
+        return self.terms()
+
+
+@dataclass(frozen=True, slots=True)
+class Put(_Write):
+    """Saves a memory, and gives a Written."""
+
+    value: Any
+    _: KW_ONLY
+    embedding: Iterable[float] | None = None
+    index: bool = True
+    derived_from: Sequence[Source] = ()
+
+    verb: ClassVar = "put"
+
+    def body(self) -> Json:
+        return self.terms() | {
+            "value": self.value,
+            "embedding": _vector(self.embedding),
+            "index": self.index,
+            "derived_from": [{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
+        }
+
+
+@dataclass(frozen=True, slots=True)
+class EraseKey:
+    """Erases one memory, and gives an Erased."""
+
+    namespace: Namespace
+    key: str
+
+    verb: ClassVar = "erase"
+    writes: ClassVar = True
+    decode = staticmethod(_results.erased)
+
+    def body(self) -> Json:
+        return {"scope": "key", "namespace": self.namespace, "key": self.key}
+
+
+Operation = Get | List | Search | Put | Touch | EraseKey

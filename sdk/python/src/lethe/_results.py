@@ -1,0 +1,152 @@
+"""What calls return."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from datetime import datetime
+from typing import Any
+
+from ._clock import Validity
+
+Json = dict[str, Any]
+
+
+@dataclass(slots=True)
+class Memory:
+    """A live record."""
+
+    owner: str
+    namespace: tuple[str, ...]
+    key: str
+    value: Any
+    revision: int
+    created_at: datetime
+    updated_at: datetime
+    expires_at: datetime | None
+    """None means "until erased"."""
+    score: float | None = None
+    """Set by a search."""
+    embedding: list[float] | None = field(default=None, repr=False)
+    """Set if asked for."""
+
+
+@dataclass(slots=True)
+class Found:
+    """The answer to a get. It is false if there is no such memory."""
+
+    memory: Memory | None
+    epoch: int
+    validity: Validity = field(repr=False)
+
+    def __bool__(self) -> bool:
+        return self.memory is not None
+
+
+@dataclass(slots=True)
+class Page:
+    """The answer to a list or a search. Iterating it gives its memories."""
+
+    memories: list[Memory]
+    cursor: str | None
+    """Where a list goes on; None at its end, and after a search."""
+    epoch: int
+    validity: Validity = field(repr=False)
+
+    def __iter__(self) -> Iterator[Memory]:
+        return iter(self.memories)
+
+    def __len__(self) -> int:
+        return len(self.memories)
+
+
+@dataclass(slots=True)
+class Namespaces:
+    """Those that hold a live memory, sorted."""
+
+    namespaces: list[tuple[str, ...]]
+    epoch: int
+    validity: Validity = field(repr=False)
+
+
+@dataclass(slots=True)
+class Owners:
+    """Those that have a live memory. A page may be short, or empty, before the end."""
+
+    owners: list[str]
+    cursor: str | None
+    validity: Validity = field(repr=False)
+
+
+@dataclass(slots=True)
+class Written:
+    """The answer to a put or a touch."""
+
+    revision: int
+    expires_at: datetime | None
+    epoch: int
+
+
+@dataclass(slots=True)
+class Erased:
+    """The answer to an erase."""
+
+    receipt: str
+    epoch: int
+
+
+@dataclass(slots=True)
+class Receipt:
+    """How far an erase has come."""
+
+    state: str
+    """Either "erased", which means unreadable, or "purged"."""
+    epoch: int
+    erased_at: datetime
+    details: Json
+    """The whole reply, as the HTTP API describes it."""
+
+
+def _deadline(text: str | None) -> datetime | None:
+    return None if text is None else datetime.fromisoformat(text)
+
+
+def memory(body: Json) -> Memory:
+    return Memory(
+        body["owner"],
+        tuple(body["namespace"]),
+        body["key"],
+        body["value"],
+        body["revision"],
+        datetime.fromisoformat(body["created_at"]),
+        datetime.fromisoformat(body["updated_at"]),
+        _deadline(body["expires_at"]),
+        body.get("score"),
+        body.get("embedding"),
+    )
+
+
+def found(body: Json, validity: Validity) -> Found:
+    return Found(body["memory"] and memory(body["memory"]), body["epoch"], validity)
+
+
+def page(body: Json, validity: Validity) -> Page:
+    return Page([memory(each) for each in body["memories"]], body.get("cursor"), body["epoch"], validity)
+
+
+def namespaces(body: Json, validity: Validity) -> Namespaces:
+    return Namespaces([tuple(each) for each in body["namespaces"]], body["epoch"], validity)
+
+
+def owners(body: Json, validity: Validity) -> Owners:
+    return Owners(body["owners"], body["cursor"], validity)
+
+
+def written(body: Json, _: Validity) -> Written:
+    return Written(body["revision"], _deadline(body["expires_at"]), body["epoch"])
+
+
+def erased(body: Json, _: Validity) -> Erased:
+    return Erased(body["receipt"], body["epoch"])
+
+
+def receipt(body: Json, _: Validity) -> Receipt:
+    return Receipt(body["state"], body["epoch"], datetime.fromisoformat(body["erased_at"]), body)

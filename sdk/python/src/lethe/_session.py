@@ -1,0 +1,267 @@
+"""Retries and validity, without I/O, so that the blocking and the asyncio client share them.
+
+A call is a Plan: a generator that yields each request to send or time to sleep, is sent what came of it, and
+returns the result.
+"""
+
+import json
+import math
+import os
+import random
+import secrets
+import socket
+import ssl
+import sys
+import time
+from collections.abc import Callable, Generator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from datetime import UTC, datetime
+from email.utils import parsedate_to_datetime
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import urlsplit
+
+from ._clock import MAX_VALIDITY, Validity, elapsed
+from ._errors import InvalidRequestError, LetheError, OutcomeUnknownError, TooLargeError, UnavailableError, error_for
+from ._results import Json
+
+T = TypeVar("T")
+
+_VALID_FOR = "Lethe-Valid-For-Ms"
+_MAX_BODY = 8 << 20
+_MAX_LAPSES = 8
+_SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
+_MAX_TIMEOUT = 300  # well inside the ten minutes for which the cluster remembers a write's id
+_CLOCK_SLACK = 2  # seconds; a Date header is cut to whole ones
+
+_PASSING = {"overloaded", "unavailable", "outcome_unknown"}
+# The cluster remembers these under the write's id, so they speak for every attempt at it.
+_SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
+
+
+@dataclass(slots=True)
+class Request:
+    url: str
+    headers: dict[str, str]
+    body: bytes
+    timeout: float
+
+
+@dataclass(slots=True)
+class Reply:
+    status: int
+    headers: Mapping[str, str]
+    body: bytes
+
+
+@dataclass(slots=True)
+class NoReply:
+    cause: Exception
+    sent: bool
+    """Whether the gateway may have got the request."""
+    hopeless: bool = False
+    """Whether another try would end the same way."""
+
+
+Plan = Generator[Request | float, Any, T]
+
+
+@dataclass(slots=True)
+class Options:
+    reads: bool = False
+    writes: bool = False
+    scans: bool = False
+    valid_for: float | None = None
+    idempotency_key: str | None = None
+
+
+class Session:
+    """A client's settings, and what it has learned of its gateways."""
+
+    def __init__(
+        self,
+        endpoint: str | Sequence[str] | None = None,
+        *,
+        version: int | None = None,
+        process: str | None = None,
+        api_key: str | None = None,
+        ca: str | os.PathLike[str] | ssl.SSLContext | None = None,
+        timeout: float = 10,
+    ) -> None:
+        """Opens no connection yet.
+
+        Args:
+            endpoint: A gateway's URL, or several to fail over between. By default $LETHE_ENDPOINT, or else
+                http://127.0.0.1:7400.
+            version: This process's app version. By default the gateway decides: 1, unless it is a sidecar.
+            process: Its name when it holds up a drain. By default program@host:pid.
+            api_key: By default $LETHE_API_KEY.
+            ca: A PEM file of the authorities to trust in place of the system's, or a whole SSLContext.
+            timeout: For how many seconds a call keeps trying. Scans get six times as long.
+        """
+        if endpoint is None:
+            endpoint = os.environ.get("LETHE_ENDPOINT") or "http://127.0.0.1:7400"
+        self._endpoints = [_check_url(url) for url in ([endpoint] if isinstance(endpoint, str) else endpoint)]
+        if not self._endpoints:
+            raise ValueError("endpoint is an empty list; give at least one gateway's URL")
+        if not 0 < timeout <= _MAX_TIMEOUT:
+            raise ValueError(f"timeout must be more than 0 and at most {_MAX_TIMEOUT} seconds")
+        self._timeout = timeout
+        self._tls = ca if ca is None or isinstance(ca, ssl.SSLContext) else ssl.create_default_context(cafile=ca)
+        self._process = None if process is None else _check_header("process", process)
+        self._program = f"{Path(sys.argv[0]).name[:100]}@{socket.gethostname()[:100]}".encode(
+            "ascii", "replace"
+        ).decode()
+        self._headers = {"Content-Type": "application/json"}
+        if version is not None:
+            self._headers["Lethe-Protocol-Version"] = str(version)
+        if api_key := api_key or os.environ.get("LETHE_API_KEY"):
+            self._headers["Authorization"] = "Bearer " + _check_header("api_key", api_key.strip())
+        self._current = 0  # of the endpoints
+        self._skew = 0.0  # how far the gateways' clocks are ahead of ours
+
+    def _call(self, path: str, body: Json, decode: Callable[[Json, Validity], T], options: Options) -> Plan[T]:
+        data, skew, headers = _encode(body), self._skew, self._headers_for(options)
+        budget = self._timeout * (_SCAN_FACTOR if options.scans and not options.writes else 1)
+        # A silent gateway must leave time to ask another.
+        patience = budget if len(self._endpoints) == 1 else budget / 3
+        deadline = elapsed() + budget
+        in_doubt, failures, lapses = False, 0, 0
+        while True:
+            endpoint, sent = self._current, elapsed()
+            timeout = max(min(patience, deadline - sent), min(patience, 1))
+            reply = yield Request(self._endpoints[endpoint] + path, headers, data, timeout)
+
+            if isinstance(reply, Reply) and reply.status == 200:
+                in_doubt = options.writes
+                try:
+                    validity = Validity(sent + int(reply.headers[_VALID_FOR]) / 1000 if options.reads else math.inf)
+                    result = decode(json.loads(reply.body), validity)
+                except (KeyError, TypeError, ValueError) as cause:
+                    error = _foreign(self._endpoints[endpoint], f"without {_VALID_FOR} or the JSON expected")
+                    raise _final(error, in_doubt) from cause
+                # An erase is acknowledged once the validities before it have run out, so
+                # nothing slow may come between this look at the clock and the caller.
+                if not validity.lapsed:
+                    return result
+                if (lapses := lapses + 1) == _MAX_LAPSES:
+                    raise _final(lapse_error(), in_doubt)
+                headers[_VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
+                deadline = max(deadline, elapsed() + min(budget, 1))  # the cause may be a long pause
+                continue
+
+            error, unsure, passing = _judge(reply, self._endpoints[endpoint])
+            in_doubt = in_doubt or (unsure and options.writes)
+            if options.writes and not in_doubt and abs(self._learn_skew(reply) - skew) > _CLOCK_SLACK:
+                # Our clock is wrong, and the not-after time may be all that was refused.
+                skew, passing = self._skew, True
+                headers["Lethe-Not-After"] = self._not_after(deadline - elapsed())
+            if passing:
+                self._current = (endpoint + 1) % len(self._endpoints)
+            # The first retry is at once: most often an idle connection had been closed.
+            rest = min(0.025 * 2**failures, 1) * random.uniform(0.5, 1) if failures else 0.0
+            if not passing or elapsed() + rest >= deadline:
+                raise _final(error, in_doubt)
+            failures += 1
+            yield rest
+
+    def _headers_for(self, options: Options) -> dict[str, str]:
+        headers = self._headers | {"Lethe-Process": self._process or f"{self._program}:{os.getpid()}"}
+        if options.valid_for is not None:
+            headers[_VALID_FOR] = _milliseconds(options.valid_for)
+        if options.writes:
+            key = options.idempotency_key
+            headers["Idempotency-Key"] = secrets.token_hex(16) if key is None else _check_header("idempotency_key", key)
+            headers["Lethe-Not-After"] = self._not_after(self._timeout)
+        return headers
+
+    def _not_after(self, seconds: float) -> str:
+        """Keeps an attempt that is stuck on its way from applying long after its call has given up."""
+        return datetime.fromtimestamp(time.time() + self._skew + seconds + 2 * _CLOCK_SLACK, UTC).isoformat()
+
+    def _learn_skew(self, reply: Reply | NoReply) -> float:
+        if isinstance(reply, Reply):
+            with suppress(KeyError, ValueError):
+                self._skew = parsedate_to_datetime(reply.headers["Date"]).timestamp() - time.time()
+        return self._skew
+
+
+def lapse_error() -> LetheError:
+    return UnavailableError(
+        f"replies took longer than they may be relied on, which is {MAX_VALIDITY} s at most; ask for less at a time"
+    )
+
+
+def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, bool]:
+    """Gives an attempt's error, whether it may have applied all the same, and whether to try again."""
+    error: LetheError
+    if isinstance(reply, NoReply):
+        error = UnavailableError(f"no answer from the gateway at {endpoint}: {str(reply.cause) or 'timed out'}")
+        error.__cause__ = reply.cause
+        return error, reply.sent, not reply.hopeless
+    try:
+        refusal = json.loads(reply.body)["error"]
+        error = error_for(refusal["code"], refusal["message"])
+    except (KeyError, TypeError, ValueError):
+        return (
+            _foreign(endpoint, f"HTTP {reply.status}"),
+            reply.status >= 500,
+            reply.status >= 500 or reply.status == 429,
+        )
+    return error, error.code == "outcome_unknown", error.code in _PASSING
+
+
+def _foreign(endpoint: str, how: str) -> LetheError:
+    return UnavailableError(f"{endpoint} answered {how}, unlike a Lethe gateway; check the URL and any proxy")
+
+
+def _final(error: LetheError, in_doubt: bool) -> LetheError:
+    """A refusal of a later attempt says nothing of an earlier one whose answer was lost."""
+    if not in_doubt or error.code in _SETTLED or isinstance(error, OutcomeUnknownError):
+        return error
+    unknown = OutcomeUnknownError(f"the write may have been applied; its last attempt ended with: {error}")
+    unknown.__cause__ = error
+    return unknown
+
+
+def _plain(value: object) -> Json:
+    if isinstance(value, Mapping):
+        return dict(value)
+    raise TypeError(f"it holds a {type(value).__name__}")
+
+
+_ENCODER = json.JSONEncoder(ensure_ascii=False, allow_nan=False, separators=(",", ":"), default=_plain)
+
+
+def _encode(body: Json) -> bytes:
+    try:
+        data = _ENCODER.encode(body).encode()
+    except (TypeError, ValueError, RecursionError) as cause:
+        raise InvalidRequestError(f"the request cannot be written as JSON: {cause}") from cause
+    if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt
+        raise TooLargeError(f"the request has {len(data)} bytes, and the limit is {_MAX_BODY}; send less at a time")
+    return data
+
+
+def _milliseconds(validity: float) -> str:
+    return str(math.ceil(min(validity, MAX_VALIDITY) * 1000))
+
+
+def _check_url(url: str) -> str:
+    parts = urlsplit(url)
+    if (
+        parts.scheme not in ("http", "https")
+        or not parts.hostname
+        or parts.port == 0
+        or "@" in parts.netloc
+        or parts.query
+    ):
+        raise ValueError("endpoint must be a gateway's URL with no user or query, such as http://127.0.0.1:7400")
+    return url.rstrip("/")
+
+
+def _check_header(name: str, text: str) -> str:
+    if not (0 < len(text) <= 255 and text.isascii() and text.isprintable() and text == text.strip()):
+        raise InvalidRequestError(f"{name} must be 1 to 255 printable ASCII characters, with no space at either end")
+    return text

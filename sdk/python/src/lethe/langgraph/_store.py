@@ -1,0 +1,163 @@
+"""The store: its settings, and LangGraph's operations in Lethe's terms."""
+
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import Any, Literal, Self
+
+from langgraph.store.base import (
+    NOT_PROVIDED,
+    BaseStore,
+    IndexConfig,
+    NotProvided,
+    Op,
+    PutOp,
+    Result,
+    SearchOp,
+    TTLConfig,
+    ensure_embeddings,
+    get_text_at_path,
+)
+
+from .._client import Lethe
+from .._errors import ExpiryRequiredError
+from .._operations import EraseKey, Put
+from .._session import Plan
+from ._batch import Batch, Step
+from ._templates import Templates
+
+Vectors = dict[str, list[float]]
+
+
+class LetheStore(BaseStore):
+    """A LangGraph store whose items expire and are erased for good. It serves blocking and asyncio graphs alike."""
+
+    supports_ttl = True
+    ttl_config: TTLConfig
+
+    def __init__(
+        self,
+        client: Lethe | str | None = None,
+        *,
+        owner: str | Sequence[str],
+        ttl: TTLConfig | None = None,
+        index: IndexConfig | None = None,
+        fuse: bool = False,
+        scan_owners: int = 0,
+    ) -> None:
+        """Opens no connection yet.
+
+        Args:
+            client: A client, or a gateway's URL.
+            owner: Where a namespace names its user, such as "memories/{owner}". Of several, the first that fits wins.
+            ttl: default_ttl is in minutes, and math.inf means "until erased". Without it each put needs a ttl.
+                refresh_on_read is false unless set.
+            index: Embeds items and queries. Without it a query is a text search.
+            fuse: With an index, ranks by text and embedding together. Scores are then not cosines.
+            scan_owners: Lets a prefix that names no owner read every owner, if the cluster has at most this many.
+        """
+        self.client = client if isinstance(client, Lethe) else Lethe(client)
+        self.ttl_config = {"refresh_on_read": False, **(ttl or {})}
+        self.index_config = index
+        self.embeddings = ensure_embeddings(index.get("embed")) if index else None
+        self._templates = Templates(owner)
+        self._fuse = fuse
+        self._scan_owners = scan_owners
+
+    def batch(self, ops: Iterable[Op]) -> list[Result]:
+        ops = list(ops)
+        documents: Vectors = {}
+        queries: Vectors = {}
+        if self.embeddings:
+            if texts := self._texts(ops):
+                documents = dict(zip(texts, self.embeddings.embed_documents(texts), strict=True))
+            queries = {query: self.embeddings.embed_query(query) for query in _queries(ops)}
+        return self.client._run(self._plan(ops, documents, queries))
+
+    async def abatch(self, ops: Iterable[Op]) -> list[Result]:
+        ops = list(ops)
+        documents: Vectors = {}
+        queries: Vectors = {}
+        if self.embeddings:
+            if texts := self._texts(ops):
+                documents = dict(zip(texts, await self.embeddings.aembed_documents(texts), strict=True))
+            queries = {query: await self.embeddings.aembed_query(query) for query in _queries(ops)}
+        return await self.client._arun(self._plan(ops, documents, queries))
+
+    # An explicit ttl=None means "no expiry", but in a PutOp it looks the same as no ttl at all.
+
+    def put(
+        self,
+        namespace: tuple[str, ...],
+        key: str,
+        value: Mapping[str, Any],
+        index: Literal[False] | list[str] | None = None,
+        *,
+        ttl: float | NotProvided | None = NOT_PROVIDED,
+    ) -> None:
+        super().put(namespace, key, value, index, ttl=math.inf if ttl is None else ttl)
+
+    async def aput(
+        self,
+        namespace: tuple[str, ...],
+        key: str,
+        value: Mapping[str, Any],
+        index: Literal[False] | list[str] | None = None,
+        *,
+        ttl: float | NotProvided | None = NOT_PROVIDED,
+    ) -> None:
+        await super().aput(namespace, key, value, index, ttl=math.inf if ttl is None else ttl)
+
+    def setup(self) -> None:
+        """Does nothing, for code that was written for a store with tables to create."""
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.client.close()
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.client._aclose()
+        self.client.close()
+
+    def _plan(self, ops: list[Op], documents: Vectors, queries: Vectors) -> Plan[list[Result]]:
+        last = {(tuple(op.namespace), op.key): op for op in ops if isinstance(op, PutOp)}
+        writes = [self._write(op, documents) for op in last.values()]
+        return Batch(self.client, self._templates, queries, self._fuse, self._scan_owners).run(ops, writes)
+
+    def _write(self, op: PutOp, documents: Vectors) -> Step:
+        owner, namespace = self._templates.stored(op.namespace)
+        if op.value is None:
+            return owner, EraseKey(namespace, op.key)
+        minutes = self.ttl_config.get("default_ttl") if op.ttl is None else op.ttl
+        if minutes is None:
+            raise ExpiryRequiredError(
+                'every item needs a lifetime: give the put a ttl, or the store ttl={"default_ttl": minutes};'
+                ' math.inf means "until erased"'
+            )
+        return owner, Put(
+            namespace,
+            op.key,
+            op.value,
+            ttl=None if minutes == math.inf else minutes * 60,
+            keep_until_erased=minutes == math.inf,
+            embedding=documents.get(self._text(op)),
+            index=op.index is not False,
+        )
+
+    def _texts(self, ops: list[Op]) -> list[str]:
+        return list(dict.fromkeys(text for op in ops if isinstance(op, PutOp) and (text := self._text(op))))
+
+    def _text(self, op: PutOp) -> str:
+        """A memory has one embedding, so the fields to index make one text."""
+        if not self.index_config or op.value is None or op.index is False:
+            return ""
+        fields = (self.index_config.get("fields") or ["$"]) if op.index is None else op.index
+        return "\n".join(text for field in fields for text in get_text_at_path(op.value, field))
+
+
+def _queries(ops: list[Op]) -> set[str]:
+    return {op.query for op in ops if isinstance(op, SearchOp) and op.query}

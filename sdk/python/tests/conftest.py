@@ -1,0 +1,165 @@
+"""The tests start their own `lethe dev`, from the PATH, and talk to nothing else."""
+
+import asyncio
+import contextlib
+import http.client
+import inspect
+import json
+import os
+import random
+import signal
+import socket
+import subprocess
+import threading
+import uuid
+from dataclasses import dataclass
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from lethe import AsyncLethe, Lethe
+
+for name in list(os.environ):
+    if name.startswith(("LANGSMITH_", "LANGCHAIN_", "LANGGRAPH_", "LETHE_")):  # tracing, keys and addresses
+        del os.environ[name]
+
+
+def free_ports(count):
+    """Gives the first of some consecutive ports, below those that outgoing connections take."""
+    while True:
+        first = random.randrange(20_000, 30_000)
+        with contextlib.suppress(OSError):
+            for port in range(first, first + count):
+                socket.create_server(("127.0.0.1", port)).close()
+            return first
+
+
+@dataclass
+class Cluster:
+    endpoints: list
+    directory: Path
+
+    def pids(self, role):
+        return [p["pid"] for p in json.loads((self.directory / "processes.json").read_text()) if p["role"] == role]
+
+
+@contextlib.contextmanager
+def dev(directory):
+    port = free_ports(2)
+    command = ["lethe", "dev", f"--dir={directory}", f"--listen=127.0.0.1:{port}", "--gateways=2", "--shards=3"]
+    command += ["--langgraph-owner=memories/{owner}", "--langgraph-owner={owner}", "--default-ttl=1h"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
+        try:
+            assert "ready\n" in process.stdout
+            yield Cluster([f"http://127.0.0.1:{port + i}" for i in range(2)], directory)
+        finally:
+            process.send_signal(signal.SIGTERM)
+            process.communicate()
+
+
+@pytest.fixture(scope="session")
+def endpoint(tmp_path_factory):
+    with dev(tmp_path_factory.mktemp("lethe")) as cluster:
+        yield cluster.endpoints[0]
+
+
+@pytest.fixture
+def own_cluster(tmp_path):
+    with dev(tmp_path) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def owner():
+    return uuid.uuid4().hex
+
+
+@pytest.fixture
+def other(endpoint):
+    """A second client, for what happens behind the back of the first."""
+    with Lethe(endpoint) as client:
+        yield client
+
+
+class Awaited:
+    """Gives AsyncLethe the looks of Lethe, so that each test runs on both."""
+
+    def __init__(self, client, runner):
+        self.client, self.runner = client, runner
+
+    def __getattr__(self, name):
+        def call(*args, **kwargs):
+            result = getattr(self.client, name)(*args, **kwargs)
+            return self.items(result) if inspect.isasyncgen(result) else self.runner.run(result)
+
+        return call
+
+    def items(self, generator):
+        while item := self.runner.get_loop().run_until_complete(anext(generator, None)):
+            yield item
+
+
+@pytest.fixture(params=["blocking", "asyncio"])
+def connect(request):
+    with contextlib.ExitStack() as stack:
+        if request.param == "blocking":
+            yield lambda *args, **kwargs: stack.enter_context(Lethe(*args, **kwargs))
+        else:
+            runner = stack.enter_context(asyncio.Runner())
+            yield lambda *args, **kwargs: Awaited(AsyncLethe(*args, **kwargs), runner)
+
+
+@pytest.fixture
+def lethe(connect, endpoint):
+    return connect(endpoint)
+
+
+class Proxy(ThreadingHTTPServer):
+    """Stands before a gateway. Each fault takes one request's forward function, and gives a reply or hangs up."""
+
+    def __init__(self, target, tls):
+        super().__init__(("127.0.0.1", 0), Forwarder)
+        if tls:
+            self.socket = tls.wrap_socket(self.socket, server_side=True)
+        self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
+        self.target, self.faults, self.seen = target.removeprefix("http://"), [], []
+
+
+class Forwarder(BaseHTTPRequestHandler):
+    def do_POST(self):
+        body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+        self.server.seen.append((self.headers, body))
+
+        def forward():
+            with contextlib.closing(http.client.HTTPConnection(self.server.target)) as connection:
+                connection.request(self.command, self.path, body, dict(self.headers))
+                response = connection.getresponse()
+                return response.status, dict(response.headers), response.read()
+
+        if reply := self.server.faults.pop(0)(forward) if self.server.faults else forward():
+            status, headers, content = reply
+            self.send_response_only(status)
+            for header in headers.items():
+                self.send_header(*header)
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(content)
+
+
+@pytest.fixture
+def start_proxy(endpoint):
+    with contextlib.ExitStack() as stack:
+
+        def start(tls=None):
+            proxy = stack.enter_context(Proxy(endpoint, tls))
+            threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
+            stack.callback(proxy.shutdown)
+            return proxy
+
+        yield start
+
+
+@pytest.fixture
+def proxy(start_proxy):
+    return start_proxy()

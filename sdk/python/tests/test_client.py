@@ -1,0 +1,200 @@
+import asyncio
+import json
+import multiprocessing
+import re
+import ssl
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import pytest
+import trustme
+
+import lethe as package
+from lethe import (
+    AsyncLethe,
+    ConflictError,
+    EraseKey,
+    ExpiryRequiredError,
+    Get,
+    InvalidRequestError,
+    Lethe,
+    LetheError,
+    List,
+    NotFoundError,
+    Put,
+    RevisionMismatchError,
+    Search,
+    StaleEpochError,
+    TooLargeError,
+    Touch,
+    UnavailableError,
+)
+
+
+def keys(memories):
+    return [memory.key for memory in memories]
+
+
+@pytest.mark.parametrize("value", [{"a": [1, 2**70, 0.1], "语": "🍵"}, None, False, ""])
+def test_a_value_comes_back(lethe, owner, value):
+    written = lethe.put(owner, ["a", "b/c"], "ключ", value, ttl=timedelta(hours=1))
+    memory = lethe.get(owner, ("a", "b/c"), "ключ").memory
+    assert (memory.owner, memory.namespace, memory.key, memory.value) == (owner, ("a", "b/c"), "ключ", value)
+    assert memory.revision == written.revision
+    assert memory.expires_at == written.expires_at == memory.updated_at + timedelta(hours=1)
+    assert not lethe.get(owner, ["a"], "ключ")
+
+
+def test_lifetimes(lethe, owner):
+    deadline = datetime.now(UTC) + timedelta(days=1)
+    assert lethe.put(owner, [], "k", 1, expires_at=deadline).expires_at == deadline
+    assert lethe.touch(owner, [], "k", keep_until_erased=True).expires_at is None
+    with pytest.raises(ExpiryRequiredError):
+        lethe.put(owner, [], "k", 1)
+    with pytest.raises(NotFoundError):
+        lethe.touch(owner, [], "none", ttl=60)
+
+
+def test_conditions(lethe, owner):
+    first = lethe.put(owner, [], "k", 1, ttl=60, if_revision=0)
+    with pytest.raises(RevisionMismatchError):
+        lethe.put(owner, [], "k", 2, ttl=60, if_revision=0)
+    lethe.erase_key(owner, [], "other")
+    with pytest.raises(StaleEpochError):
+        lethe.put(owner, [], "k", 2, ttl=60, if_epoch=first.epoch)
+
+
+def test_an_idempotency_key(lethe, owner):
+    first = lethe.put(owner, [], "k", 1, ttl=60, idempotency_key="once")
+    assert lethe.put(owner, [], "k", 1, ttl=60, idempotency_key="once") == first
+    with pytest.raises(ConflictError):
+        lethe.put(owner, [], "k", 2, ttl=60, idempotency_key="once")
+
+
+def test_lists(lethe, owner):
+    lethe.batch(owner, [Put(["n", str(i % 2)], str(i), {"i": i}, ttl=60) for i in range(7)])
+    page = lethe.list(owner, ["n"], limit=4)
+    assert keys(page) + keys(lethe.list(owner, ["n"], cursor=page.cursor)) == list("6543210")
+    assert keys(lethe.all(owner, filter={"i": {"$gte": 2}}, page_size=2)) == list("65432")
+    assert lethe.namespaces(owner, prefix=["*"], suffix=["1"]).namespaces == [("n", "1")]
+    owners, cursor = [], ""
+    while cursor is not None:
+        page = lethe.owners(cursor=cursor)
+        owners, cursor = owners + page.owners, page.cursor
+    assert owner in owners
+
+
+def test_search(lethe, owner):
+    lethe.put(owner, [], "tea", "drinks green tea", ttl=60, embedding=[1, 0])
+    lethe.put(owner, [], "cat", "has a cat", ttl=60, embedding=(0, 1))
+    lethe.put(owner, [], "hidden", "drinks tea", ttl=60, embedding=[1, 0], index=False)
+    assert keys(lethe.search(owner, query="drinking")) == ["tea"]
+    hits = lethe.search(owner, embedding=[0, 2], with_embeddings=True)
+    assert [(hit.score, hit.embedding) for hit in hits] == [(1, [0, 1]), (0, [1, 0])]
+
+
+def test_a_batch_reads_before_it_writes(lethe, owner):
+    lethe.put(owner, [], "old", "tea", ttl=60)
+    ops = [
+        Put([], "new", 2, ttl=60),
+        Touch([], "new", ttl=90),
+        EraseKey([], "old"),
+        Get([], "old"),
+        List(),
+        Search(query="tea"),
+    ]
+    put, touched, erased, found, page, hits = lethe.batch(owner, ops)
+    assert (touched.revision, erased.epoch) == (put.revision + 1, 1)
+    assert keys([found.memory]) == keys(page) == keys(hits) == ["old"]
+
+
+def test_erases(lethe, owner):
+    lethe.batch(owner, [Put([label], "k", 1, ttl=60) for label in "abc"])
+    lethe.erase_key(owner, ["a"], "k")
+    lethe.erase_namespace(owner, ["b"])
+    with pytest.raises(InvalidRequestError):
+        lethe.erase_namespace(owner, [])
+    assert lethe.namespaces(owner).namespaces == [("c",)]
+    erased = lethe.erase_owner(owner)
+    assert (lethe.receipt(erased.receipt).epoch, keys(lethe.list(owner))) == (3, [])
+
+
+@pytest.mark.parametrize(
+    ("change", "error", "cause"),
+    [
+        ({"namespace": "prefs"}, InvalidRequestError, "namespace"),
+        ({"value": float("nan")}, InvalidRequestError, "JSON"),
+        ({"value": {1, 2}}, InvalidRequestError, "set"),
+        ({"key": "\ud800"}, InvalidRequestError, "surrogate"),
+        ({"ttl": 0}, InvalidRequestError, "ttl"),
+        ({"ttl": None, "expires_at": datetime(2100, 1, 1)}, InvalidRequestError, "time zone"),
+        ({"idempotency_key": "a\nb"}, InvalidRequestError, "idempotency_key"),
+        ({"value": "x" * (2 << 20)}, TooLargeError, "value"),
+        ({"value": "x" * (20 << 20)}, TooLargeError, "bytes"),
+    ],
+)
+def test_bad_input(lethe, owner, change, error, cause):
+    with pytest.raises(error, match=cause):
+        lethe.put(**{"owner": owner, "namespace": [], "key": "k", "value": 1, "ttl": 60} | change)
+
+
+@pytest.mark.parametrize("url", ["localhost:1", "", [], "http://me:secret@localhost:1"])
+def test_a_bad_endpoint(url):
+    with pytest.raises(ValueError, match="endpoint"):
+        Lethe(url)
+
+
+def test_each_code_has_its_error():
+    source = (Path(__file__).parents[3] / "internal/memory/error.go").read_text()
+    ours = {kind.code for kind in LetheError.__subclasses__() if kind.__name__ in package.__all__}
+    assert ours == set(re.findall(r'Code = "(\w+)"', source))
+
+
+def test_what_a_request_declares(connect, proxy, owner):
+    proxy.faults = [lambda _: (409, {}, b'{"error": {"code": "newer", "message": "no"}}')]
+    with pytest.raises(LetheError) as raised:
+        connect(proxy.url, version=7, process="chat", api_key="key").put(
+            owner, [], "k", 1, ttl=1, derived_from=[(["a"], "b")]
+        )
+    [(headers, body)] = proxy.seen
+    assert [headers[name] for name in ("Lethe-Protocol-Version", "Lethe-Process", "Authorization")] == [
+        "7",
+        "chat",
+        "Bearer key",
+    ]
+    assert json.loads(body)["derived_from"] == [{"namespace": ["a"], "key": "b"}]
+    assert raised.value.code == "newer"
+
+
+def test_tls(connect, start_proxy, owner):
+    authority, tls = trustme.CA(), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    authority.issue_cert("127.0.0.1").configure_cert(tls)
+    url = start_proxy(tls).url
+    with authority.cert_pem.tempfile() as ca:
+        connect(url, ca=ca).put(owner, [], "k", 1, ttl=60)
+    with pytest.raises(UnavailableError, match="certificate"):
+        connect(url, timeout=300).put(owner, [], "k", 1, ttl=60)
+
+
+def test_forked_children_get_their_own_replies(other, owner):
+    def read(key):
+        for _ in range(100):
+            assert other.get(owner, [], key).memory.key == key
+
+    other.batch(owner, [Put([], key, 1, ttl=60) for key in "abcd"])
+    children = [multiprocessing.get_context("fork").Process(target=read, args=[key]) for key in "abcd"]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0] * 4
+
+
+def test_many_tasks_on_one_loop_after_another(endpoint, owner):
+    lethe = AsyncLethe(endpoint)
+
+    async def read():
+        return await asyncio.gather(*(lethe.get(owner, [], "k") for _ in range(1000)))
+
+    asyncio.run(lethe.put(owner, [], "k", 1, ttl=60))
+    assert all(asyncio.run(read()))

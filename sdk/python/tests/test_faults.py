@@ -1,0 +1,131 @@
+import json
+import os
+import signal
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from conftest import free_ports
+
+from lethe import Get, Lethe, OutcomeUnknownError, OverloadedError, Put, UnavailableError, _results
+
+
+def lose(forward):
+    forward()
+
+
+def refuse(status, code):
+    return lambda _: (status, {}, json.dumps({"error": {"code": code, "message": "no"}}).encode())
+
+
+@pytest.mark.parametrize("valid_for", [None, 0.75])
+def test_paused_reader(lethe, other, owner, monkeypatch, valid_for):
+    """The reader stands still with the record decoded for exactly as long as the erase takes."""
+    lethe.put(owner, ["secret"], "k", 1, ttl=60)
+    lethe.put(owner, ["kept"], "k", 1, ttl=60)
+
+    def pause(*fields):
+        monkeypatch.undo()
+        page = _results.Page(*fields)
+        assert len(page) == 2
+        other.erase_namespace(owner, ["secret"])
+        return page
+
+    monkeypatch.setattr(_results, "Page", pause)
+    assert [memory.namespace for memory in lethe.list(owner, valid_for=valid_for)] == [("kept",)]
+
+
+def test_paused_loop(lethe, other, owner):
+    lethe.batch(owner, [Put([label], key, 1, ttl=60) for label, key in [("kept", "1"), ("secret", "2"), ("kept", "3")]])
+    seen = []
+    for memory in lethe.all(owner):
+        seen.append(memory.key)
+        if len(seen) == 1:
+            other.erase_namespace(owner, ["secret"])
+    assert seen == ["3", "1"]
+
+
+def test_an_erase_waits_out_the_validity(lethe, owner):
+    lethe.put(owner, [], "k", 1, ttl=60)
+    found = lethe.get(owner, [], "k", valid_for=2)
+    lethe.erase_owner(owner)
+    assert found.validity.lapsed
+
+
+def test_a_reply_without_validity_is_not_trusted(connect, proxy, owner):
+    proxy.faults = [lambda forward: (200, {}, forward()[2])]
+    with pytest.raises(UnavailableError, match="Lethe-Valid-For-Ms"):
+        connect(proxy.url).get(owner, [], "k")
+
+
+def test_a_retry_does_not_undo_an_erase(connect, proxy, other, owner):
+    def erase_and_lose(forward):
+        forward()
+        other.erase_owner(owner)
+
+    proxy.faults = [erase_and_lose]
+    assert connect(proxy.url).put(owner, [], "k", 1, ttl=60).revision == 1
+    assert not other.get(owner, [], "k")
+
+
+def test_a_batch_that_lapses_writes_once(connect, proxy, other, owner):
+    def late(forward):
+        reply = forward()
+        other.erase_owner(owner)
+        return reply
+
+    other.put(owner, [], "old", 1, ttl=60)
+    proxy.faults = [late]
+    found, _ = connect(proxy.url).batch(owner, [Get([], "old"), Put([], "new", 1, ttl=60)])
+    assert not found
+    assert not other.list(owner)
+
+
+@pytest.mark.parametrize("first", [lose, refuse(503, "outcome_unknown"), lambda _: (502, {}, b"Bad Gateway")])
+def test_a_write_in_doubt_stays_in_doubt(connect, proxy, owner, first):
+    proxy.faults = [first, refuse(403, "below_floor")]
+    with pytest.raises(OutcomeUnknownError):
+        connect(proxy.url).put(owner, [], "k", 1, ttl=60)
+
+
+def test_a_write_that_was_never_taken_says_so(connect, proxy, owner):
+    proxy.faults = [refuse(429, "overloaded")] * 100
+    with pytest.raises(OverloadedError):
+        connect(proxy.url, timeout=0.2).put(owner, [], "k", 1, ttl=60)
+    assert 1 < len(proxy.seen) < 10
+    with pytest.raises(UnavailableError):
+        connect(f"http://127.0.0.1:{free_ports(1)}", timeout=0.1).put(owner, [], "k", 1, ttl=60)
+
+
+def test_a_silent_gateway_is_left(connect, proxy, endpoint, owner):
+    done = threading.Event()
+    proxy.faults = [lambda _: done.wait() and None]
+    try:
+        lethe = connect([proxy.url, endpoint], timeout=2)
+        lethe.put(owner, [], "k", 1, ttl=60)
+        assert lethe.get(owner, [], "k")
+        assert len(proxy.seen) == 1
+    finally:
+        done.set()
+
+
+@pytest.mark.parametrize("skew", [-3600, 3600])
+def test_a_wrong_clock_does_not_stop_writes(lethe, owner, monkeypatch, skew):
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + skew)
+    assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
+
+
+def test_each_write_applies_once_while_a_gateway_and_a_node_die(own_cluster):
+    victims = {30: own_cluster.pids("gateway")[0], 60: own_cluster.pids("node")[0]}
+
+    def work(owner):
+        for i in range(1, 101):
+            if owner == "0" and i in victims:
+                os.kill(victims[i], signal.SIGKILL)
+            assert lethe.put(owner, [], "k", i, ttl=600).revision == i
+            assert lethe.get(owner, [], "k").memory.value == i
+
+    with Lethe(own_cluster.endpoints, timeout=60) as lethe, ThreadPoolExecutor(8) as pool:
+        list(pool.map(work, "01234567"))

@@ -1,0 +1,171 @@
+import asyncio
+import math
+from datetime import timedelta
+from typing import TypedDict
+
+import pytest
+from langgraph.config import get_store
+from langgraph.graph import START, StateGraph
+from langgraph.store.base import GetOp, PutOp
+
+from lethe import ExpiryRequiredError, InvalidRequestError
+from lethe.langgraph import LetheStore
+
+
+@pytest.fixture
+def open_store(other):
+    return lambda **options: LetheStore(
+        other, **{"owner": ["memories/{owner}", "{owner}"], "ttl": {"default_ttl": 5}} | options
+    )
+
+
+@pytest.fixture
+def store(open_store):
+    return open_store()
+
+
+def keys(items):
+    return [item.key for item in items]
+
+
+class Turn(TypedDict, total=False):
+    user: str
+    said: str
+    recalled: list[str]
+
+
+def take_turn(turn):
+    namespace = ("memories", turn["user"])
+    items = get_store().search(namespace, query=turn["said"], limit=1)
+    get_store().put(namespace, turn["said"], {"text": turn["said"]})
+    return {"recalled": keys(items)}
+
+
+async def take_turn_async(turn):
+    namespace = ("memories", turn["user"])
+    items = await get_store().asearch(namespace, query=turn["said"], limit=1)
+    await get_store().aput(namespace, turn["said"], {"text": turn["said"]})
+    return {"recalled": keys(items)}
+
+
+@pytest.mark.parametrize("node", [take_turn, take_turn_async])
+def test_a_graph_remembers_until_its_user_is_erased(store, other, owner, node):
+    graph = StateGraph(Turn).add_node("turn", node).add_edge(START, "turn").compile(store=store)
+
+    def say(text):
+        turn = {"user": owner, "said": text}
+        return (graph.invoke(turn) if node is take_turn else asyncio.run(graph.ainvoke(turn)))["recalled"]
+
+    say("I drink tea")
+    say("My cat is Tom")
+    assert say("Drinks?") == ["I drink tea"]
+    other.erase_owner(owner)
+    assert say("Drinks?") == []
+
+
+def test_the_owners_label_is_a_placeholder(store, other, owner):
+    store.put(("memories", owner, "facts"), "a", {})
+    store.put((owner, "{owner}"), "b", {})
+    assert other.namespaces(owner).namespaces == [("memories", "{owner}", "facts"), ("{owner}", "{owner}")]
+    assert store.get((owner, "{owner}"), "b").namespace == (owner, "{owner}")
+
+
+@pytest.mark.parametrize("prefix", [(), ("memories",), ("memories", "*"), ("*", "ana")])
+def test_a_prefix_without_an_owner_is_refused(store, prefix):
+    with pytest.raises(InvalidRequestError, match=r"memories/\{owner\}"):
+        store.list_namespaces(prefix=prefix)
+
+
+def test_a_scan_is_bounded(open_store, owner):
+    store = open_store(owner=owner + "/{owner}", scan_owners=10_000)
+    for user in "ba":
+        store.put((owner, owner + user), user, {})
+    assert keys(store.search((owner,))) == ["a", "b"]
+    assert store.list_namespaces(prefix=(owner,)) == [(owner, owner + "a"), (owner, owner + "b")]
+    with pytest.raises(InvalidRequestError, match="scan_owners"):
+        open_store(scan_owners=1).search(())
+
+
+def test_namespaces(store, owner):
+    root = ("memories", owner)
+    for below in [(), ("a", "x"), ("a", "y"), ("b", owner)]:
+        store.put(root + below, "k", {})
+    assert store.list_namespaces(prefix=root, max_depth=3, offset=1) == [(*root, "a"), (*root, "b")]
+    assert store.list_namespaces(prefix=root, suffix=("*", "y")) == [(*root, "a", "y")]
+    assert store.list_namespaces(prefix=root, suffix=(owner,)) == [root, (*root, "b", owner)]
+    assert store.list_namespaces(prefix=root, max_depth=1) == [("memories",)]
+
+
+def test_lifetimes(open_store, store, other, owner):
+    store.put((owner,), "default", {})
+    store.put((owner,), "given", {}, ttl=0.5)
+    store.put((owner,), "none", {}, ttl=None)
+    open_store(ttl={"default_ttl": math.inf}).put((owner,), "inf", {})
+    lifetimes = {m.key: m.expires_at and m.expires_at - m.updated_at for m in other.list(owner)}
+    assert lifetimes == {"default": timedelta(minutes=5), "given": timedelta(seconds=30), "none": None, "inf": None}
+    with pytest.raises(ExpiryRequiredError, match="default_ttl"):
+        open_store(ttl=None).put((owner,), "k", {})
+
+
+def test_a_read_renews_only_when_asked(store, other, owner):
+    store.put((owner,), "a", {}, ttl=1)
+    store.put((owner,), "b", {}, ttl=2)
+    before = other.list(owner).memories
+    store.get((owner,), "a")
+    assert other.list(owner).memories == before
+    store.search((owner,), refresh_ttl=True)
+    for old, new in zip(before, other.list(owner), strict=True):
+        assert new.expires_at > old.expires_at
+        assert new.expires_at - new.updated_at == old.expires_at - old.updated_at
+
+
+def test_a_batch_reads_first_and_the_last_put_wins(store, owner):
+    a, b = (owner + "a",), (owner + "b",)
+    store.put(a, "k", {"n": 0})
+    results = store.batch([PutOp(a, "k", {"n": 1}), PutOp(b, "k", {}), GetOp(a, "k"), PutOp(a, "k", {"n": 2})])
+    assert [result and result.value for result in results] == [None, None, {"n": 0}, None]
+    assert (store.get(a, "k").value, store.get(b, "k").value) == ({"n": 2}, {})
+
+
+def test_one_owners_item_is_not_held_past_its_erase_while_another_is_read(proxy, store, other, owner):
+    def erase(forward):
+        other.erase_owner(owner)
+        return forward()
+
+    store.put((owner,), "k", {})
+    proxy.faults = [lambda forward: forward(), erase]
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        assert slow.batch([GetOp((owner,), "k", False), GetOp((owner + "2",), "k", False)]) == [None, None]
+
+
+def test_more_than_a_page(store, owner):
+    store.batch([PutOp((owner, f"{i:04}"), str(i), {"text": "tea"}) for i in range(1100)])
+    assert keys(store.search((owner,), offset=998, limit=4)) == ["101", "100", "99", "98"]
+    assert len({hit.key for hit in store.search((owner,), query="tea", limit=2000) if hit.score}) == 1100
+    assert store.list_namespaces(prefix=(owner,), offset=999, limit=2) == [(owner, "0999"), (owner, "1000")]
+
+
+def test_more_than_a_request_holds(store, owner):
+    store.batch([PutOp((owner,), str(i), {"text": "tea " * 225_000}) for i in range(10)])
+    assert keys(store.search((owner,), offset=1)) == list("876543210")
+    assert [hit.score is None for hit in store.search((owner,), query="tea")] == [False] * 10
+
+
+def test_text_matches_come_before_the_newest_others(store, owner):
+    for text in ["tea", "cat", "dog"]:
+        store.put((owner,), text, {"text": text})
+    hits = store.search((owner,), query="tea")
+    assert [(hit.key, hit.score is None) for hit in hits] == [("tea", False), ("dog", True), ("cat", True)]
+    assert keys(store.search((owner,), query="tea", offset=1, limit=1)) == ["dog"]
+
+
+def test_an_index(open_store, owner):
+    index = {"dims": 2, "embed": lambda texts: [[text.count("a"), text.count("b")] for text in texts], "fields": ["x"]}
+    store = open_store(index=index)
+    store.put((owner,), "default", {"x": "a", "y": "b"})
+    asyncio.run(store.aput((owner,), "chosen", {"x": "a", "y": "b"}, index=["y"]))
+    store.put((owner,), "hidden", {"x": "b"}, index=False)
+    for hits in store.search((owner,), query="bb"), asyncio.run(store.asearch((owner,), query="bb")):
+        assert [(hit.key, hit.score) for hit in hits] == [("chosen", 1), ("default", 0)]
+    store.put((owner,), "worded", {"y": "bb"})
+    assert "worded" in keys(open_store(index=index, fuse=True).search((owner,), query="bb"))

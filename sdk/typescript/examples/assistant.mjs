@@ -1,0 +1,16 @@
+// An assistant that remembers, recalls and forgets. Start `lethe dev`, then run this.
+
+import { Lethe } from "@lanternway/lethe";
+
+const lethe = new Lethe({ version: 1 });
+const facts = { owner: "ana", namespace: ["facts"] };
+
+await lethe.put({ ...facts, key: "drink", value: { text: "Ana drinks green tea" }, keepUntilErased: true });
+await lethe.put({ ...facts, key: "trip", value: { text: "Ana flies to Lisbon on Friday" }, ttlSeconds: 7 * 86400 });
+
+const { memories } = await lethe.search({ ...facts, query: "What should I drink?", limit: 1 });
+for (const memory of memories) console.log("Recalled:", memory.value.text);
+
+const { receipt } = await lethe.eraseOwner({ owner: "ana" });
+console.log("The receipt says:", (await lethe.receipt(receipt)).state);
+console.log("Memories left:", (await lethe.list({ owner: "ana" })).memories.length);

@@ -1,0 +1,130 @@
+import { MAX_VALIDITY_MS } from "./clock.js";
+import { type Kind, Session } from "./session.js";
+import type * as t from "./types.js";
+import * as wire from "./wire.js";
+
+/** A client. A process needs one, and it opens no connection before the first call. */
+export class Lethe {
+  readonly #session: Session;
+
+  constructor(options: t.ClientOptions | string = {}) {
+    this.#session = new Session(typeof options === "string" ? { endpoint: options } : options);
+  }
+
+  /** Saves a value, in place of the whole memory with that name. */
+  put(request: t.Owned & t.Put, options?: t.CallOptions): Promise<t.Written> {
+    return this.#call("/v1/memories/put", request, wire.written, options, { writes: true });
+  }
+
+  /** Gives a live memory a new lifetime, or throws NotFoundError. */
+  touch(request: t.Owned & t.Touch, options?: t.CallOptions): Promise<t.Written> {
+    return this.#call("/v1/memories/touch", request, wire.written, options, { writes: true });
+  }
+
+  /** Reads one memory. */
+  get<V = unknown>(request: t.Owned & t.Get, options?: t.CallOptions): Promise<t.Found<V>> {
+    return this.#call("/v1/memories/get", request, wire.found<V>, options, { reads: true });
+  }
+
+  /** Reads one page of memories, last written first. */
+  list<V = unknown>(request: t.Owned & t.List, options?: t.CallOptions): Promise<t.Page<V>> {
+    return this.#call("/v1/memories/list", request, wire.page<V>, options, { reads: true, scans: !!request.filter });
+  }
+
+  /** Yields every memory that a list covers. Each is valid as it is yielded, however slow the loop. */
+  async *all<V = unknown>(
+    request: t.Owned & Omit<t.List, "limit" | "offset"> & { pageSize?: number },
+    options?: t.CallOptions,
+  ): AsyncGenerator<t.Memory<V>, void> {
+    const { pageSize = 200, ...selection } = request;
+    let last = Infinity; // the revision yielded last; they fall along a list
+    for (;;) {
+      const page = await this.list<V>({ ...selection, limit: pageSize }, options);
+      const ahead = page.memories.filter((memory) => memory.revision < last).reverse();
+      while (ahead.length > 0 && !page.validity.lapsed) {
+        const memory = ahead.pop()!;
+        last = memory.revision;
+        yield memory;
+      }
+      if (ahead.length > 0) options = { signal: options?.signal, validForMs: MAX_VALIDITY_MS };
+      else if (page.cursor === null) return;
+      else selection.cursor = page.cursor;
+    }
+  }
+
+  /** Reads the memories that best match a text, an embedding or both. */
+  search<V = unknown>(request: t.Owned & t.Search, options?: t.CallOptions): Promise<t.Page<V>> {
+    return this.#call("/v1/memories/search", request, wire.page<V>, options, { reads: true, scans: true });
+  }
+
+  /**
+   * Runs operations atomically, and gives their results in order. The reads see the state before the writes, unless
+   * they lapse or their reply is lost. Then they run again, while the writes apply once.
+   */
+  async batch<const Ops extends readonly t.Operation[]>(
+    request: t.Owned & { operations: Ops },
+    options?: t.CallOptions,
+  ): Promise<{ -readonly [I in keyof Ops]: t.ResultOf<Ops[I]> }> {
+    const operations = request.operations.map((op) =>
+      Object.fromEntries(Object.entries(op).map(([verb, body]) => [verb, wire.encode(body as object)])),
+    );
+    const decode: wire.Decode<never> = (body, validity) =>
+      operations.map((op, i) =>
+        wire.decoders[Object.keys(op)[0]!]!((body.results as wire.Json[])[i]!, validity),
+      ) as never;
+    return this.#call("/v1/memories/batch", { ...request, operations }, decode, options, {
+      reads: operations.some((op) => op.get ?? op.list ?? op.search),
+      writes: operations.some((op) => op.put ?? op.touch ?? op.erase),
+      scans: operations.some((op) => op.search ?? op.list?.filter),
+    });
+  }
+
+  /** Reads the namespaces that hold a live memory, sorted. */
+  namespaces(request: t.Owned & t.ListNamespaces, options?: t.CallOptions): Promise<t.Namespaces> {
+    return this.#call("/v1/namespaces/list", request, wire.asIs<t.Namespaces>, options, {
+      reads: true,
+      scans: true,
+    });
+  }
+
+  /** Reads one page of the owners that have a live memory. */
+  owners(request: { limit?: number; cursor?: string | null } = {}, options?: t.CallOptions): Promise<t.Owners> {
+    return this.#call("/v1/owners/list", request, wire.asIs<t.Owners>, options, { reads: true, scans: true });
+  }
+
+  /** Erases one memory. Once this resolves, no reader gets it. */
+  eraseKey(request: t.Owned & t.Name, options?: t.CallOptions): Promise<t.Erased> {
+    return this.#call("/v1/erase", { ...request, scope: "key" }, wire.erased, options, { writes: true });
+  }
+
+  /** Erases the memories in a namespace and below it. */
+  eraseNamespace(request: t.Owned & { namespace: t.Namespace }, options?: t.CallOptions): Promise<t.Erased> {
+    return this.#call("/v1/erase", { ...request, scope: "namespace" }, wire.erased, options, { writes: true });
+  }
+
+  /** Erases all that an owner has. */
+  eraseOwner(request: t.Owned, options?: t.CallOptions): Promise<t.Erased> {
+    return this.#call("/v1/erase", { ...request, scope: "owner" }, wire.erased, options, { writes: true });
+  }
+
+  /** Asks how far an erase has come. */
+  receipt(receipt: string, options?: t.CallOptions): Promise<t.Receipt> {
+    return this.#call("/v1/receipts/get", { receipt }, wire.receipt, options, {});
+  }
+
+  /** Closes the idle connections, which keep no process alive in any case. A later call opens new ones. */
+  close(): void {
+    this.#session.close();
+  }
+
+  async #call<T>(
+    path: string,
+    request: object,
+    decode: wire.Decode<T>,
+    options: t.CallOptions = {},
+    kind: Kind,
+  ): Promise<T> {
+    const { signal, validForMs, idempotencyKey } = options; // a spread would miss the signal of an AbortController
+    return this.#session.call(path, wire.encode(request), decode, { ...kind, signal, validForMs, idempotencyKey });
+  }
+}

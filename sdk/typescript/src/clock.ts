@@ -1,0 +1,29 @@
+/** The longest that a reply can be relied on. */
+export const MAX_VALIDITY_MS = 750;
+
+/** Counts time while the process, or its whole machine, stands still. */
+export class Stopwatch {
+  // The monotonic clock stops during a suspend, and the wall clock may be set back. Each covers for the other.
+  readonly #monotonic = performance.now();
+  readonly #wall = Date.now();
+
+  get ms(): number {
+    return Math.max(performance.now() - this.#monotonic, Date.now() - this.#wall);
+  }
+}
+
+/** How long a read can be relied on. No erase of what it holds is acknowledged sooner. */
+export class Validity {
+  readonly #sent: Stopwatch;
+  readonly #ms: number;
+
+  constructor(sent: Stopwatch, ms: number) {
+    this.#sent = sent;
+    this.#ms = ms;
+  }
+
+  /** If you work on a result before you pass it on, check this last, and read again if it is true. */
+  get lapsed(): boolean {
+    return this.#sent.ms >= this.#ms;
+  }
+}

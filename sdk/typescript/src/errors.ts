@@ -1,0 +1,93 @@
+/**
+ * A refusal. The message may quote your own names, so think before you log it.
+ * A write that throws anything but {@link OutcomeUnknownError} was not applied.
+ */
+export class LetheError extends Error {
+  override readonly name: string = this.constructor.name;
+  readonly code: string = "unknown";
+}
+
+/** The request is malformed. */
+export class InvalidRequestError extends LetheError {
+  override readonly code = "invalid_request";
+}
+
+/** A write gave no lifetime. */
+export class ExpiryRequiredError extends LetheError {
+  override readonly code = "expiry_required";
+}
+
+/** The request, or its reply, is over a limit. */
+export class TooLargeError extends LetheError {
+  override readonly code = "too_large";
+}
+
+/** The API key is missing or unknown. */
+export class UnauthenticatedError extends LetheError {
+  override readonly code = "unauthenticated";
+}
+
+/** The caller may not do this. */
+export class ForbiddenError extends LetheError {
+  override readonly code = "forbidden";
+}
+
+/** This app version is below the fleet's floor. */
+export class BelowFloorError extends LetheError {
+  override readonly code = "below_floor";
+}
+
+/** There is no such live memory, or no such receipt. */
+export class NotFoundError extends LetheError {
+  override readonly code = "not_found";
+}
+
+/** The memory is not at `ifRevision`. */
+export class RevisionMismatchError extends LetheError {
+  override readonly code = "revision_mismatch";
+}
+
+/** Something of the owner's was erased after `ifEpoch`. */
+export class StaleEpochError extends LetheError {
+  override readonly code = "stale_epoch";
+}
+
+/** A migration has retired the name; the message gives the current one. */
+export class NameRetiredError extends LetheError {
+  override readonly code = "name_retired";
+}
+
+/** A rollback could not be proven safe. */
+export class RollbackRefusedError extends LetheError {
+  override readonly code = "rollback_refused";
+}
+
+/** The write may be a retry from before an erase. */
+export class RecentlyErasedError extends LetheError {
+  override readonly code = "recently_erased";
+}
+
+/** The feature needs a higher version floor. */
+export class NeedsFloorError extends LetheError {
+  override readonly code = "needs_floor";
+}
+
+/** The request contradicts another, such as one with the same idempotency key. */
+export class ConflictError extends LetheError {
+  override readonly code = "conflict";
+}
+
+/** The cluster turned the call away until its timeout. */
+export class OverloadedError extends LetheError {
+  override readonly code = "overloaded";
+}
+
+/** The call was not served before its timeout. */
+export class UnavailableError extends LetheError {
+  override readonly code = "unavailable";
+}
+
+/** The write may have been applied. Read it back, or repeat it under the same idempotency key. */
+export class OutcomeUnknownError extends LetheError {
+  override readonly code = "outcome_unknown";
+}

@@ -1,0 +1,295 @@
+import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } from "@langchain/langgraph-checkpoint";
+import type { Lethe } from "../client.js";
+import { MAX_VALIDITY_MS, type Validity } from "../clock.js";
+import {
+  InvalidRequestError,
+  NotFoundError,
+  OutcomeUnknownError,
+  RevisionMismatchError,
+  TooLargeError,
+} from "../errors.js";
+import { lapseError } from "../session.js";
+import type * as t from "../types.js";
+import { OWNER, type Scope, type Templates } from "./templates.js";
+
+const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
+const MAX_ROUNDS = 4;
+
+export interface Settings {
+  client: Lethe;
+  templates: Templates;
+  fuse: boolean;
+  scanOwners: number;
+  renew: boolean;
+}
+
+export interface Step {
+  owner: string;
+  op: t.Operation;
+}
+
+interface Answer {
+  result: unknown;
+  validities: Validity[];
+  memories: t.Memory[];
+}
+
+/** How one of LangGraph's operations is read: what to send, and what to make of the replies. */
+interface Reading {
+  steps: Step[];
+  answer(replies: unknown[]): Answer | Promise<Answer>;
+}
+
+/** Carries out one LangGraph batch, which may span owners, as one Lethe batch for each. */
+export class Batch {
+  readonly #call: t.CallOptions = {};
+
+  constructor(
+    private readonly settings: Settings,
+    private readonly vectors: Map<string, number[]>, // by query
+  ) {}
+
+  /** Reads again, without the writes, until all that it returns is valid at one moment. */
+  async run(operations: Operation[], writes: Step[]): Promise<unknown[]> {
+    for (let round = 0; round < MAX_ROUNDS; round++) {
+      const readings = await Promise.all(operations.map((op) => this.#reading(op)));
+      const replies = await this.#send([...readings.flatMap(({ steps }) => steps), ...(round ? [] : writes)]);
+      let next = 0;
+      const answers = await Promise.all(
+        readings.map(async (each) => each.answer(replies.slice(next, (next += each.steps.length)))),
+      );
+      if (this.settings.renew && !round) await this.#renew(answers.flatMap(({ memories }) => memories));
+      const results = answers.map(({ result }) => result);
+      if (![...new Set(answers.flatMap(({ validities }) => validities))].some((validity) => validity.lapsed))
+        return results;
+      this.#call.validForMs = MAX_VALIDITY_MS;
+    }
+    throw writes.length > 0
+      ? new OutcomeUnknownError(`the writes were applied, but ${lapseError().message}`)
+      : lapseError();
+  }
+
+  async #reading(op: Operation): Promise<Reading> {
+    if ("value" in op) return { steps: [], answer: () => ({ result: undefined, validities: [], memories: [] }) };
+    if ("namespacePrefix" in op) {
+      const steps = await this.#searchSteps(op);
+      return { steps, answer: (pages) => this.#search(op, steps, pages as t.Page[]) };
+    }
+    if ("key" in op) {
+      const { owner, namespace } = this.settings.templates.stored(op.namespace);
+      return {
+        steps: [{ owner, op: { get: { namespace, key: op.key } } }],
+        answer: ([found]) => this.#get(found as t.Found),
+      };
+    }
+    const answer = await this.#namespaces(op);
+    return { steps: [], answer: () => answer };
+  }
+
+  async #send(steps: Step[]): Promise<unknown[]> {
+    const places = new Map<string, number[]>();
+    steps.forEach(({ owner }, i) => (places.get(owner) ?? places.set(owner, []).get(owner)!).push(i));
+    const replies = new Array<unknown>(steps.length);
+    const sends = [...places].map(async ([owner, indexes]) => {
+      const results = await this.#sendTo(
+        owner,
+        indexes.map((i) => steps[i]!.op),
+      );
+      indexes.forEach((place, i) => (replies[place] = results[i]));
+    });
+    await Promise.allSettled(sends); // so that no write is still under way when another's error is thrown
+    await Promise.all(sends);
+    return replies;
+  }
+
+  /** Splits what is too much for one batch. */
+  async #sendTo(owner: string, operations: t.Operation[]): Promise<unknown[]> {
+    if (operations.length <= MAX_LIMIT) {
+      try {
+        return await this.settings.client.batch({ owner, operations }, this.#call);
+      } catch (error) {
+        if (!(error instanceof TooLargeError) || operations.length === 1) throw error;
+      }
+    }
+    const half = operations.length >> 1;
+    return (await this.#sendTo(owner, operations.slice(0, half))).concat(
+      await this.#sendTo(owner, operations.slice(half)),
+    );
+  }
+
+  #get({ memory, validity }: t.Found): Answer {
+    if (!memory) return { result: null, validities: [], memories: [] };
+    return { result: this.#item(memory), validities: [validity], memories: [memory] };
+  }
+
+  async #searchSteps(op: SearchOperation): Promise<Step[]> {
+    const [start, end] = range(op, 10);
+    const query = op.query || undefined;
+    const embedding = query && this.vectors.get(query);
+    const scopes = await this.#scopes(op.namespacePrefix, false);
+    // The cluster can skip the offset, unless several reads have to be merged first.
+    const offset = scopes.length === 1 && (embedding || !query) ? start : 0;
+    return (start === end ? [] : scopes).flatMap(({ owner, namespace }): Step[] => {
+      const list = { namespace, filter: op.filter, offset, limit: Math.min(end - offset, MAX_LIMIT) };
+      const newest = { owner, op: { list } };
+      if (embedding)
+        return [{ owner, op: { search: { ...list, embedding, query: this.settings.fuse ? query : undefined } } }];
+      // Other stores ignore a query when they have no index, and graphs count on getting items back.
+      return query ? [{ owner, op: { search: { ...list, query } } }, newest] : [newest];
+    });
+  }
+
+  async #search(search: SearchOperation, steps: Step[], firsts: t.Page[]): Promise<Answer> {
+    const [start, end] = range(search, 10);
+    const skipped = steps[0] ? (selectionOf(steps[0].op).offset ?? 0) : 0;
+    const hits = new Map<string, { memory: t.Memory; validity: Validity }>();
+    for (const [i, { owner, op }] of steps.entries()) {
+      for (let page = firsts[i]!, count = skipped; ;) {
+        for (const memory of page.memories) {
+          const name = JSON.stringify([owner, memory.namespace, memory.key]);
+          if (!hits.has(name)) hits.set(name, { memory, validity: page.validity });
+        }
+        count += page.memories.length;
+        const limit = Math.min(end - count, MAX_LIMIT);
+        if (limit && "list" in op && page.cursor) {
+          page = await this.settings.client.list(
+            { ...op.list, owner, limit, offset: 0, cursor: page.cursor },
+            this.#call,
+          );
+        } else if (limit && "search" in op && page.memories.length === MAX_LIMIT) {
+          page = await this.settings.client.search({ ...op.search, owner, limit, offset: count }, this.#call);
+        } else break;
+      }
+    }
+    // The sort is stable, so the cluster's order decides ties.
+    const kept = [...hits.values()].sort((a, b) => byRank(a.memory, b.memory)).slice(start - skipped, end - skipped);
+    const memories = kept.map(({ memory }) => memory);
+    return {
+      result: memories.map((memory) => this.#item(memory)),
+      validities: kept.map(({ validity }) => validity),
+      memories,
+    };
+  }
+
+  async #namespaces(op: ListNamespacesOperation): Promise<Answer> {
+    const { client, templates } = this.settings;
+    const [start, end] = range(op, 100);
+    const conditions = op.matchConditions ?? [];
+    const paths = new Map(conditions.map(({ matchType, path }) => [matchType, path]));
+    if (paths.size < conditions.length)
+      throw new InvalidRequestError("a listing of namespaces takes at most one prefix and one suffix");
+    const [prefix, suffix] = [paths.get("prefix") ?? [], paths.get("suffix") ?? []];
+    const named = templates.scope(prefix, true) !== undefined;
+    const found = new Map<string, { labels: string[]; validity: Validity }>();
+    for (const { owner, namespace: stored } of await this.#scopes(prefix, true)) {
+      // The cluster has a placeholder for the owner's label, so it can neither match nor sort by that label.
+      const exact = named && !suffix.includes(owner) && !suffix.includes(OWNER);
+      for (let offset = 0, more = end > 0; more;) {
+        const limit = exact ? Math.min(end - offset, MAX_LIMIT) : MAX_LIMIT;
+        const request = { owner, prefix: stored, limit, offset, ...(exact && { suffix, maxDepth: op.maxDepth }) };
+        const { namespaces, validity } = await client.namespaces(request, this.#call);
+        for (const namespace of namespaces) {
+          const shown = templates.shown({ owner, namespace });
+          const labels = shown.slice(0, op.maxDepth);
+          if (exact || endsWith(shown, suffix)) found.set(labels.join("\0"), { labels, validity });
+        }
+        offset += limit;
+        more = namespaces.length === limit && (offset < end || !exact);
+      }
+    }
+    const kept = sortedAsUtf8([...found.keys()])
+      .slice(start, end)
+      .map((name) => found.get(name)!);
+    return { result: kept.map(({ labels }) => labels), validities: kept.map(({ validity }) => validity), memories: [] };
+  }
+
+  async #scopes(prefix: string[], wildcards: boolean): Promise<Scope[]> {
+    const { client, templates, scanOwners } = this.settings;
+    const scope = templates.scope(prefix, wildcards);
+    if (scope) return [scope];
+    if (!scanOwners) throw templates.noOwner(prefix);
+    const owners: string[] = [];
+    let cursor: string | null = null;
+    do {
+      const page: t.Owners = await client.owners({ cursor });
+      if (owners.push(...page.owners) > scanOwners) {
+        throw new InvalidRequestError(
+          `the cluster has more owners than scanOwners, ${scanOwners}; name the owner in the prefix`,
+        );
+      }
+      cursor = page.cursor;
+    } while (cursor !== null);
+    return owners.flatMap((owner) => templates.scopesOf(owner, prefix, wildcards));
+  }
+
+  /** Starts each lifetime over, unless the memory has changed or gone since it was read. */
+  async #renew(memories: t.Memory[]): Promise<void> {
+    const unique = new Map(memories.map((memory) => [`${memory.revision} ${memory.owner}`, memory]));
+    // A touch moves a memory to the front of a list, so the oldest goes first.
+    const oldestFirst = [...unique.values()].sort((a, b) => a.revision - b.revision);
+    const touches = oldestFirst.flatMap(({ owner, namespace, key, revision, updatedAt, expiresAt }): Step[] => {
+      if (!expiresAt) return [];
+      return [
+        {
+          owner,
+          op: {
+            touch: { namespace, key, ttlSeconds: Math.max(+expiresAt - +updatedAt, 1) / 1000, ifRevision: revision },
+          },
+        },
+      ];
+    });
+    if (!(await this.#tryToSend(touches)) && touches.length > 1)
+      for (const touch of touches) await this.#tryToSend([touch]);
+  }
+
+  async #tryToSend(touches: Step[]): Promise<boolean> {
+    try {
+      await this.#send(touches);
+      return true;
+    } catch (error) {
+      if (error instanceof NotFoundError || error instanceof RevisionMismatchError) return false;
+      throw error;
+    }
+  }
+
+  #item(memory: t.Memory): SearchItem {
+    const { key, createdAt, updatedAt, score } = memory;
+    const item = {
+      namespace: this.settings.templates.shown(memory),
+      key,
+      value: memory.value as SearchItem["value"],
+      createdAt,
+      updatedAt,
+    };
+    return score === undefined ? item : { ...item, score };
+  }
+}
+
+function selectionOf(op: t.Operation): t.Selection {
+  return "list" in op ? op.list : "search" in op ? op.search : {};
+}
+
+function range({ offset = 0, limit }: { offset?: number; limit?: number }, defaultLimit: number): [number, number] {
+  limit ??= defaultLimit;
+  if (!(offset >= 0 && limit >= 0)) throw new InvalidRequestError("limit and offset cannot be negative");
+  return [offset, offset + limit];
+}
+
+/** Puts the best first, and after them the newest of those without a score. */
+function byRank(a: t.Memory, b: t.Memory): number {
+  if (a.score === undefined && b.score === undefined) return +b.updatedAt - +a.updatedAt;
+  return (b.score ?? -Infinity) - (a.score ?? -Infinity);
+}
+
+function endsWith(labels: string[], suffix: string[]): boolean {
+  const start = labels.length - suffix.length;
+  return start >= 0 && suffix.every((want, i) => want === "*" || want === labels[start + i]);
+}
+
+/** Sorts as the cluster does, or pages would overlap where JavaScript's own order differs. */
+function sortedAsUtf8(texts: string[]): string[] {
+  return texts
+    .map((text) => Buffer.from(text))
+    .sort((a, b) => a.compare(b))
+    .map(String);
+}

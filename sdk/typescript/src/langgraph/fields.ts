@@ -1,0 +1,22 @@
+/**
+ * Gives the texts at a path such as `a.b`, `a[0]`, `a[*].b`, `*` or `{a,b.c}`; `$` is the whole value.
+ * The function that LangGraph exports for this knows fewer paths than its own stores do.
+ */
+export function textsAt(value: unknown, path: string): string[] {
+  return valuesAt(value, path).map((found) => (typeof found === "string" ? found : JSON.stringify(found)));
+}
+
+function valuesAt(value: unknown, path: string): unknown[] {
+  const steps = path === "$" ? [] : (path.match(/\{[^}]*\}|\[[^\]]*\]|[^.[{]+/g) ?? []);
+  const found = steps.reduce<unknown[]>((values, step) => values.flatMap((each) => follow(each, step)), [value]);
+  return found.filter((each) => each !== undefined && each !== null);
+}
+
+function follow(value: unknown, step: string): unknown[] {
+  if (typeof value !== "object" || value === null) return [];
+  if (step === "*" || step === "[*]") return Object.values(value);
+  const inside = step.slice(1, -1);
+  if (step.startsWith("{")) return inside.split(",").flatMap((path) => valuesAt(value, path.trim()));
+  if (step.startsWith("[")) return Array.isArray(value) ? [value.at(Number(inside))] : [];
+  return Object.hasOwn(value, step) ? [(value as Record<string, unknown>)[step]] : [];
+}

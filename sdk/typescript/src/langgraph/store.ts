@@ -1,0 +1,130 @@
+// LangGraph's BaseStore on Lethe. It needs the package @langchain/langgraph-checkpoint.
+
+import {
+  BaseStore,
+  type IndexConfig,
+  type Operation,
+  type OperationResults,
+  type PutOperation,
+  validateNamespace,
+} from "@langchain/langgraph-checkpoint";
+import { Lethe } from "../client.js";
+import { ExpiryRequiredError } from "../errors.js";
+import { Batch, type Settings, type Step } from "./batch.js";
+import { textsAt } from "./fields.js";
+import { Templates } from "./templates.js";
+
+export interface StoreOptions {
+  /** A client, or a gateway's URL. */
+  client?: Lethe | string;
+  /** Where a namespace names its user, such as "memories/{owner}". Of several, the first that fits wins. */
+  owner: string | readonly string[];
+  ttl?: {
+    /** In minutes, and Infinity means "until erased". Without it each put needs a ttl, which a graph's cannot give. */
+    defaultTtl?: number;
+    /** Starts an item's lifetime over whenever it is read. */
+    refreshOnRead?: boolean;
+  };
+  /** Embeds items and queries. Without it a query is a text search. */
+  index?: IndexConfig;
+  /** With an index, ranks by text and embedding together. Scores are then not cosines. */
+  fuse?: boolean;
+  /** Lets a prefix that names no owner read every owner, if the cluster has at most this many. */
+  scanOwners?: number;
+}
+
+type TimedPut = PutOperation & { options?: { ttl?: number } };
+
+/** A LangGraph store whose items expire and are erased for good. */
+export class LetheStore extends BaseStore {
+  readonly client: Lethe;
+  readonly #settings: Settings;
+  readonly #defaultTtl?: number;
+  readonly #index?: IndexConfig;
+
+  constructor({ client, owner, ttl, index, fuse = false, scanOwners = 0 }: StoreOptions) {
+    super();
+    this.client = typeof client === "object" ? client : new Lethe(client);
+    this.#settings = {
+      client: this.client,
+      templates: new Templates(owner),
+      fuse,
+      scanOwners,
+      renew: ttl?.refreshOnRead ?? false,
+    };
+    this.#defaultTtl = ttl?.defaultTtl;
+    this.#index = index;
+  }
+
+  /** Takes a lifetime in minutes too, as LangGraph's PostgreSQL store does. */
+  override async put(
+    namespace: string[],
+    key: string,
+    value: Record<string, unknown>,
+    index?: false | string[],
+    options?: { ttl?: number },
+  ): Promise<void> {
+    validateNamespace(namespace);
+    await this.batch<TimedPut[]>([{ namespace, key, value, index, options }]);
+  }
+
+  async batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
+    const last = new Map<string, TimedPut>();
+    for (const op of operations) if ("value" in op) last.set(JSON.stringify([op.namespace, op.key]), op);
+    const puts = [...last.values()];
+    const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
+    const writes = puts.map((op) => this.#write(op, documents.get(this.#text(op))));
+    return (await new Batch(this.#settings, queries).run(operations, writes)) as OperationResults<Op>;
+  }
+
+  /** Does nothing, for code that was written for a store with tables to create. */
+  async setup(): Promise<void> {}
+
+  override stop(): void {
+    this.client.close();
+  }
+
+  #write(op: TimedPut, embedding?: number[]): Step {
+    if (op.value === null) {
+      const { owner, namespace } = this.#settings.templates.stored(op.namespace);
+      return { owner, op: { erase: { namespace, key: op.key } } };
+    }
+    validateNamespace(op.namespace, { allowReservedRoot: true });
+    const { owner, namespace } = this.#settings.templates.stored(op.namespace);
+    const minutes = op.options?.ttl ?? this.#defaultTtl;
+    if (minutes === undefined) {
+      throw new ExpiryRequiredError(
+        'every item needs a lifetime: give the store ttl: { defaultTtl: minutes }; Infinity means "until erased"',
+      );
+    }
+    const lifetime = minutes === Infinity ? { keepUntilErased: true as const } : { ttlSeconds: minutes * 60 };
+    return {
+      owner,
+      op: { put: { namespace, key: op.key, value: op.value, embedding, index: op.index !== false, ...lifetime } },
+    };
+  }
+
+  async #embedDocuments(puts: PutOperation[]): Promise<Map<string, number[]>> {
+    const texts = [...new Set(puts.map((op) => this.#text(op)))].filter(Boolean);
+    if (!this.#index || texts.length === 0) return new Map();
+    const vectors = await this.#index.embeddings.embedDocuments(texts);
+    if (vectors.length !== texts.length)
+      throw new Error(`the index gave ${vectors.length} embeddings for ${texts.length} texts`);
+    return new Map(texts.map((text, i) => [text, vectors[i]!]));
+  }
+
+  async #embedQueries(operations: Operation[]): Promise<Map<string, number[]>> {
+    const embeddings = this.#index?.embeddings;
+    if (!embeddings) return new Map();
+    const queries = [...new Set(operations.flatMap((op) => ("query" in op && op.query ? [op.query] : [])))];
+    return new Map(
+      await Promise.all(queries.map(async (query) => [query, await embeddings.embedQuery(query)] as const)),
+    );
+  }
+
+  /** A memory has one embedding, so the fields to index make one text. */
+  #text(op: PutOperation): string {
+    if (!this.#index || op.value === null || op.index === false) return "";
+    return (op.index ?? this.#index.fields ?? ["$"]).flatMap((path) => textsAt(op.value, path)).join("\n");
+  }
+}

@@ -1,0 +1,219 @@
+// Retries and validity.
+
+import { randomUUID } from "node:crypto";
+import { hostname } from "node:os";
+import { basename } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
+import * as errors from "./errors.js";
+import { Gateway, type NoReply, type Reply } from "./http.js";
+import { Turns } from "./turns.js";
+import type { CallOptions, ClientOptions } from "./types.js";
+import type { Decode, Json } from "./wire.js";
+
+const { InvalidRequestError, LetheError, OutcomeUnknownError, TooLargeError, UnavailableError } = errors;
+
+const VALID_FOR = "lethe-valid-for-ms";
+const CALLS_AT_ONCE = 64;
+const MAX_BODY = 8 << 20;
+const MAX_LAPSES = 8;
+const SCAN_FACTOR = 6; // how many times longer than others a read that scans may take
+const MAX_TIMEOUT_MS = 300_000; // well inside the ten minutes for which the cluster remembers a write's id
+const CLOCK_SLACK_MS = 2000; // a Date header is cut to whole seconds
+
+const PASSING = new Set(["overloaded", "unavailable", "outcome_unknown"]);
+// The cluster remembers these under the write's id, so they speak for every attempt at it.
+const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
+const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
+
+export interface Kind {
+  reads?: boolean;
+  writes?: boolean;
+  scans?: boolean;
+}
+
+type Call = Kind & CallOptions;
+
+/** A client's settings, and what it has learned of its gateways. */
+export class Session {
+  readonly #gateways: Gateway[];
+  readonly #headers: Record<string, string> = { "content-type": "application/json" };
+  readonly #timeoutMs: number;
+  readonly #turns = new Turns(CALLS_AT_ONCE);
+  #current = 0; // of the gateways
+  #skewMs = 0; // how far their clocks are ahead of ours
+
+  constructor(options: ClientOptions) {
+    const endpoint = options.endpoint ?? (process.env.LETHE_ENDPOINT || "http://127.0.0.1:7400");
+    this.#gateways = [endpoint].flat().map((url) => new Gateway(url, options.ca));
+    if (this.#gateways.length === 0) throw new TypeError("endpoint is an empty list; give at least one gateway's URL");
+    this.#timeoutMs = options.timeoutMs ?? 10_000;
+    if (!(this.#timeoutMs > 0 && this.#timeoutMs <= MAX_TIMEOUT_MS)) {
+      throw new RangeError(`timeoutMs must be more than 0 and at most ${MAX_TIMEOUT_MS}`);
+    }
+    const program = `${basename(process.argv[1] ?? "node")}@${hostname()}`.replace(/[^!-~]/g, "?").slice(0, 200);
+    this.#headers["lethe-process"] = checkHeader("process", options.process ?? `${program}:${process.pid}`);
+    if (options.version !== undefined) this.#headers["lethe-protocol-version"] = String(options.version);
+    const apiKey = options.apiKey || process.env.LETHE_API_KEY;
+    if (apiKey) this.#headers.authorization = "Bearer " + checkHeader("apiKey", apiKey.trim());
+  }
+
+  async call<T>(path: string, body: Json, decode: Decode<T>, call: Call): Promise<T> {
+    const data = serialize(body);
+    // A call waits here before its clocks start, or a long queue would use up each reply's validity.
+    await this.#turns.take(call.signal);
+    try {
+      return await this.#attempts(path, data, decode, call);
+    } finally {
+      this.#turns.give();
+    }
+  }
+
+  close(): void {
+    for (const gateway of this.#gateways) gateway.close();
+  }
+
+  async #attempts<T>(path: string, data: Buffer, decode: Decode<T>, call: Call): Promise<T> {
+    const { reads, writes = false, scans, signal } = call;
+    const headers = this.#headersFor(call);
+    const budget = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
+    // A silent gateway must leave time to ask another.
+    const patience = this.#gateways.length === 1 ? budget : budget / 3;
+    const began = new Stopwatch();
+    let [deadline, skew, inDoubt, failures, lapses] = [budget, this.#skewMs, false, 0, 0];
+    for (;;) {
+      const current = this.#current;
+      const gateway = this.#gateways[current]!;
+      const sent = new Stopwatch();
+      const timeout = Math.min(patience, Math.max(deadline - began.ms, 1000));
+      const reply = await gateway.post(path, headers, data, timeout, signal);
+
+      if ("status" in reply && reply.status === 200) {
+        inDoubt = writes;
+        let result: T, validity: Validity;
+        try {
+          validity = new Validity(sent, reads ? granted(reply) : Infinity);
+          result = decode(JSON.parse(reply.body) as Json, validity);
+        } catch (cause) {
+          throw final(foreign(gateway, "without Lethe-Valid-For-Ms or the JSON expected", cause), inDoubt);
+        }
+        // An erase is acknowledged once the validities before it have run out, so
+        // nothing slow may come between this look at the clock and the caller.
+        if (!validity.lapsed) return result;
+        if (++lapses === MAX_LAPSES) throw final(lapseError(), inDoubt);
+        headers[VALID_FOR] = wholeMs(lapses > 1 ? MAX_VALIDITY_MS : 3 * sent.ms);
+        deadline = Math.max(deadline, began.ms + Math.min(budget, 1000)); // the cause may be a long pause
+        continue;
+      }
+
+      const { error, unsure, passing } = judge(reply, gateway);
+      inDoubt ||= unsure && writes;
+      // If our clock is wrong, the not-after time may be all that was refused.
+      const skewed = writes && !inDoubt && Math.abs(this.#learnSkew(reply) - skew) > CLOCK_SLACK_MS;
+      if (skewed) [skew, headers["lethe-not-after"]] = [this.#skewMs, this.#notAfter(deadline - began.ms)];
+      // The first retry is at once: most often an idle connection had been closed.
+      const rest = failures++ && Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2);
+      if (!signal?.aborted) {
+        if (passing) this.#current = (current + 1) % this.#gateways.length;
+        if (!(passing || skewed) || began.ms + rest >= deadline) throw final(error, inDoubt);
+        await sleep(rest, undefined, { signal }).catch(() => {});
+      }
+      if (signal?.aborted) throw final(signal.reason as Error, inDoubt);
+    }
+  }
+
+  #headersFor({ writes, validForMs, idempotencyKey }: Call): Record<string, string> {
+    const headers = { ...this.#headers };
+    if (validForMs !== undefined) headers[VALID_FOR] = wholeMs(validForMs);
+    if (writes) {
+      headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
+      headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
+    }
+    return headers;
+  }
+
+  /** Keeps an attempt that is stuck on its way from applying long after its call has given up. */
+  #notAfter(ms: number): string {
+    return new Date(Date.now() + this.#skewMs + ms + 2 * CLOCK_SLACK_MS).toISOString();
+  }
+
+  #learnSkew(reply: Reply | NoReply): number {
+    const theirs = "status" in reply ? Date.parse(reply.headers.date ?? "") : NaN;
+    if (!Number.isNaN(theirs)) this.#skewMs = theirs - Date.now();
+    return this.#skewMs;
+  }
+}
+
+export function lapseError(): Error {
+  return new UnavailableError(
+    `replies took longer than they may be relied on, which is ${MAX_VALIDITY_MS} ms at most; ask for less at a time`,
+  );
+}
+
+function granted(reply: Reply): number {
+  const ms = Number(reply.headers[VALID_FOR]);
+  if (!Number.isFinite(ms)) throw new TypeError("the reply has no validity");
+  return ms;
+}
+
+/** Gives an attempt's error, whether it may have applied all the same, and whether to try again. */
+function judge(reply: Reply | NoReply, gateway: Gateway): { error: Error; unsure: boolean; passing: boolean } {
+  if ("cause" in reply) {
+    const { cause } = reply;
+    const why = cause.message || (cause as NodeJS.ErrnoException).code;
+    const error = new UnavailableError(`no answer from the gateway at ${gateway.url}: ${why}`, { cause });
+    return { error, unsure: reply.sent, passing: !reply.hopeless };
+  }
+  const error = refusalIn(reply.body);
+  if (error) return { error, unsure: error.code === "outcome_unknown", passing: PASSING.has(error.code) };
+  const { status } = reply;
+  return { error: foreign(gateway, `HTTP ${status}`), unsure: status >= 500, passing: status >= 500 || status === 429 };
+}
+
+/** Keeps a code that is newer than this package, on a plain LetheError. */
+function refusalIn(body: string): errors.LetheError | undefined {
+  try {
+    const { code, message } = (JSON.parse(body) as { error: { code: unknown; message: string } }).error;
+    if (typeof code === "string") return Object.assign(new (BY_CODE.get(code) ?? LetheError)(message), { code });
+  } catch {
+    return undefined;
+  }
+}
+
+function foreign(gateway: Gateway, how: string, cause?: unknown): Error {
+  return new UnavailableError(`${gateway.url} answered ${how}, unlike a Lethe gateway; check the URL and any proxy`, {
+    cause,
+  });
+}
+
+/** A refusal of a later attempt says nothing of an earlier one whose answer was lost. */
+function final(cause: Error, inDoubt: boolean): Error {
+  if (!inDoubt || cause instanceof OutcomeUnknownError || (cause instanceof LetheError && SETTLED.has(cause.code)))
+    return cause;
+  return new OutcomeUnknownError(`the write may have been applied; its last attempt ended with ${String(cause)}`, {
+    cause,
+  });
+}
+
+function serialize(body: Json): Buffer {
+  let data;
+  try {
+    data = Buffer.from(JSON.stringify(body));
+  } catch (cause) {
+    throw new InvalidRequestError(`the request cannot be written as JSON: ${(cause as Error).message}`, { cause });
+  }
+  // A gateway would hang up on it, which leaves a write in doubt.
+  if (data.length > MAX_BODY) {
+    throw new TooLargeError(`the request has ${data.length} bytes, and the limit is ${MAX_BODY}; send less at a time`);
+  }
+  return data;
+}
+
+const wholeMs = (validity: number) => String(Math.ceil(Math.min(validity, MAX_VALIDITY_MS)));
+
+function checkHeader(name: string, text: string): string {
+  if (!/^[ -~]{1,255}$/.test(text) || text !== text.trim()) {
+    throw new InvalidRequestError(`${name} must be 1 to 255 printable ASCII characters, with no space at either end`);
+  }
+  return text;
+}

@@ -1,0 +1,170 @@
+import type { Validity } from "./clock.js";
+
+export interface ClientOptions {
+  /** A gateway's URL, or several to fail over between. By default `LETHE_ENDPOINT`, or else http://127.0.0.1:7400. */
+  endpoint?: string | readonly string[];
+  /** This process's app version. By default the gateway decides: 1, unless it is a sidecar. */
+  version?: number;
+  /** Its name when it holds up a drain. By default program@host:pid. */
+  process?: string;
+  /** By default `LETHE_API_KEY`. */
+  apiKey?: string;
+  /** The authorities to trust in place of Node's, as PEM. */
+  ca?: string | Uint8Array;
+  /** How long a call keeps trying: 10,000 by default. Scans get six times as long. */
+  timeoutMs?: number;
+}
+
+export interface CallOptions {
+  /** Ends the call. A write that may have been sent by then throws OutcomeUnknownError. */
+  signal?: AbortSignal;
+  /** How long a read stays valid, up to 750. An erase of that owner waits this long. */
+  validForMs?: number;
+  /** For 10 minutes, a repeat of this write returns the first result. By default each call has its own. */
+  idempotencyKey?: string;
+}
+
+export type Namespace = readonly string[];
+export type Embedding = readonly number[] | Float32Array | Float64Array;
+/** Maps fields of the value, `a.b` for nested ones, to a literal or to `$eq`, `$ne`, `$gt`, `$gte`, `$lt`, `$lte`, `$in`, `$nin`. */
+export type Filter = Readonly<Record<string, unknown>>;
+
+export interface Owned {
+  owner: string;
+}
+
+/** A memory's name within its owner. */
+export interface Name {
+  namespace: Namespace;
+  key: string;
+}
+
+export type Lifetime =
+  | { ttlSeconds: number; expiresAt?: never; keepUntilErased?: never }
+  | { expiresAt: Date; ttlSeconds?: never; keepUntilErased?: never }
+  | { keepUntilErased: true; ttlSeconds?: never; expiresAt?: never };
+
+export interface Conditions {
+  /** The memory must be as you read it. 0 means that it must not exist. */
+  ifRevision?: number;
+  /** Nothing of the owner's may have been erased since you read this epoch. */
+  ifEpoch?: number;
+}
+
+export type Touch = Name & Lifetime & Conditions;
+
+export type Put = Touch & {
+  /** Anything that JSON.stringify takes. */
+  value: unknown;
+  embedding?: Embedding;
+  /** False leaves the memory out of searches. */
+  index?: boolean;
+  /** Other memories of this owner, whose erase covers this one too. */
+  derivedFrom?: readonly Name[];
+};
+
+export interface Get extends Name {
+  withEmbeddings?: boolean;
+}
+
+export interface Selection {
+  /** Covers the namespaces below it too. */
+  namespace?: Namespace;
+  filter?: Filter;
+  limit?: number;
+  offset?: number;
+  withEmbeddings?: boolean;
+}
+
+export interface List extends Selection {
+  cursor?: string | null;
+}
+
+export interface Search extends Selection {
+  query?: string;
+  embedding?: Embedding;
+}
+
+export interface ListNamespaces {
+  /** Here and in `suffix`, "*" is any one label. */
+  prefix?: Namespace;
+  suffix?: Namespace;
+  maxDepth?: number;
+  limit?: number;
+  offset?: number;
+}
+
+export type Operation =
+  { get: Get } | { list: List } | { search: Search } | { put: Put } | { touch: Touch } | { erase: Name };
+
+/** A live record. Its value is taken on trust to be a V. */
+export interface Memory<V = unknown> {
+  owner: string;
+  namespace: string[];
+  key: string;
+  value: V;
+  revision: number;
+  createdAt: Date;
+  updatedAt: Date;
+  /** Null means "until erased". */
+  expiresAt: Date | null;
+  /** Set by a search. */
+  score?: number;
+  /** Set if asked for. */
+  embedding?: number[];
+}
+
+export interface Read {
+  epoch: number;
+  validity: Validity;
+}
+
+export interface Found<V = unknown> extends Read {
+  memory: Memory<V> | null;
+}
+
+export interface Page<V = unknown> extends Read {
+  memories: Memory<V>[];
+  /** Where a list goes on; null at its end, and after a search. */
+  cursor: string | null;
+}
+
+export interface Namespaces extends Read {
+  namespaces: string[][];
+}
+
+/** A page may be short, or empty, before the end. */
+export interface Owners {
+  owners: string[];
+  cursor: string | null;
+  validity: Validity;
+}
+
+export interface Written {
+  revision: number;
+  expiresAt: Date | null;
+  epoch: number;
+}
+
+export interface Erased {
+  receipt: string;
+  epoch: number;
+}
+
+export interface Receipt {
+  /** "erased" means unreadable. */
+  state: "erased" | "purged";
+  epoch: number;
+  erasedAt: Date;
+  /** The whole reply, as the HTTP API describes it. */
+  details: Record<string, unknown>;
+}
+
+/** What an operation in a batch gives. */
+export type ResultOf<Op> = Op extends { get: unknown }
+  ? Found
+  : Op extends { list: unknown } | { search: unknown }
+    ? Page
+    : Op extends { erase: unknown }
+      ? Erased
+      : Written;

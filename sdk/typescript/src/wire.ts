@@ -1,0 +1,84 @@
+// Between this package's objects and the HTTP API's JSON.
+
+import type { Validity } from "./clock.js";
+import { InvalidRequestError } from "./errors.js";
+import type { Erased, Found, Memory, Page, Receipt, Written } from "./types.js";
+
+export type Json = Record<string, unknown>;
+export type Decode<T> = (body: Json, validity: Validity) => T;
+
+/** Passes on the fields that it does not know, so that the gateway refuses a misspelled one. */
+export function encode(request: object): Json {
+  const body: Json = {};
+  for (const [name, field] of Object.entries(request) as [string, unknown][]) {
+    // JSON would make these null, which counts as absent, and a condition would be dropped in silence.
+    if (name !== "value" && (typeof field === "number" || field instanceof Date) && !Number.isFinite(Number(field))) {
+      throw new InvalidRequestError(`${name} cannot be ${String(field)}`);
+    }
+    const isVector = name === "embedding" && ArrayBuffer.isView(field);
+    body[name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase())] = isVector
+      ? Array.from(field as Float32Array)
+      : field;
+  }
+  return body;
+}
+
+const deadline = (text: unknown) => (text === null ? null : new Date(text as string));
+
+function memory<V>(body: Json): Memory<V> {
+  const result: Memory<V> = {
+    owner: body.owner as string,
+    namespace: body.namespace as string[],
+    key: body.key as string,
+    value: body.value as V,
+    revision: body.revision as number,
+    createdAt: new Date(body.created_at as string),
+    updatedAt: new Date(body.updated_at as string),
+    expiresAt: deadline(body.expires_at),
+  };
+  if (body.score !== undefined) result.score = body.score as number;
+  if (body.embedding !== undefined) result.embedding = body.embedding as number[];
+  return result;
+}
+
+export function found<V>(body: Json, validity: Validity): Found<V> {
+  return { memory: body.memory === null ? null : memory(body.memory as Json), epoch: body.epoch as number, validity };
+}
+
+export function page<V>(body: Json, validity: Validity): Page<V> {
+  const memories = (body.memories as Json[]).map(memory<V>);
+  return { memories, cursor: (body.cursor as string | undefined) ?? null, epoch: body.epoch as number, validity };
+}
+
+/** Fails on another server's 200, which must not pass for an acknowledgement. */
+function epochOf(body: Json): number {
+  if (typeof body.epoch !== "number") throw new TypeError("the reply has no epoch");
+  return body.epoch;
+}
+
+export function written(body: Json): Written {
+  return { revision: body.revision as number, expiresAt: deadline(body.expires_at), epoch: epochOf(body) };
+}
+
+export function erased(body: Json): Erased {
+  return { receipt: body.receipt as string, epoch: epochOf(body) };
+}
+
+export function receipt(body: Json): Receipt {
+  const state = body.state as Receipt["state"];
+  return { state, epoch: epochOf(body), erasedAt: new Date(body.erased_at as string), details: body };
+}
+
+/** For a reply whose fields are already as this package has them. */
+export function asIs<T>(body: Json, validity: Validity): T {
+  return { ...body, validity } as T;
+}
+
+export const decoders: Record<string, Decode<unknown>> = {
+  get: found,
+  list: page,
+  search: page,
+  put: written,
+  touch: written,
+  erase: erased,
+};

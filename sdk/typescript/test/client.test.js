@@ -1,0 +1,152 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import * as exported from "@lanternway/lethe";
+import { dev, keys, newOwner, proxy, refuse } from "./harness.js";
+
+const { Lethe } = exported;
+const { endpoint } = await dev(after);
+const lethe = new Lethe(endpoint);
+const newName = () => ({ owner: newOwner(), namespace: ["a", "b/c"], key: "ключ" });
+const put = (namespace, key, value) => ({ put: { namespace, key, value, ttlSeconds: 60 } });
+
+test("a value comes back", async () => {
+  for (const value of [{ camelCase: [1, 0.1], 语: "🍵" }, null, false, ""]) {
+    const name = newName();
+    const { revision, expiresAt } = await lethe.put({ ...name, value, ttlSeconds: 60 });
+    const written = new Date(expiresAt - 60_000);
+    const { memory } = await lethe.get(name);
+    assert.deepEqual(memory, { ...name, value, revision, expiresAt, createdAt: written, updatedAt: written });
+  }
+  assert.equal((await lethe.get(newName())).memory, null);
+});
+
+test("lifetimes", async () => {
+  const [name, expiresAt] = [newName(), new Date(Date.now() + 86_400_000)];
+  assert.deepEqual((await lethe.put({ ...name, value: 1, expiresAt })).expiresAt, expiresAt);
+  assert.equal((await lethe.touch({ ...name, keepUntilErased: true })).expiresAt, null);
+  await assert.rejects(lethe.put({ ...name, value: 1 }), exported.ExpiryRequiredError);
+  await assert.rejects(lethe.touch({ ...newName(), ttlSeconds: 1 }), exported.NotFoundError);
+});
+
+test("conditions and idempotency keys", async () => {
+  const request = { ...newName(), value: 1, ttlSeconds: 60, ifRevision: 0 };
+  const first = await lethe.put(request, { idempotencyKey: "once" });
+  assert.deepEqual(await lethe.put(request, { idempotencyKey: "once" }), first);
+  await assert.rejects(lethe.put({ ...request, value: 2 }, { idempotencyKey: "once" }), exported.ConflictError);
+  await assert.rejects(lethe.put(request), exported.RevisionMismatchError);
+  await lethe.eraseOwner({ owner: request.owner });
+  await assert.rejects(lethe.put({ ...request, ifEpoch: first.epoch }), exported.StaleEpochError);
+});
+
+test("lists", async () => {
+  const owner = newOwner();
+  await lethe.batch({ owner, operations: [0, 1, 2, 3, 4, 5, 6].map((i) => put(["n", `${i % 2}`], `${i}`, { i })) });
+  const { cursor } = await lethe.list({ owner, limit: 4 });
+  assert.deepEqual(keys((await lethe.list({ owner, cursor })).memories), [..."210"]);
+  const seen = [];
+  for await (const memory of lethe.all({ owner, filter: { i: { $gte: 2 } }, pageSize: 2 })) seen.push(memory);
+  assert.deepEqual(keys(seen), [..."65432"]);
+  assert.deepEqual((await lethe.namespaces({ owner, suffix: ["1"], maxDepth: 2 })).namespaces, [["n", "1"]]);
+});
+
+test("search", async () => {
+  const common = { owner: newOwner(), namespace: [], ttlSeconds: 60 };
+  await lethe.put({ ...common, key: "tea", value: "drinks green tea", embedding: [1, 0] });
+  await lethe.put({ ...common, key: "cat", value: "has a cat", embedding: Float32Array.of(0, 1) });
+  await lethe.put({ ...common, key: "hidden", value: "drinks tea", embedding: [1, 0], index: false });
+  assert.deepEqual(keys((await lethe.search({ owner: common.owner, query: "drinking" })).memories), ["tea"]);
+  const { memories } = await lethe.search({ owner: common.owner, embedding: [0, 2], withEmbeddings: true });
+  assert.deepEqual(
+    memories.flatMap((hit) => [hit.score, hit.embedding]),
+    [1, [0, 1], 0, [1, 0]],
+  );
+});
+
+test("a batch reads before it writes", async () => {
+  const [owner, old] = [newOwner(), { namespace: [], key: "old" }];
+  await lethe.put({ owner, ...old, value: 1, ttlSeconds: 60 });
+  const operations = [put([], "new", 2), { erase: old }, { get: old }, { list: {} }];
+  const [written, erased, found, page] = await lethe.batch({ owner, operations });
+  assert.deepEqual([written.revision, erased.epoch, found.memory.key, keys(page.memories)], [2, 1, "old", ["old"]]);
+});
+
+test("erases", async () => {
+  const owner = newOwner();
+  await lethe.batch({ owner, operations: [..."abc"].map((label) => put([label], "k", 1)) });
+  await lethe.eraseKey({ owner, namespace: ["a"], key: "k" });
+  await lethe.eraseNamespace({ owner, namespace: ["b"] });
+  await assert.rejects(lethe.eraseNamespace({ owner }), exported.InvalidRequestError);
+  await assert.rejects(lethe.eraseOwner({ owner, key: "k" }), exported.InvalidRequestError);
+  assert.deepEqual((await lethe.namespaces({ owner })).namespaces, [["c"]]);
+  const { receipt } = await lethe.eraseOwner({ owner });
+  assert.equal((await lethe.receipt(receipt)).epoch, 3);
+  assert.deepEqual((await lethe.list({ owner })).memories, []);
+});
+
+test("bad input", async () => {
+  for (const [change, message, code = "invalid_request"] of [
+    [{ namespace: "prefs" }, /namespace/],
+    [{ ifEpoc: 1 }, /if_epoc/],
+    [{ ifEpoch: NaN }, /ifEpoch/],
+    [{ value: undefined }, /value/],
+    [{ value: 1n }, /JSON/],
+    [{ key: "\ud800" }, /surrogate/],
+    [{ embedding: [1, NaN] }, /embedding/],
+    [{ value: "x".repeat(2 << 20) }, /value/, "too_large"],
+    [{ value: "x".repeat(20 << 20) }, /bytes/, "too_large"],
+  ]) {
+    await assert.rejects(lethe.put({ ...newName(), value: 1, ttlSeconds: 60, ...change }), { code, message });
+  }
+  for (const bad of ["localhost:1", "", [], "http://me:secret@localhost:1"]) {
+    assert.throws(() => new Lethe({ endpoint: bad }), /endpoint/);
+  }
+});
+
+test("each code has its error", () => {
+  const source = readFileSync(new URL("../../../internal/memory/error.go", import.meta.url), "utf8");
+  const kinds = Object.values(exported).filter((kind) => kind.prototype instanceof exported.LetheError);
+  assert.deepEqual(kinds.map((kind) => new kind().code).sort(), source.match(/(?<=Code = ")\w+/g).sort());
+});
+
+test("what a request declares", async (t) => {
+  const { url, seen } = await proxy(t, endpoint, [refuse(409, "newer")]);
+  const client = new Lethe({ endpoint: url, version: 7, process: "chat", apiKey: "key" });
+  const derivedFrom = [{ namespace: ["a"], key: "b" }];
+  await assert.rejects(client.put({ ...newName(), value: 1, ttlSeconds: 1, derivedFrom }), { code: "newer" });
+  const [{ headers, body }] = seen;
+  assert.deepEqual(
+    [headers["lethe-protocol-version"], headers["lethe-process"], headers.authorization],
+    ["7", "chat", "Bearer key"],
+  );
+  assert.deepEqual(JSON.parse(body).derived_from, derivedFrom);
+});
+
+test("TLS", async (t) => {
+  const cwd = mkdtempSync(join(tmpdir(), "lethe-"));
+  t.after(() => rmSync(cwd, { recursive: true }));
+  const command =
+    "req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=t -addext subjectAltName=IP:127.0.0.1";
+  execFileSync("openssl", command.split(" "), { cwd, stdio: "ignore" });
+  const [key, cert] = ["key", "cert"].map((file) => readFileSync(join(cwd, file)));
+  const { url } = await proxy(t, endpoint, [], { key, cert });
+  const request = { ...newName(), value: 1, ttlSeconds: 60 };
+  await new Lethe({ endpoint: url, ca: cert }).put(request);
+  await assert.rejects(new Lethe({ endpoint: url, timeoutMs: 300_000 }).put(request), {
+    code: "unavailable",
+    message: /certificate/,
+  });
+});
+
+test("many calls at once, of which one is aborted while it waits", async () => {
+  const [name, controller] = [newName(), new AbortController()];
+  await lethe.put({ ...name, value: 1, ttlSeconds: 60 });
+  const reads = Array.from({ length: 1000 }, () => lethe.get(name));
+  const erase = lethe.eraseKey(name, controller);
+  controller.abort();
+  await assert.rejects(erase, { name: "AbortError" });
+  assert.ok((await Promise.all(reads)).every(({ memory }) => memory));
+});

@@ -1,0 +1,136 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { Lethe, OutcomeUnknownError, OverloadedError, UnavailableError } from "@lanternway/lethe";
+import { dev, freePorts, keys, newOwner, proxy, refuse } from "./harness.js";
+
+const { endpoint } = await dev(after);
+const lethe = new Lethe(endpoint);
+const save = (client, owner, label = "a", key = "k", options = {}) =>
+  client.put({ owner, namespace: [label], key, value: 1, ttlSeconds: 60 }, options);
+const keysOf = async (owner, options) => keys((await lethe.list({ owner }, options)).memories);
+
+for (const validForMs of [undefined, 750]) {
+  // The reader stands still with the record parsed for exactly as long as the erase takes.
+  test(`a paused reader, asking for ${validForMs ?? "the default"}`, async (t) => {
+    const owner = newOwner();
+    await save(lethe, owner, "secret", "secret");
+    await save(lethe, owner, "kept", "kept");
+    const parse = JSON.parse;
+    const pause = (text) => {
+      const body = parse(text);
+      assert.equal(body.memories.length, 2);
+      execFileSync("lethe", ["erase", "--endpoint", endpoint, "--owner", owner, "--namespace", "secret", "--all"]);
+      return body;
+    };
+    t.mock.method(JSON, "parse", pause, { times: 1 });
+    assert.deepEqual(await keysOf(owner, { validForMs }), ["kept"]);
+  });
+}
+
+test("a paused loop", async () => {
+  const [owner, seen] = [newOwner(), []];
+  for (const [i, label] of ["kept", "secret", "kept"].entries()) await save(lethe, owner, label, `${i + 1}`);
+  for await (const memory of lethe.all({ owner })) {
+    if (seen.push(memory.key) === 1) await lethe.eraseNamespace({ owner, namespace: ["secret"] });
+  }
+  assert.deepEqual(seen, ["3", "1"]);
+});
+
+test("an erase waits out the validity", async () => {
+  const owner = newOwner();
+  await save(lethe, owner);
+  const { validity } = await lethe.list({ owner }, { validForMs: 2000 });
+  await lethe.eraseOwner({ owner });
+  assert.ok(validity.lapsed);
+});
+
+test("a suspend, which only the wall clock sees, ends a validity", async (t) => {
+  const { validity } = await lethe.list({ owner: newOwner() }, { validForMs: 750 });
+  const later = Date.now() + 750;
+  t.mock.method(Date, "now", () => later);
+  assert.ok(validity.lapsed);
+});
+
+test("a reply without validity is not trusted, nor is another server's 200", async (t) => {
+  const { url } = await proxy(t, endpoint, [async (forward) => [200, {}, (await forward())[2]], () => [200, {}, "{}"]]);
+  await assert.rejects(new Lethe(url).list({ owner: newOwner() }), /Lethe-Valid-For-Ms/);
+  await assert.rejects(new Lethe(url).eraseOwner({ owner: newOwner() }), OutcomeUnknownError);
+});
+
+test("a retry does not undo an erase", async (t) => {
+  const owner = newOwner();
+  const eraseAndLose = async (forward) => {
+    await forward();
+    await lethe.eraseOwner({ owner });
+  };
+  const { url } = await proxy(t, endpoint, [eraseAndLose]);
+  assert.equal((await save(new Lethe(url), owner)).revision, 1);
+  assert.deepEqual(await keysOf(owner), []);
+});
+
+test("a batch that lapses writes once", async (t) => {
+  const owner = newOwner();
+  await save(lethe, owner);
+  const late = async (forward) => {
+    const reply = await forward();
+    await lethe.eraseOwner({ owner });
+    return reply;
+  };
+  const { url } = await proxy(t, endpoint, [late]);
+  const operations = [{ list: {} }, { put: { namespace: [], key: "new", value: 1, ttlSeconds: 60 } }];
+  const [page] = await new Lethe(url).batch({ owner, operations });
+  assert.deepEqual([page.memories, await keysOf(owner)], [[], []]);
+});
+
+test("a write in doubt stays in doubt", async (t) => {
+  for (const first of [() => {}, refuse(503, "outcome_unknown"), () => [502, {}, "Bad Gateway"]]) {
+    const { url } = await proxy(t, endpoint, [first, refuse(403, "below_floor")]);
+    await assert.rejects(save(new Lethe(url), newOwner()), OutcomeUnknownError);
+  }
+});
+
+test("a write that is aborted after its send is in doubt", async (t) => {
+  const controller = new AbortController();
+  const { url } = await proxy(t, endpoint, [() => controller.abort()]);
+  await assert.rejects(save(new Lethe(url), newOwner(), "a", "k", { signal: controller.signal }), OutcomeUnknownError);
+});
+
+test("a write that was never taken says so", async (t) => {
+  const { url, seen } = await proxy(t, endpoint, Array(100).fill(refuse(429, "overloaded")));
+  await assert.rejects(save(new Lethe({ endpoint: url, timeoutMs: 500 }), newOwner()), OverloadedError);
+  assert.ok(seen.length > 1 && seen.length < 10);
+  const closed = `http://127.0.0.1:${await freePorts()}`;
+  await assert.rejects(save(new Lethe({ endpoint: closed, timeoutMs: 100 }), newOwner()), UnavailableError);
+});
+
+test("a silent gateway is left", async (t) => {
+  const { url, seen } = await proxy(t, endpoint, [() => new Promise(() => {})]);
+  const client = new Lethe({ endpoint: [url, endpoint], timeoutMs: 2000 });
+  await save(client, newOwner());
+  await save(client, newOwner());
+  assert.equal(seen.length, 1);
+});
+
+for (const skew of [-3_600_000, 3_600_000]) {
+  test(`a clock that is off by ${skew} ms does not stop writes`, async (t) => {
+    const now = Date.now;
+    t.mock.method(Date, "now", () => now() + skew);
+    assert.equal((await save(new Lethe(endpoint), newOwner())).revision, 1);
+  });
+}
+
+test("each write applies once while a gateway and a node die", async (t) => {
+  const cluster = await dev((stop) => t.after(stop));
+  const client = new Lethe({ endpoint: cluster.endpoints, timeoutMs: 60_000 });
+  const victims = { 30: cluster.pid("gateway"), 60: cluster.pid("node") };
+  const work = async (owner) => {
+    const name = { owner, namespace: [], key: "k" };
+    for (let i = 1; i <= 100; i++) {
+      if (owner === "0" && victims[i]) process.kill(victims[i], "SIGKILL");
+      assert.equal((await client.put({ ...name, value: i, ttlSeconds: 600 })).revision, i);
+      assert.equal((await client.get(name)).memory.value, i);
+    }
+  };
+  await Promise.all([..."01234567"].map(work));
+});

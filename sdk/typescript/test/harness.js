@@ -1,0 +1,74 @@
+// The tests start their own `lethe dev`, from the PATH, and talk to nothing else.
+
+import { spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import http from "node:http";
+import https from "node:https";
+import net from "node:net";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { createInterface } from "node:readline";
+import { text } from "node:stream/consumers";
+
+export { randomUUID as newOwner } from "node:crypto";
+
+for (const name of Object.keys(process.env)) {
+  if (/^(LANGSMITH|LANGCHAIN|LANGGRAPH|LETHE)_/.test(name)) delete process.env[name]; // tracing, keys and addresses
+}
+
+export const keys = (memories) => memories.map((memory) => memory.key);
+
+/** Gives the first of two free ports, below those that outgoing connections take. */
+export async function freePorts() {
+  const isFree = (port) =>
+    new Promise((resolve) => {
+      const server = net.createServer().on("error", () => resolve(false));
+      server.listen(port, "127.0.0.1", () => server.close(() => resolve(true)));
+    });
+  for (;;) {
+    const port = 20_000 + Math.floor(Math.random() * 10_000);
+    if ((await isFree(port)) && (await isFree(port + 1))) return port;
+  }
+}
+
+export async function dev(after, ...flags) {
+  const [directory, port] = [await mkdtemp(join(tmpdir(), "lethe-")), await freePorts()];
+  const command = ["dev", `--dir=${directory}`, `--listen=127.0.0.1:${port}`, "--gateways=2", "--shards=3", ...flags];
+  const child = spawn("lethe", command, { stdio: ["ignore", "pipe", "inherit"] });
+  const ended = once(child, "exit");
+  after(async () => {
+    child.kill();
+    await ended;
+    await rm(directory, { recursive: true });
+  });
+  for await (const line of createInterface({ input: child.stdout })) {
+    if (line !== "ready") continue;
+    const processes = JSON.parse(await readFile(join(directory, "processes.json")));
+    const endpoints = [port, port + 1].map((each) => `http://127.0.0.1:${each}`);
+    return { endpoints, endpoint: endpoints[0], pid: (role) => processes.find((each) => each.role === role).pid };
+  }
+  throw new Error("lethe dev ended before it was ready");
+}
+
+/** Stands before a gateway. Each fault takes one request's forward function, and gives a reply or hangs up. */
+export async function proxy(t, target, faults = [], tls = undefined) {
+  const seen = [];
+  const server = (tls ? https : http).createServer({ ...tls }, async (request, response) => {
+    const { method, url, headers } = request;
+    const body = await text(request);
+    seen.push({ headers, body });
+    const forward = async (gateway = target) => {
+      const [reply] = await once(http.request(gateway + url, { method, headers }).end(body), "response");
+      return [reply.statusCode, reply.headers, await text(reply)];
+    };
+    const reply = await (faults.length > 0 ? faults.shift()(forward) : forward());
+    if (reply) response.writeHead(reply[0], reply[1]).end(reply[2]);
+    else response.destroy();
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  return { url: `${tls ? "https" : "http"}://127.0.0.1:${server.address().port}`, seen };
+}
+
+export const refuse = (status, code) => () => [status, {}, JSON.stringify({ error: { code, message: "no" } })];

@@ -1,0 +1,175 @@
+import { dev, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
+import assert from "node:assert/strict";
+import { after, test } from "node:test";
+import { Annotation, START, StateGraph } from "@langchain/langgraph";
+import { ExpiryRequiredError, Lethe } from "@lanternway/lethe";
+import { LetheStore } from "@lanternway/lethe/langgraph";
+import { textsAt } from "../dist/langgraph/fields.js";
+
+const { endpoint } = await dev(after);
+const lethe = new Lethe(endpoint);
+const open = (options) =>
+  new LetheStore({ client: lethe, owner: ["memories/{owner}", "{owner}"], ttl: { defaultTtl: 5 }, ...options });
+const store = open();
+
+test("a graph remembers until its user is erased", async () => {
+  const owner = newOwner();
+  const graph = new StateGraph(Annotation.Root({ said: Annotation(), recalled: Annotation() }))
+    .addNode("turn", async ({ said }, config) => {
+      const items = await config.store.search(["memories", owner], { query: said, limit: 1 });
+      await config.store.put(["memories", owner], said, { text: said });
+      return { recalled: keys(items) };
+    })
+    .addEdge(START, "turn")
+    .compile({ store });
+  const say = async (said) => (await graph.invoke({ said })).recalled;
+  await say("I drink tea");
+  await say("My cat is Tom");
+  assert.deepEqual(await say("Drinks?"), ["I drink tea"]);
+  await lethe.eraseOwner({ owner });
+  assert.deepEqual(await say("Drinks?"), []);
+});
+
+test("the owner's label is a placeholder", async () => {
+  const owner = newOwner();
+  await store.put(["memories", owner, "facts"], "a", {});
+  await store.put([owner, "{owner}"], "b", {});
+  assert.deepEqual((await lethe.namespaces({ owner })).namespaces.map(String), [
+    "memories,{owner},facts",
+    "{owner},{owner}",
+  ]);
+  assert.deepEqual((await store.get([owner, "{owner}"], "b")).namespace, [owner, "{owner}"]);
+  await store.delete([owner, "{owner}"], "b");
+  assert.equal(await store.get([owner, "{owner}"], "b"), null);
+});
+
+test("a prefix without an owner is refused", async () => {
+  for (const prefix of [[], ["memories"], ["memories", "*"], ["*", "ana"]]) {
+    await assert.rejects(store.listNamespaces({ prefix }), /memories\/\{owner\}/);
+  }
+});
+
+test("a scan is bounded", async () => {
+  const scanning = open({ owner: "scanned/{owner}", scanOwners: 1000 });
+  for (const user of "ba") await scanning.put(["scanned", user], user, {});
+  assert.deepEqual(keys(await scanning.search(["scanned"])).sort(), ["a", "b"]);
+  assert.deepEqual((await scanning.listNamespaces({ prefix: ["scanned"] })).map(String), ["scanned,a", "scanned,b"]);
+  await assert.rejects(open({ scanOwners: 1 }).search([]), /scanOwners/);
+});
+
+test("namespaces", async () => {
+  const owner = newOwner();
+  const prefix = ["memories", owner];
+  for (const below of [[], ["a", "x"], ["a", "y"], ["b", owner]]) await store.put([...prefix, ...below], "k", {});
+  const list = async (options) =>
+    (await store.listNamespaces({ prefix, ...options })).map((labels) => labels.join("/").replaceAll(owner, "me"));
+  assert.deepEqual(await list({ maxDepth: 3, offset: 1 }), ["memories/me/a", "memories/me/b"]);
+  assert.deepEqual(await list({ suffix: ["*", "y"] }), ["memories/me/a/y"]);
+  assert.deepEqual(await list({ suffix: [owner] }), ["memories/me", "memories/me/b/me"]);
+  assert.deepEqual(await list({ maxDepth: 1 }), ["memories"]);
+});
+
+test("lifetimes, which a read renews only when asked", async () => {
+  const owner = newOwner();
+  const stored = async () => (await lethe.list({ owner })).memories;
+  const lifetimes = (memories) => memories.map(({ expiresAt, updatedAt }) => expiresAt && expiresAt - updatedAt);
+  await assert.rejects(open({ ttl: undefined }).put([owner], "k", {}), ExpiryRequiredError);
+  await store.put([owner], "for good", {}, undefined, { ttl: Infinity });
+  await store.put([owner], "given", {}, undefined, { ttl: 0.5 });
+  await store.put([owner], "default", {});
+  const before = await stored();
+  await store.search([owner]);
+  assert.deepEqual(await stored(), before);
+  await open({ ttl: { refreshOnRead: true } }).search([owner]);
+  const renewed = await stored();
+  assert.deepEqual(
+    renewed.map(({ revision }) => revision),
+    [5, 4, 1],
+  );
+  for (const each of [before, renewed]) assert.deepEqual(lifetimes(each), [300_000, 30_000, null]);
+});
+
+test("a batch reads first, and the last put wins", async () => {
+  const [a, b] = [0, 1].map(() => ({ namespace: [newOwner()], key: "k" }));
+  await store.put(a.namespace, "k", { n: 0 });
+  const results = await store.batch([{ ...a, value: { n: 1 } }, { ...b, value: {} }, a, { ...a, value: { n: 2 } }]);
+  assert.deepEqual(results[2].value, { n: 0 });
+  assert.deepEqual(
+    (await store.batch([a, b])).map(({ value }) => value),
+    [{ n: 2 }, {}],
+  );
+});
+
+test("an item is not held past its erase while more is read", async (t) => {
+  const owner = newOwner();
+  await store.put([owner], "k", {});
+  const erase = async (forward) => {
+    await lethe.eraseOwner({ owner });
+    return forward();
+  };
+  const { url } = await proxy(t, endpoint, [(forward) => forward(), erase]);
+  const listing = { matchConditions: [{ matchType: "prefix", path: [owner] }], limit: 10, offset: 0 };
+  assert.deepEqual(await open({ client: url }).batch([listing, { namespace: [newOwner()], key: "k" }]), [[], null]);
+});
+
+test("more than a page, and more than a request holds", async () => {
+  const [owner, other] = [newOwner(), newOwner()];
+  const label = (i) => `${i}`.padStart(4, "0");
+  await store.batch(
+    Array.from({ length: 1100 }, (_, i) => ({ namespace: [owner, label(i)], key: `${i}`, value: { text: "tea" } })),
+  );
+  assert.deepEqual(keys(await store.search([owner], { offset: 998, limit: 4 })), ["101", "100", "99", "98"]);
+  assert.equal((await store.search([owner], { query: "tea", limit: 2000 })).filter((hit) => hit.score).length, 1100);
+  assert.deepEqual(
+    (await store.listNamespaces({ prefix: [owner], offset: 999, limit: 2 })).map((labels) => labels[1]),
+    ["0999", "1000"],
+  );
+  await store.batch(
+    [..."0123456789"].map((key) => ({ namespace: [other], key, value: { text: "x".repeat(900_000) } })),
+  );
+  assert.equal((await store.search([other])).length, 10);
+});
+
+test("text matches come before the newest others", async () => {
+  const owner = newOwner();
+  for (const text of ["tea", "cat", "dog"]) await store.put([owner], text, { text });
+  const hits = await store.search([owner], { query: "tea" });
+  assert.deepEqual(
+    hits.flatMap((hit) => [hit.key, "score" in hit]),
+    ["tea", true, "dog", false, "cat", false],
+  );
+});
+
+test("an index", async () => {
+  const owner = newOwner();
+  const embedQuery = async (text) => [text.split("a").length - 1, text.split("b").length - 1];
+  const index = {
+    dims: 2,
+    fields: ["x"],
+    embeddings: { embedQuery, embedDocuments: (texts) => Promise.all(texts.map(embedQuery)) },
+  };
+  const indexed = open({ index });
+  await indexed.put([owner], "default", { x: "a", y: "b" });
+  await indexed.put([owner], "chosen", { x: "a", y: "b" }, ["y"]);
+  await indexed.put([owner], "hidden", { x: "b" }, false);
+  await indexed.put([owner], "worded", { y: "bb" });
+  const hits = await indexed.search([owner], { query: "bb" });
+  assert.deepEqual(
+    hits.flatMap((hit) => [hit.key, hit.score]),
+    ["chosen", 1, "default", 0],
+  );
+  assert.ok(keys(await open({ index, fuse: true }).search([owner], { query: "bb" })).includes("worded"));
+});
+
+test("paths of fields", () => {
+  const value = { a: [{ b: "x" }, { b: 2 }], c: { d: "y" }, e: null };
+  const paths = {
+    "a[*].b": ["x", "2"],
+    "a[-1]": ['{"b":2}'],
+    "{c.d, e, f}": ["y"],
+    "c.*": ["y"],
+    "e.f": [],
+    $: [JSON.stringify(value)],
+  };
+  for (const [path, texts] of Object.entries(paths)) assert.deepEqual(textsAt(value, path), texts);
+});
