@@ -247,7 +247,7 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 			r.Embedding = nil
 		}
 	}
-	if _, retired := m.history.RetiredNamespace(name.Owner, name.Namespace, version); retired && op.Kind != wire.Get && op.Offset+len(res.Records) == 0 {
+	if _, retired := m.history.RetiredNamespace(name.Owner, name.Namespace, version); retired && op.Kind != wire.Get && op.Offset+len(m.selected(op, name, version)) == 0 {
 		return res, memory.NameRetired
 	}
 	return res, ""

@@ -50,13 +50,15 @@ const pileRows = 64
 // A reading is the reads of one request.
 type reading struct {
 	*State
-	reader  kv.Reader // for what is no row
-	view    *barrier.View
-	owner   *barrier.Owner
-	req     *wire.Request
-	slow    func() bool
-	bytes   int // of the records so far
-	corrupt error
+	reader kv.Reader // for what is no row
+	view   *barrier.View
+	owner  *barrier.Owner
+	req    *wire.Request
+	slow   func() bool
+	bytes  int // of the records so far
+
+	rehearsal bool
+	corrupt   error
 
 	dead      int    // rows stepped over
 	firstDead uint64 // the newest revision among them
@@ -162,8 +164,12 @@ func (r *reading) append(result *wire.Result, record *memory.Record) {
 // rehearseReads returns the refusal that the reads of a request with writes
 // would get. The node runs them afterwards, when it is too late to refuse. Most
 // cannot be refused for what they find, and those need not run on every replica.
+//
+// A search is never ranked here. That could hold up the log for seconds, and make
+// an entry's effect depend on a binary's stemmers and tables of characters. So
+// one whose reply is too large fails only after the writes.
 func (s *State) rehearseReads(o *barrier.Owner, req *wire.Request) *memory.Error {
-	r := reading{State: s, view: o.View, owner: o, req: req}
+	r := reading{State: s, view: o.View, owner: o, req: req, rehearsal: true}
 	records := 0
 	for i := range req.Ops {
 		op := &req.Ops[i]
@@ -173,8 +179,6 @@ func (s *State) rehearseReads(o *barrier.Owner, req *wire.Request) *memory.Error
 		switch op.Kind {
 		case wire.Get, wire.List:
 			records += max(1, len(op.Only))
-		case wire.Search:
-			records += op.Limit
 		case wire.ListNamespaces:
 			records += 1 + op.Limit*2*memory.MaxNameBytes/maxRecordBytes
 		default:

@@ -35,7 +35,7 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	case wire.List:
 		s.list(result)
 	case wire.Search:
-		s.search(result)
+		return s.search(result)
 	default:
 		s.namespaces(result)
 	}

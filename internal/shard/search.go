@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -10,7 +11,13 @@ import (
 // page, so that pages agree, and covers the last that can be asked for.
 const fusedDepth = wire.MaxOffset + wire.MaxLimit
 
-func (s *selection) search(result *wire.Result) {
+func (s *selection) search(result *wire.Result) *memory.Error {
+	if retired := s.retiredScope(s.op); retired != nil && s.empty() {
+		return retired
+	}
+	if s.rehearsal {
+		return nil
+	}
 	best, slow := s.rank(), s.tooSlow()
 	for _, found := range best[min(s.op.Offset, len(best)):] {
 		if slow {
@@ -20,6 +27,14 @@ func (s *selection) search(result *wire.Result) {
 			s.add(s.op, result, h)
 		}
 	}
+	return nil
+}
+
+func (s *selection) empty() bool {
+	for range s.hits() {
+		return false
+	}
+	return true
 }
 
 func (s *selection) rank() []search.Hit {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -44,5 +45,26 @@ func TestSearchRanksOnlyTheEmbeddingsThatItSelects(t *testing.T) {
 		if !slices.Equal(got, c.want) {
 			t.Errorf("in %s, of %v: found %v, want %v", c.namespace, c.only, got, c.want)
 		}
+	}
+}
+
+func TestDeadRecordsSwayNoScore(t *testing.T) {
+	b := newBench(t)
+	for _, owner := range []string{"ada", "bob"} {
+		b.ok(owner, put("n/1", `"green tea"`, forever), put("n/2", `"tea with milk and cake"`, forever), put("n/3", `"coffee"`, forever))
+	}
+	hidden := put("n/hidden", `"tea"`, forever)
+	hidden.Unindexed = true
+	b.ok("bob", hidden, put("n/brief", `"tea tea"`, ttl(time.Second)), put("n/gone/1", `"cake"`, forever), put("other/1", `"tea"`, forever))
+	b.ok("bob", eraseNamespace("n/gone"))
+	b.wait(2 * time.Second)
+	scores := func(owner string) (all []string) {
+		for _, r := range records(b.ok(owner, wire.Op{Kind: wire.Search, Namespace: ns("n"), Query: "tea cakes", Limit: 10})) {
+			all = append(all, fmt.Sprint(r.Key, " ", r.Score))
+		}
+		return all
+	}
+	if got, want := scores("bob"), scores("ada"); len(want) != 2 || !slices.Equal(got, want) {
+		t.Errorf("beside dead rows the hits are %q, and without them %q", got, want)
 	}
 }
