@@ -36,6 +36,12 @@ func IdempotencyKey(key string) CallOption {
 	return func(r *session.Request) { r.IdempotencyKey = key }
 }
 
+// ComputedEmbeddings says that a repeat under the same IdempotencyKey may carry
+// other embeddings, as when a model makes them anew, and is still the same request.
+func ComputedEmbeddings(computed bool) CallOption {
+	return func(r *session.Request) { r.ComputedEmbeddings = computed }
+}
+
 // NotAfter refuses a write or erase with ErrConflict if it cannot be applied by
 // t on the cluster's clock. The default is 10 s after the call begins, and
 // missing that gives ErrUnavailable.

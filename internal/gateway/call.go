@@ -25,6 +25,7 @@ type call struct {
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	wrote    bool             // it has applied writes as well as read
 
+	embedded    bool         // it holds embeddings that its caller did not send
 	mayBeResent bool         // its caller retries a put without an id
 	renewed     []api.Memory // whose lifetimes it has renewed
 }
@@ -38,7 +39,7 @@ func (c *call) rely(v *client.Validity) {
 
 func (c *call) options() []client.CallOption {
 	return []client.CallOption{
-		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter),
+		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
 	}
 }
 

@@ -35,7 +35,7 @@ func (c *call) embed(ctx context.Context, operations ...api.Operation) error {
 		return err
 	}
 	for i, target := range targets {
-		*target = embeddings[i]
+		*target, c.embedded = embeddings[i], true
 	}
 	return nil
 }

@@ -54,7 +54,7 @@ func petModel(t *testing.T) *embed.Endpoint {
 func TestTheGatewayEmbedsText(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Embedder: petModel(t)}})
-	for range 1 {
+	for range 2 {
 		c.ok(api.PathBatch, `{"owner": "ana", "operations": [
 			{"put": {"key": "dog", "value": {"has": ["a dog"]}, "ttl_seconds": 600}},
 			{"put": {"key": "car", "value": {"pet": "a car"}, "ttl_seconds": 600}},

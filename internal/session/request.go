@@ -26,6 +26,8 @@ type Request struct {
 	Validity       time.Duration // zero: short, unless replies have been slow
 	IdempotencyKey string
 	NotAfter       memory.Time // zero: wire.DefaultNotAfter from the first Poll
+	// ComputedEmbeddings leaves embeddings out of what a repeat must have in common with the first.
+	ComputedEmbeddings bool
 
 	// Decode, if set, turns a reply into the caller's own types, so that the
 	// validity is checked after that work. It runs again if the reply has lapsed.
@@ -157,8 +159,11 @@ func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 	}
 	j.attempt.ID = hasher.Text("idempotency:" + j.IdempotencyKey)
 	ops := []byte("ops:")
-	for i := range j.Ops {
-		ops = codec.Append(ops, &j.Ops[i])
+	for _, op := range j.Ops {
+		if j.ComputedEmbeddings {
+			op.Embedding = nil
+		}
+		ops = codec.Append(ops, &op)
 	}
 	digest := hasher.Text(string(ops))
 	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
