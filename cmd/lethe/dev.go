@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // DevCmd is `lethe dev`.
@@ -19,6 +20,7 @@ type DevCmd struct {
 	Listen   string        `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
 	Founding foundingFlags `embed:""`
 	Repair   repairFlags   `embed:""`
+	Purge    purgeFlags    `embed:""`
 	Doors    doorFlags     `embed:""`
 }
 
@@ -26,7 +28,7 @@ const devStartLimit = 2 * time.Minute
 
 // Run keeps a cluster up until ctx ends.
 func (d *DevCmd) Run(ctx context.Context) error {
-	if err := cmp.Or(d.Founding.check(), d.Repair.check()); err != nil {
+	if err := cmp.Or(d.Founding.check(), d.Repair.check(), d.Purge.check()); err != nil {
 		return err
 	}
 	if _, err := d.Doors.doors(); err != nil {
@@ -38,6 +40,7 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	cluster, err := dev.Start(starting, dev.Config{
 		Dir: d.Dir, Nodes: d.Nodes, Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
 		GatewayArgs: d.Doors.args(), ReplaceAfter: d.Repair.ReplaceAfter,
+		NodeArgs: func(wire.NodeID) []string { return []string{"--purge-within=" + d.Purge.PurgeWithin.String()} },
 		OnExit: func(p *dev.Process) {
 			if ready.Load() {
 				fmt.Fprintf(os.Stderr, "%s has stopped, and stays down. Its log is %s, and processes.json has its argv.\n", p.Name, p.LogPath)

@@ -50,6 +50,7 @@ type NodeRunCmd struct {
 
 	MemoryMB      int64         `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
 	ShardMB       uint32        `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: 512)."`
+	Purge         purgeFlags    `embed:""`
 	QuorumReads   bool          `help:"Confirm every read with a quorum rather than a leader lease."`
 	LogEntries    uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
 	DigestEvery   time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
@@ -82,9 +83,20 @@ func (f foundingFlags) check() error {
 	return nil
 }
 
+type purgeFlags struct {
+	PurgeWithin time.Duration `default:"24h" help:"How soon erased and expired bytes leave a node's files. Give every node the same."`
+}
+
+func (f purgeFlags) check() error {
+	if f.PurgeWithin < time.Second {
+		return errors.New("--purge-within must be at least 1s")
+	}
+	return nil
+}
+
 // Run serves until ctx ends or the node fails.
 func (r *NodeRunCmd) Run(ctx context.Context) error {
-	if err := cmp.Or(r.Founding.check(), r.Repair.check()); err != nil {
+	if err := cmp.Or(r.Founding.check(), r.Repair.check(), r.Purge.check()); err != nil {
 		return err
 	}
 	switch {
@@ -117,6 +129,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			QuorumReads:  r.QuorumReads,
 			LogEntries:   int(r.LogEntries),
 			DigestEvery:  r.DigestEvery,
+			PurgeWithin:  r.Purge.PurgeWithin,
 			Logger:       logger.With("node", self.ID),
 		},
 		Dir:         r.Dir,
