@@ -107,26 +107,50 @@ func namesField(rest string) bool {
 	return len(rest) > 0 && rest[0] == ':'
 }
 
-// text is where a search spends its time, so ASCII takes a path of its own.
+// text is where a search spends its time. For ASCII it takes no branch at the
+// ends of words, which a processor cannot foresee, unless the sieve passes one.
 func (c *counter) text(text string) {
+	var words, inWord uint32
 	kinds := &c.alphabet.kinds
 	for i := 0; i < len(text); i++ {
-		start := i
-		for i < len(text) && text[i] < utf8.RuneSelf && kinds[text[i]] == spaced {
-			i++
+		b := text[i]
+		if b >= utf8.RuneSelf {
+			i, words, inWord = c.beyondASCII(text, i), words-inWord, 0
+			continue
 		}
-		switch {
-		case i < len(text) && text[i] >= utf8.RuneSelf:
-			for i < len(text) && text[i] != ' ' {
-				i++
-			}
-			c.alphabet.eachRun(text[start:i], c.run)
-		case i > start:
-			if c.length++; c.sieve.passesASCII(text[start:i]) {
-				c.word(text[start:i])
-			}
+		letter := uint32(kinds[b] & spaced)
+		starts := letter &^ inWord
+		words, inWord = words+starts, letter
+		if starts&c.sieve.passesASCII(b, text[min(i+1, len(text)-1)]) != 0 {
+			c.asciiWord(text[i:])
 		}
 	}
+	c.length += words
+}
+
+func (c *counter) isASCIILetter(b byte) bool {
+	return b < utf8.RuneSelf && c.alphabet.kinds[b] == spaced
+}
+
+// asciiWord counts the word at the start of the text, unless that is left to beyondASCII.
+func (c *counter) asciiWord(text string) {
+	end := 1
+	for end < len(text) && c.isASCIILetter(text[end]) {
+		end++
+	}
+	if end == len(text) || text[end] < utf8.RuneSelf {
+		c.word(text[:end])
+	}
+}
+
+// beyondASCII counts from the start of the word at i to the next space, and returns that end.
+func (c *counter) beyondASCII(text string, i int) (end int) {
+	for i > 0 && c.isASCIILetter(text[i-1]) {
+		i--
+	}
+	rest, _, _ := strings.Cut(text[i:], " ")
+	c.alphabet.eachRun(rest, c.run)
+	return i + len(rest)
 }
 
 func (c *counter) run(run string, of kind) {

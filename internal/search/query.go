@@ -84,10 +84,8 @@ func (s *sieve) add(term string) {
 	s.seconds[unicode.ToUpper(rune(term[0]))] |= seconds
 }
 
-// passesASCII takes a word as it was written.
-func (s *sieve) passesASCII(word string) bool {
-	return s.seconds[word[0]]&either(word[min(1, len(word)-1)]) != 0
-}
+// passesASCII takes a word's first two bytes as they were written, and returns 1 or 0.
+func (s *sieve) passesASCII(first, second byte) uint32 { return s.seconds[first] >> (second % 32) & 1 }
 
 // passesWord takes any spaced word as it was written.
 func (s *sieve) passesWord(word string) bool {

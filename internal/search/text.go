@@ -12,50 +12,41 @@ const (
 	lengthWeight = 0.4 // b
 )
 
-// maxPostings bounds what a search holds on to, at some 6 MiB.
-const maxPostings = 1 << 18
+// maxPostings bounds the matches that a search holds on to, at some 2 MiB.
+const maxPostings = 1 << 16
 
 // Text returns the best of the values that share a word with the query, by BM25.
 //
 // There is no index: the statistics are those of the values given, so nothing
 // else can sway a score. A score needs them all, so the matches wait for the end
-// of the scan, or, if they are too many, are found again by a second one.
+// of the scan. Of too many, the weaker are dropped on the way, and if one of those
+// might have been among the best after all, the values are scanned again.
 func Text(query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
 	terms := queryTerms(query)
-	if len(terms) == 0 {
+	if len(terms) == 0 || keep <= 0 {
 		return nil
 	}
-	type match struct {
-		id            uint64
-		length, terms uint32
-	}
-	var (
-		counter  = newCounter(terms)
-		stats    = statistics{holders: make([]int, len(terms))}
-		matches  []match
-		postings []posting // of all the matches, in their order
-		tooMany  bool
-	)
+	counter, stats := newCounter(terms), statistics{holders: make([]int, len(terms))}
+	var held matches
 	for id, value := range values {
 		found, length := counter.count(value)
 		stats.add(found, length)
-		if tooMany = tooMany || len(postings)+len(found) > maxPostings; tooMany {
-			matches, postings = nil, nil
-		} else if len(found) > 0 {
-			matches, postings = append(matches, match{id, length, uint32(len(found))}), append(postings, found...)
+		if held.add(id, found, length); len(held.postings) > maxPostings {
+			held.dropWeaker(stats.weights())
 		}
 	}
-
-	score, top := stats.scorer(), leaders{keep: keep}
-	for _, m := range matches {
-		top.offer(Hit{m.id, score(postings[:m.terms], m.length)})
-		postings = postings[m.terms:]
+	weights, top := stats.weights(), leaders{keep: keep}
+	for m, postings := range held.all() {
+		top.offer(Hit{m.id, weights.score(postings, m.length)})
 	}
-	if tooMany {
-		for id, value := range values {
-			if found, length := counter.count(value); len(found) > 0 {
-				top.offer(Hit{id, score(found, length)})
-			}
+	if best := top.best(); held.dropped == nil || len(best) == keep && best[keep-1].Score > held.dropped.under(weights) {
+		return best
+	}
+
+	top = leaders{keep: keep}
+	for id, value := range values {
+		if found, length := counter.count(value); len(found) > 0 {
+			top.offer(Hit{id, weights.score(found, length)})
 		}
 	}
 	return top.best()
@@ -73,19 +64,26 @@ func (s *statistics) add(postings []posting, length uint32) {
 	}
 }
 
-// scorer returns BM25 with an inverse frequency that is never negative, so that a
-// word counts even if most of a user's few memories have it.
-func (s *statistics) scorer() func(postings []posting, length uint32) float64 {
-	rarity := make([]float64, len(s.holders))
+// weights are what a score takes from the statistics.
+type weights struct {
+	rarity     []float64 // by term
+	meanLength float64
+}
+
+// weights gives every term a positive rarity, so that a word counts even if most
+// of a user's few memories have it.
+func (s *statistics) weights() *weights {
+	w := &weights{make([]float64, len(s.holders)), float64(s.words) / float64(s.values)}
 	for term, holders := range s.holders {
-		rarity[term] = math.Log(float64(s.values+1) / (float64(holders) + 0.5))
+		w.rarity[term] = math.Log(float64(s.values+1) / (float64(holders) + 0.5))
 	}
-	meanLength := float64(s.words) / float64(s.values)
-	return func(postings []posting, length uint32) (score float64) {
-		damping := saturation * (1 - lengthWeight + lengthWeight*float64(length)/meanLength)
-		for _, p := range postings {
-			score += rarity[p.term] * float64(p.count) * (saturation + 1) / (float64(p.count) + damping)
-		}
-		return score
+	return w
+}
+
+func (w *weights) score(postings []posting, length uint32) (score float64) {
+	damping := saturation * (1 - lengthWeight + lengthWeight*float64(length)/w.meanLength)
+	for _, p := range postings {
+		score += w.rarity[p.term] * float64(p.count) * (saturation + 1) / (float64(p.count) + damping)
 	}
+	return score
 }

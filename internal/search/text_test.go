@@ -81,15 +81,44 @@ func TestEveryTextIsFoundByItsTerms(t *testing.T) {
 	})
 }
 
-func TestTooManyMatchesAreScannedAgain(t *testing.T) {
-	const words = "0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15"
-	values := slices.Repeat([]string{`"` + words + `"`}, maxPostings/16+10)
-	last := len(values) - 1
-	values[3], values[last] = `"`+words+` rare rare"`, `"`+words+` rare"`
-	scans, all := 0, numbered(values...)
-	hits := Text(words+" rare", func(yield func(uint64, []byte) bool) { scans++; all(yield) }, 3)
-	if scans != 2 || len(hits) != 3 || hits[0].ID != 3 || hits[1].ID != uint64(last) || hits[2].ID != uint64(last-1) {
-		t.Errorf("%d scans found %v", scans, hits)
+func TestMoreMatchesThanAreHeld(t *testing.T) {
+	const query = "0 1 2 3 4 5 6 7"
+	digits := func(random *rand.Rand, from, below int) string {
+		return fmt.Sprint([]int{from + random.IntN(below-from), from + random.IntN(below-from), from + random.IntN(below-from), 9})
+	}
+	for name, c := range map[string]struct {
+		value func(random *rand.Rand, i int) string
+		scans int
+	}{
+		"even": {func(r *rand.Rand, i int) string { return strings.Repeat(digits(r, 0, 8), 1+i%997/996*3) }, 1},
+		// What looks weakest at first, being all alike, is the rarest in the end.
+		"drifting": {func(r *rand.Rand, i int) string {
+			if i < maxPostings/8 {
+				return "[0, 1, 2, 3]"
+			} else if i < maxPostings/4 {
+				return "[4, 5, 6, 7, 4]"
+			}
+			return digits(r, 4, 8)
+		}, 2},
+	} {
+		random, values := rand.New(rand.NewPCG(1, 2)), make([]string, maxPostings)
+		for i := range values {
+			values[i] = c.value(random, i)
+		}
+		all, scans := numbered(values...), 0
+		got := Text(query, func(yield func(uint64, []byte) bool) { scans++; all(yield) }, 10)
+		// One that keeps every hit can do without none.
+		if want := Text(query, all, len(values))[:10]; scans != c.scans || !slices.Equal(got, want) {
+			t.Errorf("%s: %d scans found %v, want %v", name, scans, got, want)
+		}
+	}
+}
+
+func TestLengthIsInWords(t *testing.T) {
+	for value, want := range map[string]uint32{`""`: 0, `"a, bc  d"`: 3, `"naïve café’s x"`: 4, `"go去北京 ok"`: 5, `{"a b": [1.5, "é"]}`: 3} {
+		if _, length := newCounter([]string{"x"}).count([]byte(value)); length != want {
+			t.Errorf("%s has %d words, want %d", value, length, want)
+		}
 	}
 }
 
