@@ -19,6 +19,9 @@ its votes and acknowledgements.
 | Never, and split only while all voters are up | One may die between the check and the commit. |
 | Only if the split lies beyond the best log reported at the parent's latest rejoin | Chosen. A child that this node has forgotten was committed before that rejoin, so its split was in that log. |
 
+The same test covers a child that a replica has missed by a snapshot. At first that always rejoined, so with
+another voter dead the parent recovered and the child did not (`TestChildThatWasMissedNeedsOnlyAMajority`).
+
 For the same reason a replica counts as rejoining until it has applied that far. Otherwise an operator could
 rewind the next disk while this one had yet to bear a child that it had forgotten.
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/raftlog"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -89,19 +90,56 @@ func (n *Node) wants(heir *shard.Heir) bool {
 	return heir.Roster.Votes(n.cfg.ID) && (info.ID != heir.Child || info.Holds(n.cfg.ID))
 }
 
+// unmappedHeir returns the child of the shard's latest split, if the map lacks it
+// and it belongs on this node but is not open.
+func (s *shardGroup) unmappedHeir() *shard.Heir {
+	n, heir := s.node, s.state.Heir()
+	if heir == nil || n.group(heir.Child) != nil || !n.wants(heir) || n.view.Load().Map.ShardAt(heir.At).ID == heir.Child {
+		return nil
+	}
+	return heir
+}
+
 // openHeirs opens, empty, the children that this node has missed by a snapshot and
 // that the map lacks. A child may need this vote before it can report.
 func (n *Node) openHeirs() error {
 	for _, g := range slices.Clone(n.groups) {
-		s, ok := g.machine.(*shardGroup)
-		if !ok {
-			continue
-		}
-		if heir := s.state.Heir(); heir != nil && n.group(heir.Child) == nil && n.wants(heir) && n.view.Load().Map.ShardAt(heir.At).ID != heir.Child {
-			if err := n.openShard(heir.Child, heir.Roster, false); err != nil {
+		if s, ok := g.machine.(*shardGroup); ok && s.unmappedHeir() != nil {
+			if err := n.openShard(s.state.Heir().Child, s.state.Heir().Roster, false); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// noteUnborn runs before a snapshot is installed, and returns what to run after.
+// The children that the snapshot skips start empty. If this node cannot have served
+// them they need no rejoin, which would have to wait for every other voter.
+func (g *group) noteUnborn() (openMissed func()) {
+	s, ok := g.machine.(*shardGroup)
+	if !ok || !s.state.Founded() || !s.replica.ForgotNoChild() {
+		return func() {}
+	}
+	n, held := g.node, s.state.Range()
+	g.snapshots.incoming.places = held // so that no view opens them meanwhile
+	open := func(id wire.GroupID, roster wire.Roster) {
+		if n.err == nil && n.group(id) == nil && roster.Votes(n.cfg.ID) {
+			b := n.store.Batch()
+			raftlog.Create(b, id, raftlog.Header{Vouched: true, Roster: roster}, wire.LogPosition{})
+			if n.stop(b.Commit()); n.err == nil {
+				n.stop(n.openShard(id, roster, true))
+			}
+		}
+	}
+	return func() {
+		for _, info := range n.view.Load().Map.Shards {
+			if info.Range.Overlaps(held) && info.Range.First > held.First && !n.awaitsBirth(&info) {
+				open(info.ID, info.Roster())
+			}
+		}
+		if heir := s.unmappedHeir(); heir != nil && heir.At <= held.Last {
+			open(heir.Child, heir.Roster)
+		}
+	}
 }

@@ -125,10 +125,22 @@ func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
 func TestOldDiskThatReplaysASplitForgetsNoWrite(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.keepLogs()
+	c.rewindPastSplit(func() {})
+}
+
+func TestOldDiskThatSkipsASplitForgetsNoWrite(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.rewindPastSplit(c.outrunParent)
+}
+
+// rewindPastSplit has a child acknowledge a write on two nodes. One of them comes
+// back from before the split, and the other dies.
+func (c *cluster) rewindPastSplit(meanwhile func()) {
 	leader, rewound, behind := c.awaitLead(), c.members[1], c.members[2]
 	c.wait(2 * time.Second)
 	image := rewound.disk.Copy()
 	c.split()
+	meanwhile()
 	behind.kill()
 	c.do(put("k", time.Hour))
 
@@ -137,10 +149,10 @@ func TestOldDiskThatReplaysASplitForgetsNoWrite(t *testing.T) {
 	rewound.disk = image
 	rewound.start()
 	behind.start()
-	c.until("the old disk has borne the child again", func() bool { return rewound.shard().Applied > 0 })
+	c.until("the old disk has the child again", func() bool { return rewound.shard().Group == child })
 	leader.kill()
 	if c.wait(5 * time.Second); c.leader() != nil {
-		t.Fatal("the two replicas that lack the write have elected one of them")
+		c.Fatal("the two replicas that lack the write have elected one of them")
 	}
 	c.loses = nil
 	leader.start()
@@ -180,5 +192,20 @@ func TestReplicaThatCommittedASplitDoesNotSkipIt(t *testing.T) {
 	leader.kill()
 	leader.disk, c.loses, c.target = memkv.New(), nil, child
 	leader.start()
+	c.expect("k", 1)
+}
+
+func TestChildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.awaitLead()
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	dead, away := c.members[1], c.members[2]
+	away.kill()
+	c.split()
+	c.outrunParent()
+	dead.kill()
+	away.start()
+	c.do(put("later", time.Hour))
 	c.expect("k", 1)
 }

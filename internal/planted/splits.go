@@ -39,6 +39,12 @@ var splitBugs = []bug{
 		test:    test{"node", "TestOldDiskThatReplaysASplitForgetsNoWrite"},
 	},
 	{
+		name: "missed-child-votes", promise: check.Saved,
+		mistake: "An old disk that passes a split by a snapshot lets the empty child vote at once.",
+		edits:   []edit{{"replica/birth.go", `return r.log.Applied() >= r.log.Header.Doubted`, `return true`}},
+		test:    test{"node", "TestOldDiskThatSkipsASplitForgetsNoWrite"},
+	},
+	{
 		name: "snapshot-skips-split", promise: check.Saved,
 		mistake: "A replica that helped to commit a split takes a snapshot past it, and deletes the child's rows.",
 		edits:   []edit{{"replica/birth.go", `if entry.Index <= r.log.Applied() || !r.holds(entry) {`, `if true {`}},

@@ -27,6 +27,10 @@ func (r *Replica) MayBearForgotten() bool {
 	return r.log.Applied() < min(r.log.Header.Doubted, r.log.Last().Index)
 }
 
+// ForgotNoChild reports whether every split that the replica has yet to apply is
+// new to this node.
+func (r *Replica) ForgotNoChild() bool { return r.log.Applied() >= r.log.Header.Doubted }
+
 // Inherit binds a newborn replica to the leader that logged the split. That one
 // may serve the child's range under the parent's lease until it has applied the
 // split itself; any later leader applies it before serving at all.
