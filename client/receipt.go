@@ -27,6 +27,9 @@ type ReceiptStatus struct {
 	ErasedAt time.Time
 	PurgedAt time.Time // zero until then
 	Replicas []ReplicaPurge
+	// BackupsUntil is by when the last backup that may hold the records is deleted,
+	// or zero if none is left. No restore brings them back meanwhile.
+	BackupsUntil time.Time
 }
 
 // A ReplicaPurge is a node that has held the erased records, or may have.
@@ -46,6 +49,7 @@ func (c *Client) Receipt(ctx context.Context, text string, options ...CallOption
 		var purge wire.Purge
 		err := codec.Decode(a.Report, &purge)
 		status := ReceiptStatus{State: Erased, Epoch: r.epoch, ErasedAt: r.at.UTC(), PurgedAt: timeOrZero(purge.At)}
+		status.BackupsUntil = timeOrZero(purge.BackupsUntil)
 		if purge.At != 0 {
 			status.State = Purged
 		}

@@ -36,11 +36,12 @@ type DrillCmd struct {
 	Duration time.Duration `default:"1m" help:"The least time to spend on --faults, or on a running cluster."`
 	Round    time.Duration `default:"1m" help:"How much of that time is judged at once."`
 	Tamper   []string      `placeholder:"all|NAME" help:"Afterwards, damage the stopped cluster and ask for a rollback."`
+	Disaster bool          `help:"Play only the end of the story: the loss of every node, and a restore. With --faults, play it after them."`
 }
 
 // Help lists the faults and scenes.
 func (DrillCmd) Help() string {
-	return "Starts a cluster and a fleet of reader/writers, takes them through a release, a rollback and a crash, " +
+	return "Starts a cluster and a fleet of reader/writers, takes them through a release, a rollback, a crash and a restore, " +
 		"and judges every call against the five promises. Exits 0 only if all hold.\n\n" +
 		"Faults: " + strings.Join(drill.FaultNames(), ", ") + ".\n\nTampering: " + strings.Join(drill.TamperNames(), ", ") + "."
 }
@@ -76,7 +77,7 @@ func (c *DrillCmd) options() (o drill.Options, err error) {
 	o = drill.Options{
 		Dir: c.Dir, Keep: c.Keep, Lease: c.Lease, Gateway: c.Gateway, Processes: c.Processes, Records: cmp.Or(c.Records, 2000),
 		Seed:   *cmp.Or(c.Seed, new(rand.Uint64N(1_000_000))),
-		Faults: c.Faults, Duration: c.Duration, Round: c.Round, Tamper: c.Tamper,
+		Faults: c.Faults, Duration: c.Duration, Round: c.Round, Tamper: c.Tamper, Disaster: c.Disaster,
 	}
 	if o.Nodes, err = strconv.Atoi(c.Nodes); err != nil {
 		o.Addresses = strings.Split(c.Nodes, ",")

@@ -32,6 +32,8 @@ type CLI struct {
 	Floor   FloorCmd   `cmd:"" group:"Operations" help:"Shut out old versions, with proof."`
 	Migrate MigrateCmd `cmd:"" group:"Operations" help:"Re-key memories; commit or roll back."`
 	Policy  PolicyCmd  `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
+	Backup  BackupCmd  `cmd:"" group:"Operations" help:"Back up to a directory or S3; verify backups."`
+	Restore RestoreCmd `cmd:"" group:"Operations" help:"Restore a backup into a new cluster, without what was erased since."`
 
 	Drill   DrillCmd   `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
 	Bench   BenchCmd   `cmd:"" help:"Measure a running cluster, and check every answer."`

@@ -69,11 +69,12 @@ type Owners struct {
 
 // A Receipt answers GetReceipt.
 type Receipt struct {
-	State    string         `json:"state"`
-	Epoch    uint64         `json:"epoch"`
-	ErasedAt time.Time      `json:"erased_at"`
-	PurgedAt *time.Time     `json:"purged_at"`
-	Replicas []ReplicaPurge `json:"replicas"`
+	State        string         `json:"state"`
+	Epoch        uint64         `json:"epoch"`
+	ErasedAt     time.Time      `json:"erased_at"`
+	PurgedAt     *time.Time     `json:"purged_at"`
+	Replicas     []ReplicaPurge `json:"replicas"`
+	BackupsUntil *time.Time     `json:"backups_until"`
 }
 
 // A ReplicaPurge is one node's part in a Receipt.

@@ -17,9 +17,6 @@ const (
 	quietFor   = 3 * PulseEvery
 )
 
-// ClockSlack is more than the clocks of two groups can be apart.
-const ClockSlack = 2 * time.Second
-
 type pulse struct {
 	Time   memory.Time `json:"time"`
 	Target wire.Target `json:"target"`
@@ -74,7 +71,7 @@ func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePl
 	switch {
 	case err != nil && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged):
 		return nil, nil, err
-	case e.Since != 0 && last.Time > e.Since.Add(ClockSlack):
+	case e.Since != 0 && last.Time > e.Since.Add(wire.ClockSlack):
 		return nil, nil, errors.New("the cluster that uses the target is still running; stop it first, or restore as a rehearsal")
 	case e.Since != 0 && present < last.Time.Add(quietFor):
 		return nil, nil, ErrTooSoon
@@ -83,7 +80,7 @@ func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePl
 	if err != nil {
 		return nil, nil, err
 	}
-	if e.Since != 0 && plan.Time > present.Add(ClockSlack) {
+	if e.Since != 0 && plan.Time > present.Add(wire.ClockSlack) {
 		return nil, nil, fmt.Errorf("the evidence goes up to %s, and the nodes' clocks say %s; set them right", plan.Time, present)
 	}
 	if last.Time != 0 {

@@ -30,16 +30,20 @@ func readJournal(b Bucket, stream uint64, after Position) ([]Note, error) {
 
 // readNotes returns one shard's notes after a position, if none is missing.
 func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) {
-	runs, end, err := listJournal(b, stream, after.Shard, "")
+	runs, marks, err := listJournal(b, stream, after.Shard, "")
 	if err != nil {
 		return nil, err
 	}
 	prefix := journalPrefix(stream, after.Shard)
-	if end == 0 || end < after.Note {
+	if len(marks) == 0 || slices.Max(marks) < after.Note {
 		return nil, fmt.Errorf("%w: %s lacks the mark of where shard %d's journal ends", ErrGap, prefix, after.Shard)
 	}
 	missing := func(first, last uint64) error {
-		return fmt.Errorf("%w: %s lacks notes %d to %d of shard %d's journal", ErrGap, prefix, first, last, after.Shard)
+		which := fmt.Sprintf("notes %d to %d", first, last)
+		if first == last {
+			which = fmt.Sprint("note ", first)
+		}
+		return fmt.Errorf("%w: %s lacks %s of shard %d's journal", ErrGap, prefix, which, after.Shard)
 	}
 
 	// Runs overlap where a new leader has sent notes again.
@@ -54,7 +58,7 @@ func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) 
 			names, wanted, have = append(names, r.name), append(wanted, r.last-have), r.last
 		}
 	}
-	if have < end {
+	if end := slices.Max(marks); have < end {
 		return nil, missing(have+1, end)
 	}
 

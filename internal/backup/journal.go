@@ -3,6 +3,7 @@ package backup
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/lanternway/lethe/internal/kv"
@@ -97,23 +98,39 @@ func (s *Shipment) Ship(b Bucket) error {
 			return err
 		}
 	}
-	prefix := journalPrefix(s.Stream.ID, s.Last.Shard)
-	if err := putJSON(b, prefix+fmt.Sprintf(runFormat, s.Shipped+1, s.Last.Note), s.Notes); err != nil {
+	// A child's journal exists, if empty, before any note sends a restore to it.
+	for _, raw := range s.Notes {
+		var note Note
+		err := json.Unmarshal(raw, &note)
+		if err == nil && note.Era != nil && note.Era.Child != 0 {
+			err = s.mark(b, Position{Shard: note.Era.Child})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if err := putJSON(b, journalPrefix(s.Stream.ID, s.Last.Shard)+fmt.Sprintf(runFormat, s.Shipped+1, s.Last.Note), s.Notes); err != nil {
 		return err
 	}
-	// Without this mark, a journal whose last run was lost would look complete.
-	if err := putJSON(b, prefix+fmt.Sprintf(endFormat, s.Last.Note), s.Last); err != nil || s.Unserved {
+	if err := s.mark(b, s.Last); err != nil || s.Unserved {
 		return err
 	}
 	return checkOwner(b, s.Stream.ID)
 }
 
+// mark says how far a journal goes. Without it, one whose last run was lost
+// would look complete.
+func (s *Shipment) mark(b Bucket, end Position) error { return putJSON(b, s.markName(end), end) }
+
+func (s *Shipment) markName(end Position) string {
+	return journalPrefix(s.Stream.ID, end.Shard) + fmt.Sprintf(endFormat, end.Note)
+}
+
 // Tidy deletes the marks that the shipment's own has replaced. Marks are never
 // overwritten, so that a former leader cannot move one back.
 func (s *Shipment) Tidy(b Bucket) error {
-	prefix := journalPrefix(s.Stream.ID, s.Last.Shard)
-	own := prefix + fmt.Sprintf(endFormat, s.Last.Note)
-	return deleteUnder(b, prefix+endPrefix, func(name string) bool { return name < own })
+	own := s.markName(s.Last)
+	return deleteUnder(b, journalPrefix(s.Stream.ID, s.Last.Shard)+endPrefix, func(name string) bool { return name < own })
 }
 
 // Marks sort before runs, so a listing that has a mark also has the runs behind it.
@@ -133,9 +150,8 @@ type run struct {
 	first, last uint64
 }
 
-// listJournal returns the runs whose names begin with within, in order, and the
-// highest mark or zero.
-func listJournal(b Bucket, stream uint64, shard wire.GroupID, within string) (runs []run, end uint64, _ error) {
+// listJournal returns the runs and the marks whose names begin with within, in order.
+func listJournal(b Bucket, stream uint64, shard wire.GroupID, within string) (runs []run, marks []uint64, _ error) {
 	prefix := journalPrefix(stream, shard)
 	names, err := b.List(prefix + within)
 	for _, name := range names {
@@ -143,15 +159,15 @@ func listJournal(b Bucket, stream uint64, shard wire.GroupID, within string) (ru
 		if _, err := fmt.Sscanf(base, runFormat, &r.first, &r.last); err == nil {
 			runs = append(runs, r)
 		} else if _, err := fmt.Sscanf(base, endFormat, &r.last); err == nil {
-			end = max(end, r.last)
+			marks = append(marks, r.last)
 		}
 	}
-	return runs, end, err
+	return runs, marks, err
 }
 
 func awaitEnd(b Bucket, stream uint64, at Position) error {
-	_, end, err := listJournal(b, stream, at.Shard, endPrefix)
-	if err == nil && end < at.Note {
+	_, marks, err := listJournal(b, stream, at.Shard, endPrefix)
+	if err == nil && (len(marks) == 0 || slices.Max(marks) < at.Note) {
 		return fmt.Errorf("shard %d has yet to send the evidence of its split", at.Shard)
 	}
 	return err

@@ -35,7 +35,18 @@ const (
 	maxKept     = 1000
 )
 
-func (m *Machine) saveBackups() { m.save(key(backupsKey), &m.backups) }
+// saveBackups also tells the shards how far back the backups go.
+func (m *Machine) saveBackups() {
+	b := &m.backups
+	var kept wire.Keeping
+	if len(b.Kept) > 0 {
+		kept = wire.Keeping{Oldest: b.Kept[0].Time, Retention: b.Target.Retention()}
+	}
+	if kept != b.Order.Kept {
+		b.order(func(o *wire.BackupOrder) { o.Kept = kept })
+	}
+	m.save(key(backupsKey), b)
+}
 
 // order changes what shards are told.
 func (b *backups) order(change func(*wire.BackupOrder)) {
@@ -98,7 +109,7 @@ func (m *Machine) setTarget(t wire.Target) *memory.Error {
 		return invalid("a backup every %v for %v makes more than %d; take fewer, or keep them for less long", t.Every(), t.Retention(), maxKept)
 	}
 	if b.Target = t; b.State == "" {
-		b.State, b.Stream, b.Problem = wire.TargetSetting, m.newStream(), ""
+		b.State, b.Stream, b.Problem = wire.TargetSetting, cmp.Or(b.Stream, m.newStream()), ""
 	}
 	return nil
 }
@@ -233,7 +244,8 @@ func (m *Machine) errandDone(r *wire.ErrandResult) {
 	case m.restoring():
 		m.restoreErrandDone(r)
 	case r.Problem != "" && b.State == wire.TargetSetting:
-		b.dropTarget()
+		// The claim may have been written all the same, so the next try keeps its stream.
+		b.State, b.Target = "", wire.Target{}
 		b.Problem = fmt.Sprintf("%s cannot be the backup target: %s", r.Errand.Target.Location, r.Problem)
 	case r.Problem != "":
 	case r.Errand.Kind == wire.ClaimErrand:

@@ -90,15 +90,19 @@ func (d *drill) play(ctx context.Context) (err error) {
 	if err := d.open(ctx); err != nil {
 		return err
 	}
-	if len(d.Faults) > 0 || d.cluster == nil {
+	story := len(d.Faults) == 0 && d.cluster != nil
+	if !story {
 		err = d.endure(ctx)
-	} else {
+	} else if !d.Disaster {
 		err = d.round(ctx, d.story)
 	}
 	for _, scene := range tamperScenes {
 		if err == nil && chosen(d.Tamper, scene.name) {
 			err = d.round(ctx, func(ctx context.Context) error { return scene.play(d, ctx) })
 		}
+	}
+	if err == nil && (story || d.Disaster) {
+		err = d.round(ctx, d.disaster)
 	}
 	return err
 }

@@ -33,6 +33,7 @@ type Options struct {
 	Duration time.Duration
 	Round    time.Duration // how much of the Duration is judged at a time
 	Tamper   []string      // from TamperNames, or "all"
+	Disaster bool          // in place of the rest of the story, or after the Faults
 }
 
 func (o *Options) check() error {
@@ -46,8 +47,8 @@ func (o *Options) check() error {
 		return errors.New("--gateway belongs to a running cluster; give its nodes' addresses in --nodes")
 	case own && o.Nodes < 3 && len(o.Faults) > 0:
 		return errors.New("--faults needs at least 3 nodes, so that a majority outlives the loss of one")
-	case !own && len(o.Faults)+len(o.Tamper) > 0:
-		return errors.New("--faults and --tamper need the drill's own cluster; on a running one, make the faults from outside")
+	case !own && (len(o.Faults)+len(o.Tamper) > 0 || o.Disaster):
+		return errors.New("--faults, --tamper and --disaster need the drill's own cluster; on a running one, make the faults from outside")
 	}
 	return errors.Join(known("--faults", o.Faults, FaultNames()), known("--tamper", o.Tamper, TamperNames()))
 }

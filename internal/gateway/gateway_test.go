@@ -19,7 +19,7 @@ import (
 func TestEveryRoute(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Lease: 2 * time.Second}).Addresses(), Doors: doors(t)})
-	for _, part := range []func(*testing.T, *caller){testValues, testReads, testWrites, testBatch, testErase, testHeaders, testItems, testAdmin, testGets} {
+	for _, part := range []func(*testing.T, *caller){testValues, testReads, testWrites, testBatch, testErase, testHeaders, testItems, testBackups, testAdmin, testGets} {
 		part(t, c)
 	}
 	served := slices.Sorted(maps.Keys(routes))

@@ -65,6 +65,12 @@ var routes = map[string]route{
 	api.PathLocate:            post((*call).locate),
 	api.PathPolicySet:         post((*call).setPolicy),
 	api.PathPolicyDelete:      post((*call).deletePolicy),
+
+	api.PathBackupsGet:     post((*call).backups),
+	api.PathBackupsSet:     post((*call).setTarget),
+	api.PathBackupsTake:    post((*call).takeBackup),
+	api.PathBackupsStop:    post((*call).stopBackups),
+	api.PathBackupsRestore: post((*call).restore),
 }
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -36,6 +36,10 @@ type shardGroup struct {
 
 	askAboutPurgesAt time.Duration
 
+	shipper shipper
+	copying bool
+	copyAt  time.Duration
+
 	sweepAt   time.Duration
 	pile      wire.RowRef // of dead rows in the way of reads, or zero
 	sweptPile bool        // with its last batch
@@ -106,6 +110,8 @@ func (s *shardGroup) lead(now time.Duration) {
 	s.askAboutPurges(now)
 	s.followOrders(now)
 	s.followSplit(now)
+	s.ship(now)
+	s.startCopying(now)
 }
 
 // followOrders logs whatever the control group has ordered and the shard lacks.

@@ -17,7 +17,10 @@ type write struct {
 	// The state just before its entry, if it also reads.
 	state    *shard.State
 	snapshot kv.Snapshot
-	taking   *memory.Hash // the owner's place, if it reads and erases
+	// The note that the backup target must have before it is answered, or zero.
+	stream wire.Stream
+	note   uint64
+	taking *memory.Hash // the owner's place, if it reads and erases
 }
 
 // A batch that reads and erases is answered only when the owner's earlier replies
@@ -91,6 +94,7 @@ func (w *write) applied(result *applied) {
 		return
 	}
 	n, resp := w.shard.node, result.Response
+	w.stream, w.note = w.shard.state.Journal().Stream, result.Note
 
 	// An erase has hidden its records by now, but is confirmed only once every
 	// reply that could hold them has lapsed.
@@ -116,7 +120,19 @@ func (w *write) applied(result *applied) {
 	})
 }
 
+// answerAt answers no sooner than the given time, and only once the backup target
+// has the write's evidence.
 func (w *write) answerAt(at time.Duration, resp *wire.Response) {
+	if note := w.note; note != 0 {
+		w.note = 0
+		w.shard.awaitNote(w.stream, note, func(unconfirmed *memory.Error) {
+			if unconfirmed != nil {
+				resp = wire.Refusal(unconfirmed)
+			}
+			w.answerAt(at, resp)
+		})
+		return
+	}
 	if at == 0 {
 		w.answer(resp)
 	} else {

@@ -146,7 +146,7 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 	case wire.Locate, wire.GetPurge:
 		return op.Row.Place
 	default:
-		return routes.Hasher.Owner(routes.history.Root(j.Owner))
+		return routes.Placer().Owner(routes.history.Root(j.Owner))
 	}
 }
 
@@ -211,6 +211,8 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		j.followHeir(c, f, response.Heir)
 	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now-c.started > overloadPatience:
 		c.fail(err)
+	case err.Code == wire.Unconfirmed:
+		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", err.Message))
 	case err.Code == wire.TooLate && j.NotAfter != 0:
 		c.fail(memory.Errorf(memory.Conflict, "its not-after time, %s, has passed", j.NotAfter))
 	case err.Code == wire.TooLate:

@@ -19,18 +19,27 @@ type copying struct {
 	Take memory.Time       `json:"take,omitzero"`
 	Plan *wire.RestorePlan `json:"plan,omitzero"`
 	From memory.Hash       `json:"from,omitzero"` // where loading goes on
+	Kept wire.Keeping      `json:"kept,omitzero"`
+}
+
+// job names the backup or the restore that has been ordered, or is zero.
+func (c *copying) job() memory.Time {
+	if c.Plan != nil {
+		return c.Plan.Time
+	}
+	return c.Take
 }
 
 var errRestoring = memory.Errorf(memory.Unavailable, "the cluster is being restored from a backup, and serves nothing until it is whole")
 
 // A backupChange is the body of a BackupEntry: an order, or what the leader has
-// done about one. That is ignored if the step or the range has changed since.
+// done about one. That is ignored if the job or the range has changed since.
 type backupChange struct {
 	Order   *wire.BackupOrder `json:"order,omitzero"`
 	Shipped uint64            `json:"shipped,omitzero"`
 	Stream  uint64            `json:"stream,omitzero"` // of Shipped
 
-	Step    uint64             `json:"step,omitzero"`
+	Job     memory.Time        `json:"job,omitzero"`
 	Range   wire.Range         `json:"range,omitzero"`
 	Part    *wire.Part         `json:"part,omitzero"`
 	After   uint64             `json:"after,omitzero"` // the last note that Part reflects
@@ -61,7 +70,7 @@ func (st *step) applyBackup(body []byte) error {
 		if change.Stream == st.work.Journal.Stream.ID {
 			st.shipped(change.Shipped)
 		}
-	case change.Step != w.Step || change.Range != st.rules.Range:
+	case change.Job != w.job() || change.Range != st.rules.Range:
 	case change.Part != nil:
 		w.Part, w.Problem, st.work.Journal.Part = *change.Part, "", change.After
 	case change.Loaded != nil && w.Plan != nil:
@@ -83,7 +92,7 @@ func (st *step) orderBackup(order *wire.BackupOrder) error {
 		j.Forget(st.batch, j.Last.Note)
 		*j = journal{Journal: backup.Journal{Stream: order.Stream, Last: backup.Position{Shard: st.id}}}
 	}
-	w.Step, w.Take, w.Problem = order.Step, order.Take, ""
+	w.Step, w.Take, w.Kept, w.Problem = order.Step, order.Take, order.Kept, ""
 	w.Closed = order.Closed && (w.Closed || st.neverUsed())
 	if !w.Closed {
 		w.Plan = nil
@@ -147,7 +156,7 @@ func (s *State) HasJob() bool {
 // that goes with the State until its last step.
 func (s *State) NewJob(r kv.Reader) *Job {
 	w, j := &s.work.Copying, &s.work.Journal
-	job := &Job{stamp: backupChange{Step: w.Step, Range: s.rules.Range}, problem: w.Problem}
+	job := &Job{stamp: backupChange{Job: w.job(), Range: s.rules.Range}, problem: w.Problem}
 	if w.Plan != nil {
 		job.Location = w.Plan.Target.Location
 		job.loader = backup.NewLoader(w.Plan, s.rules.Range, backup.Checkpoint{Place: w.From, Tally: w.Tally})
@@ -160,7 +169,7 @@ func (s *State) NewJob(r kv.Reader) *Job {
 
 // Wants reports whether the job's entries would still count.
 func (s *State) Wants(job *Job) bool {
-	return s.HasJob() && job.stamp.Step == s.work.Copying.Step && job.stamp.Range == s.rules.Range
+	return s.HasJob() && job.stamp.Job == s.work.Copying.job() && job.stamp.Range == s.rules.Range
 }
 
 // Step returns the entry to log, if there is one, and whether the job is done.

@@ -48,6 +48,7 @@ func (st *step) confirmPurge(claim *wire.PurgeClaim) error {
 func (r *reading) reportPurge(op *wire.Op, result *wire.Result) {
 	report, err := r.rules.Holders.Report(r.reader, r.purgeHistory(), op.ErasedAt)
 	if r.corrupt = err; err == nil {
+		report.BackupsUntil = r.work.Copying.Kept.Until(op.ErasedAt)
 		result.Report = codec.Append(nil, report)
 	}
 }

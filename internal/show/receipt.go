@@ -15,6 +15,9 @@ func Receipt(w io.Writer, receipt *api.Receipt) {
 	} else {
 		line(w, "Purged from every replica by %s.", receipt.PurgedAt.Format(time.RFC3339))
 	}
+	if receipt.BackupsUntil != nil {
+		line(w, "Backups may hold its bytes until %s; no restore brings it back.", receipt.BackupsUntil.Format(time.RFC3339))
+	}
 	var rows [][]any
 	for _, replica := range receipt.Replicas {
 		role, purged := "current", "not yet"

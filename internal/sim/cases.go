@@ -48,7 +48,7 @@ func required() []Case {
 	for _, f := range faults {
 		cases = append(cases, f.name)
 	}
-	return cases
+	return append(cases, backupCases...)
 }
 
 func (w *world) count(c Case) { w.cases[c]++ }

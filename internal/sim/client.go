@@ -92,6 +92,7 @@ type app struct {
 	releases *workload.Releases // as it last heard of them
 	workers  int
 	retired  bool
+	last     bool // it makes the last read
 }
 
 // startApp returns an app that makes calls until it is retired.
@@ -193,8 +194,13 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 	event := &w.history.Calls[at]
 	if err := ended.Err(); err != nil {
 		*event = a.Finish(call, start, w.time(), nil, err)
+		w.unconfirmed(err)
 	} else {
 		*event = a.FinishResponse(call, start, w.time(), ended.Reply().Response)
+		w.confirmed(call.Ops, ended.Reply().Response)
+		if a.last {
+			w.sighted(ended.Reply().Place, event.Results[0].Rows)
+		}
 	}
 	event.StoreVersion = a.client.versions.Store
 	w.traceCall(event, ended.Err())

@@ -44,6 +44,7 @@ var faults = []fault{
 	{"clock_step", 3, (*world).stepClock},
 	{"clock_swing", 2, (*world).swingClocks},
 	{"wild_clock", 2, (*world).wildClock},
+	{"target_outage", 3, (*world).cutTarget},
 	{pausedClient, 2, (*world).pauseClient},
 	{"killed_client", 1, (*world).killClient},
 }

@@ -66,7 +66,7 @@ func (w *world) boot(m *machine) {
 		n, err := node.Open(node.Config{
 			ID: m.id, Founders: w.founders, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: m.binary,
 			QuorumReads: w.QuorumReads, LogEntries: w.LogEntries, CacheBytes: w.CacheBytes, ShardBytes: w.ShardBytes,
-			DigestEvery: 4 * time.Second, PurgeWithin: w.PurgeWithin, Logger: slog.New(logWatcher{w, m}),
+			DigestEvery: 4 * time.Second, PurgeWithin: w.PurgeWithin, Logger: slog.New(logWatcher{w, m}), OpenTarget: w.openTarget,
 		}, s, slowDisk{m.disk, s}, &m.witness)
 		if err != nil {
 			s.stopped(err)

@@ -211,6 +211,7 @@ func (w *world) ask(call wire.Call) wire.Reply {
 		step := &w.history.Steps[at]
 		step.End, step.Reply = w.time(), reply
 		w.traceStep(step)
+		w.confirmedStep(&reply)
 		if reply.Migration != nil && reply.Migration.Name == w.openRekey {
 			w.changeReleases(func(r *workload.Releases) { r.Observe(reply.Migration) })
 		}

@@ -21,9 +21,10 @@ type profile struct {
 	MixedBinaries bool // nodes and clients run store versions 1 and 2
 	Workload      workload.Config
 
-	Latency  time.Duration // one way, at most, when nothing is wrong
-	SyncTime time.Duration // likewise
-	Think    time.Duration // the longest rest between a client's bursts of calls
+	Latency    time.Duration // one way, at most, when nothing is wrong
+	SyncTime   time.Duration // likewise
+	TargetTime time.Duration // likewise, each way; zero if there are no backups
+	Think      time.Duration // the longest rest between a client's bursts of calls
 
 	Faults     []Case
 	FaultEvery time.Duration
@@ -68,6 +69,9 @@ func drawProfile(d dice) profile {
 	}
 	if d.oneIn(40) { // costly, but only so does a snapshot take several chunks
 		p.Shards, p.Workload.Owners, p.Workload.Keys, p.Workload.ValueBytes = 1, 4, 24, 24<<10
+	}
+	if d.oneIn(3) {
+		p.TargetTime = d.anyScale(time.Millisecond, 100*time.Millisecond)
 	}
 	keep := pick(d, 1, 2, 2, 4)
 	for _, f := range faults {

@@ -54,6 +54,7 @@ type world struct {
 	dice
 	profile
 	Options
+	keeping
 	seed uint64
 
 	founders []wire.Member
@@ -92,6 +93,7 @@ func Run(seed uint64, opts Options) *Result {
 		releases: &workload.Releases{}, oldestBinary: 1, calmAt: stormFor,
 		cases: map[Case]int{}, digest: xxhash.New(), awaits: "the start",
 	}
+	w.objects = objects{}
 	w.profile = drawProfile(w.dice)
 	w.records = workload.New(w.Workload)
 	w.tracef("profile", "%+v", w.profile)
@@ -123,6 +125,9 @@ func (w *world) script() {
 	if w.PurgeWithin > 0 {
 		w.after(nil, 0, w.auditPurges)
 	}
+	if w.TargetTime > 0 {
+		w.after(nil, w.anyScale(time.Millisecond, 10*time.Second), w.keepBackups)
+	}
 	w.awaits = "the operator"
 	w.operate()
 	w.sleep(max(w.calmAt+recoverWithin+time.Second-w.now, 0))
@@ -132,6 +137,7 @@ func (w *world) script() {
 	w.awaitReplicas()
 	w.awaits = "the last read"
 	w.readBack()
+	w.compareBackups()
 	w.awaits = ""
 }
 
@@ -192,6 +198,7 @@ func (w *world) keepsUp(reply *wire.NodeReply, applied map[wire.GroupID]uint64, 
 
 func (w *world) readBack() {
 	a := w.newApp(w.fleet.version, nil)
+	a.last = true
 	for owner := range w.records.Owners {
 		for call := a.ReadBack(w.releases, owner); call != nil; call = call.NextPage() {
 			if !w.perform(a, call) {

@@ -63,6 +63,25 @@ type BackupOrder struct {
 	// Closed has a shard that never held a record refuse all requests.
 	Closed  bool         `json:"closed,omitempty"`
 	Restore *RestorePlan `json:"restore,omitempty"` // for closed shards to load
+	Kept    Keeping      `json:"kept,omitzero"`
+}
+
+// Keeping is what a receipt needs to know of the backups at the target.
+type Keeping struct {
+	Oldest    memory.Time   `json:"oldest"` // zero if there is none
+	Retention time.Duration `json:"retention"`
+}
+
+// ClockSlack is more than the clocks of two groups can be apart.
+const ClockSlack = 2 * time.Second
+
+// Until returns by when the backups that may hold what was erased at the given
+// time are deleted, or zero if none is left.
+func (k Keeping) Until(erased memory.Time) memory.Time {
+	if latest := erased.Add(ClockSlack); k.Oldest != 0 && k.Oldest <= latest {
+		return latest.Add(k.Retention)
+	}
+	return 0
 }
 
 // Rules are the orders that decide what is served, and to whom.

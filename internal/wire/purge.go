@@ -33,6 +33,8 @@ func (p *PurgeClaim) Code(c *codec.Coder) {
 type Purge struct {
 	At       memory.Time // when the last replica confirmed, or zero
 	Replicas []ReplicaPurge
+	// BackupsUntil is by when the last backup that may hold them goes, or zero if none is left.
+	BackupsUntil memory.Time
 }
 
 // A ReplicaPurge is one node's part in a Purge.
@@ -46,6 +48,7 @@ type ReplicaPurge struct {
 // Code is the binary form.
 func (p *Purge) Code(c *codec.Coder) {
 	codec.Word(c, &p.At)
+	codec.Word(c, &p.BackupsUntil)
 	codec.Each(c, &p.Replicas, func(r *ReplicaPurge, c *codec.Coder) {
 		codec.Uint(c, &r.Node)
 		codec.Word(c, &r.At)

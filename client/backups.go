@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+type (
+	// Backups is a cluster's backup target, what is kept there, and its latest restore.
+	Backups = wire.Backups
+	// A BackupTarget is where backups go, how often and for how long.
+	BackupTarget = wire.Target
+)
+
+// The values of Backups.State.
+const (
+	NoTarget       = wire.NoTarget
+	TargetSetting  = wire.TargetSetting
+	TargetActive   = wire.TargetActive
+	TargetStopping = wire.TargetStopping
+)
+
+// The values of Backups.Restore.State once a restore has ended.
+const (
+	Restored       = wire.Restored
+	RestoreRefused = wire.RestoreRefused
+)
+
+// RestoreOptions choose a backup, and what becomes of its target.
+type RestoreOptions struct {
+	Backup time.Time // zero: the newest that is complete
+	// Rehearsal leaves the target to the cluster that uses it, which may be running.
+	Rehearsal bool
+}
+
+// Backups reports on backups and restores. The calls below return at once, and
+// this one shows how they go on.
+func (c *Client) Backups(ctx context.Context) (*Backups, error) {
+	return c.backups(ctx, wire.GetBackups, wire.BackupCall{})
+}
+
+// SetBackupTarget starts regular backups, or changes their periods. From then on
+// no erase is acknowledged until its evidence has reached the target.
+func (c *Client) SetBackupTarget(ctx context.Context, target BackupTarget) (*Backups, error) {
+	return c.backups(ctx, wire.SetTarget, wire.BackupCall{Target: target})
+}
+
+// TakeBackup starts a backup, unless one is under way.
+func (c *Client) TakeBackup(ctx context.Context) (*Backups, error) {
+	return c.backups(ctx, wire.TakeBackup, wire.BackupCall{})
+}
+
+// StopBackups deletes all backups, and then gives up the target. With targetLost
+// the caller vouches that they are gone, and the target is not asked.
+func (c *Client) StopBackups(ctx context.Context, targetLost bool) (*Backups, error) {
+	return c.backups(ctx, wire.StopBackups, wire.BackupCall{TargetLost: targetLost})
+}
+
+// Restore starts to restore a backup into this cluster, which must be new; a
+// repeat reports on it. The cluster serves nothing until it is whole.
+func (c *Client) Restore(ctx context.Context, location string, options RestoreOptions) (*Backups, error) {
+	call := wire.BackupCall{Target: BackupTarget{Location: location}, Rehearsal: options.Rehearsal}
+	if !options.Backup.IsZero() {
+		call.Time = memory.TimeOf(options.Backup)
+	}
+	return c.backups(ctx, wire.RestoreBackup, call)
+}
+
+func (c *Client) backups(ctx context.Context, verb wire.Verb, call wire.BackupCall) (*Backups, error) {
+	reply, err := c.control(ctx, wire.Call{Verb: verb, Backup: &call})
+	return reply.Backups, err
+}

@@ -1,0 +1,156 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"path/filepath"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// BackupCmd is `lethe backup`.
+type BackupCmd struct {
+	Take   BackupTakeCmd   `cmd:"" default:"withargs" help:"Take a backup, and keep taking them. The word take may be left out."`
+	Status BackupStatusCmd `cmd:"" help:"Show the cluster's target and backups."`
+	List   BackupListCmd   `cmd:"" help:"List the backups at a target. Needs no cluster."`
+	Verify BackupVerifyCmd `cmd:"" help:"Read a backup and its evidence as a restore would. Needs no cluster."`
+	Stop   BackupStopCmd   `cmd:"" help:"Delete all backups and give up the target."`
+}
+
+// Help says what a target is.
+func (BackupCmd) Help() string {
+	return "To begin: lethe backup TARGET\n\nA target is a directory that all nodes share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME " +
+		"with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in each node's environment."
+}
+
+// locationArg is a backup target. A directory is made absolute, for the nodes.
+type locationArg string
+
+func (l *locationArg) UnmarshalText(text []byte) (err error) {
+	location := string(text)
+	switch {
+	case location == "":
+		return errors.New("it is empty")
+	case !strings.Contains(location, "://"):
+		location, err = filepath.Abs(location)
+	}
+	*l = locationArg(location)
+	return err
+}
+
+// BackupTakeCmd is `lethe backup take`.
+type BackupTakeCmd struct {
+	Target    locationArg  `arg:"" optional:"" help:"A directory or s3:// location (default: the cluster's). From then on an erase is acknowledged only once its evidence is there."`
+	Every     *secondsFlag `placeholder:"1d" help:"How often the cluster backs itself up (default: 1d, or as it is)."`
+	Retention *secondsFlag `placeholder:"7d" help:"How long a backup is kept, and with it what was erased after it began (default: 7d, or as it is)."`
+	RemoteFlags
+}
+
+// Validate is called by the parser.
+func (c *BackupTakeCmd) Validate() error {
+	for _, period := range []*secondsFlag{c.Every, c.Retention} {
+		if period != nil && (*period < 1 || *period > math.MaxInt32 || float64(*period) != math.Trunc(float64(*period))) {
+			return errors.New("--every and --retention must be whole numbers of seconds, from 1s to 60 years")
+		}
+	}
+	return nil
+}
+
+// Run returns once a backup that began after it is complete.
+func (c *BackupTakeCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		before, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsGet, struct{}{})
+		if err != nil {
+			return err
+		}
+		status, err := c.setTarget(ctx, out, before)
+		if err == nil {
+			status, err = awaitBackup(ctx, out, status)
+		}
+		if err == nil && before.Target != nil { // a new target's first backup starts by itself
+			if status, err = remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsTake, struct{}{}); err == nil {
+				status, err = awaitBackup(ctx, out, status)
+			}
+		}
+		if err != nil {
+			return err
+		}
+		return out.print(status, func(w io.Writer) { show.Backups(w, status) })
+	})
+}
+
+func (c *BackupTakeCmd) setTarget(ctx context.Context, out console, status *wire.Backups) (*wire.Backups, error) {
+	body := api.SetTarget{Location: string(c.Target)}
+	switch {
+	case c.Target == "" && status.Target == nil:
+		return nil, memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")
+	case c.Target == "":
+		body.Location = status.Target.Location
+	}
+	if c.Every != nil {
+		body.EverySeconds = int64(*c.Every)
+	}
+	if c.Retention != nil {
+		body.RetentionSeconds = int64(*c.Retention)
+	}
+	return remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsSet, &body)
+}
+
+// awaitBackup waits until there is a complete backup, and none under way.
+func awaitBackup(ctx context.Context, out console, status *wire.Backups) (*wire.Backups, error) {
+	ended := func(b *wire.Backups) bool {
+		return b.State == wire.NoTarget || len(b.Kept) > 0 && b.Kept[len(b.Kept)-1].Complete
+	}
+	status, err := follow(ctx, out, status, api.PathBackupsGet, struct{}{}, ended, show.LatestBackup)
+	switch {
+	case err != nil || status.State != wire.NoTarget:
+		return status, err
+	case status.Problem != nil:
+		return nil, memory.Errorf(memory.Conflict, "%s", *status.Problem)
+	}
+	return nil, memory.Errorf(memory.Conflict, "backups were stopped meanwhile")
+}
+
+// BackupStatusCmd is `lethe backup status`.
+type BackupStatusCmd struct{ RemoteFlags }
+
+// Run fails if the target does, so that a script can watch it.
+func (c *BackupStatusCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		status, err := ask(ctx, out, api.PathBackupsGet, struct{}{}, show.Backups)
+		if err == nil && status.Target != nil && status.Problem != nil {
+			return errors.New("the backup target has a problem")
+		}
+		return err
+	})
+}
+
+// BackupStopCmd is `lethe backup stop`.
+type BackupStopCmd struct {
+	DeleteBackups bool `xor:"how" required:"" help:"Delete every backup first. Without the evidence of later erases, none could be restored safely."`
+	TargetLost    bool `xor:"how" required:"" help:"Vouch that the target and all its backups are gone for good. Erases are then acknowledged without it."`
+	RemoteFlags
+}
+
+// Run returns once the cluster has no target.
+func (c *BackupStopCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsStop, &api.StopBackups{TargetLost: c.TargetLost})
+		if err == nil {
+			stopped := func(b *wire.Backups) bool { return b.State != wire.TargetStopping }
+			status, err = follow(ctx, out, status, api.PathBackupsGet, struct{}{}, stopped, show.Backups)
+		}
+		if err != nil {
+			return err
+		}
+		return out.print(status, func(w io.Writer) { fmt.Fprintln(w, "The cluster has no backups, and takes none.") })
+	})
+}

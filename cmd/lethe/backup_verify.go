@@ -1,0 +1,92 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/bucket"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// TargetFlags are those of the commands that read a target themselves.
+type TargetFlags struct {
+	Target locationArg `arg:"" help:"A directory or s3:// location."`
+	JSON   bool        `help:"Print JSON."`
+}
+
+// with leaves the work behind at an interrupt, since it only reads.
+func (f *TargetFlags) with(ctx context.Context, work func(backup.Bucket, console) error) error {
+	b, err := bucket.Open(string(f.Target))
+	if err != nil {
+		return err
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- work(b, console{json: f.JSON}) }()
+	select {
+	case err = <-ended:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// BackupListCmd is `lethe backup list`.
+type BackupListCmd struct{ TargetFlags }
+
+// Run lists the backups.
+func (c *BackupListCmd) Run(ctx context.Context) error {
+	return c.with(ctx, func(b backup.Bucket, out console) error {
+		backups, err := backup.List(b)
+		if err != nil {
+			return err
+		}
+		if len(backups) == 0 {
+			return fmt.Errorf("%s holds no backup", c.Target)
+		}
+		return out.print(&struct {
+			Backups []wire.Backup `json:"backups"`
+		}{backups}, func(w io.Writer) { show.BackupList(w, backups) })
+	})
+}
+
+// BackupVerifyCmd is `lethe backup verify`.
+type BackupVerifyCmd struct {
+	TargetFlags
+	Backup *time.Time `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
+}
+
+// Run fails unless the backup could be restored.
+func (c *BackupVerifyCmd) Run(ctx context.Context) error {
+	var chosen memory.Time
+	if c.Backup != nil {
+		chosen = memory.TimeOf(*c.Backup)
+	}
+	return c.with(ctx, func(b backup.Bucket, out console) error {
+		plan, _, err := backup.NewPlan(b, chosen)
+		if err != nil {
+			return fmt.Errorf("the backup cannot be restored: %w", err)
+		}
+		var ticker show.Ticker
+		tally, err := backup.Verify(b, plan, memory.TimeOf(time.Now()), func(t wire.Tally) {
+			if ticker.Due() {
+				fmt.Fprintf(os.Stderr, "Of %s, so far %s\n", show.Count(plan.Rows, "memory", "memories"), show.Tally(t))
+			}
+		})
+		if err != nil {
+			return fmt.Errorf("the backup cannot be restored: %w", err)
+		}
+		return out.print(&struct {
+			Backup        memory.Time `json:"backup"`
+			EvidenceUntil memory.Time `json:"evidence_until"`
+			wire.Tally
+		}{plan.Backup, plan.Time, tally}, func(w io.Writer) {
+			fmt.Fprintf(w, "Backup %s is whole, and its evidence has no gap up to %s.\nA restore now: %s\n", plan.Backup, plan.Time, show.Tally(tally))
+		})
+	})
+}

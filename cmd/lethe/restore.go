@@ -1,0 +1,46 @@
+package main
+
+import (
+	"context"
+	"io"
+	"time"
+
+	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// RestoreCmd is `lethe restore`.
+type RestoreCmd struct {
+	Target    locationArg `arg:"" help:"The lost cluster's backup target, which this cluster takes over."`
+	Backup    *time.Time  `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
+	Rehearsal bool        `help:"Only read the target, and leave it to its cluster. Later erases there do not reach this copy."`
+	RemoteFlags
+}
+
+// Help says what the command needs.
+func (RestoreCmd) Help() string {
+	return "Start a new cluster of any size first. It serves nothing until it is whole, and carries on through crashes. " +
+		"Run the command again to follow a restore that is under way."
+}
+
+// Run returns once the cluster serves, or the restore is refused.
+func (c *RestoreCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		body := api.Restore{Location: string(c.Target), Backup: c.Backup, Rehearsal: c.Rehearsal}
+		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsRestore, &body)
+		if err == nil {
+			ended := func(b *wire.Backups) bool { return !b.Restore.Running() }
+			status, err = follow(ctx, out, status, api.PathBackupsGet, struct{}{}, ended, show.Restore)
+		}
+		switch {
+		case err != nil:
+			return err
+		case status.Restore.State == wire.RestoreRefused:
+			return memory.Errorf(memory.Conflict, "nothing was restored: %s", *status.Restore.Refusal)
+		}
+		return out.print(status, func(w io.Writer) { show.Restore(w, &wire.Backups{Restore: status.Restore}) })
+	})
+}

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node backs up one shard at a time, and rests backupRest times as long as each
+// step took. A restore has the node to itself.
+const (
+	backupRest      = 3
+	restoringAtOnce = 4
+)
+
+// A copyJob is a shard's share of a backup or a restore, under way on its leader.
+// If it fails, or the leader changes, it begins again from what the log holds.
+type copyJob struct {
+	*shard.Job
+	shard    *shardGroup
+	term     uint64
+	snapshot kv.Snapshot // nil in a restore
+}
+
+// startCopying starts the shard's job, if it has one and the node has room.
+func (s *shardGroup) startCopying(now time.Duration) {
+	n, restoring := s.node, s.state.Closed()
+	if s.copying || now < s.copyAt || !s.state.HasJob() || n.copying >= restoringAtOnce || n.copying > 0 && !restoring {
+		return
+	}
+	job := &copyJob{shard: s, term: s.term}
+	if !restoring {
+		job.snapshot = n.store.Snapshot()
+	}
+	job.Job = s.state.NewJob(job.snapshot)
+	s.copying, n.copying = true, n.copying+1
+	job.step(now)
+}
+
+func (job *copyJob) step(began time.Duration) {
+	s := job.shard
+	if s.term != job.term || !s.state.Wants(job.Job) {
+		job.end(nil, began)
+		return
+	}
+	var e *wire.Entry
+	var done bool
+	s.node.atTarget(job.Location, func(b backup.Bucket) (err error) {
+		e, done, err = job.Step(b)
+		return err
+	}, func(err error, now time.Duration) {
+		switch {
+		case err != nil:
+			job.end(job.Failed(err), now)
+		case done:
+			job.end(e, now)
+		case e == nil:
+			s.node.timers.add(now+min(backupRest*(now-began), time.Second), job.step)
+		default:
+			job.log(e, now, job.step)
+		}
+	})
+}
+
+// log goes on once the entry has applied. Otherwise it ends the job, whose next
+// entry would leave a hole.
+func (job *copyJob) log(e *wire.Entry, now time.Duration, next func(time.Duration)) {
+	s := job.shard
+	s.noteTerm(now)
+	logged := s.term == job.term && s.chore(e, now, new(bool), func(result *applied) {
+		if result == nil {
+			next = job.release
+		}
+		s.node.timers.add(now, next)
+	})
+	if !logged {
+		job.release(now)
+	}
+}
+
+// end logs the job's last entry, which may be nil, unless the disk has failed a read.
+func (job *copyJob) end(e *wire.Entry, now time.Duration) {
+	if job.snapshot != nil {
+		job.shard.node.stop(job.snapshot.Close())
+	}
+	if job.shard.node.err == nil {
+		job.log(e, now, job.release)
+	}
+}
+
+func (job *copyJob) release(now time.Duration) {
+	s := job.shard
+	s.copying, s.copyAt, s.node.copying = false, now+targetRetry, s.node.copying-1
+}

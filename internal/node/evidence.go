@@ -1,0 +1,129 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// evidencePatience is how long a write waits for the backup target before its
+// caller is told so.
+const evidencePatience = 3 * time.Second
+
+// A shipper sends a shard's journal to the backup target, one shipment at a time,
+// so the notes that gather meanwhile share the next.
+type shipper struct {
+	stream  wire.Stream
+	shipped uint64 // of that stream; the log may not say so yet
+	waiting []*awaitedNote
+
+	busy, logging bool
+	retryAt       time.Duration
+	failure       error // of the last shipment
+	failingSince  time.Duration
+}
+
+type awaitedNote struct {
+	stream wire.Stream
+	note   uint64
+	done   func(unconfirmed *memory.Error)
+}
+
+// journal returns the shard's, with all that this node knows to be shipped.
+func (s *shardGroup) journal() backup.Journal {
+	j, sh := s.state.Journal(), &s.shipper
+	if j.Stream != sh.stream {
+		sh.stream, sh.shipped, sh.failure = j.Stream, 0, nil
+	}
+	j.Shipped = max(j.Shipped, sh.shipped)
+	return j
+}
+
+// awaitNote calls done once the target has a note of the journal of the stream,
+// or with a refusal if that takes too long.
+func (s *shardGroup) awaitNote(stream wire.Stream, note uint64, done func(unconfirmed *memory.Error)) {
+	sh, now := &s.shipper, s.node.host.Elapsed()
+	if j := s.journal(); j.Stream == stream && note <= j.Shipped {
+		done(nil)
+		return
+	}
+	awaited, giveUpAt := &awaitedNote{stream, note, done}, now+evidencePatience
+	if sh.failure != nil {
+		giveUpAt = max(sh.failingSince+evidencePatience, now+2*targetRetry)
+	}
+	sh.waiting = append(sh.waiting, awaited)
+	s.node.timers.add(giveUpAt, func(time.Duration) {
+		if i := slices.Index(sh.waiting, awaited); i >= 0 {
+			sh.waiting = slices.Delete(sh.waiting, i, i+1)
+			done(sh.unconfirmed())
+		}
+	})
+	s.node.timers.add(now, s.ship) // after the other entries that apply with this one
+}
+
+func (sh *shipper) unconfirmed() *memory.Error {
+	cause := "it is slow to answer"
+	if sh.failure != nil {
+		cause = sh.failure.Error()
+	}
+	return memory.Errorf(wire.Unconfirmed, "this has taken effect, and no read returns what it erased or ended. "+
+		"But its acknowledgement waits for the backup target (%s), and until then a restore could undo it. "+
+		"Repeat it once the target is back; `lethe backup status` shows when", cause)
+}
+
+// ship logs what has been shipped, and ships what has not.
+func (s *shardGroup) ship(now time.Duration) {
+	n, sh, j := s.node, &s.shipper, s.journal()
+	if !sh.logging && j.Shipped > s.state.Journal().Shipped {
+		s.chore(s.state.Shipped(j.Shipped), now, &sh.logging, func(*applied) {})
+	}
+	if sh.busy || now < sh.retryAt || j.Shipped >= j.Last.Note {
+		return
+	}
+	var shipment *backup.Shipment
+	if n.stop(n.read(func(r kv.Reader) error { shipment = j.Unshipped(r); return nil })); n.err != nil {
+		return
+	}
+	sh.busy, shipment.Unserved = true, s.state.Closed()
+	n.atTarget(j.Stream.Location, shipment.Ship, func(err error, now time.Duration) {
+		s.shipmentEnded(shipment, err, now)
+		if err != nil {
+			sh.busy, sh.retryAt = false, now+targetRetry
+			return
+		}
+		// A mark that is left behind does no harm, and goes with the next.
+		n.atTarget(j.Stream.Location, shipment.Tidy, func(_ error, now time.Duration) {
+			if sh.busy = false; len(sh.waiting) > 0 {
+				s.ship(now)
+			}
+		})
+	})
+}
+
+func (s *shardGroup) shipmentEnded(shipment *backup.Shipment, err error, now time.Duration) {
+	sh := &s.shipper
+	if shipment.Stream != sh.stream {
+		return
+	}
+	if err != nil && sh.failure == nil {
+		s.node.cfg.Logger.Warn("evidence cannot reach the backup target, so erases are not acknowledged", "group", s.id, "error", err)
+		sh.failingSince = now
+	}
+	if sh.failure = err; err != nil {
+		return
+	}
+	sh.shipped = max(sh.shipped, shipment.Last.Note)
+	waiting := sh.waiting
+	sh.waiting = nil
+	for _, awaited := range waiting {
+		if awaited.stream == sh.stream && awaited.note <= sh.shipped {
+			awaited.done(nil)
+		} else {
+			sh.waiting = append(sh.waiting, awaited)
+		}
+	}
+}

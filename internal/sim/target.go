@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+)
+
+const targetLocation = "/backups"
+
+// objects is what a backup target holds, and a backup.Bucket that takes no time.
+type objects map[string][]byte
+
+func (o objects) Put(name string, data []byte) error {
+	o[name] = data
+	return nil
+}
+
+func (o objects) Get(names ...string) (found [][]byte, _ error) {
+	for _, name := range names {
+		found = append(found, o[name])
+	}
+	return found, nil
+}
+
+func (o objects) List(prefix string) ([]string, error) {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(o)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+	slices.Sort(names)
+	return names, nil
+}
+
+func (o objects) Delete(names ...string) error {
+	for _, name := range names {
+		delete(o, name)
+	}
+	return nil
+}
+
+// A target is the objects as a node reaches them: slowly, or not at all.
+type target struct{ *world }
+
+var errTarget = errors.New("injected outage of the backup target")
+
+func (w *world) openTarget(string) (backup.Bucket, error) { return target{w}, nil }
+
+// call fails in an outage. The work may be done all the same, even long after.
+func (t target) call(work func()) error {
+	t.sleep(t.anyScale(100*time.Microsecond, t.TargetTime))
+	if t.now < t.targetBackAt {
+		if t.oneIn(3) {
+			t.after(nil, t.spell(), work)
+		}
+		t.sleep(t.withinStorm(t.anyScale(time.Millisecond, 5*time.Second)))
+		return errTarget
+	}
+	work()
+	t.sleep(t.anyScale(100*time.Microsecond, t.TargetTime))
+	return nil
+}
+
+func (t target) Put(name string, data []byte) error {
+	return t.call(func() { _ = t.objects.Put(name, data) })
+}
+
+func (t target) Delete(names ...string) error {
+	if len(names) > 0 && strings.HasSuffix(names[0], "/manifest") {
+		t.count(backupPruned)
+	}
+	return t.call(func() { _ = t.objects.Delete(names...) })
+}
+
+func (t target) Get(names ...string) (found [][]byte, _ error) {
+	err := t.call(func() { found, _ = t.objects.Get(names...) })
+	return found, err
+}
+
+func (t target) List(prefix string) (names []string, _ error) {
+	err := t.call(func() { names, _ = t.objects.List(prefix) })
+	return names, err
+}
+
+func (w *world) cutTarget(*machine) bool {
+	if w.TargetTime == 0 {
+		return false
+	}
+	d := w.spell()
+	w.targetBackAt = max(w.targetBackAt, w.now+d)
+	w.sleep(d)
+	return true
+}
