@@ -25,6 +25,8 @@ type Guide struct {
 	Known Gap
 	// Widest is the widest gap that the scans have passed.
 	Widest Gap
+	// Sketches, if set, are for the read's one search.
+	Sketches *Sketches
 }
 
 // worthJudging yields the rows above a revision, less any that a Guide can spare

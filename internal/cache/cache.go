@@ -19,6 +19,7 @@ type Budget struct {
 	// The caches that hold anything. Each may keep an equal share of the limit
 	// when they are over it together.
 	sharers atomic.Int64
+	shelf
 }
 
 // Used returns the bytes in the caches.
@@ -64,7 +65,8 @@ func (c *Cache) change(place memory.Hash, edit func(*owner)) {
 	edit(o)
 	c.grow(o.bytes() - before)
 
-	for b := c.budget; b.Used() > b.Limit && c.bytes*b.sharers.Load() > b.Limit; {
+	b := c.budget
+	for limit := b.Limit - b.lent.Load(); b.Used() > limit && c.bytes*b.sharers.Load() > limit; {
 		oldest := c.queue[0]
 		if c.queue[0], c.queue = nil, c.queue[1:]; oldest.used.Swap(false) {
 			c.queue = append(c.queue, oldest)

@@ -115,6 +115,7 @@ func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *
 	snapshot := n.store.Snapshot()
 	recorder := s.cache.Record(snapshot, place)
 	guide := &barrier.Guide{Reader: recorder, Place: place, Known: s.gaps.of(place, req.arrived)}
+	keepSketches := s.lendSketches(req, guide)
 	s.mu.RUnlock()
 
 	began := n.host.Elapsed()
@@ -132,7 +133,7 @@ func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *
 	if err = cmp.Or(snapshot.Close(), err); err != nil {
 		return nil, false, err
 	}
-	if foundGap(guide) {
+	if keepSketches(); foundGap(guide) {
 		now := n.host.Elapsed()
 		s.mu.Lock()
 		s.gaps.note(place, guide.Widest, now-began, now)

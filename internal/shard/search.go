@@ -56,13 +56,18 @@ func (s *selection) rank() []search.Hit {
 }
 
 func (s *selection) byEmbedding(keep int) []search.Hit {
-	nearest := search.NewNearest(s.op.Embedding, keep)
-	selected := func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) }
-	for revision, embedding := range s.owner.Embeddings(selected) {
-		nearest.Offer(revision, embedding)
-	}
-	return nearest.Best()
+	return s.owner.Nearest(barrier.Selection{
+		All: func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) },
+		One: func(revision uint64) (barrier.Live, bool) {
+			h, ok := s.match(s.owner.Row(revision))
+			return h.Live, ok
+		},
+	}, s.op.Embedding, keep)
 }
+
+// Naming is the same in two states only if each name and namespace means the same
+// records in both.
+func (s *State) Naming() any { return s.names() }
 
 // byText takes each value in its stored layout: another differs only in the names of fields.
 func (s *selection) byText(keep int) []search.Hit {

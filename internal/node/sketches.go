@@ -1,0 +1,29 @@
+package node
+
+import (
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/cache"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// maxSketchedHits is the most that a search may want, and still gain by fetching
+// its embeddings one by one.
+const maxSketchedHits = 100
+
+// lendSketches gives a plain search by embedding those of its namespace. It needs
+// the lock under which the snapshot is taken, and returns what to call if the read
+// went well.
+func (s *shardGroup) lendSketches(req *request, guide *barrier.Guide) (keep func()) {
+	op, cached := &req.Ops[0], &s.node.cached
+	if op.Kind != wire.Search || len(req.Ops) > 1 || op.Query != "" || op.Filter != nil || op.Only != nil ||
+		op.Offset+op.Limit > maxSketchedHits || !s.state.Founded() {
+		return func() {}
+	}
+	scope := cache.Scope{Owner: req.Owner, Namespace: op.Namespace, Names: s.state.Naming()}
+	book, room := cached.OpenSketches(scope, req.arrived)
+	if room <= 0 {
+		return func() {}
+	}
+	guide.Sketches = &barrier.Sketches{Sketchbook: book, Room: room}
+	return func() { cached.KeepSketches(scope, guide.Sketches.Sketchbook) }
+}

@@ -1,0 +1,53 @@
+package node_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A search with a filter uses no sketches.
+func TestSketchesChangeNoSearch(t *testing.T) {
+	c, random := newCluster(t, 1), rand.New(rand.NewPCG(1, 2))
+	vector := func() memory.Vector {
+		floats := make([]float32, 40)
+		for i := range floats {
+			floats[i] = float32(random.NormFloat64())
+		}
+		return memory.VectorOf(floats)
+	}
+	namespace := func() memory.Namespace { return memory.NewNamespace(fmt.Sprint(random.IntN(2))) }
+	hits := func(op wire.Op) (found []string) {
+		result := c.do(op)
+		if err := result.Records.Each(func(r memory.Record) { found = append(found, fmt.Sprint(r.Revision, r.Score)) }); err != nil {
+			t.Fatal(err)
+		}
+		return found
+	}
+	for step := range 2000 {
+		switch key, what := fmt.Sprint(random.IntN(80)), random.IntN(500); {
+		case what == 0:
+			c.do(wire.Op{Kind: wire.EraseNamespace, Namespace: namespace()})
+		case what < 8:
+			c.do(wire.Op{Kind: wire.EraseKey, Namespace: namespace(), Key: key})
+		case what < 20:
+			c.wait(time.Second)
+		case what < 300:
+			op := put(key, time.Duration(1+random.IntN(10))*time.Second)
+			op.Namespace, op.Embedding, op.Unindexed = namespace(), vector(), what < 40
+			c.do(op)
+		default:
+			op := wire.Op{Kind: wire.Search, Namespace: namespace(), Embedding: vector(), Limit: 5}
+			got := hits(op)
+			op.Filter = []byte(`{"text":1}`)
+			if want := hits(op); !slices.Equal(got, want) {
+				t.Fatalf("step %d: a search finds %v, want %v", step, got, want)
+			}
+		}
+	}
+}

@@ -1,0 +1,5 @@
+//go:build !amd64
+
+package search
+
+func startDotCodes([]int16, []int8) (sum int32, done int) { return 0, 0 }
