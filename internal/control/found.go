@@ -25,7 +25,7 @@ func (m *Machine) found(g *wire.Genesis) {
 	m.floors.App = floor.Floor{Fleet: memory.AppFleet, Version: 1}
 	m.floors.Store = floor.Floor{Fleet: memory.StoreFleet, Version: g.StoreVersion}
 
-	m.save(key(mapKey), m.cluster)
+	SaveMap(m.batch, key(mapKey), m.cluster)
 	m.save(key(binariesKey), m.binaries)
 	m.save(key(clockKey), m.leases.Clock)
 	m.saveFloor(&m.floors.App)
@@ -42,12 +42,13 @@ func (m *Machine) adopt(cluster *wire.Map) {
 	}
 }
 
-// changeMap replaces the map with an edited copy at the next version.
+// changeMap replaces the map with an edited copy at the next version. The edit
+// must set Changed wherever it changes a member or a shard.
 func (m *Machine) changeMap(edit func(next *wire.Map)) {
 	next := *m.cluster
 	next.Version++
 	next.Members, next.OwnerRenames = slices.Clone(next.Members), slices.Clone(next.OwnerRenames)
 	edit(&next)
 	m.cluster = &next
-	m.save(key(mapKey), m.cluster)
+	SaveMap(m.batch, key(mapKey), next.Since(next.Version-1))
 }

@@ -1,6 +1,7 @@
 package control_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -60,13 +61,18 @@ func newCluster(t testing.TB) *cluster { return found(t, genesis(3, 3, 3)) }
 func (c *cluster) apply(cmd wire.Command) []wire.Reply {
 	c.t.Helper()
 	c.log = append(c.log, &wire.Entry{Kind: wire.CommandEntry, Time: c.time, Body: wire.JSON(cmd)})
-	b := c.store.Batch()
+	b, before := c.store.Batch(), c.View()
 	replies, err := c.Apply(b, uint64(len(c.log)), c.log[len(c.log)-1])
 	if err == nil {
 		err = b.Commit()
 	}
 	if err != nil {
 		c.t.Fatal(err)
+	}
+	if before != nil && before.Map != c.View().Map {
+		if after := c.View().Map; !bytes.Equal(wire.JSON(before.Map.With(after.Since(before.Map.Version))), wire.JSON(after)) {
+			c.t.Fatalf("a delta misses a change from %s to %s", wire.JSON(before.Map), wire.JSON(after))
+		}
 	}
 	return replies
 }

@@ -23,7 +23,7 @@ const (
 	migrationKey = 'g' // sequence number: migration
 	backupsKey   = 'k' // backups
 	leaseKey     = 'l' // lease id: lease.Lease
-	mapKey       = 'm' // wire.Map
+	mapKey       = 'm' // the parts of the map; see SaveMap
 	proofKey     = 'p' // position: wire.DrainProof
 	repeatKey    = 'r' // call id: remembered
 	shardKey     = 's' // shard id: wire.ShardReport
@@ -43,11 +43,12 @@ func (m *Machine) save(k kv.Key, value any) { m.batch.Set(k, wire.JSON(value)) }
 // a binary that is below the store fence.
 func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 	m := &Machine{binary: binary, leases: lease.NewTable()}
-	l := &loader{reader: r}
-	each(l, key(mapKey), m.adopt)
-	if m.cluster == nil {
-		return m, l.err
+	cluster, err := LoadMap(r, key(mapKey))
+	if cluster == nil || err != nil {
+		return m, err
 	}
+	m.adopt(cluster)
+	l := &loader{reader: r}
 	each(l, key(binariesKey), func(b *map[wire.NodeID]memory.Version) { m.binaries = *b })
 	each(l, key(shardKey), func(s *wire.ShardReport) {
 		if at, ok := m.shardAt[s.Shard]; ok {

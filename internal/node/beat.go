@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -10,8 +11,11 @@ import (
 // answer renews leader leases, confirms waiting reads and samples the peer's clock.
 
 func (n *Node) beatAll(now time.Duration) {
+	n.noteRest(now)
 	for _, id := range n.peers.neighbours {
-		n.beat(id, now)
+		if p, claims := n.peer(id), n.claims(id); now-p.beatAt+replica.BeatEvery/2 >= n.beatPeriod(p, claims != nil, now) {
+			n.beat(id, claims, now)
+		}
 	}
 }
 
@@ -20,21 +24,24 @@ func (n *Node) beatAll(now time.Duration) {
 func (n *Node) beatForReads(now time.Duration) {
 	for _, id := range n.peers.neighbours {
 		if p := n.peer(id); p.beatAt <= n.peers.confirmAfter && !p.beatPending {
-			n.beat(id, now)
+			n.beat(id, n.claims(id), now)
 		}
 	}
 }
 
-func (n *Node) beat(to wire.NodeID, now time.Duration) {
-	beat := &wire.Beat{SentAt: now}
+func (n *Node) claims(to wire.NodeID) (claims []wire.Claim) {
 	for _, g := range n.groups {
 		if claim, ok := g.replica.Claim(); ok && g.replica.Has(to) {
-			beat.Claims = append(beat.Claims, claim)
+			claims = append(claims, claim)
 		}
 	}
+	return claims
+}
+
+func (n *Node) beat(to wire.NodeID, claims []wire.Claim, now time.Duration) {
 	p := n.peer(to)
 	p.beatAt, p.beatPending = now, true
-	n.send(to, wire.BeatTopic, 0, beat)
+	n.send(to, wire.BeatTopic, 0, &wire.Beat{SentAt: now, Claims: claims})
 }
 
 func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) {

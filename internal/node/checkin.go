@@ -6,35 +6,46 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A node checks in with the control group's leader once a lease tick, and at
-// once when it has news. The briefing that it gets back has lease time and, if
-// it has changed, the view.
-const (
-	checkInEvery = wire.TickPeriod
-	// Mail may be lost, so an unchanged report is sent again this often.
-	reportEvery = time.Second
-)
+// A node checks in with the control group's leader every so often, and at once
+// when it has news. The briefing that it gets back has lease time and what has
+// changed in the view.
+
+// checkInEvery is one lease tick, and longer in a large cluster, so that the
+// leader hears about a thousand check-ins a second at most.
+func (n *Node) checkInEvery() time.Duration {
+	members := max(len(n.knownMap().Members), len(n.cfg.Founders))
+	return min(max(time.Duration(members)*time.Millisecond, wire.TickPeriod), 3*wire.TickPeriod)
+}
+
+// Mail may be lost, so a report without news is sent again this often.
+const reportEvery = time.Second
 
 type checkIn struct {
 	leader    wire.NodeID // of the control group, or zero while it is being looked for
 	turn      int         // of the voter to try next
 	briefedAt time.Duration
-	nextAt    time.Duration
+	sentAt    time.Duration
 
-	reported   wire.NodeReport // without log indexes, which always change
+	reported   wire.NodeReport // without log indexes and counts, which always change
 	reportedTo wire.NodeID
 	reportedAt time.Duration
 }
 
 func (n *Node) checkInIfDue(now time.Duration) {
-	c := &n.checkIn
-	if now-c.briefedAt > 3*checkInEvery {
+	c, every := &n.checkIn, n.checkInEvery()
+	if now-c.briefedAt > every+2*wire.TickPeriod {
 		c.leader = 0
 	}
-	to := n.controlLeader(now)
+	// The gap is rounded to the nearest beat.
+	to, gap := n.controlLeader(now), now-c.sentAt+replica.BeatEvery/2+TickEvery/2
+	searching := to == 0 || n.view.Load() == nil
+	if searching && gap < every/2 {
+		return
+	}
 	if to == 0 {
 		c.turn++
 		to = n.contact(c.turn)
@@ -44,16 +55,16 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	bare := report
 	bare.Leads = slices.Clone(report.Leads)
 	for i := range bare.Leads {
-		bare.Leads[i].Index = 0
+		bare.Leads[i].Index, bare.Leads[i].Migration.Counts = 0, wire.Counts{}
 	}
 	if to != c.reportedTo || now-c.reportedAt >= reportEvery || !reflect.DeepEqual(bare, c.reported) {
 		in.Report = wire.JSON(report)
 		c.reported, c.reportedTo, c.reportedAt = bare, to, now
-	} else if now < c.nextAt && in.View != 0 {
+	} else if gap < every && !searching {
 		return
 	}
 	in.Loads, n.gauges.fresh = n.gauges.fresh, nil
-	c.nextAt = now + checkInEvery - 2*TickEvery - TickEvery/2
+	c.sentAt = now
 	if to == n.cfg.ID {
 		n.briefed(to, n.brief(to, in, now), now)
 	} else {
@@ -64,7 +75,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	in := &wire.CheckIn{}
 	if view := n.view.Load(); view != nil {
-		in.View = view.Version
+		in.View, in.Map = view.Version, view.Map.Version
 	}
 	report := wire.NodeReport{
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost,
@@ -86,7 +97,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wire.Briefing {
 	briefing := &wire.Briefing{Tick: wire.Tick(n.tick.Load())}
 	if view := n.view.Load(); view != nil && view.Version > in.View {
-		briefing.View = wire.JSON(view)
+		briefing.View, briefing.Since, briefing.Map = withoutMap(view), in.Map, n.deltas.encoded(view.Map, in.Map)
 	}
 	if n.control == nil {
 		return briefing
@@ -106,37 +117,5 @@ func (n *Node) briefed(from wire.NodeID, briefing *wire.Briefing, now time.Durat
 	if c := &n.checkIn; briefing.Leader != 0 || from == c.leader {
 		c.leader, c.briefedAt = briefing.Leader, now
 	}
-	var view *wire.View
-	if json.Unmarshal(briefing.View, &view) != nil {
-		view = nil
-	}
-	n.stop(n.learn(briefing.Tick, view))
-}
-
-// learn takes lease time and a view, either of which may be stale.
-func (n *Node) learn(tick wire.Tick, view *wire.View) error {
-	n.tick.Store(max(n.tick.Load(), uint64(tick)))
-	if known := n.view.Load(); view == nil || known != nil && known.Version >= view.Version {
-		return nil
-	}
-	if err := n.save(viewKey(), wire.JSON(view)); err != nil {
-		return err
-	}
-	return n.useView(view)
-}
-
-// useView bars the nodes that a view calls lost, and opens the shards that it puts here.
-func (n *Node) useView(view *wire.View) error {
-	n.view.Store(view)
-	n.cluster.Store(view.Map.Cluster())
-	for _, member := range view.Map.Members {
-		if member.Lost {
-			if err := n.bar(member.ID); err != nil {
-				return err
-			}
-		}
-	}
-	err := n.takeSeats(view)
-	n.meetPeers()
-	return err
+	n.stop(n.learn(briefing.Tick, n.viewIn(briefing)))
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -32,9 +33,10 @@ type cluster struct {
 	id       uint64
 	requests uint64
 
-	logEntries int                                                 // from each node's next start
-	target     wire.GroupID                                        // the shard that requests go to
-	loses      func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
+	logEntries  int                                                 // from each node's next start
+	digestEvery time.Duration                                       // likewise; a second if zero
+	target      wire.GroupID                                        // the shard that requests go to
+	loses       func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
 }
 
 // A member is a machine, and the Host and Witness of the node on it.
@@ -67,7 +69,7 @@ func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
 
 func (m *member) start() {
 	cfg := node.Config{
-		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: m.logEntries, DigestEvery: time.Second,
+		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: m.logEntries, DigestEvery: cmp.Or(m.digestEvery, time.Second),
 	}
 	n, err := node.Open(cfg, m, m.disk, m)
 	m.node = n

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/codec"
@@ -59,8 +60,18 @@ func handleJSON[T any](n *Node, body []byte, reply func([]byte), answer func(*T,
 	} else if reply, ok := n.load.admit(len(body), reply); !ok {
 		reply(jsonRefusal(errOverloaded))
 	} else {
-		n.post(func(now time.Duration) { answer(call, now, func(result any) { reply(wire.JSON(result)) }) })
+		n.post(func(now time.Duration) { answer(call, now, func(result any) { reply(asJSON(result)) }) })
 	}
+}
+
+// readyJSON is a reply that is encoded already. A json.RawMessage would be parsed again.
+type readyJSON []byte
+
+func asJSON(result any) []byte {
+	if ready, ok := result.(readyJSON); ok {
+		return ready
+	}
+	return wire.JSON(result)
 }
 
 func (n *Node) answerMap(req *wire.MapRequest, now time.Duration, reply func(any)) {
@@ -70,7 +81,8 @@ func (n *Node) answerMap(req *wire.MapRequest, now time.Duration, reply func(any
 	case present == 0:
 		reply(wire.MapReply{Err: errNoClock})
 	default:
-		reply(wire.MapReply{Delta: view.Map.Since(req.Since), Now: present, ControlLeader: n.controlLeader(now)})
+		others := wire.JSON(wire.MapReply{Now: present, ControlLeader: n.controlLeader(now)})
+		reply(readyJSON(slices.Concat([]byte(`{"delta":`), n.deltas.encoded(view.Map, req.Since), []byte(","), others[1:])))
 	}
 }
 

@@ -17,7 +17,6 @@ import (
 var ErrDeclaredLost = errors.New("this node was removed or declared lost, and is barred from the cluster for ever; delete its directory")
 
 func identityKey() kv.Key { return kv.In(kv.NodeSpace).Byte('i') }
-func viewKey() kv.Key     { return kv.In(kv.NodeSpace).Byte('v') }
 
 // identity is what a node knows without the control group.
 type identity struct {
@@ -34,8 +33,9 @@ func (n *Node) loadIdentity() (view *wire.View, err error) {
 		return nil, fmt.Errorf("node %d is not among the founding nodes", n.cfg.ID)
 	}
 	n.identity = identity{ID: n.cfg.ID, Control: controlVoters(n.cfg.Founders)}
-	err = n.read(func(r kv.Reader) error {
-		return errors.Join(readJSON(r, identityKey(), &n.identity), readJSON(r, viewKey(), &view))
+	err = n.read(func(r kv.Reader) (err error) {
+		view, err = loadView(r)
+		return errors.Join(err, readJSON(r, identityKey(), &n.identity))
 	})
 	switch {
 	case err != nil:

@@ -96,6 +96,8 @@ type Node struct {
 	syncer   syncer
 	peers    peers
 	checkIn  checkIn
+	deltas   deltas
+	rest     rest
 	gauges   gauges
 	mover    rota
 	sweeper  rota

@@ -71,7 +71,8 @@ func (m *machine) runPosted(spare []func()) []func() {
 
 // loop drives the node until it fails or, once ctx has ended, has handed over.
 func (m *machine) loop(ctx context.Context, n *node.Node) error {
-	ticker := time.NewTicker(node.TickEvery)
+	period := node.TickEvery
+	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	var spare []func()
 	for {
@@ -85,6 +86,10 @@ func (m *machine) loop(ctx context.Context, n *node.Node) error {
 		left := ctx.Err() != nil && n.HandOver()
 		if err := n.Flush(); err != nil || left {
 			return err
+		}
+		if wanted := n.TickPeriod(); wanted != period {
+			period = wanted
+			ticker.Reset(period)
 		}
 		if n.Busy() {
 			time.Sleep(linger)

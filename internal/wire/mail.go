@@ -208,6 +208,7 @@ func (d *Digest) Code(c *codec.Coder) {
 // A CheckIn is a node's heartbeat to the control group's leader.
 type CheckIn struct {
 	View    uint64      // the version that it has
+	Map     uint64      // and that of its map
 	Leading []GroupID   // the shards that it leads
 	Report  []byte      // a NodeReport as JSON, when it has changed and now and then
 	Loads   []ShardLoad // of those, whenever they have been measured anew
@@ -216,6 +217,7 @@ type CheckIn struct {
 // Code is the binary form.
 func (ci *CheckIn) Code(c *codec.Coder) {
 	codec.Uint(c, &ci.View)
+	codec.Uint(c, &ci.Map)
 	codec.Each(c, &ci.Leading, func(id *GroupID, c *codec.Coder) { codec.Uint(c, id) })
 	codec.Bytes(c, &ci.Report)
 	codec.Each(c, &ci.Loads, (*ShardLoad).Code)
@@ -225,7 +227,11 @@ func (ci *CheckIn) Code(c *codec.Coder) {
 type Briefing struct {
 	Leader NodeID // of the control group, as far as the sender knows
 	Tick   Tick
-	View   []byte // a View as JSON, if the sender has a newer one
+	// If the sender has a newer view: that as JSON without its map, and the map's
+	// delta since a version.
+	View  []byte
+	Since uint64
+	Map   []byte
 }
 
 // Code is the binary form.
@@ -233,4 +239,6 @@ func (b *Briefing) Code(c *codec.Coder) {
 	codec.Uint(c, &b.Leader)
 	codec.Uint(c, &b.Tick)
 	codec.Bytes(c, &b.View)
+	codec.Uint(c, &b.Since)
+	codec.Bytes(c, &b.Map)
 }

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/replica"
+)
+
+// An idle node's cost is its wake-ups, so it has as few as will do.
+const (
+	// restAfter is how long its shards must have had no request and no entry.
+	restAfter = 2 * time.Second
+	// A resting leader's lease still outlasts three heartbeats.
+	restingBeatEvery = 3 * replica.BeatEvery
+	// A heartbeat without claims only samples a clock.
+	clockBeatEvery = 5 * replica.BeatEvery
+)
+
+type rest struct {
+	work      uint64 // a sum that changes with every request and entry
+	stirredAt time.Duration
+	resting   bool
+}
+
+func (n *Node) noteRest(now time.Duration) {
+	var work uint64
+	for _, g := range n.groups {
+		if s, ok := g.machine.(*shardGroup); ok {
+			work += s.meter.count.Load() + s.replica.Log().Applied()
+		}
+	}
+	r := &n.rest
+	if work != r.work {
+		r.work, r.stirredAt = work, now
+	}
+	r.resting = now-r.stirredAt >= restAfter
+}
+
+// TickPeriod is how often the host must call Tick for now. It may change at any Flush.
+func (n *Node) TickPeriod() time.Duration {
+	if n.rest.resting && len(n.timers) == 0 {
+		return replica.BeatEvery
+	}
+	return TickEvery
+}
+
+// beatPeriod is how long a peer may go without a heartbeat. One that was lost or
+// is late is followed by the next at once.
+func (n *Node) beatPeriod(p *peer, claims bool, now time.Duration) time.Duration {
+	switch {
+	case p.beatPending || n.clock.Present(now) == 0:
+		return 0
+	case !claims:
+		return clockBeatEvery
+	case n.rest.resting:
+		return restingBeatEvery
+	}
+	return 0
+}

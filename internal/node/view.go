@@ -1,0 +1,103 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/lanternway/lethe/internal/control"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The map grows with the cluster, and so does the number of those who follow it.
+// So it is sent and saved only as deltas, apart from the rest of the view.
+
+func viewKey() kv.Key { return kv.In(kv.NodeSpace).Byte('v') }
+func mapKey() kv.Key  { return kv.In(kv.NodeSpace).Byte('M') }
+
+func withoutMap(view *wire.View) []byte {
+	bare := *view
+	bare.Map = nil
+	return wire.JSON(bare)
+}
+
+// loadView returns the last view that the node saved, if any.
+func loadView(r kv.Reader) (view *wire.View, err error) {
+	if err = readJSON(r, viewKey(), &view); view == nil || err != nil {
+		return nil, err
+	}
+	if view.Map, err = control.LoadMap(r, mapKey()); view.Map == nil && err == nil {
+		err = errors.New("the saved view has no map")
+	}
+	return view, err
+}
+
+// knownMap is empty until the node has a view.
+func (n *Node) knownMap() *wire.Map {
+	if view := n.view.Load(); view != nil {
+		return view.Map
+	}
+	return new(wire.Map)
+}
+
+// viewIn returns the view that a briefing brings, or nil.
+func (n *Node) viewIn(briefing *wire.Briefing) *wire.View {
+	view, delta := new(wire.View), new(wire.Map)
+	if known := n.view.Load(); json.Unmarshal(briefing.View, view) != nil || known != nil && known.Version >= view.Version {
+		return nil
+	}
+	if json.Unmarshal(briefing.Map, delta) != nil || briefing.Since > n.knownMap().Version {
+		return nil
+	}
+	view.Map = n.knownMap().With(delta)
+	return view
+}
+
+// learn takes lease time and a view, either of which may be stale.
+func (n *Node) learn(tick wire.Tick, view *wire.View) error {
+	n.tick.Store(max(n.tick.Load(), uint64(tick)))
+	if known := n.view.Load(); view == nil || known != nil && known.Version >= view.Version {
+		return nil
+	}
+	b := n.store.Batch()
+	b.Set(viewKey(), withoutMap(view))
+	control.SaveMap(b, mapKey(), view.Map.Since(n.knownMap().Version))
+	if err := b.Commit(); err != nil {
+		return err
+	}
+	return n.useView(view)
+}
+
+// useView bars the nodes that a view calls lost, and opens the shards that it puts here.
+func (n *Node) useView(view *wire.View) error {
+	n.view.Store(view)
+	n.cluster.Store(view.Map.Cluster())
+	for _, member := range view.Map.Members {
+		if member.Lost {
+			if err := n.bar(member.ID); err != nil {
+				return err
+			}
+		}
+	}
+	err := n.takeSeats(view)
+	n.meetPeers()
+	return err
+}
+
+// deltas remembers the map's deltas as JSON, since many ask for the same one at
+// once: all nodes after a change, and a whole fleet as it starts.
+type deltas struct {
+	version uint64
+	since   map[uint64][]byte
+}
+
+func (d *deltas) encoded(m *wire.Map, since uint64) []byte {
+	const kept = 8
+	if d.version != m.Version || len(d.since) > kept {
+		d.version, d.since = m.Version, map[uint64][]byte{}
+	}
+	if d.since[since] == nil {
+		d.since[since] = wire.JSON(m.Since(since))
+	}
+	return d.since[since]
+}
