@@ -145,7 +145,7 @@ func (w *world) emptyDisk(m *machine) bool { return w.swapDisk(m, memkv.New()) }
 // swapDisk makes a node forget. The fault model allows one such node until it
 // has caught up for good, and a lost node never does.
 func (w *world) swapDisk(m *machine, disk *memkv.Store) bool {
-	if w.lost != nil || w.forgetful != nil && w.forgetful != m || !w.founded() {
+	if w.lost != nil || w.forgetful != nil && w.forgetful != m || !w.founded() || !m.joined {
 		return false
 	}
 	w.kill(m, true)
@@ -162,7 +162,7 @@ func (w *world) swapDisk(m *machine, disk *memkv.Store) bool {
 func (w *world) awaitCatchUp(m *machine) {
 	for {
 		server := m.server
-		if w.caughtUp(w.askNode(m, wire.NodeCall{})) && w.knowsEverySplit() && server == m.server && m.disk.Sync() == nil {
+		if m.barred || w.caughtUp(w.askNode(m, wire.NodeCall{Map: true})) && w.knowsEverySplit() && server == m.server && m.disk.Sync() == nil {
 			w.tracef(m.name, "has caught up")
 			w.count(forgetfulCaughtUp)
 			w.forgetful = nil
@@ -174,11 +174,11 @@ func (w *world) awaitCatchUp(m *machine) {
 
 // caughtUp reports whether a node has all its replicas, and none is rejoining.
 func (w *world) caughtUp(reply *wire.NodeReply) bool {
-	if reply == nil {
+	if reply == nil || reply.Map == nil || reply.Map.Version < max(w.operator.Map().Version, w.machines[reply.Node-1].seatedBy) {
 		return false
 	}
-	for _, shard := range w.operator.Map().Shards {
-		if slices.Contains(shard.Replicas, reply.Node) && !slices.ContainsFunc(reply.Groups, func(g wire.GroupState) bool { return g.Group == shard.ID }) {
+	for shard := range reply.Map.Groups {
+		if shard.Holds(reply.Node) && !slices.ContainsFunc(reply.Groups, func(g wire.GroupState) bool { return g.Group == shard.ID }) {
 			return false
 		}
 	}
@@ -207,7 +207,7 @@ func (w *world) slowSyncsFor(d time.Duration, m *machine, extra time.Duration) {
 // loseNode has the operator declare a node lost. Sometimes the operator is
 // wrong, and the node still runs or comes back.
 func (w *world) loseNode(lost *machine) bool {
-	if w.lost != nil || w.forgetful != nil || !w.founded() || w.oldestBinary == 2 {
+	if w.lost != nil || w.forgetful != nil || !w.founded() || !lost.joined || w.oldestBinary == 2 {
 		return false
 	}
 	w.lost = lost
@@ -218,7 +218,10 @@ func (w *world) loseNode(lost *machine) bool {
 	w.sleep(w.spell())
 	for _, m := range w.machines {
 		w.after(nil, w.spell(), func() {
-			for m != lost && w.askNode(m, wire.NodeCall{DeclareLost: lost.id}) == nil {
+			for m != lost && !m.barred {
+				if reply := w.askNode(m, wire.NodeCall{DeclareLost: lost.id}); reply != nil && (reply.Err == nil || reply.Err.Code != memory.NotFound) {
+					break // unless it has yet to hear of that node
+				}
 				w.sleep(w.between(0, pollEvery))
 			}
 		})

@@ -23,6 +23,10 @@ type machine struct {
 	binary  memory.Version
 	ledIn   map[wire.GroupID]uint64 // the last term in which it led each group
 
+	joined, mayBeRemoved, barred bool
+	seatedBy                     uint64 // the latest map by which it has made a replica
+	deleted                      []wire.GroupID
+
 	skew      time.Duration // of its wall clock
 	slowSyncs time.Duration // added to each, at most
 	held      int           // faults that keep it down
@@ -63,8 +67,10 @@ func (w *world) boot(m *machine) {
 	m.server = s
 	w.tracef(m.name, "starts at store version %d", m.binary)
 	w.after(&s.process, w.between(time.Millisecond, 50*time.Millisecond), func() {
+		founders, contacts := w.seat(m)
 		n, err := node.Open(node.Config{
-			ID: m.id, Founders: w.founders, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: m.binary,
+			Founders: founders, Contacts: contacts, Address: m.name, ReplaceAfter: w.ReplaceAfter,
+			ID: m.id, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: m.binary,
 			QuorumReads: w.QuorumReads, LogEntries: w.LogEntries, CacheBytes: w.CacheBytes, ShardBytes: w.ShardBytes,
 			DigestEvery: 4 * time.Second, PurgeWithin: w.PurgeWithin, Logger: slog.New(logWatcher{w, m}), OpenTarget: w.openTarget,
 		}, s, slowDisk{m.disk, s}, &m.witness)
@@ -114,6 +120,9 @@ func (s *server) stopped(err error) {
 		w.count(stoppedByDisk)
 	case errors.Is(err, node.ErrDeclaredLost) && w.lost == m:
 		w.count(stoppedAsLost)
+		m.held++
+	case errors.Is(err, node.ErrDeclaredLost) && m.mayBeRemoved:
+		m.barred = true
 		m.held++
 	case m.binary == 1 && w.storeRaiseAsked && strings.Contains(err.Error(), "store version"):
 		w.count(stoppedBelowFloor)

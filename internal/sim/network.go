@@ -13,7 +13,8 @@ type site int
 
 const (
 	clientSites = 3
-	maxSites    = 5 + clientSites
+	maxNodes    = 6
+	maxSites    = maxNodes + clientSites
 )
 
 // A path is one direction between two sites. Faults overlap, so both are sums.

@@ -11,6 +11,9 @@ import (
 // the others are not drowned and can reach deeper.
 type profile struct {
 	Nodes, Shards int
+	Founders      int // the other nodes join
+	ReplaceAfter  time.Duration
+	DrainEvery    time.Duration // by an operator, or never
 	QuorumReads   bool
 	LogEntries    int
 	CacheBytes    int64
@@ -88,6 +91,7 @@ func drawProfile(d dice) profile {
 		p.Faults, p.FaultEvery = []Case{"old_disk", "empty_disk", "partition", "lag", "slow_disk"}, 700*time.Millisecond
 		p.Nodes = 3
 	}
+	p.drawMembers(d)
 	return p
 }
 

@@ -72,6 +72,7 @@ type world struct {
 	lost      *machine
 	boots     int
 	births    []*birth
+	rosters   map[wire.GroupID][]wire.Roster // as they became known
 
 	records         *workload.World
 	releases        *workload.Releases
@@ -91,7 +92,7 @@ func Run(seed uint64, opts Options) *Result {
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, seed*0x9e3779b97f4a7c15))}, Options: opts, seed: seed,
 		releases: &workload.Releases{}, oldestBinary: 1, calmAt: stormFor,
-		cases: map[Case]int{}, digest: xxhash.New(), awaits: "the start",
+		rosters: map[wire.GroupID][]wire.Roster{}, cases: map[Case]int{}, digest: xxhash.New(), awaits: "the start",
 	}
 	w.objects = objects{}
 	w.profile = drawProfile(w.dice)
@@ -119,6 +120,10 @@ func (w *world) script() {
 		w.calmAt += w.now
 		w.after(nil, 0, w.storm)
 	}
+	w.after(nil, 0, w.joinNodes)
+	if w.DrainEvery > 0 {
+		w.after(nil, 0, w.drainNodes)
+	}
 	if w.SplitEvery > 0 {
 		w.after(nil, 0, w.orderSplits)
 	}
@@ -134,6 +139,7 @@ func (w *world) script() {
 	for _, a := range w.fleet.apps {
 		a.retired = true
 	}
+	w.awaitPlacement()
 	w.awaitReplicas()
 	w.awaits = "the last read"
 	w.readBack()
@@ -147,7 +153,11 @@ func (w *world) found() {
 		m.ledIn = map[wire.GroupID]uint64{}
 		m.keepImage()
 		w.machines = append(w.machines, m)
-		w.founders = append(w.founders, wire.Member{ID: m.id, Address: m.name, Zone: fmt.Sprint("zone", i%3)})
+		if m.joined = i < w.Founders; !m.joined {
+			m.held++
+			continue
+		}
+		w.founders = append(w.founders, wire.Member{ID: m.id, Address: m.name, Zone: m.zone()})
 		w.after(nil, 0, func() { w.boot(m) })
 	}
 	w.operator, w.fleet.version = w.newClient("operator", 1), 1
@@ -170,8 +180,8 @@ func (w *world) awaitReplicas() {
 	applied := map[wire.GroupID]uint64{}
 	for pass := range 2 {
 		for _, m := range w.machines {
-			for m != w.lost {
-				reply := w.askNode(m, wire.NodeCall{})
+			for m != w.lost && !m.barred {
+				reply := w.askNode(m, wire.NodeCall{Map: true})
 				w.awaits = fmt.Sprintf("%s to catch up with %v: %+v", m.name, applied, reply)
 				if w.caughtUp(reply) && w.keepsUp(reply, applied, pass == 0) {
 					break

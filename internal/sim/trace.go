@@ -64,6 +64,8 @@ func describe(letter wire.Letter) string {
 		body = new(wire.Beat)
 	case wire.BeatBackTopic:
 		body = new(wire.BeatBack)
+	case wire.RosterTopic:
+		body = new(wire.Roster)
 	case wire.AskTopic:
 		body = new(wire.Ask)
 	case wire.AnswerTopic:
@@ -113,6 +115,10 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 		w.fail("%s logged: %s %v", l.machine.name, r.Message, attrs)
 	case r.Message == "leading":
 		w.elected(l.machine, attrs[0].Value.Any().(wire.GroupID), attrs[1].Value.Uint64())
+	case r.Message == "has a new roster":
+		w.rosterLogged(l.machine, attrs)
+	case r.Message == "making a replica", r.Message == "deleting a replica that has moved away":
+		w.seatLogged(l.machine, r.Message == "making a replica", attrs)
 	case r.Message == "split":
 		w.split(l.machine, attrs)
 	case r.Message == "installing a snapshot":

@@ -28,6 +28,7 @@ const (
 
 var turns = []turn{
 	writeAcknowledged, writeAcknowledged, rejoinAnswered, snapshotAccepted, snapshotAccepted, splitApplied, splitApplied,
+	rosterChanged, rosterChanged, rosterChanged,
 	"MsgPreVote", "MsgPreVoteResp", "MsgVote", "MsgVoteResp", "MsgTimeoutNow", "MsgTimeoutNow",
 }
 
