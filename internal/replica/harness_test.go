@@ -15,18 +15,20 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A group is three replicas whose every message a test can stop. It holds two
+// A group is three replicas, at first, whose every message a test can stop. It holds two
 // rules all along: no two replicas serve at once, and none applies an entry
 // where another has applied a different one.
 type group struct {
 	t         *testing.T
 	now       time.Duration
 	random    *rand.Rand
-	members   [4]*member // by id
+	members   [6]*member // by id
+	move      *wire.Relocation
 	queue     []func()
 	cut       map[[2]wire.NodeID]bool
 	intercept func(m *raftpb.Message) (taken bool)
 	lost      wire.NodeID
+	deaf      wire.NodeID // to its peers' rosters
 	committed map[uint64]string
 }
 
@@ -67,13 +69,17 @@ func (g *group) start(id wire.NodeID, disk *memkv.Store, current bool) {
 	g.members[id] = m
 }
 
+func (g *group) running() []*member {
+	return slices.DeleteFunc(slices.Clone(g.members[:]), func(m *member) bool { return m == nil })
+}
+
 func (g *group) sever(a, b wire.NodeID) {
 	g.cut[[2]wire.NodeID{a, b}], g.cut[[2]wire.NodeID{b, a}] = true, true
 }
 
 func (g *group) isolate(id wire.NodeID) {
-	for _, other := range voters {
-		g.sever(id, other)
+	for other := range g.members {
+		g.sever(id, wire.NodeID(other))
 	}
 }
 
@@ -82,10 +88,12 @@ func (g *group) heal() { clear(g.cut) }
 func (g *group) run(d time.Duration) {
 	for end := g.now + d; g.now < end; {
 		g.now += replica.BeatEvery
-		for _, m := range g.members[1:] {
+		for _, m := range g.running() {
 			if !m.paused {
 				g.must(m.Tick(g.now))
-				m.beat()
+				if m.beat(); g.move != nil {
+					m.Pursue(g.move, g.now)
+				}
 			}
 		}
 		g.settle()
@@ -94,7 +102,7 @@ func (g *group) run(d time.Duration) {
 
 func (g *group) settle() {
 	for busy := true; busy; {
-		for _, m := range g.members[1:] {
+		for _, m := range g.running() {
 			if !m.paused {
 				g.must(m.Advance(g.now))
 			}
@@ -110,8 +118,13 @@ func (g *group) settle() {
 	}
 }
 
-func (g *group) serving() []wire.NodeID {
-	return slices.DeleteFunc(slices.Clone(voters), func(id wire.NodeID) bool { return !g.members[id].ServesAt(g.now) })
+func (g *group) serving() (ids []wire.NodeID) {
+	for _, m := range g.running() {
+		if m.ServesAt(g.now) {
+			ids = append(ids, m.Self)
+		}
+	}
+	return ids
 }
 
 func (g *group) wantServing(ids ...wire.NodeID) {
@@ -135,7 +148,7 @@ func (g *group) wantConverged() {
 		g.t.Fatalf("nodes %v serve, and no write gets through", serving)
 	}
 	g.run(2 * replica.BeatEvery) // followers hear of a commit with the next probe
-	for _, m := range g.members[1:] {
+	for _, m := range g.running() {
 		if rejoining, _ := m.Rejoining(); rejoining || g.committed[m.Log().Applied()] != "last" {
 			g.t.Fatalf("node %d is at entry %d, rejoining %v", m.Self, m.Log().Applied(), rejoining)
 		}
@@ -143,7 +156,7 @@ func (g *group) wantConverged() {
 }
 
 func (m *member) send(to wire.NodeID, deliver func(*member)) {
-	if g, peer := m.group, m.group.members[to]; !g.cut[[2]wire.NodeID{m.Self, to}] && !peer.paused {
+	if g, peer := m.group, m.group.members[to]; !g.cut[[2]wire.NodeID{m.Self, to}] && peer != nil && !peer.paused {
 		g.queue = append(g.queue, func() { deliver(peer) })
 	}
 }
@@ -169,7 +182,9 @@ func (m *member) Send(to wire.NodeID, _ wire.Topic, body codec.Codable) {
 		case *wire.Ask:
 			peer.Answer(m.Self, body)
 		case *wire.Roster:
-			m.group.must(peer.Compare(m.Self, body))
+			if to != m.group.deaf {
+				m.group.must(peer.Compare(m.Self, body))
+			}
 		case *wire.Answer:
 			m.group.must(peer.Answered(m.Self, body, m.group.now))
 		}
@@ -178,7 +193,15 @@ func (m *member) Send(to wire.NodeID, _ wire.Topic, body codec.Codable) {
 
 func (m *member) SendRaft(msg *raftpb.Message) {
 	if g := m.group; g.intercept == nil || !g.intercept(msg) {
-		m.send(wire.NodeID(msg.GetTo()), func(peer *member) { peer.Step(msg, g.now) })
+		m.send(wire.NodeID(msg.GetTo()), func(peer *member) { peer.receive(msg) })
+	}
+}
+
+func (m *member) receive(msg *raftpb.Message) {
+	if msg.GetType() == raftpb.MsgSnap {
+		m.group.must(m.StepSnapshot(msg, m.group.now))
+	} else {
+		m.Step(msg, m.group.now)
 	}
 }
 
@@ -207,7 +230,12 @@ func (m *member) Apply(entry *raftpb.Entry, mark func(kv.Batch)) error {
 	return b.Commit()
 }
 
-func (m *member) Install(func(kv.Batch), func()) error { panic("these tests trim no log") }
+func (m *member) Install(mark func(kv.Batch), done func()) error {
+	b := m.disk.Batch()
+	mark(b)
+	m.group.queue = append(m.group.queue, done)
+	return b.Commit()
+}
 
 func (m *member) RosterChanged() {}
 

@@ -1,0 +1,172 @@
+package replica_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/kv/memkv"
+	"github.com/lanternway/lethe/internal/replica"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// order begins a move, and gives each newcomer an empty replica.
+func (g *group) order(to ...wire.NodeID) {
+	next := &wire.Relocation{ID: 1, Voters: to}
+	if g.move != nil {
+		next.ID += g.move.ID
+	}
+	g.move = next
+	for _, id := range to {
+		if g.members[id] == nil {
+			g.start(id, memkv.New(), false)
+		}
+	}
+	for _, m := range g.running() {
+		m.Preferred = to[0]
+	}
+}
+
+func (g *group) until(what string, holds func() bool) {
+	g.t.Helper()
+	for deadline := g.now + time.Minute; !holds(); g.run(replica.BeatEvery) {
+		if g.now > deadline {
+			g.t.Fatalf("waited in vain until %s", what)
+		}
+	}
+}
+
+// finish waits for the move to end, and deletes the replicas that have left.
+func (g *group) finish() {
+	g.t.Helper()
+	g.until("the move is over", func() bool {
+		return !slices.ContainsFunc(g.move.Voters, func(id wire.NodeID) bool { return g.members[id].Version != wire.After(g.move.ID) })
+	})
+	for _, m := range g.running() {
+		if !slices.Contains(g.move.Voters, m.Self) {
+			g.members[m.Self] = nil
+		}
+	}
+}
+
+func TestEveryVoterIsReplaced(t *testing.T) {
+	g := newGroup(t)
+	for _, to := range [][]wire.NodeID{{4, 5, 3}, {1, 2, 3, 4, 5}, {2, 4, 5}} {
+		g.order(to...)
+		g.finish()
+		g.wantConverged()
+		g.wantServing(to[0])
+	}
+}
+
+func TestDeadVoterDoesNotHoldUpItsReplacement(t *testing.T) {
+	g := newGroup(t)
+	g.members[3].paused = true
+	g.order(1, 2, 4)
+	g.finish()
+	g.members[1] = nil
+	g.wantConverged()
+}
+
+func TestMoveToADeadNewcomerIsTakenBack(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 2, 4)
+	g.members[4].paused = true
+	if g.run(5 * time.Second); g.members[1].Learner != 4 || !g.write(1, "meanwhile") {
+		t.Fatalf("the roster is %v", g.members[1].Roster)
+	}
+	g.order(1, 2, 3)
+	g.finish()
+	g.wantConverged()
+}
+
+// Node 2's old disk remembers nodes 1 and 3, and neither has what it forgot.
+func TestOldDiskAsksTheNewRoster(t *testing.T) {
+	g := newGroup(t)
+	old, left := g.members[2].disk.Copy(), g.members[3]
+	g.order(4, 1, 2)
+	g.finish()
+	g.wantConverged()
+	g.isolate(1)
+	if !g.write(4, "acknowledged") {
+		t.Fatal("the write failed")
+	}
+	g.heal()
+	g.isolate(4)
+	g.members[3] = left
+	g.start(2, old, false)
+	g.run(10 * time.Second)
+	g.wantServing()
+
+	g.heal()
+	g.members[3] = nil
+	g.wantConverged()
+}
+
+// Node 4 votes, forgets, and is told that it is a learner by all who can be reached.
+func TestForgetfulNewcomerWaitsIfItMayHaveVoted(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 2, 4)
+	g.until("node 4 has its snapshot", func() bool { return g.members[4].Log().Applied() > 0 })
+	promotion := g.members[1].Log().Last().Index + 1
+	g.intercept = func(m *raftpb.Message) bool { return m.GetFrom() == 2 || m.GetFrom() == 3 }
+	g.until("its promotion is logged", func() bool { return g.members[1].Log().Last().Index >= promotion })
+	g.isolate(3)
+	g.start(4, memkv.New(), false)
+	g.run(2 * time.Second)
+	if _, waitsFor := g.members[4].Rejoining(); !slices.Contains(waitsFor, 3) {
+		t.Fatalf("node 4 waits for %v", waitsFor)
+	}
+	g.intercept = nil
+	g.heal()
+	g.finish()
+	g.wantConverged()
+}
+
+// Node 2 gets every entry and hears of no commit, as after a crash at the worst moment.
+func TestReplicaIsNeverTwoRostersBehindItsLog(t *testing.T) {
+	g := newGroup(t)
+	g.deaf = 2
+	g.intercept = func(m *raftpb.Message) bool {
+		if m.GetTo() == 2 {
+			m.Commit = new(uint64(0))
+		}
+		return false
+	}
+	g.order(1, 2, 4)
+	g.until("the move is over", func() bool { return g.members[1].Version == wire.After(1) })
+	g.start(2, g.members[2].disk, true)
+	if roster := g.members[2].Roster; roster.Votes(3) || !roster.Votes(4) {
+		t.Fatalf("node 2 would campaign with the roster %v", roster)
+	}
+}
+
+func TestMessagesFromAnEarlierStintDoNotCount(t *testing.T) {
+	for _, kind := range []raftpb.MessageType{raftpb.MsgAppResp, raftpb.MsgHeartbeat} {
+		g := newGroup(t)
+		var late *raftpb.Message
+		g.intercept = func(m *raftpb.Message) bool {
+			if m.GetType() == kind && (m.GetFrom() == 3 || m.GetTo() == 3) && g.move == nil {
+				late = m
+			}
+			return false
+		}
+		g.write(1, "first")
+		g.run(time.Second)
+		g.order(1, 2, 4)
+		g.finish()
+
+		g.intercept = func(m *raftpb.Message) bool { return m.GetTo() == 3 }
+		g.order(1, 2, 3)
+		g.until("node 3 is a learner again", func() bool {
+			_, waitsFor := g.members[3].Rejoining()
+			return g.members[3].Joining(3) && waitsFor == nil && g.members[3].Term() > 0
+		})
+		g.members[late.GetTo()].receive(late)
+		g.intercept = nil
+		g.finish()
+		g.wantConverged()
+	}
+}
