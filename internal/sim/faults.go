@@ -138,14 +138,23 @@ func (w *world) blackout(*machine) bool {
 	return true
 }
 
-func (w *world) oldDisk(m *machine) bool { return w.swapDisk(m, m.image.Copy()) }
+func (w *world) oldDisk(m *machine) bool {
+	if w.mayForget(m) {
+		w.oldDisks++
+	}
+	return w.swapDisk(m, m.image.Copy())
+}
 
 func (w *world) emptyDisk(m *machine) bool { return w.swapDisk(m, memkv.New()) }
 
-// swapDisk makes a node forget. The fault model allows one such node until it
-// has caught up for good, and a lost node never does.
+// mayForget keeps to the fault model, which allows one forgetful node until it
+// has caught up for good. A lost node never does.
+func (w *world) mayForget(m *machine) bool {
+	return w.lost == nil && (w.forgetful == nil || w.forgetful == m) && w.founded() && m.joined
+}
+
 func (w *world) swapDisk(m *machine, disk *memkv.Store) bool {
-	if w.lost != nil || w.forgetful != nil && w.forgetful != m || !w.founded() || !m.joined {
+	if !w.mayForget(m) {
 		return false
 	}
 	w.kill(m, true)

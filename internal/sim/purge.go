@@ -23,7 +23,7 @@ const (
 // disk that the receipt confirms, and all of them once that says purged.
 func (w *world) auditPurges() {
 	for w.now < w.calmAt {
-		owner, oldDisks := w.newName("audited")+".", w.cases["old_disk"]
+		owner, oldDisks := w.newName("audited")+".", w.oldDisks
 		put := wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}}
 		if w.audit(owner, put) == nil {
 			continue
@@ -36,7 +36,7 @@ func (w *world) auditPurges() {
 			if resp := w.audit("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place}, ErasedAt: at}); resp != nil && codec.Decode(resp.Results[0].Report, &report) != nil {
 				w.fail("a receipt cannot be decoded")
 			}
-			if w.cases["old_disk"] != oldDisks {
+			if w.oldDisks != oldDisks {
 				break // a copy of a disk is beyond any purge
 			}
 			w.searchDisks(owner, at, &report)

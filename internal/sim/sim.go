@@ -71,6 +71,7 @@ type world struct {
 	forgetful *machine // has an old or empty disk, and has not caught up
 	lost      *machine
 	boots     int
+	oldDisks  int // put in so far
 	births    []*birth
 	rosters   map[wire.GroupID][]wire.Roster // as they became known
 
