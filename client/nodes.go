@@ -37,6 +37,12 @@ func (c *Client) RemoveNode(ctx context.Context, id NodeID) (*NodeStatus, error)
 	return c.onNode(ctx, wire.RemoveNode, id)
 }
 
+// DeclareDestroyed vouches that the disk of a node which is barred no longer
+// exists, so that receipts stop waiting for it to purge.
+func (c *Client) DeclareDestroyed(ctx context.Context, id NodeID) (*NodeStatus, error) {
+	return c.onNode(ctx, wire.DeclareDestroyed, id)
+}
+
 // GetNode returns one node's part of Status.
 func (c *Client) GetNode(ctx context.Context, id NodeID) (*NodeStatus, error) {
 	return c.onNode(ctx, wire.GetNode, id)

@@ -107,3 +107,50 @@ func TestPurgeLeavesNoTraceAndReceiptsSayWhen(t *testing.T) {
 		devtest.Eventually(t, func() error { return errors.Join(expect(p, false, "expired"), expect(p, true, "kept")) })
 	}
 }
+
+// One replica is drained and purges for itself. Another dies, and needs an operator's word.
+func TestReceiptsWaitForFormerReplicas(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 5, Shards: 1, NodeArgs: func(wire.NodeID) []string { return []string{"--purge-within=4s"} }})
+	c, ctx := devtest.Dial(t, cluster, client.Options{}), devtest.Context(t)
+	holders := must(c.Status(ctx))(t).Shards[0].Replicas
+	drained, dead := cluster.Nodes[holders[1]-1], cluster.Nodes[holders[2]-1]
+	traces := func(p *dev.Process) []string { return disktest.Read(t, p.Dir).Holding("planted-owner") }
+	must(c.Put(ctx, client.PutRequest{Owner: "planted-owner", Key: "k", Value: json.RawMessage("1"), Lifetime: client.Lifetime{TTL: time.Hour}}))(t)
+	devtest.Eventually(t, func() error {
+		if len(traces(drained)) == 0 || len(traces(dead)) == 0 {
+			return errors.New("a follower lacks the record")
+		}
+		return nil
+	})
+
+	devtest.Eventually(t, func() error {
+		if node := must(c.DrainNode(ctx, drained.ID))(t); node.Groups+node.OwesPurges > 0 {
+			return fmt.Errorf("the node is %+v", node)
+		}
+		return nil
+	})
+	same(t, traces(drained), nil)
+
+	dead.Kill()
+	refused(t, client.ErrConflict, errOf(c.DeclareDestroyed(ctx, dead.ID)))
+	receipt := must(c.EraseOwner(ctx, "planted-owner"))(t).Receipt
+	must(c.UndrainNode(ctx, drained.ID))(t)
+	devtest.Eventually(t, func() error {
+		node, status := must(c.RemoveNode(ctx, dead.ID))(t), must(c.Receipt(ctx, receipt))(t)
+		silent := slices.DeleteFunc(status.Replicas, func(r client.ReplicaPurge) bool { return !r.PurgedAt.IsZero() })
+		if !node.Lost || node.OwesPurges != 1 || status.State != client.Erased || !slices.Equal(silent, []client.ReplicaPurge{{Node: dead.ID, Former: true}}) {
+			return fmt.Errorf("the node is %+v, and the receipt waits for %+v", node, silent)
+		}
+		return nil
+	})
+	must(c.DeclareDestroyed(ctx, dead.ID))(t)
+	devtest.Eventually(t, func() error {
+		status, shard := must(c.Receipt(ctx, receipt))(t), must(c.Status(ctx))(t).Shards[0]
+		vouched := slices.ContainsFunc(status.Replicas, func(r client.ReplicaPurge) bool { return r.Node == dead.ID && r.Vouched })
+		if status.State != client.Purged || !vouched || shard.UnpurgedSince != nil {
+			return fmt.Errorf("the receipt says %+v, and the shard %+v", status, shard)
+		}
+		return nil
+	})
+}

@@ -23,13 +23,14 @@ import (
 
 // NodeCmd is `lethe node`.
 type NodeCmd struct {
-	Run         NodeRunCmd     `cmd:"" default:"withargs" help:"Run a storage node. The word run may be left out."`
-	Status      NodeStatusCmd  `cmd:"" help:"Ask each node how it is. Works without the control group."`
-	CanStop     NodeCanStopCmd `cmd:"" help:"Succeed only if the cluster can do without a node just now."`
-	Drain       NodeDrainCmd   `cmd:"" help:"Move all of a node's replicas to other nodes."`
-	Remove      NodeRemoveCmd  `cmd:"" help:"Drain a node, running or not, and then bar it for ever."`
-	DeclareLost DeclareLostCmd `cmd:"" help:"Tell the surviving nodes that one will never return."`
-	Discard     NodeDiscardCmd `cmd:"" help:"Delete a stopped node's damaged store, so that it rebuilds from its peers."`
+	Run              NodeRunCmd          `cmd:"" default:"withargs" help:"Run a storage node. The word run may be left out."`
+	Status           NodeStatusCmd       `cmd:"" help:"Ask each node how it is. Works without the control group."`
+	CanStop          NodeCanStopCmd      `cmd:"" help:"Succeed only if the cluster can do without a node just now."`
+	Drain            NodeDrainCmd        `cmd:"" help:"Move all of a node's replicas to other nodes."`
+	Remove           NodeRemoveCmd       `cmd:"" help:"Drain a node, running or not, and then bar it for ever."`
+	DeclareLost      DeclareLostCmd      `cmd:"" help:"Tell the surviving nodes that one will never return."`
+	DeclareDestroyed DeclareDestroyedCmd `cmd:"" help:"Vouch that a lost or removed node's disk is gone, so that receipts stop waiting for it."`
+	Discard          NodeDiscardCmd      `cmd:"" help:"Delete a stopped node's damaged store, so that it rebuilds from its peers."`
 }
 
 // Help shows the usual way to run a node.

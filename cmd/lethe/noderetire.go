@@ -45,13 +45,13 @@ func pause(ctx context.Context) error {
 }
 
 // awaitDrained waits until the map lists the node for no group, and the node, if
-// it answers, has deleted its replicas.
+// it answers, has deleted its replicas and confirmed that their bytes are gone.
 func awaitDrained(ctx context.Context, c *client.Client, node *client.NodeStatus) error {
 	var ticker show.Ticker
 	for node.Groups > 0 || stillHolds(ctx, c, node) {
 		if ticker.Due() {
-			fmt.Fprintf(os.Stderr, "Node %d is still in %s. They move while enough other nodes are up; see lethe status.\n",
-				node.ID, show.Count(node.Groups, "group", "groups"))
+			fmt.Fprintf(os.Stderr, "Node %d is still in %s, and has %s to purge. Groups move while enough other nodes are up; see lethe status.\n",
+				node.ID, show.Count(node.Groups, "group", "groups"), show.Count(node.OwesPurges, "more", "more"))
 		}
 		if err := pause(ctx); err != nil {
 			fmt.Fprintln(os.Stderr, "The cluster carries on without this command.")
@@ -73,7 +73,7 @@ func stillHolds(ctx context.Context, c *client.Client, node *client.NodeStatus) 
 	ctx, cancel := context.WithTimeout(ctx, nodeAnswerLimit)
 	defer cancel()
 	state, err := c.Node(ctx, node.Address)
-	return err == nil && state.Node == node.ID && len(state.Groups) > 0
+	return err == nil && state.Node == node.ID && len(state.Groups)+node.OwesPurges > 0
 }
 
 // NodeDrainCmd is `lethe node drain`.
@@ -117,7 +117,24 @@ func (r *NodeRemoveCmd) Run(ctx context.Context) error {
 			}
 		}
 		if err == nil {
-			fmt.Printf("Node %d is removed, and stops if it is running. Wipe its disk, which erases no longer reach.\n", r.ID)
+			fmt.Printf("Node %d is removed, and stops if it is running.\n", r.ID)
+		}
+		if err == nil && node.OwesPurges > 0 {
+			fmt.Printf("Its disk may still hold rows, and receipts wait for it. Destroy that disk, then run: lethe node declare-destroyed %d\n", r.ID)
+		}
+		return err
+	})
+}
+
+// DeclareDestroyedCmd is `lethe node declare-destroyed`.
+type DeclareDestroyedCmd struct{ MemberFlags }
+
+// Run records the operator's word.
+func (d *DeclareDestroyedCmd) Run(ctx context.Context) error {
+	return d.with(ctx, func(c *client.Client) error {
+		_, err := c.DeclareDestroyed(ctx, d.ID)
+		if err == nil {
+			fmt.Printf("Receipts will show node %d as purged, by an operator's word.\n", d.ID)
 		}
 		return err
 	})

@@ -32,7 +32,7 @@ func check(call *wire.Call) *memory.Error {
 		return cmp.Or(checkMigration(call.Migration), checkPace(call.RowsPerSecond))
 	case wire.GetMigration, wire.PaceMigration, wire.CommitMigration, wire.RollBackMigration:
 		return cmp.Or(checkName(call.Name), checkPace(call.RowsPerSecond))
-	case wire.JoinNode, wire.GetNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode:
+	case wire.JoinNode, wire.GetNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed:
 		return checkMember(call)
 	case wire.SetPolicy, wire.DeletePolicy:
 		return checkPolicy(call)

@@ -143,6 +143,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.onMember(call, nil)
 	case wire.DrainNode, wire.RemoveNode:
 		return m.onMember(call, m.drain)
+	case wire.DeclareDestroyed:
+		return m.onMember(call, m.declareDestroyed)
 	case wire.UndrainNode:
 		return m.onMember(call, m.undrain)
 	case wire.SplitShard:

@@ -99,7 +99,7 @@ func (m *Machine) drain(call *wire.Call, member *wire.Member) *memory.Error {
 			staying++
 		}
 	}
-	holds := m.holdings()[member.ID] > 0
+	holds := m.holdings()[member.ID].groups > 0
 	if staying < placement.Replication && holds && !member.Draining {
 		return memory.Errorf(memory.Conflict, "without node %d, %d nodes would be left for %d replicas of each shard; join another node first",
 			member.ID, staying, placement.Replication)
@@ -120,20 +120,41 @@ func (m *Machine) undrain(_ *wire.Call, member *wire.Member) *memory.Error {
 	return nil
 }
 
-// holdings counts the groups that each node may have a replica of.
-func (m *Machine) holdings() map[wire.NodeID]int {
-	counts := map[wire.NodeID]int{}
+func (m *Machine) declareDestroyed(_ *wire.Call, member *wire.Member) *memory.Error {
+	if !member.Lost {
+		return memory.Errorf(memory.Conflict, "node %d may still return; first run lethe node remove or declare-lost", member.ID)
+	}
+	next := *member
+	next.Destroyed = true
+	m.replaceMember(next)
+	return nil
+}
+
+// A holding counts the groups that a node may have a replica of, and the other
+// shards that wait for it to purge.
+type holding struct{ groups, owesPurges int }
+
+func (m *Machine) holdings() map[wire.NodeID]holding {
+	counts := map[wire.NodeID]holding{}
 	for group := range m.cluster.Groups {
 		for _, id := range group.Holders() {
-			counts[id]++
+			counts[id] = holding{groups: counts[id].groups + 1}
+		}
+	}
+	for i := range m.shards {
+		for _, id := range m.shards[i].Holders {
+			if !m.cluster.Shards[i].Holds(id) {
+				counts[id] = holding{counts[id].groups, counts[id].owesPurges + 1}
+			}
 		}
 	}
 	return counts
 }
 
-func (m *Machine) nodeStatus(member *wire.Member, holdings map[wire.NodeID]int) wire.NodeStatus {
+func (m *Machine) nodeStatus(member *wire.Member, holdings map[wire.NodeID]holding) wire.NodeStatus {
 	return wire.NodeStatus{
-		ID: member.ID, Address: member.Address, Zone: member.Zone, StoreVersion: m.binaries[member.ID], Groups: holdings[member.ID],
+		ID: member.ID, Address: member.Address, Zone: member.Zone, StoreVersion: m.binaries[member.ID],
+		Groups: holdings[member.ID].groups, OwesPurges: holdings[member.ID].owesPurges,
 		Lost: member.Lost, Draining: member.Draining, Control: slices.Contains(m.cluster.Control, member.ID),
 	}
 }

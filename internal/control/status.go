@@ -39,6 +39,9 @@ func (m *Machine) status() *wire.Status {
 			ID: shard.ID, Range: shard.Range, Replicas: shard.Replicas, MovingTo: movingTo,
 			Fences: memory.Versions{App: fences.App.Version, Store: fences.Store.Version},
 		})
+		if since := m.shards[i].Unpurged; since != 0 {
+			s.Shards[i].UnpurgedSince = &since
+		}
 	}
 	for _, g := range m.migrations {
 		s.Migrations = append(s.Migrations, *m.migrationStatus(g))

@@ -68,8 +68,8 @@ func TestPurgeTakesDeletedBytesOutOfEveryFile(t *testing.T) {
 	purged := make(chan error)
 	go func() { purged <- store.Purge(0) }()
 	select {
-	case <-purged:
-		t.Fatal("the purge ended while a snapshot held the old files")
+	case err := <-purged:
+		t.Fatal("the purge ended while a snapshot held the old files:", err)
 	case <-time.After(500 * time.Millisecond):
 	}
 	must(t, reader.Close())

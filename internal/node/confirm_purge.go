@@ -12,13 +12,25 @@ func (s *shardGroup) askAboutPurges(now time.Duration) {
 	if now < s.askAboutPurgesAt || !s.state.Founded() {
 		return
 	}
-	s.askAboutPurgesAt = now + min(n.cfg.PurgeWithin/100, 10*time.Second)
+	s.askAboutPurgesAt = now + min(n.cfg.PurgeWithin/100, 5*time.Second)
 	for _, id := range s.state.OwedPurges() {
-		if id == n.cfg.ID {
+		switch member := n.view.Load().Map.Member(id); {
+		case id == n.cfg.ID:
 			s.confirmPurge(id, n.purger.done.claim(s.state.Range()), now)
-		} else {
+		case member != nil && member.Destroyed:
+			s.confirmPurge(id, &wire.PurgeClaim{Destroyed: true}, now)
+		default:
 			s.Send(id, wire.PurgeAskTopic, &wire.PurgeAsk{Range: s.state.Range()})
 		}
+	}
+}
+
+// answerPurgeAsk also hurries a node that has given up all its shards. Its pass is
+// cheap, and it may be about to be removed.
+func (n *Node) answerPurgeAsk(to wire.NodeID, id wire.GroupID, ask *wire.PurgeAsk) {
+	n.send(to, wire.PurgeClaimTopic, id, n.purger.done.claim(ask.Range))
+	if p := &n.purger; len(*n.shards.Load()) == 0 && p.dueAt != 0 {
+		p.dueAt = 1
 	}
 }
 

@@ -119,7 +119,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(briefing *wire.Briefing) { n.briefed(from, briefing, now) })
 	case wire.PurgeAskTopic:
 		decoded(letter, func(ask *wire.PurgeAsk) {
-			n.send(from, wire.PurgeClaimTopic, letter.Group, n.purger.done.claim(ask.Range))
+			n.answerPurgeAsk(from, letter.Group, ask)
 		})
 	case wire.PurgeClaimTopic:
 		decoded(letter, func(claim *wire.PurgeClaim) { n.purgeClaimed(from, letter.Group, claim, now) })

@@ -59,6 +59,14 @@ func (l Ledger) index(id wire.NodeID) int {
 	return slices.IndexFunc(l, func(h Holder) bool { return h.Node == id })
 }
 
+// Nodes returns the holders' ids.
+func (l Ledger) Nodes() (ids []wire.NodeID) {
+	for _, h := range l {
+		ids = append(ids, h.Node)
+	}
+	return ids
+}
+
 // Through returns the time by which all that was dead has left every holder.
 func (l Ledger) Through() memory.Time {
 	if len(l) == 0 {
@@ -70,9 +78,12 @@ func (l Ledger) Through() memory.Time {
 // Owes reports whether the ledger waits for this holder, given the shard's last erase.
 func (h *Holder) Owes(lastErase memory.Time) bool { return h.Left != 0 || h.Through < lastErase }
 
-// clears reports whether a claim shows that a former holder has nothing left.
+// clears reports whether a claim shows that the holder has nothing left.
 func (h *Holder) clears(claim *wire.PurgeClaim) bool {
-	return h.Left != 0 && (claim.Destroyed || claim.Absent > h.Left.Add(leftFor))
+	if h.Left == 0 {
+		return claim.Destroyed && !h.Vouched
+	}
+	return claim.Destroyed || claim.Absent > h.Left.Add(leftFor)
 }
 
 // IsNews reports whether a claim is worth an entry.
@@ -90,7 +101,7 @@ func (l Ledger) Confirm(b kv.Batch, history kv.Key, claim *wire.PurgeClaim, now 
 		h.Through, h.Vouched = memory.LastTime, claim.Destroyed
 	}
 	b.Set(history.Uint64(uint64(now)), wire.JSON(next))
-	if clears {
+	if clears && h.Left != 0 {
 		next = slices.Delete(next, i, i+1)
 	}
 	return next

@@ -76,7 +76,6 @@ func TestFormerAndNewReplicasAreWaitedFor(t *testing.T) {
 	s.claim(20, wire.PurgeClaim{Node: 1, Through: 15})
 	s.replicas(30, 1, 4, 5)
 	s.claim(32, wire.PurgeClaim{Node: 2, Absent: 31}) // too soon after it left
-	s.claim(33, wire.PurgeClaim{Node: 1, Destroyed: true})
 	s.expect(10, "1:20 2f:0 3f:0 4:0 5:0 all:0")
 	s.claim(40, wire.PurgeClaim{Node: 2, Absent: 39})
 	s.claim(41, wire.PurgeClaim{Node: 4, Through: 35})
@@ -84,5 +83,6 @@ func TestFormerAndNewReplicasAreWaitedFor(t *testing.T) {
 	s.expect(10, "1:20 2f:40 3f:0 4:41 5:42 all:0")
 	s.claim(50, wire.PurgeClaim{Node: 3, Destroyed: true})
 	s.expect(10, "1:20 2f:40 3fv:50 4:41 5:42 all:50")
-	s.expect(60, "1:0 4:0 5:0 all:0")
+	s.claim(55, wire.PurgeClaim{Node: 5, Destroyed: true}) // with no node to take its place
+	s.expect(60, "1:0 4:0 5v:55 all:0")
 }

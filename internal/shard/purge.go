@@ -13,6 +13,21 @@ func (s *State) purgeHistory() kv.Key { return prefix(s.id).Byte(purgePart) }
 // none in an expiry bucket that was due.
 func (s *State) Swept() memory.Time { return s.work.Swept }
 
+// unpurged returns a time that no erase which awaits its purge is older than, or zero.
+func (s *State) unpurged() memory.Time {
+	if through := s.rules.Holders.Through(); through < s.work.LastErase {
+		return max(through, s.work.FirstErase)
+	}
+	return 0
+}
+
+func (st *step) noteErase() {
+	if st.work.LastErase <= st.rules.Holders.Through() {
+		st.work.FirstErase = st.time
+	}
+	st.work.LastErase = st.time
+}
+
 // OwedPurges returns the nodes whose confirmation the shard waits for.
 func (s *State) OwedPurges() (nodes []wire.NodeID) {
 	for _, holder := range s.rules.Holders {

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -147,7 +148,7 @@ func TestPhasesOutOfTurnAreIgnored(t *testing.T) {
 		for _, phase := range phases {
 			before := b.state.Report()
 			b.apply(b.tick(), wire.JSONEntry(wire.MigrationEntry, nextOrder(b.orders.Migration, notesToEpisodic, phase)))
-			if b.state.Report() != before {
+			if !reflect.DeepEqual(b.state.Report(), before) {
 				t.Fatalf("%s began during %+v", phase, b.orders.Migration)
 			}
 		}

@@ -66,16 +66,17 @@ type rules struct {
 
 // work is how far the shard has come with what it does in batches.
 type work struct {
-	Migration migrate.Run          `json:"migration"`
-	Expiry    barrier.ExpiryCursor `json:"expiry"`
-	Erased    bool                 `json:"erased"`    // erased rows may be on disk
-	Reviewing bool                 `json:"reviewing"` // rows are being held against changed policies
-	Review    barrier.Cursor       `json:"review"`
-	Windows   windows              `json:"request_windows"`
-	Journal   journal              `json:"journal,omitzero"`
-	Copying   copying              `json:"copying,omitzero"`
-	Swept     memory.Time          `json:"swept"` // when a sweep last left nothing to do
-	LastErase memory.Time          `json:"last_erase"`
+	Migration  migrate.Run          `json:"migration"`
+	Expiry     barrier.ExpiryCursor `json:"expiry"`
+	Erased     bool                 `json:"erased"`    // erased rows may be on disk
+	Reviewing  bool                 `json:"reviewing"` // rows are being held against changed policies
+	Review     barrier.Cursor       `json:"review"`
+	Windows    windows              `json:"request_windows"`
+	Journal    journal              `json:"journal,omitzero"`
+	Copying    copying              `json:"copying,omitzero"`
+	Swept      memory.Time          `json:"swept"`       // when a sweep last left nothing to do
+	FirstErase memory.Time          `json:"first_erase"` // since all were last purged
+	LastErase  memory.Time          `json:"last_erase"`
 }
 
 // Unfounded returns the state of a shard that has nothing in the store.
@@ -171,6 +172,7 @@ func (s *State) Report() wire.ShardReport {
 	report := wire.ShardReport{Shard: s.id, Migration: s.work.Migration.Progress, Backup: s.work.Copying.BackupProgress}
 	if s.Founded() {
 		report.Range, report.Fences, report.Policies = s.rules.Range, s.rules.Fences, s.rules.PolicyRevision
+		report.Holders, report.Unpurged = s.rules.Holders.Nodes(), s.unpurged()
 	}
 	s.work.Journal.holdBack(&report)
 	return report

@@ -52,7 +52,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	o.Save()
 	st.work.Erased = st.work.Erased || o.State.Unfinished()
 	if req.Erases() {
-		st.work.LastErase = st.time
+		st.noteErase()
 	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)

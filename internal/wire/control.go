@@ -64,11 +64,12 @@ const (
 	CommitMigration   Verb = "migrations/commit"   // Name → Migration
 	RollBackMigration Verb = "migrations/rollback" // Name, Evict → Migration
 
-	JoinNode    Verb = "nodes/join"    // Node, Version (of the store) → Node
-	GetNode     Verb = "nodes/get"     // Node.ID → Node
-	DrainNode   Verb = "nodes/drain"   // Node.ID → Node
-	UndrainNode Verb = "nodes/undrain" // Node.ID → Node
-	RemoveNode  Verb = "nodes/remove"  // Node.ID → Node; it drains a node that still holds replicas
+	JoinNode         Verb = "nodes/join"      // Node, Version (of the store) → Node
+	GetNode          Verb = "nodes/get"       // Node.ID → Node
+	DrainNode        Verb = "nodes/drain"     // Node.ID → Node
+	UndrainNode      Verb = "nodes/undrain"   // Node.ID → Node
+	DeclareDestroyed Verb = "nodes/destroyed" // Node.ID → Node
+	RemoveNode       Verb = "nodes/remove"    // Node.ID → Node; it drains a node that still holds replicas
 
 	SplitShard Verb = "shards/split" // At
 

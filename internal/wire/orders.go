@@ -108,6 +108,8 @@ type ShardReport struct {
 	Policies  uint64                 `json:"policies"` // the Policies.Revision in force
 	Migration Progress               `json:"migration"`
 	Backup    BackupProgress         `json:"backup,omitzero"`
+	Holders   []NodeID               `json:"holders,omitempty"`  // whose files may hold its rows
+	Unpurged  memory.Time            `json:"unpurged,omitempty"` // no erase that awaits its purge is older
 }
 
 // A Fence is the lowest version that a shard serves, and the entry that said so.

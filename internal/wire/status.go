@@ -25,6 +25,7 @@ type NodeStatus struct {
 	Lost         bool           `json:"lost"`
 	Draining     bool           `json:"draining"`       // with Lost, it has been removed
 	Groups       int            `json:"groups"`         // that it holds or is about to, the control group included
+	OwesPurges   int            `json:"owes_purges"`    // shards that have moved off it, and whose rows its files may still hold
 	Control      bool           `json:"control"`        // it votes in the control group
 	LeadsControl bool           `json:"control_leader"` // filled in by the node that answers
 	Up           bool           `json:"up"`             // likewise
@@ -32,12 +33,13 @@ type NodeStatus struct {
 
 // ShardStatus is one shard.
 type ShardStatus struct {
-	ID       GroupID         `json:"id"`
-	Range    Range           `json:"range"`
-	Replicas []NodeID        `json:"replicas"`
-	MovingTo []NodeID        `json:"moving_to"` // empty unless a move is under way
-	Fences   memory.Versions `json:"fences"`
-	Leader   NodeID          `json:"leader"` // filled in by the node that answers; 0 if it knows none
+	ID            GroupID         `json:"id"`
+	Range         Range           `json:"range"`
+	Replicas      []NodeID        `json:"replicas"`
+	MovingTo      []NodeID        `json:"moving_to"` // empty unless a move is under way
+	Fences        memory.Versions `json:"fences"`
+	UnpurgedSince *memory.Time    `json:"unpurged_since"` // no erase that awaits its purge is older; null if none does
+	Leader        NodeID          `json:"leader"`         // filled in by the node that answers; 0 if it knows none
 }
 
 // A Holder is a live lease, or a storage node that holds up the store floor.

@@ -1,0 +1,30 @@
+# Purge: whole passes, and a ledger in the shard
+
+**Problem.** Erased bytes lie in tables, the commit log, Raft logs and staged snapshots, on nodes that may be down or no
+longer hold the shard. A receipt must say when each has let go of them. The options were argued, and only the chosen ones built.
+
+## What a pass rewrites
+
+| Option | Why not |
+|---|---|
+| Compact each erased owner's range | Expiry and overwrites touch nearly every owner within a period, and each range drags whole tables along. |
+| One `Compact` of everything | It cannot be paced, and level 0 spans the whole key space, so slices of it are not small either. |
+| Sink each older table, one at a time, until none is above the last level | Chosen. The end is a condition that is checked, not a belief about what Pebble picked. Untouched tables of the last level are not rewritten. |
+| Encrypt each owner's rows under a key, and drop the key | Covers only owner erases, and the keys would need this same purge. |
+
+## Who keeps the confirmations
+
+| Option | Why not |
+|---|---|
+| One time for the whole cluster | One node that is down blocks every receipt. |
+| One time for each node, in the control group | Wrong after a move: a node's pass says nothing of a shard that it is given later, from a leader that has not swept. |
+| A ledger in each shard's state | Chosen. Roster changes are in the same log, splits copy it, and the control group carries nothing. |
+
+A node's claim is kept only in memory. One on disk could come back with an old copy of that disk.
+
+## What the tests found
+
+- Reading a live directory can miss bytes on their way from a log to a table, which would pass for a purge. The search
+  repeats until no file has come or gone.
+- A delayed repeat of a put can be logged after the erase. Leaving it out would need a lookup before every proposal, and
+  a refused write has the same content anyway, so it is a stated limit.
