@@ -20,7 +20,7 @@ func (c *Client) List(ctx context.Context, r ListRequest, options ...CallOption)
 	return one(ctx, c, r.operation(), options, answer.list)
 }
 
-// Search reads the records that are most like an embedding. It is exact.
+// Search reads the records that best match a text, an embedding or both. It is exact.
 func (c *Client) Search(ctx context.Context, r SearchRequest, options ...CallOption) (SearchResult, error) {
 	return one(ctx, c, r.operation(), options, answer.search)
 }

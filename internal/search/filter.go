@@ -1,4 +1,4 @@
-// Package search selects and ranks records: filters on values, nearest
+// Package search selects and ranks records: filters on values, text, nearest
 // embeddings, and the listing of namespaces. It is shown only what has passed the
 // barrier, and keeps no more than its caller asked for.
 package search
