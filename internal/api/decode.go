@@ -3,6 +3,7 @@ package api
 import (
 	"bytes"
 	"encoding"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,6 +91,10 @@ func decode(in gjson.Result, out reflect.Value) *fault {
 			return mismatch(`an RFC 3339 time with a zone, such as "2030-01-31T09:00:00Z"`, in)
 		}
 		return nil
+	case *[]float32:
+		if in.Type == gjson.String {
+			return decodePacked(in, target)
+		}
 	case encoding.TextUnmarshaler:
 		if err := target.UnmarshalText([]byte(in.Str)); err != nil {
 			return &fault{problem: "is malformed: " + err.Error()}
@@ -201,6 +206,19 @@ func decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
 		return err == nil
 	})
 	return err
+}
+
+// decodePacked reads an embedding in base64, which spares both sides the printing
+// and parsing of its numbers.
+func decodePacked(in gjson.Result, out *[]float32) *fault {
+	packed, err := base64.StdEncoding.DecodeString(in.Str)
+	floats := memory.Vector(packed).AppendTo(make([]float32, 0, len(packed)/4))
+	notFinite := func(f float32) bool { return !(math.Abs(float64(f)) <= math.MaxFloat32) }
+	if err != nil || len(packed)%4 != 0 || slices.ContainsFunc(floats, notFinite) {
+		return mismatch("a list of numbers, or finite little-endian 32-bit floats in base64", in)
+	}
+	*out = floats
+	return nil
 }
 
 func (f *fault) under(name string) *fault {

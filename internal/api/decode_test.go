@@ -11,6 +11,16 @@ import (
 	"github.com/lanternway/lethe/internal/memory"
 )
 
+func TestDecodePackedEmbedding(t *testing.T) {
+	var search Search
+	if err := Decode([]byte(`{"embedding":"AACAPwAAAL8="}`), &search); err != nil {
+		t.Fatal(err)
+	}
+	if diff := cmp.Diff([]float32{1, -0.5}, search.Embedding); diff != "" {
+		t.Error(diff)
+	}
+}
+
 func TestDecodeRefuses(t *testing.T) {
 	for _, test := range []struct {
 		body       any
@@ -47,6 +57,10 @@ func TestDecodeRefuses(t *testing.T) {
 		{new(Put), `{"embedding":[]}`, "embedding is empty"},
 		{new(Put), `{"embedding":[1,null]}`, "embedding[1] must be a number"},
 		{new(Put), `{"embedding":[1e39]}`, "32-bit float"},
+		{new(Put), `{"embedding":""}`, "embedding is empty"},
+		{new(Put), `{"embedding":"[1, 0]"}`, "base64"},
+		{new(Put), `{"embedding":"AACAPwA="}`, "32-bit floats"},
+		{new(Put), `{"embedding":"AADAfw=="}`, "finite"},
 		{new(Put), `{"derived_from":[{"namespace":[],"key":"a"}]}`, "needs_floor"},
 		{new(List), `{"limit":0}`, "limit must be from 1 to 1000"},
 		{new(Search), `{"limit":1001}`, "limit must be from 1 to 1000"},

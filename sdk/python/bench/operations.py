@@ -28,6 +28,9 @@ def client_cases(c, owner, value, vector, limit):
         "search, embedding": lambda _: c.search(owner, embedding=vector),
         "namespaces": lambda _: c.namespaces(owner),
         "batch of puts": lambda _: c.batch(owner + "b", [Put([], f"{k}", "x" * 400, ttl=600) for k in range(limit)]),
+        "batch, embeddings": lambda _: c.batch(
+            owner + "b", [Put([], f"{k}", 1, ttl=600, embedding=vector) for k in range(20)]
+        ),
         "erase": lambda i: c.erase_key(owner + "w", ["w"], f"{i}"),
     }
 

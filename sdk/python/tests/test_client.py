@@ -126,6 +126,8 @@ def test_erases(lethe, owner):
         ({"value": float("nan")}, InvalidRequestError, "JSON"),
         ({"value": {1, 2}}, InvalidRequestError, "set"),
         ({"key": "\ud800"}, InvalidRequestError, "surrogate"),
+        ({"embedding": [[1.0]]}, InvalidRequestError, "flat"),
+        ({"embedding": [float("nan")]}, InvalidRequestError, "finite"),
         ({"ttl": 0}, InvalidRequestError, "ttl"),
         ({"ttl": None, "expires_at": datetime(2100, 1, 1)}, InvalidRequestError, "time zone"),
         ({"idempotency_key": "a\nb"}, InvalidRequestError, "idempotency_key"),

@@ -27,6 +27,8 @@ function cases(owner, value, embedding, limit) {
       "search, embedding": () => lethe.search({ owner, embedding }),
       namespaces: () => lethe.namespaces({ owner }),
       "batch of puts": () => lethe.batch({ owner: owner + "b", operations: puts(limit, small) }),
+      "batch, embeddings": () =>
+        lethe.batch({ owner: owner + "b", operations: puts(20, (i) => ({ ...small(i), value: 1, embedding })) }),
       erase: (i) => lethe.eraseKey(name(i)),
     },
     LetheStore: {

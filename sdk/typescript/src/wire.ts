@@ -15,12 +15,21 @@ export function encode(request: object): Json {
     if (name !== "value" && (typeof field === "number" || field instanceof Date) && !Number.isFinite(Number(field))) {
       throw new InvalidRequestError(`${name} cannot be ${String(field)}`);
     }
-    const isVector = name === "embedding" && ArrayBuffer.isView(field);
-    body[name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase())] = isVector
-      ? Array.from(field as Float32Array)
-      : field;
+    body[name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase())] = name === "embedding" ? pack(field) : field;
   }
   return body;
+}
+
+/** Packs an embedding's numbers, which is many times quicker than printing them. */
+function pack(embedding: unknown): unknown {
+  if (!Array.isArray(embedding) && !ArrayBuffer.isView(embedding)) return embedding;
+  const numbers = embedding as ArrayLike<unknown>;
+  const packed = new DataView(new ArrayBuffer(4 * numbers.length));
+  for (let i = 0; i < numbers.length; i++) {
+    const number = numbers[i];
+    packed.setFloat32(4 * i, typeof number === "number" ? number : NaN, true); // the gateway refuses NaN
+  }
+  return Buffer.from(packed.buffer).toString("base64");
 }
 
 const deadline = (text: unknown) => (text === null ? null : new Date(text as string));

@@ -95,7 +95,7 @@ test("bad input", async () => {
     [{ value: undefined }, /value/],
     [{ value: 1n }, /JSON/],
     [{ key: "\ud800" }, /surrogate/],
-    [{ embedding: [1, NaN] }, /embedding/],
+    [{ embedding: [1, null] }, /embedding/],
     [{ value: "x".repeat(2 << 20) }, /value/, "too_large"],
     [{ value: "x".repeat(20 << 20) }, /bytes/, "too_large"],
   ]) {

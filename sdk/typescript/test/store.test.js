@@ -152,7 +152,7 @@ test("an index", async () => {
   await indexed.put([owner], "default", { x: "a", y: "b" });
   await indexed.put([owner], "chosen", { x: "a", y: "b" }, ["y"]);
   await indexed.put([owner], "hidden", { x: "b" }, false);
-  await indexed.put([owner], "worded", { y: "bb" });
+  await indexed.put([owner], "worded", { x: "?", y: "bb" });
   const hits = await indexed.search([owner], { query: "bb" });
   assert.deepEqual(
     hits.flatMap((hit) => [hit.key, hit.score]),

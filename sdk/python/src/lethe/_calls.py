@@ -2,7 +2,7 @@
 
 import math
 from collections import deque
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
 from typing import Any
@@ -41,7 +41,7 @@ def put(
     ttl: float | timedelta | None = None,
     expires_at: datetime | None = None,
     keep_until_erased: bool = False,
-    embedding: Iterable[float] | None = None,
+    embedding: Collection[float] | None = None,
     index: bool = True,
     derived_from: Sequence[Source] = (),
     if_revision: int | None = None,
@@ -131,7 +131,7 @@ def search(
     namespace: Namespace = (),
     *,
     query: str | None = None,
-    embedding: Iterable[float] | None = None,
+    embedding: Collection[float] | None = None,
     filter: Mapping[str, Any] | None = None,
     limit: int = 10,
     offset: int = 0,

@@ -1,6 +1,8 @@
 """The operations on one owner's memories, as a batch takes them. Each is a method of the clients too."""
 
-from collections.abc import Iterable, Mapping, Sequence
+import base64
+import struct
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import KW_ONLY, dataclass
 from datetime import datetime, timedelta
 from typing import Any, ClassVar
@@ -25,9 +27,14 @@ def _lifetime(ttl: float | timedelta | None, expires_at: datetime | None, keep_u
     }
 
 
-def _vector(embedding: Iterable[float] | None) -> list[float] | None:
-    """Takes NumPy's arrays and numbers too, which are not JSON."""
-    return None if embedding is None else list(map(float, embedding))
+def _vector(embedding: Collection[float] | None) -> str | None:
+    """Packs the numbers, which is many times quicker than printing them."""
+    if embedding is None:
+        return None
+    try:
+        return base64.b64encode(struct.pack(f"<{len(embedding)}f", *embedding)).decode()
+    except (struct.error, OverflowError, TypeError) as cause:
+        raise InvalidRequestError(f"embedding must be a flat list of 32-bit floats: {cause}") from cause
 
 
 @dataclass(frozen=True, slots=True)
@@ -86,7 +93,7 @@ class Search(_Selection):
     """Reads memories, best first, and gives a Page."""
 
     query: str | None = None
-    embedding: Iterable[float] | None = None
+    embedding: Collection[float] | None = None
 
     verb: ClassVar = "search"
 
@@ -134,7 +141,7 @@ class Put(_Write):
 
     value: Any
     _: KW_ONLY
-    embedding: Iterable[float] | None = None
+    embedding: Collection[float] | None = None
     index: bool = True
     derived_from: Sequence[Source] = ()
 

@@ -110,16 +110,14 @@ export class LetheStore extends BaseStore {
     const vectors = await this.#index.embeddings.embedDocuments(texts);
     if (vectors.length !== texts.length)
       throw new Error(`the index gave ${vectors.length} embeddings for ${texts.length} texts`);
-    return new Map(texts.map((text, i) => [text, vectors[i]!]));
+    return byText(texts, vectors);
   }
 
   async #embedQueries(operations: Operation[]): Promise<Map<string, number[]>> {
     const embeddings = this.#index?.embeddings;
     if (!embeddings) return new Map();
     const queries = [...new Set(operations.flatMap((op) => ("query" in op && op.query ? [op.query] : [])))];
-    return new Map(
-      await Promise.all(queries.map(async (query) => [query, await embeddings.embedQuery(query)] as const)),
-    );
+    return byText(queries, await Promise.all(queries.map((query) => embeddings.embedQuery(query))));
   }
 
   /** A memory has one embedding, so the fields to index make one text. */
@@ -127,4 +125,9 @@ export class LetheStore extends BaseStore {
     if (!this.#index || op.value === null || op.index === false) return "";
     return (op.index ?? this.#index.fields ?? ["$"]).flatMap((path) => textsAt(op.value, path)).join("\n");
   }
+}
+
+/** Leaves out all zeros, which Lethe refuses, and which some models give for a text that they know nothing of. */
+function byText(texts: string[], vectors: number[][]): Map<string, number[]> {
+  return new Map(texts.flatMap((text, i) => (vectors[i]!.some((number) => number !== 0) ? [[text, vectors[i]!]] : [])));
 }
