@@ -14,12 +14,12 @@ import (
 // The parts of a place that this package owns. Revisions are inverted in keys,
 // so the newest comes first.
 const (
-	rowPart        = 'b' // revision → row; next to the erase state, which every read needs
-	namePart       = 'i' // hash of the stored name → revision
-	namespacePart  = 'n' // hash of each prefix of the stored namespace, revision → nothing
-	quarantinePart = 'q' // revision → the row as it was before it moved
-	valuePart      = 'v' // revision → a value too large to lie inline
-	embeddingPart  = 'w' // revision → embedding
+	rowPart        = kv.RowPart       // revision → row; next to the erase state, which every read needs
+	namePart       = 'i'              // hash of the stored name → revision
+	namespacePart  = kv.NamespacePart // hash of each prefix of the stored namespace, revision → nothing
+	quarantinePart = 'q'              // revision → the row as it was before it moved
+	valuePart      = 'v'              // revision → a value too large to lie inline
+	embeddingPart  = 'w'              // revision → embedding
 )
 
 // Newest is above every revision.

@@ -83,7 +83,7 @@ func (s *Store) scan(from pebble.Reader, span kv.Span) iter.Seq2[[]byte, []byte]
 	return func(yield func(key, value []byte) bool) {
 		it, err := from.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
 		if err == nil {
-			s.walk(it, yield)
+			s.walk(it, span, yield)
 			err = it.Close()
 		}
 		s.blow(err)

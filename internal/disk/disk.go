@@ -88,6 +88,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 			BackgroundError: s.blow, // Pebble would retry for ever
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
 		},
+		Comparer:     Comparer,
 		DisableWAL:   true,
 		CacheSize:    cacheBytes,
 		MemTableSize: uint64(min(max(cacheBytes/8, 256<<10), 64<<20)),
@@ -99,6 +100,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		// rewrites all of the level below. Let several flushes share it.
 		L0CompactionThreshold: 8,
 	}
+	o.Experimental.SpanPolicyFunc = keepValuesInline
 	o.TargetFileSizes[0] = int64(o.MemTableSize / 4)
 	// The other levels inherit these. A block holds about one page of a list.
 	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}

@@ -151,8 +151,14 @@ func (s *Store) getFiltered(hash uint64, key []byte) []byte {
 		return nil
 	}
 	value, found := s.pending.lookup(hash, key)
-	if !found {
+	switch {
+	case found:
+	case prefix == nil:
 		value = s.get(s.db, key)
+	default: // a miss is likely, and Pebble's own Get would read a block of the last level for it
+		snapshot := s.drained()
+		value = snapshot.Get(key)
+		s.blow(snapshot.Close())
 	}
 	if value == nil && prefix != nil && s.filter.missed(prefix) {
 		s.reader.wake()

@@ -17,6 +17,7 @@ type snapshot struct {
 	iters []*pebble.Iterator // by depth of nesting
 	depth int                // scans under way
 	room  [2]*pebble.Iterator
+	bound []byte
 }
 
 // allKeys makes a get that finds nothing cheap in the last level too.
@@ -24,9 +25,15 @@ var allKeys = pebble.IterOptions{UseL6Filters: true}
 
 // Snapshot implements kv.Store.
 func (s *Store) Snapshot() kv.Snapshot {
+	s.drain()
+	return s.drained()
+}
+
+// drained returns a snapshot without the pending writes.
+func (s *Store) drained() *snapshot {
 	snap := &snapshot{store: s}
 	snap.iters = snap.room[:0]
-	if s.drain(); s.Err() == nil {
+	if s.Err() == nil {
 		snap.add(s.db.NewIter(&allKeys))
 	}
 	return snap
@@ -55,11 +62,12 @@ func (s *snapshot) Get(key []byte) []byte {
 	if kv.IsEntry(key) {
 		return s.store.entry(key)
 	}
-	it := s.idle(kv.Span{})
+	// The seek would go on through the key's run, but no further.
+	s.bound = append(append(s.bound[:0], key...), 0)
+	it := s.idle(kv.Span{End: s.bound})
 	if it == nil {
 		return nil
 	}
-	// A key is its own prefix, so this seek finds it or nothing, by the bloom filters.
 	if !it.SeekPrefixGE(key) {
 		s.store.blow(it.Error())
 		return nil
@@ -74,7 +82,7 @@ func (s *snapshot) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 		}
 		if it := s.idle(span); it != nil {
 			s.depth++
-			s.store.walk(it, yield)
+			s.store.walk(it, span, yield)
 			s.depth--
 		}
 	})
@@ -100,9 +108,9 @@ func (s *Store) keep(value []byte, err error) []byte {
 	return append([]byte{}, value...)
 }
 
-// walk yields all that lies within the iterator's bounds.
-func (s *Store) walk(it *pebble.Iterator, yield func(key, value []byte) bool) {
-	for ok := it.First(); ok; ok = it.Next() {
+// walk yields all that lies within the iterator's bounds, which are the span.
+func (s *Store) walk(it *pebble.Iterator, span kv.Span, yield func(key, value []byte) bool) {
+	for ok := first(it, span); ok; ok = it.Next() {
 		value, err := it.ValueAndErr()
 		if s.blow(err); s.Err() != nil || !yield(it.Key(), value) {
 			return

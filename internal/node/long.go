@@ -8,9 +8,10 @@ import (
 )
 
 // A read has one of three lengths, and its length is found out by running it. A
-// short one runs where it arrives. The others run in lanes, which leave a core
-// free for the short ones and the loop. Huge ones have lanes of their own, so
-// that a search of a million rows is never in the way of one of a thousand.
+// short one runs where it arrives, unless it must wait for the disk. The others
+// run in lanes, which leave a core free for the short ones and the loop. Huge ones
+// have lanes of their own, so that a search of a million rows is never in the way
+// of one of a thousand.
 type length uint8
 
 const (
@@ -28,6 +29,7 @@ const (
 
 func (n *Node) openLanes() {
 	cores := n.cfg.Cores
+	n.lanes[short] = newLanes(n.host, diskLanes, diskPatience)
 	n.lanes[long] = newLanes(n.host, cores-1-cores/4, 250*time.Millisecond)
 	n.lanes[huge] = newLanes(n.host, cores/4, 10*time.Second)
 }

@@ -71,9 +71,14 @@ func (s *shardGroup) serve(req *request, p *pace) {
 	place, validity := s.grant(req, req.Validity)
 	resp, needsTime, hit := s.readCache(req, place)
 	var err error
-	if hit {
+	switch {
+	case hit:
 		s.mu.RUnlock()
-	} else {
+	case !req.held && s.coldness.cold():
+		s.mu.RUnlock()
+		s.serveCold(req)
+		return
+	default:
 		resp, needsTime, err = s.readStore(req, place, p)
 	}
 
@@ -140,6 +145,7 @@ func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *
 		s.mu.Unlock()
 	}
 	if p == nil {
+		s.coldness.note(n.host.Elapsed() - began)
 		s.mu.Lock()
 		s.cache.Fill(recorder)
 		s.mu.Unlock()

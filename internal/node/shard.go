@@ -17,7 +17,8 @@ import (
 // A shardGroup is one shard on this node.
 type shardGroup struct {
 	*group
-	meter meter
+	meter    meter
+	coldness coldness
 
 	// mu makes a commit and its state one step, so that a read gets its rows and
 	// the shard's time and rules from one moment. Only the loop writes state.

@@ -12,6 +12,9 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/colblk"
+
+	"github.com/lanternway/lethe/internal/disk"
 )
 
 // Files maps paths to contents. A table's has all its keys and values added,
@@ -60,7 +63,7 @@ func list(dir string) (paths []string, err error) {
 }
 
 func withPairs(raw []byte) ([]byte, error) {
-	table, err := sstable.NewMemReader(raw, sstable.ReaderOptions{})
+	table, err := sstable.NewMemReader(raw, sstable.ReaderOptions{Comparer: disk.Comparer, KeySchemas: sstable.MakeKeySchemas(new(colblk.DefaultKeySchema(disk.Comparer, 16)))})
 	if err != nil {
 		return nil, err
 	}
