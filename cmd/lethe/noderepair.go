@@ -200,6 +200,6 @@ func (d *NodeDiscardCmd) Run() error {
 	if err := server.Discard(d.Dir, d.Force); err != nil {
 		return err
 	}
-	fmt.Println("Discarded. Start the node as before, and it rebuilds from its peers.")
+	fmt.Println("Discarded. Start the node as before, and it rebuilds from its peers. If no other node of its --peers is left, add --join and --listen.")
 	return nil
 }

@@ -29,6 +29,10 @@ const (
 	// A wild one must be forgotten soon, or it could side with the next.
 	wildSampleLife = time.Second
 
+	// So many clocks need not be a majority of the silent ones too. Most of a
+	// node's peers may lie in the one zone that is down.
+	enoughClocks = 3
+
 	// Elapsed clocks drift by at most one part in 1,000. The median passes on only
 	// part of each sample's lean, so that is several times as fast.
 	leanRatio = 200
@@ -79,7 +83,7 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 			delete(a.samples, id)
 		}
 	}
-	origin := agree(origins, len(clocks)/2+1, a.last)
+	origin := agree(origins, max(len(origins)/2+1, min(len(clocks)/2+1, enoughClocks)), a.last)
 	a.origin.Store(int64(origin))
 	a.last = cmp.Or(origin, a.last)
 }

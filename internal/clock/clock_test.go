@@ -68,6 +68,20 @@ func TestWildClocksAtDifferentTimesDoNotAgree(t *testing.T) {
 	}
 }
 
+func TestThreeClocksDoWhileMostPeersAreSilent(t *testing.T) {
+	a, peers := new(clock.Agreement), []wire.NodeID{2, 3, 4, 5, 6, 7, 8, 9}
+	for i, tc := range []struct {
+		off    time.Duration
+		agreed bool
+	}{{0, false}, {year, false}, {0, true}, {year, true}, {2 * year, false}, {0, true}} {
+		a.Observe(peers[i], epoch.Add(tc.off), 0, 0)
+		a.Update(1, peers, epoch, 0, 0)
+		if present := a.Present(0); (present != 0) != tc.agreed || tc.agreed && present != epoch {
+			t.Errorf("with %d peers heard, the present is %v", i+1, present)
+		}
+	}
+}
+
 func TestSlowRoundTripIsNoSample(t *testing.T) {
 	a := new(clock.Agreement)
 	a.Observe(2, epoch, 0, time.Second)

@@ -60,9 +60,9 @@ func (m *Machine) join(call *wire.Call) wire.Reply {
 		return refuse(memory.Errorf(memory.BelowFloor, "store version %d is below the cluster's floor of %d; run a newer lethe binary", call.Version, target))
 	}
 	if node := call.Node; node.ID == 0 && m.named(node) == nil {
-		if len(m.cluster.Members) == 1 {
-			return refuse(memory.Errorf(memory.Conflict, "a cluster of one node cannot grow, because an old copy of that node's disk "+
-				"would take itself for the whole cluster; found one of three nodes, and import an export or restore a backup"))
+		if len(m.cluster.Members) < placement.Replication {
+			return refuse(memory.Errorf(memory.Conflict, "a cluster of one or two nodes cannot grow, because an old copy of a disk "+
+				"could not find out what it had forgotten; found one of three nodes, and restore a backup or import an export"))
 		}
 		id := m.cluster.Members[len(m.cluster.Members)-1].ID + 1
 		m.changeMap(func(next *wire.Map) {

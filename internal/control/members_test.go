@@ -40,7 +40,7 @@ func TestOneTicketGetsOneID(t *testing.T) {
 	newer := genesis(3, 1, 1)
 	newer.StoreVersion = 2
 	found(t, newer).refused(join(9, "c"), memory.BelowFloor, "newer")
-	found(t, genesis(1, 1, 1)).refused(join(7, "a"), memory.Conflict, "cannot grow")
+	found(t, genesis(2, 1, 1)).refused(join(7, "a"), memory.Conflict, "cannot grow")
 }
 
 func TestNodeIsRemovedOnlyOnceNoGroupMayHaveIt(t *testing.T) {

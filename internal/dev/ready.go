@@ -83,7 +83,7 @@ func (c *Cluster) checkGroups(ctx context.Context, states []*client.NodeState) e
 			served[g.Group] = served[g.Group] || g.Serving
 		}
 	}
-	if !served[wire.ControlGroup] {
+	if control, ours := served[wire.ControlGroup]; ours && !control && !slices.ContainsFunc(states, c.followsOutsider) {
 		return errors.New("the control group has no leader")
 	}
 	status, err := c.status(ctx)
@@ -91,7 +91,7 @@ func (c *Cluster) checkGroups(ctx context.Context, states []*client.NodeState) e
 		return err
 	}
 	for _, shard := range status.Shards {
-		if !served[shard.ID] {
+		if !served[shard.ID] && int(shard.Leader) <= len(c.Nodes) {
 			return fmt.Errorf("shard %d has no leader", shard.ID)
 		}
 		for _, state := range states {
@@ -102,6 +102,11 @@ func (c *Cluster) checkGroups(ctx context.Context, states []*client.NodeState) e
 		}
 	}
 	return nil
+}
+
+// followsOutsider reports whether a node that a user has joined leads the control group.
+func (c *Cluster) followsOutsider(state *client.NodeState) bool {
+	return slices.ContainsFunc(state.Groups, func(g wire.GroupState) bool { return g.Group == wire.ControlGroup && int(g.Leader) > len(c.Nodes) })
 }
 
 func (c *Cluster) status(ctx context.Context) (*client.Status, error) {

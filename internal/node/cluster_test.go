@@ -71,6 +71,9 @@ func (m *member) start() {
 	cfg := node.Config{
 		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: m.logEntries, DigestEvery: cmp.Or(m.digestEvery, time.Second),
 	}
+	if int(m.id) > len(m.founders) {
+		cfg.Founders, cfg.Contacts, cfg.Address = nil, m.founders, fmt.Sprint("node", m.id)
+	}
 	n, err := node.Open(cfg, m, m.disk, m)
 	m.node = n
 	m.stop(err)

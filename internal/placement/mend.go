@@ -15,14 +15,13 @@ func ControlSize(nodes int) int {
 	return min(nodes, Replication)
 }
 
-// size returns how many voters a group should have. Only the control group ever
-// shrinks, and not below three.
+// size returns how many voters a group should have. The control group grows with
+// the nodes that are up, and shrinks with those that stay, but not below three.
 func (p *plan) size(g *group) int {
-	size := min(p.staying, Replication)
-	if g.ID == wire.ControlGroup {
-		size = max(ControlSize(len(p.usable)), min(len(g.voters), ControlSize(p.staying)))
+	if g.ID != wire.ControlGroup || len(g.held) < Replication {
+		return len(g.held)
 	}
-	return max(size, min(len(g.held), Replication))
+	return max(Replication, ControlSize(len(p.usable)), min(len(g.voters), ControlSize(p.staying)))
 }
 
 // keeps reports whether a voter, or a newcomer that is to become one, may stay.

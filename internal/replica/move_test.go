@@ -125,6 +125,26 @@ func TestForgetfulNewcomerWaitsIfItMayHaveVoted(t *testing.T) {
 	g.wantConverged()
 }
 
+func TestLearnersTailSetsNoBound(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 2, 4)
+	g.until("node 4 has its snapshot", func() bool { return g.members[4].Log().Applied() > 0 })
+	move, synced := g.move, g.members[1].disk.Copy()
+	g.move, g.intercept = nil, func(m *raftpb.Message) bool { return m.GetTo() == 2 || m.GetTo() == 3 }
+	for range 5 {
+		g.write(1, "reaches the learner alone")
+	}
+	if !g.members[2].Log().Last().Behind(g.members[4].Log().Last()) {
+		t.Fatal("the learner has no tail")
+	}
+	g.members[1].disk, g.move, g.intercept = synced, move, nil
+	for _, m := range g.running() {
+		g.start(m.Self, m.disk, false)
+	}
+	g.finish()
+	g.wantConverged()
+}
+
 // Node 2 gets every entry and hears of no commit, as after a crash at the worst moment.
 func TestReplicaIsNeverTwoRostersBehindItsLog(t *testing.T) {
 	g := newGroup(t)

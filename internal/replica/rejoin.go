@@ -130,7 +130,9 @@ func (r *Replica) closeRound(now time.Duration) error {
 	term, best := r.Term(), wire.LogPosition{}
 	for _, id := range r.Peers() {
 		answer := j.answers[id]
-		if best.Behind(answer.Last) {
+		// A learner's log is no bound, since it could not lead the others there. It is
+		// counted only among four voters or more, so a third has what it helped to commit.
+		if r.Votes(id) && best.Behind(answer.Last) {
 			best = answer.Last
 		}
 		if !r.holds(answer.Match) {

@@ -158,7 +158,7 @@ func (w *world) swapDisk(m *machine, disk *memkv.Store) bool {
 		return false
 	}
 	w.kill(m, true)
-	if m.disk = disk; w.oneIn(2) {
+	if m.disk, m.forgot = disk, true; w.oneIn(2) {
 		m.witness = witness{}
 	}
 	if w.forgetful == nil {

@@ -23,9 +23,9 @@ type machine struct {
 	binary  memory.Version
 	ledIn   map[wire.GroupID]uint64 // the last term in which it led each group
 
-	joined, mayBeRemoved, barred bool
-	seatedBy                     uint64 // the latest map by which it has made a replica
-	deleted                      []wire.GroupID
+	joined, forgot, mayBeRemoved, barred bool
+	seatedBy                             uint64 // the latest map by which it has made a replica
+	deleted                              []wire.GroupID
 
 	skew      time.Duration // of its wall clock
 	slowSyncs time.Duration // added to each, at most

@@ -1,0 +1,76 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv/memkv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func (c *cluster) join() {
+	m := &member{cluster: c, id: wire.NodeID(len(c.members) + 1), binary: 1, disk: memkv.New()}
+	c.members = append(c.members, m)
+	c.call(wire.Call{Verb: wire.JoinNode, Node: &wire.Member{Address: fmt.Sprint("node", m.id), Ticket: uint64(m.id)}, Version: 1})
+	m.start()
+}
+
+func (m *member) groups() []wire.GroupState {
+	return ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{}).Groups
+}
+
+func (m *member) drain() {
+	m.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: m.id}})
+	m.until("the node holds nothing", func() bool { return len(m.groups()) == 0 })
+}
+
+// Two former voters come back as they were, and get no map. Only the third can
+// tell them that the groups have gone on, and it has deleted its replicas.
+func TestFormerVotersElectNobody(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	former, images := c.members[:2], []*memkv.Store{c.members[0].disk.Copy(), c.members[1].disk.Copy()}
+	for _, m := range c.members[:3] {
+		c.join()
+		m.drain()
+	}
+	c.do(wire.Op{Kind: wire.EraseKey, Key: "k"})
+
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool { return letter.Topic == wire.BriefingTopic && to <= 2 }
+	for i, m := range former {
+		m.kill()
+		m.disk = images[i]
+		m.start()
+	}
+	c.wait(10 * time.Second)
+	for _, m := range former {
+		if groups := m.groups(); len(groups) != 2 || slices.ContainsFunc(groups, func(g wire.GroupState) bool { return g.Leader != 0 }) {
+			t.Fatalf("node %d has %+v", m.id, groups)
+		}
+	}
+	c.expect("k", 0)
+
+	c.loses = nil
+	c.until("they have deleted their replicas", func() bool { return len(former[0].groups())+len(former[1].groups()) == 0 })
+}
+
+// scylladb/scylladb#14823: a range left a node and returned, and the old log revived a key.
+func TestShardThatLeavesAndReturnsRevivesNothing(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	away := c.awaitLead()
+	c.do(put("erased", time.Hour))
+	c.do(put("kept", time.Hour))
+	c.join()
+	away.drain()
+	c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+	c.call(wire.Call{Verb: wire.UndrainNode, Node: &wire.Member{ID: away.id}})
+	c.members[3].drain()
+	away.kill()
+	away.start()
+	c.until("it leads again", func() bool { return c.leader() == away })
+	c.expect("erased", 0)
+	c.expect("kept", 1)
+}
