@@ -125,6 +125,15 @@ func TestForgetfulNewcomerWaitsIfItMayHaveVoted(t *testing.T) {
 	g.wantConverged()
 }
 
+func TestNewcomerThatForgetsItsSnapshotGetsAnother(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 2, 4)
+	g.until("node 4 has its snapshot", func() bool { return g.members[4].Log().Applied() > 0 })
+	g.start(4, memkv.New(), false)
+	g.finish()
+	g.wantConverged()
+}
+
 func TestLearnersTailSetsNoBound(t *testing.T) {
 	g := newGroup(t)
 	g.order(1, 2, 4)

@@ -127,7 +127,8 @@ func (r *Replica) fromEarlierStint(m *raftpb.Message) bool {
 	case raftpb.MsgAppResp:
 		return r.Joining(wire.NodeID(m.GetFrom())) && !slices.Equal(m.GetContext(), r.stint())
 	case raftpb.MsgHeartbeat:
-		return r.Joining(r.Self) && m.GetCommit() > r.log.Last().Index
+		// One of an earlier term is harmless, and its answer tells the leader to step down.
+		return r.Joining(r.Self) && m.GetTerm() >= r.Term() && m.GetCommit() > r.log.Last().Index
 	default:
 		return false
 	}

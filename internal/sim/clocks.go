@@ -57,8 +57,12 @@ func (w *world) swingClocks(*machine) bool {
 // that starts with one peer in reach has neither, so that is outside the fault model.
 const plainlyWild = 2 * time.Second
 
+// mayHaveTwoPeers reports whether some node may be left with only two peers.
+// Otherwise each has four, in the control group.
+func (w *world) mayHaveTwoPeers() bool { return w.Nodes == 3 || w.ReplaceAfter > 0 || w.lost != nil }
+
 func (w *world) canTellClocksApart() bool {
-	if w.Nodes > 3 {
+	if !w.mayHaveTwoPeers() {
 		return true
 	}
 	boots := w.boots
@@ -74,7 +78,7 @@ func (w *world) canTellClocksApart() bool {
 // beforeBoot keeps a starting node from meeting a clock that it cannot find out.
 func (w *world) beforeBoot() {
 	w.boots++
-	if m := w.wildMachine(); w.Nodes == 3 && m.skew.Abs() > clock.MaxError && m.skew.Abs() < plainlyWild {
+	if m := w.wildMachine(); w.mayHaveTwoPeers() && m.skew.Abs() > clock.MaxError && m.skew.Abs() < plainlyWild {
 		m.skew *= 4
 	}
 }
