@@ -19,7 +19,9 @@ const (
 	headerBytes = 4 + 8
 	oneWay      = 0
 
-	readBufferBytes = 64 << 10
+	// A node may have ten thousand connections, nearly all of them quiet. So a read
+	// buffer starts small, and grows each time that it ends in the middle of a frame.
+	minReadBuffer, maxReadBuffer = 1 << 10, 64 << 10
 	// trustedBytes is the most that a header alone makes the reader allocate.
 	trustedBytes = 1 << 20
 )
@@ -30,14 +32,17 @@ func appendFrame(buf []byte, call uint64, frame []byte) []byte {
 	return append(buf, frame...)
 }
 
-type frameReader struct{ *bufio.Reader }
+type frameReader struct {
+	*bufio.Reader
+	source io.Reader
+}
 
-func newFrameReader(r io.Reader) frameReader {
-	return frameReader{bufio.NewReaderSize(r, readBufferBytes)}
+func newFrameReader(r io.Reader) *frameReader {
+	return &frameReader{bufio.NewReaderSize(r, minReadBuffer), r}
 }
 
 // next returns the next frame, which is the caller's to keep.
-func (r frameReader) next() (call uint64, frame []byte, err error) {
+func (r *frameReader) next() (call uint64, frame []byte, err error) {
 	header, err := r.Peek(headerBytes)
 	if err != nil {
 		return 0, nil, err
@@ -52,6 +57,9 @@ func (r frameReader) next() (call uint64, frame []byte, err error) {
 	arrived, _ := r.Peek(min(size, r.Buffered()))
 	frame = append(frame, arrived...)
 	_, _ = r.Discard(len(arrived))
+	if len(frame) < size && r.Size() < maxReadBuffer {
+		r.Reader = bufio.NewReaderSize(r.source, 4*r.Size()) // the old one is empty
+	}
 	for len(frame) < size {
 		have := len(frame)
 		more := min(size-have, max(have, trustedBytes))
@@ -64,7 +72,7 @@ func (r frameReader) next() (call uint64, frame []byte, err error) {
 }
 
 // hasNext reports whether next would return a frame without waiting.
-func (r frameReader) hasNext() bool {
+func (r *frameReader) hasNext() bool {
 	if r.Buffered() < headerBytes {
 		return false
 	}

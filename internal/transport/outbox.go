@@ -12,9 +12,12 @@ import (
 const (
 	// maxQueuedBytes bounds what waits for one connection, beside the write under way.
 	maxQueuedBytes = 2 * wire.MaxFrameBytes
-	// keptBufferBytes is the largest buffer that is kept for the next write.
+	// keptBufferBytes is the largest buffer that is kept for another write.
 	keptBufferBytes = 1 << 20
 )
+
+// buffers are shared, so that a quiet connection holds none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
 var (
 	errQueueFull = errors.New("the connection's queue is full")
@@ -28,12 +31,12 @@ type outbox struct {
 
 	mu       sync.Mutex
 	queued   []byte
-	lastCall uint64 // the highest call number ever queued
-	written  uint64 // the highest handed to the socket; no call above it has left
+	borrowed *[]byte // from buffers, while anything is queued
+	lastCall uint64  // the highest call number ever queued
+	written  uint64  // the highest handed to the socket; no call above it has left
 	closed   bool
 
-	flushing sync.Mutex // held across a write; guards spare
-	spare    []byte
+	flushing sync.Mutex // held across a write
 }
 
 func newOutbox() *outbox { return &outbox{kick: make(chan struct{}, 1)} }
@@ -51,7 +54,10 @@ func (o *outbox) add(call uint64, frame []byte) (first bool, err error) {
 	case len(o.queued)+len(frame) > maxQueuedBytes:
 		return false, errQueueFull
 	}
-	first = len(o.queued) == 0
+	if first = len(o.queued) == 0; first {
+		o.borrowed = buffers.Get().(*[]byte)
+		o.queued = *o.borrowed
+	}
 	o.queued = appendFrame(o.queued, call, frame)
 	o.lastCall = max(o.lastCall, call)
 	return first, nil
@@ -77,17 +83,18 @@ func (o *outbox) flush(conn net.Conn) error {
 	defer o.flushing.Unlock()
 
 	o.mu.Lock()
-	batch := o.queued
+	batch, borrowed := o.queued, o.borrowed
 	if len(batch) == 0 {
 		o.mu.Unlock()
 		return nil
 	}
-	o.queued, o.spare, o.written = o.spare, nil, o.lastCall
+	o.queued, o.borrowed, o.written = nil, nil, o.lastCall
 	o.mu.Unlock()
 
 	_, err := conn.Write(batch)
 	if cap(batch) <= keptBufferBytes {
-		o.spare = batch[:0]
+		*borrowed = batch[:0]
+		buffers.Put(borrowed)
 	}
 	return err
 }
