@@ -57,13 +57,12 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)
 	}
-	// The owners' caches are on Go's heap, which grows to twice what is live.
-	storeBytes := cfg.MemoryBytes * 3 / 10
+	shares := divide(cfg.MemoryBytes)
 	cfg.Node.OpenTarget = new(bucket.Cache).Open
-	cfg.Node.CacheBytes = cfg.MemoryBytes / 4
+	cfg.Node.CacheBytes = shares.owners
 	cfg.Node.Cores = runtime.GOMAXPROCS(0)
-	debug.SetMemoryLimit(cfg.MemoryBytes * 9 / 10)
-	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: storeBytes, Logger: cfg.Node.Logger})
+	debug.SetMemoryLimit(shares.heap)
+	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, Logger: cfg.Node.Logger})
 	if err != nil {
 		return err
 	}
