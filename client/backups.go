@@ -36,6 +36,10 @@ type RestoreOptions struct {
 	Rehearsal bool
 }
 
+// Lineage returns the ClusterID or, in a restored cluster, that of the first one
+// that held its records. A Client learns of a restore with the next Ping.
+func (c *Client) Lineage() string { return c.link.session.Map().Placer().Text("cluster id").String() }
+
 // Backups reports on backups and restores. The calls below return at once, and
 // this one shows how they go on.
 func (c *Client) Backups(ctx context.Context) (*Backups, error) {

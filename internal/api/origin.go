@@ -7,7 +7,8 @@ import "github.com/lanternway/lethe/internal/memory"
 // if_epoch keeps an old export from undoing an erase, but a record also dies by
 // a shortened deadline or a new policy, which raise no epoch. if_revision would
 // cover those, and would make the export useless in any other cluster. So an
-// Origin is an if_revision that holds only for the same name in the same cluster.
+// Origin is an if_revision that holds only for the same name in the same cluster,
+// or in one that was restored from it.
 type Origin struct {
 	Record   memory.Hash `json:"record"`
 	Revision uint64      `json:"revision"`

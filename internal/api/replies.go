@@ -88,5 +88,5 @@ type ReplicaPurge struct {
 // Nodes says where a Go client finds the cluster.
 type Nodes struct {
 	Nodes   []string `json:"nodes"`
-	Cluster string   `json:"cluster"` // fixed at founding; see Origin
+	Cluster string   `json:"cluster"` // fixed at founding, and kept by a restore; see Origin
 }

@@ -101,11 +101,16 @@ func TestStoryAndTampering(t *testing.T) {
 	r := start(t, "--records=400", "--tamper=all")
 	r.passes(t, check.ReadAfterCrash, check.ReadAfterErase, check.ReadAfterExpiry, check.FencedCall, check.ProofVerified,
 		check.EraseDuringRekey, check.LiveAfterRollback, check.GoneAfterRollback, check.RollbackRefused)
-	for _, line := range []string{"below_floor, 0 given data", "expired memories: 0 came back", "The planted row was left out", "That is the very erase"} {
+	for _, line := range []string{"below_floor, 0 given data", "expired memories: 0 came back", "The planted row was left out", "That is the very erase", "the restore goes ahead"} {
 		if !strings.Contains(r.story(), line) {
 			t.Errorf("the story lacks %q", line)
 		}
 	}
+}
+
+func TestDisaster(t *testing.T) {
+	t.Parallel()
+	start(t, "--records=400", "--disaster", "--lease=2s").passes(t, check.ReadAfterErase, check.ReadAfterExpiry, check.FencedCall, check.GoneAfterRollback)
 }
 
 func TestEveryFault(t *testing.T) {

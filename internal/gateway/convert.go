@@ -32,7 +32,7 @@ func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
 		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, Unindexed: p.Unindexed(),
 		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
 	}
-	if p.IfRevision == nil && p.Origin != nil && p.Origin.Is(c.client.ClusterID(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
+	if p.IfRevision == nil && p.Origin != nil && p.Origin.Is(c.client.Lineage(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
 		request.IfRevision = &p.Origin.Revision
 	}
 	return request

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -10,7 +11,7 @@ import (
 )
 
 func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
-	if err := c.embed(ctx, api.Operation{Put: body}); err != nil {
+	if err := cmp.Or(c.embed(ctx, api.Operation{Put: body}), c.learnLineage(ctx, api.Operation{Put: body})); err != nil {
 		return nil, err
 	}
 	result, err := c.client.Put(ctx, c.putRequest(body.Owner, body), c.options()...)
@@ -77,7 +78,7 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	if reads && writes && c.idempotencyKey == "" {
 		c.idempotencyKey = rand.Text() // reading again must not write again
 	}
-	if err := c.embed(ctx, body.Operations...); err != nil {
+	if err := cmp.Or(c.embed(ctx, body.Operations...), c.learnLineage(ctx, body.Operations...)); err != nil {
 		return nil, err
 	}
 	operations := make([]client.Operation, len(body.Operations))

@@ -161,7 +161,11 @@ func (g *gateway) nodes(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return err
 	}
-	reply := api.Nodes{Cluster: c.ClusterID()}
+	// The last map will do if no node answers, since that is when clients ask most.
+	ctx, cancel := context.WithTimeout(r.Context(), 250*time.Millisecond)
+	defer cancel()
+	_ = c.Ping(ctx)
+	reply := api.Nodes{Cluster: c.Lineage()}
 	for _, member := range c.Members() {
 		if !member.Lost {
 			reply.Nodes = append(reply.Nodes, member.Address)

@@ -60,7 +60,9 @@ func (t test) catches(ctx context.Context, root, overlay string) error {
 	if out, err := output(ctx, root, "go", append([]string{"test"}, args...)...); err != nil {
 		return fmt.Errorf("%s also fails without the bug: %w\n%s", t.name, err, out)
 	}
-	out, err := output(ctx, root, "go", append([]string{"test", overlay}, args...)...)
+	// In the environment, the bug also reaches the binaries that the test builds.
+	flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " " + overlay
+	out, err := output(ctx, root, "env", append([]string{flags, "go", "test"}, args...)...)
 	switch {
 	case err == nil:
 		return fmt.Errorf("it survived %s", t.name)

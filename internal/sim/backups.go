@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/erase"
@@ -35,7 +36,7 @@ var backupCases = []Case{confirmationRestored, backupCompared, restoreLeftOutEra
 
 // keeping is what the simulator knows of backups.
 type keeping struct {
-	objects      objects
+	objects      membucket.Bucket
 	targetBackAt time.Duration
 	lastRead     []sighting
 }
@@ -48,6 +49,7 @@ type sighting struct {
 
 // keepBackups sets the target, which may take several tries in a storm.
 func (w *world) keepBackups() {
+	w.objects = membucket.Bucket{}
 	every := pick[int64](w.dice, 4, 10, 3600)
 	call := wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{
 		Target: wire.Target{Location: targetLocation, EverySeconds: every, RetentionSeconds: every * pick[int64](w.dice, 3, 100)},

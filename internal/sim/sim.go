@@ -95,7 +95,6 @@ func Run(seed uint64, opts Options) *Result {
 		releases: &workload.Releases{}, oldestBinary: 1, calmAt: stormFor,
 		rosters: map[wire.GroupID][]wire.Roster{}, cases: map[Case]int{}, digest: xxhash.New(), awaits: "the start",
 	}
-	w.objects = objects{}
 	w.profile = drawProfile(w.dice)
 	w.records = workload.New(w.Workload)
 	w.tracef("profile", "%+v", w.profile)

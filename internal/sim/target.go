@@ -2,8 +2,6 @@ package sim
 
 import (
 	"errors"
-	"maps"
-	"slices"
 	"strings"
 	"time"
 
@@ -11,34 +9,6 @@ import (
 )
 
 const targetLocation = "/backups"
-
-// objects is what a backup target holds, and a backup.Bucket that takes no time.
-type objects map[string][]byte
-
-func (o objects) Put(name string, data []byte) error {
-	o[name] = data
-	return nil
-}
-
-func (o objects) Get(names ...string) (found [][]byte, _ error) {
-	for _, name := range names {
-		found = append(found, o[name])
-	}
-	return found, nil
-}
-
-func (o objects) List(prefix string) ([]string, error) {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(o)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
-	slices.Sort(names)
-	return names, nil
-}
-
-func (o objects) Delete(names ...string) error {
-	for _, name := range names {
-		delete(o, name)
-	}
-	return nil
-}
 
 // A target is the objects as a node reaches them: slowly, or not at all.
 type target struct{ *world }

@@ -1,0 +1,89 @@
+//go:build s3
+
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/lanternway/lethe/internal/bucket"
+	"github.com/lanternway/lethe/internal/dev/devtest"
+)
+
+// TestDisasterWithS3 needs SeaweedFS's weed on the path, and starts it on loopback.
+func TestDisasterWithS3(t *testing.T) {
+	t.Setenv("AWS_ACCESS_KEY_ID", "lethe")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "lethe-secret")
+	t.Setenv("AWS_SESSION_TOKEN", "")
+	weed, endpoint := startSeaweed(t)
+	location := "s3://backups/some/prefix?endpoint=http://" + endpoint
+
+	t.Run("a listing takes several pages", func(t *testing.T) {
+		b, _ := bucket.Open("s3://backups/pages?endpoint=http://" + endpoint)
+		const objects = 1100
+		for i := range objects {
+			if err := b.Put(fmt.Sprint("many/", i), []byte{1}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if names, err := b.List("many/"); len(names) != objects || err != nil {
+			t.Errorf("listed %d of %d: %v", len(names), objects, err)
+		}
+	})
+	t.Run("a refusal is not taken for a missing object", func(t *testing.T) {
+		noBucket, _ := bucket.Open("s3://absent?endpoint=http://" + endpoint)
+		t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+		wrongKey, _ := bucket.Open(location)
+		if _, err := noBucket.Get("lineage"); err == nil {
+			t.Error("a bucket that does not exist reads as empty")
+		}
+		if _, err := wrongKey.Get("lineage"); err == nil {
+			t.Error("a wrong key reads an empty bucket")
+		}
+	})
+	disaster(t, location, func() (heal func()) {
+		_ = weed.Signal(syscall.SIGSTOP)
+		return func() { _ = weed.Signal(syscall.SIGCONT) }
+	})
+}
+
+func startSeaweed(t *testing.T) (_ *os.Process, endpoint string) {
+	dir := t.TempDir()
+	args := []string{
+		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=20",
+		"-s3.port.iceberg=0", "-s3.localSocket=" + filepath.Join(dir, "s3.sock"), "-filer.localSocket=" + filepath.Join(dir, "filer.sock"),
+	}
+	var reserved []net.Listener
+	for _, flag := range []string{"master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc", "s3.port.grpc", "s3.port"} {
+		l, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		reserved, endpoint = append(reserved, l), l.Addr().String()
+		args = append(args, fmt.Sprintf("-%s=%d", flag, l.Addr().(*net.TCPAddr).Port))
+	}
+	for _, l := range reserved {
+		l.Close()
+	}
+	weed := exec.CommandContext(t.Context(), "weed", args...)
+	weed.Dir = dir
+	if err := weed.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = weed.Wait() })
+
+	admin, err := minio.New(endpoint, &minio.Options{Creds: credentials.NewStaticV4("lethe", "lethe-secret", ""), Region: "us-east-1"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	devtest.Eventually(t, func() error { return admin.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
+	return weed.Process, endpoint
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/bucket"
+	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/dev/devtest"
+)
+
+func TestDisasterWithADirectory(t *testing.T) {
+	t.Parallel()
+	dir := filepath.Join(t.TempDir(), "backups")
+	disaster(t, dir, func() (heal func()) {
+		if err := errors.Join(os.Rename(dir, dir+".away"), os.WriteFile(dir, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		return func() {
+			if err := errors.Join(os.Remove(dir), os.Rename(dir+".away", dir)); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
+}
+
+// disaster backs a cluster up, loses it, and restores it into a smaller one.
+func disaster(t *testing.T, location string, cutOff func() (heal func())) {
+	term, target := newTerminal(t), "'"+location+"'"
+	var lines strings.Builder
+	for i := range 600 {
+		fmt.Fprintf(&lines, `{"owner":"user%d","namespace":["a"],"key":"%d","value":"%s","embedding":[%d,1],"keep_until_erased":true}`+"\n",
+			i%20, i, strings.Repeat("x", i*10), i)
+	}
+	if imported := term.exec(lines.String(), filepath.Join(term.dir, "lethe"), "import", "-"); imported.code != 0 {
+		t.Fatal(imported.stderr)
+	}
+	term.expect(1, "lethe backup", "no backup target")
+	term.expect(1, "lethe backup /dev/null/backups", "cannot be the backup target")
+	term.expect(0, "lethe backup --retention 30d "+target, "kept for 30 days", "complete  600")
+	term.expect(0, `lethe receipt -- $(lethe erase -o user1 --all --json | cut -d'"' -f4)`, "Backups may hold its bytes until")
+
+	heal := cutOff()
+	term.expect(1, "lethe erase -o user2 -n a -k 2", "outcome_unknown", "no read returns", "waits for the backup target")
+	term.expect(1, "lethe get -o user2 -n a -k 2")
+	term.expect(0, "lethe put -o user1 -k lost --ttl 1h 1 && lethe get -o user1 -k lost")
+	heal()
+	devtest.Eventually(t, func() error {
+		if erased := term.exec("", "bash", "-c", "lethe erase -o user1 -k lost && lethe erase -o user2 -n a -k 2"); erased.code != 0 {
+			return errors.New(erased.stderr)
+		}
+		return nil
+	})
+	term.expect(0, "lethe backup verify "+target, "569 memories live; left out 31 erased")
+	const export = "lethe export | sort"
+	before := term.expect(0, export).stdout
+
+	lost := term.cluster
+	term.cluster = devtest.Start(t, dev.Config{Nodes: 1, Shards: 3, Gateways: 1, Lease: 2 * time.Second})
+	term.expect(1, "lethe backup "+target, "another cluster")
+	term.expect(1, "lethe restore "+target, "still running")
+	for _, p := range lost.Processes() {
+		p.Kill()
+	}
+
+	chunk, repair := damageAChunk(t, location)
+	term.expect(1, "lethe backup verify "+target, chunk+" is damaged")
+	restoring := term.command("bash", "-c", "exec lethe restore "+target)
+	if err := restoring.Start(); err != nil {
+		t.Fatal(err)
+	}
+	devtest.Eventually(t, func() error {
+		if status := term.exec("", "bash", "-c", "lethe backup status"); !strings.Contains(status.stdout, chunk+" is damaged") {
+			return errors.New(status.stdout)
+		}
+		return nil
+	})
+	_, _ = restoring.Process.Kill(), restoring.Wait()
+	term.cluster.Nodes[0].Kill()
+	if err := term.cluster.Start(devtest.Context(t)); err != nil {
+		t.Fatal(err)
+	}
+	term.expect(0, "for i in $(seq 0 19); do lethe list -o user$i 2>&1 & done | grep -c 'is being restored'", "20")
+	repair()
+	term.expect(0, "lethe restore "+target, "569 memories live")
+	if after := term.expect(0, export).stdout; after != before {
+		t.Errorf("the restored cluster exports %d bytes that are not the lost one's %d", len(after), len(before))
+	}
+	term.expect(0, "lethe erase -o user3 --all && lethe backup", "kept for 30 days", "complete  539")
+	term.expect(0, "lethe backup stop --delete-backups")
+	term.expect(1, "lethe backup list "+target, "holds no backup")
+}
+
+func damageAChunk(t *testing.T, location string) (name string, repair func()) {
+	check := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	b, err := bucket.Open(location)
+	check(err)
+	names, err := b.List("backups/")
+	check(err)
+	objects, err := b.Get(names[0])
+	check(err)
+	check(b.Put(names[0], objects[0][:len(objects[0])-1]))
+	return names[0], func() { check(b.Put(names[0], objects[0])) }
+}
