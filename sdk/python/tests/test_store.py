@@ -168,4 +168,5 @@ def test_an_index(open_store, owner):
     for hits in store.search((owner,), query="bb"), asyncio.run(store.asearch((owner,), query="bb")):
         assert [(hit.key, hit.score) for hit in hits] == [("chosen", 1), ("default", 0)]
     store.put((owner,), "worded", {"x": "?", "y": "bb"})
+    assert keys(store.search((owner,), query="zero")) == []
     assert "worded" in keys(open_store(index=index, fuse=True).search((owner,), query="bb"))

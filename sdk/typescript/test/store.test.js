@@ -158,6 +158,7 @@ test("an index", async () => {
     hits.flatMap((hit) => [hit.key, hit.score]),
     ["chosen", 1, "default", 0],
   );
+  assert.deepEqual(await indexed.search([owner], { query: "zero" }), []);
   assert.ok(keys(await open({ index, fuse: true }).search([owner], { query: "bb" })).includes("worded"));
 });
 

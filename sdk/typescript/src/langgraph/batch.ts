@@ -1,6 +1,6 @@
 import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } from "@langchain/langgraph-checkpoint";
 import type { Lethe } from "../client.js";
-import { MAX_VALIDITY_MS, type Validity } from "../clock.js";
+import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
 import {
   InvalidRequestError,
   NotFoundError,
@@ -22,6 +22,9 @@ export interface Settings {
   scanOwners: number;
   renew: boolean;
 }
+
+/** The embeddings of texts. One that is similar to nothing is undefined. */
+export type Vectors = Map<string, number[] | undefined>;
 
 export interface Step {
   owner: string;
@@ -46,12 +49,13 @@ export class Batch {
 
   constructor(
     private readonly settings: Settings,
-    private readonly vectors: Map<string, number[]>, // by query
+    private readonly vectors: Vectors, // by query
   ) {}
 
   /** Reads again, without the writes, until all that it returns is valid at one moment. */
   async run(operations: Operation[], writes: Step[]): Promise<unknown[]> {
     for (let round = 0; round < MAX_ROUNDS; round++) {
+      const began = new Stopwatch();
       const readings = await Promise.all(operations.map((op) => this.#reading(op)));
       const replies = await this.#send([...readings.flatMap(({ steps }) => steps), ...(round ? [] : writes)]);
       let next = 0;
@@ -62,7 +66,7 @@ export class Batch {
       const results = answers.map(({ result }) => result);
       if (![...new Set(answers.flatMap(({ validities }) => validities))].some((validity) => validity.lapsed))
         return results;
-      this.#call.validForMs = MAX_VALIDITY_MS;
+      this.#call.validForMs = round ? MAX_VALIDITY_MS : Math.max(3 * began.ms, 1); // no more, as erases wait for it
     }
     throw writes.length > 0
       ? new OutcomeUnknownError(`the writes were applied, but ${lapseError().message}`)
@@ -125,17 +129,16 @@ export class Batch {
   async #searchSteps(op: SearchOperation): Promise<Step[]> {
     const [start, end] = range(op, 10);
     const query = op.query || undefined;
-    const embedding = query && this.vectors.get(query);
+    const embedding = query === undefined ? undefined : this.vectors.get(query);
+    // Other stores ignore a query when they have no index, and graphs count on getting items back.
+    const wantsNewest = query === undefined || !this.vectors.has(query);
     const scopes = await this.#scopes(op.namespacePrefix, false);
     // The cluster can skip the offset, unless several reads have to be merged first.
-    const offset = scopes.length === 1 && (embedding || !query) ? start : 0;
-    return (start === end ? [] : scopes).flatMap(({ owner, namespace }): Step[] => {
+    const offset = scopes.length === 1 && !(query && wantsNewest) ? start : 0;
+    return (start === end ? [] : scopes).flatMap(({ owner, namespace }) => {
       const list = { namespace, filter: op.filter, offset, limit: Math.min(end - offset, MAX_LIMIT) };
-      const newest = { owner, op: { list } };
-      if (embedding)
-        return [{ owner, op: { search: { ...list, embedding, query: this.settings.fuse ? query : undefined } } }];
-      // Other stores ignore a query when they have no index, and graphs count on getting items back.
-      return query ? [{ owner, op: { search: { ...list, query } } }, newest] : [newest];
+      const search = { ...list, embedding, query: embedding && !this.settings.fuse ? undefined : query };
+      return [...(query ? [{ owner, op: { search } }] : []), ...(wantsNewest ? [{ owner, op: { list } }] : [])];
     });
   }
 

@@ -10,7 +10,7 @@ import {
 } from "@langchain/langgraph-checkpoint";
 import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
-import { Batch, type Settings, type Step } from "./batch.js";
+import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
 import { textsAt } from "./fields.js";
 import { Templates } from "./templates.js";
 
@@ -104,7 +104,7 @@ export class LetheStore extends BaseStore {
     };
   }
 
-  async #embedDocuments(puts: PutOperation[]): Promise<Map<string, number[]>> {
+  async #embedDocuments(puts: PutOperation[]): Promise<Vectors> {
     const texts = [...new Set(puts.map((op) => this.#text(op)))].filter(Boolean);
     if (!this.#index || texts.length === 0) return new Map();
     const vectors = await this.#index.embeddings.embedDocuments(texts);
@@ -113,7 +113,7 @@ export class LetheStore extends BaseStore {
     return byText(texts, vectors);
   }
 
-  async #embedQueries(operations: Operation[]): Promise<Map<string, number[]>> {
+  async #embedQueries(operations: Operation[]): Promise<Vectors> {
     const embeddings = this.#index?.embeddings;
     if (!embeddings) return new Map();
     const queries = [...new Set(operations.flatMap((op) => ("query" in op && op.query ? [op.query] : [])))];
@@ -127,7 +127,7 @@ export class LetheStore extends BaseStore {
   }
 }
 
-/** Leaves out all zeros, which Lethe refuses, and which some models give for a text that they know nothing of. */
-function byText(texts: string[], vectors: number[][]): Map<string, number[]> {
-  return new Map(texts.flatMap((text, i) => (vectors[i]!.some((number) => number !== 0) ? [[text, vectors[i]!]] : [])));
+/** Lethe refuses all zeros, which some models give for a text that they know nothing of. */
+function byText(texts: string[], vectors: number[][]): Vectors {
+  return new Map(texts.map((text, i) => [text, vectors[i]!.some((number) => number !== 0) ? vectors[i] : undefined]));
 }

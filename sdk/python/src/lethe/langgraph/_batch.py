@@ -9,7 +9,7 @@ from typing import Any
 from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, SearchItem, SearchOp
 
 from .. import _calls
-from .._clock import MAX_VALIDITY, Validity
+from .._clock import MAX_VALIDITY, Validity, elapsed
 from .._errors import InvalidRequestError, NotFoundError, OutcomeUnknownError, RevisionMismatchError, TooLargeError
 from .._operations import Get, List, Operation, Search, Touch
 from .._results import Memory, Page
@@ -41,6 +41,7 @@ class Batch:
     def run(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
         """Reads again, without the writes, until all that it returns is valid at one moment."""
         for attempt in range(_MAX_ROUNDS):
+            began = elapsed()
             answers = yield from self._round(ops, () if attempt else writes)
             if not attempt:
                 yield from self._renew([memory for answer in answers for memory in answer.renew])
@@ -48,7 +49,7 @@ class Batch:
             first = min((each for answer in answers for each in answer.validities), key=lambda v: v.until, default=None)
             if first is None or not first.lapsed:
                 return results
-            self.valid_for = MAX_VALIDITY
+            self.valid_for = MAX_VALIDITY if attempt else 3 * (elapsed() - began)  # no more, as erases wait for it
         raise OutcomeUnknownError(f"the writes were applied, but {lapse_error()}") if writes else lapse_error()
 
     def _round(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[_Answer]]:
@@ -102,8 +103,9 @@ class Batch:
         reads: list[List | Search]
         if not op.query:
             reads = [newest]
-        elif op.query in self.vectors:
-            reads = [replace(best, embedding=self.vectors[op.query], query=op.query if self.fuse else None)]
+        elif (vector := self.vectors.get(op.query)) is not None:
+            # All zeros are similar to nothing, which leaves the text.
+            reads = [replace(best, embedding=vector, query=op.query if self.fuse else None) if any(vector) else best]
         else:
             # Other stores ignore a query when they have no index, and graphs count on getting items back.
             reads = [best, newest]

@@ -125,7 +125,7 @@ class LetheStore(BaseStore):
 
     def _plan(self, ops: list[Op], documents: Vectors, queries: Vectors) -> Plan[list[Result]]:
         # Lethe refuses all zeros, which some models give for a text that they know nothing of.
-        documents, queries = ({text: v for text, v in each.items() if any(v)} for each in (documents, queries))
+        documents = {text: vector for text, vector in documents.items() if any(vector)}
         last = {(tuple(op.namespace), op.key): op for op in ops if isinstance(op, PutOp)}
         writes = [self._write(op, documents) for op in last.values()]
         return Batch(self.client, self._templates, queries, self._fuse, self._scan_owners).run(ops, writes)
