@@ -45,6 +45,8 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	term.expect(0, "lethe backup --retention 30d "+target, "kept for 30 days", "complete  600")
 	term.expect(0, `lethe receipt -- $(lethe erase -o user1 --all --json | cut -d'"' -f4)`, "Backups may hold its bytes until")
 
+	term.expect(0, "lethe policy set a --max-ttl 1h --version 2", "waiting")
+
 	heal := cutOff()
 	term.expect(1, "lethe erase -o user2 -n a -k 2", "outcome_unknown", "no read returns", "waits for the backup target")
 	term.expect(1, "lethe get -o user2 -n a -k 2")
@@ -91,6 +93,7 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	if after := term.expect(0, export).stdout; after != before {
 		t.Errorf("the restored cluster exports %d bytes that are not the lost one's %d", len(after), len(before))
 	}
+	term.expect(0, "lethe policy list", "waiting")
 	term.expect(0, "lethe erase -o user3 --all && lethe backup", "kept for 30 days", "complete  539")
 	term.expect(0, "lethe backup stop --delete-backups")
 	term.expect(1, "lethe backup list "+target, "holds no backup")
@@ -104,10 +107,13 @@ func damageAChunk(t *testing.T, location string) (name string, repair func()) {
 	}
 	b, err := bucket.Open(location)
 	check(err)
-	names, err := b.List("backups/")
+	for name = "backups/"; strings.HasSuffix(name, "/"); {
+		names, err := b.List(name)
+		check(err)
+		name = names[0]
+	}
+	objects, err := b.Get(name)
 	check(err)
-	objects, err := b.Get(names[0])
-	check(err)
-	check(b.Put(names[0], objects[0][:len(objects[0])-1]))
-	return names[0], func() { check(b.Put(names[0], objects[0])) }
+	check(b.Put(name, objects[0][:len(objects[0])-1]))
+	return name, func() { check(b.Put(name, objects[0])) }
 }

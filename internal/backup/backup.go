@@ -39,8 +39,9 @@ type Bucket interface {
 	Put(name string, data []byte) error
 	// Get returns the objects in order, with nil for any that does not exist.
 	Get(names ...string) ([][]byte, error)
-	// List returns the names that begin with the prefix, sorted.
-	List(prefix string) ([]string, error)
+	// List returns the full names of what lies directly in a folder, sorted. A
+	// folder's name ends in a slash.
+	List(folder string) ([]string, error)
 	// Delete passes over names that do not exist.
 	Delete(names ...string) error
 }
@@ -50,6 +51,8 @@ var (
 	ErrMissing = errors.New("is missing")
 	ErrDamaged = errors.New("is damaged")
 )
+
+func unusable(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
 
 const (
 	lineageName    = "lineage"
@@ -73,11 +76,15 @@ func partPrefix(p wire.Part) string {
 
 func chunkName(p wire.Part, i int) string { return fmt.Sprintf("%s%06d", partPrefix(p), i) }
 
-// backupOf returns the backup that an object belongs to, and its name within that.
-func backupOf(name string) (backup memory.Time, within string, ok bool) {
-	text, within, _ := strings.Cut(strings.TrimPrefix(name, backupsPrefix), "/")
-	t, err := time.Parse(timeLayout, text)
-	return memory.TimeOf(t), within, err == nil
+// backupTimes returns the backups that have a folder, oldest first.
+func backupTimes(b Bucket) (times []memory.Time, _ error) {
+	names, err := b.List(backupsPrefix)
+	for _, name := range names {
+		if t, err := time.Parse(backupsPrefix+timeLayout+"/", name); err == nil {
+			times = append(times, memory.TimeOf(t))
+		}
+	}
+	return times, err
 }
 
 // An object is the magic, a checksum and the compressed body. The checksum covers
@@ -148,16 +155,19 @@ func getOne[T any](b Bucket, name string) (value T, err error) {
 	return values[0], nil
 }
 
-func deleteUnder(b Bucket, prefix string, chosen func(name string) bool) error {
-	names, err := b.List(prefix)
+// deleteFolder goes one folder at a time, since a target may hold millions of names.
+func deleteFolder(b Bucket, folder string) error {
+	names, err := b.List(folder)
+	var objects []string
+	for _, name := range names {
+		if !strings.HasSuffix(name, "/") {
+			objects = append(objects, name)
+		} else if err == nil {
+			err = deleteFolder(b, name)
+		}
+	}
 	if err != nil {
 		return err
 	}
-	var doomed []string
-	for _, name := range names {
-		if chosen(name) {
-			doomed = append(doomed, name)
-		}
-	}
-	return b.Delete(doomed...)
+	return b.Delete(objects...)
 }

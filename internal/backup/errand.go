@@ -11,15 +11,18 @@ import (
 )
 
 // A restore takes the target over, after which the cluster that had it can confirm
-// no erase. So a cluster leaves a pulse there, and a restore waits for that to stop.
+// no erase. So a cluster leaves a pulse there, and a restore listens for one. An old
+// pulse proves nothing: the target may have only just come back.
 const (
 	PulseEvery = 2 * time.Second
 	quietFor   = 3 * PulseEvery
 )
 
+// A pulse also carries the settings that no shard knows.
 type pulse struct {
-	Time   memory.Time `json:"time"`
-	Target wire.Target `json:"target"`
+	Time    memory.Time   `json:"time"`
+	Target  wire.Target   `json:"target"`
+	Waiting []wire.Policy `json:"waiting"`
 }
 
 // ErrTooSoon means that an errand has not failed, and should be run again.
@@ -46,7 +49,7 @@ func Run(b Bucket, e *wire.Errand, present memory.Time) (result wire.ErrandResul
 	case wire.PruneErrand:
 		return result, prune(b, e.Backup)
 	default:
-		return result, putJSON(b, pulseName, pulse{present, e.Target})
+		return result, putJSON(b, pulseName, pulse{present, e.Target, e.Waiting})
 	}
 }
 
@@ -60,7 +63,7 @@ func claim(b Bucket, e *wire.Errand, present memory.Time) error {
 	case streams.last() != e.After:
 		return errNotOurs
 	}
-	if err := putJSON(b, pulseName, pulse{present, e.Target}); err != nil {
+	if err := putJSON(b, pulseName, pulse{present, e.Target, e.Waiting}); err != nil {
 		return err
 	}
 	return putJSON(b, lineageName, append(streams, e.Stream))
@@ -69,11 +72,11 @@ func claim(b Bucket, e *wire.Errand, present memory.Time) error {
 func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
 	last, err := getOne[pulse](b, pulseName)
 	switch {
-	case err != nil && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged):
+	case err != nil && !unusable(err):
 		return nil, nil, err
 	case e.Since != 0 && last.Time > e.Since.Add(wire.ClockSlack):
 		return nil, nil, errors.New("the cluster that uses the target is still running; stop it first, or restore as a rehearsal")
-	case e.Since != 0 && present < last.Time.Add(quietFor):
+	case e.Since != 0 && present < e.Since.Add(quietFor):
 		return nil, nil, ErrTooSoon
 	}
 	plan, kept, err := NewPlan(b, e.Backup)
@@ -84,7 +87,7 @@ func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePl
 		return nil, nil, fmt.Errorf("the evidence goes up to %s, and the nodes' clocks say %s; set them right", plan.Time, present)
 	}
 	if last.Time != 0 {
-		plan.Target = last.Target
+		plan.Target, plan.Waiting = last.Target, last.Waiting
 	}
 	plan.Time, plan.Target.Location = max(plan.Time+1, present), e.Target.Location
 	return plan, kept, nil
@@ -109,18 +112,17 @@ func indexes(b Bucket, parts []wire.Part) ([]index, error) {
 	return getJSON[index](b, names...)
 }
 
-// deleteBackups takes the manifests first, so that no backup seems whole and is not.
+// deleteBackups takes each manifest first, so that no backup seems whole and is not.
 func deleteBackups(b Bucket, upTo memory.Time) error {
-	for _, manifests := range []bool{true, false} {
-		err := deleteUnder(b, backupsPrefix, func(name string) bool {
-			backup, within, ok := backupOf(name)
-			return ok && backup <= upTo && (within == manifestName) == manifests
-		})
-		if err != nil {
-			return err
+	times, err := backupTimes(b)
+	for _, backup := range times {
+		if err == nil && backup <= upTo {
+			if err = b.Delete(backupPrefix(backup) + manifestName); err == nil {
+				err = deleteFolder(b, backupPrefix(backup))
+			}
 		}
 	}
-	return nil
+	return err
 }
 
 // prune also deletes the notes that the oldest backup left reflects. That backup
@@ -129,39 +131,38 @@ func prune(b Bucket, upTo memory.Time) error {
 	if err := deleteBackups(b, upTo); err != nil {
 		return err
 	}
-	kept, err := List(b)
-	if err != nil || len(kept) == 0 || !kept[0].Complete {
+	times, err := backupTimes(b)
+	if err != nil || len(times) == 0 {
 		return err
 	}
-	oldest, err := getOne[manifest](b, backupPrefix(kept[0].Time)+manifestName)
+	if err := pruneEvidence(b, times[0]); !unusable(err) {
+		return err
+	}
+	return nil // that backup is not whole, so the notes stay until its own turn comes
+}
+
+func pruneEvidence(b Bucket, oldest memory.Time) error {
+	m, err := getOne[manifest](b, backupPrefix(oldest)+manifestName)
 	if err != nil {
 		return err
 	}
-	parts, err := indexes(b, oldest.Parts)
-	if errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) {
-		return nil // it keeps the notes, and its own turn will come
+	parts, err := indexes(b, m.Parts)
+	if err != nil {
+		return err
 	}
 	for _, part := range parts {
-		err = errors.Join(err, deleteNotes(b, oldest.Stream, part.After))
-	}
-	streams, lineageErr := readLineage(b)
-	return errors.Join(err, lineageErr, deleteStreams(b, streams[:max(slices.Index(streams, oldest.Stream), 0)]))
-}
-
-func deleteNotes(b Bucket, stream uint64, upTo Position) error {
-	runs, _, err := listJournal(b, stream, upTo.Shard, "")
-	var names []string
-	for _, r := range runs {
-		if r.last <= upTo.Note {
-			names = append(names, r.name)
+		runs, err := listRuns(b, m.Stream, part.After.Shard)
+		if err := errors.Join(err, deleteRuns(b, runs, part.After.Note)); err != nil {
+			return err
 		}
 	}
-	return errors.Join(err, b.Delete(names...))
+	streams, err := readLineage(b)
+	return errors.Join(err, deleteStreams(b, streams[:max(slices.Index(streams, m.Stream), 0)]))
 }
 
 func deleteStreams(b Bucket, streams lineage) error {
 	for _, stream := range streams {
-		if err := deleteUnder(b, streamPrefix(stream), func(string) bool { return true }); err != nil {
+		if err := deleteFolder(b, streamPrefix(stream)); err != nil {
 			return err
 		}
 	}

@@ -3,9 +3,9 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/lanternway/lethe/internal/floor"
 	"github.com/lanternway/lethe/internal/wire"
@@ -30,12 +30,17 @@ func readJournal(b Bucket, stream uint64, after Position) ([]Note, error) {
 
 // readNotes returns one shard's notes after a position, if none is missing.
 func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) {
-	runs, marks, err := listJournal(b, stream, after.Shard, "")
+	// Marks come first, so that they promise no run that was written meanwhile.
+	marks, err := listMarks(b, stream, after.Shard)
+	if err != nil {
+		return nil, err
+	}
+	runs, err := listRuns(b, stream, after.Shard)
 	if err != nil {
 		return nil, err
 	}
 	prefix := journalPrefix(stream, after.Shard)
-	if len(marks) == 0 || slices.Max(marks) < after.Note {
+	if !reaches(marks, after.Note) {
 		return nil, fmt.Errorf("%w: %s lacks the mark of where shard %d's journal ends", ErrGap, prefix, after.Shard)
 	}
 	missing := func(first, last uint64) error {
@@ -58,12 +63,12 @@ func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) 
 			names, wanted, have = append(names, r.name), append(wanted, r.last-have), r.last
 		}
 	}
-	if end := slices.Max(marks); have < end {
+	if end := marks[len(marks)-1].last; have < end {
 		return nil, missing(have+1, end)
 	}
 
 	contents, err := getJSON[[]Note](b, names...)
-	if errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) {
+	if unusable(err) {
 		return nil, fmt.Errorf("%w: %w", ErrGap, err)
 	}
 	for i, content := range contents {
@@ -83,8 +88,7 @@ func readStream(b Bucket, stream uint64) (notes []Note, _ error) {
 	}
 	var shards []wire.GroupID
 	for _, name := range names {
-		text, _, _ := strings.Cut(strings.TrimPrefix(name, streamPrefix(stream)), "/")
-		if shard, err := strconv.ParseUint(text, 10, 64); err == nil {
+		if shard, err := strconv.ParseUint(path.Base(name), 10, 64); err == nil {
 			shards = append(shards, wire.GroupID(shard))
 		}
 	}
@@ -93,7 +97,7 @@ func readStream(b Bucket, stream uint64) (notes []Note, _ error) {
 	// A shard's id is higher than its parent's, so it has been read by its turn.
 	var ranges []wire.Range
 	read := map[wire.GroupID]bool{}
-	for _, shard := range slices.Compact(shards) {
+	for _, shard := range shards {
 		if read[shard] {
 			continue
 		}

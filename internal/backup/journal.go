@@ -2,9 +2,9 @@ package backup
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
-	"slices"
-	"strings"
+	"path"
 
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -120,54 +120,71 @@ func (s *Shipment) Ship(b Bucket) error {
 
 // mark says how far a journal goes. Without it, one whose last run was lost
 // would look complete.
-func (s *Shipment) mark(b Bucket, end Position) error { return putJSON(b, s.markName(end), end) }
-
-func (s *Shipment) markName(end Position) string {
-	return journalPrefix(s.Stream.ID, end.Shard) + fmt.Sprintf(endFormat, end.Note)
+func (s *Shipment) mark(b Bucket, end Position) error {
+	return putJSON(b, journalPrefix(s.Stream.ID, end.Shard)+fmt.Sprintf(markFormat, end.Note), end)
 }
 
 // Tidy deletes the marks that the shipment's own has replaced. Marks are never
 // overwritten, so that a former leader cannot move one back.
 func (s *Shipment) Tidy(b Bucket) error {
-	own := s.markName(s.Last)
-	return deleteUnder(b, journalPrefix(s.Stream.ID, s.Last.Shard)+endPrefix, func(name string) bool { return name < own })
+	marks, err := listMarks(b, s.Stream.ID, s.Last.Shard)
+	return errors.Join(err, deleteRuns(b, marks, s.Last.Note-1))
 }
 
-// Marks sort before runs, so a listing that has a mark also has the runs behind it.
 const (
-	endPrefix = "end/"
-	endFormat = endPrefix + "%020d"
-	runFormat = "notes/%020d-%020d"
+	markFormat = "end/%020d"
+	runFormat  = "notes/%020d-%020d"
 )
 
 func journalPrefix(stream uint64, shard wire.GroupID) string {
 	return fmt.Sprintf("%s%d/", streamPrefix(stream), shard)
 }
 
-// A run is an object that holds notes.
+// A run is an object that holds notes or, without a first one, a mark.
 type run struct {
 	name        string
 	first, last uint64
 }
 
-// listJournal returns the runs and the marks whose names begin with within, in order.
-func listJournal(b Bucket, stream uint64, shard wire.GroupID, within string) (runs []run, marks []uint64, _ error) {
-	prefix := journalPrefix(stream, shard)
-	names, err := b.List(prefix + within)
+// listRuns returns them by their first note, and then by their last.
+func listRuns(b Bucket, stream uint64, shard wire.GroupID) ([]run, error) {
+	return list(b, journalPrefix(stream, shard), runFormat, func(r *run) []any { return []any{&r.first, &r.last} })
+}
+
+// listMarks returns the highest last.
+func listMarks(b Bucket, stream uint64, shard wire.GroupID) ([]run, error) {
+	return list(b, journalPrefix(stream, shard), markFormat, func(r *run) []any { return []any{&r.last} })
+}
+
+func list(b Bucket, prefix, format string, numbers func(*run) []any) (runs []run, _ error) {
+	names, err := b.List(prefix + path.Dir(format) + "/")
 	for _, name := range names {
-		r, base := run{name: name}, strings.TrimPrefix(name, prefix)
-		if _, err := fmt.Sscanf(base, runFormat, &r.first, &r.last); err == nil {
+		r := run{name: name}
+		if _, err := fmt.Sscanf(name, prefix+format, numbers(&r)...); err == nil {
 			runs = append(runs, r)
-		} else if _, err := fmt.Sscanf(base, endFormat, &r.last); err == nil {
-			marks = append(marks, r.last)
 		}
 	}
-	return runs, marks, err
+	return runs, err
+}
+
+func deleteRuns(b Bucket, runs []run, upTo uint64) error {
+	var names []string
+	for _, r := range runs {
+		if r.last <= upTo {
+			names = append(names, r.name)
+		}
+	}
+	return b.Delete(names...)
+}
+
+// reaches reports whether there is a mark at or beyond a note.
+func reaches(marks []run, note uint64) bool {
+	return len(marks) > 0 && marks[len(marks)-1].last >= note
 }
 
 func awaitEnd(b Bucket, stream uint64, at Position) error {
-	_, marks, err := listJournal(b, stream, at.Shard, endPrefix)
-	if err == nil && (len(marks) == 0 || slices.Max(marks) < at.Note) {
+	marks, err := listMarks(b, stream, at.Shard)
+	if err == nil && !reaches(marks, at.Note) {
 		return fmt.Errorf("shard %d has yet to send the evidence of its split", at.Shard)
 	}
 	return err

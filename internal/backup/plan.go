@@ -29,14 +29,14 @@ func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, er
 	if err != nil {
 		return nil, nil, err
 	}
-	names, err := b.List(backupPrefix(backup))
-	if err != nil {
-		return nil, nil, err
-	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.streams.last(), Places: s.Places}
 	for _, part := range s.Parts {
 		idx, notes, err := s.open(part)
+		if err != nil {
+			return nil, nil, err
+		}
+		names, err := b.List(partPrefix(part))
 		if err != nil {
 			return nil, nil, err
 		}

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
@@ -22,31 +21,16 @@ type manifest struct {
 // List returns the backups at a target, oldest first. One whose manifest is
 // missing or damaged is not complete.
 func List(b Bucket) (backups []wire.Backup, _ error) {
-	names, err := b.List(backupsPrefix)
-	if err != nil {
-		return nil, err
-	}
-	for _, name := range names {
-		backup, within, ok := backupOf(name)
-		if !ok {
-			continue
-		}
-		if len(backups) == 0 || backups[len(backups)-1].Time != backup {
-			backups = append(backups, wire.Backup{Time: backup})
-		}
-		if within != manifestName {
-			continue
-		}
-		switch m, err := getOne[manifest](b, name); {
-		case err == nil:
-			last := &backups[len(backups)-1]
-			*last = wire.BackupOf(backup, m.Parts)
-			last.Complete = true
-		case !errors.Is(err, ErrDamaged) && !errors.Is(err, ErrMissing):
+	times, err := backupTimes(b)
+	for _, backup := range times {
+		m, err := getOne[manifest](b, backupPrefix(backup)+manifestName)
+		if err != nil && !unusable(err) {
 			return nil, err
 		}
+		backups = append(backups, wire.BackupOf(backup, m.Parts))
+		backups[len(backups)-1].Complete = err == nil
 	}
-	return backups, nil
+	return backups, err
 }
 
 // A source is a backup that is being read.

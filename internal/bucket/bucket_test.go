@@ -34,9 +34,9 @@ func TestDirectory(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	for prefix, want := range map[string][]string{"": names, "a/b": names[:3], "a/b/": names[:2], "x/": nil} {
-		if got, err := b.List(prefix); err != nil || !slices.Equal(got, want) {
-			t.Errorf("under %q: got %q, %v; want %q", prefix, got, err, want)
+	for folder, want := range map[string][]string{"": {"a/", "d"}, "a/": {"a/b/", "a/bc"}, "a/b/": names[:2], "x/": nil} {
+		if got, err := b.List(folder); err != nil || !slices.Equal(got, want) {
+			t.Errorf("under %q: got %q, %v; want %q", folder, got, err, want)
 		}
 	}
 	if got, err := b.Get("x/y", "d"); err != nil || got[0] != nil || string(got[1]) != "d" {

@@ -7,7 +7,6 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // A directory keeps each object in a file. A write that was cut short leaves a
@@ -72,16 +71,15 @@ func (d directory) Get(names ...string) ([][]byte, error) {
 	})
 }
 
-func (d directory) List(prefix string) (names []string, _ error) {
-	root, _ := path.Split(prefix)
-	err := fs.WalkDir(os.DirFS(string(d)), path.Clean(root), func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && !entry.IsDir() && strings.HasPrefix(name, prefix) {
-			names = append(names, name)
+func (d directory) List(folder string) (names []string, _ error) {
+	entries, err := os.ReadDir(d.path(folder))
+	for _, entry := range entries {
+		if names = append(names, folder+entry.Name()); entry.IsDir() {
+			names[len(names)-1] += "/"
 		}
-		return unlessMissing(err)
-	})
+	}
 	slices.Sort(names)
-	return names, err
+	return names, unlessMissing(err)
 }
 
 func (d directory) Delete(names ...string) error {

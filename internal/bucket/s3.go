@@ -88,10 +88,10 @@ func (s *s3) Get(names ...string) ([][]byte, error) {
 	})
 }
 
-func (s *s3) List(prefix string) (names []string, _ error) {
+func (s *s3) List(folder string) (names []string, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
 	defer cancel()
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + prefix, Recursive: true}) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder}) {
 		if object.Err != nil {
 			return nil, object.Err
 		}

@@ -210,7 +210,7 @@ func (m *Machine) Errand() *wire.Errand {
 // Pulse returns the errand to repeat for as long as there is a target, or nil.
 func (m *Machine) Pulse() *wire.Errand {
 	if b := &m.backups; b.State == wire.TargetActive {
-		return &wire.Errand{Kind: wire.PulseErrand, Target: b.Target, Stream: b.Stream}
+		return &wire.Errand{Kind: wire.PulseErrand, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting)}
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ func (m *Machine) restoring() bool { return m.backups.Restore != nil && m.backup
 func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 	b := &m.backups
 	if r := b.Restore; r != nil && r.State != wire.RestoreRefused {
-		if r.Location == call.Location && r.Rehearsal == call.Rehearsal && (call.Time == 0 || call.Time == r.Backup) && r.Running() {
+		if r.Location == call.Location && r.Rehearsal == call.Rehearsal && (call.Time == 0 || call.Time == r.Backup) {
 			return nil
 		}
 		return memory.Errorf(memory.Conflict, "this cluster is %s from %s; restore into a new one", r.State, r.Location)
@@ -98,7 +98,7 @@ func (m *Machine) restoreErrand() *wire.Errand {
 		}
 		return e
 	case r.State == wire.RestoreLoading && floor.Everywhere(m.shards, b.loaded):
-		return &wire.Errand{Kind: wire.ClaimErrand, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After}
+		return &wire.Errand{Kind: wire.ClaimErrand, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After, Waiting: slices.Clone(m.policies.Waiting)}
 	}
 	return nil
 }
@@ -143,6 +143,8 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 		p.Version = m.floors.App.Version
 		m.policies.Ordered.Active = append(m.policies.Ordered.Active, p)
 	}
+	// Of the others, the shards' evidence has the later word.
+	m.policies.Waiting = slices.DeleteFunc(slices.Clone(plan.Waiting), func(p wire.Policy) bool { return p.Version <= m.floors.App.Version })
 	m.save(key(policiesKey), &m.policies)
 
 	var ownerRenames []wire.Rename

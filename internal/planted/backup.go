@@ -69,8 +69,8 @@ var backupBugs = []bug{
 		name: "restore-ignores-a-lost-tail", promise: check.Gone,
 		mistake: "Evidence without a hole counts as complete, though its end is missing.",
 		edits: []edit{{"backup/evidence.go",
-			`end := slices.Max(marks); have < end {`,
-			`end := slices.Max(marks); false {`}},
+			`end := marks[len(marks)-1].last; have < end {`,
+			`end := marks[len(marks)-1].last; false {`}},
 		test: test{"shard", "TestAnyLossAtTheTargetIsRefusedByName"},
 	},
 	{

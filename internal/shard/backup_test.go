@@ -110,15 +110,20 @@ func (k *kept) restored() *kept {
 	return must(k.restore(0, wire.Everywhere, math.MaxInt))
 }
 
-func (k *kept) putAll(owner string, paths ...string) {
+func (k *kept) lose(folder string) {
+	maps.DeleteFunc(k.target, func(name string, _ []byte) bool { return strings.HasPrefix(name, folder) })
+}
+
+// putAll saves records of ana's.
+func (k *kept) putAll(paths ...string) {
 	for _, path := range paths {
-		k.ok(owner, put(path, `{"text":1}`, forever))
+		k.ok("ana", put(path, `{"text":1}`, forever))
 	}
 }
 
 func TestRestoreChecksARowUnderEveryNameItHasHad(t *testing.T) {
 	k := newKept(t)
-	k.putAll("ana", "a/kept", "a/early", "a/both", "a/late", "a/retired", "a/undone", "a/touched", "b/other")
+	k.putAll("a/kept", "a/early", "a/both", "a/late", "a/retired", "a/undone", "a/touched", "b/other")
 	k.backUp()
 	k.ok("ana", on(wire.EraseKey, "a/early"))
 	k.run(renaming("a", "c"), wire.Check, wire.Move)
@@ -147,9 +152,9 @@ func TestRestoreChecksARowUnderEveryNameItHasHad(t *testing.T) {
 
 func TestWhatAPolicyHidAfterTheBackupStaysHidden(t *testing.T) {
 	k := newKept(t)
-	k.putAll("ana", "a/old")
+	k.putAll("a/old")
 	k.wait(time.Hour)
-	k.putAll("ana", "a/young")
+	k.putAll("a/young")
 	k.backUp()
 	k.run(renaming("a", "b"), wire.Check, wire.Move, wire.Commit)
 	k.setPolicies(wire.Policy{Namespace: ns("b"), MaxTTLSeconds: 1800})
@@ -160,7 +165,7 @@ func TestWhatAPolicyHidAfterTheBackupStaysHidden(t *testing.T) {
 
 func TestRestoreLowersNoCounter(t *testing.T) {
 	k := newKept(t)
-	k.putAll("ana", "a/1")
+	k.putAll("a/1")
 	k.backUp()
 	k.orders.Fences, k.version = memory.Versions{App: 3, Store: 1}, 3
 	k.obey()
@@ -196,7 +201,7 @@ func TestRulesAreReportedOnlyOnceTheTargetHasThem(t *testing.T) {
 
 func TestARepeatWaitsForTheNoteOfItsFirstAttempt(t *testing.T) {
 	k := newKept(t)
-	k.putAll("ana", "a/1")
+	k.putAll("a/1")
 	for _, op := range []wire.Op{put("a/1", "1", ttl(time.Hour)), on(wire.EraseKey, "a/1")} {
 		e := writeEntry(k.request("ana", op))
 		if first, again := k.apply(k.tick(), e), k.apply(k.tick(), e); first.Note == 0 || again.Note < first.Note {
@@ -213,7 +218,7 @@ func TestAnOverwrittenRowThatNoLongerFitsIsLeftOut(t *testing.T) {
 	k := newKept(t)
 	k.ok("ana", put("notes/1", `{"text":1,"content":2}`, forever), put("notes/2", `{"text":1}`, forever))
 	k.backUp()
-	k.putAll("ana", "notes/1")
+	k.putAll("notes/1")
 	k.run(notesToEpisodic, wire.Check, wire.Move, wire.Commit)
 	n := k.restored()
 	n.holds("ana", "episodic/v2/note:2")
@@ -225,14 +230,14 @@ func TestAnOverwrittenRowThatNoLongerFitsIsLeftOut(t *testing.T) {
 // TestAnyLossAtTheTargetIsRefusedByName takes away, damages and swaps each object in turn.
 func TestAnyLossAtTheTargetIsRefusedByName(t *testing.T) {
 	k := newKept(t)
-	k.putAll("ana", "a/1", "a/2", "a/3", "a/4")
+	k.putAll("a/1", "a/2", "a/3", "a/4")
 	at := k.backUp()
 	for _, path := range []string{"a/1", "a/2", "a/3"} {
 		k.ok("ana", on(wire.EraseKey, path))
 		k.ship()
 	}
 	whole := maps.Clone(k.target)
-	needed := slices.DeleteFunc(must(whole.List("")), func(name string) bool {
+	needed := slices.DeleteFunc(slices.Sorted(maps.Keys(whole)), func(name string) bool {
 		return name == "pulse" || strings.HasSuffix(name, fmt.Sprintf("notes/%020d-%020d", 1, 1)) // from before the backup
 	})
 	for i, name := range needed {
@@ -245,7 +250,7 @@ func TestAnyLossAtTheTargetIsRefusedByName(t *testing.T) {
 				continue // its name is all that it has to say
 			}
 			_, err := k.restore(at, wire.Everywhere, math.MaxInt)
-			if err == nil || !strings.Contains(err.Error(), name) && !(errors.Is(err, backup.ErrGap) && strings.Contains(err.Error(), "shard 1's journal")) {
+			if said := fmt.Sprint(err); !strings.Contains(said, name) && !strings.Contains(said, "shard 1's journal") {
 				t.Errorf("with %s %s: %v", name, how, err)
 			}
 		}
@@ -256,7 +261,7 @@ func TestAnyLossAtTheTargetIsRefusedByName(t *testing.T) {
 
 func TestAnEraseInARestoredClusterReachesTheOlderBackups(t *testing.T) {
 	k := newKept(t)
-	k.putAll("ana", "a/1", "a/2", "a/3")
+	k.putAll("a/1", "a/2", "a/3")
 	first := k.backUp()
 	k.ok("ana", on(wire.EraseKey, "a/1"))
 	n := k.restored()
@@ -271,7 +276,7 @@ func TestAnEraseInARestoredClusterReachesTheOlderBackups(t *testing.T) {
 			t.Error("the former cluster can still confirm an erase")
 		}
 	})
-	_ = n.target.Delete(must(n.target.List("evidence/0000000000000002"))...)
+	n.lose("evidence/0000000000000002/")
 	if _, err := n.restore(first, wire.Everywhere, 1); !errors.Is(err, backup.ErrGap) {
 		t.Errorf("without the restored cluster's evidence: %v", err)
 	}
@@ -294,8 +299,8 @@ func TestRetentionTakesErasedBytesOutOfTheTarget(t *testing.T) {
 		t.Fatal("the search cannot find what a backup holds")
 	}
 	k.errand(wire.Errand{Kind: wire.PruneErrand, Stream: 1, Backup: first})
-	if names := must(k.target.List("evidence/0000000000000001/1/notes")); holdsSecret() || len(names) != 1 {
-		t.Errorf("the target still holds %q", must(k.target.List("")))
+	if names := must(k.target.List("evidence/0000000000000001/1/notes/")); holdsSecret() || len(names) != 1 {
+		t.Errorf("the target still holds %q", slices.Sorted(maps.Keys(k.target)))
 	}
 	k.restored().holds("ana", "a/3")
 }
@@ -331,7 +336,7 @@ func TestRestoreIntoOtherRangesResumesWhereItStopped(t *testing.T) {
 func TestEvidenceFollowsASplit(t *testing.T) {
 	k := newKept(t)
 	const owner = "ana"
-	k.putAll(owner, "a/1", "a/2", "a/3")
+	k.putAll("a/1", "a/2", "a/3")
 	at := k.backUp()
 	k.ok(owner, on(wire.EraseKey, "a/1"))
 	k.apply(k.tick(), wire.JSONEntry(wire.SplitEntry, wire.Splitting{Split: wire.Split{At: hasher.Owner(owner).Point(), Child: 2}}))
@@ -347,7 +352,7 @@ func TestEvidenceFollowsASplit(t *testing.T) {
 	k.restored().holds(owner, "a/3", "a/2") // the cluster is lost before the child's first shipment
 	child.ship()
 	k.restored().holds(owner, "a/3")
-	_ = k.target.Delete(must(k.target.List("evidence/0000000000000001/2/"))...)
+	k.lose("evidence/0000000000000001/2/")
 	if _, err := k.restore(at, wire.Everywhere, 1); !errors.Is(err, backup.ErrGap) {
 		t.Errorf("without the child's journal: %v", err)
 	}

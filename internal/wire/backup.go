@@ -101,6 +101,7 @@ type RestorePlan struct {
 	Places memory.Hasher `json:"places"`
 	Time   memory.Time   `json:"time"` // at which rows are judged; later than all evidence
 	Rules
+	Waiting []Policy `json:"waiting,omitempty"` // for a floor, as of the last pulse
 }
 
 // Order returns the order that leaves shards at the end of the i'th rename.
@@ -151,9 +152,10 @@ type Errand struct {
 	After  uint64      `json:"after,omitempty"` // Claim: the stream that must be the last, or zero for an unused target
 	Backup memory.Time `json:"backup,omitzero"` // Seal and Plan: this one; Prune: this one and all before it
 
-	Parts  []Part        `json:"-"` // Seal
-	Places memory.Hasher `json:"-"` // Seal
-	Since  memory.Time   `json:"-"` // Plan: a pulse after this shows a cluster alive; zero if that does not matter
+	Waiting []Policy      `json:"-"` // Claim and Pulse: the policies that wait for a floor
+	Parts   []Part        `json:"-"` // Seal
+	Places  memory.Hasher `json:"-"` // Seal
+	Since   memory.Time   `json:"-"` // Plan: a pulse after this shows a cluster alive; zero if that does not matter
 }
 
 // ErrandKind says what an Errand does.

@@ -2,7 +2,6 @@
 package membucket
 
 import (
-	"maps"
 	"slices"
 	"strings"
 )
@@ -25,10 +24,14 @@ func (b Bucket) Get(names ...string) (found [][]byte, _ error) {
 }
 
 // List implements backup.Bucket.
-func (b Bucket) List(prefix string) ([]string, error) {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(b)), func(name string) bool { return !strings.HasPrefix(name, prefix) })
+func (b Bucket) List(folder string) (names []string, _ error) {
+	for name := range b {
+		if within, ok := strings.CutPrefix(name, folder); ok {
+			names = append(names, folder+strings.SplitAfter(within, "/")[0])
+		}
+	}
 	slices.Sort(names)
-	return names, nil
+	return slices.Compact(names), nil
 }
 
 // Delete implements backup.Bucket.
