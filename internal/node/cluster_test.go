@@ -32,6 +32,8 @@ type cluster struct {
 	members  []*member
 	id       uint64
 	requests uint64
+	hasher   memory.Hasher
+	owner    string // of the requests
 
 	logEntries  int                                                 // from each node's next start
 	digestEvery time.Duration                                       // likewise; a second if zero
@@ -53,7 +55,7 @@ type member struct {
 
 // newCluster starts a node for each store version.
 func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
-	c := &cluster{TB: t, target: 1, logEntries: 8, random: rand.NewChaCha8([32]byte{})}
+	c := &cluster{TB: t, target: 1, owner: "ada", logEntries: 8, random: rand.NewChaCha8([32]byte{})}
 	for i, version := range binaries {
 		m := &member{cluster: c, id: wire.NodeID(i + 1), binary: version, disk: memkv.New()}
 		c.members = append(c.members, m)
@@ -63,7 +65,8 @@ func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
 		m.start()
 	}
 	c.until("the cluster is founded", func() bool { return c.leader() != nil })
-	c.id = ask[wire.MapReply](c.leader(), wire.MapFrame, wire.MapRequest{}).Delta.Cluster()
+	shards := ask[wire.MapReply](c.leader(), wire.MapFrame, wire.MapRequest{}).Delta
+	c.id, c.hasher = shards.Cluster(), shards.Hasher
 	return c
 }
 
@@ -220,7 +223,7 @@ func (c *cluster) call(call wire.Call) (reply wire.Reply) {
 func (c *cluster) request(ops ...wire.Op) []byte {
 	req := wire.Request{
 		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: 2}},
-		Cluster: c.id, Shard: c.target, Owner: "ada", Ops: ops, NotAfter: dawn.Add(c.now + time.Minute),
+		Cluster: c.id, Shard: c.target, Owner: c.owner, Ops: ops, NotAfter: dawn.Add(c.now + time.Minute),
 	}
 	c.requests++
 	binary.BigEndian.PutUint64(req.ID[:], c.requests)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"testing"
@@ -133,7 +134,6 @@ func TestElectionsRenewNoLifetime(t *testing.T) {
 }
 
 // weaviate/weaviate#6068: a node missed a delete, returned, and served the object.
-// scylladb/scylladb#14823: a range came back to a node, whose old log revived a key.
 func TestNodeThatMissedAnEraseNeverServesTheRecord(t *testing.T) {
 	for _, bySnapshot := range []bool{false, true} {
 		c := newCluster(t, 1, 1, 1)
@@ -181,4 +181,45 @@ func TestFailedReplayStopsTheNodeAndRevivesNothing(t *testing.T) {
 	c.awaitLead()
 	c.awaitSameState()
 	c.expect("k", 0)
+}
+
+// drain moves the shard off a node, which must delete its copy, and lets it return.
+func (c *cluster) drain(m *member) {
+	c.Helper()
+	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: m.id}})
+	c.until("the shard has left", func() bool { return m.shard().Group == 0 })
+	c.call(wire.Call{Verb: wire.UndrainNode, Node: &wire.Member{ID: m.id}})
+}
+
+// scylladb/scylladb#14823: a range left a node and came back, and the old log revived a key.
+// scylladb/scylladb#21090: in a move, a tombstone was dropped before its row arrived.
+func TestShardThatLeavesANodeAndReturnsRevivesNothing(t *testing.T) {
+	c := newCluster(t, 1, 1, 1, 1)
+	home := c.awaitLead()
+	c.do(put("erased", time.Hour))
+	c.do(put("kept", time.Hour))
+	withRecord := home.disk.Copy()
+	c.drain(home)
+	c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+	c.drain(c.members[1])
+
+	for _, disk := range []*memkv.Store{nil, withRecord} {
+		for _, m := range c.members { // which also ends any hand-over
+			if m.kill(); m == home {
+				m.disk = cmp.Or(disk, m.disk.PowerLoss(0))
+			}
+			m.start()
+		}
+		c.until("the first node serves again", func() bool {
+			result, served := home.try(get("erased"))
+			if result.Records.Len() > 0 {
+				t.Fatal("it served the erased record")
+			}
+			if leader := c.leader(); !served && leader != nil && leader != home && home.shard().Applied == leader.shard().Applied {
+				leader.node.HandOver()
+			}
+			return served
+		})
+		c.expect("kept", 1)
+	}
 }

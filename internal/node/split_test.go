@@ -16,8 +16,7 @@ import (
 const parent, child wire.GroupID = 1, 2
 
 func (c *cluster) orderSplit() {
-	shards := ask[wire.MapReply](c.leader(), wire.MapFrame, wire.MapRequest{}).Delta
-	c.call(wire.Call{Verb: wire.SplitShard, At: shards.Hasher.Owner("ada").Point()})
+	c.call(wire.Call{Verb: wire.SplitShard, At: c.hasher.Owner(c.owner).Point()})
 }
 
 func (c *cluster) split() {
@@ -38,15 +37,15 @@ func (c *cluster) keepLogs() {
 	}
 }
 
-// outrunParent fills the parent's log with writes that it refuses.
+// outrunParent fills the parent's log with the writes of an owner that it has kept.
 func (c *cluster) outrunParent() {
-	defer func(target wire.GroupID) { c.target = target }(c.target)
-	c.target = parent
-	for range 40 {
-		c.until("the parent has a leader", func() bool { return c.leader() != nil })
-		c.leader().try(put("refused", time.Hour))
+	defer func(target wire.GroupID, owner string) { c.target, c.owner = target, owner }(c.target, c.owner)
+	given := c.hasher.Owner(c.owner).Point()
+	for i := 0; c.hasher.Owner(c.owner).Point() >= given; i++ {
+		c.owner = fmt.Sprint("kept", i)
 	}
-	c.wait(time.Second)
+	c.target = parent
+	c.outrun()
 }
 
 func TestSplitWhileAVoterIsDownMovesNoRows(t *testing.T) {

@@ -76,6 +76,9 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		s.redirect(req, now)
 	case !s.state.Founded():
 		req.refuse(errUnfounded)
+	case s.state.GaveAway(req.Owner) != nil:
+		// Applying it would refuse it too, but leave its content in the wrong log.
+		req.answer(s.state.GaveAway(req.Owner))
 	case present == 0:
 		req.refuse(errNoClock)
 	case req.Reads() && req.Erases() && !w.beginTaking(now):

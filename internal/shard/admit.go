@@ -63,9 +63,13 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 		place = s.Place(req.Owner)
 	}
 	if !s.rules.Range.Contains(place) {
-		return place, memory.Errorf(wire.Misrouted, "the owner is not in shard %d; fetch the map", s.id)
+		return place, s.errElsewhere()
 	}
 	return place, nil
+}
+
+func (s *State) errElsewhere() *memory.Error {
+	return memory.Errorf(wire.Misrouted, "the owner is not in shard %d; fetch the map", s.id)
 }
 
 // closedOwner reports whether a migration that is being prepared will give this

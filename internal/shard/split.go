@@ -60,6 +60,17 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	return st.amend(func(r *rules) { r.Range, r.Heir = kept, &Heir{*order, given, st.index} })
 }
 
+// GaveAway returns the refusal for an owner that a split has taken, or nil.
+func (s *State) GaveAway(owner string) *wire.Response {
+	if s.Heir() == nil {
+		return nil
+	}
+	if place := s.Place(owner); !s.rules.Range.Contains(place) {
+		return s.refusal(place, s.errElsewhere())
+	}
+	return nil
+}
+
 // refusal names the shard that has taken over the place, since the map may be
 // slow to, or the control group down.
 func (s *State) refusal(place memory.Hash, err *memory.Error) *wire.Response {
