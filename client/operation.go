@@ -42,10 +42,28 @@ func (e *exchange[T]) do(ctx context.Context, c *Client, options []CallOption) (
 	return e.result, nil
 }
 
+// refusal sheds a call before any work goes into it. A write with options goes the
+// long way, since its error must speak of its idempotency key.
+func (l *link) refusal(op *operation, options []CallOption) *Error {
+	if op.Kind.Writes() && len(options) > 0 {
+		return nil
+	}
+	if l.slots.taken.Load() >= maxCalls {
+		return new(errNoSlot)
+	}
+	if err := l.session.Refusal(op.owner, &op.Op); err != nil {
+		return new(*err)
+	}
+	return nil
+}
+
 // one runs a single operation.
 func one[T any](ctx context.Context, c *Client, op operation, options []CallOption, decode func(answer) (T, error)) (T, error) {
 	if op.err != nil {
 		return *new(T), op.err
+	}
+	if err := c.link.refusal(&op, options); err != nil {
+		return *new(T), err
 	}
 	e := &exchange[T]{only: [1]wire.Op{op.Op}}
 	e.request = session.Request{Owner: op.owner, Ops: e.only[:], Decode: func(reply session.Reply) (err error) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"hash/crc32"
 	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -15,6 +16,27 @@ var errOverloaded = memory.Errorf(memory.Overloaded, "the node has too many requ
 type load struct {
 	maxBytes        int64
 	requests, bytes atomic.Int64
+	// byOwner is in bytes, with each request weighed as its part of the limit too.
+	// Owners share slots.
+	byOwner [1024]atomic.Int64
+}
+
+// admitFor is admit for an owner's request. Once the node is a quarter full it
+// refuses the owners who hold much of that, and keeps the rest for the others.
+func (l *load) admitFor(owner string, size int, reply func([]byte)) (func([]byte), bool) {
+	held, weight := &l.byOwner[crc32.ChecksumIEEE([]byte(owner))%uint32(len(l.byOwner))], int64(size)+l.maxBytes/maxHeldRequests
+	if held.Load() > l.maxBytes/64 && (l.requests.Load() > maxHeldRequests/4 || l.bytes.Load() > l.maxBytes/4) {
+		return reply, false
+	}
+	release, ok := l.admit(size, func(frame []byte) {
+		held.Add(-weight)
+		reply(frame)
+	})
+	if !ok {
+		return reply, false
+	}
+	held.Add(weight)
+	return release, true
 }
 
 // admit returns the reply function of a request that will be answered later, or

@@ -77,7 +77,7 @@ func (req *request) refuse(err *memory.Error) { req.answer(wire.Refusal(err)) }
 // hold counts a request that will be answered later, or refuses it.
 func (n *Node) hold(req *request) bool {
 	if !req.held {
-		if req.reply, req.held = n.load.admit(len(req.body), req.reply); !req.held {
+		if req.reply, req.held = n.load.admitFor(req.Owner, len(req.body), req.reply); !req.held {
 			req.refuse(errOverloaded)
 		}
 	}

@@ -58,10 +58,11 @@ type Call struct {
 	session *Session
 	job     job
 	errand  bool
-	writes  bool // so the caller must be told if its outcome is in doubt
-	keyed   bool // an earlier request may have had its id
-	light   bool // so a gauge must admit it
-	gauge   *gauge
+	writes  bool        // so the caller must be told if its outcome is in doubt
+	keyed   bool        // an earlier request may have had its id
+	light   bool        // so a gauge must admit it
+	place   memory.Hash // the owner's, at the latest attempt
+	ticket  ticket
 
 	started, now time.Duration
 	polled       bool
@@ -139,6 +140,7 @@ func (c *Call) readClock() {
 	now := c.session.host.Elapsed()
 	if !c.polled {
 		c.polled, c.started, c.now, c.next = true, now, now, now
+		c.dorm = &c.session.dorms[uint64(now)%dorms]
 	}
 	c.budget -= min(now-c.now, longestGap)
 	c.now = now
@@ -160,7 +162,7 @@ func (c *Call) attempt() {
 		return
 	}
 	if c.light && c.attempts == 0 {
-		if c.gauge = c.session.gauges.admit(address, c.writes, c.now); c.gauge == nil {
+		if c.ticket = c.session.gauges.admit(address, c.place, c.writes, c.now); c.ticket.gauge == nil {
 			c.fail(errQueueStands)
 			return
 		}
@@ -197,7 +199,7 @@ func (c *Call) startOver() {
 }
 
 func (c *Call) receiveAll() {
-	for _, a := range c.session.collect(c) {
+	for _, a := range c.collect() {
 		i := slices.IndexFunc(c.flights, func(f flight) bool { return f.attempt == a.attempt })
 		if i < 0 || c.done {
 			continue
@@ -274,8 +276,6 @@ func mayFollowSuccess(code memory.Code) bool {
 }
 
 func (c *Call) end(err *memory.Error) {
-	if c.gauge != nil {
-		c.gauge.release()
-	}
-	c.done, c.err, c.gauge = true, err, nil
+	c.ticket.release()
+	c.done, c.err = true, err
 }

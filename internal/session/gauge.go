@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A gauge refuses new calls to a node that has a standing queue. Left to grow, that
@@ -16,21 +15,26 @@ import (
 //
 // A queue stands when no call is quick, and one that was sent after that showed
 // fares no better. The backlog of a burst, a stall or a failover shrinks instead.
-// The gauge then admits as many calls as the node gets through in half the delay
-// that is tolerated, and tries more whenever one is quick again.
+// The gauge then admits as many calls as the node gets through in the delay
+// that is tolerated, and tries more whenever one is quick again. One owner gets a
+// quarter of them at most, so a noisy one is refused alone.
 type gauge struct {
 	tolerance
 	under   atomic.Int64 // calls admitted that have not ended
 	limit   atomic.Int64
 	limitTo atomic.Int64 // when the limit ends, unless it is renewed
 	refused atomic.Bool  // since the last review
+	// byOwner counts the calls that were admitted under a limit. Owners share slots.
+	byOwner  [256]atomic.Int32
+	noisiest atomic.Pointer[atomic.Int32] // the slot that was last found full
 
-	mu         sync.Mutex
-	base       time.Duration // what a call takes with no queue
-	slowSince  time.Duration // when a slow call ended, with no quick one since; or never
-	slowTook   time.Duration // what that call took
-	reviewedAt time.Duration
-	served     int64 // since then
+	mu             sync.Mutex
+	base           time.Duration // what a call takes with no queue
+	slowSince      time.Duration // when a slow call ended, with no quick one since; or never
+	slowTook       time.Duration // what that call took
+	reviewedAt     time.Duration
+	served         int64   // since then
+	rate, bestRate float64 // a second: smoothed, and the highest of late
 }
 
 // A tolerance is the delay that a kind of call may stand in, and how many such
@@ -46,62 +50,35 @@ var (
 )
 
 const (
-	reviewEvery = 100 * time.Millisecond
-	limitLife   = time.Second
+	reviewEvery   = 100 * time.Millisecond
+	limitLife     = time.Second
+	mostDelays    = 6
+	rateSmoothing = 250 * time.Millisecond
+	rateMemory    = 5 * time.Second
 )
 
-var errQueueStands = memory.Errorf(memory.Overloaded, "a node gets more calls than it keeps up with; slow down and try again")
+func (g *gauge) limited(now time.Duration) bool { return now < time.Duration(g.limitTo.Load()) }
 
-// gauges holds a *gaugePair for each address.
-type gauges struct{ sync.Map }
+func (g *gauge) slotOf(place memory.Hash) *atomic.Int32 { return &g.byOwner[place[len(place)-1]] }
 
-type gaugePair struct{ reads, writes gauge }
-
-// admit returns the gauge that must release the call, or nil if it is refused.
-// Writes are refused whenever reads are, or they would crowd those out.
-func (gs *gauges) admit(address string, writes bool, now time.Duration) *gauge {
-	found, ok := gs.Load(address)
-	if !ok {
-		found, _ = gs.LoadOrStore(address, &gaugePair{
-			gauge{tolerance: readTolerance, base: never, slowSince: never},
-			gauge{tolerance: writeTolerance, base: never, slowSince: never},
-		})
+func (g *gauge) full(place memory.Hash, now time.Duration) bool {
+	if !g.limited(now) {
+		return false
 	}
-	pair := found.(*gaugePair)
-	if pair.reads.full(now) || writes && pair.writes.full(now) {
-		return nil
+	limit := g.limit.Load()
+	share := max(limit/4, g.calls)
+	full := int64(g.slotOf(place).Load()) >= share
+	if full {
+		g.noisiest.Store(g.slotOf(place))
+	} else if noisiest := g.noisiest.Load(); noisiest != nil {
+		limit += max(int64(noisiest.Load())-share, 0) // others do not pay for its excess
 	}
-	g := &pair.reads
-	if writes {
-		g = &pair.writes
-	}
-	g.under.Add(1)
-	return g
-}
-
-// light picks the requests that are slow only when they queue. The node bounds the others.
-func light(ops []wire.Op) bool {
-	const most = 100
-	weight := 0
-	for i := range ops {
-		op := &ops[i]
-		if weight += max(op.Limit, 10); weight > most || scans(*op) || op.Kind.Erases() {
-			return false
-		}
-	}
-	return true
-}
-
-func (g *gauge) full(now time.Duration) bool {
-	full := now < time.Duration(g.limitTo.Load()) && g.under.Load() >= g.limit.Load()
+	full = full || g.under.Load() >= limit
 	if full && !g.refused.Load() {
 		g.refused.Store(true)
 	}
 	return full
 }
-
-// release ends a call that was admitted.
-func (g *gauge) release() { g.under.Add(-1) }
 
 // observe takes in a call that was served.
 func (g *gauge) observe(sent, now time.Duration) {
@@ -118,17 +95,22 @@ func (g *gauge) observe(sent, now time.Duration) {
 		stands = sent > g.slowSince
 	}
 	g.served++
-	period, limited := now-g.reviewedAt, now < time.Duration(g.limitTo.Load())
+	period, limited := now-g.reviewedAt, g.limited(now)
 	if period < reviewEvery && (limited || !stands || period < reviewEvery/4) {
 		return
 	}
 
+	g.rate += (float64(g.served) - g.rate*period.Seconds()) / max(period, rateSmoothing).Seconds()
+	g.bestRate = max(g.rate, g.bestRate*float64(rateMemory)/float64(rateMemory+period))
 	switch limit, refused := g.limit.Load(), g.refused.Swap(false); {
 	case stands, refused && g.slowSince != never:
-		if stands && g.under.Load() <= g.calls {
-			g.base += (took - g.base) / 4 // the delay is not of this process's making
+		window := g.base + g.delay
+		if g.rate < g.bestRate*0.85 {
+			// The limit costs throughput. So the delay is not a queue that it can shorten,
+			// but the link's or this busy process's own, and it may have come to stay.
+			window, g.base = min(max(took, window), g.base+mostDelays*g.delay), g.base+(took-g.base)/4
 		}
-		g.hold(max(g.served*int64(g.base+g.delay/2)/int64(period), g.calls), now)
+		g.hold(max(int64(g.bestRate*window.Seconds()), g.calls), now)
 	case refused:
 		g.hold(limit+limit/4, now)
 	}

@@ -4,19 +4,21 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A mill is a node that serves one read at a time, and its clients' gauges.
 type mill struct {
 	cost, link time.Duration
+	noisy      bool // one owner makes most calls, and its refusals are not counted
 	gauges     []gauges
 	now, free  time.Duration
 	queue      []milled
 }
 
 type milled struct {
-	gauge      *gauge
+	ticket
 	sent, done time.Duration
 }
 
@@ -29,14 +31,18 @@ func (m *mill) offer(load float64, length time.Duration) (served, refused int, s
 	for i, end := 0, m.now+length; m.now < end; i, m.now = i+1, m.now+time.Duration(float64(m.cost)/load) {
 		for ; len(m.queue) > 0 && m.queue[0].done <= m.now; m.queue = m.queue[1:] {
 			call := m.queue[0]
-			call.gauge.observe(call.sent, call.done)
-			call.gauge.release()
+			call.observe(call.sent, call.done)
+			call.release()
 			served, slowest = served+1, max(slowest, call.done-call.sent)
 		}
-		if g := m.gauges[i%len(m.gauges)].admit("node", false, m.now); g != nil {
+		place := memory.Hash{15: byte(i % 251)}
+		if m.noisy && i%8 != 0 {
+			place[15] = 255
+		}
+		if g := m.gauges[i%len(m.gauges)].admit("node", place, false, m.now); g.gauge != nil {
 			m.free = max(m.free, m.now) + m.cost
 			m.queue = append(m.queue, milled{g, m.now, m.free + m.link})
-		} else {
+		} else if place[15] != 255 {
 			refused++
 		}
 	}
@@ -71,5 +77,14 @@ func TestAStallOrASlowLinkIsNoFlood(t *testing.T) {
 	m.offer(0.5, 10*time.Second)
 	if _, refused, _ := m.offer(0.5, time.Second); refused > 0 {
 		t.Errorf("%d are still refused 10 s after the link got slow", refused)
+	}
+}
+
+func TestANoisyOwnerIsRefusedAlone(t *testing.T) {
+	m := newMill(1)
+	m.noisy = true
+	m.offer(3, 2*time.Second)
+	if served, refused, slowest := m.offer(3, 10*time.Second); refused > 0 || served < 95_000 || slowest > wire.MaxValidity/3 {
+		t.Errorf("%d of the others' calls were refused; %d of a possible 100,000 were served, the slowest in %v", refused, served, slowest)
 	}
 }

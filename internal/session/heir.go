@@ -23,7 +23,7 @@ func (d *detour) around(shard *group, place memory.Hash) *group {
 
 // followHeir sends the call on at once, and has the map fetched at leisure.
 func (j *dataJob) followHeir(c *Call, f flight, heir wire.GroupID) {
-	d := &detour{place: j.sentTo, from: f.group.id, to: &group{id: heir, nodes: f.group.nodes, addresses: f.group.addresses}}
+	d := &detour{place: c.place, from: f.group.id, to: &group{id: heir, nodes: f.group.nodes, addresses: f.group.addresses}}
 	if j.detour != nil && j.detour.to == f.group {
 		d.from = j.detour.from
 	}

@@ -53,6 +53,9 @@ type caller struct {
 // token returns the token for an attempt. If there is none, the call has failed
 // or must wait.
 func (s *Session) token(c *Call, version memory.Version, callerName string) (token wire.Token, ok bool) {
+	if own := s.own.Load(); own != nil && version == 0 && callerName == "" {
+		return *own, true
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.leaseFor(cmp.Or(version, s.config.Versions.App))
@@ -69,6 +72,9 @@ func (s *Session) token(c *Call, version memory.Version, callerName string) (tok
 
 	switch {
 	case l.token.ID != 0 && !l.doubted:
+		if version == 0 && s.own.Load() == nil {
+			s.own.Store(new(l.token))
+		}
 		return l.token, true
 	case l.refusal != nil && l.refusedAt >= c.started:
 		// An older refusal would not do: the raise may have been withdrawn since.
@@ -115,6 +121,7 @@ func (s *Session) doubtLease(token wire.Token) {
 	for _, l := range s.leases {
 		if l.token == token {
 			l.doubted = true
+			s.own.Store(nil)
 			s.tickAt(0)
 		}
 	}
@@ -131,7 +138,7 @@ func (s *Session) tendLeases(now time.Duration) (next time.Duration) {
 		case s.closed.Load():
 			dropAt = 0
 		case l.own && held:
-			dropAt = never
+			dropAt, l.usedAt = never, now // its calls leave no trace
 		case held:
 			dropAt = l.usedAt + l.period
 		}
@@ -170,6 +177,7 @@ func (s *Session) ask(l *lease, verb wire.Verb, now time.Duration) {
 	var reply wire.Reply
 	s.run(s.Control(&wire.Call{Verb: verb, Lease: request}, &reply, nil), func(err *memory.Error) {
 		l.settle(verb, reply.Lease, err)
+		s.own.Store(nil)
 		s.announce()
 	})
 }
@@ -194,6 +202,7 @@ func (l *lease) settle(verb wire.Verb, grant *wire.Grant, err *memory.Error) {
 }
 
 func (s *Session) release(l *lease) {
+	s.own.Store(nil)
 	if l.token.ID != 0 {
 		call := &wire.Call{Verb: wire.ReleaseLease, Lease: s.leaseRequest(l)}
 		s.run(s.Control(call, new(wire.Reply), nil), func(*memory.Error) {}) // at worst it lapses

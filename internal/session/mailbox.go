@@ -2,14 +2,26 @@ package session
 
 import (
 	"slices"
+	"sync"
 	"time"
 )
 
-// A mailbox is the part of a Call that others reach. The Session's lock guards it.
+// A dorm is where some of the calls sleep. With one lock for all, a busy process's
+// goroutines would queue for it, and the replies behind them.
+type dorm struct {
+	sync.Mutex // taken after the Session's, if both are
+	sleepers   []*Call
+	_          [96]byte // keeps the next out of this one's cache line
+}
+
+const dorms = 31
+
+// A mailbox is the part of a Call that others reach. Its dorm's lock guards it.
 type mailbox struct {
+	dorm     *dorm // from the first Poll on
 	wake     func()
 	arrivals []arrival
-	slot     int           // one more than its index in Session.sleepers; zero while awake
+	slot     int           // one more than its index in the dorm; zero while awake
 	due      time.Duration // when to wake it, at the latest
 	parked   bool          // Session.announce wakes it too
 }
@@ -21,26 +33,33 @@ type arrival struct {
 	err     error
 }
 
-func (m *mailbox) asleep() bool { return m.slot != 0 }
+func (m *mailbox) asleep() bool {
+	if m.dorm == nil {
+		return false
+	}
+	m.dorm.Lock()
+	defer m.dorm.Unlock()
+	return m.slot != 0
+}
 
 func (s *Session) deliver(c *Call, a arrival) {
-	s.mu.Lock()
+	c.dorm.Lock()
 	c.arrivals = append(c.arrivals, a)
-	wake := c.asleep() && !c.errand
-	if s.unlist(c); c.errand {
-		s.tickAt(0)
-	}
-	s.mu.Unlock()
-	if wake {
+	asleep := c.slot != 0
+	c.dorm.unlist(c)
+	c.dorm.Unlock()
+	if c.errand {
+		s.needTick(0)
+	} else if asleep {
 		c.wake() // outside the lock, since it may cost a system call
 	}
 }
 
 // collect takes what has arrived for a call, which is awake from then on.
-func (s *Session) collect(c *Call) []arrival {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.unlist(c)
+func (c *Call) collect() []arrival {
+	c.dorm.Lock()
+	defer c.dorm.Unlock()
+	c.dorm.unlist(c)
 	arrivals := c.arrivals
 	c.arrivals = nil
 	return arrivals
@@ -49,33 +68,53 @@ func (s *Session) collect(c *Call) []arrival {
 // sleep has the call woken by an arrival, or when it is due. It reports false if
 // there is more to do already, as when news has come since the count given.
 func (s *Session) sleep(c *Call, due time.Duration, parked bool, news uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	d := c.dorm
+	d.Lock()
 	if len(c.arrivals) > 0 || s.news.Load() != news {
+		d.Unlock()
 		return false
 	}
-	s.sleepers = append(s.sleepers, c)
-	c.slot, c.due, c.parked = len(s.sleepers), due, parked
-	s.tickAt(due)
+	d.sleepers = append(d.sleepers, c)
+	c.slot, c.due, c.parked = len(d.sleepers), due, parked
+	d.Unlock()
+	// A Tick clears the alarm before it looks for the next sleeper that is due.
+	if due < time.Duration(s.alarm.Load()) {
+		s.needTick(due)
+	}
 	return true
 }
 
+// wakeIf needs the Session's lock.
 func (s *Session) wakeIf(should func(*Call) bool) {
-	// Backwards, because unlist fills each hole from the end.
-	for _, c := range slices.Backward(s.sleepers) {
-		if should(c) {
-			s.unlist(c)
-			c.wake()
+	for i := range s.dorms {
+		d := &s.dorms[i]
+		d.Lock()
+		// Backwards, because unlist fills each hole from the end.
+		for _, c := range slices.Backward(d.sleepers) {
+			if should(c) {
+				d.unlist(c)
+				c.wake()
+			}
 		}
+		d.Unlock()
 	}
 }
 
-func (s *Session) unlist(c *Call) {
-	if !c.asleep() {
+func (s *Session) firstDue() time.Duration {
+	first := never
+	s.wakeIf(func(c *Call) bool {
+		first = min(first, c.due)
+		return false
+	})
+	return first
+}
+
+func (d *dorm) unlist(c *Call) {
+	if c.slot == 0 {
 		return
 	}
-	last := len(s.sleepers) - 1
-	moved := s.sleepers[last]
-	s.sleepers[c.slot-1], moved.slot = moved, c.slot
-	s.sleepers[last], s.sleepers, c.slot = nil, s.sleepers[:last], 0
+	last := len(d.sleepers) - 1
+	moved := d.sleepers[last]
+	d.sleepers[c.slot-1], moved.slot = moved, c.slot
+	d.sleepers[last], d.sleepers, c.slot = nil, d.sleepers[:last], 0
 }

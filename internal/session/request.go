@@ -54,8 +54,7 @@ type dataJob struct {
 	Request
 	call    Call
 	attempt wire.Request
-	sentTo  memory.Hash // the owner's place at the latest attempt
-	ranking *ranking    // while the content of a slow scan is being fetched
+	ranking *ranking // while the content of a slow scan is being fetched
 	detour  *detour
 	scans   bool
 
@@ -120,7 +119,7 @@ func (j *dataJob) route(c *Call) *group {
 		return nil
 	}
 	place := j.place(routes)
-	if place != j.sentTo && c.inDoubt() {
+	if place != c.place && c.inDoubt() {
 		// Ids are remembered by place, so the new one would take this for a first attempt.
 		// But an erase that is only waiting out earlier replies will yet be answered.
 		if !slices.ContainsFunc(c.flights, func(f flight) bool { return c.now < f.resendAt }) {
@@ -129,7 +128,7 @@ func (j *dataJob) route(c *Call) *group {
 		return nil
 	}
 	shard := j.detour.around(routes.shardOf(place), place)
-	j.sentTo, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id
+	c.place, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id
 	if c.attempts == 0 {
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {
@@ -146,7 +145,7 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 	case wire.Locate, wire.GetPurge:
 		return op.Row.Place
 	default:
-		return routes.Placer().Owner(routes.history.Root(j.Owner))
+		return routes.placeOf(j.Owner)
 	}
 }
 
@@ -189,8 +188,8 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	case len(response.Results) != len(j.Ops):
 		return errMismatch
 	}
-	if f.group.answeredBy(f.address); c.gauge != nil && f.attempt == 1 {
-		c.gauge.observe(f.sent, c.now)
+	if f.group.answeredBy(f.address); c.ticket.gauge != nil && f.attempt == 1 {
+		c.ticket.observe(f.sent, c.now)
 	}
 	if j.attempt.Reads() {
 		return j.receiveContent(c, f, response)

@@ -2,7 +2,6 @@ package session
 
 import (
 	"slices"
-	"sort"
 	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -51,7 +50,7 @@ func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes,
 	if old != nil && old.Version > 0 {
 		r.control.follow(old.control)
 		for i, shard := range m.Shards {
-			r.shards[i].follow(old.shardAt(shard.Range.First))
+			r.shards[i].follow(old.shards[old.IndexAt(shard.Range.First)])
 		}
 	}
 	return r
@@ -67,11 +66,9 @@ func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
 	return g
 }
 
-func (r *routes) shardOf(place memory.Hash) *group { return r.shardAt(place.Point()) }
+func (r *routes) placeOf(owner string) memory.Hash { return r.Placer().Owner(r.history.Root(owner)) }
 
-func (r *routes) shardAt(point uint32) *group {
-	return r.shards[sort.Search(len(r.Shards), func(i int) bool { return r.Shards[i].Range.Last >= point })]
-}
+func (r *routes) shardOf(place memory.Hash) *group { return r.shards[r.IndexAt(place.Point())] }
 
 // first returns the first usable address, starting from the likely leader.
 func (g *group) first(usable func(address string) bool) (string, bool) {

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Host is a Session's clock, randomness and network. It must be safe for every
@@ -70,11 +71,13 @@ type Session struct {
 	link   linkSpeed
 	gauges gauges
 	closed atomic.Bool
-	news   atomic.Uint64 // counts new maps and lease outcomes, which parked calls wait for
+	own    atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt
+	alarm  atomic.Int64               // when Tick is next asked for; changed under the lock
+	news   atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
+
+	dorms [dorms]dorm
 
 	mu       sync.Mutex
-	sleepers []*Call
-	alarm    time.Duration // when Tick is next asked for
 	leases   []*lease
 	refresh  refresh
 	errands  []*errand // changed only by Tick
@@ -84,7 +87,8 @@ type Session struct {
 // New returns a Session that has sent nothing yet.
 func New(config Config, host Host) *Session {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	s := &Session{config: config, host: host, alarm: never}
+	s := &Session{config: config, host: host}
+	s.alarm.Store(int64(never))
 	s.SetSeeds(config.Seeds)
 	return s
 }
@@ -118,7 +122,7 @@ func (s *Session) Tick() {
 	now := s.host.Elapsed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.alarm = 0 // until the next one is worked out below, there is no need to ask
+	s.alarm.Store(0) // until the next one is worked out below, there is no need to ask
 	s.wakeIf(func(c *Call) bool { return c.due <= now })
 
 	for {
@@ -145,19 +149,23 @@ func (s *Session) Tick() {
 }
 
 func (s *Session) setNextAlarm(now, next time.Duration) {
-	for _, c := range s.sleepers {
-		next = min(next, c.due)
-	}
-	if s.alarm = never; next < never {
+	s.alarm.Store(int64(never))
+	if next = min(next, s.firstDue()); next < never {
 		s.tickAt(max(next, now+alarmSlack))
 	}
+}
+
+func (s *Session) needTick(at time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tickAt(at)
 }
 
 // tickAt makes sure of a Tick by the given time. Under steady load an earlier one
 // is nearly always due, so calls set no timers. The lock is held.
 func (s *Session) tickAt(at time.Duration) {
-	if at < s.alarm {
-		s.alarm = at
+	if at < time.Duration(s.alarm.Load()) {
+		s.alarm.Store(int64(at))
 		s.host.Alarm(max(at-s.host.Elapsed(), 0))
 	}
 }

@@ -51,7 +51,7 @@ func (g *gatherer) release() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for _, o := range g.waiting {
-		o.flushSoon()
+		o.wakeWriter(true)
 	}
 	clear(g.waiting)
 	g.waiting = g.waiting[:0]

@@ -27,7 +27,7 @@ var (
 // An outbox gathers the frames bound for one connection, so that one system call
 // writes all that arrived since the last.
 type outbox struct {
-	kick chan struct{} // tells the writer that there is something to flush
+	kick chan bool // has the writer flush; true if the frames have gathered already
 
 	mu       sync.Mutex
 	queued   []byte
@@ -39,7 +39,7 @@ type outbox struct {
 	flushing sync.Mutex // held across a write
 }
 
-func newOutbox() *outbox { return &outbox{kick: make(chan struct{}, 1)} }
+func newOutbox() *outbox { return &outbox{kick: make(chan bool, 1)} }
 
 // add queues a copy of the frame, and reports whether it is the first since a flush.
 // It never blocks.
@@ -70,9 +70,11 @@ func (o *outbox) size() int {
 }
 
 // flushSoon has the writer flush.
-func (o *outbox) flushSoon() {
+func (o *outbox) flushSoon() { o.wakeWriter(false) }
+
+func (o *outbox) wakeWriter(gathered bool) {
 	select {
-	case o.kick <- struct{}{}:
+	case o.kick <- gathered:
 	default:
 	}
 }
@@ -105,9 +107,11 @@ func (o *outbox) write(conn net.Conn, done <-chan struct{}) error {
 		select {
 		case <-done:
 			return nil
-		case <-o.kick:
+		case gathered := <-o.kick:
+			if !gathered {
+				runtime.Gosched() // senders that are about to run share this write
+			}
 		}
-		runtime.Gosched() // senders that are about to run share this write
 		if err := o.flush(conn); err != nil {
 			return err
 		}

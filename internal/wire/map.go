@@ -81,8 +81,11 @@ func (m *Map) Cluster() uint64 {
 func (m *Map) ShardOf(place memory.Hash) *Shard { return m.ShardAt(place.Point()) }
 
 // ShardAt returns the shard whose range has a point.
-func (m *Map) ShardAt(point uint32) *Shard {
-	return &m.Shards[sort.Search(len(m.Shards), func(i int) bool { return m.Shards[i].Range.Last >= point })]
+func (m *Map) ShardAt(point uint32) *Shard { return &m.Shards[m.IndexAt(point)] }
+
+// IndexAt returns that shard's index in Shards.
+func (m *Map) IndexAt(point uint32) int {
+	return sort.Search(len(m.Shards), func(i int) bool { return m.Shards[i].Range.Last >= point })
 }
 
 // Member returns a node's entry, or nil.
