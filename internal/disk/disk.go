@@ -74,6 +74,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.shedder.wake() // every start begins a file
 	return s, nil
 }
 

@@ -26,6 +26,7 @@ var dawn = memory.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
 type cluster struct {
 	testing.TB
 	now      time.Duration
+	drag     time.Duration // passes whenever a node reads its clock
 	queue    []func()
 	random   *rand.ChaCha8
 	founders []wire.Member
@@ -93,10 +94,14 @@ func (m *member) stop(err error) {
 	}
 }
 
-func (m *member) Elapsed() time.Duration { return m.now }
-func (m *member) Wall() memory.Time      { return dawn.Add(m.now) }
-func (m *member) Random(b []byte)        { _, _ = m.random.Read(b) }
-func (m *member) Store(count uint64)     { m.witness = &count }
+func (m *member) Elapsed() time.Duration {
+	m.now += m.drag
+	return m.now
+}
+
+func (m *member) Wall() memory.Time  { return dawn.Add(m.now) }
+func (m *member) Random(b []byte)    { _, _ = m.random.Read(b) }
+func (m *member) Store(count uint64) { m.witness = &count }
 
 func (m *member) Load() (uint64, bool) {
 	if m.witness == nil {
