@@ -92,13 +92,30 @@ func (s *s3) List(folder string) (names []string, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
 	defer cancel()
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + folder}) {
-		if object.Err != nil {
-			return nil, object.Err
+		exists, err := true, object.Err
+		if err == nil && strings.HasSuffix(object.Key, "/") {
+			exists, err = s.holdsObjects(ctx, object.Key)
 		}
-		names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		if err != nil {
+			return nil, err
+		}
+		if exists && object.Key != s.prefix+folder {
+			names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+		}
 	}
 	slices.Sort(names)
 	return names, ctx.Err()
+}
+
+// holdsObjects is needed because some stores, SeaweedFS among them, go on listing
+// a folder after its last object.
+func (s *s3) holdsObjects(ctx context.Context, prefix string) (bool, error) {
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true, MaxKeys: 2}) {
+		if !strings.HasSuffix(object.Key, "/") {
+			return true, object.Err
+		}
+	}
+	return false, nil
 }
 
 func (s *s3) Delete(names ...string) error {
