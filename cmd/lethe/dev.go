@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net"
+	"net/netip"
 	"os"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -14,14 +17,15 @@ import (
 
 // DevCmd is `lethe dev`.
 type DevCmd struct {
-	Nodes    int           `default:"3" help:"Storage nodes. They find free ports."`
-	Gateways int           `default:"1" help:"HTTP gateways."`
-	Dir      string        `default:"lethe-data" help:"Where data, logs and processes.json go. The same directory brings the same data back."`
-	Listen   string        `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
-	Founding foundingFlags `embed:""`
-	Repair   repairFlags   `embed:""`
-	Purge    purgeFlags    `embed:""`
-	Doors    doorFlags     `embed:""`
+	Nodes    int            `default:"3" help:"Storage nodes. They find free ports."`
+	Gateways int            `default:"1" help:"HTTP gateways."`
+	Dir      string         `default:"lethe-data" help:"Where data, logs and processes.json go. The same directory brings the same data back."`
+	Listen   string         `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
+	Metrics  netip.AddrPort `name:"metrics-listen" placeholder:"IP:PORT" help:"Where the first node serves Prometheus metrics; the others take the next ports."`
+	Founding foundingFlags  `embed:""`
+	Repair   repairFlags    `embed:""`
+	Purge    purgeFlags     `embed:""`
+	Doors    doorFlags      `embed:""`
 }
 
 const devStartLimit = 2 * time.Minute
@@ -40,7 +44,7 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	cluster, err := dev.Start(starting, dev.Config{
 		Dir: d.Dir, Nodes: d.Nodes, Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
 		GatewayArgs: d.Doors.args(), ReplaceAfter: d.Repair.ReplaceAfter,
-		NodeArgs: func(wire.NodeID) []string { return []string{"--purge-within=" + d.Purge.PurgeWithin.String()} },
+		NodeArgs: d.nodeArgs,
 		OnExit: func(p *dev.Process) {
 			if ready.Load() {
 				fmt.Fprintf(os.Stderr, "%s has stopped, and stays down. Its log is %s, and processes.json has its argv.\n", p.Name, p.LogPath)
@@ -61,4 +65,15 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	fmt.Println("ready")
 	<-ctx.Done()
 	return cluster.Close()
+}
+
+func (d *DevCmd) nodeArgs(id wire.NodeID) []string {
+	args := []string{"--purge-within=" + d.Purge.PurgeWithin.String()}
+	if port := int(d.Metrics.Port()); d.Metrics.IsValid() {
+		if port != 0 { // or else each finds its own, and logs it
+			port += int(id) - 1
+		}
+		args = append(args, "--metrics-listen="+net.JoinHostPort(d.Metrics.Addr().String(), strconv.Itoa(port)))
+	}
+	return args
 }

@@ -35,16 +35,18 @@ type CLI struct {
 	Backup  BackupCmd  `cmd:"" group:"Operations" help:"Back up to a directory or S3; verify backups."`
 	Restore RestoreCmd `cmd:"" group:"Operations" help:"Restore a backup into a new cluster, without what was erased since."`
 
-	Drill   DrillCmd   `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
-	Bench   BenchCmd   `cmd:"" help:"Measure a running cluster, and check every answer."`
-	Standin StandinCmd `cmd:"" help:"Run a customer's week on a cluster of any size, and check every answer."`
-	Dev     DevCmd     `cmd:"" help:"Run a whole cluster on this machine."`
-	Node    NodeCmd    `cmd:"" help:"Run or repair one storage node."`
-	Gateway GatewayCmd `cmd:"" help:"Run one HTTP gateway."`
-	MCP     MCPCmd     `cmd:"" name:"mcp" help:"Serve one owner's memories over MCP, on standard input and output."`
-	Version VersionCmd `cmd:"" help:"Print this binary's version."`
+	Drill      DrillCmd      `cmd:"" help:"See the main job done, and judged, on a cluster of its own."`
+	Bench      BenchCmd      `cmd:"" help:"Measure a running cluster, and check every answer."`
+	Standin    StandinCmd    `cmd:"" help:"Run a customer's week on a cluster of any size, and check every answer."`
+	Dev        DevCmd        `cmd:"" help:"Run a whole cluster on this machine."`
+	Node       NodeCmd       `cmd:"" help:"Run or repair one storage node."`
+	Gateway    GatewayCmd    `cmd:"" help:"Run one HTTP gateway."`
+	MCP        MCPCmd        `cmd:"" name:"mcp" help:"Serve one owner's memories over MCP, on standard input and output."`
+	Version    VersionCmd    `cmd:"" help:"Print this binary's version."`
+	Completion CompletionCmd `cmd:"" help:"Print the script that completes commands and flags in a shell."`
 
-	DrillWorker DrillWorkerCmd `cmd:"" hidden:""`
+	DrillWorker   DrillWorkerCmd   `cmd:"" hidden:""`
+	CompleteWords CompleteWordsCmd `cmd:"" hidden:"" passthrough:""`
 }
 
 // Exit codes. An error with a method ExitCode() int chooses its own.
@@ -56,16 +58,20 @@ const (
 
 func main() { os.Exit(run(os.Args[1:])) }
 
-func run(args []string) (exitCode int) {
-	parser := kong.Must(&CLI{},
+func newParser(cli *CLI) *kong.Kong {
+	return kong.Must(cli,
 		kong.Name("lethe"),
-		kong.Description("A replicated memory store for AI assistants. What has expired or been erased stays gone."),
+		kong.Description("A replicated memory store for AI assistants. What has expired or been erased stays gone.\n\n"+environmentHelp),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.Resolvers(kong.ResolverFunc(fromEnvironment)),
 	)
+}
+
+func run(args []string) (exitCode int) {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := parser.Parse(args)
+	command, err := newParser(&CLI{}).Parse(args)
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "lethe: %v\nRun %q for usage.\n", err, helpCommand(err))
 		return exitUsage

@@ -56,6 +56,7 @@ type NodeRunCmd struct {
 	LogEntries    uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
 	DigestEvery   time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
 	WitnessDir    string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
+	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics there, at /metrics."`
 	ProfileListen string        `placeholder:"HOST:PORT" help:"Serve Go's profiles there, under /debug/pprof/."`
 
 	ClockFile string                 `hidden:"" help:"For drills: a file with an offset for the wall clock, such as -500ms."`
@@ -116,6 +117,10 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	if err := serveProfiles(r.ProfileListen); err != nil {
 		return err
 	}
+	observed, err := r.serveMetrics(logger)
+	if err != nil {
+		return err
+	}
 	return server.Run(ctx, server.Config{
 		Node: node.Config{
 			ID:           self.ID,
@@ -137,6 +142,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		Listen:      cmp.Or(r.Listen, self.Address),
 		WitnessDir:  r.WitnessDir,
 		MemoryBytes: r.MemoryMB << 20,
+		Metrics:     observed,
 		Faults:      server.Faults{ClockFile: r.ClockFile, Via: r.Via},
 	})
 }

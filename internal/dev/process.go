@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -88,7 +89,7 @@ func (p *Process) Start(extra ...string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
-	cmd.Args = append(cmd.Args, extra...)
+	cmd.Args, cmd.Env = append(cmd.Args, extra...), slices.DeleteFunc(os.Environ(), isFlag)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 
 	r := &run{logStart: p.logSize(), exited: make(chan struct{})}
@@ -106,6 +107,12 @@ func (p *Process) Start(extra ...string) error {
 	}
 	r.process, p.run = cmd.Process, r
 	return c.publish()
+}
+
+// isFlag reports whether a variable would set a child's flag. It may be meant for
+// a real cluster, so a child goes by its argv alone.
+func isFlag(variable string) bool {
+	return strings.HasPrefix(variable, "LETHE_") && !strings.HasPrefix(variable, "LETHE_EMBED_API_KEY=")
 }
 
 func (p *Process) ended(r *run, err error) {

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	shared "github.com/lanternway/lethe/internal/metrics"
 )
 
 // metrics are labelled by route and error code, never by anything a caller wrote.
@@ -19,11 +19,10 @@ type metrics struct {
 }
 
 func newMetrics() *metrics {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry, handler := shared.NewRegistry()
 	register := promauto.With(registry)
 	return &metrics{
-		handler: promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		handler: handler,
 		requests: register.NewCounterVec(prometheus.CounterOpts{
 			Name: "lethe_gateway_requests_total",
 			Help: `Requests answered, by path and by error code or "ok".`,

@@ -76,7 +76,7 @@ var routes = map[string]route{
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	start := host.Elapsed()
 	path, status := r.URL.Path, 0
-	route, known := routes[path]
+	route, known := routeAt(path)
 	if !known {
 		path = "other" // a stray path may hold a user's name
 	}

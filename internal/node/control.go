@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/release"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -30,12 +31,14 @@ type controlGroup struct {
 
 	// What only the leader knows, from check-ins.
 	heardAt map[wire.NodeID]time.Duration
-	leaders map[wire.GroupID]wire.NodeID
+	leaders map[wire.GroupID]wire.NodeID   // the latest that each group has had
+	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
 	loads   map[wire.GroupID]wire.ShardLoad
 }
 
 func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
+	c.leading = map[wire.NodeID][]wire.GroupID{}
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
 		return err
@@ -170,17 +173,19 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 			describe(&status.Nodes[i])
 		}
 		for i := range status.Shards {
-			if leader := c.leaders[status.Shards[i].ID]; up(leader) {
+			id := status.Shards[i].ID
+			if leader := c.leaders[id]; up(leader) && slices.Contains(c.leading[leader], id) {
 				status.Shards[i].Leader = leader
 			}
 		}
+		status.Release = release.Judge(status)
 	}
 	return reply
 }
 
 // checkedIn takes a node's heartbeat, and logs its report if that holds news.
 func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wire.NodeReport, now time.Duration) {
-	c.heardAt[from] = now
+	c.heardAt[from], c.leading[from] = now, in.Leading
 	for _, id := range in.Leading {
 		c.leaders[id] = from
 	}

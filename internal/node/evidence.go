@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -25,6 +26,7 @@ type shipper struct {
 	retryAt       time.Duration
 	failure       error // of the last shipment
 	failingSince  time.Duration
+	owedSince     time.Duration // the first try since the last success; zero if nothing is owed
 }
 
 type awaitedNote struct {
@@ -81,7 +83,11 @@ func (s *shardGroup) ship(now time.Duration) {
 	if !sh.logging && j.Shipped > s.state.Journal().Shipped {
 		s.chore(s.state.Shipped(j.Shipped), now, &sh.logging, func(*applied) {})
 	}
-	if sh.busy || now < sh.retryAt || j.Shipped >= j.Last.Note {
+	if j.Shipped >= j.Last.Note {
+		sh.owedSince = 0
+		return
+	}
+	if sh.owedSince = cmp.Or(sh.owedSince, now); sh.busy || now < sh.retryAt {
 		return
 	}
 	var shipment *backup.Shipment
@@ -116,7 +122,7 @@ func (s *shardGroup) shipmentEnded(shipment *backup.Shipment, err error, now tim
 	if sh.failure = err; err != nil {
 		return
 	}
-	sh.shipped = max(sh.shipped, shipment.Last.Note)
+	sh.shipped, sh.owedSince = max(sh.shipped, shipment.Last.Note), 0
 	waiting := sh.waiting
 	sh.waiting = nil
 	for _, awaited := range waiting {

@@ -93,7 +93,10 @@ func (n *Node) answerCall(call *wire.Call, now time.Duration, reply func(any)) {
 	case n.control == nil:
 		reply(wire.Reply{Err: errNotLeader, Leader: n.controlLeader(now)})
 	default:
-		n.control.call(call, now, func(r wire.Reply) { reply(r) })
+		n.control.call(call, now, func(r wire.Reply) {
+			n.observeCall(call, now, r.Err)
+			reply(r)
+		})
 	}
 }
 

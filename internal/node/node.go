@@ -52,6 +52,7 @@ type Config struct {
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
 	Logger       *slog.Logger
+	Observer     Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
 }

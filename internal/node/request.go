@@ -12,12 +12,13 @@ import (
 // A request is one attempt at a wire.Request, from its arrival to its answer.
 type request struct {
 	wire.Request
-	body    []byte
-	arrived time.Duration
-	present memory.Time // the agreed time at arrival
-	reply   func([]byte)
-	length  length // of a read, as far as is known
-	held    bool   // it counts toward the node's load
+	body     []byte
+	arrived  time.Duration
+	present  memory.Time // the agreed time at arrival
+	reply    func([]byte)
+	observer Observer
+	length   length // of a read, as far as is known
+	held     bool   // it counts toward the node's load
 }
 
 var (
@@ -26,7 +27,7 @@ var (
 )
 
 func (n *Node) handleRequest(body []byte, reply func([]byte)) {
-	req := &request{body: body, arrived: n.host.Elapsed(), reply: reply}
+	req := &request{body: body, arrived: n.host.Elapsed(), reply: reply, observer: n.cfg.Observer}
 	req.present = n.clock.Present(req.arrived)
 	if err := req.decode(); err != nil {
 		req.refuse(err)
@@ -69,6 +70,7 @@ func (req *request) decode() *memory.Error {
 
 func (req *request) answer(resp *wire.Response) {
 	resp.Now = req.present
+	req.observe(resp.Err)
 	resp.Send(req.reply)
 }
 

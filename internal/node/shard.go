@@ -42,8 +42,9 @@ type shardGroup struct {
 	copyAt  time.Duration
 
 	sweepAt   time.Duration
-	pile      wire.RowRef // of dead rows in the way of reads, or zero
-	sweptPile bool        // with its last batch
+	cleanAt   time.Duration // when it last found nothing to sweep
+	pile      wire.RowRef   // of dead rows in the way of reads, or zero
+	sweptPile bool          // with its last batch
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {

@@ -41,7 +41,7 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 		if e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery) {
 			e = shard.Sweep() // only to log that nothing is left
 		} else if e == nil {
-			s.sweepAt = now + sweepEvery
+			s.cleanAt, s.sweepAt = now, now+sweepEvery
 		}
 	}
 	if s.sweptPile = e == nil && hasPile; s.sweptPile {

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/dirlock"
 	"github.com/lanternway/lethe/internal/disk"
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/metrics"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/transport"
 	"github.com/lanternway/lethe/internal/wire"
@@ -30,6 +31,7 @@ type Config struct {
 	Listen      string
 	WitnessDir  string // empty for the machine's memory file system
 	MemoryBytes int64
+	Metrics     *metrics.Node // may be nil
 	Faults      Faults
 }
 
@@ -61,6 +63,9 @@ func serve(ctx context.Context, cfg Config) error {
 	cfg.Node.OpenTarget = new(bucket.Cache).Open
 	cfg.Node.CacheBytes = shares.owners
 	cfg.Node.Cores = runtime.GOMAXPROCS(0)
+	if cfg.Metrics != nil {
+		cfg.Node.Observer = cfg.Metrics.Observe
+	}
 	debug.SetMemoryLimit(shares.heap)
 	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, Logger: cfg.Node.Logger})
 	if err != nil {
@@ -75,6 +80,9 @@ func serve(ctx context.Context, cfg Config) error {
 		if err != nil {
 			stopped <- err
 			return
+		}
+		if cfg.Metrics != nil {
+			cfg.Metrics.Watch(n.Vitals)
 		}
 		calls := transport.Serve(listener, m.describing(n.Handle))
 		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)

@@ -3,7 +3,6 @@ package show
 import (
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -22,7 +21,7 @@ func Floor(w io.Writer, f *wire.FloorStatus) {
 		return
 	}
 	for _, h := range f.Holdouts[:min(len(f.Holdouts), mostHoldouts)] {
-		line(w, "  held up by %s at version %d: %s", holder(h), *h.Versions.Of(f.Fleet), outlook(h))
+		line(w, "  held up by %s at version %d: %s", h.Label(), *h.Versions.Of(f.Fleet), outlook(h))
 	}
 	more(w, len(f.Holdouts)-mostHoldouts)
 	if !f.Evict && f.Fleet == memory.AppFleet {
@@ -47,13 +46,6 @@ func waitingFor(w io.Writer, reasons []string) {
 		line(w, "  waiting for: %s", reason)
 	}
 	more(w, len(reasons)-mostReasons)
-}
-
-func holder(h wire.Holder) string {
-	if len(h.Callers) == 0 {
-		return h.Process
-	}
-	return fmt.Sprintf("%s (for %s)", h.Process, strings.Join(h.Callers, ", "))
 }
 
 func outlook(h wire.Holder) string {

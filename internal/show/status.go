@@ -13,6 +13,12 @@ import (
 
 // Status writes the whole cluster.
 func Status(w io.Writer, s *wire.Status) {
+	line(w, "%s", s.Release.Headline)
+	for _, f := range s.Release.Findings {
+		line(w, "  %-4s  %s", f.Signal, f.Fact)
+		line(w, "        %s", f.Advice)
+	}
+	fmt.Fprintln(w)
 	leads, holds := map[wire.NodeID]int{}, map[wire.NodeID]int{}
 	moving := 0
 	for _, shard := range s.Shards {
@@ -75,7 +81,7 @@ func leasesByVersion(leases []wire.Holder) (rows [][]any) {
 	const mostNamed = 3
 	holders := map[memory.Version][]string{}
 	for _, h := range leases {
-		holders[h.Versions.App] = append(holders[h.Versions.App], holder(h))
+		holders[h.Versions.App] = append(holders[h.Versions.App], h.Label())
 	}
 	for _, version := range slices.Sorted(maps.Keys(holders)) {
 		names := holders[version]

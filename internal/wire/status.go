@@ -1,12 +1,17 @@
 package wire
 
-import "github.com/lanternway/lethe/internal/memory"
+import (
+	"strings"
+
+	"github.com/lanternway/lethe/internal/memory"
+)
 
 // The types in this file are also the JSON of the admin API. Their lists are
 // never null.
 
 // Status is the whole cluster as the control group sees it.
 type Status struct {
+	Release    Release           `json:"release"` // filled in by the node that answers
 	Floors     memory.Versions   `json:"floors"`
 	Raises     []FloorStatus     `json:"raises"` // those under way
 	Nodes      []NodeStatus      `json:"nodes"`
@@ -51,6 +56,14 @@ type Holder struct {
 	Versions  memory.Versions `json:"versions"`
 	LapsesIn  float64         `json:"lapses_in_seconds"` // unless it is renewed
 	IsEvicted bool            `json:"evicted"`           // its renewals are refused
+}
+
+// Label names the holder for people, with its callers if it is a gateway.
+func (h Holder) Label() string {
+	if len(h.Callers) == 0 {
+		return h.Process
+	}
+	return h.Process + " (for " + strings.Join(h.Callers, ", ") + ")"
 }
 
 // FloorState is how far a raise has come.

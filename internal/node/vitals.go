@@ -1,0 +1,97 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Work is a kind of request.
+type Work uint8
+
+// The kinds.
+const (
+	ReadWork  Work = iota
+	WriteWork      // erases too
+	LeaseWork      // grants and renewals
+)
+
+// An Observer hears of each answer, on any goroutine. The refusal may be nil.
+type Observer func(work Work, arrived time.Duration, refusal *memory.Error)
+
+// Vitals are a node's state at one moment. Each lag is that of the worst shard
+// that the node leads.
+type Vitals struct {
+	Present     memory.Time   // zero if no majority agrees on it
+	ClockOffset time.Duration // of the machine's clock from Present
+
+	Replicas, Leading, Rejoining int
+
+	ReplicaLag  uint64        // in log entries; the control group counts too
+	SweepLag    time.Duration // since no expired or erased row was left
+	EvidenceLag time.Duration // for which the backup target has been owed something
+
+	LastPurge   memory.Time // when its last complete pass began; zero if it does not know yet
+	PurgeWithin time.Duration
+
+	// Only the control group's leader has these.
+	Cluster *wire.Status
+	Backups *wire.Backups
+}
+
+// Vitals is safe for concurrent use. It calls done on the loop, unless the node has stopped.
+func (n *Node) Vitals(done func(*Vitals)) {
+	n.post(func(now time.Duration) {
+		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin}
+		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
+		n.stop(n.read(func(r kv.Reader) error { return readJSON(r, lastPassKey(), &v.LastPurge) }))
+		for _, g := range n.groups {
+			v.add(g, now)
+		}
+		if c := n.control; c != nil && c.replica.Ready() && c.state.View() != nil {
+			v.Cluster = c.query(&wire.Call{Verb: wire.GetStatus}, now).Status
+			v.Backups = c.query(&wire.Call{Verb: wire.GetBackups}, now).Backups
+		}
+		done(v)
+	})
+}
+
+func (v *Vitals) add(g *group, now time.Duration) {
+	if rejoining, _ := g.replica.Rejoining(); rejoining {
+		v.Rejoining++
+	}
+	if !g.replica.Ready() {
+		return
+	}
+	v.Leading++
+	v.ReplicaLag = max(v.ReplicaLag, g.replica.Lag())
+	s, ok := g.machine.(*shardGroup)
+	if !ok || !s.state.Founded() {
+		return
+	}
+	// A sweep that finds nothing is seldom logged, so a new leader must first look for itself.
+	if now-s.tookOver > 2*sweepEvery {
+		v.SweepLag = max(v.SweepLag, min(v.Present.Sub(s.state.Swept()), now-s.cleanAt))
+	}
+	if owedSince := s.shipper.owedSince; owedSince != 0 {
+		v.EvidenceLag = max(v.EvidenceLag, now-max(owedSince, s.tookOver))
+	}
+}
+
+func (req *request) observe(refusal *memory.Error) {
+	switch {
+	case req.observer == nil:
+	case req.Writes():
+		req.observer(WriteWork, req.arrived, refusal)
+	default:
+		req.observer(ReadWork, req.arrived, refusal)
+	}
+}
+
+func (n *Node) observeCall(call *wire.Call, arrived time.Duration, refusal *memory.Error) {
+	if n.cfg.Observer != nil && (call.Verb == wire.GrantLease || call.Verb == wire.RenewLease) {
+		n.cfg.Observer(LeaseWork, arrived, refusal)
+	}
+}
