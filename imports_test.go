@@ -48,7 +48,7 @@ func row(dir string) string {
 
 func eachSourceFile(t *testing.T, visit func(path, pkg string, file *ast.File)) {
 	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if path == "bench" || path == "sdk" { // modules of their own
+		if path == "bench" || path == "sdk" || path == ".git" { // modules of their own; git tidies its files at any time
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
