@@ -50,8 +50,13 @@ var (
 )
 
 const (
-	reviewEvery   = 100 * time.Millisecond
-	limitLife     = time.Second
+	reviewEvery = 100 * time.Millisecond
+	limitLife   = time.Second
+	// A limit begins only at one of these. Below them a queue does little harm, and
+	// may well be the work of a re-key or a rebuild.
+	alarmingDelays = 3
+	alarmingCalls  = 1024
+
 	mostDelays    = 6
 	rateSmoothing = 250 * time.Millisecond
 	rateMemory    = 5 * time.Second
@@ -92,7 +97,7 @@ func (g *gauge) observe(sent, now time.Duration) {
 	case g.slowSince == never || took < g.slowTook*7/8:
 		g.slowSince, g.slowTook = now, took
 	default:
-		stands = sent > g.slowSince
+		stands = sent > g.slowSince && (took-g.base >= alarmingDelays*g.delay || g.under.Load() >= alarmingCalls)
 	}
 	g.served++
 	period, limited := now-g.reviewedAt, g.limited(now)
