@@ -96,13 +96,13 @@ func (d *drill) play(ctx context.Context) (err error) {
 	} else if !d.Disaster {
 		err = d.round(ctx, d.story)
 	}
+	if err == nil && (story || d.Disaster) {
+		err = d.round(ctx, d.disaster)
+	}
 	for _, scene := range tamperScenes {
 		if err == nil && chosen(d.Tamper, scene.name) {
 			err = d.round(ctx, func(ctx context.Context) error { return scene.play(d, ctx) })
 		}
-	}
-	if err == nil && (story || d.Disaster) {
-		err = d.round(ctx, d.disaster)
 	}
 	return err
 }
