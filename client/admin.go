@@ -180,7 +180,7 @@ func (c *Client) changePolicy(ctx context.Context, verb wire.Verb, policy *wire.
 }
 
 func (c *Client) control(ctx context.Context, call wire.Call) (reply wire.Reply, err error) {
-	err = c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Control(&call, &reply, wake) })
+	err = c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Control(&call, &reply, wake).As(c.key) })
 	return reply, err
 }
 
@@ -190,22 +190,22 @@ func (c *Client) Members() []Member { return append([]Member{}, c.link.session.M
 
 // Node asks the node at an address how it is. It needs no other node.
 func (c *Client) Node(ctx context.Context, address string) (*NodeState, error) {
-	return c.link.askNode(ctx, address, wire.NodeCall{})
+	return c.link.askNode(ctx, address, wire.NodeCall{}, c.key)
 }
 
 // DeclareLost tells the node at an address that another node is gone for ever,
 // and vouches for the disks that remain.
 func (c *Client) DeclareLost(ctx context.Context, address string, lost NodeID) (*NodeState, error) {
-	return c.link.askNode(ctx, address, wire.NodeCall{DeclareLost: lost})
+	return c.link.askNode(ctx, address, wire.NodeCall{DeclareLost: lost}, c.key)
 }
 
 // DeclareLost is Client.DeclareLost without a Client. Dial needs a node that
 // knows the time, and a cluster that has lost nodes may have none.
-func DeclareLost(ctx context.Context, address string, lost NodeID) (*NodeState, error) {
-	return askNodeAlone(ctx, address, wire.NodeCall{DeclareLost: lost})
+func (o Options) DeclareLost(ctx context.Context, address string, lost NodeID) (*NodeState, error) {
+	return o.askNode(ctx, address, wire.NodeCall{DeclareLost: lost})
 }
 
 // Node is Client.Node without a Client, for a cluster that Dial cannot reach.
-func Node(ctx context.Context, address string) (*NodeState, error) {
-	return askNodeAlone(ctx, address, wire.NodeCall{})
+func (o Options) Node(ctx context.Context, address string) (*NodeState, error) {
+	return o.askNode(ctx, address, wire.NodeCall{})
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Version is a protocol version: for the app fleet, the customer's release number.
@@ -28,8 +29,14 @@ type Options struct {
 	Nodes []string
 	// Endpoint is a gateway's URL. It is asked only for the nodes' addresses.
 	Endpoint string
-	// HTTPClient reaches Endpoint. The default is http.DefaultClient.
+	// HTTPClient reaches Endpoint. The default trusts the system's authorities, and TLS.
 	HTTPClient *http.Client
+
+	// APIKey is needed once the cluster has a key, and always with TLS.
+	APIKey string
+	// TLS is the path of the cluster's ca.crt, if its nodes have TLS. The cluster's
+	// own processes give their directory from `lethe certs`.
+	TLS string
 
 	// Version is this process's app version. The default is 1.
 	Version Version
@@ -47,6 +54,7 @@ type Client struct {
 	link    *link
 	version Version // zero for the process's own
 	caller  string
+	key     *wire.Credential // nil for the process's own
 }
 
 // Dial returns a Client once a node has answered.
@@ -79,12 +87,12 @@ func processName() string {
 // The lease for that version is held, with the callers' names, until one lease
 // period after the last such call. Version zero is the Client's own.
 func (c *Client) As(version Version, caller string) *Client {
-	return &Client{link: c.link, version: version, caller: caller}
+	return &Client{link: c.link, version: version, caller: caller, key: c.key}
 }
 
 // Ping returns once some node has answered with the shard map.
 func (c *Client) Ping(ctx context.Context) error {
-	return c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.FetchMap(wake) })
+	return c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.FetchMap(wake).As(c.key) })
 }
 
 // ClusterID returns a string that tells this cluster from any other. It is no secret.

@@ -112,7 +112,7 @@ func TestDial(t *testing.T) {
 	same(t, c.Members()[0].Address, address)
 	same(t, c.ClusterID(), devtest.Dial(t, cluster, client.Options{}).ClusterID())
 	same(t, must(c.Node(ctx, address))(t).Node, 1)
-	same(t, must(client.Node(ctx, address))(t).Node, 1)
+	same(t, must(client.Options{}.Node(ctx, address))(t).Node, 1)
 
 	for _, options := range []client.Options{
 		{}, {Nodes: []string{"no port"}}, {Endpoint: "no URL"}, {Nodes: []string{address}, Endpoint: cluster.Endpoint()},

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
 )
@@ -25,15 +26,18 @@ const (
 // fail, since a cluster may come back on other addresses.
 type gateway struct {
 	endpoint string
+	key      string
 	http     *http.Client
 	timeout  time.Duration
 	stale    chan struct{}
 }
 
-func newGateway(options Options) *gateway {
+func newGateway(options Options, bundle *certs.Bundle) *gateway {
+	secure := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSClientConfig: bundle.ToGateways(), DisableKeepAlives: true}
 	return &gateway{
 		endpoint: strings.TrimRight(options.Endpoint, "/"),
-		http:     cmp.Or(options.HTTPClient, http.DefaultClient),
+		key:      strings.TrimSpace(options.APIKey),
+		http:     cmp.Or(options.HTTPClient, &http.Client{Transport: secure}),
 		timeout:  cmp.Or(options.Timeout, session.DefaultTimeout),
 		stale:    make(chan struct{}, 1),
 	}
@@ -46,8 +50,13 @@ func (g *gateway) nodes(ctx context.Context) ([]string, error) {
 	if err != nil || request.URL.Host == "" {
 		return nil, memory.Errorf(ErrInvalidRequest, "endpoint %q is not a URL such as http://127.0.0.1:7400", g.endpoint)
 	}
+	if g.key != "" {
+		request.Header.Set("Authorization", "Bearer "+g.key)
+	}
 	nodes, err := g.ask(request)
-	if err != nil {
+	if errors.Is(err, ErrUnauthenticated) {
+		return nil, err
+	} else if err != nil {
 		return nil, fmt.Errorf("%w: %w", memory.Errorf(ErrUnavailable, "no list of nodes from %s; check that a gateway runs there", request.URL.Redacted()), err)
 	}
 	return nodes, nil
@@ -59,7 +68,9 @@ func (g *gateway) ask(request *http.Request) ([]string, error) {
 		return nil, err
 	}
 	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
+	if response.StatusCode == http.StatusUnauthorized {
+		return nil, memory.Errorf(ErrUnauthenticated, "the API key is missing, wrong or revoked")
+	} else if response.StatusCode != http.StatusOK {
 		return nil, errors.New(response.Status)
 	}
 	var list struct {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
@@ -37,10 +38,17 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 	if options.Timeout < 0 {
 		return nil, memory.Errorf(ErrInvalidRequest, "Options.Timeout must be positive")
 	}
+	bundle, err := certs.Load(options.TLS)
+	if err != nil {
+		return nil, memory.Errorf(ErrInvalidRequest, "TLS: %v", err)
+	}
+	var key *wire.Credential
+	if options.APIKey != "" {
+		key = new(wire.ParseCredential(options.APIKey))
+	}
 	l := new(link)
 	if options.Endpoint != "" {
-		var err error
-		l.gateway = newGateway(options)
+		l.gateway = newGateway(options, bundle)
 		if options.Nodes, err = l.gateway.nodes(ctx); err != nil {
 			return nil, err
 		}
@@ -52,7 +60,9 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 	}
 
 	l.pool, l.alarm = transport.NewPool(), time.NewTimer(0)
+	l.pool.TLS = bundle.ToNodes()
 	l.session = session.New(session.Config{
+		Key:      key,
 		Seeds:    options.Nodes,
 		Process:  options.Process,
 		Versions: memory.Versions{App: options.Version, Store: memory.StoreVersion},
@@ -148,19 +158,19 @@ func (l *link) outcome(call *session.Call) error {
 	return new(*err) // a copy, since calls share some of their errors
 }
 
-func (l *link) askNode(ctx context.Context, address string, call wire.NodeCall) (*NodeState, error) {
+func (l *link) askNode(ctx context.Context, address string, call wire.NodeCall, key *wire.Credential) (*NodeState, error) {
 	var reply NodeState
-	if err := l.await(ctx, func(wake func()) *session.Call { return l.session.AskNode(address, &call, &reply, wake) }); err != nil {
+	if err := l.await(ctx, func(wake func()) *session.Call { return l.session.AskNode(address, &call, &reply, wake).As(key) }); err != nil {
 		return nil, err
 	}
 	return &reply, nil
 }
 
-func askNodeAlone(ctx context.Context, address string, call wire.NodeCall) (*NodeState, error) {
-	l, err := newLink(ctx, Options{Nodes: []string{address}})
+func (o Options) askNode(ctx context.Context, address string, call wire.NodeCall) (*NodeState, error) {
+	l, err := newLink(ctx, Options{Nodes: []string{address}, APIKey: o.APIKey, TLS: o.TLS})
 	if err != nil {
 		return nil, err
 	}
 	defer l.close()
-	return l.askNode(ctx, address, call)
+	return l.askNode(ctx, address, call, nil)
 }

@@ -54,8 +54,8 @@ func (c *Client) onNode(ctx context.Context, verb wire.Verb, id NodeID) (*NodeSt
 }
 
 // NodeWithMap is Node, with the node's copy of the shard map if it has one.
-func NodeWithMap(ctx context.Context, address string) (*NodeState, error) {
-	return askNodeAlone(ctx, address, wire.NodeCall{Map: true})
+func (o Options) NodeWithMap(ctx context.Context, address string) (*NodeState, error) {
+	return o.askNode(ctx, address, wire.NodeCall{Map: true})
 }
 
 // StopHazards says, in words, what speaks against stopping a node now. With none,

@@ -36,7 +36,7 @@ func (e *exchange[T]) do(ctx context.Context, c *Client, options []CallOption) (
 		return e.result, err
 	}
 	defer c.link.slots.release()
-	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake) }); err != nil {
+	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake).As(c.key) }); err != nil {
 		return *new(T), err // the result may hold what has lapsed
 	}
 	return e.result, nil

@@ -15,7 +15,7 @@ type crowd struct {
 }
 
 func startCrowd(ctx context.Context, s *servers) (bench.Store, error) {
-	l, err := startCluster(ctx, s, 0)
+	l, err := startCluster(ctx, s, 0, false)
 	c := &crowd{lethe: l}
 	for i := 0; i < len(c.clients) && err == nil; i++ {
 		c.clients[i] = &bench.Native{Version: benchVersion}

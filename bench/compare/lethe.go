@@ -19,20 +19,28 @@ type lethe struct {
 	*bench.Native
 	servers  *servers
 	cluster  *dev.Cluster
+	key      string
 	profiler string // the first node's address for profiles
 }
 
 func (l *lethe) CPUSeconds(ctx context.Context) map[string]float64 { return l.servers.CPUSeconds(ctx) }
 
-func startLethe(ctx context.Context, s *servers) (bench.Store, error) { return startCluster(ctx, s, 0) }
+func startLethe(ctx context.Context, s *servers) (bench.Store, error) {
+	return startCluster(ctx, s, 0, false)
+}
 
-func startCluster(ctx context.Context, s *servers, gateways int) (*lethe, error) {
+// startLetheTLS has TLS on every connection, and an API key on every call.
+func startLetheTLS(ctx context.Context, s *servers) (bench.Store, error) {
+	return startCluster(ctx, s, 0, true)
+}
+
+func startCluster(ctx context.Context, s *servers, gateways int, secure bool) (*lethe, error) {
 	ports, err := freePorts(replicas)
 	if err != nil {
 		return nil, err
 	}
 	cluster, err := dev.New(dev.Config{
-		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: gateways,
+		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: gateways, Secure: secure,
 		NodeArgs: func(id wire.NodeID) []string {
 			args := append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
 			if s.memoryMB > 0 {
@@ -60,6 +68,11 @@ func startCluster(ctx context.Context, s *servers, gateways int) (*lethe, error)
 		s.pids[p.Name] = p.Pid()
 	}
 	l := &lethe{servers: s, cluster: cluster, profiler: loopback + ":" + ports[0]}
+	if secure {
+		if l.key, err = cluster.NewKey(ctx); err != nil {
+			return nil, err
+		}
+	}
 	c, err := l.dial(ctx, benchVersion)
 	l.Native = &bench.Native{Client: c, Version: benchVersion}
 	return l, err
@@ -68,7 +81,7 @@ func startCluster(ctx context.Context, s *servers, gateways int) (*lethe, error)
 // dial returns one more client, which is closed with the servers at the latest.
 func (l *lethe) dial(ctx context.Context, version client.Version) (*client.Client, error) {
 	process := "compare-v" + strconv.Itoa(int(version))
-	c, err := client.Dial(ctx, client.Options{Nodes: l.cluster.Addresses(), Version: version, Process: process})
+	c, err := client.Dial(ctx, client.Options{Nodes: l.cluster.Addresses(), Version: version, Process: process, APIKey: l.key, TLS: l.cluster.Certs("ca.crt")})
 	if err == nil {
 		l.servers.atClose(func() { c.Close() })
 	}
@@ -86,7 +99,7 @@ func (l letheHTTP) CPUSeconds(ctx context.Context) map[string]float64 {
 }
 
 func startLetheHTTP(ctx context.Context, s *servers) (bench.Store, error) {
-	l, err := startCluster(ctx, s, 1)
+	l, err := startCluster(ctx, s, 1, false)
 	if err != nil {
 		return nil, err
 	}

@@ -25,6 +25,7 @@ type system struct {
 var systems = map[string]system{
 	"lethe":          {ours: true, start: startLethe},
 	"lethe-crowd":    {ours: true, start: startCrowd},
+	"lethe-tls":      {ours: true, start: startLetheTLS},
 	"lethe-http":     {ours: true, start: startLetheHTTP},
 	"valkey-zset":    {command: []string{"valkey-server"}, start: valkeyLayout{primaries: 1}.start},
 	"valkey-keys":    {command: []string{"valkey-server"}, start: valkeyLayout{primaries: 1, keyPerRecord: true}.start},

@@ -100,13 +100,13 @@ func (b *BenchCmd) connect(ctx context.Context, first *remote.Gateway) (store be
 	const process = "lethe-bench"
 	var gateways []*remote.Gateway
 	for _, endpoint := range append([]string{first.Endpoint}, b.MoreGateways...) {
-		gateway, err := remote.New(remote.Options{Endpoint: endpoint, Version: version, Process: process})
+		gateway, err := remote.New(remote.Options{Endpoint: endpoint, Version: version, Process: process, APIKey: b.APIKey, TLS: b.TLS})
 		if err != nil {
 			return nil, nil, err
 		}
 		gateways = append(gateways, gateway)
 	}
-	c, err := client.Dial(ctx, client.Options{Endpoint: first.Endpoint, Version: version, Process: process})
+	c, err := client.Dial(ctx, b.options(client.Options{Endpoint: first.Endpoint, Version: version, Process: process}))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,18 +10,22 @@ import (
 	"os"
 	"runtime/debug"
 
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/gateway"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
 // GatewayCmd is `lethe gateway`.
 type GatewayCmd struct {
-	Listen          string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: ${default}). Whoever can reach it can read and erase everything."`
+	Listen          string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: ${default})."`
 	Nodes           []string       `required:"" placeholder:"HOST:PORT" help:"Some storage nodes. Any one that is up leads to the rest."`
 	ProtocolVersion memory.Version `placeholder:"N" help:"Run no request above this app version."`
 	Sidecar         bool           `help:"Serve one caller: a request that declares no version runs at --protocol-version."`
 	Name            string         `help:"What to call this process when it holds up a drain (default: its host and pid)."`
-	AllowHost       []string       `placeholder:"NAME" help:"On loopback, also answer to this host name, as from a proxy."`
+	AllowHost       []string       `placeholder:"NAME" help:"Without TLS, also answer to this host name, as from a proxy."`
+	Secure          listenFlags    `embed:""`
+	HTTPSCert       string         `name:"https-cert" and:"https" type:"path" placeholder:"FILE" help:"Show callers this certificate, in place of the one in --tls."`
+	HTTPSKey        string         `name:"https-key" and:"https" type:"path" placeholder:"FILE" help:"Its private key."`
 	Doors           doorFlags      `embed:""`
 }
 
@@ -32,15 +37,38 @@ func (c *GatewayCmd) Validate() error {
 	return nil
 }
 
+func (c *GatewayCmd) listen() (net.Listener, error) {
+	bundle, err := c.Secure.load(access.Gateway, c.Listen)
+	if err != nil {
+		return nil, err
+	}
+	config := bundle.AsGateway()
+	if c.HTTPSCert != "" {
+		public, err := tls.LoadX509KeyPair(c.HTTPSCert, c.HTTPSKey)
+		if err != nil {
+			return nil, fmt.Errorf("--https-cert: %w", err)
+		}
+		config = &tls.Config{Certificates: []tls.Certificate{public}}
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	if config != nil {
+		listener = tls.NewListener(listener, config)
+	}
+	return listener, nil
+}
+
 // Run serves until it is stopped.
 func (c *GatewayCmd) Run(ctx context.Context) error {
 	doors, err := c.Doors.doors()
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", c.Listen)
+	listener, err := c.listen()
 	if err != nil {
-		return fmt.Errorf("%w; choose another address with --listen", err)
+		return err
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400) // a gateway keeps next to nothing, and would collect all the time
@@ -48,7 +76,7 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	logger.Info("gateway listening", "address", listener.Addr().String())
 	return gateway.Serve(ctx, listener, gateway.Options{
-		Nodes: c.Nodes, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
+		Nodes: c.Nodes, TLS: c.Secure.TLS, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
 		Doors: doors,
 	})
 }

@@ -31,6 +31,9 @@ type CLI struct {
 	Status  StatusCmd  `cmd:"" group:"Operations" help:"Show the cluster."`
 	Floor   FloorCmd   `cmd:"" group:"Operations" help:"Shut out old versions, with proof."`
 	Migrate MigrateCmd `cmd:"" group:"Operations" help:"Re-key memories; commit or roll back."`
+	Key     KeyCmd     `cmd:"" group:"Operations" help:"Make, list and revoke API keys."`
+	Audit   AuditCmd   `cmd:"" group:"Operations" help:"List what admins have done."`
+	Certs   CertsCmd   `cmd:"" group:"Operations" help:"Make a cluster's TLS certificates."`
 	Policy  PolicyCmd  `cmd:"" group:"Operations" help:"Cap lifetimes in a namespace."`
 	Backup  BackupCmd  `cmd:"" group:"Operations" help:"Back up to a directory or S3; verify backups."`
 	Restore RestoreCmd `cmd:"" group:"Operations" help:"Restore a backup into a new cluster, without what was erased since."`

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/server"
@@ -45,7 +46,8 @@ type NodeRunCmd struct {
 	Dir      string        `required:"" help:"The data directory. If it is empty, the node rebuilds from its peers."`
 	Peers    peers         `env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"All founding nodes. Give each of them the same list."`
 	Joining  joinFlags     `embed:""`
-	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen. Required unless this node's address in --peers is on loopback, which is then the default."`
+	Listen   string        `placeholder:"HOST:PORT" help:"Where to listen (default: this node's address in --peers)."`
+	Secure   listenFlags   `embed:""`
 	Founding foundingFlags `embed:""`
 	Repair   repairFlags   `embed:""`
 
@@ -109,6 +111,11 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	case r.DigestEvery < 0:
 		return errors.New("--digest-every must be positive")
 	}
+	founder, _ := r.Peers.member(r.ID) // takeSeat says what is wrong with these
+	bundle, err := r.Secure.load(access.Node, cmp.Or(r.Listen, founder.Address))
+	if err := cmp.Or(err, r.Secure.mayExpose(r.ProfileListen, "give --profile-listen a loopback address")); err != nil {
+		return err
+	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	self, contacts, err := r.takeSeat(ctx, logger)
 	if err != nil {
@@ -140,16 +147,12 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		},
 		Dir:         r.Dir,
 		Listen:      cmp.Or(r.Listen, self.Address),
+		TLS:         bundle,
 		WitnessDir:  r.WitnessDir,
 		MemoryBytes: r.MemoryMB << 20,
 		Metrics:     observed,
 		Faults:      server.Faults{ClockFile: r.ClockFile, Via: r.Via},
 	})
-}
-
-func isLoopback(address string) bool {
-	host, _, _ := net.SplitHostPort(address)
-	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }
 
 // serveProfiles serves for the rest of the process's life, if there is an address.

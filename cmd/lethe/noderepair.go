@@ -53,9 +53,9 @@ func askEach(ctx context.Context, nodes peers, ask func(ctx context.Context, add
 }
 
 // everyone adds to some nodes the members that any of them knows, but none that was removed.
-func everyone(ctx context.Context, some peers) peers {
+func everyone(ctx context.Context, as client.Options, some peers) peers {
 	known := &wire.Map{}
-	for _, a := range askEach(ctx, some, client.NodeWithMap) {
+	for _, a := range askEach(ctx, some, as.NodeWithMap) {
 		if a.State != nil && a.State.Map != nil && a.State.Map.Version > known.Version {
 			known = a.State.Map
 		}
@@ -118,17 +118,20 @@ func printAnswers(answers []nodeAnswer, asJSON bool) (err error) {
 
 // NodeStatusCmd is `lethe node status`.
 type NodeStatusCmd struct {
+	AccessFlags
 	Cluster peersFlag `embed:""`
 	JSON    bool      `help:"Print each replica's state as JSON."`
 }
 
 // Run prints a line for each node.
 func (s *NodeStatusCmd) Run(ctx context.Context) error {
-	return printAnswers(askEach(ctx, everyone(ctx, s.Cluster.Peers), client.Node), s.JSON)
+	as := s.options(client.Options{})
+	return printAnswers(askEach(ctx, everyone(ctx, as, s.Cluster.Peers), as.Node), s.JSON)
 }
 
 // DeclareLostCmd is `lethe node declare-lost`.
 type DeclareLostCmd struct {
+	AccessFlags
 	ID      wire.NodeID `arg:"" help:"The node that is gone."`
 	Cluster peersFlag   `embed:""`
 	Yes     bool        `help:"Accept the risk."`
@@ -146,12 +149,13 @@ func (DeclareLostCmd) Help() string { return declareLostRisk }
 
 // Run tells every surviving node. It is safe to repeat.
 func (d *DeclareLostCmd) Run(ctx context.Context) error {
-	d.Cluster.Peers = everyone(ctx, d.Cluster.Peers)
+	as := d.options(client.Options{})
+	d.Cluster.Peers = everyone(ctx, as, d.Cluster.Peers)
 	if _, err := d.Cluster.Peers.member(d.ID); err != nil {
 		return err
 	}
 	var survivors peers
-	before := askEach(ctx, d.Cluster.Peers, client.Node)
+	before := askEach(ctx, d.Cluster.Peers, as.Node)
 	for i, a := range before {
 		switch {
 		case a.ID == d.ID && a.State != nil:
@@ -171,7 +175,7 @@ func (d *DeclareLostCmd) Run(ctx context.Context) error {
 		if a := before[slices.IndexFunc(before, func(a nodeAnswer) bool { return a.Address == address })]; a.State == nil {
 			return nil, errors.New(a.Error)
 		}
-		return client.DeclareLost(ctx, address, d.ID)
+		return as.DeclareLost(ctx, address, d.ID)
 	})
 	if printAnswers(after, d.JSON) != nil {
 		return fmt.Errorf("not every surviving node has taken node %d as lost; mend what is shown above, and repeat this command", d.ID)

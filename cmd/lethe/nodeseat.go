@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/join"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -18,6 +19,7 @@ import (
 type joinFlags struct {
 	Join      []string `placeholder:"HOST:PORT" help:"Some nodes of a running cluster, which gives this one its id. Give it at every start, in place of --peers."`
 	Advertise string   `placeholder:"HOST:PORT" help:"With --join, where others reach this node (default: --listen)."`
+	JoinKey   string   `placeholder:"KEY" help:"With --join, an admin key, if the cluster has keys but no TLS."`
 	Zone      string   `help:"With --join, this node's zone."`
 }
 
@@ -48,7 +50,10 @@ func (r *NodeRunCmd) takeSeat(ctx context.Context, logger *slog.Logger) (self wi
 	case host == "" || port == 0 || net.ParseIP(host).IsUnspecified():
 		return self, nil, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
 	}
-	seat, err := join.Take(ctx, join.Config{Dir: r.Dir, Seeds: flags.Join, Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger})
+	seat, err := join.Take(ctx, join.Config{
+		Dir: r.Dir, Cluster: client.Options{Nodes: flags.Join, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
+		Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger,
+	})
 	if err != nil {
 		return self, nil, err
 	}
@@ -65,8 +70,6 @@ func (r *NodeRunCmd) founder() (wire.Member, error) {
 		return self, fmt.Errorf("%w; to add a node to a running cluster, use --join", err)
 	case r.Joining.Advertise != "" || r.Joining.Zone != "":
 		return self, errors.New("--advertise and --zone go with --join; a founder's address and zone are in --peers")
-	case r.Listen == "" && !isLoopback(self.Address):
-		return self, fmt.Errorf("%s is not on loopback, and a node serves anyone who can reach it; if that network is trusted, add --listen %[1]s", self.Address)
 	}
 	return self, nil
 }

@@ -22,6 +22,7 @@ type RemoteFlags struct {
 	Endpoint        string         `group:"Connection" env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"The gateway (default: ${default})."`
 	JSON            bool           `group:"Connection" help:"Print JSON, for a refusal too."`
 	ProtocolVersion memory.Version `group:"Connection" placeholder:"N" help:"Act as this app version (default: the app floor, or the target of a raise under way)."`
+	AccessFlags
 }
 
 // A console is a gateway and the way to print what it says.
@@ -38,7 +39,7 @@ func (f *RemoteFlags) with(work func(console) error) error {
 		}
 	}
 	machine, _ := os.Hostname() // the name is only for people, and will do without it
-	gateway, err := remote.New(remote.Options{Endpoint: f.Endpoint, Version: f.ProtocolVersion, Process: "lethe-cli@" + machine})
+	gateway, err := remote.New(remote.Options{Endpoint: f.Endpoint, Version: f.ProtocolVersion, Process: "lethe-cli@" + machine, APIKey: f.APIKey, TLS: f.TLS})
 	if err != nil {
 		return err
 	}

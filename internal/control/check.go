@@ -34,6 +34,8 @@ func check(call *wire.Call) *memory.Error {
 		return cmp.Or(checkName(call.Name), checkPace(call.RowsPerSecond))
 	case wire.JoinNode, wire.GetNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed:
 		return checkMember(call)
+	case wire.CreateKey, wire.RevokeKey, wire.GetKey:
+		return checkKey(call)
 	case wire.SetPolicy, wire.DeletePolicy:
 		return checkPolicy(call)
 	case wire.SetTarget, wire.RestoreBackup:

@@ -6,8 +6,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func (m *Machine) grant(req *wire.LeaseRequest) wire.Reply {
-	if l := m.leases.Granted(req); l != nil {
+func (m *Machine) grant(req *wire.LeaseRequest, by wire.KeyID) wire.Reply {
+	if l := m.leases.Granted(req); l != nil && l.Key == by {
 		return m.renew(l, req)
 	}
 	if err := m.admit(req.Versions); err != nil {
@@ -17,6 +17,7 @@ func (m *Machine) grant(req *wire.LeaseRequest) wire.Reply {
 	if err != nil {
 		return refuse(err)
 	}
+	l.Key = by
 	m.save(key(clockKey), m.leases.Clock)
 	m.save(numberKey(leaseKey, l.ID), l)
 	return m.granted(l)
@@ -41,6 +42,14 @@ func (m *Machine) admit(v memory.Versions) *memory.Error {
 	return nil
 }
 
+// leaseOf returns the lease that a call names, unless another key took it.
+func (m *Machine) leaseOf(call *wire.Call) *lease.Lease {
+	if l := m.leases.Get(call.Lease.ID); l != nil && l.Key == call.By.Key {
+		return l
+	}
+	return nil
+}
+
 func (m *Machine) renew(l *lease.Lease, req *wire.LeaseRequest) wire.Reply {
 	if l == nil {
 		return refuse(memory.Errorf(wire.LeaseLapsed, "lease %d has ended; take a new one", req.ID))
@@ -60,8 +69,8 @@ func (m *Machine) evicts(v memory.Versions) bool {
 	return m.floors.App.Evicts(v) || m.floors.Store.Evicts(v) || m.latest().evicts(v)
 }
 
-func (m *Machine) release(id wire.LeaseID) wire.Reply {
-	if l := m.leases.Get(id); l != nil {
+func (m *Machine) release(l *lease.Lease) wire.Reply {
+	if l != nil {
 		m.leases.End(l)
 		m.ended(l, wire.Released)
 	}

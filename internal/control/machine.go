@@ -35,6 +35,8 @@ type Machine struct {
 	migrations []*migration      // oldest first; only the last can be unfinished
 	policies   policies
 	backups    backups
+	keys       wire.Keys
+	trail      []wire.AuditEntry // oldest first
 	calls      []remembered
 
 	// Of the entry being applied. Its time only ends calls that come too late; no
@@ -107,16 +109,16 @@ func (m *Machine) View() *wire.View { return m.view }
 func (m *Machine) Tick() wire.Tick { return m.leases.Now }
 
 func (m *Machine) answer(call *wire.Call) wire.Reply {
-	if err := cmp.Or(check(call), m.admitWhileRestoring(call.Verb)); err != nil {
+	if err := cmp.Or(m.admitActor(call.By), check(call), m.admitWhileRestoring(call.Verb)); err != nil {
 		return refuse(err)
 	}
 	switch call.Verb {
 	case wire.GrantLease:
-		return m.grant(call.Lease)
+		return m.grant(call.Lease, call.By.Key)
 	case wire.RenewLease:
-		return m.renew(m.leases.Get(call.Lease.ID), call.Lease)
+		return m.renew(m.leaseOf(call), call.Lease)
 	case wire.ReleaseLease:
-		return m.release(call.Lease.ID)
+		return m.release(m.leaseOf(call))
 	case wire.GetStatus:
 		return wire.Reply{Status: m.status()}
 	case wire.RaiseFloor:
@@ -151,6 +153,10 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.split(call.At)
 	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.StopBackups, wire.RestoreBackup:
 		return m.answerBackups(call)
+	case wire.CreateKey, wire.RevokeKey, wire.GetKey, wire.ListKeys:
+		return m.answerKeys(call)
+	case wire.ListAudit:
+		return m.listAudit(call.After)
 	case wire.SetPolicy:
 		return m.setPolicy(*call.Policy)
 	case wire.DeletePolicy:
@@ -188,9 +194,13 @@ func (m *Machine) publish() {
 func (m *Machine) draftView() *wire.View {
 	view := &wire.View{Map: m.cluster, Orders: wire.Orders{
 		Fences:   memory.Versions{App: m.floors.App.Fence(), Store: m.floors.Store.Fence()},
+		Keys:     m.keys.Revision,
 		Policies: m.policies.Ordered,
 		Backup:   m.backups.Order,
 	}}
+	if m.keys.Revision > 0 {
+		view.Keys = new(m.keys)
+	}
 	if g := m.latest(); g != nil {
 		view.Orders.Migration = new(g.Order)
 	}
@@ -198,7 +208,7 @@ func (m *Machine) draftView() *wire.View {
 }
 
 func sameOrders(a, b *wire.Orders) bool {
-	if a.Fences != b.Fences || a.Policies.Revision != b.Policies.Revision || a.Backup.Step != b.Backup.Step {
+	if a.Fences != b.Fences || a.Keys != b.Keys || a.Policies.Revision != b.Policies.Revision || a.Backup.Step != b.Backup.Step {
 		return false
 	}
 	x, y := a.Migration, b.Migration

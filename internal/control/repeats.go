@@ -24,8 +24,11 @@ const (
 
 // once answers a call from the log.
 func (m *Machine) once(call *wire.Call) wire.Reply {
-	if call.ID == 0 || !call.Verb.Administers() || check(call) != nil {
+	if !call.Verb.Administers() || check(call) != nil {
 		return m.answer(call)
+	}
+	if call.ID == 0 {
+		return m.administer(call)
 	}
 	switch at := slices.IndexFunc(m.calls, func(c remembered) bool { return c.ID == call.ID }); {
 	case at >= 0 && m.calls[at].Refusal != nil:
@@ -41,7 +44,7 @@ func (m *Machine) once(call *wire.Call) wire.Reply {
 	case len(m.calls) >= maxRemembered:
 		return refuse(memory.Errorf(memory.Overloaded, "the control group has had too many admin calls lately; poll less often"))
 	}
-	reply := m.answer(call)
+	reply := m.administer(call)
 	m.calls = append(m.calls, remembered{call.ID, call.NotAfter, reply.Err})
 	m.save(numberKey(repeatKey, call.ID), m.calls[len(m.calls)-1])
 	return reply
@@ -58,6 +61,8 @@ func (m *Machine) reportOn(call *wire.Call) wire.Reply {
 		return wire.Reply{Policy: m.policyStatus(*call.Policy, wire.PolicyActive)}
 	case call.Verb == wire.DeletePolicy:
 		return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: call.Policy.Namespace}, wire.PolicyDeleted)}
+	case call.Verb == wire.CreateKey || call.Verb == wire.RevokeKey:
+		return wire.Reply{Key: m.keyStatus(call.Key.ID)}
 	case call.Node != nil:
 		return m.onMember(call, nil)
 	case call.Verb == wire.SplitShard:

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"fmt"
 	"reflect"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -68,6 +69,7 @@ func (m *Machine) hear(report *wire.NodeReport) {
 	}
 	for _, id := range news.Lost {
 		m.changeMember(id, func(member *wire.Member) { member.Lost = true })
+		m.audit(&wire.Call{Verb: declaredLost, Node: &wire.Member{ID: id}, By: wire.Actor{Name: fmt.Sprint("a caller of node ", news.Node)}}, nil)
 	}
 	for _, end := range news.Moved {
 		m.endMove(end)
@@ -102,7 +104,7 @@ func merge(known, heard wire.ShardReport) wire.ShardReport {
 			*known.Fences.Of(fleet) = fence
 		}
 	}
-	known.Policies = max(known.Policies, heard.Policies)
+	known.Policies, known.Keys = max(known.Policies, heard.Policies), max(known.Keys, heard.Keys)
 	return known
 }
 

@@ -16,19 +16,22 @@ import (
 // Whatever changes often has a key of its own, so that an entry writes only
 // what it changed.
 const (
-	binariesKey  = 'b' // each node's store version
-	clockKey     = 'c' // lease.Clock
-	endKey       = 'e' // fleet, lease id: wire.LeaseEnd, of the raise under way
-	floorKey     = 'f' // fleet: floor.Floor
-	migrationKey = 'g' // sequence number: migration
-	backupsKey   = 'k' // backups
-	leaseKey     = 'l' // lease id: lease.Lease
-	mapKey       = 'm' // the parts of the map; see SaveMap
-	proofKey     = 'p' // position: wire.DrainProof
-	repeatKey    = 'r' // call id: remembered
-	shardKey     = 's' // shard id: wire.ShardReport
-	viewKey      = 'v' // the View's version
-	policiesKey  = 'y' // policies
+	auditKey        = 'a' // sequence number: wire.AuditEntry
+	binariesKey     = 'b' // each node's store version
+	clockKey        = 'c' // lease.Clock
+	endKey          = 'e' // fleet, lease id: wire.LeaseEnd, of the raise under way
+	floorKey        = 'f' // fleet: floor.Floor
+	migrationKey    = 'g' // sequence number: migration
+	apiKeyKey       = 'i' // key id: wire.Key
+	keysRevisionKey = 'j' // wire.Keys.Revision
+	backupsKey      = 'k' // backups
+	leaseKey        = 'l' // lease id: lease.Lease
+	mapKey          = 'm' // the parts of the map; see SaveMap
+	proofKey        = 'p' // position: wire.DrainProof
+	repeatKey       = 'r' // call id: remembered
+	shardKey        = 's' // shard id: wire.ShardReport
+	viewKey         = 'v' // the View's version
+	policiesKey     = 'y' // policies
 )
 
 func key(kind byte) kv.Key { return kv.In(kv.ControlSpace).Byte(kind) }
@@ -70,6 +73,9 @@ func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 	each(l, key(policiesKey), func(p *policies) { m.policies = *p })
 	each(l, key(backupsKey), func(b *backups) { m.backups = *b })
 	each(l, key(repeatKey), func(c *remembered) { m.calls = append(m.calls, *c) })
+	each(l, key(apiKeyKey), func(k *wire.Key) { m.keys.Live = append(m.keys.Live, *k) })
+	each(l, key(keysRevisionKey), func(revision *uint64) { m.keys.Revision = *revision })
+	each(l, key(auditKey), func(e *wire.AuditEntry) { m.trail = append(m.trail, *e) })
 	m.view = m.draftView()
 	each(l, key(viewKey), func(version *uint64) { m.view.Version = *version })
 	if l.err != nil {

@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/dirlock"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -32,6 +33,8 @@ type Config struct {
 	Lease        time.Duration // the node's default if zero; counts only at founding
 	Shards       int           // likewise
 	ReplaceAfter time.Duration // the node's default if zero
+
+	Secure bool // TLS, with certificates made in Dir
 
 	NodeArgs    func(id wire.NodeID) []string // more flags for a node; may be nil
 	GatewayArgs []string                      // more flags for every gateway
@@ -85,12 +88,15 @@ func New(cfg Config) (_ *Cluster, err error) {
 	if c.lock, err = dirlock.Take(c.Dir); err != nil {
 		return nil, err
 	}
+	c.config = cfg
 	nodes, gateways, err := c.ports.choose(c.Dir, cfg)
+	if err == nil && cfg.Secure {
+		_, err = certs.Make(c.Certs(""), nil)
+	}
 	if err != nil {
 		c.ports.release()
 		return nil, errors.Join(err, c.lock.Close())
 	}
-	c.config = cfg
 	for i, address := range nodes {
 		c.Nodes = append(c.Nodes, c.newProcess(Node, i+1, address))
 	}
@@ -102,17 +108,24 @@ func New(cfg Config) (_ *Cluster, err error) {
 		if cfg.Shards != 0 {
 			p.Argv = append(p.Argv, fmt.Sprint("--shards=", cfg.Shards))
 		}
-		p.Argv = append(p.Argv, cfg.nodeArgs(p.ID)...)
+		p.Argv = append(p.Argv, c.nodeArgs(p.ID)...)
 	}
 	for i, address := range gateways {
 		p := c.newProcess(Gateway, i+1, address)
 		p.Argv = append([]string{cfg.Binary, "gateway", "--listen", address, "--nodes", strings.Join(nodes, ",")}, cfg.GatewayArgs...)
+		if cfg.Secure {
+			p.Argv = append(p.Argv, "--tls", c.Certs("gateway"))
+		}
 		c.Gateways = append(c.Gateways, p)
 	}
 	return c, nil
 }
 
-func (cfg Config) nodeArgs(id wire.NodeID) (args []string) {
+func (c *Cluster) nodeArgs(id wire.NodeID) (args []string) {
+	cfg := &c.config
+	if cfg.Secure {
+		args = append(args, "--tls", c.Certs("node"))
+	}
 	if cfg.ReplaceAfter != 0 {
 		args = append(args, "--replace-after="+cfg.ReplaceAfter.String())
 	}
@@ -131,7 +144,7 @@ func (c *Cluster) Join(ctx context.Context) (*Process, error) {
 	}
 	p := c.newProcess(Node, len(c.Nodes)+1, address)
 	p.Argv = []string{c.config.Binary, "node", "--join", strings.Join(c.Addresses(), ","), "--dir", p.Dir, "--listen", address}
-	p.Argv = append(p.Argv, c.config.nodeArgs(p.ID)...)
+	p.Argv = append(p.Argv, c.nodeArgs(p.ID)...)
 	c.mu.Lock()
 	c.Nodes = append(c.Nodes, p)
 	c.mu.Unlock()

@@ -235,4 +235,9 @@ func (p *Process) ForgetWitness() error {
 }
 
 // URL returns a gateway's endpoint.
-func (p *Process) URL() string { return "http://" + p.Address }
+func (p *Process) URL() string {
+	if p.cluster.config.Secure {
+		return "https://" + p.Address
+	}
+	return "http://" + p.Address
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -110,7 +111,9 @@ func (c *Cluster) followsOutsider(state *client.NodeState) bool {
 }
 
 func (c *Cluster) status(ctx context.Context) (*client.Status, error) {
-	cl, err := client.Dial(ctx, client.Options{Nodes: c.Addresses(), Timeout: askTimeout})
+	options := c.AsNode()
+	options.Timeout = askTimeout
+	cl, err := client.Dial(ctx, options)
 	if err != nil {
 		return nil, err
 	}
@@ -122,7 +125,7 @@ func (c *Cluster) status(ctx context.Context) (*client.Status, error) {
 func (p *Process) State(ctx context.Context) (*client.NodeState, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	return client.Node(ctx, p.Address)
+	return client.Options{TLS: p.cluster.Certs("node")}.Node(ctx, p.Address)
 }
 
 func (p *Process) askReady(ctx context.Context) error {
@@ -132,7 +135,11 @@ func (p *Process) askReady(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request) // never through a proxy
+	bundle, err := certs.Load(p.cluster.Certs("ca.crt"))
+	if err != nil {
+		return err
+	}
+	response, err := (&http.Transport{DisableKeepAlives: true, TLSClientConfig: bundle.ToGateways()}).RoundTrip(request) // never through a proxy
 	if err != nil {
 		return fmt.Errorf("%s: %w", p.Name, err)
 	}

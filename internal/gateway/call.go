@@ -54,6 +54,10 @@ func door[Body, Reply any](
 	handle func(*call, context.Context, *Body) (Reply, error),
 ) handler {
 	return func(g *gateway, w http.ResponseWriter, r *http.Request) error {
+		_, cluster, err := g.admit(r)
+		if err != nil {
+			return err
+		}
 		select {
 		case g.slots <- struct{}{}:
 			defer func() { <-g.slots }()
@@ -64,7 +68,6 @@ func door[Body, Reply any](
 		defer recycle(buffer)
 
 		c, body := &call{doors: &g.Doors, arrived: host.Elapsed()}, new(Body)
-		var err error
 		if c.headers, err = g.readHeaders(r); err != nil {
 			return err
 		}
@@ -73,10 +76,6 @@ func door[Body, Reply any](
 		}
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
-		cluster, err := g.cluster(ctx)
-		if err != nil {
-			return err
-		}
 		c.client = cluster.As(c.version, c.process)
 		return g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) })
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/embed"
 	"github.com/lanternway/lethe/internal/memory"
@@ -20,12 +21,13 @@ import (
 // Options configure a gateway.
 type Options struct {
 	Nodes   []string
+	TLS     string // its directory from `lethe certs`, if the nodes have TLS
 	Process string // its name in a drain; the client's default if empty
 	// Version, if set, is the highest app version at which a request runs.
 	Version memory.Version
 	// Sidecar makes Version that of a request which declares none.
 	Sidecar bool
-	// AllowHosts are further names by which a gateway on loopback may be called.
+	// AllowHosts are further names by which a gateway without TLS may be called.
 	AllowHosts []string
 	Logger     *slog.Logger
 	Doors
@@ -50,6 +52,7 @@ const (
 type gateway struct {
 	Options
 	guard   guard
+	doorman doorman
 	metrics *metrics
 	slots   chan struct{} // one for each request under way
 
@@ -63,10 +66,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	g := &gateway{
 		Options:   options,
-		guard:     newGuard(listener.Addr(), options.AllowHosts),
+		guard:     newGuard(options),
 		metrics:   newMetrics(),
 		slots:     make(chan struct{}, maxRequests),
 		connected: make(chan struct{}),
+	}
+	if g.doorman.ring.Store(new(access.Keyring)); options.TLS != "" {
+		g.doorman.standing = access.Stranger
 	}
 	server := &http.Server{
 		Handler:           g,
@@ -104,7 +110,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 // connect tries until a node answers or ctx ends.
 func (g *gateway) connect(ctx context.Context) error {
 	for {
-		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, Version: g.Version, Process: g.Process})
+		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, TLS: g.TLS, Version: g.Version, Process: g.Process})
 		switch {
 		case err == nil:
 			g.client = c

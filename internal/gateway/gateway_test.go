@@ -19,7 +19,7 @@ import (
 func TestEveryRoute(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Lease: 2 * time.Second}).Addresses(), Doors: doors(t)})
-	for _, part := range []func(*testing.T, *caller){testValues, testReads, testWrites, testBatch, testErase, testHeaders, testItems, testBackups, testAdmin, testGets} {
+	for _, part := range []func(*testing.T, *caller){testValues, testReads, testWrites, testBatch, testErase, testHeaders, testItems, testBackups, testAdmin, testGets, testKeys} {
 		part(t, c)
 	}
 	served := slices.Sorted(maps.Keys(routes))
@@ -226,5 +226,5 @@ func TestWithoutACluster(t *testing.T) {
 	c.do(http.MethodGet, "/healthz", "", "Host: rebound.test").isRefusal(t, 403, memory.Forbidden)
 	c.refused(403, memory.Forbidden, api.PathErase, `{}`, "Origin: http://other.test")
 	c.refused(403, memory.Forbidden, api.PathErase, `{}`, "Sec-Fetch-Site: cross-site")
-	c.refused(400, memory.InvalidRequest, api.PathErase, `{}`, "Origin: "+c.url)
+	c.refused(503, memory.Unavailable, api.PathErase, `{}`, "Origin: "+c.url)
 }

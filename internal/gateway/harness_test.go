@@ -106,7 +106,7 @@ func (c *caller) do(method, path, body string, headers ...string) reply {
 func (c *caller) validate(route *routers.Route, request *http.Request, response *http.Response, body []byte) {
 	c.t.Helper()
 	request.Header.Set("Content-Type", "application/json")
-	input := &openapi3filter.RequestValidationInput{Request: request, Route: route}
+	input := &openapi3filter.RequestValidationInput{Request: request, Route: route, Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc}}
 	if response.StatusCode < http.StatusMultipleChoices {
 		c.succeeded[request.URL.Path] = true
 		if err := openapi3filter.ValidateRequest(request.Context(), input); err != nil {

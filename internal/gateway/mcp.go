@@ -29,16 +29,20 @@ func init() { routes[pathMCP] = route{http.MethodPost: (*gateway).serveMCP} }
 // serveMCP keeps no session, so that any gateway can take any request, and no
 // events, which would be replies kept for replay.
 func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
+	caller, _, err := g.admit(r)
+	if err != nil {
+		return err
+	}
 	tools := &toolbox.Toolbox{DefaultLifetime: g.DefaultLifetime, ForgetAll: g.MCPForgetAll, Store: g.storeFor(r)}
 	named := r.Header.Values(headerOwner)
-	switch tools.Owner = cmp.Or(g.MCPOwner, r.Header.Get(headerOwner)); {
+	switch tools.Owner = cmp.Or(g.MCPOwner, caller.Owner(), r.Header.Get(headerOwner)); {
 	case len(named) > 1 || len(named) == 1 && named[0] != tools.Owner:
-		return memory.Errorf(memory.Forbidden, "the header %s is repeated, or is not this gateway's --mcp-owner", headerOwner)
+		return memory.Errorf(memory.Forbidden, "the header %s is repeated, or is not the owner of the key or of this gateway's --mcp-owner", headerOwner)
 	case tools.Owner == "":
 		// Clients show a tool's error, where they would hide that of an HTTP request.
 		tools.Store = func(context.Context, string, any, func([]byte) error) error {
 			return memory.Errorf(memory.InvalidRequest,
-				"no owner is set up: configure the MCP client to send the header %s, or start the gateway with --mcp-owner", headerOwner)
+				"no owner is set up: give the MCP client a key that is confined to one, or have it send the header %s, or start the gateway with --mcp-owner", headerOwner)
 		}
 	}
 	mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return tools.Server() }, &mcp.StreamableHTTPOptions{

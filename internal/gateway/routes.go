@@ -66,6 +66,12 @@ var routes = map[string]route{
 	api.PathPolicySet:         post((*call).setPolicy),
 	api.PathPolicyDelete:      post((*call).deletePolicy),
 
+	api.PathKeyCreate: post((*call).createKey),
+	api.PathKeyGet:    post((*call).key),
+	api.PathKeyList:   post((*call).keys),
+	api.PathKeyRevoke: post((*call).revokeKey),
+	api.PathAudit:     post((*call).audit),
+
 	api.PathBackupsGet:     post((*call).backups),
 	api.PathBackupsSet:     post((*call).setTarget),
 	api.PathBackupsTake:    post((*call).takeBackup),
@@ -97,6 +103,9 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		refusal := refusalOf(err)
 		if status == 0 {
 			status = api.HTTPStatus(refusal.Code)
+		}
+		if status == http.StatusUnauthorized {
+			w.Header().Set("WWW-Authenticate", "Bearer")
 		}
 		writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
 		outcome = string(refusal.Code)
@@ -157,7 +166,10 @@ func (g *gateway) describe(w http.ResponseWriter, _ *http.Request) error {
 }
 
 func (g *gateway) nodes(w http.ResponseWriter, r *http.Request) error {
-	c, err := g.cluster(r.Context())
+	_, c, err := g.admit(r)
+	if err == nil {
+		err = c.Ping(r.Context()) // so that a node judges the key
+	}
 	if err != nil {
 		return err
 	}

@@ -33,7 +33,7 @@ const (
 // Config is what the operator says of the node.
 type Config struct {
 	Dir     string
-	Seeds   []string
+	Cluster client.Options // some of its nodes, and this one's credentials
 	Listen  string
 	Address string // at which others reach it
 	Zone    string
@@ -76,7 +76,7 @@ func Take(ctx context.Context, cfg Config) (*Seat, error) {
 			return nil, err
 		}
 		if err := seat.announce(ctx, cfg, firstTry); err != nil {
-			return nil, fmt.Errorf("cannot join the cluster at %v: %w", cfg.Seeds, err)
+			return nil, fmt.Errorf("cannot join the cluster at %v: %w", cfg.Cluster.Nodes, err)
 		}
 		cfg.Logger.Info("joined the cluster", "node", seat.ID)
 	} else if err := seat.announce(ctx, cfg, laterTry); passing(err) {
@@ -131,13 +131,14 @@ func (s *Seat) listed(cfg Config) bool {
 func (s *Seat) announce(ctx context.Context, cfg Config, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit+time.Second)
 	defer cancel()
-	c, err := client.Dial(ctx, client.Options{Nodes: cfg.Seeds, Timeout: limit})
+	cfg.Cluster.Timeout = limit
+	c, err := client.Dial(ctx, cfg.Cluster)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
 	if s.Cluster != "" && s.Cluster != c.ClusterID() {
-		return fmt.Errorf("%s belongs to another cluster than the one at %v; correct --join, or give an empty --dir", cfg.Dir, cfg.Seeds)
+		return fmt.Errorf("%s belongs to another cluster than the one at %v; correct --join, or give an empty --dir", cfg.Dir, cfg.Cluster.Nodes)
 	}
 	s.Contacts = c.Members()
 	if s.listed(cfg) {

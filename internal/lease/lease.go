@@ -24,9 +24,10 @@ const (
 // A Lease lets one process act at one pair of versions.
 type Lease struct {
 	wire.Token
-	Nonce   uint64   `json:"nonce"`
-	Process string   `json:"process"`
-	Callers []string `json:"callers"`
+	Nonce   uint64     `json:"nonce"`
+	Key     wire.KeyID `json:"key,omitempty"` // that took it
+	Process string     `json:"process"`
+	Callers []string   `json:"callers"`
 }
 
 // A Clock is the part of a Table that is not in its leases.

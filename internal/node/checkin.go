@@ -75,7 +75,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	in := &wire.CheckIn{}
 	if view := n.view.Load(); view != nil {
-		in.View, in.Map = view.Version, view.Map.Version
+		in.View, in.Map, in.Keys = view.Version, view.Map.Version, view.Orders.Keys
 	}
 	report := wire.NodeReport{
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost,
@@ -98,6 +98,9 @@ func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wir
 	briefing := &wire.Briefing{Tick: wire.Tick(n.tick.Load())}
 	if view := n.view.Load(); view != nil && view.Version > in.View {
 		briefing.View, briefing.Since, briefing.Map = withoutMap(view), in.Map, n.deltas.encoded(view.Map, in.Map)
+		if view.Orders.Keys > in.Keys {
+			briefing.Keys = wire.JSON(view.Keys)
+		}
 	}
 	if n.control == nil {
 		return briefing

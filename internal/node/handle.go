@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -26,23 +27,27 @@ var (
 // Handle takes a frame from a client or a peer, and keeps it. It calls reply at
 // most once, from any goroutine, and never for a peer's frame. Reply must not
 // keep its argument.
-func (n *Node) Handle(frame []byte, reply func(frame []byte)) {
+func (n *Node) Handle(frame []byte, reply func(frame []byte)) { n.HandleAs(access.Plain, frame, reply) }
+
+// HandleAs is Handle for a connection that may have TLS.
+func (n *Node) HandleAs(standing access.Standing, frame []byte, reply func(frame []byte)) {
+	credential, frame := wire.Unkeyed(frame)
 	if len(frame) == 0 {
 		return
 	}
 	switch body := frame[1:]; wire.Kind(frame[0]) {
 	case wire.DataFrame:
-		n.handleRequest(body, reply)
+		n.handleRequest(n.identify(standing, credential), body, reply)
 	case wire.PeerFrame:
-		if mail := new(wire.Mail); codec.Decode(body, mail) == nil {
+		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
 			n.post(func(now time.Duration) { n.receive(mail, now) })
 		}
 	case wire.MapFrame:
-		handleJSON(n, body, reply, n.answerMap)
+		handleJSON(n, n.identify(standing, credential), body, reply, n.answerMap)
 	case wire.ControlFrame:
-		handleJSON(n, body, reply, n.answerCall)
+		handleJSON(n, n.identify(standing, credential), body, reply, n.answerCall)
 	case wire.NodeFrame:
-		handleJSON(n, body, reply, n.answerNodeCall)
+		handleJSON(n, n.identify(standing, credential), body, reply, n.answerNodeCall)
 	default:
 		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "unknown kind of frame %d", frame[0])))
 	}
@@ -51,16 +56,18 @@ func (n *Node) Handle(frame []byte, reply func(frame []byte)) {
 // jsonRefusal decodes as any of the replies that are JSON.
 func jsonRefusal(err *memory.Error) []byte { return wire.JSON(wire.Reply{Err: err}) }
 
-func handleJSON[T any](n *Node, body []byte, reply func([]byte), answer func(*T, time.Duration, func(any))) {
+func handleJSON[T any](n *Node, from sender, body []byte, reply func([]byte), answer func(sender, *T, time.Duration, func(any))) {
 	call := new(T)
-	if len(body) > maxCallBytes {
+	if refusal := from.mayCall(n.host.Elapsed()); refusal != nil {
+		reply(jsonRefusal(refusal))
+	} else if len(body) > maxCallBytes {
 		reply(jsonRefusal(memory.Errorf(memory.TooLarge, "the call has %d bytes; the limit is %d", len(body), maxCallBytes)))
 	} else if err := json.Unmarshal(body, call); err != nil {
 		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "malformed call: %v", err)))
 	} else if reply, ok := n.load.admit(len(body), reply); !ok {
 		reply(jsonRefusal(errOverloaded))
 	} else {
-		n.post(func(now time.Duration) { answer(call, now, func(result any) { reply(asJSON(result)) }) })
+		n.post(func(now time.Duration) { answer(from, call, now, func(result any) { reply(asJSON(result)) }) })
 	}
 }
 
@@ -74,20 +81,27 @@ func asJSON(result any) []byte {
 	return wire.JSON(result)
 }
 
-func (n *Node) answerMap(req *wire.MapRequest, now time.Duration, reply func(any)) {
+func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, reply func(any)) {
 	switch view, present := n.view.Load(), n.clock.Present(now); {
 	case view == nil:
 		reply(wire.MapReply{Err: errStarting})
 	case present == 0:
 		reply(wire.MapReply{Err: errNoClock})
 	default:
-		others := wire.JSON(wire.MapReply{Now: present, ControlLeader: n.controlLeader(now)})
+		rest := wire.MapReply{Now: present, ControlLeader: n.controlLeader(now)}
+		if req.KeysSince != nil && *req.KeysSince < view.Orders.Keys && from.MayWatch() == nil {
+			rest.Keys = view.Keys
+		}
+		others := wire.JSON(rest)
 		reply(readyJSON(slices.Concat([]byte(`{"delta":`), n.deltas.encoded(view.Map, req.Since), []byte(","), others[1:])))
 	}
 }
 
-func (n *Node) answerCall(call *wire.Call, now time.Duration, reply func(any)) {
-	switch {
+func (n *Node) answerCall(from sender, call *wire.Call, now time.Duration, reply func(any)) {
+	call.By = from.Actor()
+	switch refusal := from.MayCall(call.Verb); {
+	case refusal != nil:
+		reply(wire.Reply{Err: refusal})
 	case call.Cluster != n.cluster.Load():
 		reply(wire.Reply{Err: errStranger})
 	case n.control == nil:
@@ -95,7 +109,7 @@ func (n *Node) answerCall(call *wire.Call, now time.Duration, reply func(any)) {
 	default:
 		n.control.call(call, now, func(r wire.Reply) {
 			n.observeCall(call, now, r.Err)
-			reply(r)
+			reply(from.redact(r))
 		})
 	}
 }
@@ -108,7 +122,11 @@ func (n *Node) controlLeader(now time.Duration) (leader wire.NodeID) {
 	return cmp.Or(leader, n.checkIn.leader)
 }
 
-func (n *Node) answerNodeCall(call *wire.NodeCall, now time.Duration, reply func(any)) {
+func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duration, reply func(any)) {
+	if refusal := from.mayAsk(call); refusal != nil {
+		reply(wire.NodeReply{Err: refusal})
+		return
+	}
 	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0}
 	if call.DeclareLost != 0 {
 		state.Err = n.declareLost(call.DeclareLost)

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/cache"
 	"github.com/lanternway/lethe/internal/clock"
@@ -83,6 +84,7 @@ type Node struct {
 
 	// What reads use, off the loop.
 	view    atomic.Pointer[wire.View]
+	keyring atomic.Pointer[access.Keyring]
 	shards  atomic.Pointer[map[wire.GroupID]*shardGroup]
 	cluster atomic.Uint64 // from the view's map; zero before the first
 	tick    atomic.Uint64 // lease time, as last heard
@@ -127,6 +129,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	// A write in the log takes several times its own size.
 	n.load.maxBytes = max(n.cached.Limit/4, 2*wire.MaxRequestBytes)
 	n.openLanes()
+	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
 

@@ -68,6 +68,11 @@ func (s *shardGroup) serveLong(req *request) {
 // short read has no pace.
 func (s *shardGroup) serve(req *request, p *pace) {
 	s.mu.RLock()
+	if refusal := s.state.AdmitKeys(req.keys); refusal != nil {
+		s.mu.RUnlock()
+		req.refuse(refusal)
+		return
+	}
 	place, validity := s.grant(req, req.Validity)
 	resp, needsTime, hit := s.readCache(req, place)
 	var err error

@@ -13,6 +13,7 @@ import (
 type request struct {
 	wire.Request
 	body     []byte
+	keys     uint64 // the revision of the API keys that let it in
 	arrived  time.Duration
 	present  memory.Time // the agreed time at arrival
 	reply    func([]byte)
@@ -26,10 +27,10 @@ var (
 	errNoReplica   = memory.Errorf(wire.Misrouted, "the node has no replica of this shard")
 )
 
-func (n *Node) handleRequest(body []byte, reply func([]byte)) {
-	req := &request{body: body, arrived: n.host.Elapsed(), reply: reply, observer: n.cfg.Observer}
+func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
+	req := &request{body: body, arrived: n.host.Elapsed(), keys: from.keys, reply: reply, observer: n.cfg.Observer}
 	req.present = n.clock.Present(req.arrived)
-	if err := req.decode(); err != nil {
+	if err := from.admit(req); err != nil {
 		req.refuse(err)
 		return
 	}

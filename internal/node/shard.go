@@ -71,7 +71,7 @@ func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv
 		return applied{Outcome: outcome}, s.divide(b, next, outcome.Child)
 	}
 	err = s.commit(next, s.batch.Commit)
-	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry {
+	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
 	}
 	return applied{Outcome: outcome}, err

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/raftlog"
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -39,6 +40,15 @@ func (s *shardGroup) followSplit(now time.Duration) {
 			s.node.timers.add(now, func(now time.Duration) { s.takeChild(order.Child, now) })
 		}
 	})
+}
+
+var errUnsettled = memory.Errorf(memory.Unavailable, "the shard is splitting, or its leader is new")
+
+// mayBeGivingAway reports whether the log may hold a split, not yet applied, that
+// takes the owner away.
+func (s *shardGroup) mayBeGivingAway(owner string) bool {
+	info := s.listed
+	return !s.replica.Ready() || s.ordering && info != nil && info.Split != nil && s.state.Place(owner).Point() >= info.Split.At
 }
 
 // takeChild campaigns in the child once it can win. Followers learn of a commit

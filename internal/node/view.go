@@ -13,6 +13,7 @@ import (
 // So it is sent and saved only as deltas, apart from the rest of the view.
 
 func viewKey() kv.Key { return kv.In(kv.NodeSpace).Byte('v') }
+func keysKey() kv.Key { return kv.In(kv.NodeSpace).Byte('K') }
 func mapKey() kv.Key  { return kv.In(kv.NodeSpace).Byte('M') }
 
 func withoutMap(view *wire.View) []byte {
@@ -29,7 +30,7 @@ func loadView(r kv.Reader) (view *wire.View, err error) {
 	if view.Map, err = control.LoadMap(r, mapKey()); view.Map == nil && err == nil {
 		err = errors.New("the saved view has no map")
 	}
-	return view, err
+	return view, errors.Join(err, readJSON(r, keysKey(), &view.Keys))
 }
 
 // knownMap is empty until the node has a view.
@@ -49,6 +50,11 @@ func (n *Node) viewIn(briefing *wire.Briefing) *wire.View {
 	if json.Unmarshal(briefing.Map, delta) != nil || briefing.Since > n.knownMap().Version {
 		return nil
 	}
+	if known := n.view.Load(); known != nil && known.Orders.Keys == view.Orders.Keys {
+		view.Keys = known.Keys
+	} else if view.Orders.Keys > 0 && json.Unmarshal(briefing.Keys, &view.Keys) != nil {
+		return nil
+	}
 	view.Map = n.knownMap().With(delta)
 	return view
 }
@@ -61,6 +67,9 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 	}
 	b := n.store.Batch()
 	b.Set(viewKey(), withoutMap(view))
+	if view.Orders.Keys > n.keyring.Load().Revision {
+		b.Set(keysKey(), wire.JSON(view.Keys))
+	}
 	control.SaveMap(b, mapKey(), view.Map.Since(n.knownMap().Version))
 	if err := b.Commit(); err != nil {
 		return err
@@ -70,6 +79,7 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 
 // useView bars the nodes that a view calls lost, and opens the shards that it puts here.
 func (n *Node) useView(view *wire.View) error {
+	n.keyring.Store(n.keyring.Load().With(view.Keys))
 	n.view.Store(view)
 	n.cluster.Store(view.Map.Cluster())
 	for _, member := range view.Map.Members {

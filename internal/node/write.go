@@ -77,13 +77,15 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case !s.state.Founded():
 		req.refuse(errUnfounded)
 	case s.state.GaveAway(req.Owner) != nil:
-		// Applying it would refuse it too, but leave its content in the wrong log.
+		// Applying it would refuse it too, but leave its content in a log that its purge does not wait for.
 		req.answer(s.state.GaveAway(req.Owner))
+	case s.mayBeGivingAway(req.Owner):
+		req.refuse(errUnsettled)
 	case present == 0:
 		req.refuse(errNoClock)
 	case req.Reads() && req.Erases() && !w.beginTaking(now):
 		req.refuse(errRepliesOut)
-	case !s.propose(&wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Body: req.body}, now, p):
+	case !s.propose(&wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Keys: req.keys, Body: req.body}, now, p):
 		w.endTaking()
 		s.redirect(req, now)
 	}

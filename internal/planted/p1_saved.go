@@ -95,8 +95,8 @@ var savedBugs = []bug{
 		name: "late-admin-call-applies", promise: check.Saved,
 		mistake: "A late copy of an admin call undoes a later one, and so brings back a deleted policy.",
 		edits: []edit{{"control/repeats.go",
-			`if call.ID == 0 ||`,
-			`if true ||`}},
+			`if call.ID == 0 {`,
+			`if true {`}},
 	},
 	{
 		name: "everything-expires", promise: check.Saved,

@@ -63,6 +63,9 @@ func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Ve
 	if err != nil {
 		return nil, err
 	}
+	if g.APIKey != "" {
+		request.Header.Set("Authorization", "Bearer "+g.APIKey)
+	}
 	if req.writes() {
 		// net/http would resend it unasked, and a refused second connection would
 		// pass for a write that was never sent.

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,6 +26,8 @@ type Options struct {
 	Endpoint string         // a URL, or host:port
 	Version  memory.Version // 0: follow the app floor, wherever it goes
 	Process  string
+	APIKey   string
+	TLS      string // the path of the cluster's ca.crt
 }
 
 // A Gateway is safe for concurrent use.
@@ -50,7 +53,13 @@ func New(opts Options) (*Gateway, error) {
 		return nil, fmt.Errorf("the endpoint %q is not a gateway's URL, such as http://127.0.0.1:7400", opts.Endpoint)
 	}
 	opts.Endpoint = strings.TrimRight(endpoint, "/")
+	opts.APIKey = strings.TrimSpace(opts.APIKey)
+	bundle, err := certs.Load(opts.TLS)
+	if err != nil {
+		return nil, fmt.Errorf("--tls: %w", err)
+	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.TLSClientConfig = bundle.ToGateways()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 1024, 1024
 	return &Gateway{Options: opts, http: &http.Client{Transport: transport, Timeout: callTimeout}}, nil
 }

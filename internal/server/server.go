@@ -3,6 +3,7 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/bucket"
+	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/dirlock"
 	"github.com/lanternway/lethe/internal/disk"
 	"github.com/lanternway/lethe/internal/host"
@@ -29,7 +31,8 @@ type Config struct {
 	Node        node.Config
 	Dir         string
 	Listen      string
-	WitnessDir  string // empty for the machine's memory file system
+	TLS         *certs.Bundle // nil for none
+	WitnessDir  string        // empty for the machine's memory file system
 	MemoryBytes int64
 	Metrics     *metrics.Node // may be nil
 	Faults      Faults
@@ -72,6 +75,7 @@ func serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	m := newMachine(cfg.Faults)
+	m.peers.TLS = cfg.TLS.ToNodes()
 
 	// The node runs apart, because a failed disk may never let it return.
 	stopped := make(chan error, 1)
@@ -84,7 +88,10 @@ func serve(ctx context.Context, cfg Config) error {
 		if cfg.Metrics != nil {
 			cfg.Metrics.Watch(n.Vitals)
 		}
-		calls := transport.Serve(listener, m.describing(n.Handle))
+		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), func(state *tls.ConnectionState) transport.Handler {
+			standing := certs.StandingOf(state)
+			return m.describing(func(frame []byte, reply func([]byte)) { n.HandleAs(standing, frame, reply) })
+		})
 		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
 		if err = m.loop(ctx, n); err == nil {
 			calls.Close() // writes the last replies
@@ -119,13 +126,13 @@ func openWitness(cfg Config) (*witness.Witness, error) {
 // describing adds to a node's account of itself what only its machine knows.
 func (m *machine) describing(handle transport.Handler) transport.Handler {
 	return func(frame []byte, reply func([]byte)) {
-		if len(frame) == 0 || wire.Kind(frame[0]) != wire.NodeFrame {
+		if _, inner := wire.Unkeyed(frame); len(inner) == 0 || wire.Kind(inner[0]) != wire.NodeFrame {
 			handle(frame, reply)
 			return
 		}
 		handle(frame, func(answer []byte) {
 			var account wire.NodeReply
-			if json.Unmarshal(answer, &account) == nil {
+			if json.Unmarshal(answer, &account) == nil && account.Node != 0 {
 				account.CPUSeconds, account.Wall = host.CPUSeconds(), m.Wall()
 				answer = wire.JSON(account)
 			}

@@ -27,7 +27,7 @@ func TestAnotherClusterAtADeadNodesAddress(t *testing.T) {
 	stranger.Kill()
 	r.must(stranger.Start("--listen", dead.Address))
 	devtest.Eventually(t, func() error {
-		state, err := client.Node(t.Context(), dead.Address)
+		state, err := client.Options{}.Node(t.Context(), dead.Address)
 		if err == nil && (len(state.Groups) != 2 || !state.Groups[0].Serving || !state.Groups[1].Serving) {
 			err = errors.New("the stranger does not serve yet")
 		}

@@ -57,6 +57,7 @@ type Call struct {
 	mailbox
 	session *Session
 	job     job
+	key     *wire.Credential
 	errand  bool
 	writes  bool        // so the caller must be told if its outcome is in doubt
 	keyed   bool        // an earlier request may have had its id
@@ -73,6 +74,7 @@ type Call struct {
 	resend       time.Duration
 
 	attempts int
+	disowned int // attempts whose key was refused
 	flights  []flight
 	tried    []string      // in this round
 	doubt    bool          // an attempt that is no longer in flight may have applied
@@ -84,7 +86,7 @@ type Call struct {
 }
 
 func (s *Session) newCall(j job, wake func()) Call {
-	return Call{mailbox: mailbox{wake: wake}, session: s, job: j, budget: s.config.Timeout, resend: firstResend}
+	return Call{mailbox: mailbox{wake: wake}, session: s, job: j, key: s.config.Key, budget: s.config.Timeout, resend: firstResend}
 }
 
 // Poll takes the call as far as it can go, and reports whether it has ended. If
@@ -172,6 +174,9 @@ func (c *Call) attempt() {
 	}
 
 	frame := c.job.frame(c)
+	if c.key != nil {
+		frame = wire.Keyed(c.key, frame)
+	}
 	c.attempts++
 	attempt := c.attempts
 	c.flights = append(c.flights, flight{attempt, g, address, c.now, c.now + c.resend})
@@ -231,6 +236,12 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 	case wire.Misrouted:
 		c.session.suspectMap(misroutedMapGap)
 		c.rest()
+	case memory.Unauthenticated: // one node may just not have heard of a new key
+		if c.next, c.disowned = c.now, c.disowned+1; c.disowned == 3 {
+			c.fail(err)
+		}
+	case wire.RateLimited:
+		c.fail(memory.Errorf(memory.Overloaded, "%s", err.Message))
 	case memory.Overloaded, wire.LeaseLapsed:
 		c.rest()
 	default:

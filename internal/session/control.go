@@ -59,7 +59,8 @@ func (j *controlJob) receive(c *Call, f flight, data []byte) error {
 }
 
 func isPassing(code memory.Code) bool {
-	return code == wire.NotLeader || code == memory.Unavailable || code == memory.Overloaded || code == memory.OutcomeUnknown
+	return code == wire.NotLeader || code == wire.RateLimited || code == memory.Unauthenticated ||
+		code == memory.Unavailable || code == memory.Overloaded || code == memory.OutcomeUnknown
 }
 
 // AskNode returns a call to one node, which fills in reply if it ends well. It

@@ -50,6 +50,7 @@ const DefaultTimeout = 10 * time.Second
 type Config struct {
 	Seeds    []string // addresses of nodes to ask for the map
 	Process  string
+	Key      *wire.Credential // nil: none is presented
 	Versions memory.Versions
 	Timeout  time.Duration // zero is DefaultTimeout
 }

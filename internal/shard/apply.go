@@ -58,12 +58,17 @@ func (s *State) Apply(b kv.Batch, index uint64, e *wire.Entry) (*State, Outcome,
 func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 	switch e.Kind {
 	case wire.WriteEntry:
+		if refusal := st.AdmitKeys(e.Keys); refusal != nil {
+			return Outcome{Response: wire.Refusal(refusal)}, nil
+		}
 		return st.write(e.Body)
 	case wire.TimeEntry:
 	case wire.FoundEntry:
 		err = order(e, !st.Founded(), st.found)
 	case wire.FenceEntry:
 		err = order(e, st.Founded(), st.fence)
+	case wire.KeysEntry:
+		err = order(e, st.Founded(), st.fenceKeys)
 	case wire.PolicyEntry:
 		err = order(e, st.Founded(), st.setPolicies)
 	case wire.MigrationEntry:

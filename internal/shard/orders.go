@@ -13,6 +13,8 @@ func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
 	switch {
 	case !s.Founded():
 		return nil
+	case orders.Keys > s.rules.Keys:
+		return wire.JSONEntry(wire.KeysEntry, orders.Keys)
 	case orders.Backup.Step > s.work.Copying.Step: // first, since a restore brings the other rules with it
 		return (&backupChange{Order: &orders.Backup}).entry()
 	case orders.Fences.App > s.rules.Fences.App.Version, orders.Fences.Store > s.rules.Fences.Store.Version:

@@ -50,6 +50,7 @@ type rules struct {
 	Range          wire.Range                  `json:"range"`
 	Hasher         memory.Hasher               `json:"hasher"`
 	Fences         memory.PerFleet[wire.Fence] `json:"fences"`
+	Keys           uint64                      `json:"keys,omitempty"` // the revision of the API keys
 	PolicyRevision uint64                      `json:"policy_revision"`
 	Policies       []barrier.Policy            `json:"policies,omitempty"`
 	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
@@ -172,6 +173,7 @@ func (s *State) Report() wire.ShardReport {
 	report := wire.ShardReport{Shard: s.id, Migration: s.work.Migration.Progress, Backup: s.work.Copying.BackupProgress}
 	if s.Founded() {
 		report.Range, report.Fences, report.Policies = s.rules.Range, s.rules.Fences, s.rules.PolicyRevision
+		report.Keys = s.rules.Keys
 		report.Holders, report.Unpurged = s.rules.Holders.Nodes(), s.unpurged()
 	}
 	s.work.Journal.holdBack(&report)

@@ -7,6 +7,8 @@ func Advice(code memory.Code) string {
 	switch code {
 	case memory.ExpiryRequired:
 		return "Add --ttl 24h, --expires-at TIME or --keep-until-erased."
+	case memory.Unauthenticated:
+		return "Put the key in LETHE_API_KEY."
 	case memory.BelowFloor:
 		return "Raise or drop --protocol-version. If you gave none, this gateway's own is too low: use a newer gateway."
 	case memory.RevisionMismatch, memory.StaleEpoch:

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -60,8 +61,11 @@ func (c *conn) send(frame []byte, done func([]byte, error)) error {
 }
 
 // run dials and serves the connection, and returns why it ended.
-func (c *conn) run(ctx context.Context, address string, idlePeriod time.Duration) error {
+func (c *conn) run(ctx context.Context, address string, config *tls.Config, idlePeriod time.Duration) error {
 	socket, err := dial(ctx, address)
+	if err == nil {
+		socket, err = secure(ctx, socket, config)
+	}
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net"
 	"sync"
@@ -17,6 +18,9 @@ const idlePeriod = time.Minute
 // A Pool is the calling side. It keeps one connection to each address, dialled
 // at first use and closed when idle. No method but Close blocks.
 type Pool struct {
+	// TLS, if it is set before the first call, secures every connection.
+	TLS *tls.Config
+
 	idlePeriod time.Duration
 	ctx        context.Context
 	cancel     context.CancelFunc
@@ -67,7 +71,7 @@ func (p *Pool) open(address string) *conn {
 	c := newConn(p.gatherer)
 	p.conns[address] = c
 	p.running.Go(func() {
-		err := c.run(p.ctx, address, p.idlePeriod)
+		err := c.run(p.ctx, address, p.TLS, p.idlePeriod)
 		// Forget it first, so that a caller who tries again gets a new one.
 		p.mu.Lock()
 		delete(p.conns, address)

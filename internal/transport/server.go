@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"net"
 	"sync"
@@ -28,15 +29,22 @@ type Handler func(frame []byte, reply func(frame []byte))
 // A Server is the answering side.
 type Server struct {
 	listener net.Listener
-	handle   Handler
+	tls      *tls.Config
+	greet    func(*tls.ConnectionState) Handler
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 }
 
 // Serve answers the listener's connections in the background until Close.
 func Serve(listener net.Listener, handle Handler) *Server {
+	return ServeTLS(listener, nil, func(*tls.ConnectionState) Handler { return handle })
+}
+
+// ServeTLS is Serve with a handler for each connection. If config is nil there is
+// no TLS, and greet gets nil.
+func ServeTLS(listener net.Listener, config *tls.Config, greet func(*tls.ConnectionState) Handler) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{listener: listener, handle: handle, cancel: cancel}
+	s := &Server{listener: listener, tls: config, greet: greet, cancel: cancel}
 	s.running.Go(func() { s.accept(ctx) })
 	return s
 }
@@ -63,6 +71,14 @@ func (s *Server) accept(ctx context.Context) {
 }
 
 func (s *Server) serve(ctx context.Context, socket net.Conn) {
+	var state *tls.ConnectionState
+	if s.tls != nil {
+		secured := acceptTLS(ctx, socket, s.tls)
+		if secured == nil {
+			return
+		}
+		socket, state = secured, new(secured.ConnectionState())
+	}
 	ctx, hangUp := context.WithCancel(ctx)
 	a := &answerer{socket: socket, out: newOutbox(), hangUp: hangUp}
 	s.running.Go(func() {
@@ -74,7 +90,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 		_ = socket.SetWriteDeadline(time.Now().Add(farewell))
 	})
 
-	a.read(s.handle)
+	a.read(s.greet(state))
 	hangUp()
 	_ = a.out.flush(socket)
 	a.out.close()

@@ -38,6 +38,7 @@ type NodeReport struct {
 type View struct {
 	Version uint64 `json:"version"` // rises when the map or the orders change
 	Map     *Map   `json:"map"`
+	Keys    *Keys  `json:"-"` // at Orders.Keys, and sent apart; nil before the first
 	Orders  Orders `json:"orders"`
 }
 
@@ -79,7 +80,8 @@ const (
 
 // Reads reports whether the verb changes nothing, and so needs no log entry.
 func (v Verb) Reads() bool {
-	return v == GetStatus || v == GetNode || v == GetBackups || v == GetFloor || v == ListProofs || v == GetMigration
+	return v == GetStatus || v == GetNode || v == GetBackups || v == GetFloor || v == ListProofs || v == GetMigration ||
+		v == GetKey || v == ListKeys || v == ListAudit
 }
 
 // Administers reports whether the verb is an operator's, and may change something.
@@ -90,7 +92,7 @@ func (v Verb) Administers() bool {
 // A Call is a request to the control group.
 type Call struct {
 	Cluster       uint64         `json:"cluster,omitempty"` // as in Request
-	Verb          Verb           `json:"verb"`
+	Verb          Verb           `json:"verb,omitempty"`
 	Lease         *LeaseRequest  `json:"lease,omitempty"`
 	Fleet         memory.Fleet   `json:"fleet,omitempty"`
 	Version       memory.Version `json:"version,omitempty"`
@@ -103,6 +105,9 @@ type Call struct {
 	Policy        *Policy        `json:"policy,omitempty"`
 	Backup        *BackupCall    `json:"backup,omitempty"`
 	Node          *Member        `json:"node,omitempty"`
+	Key           *Key           `json:"key,omitempty"`
+	After         uint64         `json:"after,omitempty"`
+	By            Actor          `json:"by,omitzero"`
 	At            uint32         `json:"at,omitempty"` // the point at which a new shard is to begin
 
 	// A session gives these to all attempts at a call that Administers, so that
@@ -141,6 +146,9 @@ type Reply struct {
 	Policy    *PolicyStatus    `json:"policy,omitempty"`
 	Node      *NodeStatus      `json:"node,omitempty"`
 	Backups   *Backups         `json:"backups,omitempty"`
+	Key       *KeyStatus       `json:"key,omitempty"`
+	Keys      []KeyStatus      `json:"keys,omitempty"`
+	Audit     []AuditEntry     `json:"audit,omitempty"`
 }
 
 // A NodeCall is a request to one node, which works without the control group.

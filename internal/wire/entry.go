@@ -23,6 +23,7 @@ const (
 	SweepEntry                          // one batch of dead rows; package shard owns the body
 	CommandEntry                        // Command, as JSON; the control group's only kind
 	DigestEntry                         // none: every replica hashes its state here; package node handles it
+	KeysEntry                           // the revision of the API keys, as JSON
 	PurgeEntry                          // PurgeClaim, as JSON
 	SplitEntry                          // Splitting, as JSON
 	RosterEntry                         // RosterChange, as JSON; package replica handles it
@@ -34,6 +35,7 @@ type Entry struct {
 	Kind     EntryKind
 	Time     memory.Time // the proposer's agreed present
 	Proposal uint64      // lets the proposer find who waits for the outcome
+	Keys     uint64      // of a write: the revision of the API keys that let it in
 	Body     []byte
 }
 
@@ -42,6 +44,7 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Kind)
 	codec.Word(c, &e.Time)
 	codec.Uint(c, &e.Proposal)
+	codec.Uint(c, &e.Keys)
 	codec.Bytes(c, &e.Body)
 }
 

@@ -23,6 +23,7 @@ const (
 	ControlFrame                 // Call, answered by Reply; the control group's leader
 	NodeFrame                    // NodeCall, answered by NodeReply; that node alone
 	PeerFrame                    // Mail, not answered
+	KeyedFrame                   // a Credential, and then any other frame
 )
 
 // JSONFrame returns a frame of one of the kinds that are JSON.
@@ -65,6 +66,7 @@ const (
 	NotLeader   memory.Code = "not_leader"   // try the reply's Leader, or another replica
 	Misrouted   memory.Code = "misrouted"    // fetch the map and try again
 	LeaseLapsed memory.Code = "lease_lapsed" // take a new lease and try again
+	RateLimited memory.Code = "rate_limited" // the key is past its rate; the caller gets Overloaded
 	TooLate     memory.Code = "too_late"     // NotAfter has passed, and the id is not remembered
 )
 

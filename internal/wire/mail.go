@@ -209,6 +209,7 @@ func (d *Digest) Code(c *codec.Coder) {
 type CheckIn struct {
 	View    uint64      // the version that it has
 	Map     uint64      // and that of its map
+	Keys    uint64      // and of its keys
 	Leading []GroupID   // the shards that it leads
 	Report  []byte      // a NodeReport as JSON, when it has changed and now and then
 	Loads   []ShardLoad // of those, whenever they have been measured anew
@@ -218,6 +219,7 @@ type CheckIn struct {
 func (ci *CheckIn) Code(c *codec.Coder) {
 	codec.Uint(c, &ci.View)
 	codec.Uint(c, &ci.Map)
+	codec.Uint(c, &ci.Keys)
 	codec.Each(c, &ci.Leading, func(id *GroupID, c *codec.Coder) { codec.Uint(c, id) })
 	codec.Bytes(c, &ci.Report)
 	codec.Each(c, &ci.Loads, (*ShardLoad).Code)
@@ -232,6 +234,7 @@ type Briefing struct {
 	View  []byte
 	Since uint64
 	Map   []byte
+	Keys  []byte // as JSON, if they have changed
 }
 
 // Code is the binary form.
@@ -241,4 +244,5 @@ func (b *Briefing) Code(c *codec.Coder) {
 	codec.Bytes(c, &b.View)
 	codec.Uint(c, &b.Since)
 	codec.Bytes(c, &b.Map)
+	codec.Bytes(c, &b.Keys)
 }

@@ -142,13 +142,15 @@ func merge[T any](older, newer []T, key func(T) uint64) (all []T) {
 
 // A MapRequest asks any node for what has changed since a version.
 type MapRequest struct {
-	Since uint64 `json:"since"`
+	Since     uint64  `json:"since"`
+	KeysSince *uint64 `json:"keys_since,omitempty"` // asks for any later revision of the keys too
 }
 
 // A MapReply has a delta, which may be no newer than the asker's map.
 type MapReply struct {
 	Err   *memory.Error `json:"error,omitempty"` // Unavailable until the node knows the map and the time
 	Delta *Map          `json:"delta,omitempty"`
+	Keys  *Keys         `json:"keys,omitempty"`
 	Now   memory.Time   `json:"now"`
 	// ControlLeader is a hint, or zero.
 	ControlLeader NodeID `json:"control_leader,omitempty"`

@@ -7,6 +7,7 @@ import "github.com/lanternway/lethe/internal/memory"
 // move forward, so a shard ignores stale ones.
 type Orders struct {
 	Fences    memory.Versions `json:"fences"`
+	Keys      uint64          `json:"keys,omitempty"` // the revision of the API keys
 	Policies  Policies        `json:"policies"`
 	Migration *MigrationOrder `json:"migration,omitempty"` // the latest, finished or not
 	Backup    BackupOrder     `json:"backup,omitzero"`
@@ -106,6 +107,7 @@ type ShardReport struct {
 	Index     uint64                 `json:"index"` // of the last entry applied
 	Fences    memory.PerFleet[Fence] `json:"fences"`
 	Policies  uint64                 `json:"policies"` // the Policies.Revision in force
+	Keys      uint64                 `json:"keys,omitempty"`
 	Migration Progress               `json:"migration"`
 	Backup    BackupProgress         `json:"backup,omitzero"`
 	Holders   []NodeID               `json:"holders,omitempty"`  // whose files may hold its rows

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/access"
+	"github.com/lanternway/lethe/internal/certs"
+)
+
+// CertsCmd is `lethe certs`.
+type CertsCmd struct {
+	Dir   string   `arg:"" help:"Where to write them. An authority that is there is kept, so this also renews."`
+	Hosts []string `placeholder:"NAME" help:"The names and addresses by which clients reach the gateways, besides loopback."`
+}
+
+// Run makes the certificates.
+func (c *CertsCmd) Run() error {
+	expiry, err := certs.Make(c.Dir, c.Hosts)
+	if err != nil {
+		return err
+	}
+	for _, file := range [][2]string{
+		{"node", "for every storage node's --tls; whoever has it can do anything"},
+		{"gateway", "for every gateway's --tls"},
+		{"ca.crt", "for clients; it is no secret"},
+		{"ca.key", "for renewing; keep it off the cluster's machines"},
+	} {
+		fmt.Printf("%s: %s\n", filepath.Join(c.Dir, file[0]), file[1])
+	}
+	fmt.Printf("Run this again, and restart each process, before %s.\n", expiry.Format(time.DateOnly))
+	return nil
+}
+
+// AccessFlags say who a command is, and whom it trusts.
+type AccessFlags struct {
+	APIKey string `group:"Connection" name:"api-key" env:"LETHE_API_KEY" placeholder:"KEY" help:"The API key. Other users can see a flag, so prefer the variable."`
+	TLS    string `group:"Connection" name:"tls" env:"LETHE_TLS" placeholder:"PATH" help:"The cluster's ca.crt, or a directory from 'lethe certs'."`
+}
+
+func (f *AccessFlags) options(options client.Options) client.Options {
+	options.APIKey, options.TLS = f.APIKey, f.TLS
+	return options
+}
+
+// listenFlags say how a server is protected.
+type listenFlags struct {
+	TLS      string `name:"tls" env:"LETHE_TLS" placeholder:"DIR" help:"This role's directory from 'lethe certs'. With it, every caller needs TLS and an API key."`
+	Insecure bool   `env:"LETHE_INSECURE" help:"Listen beyond loopback without --tls. Whoever can reach a storage node can then read and erase everything."`
+}
+
+// load returns the certificates of a process that is to listen at an address.
+func (f *listenFlags) load(role access.Standing, address string) (*certs.Bundle, error) {
+	if f.TLS == "" {
+		return nil, f.mayExpose(address, "give --tls (see `lethe certs`)")
+	}
+	bundle, err := certs.Load(f.TLS)
+	switch {
+	case err != nil:
+		return nil, fmt.Errorf("--tls: %w", err)
+	case bundle.Standing() != role:
+		return nil, errors.New("--tls is not this role's directory: a node takes node, and a gateway takes gateway")
+	}
+	return bundle, nil
+}
+
+// mayExpose refuses to serve an address beyond loopback unprotected.
+func (f *listenFlags) mayExpose(address, otherWay string) error {
+	if host, _, _ := net.SplitHostPort(address); f.Insecure || address == "" || host == "localhost" || net.ParseIP(host).IsLoopback() {
+		return nil
+	}
+	return fmt.Errorf("%s is not on loopback, and would be open to all who can reach it; %s, or --insecure if that network is trusted", address, otherWay)
+}

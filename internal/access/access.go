@@ -1,0 +1,152 @@
+// Package access decides who may do what.
+//
+// Storage nodes enforce it, on every frame. A gateway hands on its caller's key
+// and has no rights to memories of its own, so all doors share this one check.
+package access
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Standing is what a connection proves by itself.
+type Standing uint8
+
+// The standings.
+const (
+	// Plain is any connection to a node without TLS, whose network is trusted. It may
+	// be a peer or a gateway, and may do everything until the first key is made.
+	Plain Standing = iota
+	// Stranger has TLS, and no certificate of the cluster.
+	Stranger
+	// Gateway may keep leases and watch the cluster.
+	Gateway
+	// Node may do everything, as it could by writing the log.
+	Node
+)
+
+// MayMail reports whether the connection may speak for a storage node.
+func (s Standing) MayMail() bool { return s == Plain || s == Node }
+
+// A Caller is the sender of one frame. The zero Caller may do nothing.
+type Caller struct {
+	key      *key
+	almighty string // why it needs no key, if it does not
+	servant  bool   // a process of the cluster, acting for itself
+}
+
+var errNoKey = memory.Errorf(memory.Unauthenticated,
+	"the API key is missing, wrong or revoked; send one that `lethe key create` made for this cluster")
+
+func forbidden(format string, args ...any) *memory.Error {
+	return memory.Errorf(memory.Forbidden, format, args...)
+}
+
+// Identify returns who sent a frame. One that comes with a key, even an empty
+// one, is judged by that alone, so a gateway never lends a caller its own standing.
+func (r *Keyring) Identify(s Standing, credential *wire.Credential) (Caller, *memory.Error) {
+	switch {
+	case s == Plain && r.Revision == 0:
+		return Caller{almighty: "anyone, before the first key"}, nil
+	case credential != nil:
+		if k := r.byDigest[credential.Digest()]; k != nil {
+			return Caller{key: k}, nil
+		}
+	case s == Node:
+		return Caller{almighty: "a node's certificate"}, nil
+	case s != Stranger:
+		return Caller{servant: true}, nil
+	}
+	return Caller{}, errNoKey
+}
+
+// Actor names the caller for the audit trail.
+func (c Caller) Actor() wire.Actor {
+	if c.key == nil {
+		return wire.Actor{Name: c.almighty}
+	}
+	return wire.Actor{Key: c.key.ID, Name: c.key.Name}
+}
+
+// Owner returns the one owner that the caller is confined to, if there is one.
+func (c Caller) Owner() string {
+	if c.key == nil {
+		return ""
+	}
+	return c.key.Owner
+}
+
+// Has refuses a caller that has none of the roles.
+func (c Caller) Has(roles ...wire.Role) *memory.Error {
+	switch {
+	case c.almighty != "":
+		return nil
+	case c.key == nil:
+		return errNoKey
+	case slices.ContainsFunc(roles, func(role wire.Role) bool { return slices.Contains(c.key.Roles, role) }):
+		return nil
+	}
+	return forbidden("key %s lacks the role %s; use one that has it", c.key.ID, roles[0])
+}
+
+// MayWatch refuses a caller that may not see the cluster's state.
+func (c Caller) MayWatch() *memory.Error {
+	if c.servant {
+		return nil
+	}
+	return c.Has(wire.AdminRole)
+}
+
+// MayCall refuses a call to the control group that is beyond the caller.
+func (c Caller) MayCall(verb wire.Verb) *memory.Error {
+	switch verb {
+	case wire.GrantLease, wire.RenewLease, wire.ReleaseLease, wire.GetFloor:
+		if c.key != nil {
+			return nil
+		}
+		return c.MayWatch()
+	case wire.GetStatus, wire.GetNode, wire.GetKey, wire.GetBackups:
+		return c.MayWatch()
+	default:
+		return c.Has(wire.AdminRole)
+	}
+}
+
+// MayRequest refuses a request on memories that is beyond the caller.
+func (c Caller) MayRequest(req *wire.Request) *memory.Error {
+	if c.almighty != "" {
+		return nil
+	}
+	for i := range req.Ops {
+		if err := c.mayDo(req.Ops[i].Kind, req.Owner); err != nil {
+			return wire.InOp(err, i, len(req.Ops))
+		}
+	}
+	return nil
+}
+
+func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
+	role := wire.ReadRole
+	switch {
+	case kind == wire.GetPurge: // it takes a receipt, and shows no name
+		return c.Has(wire.EraseRole, wire.ReadRole, wire.AdminRole)
+	case kind.Erases():
+		role = wire.EraseRole
+	case kind.Writes():
+		role = wire.WriteRole
+	}
+	if err := c.Has(role); err != nil {
+		return err
+	}
+	switch k := c.key; {
+	case k.Owner == "" && k.OwnerPrefix == "":
+	case kind == wire.ListOwners || kind == wire.Locate:
+		return forbidden("key %s is confined to some owners, and this looks across all", k.ID)
+	case k.Owner != "" && owner != k.Owner, !strings.HasPrefix(owner, k.OwnerPrefix):
+		return forbidden("key %s is confined to other owners than this one", k.ID)
+	}
+	return nil
+}

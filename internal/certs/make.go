@@ -1,0 +1,108 @@
+package certs
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"time"
+)
+
+const (
+	authorityKeyFile = "ca.key"
+	authorityYears   = 20
+	// Apple's systems refuse a server's certificate that lasts longer.
+	certificateDays = 820
+)
+
+var hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
+
+// Make writes an authority into dir, unless one is there, and new certificates
+// into dir/node and dir/gateway. The gateway's is for the hosts and for loopback.
+// It returns when they expire.
+func Make(dir string, hosts []string) (expiry time.Time, err error) {
+	now := time.Now()
+	expiry = now.AddDate(0, 0, certificateDays)
+	leaf := func(name string) *x509.Certificate {
+		return &x509.Certificate{
+			Subject: pkix.Name{CommonName: name}, DNSNames: []string{name}, NotBefore: now.AddDate(0, 0, -1), NotAfter: expiry,
+			KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+		}
+	}
+	gateway := leaf(gatewayName)
+	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+		switch ip := net.ParseIP(host); {
+		case ip != nil:
+			gateway.IPAddresses = append(gateway.IPAddresses, ip)
+		case !hostName.MatchString(host) || strings.HasSuffix(strings.ToLower(host), ".invalid"):
+			return expiry, fmt.Errorf("%q is neither a host's name nor an IP address; give no scheme or port", host)
+		default:
+			gateway.DNSNames = append(gateway.DNSNames, host)
+		}
+	}
+	authority, err := loadOrMakeAuthority(dir, now)
+	if err != nil {
+		return expiry, err
+	}
+	return expiry, errors.Join(issue(filepath.Join(dir, "node"), leaf(nodeName), authority), issue(filepath.Join(dir, "gateway"), gateway, authority))
+}
+
+func loadOrMakeAuthority(dir string, now time.Time) (*tls.Certificate, error) {
+	certificate, key := filepath.Join(dir, authorityFile), filepath.Join(dir, authorityKeyFile)
+	if _, err := os.Stat(certificate); errors.Is(err, fs.ErrNotExist) {
+		template := &x509.Certificate{
+			Subject: pkix.Name{CommonName: "Lethe cluster " + rand.Text()[:8]}, NotBefore: now.AddDate(0, 0, -1), NotAfter: now.AddDate(authorityYears, 0, 0),
+			IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true, KeyUsage: x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
+		}
+		if err := sign(certificate, key, template, nil); err != nil {
+			return nil, err
+		}
+	}
+	authority, err := tls.LoadX509KeyPair(certificate, key)
+	if err != nil {
+		return nil, fmt.Errorf("the authority in %s: %w; for a new cluster, give an empty directory", dir, err)
+	}
+	return &authority, nil
+}
+
+func issue(dir string, template *x509.Certificate, authority *tls.Certificate) error {
+	if err := sign(filepath.Join(dir, certificateFile), filepath.Join(dir, keyFile), template, authority); err != nil {
+		return err
+	}
+	return writePEM(filepath.Join(dir, authorityFile), "CERTIFICATE", authority.Leaf.Raw, 0o644)
+}
+
+// sign writes a new key and its certificate, which signs itself if there is no authority.
+func sign(certificatePath, keyPath string, template *x509.Certificate, authority *tls.Certificate) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if authority == nil {
+		authority = &tls.Certificate{Leaf: template, PrivateKey: key}
+	}
+	certificate, unsigned := x509.CreateCertificate(rand.Reader, template, authority.Leaf, key.Public(), authority.PrivateKey)
+	keyBytes, unencoded := x509.MarshalPKCS8PrivateKey(key)
+	if err := errors.Join(unsigned, unencoded, os.MkdirAll(filepath.Dir(keyPath), 0o700)); err != nil {
+		return err
+	}
+	if err := writePEM(keyPath, "PRIVATE KEY", keyBytes, 0o600); err != nil {
+		return err
+	}
+	return writePEM(certificatePath, "CERTIFICATE", certificate, 0o644)
+}
+
+func writePEM(path, kind string, content []byte, mode os.FileMode) error {
+	return os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: kind, Bytes: content}), mode)
+}

@@ -1,0 +1,77 @@
+package control
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	maxAudit        = 20_000
+	auditPage       = 1000
+	maxDetailsBytes = 1 << 10
+	// Operators follow a step by repeating its call. Repeats get one entry this often.
+	auditRepeatsEvery = time.Minute
+)
+
+// declaredLost is no verb: the operator tells each node, and they report it.
+const declaredLost wire.Verb = "nodes/declare-lost"
+
+// administer answers a call that may change something. The cluster's own have no actor.
+func (m *Machine) administer(call *wire.Call) wire.Reply {
+	reply := m.answer(call)
+	if call.By != (wire.Actor{}) {
+		m.audit(call, reply.Err)
+	}
+	return reply
+}
+
+// audit records an operator's call and its outcome.
+func (m *Machine) audit(call *wire.Call, refusal *memory.Error) {
+	entry := wire.AuditEntry{At: m.time, By: call.By, Action: call.Verb, Details: details(*call), Outcome: "ok"}
+	if refusal != nil {
+		entry.Outcome = string(refusal.Code)
+	}
+	if len(m.trail) > 0 {
+		last := &m.trail[len(m.trail)-1]
+		if last.By == entry.By && last.Action == entry.Action && last.Outcome == entry.Outcome && bytes.Equal(last.Details, entry.Details) &&
+			entry.At.Sub(last.At) < auditRepeatsEvery {
+			return
+		}
+		entry.Seq = last.Seq
+	}
+	entry.Seq++
+	m.trail = append(m.trail, entry)
+	m.save(numberKey(auditKey, entry.Seq), entry)
+	if len(m.trail) > maxAudit {
+		m.batch.Delete(numberKey(auditKey, m.trail[0].Seq))
+		m.trail = m.trail[1:]
+	}
+}
+
+// details is a call's arguments, without secrets or owners' names.
+func details(call wire.Call) []byte {
+	call.Cluster, call.Verb, call.By, call.ID, call.NotAfter = 0, "", wire.Actor{}, 0, 0
+	if k := call.Key; k != nil {
+		call.Key = &wire.Key{ID: k.ID, KeySpec: wire.KeySpec{Name: k.Name, Roles: k.Roles}}
+	}
+	if node := call.Node; node != nil {
+		call.Node = &wire.Member{ID: node.ID, Address: node.Address, Zone: node.Zone}
+	}
+	if text := wire.JSON(call); len(text) <= maxDetailsBytes {
+		return text
+	}
+	return []byte(`{"too_long":true}`)
+}
+
+func (m *Machine) listAudit(after uint64) wire.Reply {
+	at, found := slices.BinarySearchFunc(m.trail, after, func(e wire.AuditEntry, seq uint64) int { return cmp.Compare(e.Seq, seq) })
+	if found {
+		at++
+	}
+	return wire.Reply{Audit: slices.Clone(m.trail[at:min(at+auditPage, len(m.trail))])}
+}

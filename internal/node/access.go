@@ -1,0 +1,59 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/access"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A sender is who sent a frame, by the keys that the node had at its arrival.
+type sender struct {
+	access.Caller
+	refusal *memory.Error // set if it is nobody
+	keys    uint64        // their revision
+}
+
+func (n *Node) identify(standing access.Standing, credential *wire.Credential) sender {
+	ring := n.keyring.Load()
+	caller, refusal := ring.Identify(standing, credential)
+	if refusal != nil && n.view.Load() == nil {
+		refusal = errStarting
+	}
+	return sender{caller, refusal, ring.Revision}
+}
+
+// admit decodes a request, unless it is a stranger's, and holds it to its key.
+func (s *sender) admit(req *request) *memory.Error {
+	if s.refusal != nil {
+		return s.refusal
+	}
+	if err := req.decode(); err != nil {
+		return err
+	}
+	return cmp.Or(s.MayRequest(&req.Request), s.Spend(len(req.Ops), req.arrived))
+}
+
+// callCost is how many operations a call that is JSON counts for. Each takes the loop.
+const callCost = 20
+
+func (s *sender) mayCall(now time.Duration) *memory.Error {
+	return cmp.Or(s.refusal, s.Spend(callCost, now))
+}
+
+func (s *sender) mayAsk(call *wire.NodeCall) *memory.Error {
+	if call.DeclareLost != 0 {
+		return s.Has(wire.AdminRole)
+	}
+	return s.MayWatch()
+}
+
+// redact leaves a caller that may not watch the cluster only what it needs to pick a version.
+func (s *sender) redact(reply wire.Reply) wire.Reply {
+	if f := reply.Floor; f != nil && s.MayWatch() != nil {
+		reply.Floor = &wire.FloorStatus{Fleet: f.Fleet, State: f.State, Floor: f.Floor, Target: f.Target, Holdouts: []wire.Holder{}, WaitingFor: []string{}}
+	}
+	return reply
+}

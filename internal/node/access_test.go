@@ -1,0 +1,48 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/access"
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The request is let in by the old keys, and gets its turn after the revocation is logged.
+func TestARequestLetInByOldKeysIsRefused(t *testing.T) {
+	for _, op := range []wire.Op{put("k", time.Hour), {Kind: wire.List, Limit: 1000}} {
+		c := newCluster(t, 1, 1, 1)
+		leader := c.awaitLead()
+		var resp wire.Response
+		leader.node.Handle(leader.request(op), func(frame []byte) { _ = codec.Decode(frame, &resp) })
+		held := c.queue
+		c.queue = nil
+
+		credential := wire.Credential{1}
+		key := &wire.Key{ID: credential.ID(), Digest: credential.Digest(), KeySpec: wire.KeySpec{Name: "first", Roles: wire.Roles}}
+		c.call(wire.Call{Verb: wire.CreateKey, Key: key})
+		c.until("the shard has logged the key", func() bool { return c.call(wire.Call{Verb: wire.GetKey, Key: key}).Key.State == wire.KeyActive })
+		c.queue = append(c.queue, held...)
+		c.wait(time.Second)
+		if resp.Err == nil || resp.Err.Code != memory.Unavailable {
+			t.Errorf("an operation of kind %d got %+v", op.Kind, resp)
+		}
+		if err := codec.Decode(leader.exchange(wire.Keyed(&credential, leader.request(op))), &resp); err != nil || len(resp.Results) != 1 {
+			t.Errorf("with the key it got %+v, %v", resp, err)
+		}
+	}
+}
+
+func TestOnlyANodeMayMail(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.wait(time.Second)
+	frame := codec.Append([]byte{byte(wire.PeerFrame)}, &wire.Mail{From: 2, To: 1})
+	for standing, taken := range map[access.Standing]int{access.Stranger: 0, access.Gateway: 0, access.Node: 1} {
+		c.queue = nil
+		if c.members[0].node.HandleAs(standing, frame, nil); len(c.queue) != taken {
+			t.Errorf("standing %d: the node took %d letters", standing, len(c.queue))
+		}
+	}
+}
