@@ -135,11 +135,12 @@ func (g *group) Install(mark func(kv.Batch), done func()) error {
 	b.Set(acceptedKey(g.id), nil)
 	mark(b)
 
+	paced := g.replica.Joining(n.cfg.ID)
 	var unpack func(time.Duration)
 	unpack = func(time.Duration) {
 		finished, err := n.unpackChunk(g.id)
 		if n.stop(err); err == nil && !finished {
-			n.post(unpack)
+			n.copyStep(paced, unpack)
 		} else if err == nil {
 			g.snapshots.incoming, g.snapshots.installed = nil, g.snapshots.installed+1
 			n.stop(n.read(g.machine.load))

@@ -105,7 +105,8 @@ type Node struct {
 	mover    rota
 	sweeper  rota
 	purger   purger
-	copying  int // shards that it is backing up or restoring
+	copying  int           // shards that it is backing up or restoring
+	copyAt   time.Duration // when the next step of a copy to a newcomer is due
 	timers   timers
 	control  *controlGroup // nil unless this node votes there
 	groups   []*group      // by id

@@ -33,7 +33,8 @@ type outgoing struct {
 	message *raftpb.Message
 	state   kv.Snapshot
 	left    []kv.Span
-	chunk   wire.Chunk // the one that waits to be taken
+	chunk   wire.Chunk // the latest
+	taken   bool
 	began   time.Duration
 	sentAt  time.Duration
 	takenAt time.Duration
@@ -61,7 +62,7 @@ func (g *group) nextChunk(out *outgoing, now time.Duration) {
 		}
 		g.node.stop(err)
 	}
-	out.sentAt = now
+	out.taken, out.sentAt = false, now
 	g.Send(out.to, wire.ChunkTopic, &out.chunk)
 }
 
@@ -84,14 +85,18 @@ func (n *Node) readPairs(r kv.Reader, spans []kv.Span) ([]byte, []kv.Span) {
 
 func (g *group) chunkTaken(from wire.NodeID, ack *wire.Chunk, now time.Duration) {
 	i := slices.IndexFunc(g.snapshots.outgoing, func(out *outgoing) bool {
-		return out.to == from && out.chunk.Transfer == ack.Transfer && out.chunk.Seq == ack.Seq
+		return out.to == from && out.chunk.Transfer == ack.Transfer && out.chunk.Seq == ack.Seq && !out.taken
 	})
 	if i < 0 {
 		return
 	}
 	if out := g.snapshots.outgoing[i]; out.chunk.Message == nil {
-		out.takenAt = now
-		g.nextChunk(out, now)
+		out.taken, out.takenAt = true, now
+		g.node.copyStep(g.replica.Joining(from), func(now time.Duration) {
+			if slices.Contains(g.snapshots.outgoing, out) {
+				g.nextChunk(out, now)
+			}
+		})
 	} else {
 		g.endSnapshots(func(other *outgoing) bool { return other == out })
 		g.replica.SnapshotSent(from, true)
@@ -131,7 +136,10 @@ func (g *group) tickSnapshots(now time.Duration) {
 // logSlack is how many times its usual limit the log may grow to. It must outlast
 // a snapshot's transfer and install, or the receiver would need another.
 func (g *group) logSlack(now time.Duration) int {
-	if len(g.snapshots.outgoing) > 0 || now < g.snapshots.installsUntil {
+	switch {
+	case g.replica.JoinedAt != 0 && g.replica.Leading():
+		return 32 // that copy is paced
+	case len(g.snapshots.outgoing) > 0 || now < g.snapshots.installsUntil:
 		return 8
 	}
 	return 1

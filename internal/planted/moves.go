@@ -57,7 +57,7 @@ var moveBugs = []bug{
 		edits: []edit{{"replica/rejoin.go",
 			`if r.neverVoted() {`,
 			`if false {`}},
-		sign: stuck,
+		test: test{"replica", "TestDeadVoterDoesNotHoldUpItsReplacement"},
 	},
 	{
 		name: "moved-replica-keeps-rows", promise: check.Gone,

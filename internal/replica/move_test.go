@@ -95,13 +95,13 @@ func TestOldDiskAsksTheNewRoster(t *testing.T) {
 	}
 	g.heal()
 	g.isolate(4)
-	g.members[3] = left
+	g.members[3], g.deaf = left, 2 // so that only the answers can tell it
 	g.start(2, old, false)
 	g.run(10 * time.Second)
 	g.wantServing()
 
 	g.heal()
-	g.members[3] = nil
+	g.members[3], g.deaf = nil, 0
 	g.wantConverged()
 }
 
