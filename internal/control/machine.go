@@ -139,16 +139,8 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.onMigration(call, m.commit)
 	case wire.RollBackMigration:
 		return m.onMigration(call, m.rollBack)
-	case wire.JoinNode:
-		return m.join(call)
-	case wire.GetNode:
-		return m.onMember(call, nil)
-	case wire.DrainNode, wire.RemoveNode:
-		return m.onMember(call, m.drain)
-	case wire.DeclareDestroyed:
-		return m.onMember(call, m.declareDestroyed)
-	case wire.UndrainNode:
-		return m.onMember(call, m.undrain)
+	case wire.JoinNode, wire.GetNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed:
+		return m.answerMembers(call)
 	case wire.SplitShard:
 		return m.split(call.At)
 	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.StopBackups, wire.RestoreBackup:

@@ -29,6 +29,21 @@ func checkMember(call *wire.Call) *memory.Error {
 	return checkVersion("the store version", call.Version)
 }
 
+func (m *Machine) answerMembers(call *wire.Call) wire.Reply {
+	switch call.Verb {
+	case wire.JoinNode:
+		return m.join(call)
+	case wire.DrainNode, wire.RemoveNode:
+		return m.onMember(call, m.drain)
+	case wire.UndrainNode:
+		return m.onMember(call, m.undrain)
+	case wire.DeclareDestroyed:
+		return m.onMember(call, m.declareDestroyed)
+	default:
+		return m.onMember(call, nil)
+	}
+}
+
 // named returns the member that a call is about, by its id or else its ticket.
 func (m *Machine) named(node *wire.Member) *wire.Member {
 	if node.ID != 0 {

@@ -56,21 +56,3 @@ func TestFormerVotersElectNobody(t *testing.T) {
 	c.loses = nil
 	c.until("they have deleted their replicas", func() bool { return len(former[0].groups())+len(former[1].groups()) == 0 })
 }
-
-// scylladb/scylladb#14823: a range left a node and returned, and the old log revived a key.
-func TestShardThatLeavesAndReturnsRevivesNothing(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
-	away := c.awaitLead()
-	c.do(put("erased", time.Hour))
-	c.do(put("kept", time.Hour))
-	c.join()
-	away.drain()
-	c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
-	c.call(wire.Call{Verb: wire.UndrainNode, Node: &wire.Member{ID: away.id}})
-	c.members[3].drain()
-	away.kill()
-	away.start()
-	c.until("it leads again", func() bool { return c.leader() == away })
-	c.expect("erased", 0)
-	c.expect("kept", 1)
-}

@@ -92,7 +92,7 @@ func (p *plan) teamsOf(target *node, light []*node) (teams []team) {
 	}
 	fresh := team{target}
 	for _, n := range light {
-		trial := append(fresh, n)
+		trial := slices.Concat(fresh, team{n})
 		if !fresh.has(n) && trial.crowding() <= leastCrowding(len(trial), p.zones) && trial.mostPeers() <= target.peerLimit() {
 			if fresh = trial; len(fresh) == Replication {
 				return append(teams, fresh)

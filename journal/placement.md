@@ -1,0 +1,40 @@
+# Placing replicas with few peers
+
+**Problem.** Loads should be even, yet a node should share shards with about a dozen others, since each peer costs a heartbeat.
+
+| Option | Verdict |
+|---|---|
+| A ring, as at founding | A new node shifts every window, and load can only seep from neighbour to neighbour. Not built. |
+| Move one replica from the heaviest node to the lightest | The two that stay gain a peer each time. Once they have their limit, nothing can move. Not built alone. |
+| Also move a whole shard to another team of three | Chosen. It costs up to three copies, so gains are counted for each copy. |
+
+Balancing stops at 10 peers. A node with fewer than 6 may push others to 14, so a newcomer always finds room and brings more
+than it takes. Nothing has to take peers away again.
+
+A move must narrow its gap by a margin, so each lowers the sum of squared loads and the plan converges. It looks at the 16
+lightest nodes and 16 at random, and at a dozen sources for each.
+
+**Measured** with `go test ./internal/placement -v -bench .`, on 400 shards whose sizes differ twofold and requests tenfold,
+in three zones. Reaching 60 nodes in one step takes at least 1,140 copies.
+
+| From 3 nodes to 60 | Most bytes, against the mean | Most reads | Most peers | Copies |
+|---|---|---|---|---|
+| All at once | 1.10 | 1.27 | 10 | 1,295 |
+| Three at a time | 1.23 | 1.72 | 13 | 3,209 |
+
+Growing in steps is the weak case: old teams are full, and leaders move only within a team. With requests that vary by 10%
+from plan to plan, 30 nodes settle after 3 copies. One plan for 1,000 nodes took 8 ms with 4,000 shards and 56 ms with 40,000,
+on a busy AMD EPYC virtual machine, so it runs off the node's loop.
+
+**Real processes**, four nodes on that machine with a million records of 400 bytes, under `lethe bench --rate 1000`, one run
+each, before copies were paced. No call failed or was wrong.
+
+| | Took |
+|---|---|
+| `lethe node drain`, 13 replicas and about 1 GB, with its purge | 26 s |
+| A new node, until it held 11 groups | 18 s |
+| A killed node, until none was left, with `--replace-after 10s` | 28 s |
+
+**Pacing** was tried on half of that data and load, three runs each in turns. A drain took 11.1, 13.1 and 11.1 s without it,
+and 13.9, 13.7 and 11.0 s with it. The p99 of puts meanwhile was 25, 160 and 212 ms against 318, 33 and 53 ms, but 15 to 109 ms
+with no drain at all, since other work shared the disk. So no gain is shown. It is kept because it bounds the cost, for little.
