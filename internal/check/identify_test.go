@@ -54,3 +54,26 @@ func TestSlowPutIsPlacedByItsRevision(t *testing.T) {
 		})
 	}
 }
+
+// A listing shows the new names of a migration that is just starting. By the old
+// ones its record would be missing, which must not use up the one write of unknown
+// outcome that could explain a loss.
+func TestNamesThatDoNotFitUseUpNoUnknownWrite(t *testing.T) {
+	steps := release("m", pattern("{id}", "a"), pattern("{id}", "b"), wire.Committed)[:1]
+	steps[0].Start, steps[0].End = 1000*ms, 2000*ms
+	put := func(value string, start check.Time, revision uint64) check.Call {
+		call := callOn(wire.Put, start, start+ms, check.Result{Revision: revision, ExpiresAt: check.Never}, "a")
+		call.Ops[0].Value = value
+		return call
+	}
+	miss := func(start check.Time) check.Call { return callOn(wire.Get, start, start+ms, check.Result{}, "a") }
+	unknown := put("2", 100*ms, 0)
+	unknown.Ops[0].Deadline, unknown.Ops[0].TTL, unknown.Err, unknown.Results = 0, time.Millisecond, memory.OutcomeUnknown, nil
+	listing := callOn(wire.ListNamespaces, 1500*ms, 1501*ms, check.Result{Namespaces: []memory.Namespace{memory.NewNamespace("b")}})
+	listing.Ops[0].Key, listing.Ops[0].Limit = "", 10
+
+	calls := []check.Call{put("1", 0, 1), unknown, listing, put("3", 2500*ms, 2), miss(3000 * ms)}
+	crash := []check.Fault{{Kind: check.Crash, Start: 100 * ms, End: 200 * ms}} // why that outcome is unknown
+	expect(t, check.History{Steps: steps, Faults: crash, Calls: calls}, "", "")
+	expect(t, check.History{Steps: steps, Faults: crash, Calls: append(calls, miss(2200*ms))}, check.Saved, "missing")
+}

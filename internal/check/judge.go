@@ -136,6 +136,8 @@ type owner struct {
 	gaps       []uint64 // epochs that no known erase made
 	erases     []*write
 	views      map[viewKey]*view
+
+	retractions []func() // of the losses that the current hearing has assumed
 }
 
 // A record is one logical record, whatever it is called.

@@ -37,12 +37,16 @@ func (o *owner) checkReads() {
 		h.read, h.scope, h.during = r, scopeOf(r.Call, r.op), o.erasOf(r.Start, r.End)
 		var findings []*finding
 		for h.era = h.during.first; h.era <= h.during.last; h.era++ {
-			h.findings = nil
+			h.findings, o.retractions = nil, nil
 			if h.hear(); h.era == h.during.first || len(h.findings) < len(findings) {
 				findings = h.findings
 			}
 			if len(findings) == 0 {
 				break
+			}
+			// These names do not fit, so what they needed assumed is not so.
+			for _, retract := range slices.Backward(o.retractions) {
+				retract()
 			}
 		}
 		for _, f := range findings {

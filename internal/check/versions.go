@@ -163,6 +163,8 @@ func (o *owner) mayBeLost(v *write, lost loss, p *probe) bool {
 	if writesFor(losses) > shortLived {
 		return false
 	}
+	before, last := r.losses, r.lastLoss
+	o.retractions = append(o.retractions, func() { r.losses, r.lastLoss = before, last })
 	r.losses, r.lastLoss = losses, by
 	return true
 }
