@@ -71,6 +71,9 @@ func takeFurthest(rules *wire.Rules, shard wire.Rules) {
 // Verify reads all of a backup and its evidence as a restore at the given time
 // would, and stores nothing. It calls progress as it goes.
 func Verify(b Bucket, plan *wire.RestorePlan, at memory.Time, progress func(wire.Tally)) (wire.Tally, error) {
+	if needs := plan.Fences.Store; needs > memory.StoreVersion {
+		return wire.Tally{}, fmt.Errorf("the backup's cluster had a store floor of %d, and this lethe binary has store version %d; run a newer binary", needs, memory.StoreVersion)
+	}
 	judged := *plan
 	judged.Time = max(plan.Time, at)
 	for loader := NewLoader(&judged, wire.Everywhere, Checkpoint{}); ; {

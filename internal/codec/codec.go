@@ -146,14 +146,15 @@ func Float(c *Coder, v *float64) {
 	}
 }
 
-// Bool codes a boolean.
+// Bool codes a boolean. Its other bits are left to later store versions.
 func Bool(c *Coder, v *bool) {
 	var b uint8
 	if *v {
 		b = 1
 	}
 	if Uint(c, &b); c.decoding {
-		*v = b != 0
+		c.Require(b <= 1)
+		*v = b == 1
 	}
 }
 

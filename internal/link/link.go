@@ -10,6 +10,7 @@ package link
 
 import (
 	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -27,6 +28,9 @@ type Link struct {
 func New(self, peer wire.NodeID, incarnation uint64, send func(frame []byte)) *Link {
 	return &Link{next: wire.Mail{From: self, To: peer, FromIncarnation: incarnation, Challenge: 1}, send: send}
 }
+
+// SetStoreVersion marks all later mail as from a binary of this version.
+func (l *Link) SetStoreVersion(version memory.Version) { l.next.StoreVersion = version }
 
 // SetCluster marks all later mail as from this cluster.
 func (l *Link) SetCluster(cluster uint64) { l.next.Cluster = cluster }

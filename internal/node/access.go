@@ -26,11 +26,11 @@ func (n *Node) identify(standing access.Standing, credential *wire.Credential) s
 }
 
 // admit decodes a request, unless it is a stranger's, and holds it to its key.
-func (s *sender) admit(req *request) *memory.Error {
+func (s *sender) admit(req *request, binary memory.Version) *memory.Error {
 	if s.refusal != nil {
 		return s.refusal
 	}
-	if err := req.decode(); err != nil {
+	if err := req.decode(binary); err != nil {
 		return err
 	}
 	return cmp.Or(s.MayRequest(&req.Request), s.Spend(len(req.Ops), req.arrived))

@@ -43,6 +43,7 @@ func (n *Node) peer(id wire.NodeID) *peer {
 			n.peers.byID = map[wire.NodeID]*peer{}
 		}
 		n.peers.byID[id] = p
+		p.SetStoreVersion(n.cfg.StoreVersion)
 		p.SetCluster(n.cluster.Load())
 	}
 	return p
@@ -101,7 +102,7 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 		return
 	}
 	for _, letter := range mail.Letters {
-		if n.err == nil {
+		if n.err == nil && n.heeds(mail, letter) {
 			n.open(mail.From, letter, now)
 		}
 	}

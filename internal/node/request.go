@@ -18,8 +18,9 @@ type request struct {
 	present  memory.Time // the agreed time at arrival
 	reply    func([]byte)
 	observer Observer
-	length   length // of a read, as far as is known
-	held     bool   // it counts toward the node's load
+	needs    memory.Version // the store version, if it is not the first
+	length   length         // of a read, as far as is known
+	held     bool           // it counts toward the node's load
 }
 
 var (
@@ -30,7 +31,7 @@ var (
 func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
 	req := &request{body: body, arrived: n.host.Elapsed(), keys: from.keys, reply: reply, observer: n.cfg.Observer}
 	req.present = n.clock.Present(req.arrived)
-	if err := from.admit(req); err != nil {
+	if err := from.admit(req, n.cfg.StoreVersion); err != nil {
 		req.refuse(err)
 		return
 	}
@@ -46,6 +47,8 @@ func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
 		req.refuse(errNoReplica)
 	case req.present == 0:
 		req.refuse(errNoClock)
+	case req.needs > 1:
+		s.onLoop(req, func(now time.Duration) { s.writeIfFenced(req, now) })
 	case req.Writes():
 		s.count(req)
 		s.onLoop(req, func(now time.Duration) { s.write(req, now) })
@@ -55,11 +58,16 @@ func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
 	}
 }
 
-func (req *request) decode() *memory.Error {
+// decode leaves a request without operations if they are of a later store version.
+func (req *request) decode(binary memory.Version) *memory.Error {
 	if len(req.body) > wire.MaxRequestBytes {
 		return memory.Errorf(memory.TooLarge, "the request has %d bytes; the limit is %d", len(req.body), wire.MaxRequestBytes)
 	}
 	if codec.Decode(req.body, &req.Request) != nil {
+		if sender := req.Lease.Versions.Store; sender > binary {
+			req.Ops, req.needs = nil, sender
+			return nil
+		}
 		return memory.Errorf(memory.InvalidRequest, "the request is malformed, or has more than %d operations", wire.MaxOps)
 	}
 	if req.Validity <= 0 {

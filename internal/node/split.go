@@ -6,8 +6,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/raftlog"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/raftlog"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )

@@ -79,6 +79,9 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 
 // useView bars the nodes that a view calls lost, and opens the shards that it puts here.
 func (n *Node) useView(view *wire.View) error {
+	if err := n.checkBinary(view); err != nil {
+		return err
+	}
 	n.keyring.Store(n.keyring.Load().With(view.Keys))
 	n.view.Store(view)
 	n.cluster.Store(view.Map.Cluster())

@@ -68,6 +68,23 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 	return place, nil
 }
 
+// StoreFence is the store version that the shard's log has switched on.
+func (s *State) StoreFence() memory.Version {
+	if !s.Founded() {
+		return 0
+	}
+	return s.rules.Fences.Store.Version
+}
+
+// CheckNeeds refuses a request that needs a later store version than that.
+func (s *State) CheckNeeds(version memory.Version) *memory.Error {
+	if version <= s.StoreFence() {
+		return nil
+	}
+	return memory.Errorf(memory.NeedsFloor, "the request uses a feature of store version %[1]d, and the cluster's store floor is lower; "+
+		"upgrade every node, gateway and Go client, then run `lethe floor raise --fleet store %[1]d`", version)
+}
+
 func (s *State) errElsewhere() *memory.Error {
 	return memory.Errorf(wire.Misrouted, "the owner is not in shard %d; fetch the map", s.id)
 }

@@ -10,8 +10,9 @@ import (
 // Mail is all that one node has to say to another at one moment, for all the
 // groups that they share. It may be lost, repeated or reordered.
 type Mail struct {
-	From, To NodeID
-	Cluster  uint64 // derived from the cluster's key; 0 until the sender knows it
+	From, To     NodeID
+	StoreVersion memory.Version // of the sender's binary
+	Cluster      uint64         // derived from the cluster's key; 0 until the sender knows it
 	// An incarnation is one run of a node's process. Package link explains these.
 	FromIncarnation, ToIncarnation uint64
 	Challenge, Echo                uint64
@@ -22,6 +23,7 @@ type Mail struct {
 func (m *Mail) Code(c *codec.Coder) {
 	codec.Uint(c, &m.From)
 	codec.Uint(c, &m.To)
+	codec.Uint(c, &m.StoreVersion)
 	codec.Word(c, &m.Cluster)
 	codec.Word(c, &m.FromIncarnation)
 	codec.Word(c, &m.ToIncarnation)

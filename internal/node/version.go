@@ -1,0 +1,57 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// This file is how a node lives beside binaries of other store versions.
+
+// storeFence is the store version below which the cluster has begun to shut
+// binaries out, as far as the node knows.
+func (n *Node) storeFence() memory.Version {
+	if view := n.view.Load(); view != nil {
+		return view.Orders.Fences.Store
+	}
+	return 0
+}
+
+// checkBinary stops a node as soon as it hears that it is below the floor, which
+// may be long before its logs say so.
+func (n *Node) checkBinary(view *wire.View) error {
+	if fence := view.Orders.Fences.Store; n.cfg.StoreVersion < fence {
+		return fmt.Errorf("this lethe binary has store version %d, below the cluster's store floor of %d; run a newer binary", n.cfg.StoreVersion, fence)
+	}
+	return nil
+}
+
+// heeds reports whether a letter counts. A node below the floor has no vote and no
+// say. It may only check in, and the answer stops it.
+func (n *Node) heeds(mail *wire.Mail, letter wire.Letter) bool {
+	return mail.StoreVersion >= n.storeFence() || letter.Topic == wire.CheckInTopic
+}
+
+// writeIfFenced takes a request that an earlier store version could not read. It
+// is logged only behind the fence, where no such replica will ever get to it.
+//
+// A refusal is confirmed as a read is. Otherwise a former leader could give one
+// after the floor has risen.
+func (s *shardGroup) writeIfFenced(req *request, now time.Duration) {
+	if s.state.CheckNeeds(req.needs) == nil {
+		s.write(req, now)
+		return
+	}
+	s.confirm(req.arrived, func(confirmed bool) {
+		switch refusal := s.state.CheckNeeds(req.needs); {
+		case !confirmed:
+			s.redirect(req, now)
+		case refusal != nil:
+			req.refuse(refusal)
+		default:
+			s.node.post(func(now time.Duration) { s.write(req, now) })
+		}
+	})
+}
