@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/floor"
 	"github.com/lanternway/lethe/internal/host"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 var acts = map[string]func(*director, context.Context) error{
@@ -184,59 +181,4 @@ func (d *director) roll(ctx context.Context) error {
 		return err
 	}
 	return d.staff(ctx, func(p *plan) { p.Version, p.Upgraded, p.Straggler = p.Version+1, 0, noStraggler })
-}
-
-// rekey moves every record to the new layout, lets a tenth of the fleet use it,
-// and rolls it back. The erases keep step with the rows, there and back.
-func (d *director) rekey(ctx context.Context) error {
-	p := d.current()
-	migration := p.migration(p.Version + 1)
-	start := func() (*client.MigrationStatus, error) {
-		return d.client.StartMigration(ctx, migration, client.MigrationOptions{RowsPerSecond: p.RekeyRate})
-	}
-	d.scene("check for collisions")
-	if _, err := d.migrate(ctx, start, client.Moving, client.Moved); err != nil {
-		return err
-	}
-	d.scene("re-key")
-	if err := d.staff(ctx, func(p *plan) { p.NewLayout = true }); err != nil {
-		return err
-	}
-	if err := d.shift(ctx, max(p.Processes/10, 1)); err != nil {
-		return err
-	}
-	if _, err := d.migrate(ctx, start, client.Moved); err != nil {
-		return err
-	}
-
-	d.scene("roll back")
-	if err := d.shift(ctx, 0); err != nil {
-		return err
-	}
-	status, err := d.migrate(ctx, func() (*client.MigrationStatus, error) { return d.client.RollBackMigration(ctx, migration.Name, false) }, client.RolledBack)
-	if err != nil {
-		return err
-	}
-	if d.report.Rekey = &status.Counts; control.VerifyRollback(status.Report) != nil {
-		d.report.Verdict.note(broken(5, "the rollback's report does not hold: %v", control.VerifyRollback(status.Report)))
-	}
-	return d.awaitCrews(ctx, "the last erases", func(p *plan) { p.NewLayout, p.RolledBack, p.ErasesDue = false, true, p.Erases }, func(a *account) (string, bool) {
-		return fmt.Sprintf("%d erases", a.Erased), a.Erased == int64(p.Erases)
-	})
-}
-
-// migrate repeats a call until it reports one of the given states.
-func (d *director) migrate(ctx context.Context, ask func() (*client.MigrationStatus, error), goals ...wire.MigrationState) (s *client.MigrationStatus, err error) {
-	err = d.await(ctx, "the migration", func() (_ string, done bool, err error) {
-		if s, err = persist(ctx, ask); err != nil {
-			return "", false, err
-		}
-		if s.Refusal != nil {
-			return "", false, errors.New(*s.Refusal)
-		}
-		share := min(float64(s.Moved+s.Restored)/float64(2*max(s.ToMove, 1)), 1)
-		d.change(func(p *plan) { p.ErasesDue = max(p.ErasesDue, int(share*float64(p.Erases))) })
-		return fmt.Sprintf("%s, %d of %d rows moved, %d restored", s.State, s.Moved, s.ToMove, s.Restored), slices.Contains(goals, s.State), nil
-	})
-	return s, err
 }
