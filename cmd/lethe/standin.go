@@ -24,12 +24,25 @@ func (StandinCmd) Help() string {
 	return "A run raises the cluster's app floor, which cannot be undone. Use a cluster that serves nobody else."
 }
 
+type standinFlags struct {
+	AccessFlags
+	Insecure bool `env:"LETHE_INSECURE" help:"Listen beyond loopback. The director and the crews trust whoever reaches them."`
+}
+
+func (f *standinFlags) listen(address string) (net.Listener, error) {
+	if err := (&listenFlags{Insecure: f.Insecure}).mayExpose(address, "run on one machine"); err != nil {
+		return nil, err
+	}
+	return net.Listen("tcp", address)
+}
+
 // StandinDirectCmd is `lethe standin direct`.
 type StandinDirectCmd struct {
-	Nodes  []string `required:"" placeholder:"HOST:PORT" help:"Some of the cluster's storage nodes."`
-	Listen string   `default:"127.0.0.1:7390" help:"Where crews reach the director. Anyone who can reach it can join."`
-	Crews  int      `default:"1" help:"Crews to wait for."`
-	JSON   bool     `help:"Print the report as JSON."`
+	Flags  standinFlags `embed:""`
+	Nodes  []string     `required:"" placeholder:"HOST:PORT" help:"Some of the cluster's storage nodes."`
+	Listen string       `default:"127.0.0.1:7390" help:"Where crews reach the director."`
+	Crews  int          `default:"1" help:"Crews to wait for."`
+	JSON   bool         `help:"Print the report as JSON."`
 
 	Owners     int `group:"Data" default:"1700" help:"Owners, with 100 records at the median and 3,000 at p99."`
 	Giants     int `group:"Data" placeholder:"N" help:"Owners that have a million records."`
@@ -56,11 +69,11 @@ func (s *StandinDirectCmd) Run(ctx context.Context) error {
 	if err := cfg.Check(); err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", s.Listen)
+	listener, err := s.Flags.listen(s.Listen)
 	if err != nil {
 		return err
 	}
-	report, err := standin.Direct(ctx, cfg, listener, os.Stderr)
+	report, err := standin.Direct(ctx, cfg, standin.Access(s.Flags.AccessFlags), listener, os.Stderr)
 	if s.JSON {
 		return cmp.Or(json.NewEncoder(os.Stdout).Encode(report), err, report.Err())
 	}
@@ -70,8 +83,9 @@ func (s *StandinDirectCmd) Run(ctx context.Context) error {
 
 // StandinCrewCmd is `lethe standin crew`.
 type StandinCrewCmd struct {
-	Director string `default:"127.0.0.1:7390" help:"The director's address."`
-	Listen   string `default:"127.0.0.1:0" help:"Where other crews reach this one."`
+	Flags    standinFlags `embed:""`
+	Director string       `default:"127.0.0.1:7390" help:"The director's address."`
+	Listen   string       `default:"127.0.0.1:0" help:"Where other crews reach this one."`
 }
 
 // Run returns when the run is over.
@@ -80,15 +94,16 @@ func (s *StandinCrewCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", s.Listen)
+	listener, err := s.Flags.listen(s.Listen)
 	if err != nil {
 		return err
 	}
-	return standin.RunCrew(ctx, s.Director, listener, []string{self, "standin", "worker"})
+	return standin.RunCrew(ctx, s.Director, standin.Access(s.Flags.AccessFlags), listener, []string{self, "standin", "worker"})
 }
 
 // StandinWorkerCmd is one of a crew's reader/writer processes.
 type StandinWorkerCmd struct {
+	AccessFlags
 	Assignment string `arg:""`
 }
 
@@ -98,5 +113,5 @@ func (s *StandinWorkerCmd) Run(ctx context.Context) error {
 	if err := json.Unmarshal([]byte(s.Assignment), &assignment); err != nil {
 		return err
 	}
-	return standin.Work(ctx, assignment, os.Stdout)
+	return standin.Work(ctx, assignment, standin.Access(s.AccessFlags), os.Stdout)
 }

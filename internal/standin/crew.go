@@ -17,6 +17,7 @@ import (
 
 // A crew runs one machine's workers, and judges its share of the owners.
 type crew struct {
+	access     Access
 	workerArgv []string
 	fail       context.CancelCauseFunc
 	running    sync.WaitGroup
@@ -35,9 +36,9 @@ type crew struct {
 
 // RunCrew follows the director at an address until the run is over. Other crews
 // reach it through the listener. A worker is workerArgv and an Assignment as JSON.
-func RunCrew(ctx context.Context, director string, listener net.Listener, workerArgv []string) error {
+func RunCrew(ctx context.Context, director string, access Access, listener net.Listener, workerArgv []string) error {
 	work, fail := context.WithCancelCause(ctx)
-	c := &crew{workerArgv: workerArgv, fail: fail, children: map[int]*child{}}
+	c := &crew{access: access, workerArgv: workerArgv, fail: fail, children: map[int]*child{}}
 	server := answering(func(body []byte, _ string) ([]byte, error) {
 		var p parcel
 		err := codec.Decode(body, &p)

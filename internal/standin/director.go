@@ -19,6 +19,7 @@ import (
 
 // A director tells the story, and adds up the crews' accounts.
 type director struct {
+	access   Access
 	client   *client.Client
 	progress io.Writer
 	began    moment
@@ -35,10 +36,10 @@ type director struct {
 
 // Direct waits on the listener for the crews, and makes a run. Wrong answers and
 // failed calls are in the report. With an error, the report is of a part of the run.
-func Direct(ctx context.Context, cfg Config, listener net.Listener, progress io.Writer) (*Report, error) {
+func Direct(ctx context.Context, cfg Config, access Access, listener net.Listener, progress io.Writer) (*Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	d := &director{progress: progress, began: host.Elapsed(), fail: fail, plan: plan{Config: cfg, RaisedAt: never}}
+	d := &director{access: access, progress: progress, began: host.Elapsed(), fail: fail, plan: plan{Config: cfg, RaisedAt: never}}
 	server := answering(d.hear)
 	go func() { _ = server.Serve(listener) }() // until it is closed
 	defer server.Close()

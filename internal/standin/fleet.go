@@ -72,7 +72,7 @@ func (c *crew) startWorker(ctx context.Context, p *plan, duty Duty) *child {
 	assignment, _ := json.Marshal(Assignment{duty, p.Population, p.Nodes, host.Elapsed()}) // it has no type that could fail
 	cmd := exec.CommandContext(ctx, c.workerArgv[0], slices.Concat(c.workerArgv[1:], []string{string(assignment)})...)
 	// Many workers share a machine, and each has little to do.
-	cmd.Env, cmd.Stderr = append(os.Environ(), "GOMAXPROCS=1"), os.Stderr
+	cmd.Env, cmd.Stderr = slices.Concat(os.Environ(), c.access.environment(), []string{"GOMAXPROCS=1"}), os.Stderr
 	out, err := cmd.StdoutPipe()
 	if err == nil {
 		err = cmd.Start()

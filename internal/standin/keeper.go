@@ -22,7 +22,7 @@ const (
 
 func (c *crew) keepOwners(ctx context.Context, p *plan) (err error) {
 	c.scribe = newScribe(p.Population, oldLayout)
-	if c.client, err = persist(ctx, func() (*client.Client, error) { return client.Dial(ctx, client.Options{Nodes: p.Nodes}) }); err != nil {
+	if c.client, err = c.access.dial(ctx, client.Options{Nodes: p.Nodes}); err != nil {
 		return err
 	}
 	if err := c.load(ctx, p); err != nil {

@@ -26,13 +26,13 @@ func run(t *testing.T, cluster *dev.Cluster, seed uint64, acts ...string) *Repor
 	ctx, director, argv := devtest.Context(t), listen(), []string{devtest.Binary(t), "standin", "worker"}
 	var crews errgroup.Group
 	for _, listener := range []net.Listener{listen(), listen()} {
-		crews.Go(func() error { return RunCrew(ctx, director.Addr().String(), listener, argv) })
+		crews.Go(func() error { return RunCrew(ctx, director.Addr().String(), Access{}, listener, argv) })
 	}
 	cfg := Config{
 		Nodes: cluster.Addresses(), Population: Population{Seed: seed, Owners: 10, ValueBytes: 64},
 		Crews: 2, Processes: 3, Rate: 20, Acts: acts, Hold: time.Second, Erases: 20,
 	}
-	report, err := Direct(ctx, cfg, director, io.Discard)
+	report, err := Direct(ctx, cfg, Access{}, director, io.Discard)
 	if err != nil {
 		t.Error(err)
 	}

@@ -55,7 +55,7 @@ func (d *director) tell(ctx context.Context) error {
 func (d *director) prepare(ctx context.Context) (err error) {
 	cfg := d.current().Config
 	d.scene("gather")
-	if d.client, err = persist(ctx, func() (*client.Client, error) { return client.Dial(ctx, client.Options{Nodes: cfg.Nodes}) }); err != nil {
+	if d.client, err = d.access.dial(ctx, client.Options{Nodes: cfg.Nodes}); err != nil {
 		return err
 	}
 	status, err := persist(ctx, func() (*client.FloorStatus, error) { return d.client.Floor(ctx, client.AppFleet) })

@@ -44,7 +44,7 @@ type worker struct {
 }
 
 // Work makes turns until ctx ends, and writes what it sees to out.
-func Work(ctx context.Context, a Assignment, out io.Writer) error {
+func Work(ctx context.Context, a Assignment, access Access, out io.Writer) error {
 	w := &worker{duty: a.Duty}
 	if a.NewLayout {
 		w.scribe = newScribe(a.Population, newLayout)
@@ -53,7 +53,7 @@ func Work(ctx context.Context, a Assignment, out io.Writer) error {
 	}
 	options := client.Options{Nodes: a.Nodes, Version: a.Version, Process: processName(a.Slot)}
 	var err error
-	if w.client, err = persist(ctx, func() (*client.Client, error) { return client.Dial(context.WithoutCancel(ctx), options) }); err != nil {
+	if w.client, err = access.dial(ctx, options); err != nil {
 		return err
 	}
 	defer w.client.Close()
