@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"encoding"
 	"encoding/base64"
 	"encoding/json"
@@ -19,6 +20,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Decode reads a request into the struct that body points to, and checks it.
@@ -40,7 +42,7 @@ func DecodeAs(subject string, data []byte, body any) *memory.Error {
 		if !inField {
 			path = subject + path
 		}
-		return invalid("%s %s", path, fault.problem)
+		return memory.Errorf(cmp.Or(fault.code, memory.InvalidRequest), "%s %s", path, fault.problem)
 	}
 	if body, ok := body.(interface{ check() *memory.Error }); ok {
 		return body.check()
@@ -63,7 +65,10 @@ func checkSyntax(subject string, data []byte) *memory.Error {
 }
 
 // A fault is what is wrong, and where. The path grows as the decoder unwinds.
-type fault struct{ path, problem string }
+type fault struct {
+	path, problem string
+	code          memory.Code // invalid_request if empty
+}
 
 func mismatch(want string, got gjson.Result) *fault {
 	return &fault{problem: fmt.Sprintf("must be %s, not %s", want, excerpt(got.Raw))}
@@ -183,19 +188,25 @@ func decodeMap(in gjson.Result, out reflect.Value) *fault {
 	})
 }
 
-// maxItems is more than any list may hold. It keeps a small body of empty
-// items from becoming a large structure.
-const maxItems = 4 * memory.MaxDimensions
+// mostItems is as many as any list of a type may hold. It keeps a small body of
+// empty items from becoming a large structure.
+func mostItems(list reflect.Type) int {
+	if list.Elem().Kind() == reflect.Float32 {
+		return memory.MaxDimensions
+	}
+	return wire.MaxOps
+}
 
 func decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
 	if !in.IsArray() {
 		return mismatch("a list", in)
 	}
 	out.Set(reflect.MakeSlice(out.Type(), 0, 0))
+	most := mostItems(out.Type())
 	in.ForEach(func(_, item gjson.Result) bool {
 		i := out.Len()
-		if i == maxItems {
-			err = &fault{problem: "has too many items"}
+		if i == most {
+			err = &fault{problem: fmt.Sprintf("has more than %d items, which is past the limit; send fewer", most), code: memory.TooLarge}
 			return false
 		}
 		out.Grow(1)

@@ -30,6 +30,10 @@ func UTF8(r io.Reader) io.Reader { return transform.NewReader(r, unicode.BOMOver
 // put bodies, so none is read.
 var ErrArray = errors.New("the file is a JSON array, not JSON Lines; convert it with `jq -c '.[]'`")
 
+// ErrIndented means that a file's records are spread over lines, of which every
+// one would be refused.
+var ErrIndented = errors.New("the file is indented JSON, not JSON Lines; convert it with `jq -c .`")
+
 // ReadLines streams JSON Lines of put bodies, and skips blank lines. A bad line
 // is yielded with its Err, and reading goes on; any other error is yielded last.
 func ReadLines(r io.Reader) iter.Seq2[*Line, error] {
@@ -52,6 +56,9 @@ func ReadLines(r io.Reader) iter.Seq2[*Line, error] {
 				continue
 			case first && trimmed[0] == '[':
 				yield(nil, ErrArray)
+				return
+			case first && string(trimmed) == "{":
+				yield(nil, ErrIndented)
 				return
 			default:
 				line.Err = decodeLine(data, &line.Put)

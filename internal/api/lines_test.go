@@ -48,6 +48,8 @@ func TestReadLines(t *testing.T) {
 		"Latin-1":          {"{\"key\":\"\xe9\"}\n{\"key\":\"a\"}", []string{"1:invalid_request", "2:a"}},
 		"cut short":        {"{\"key\":\"a\"}\n{\"key\":", []string{"1:a", "2:invalid_request"}},
 		"huge line":        {strings.Repeat("x", 2*MaxBodyBytes+5) + "\n{\"key\":\"a\"}", []string{"1:too_large", "2:a"}},
+		"indented":         {"{\r\n  \"key\": \"a\"\r\n}", []string{ErrIndented.Error()}},
+		"joined files":     {"\uFEFF{\"key\":\"a\"}\n\uFEFF{\"key\":\"b\"}", []string{"1:a", "2:b"}},
 		"array":            {"\n[\n{\"key\":\"a\"}\n]", []string{ErrArray.Error()}},
 	} {
 		if got := summarize(strings.NewReader(test.text)); !slices.Equal(got, test.want) {

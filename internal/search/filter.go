@@ -14,6 +14,7 @@ import (
 
 const (
 	maxConditions = 256
+	maxChoices    = 20_000 // in a list for $in or $nin
 	operators     = "$eq, $ne, $gt, $gte, $lt, $lte, $in and $nin"
 )
 
@@ -72,7 +73,7 @@ func (f *Filter) add(field string, wanted gjson.Result) *memory.Error {
 	if hasHugeExponent(wanted) {
 		return invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
 	}
-	path := strings.Split(field, ".")
+	path := strings.SplitN(field, ".", memory.MaxNesting+1) // no value is deeper
 	if !hasOperator(wanted) {
 		f.conditions = append(f.conditions, condition{path, oneOf(wanted)})
 		return nil
@@ -107,6 +108,9 @@ func parseOperator(field, operator string, operand gjson.Result) (test, *memory.
 	case "$in", "$nin":
 		if !operand.IsArray() {
 			return nil, invalid("filter on %q: %s takes a list", field, operator)
+		}
+		if operand.Get("#").Int() > maxChoices {
+			return nil, memory.Errorf(memory.TooLarge, "filter on %q: %s has more than %d values", field, operator, maxChoices)
 		}
 		if operator == "$nin" {
 			return not(oneOf(operand.Array()...)), nil

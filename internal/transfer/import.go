@@ -39,11 +39,14 @@ type Importer struct {
 }
 
 const (
-	lanes       = 64       // an owner always takes the same one
-	windowBytes = 32 << 20 // read but not yet saved
+	lanes       = 64                       // an owner always takes the same one
+	windowBytes = api.MaxBodyBytes + 4<<20 // read but not yet saved
 	batchLines  = 256
 	batchBytes  = 1 << 20
 )
+
+// weight is about the memory that a line takes.
+func weight(line *api.Line) int64 { return int64(line.Size) + 400 }
 
 // Run imports to the end of the input, passing over lines that are refused. It
 // stops early only if the input or the cluster fails.
@@ -85,7 +88,7 @@ func (im *Importer) deal(ctx context.Context, input io.Reader, queues []chan *ap
 			im.refuse(line, line.Err)
 			continue
 		}
-		if err := window.Acquire(ctx, int64(line.Size)); err != nil {
+		if err := window.Acquire(ctx, weight(line)); err != nil {
 			return err
 		}
 		select {
@@ -111,17 +114,17 @@ func (im *Importer) runLane(ctx context.Context, queue chan *api.Line, window *s
 			return nil
 		}
 		byOwner := map[string][]*api.Line{first.Put.Owner: {first}}
-		size := first.Size
+		size := weight(first)
 		for range len(queue) {
 			line := <-queue
-			byOwner[line.Put.Owner], size = append(byOwner[line.Put.Owner], line), size+line.Size
+			byOwner[line.Put.Owner], size = append(byOwner[line.Put.Owner], line), size+weight(line)
 		}
 		for _, lines := range byOwner {
 			if err := im.save(ctx, lines); err != nil {
 				return err
 			}
 		}
-		window.Release(int64(size))
+		window.Release(size)
 	}
 }
 
