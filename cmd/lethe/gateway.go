@@ -23,16 +23,22 @@ type GatewayCmd struct {
 	Sidecar         bool           `help:"Serve one caller: a request that declares no version runs at --protocol-version."`
 	Name            string         `help:"What to call this process when it holds up a drain (default: its host and pid)."`
 	AllowHost       []string       `placeholder:"NAME" help:"Without TLS, also answer to this host name, as from a proxy."`
+	MemoryMB        int64          `name:"memory-mb" default:"1024" help:"The memory that the gateway keeps within, whatever its callers send."`
 	Secure          listenFlags    `embed:""`
 	HTTPSCert       string         `name:"https-cert" and:"https" type:"path" placeholder:"FILE" help:"Show callers this certificate, in place of the one in --tls."`
 	HTTPSKey        string         `name:"https-key" and:"https" type:"path" placeholder:"FILE" help:"Its private key."`
 	Doors           doorFlags      `embed:""`
 }
 
+const minGatewayMB = 256
+
 // Validate is called by the parser.
 func (c *GatewayCmd) Validate() error {
 	if c.Sidecar && c.ProtocolVersion == 0 {
 		return errors.New("--sidecar needs --protocol-version, the version of its caller")
+	}
+	if c.MemoryMB < minGatewayMB || c.MemoryMB > 1<<30 {
+		return fmt.Errorf("--memory-mb must be at least %d", minGatewayMB)
 	}
 	return nil
 }
@@ -73,10 +79,11 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400) // a gateway keeps next to nothing, and would collect all the time
 	}
+	debug.SetMemoryLimit((c.MemoryMB - 48) << 20 * 3 / 4) // the rest is for the binary, and for bursts
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	logger.Info("gateway listening", "address", listener.Addr().String())
 	return gateway.Serve(ctx, listener, gateway.Options{
 		Nodes: c.Nodes, TLS: c.Secure.TLS, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
-		Doors: doors,
+		Doors: doors, MemoryBytes: c.MemoryMB << 20,
 	})
 }

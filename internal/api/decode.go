@@ -59,6 +59,9 @@ func checkSyntax(subject string, data []byte) *memory.Error {
 	case len(bytes.TrimSpace(data)) == 0:
 		return invalid("%s is empty; it must be JSON", subject)
 	}
+	if err := memory.CheckNesting(subject, data); err != nil {
+		return err // the parser gives up at some depth too, and calls that bad syntax
+	}
 	var syntax *json.SyntaxError
 	errors.As(json.Unmarshal(data, new(json.RawMessage)), &syntax)
 	return invalid("%s is not valid JSON, at byte %d: %v", subject, syntax.Offset, syntax)

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"errors"
 	"net/http"
 	"strconv"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/ration"
 )
 
 // A call is one request on its way to the cluster.
@@ -21,6 +21,7 @@ type call struct {
 	doors   *Doors
 	client  *client.Client // at the caller's version
 	arrived time.Duration  // on host.Elapsed
+	place   ration.Hold
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	wrote    bool             // it has applied writes as well as read
@@ -58,12 +59,6 @@ func door[Body, Reply any](
 		if err != nil {
 			return err
 		}
-		select {
-		case g.slots <- struct{}{}:
-			defer func() { <-g.slots }()
-		default:
-			return memory.Errorf(memory.Overloaded, "this gateway has %d requests under way; try again shortly, or use another", maxRequests)
-		}
 		buffer := buffers.Get().(*bytes.Buffer)
 		defer recycle(buffer)
 
@@ -74,6 +69,10 @@ func door[Body, Reply any](
 		if err := read(w, r, buffer, body); err != nil {
 			return err
 		}
+		if c.place, err = g.takePlace(r, body, buffer.Len()); err != nil {
+			return err
+		}
+		defer c.place.Release()
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
@@ -92,11 +91,8 @@ func recycle(buffer *bytes.Buffer) {
 
 // readBody does not look at the content type, so that `curl -d` works.
 func readBody[Body any](w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body *Body) error {
-	if _, err := buffer.ReadFrom(http.MaxBytesReader(w, r.Body, api.MaxBodyBytes)); err != nil {
-		if _, ok := errors.AsType[*http.MaxBytesError](err); ok {
-			return memory.Errorf(memory.TooLarge, "the body has more than %d bytes; send less at a time", api.MaxBodyBytes)
-		}
-		return memory.Errorf(memory.InvalidRequest, "the body did not arrive whole (%v); send it again", err)
+	if err := readAll(w, r, buffer, api.MaxBodyBytes); err != nil {
+		return err
 	}
 	if buffer.Len() == 0 {
 		buffer.WriteString("{}")
@@ -128,8 +124,12 @@ func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, 
 			return nil
 		}
 		buffer.Reset()
-		buffer.Write(api.Append(buffer.AvailableBuffer(), reply))
+		encoded := api.Append(buffer.AvailableBuffer(), reply)
+		*buffer = *bytes.NewBuffer(encoded) // it may have outgrown the old one
 		if c.validity != nil {
+			if !roomForReply(w, buffer.Len()) {
+				return c.failure(errNoRoomForReply)
+			}
 			taken, left := host.Elapsed()-c.arrived, c.validity.Remaining()
 			if left <= 0 {
 				g.metrics.lapses.Inc()
@@ -138,6 +138,7 @@ func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, 
 			}
 			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
 		}
+		c.place.Release() // a slow reader keeps nobody out
 		writeJSON(w, http.StatusOK, buffer.Bytes())
 		return nil
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/embed"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/ration"
 )
 
 // Options configure a gateway.
@@ -29,7 +30,9 @@ type Options struct {
 	Sidecar bool
 	// AllowHosts are further names by which a gateway without TLS may be called.
 	AllowHosts []string
-	Logger     *slog.Logger
+	// MemoryBytes sets how much clients may hold. Zero is 1 GiB.
+	MemoryBytes int64
+	Logger      *slog.Logger
 	Doors
 }
 
@@ -43,7 +46,6 @@ type Doors struct {
 }
 
 const (
-	maxRequests    = 4096 // at once
 	requestTimeout = 90 * time.Second
 	connectTimeout = 5 * time.Second // that a request waits for a gateway which has just started
 	drainTimeout   = 15 * time.Second
@@ -54,7 +56,8 @@ type gateway struct {
 	guard   guard
 	doorman doorman
 	metrics *metrics
-	slots   chan struct{} // one for each request under way
+	intake  *intake
+	places  *ration.Places
 
 	connected chan struct{}
 	client    *client.Client // set before connected is closed
@@ -68,23 +71,18 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		Options:   options,
 		guard:     newGuard(options),
 		metrics:   newMetrics(),
-		slots:     make(chan struct{}, maxRequests),
+		intake:    newIntake(cmp.Or(options.MemoryBytes, 1<<30)),
+		places:    ration.NewPlaces(maxRequests),
 		connected: make(chan struct{}),
 	}
 	if g.doorman.ring.Store(new(access.Keyring)); options.TLS != "" {
 		g.doorman.standing = access.Stranger
 	}
-	server := &http.Server{
-		Handler:           g,
-		ReadHeaderTimeout: 10 * time.Second,
-		ReadTimeout:       time.Minute,
-		WriteTimeout:      time.Minute + requestTimeout,
-		IdleTimeout:       2 * time.Minute,
-		MaxHeaderBytes:    64 << 10,
-		ErrorLog:          slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn),
-	}
+	server := g.intake.server(g)
+	server.ErrorLog = slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
+	go ration.Patrol(ctx, g.intake.seats, g.intake.bodies, g.intake.replies)
 	failed := make(chan error, 1)
 	go func() {
 		failed <- server.Serve(listener)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/api"
@@ -21,6 +22,9 @@ import (
 const (
 	pathMCP     = "/mcp"
 	headerOwner = "Lethe-Owner"
+
+	maxMCPBytes    = 2 << 20
+	maxMCPMessages = 16 // in a batch, which the SDK runs side by side
 )
 
 // The tools call the other routes, so this one cannot be in their literal.
@@ -31,6 +35,9 @@ func init() { routes[pathMCP] = route{http.MethodPost: (*gateway).serveMCP} }
 func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 	caller, _, err := g.admit(r)
 	if err != nil {
+		return err
+	}
+	if err := readMessages(w, r); err != nil {
 		return err
 	}
 	tools := &toolbox.Toolbox{DefaultLifetime: g.DefaultLifetime, ForgetAll: g.MCPForgetAll, Store: g.storeFor(r)}
@@ -49,6 +56,22 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 		Stateless: true, JSONResponse: true, PropagateRequestCancellation: true,
 		DisableLocalhostProtection: true, // the guard has seen to it, and knows --allow-host
 	}).ServeHTTP(w, r)
+	return nil
+}
+
+// readMessages holds a body to the limits before the SDK sees it.
+func readMessages(w http.ResponseWriter, r *http.Request) error {
+	var body bytes.Buffer
+	if err := readAll(w, r, &body, maxMCPBytes); err != nil {
+		return err
+	}
+	if err := memory.CheckNesting("the body", body.Bytes()); err != nil {
+		return err
+	}
+	if bytes.HasPrefix(bytes.TrimSpace(body.Bytes()), []byte("[")) && gjson.GetBytes(body.Bytes(), "#").Int() > maxMCPMessages {
+		return memory.Errorf(memory.TooLarge, "the batch has more than %d messages; send them one at a time", maxMCPMessages)
+	}
+	r.Body = io.NopCloser(&body)
 	return nil
 }
 

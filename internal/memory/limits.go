@@ -67,10 +67,20 @@ func CheckJSON(field string, text []byte) *Error {
 		return Errorf(InvalidRequest, "%s is missing; it may be any JSON", field)
 	case len(text) > MaxValueBytes:
 		return Errorf(TooLarge, "%s has %d bytes; the limit is %d", field, len(text), MaxValueBytes)
-	case len(text) > MaxNesting && nesting(text) > MaxNesting:
-		return Errorf(TooLarge, "%s is nested more than %d levels deep", field, MaxNesting)
-	case !utf8.Valid(text) || !json.Valid(text):
+	}
+	if err := CheckNesting(field, text); err != nil {
+		return err
+	}
+	if !utf8.Valid(text) || !json.Valid(text) {
 		return Errorf(InvalidRequest, "%s is not valid JSON in UTF-8", field)
+	}
+	return nil
+}
+
+// CheckNesting refuses JSON that is too deep, before a parser recurses into it.
+func CheckNesting(field string, text []byte) *Error {
+	if len(text) > MaxNesting && nesting(text) > MaxNesting {
+		return Errorf(TooLarge, "%s is nested more than %d levels deep", field, MaxNesting)
 	}
 	return nil
 }

@@ -93,6 +93,7 @@ type Node struct {
 	cached  cache.Budget
 	load    load
 	lanes   [huge + 1]*lanes // by length; short reads need none
+	bulky   *lanes
 	stopped atomic.Bool
 
 	identity identity
@@ -128,6 +129,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	n := &Node{cfg: cfg, host: host, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
 	n.cached.Limit = cmp.Or(cfg.CacheBytes, 128<<20)
 	// A write in the log takes several times its own size.
+	n.bulky = newLanes(n.host, int(n.cached.Limit/bulkyLaneBytes), bulkyPatience)
 	n.load.maxBytes = max(n.cached.Limit/4, 2*wire.MaxRequestBytes)
 	n.openLanes()
 	n.keyring.Store(new(access.Keyring))

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -98,6 +99,8 @@ func (s *shardGroup) serve(req *request, p *pace) {
 	case resp == nil:
 		req.length++
 		s.serveLong(req)
+	case resp.Err == shard.ErrBulky:
+		s.serveBulky(req)
 	default:
 		if pile := resp.Pile; pile.Revision != 0 {
 			s.node.post(func(time.Duration) { s.notePile(pile) })
@@ -113,7 +116,7 @@ func (s *shardGroup) readCache(req *request, place memory.Hash) (resp *wire.Resp
 	if cached == nil || req.length != short {
 		return nil, false, false
 	}
-	resp, needsTime, err := s.state.Read(cached, &req.Request, req.present, nil)
+	resp, needsTime, err := s.state.ReadUpTo(usualReplyBytes, cached, &req.Request, req.present, nil)
 	return resp, needsTime, err == nil && !cached.Missed
 }
 
@@ -134,7 +137,7 @@ func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *
 	} else if guide.Known.Width() == 0 {
 		recorder.Prefetch(barrier.RowsAndNames(place))
 	}
-	resp, needsTime, err = state.Read(guide, &req.Request, req.present, func() bool {
+	resp, needsTime, err = state.ReadUpTo(n.replyBytes(req, p), guide, &req.Request, req.present, func() bool {
 		return n.host.Elapsed()-req.arrived > slowScan
 	})
 	if recorder.Overrun || p != nil && p.overrun {

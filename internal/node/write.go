@@ -116,13 +116,27 @@ func (w *write) applied(result *applied) {
 	// applied after this note, on this same loop.
 	_, resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
 	n.host.Go(func() {
-		resp, corrupt := w.withReads(resp)
-		if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {
-			n.failRead(w.request, err, errUnknown)
+		answer := func(reads *wire.Response, corrupt error) {
+			if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {
+				n.failRead(w.request, err, errUnknown)
+				return
+			}
+			n.post(func(time.Duration) { w.answerAt(confirmAt, w.withReads(resp, reads)) })
+		}
+		if resp.Err != nil {
+			answer(nil, nil)
 			return
 		}
-		n.post(func(time.Duration) { w.answerAt(confirmAt, resp) })
+		reads, corrupt := w.read(usualReplyBytes)
+		if corrupt != nil || reads.Err != shard.ErrBulky || !n.inBulkyLane(w.request, func(*pace) { answer(w.read(wire.MaxRecordsBytes)) }) {
+			answer(reads, corrupt)
+		}
 	})
+}
+
+func (w *write) read(mostBytes int) (*wire.Response, error) {
+	reads, _, err := w.state.ReadUpTo(mostBytes, w.snapshot, &w.Request, 0, nil)
+	return reads, err
 }
 
 // answerAt answers no sooner than the given time, and only once the backup target
@@ -146,16 +160,12 @@ func (w *write) answerAt(at time.Duration, resp *wire.Response) {
 }
 
 // withReads fills in the results of a batch's reads.
-func (w *write) withReads(resp *wire.Response) (*wire.Response, error) {
+func (w *write) withReads(resp, reads *wire.Response) *wire.Response {
 	if resp.Err != nil {
-		return resp, nil
-	}
-	reads, _, err := w.state.Read(w.snapshot, &w.Request, 0, nil)
-	if err != nil {
-		return nil, err
+		return resp
 	}
 	if reads.Err != nil {
-		return wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", reads.Err.Message)), nil
+		return wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", reads.Err.Message))
 	}
 	resp.Epoch = reads.Epoch
 	for i := range w.Ops {
@@ -163,5 +173,5 @@ func (w *write) withReads(resp *wire.Response) (*wire.Response, error) {
 			resp.Results[i] = reads.Results[i]
 		}
 	}
-	return resp, nil
+	return resp
 }

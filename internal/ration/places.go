@@ -53,9 +53,13 @@ func (p *Places) Take(owner, key string, count int64) (Hold, bool) {
 
 func (p *Places) slot(name string) uint64 { return maphash.String(p.seed, name) % uint64(len(p.byKey)) }
 
-// Release gives the places back. It must be called once.
-func (h Hold) Release() {
+// Release gives the places back. A second call does nothing.
+func (h *Hold) Release() {
+	if h.count == 0 {
+		return
+	}
 	h.owner.Add(-h.count)
 	h.key.Add(-h.count)
 	h.free.Add(h.count)
+	h.count = 0
 }

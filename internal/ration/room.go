@@ -3,6 +3,7 @@
 package ration
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,13 +26,15 @@ const (
 // a slow client is served while there is room, and is in nobody's way when there is
 // not. It is safe for concurrent use.
 type Room struct {
+	size int64
+
 	mu     sync.Mutex
 	free   int64
 	shares map[*Share]struct{}
 }
 
 // NewRoom returns an empty Room.
-func NewRoom(size int64) *Room { return &Room{free: size, shares: map[*Share]struct{}{}} }
+func NewRoom(size int64) *Room { return &Room{size: size, free: size, shares: map[*Share]struct{}{}} }
 
 // A Share is a part of a Room. A nil Share holds nothing.
 type Share struct {
@@ -42,12 +45,13 @@ type Share struct {
 	since, until atomic.Int64
 }
 
-// Take returns a share, or nil if there is no room within patience. Evict must
-// cut the client off, and must not block or call the Room.
+// Take returns a share, or nil if there is no room within patience. More than
+// there is in all takes the whole Room. Evict must cut the client off, and must not
+// block or call the Room.
 func (r *Room) Take(size int64, patience time.Duration, evict func()) *Share {
 	for start := host.Elapsed(); ; time.Sleep(retryEvery) {
 		now := host.Elapsed()
-		if s := r.take(size, now, evict); s != nil || now-start >= patience {
+		if s := r.take(min(size, r.size), now, evict); s != nil || now-start >= patience {
 			return s
 		}
 	}
@@ -83,6 +87,22 @@ func (r *Room) remove(s *Share) {
 	if _, held := r.shares[s]; held {
 		delete(r.shares, s)
 		r.free += s.size
+	}
+}
+
+// Patrol calls Expire on the rooms every second until ctx ends.
+func Patrol(ctx context.Context, rooms ...*Room) {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		for _, room := range rooms {
+			room.Expire(host.Elapsed())
+		}
 	}
 }
 

@@ -88,7 +88,7 @@ func serve(ctx context.Context, cfg Config) error {
 		if cfg.Metrics != nil {
 			cfg.Metrics.Watch(n.Vitals)
 		}
-		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), func(state *tls.ConnectionState) transport.Handler {
+		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Handler {
 			standing := certs.StandingOf(state)
 			return m.describing(func(frame []byte, reply func([]byte)) { n.HandleAs(standing, frame, reply) })
 		})

@@ -21,13 +21,21 @@ import (
 //
 // An error means that the store is corrupt, and the replica must stop.
 func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
+	return s.ReadUpTo(wire.MaxRecordsBytes, r, req, present, slow)
+}
+
+// ErrBulky is ReadUpTo's refusal of a reply that Read might have given.
+var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there was room for")
+
+// ReadUpTo is Read that gives up once its records pass a number of bytes.
+func (s *State) ReadUpTo(most int, r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
 	place, refusal := s.admit(req)
 	if refusal != nil {
 		return s.refusal(place, refusal), false, nil
 	}
 	v := barrier.Read(r, &s.rules.barrier, s.time, present)
 	o := v.Owner(place)
-	rd := reading{State: s, reader: r, view: v, owner: o, req: req, slow: slow}
+	rd := reading{State: s, reader: r, view: v, owner: o, req: req, slow: slow, most: most}
 	results, refusal := rd.run()
 	switch {
 	case cmp.Or(v.Err(), rd.corrupt) != nil:
@@ -56,6 +64,7 @@ type reading struct {
 	req    *wire.Request
 	slow   func() bool
 	bytes  int // of the records so far
+	most   int
 
 	rehearsal bool
 	corrupt   error
@@ -78,14 +87,16 @@ func (r *reading) run() ([]wire.Result, *memory.Error) {
 		if err := r.read(&r.req.Ops[i], &results[i]); err != nil {
 			return nil, wire.InOp(err, i, len(results))
 		}
-		if r.full() {
+		if r.full() && r.most < wire.MaxRecordsBytes {
+			return nil, ErrBulky
+		} else if r.full() {
 			return nil, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; ask for fewer records", wire.MaxRecordsBytes)
 		}
 	}
 	return results, nil
 }
 
-func (r *reading) full() bool { return r.bytes > wire.MaxRecordsBytes }
+func (r *reading) full() bool { return r.bytes > r.most }
 
 func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := r.checkNames(op); err != nil {
@@ -169,7 +180,7 @@ func (r *reading) append(result *wire.Result, record *memory.Record) {
 // an entry's effect depend on a binary's stemmers and tables of characters. So
 // one whose reply is too large fails only after the writes.
 func (s *State) rehearseReads(o *barrier.Owner, req *wire.Request) *memory.Error {
-	r := reading{State: s, view: o.View, owner: o, req: req, rehearsal: true}
+	r := reading{State: s, view: o.View, owner: o, req: req, most: wire.MaxRecordsBytes, rehearsal: true}
 	records := 0
 	for i := range req.Ops {
 		op := &req.Ops[i]

@@ -46,7 +46,7 @@ func (c *conn) send(frame []byte, done func([]byte, error)) error {
 		c.lastCall++
 		call = c.lastCall
 	}
-	first, err := c.out.add(call, frame)
+	first, err := c.out.add(call, frame, nil)
 	if err != nil {
 		return err
 	}

@@ -43,16 +43,27 @@ func newFrameReader(r io.Reader) *frameReader {
 
 // next returns the next frame, which is the caller's to keep.
 func (r *frameReader) next() (call uint64, frame []byte, err error) {
+	call, size, err := r.header()
+	if err == nil {
+		frame, err = r.body(size)
+	}
+	return call, frame, err
+}
+
+func (r *frameReader) header() (call uint64, size int, err error) {
 	header, err := r.Peek(headerBytes)
 	if err != nil {
-		return 0, nil, err
+		return 0, 0, err
 	}
-	size, call := int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint64(header[4:])
+	size, call = int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint64(header[4:])
 	if size > wire.MaxFrameBytes {
-		return 0, nil, fmt.Errorf("a frame claims %d bytes; the other end does not speak Lethe's protocol", size)
+		return 0, 0, fmt.Errorf("a frame claims %d bytes; the other end does not speak Lethe's protocol", size)
 	}
 	_, _ = r.Discard(headerBytes) // Peek has shown that they are there
+	return call, size, nil
+}
 
+func (r *frameReader) body(size int) (frame []byte, err error) {
 	// Appending what has arrived spares clearing the memory first.
 	arrived, _ := r.Peek(min(size, r.Buffered()))
 	frame = append(frame, arrived...)
@@ -65,10 +76,10 @@ func (r *frameReader) next() (call uint64, frame []byte, err error) {
 		more := min(size-have, max(have, trustedBytes))
 		frame = slices.Grow(frame, more)[:have+more]
 		if _, err := io.ReadFull(r, frame[have:]); err != nil {
-			return 0, nil, err
+			return nil, err
 		}
 	}
-	return call, frame, nil
+	return frame, nil
 }
 
 // hasNext reports whether next would return a frame without waiting.

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/ration"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -31,9 +32,10 @@ type outbox struct {
 
 	mu       sync.Mutex
 	queued   []byte
-	borrowed *[]byte // from buffers, while anything is queued
-	lastCall uint64  // the highest call number ever queued
-	written  uint64  // the highest handed to the socket; no call above it has left
+	borrowed *[]byte         // from buffers, while anything is queued
+	shares   []*ration.Share // of what is queued
+	lastCall uint64          // the highest call number ever queued
+	written  uint64          // the highest handed to the socket; no call above it has left
 	closed   bool
 
 	flushing sync.Mutex // held across a write
@@ -42,8 +44,8 @@ type outbox struct {
 func newOutbox() *outbox { return &outbox{kick: make(chan bool, 1)} }
 
 // add queues a copy of the frame, and reports whether it is the first since a flush.
-// It never blocks.
-func (o *outbox) add(call uint64, frame []byte) (first bool, err error) {
+// Unless it fails, it releases the share, if any, once the frame has gone. It never blocks.
+func (o *outbox) add(call uint64, frame []byte, share *ration.Share) (first bool, err error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	switch {
@@ -60,6 +62,9 @@ func (o *outbox) add(call uint64, frame []byte) (first bool, err error) {
 	}
 	o.queued = appendFrame(o.queued, call, frame)
 	o.lastCall = max(o.lastCall, call)
+	if share != nil {
+		o.shares = append(o.shares, share)
+	}
 	return first, nil
 }
 
@@ -85,15 +90,16 @@ func (o *outbox) flush(conn net.Conn) error {
 	defer o.flushing.Unlock()
 
 	o.mu.Lock()
-	batch, borrowed := o.queued, o.borrowed
+	batch, borrowed, shares := o.queued, o.borrowed, o.shares
 	if len(batch) == 0 {
 		o.mu.Unlock()
 		return nil
 	}
-	o.queued, o.borrowed, o.written = nil, nil, o.lastCall
+	o.queued, o.borrowed, o.shares, o.written = nil, nil, nil, o.lastCall
 	o.mu.Unlock()
 
 	_, err := conn.Write(batch)
+	release(shares)
 	if cap(batch) <= keptBufferBytes {
 		*borrowed = batch[:0]
 		buffers.Put(borrowed)
@@ -122,6 +128,13 @@ func (o *outbox) write(conn net.Conn, done <-chan struct{}) error {
 func (o *outbox) close() (written uint64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	o.closed, o.queued = true, nil
+	release(o.shares)
+	o.closed, o.queued, o.shares = true, nil, nil
 	return o.written
+}
+
+func release(shares []*ration.Share) {
+	for _, share := range shares {
+		share.Release()
+	}
 }

@@ -6,13 +6,14 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/lethe/internal/ration"
 )
 
 const (
-	// flushBytes of replies are written at once, even if more calls are waiting.
-	flushBytes = 128 << 10
+	// defaultMemoryBytes is what Serve takes its process to have.
+	defaultMemoryBytes = 1 << 30
 	// farewell is how long a connection that ends has to write its last replies.
 	farewell = time.Second
 	// acceptPause follows a failed accept, as when file descriptors have run out.
@@ -31,20 +32,23 @@ type Server struct {
 	listener net.Listener
 	tls      *tls.Config
 	greet    func(*tls.ConnectionState) Handler
+	rations  *rations
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 }
 
 // Serve answers the listener's connections in the background until Close.
 func Serve(listener net.Listener, handle Handler) *Server {
-	return ServeTLS(listener, nil, func(*tls.ConnectionState) Handler { return handle })
+	return ServeTLS(listener, nil, defaultMemoryBytes, func(*tls.ConnectionState) Handler { return handle })
 }
 
 // ServeTLS is Serve with a handler for each connection. If config is nil there is
-// no TLS, and greet gets nil.
-func ServeTLS(listener net.Listener, config *tls.Config, greet func(*tls.ConnectionState) Handler) *Server {
+// no TLS, and greet gets nil. What clients may hold is in proportion to the
+// process's memory.
+func ServeTLS(listener net.Listener, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Handler) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{listener: listener, tls: config, greet: greet, cancel: cancel}
+	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), cancel: cancel}
+	s.running.Go(func() { ration.Patrol(ctx, s.rations.all()...) })
 	s.running.Go(func() { s.accept(ctx) })
 	return s
 }
@@ -71,6 +75,16 @@ func (s *Server) accept(ctx context.Context) {
 }
 
 func (s *Server) serve(ctx context.Context, socket net.Conn) {
+	raw := socket // TLS would wait to say goodbye
+	cutOff := func() { _ = raw.Close() }
+	seat := s.rations.seats.Take(1, 0, cutOff)
+	if seat == nil {
+		cutOff()
+		return
+	}
+	defer seat.Release()
+	seat.Await(greetingLimit)
+
 	var state *tls.ConnectionState
 	if s.tls != nil {
 		secured := acceptTLS(ctx, socket, s.tls)
@@ -80,7 +94,10 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 		socket, state = secured, new(secured.ConnectionState())
 	}
 	ctx, hangUp := context.WithCancel(ctx)
-	a := &answerer{socket: socket, out: newOutbox(), hangUp: hangUp}
+	a := &answerer{
+		socket: socket, out: newOutbox(), hangUp: hangUp, cutOff: cutOff,
+		seat: seat, rations: s.rations, mayMail: state == nil || len(state.VerifiedChains) > 0,
+	}
 	s.running.Go(func() {
 		defer hangUp()
 		_ = a.out.write(socket, ctx.Done())
@@ -95,45 +112,4 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	_ = a.out.flush(socket)
 	a.out.close()
 	_ = socket.Close()
-}
-
-// An answerer is one incoming connection.
-type answerer struct {
-	socket net.Conn
-	out    *outbox
-	hangUp func()
-	// corked is set while the reader handles a burst of calls. It flushes their
-	// replies itself, in one write and without waking the writer.
-	corked atomic.Bool
-}
-
-func (a *answerer) read(handle Handler) {
-	frames := newFrameReader(a.socket)
-	for {
-		call, frame, err := frames.next()
-		if err != nil {
-			return
-		}
-		a.corked.Store(true)
-		if call == oneWay {
-			handle(frame, func([]byte) {})
-		} else {
-			handle(frame, func(reply []byte) { a.reply(call, reply) })
-		}
-		if frames.hasNext() && a.out.size() < flushBytes {
-			continue
-		}
-		// Blocking here is what slows a caller that does not read its replies.
-		if a.corked.Store(false); a.out.flush(a.socket) != nil {
-			return
-		}
-	}
-}
-
-func (a *answerer) reply(call uint64, frame []byte) {
-	if _, err := a.out.add(call, frame); err != nil {
-		a.hangUp() // the only way left to tell the caller that no reply will come
-	} else if !a.corked.Load() {
-		a.out.flushSoon()
-	}
 }

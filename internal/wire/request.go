@@ -191,7 +191,10 @@ func (op *Op) codeScan(c *codec.Coder) {
 	codec.Int(c, &op.Limit)
 	codec.Int(c, &op.Offset)
 	codec.Bool(c, &op.WithEmbeddings)
-	codec.Each(c, &op.Only, func(revision *uint64, c *codec.Coder) { codec.Uint(c, revision) })
+	codec.Each(c, &op.Only, func(revision *uint64, c *codec.Coder) {
+		c.Require(len(op.Only) <= MaxLimit)
+		codec.Uint(c, revision)
+	})
 }
 
 func (op *Op) codeWrite(c *codec.Coder) {

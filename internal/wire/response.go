@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -60,7 +61,11 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 // Send lends the response's binary form to send, and uses the response up.
 func (r *Response) Send(send func(frame []byte)) {
 	frame := buffers.Get().(*buffer)
-	send(codec.Append(frame[:0], r))
+	size := 0
+	for i := range r.Results {
+		size += 64 + r.Results[i].Records.Size()
+	}
+	send(codec.Append(slices.Grow(frame[:0], size), r))
 	buffers.Put(frame)
 	for i := range r.Results {
 		if records := &r.Results[i].Records; cap(records.packed) == len(buffer{}) {

@@ -1,0 +1,42 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A request of a few bytes can ask for a reply of many megabytes, which is in memory
+// three times over until it is queued. So a read gives up at usualReplyBytes, and
+// starts again in lanes that are as many as the node has memory for.
+const (
+	usualReplyBytes = 2 << 20
+	bulkyLaneBytes  = 3 * wire.MaxRecordsBytes
+	bulkyPatience   = 500 * time.Millisecond
+)
+
+var errBulky = memory.Errorf(memory.Overloaded, "the node has too many large replies to make; try again shortly, or ask for less at a time")
+
+// replyBytes is how large a reply may grow where its read now runs.
+func (n *Node) replyBytes(req *request, p *pace) int {
+	if req.length == huge || p != nil && p.lanes == n.bulky {
+		return wire.MaxRecordsBytes
+	}
+	return usualReplyBytes
+}
+
+// inBulkyLane runs f when it is the request's turn, or reports false.
+func (n *Node) inBulkyLane(req *request, f func(*pace)) (admitted bool) {
+	return n.bulky.queue(req.Owner, n.host.Elapsed(), func(in *line) {
+		p := &pace{node: n, lanes: n.bulky, line: in, began: n.host.Elapsed()}
+		f(p)
+		p.lanes.leave(p.line, n.host.Elapsed())
+	})
+}
+
+func (s *shardGroup) serveBulky(req *request) {
+	if req.length = long; s.node.hold(req) && !s.node.inBulkyLane(req, func(p *pace) { s.serve(req, p) }) {
+		req.refuse(errBulky)
+	}
+}

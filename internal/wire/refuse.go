@@ -1,0 +1,28 @@
+package wire
+
+import (
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// KindBytes is how much of a frame tells its kind, whether or not it has a key.
+const KindBytes = 2 + len(Credential{})
+
+// RefusalFrame returns the answer that refuses a frame, of which only the first
+// KindBytes are needed.
+func RefusalFrame(frame []byte, err *memory.Error) []byte {
+	if _, inner := Unkeyed(frame); len(inner) > 0 && Kind(inner[0]) == DataFrame {
+		return codec.Append(nil, Refusal(err))
+	}
+	return JSON(Reply{Err: err})
+}
+
+// OnlyReads reports whether a frame is sure to have changed nothing.
+func OnlyReads(frame []byte) bool {
+	_, inner := Unkeyed(frame)
+	if len(inner) == 0 {
+		return true
+	}
+	var request Request
+	return Kind(inner[0]) == MapFrame || Kind(inner[0]) == DataFrame && codec.Decode(inner[1:], &request) == nil && !request.Writes()
+}
