@@ -21,7 +21,7 @@ var (
 	floor          = newGauge("lethe_cluster_floor", "The fleet's floor.", "fleet")
 	floorTarget    = newGauge("lethe_cluster_floor_target", "What the floor is rising to, or else the floor.", "fleet")
 	holdouts       = newGauge("lethe_cluster_holdouts", "Processes that hold up a raise of the floor.", "fleet")
-	migrationRows  = newGauge("lethe_cluster_migration_rows", "The latest migration's counts.", "count")
+	migrationRows  = newGauge("lethe_cluster_migration_rows", "The latest migration's rows.", "stage")
 	backupAge      = newGauge("lethe_cluster_backup_age_seconds", "Time since the start of the latest complete backup, or else of the first try.")
 	backupInterval = newGauge("lethe_cluster_backup_interval_seconds", "How often a backup is due.")
 )
