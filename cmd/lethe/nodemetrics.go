@@ -1,23 +1,33 @@
 package main
 
 import (
+	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"time"
 
+	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/metrics"
 )
 
 // serveMetrics serves for the rest of the process's life, if there is an address.
-func (r *NodeRunCmd) serveMetrics(logger *slog.Logger) (*metrics.Node, error) {
+func (r *NodeRunCmd) serveMetrics(bundle *certs.Bundle, logger *slog.Logger) (*metrics.Node, error) {
 	if r.MetricsListen == "" {
 		return nil, nil
+	}
+	if bundle == nil {
+		if err := r.Secure.mayExpose(r.MetricsListen, "give --tls"); err != nil {
+			return nil, fmt.Errorf("--metrics-listen: %w", err)
+		}
 	}
 	listener, err := net.Listen("tcp", r.MetricsListen)
 	if err != nil {
 		return nil, fmt.Errorf("--metrics-listen: %w", err)
+	}
+	if bundle != nil {
+		listener = tls.NewListener(listener, bundle.AsNode())
 	}
 	observed, mux := metrics.NewNode(), http.NewServeMux()
 	mux.Handle("GET /metrics", observed)

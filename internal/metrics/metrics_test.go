@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -131,15 +132,15 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 
 	// A file in the target's place fails every write to it.
 	s.must(errors.Join(os.Rename(s.target, s.target+".away"), os.WriteFile(s.target, nil, 0o600)))
-	erased := make(chan error)
+	erased := make(chan struct{})
 	go func() {
-		_, err := s.admin.EraseOwner(ctx, "ana")
-		erased <- err
+		_, _ = s.admin.EraseOwner(ctx, "ana") // it may give up before the target is back
+		close(erased)
 	}()
 	s.await(`lethe_node_evidence_lag_seconds`, 0.5, many)
 	s.await(`lethe_cluster_purge_lag_seconds`, 0.5, many)
 	s.must(errors.Join(os.Remove(s.target), os.Rename(s.target+".away", s.target)))
-	<-erased // it may have given up
+	<-erased
 	s.await(`lethe_node_evidence_lag_seconds`, 0, 0)
 
 	checkNames(t, s.scrape())
@@ -168,5 +169,13 @@ func checkNames(t *testing.T, scraped string) {
 		if !strings.Contains(manual, "`"+match[1]+"`") {
 			t.Errorf("docs/monitoring.md lacks %s", match[1])
 		}
+	}
+}
+
+func TestMetricsAreNotExposedByAccident(t *testing.T) {
+	t.Parallel()
+	node := exec.CommandContext(devtest.Context(t), devtest.Binary(t), "node", "--id=1", "--dir", t.TempDir(), "--peers=1=127.0.0.1:1", "--metrics-listen=:0")
+	if output, err := node.CombinedOutput(); err == nil || !strings.Contains(string(output), "--insecure") {
+		t.Errorf("got %v and %s", err, output)
 	}
 }

@@ -178,7 +178,7 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 				status.Shards[i].Leader = leader
 			}
 		}
-		status.Release = release.Judge(status)
+		status.Release = release.Judge(status, c.state.Query(&wire.Call{Verb: wire.GetBackups}).Backups)
 	}
 	return reply
 }

@@ -18,8 +18,11 @@ var headlines = map[wire.Signal]string{
 }
 
 // Judge reads a status in which nodes that are up, and leaders, are filled in.
-func Judge(s *wire.Status) wire.Release {
+func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	j := &judge{Status: s, findings: []wire.Finding{}}
+	if backups.Restore.Running() {
+		j.find(wire.Stop, "A restore is under way, and the cluster serves nothing.", "Follow it with `lethe backup status`.")
+	}
 	j.shards()
 	j.nodes()
 	for _, fleet := range memory.Fleets {
@@ -55,7 +58,7 @@ func (j *judge) shards() {
 		}
 	}
 	if len(leaderless) > 0 {
-		j.find(wire.Stop, fmt.Sprintf("%s no leader: %s.", count(len(leaderless), "shard has", "shards have"), some(leaderless)),
+		j.find(wire.Stop, about(leaderless, "Shard %s has no leader.", "%d shards have no leader: %s."),
 			"An election takes a few seconds. If this lasts, bring back most of each shard's nodes.")
 	}
 }
@@ -68,8 +71,8 @@ func (j *judge) nodes() {
 		}
 	}
 	if len(down) > 0 {
-		j.find(wire.Wait, fmt.Sprintf("%s down: %s.", count(len(down), "node is", "nodes are"), some(down)),
-			"Stop no other node until those are back, or their replicas have moved.")
+		j.find(wire.Wait, about(down, "Node %s is down.", "%d nodes are down: %s."),
+			"Stop no other node until every replica is back, or has been rebuilt elsewhere.")
 	}
 }
 
@@ -123,9 +126,9 @@ func (j *judge) raise(f *wire.FloorStatus) {
 	for _, h := range f.Holdouts {
 		names = append(names, h.Label())
 	}
-	advice := "Upgrade or stop them, repeat the raise with `--evict`, or withdraw it."
+	advice := "Upgrade or stop each holdout, repeat the raise with `--evict`, or withdraw the raise."
 	if f.Evict {
-		advice = "They are evicted, and their leases will lapse."
+		advice = "Every holdout is evicted, and its lease will lapse."
 	}
 	j.find(wire.Wait, fmt.Sprintf("%s, held up by %s: %s.", rising, count(len(names), "process", "processes"), some(names)), advice)
 }
@@ -173,12 +176,23 @@ func count(n int, one, many string) string {
 	return fmt.Sprint(n, " ", many)
 }
 
+func about[T any](all []T, one, many string) string {
+	if len(all) == 1 {
+		return fmt.Sprintf(one, some(all))
+	}
+	return fmt.Sprintf(many, len(all), some(all))
+}
+
 // some names the first few of what may be thousands.
 func some[T any](all []T) string {
-	const most = 3
+	const most, longest = 3, 80
 	var names []string
 	for _, one := range all[:min(len(all), most)] {
-		names = append(names, fmt.Sprint(one))
+		name := []rune(fmt.Sprint(one))
+		if len(name) > longest {
+			name = append(name[:longest], '…')
+		}
+		names = append(names, string(name))
 	}
 	if len(all) > most {
 		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), len(all)-most)

@@ -9,6 +9,14 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+func TestRestoreStopsARelease(t *testing.T) {
+	for state, want := range map[wire.RestoreState]wire.Signal{wire.RestoreLoading: wire.Stop, wire.Restored: wire.Go} {
+		if got := Judge(&wire.Status{}, &wire.Backups{Restore: &wire.RestoreStatus{State: state}}); got.Signal != want {
+			t.Errorf("%s: got %+v, want %s", state, got, want)
+		}
+	}
+}
+
 func TestJudge(t *testing.T) {
 	type change func(*wire.Status)
 	leases := func(versions ...memory.Version) change {
@@ -39,9 +47,9 @@ func TestJudge(t *testing.T) {
 		"nodes upgraded":    {[]change{func(s *wire.Status) { s.Nodes[0].StoreVersion, s.Nodes[1].StoreVersion = 2, 2 }}, wire.Go, "raise 2 --fleet store"},
 		"holdouts":          {[]change{leases(2, 2, 2, 2, 2), raise}, wire.Wait, "5 processes: p0, p1, p2 and 2 more."},
 		"fencing":           {[]change{raise}, wire.Wait, "waits for shard 1"},
-		"node down":         {[]change{leases(3), down}, wire.Wait, "1 node is down: 2."},
+		"node down":         {[]change{leases(3), down}, wire.Wait, "Node 2 is down."},
 		"empty node down":   {[]change{down, func(s *wire.Status) { s.Nodes[1].Groups = 0 }}, wire.Go, ""},
-		"no leader":         {[]change{raise, func(s *wire.Status) { s.Shards[0].Leader = 0 }}, wire.Stop, "1 shard has no leader: 7."},
+		"no leader":         {[]change{raise, func(s *wire.Status) { s.Shards[0].Leader = 0 }}, wire.Stop, "Shard 7 has no leader."},
 		"preparing":         {[]change{migration(wire.Preparing, 3)}, wire.Wait, "is preparing"},
 		"moving":            {[]change{migration(wire.Moving, 3)}, wire.Go, "both names work"},
 		"paused":            {[]change{migration(wire.Moving, 3), func(s *wire.Status) { s.Migrations[0].Paused = true }}, wire.Wait, "paused"},
@@ -62,7 +70,7 @@ func TestJudge(t *testing.T) {
 		for _, change := range c.changes {
 			change(status)
 		}
-		got, first := Judge(status), ""
+		got, first := Judge(status, &wire.Backups{}), ""
 		if len(got.Findings) > 0 {
 			first = got.Findings[0].Fact + got.Findings[0].Advice
 		}

@@ -48,7 +48,9 @@ async function refresh(mine) {
   if (mine !== generation || document.hidden) return;
   /** @param {Element[]} parts */
   const present = (parts) => {
-    if (mine === generation) show(byId("view"), parts);
+    if (mine !== generation) return;
+    show(byId("view"), parts);
+    byId("key-form").hidden = true;
   };
   try {
     await views[currentView()]?.(present);
@@ -57,11 +59,10 @@ async function refresh(mine) {
     const code = error instanceof Refusal ? error.code : "unavailable";
     const passing = ["unavailable", "overloaded", "outcome_unknown", "below_floor"].includes(code);
     const message = error instanceof Error ? error.message : String(error);
-    const needsKey = code === "unauthenticated" || code === "forbidden";
-    byId("key-form").hidden = !needsKey;
     // An old answer is never left standing: it could say "go", or hold an erased memory.
-    if (needsKey && byId("forget-key").hidden && code === "unauthenticated") present([]);
+    if (byId("forget-key").hidden && code === "unauthenticated") present([]);
     else present([banner("stop", passing ? "No answer; trying again." : "Refused.", [el("p", message)])]);
+    byId("key-form").hidden = code !== "unauthenticated" && code !== "forbidden";
     if (!passing) return;
   }
   setTimeout(refresh, refreshMs, mine);

@@ -10,7 +10,7 @@ import { badge, bar, card, count, duration, el, fold, namespace, table, when } f
 export function overview(status) {
   const { signal, headline, findings } = status.release;
   const lines = findings.map((f) =>
-    el("p.finding", badge(f.signal, f.signal), el("span", el("b", f.fact), " ", withCommands(f.advice))),
+    el("p.finding", badge(f.signal, f.signal), el("span", el("b", f.fact), withCommands(f.advice))),
   );
   const atRest = el("p", "Every shard has a leader, no node is missing, and no roll or migration is under way.");
   return [
@@ -80,7 +80,7 @@ function holders(list, name, most, heading = "Process") {
     `v${h.versions[name]}`,
     h.node ? "once upgraded" : [`in ${duration(h.lapses_in_seconds)} `, h.evicted && badge("stop", "evicted")],
   ];
-  return table([heading, "Version", "Lapses"], list, cells, most);
+  return table([heading, "Version", "Lapses unless renewed"], list, cells, most);
 }
 
 /** @param {string[]} reasons */
@@ -96,7 +96,7 @@ function migrations({ migrations, policies }) {
   const past = (m) => [m.name, `v${m.version}`, migrationState(m), when(m.started_at)];
   const section = card(
     "Migrations",
-    count(migrations.length, "migration"),
+    migrations.length > 1 && `${migrations.length} so far`,
     latest ? migration(latest) : el("p.note", "None yet. ", el("code", "lethe migrate start"), " begins a re-key."),
     earlier.length > 0 && el("div.part", table(["Earlier", "Version", "State", "Started"], earlier, past, 5)),
     policies.length > 0 &&

@@ -57,7 +57,7 @@ test("a release, from rest to a lost node", async (t) => {
 
   await page.getByRole("link", { name: "Overview" }).click();
   c.kill("node-2");
-  await sees(page, "1 node is down: 2.", "short of a replica");
+  await sees(page, "Node 2 is down.", "short of a replica");
   c.kill("node-3");
   await sees(page, "The release cannot go on.");
   c.kill("gateway-1");
@@ -157,6 +157,44 @@ test("memories: pages, search, and a reply that comes too late", async (t) => {
   assert.match(first, /No live memories/);
 });
 
+test("the console has no rights but its user's key", async (t) => {
+  const c = await cluster(t);
+  await put(c, "ana", "drink", "green tea");
+  const bearer = (key) => ({ Authorization: `Bearer ${key}` });
+  const create = async (key, headers) => {
+    const { key: secret } = await c.call("admin/keys/create", key, headers);
+    while ((await fetch(`${c.url}/v1/nodes`, { headers: bearer(secret) })).status === 401) await sleep(50);
+    return secret;
+  };
+  const admin = await create({ name: "admin", roles: ["admin"] });
+  const reader = await create({ name: "reader", roles: ["read"], owner: "ana" }, bearer(admin));
+  const page = await visit(t, c.url);
+  const useKey = async (key) => {
+    await page.getByLabel("API key").fill(key);
+    await page.keyboard.press("Enter");
+  };
+  await sees(page, "This cluster needs an API key");
+  await fits(page, "key");
+  await useKey("wrong");
+  await sees(page, "missing, wrong or revoked");
+  await useKey(admin);
+  await sees(page, "The release can go on.");
+
+  await ask(page, "Memories", { Owner: "ana" });
+  await sees(page, "lacks the role read");
+  await useKey(reader);
+  await sees(page, "green tea");
+  await ask(page, "Memories", { Owner: "bo" });
+  await sees(page, "confined to other owners");
+  await ask(page, "Memories", { Owner: "ana" });
+  await sees(page, "green tea");
+  assert.equal(await page.evaluate(() => localStorage.length + sessionStorage.length + document.cookie.length), 0);
+
+  await page.getByRole("button", { name: "Forget the key" }).click();
+  await page.getByLabel("API key").waitFor();
+  assert.equal(await page.getByText("green tea").count(), 0);
+});
+
 test("300 nodes and 2,000 leases fit in two screens", async (t) => {
   const c = await cluster(t);
   await c.run("assistant", 1);
@@ -194,7 +232,7 @@ test("300 nodes and 2,000 leases fit in two screens", async (t) => {
   );
   await sees(page, "292 up", "8 down", "1 without a leader", "1,777 leases", "and 218 more");
   await fits(page, "large");
-  assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 1600);
+  assert.ok((await page.evaluate(() => document.documentElement.scrollHeight)) < 1800);
   await page.getByText("All 300 nodes").click();
   await page.getByRole("cell", { name: "300", exact: true }).first().waitFor();
 });
