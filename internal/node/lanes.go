@@ -44,18 +44,27 @@ func newLanes(host Host, width int, patience time.Duration) *lanes {
 
 // queue has a job run off the loop, unless it would wait too long.
 func (l *lanes) queue(owner string, now time.Duration, run func(*line)) (admitted bool) {
+	if l.backedUp(owner, now) {
+		return false
+	}
+	l.add(owner, now, run)
+	return true
+}
+
+func (l *lanes) backedUp(owner string, now time.Duration) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.turns) > 0 && now-l.turns[0].since > l.patience {
-		return false
-	}
+	in := l.lines[owner]
+	return len(l.turns) > 0 && now-l.turns[0].since > l.patience ||
+		in != nil && len(in.waiting) > 0 && (len(in.waiting) >= maxLine || now-in.waiting[0].since > l.patience)
+}
+
+func (l *lanes) add(owner string, now time.Duration, run func(*line)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	in := l.lineOf(owner)
-	if len(in.waiting) >= maxLine || len(in.waiting) > 0 && now-in.waiting[0].since > l.patience {
-		return false
-	}
 	in.waiting = append(in.waiting, job{now, run})
 	l.advance(in, now)
-	return true
 }
 
 // enter takes a lane for a job that is running already, or returns nil if it

@@ -34,10 +34,19 @@ func (n *Node) openLanes() {
 	n.lanes[huge] = newLanes(n.host, cores/4, 10*time.Second)
 }
 
-// inLane runs f off the loop when it is the request's turn, or reports false.
-func (n *Node) inLane(req *request, f func(*pace)) (admitted bool) {
+// backedUp reports whether a request's reads would wait too long for a lane.
+func (n *Node) backedUp(req *request, now time.Duration) bool {
+	return req.length != short && n.lanes[req.length].backedUp(req.Owner, now)
+}
+
+// offLoop runs a request's reads: long ones when it is their turn, and with a pace.
+func (n *Node) offLoop(req *request, f func(*pace)) {
+	if req.length == short {
+		n.host.Go(func() { f(nil) })
+		return
+	}
 	lanes := n.lanes[req.length]
-	return lanes.queue(req.Owner, n.host.Elapsed(), func(in *line) {
+	lanes.add(req.Owner, n.host.Elapsed(), func(in *line) {
 		p := &pace{node: n, lanes: lanes, line: in, began: n.host.Elapsed()}
 		f(p)
 		p.lanes.leave(p.line, n.host.Elapsed())

@@ -30,7 +30,7 @@ func (s *shardGroup) read(req *request) {
 	case req.length == short:
 		s.serve(req, nil)
 	default:
-		s.serveLong(req)
+		s.serveLater(req)
 	}
 }
 
@@ -39,6 +39,9 @@ func (req *request) likelyLength() length {
 	records := 0
 	for i := range req.Ops {
 		op := &req.Ops[i]
+		if op.Kind.Writes() {
+			continue
+		}
 		if records += max(op.Limit, 1); records > shortRecords ||
 			op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Offset > 0) {
 			return long
@@ -49,19 +52,18 @@ func (req *request) likelyLength() length {
 
 // resume takes a read off the loop again once what it waited for has happened.
 func (s *shardGroup) resume(req *request, ok bool, now time.Duration) {
-	switch {
-	case !ok:
+	if ok {
+		s.serveLater(req)
+	} else {
 		s.redirect(req, now)
-	case req.length == short:
-		s.node.host.Go(func() { s.serve(req, nil) })
-	default:
-		s.serveLong(req)
 	}
 }
 
-func (s *shardGroup) serveLong(req *request) {
-	if s.node.hold(req) && !s.node.inLane(req, func(p *pace) { s.serve(req, p) }) {
+func (s *shardGroup) serveLater(req *request) {
+	if n := s.node; n.backedUp(req, n.host.Elapsed()) {
 		req.refuse(errNoLane)
+	} else if n.hold(req) {
+		n.offLoop(req, func(p *pace) { s.serve(req, p) })
 	}
 }
 
@@ -98,7 +100,7 @@ func (s *shardGroup) serve(req *request, p *pace) {
 		})
 	case resp == nil:
 		req.length++
-		s.serveLong(req)
+		s.serveLater(req)
 	case resp.Err == shard.ErrBulky:
 		s.serveBulky(req)
 	default:

@@ -67,7 +67,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	p := proposal{done: w.applied}
 	if req.Reads() {
 		// A shorter one could lapse on the way, and a repeat's reads come after its writes.
-		req.Validity = max(req.Validity, takingValidity)
+		req.Validity, req.length = max(req.Validity, takingValidity), req.likelyLength()
 		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
 	}
 	s.noteTerm(now)
@@ -83,6 +83,8 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errUnsettled)
 	case present == 0:
 		req.refuse(errNoClock)
+	case s.node.backedUp(req, now):
+		req.refuse(errNoLane)
 	case req.Reads() && req.Erases() && !w.beginTaking(now):
 		req.refuse(errRepliesOut)
 	case !s.propose(&wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Keys: req.keys, Body: req.body}, now, p):
@@ -115,7 +117,13 @@ func (w *write) applied(result *applied) {
 	// The batch's own reads stay valid through that wait. Any later erase is
 	// applied after this note, on this same loop.
 	_, resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
-	n.host.Go(func() {
+	w.runReads(confirmAt, resp)
+}
+
+// runReads runs the reads of a batch that has been applied, and answers it.
+func (w *write) runReads(confirmAt time.Duration, resp *wire.Response) {
+	n := w.shard.node
+	n.offLoop(w.request, func(p *pace) {
 		answer := func(reads *wire.Response, corrupt error) {
 			if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {
 				n.failRead(w.request, err, errUnknown)
@@ -127,15 +135,24 @@ func (w *write) applied(result *applied) {
 			answer(nil, nil)
 			return
 		}
-		reads, corrupt := w.read(usualReplyBytes)
-		if corrupt != nil || reads.Err != shard.ErrBulky || !n.inBulkyLane(w.request, func(*pace) { answer(w.read(wire.MaxRecordsBytes)) }) {
+		var from kv.Reader = w.snapshot
+		if p != nil {
+			p.Reader, from = from, p
+		}
+		reads, corrupt := w.read(from, usualReplyBytes)
+		if p != nil && p.overrun {
+			w.length = huge
+			w.runReads(confirmAt, resp)
+			return
+		}
+		if corrupt != nil || reads.Err != shard.ErrBulky || !n.inBulkyLane(w.request, func(*pace) { answer(w.read(w.snapshot, wire.MaxRecordsBytes)) }) {
 			answer(reads, corrupt)
 		}
 	})
 }
 
-func (w *write) read(mostBytes int) (*wire.Response, error) {
-	reads, _, err := w.state.ReadUpTo(mostBytes, w.snapshot, &w.Request, 0, nil)
+func (w *write) read(from kv.Reader, mostBytes int) (*wire.Response, error) {
+	reads, _, err := w.state.ReadUpTo(mostBytes, from, &w.Request, 0, nil)
 	return reads, err
 }
 

@@ -18,6 +18,7 @@ type selection struct {
 	scope  memory.Namespace
 	filter *search.Filter
 	from   uint64
+	leads  []hit // that a ranking has fetched one by one
 }
 
 // scan runs a List, Search or ListNamespaces.

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/search"
@@ -22,12 +24,22 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 	for _, found := range best[min(s.op.Offset, len(best)):] {
 		if slow {
 			result.Ranked, result.Scores = append(result.Ranked, found.ID), append(result.Scores, found.Score)
-		} else if h, ok := s.match(s.owner.Row(found.ID)); ok && !s.full() {
+		} else if h, ok := s.fetch(found.ID); ok && !s.full() {
 			h.score = found.Score
 			s.add(s.op, result, h)
 		}
 	}
 	return nil
+}
+
+// maxLeads bounds the rows that are kept to spare a second fetch. The best come early.
+const maxLeads = 32
+
+func (s *selection) fetch(revision uint64) (hit, bool) {
+	if i := slices.IndexFunc(s.leads, func(h hit) bool { return h.Revision() == revision }); i >= 0 {
+		return s.leads[i], true
+	}
+	return s.match(s.owner.Row(revision))
 }
 
 func (s *selection) empty() bool {
@@ -60,6 +72,9 @@ func (s *selection) byEmbedding(keep int) []search.Hit {
 		All: func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) },
 		One: func(revision uint64) (barrier.Live, bool) {
 			h, ok := s.match(s.owner.Row(revision))
+			if ok && len(s.leads) < maxLeads {
+				s.leads = append(s.leads, h)
+			}
 			return h.Live, ok
 		},
 	}, s.op.Embedding, keep)

@@ -1,0 +1,65 @@
+package node
+
+import (
+	"iter"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+)
+
+// A treadmill is a host, and a store whose every key takes it 10 µs.
+type treadmill struct {
+	Host
+	kv.Reader
+	now  time.Duration
+	keys int
+	job  func()
+}
+
+func (m *treadmill) Go(f func())            { m.job = f }
+func (m *treadmill) Elapsed() time.Duration { return m.now }
+
+func (m *treadmill) Scan(kv.Span) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for range m.keys {
+			if m.now += 10 * time.Microsecond; !yield(nil, nil) {
+				return
+			}
+		}
+	}
+}
+
+func TestAHugeReadMakesWayForLongOnes(t *testing.T) {
+	m := new(treadmill)
+	n := &Node{host: m, cfg: Config{Cores: 2}}
+	n.openLanes()
+	scan := func(keys int, meanwhile func()) (ran, whole bool) {
+		n.offLoop(&request{length: long}, func(p *pace) {
+			p.Reader, m.keys = m, keys
+			for range p.Scan(kv.Span{}) {
+				keys--
+			}
+			if ran, whole = true, keys == 0; whole == p.overrun {
+				t.Errorf("%d keys were left out, and overrun is %v", keys, p.overrun)
+			}
+			meanwhile()
+		})
+		if job := m.job; job != nil {
+			m.job = nil
+			job()
+		}
+		return ran, whole
+	}
+	_, whole := scan(2*hugeKeys, func() {
+		if ran, whole := scan(hugeKeys/2, func() {}); !ran || !whole {
+			t.Error("a long read waits for a huge one")
+		}
+		if _, whole := scan(2*hugeKeys, func() {}); whole {
+			t.Error("two huge reads run in one lane")
+		}
+	})
+	if !whole || n.lanes[long].running+n.lanes[huge].running != 0 {
+		t.Error("a huge read with a free lane was cut short, or kept its lane")
+	}
+}
