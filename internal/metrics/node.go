@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// One read in timeEvery is timed: a clock and a histogram cost a good part of a cached read.
+	// One read in timeEvery is timed, which spares the rest a clock and a histogram.
 	timeEvery = 16
 	// loopPatience is how long a scrape waits for the node's loop.
 	loopPatience = 3 * time.Second
