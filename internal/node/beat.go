@@ -69,6 +69,9 @@ func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Dura
 }
 
 func (n *Node) updateClock() {
+	if len(n.groups) == 0 && n.view.Load() == nil {
+		return // it has no one to compare with yet
+	}
 	before := n.host.Elapsed()
 	wall := n.host.Wall()
 	now := n.host.Elapsed()

@@ -19,7 +19,7 @@ type peers struct {
 	byID        map[wire.NodeID]*peer
 	withMail    []*peer
 	neighbours  []wire.NodeID // those that share a group with this node, sorted
-	clocks      []wire.NodeID // those of them that vote there, and so have a say in the time
+	clocks      []wire.NodeID // those of them that vote where it does, and so have a say in the time
 	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
 	confirmAfter time.Duration
 }
@@ -53,10 +53,12 @@ func (n *Node) peer(id wire.NodeID) *peer {
 func (n *Node) meetPeers() {
 	var members, voters []wire.NodeID
 	for _, g := range n.groups {
-		members, voters = append(members, g.replica.Peers()...), append(voters, g.replica.Voters...)
+		if members = append(members, g.replica.Peers()...); g.replica.Votes(n.cfg.ID) {
+			voters = append(voters, g.replica.Voters...)
+		}
 	}
-	if view := n.view.Load(); view != nil && len(n.groups) == 0 {
-		members, voters = slices.Clone(view.Map.Control), slices.Clone(view.Map.Control) // it still tells clients the time
+	if view := n.view.Load(); view != nil && len(voters) == 0 {
+		members, voters = append(members, view.Map.Control...), slices.Clone(view.Map.Control) // it still tells clients the time
 	}
 	others := func(ids []wire.NodeID) []wire.NodeID {
 		slices.Sort(ids)

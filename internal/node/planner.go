@@ -2,6 +2,7 @@ package node
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/placement"
@@ -19,18 +20,22 @@ const (
 
 // A planner has the control group's leader order the moves that package placement wants.
 type planner struct {
-	since    time.Duration // it has been listening without a break
-	lastAt   time.Duration
-	dueAt    time.Duration
-	running  bool
-	restsTil map[wire.GroupID]time.Duration
+	since   time.Duration // it has been listening without a break
+	lastAt  time.Duration
+	dueAt   time.Duration
+	running bool
+	pauses  map[wire.GroupID]pause
 }
+
+// A pause says until when a shard is left alone. A new leader does not keep its
+// replicas from moving, or a full node would wait on its own changes of leader.
+type pause struct{ replicas, leader time.Duration }
 
 func (c *controlGroup) planMoves(now time.Duration) {
 	n, p := c.node, &c.planner
-	if now-p.lastAt > upFor || p.restsTil == nil {
+	if now-p.lastAt > upFor || p.pauses == nil {
 		// Silence counts only while this node was there to hear.
-		p.since, p.restsTil = now, map[wire.GroupID]time.Duration{}
+		p.since, p.pauses = now, map[wire.GroupID]pause{}
 	}
 	if p.lastAt = now; p.running || now < p.dueAt || c.state.View() == nil {
 		return
@@ -42,7 +47,12 @@ func (c *controlGroup) planMoves(now time.Duration) {
 		n.post(func(now time.Duration) {
 			for _, order := range orders {
 				n.cfg.Logger.Info("ordering a move", "group", order.Group, "voters", order.Voters)
-				p.restsTil[order.Group] = now + min(restFor, n.cfg.ReplaceAfter)
+				next, held := p.pauses[order.Group], facts.Map.Group(order.Group).Replicas
+				next.leader = now + min(restFor, n.cfg.ReplaceAfter)
+				if slices.ContainsFunc(order.Voters, func(id wire.NodeID) bool { return !slices.Contains(held, id) }) {
+					next.replicas = next.leader
+				}
+				p.pauses[order.Group] = next
 			}
 			p.running, c.next.Moves = false, orders
 		})
@@ -52,8 +62,8 @@ func (c *controlGroup) planMoves(now time.Duration) {
 // facts returns copies, for use off the loop.
 func (c *controlGroup) facts(now time.Duration) placement.Facts {
 	p, replaceAfter := &c.planner, c.node.cfg.ReplaceAfter
-	maps.DeleteFunc(p.restsTil, func(_ wire.GroupID, until time.Duration) bool { return until <= now })
-	since, heardAt, resting := p.since, maps.Clone(c.heardAt), maps.Clone(p.restsTil)
+	maps.DeleteFunc(p.pauses, func(_ wire.GroupID, until pause) bool { return until.leader <= now })
+	since, heardAt, pauses := p.since, maps.Clone(c.heardAt), maps.Clone(p.pauses)
 	return placement.Facts{
 		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: maps.Clone(c.loads), Seed: c.node.random.Uint64(),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
@@ -62,6 +72,9 @@ func (c *controlGroup) facts(now time.Duration) placement.Facts {
 			}
 			return false, now - max(heardAt[id], since)
 		},
-		Rested: func(id wire.GroupID) bool { return now-since >= min(warmUpFor, replaceAfter) && resting[id] == 0 },
+		Rested: func(id wire.GroupID) (replicas, leader bool) {
+			warm := now-since >= min(warmUpFor, replaceAfter)
+			return warm && pauses[id].replicas <= now, warm && pauses[id].leader <= now
+		},
 	}
 }

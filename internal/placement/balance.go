@@ -13,6 +13,8 @@ import (
 const (
 	replicaMargin = 0.1
 	leaderMargin  = 0.25
+	// A node with more than this sheds even the shards that have just moved.
+	overloaded = 2
 )
 
 // A scale weighs shards against the mean one. Figures count for little until they
@@ -47,7 +49,7 @@ func (p *plan) mean(of func(*node) float64) (mean float64) {
 // balanceReplicas looks for work for the lightest nodes, and a few others in case
 // those can take none. Its cost does not grow with the cluster.
 func (p *plan) balanceReplicas() {
-	margin := replicaMargin * p.mean(func(n *node) float64 { return n.replicas })
+	mean := p.mean(func(n *node) float64 { return n.replicas })
 	light := slices.Clone(p.usable)
 	slices.SortStableFunc(light, func(a, b *node) int { return cmp.Compare(a.replicas, b.replicas) })
 	heavy := slices.Clone(light)
@@ -58,7 +60,7 @@ func (p *plan) balanceReplicas() {
 		}
 		// Only a node in its own zone may be able to give way to it.
 		inZone := slices.DeleteFunc(slices.Clone(heavy), func(n *node) bool { return n.Zone != target.Zone })
-		p.relieve(slices.Concat(p.sample(inZone, 3), p.sample(heavy, 3)), target, p.teamsOf(target, light), margin)
+		p.relieve(slices.Concat(p.sample(inZone, 3), p.sample(heavy, 3)), target, p.teamsOf(target, light), mean)
 	}
 }
 
@@ -104,7 +106,8 @@ func (p *plan) teamsOf(target *node, light []*node) (teams []team) {
 
 // relieve orders the move, of a shard from one of the sources to the target, that
 // gains the most for each copy that it makes.
-func (p *plan) relieve(sources []*node, target *node, teams []team, margin float64) {
+func (p *plan) relieve(sources []*node, target *node, teams []team, mean float64) {
+	margin := replicaMargin * mean
 	var best struct {
 		group  *group
 		voters team
@@ -121,7 +124,10 @@ func (p *plan) relieve(sources []*node, target *node, teams []team, margin float
 	}
 	for _, source := range sources {
 		for _, g := range source.shards {
-			if source.replicas-target.replicas <= g.weight+margin || g.voters.has(target) || !p.calm(g) || !g.sender().free() || !p.Rested(g.ID) {
+			if source.replicas-target.replicas <= g.weight+margin || g.voters.has(target) || !p.calm(g) || !g.sender().free() {
+				continue
+			}
+			if !g.mayMove && source.replicas < overloaded*mean {
 				continue
 			}
 			consider(g, g.voters.with(slices.Index(g.voters, source), target))
@@ -170,7 +176,7 @@ func (p *plan) balanceLeaders() {
 		for _, g := range from.shards {
 			for i, n := range g.voters {
 				spare := from.leads - n.leads - g.heat
-				if g.voters[0] == from && spare > margin && spare*g.heat > bestGain && p.calm(g) && p.Rested(g.ID) {
+				if g.voters[0] == from && spare > margin && spare*g.heat > bestGain && g.mayChangeLeader && p.calm(g) {
 					best, to, bestGain = g, i, spare*g.heat
 				}
 			}

@@ -32,8 +32,8 @@ type Facts struct {
 	Health       func(wire.NodeID) (up bool, silent time.Duration)
 	ReplaceAfter time.Duration
 	Loads        map[wire.GroupID]wire.ShardLoad
-	// Rested tells whether a shard may be moved merely for balance.
-	Rested func(wire.GroupID) bool
+	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
+	Rested func(wire.GroupID) (replicas, leader bool)
 	Seed   uint64 // differs from plan to plan, so that each looks at other nodes
 }
 
@@ -81,10 +81,11 @@ type peer struct {
 
 type group struct {
 	*wire.Shard
-	held         team // by the map's last word
-	voters       team // the preferred leader first
-	weight, heat float64
-	ordered      bool // by this plan
+	held                     team // by the map's last word
+	voters                   team // the preferred leader first
+	weight, heat             float64
+	ordered                  bool // by this plan
+	mayMove, mayChangeLeader bool
 }
 
 func survey(facts Facts) *plan {
@@ -114,6 +115,7 @@ func survey(facts Facts) *plan {
 	for shard := range facts.Map.Groups {
 		g := &group{Shard: shard, held: teamOf(shard.Replicas), voters: teamOf(shard.Destined())}
 		g.weight, g.heat = scale.weigh(facts.Loads[g.ID])
+		g.mayMove, g.mayChangeLeader = facts.Rested(g.ID)
 		p.groups = append(p.groups, g)
 		g.count(1)
 		if g.Move != nil && g.held.hasMajority() {

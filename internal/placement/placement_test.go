@@ -54,7 +54,7 @@ func (c *cluster) plan() []wire.MoveOrder {
 	return placement.Plan(placement.Facts{
 		Map: &c.Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.random.Uint64(),
 		Health: func(id wire.NodeID) (bool, time.Duration) { return c.silent[id] == 0, c.silent[id] },
-		Rested: func(wire.GroupID) bool { return true },
+		Rested: func(wire.GroupID) (bool, bool) { return true, true },
 	})
 }
 

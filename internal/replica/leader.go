@@ -31,7 +31,8 @@ type leadership struct {
 	proposed  []*raftpb.Entry // since the last advance
 	caughtUp  bool            // an entry of this term is applied, and so is all before it
 	inTouch   bool
-	changing  bool // it has logged a roster that it has yet to apply
+	changing  bool   // it has logged a roster that it has yet to apply
+	changedAt uint64 // the index of the last that it has applied
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
 	// time and gets votes despite promises, so it holds for the rest of the term.
 	gaveUpLease bool
@@ -42,6 +43,7 @@ type leadership struct {
 type follower struct {
 	id          wire.NodeID
 	votes       bool
+	commit      uint64
 	heardAt     time.Duration
 	confirmedAt time.Duration // it was in this term at some time after this
 	promisedAt  time.Duration // and promised at some time after this
@@ -171,7 +173,7 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 		f.wellSince = now
 	}
 	f.heardAt, f.confirmedAt = now, max(f.confirmedAt, sentAt)
-	if support.Promised {
+	if f.commit = support.Commit; support.Promised {
 		f.promisedAt = max(f.promisedAt, sentAt)
 	}
 	r.publish()
@@ -209,7 +211,8 @@ func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 	l := r.leader
 	for i := range l.followers {
 		f := &l.followers[i]
-		if l.successor != 0 || !f.votes || !suitable(f) || !r.fit(f, now) {
+		// One that does not know that it votes would let the transfer hang.
+		if l.successor != 0 || !f.votes || f.commit < l.changedAt || !suitable(f) || !r.fit(f, now) {
 			continue
 		}
 		l.gaveUpLease, l.successor, f.wellSince = true, f.id, never

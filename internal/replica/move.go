@@ -65,7 +65,7 @@ func (r *Replica) applyChange(entry *raftpb.Entry, mark func(kv.Batch), now time
 		return err
 	}
 	if r.leader != nil {
-		r.leader.changing = false
+		r.leader.changing, r.leader.changedAt = false, entry.GetIndex()
 		r.enlist(now)
 		r.publish()
 	}

@@ -70,6 +70,21 @@ func TestDeadVoterDoesNotHoldUpItsReplacement(t *testing.T) {
 	g.wantConverged()
 }
 
+func TestLeaderThatLeavesHoldsUpNoWrite(t *testing.T) {
+	g := newGroup(t)
+	g.order(4, 2, 3)
+	g.members[2].Leave(g.now)
+	g.members[3].Leave(g.now) // so that the newcomer has to take over
+	g.intercept = func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgTimeoutNow && !g.members[4].Votes(4) {
+			t.Fatal("node 4 is asked to lead before it knows that it votes")
+		}
+		return false
+	}
+	g.finish()
+	g.wantConverged()
+}
+
 func TestMoveToADeadNewcomerIsTakenBack(t *testing.T) {
 	g := newGroup(t)
 	g.order(1, 2, 4)

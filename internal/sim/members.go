@@ -82,7 +82,7 @@ func (w *world) drainNodes() {
 		if _, err := w.manage(about(wire.DrainNode)); err != nil && err.Code != memory.OutcomeUnknown {
 			continue
 		}
-		if w.sleep(w.withinStorm(w.between(0, 2*w.DrainEvery))); w.now < w.calmAt && w.oneIn(5) {
+		if w.sleep(w.withinStorm(w.between(0, 2*w.DrainEvery))); w.now < w.calmAt && w.oneIn(5) && m.joined {
 			m.mayBeRemoved = true
 			if node, err := w.manage(about(wire.RemoveNode)); err == nil && node.Lost {
 				w.count(nodeRemoved)
