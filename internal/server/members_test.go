@@ -88,7 +88,7 @@ func TestJoinedNodeKeepsItsID(t *testing.T) {
 	p := r.join()
 	r.node("drain", r.Nodes[0], true, "holds nothing")
 	join := "node --join " + r.Nodes[1].Address + " --dir "
-	r.lethe(join+t.TempDir()+" --listen 0.0.0.0:1", false, "--advertise")
+	r.lethe(join+t.TempDir()+" --listen "+p.Address+" --advertise :7500", false, "--advertise")
 	r.lethe(join+t.TempDir()+" --listen "+p.Address, false, "free that address")
 
 	// It moves to the address of the node that was drained, and loses its store.
