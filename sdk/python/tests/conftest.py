@@ -107,7 +107,13 @@ def connect(request):
             yield lambda *args, **kwargs: stack.enter_context(Lethe(*args, **kwargs))
         else:
             runner = stack.enter_context(asyncio.Runner())
-            yield lambda *args, **kwargs: Awaited(AsyncLethe(*args, **kwargs), runner)
+            opened = []  # which close with the loop
+
+            def connect(*args, **kwargs):
+                opened.append(Awaited(AsyncLethe(*args, **kwargs), runner))
+                return opened[-1]
+
+            yield connect
 
 
 @pytest.fixture
@@ -118,11 +124,9 @@ def lethe(connect, endpoint):
 class Proxy(ThreadingHTTPServer):
     """Stands before a gateway. Each fault takes one request's forward function, and gives a reply or hangs up."""
 
-    def __init__(self, target, tls):
+    def __init__(self, target):
         super().__init__(("127.0.0.1", 0), Forwarder)
-        if tls:
-            self.socket = tls.wrap_socket(self.socket, server_side=True)
-        self.url = f"{'https' if tls else 'http'}://127.0.0.1:{self.server_port}"
+        self.url = f"http://127.0.0.1:{self.server_port}"
         self.target, self.faults, self.seen = target.removeprefix("http://"), [], []
 
 
@@ -148,18 +152,8 @@ class Forwarder(BaseHTTPRequestHandler):
 
 
 @pytest.fixture
-def start_proxy(endpoint):
-    with contextlib.ExitStack() as stack:
-
-        def start(tls=None):
-            proxy = stack.enter_context(Proxy(endpoint, tls))
-            threading.Thread(target=proxy.serve_forever, args=[0.01]).start()
-            stack.callback(proxy.shutdown)
-            return proxy
-
-        yield start
-
-
-@pytest.fixture
-def proxy(start_proxy):
-    return start_proxy()
+def proxy(endpoint):
+    with Proxy(endpoint) as server:
+        threading.Thread(target=server.serve_forever, args=[0.01]).start()
+        yield server
+        server.shutdown()

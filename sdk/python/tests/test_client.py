@@ -2,12 +2,10 @@ import asyncio
 import json
 import multiprocessing
 import re
-import ssl
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import pytest
-import trustme
 
 import lethe as package
 from lethe import (
@@ -27,7 +25,6 @@ from lethe import (
     StaleEpochError,
     TooLargeError,
     Touch,
-    UnavailableError,
 )
 
 
@@ -166,16 +163,6 @@ def test_what_a_request_declares(connect, proxy, owner):
     ]
     assert json.loads(body)["derived_from"] == [{"namespace": ["a"], "key": "b"}]
     assert raised.value.code == "newer"
-
-
-def test_tls(connect, start_proxy, owner):
-    authority, tls = trustme.CA(), ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    authority.issue_cert("127.0.0.1").configure_cert(tls)
-    url = start_proxy(tls).url
-    with authority.cert_pem.tempfile() as ca:
-        connect(url, ca=ca).put(owner, [], "k", 1, ttl=60)
-    with pytest.raises(UnavailableError, match="certificate"):
-        connect(url, timeout=300).put(owner, [], "k", 1, ttl=60)
 
 
 def test_forked_children_get_their_own_replies(other, owner):

@@ -1,8 +1,9 @@
 // Retries and validity.
 
 import { randomUUID } from "node:crypto";
+import { readFileSync, statSync } from "node:fs";
 import { hostname } from "node:os";
-import { basename } from "node:path";
+import { basename, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { MAX_VALIDITY_MS, Stopwatch, Validity } from "./clock.js";
 import * as errors from "./errors.js";
@@ -45,7 +46,8 @@ export class Session {
 
   constructor(options: ClientOptions) {
     const endpoint = options.endpoint ?? (process.env.LETHE_ENDPOINT || "http://127.0.0.1:7400");
-    this.#gateways = [endpoint].flat().map((url) => new Gateway(url, options.ca));
+    const ca = options.ca ?? authorityFromEnvironment();
+    this.#gateways = [endpoint].flat().map((url) => new Gateway(url, ca));
     if (this.#gateways.length === 0) throw new TypeError("endpoint is an empty list; give at least one gateway's URL");
     this.#timeoutMs = options.timeoutMs ?? 10_000;
     if (!(this.#timeoutMs > 0 && this.#timeoutMs <= MAX_TIMEOUT_MS)) {
@@ -210,6 +212,15 @@ function serialize(body: Json): Buffer {
 }
 
 const wholeMs = (validity: number) => String(Math.ceil(Math.min(validity, MAX_VALIDITY_MS)));
+
+function authorityFromEnvironment(): Uint8Array | undefined {
+  const path = process.env.LETHE_TLS;
+  try {
+    return path ? readFileSync(statSync(path).isDirectory() ? join(path, "ca.crt") : path) : undefined;
+  } catch (cause) {
+    throw new TypeError(`cannot read ${String(path)}; set LETHE_TLS to the cluster's ca.crt`, { cause });
+  }
+}
 
 function checkHeader(name: string, text: string): string {
   if (!/^[ -~]{1,255}$/.test(text) || text !== text.trim()) {

@@ -9,7 +9,7 @@ export interface ClientOptions {
   process?: string;
   /** By default `LETHE_API_KEY`. */
   apiKey?: string;
-  /** The authorities to trust in place of Node's, as PEM. */
+  /** The authorities to trust in place of Node's, as PEM. By default the file, or the directory's ca.crt, in `LETHE_TLS`. */
   ca?: string | Uint8Array;
   /** How long a call keeps trying: 10,000 by default. Scans get six times as long. */
   timeoutMs?: number;

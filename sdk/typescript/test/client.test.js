@@ -1,8 +1,5 @@
 import assert from "node:assert/strict";
-import { execFileSync } from "node:child_process";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { readFileSync } from "node:fs";
 import { after, test } from "node:test";
 import * as exported from "@lanternway/lethe";
 import { dev, keys, newOwner, proxy, refuse } from "./harness.js";
@@ -123,22 +120,6 @@ test("what a request declares", async (t) => {
     ["7", "chat", "Bearer key"],
   );
   assert.deepEqual(JSON.parse(body).derived_from, derivedFrom);
-});
-
-test("TLS", async (t) => {
-  const cwd = mkdtempSync(join(tmpdir(), "lethe-"));
-  t.after(() => rmSync(cwd, { recursive: true }));
-  const command =
-    "req -x509 -newkey rsa:2048 -nodes -keyout key -out cert -subj /CN=t -addext subjectAltName=IP:127.0.0.1";
-  execFileSync("openssl", command.split(" "), { cwd, stdio: "ignore" });
-  const [key, cert] = ["key", "cert"].map((file) => readFileSync(join(cwd, file)));
-  const { url } = await proxy(t, endpoint, [], { key, cert });
-  const request = { ...newName(), value: 1, ttlSeconds: 60 };
-  await new Lethe({ endpoint: url, ca: cert }).put(request);
-  await assert.rejects(new Lethe({ endpoint: url, timeoutMs: 300_000 }).put(request), {
-    code: "unavailable",
-    message: /certificate/,
-  });
 });
 
 test("many calls at once, of which one is aborted while it waits", async () => {

@@ -4,7 +4,6 @@ import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import http from "node:http";
-import https from "node:https";
 import net from "node:net";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -52,9 +51,9 @@ export async function dev(after, ...flags) {
 }
 
 /** Stands before a gateway. Each fault takes one request's forward function, and gives a reply or hangs up. */
-export async function proxy(t, target, faults = [], tls = undefined) {
+export async function proxy(t, target, faults = []) {
   const seen = [];
-  const server = (tls ? https : http).createServer({ ...tls }, async (request, response) => {
+  const server = http.createServer(async (request, response) => {
     const { method, url, headers } = request;
     const body = await text(request);
     seen.push({ headers, body });
@@ -68,7 +67,7 @@ export async function proxy(t, target, faults = [], tls = undefined) {
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
-  return { url: `${tls ? "https" : "http"}://127.0.0.1:${server.address().port}`, seen };
+  return { url: `http://127.0.0.1:${server.address().port}`, seen };
 }
 
 export const refuse = (status, code) => () => [status, {}, JSON.stringify({ error: { code, message: "no" } })];

@@ -97,7 +97,8 @@ class Session:
             version: This process's app version. By default the gateway decides: 1, unless it is a sidecar.
             process: Its name when it holds up a drain. By default program@host:pid.
             api_key: By default $LETHE_API_KEY.
-            ca: A PEM file of the authorities to trust in place of the system's, or a whole SSLContext.
+            ca: A PEM file of the authorities to trust in place of the system's, or a whole SSLContext. By default
+                $LETHE_TLS, which may also name a directory that holds ca.crt.
             timeout: For how many seconds a call keeps trying. Scans get six times as long.
         """
         if endpoint is None:
@@ -108,7 +109,9 @@ class Session:
         if not 0 < timeout <= _MAX_TIMEOUT:
             raise ValueError(f"timeout must be more than 0 and at most {_MAX_TIMEOUT} seconds")
         self._timeout = timeout
-        self._tls = ca if ca is None or isinstance(ca, ssl.SSLContext) else ssl.create_default_context(cafile=ca)
+        if ca is None and (path := os.environ.get("LETHE_TLS")):
+            ca = Path(path, "ca.crt") if Path(path).is_dir() else path
+        self._tls = ca if ca is None or isinstance(ca, ssl.SSLContext) else _trusting(ca)
         self._process = None if process is None else _check_header("process", process)
         self._program = f"{Path(sys.argv[0]).name[:100]}@{socket.gethostname()[:100]}".encode(
             "ascii", "replace"
@@ -246,6 +249,13 @@ def _encode(body: Json) -> bytes:
 
 def _milliseconds(validity: float) -> str:
     return str(math.ceil(min(validity, MAX_VALIDITY) * 1000))
+
+
+def _trusting(path: str | os.PathLike[str]) -> ssl.SSLContext:
+    try:
+        return ssl.create_default_context(cafile=path)
+    except OSError as error:  # which does not name the file
+        raise ValueError(f"cannot read {path}: {error.strerror}; set ca or LETHE_TLS to the cluster's ca.crt") from None
 
 
 def _check_url(url: str) -> str:

@@ -1,0 +1,70 @@
+// Each kind of client, against a gateway with TLS and API keys.
+
+import { freePorts } from "./harness.js"; // first, since it turns tracing off
+import assert from "node:assert/strict";
+import { execFileSync, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, test } from "node:test";
+import { ForbiddenError, Lethe, UnauthenticatedError } from "@lanternway/lethe";
+
+const [cwd, port] = [mkdtempSync(join(tmpdir(), "lethe-")), await freePorts()];
+const [node, gateway] = [`127.0.0.1:${port}`, `127.0.0.1:${port + 1}`];
+const children = [];
+const start = (command) => children.push(spawn("lethe", command.split(" "), { cwd, stdio: "ignore" }));
+const run = (command) => execFileSync("lethe", command.split(" "), { cwd, encoding: "utf8", stdio: "pipe" }).trim();
+after(async () => {
+  await Promise.all(children.map((child) => child.kill("SIGKILL") && once(child, "exit")));
+  rmSync(cwd, { recursive: true });
+});
+
+run("certs .");
+start(`node --tls=node --id=1 --peers=1=${node} --dir=data --witness-dir=.`);
+start(`gateway --tls=gateway --nodes=${node} --listen=${gateway} --langgraph-owner={owner} --default-ttl=1h`);
+run(`key create root --roles=admin --tls=node --nodes=${node}`);
+const apiKey = run(`key create ana --roles=read,write,erase --owner=ana --tls=node --nodes=${node}`);
+const [endpoint, caFile] = [`https://${gateway}`, join(cwd, "ca.crt")];
+const ca = readFileSync(caFile);
+
+test("the client", async () => {
+  const [lethe, name] = [new Lethe({ endpoint, apiKey, ca }), { owner: "ana", namespace: [], key: "k" }];
+  await lethe.put({ ...name, value: 1, ttlSeconds: 60 });
+  assert.equal((await lethe.get(name)).memory.value, 1);
+  assert.equal((await lethe.receipt((await lethe.eraseKey(name)).receipt)).epoch, 1);
+  await assert.rejects(lethe.put({ ...name, owner: "bob", value: 1, ttlSeconds: 60 }), ForbiddenError);
+  for (const wrong of [undefined, apiKey.slice(0, -4) + "aaaa"]) {
+    await assert.rejects(new Lethe({ endpoint, apiKey: wrong, ca }).get(name), UnauthenticatedError);
+  }
+  await assert.rejects(new Lethe({ endpoint, apiKey, timeoutMs: 300_000 }).get(name), {
+    code: "unavailable",
+    message: /certificate/,
+  });
+});
+
+test("the environment", async (t) => {
+  t.after(() => delete process.env.LETHE_TLS);
+  for (const path of [caFile, join(cwd, "gateway")]) {
+    process.env.LETHE_TLS = path;
+    await new Lethe({ endpoint, apiKey }).list({ owner: "ana" });
+  }
+  process.env.LETHE_TLS = "missing.crt";
+  assert.throws(() => new Lethe(endpoint), /missing\.crt.*LETHE_TLS/);
+});
+
+test("the stock LangGraph client", () => {
+  // It has no option for the authority, and Node reads this variable only when it starts.
+  const env = { ...process.env, NODE_EXTRA_CA_CERTS: caFile };
+  const input = `
+    import { Client } from "@langchain/langgraph-sdk";
+    const connect = (apiKey) => new Client({ apiUrl: "${endpoint}", apiKey }).store;
+    const [store, status] = [connect("${apiKey}"), (error) => error.status];
+    await store.putItem(["ana"], "stock", { text: "tea" });
+    console.log(
+      (await store.getItem(["ana"], "stock")).value.text,
+      await store.getItem(["bob"], "stock").catch(status),
+      await connect(null).getItem(["ana"], "stock").catch(status),
+    );`;
+  assert.equal(execFileSync(process.execPath, ["--input-type=module"], { input, env }).toString(), "tea 403 401\n");
+});
