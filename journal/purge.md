@@ -28,3 +28,6 @@ A node's claim is kept only in memory. One on disk could come back with an old c
   repeats until no file has come or gone.
 - A delayed repeat of a put can be logged after the erase. Leaving it out would need a lookup before every proposal, and
   a refused write has the same content anyway, so it is a stated limit.
+- The simulator found two logs that nobody was waiting for. A write that was proposed just behind a split stayed in the
+  parent's log, so a leader now holds back such writes. And a node that had confirmed, and then lost its disk, was refilled from the log of
+  a peer that had not purged yet; so each confirmation now trims every replica's log that far.

@@ -45,8 +45,9 @@ type pass struct {
 }
 
 type mark struct {
-	places wire.Range
-	swept  memory.Time
+	places  wire.Range
+	swept   memory.Time
+	trimmed uint64
 }
 
 type trim struct {
@@ -119,7 +120,7 @@ func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
 		p.trimAt = now + min(followersNeed, n.purgeShare(waitsUpTo))
 		p.trims = append(p.trims, trim{g, g.replica.Log().Applied()})
 		if places, ok := s.claim(); ok {
-			p.marks = append(p.marks, mark{places, s.state.Swept()})
+			p.marks = append(p.marks, mark{places, s.state.Swept(), g.replica.Log().Applied()})
 		}
 		if in := g.snapshots.incoming; in != nil {
 			p.marks = append(p.marks, mark{places: in.places}) // staged, and of unknown age
@@ -161,16 +162,18 @@ func (p *pass) claim(places wire.Range) *wire.PurgeClaim {
 	if p == nil {
 		return &wire.PurgeClaim{}
 	}
-	through, held, whole := memory.LastTime, false, false
+	least, held, whole := mark{swept: memory.LastTime}, false, false
 	for _, m := range p.marks {
 		if m.places.Overlaps(places) {
-			through, held = min(through, m.swept), true
+			if held = true; m.swept < least.swept {
+				least = m
+			}
 			whole = whole || m.places.First <= places.First && places.Last <= m.places.Last
 		}
 	}
 	switch {
 	case whole:
-		return &wire.PurgeClaim{Through: through}
+		return &wire.PurgeClaim{Through: least.swept, Trimmed: least.trimmed}
 	case held:
 		return &wire.PurgeClaim{}
 	}

@@ -74,6 +74,9 @@ func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
 	}
+	if err == nil {
+		err = s.replica.Log().TrimThrough(outcome.Trim)
+	}
 	return applied{Outcome: outcome}, err
 }
 

@@ -17,8 +17,8 @@ var purgeBugs = []bug{
 		name: "purge-claims-its-own-time", promise: check.Gone,
 		mistake: "A node claims the time of its pass, although its replica had not swept that far.",
 		edits: []edit{{"node/purge.go",
-			`mark{places, s.state.Swept()}`,
-			`mark{places, present}`}},
+			`mark{places, s.state.Swept(),`,
+			`mark{places, present,`}},
 		sign: bytesLeft,
 	},
 	{

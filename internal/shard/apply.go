@@ -23,6 +23,9 @@ type Outcome struct {
 	Rows int
 	// Pile is where the pile of a SweepEntry goes on, if it does.
 	Pile wire.RowRef
+	// Trim is how far a node has confirmed that its log is gone. Every replica drops
+	// as much, or it might send those entries back after that node has lost its disk.
+	Trim uint64
 	// Child is the state of the shard that a SplitEntry has made.
 	Child *State
 }
@@ -82,7 +85,7 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 	case wire.RosterEntry:
 		err = order(e, st.Founded(), st.noteHolders)
 	case wire.PurgeEntry:
-		err = order(e, st.Founded(), st.confirmPurge)
+		err = order(e, st.Founded(), func(claim *wire.PurgeClaim) error { return st.confirmPurge(claim, &outcome) })
 	case wire.BackupEntry:
 		err = st.applyBackup(e.Body)
 	default:

@@ -53,10 +53,11 @@ func (st *step) noteHolders(change *wire.RosterChange) error {
 	})
 }
 
-func (st *step) confirmPurge(claim *wire.PurgeClaim) error {
+func (st *step) confirmPurge(claim *wire.PurgeClaim, outcome *Outcome) error {
 	if !st.rules.Holders.IsNews(claim, st.work.LastErase) {
 		return nil
 	}
+	outcome.Trim = min(claim.Trimmed, st.index)
 	return st.amend(func(r *rules) { r.Holders = r.Holders.Confirm(st.batch, st.purgeHistory(), claim, st.time) })
 }
 

@@ -19,6 +19,7 @@ func (a *PurgeAsk) Code(c *codec.Coder) {
 type PurgeClaim struct {
 	Node      NodeID      `json:"node"`
 	Through   memory.Time `json:"through,omitempty"`   // all that was dead by this logged time
+	Trimmed   uint64      `json:"trimmed,omitempty"`   // and the log up to this index
 	Absent    memory.Time `json:"absent,omitempty"`    // everything: at this time it had no replica there
 	Destroyed bool        `json:"destroyed,omitempty"` // an operator's word, in place of the node's
 }
@@ -26,6 +27,7 @@ type PurgeClaim struct {
 // Code is the binary form of what a node can say for itself.
 func (p *PurgeClaim) Code(c *codec.Coder) {
 	codec.Word(c, &p.Through)
+	codec.Uint(c, &p.Trimmed)
 	codec.Word(c, &p.Absent)
 }
 
