@@ -2,8 +2,11 @@ package server
 
 import "github.com/lanternway/lethe/internal/disk"
 
-// programBytes is the memory that the binary's own pages and its threads take.
-const programBytes = 40 << 20
+const (
+	programBytes   = 40 << 20 // the binary's own pages and its threads
+	baseHeapBytes  = 32 << 20 // buffers and the runtime's own, whatever the caches hold
+	minOwnersBytes = 4 << 20
+)
 
 // A budget divides a node's memory.
 type budget struct {
@@ -14,9 +17,15 @@ type budget struct {
 
 func divide(memoryBytes int64) budget {
 	usable := max(memoryBytes-programBytes, memoryBytes*3/4)
-	b := budget{store: usable * 3 / 10, owners: usable / 4, heap: usable * 95 / 100}
+	b := budget{store: usable * 3 / 10, heap: usable * 95 / 100}
+	live := int64(baseHeapBytes)
 	if disk.OffHeap {
 		b.heap -= b.store
+	} else {
+		live += b.store
 	}
+	// The collector runs without pause once what is live nears its limit, so in a
+	// small node the owners' caches give way.
+	b.owners = max(min(usable/4, b.heap*6/10-live), minOwnersBytes)
 	return b
 }
