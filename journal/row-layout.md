@@ -39,3 +39,25 @@ and a put.
   fifth of a list's profile. The state sorts just before the rows so that one scan can read both, but the
   scan's lower end comes from that state, and no row may be judged before it is loaded.
 - A put of a new record with a one-label namespace writes eight keys and looks up three or four.
+
+## Fewer keys for a put
+
+A put leaves five keys of its own, and each costs a replica about 3 µs over its life in Pebble. Builds that simply left keys out
+show the most that any layout could gain. These are single runs, as in [the log's journal](raft-log.md), on a busy machine.
+
+| Left out | µs a put, for each replica |
+|---|---|
+| Nothing | 44.8, 44.6 |
+| The namespace index | 41.7 |
+| That, the expiry entry and the request id | 34.5 |
+
+None of the layouts that would get part of this was built.
+
+| Layout | Why not |
+|---|---|
+| One expiry entry for a bucket, an owner and a block of revisions | It saves a key only when an owner writes twice within 64 s, and the sweep reads the whole block for one row. |
+| No namespace index while an owner has few rows | Every delete would have to count rows in the erase state, and busy owners gain nothing. |
+| The last few request ids inside the erase state | Every read decodes that state. |
+
+The lookup of a name that is not there cost 12 µs, more than those three keys, and was removed without a change of layout: see
+[Disk and memory](../docs/disk.md#lookups).
