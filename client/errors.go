@@ -1,6 +1,9 @@
 package client
 
-import "github.com/lanternway/lethe/internal/memory"
+import (
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
 
 // An Error has a Code, and a Message that names the cause and the way out. The
 // message may quote the caller's names, so think before you log it.
@@ -32,6 +35,7 @@ const (
 	ErrOverloaded       = memory.Overloaded
 	ErrUnavailable      = memory.Unavailable
 	ErrOutcomeUnknown   = memory.OutcomeUnknown
+	ErrReplyTooLarge    = wire.ReplyTooLarge // only with MaxReplyBytes
 )
 
 // CodeOf returns the code in err, or "" if it has none.

@@ -26,6 +26,12 @@ func ValidFor(d time.Duration) CallOption {
 	return func(r *session.Request) { r.Validity = d }
 }
 
+// MaxReplyBytes refuses a call that only reads with ErrReplyTooLarge, before the
+// node sends anything, if its records come to more than this.
+func MaxReplyBytes(bytes int) CallOption {
+	return func(r *session.Request) { r.MaxReplyBytes = bytes }
+}
+
 // IdempotencyKey makes a repeat of this write or erase, from any process within
 // MaxNotAfter, return the first result and change nothing. Keys count per owner,
 // and another request under the same key gets ErrConflict.

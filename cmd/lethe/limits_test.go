@@ -164,6 +164,13 @@ func TestStalledClientsAreInNobodysWay(t *testing.T) {
 		read.Ops = append(read.Ops, wire.Op{Kind: wire.Get, Key: "k"})
 	}
 	batch := `{"owner": "noisy", "operations": [` + repeated(`{"get": {"key": "k"}}`, gets) + `]}`
+	for _, count := range []int{1, 2, 7, gets} {
+		body := `{"owner": "noisy", "operations": [` + repeated(`{"get": {"key": "k"}}`, count) + `]}`
+		if reply := request(t, http.DefaultClient, http.MethodPost, cluster.Endpoint()+api.PathBatch, body); len(reply) < count*len(large) {
+			t.Fatalf("%d large values: %.200s", count, reply)
+		}
+	}
+	const get = `{"owner": "noisy", "key": "k"}`
 	half := strings.Repeat(" ", 2e6)
 
 	for _, crowd := range []struct {
@@ -177,6 +184,7 @@ func TestStalledClientsAreInNobodysWay(t *testing.T) {
 		{"half a body", gateway, 200, posted(api.PathPut, api.MaxBodyBytes, half)},
 		{"half a message", gateway, 200, posted("/mcp", len(half)+1, half)},
 		{"unread pages", gateway, 40, posted(api.PathBatch, len(batch), batch)},
+		{"unread values", gateway, 600, posted(api.PathGet, len(get), get)},
 		{"no body", gateway, 4500, posted(api.PathPut, 100, "")},
 	} {
 		t.Run(crowd.name, func(t *testing.T) {

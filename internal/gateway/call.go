@@ -22,6 +22,7 @@ type call struct {
 	client  *client.Client // at the caller's version
 	arrived time.Duration  // on host.Elapsed
 	place   ration.Hold
+	room    replyRoom
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	wrote    bool             // it has applied writes as well as read
@@ -41,6 +42,7 @@ func (c *call) rely(v *client.Validity) {
 func (c *call) options() []client.CallOption {
 	return []client.CallOption{
 		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
+		client.MaxReplyBytes(replySizes[c.room.step]),
 	}
 }
 
@@ -113,9 +115,9 @@ type noContent struct{}
 // respond writes a reply only if it is still valid once it has been encoded.
 // Otherwise an erase may have been acknowledged meanwhile, and it reads again.
 func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
+	defer func() { c.room.share.Release() }()
 	for range maxLapses {
-		c.validity = nil
-		reply, err := handle()
+		reply, err := g.inRoom(w, c, handle)
 		if err != nil {
 			return c.failure(err)
 		}
@@ -127,7 +129,7 @@ func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, 
 		encoded := api.Append(buffer.AvailableBuffer(), reply)
 		*buffer = *bytes.NewBuffer(encoded) // it may have outgrown the old one
 		if c.validity != nil {
-			if !roomForReply(w, buffer.Len()) {
+			if !g.makeRoom(w, &c.room, buffer.Len(), false) {
 				return c.failure(errNoRoomForReply)
 			}
 			taken, left := host.Elapsed()-c.arrived, c.validity.Remaining()
@@ -139,6 +141,7 @@ func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, 
 			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
 		}
 		c.place.Release() // a slow reader keeps nobody out
+		c.room.share.Await(transferLimit)
 		writeJSON(w, http.StatusOK, buffer.Bytes())
 		return nil
 	}

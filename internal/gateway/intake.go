@@ -21,14 +21,11 @@ const (
 	headerLimit   = 10 * time.Second
 	transferLimit = time.Minute // for a body to arrive, or a reply to be taken
 	idleLimit     = 2 * time.Minute
-	// bodyPatience lets a large body wait until a stalled one can be put out.
-	bodyPatience = ration.Grace + 100*time.Millisecond
+	// roomPatience lets a large body or reply wait until a stalled one can be put out.
+	roomPatience = ration.Grace + 100*time.Millisecond
 )
 
-var (
-	errNoRoomForBody  = memory.Errorf(memory.Overloaded, "this gateway has too many large requests in hand; try again shortly, or send less at a time")
-	errNoRoomForReply = memory.Errorf(memory.Overloaded, "this gateway has too many large replies on their way; try again shortly, or ask for less at a time")
-)
+var errNoRoomForBody = memory.Errorf(memory.Overloaded, "this gateway has too many large requests in hand; try again shortly, or send less at a time")
 
 // An intake bounds what clients hold of a gateway while it waits for them.
 type intake struct {
@@ -38,10 +35,10 @@ type intake struct {
 }
 
 func newIntake(memoryBytes int64) *intake {
-	// A body is copied several times on its way to a node.
+	// A body or a reply is copied several times on its way.
 	bodyBytes := max(memoryBytes/16, api.MaxBodyBytes)
 	return &intake{
-		seats: ration.NewRoom(ration.Connections(memoryBytes)), bodies: ration.NewRoom(bodyBytes), replies: ration.NewRoom(memoryBytes / 8),
+		seats: ration.NewRoom(ration.Connections(memoryBytes)), bodies: ration.NewRoom(bodyBytes), replies: ration.NewRoom(memoryBytes / 16),
 		bodyBytes: bodyBytes,
 	}
 }
@@ -103,14 +100,13 @@ func (in *intake) follow(conn net.Conn, state http.ConnState) {
 type exchange struct {
 	http.ResponseWriter
 	*visitor
-	intake      *intake
-	body, reply *ration.Share
+	intake *intake
+	body   *ration.Share
 }
 
 func (x *exchange) Write(data []byte) (int, error) {
 	x.seat.Await(transferLimit)
 	x.body.Await(transferLimit)
-	x.reply.Await(transferLimit)
 	return x.ResponseWriter.Write(data)
 }
 
@@ -119,7 +115,6 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) end() {
 	x.body.Release()
-	x.reply.Release()
 	x.seat.Await(transferLimit) // the server has yet to flush, and to skip what was not read
 }
 
@@ -154,7 +149,7 @@ func (x *exchange) receive(body io.Reader, length int64, buffer *bytes.Buffer, l
 	if length >= 0 {
 		limit = length
 	}
-	if x.body = x.intake.bodies.Take(limit, bodyPatience, x.cutOff); x.body == nil {
+	if x.body = x.intake.bodies.Take(limit, roomPatience, x.cutOff); x.body == nil {
 		return skip(body, errNoRoomForBody)
 	}
 	x.body.Await(transferLimit)
@@ -168,15 +163,4 @@ func (x *exchange) receive(body io.Reader, length int64, buffer *bytes.Buffer, l
 func skip(body io.Reader, refusal error) error {
 	_, _ = io.Copy(io.Discard, body)
 	return refusal
-}
-
-// roomForReply reports whether a reply may be held until its client has taken it.
-func roomForReply(w http.ResponseWriter, size int) bool {
-	x, ok := w.(*exchange)
-	if !ok || size <= ration.SmallBytes {
-		return true
-	}
-	x.reply.Release()
-	x.reply = x.intake.replies.Take(int64(size), 0, x.cutOff)
-	return x.reply != nil
 }

@@ -16,14 +16,21 @@ const (
 	bulkyPatience   = 500 * time.Millisecond
 )
 
-var errBulky = memory.Errorf(memory.Overloaded, "the node has too many large replies to make; try again shortly, or ask for less at a time")
+var (
+	errPastAsked = memory.Errorf(wire.ReplyTooLarge, "the reply would be larger than the call allows; allow more, or ask for fewer records")
+	errBulky     = memory.Errorf(memory.Overloaded, "the node has too many large replies to make; try again shortly, or ask for less at a time")
+)
 
 // replyBytes is how large a reply may grow where its read now runs.
 func (n *Node) replyBytes(req *request, p *pace) int {
+	most := usualReplyBytes
 	if req.length == huge || p != nil && p.lanes == n.bulky {
-		return wire.MaxRecordsBytes
+		most = wire.MaxRecordsBytes
 	}
-	return usualReplyBytes
+	if req.MaxReplyBytes > 0 {
+		return min(most, req.MaxReplyBytes)
+	}
+	return most
 }
 
 // inBulkyLane runs f when it is the request's turn, or reports false.
@@ -35,8 +42,11 @@ func (n *Node) inBulkyLane(req *request, f func(*pace)) (admitted bool) {
 	})
 }
 
-func (s *shardGroup) serveBulky(req *request) {
-	if req.length = long; s.node.hold(req) && !s.node.inBulkyLane(req, func(p *pace) { s.serve(req, p) }) {
+// serveBulky goes on with a read whose reply has passed a number of bytes.
+func (s *shardGroup) serveBulky(req *request, passed int) {
+	if passed == req.MaxReplyBytes {
+		req.refuse(errPastAsked)
+	} else if req.length = long; s.node.hold(req) && !s.node.inBulkyLane(req, func(p *pace) { s.serve(req, p) }) {
 		req.refuse(errBulky)
 	}
 }

@@ -102,7 +102,7 @@ func (s *shardGroup) serve(req *request, p *pace) {
 		req.length++
 		s.serveLater(req)
 	case resp.Err == shard.ErrBulky:
-		s.serveBulky(req)
+		s.serveBulky(req, s.node.replyBytes(req, p))
 	default:
 		if pile := resp.Pile; pile.Revision != 0 {
 			s.node.post(func(time.Duration) { s.notePile(pile) })
@@ -118,7 +118,7 @@ func (s *shardGroup) readCache(req *request, place memory.Hash) (resp *wire.Resp
 	if cached == nil || req.length != short {
 		return nil, false, false
 	}
-	resp, needsTime, err := s.state.ReadUpTo(usualReplyBytes, cached, &req.Request, req.present, nil)
+	resp, needsTime, err := s.state.ReadUpTo(s.node.replyBytes(req, nil), cached, &req.Request, req.present, nil)
 	return resp, needsTime, err == nil && !cached.Missed
 }
 

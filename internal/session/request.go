@@ -32,6 +32,8 @@ type Request struct {
 	// Decode, if set, turns a reply into the caller's own types, so that the
 	// validity is checked after that work. It runs again if the reply has lapsed.
 	Decode func(Reply) error
+
+	MaxReplyBytes int // of a request that only reads; 0 for no limit
 }
 
 // A Reply is a response that may be handed on. It has no Err, and one Result for
@@ -69,7 +71,7 @@ type dataJob struct {
 // Start returns the call for a request. Nothing is sent before its first Poll.
 // The operations must not change until it has ended.
 func (s *Session) Start(r *Request, wake func()) *Call {
-	j := &dataJob{Request: *r, attempt: wire.Request{Owner: r.Owner, Ops: r.Ops}}
+	j := &dataJob{Request: *r, attempt: wire.Request{Owner: r.Owner, Ops: r.Ops, MaxReplyBytes: r.MaxReplyBytes}}
 	j.call = s.newCall(j, wake)
 	c := &j.call
 	c.flights, c.tried, c.arrivals = j.flight[:0], j.tried[:0], j.arrival[:0]

@@ -70,6 +70,9 @@ const (
 	TooLate     memory.Code = "too_late"     // NotAfter has passed, and the id is not remembered
 )
 
+// ReplyTooLarge refuses a read whose records pass its MaxReplyBytes.
+const ReplyTooLarge memory.Code = "reply_too_large"
+
 // ErrNotSent marks a frame that never left its sender. After any other failure
 // the frame may have arrived.
 var ErrNotSent = errors.New("not sent")

@@ -25,6 +25,8 @@ type Request struct {
 	Validity time.Duration // asked for; counted from this attempt's send
 	Ops      []Op
 
+	MaxReplyBytes int // of records, for a request that only reads; 0 for no limit of its own
+
 	// Only for requests that write. They are the same in every attempt.
 	ID       memory.Hash
 	NotAfter memory.Time
@@ -68,6 +70,8 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Fixed(c, r.ID[:])
 		codec.Word(c, &r.NotAfter)
 		codec.Uint(c, &r.Fingerprint)
+	} else {
+		codec.Int(c, &r.MaxReplyBytes)
 	}
 }
 
