@@ -80,14 +80,18 @@ func Open(dir string, opts Options) (*Store, error) {
 
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	cacheBytes := cmp.Or(opts.CacheBytes, defaultCacheBytes)
+	logger := cmp.Or(opts.Logger, slog.Default())
 	o := &pebble.Options{
 		// Named, so that a newer Pebble never writes what an older binary cannot read.
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		FS:                 fusedFS{cmp.Or(opts.FS, vfs.Default), s.fuse},
-		Logger:             fusedLogger{cmp.Or(opts.Logger, slog.Default()), s.fuse},
+		Logger:             fusedLogger{logger, s.fuse},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.blow, // Pebble would retry for ever
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				logger.Warn("writes wait for the disk to catch up", "reason", info.Reason)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
 		},
 		Comparer:     Comparer,
 		DisableWAL:   true,

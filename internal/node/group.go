@@ -23,6 +23,7 @@ type group struct {
 	machine machine
 	listed  *wire.Shard // its entry in the map, if it has one yet
 	dirty   bool
+	applied int // entries, and rows in batches, since the last advance ended
 
 	term      uint64        // in which this node leads, or zero
 	tookOver  time.Duration // when it last began to
@@ -116,6 +117,9 @@ func (g *group) advance(now time.Duration) {
 	if g.node.stop(g.replica.Advance(now)); g.node.err != nil {
 		return
 	}
+	if g.applied = 0; g.replica.Behind() {
+		g.node.post(func(time.Duration) { g.touch() })
+	}
 	g.noteTerm(now)
 	waiting := g.reads
 	g.reads = nil
@@ -197,7 +201,7 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 	if err != nil {
 		return err
 	}
-	if e.Kind == wire.DigestEntry {
+	if g.applied += 1 + result.Rows; e.Kind == wire.DigestEntry {
 		g.startDigest(raw.GetIndex())
 	}
 	if waiting.done != nil {
@@ -205,6 +209,9 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 	}
 	return nil
 }
+
+// Tired implements replica.Env. This much takes some milliseconds.
+func (g *group) Tired() bool { return g.applied >= 512 }
 
 // Send implements replica.Env.
 func (g *group) Send(to wire.NodeID, topic wire.Topic, body codec.Codable) {

@@ -239,6 +239,8 @@ func (m *member) Install(mark func(kv.Batch), done func()) error {
 
 func (m *member) RosterChanged() {}
 
+func (m *member) Tired() bool { return false }
+
 func (m *member) Lost(id wire.NodeID) bool { return id == m.group.lost }
 
 func (m *member) Jitter(limit time.Duration) time.Duration {

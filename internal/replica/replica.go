@@ -40,6 +40,8 @@ type Env interface {
 	// Apply adds a committed entry's effects to the batch and commits it.
 	// It calls mark on the batch last.
 	Apply(entry *raftpb.Entry, mark func(kv.Batch)) error
+	// Tired reports whether enough has been applied for one call of Advance.
+	Tired() bool
 	// Install replaces the state with that of the snapshot last stepped. It calls
 	// mark on the batch after which that is certain, and done when it is over.
 	Install(mark func(kv.Batch), done func()) error
@@ -75,6 +77,7 @@ type Replica struct {
 	leader     *leadership // nil unless Raft leads
 	leaving    bool
 	installing bool // a snapshot; Raft's work waits meanwhile
+	behind     bool // the last Advance left committed entries for the next
 	probing    bool // an empty append may be Raft's way to find where a follower's log ends
 
 	synced uint64 // the log's end at the latest sync
@@ -116,7 +119,9 @@ func (r *Replica) startRaft() (err error) {
 		MaxSizePerMsg:    1 << 20,
 		MaxInflightMsgs:  512,
 		MaxInflightBytes: 8 << 20,
-		Logger:           quiet,
+		// A small entry may be much work, and Advance can stop only between these steps.
+		MaxCommittedSizePerReady: 4 << 10,
+		Logger:                   quiet,
 	})
 	return err
 }
@@ -190,7 +195,10 @@ func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
 }
 
 // Advance does all that Raft has ready: it sends, writes the log and applies.
+// But a follower that is far behind catches up over many calls, or its node would
+// miss the heartbeats of the groups that it leads.
 func (r *Replica) Advance(now time.Duration) error {
+	r.behind = false
 	for r.submit(); r.raft != nil && !r.installing && r.raft.HasReady(); r.submit() {
 		r.noteRole(now)
 		for _, m := range r.raft.Ready().Messages {
@@ -207,10 +215,16 @@ func (r *Replica) Advance(now time.Duration) error {
 				return fmt.Errorf("group %d: %w", r.Group, err)
 			}
 		}
+		if r.behind = r.leader == nil && r.env.Tired(); r.behind {
+			return nil
+		}
 	}
 	r.probing = false
 	return r.vouchIfCaughtUp()
 }
+
+// Behind reports whether Advance has left work undone.
+func (r *Replica) Behind() bool { return r.behind }
 
 // send calls no entry committed before this replica has synced it. Two followers
 // are a majority for Raft, but one of them may since have come back on an old
