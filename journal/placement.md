@@ -35,6 +35,11 @@ each, before copies were paced. No call failed or was wrong.
 | A new node, until it held 11 groups | 18 s |
 | A killed node, until none was left, with `--replace-after 10s` | 28 s |
 
+Three nodes with 96 shards, joined by 21 at once under `lethe bench --rate 200`, held 11 to 14 groups each after 60 s, with 10 peers
+at most. No call failed, and the slowest put took 70 ms. Two earlier runs had stalled for 20 s and more, because every shard was resting
+after its first move, and had puts of 1 s: a leader handed over to a newcomer that did not yet know that it voted. Now a node with
+twice the mean load sheds resting shards too, and a leader waits for that commit to arrive.
+
 **Pacing** was tried on half of that data and load, three runs each in turns. A drain took 11.1, 13.1 and 11.1 s without it,
 and 13.9, 13.7 and 11.0 s with it. The p99 of puts meanwhile was 25, 160 and 212 ms against 318, 33 and 53 ms, but 15 to 109 ms
 with no drain at all, since other work shared the disk. So no gain is shown. It is kept because it bounds the cost, for little.

@@ -39,6 +39,11 @@ func stagedKey(id wire.GroupID) kv.Key   { return kv.In(kv.NodeSpace).Byte('c').
 func acceptedKey(id wire.GroupID) kv.Key { return kv.In(kv.NodeSpace).Byte('m').Uint64(uint64(id)) }
 
 func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration) {
+	if chunk.Index <= g.replica.Log().Applied() {
+		// It is late, and may hold what this node has purged since. Raft would not want it.
+		g.Send(from, wire.ChunkAckTopic, &wire.Chunk{Transfer: chunk.Transfer, Seq: chunk.Seq})
+		return
+	}
 	in := g.snapshots.incoming
 	if (in == nil || !in.whole) && g.postpones(chunk, now) {
 		return

@@ -47,6 +47,7 @@ func (g *group) sendSnapshot(m *raftpb.Message) {
 	m.Snapshot, _ = g.replica.Log().Snapshot()
 	out := &outgoing{to: to, message: m, state: g.node.store.Snapshot(), began: now, takenAt: now}
 	out.left, out.chunk.Transfer = g.machine.spans(out.state), g.node.random.Uint64()
+	out.chunk.Index = m.GetSnapshot().GetMetadata().GetIndex()
 	g.labelChunks(&out.chunk)
 	g.snapshots.outgoing = append(g.snapshots.outgoing, out)
 	g.nextChunk(out, now)

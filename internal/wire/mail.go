@@ -177,6 +177,7 @@ func (a *Answer) Code(c *codec.Coder) {
 type Chunk struct {
 	Transfer uint64
 	Seq      uint64
+	Index    uint64 // of the last entry in this state
 	// A shard's range in this state, and the entry of the latest split that led to it.
 	Range   Range
 	Split   LogPosition
@@ -188,6 +189,7 @@ type Chunk struct {
 func (ch *Chunk) Code(c *codec.Coder) {
 	codec.Uint(c, &ch.Transfer)
 	codec.Uint(c, &ch.Seq)
+	codec.Uint(c, &ch.Index)
 	codec.Uint(c, &ch.Range.First)
 	codec.Uint(c, &ch.Range.Last)
 	ch.Split.Code(c)
