@@ -58,7 +58,7 @@ type NodeRunCmd struct {
 	LogEntries    uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
 	DigestEvery   time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
 	WitnessDir    string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
-	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics there, at /metrics; with --tls, over HTTPS."`
+	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics there, at /metrics, with the probes /healthz and /readyz; with --tls, over HTTPS."`
 	ProfileListen string        `placeholder:"HOST:PORT" help:"Serve Go's profiles there, under /debug/pprof/."`
 
 	ClockFile string                 `hidden:"" help:"For drills: a file with an offset for the wall clock, such as -500ms."`

@@ -31,6 +31,8 @@ func (r *NodeRunCmd) serveMetrics(bundle *certs.Bundle, logger *slog.Logger) (*m
 	}
 	observed, mux := metrics.NewNode(), http.NewServeMux()
 	mux.Handle("GET /metrics", observed)
+	mux.HandleFunc("GET /healthz", observed.Live)
+	mux.HandleFunc("GET /readyz", observed.Ready)
 	server := &http.Server{
 		Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
 		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

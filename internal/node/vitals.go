@@ -29,6 +29,8 @@ type Vitals struct {
 
 	Replicas, Leading, Rejoining int
 
+	Obstacle string // why the node is not ready, if it is not
+
 	ReplicaLag  uint64        // in log entries; the control group counts too
 	SweepLag    time.Duration // since no expired or erased row was left
 	EvidenceLag time.Duration // for which the backup target has been owed something
@@ -44,7 +46,7 @@ type Vitals struct {
 // Vitals is safe for concurrent use. It calls done on the loop, unless the node has stopped.
 func (n *Node) Vitals(done func(*Vitals)) {
 	n.post(func(now time.Duration) {
-		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin}
+		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
 		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
 		n.stop(n.read(func(r kv.Reader) error { return readJSON(r, lastPassKey(), &v.LastPurge) }))
 		for _, g := range n.groups {

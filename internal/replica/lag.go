@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -18,4 +19,11 @@ func (r *Replica) Lag() (entries uint64) {
 		}
 	})
 	return entries
+}
+
+// KeepsUp reports whether the replica has a leader and is near it, so that its
+// group could do without another voter.
+func (r *Replica) KeepsUp(now time.Duration) bool {
+	return r.rejoin == nil && !r.installing && !r.MayBearForgotten() &&
+		r.Leader(now) != 0
 }

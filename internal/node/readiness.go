@@ -1,0 +1,34 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// obstacle says what keeps the node from doing its share. With none, its groups
+// could do without another of their voters.
+func (n *Node) obstacle(now time.Duration) string {
+	view := n.view.Load()
+	switch {
+	case n.clock.Present(now) == 0:
+		return "no majority of its peers agrees on the time"
+	case view == nil || view.Map.Version == 0:
+		return "it has no shard map yet"
+	}
+	for listed := range view.Map.Groups {
+		g := n.group(listed.ID)
+		switch {
+		case g != nil && g.replica.KeepsUp(now):
+		case g != nil && !g.replica.Votes(n.cfg.ID): // a move's learner, on which nothing depends
+		case g != nil:
+			if _, waitsFor := g.replica.Rejoining(); len(waitsFor) > 0 {
+				return fmt.Sprintf("group %d waits for nodes %v", listed.ID, waitsFor)
+			}
+			return fmt.Sprintf("group %d has no leader, or this node is catching up with it", listed.ID)
+		case slices.Contains(listed.Replicas, n.cfg.ID):
+			return fmt.Sprintf("it has no replica of group %d yet", listed.ID)
+		}
+	}
+	return ""
+}
