@@ -105,7 +105,7 @@ func TestNoSecretReachesALogAMetricOrTheAuditTrail(t *testing.T) {
 		records[p.Name+"'s log"] = c.log(p)
 	}
 
-	secrets := []string{planted, hex.EncodeToString([]byte(planted)), strings.Trim(fmt.Sprint([]byte(planted)), "[]")}
+	secrets := []string{planted, hex.EncodeToString([]byte(planted)), strings.Trim(fmt.Sprintf("%d", []byte(planted)), "[]")}
 	for _, key := range c.keys {
 		credential := wire.ParseCredential(key)
 		secrets = append(secrets, key[strings.LastIndex(key, "_")+1:], credential.Digest().String())
