@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"maps"
 	"net"
 	"net/http"
 	"os"
@@ -33,9 +32,9 @@ const planted = "xyzzy"
 type confidant struct {
 	t       *testing.T
 	cluster *dev.Cluster
+	trust   *certs.Bundle
 	web     *http.Client
 	keys    []string // the first has every role
-	codes   map[string]bool
 }
 
 func (c *confidant) send(method, path, body string, headers ...string) gjson.Result {
@@ -44,9 +43,7 @@ func (c *confidant) send(method, path, body string, headers ...string) gjson.Res
 	for _, header := range headers {
 		all = append(all, plant(header))
 	}
-	reply := gjson.Parse(request(c.t, c.web, method, c.cluster.Endpoint()+plant(path), plant(body), all...))
-	c.codes[reply.Get("error.code").Str] = true
-	return reply
+	return gjson.Parse(request(c.t, c.web, method, c.cluster.Endpoint()+plant(path), plant(body), all...))
 }
 
 // expect posts until the reply has the text at a gjson path.
@@ -92,7 +89,7 @@ func TestNoSecretReachesALogAMetricOrTheAuditTrail(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	c := &confidant{t, cluster, &http.Client{Transport: &http.Transport{TLSClientConfig: bundle.ToGateways()}}, []string{key}, map[string]bool{}}
+	c := &confidant{t, cluster, bundle, &http.Client{Transport: &http.Transport{TLSClientConfig: bundle.ToGateways()}}, []string{key}}
 	c.gets("", api.PathBackupsSet, fmt.Sprintf(`{"location": %q}`, t.TempDir()))
 	c.useEveryDoor()
 	c.misuseEveryRoute()
@@ -100,7 +97,7 @@ func TestNoSecretReachesALogAMetricOrTheAuditTrail(t *testing.T) {
 	c.changeTheCluster()
 	records := c.records()
 	c.failTheCluster()
-	records["the gateway's metrics"] = c.get(cluster.Endpoint() + "/metrics")
+	records["the gateway's metrics"] = c.scrape(c.web, cluster.Endpoint())
 	for _, p := range cluster.Processes() {
 		records[p.Name+"'s log"] = c.log(p)
 	}
@@ -120,7 +117,6 @@ func TestNoSecretReachesALogAMetricOrTheAuditTrail(t *testing.T) {
 			}
 		}
 	}
-	t.Log("refusals:", slices.Sorted(maps.Keys(c.codes)))
 }
 
 func (c *confidant) useEveryDoor() {
@@ -244,8 +240,8 @@ func (c *confidant) failTheCluster() {
 	}
 }
 
-func (c *confidant) get(url string) string {
-	text := request(c.t, c.web, http.MethodGet, url, "", "Accept: text/plain")
+func (c *confidant) scrape(web *http.Client, url string) string {
+	text := request(c.t, web, http.MethodGet, url+"/metrics", "", "Accept: text/plain")
 	if !strings.Contains(text, "lethe_") {
 		c.t.Errorf("%s: %s", url, text)
 	}
@@ -265,7 +261,7 @@ func (c *confidant) records() map[string]string {
 	}
 	for _, p := range c.cluster.Nodes {
 		address := regexp.MustCompile(`serving metrics.* address=(\S+)`).FindStringSubmatch(c.log(p))[1]
-		records[p.Name+"'s metrics"] = c.get("http://" + address + "/metrics")
+		records[p.Name+"'s metrics"] = c.scrape(&http.Client{Transport: &http.Transport{TLSClientConfig: c.trust.ToNodes()}}, "https://"+address)
 	}
 	return records
 }
