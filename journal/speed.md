@@ -68,6 +68,40 @@ Both changes that were kept, in `bench/compare` with 1,000 owners, on cores that
 1,116 and 1,027 turns per CPU-second within the latency limit before, and 1,488, 1,210 and 1,105 after. At peak
 the noise hides any change: 1,447, 1,254 and 915 before, and 1,417, 1,059 and 1,453 after.
 
+## Gathering, and the scheduler's monitor
+
+`perf` showed two things that Go's profiles hide. A sixth of a node's CPU was the runtime's monitor thread, which any
+system call wakes after a lull, and which then polls every 20 µs. And the earlier trials of gathering had let each
+connection keep its own time, so the client was still woken three times as often as it needed to be.
+
+Reads only, 5,000 turns a second, 500 owners, three cores on each side, two alternating runs on a busy machine:
+
+| | Client µs a turn | Nodes µs a turn | Read p50, ms |
+|---|---|---|---|
+| Before | 281, 298 | 233, 247 | 0.3 |
+| Socket and clock calls that the scheduler is not told of | 295, 280 | 185, 169 | 0.2 |
+| And all connections write together, after 1 ms | 183, 230 | 134, 162 | 2.3 |
+| After 2 ms | 158, 216 | 113, 142 | 2.5 |
+
+The linger is 20 µs for each call under way, from 32 calls and up to 1.5 ms. It costs a busy client 1 to 2 ms on
+every read, and holds a closed loop of 64 to about two thirds of its earlier rate. The number that matters is CPU.
+
+On a quiet machine with `compare`'s default cores, the standard turn at 5,000 a second, alternating. The later commit
+also has the [commit log](raft-log.md), so the nodes' gain is not this work's alone.
+
+| | Turns per CPU-second | Client µs | Nodes µs | Read p50, p99, ms |
+|---|---|---|---|---|
+| `6724033` | 951, 1,029, 1,009 | 378, 359, 351 | 674, 612, 640 | 1.2; 9.1, 8.4, 6.0 |
+| `60488bb` | 1,347, 1,337, 1,407 | 285, 310, 288 | 457, 438, 423 | 2.4; 7.4, 7.7, 7.5 |
+
+| Also tried there, at `8550848` | Client µs | Nodes µs | Why not |
+|---|---|---|---|
+| As it is | 399, 381, 420 | 522, 467, 542 | |
+| The client lingers up to 3 ms | 428, 375, 357 | 520, 442, 500 | Within the noise, for 1.3 ms more |
+| And a busy node's loop 4 ms, not 2 | 344, 351, 361 | 433, 417, 422 | Put p99 44 ms, not 28, which erases cannot afford |
+
+The client's fall from 400 µs to 290 between those commits came with taking the session's one lock off a call's path.
+
 ## Request ids
 
 Looking for an id that is not there was 6% of a node's CPU. A filter in memory would have to be rebuilt at
@@ -103,9 +137,13 @@ out: a list would no longer be one scan, and they are one more place for erased 
 - **Writes.** A put costs each replica 55 to 60 µs, against a budget of about 12. Most is Pebble: seven
   inserts into the memtable, a lookup of the name that usually finds nothing, and compaction. The Raft log is
   about half of the bytes, and a log of its own has not been tried.
-- **The client's wake-ups**, as above.
-- **A cached read** costs a node about 9 µs for a list and 5 for a get when its rows are not in the processor's
-  cache. It makes 29 or 15 small allocations, a tenth of that time.
+- **The client** is flat now, and alone costs about as much as all of Valkey's turn at peak. System calls are 15%, waking
+  threads 13%, allocation 9%, and the first touch of a reply that another core has copied 5%.
+- **A cached read** costs a node about 9 µs, mostly misses of the processor's cache, in the binary search and the rows.
+- **A read that misses** first moves the pending writes into Pebble, on its connection and under its shard's lock.
+  That may be why read p99 is still 44 and 62 ms in the `change` case, against 7 when quiet (`de721b9`, two runs).
+- **The gateway** writes a list in two system calls, since `net/http` buffers 4 KiB. Writing is 16% of the servers' CPU
+  with a gateway, and encoding JSON 5%. Neither was changed.
 
 ## Side by side
 
