@@ -7,9 +7,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A voter that is further behind its leader would hold writes up.
-const nearEntries = 5000
-
 // StopHazards says, in words, what speaks against stopping a node now. It goes by
 // the accounts that nodes give of themselves, and takes a missing one for silence.
 //
@@ -56,7 +53,7 @@ func stopHazard(id wire.NodeID, group *wire.Shard, cluster *wire.Map, accounts m
 			return fmt.Sprintf("node %d does not answer", voter)
 		case !accounts[voter].Clock:
 			return fmt.Sprintf("node %d does not know the time", voter)
-		case replica == nil || replica.Rejoining || replica.Applied+nearEntries < leader.Applied:
+		case replica == nil || replica.Rejoining || replica.Applied+wire.NearEntries < leader.Applied:
 			return fmt.Sprintf("node %d is still catching up", voter)
 		}
 	}

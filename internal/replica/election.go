@@ -23,7 +23,8 @@ type election struct {
 	promisedTo    wire.NodeID // zero if unknown
 	promisedUntil time.Duration
 	campaignAt    time.Duration
-	campaigns     int // since it last heard from a leader
+	campaigns     int    // since it last heard from a leader
+	leaderApplied uint64 // as of the heartbeat that got the promise
 }
 
 // forgetPromises starts a replica that may have promised just before it stopped.
@@ -57,6 +58,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 	}
 	if support.Promised {
 		r.promise(from, now)
+		r.election.leaderApplied = claim.Applied
 	}
 	return support, true
 }

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Lag returns how many applied entries the slowest voter is not known to have.
@@ -25,5 +27,5 @@ func (r *Replica) Lag() (entries uint64) {
 // group could do without another voter.
 func (r *Replica) KeepsUp(now time.Duration) bool {
 	return r.rejoin == nil && !r.installing && !r.MayBearForgotten() &&
-		r.Leader(now) != 0
+		r.Leader(now) != 0 && r.log.Applied()+wire.NearEntries >= r.election.leaderApplied
 }

@@ -147,7 +147,7 @@ func (r *Replica) Claim() (wire.Claim, bool) {
 	if r.leader == nil {
 		return wire.Claim{}, false
 	}
-	return wire.Claim{Group: r.Group, Term: r.leader.term, InTouch: r.leader.inTouch, Roster: r.Version}, true
+	return wire.Claim{Group: r.Group, Term: r.leader.term, InTouch: r.leader.inTouch, Roster: r.Version, Applied: r.log.Applied()}, true
 }
 
 // Supported takes a follower's answer to the heartbeat sent at sentAt.

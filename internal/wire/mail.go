@@ -86,7 +86,12 @@ type Claim struct {
 	Term    uint64
 	InTouch bool // it hears from a majority, so followers should stand by it
 	Roster  RosterVersion
+	Applied uint64 // so that a follower can tell how far behind it is
 }
+
+// NearEntries is how far a voter may be behind its leader. Further, it would hold
+// writes up if the leader came to need it.
+const NearEntries = 5000
 
 // Code is the binary form.
 func (cl *Claim) Code(c *codec.Coder) {
@@ -94,6 +99,7 @@ func (cl *Claim) Code(c *codec.Coder) {
 	codec.Uint(c, &cl.Term)
 	codec.Bool(c, &cl.InTouch)
 	codec.Uint(c, &cl.Roster)
+	codec.Uint(c, &cl.Applied)
 }
 
 // A BeatBack answers a Beat.
