@@ -95,9 +95,11 @@ func (a answer) memories() ([]Memory, error) {
 			UpdatedAt: r.UpdatedAt.UTC(),
 			Expiry:    expiryOf(r.ExpiresAt),
 			Unindexed: r.Unindexed,
-			Embedding: r.Embedding.AppendTo(slices.Grow([]float32(nil), r.Embedding.Dimensions())),
 			Score:     r.Score,
 		})
+		if len(r.Embedding) > 0 {
+			memories[len(memories)-1].unpack(r.Embedding)
+		}
 	})
 	return memories, err
 }
@@ -107,4 +109,14 @@ func expiryOf(deadline memory.Time) Expiry {
 		return Expiry{UntilErased: true}
 	}
 	return Expiry{ExpiresAt: deadline.UTC()}
+}
+
+func (m *Memory) unpack(embeddings memory.Vector) {
+	for part := range embeddings.Parts() {
+		if floats := part.AppendTo(make([]float32, 0, part.Dimensions())); m.Embedding == nil {
+			m.Embedding = floats
+		} else {
+			m.MoreEmbeddings = append(m.MoreEmbeddings, floats)
+		}
+	}
 }

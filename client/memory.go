@@ -18,9 +18,10 @@ type Memory struct {
 	CreatedAt time.Time
 	UpdatedAt time.Time
 	Expiry
-	Unindexed bool      // left out of search
-	Embedding []float32 // only if the read asked for it
-	Score     float64   // only in search results
+	Unindexed      bool        // left out of search
+	Embedding      []float32   // only if the read asked for it
+	MoreEmbeddings [][]float32 // likewise
+	Score          float64     // only in search results
 }
 
 // An Expiry is a record's deadline as the store reports it. Exactly one field is set.
@@ -146,7 +147,9 @@ type PutRequest struct {
 	Value     json.RawMessage
 	Lifetime  Lifetime
 	Embedding []float32
-	Unindexed bool // leaves the record out of search
+	// MoreEmbeddings have the dimensions of Embedding. A search scores the record by the best of all.
+	MoreEmbeddings [][]float32
+	Unindexed      bool // leaves the record out of search
 
 	// IfRevision refuses the write with ErrRevisionMismatch unless the record
 	// has this revision. Zero means that it must not exist.

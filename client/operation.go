@@ -110,7 +110,7 @@ func (r SearchRequest) operation() operation {
 
 func (r PutRequest) operation() operation {
 	op := TouchRequest{r.Owner, r.Namespace, r.Key, r.Lifetime, r.IfRevision, r.IfEpoch}.operation()
-	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorOf(r.Embedding), r.Unindexed
+	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings), r.Unindexed
 	op.MayBeResent = r.MayBeResent
 	return op
 }

@@ -8,14 +8,15 @@ import (
 // A Memory is a live record.
 type Memory struct {
 	Name
-	Value     json.RawMessage `json:"value"`
-	Revision  uint64          `json:"revision"`
-	CreatedAt time.Time       `json:"created_at"`
-	UpdatedAt time.Time       `json:"updated_at"`
-	ExpiresAt *time.Time      `json:"expires_at"`         // nil: until erased
-	Index     *bool           `json:"index,omitzero"`     // only ever false
-	Score     *float64        `json:"score,omitzero"`     // in a search
-	Embedding []float32       `json:"embedding,omitzero"` // if asked for
+	Value          json.RawMessage `json:"value"`
+	Revision       uint64          `json:"revision"`
+	CreatedAt      time.Time       `json:"created_at"`
+	UpdatedAt      time.Time       `json:"updated_at"`
+	ExpiresAt      *time.Time      `json:"expires_at"`         // nil: until erased
+	Index          *bool           `json:"index,omitzero"`     // only ever false
+	Score          *float64        `json:"score,omitzero"`     // in a search
+	Embedding      []float32       `json:"embedding,omitzero"` // if asked for
+	MoreEmbeddings [][]float32     `json:"more_embeddings,omitzero"`
 }
 
 // Written answers a Put or Touch.

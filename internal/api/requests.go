@@ -41,9 +41,10 @@ type Put struct {
 	Lifetime
 	Index *bool `json:"index,omitzero"`
 	Conditions
-	Origin      *Origin   `json:"origin,omitzero"`
-	DerivedFrom []Name    `json:"derived_from,omitzero"`
-	Embedding   []float32 `json:"embedding,omitzero"`
+	Origin         *Origin     `json:"origin,omitzero"`
+	DerivedFrom    []Name      `json:"derived_from,omitzero"`
+	Embedding      []float32   `json:"embedding,omitzero"`
+	MoreEmbeddings [][]float32 `json:"more_embeddings,omitzero"`
 }
 
 // Unindexed reports whether the memory is to be left out of search.

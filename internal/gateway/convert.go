@@ -29,7 +29,7 @@ func (c *call) operation(owner string, op api.Operation) client.Operation {
 func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
 	request := client.PutRequest{
 		Owner: owner, Namespace: p.Namespace, Key: p.Key,
-		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, Unindexed: p.Unindexed(),
+		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
 		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
 	}
 	if p.IfRevision == nil && p.Origin != nil && p.Origin.Is(c.client.Lineage(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
@@ -130,7 +130,7 @@ func memoryOf(m *client.Memory) api.Memory {
 		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
 	}
 	if len(m.Embedding) > 0 {
-		reply.Embedding = m.Embedding
+		reply.Embedding, reply.MoreEmbeddings = m.Embedding, m.MoreEmbeddings
 	}
 	if m.Unindexed {
 		reply.Index = new(false)

@@ -19,7 +19,7 @@ import (
 func TestEveryRoute(t *testing.T) {
 	t.Parallel()
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Lease: 2 * time.Second}).Addresses(), Doors: doors(t)})
-	for _, part := range []func(*testing.T, *caller){testValues, testReads, testWrites, testBatch, testErase, testHeaders, testItems, testBackups, testAdmin, testGets, testKeys} {
+	for _, part := range []func(*testing.T, *caller){testValues, testEmbeddings, testReads, testWrites, testBatch, testErase, testHeaders, testItems, testBackups, testAdmin, testGets, testKeys} {
 		part(t, c)
 	}
 	served := slices.Sorted(maps.Keys(routes))
@@ -41,6 +41,24 @@ func testValues(t *testing.T, c *caller) {
 	c.refused(400, memory.InvalidRequest, api.PathPut, `{`+name+`, "keep_until_erased": true}`)
 	for _, size := range []int{memory.MaxValueBytes, api.MaxBodyBytes} {
 		c.refused(400, memory.TooLarge, api.PathPut, `{`+name+`, "ttl_seconds": 60, "value": "`+strings.Repeat("x", size)+`"}`)
+	}
+}
+
+func testEmbeddings(t *testing.T, c *caller) {
+	const put = `{"owner": "several", "value": 1, "ttl_seconds": 600, `
+	c.ok(api.PathPut, put+`"key": "one", "embedding": [1, 1]}`)
+	c.ok(api.PathPut, put+`"key": "three", "embedding": [1, 0], "more_embeddings": [[0, 2], "AACAvwAAAAA="]}`)
+	c.ok(api.PathGet, `{"owner": "several", "key": "three", "with_embeddings": true}`).has(t, "memory.embedding", "[1,0]").has(t, "memory.more_embeddings", "[[0,2],[-1,0]]")
+	for range 3 { // the later rounds go by sketches
+		for query, best := range map[string]string{"[1, 0]": "three", "[0, 1]": "three", "[-1, 0]": "three", "[2, 2]": "one"} {
+			c.ok(api.PathSearch, `{"owner": "several", "limit": 1, "embedding": `+query+`}`).has(t, "memories.#.key", `["`+best+`"]`).has(t, "memories.0.score", "1")
+		}
+	}
+	for _, other := range []string{"[1]", "[1, 0, 1, 0, 1]", "[1, 0, 1, 0, 1, 0, 1, 0]"} {
+		c.ok(api.PathSearch, `{"owner": "several", "embedding": `+other+`}`).has(t, "memories", "[]")
+	}
+	for _, bad := range []string{`[1, 0], "more_embeddings": [[1]]`, `[1], "more_embeddings": [[1, 0, 1]]`, `[1], "more_embeddings": [[]]`, `[1], "more_embeddings": [[0]]`, `null, "more_embeddings": [[1]]`} {
+		c.refused(400, memory.InvalidRequest, api.PathPut, put+`"key": "bad", "embedding": `+bad+`}`)
 	}
 }
 

@@ -8,11 +8,12 @@ import (
 
 // Limits on one record.
 const (
-	MaxNameBytes  = 4 << 10 // each of owner, key, and a namespace's labels together
-	MaxLabels     = 32
-	MaxValueBytes = 1 << 20
-	MaxNesting    = 200 // arrays and objects inside each other
-	MaxDimensions = 16 << 10
+	MaxNameBytes       = 4 << 10 // each of owner, key, and a namespace's labels together
+	MaxLabels          = 32
+	MaxValueBytes      = 1 << 20
+	MaxNesting         = 200 // arrays and objects inside each other
+	MaxDimensions      = 16 << 10
+	MaxEmbeddingsBytes = 512 << 10 // of one record
 )
 
 // CheckText refuses an owner or key that cannot be part of a name.

@@ -39,7 +39,7 @@ var readBugs = []bug{
 		name: "sketch-taken-for-exact", promise: check.Linearizable,
 		mistake: "A search stops at sketches' estimates, without allowing for their rounding.",
 		edits: []edit{{"search/sketch.go",
-			`estimate + lost + slack*(1+lost) + rounding`,
+			`estimate+lost+slack*(1+lost)+rounding`,
 			`estimate + 0*(lost+slack+rounding)`}},
 		test: test{"search", "TestASieveChangesNoResult"},
 	},

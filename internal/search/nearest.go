@@ -24,18 +24,18 @@ func NewNearest(query memory.Vector, keep int) *Nearest {
 	return n
 }
 
-// Offer ranks an embedding. It reports false, and ignores it, if it has other
-// dimensions than the query or either has no direction.
+// Offer ranks a record by the best of its embeddings. It reports false, and ignores
+// it, if those have other dimensions than the query or either has no direction.
 func (n *Nearest) Offer(id uint64, v memory.Vector) (ranked bool) {
-	if len(v) != 4*len(n.query) {
+	best := -1.0
+	for part := range v.PartsOf(len(n.query)) {
+		dot, squares := products(n.query, part)
+		best, ranked = max(best, dot/math.Sqrt(squares*n.squares)), true
+	}
+	if !ranked || math.IsNaN(best) {
 		return false
 	}
-	dot, squares := products(n.query, v)
-	cosine := dot / math.Sqrt(squares*n.squares)
-	if math.IsNaN(cosine) {
-		return false
-	}
-	n.top.offer(Hit{id, max(-1, min(cosine, 1))})
+	n.top.offer(Hit{id, min(best, 1)})
 	return true
 }
 

@@ -17,16 +17,23 @@ type Sketch struct {
 	codes []int8
 	unit  float32 // what a code of one stands for
 	slack float32 // the length of what rounding lost
+	next  *Sketch // of the record's next embedding
 }
 
-// NewSketch sketches an embedding that has passed its Check.
-func NewSketch(id uint64, v memory.Vector) Sketch {
-	codes, unit, slack := quantize[int8](v, math.MaxInt8)
-	return Sketch{id, codes, float32(unit), float32(slack)}
+// NewSketch sketches a record's embeddings, which have passed their check.
+func NewSketch(id uint64, v memory.Vector) (s Sketch) {
+	for part := range v.Parts() {
+		if s.codes != nil {
+			s.next = new(s)
+		}
+		codes, unit, slack := quantize[int8](part, math.MaxInt8)
+		s = Sketch{id, codes, float32(unit), float32(slack), s.next}
+	}
+	return s
 }
 
 // SketchBytes is the memory that a sketch takes.
-func SketchBytes(dimensions int) int { return 48 + dimensions }
+func SketchBytes(dimensions int) int { return 56 + dimensions }
 
 // A Sketchbook has the sketches of a set of records, and perhaps of some that have
 // since left it. Copies share All, which is never changed in place.
@@ -45,7 +52,9 @@ func (b *Sketchbook) Replace(all []Sketch) {
 	slices.SortFunc(all, func(a, b Sketch) int { return cmp.Compare(b.ID, a.ID) })
 	b.All, b.Bytes = all, 0
 	for i := range all {
-		b.Bytes += SketchBytes(len(all[i].codes))
+		for s := &all[i]; s != nil; s = s.next {
+			b.Bytes += SketchBytes(len(s.codes))
+		}
 	}
 }
 
@@ -78,11 +87,16 @@ func NewSieve(query memory.Vector, sketches []Sketch) *Sieve {
 	codes, unit, slack := quantize[int16](query, min(math.MaxInt16, math.MaxInt32/math.MaxInt8/query.Dimensions()))
 	held := make(bounds, 0, len(sketches))
 	for i := range sketches {
-		if s := &sketches[i]; len(s.codes) == len(codes) {
+		if len(sketches[i].codes) != len(codes) {
+			continue
+		}
+		bound := math.Inf(-1)
+		for s := &sketches[i]; s != nil; s = s.next {
 			const rounding = 1e-5 // far more than these floats lose
 			estimate, lost := float64(dotCodes(codes, s.codes))*unit*float64(s.unit), float64(s.slack)
-			held = append(held, Hit{s.ID, estimate + lost + slack*(1+lost) + rounding})
+			bound = max(bound, estimate+lost+slack*(1+lost)+rounding)
 		}
+		held = append(held, Hit{sketches[i].ID, bound})
 	}
 	return &Sieve{held}
 }

@@ -76,7 +76,7 @@ type reading struct {
 // A response may hold wire.MaxRecordsBytes. Lists end their pages at pageBytes,
 // which leaves room for spareRecords more of any size.
 const (
-	maxRecordBytes = memory.MaxValueBytes + 4*memory.MaxDimensions + 4*memory.MaxNameBytes
+	maxRecordBytes = memory.MaxValueBytes + memory.MaxEmbeddingsBytes + 4*memory.MaxNameBytes
 	pageBytes      = 4 << 20
 	spareRecords   = (wire.MaxRecordsBytes - pageBytes) / maxRecordBytes
 )

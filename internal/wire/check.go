@@ -57,7 +57,7 @@ func (op *Op) check(owner string) *memory.Error {
 	case Get, EraseKey:
 		return name.Check()
 	case Put:
-		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.Check())
+		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts())
 	case Touch:
 		return cmp.Or(name.Check(), op.Lifetime.Check())
 	case List:

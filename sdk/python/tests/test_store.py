@@ -167,6 +167,8 @@ def test_an_index(open_store, owner):
     store.put((owner,), "hidden", {"x": "b"}, index=False)
     for hits in store.search((owner,), query="bb"), asyncio.run(store.asearch((owner,), query="bb")):
         assert [(hit.key, hit.score) for hit in hits] == [("chosen", 1), ("default", 0)]
+    store.put((owner, "two"), "fields", {"x": "a", "y": "b"}, index=["x", "y"])
+    assert [store.search((owner, "two"), query=query)[0].score for query in "ab"] == [1, 1]
     store.put((owner,), "worded", {"x": "?", "y": "bb"})
     assert keys(store.search((owner,), query="zero")) == []
     assert "worded" in keys(open_store(index=index, fuse=True).search((owner,), query="bb"))

@@ -57,6 +57,8 @@ export type Put = Touch & {
   /** Anything that JSON.stringify takes. */
   value: unknown;
   embedding?: Embedding;
+  /** Of the same dimensions. A search scores the memory by the best of all. */
+  moreEmbeddings?: readonly Embedding[];
   /** False leaves the memory out of searches. */
   index?: boolean;
   /** Other memories of this owner, whose erase covers this one too. */
@@ -112,6 +114,7 @@ export interface Memory<V = unknown> {
   score?: number;
   /** Set if asked for. */
   embedding?: number[];
+  moreEmbeddings?: number[][];
 }
 
 export interface Read {

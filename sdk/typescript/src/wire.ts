@@ -17,6 +17,7 @@ export function encode(request: object): Json {
     }
     body[name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase())] = name === "embedding" ? pack(field) : field;
   }
+  if (Array.isArray(body.more_embeddings)) body.more_embeddings = body.more_embeddings.map(pack);
   return body;
 }
 
@@ -47,6 +48,7 @@ function memory<V>(body: Json): Memory<V> {
   };
   if (body.score !== undefined) result.score = body.score as number;
   if (body.embedding !== undefined) result.embedding = body.embedding as number[];
+  if (body.more_embeddings !== undefined) result.moreEmbeddings = body.more_embeddings as number[][];
   return result;
 }
 

@@ -142,6 +142,7 @@ class Put(_Write):
     value: Any
     _: KW_ONLY
     embedding: Collection[float] | None = None
+    more_embeddings: Sequence[Collection[float]] = ()
     index: bool = True
     derived_from: Sequence[Source] = ()
 
@@ -151,6 +152,7 @@ class Put(_Write):
         return self.terms() | {
             "value": self.value,
             "embedding": _vector(self.embedding),
+            "more_embeddings": [_vector(each) for each in self.more_embeddings] or None,
             "index": self.index,
             "derived_from": [{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
         }

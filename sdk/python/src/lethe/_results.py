@@ -27,6 +27,8 @@ class Memory:
     """Set by a search."""
     embedding: list[float] | None = field(default=None, repr=False)
     """Set if asked for."""
+    more_embeddings: list[list[float]] | None = field(default=None, repr=False)
+    """Likewise, if it has several."""
 
 
 @dataclass(slots=True)
@@ -121,6 +123,7 @@ def memory(body: Json) -> Memory:
         _deadline(body["expires_at"]),
         body.get("score"),
         body.get("embedding"),
+        body.get("more_embeddings"),
     )
 
 

@@ -73,7 +73,7 @@ export class LetheStore extends BaseStore {
     for (const op of operations) if ("value" in op) last.set(JSON.stringify([op.namespace, op.key]), op);
     const puts = [...last.values()];
     const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
-    const writes = puts.map((op) => this.#write(op, documents.get(this.#text(op))));
+    const writes = puts.map((op) => this.#write(op, documents));
     return (await new Batch(this.#settings, queries).run(operations, writes)) as OperationResults<Op>;
   }
 
@@ -84,7 +84,7 @@ export class LetheStore extends BaseStore {
     this.client.close();
   }
 
-  #write(op: TimedPut, embedding?: number[]): Step {
+  #write(op: TimedPut, documents: Vectors): Step {
     if (op.value === null) {
       const { owner, namespace } = this.#settings.templates.stored(op.namespace);
       return { owner, op: { erase: { namespace, key: op.key } } };
@@ -98,14 +98,15 @@ export class LetheStore extends BaseStore {
       );
     }
     const lifetime = minutes === Infinity ? { keepUntilErased: true as const } : { ttlSeconds: minutes * 60 };
-    return {
-      owner,
-      op: { put: { namespace, key: op.key, value: op.value, embedding, index: op.index !== false, ...lifetime } },
-    };
+    const [embedding, ...moreEmbeddings] = this.#fields(op)
+      .map((text) => documents.get(text))
+      .filter((vector) => vector !== undefined);
+    const content = { value: op.value, embedding, moreEmbeddings, index: op.index !== false };
+    return { owner, op: { put: { namespace, key: op.key, ...content, ...lifetime } } };
   }
 
   async #embedDocuments(puts: PutOperation[]): Promise<Vectors> {
-    const texts = [...new Set(puts.map((op) => this.#text(op)))].filter(Boolean);
+    const texts = [...new Set(puts.flatMap((op) => this.#fields(op)))];
     if (!this.#index || texts.length === 0) return new Map();
     const vectors = await this.#index.embeddings.embedDocuments(texts);
     if (vectors.length !== texts.length)
@@ -120,10 +121,11 @@ export class LetheStore extends BaseStore {
     return byText(queries, await Promise.all(queries.map((query) => embeddings.embedQuery(query))));
   }
 
-  /** A memory has one embedding, so the fields to index make one text. */
-  #text(op: PutOperation): string {
-    if (!this.#index || op.value === null || op.index === false) return "";
-    return (op.index ?? this.#index.fields ?? ["$"]).flatMap((path) => textsAt(op.value, path)).join("\n");
+  /** The texts to index, of which each gets an embedding. */
+  #fields(op: PutOperation): string[] {
+    if (!this.#index || op.value === null || op.index === false) return [];
+    const paths = op.index ?? this.#index.fields ?? ["$"];
+    return [...new Set(paths.flatMap((path) => textsAt(op.value, path)))].filter(Boolean);
   }
 }
 

@@ -140,25 +140,27 @@ class LetheStore(BaseStore):
                 'every item needs a lifetime: give the put a ttl, or the store ttl={"default_ttl": minutes};'
                 ' math.inf means "until erased"'
             )
+        vectors = [documents[text] for text in self._fields(op) if text in documents]
         return owner, Put(
             namespace,
             op.key,
             op.value,
             ttl=None if minutes == math.inf else minutes * 60,
             keep_until_erased=minutes == math.inf,
-            embedding=documents.get(self._text(op)),
+            embedding=vectors[0] if vectors else None,
+            more_embeddings=vectors[1:],
             index=op.index is not False,
         )
 
     def _texts(self, ops: list[Op]) -> list[str]:
-        return list(dict.fromkeys(text for op in ops if isinstance(op, PutOp) and (text := self._text(op))))
+        return list(dict.fromkeys(text for op in ops if isinstance(op, PutOp) for text in self._fields(op)))
 
-    def _text(self, op: PutOp) -> str:
-        """A memory has one embedding, so the fields to index make one text."""
+    def _fields(self, op: PutOp) -> list[str]:
+        """The texts to index, of which each gets an embedding."""
         if not self.index_config or op.value is None or op.index is False:
-            return ""
+            return []
         fields = (self.index_config.get("fields") or ["$"]) if op.index is None else op.index
-        return "\n".join(text for field in fields for text in get_text_at_path(op.value, field))
+        return list(dict.fromkeys(text for field in fields for text in get_text_at_path(op.value, field) if text))
 
 
 def _queries(ops: list[Op]) -> set[str]:
