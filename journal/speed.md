@@ -134,9 +134,7 @@ out: a list would no longer be one scan, and they are one more place for erased 
 
 ## What is left
 
-- **Writes.** A put costs each replica 55 to 60 µs, against a budget of about 12. Most is Pebble: seven
-  inserts into the memtable, a lookup of the name that usually finds nothing, and compaction. The Raft log is
-  about half of the bytes, and a log of its own has not been tried.
+- **Writes.** See [the commit log](raft-log.md).
 - **The client** is flat now, and alone costs about as much as all of Valkey's turn at peak. System calls are 15%, waking
   threads 13%, allocation 9%, and the first touch of a reply that another core has copied 5%.
 - **A cached read** costs a node about 9 µs, mostly misses of the processor's cache, in the binary search and the rows.
