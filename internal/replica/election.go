@@ -54,7 +54,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 	support := wire.Support{
 		Group: r.Group, ClaimTerm: claim.Term, Term: status.GetTerm(), Commit: status.GetCommit(),
 		Promised: claim.InTouch && claim.Term == status.GetTerm(),
-		CanLead:  r.canLead(),
+		CanLead:  r.canLead() && !r.behind,
 	}
 	if support.Promised {
 		r.promise(from, now)

@@ -21,9 +21,11 @@ const (
 	// another. It doubles each time.
 	firstResend = time.Second
 
-	// Between rounds in which every node has refused.
-	minBackoff = 5 * time.Millisecond
-	maxBackoff = 100 * time.Millisecond
+	// Between rounds in which every node has refused. While an outage lasts, calls
+	// pile up, so an older call waits for up to an eighth of its age.
+	minBackoff   = 5 * time.Millisecond
+	youngBackoff = 100 * time.Millisecond
+	maxBackoff   = 750 * time.Millisecond
 
 	// A call looks at the clock several times a second. A longer gap is a pause of
 	// this process, which is no reason to give up on the cluster.
@@ -71,6 +73,7 @@ type Call struct {
 	next         time.Duration // when to send another attempt
 	waiting      bool          // for a map or a lease
 	backoff      time.Duration
+	leisure      time.Duration // a backoff that would cost it nothing
 	resend       time.Duration
 
 	attempts int
@@ -189,9 +192,10 @@ func (c *Call) attempt() {
 
 // rest ends a round of attempts.
 func (c *Call) rest() {
-	c.backoff = min(max(2*c.backoff, minBackoff), maxBackoff)
+	limit := min(max(youngBackoff, (c.now-c.started)/8, c.leisure), maxBackoff)
+	c.backoff = min(max(2*c.backoff, minBackoff), limit)
 	if len(c.flights) > 0 {
-		c.backoff = patience // most likely the leader is at work on it
+		c.backoff = max(limit, patience) // most likely the leader is at work on it
 	}
 	jitter := time.Duration(c.session.random() % uint64(c.backoff/2))
 	c.tried, c.next = c.tried[:0], c.now+c.backoff-jitter

@@ -175,7 +175,12 @@ func (s *Session) ask(l *lease, verb wire.Verb, now time.Duration) {
 	l.busy, l.askedAt, l.renewAt = true, now, never
 
 	var reply wire.Reply
-	s.run(s.Control(&wire.Call{Verb: verb, Lease: request}, &reply, nil), func(err *memory.Error) {
+	call := s.Control(&wire.Call{Verb: verb, Lease: request}, &reply, nil)
+	if verb == wire.RenewLease && !l.doubted {
+		// Lease time stands still while the control group is down, and the whole fleet is asking.
+		call.leisure = l.period / 8
+	}
+	s.run(call, func(err *memory.Error) {
 		l.settle(verb, reply.Lease, err)
 		s.own.Store(nil)
 		s.announce()

@@ -205,3 +205,13 @@ func TestOneRenewalAtATimeWhileACallWaitsForIt(t *testing.T) {
 		t.Fatalf("%d control calls", len(w.calls))
 	}
 }
+
+func TestRenewalsAreFewWhileTheControlGroupIsDown(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.refuse(map[wire.Verb]memory.Code{wire.RenewLease: memory.Unavailable})
+	w.runFor(time.Minute)
+	if renewals := len(w.callsOf(wire.RenewLease)); renewals == 0 || renewals > 60*3*3 {
+		t.Errorf("%d renewals in a minute is more than three rounds a second", renewals)
+	}
+}

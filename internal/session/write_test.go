@@ -54,7 +54,7 @@ func TestWhatBecomesOfAWrite(t *testing.T) {
 					t.Fatalf("attempts differ: %v until %v, then %v until %v", first.ID, first.NotAfter, a.ID, a.NotAfter)
 				}
 			}
-			if len(w.attempts) > 500 {
+			if len(w.attempts) > 150 {
 				t.Fatalf("%d attempts is no backoff", len(w.attempts))
 			}
 		})

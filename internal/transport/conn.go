@@ -23,11 +23,13 @@ var (
 type conn struct {
 	out      *outbox
 	gatherer *gatherer
+	dialled  bool // belongs to the goroutine in run
 
 	mu       sync.Mutex
 	pending  map[uint64]func([]byte, error)
 	lastCall uint64
-	used     bool // since the last look for idleness
+	failure  error // once it has ended
+	used     bool  // since the last look for idleness
 }
 
 func newConn(g *gatherer) *conn {
@@ -38,6 +40,9 @@ func newConn(g *gatherer) *conn {
 func (c *conn) send(frame []byte, done func([]byte, error)) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if c.failure != nil {
+		return c.failure
+	}
 	call := uint64(oneWay)
 	if done != nil {
 		if len(c.pending) >= maxPendingCalls {
@@ -69,6 +74,7 @@ func (c *conn) run(ctx context.Context, address string, config *tls.Config, idle
 	if err != nil {
 		return err
 	}
+	c.dialled = true
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.read(socket) })
 	group.Go(func() error { return c.out.write(socket, ctx.Done()) })
@@ -126,6 +132,7 @@ func (c *conn) watch(ctx context.Context, period time.Duration) error {
 // fail ends the calls that are pending, and refuses later ones.
 func (c *conn) fail(cause error) {
 	c.mu.Lock()
+	c.failure = cause
 	written := c.out.close()
 	pending := c.takeUpTo(c.lastCall)
 	c.mu.Unlock()

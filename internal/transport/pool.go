@@ -15,6 +15,10 @@ import (
 // its reply. Each may take up to twice that to be noticed.
 const idlePeriod = time.Minute
 
+// redialAfter is how long the second of two failed dials in quick succession
+// answers for its address. Calls to a dead node then cost no system call.
+const redialAfter = 100 * time.Millisecond
+
 // A Pool is the calling side. It keeps one connection to each address, dialled
 // at first use and closed when idle. No method but Close blocks.
 type Pool struct {
@@ -27,14 +31,15 @@ type Pool struct {
 	running    sync.WaitGroup
 	gatherer   *gatherer
 
-	mu    sync.RWMutex
-	conns map[string]*conn // nil once closed
+	mu       sync.RWMutex
+	conns    map[string]*conn     // nil once closed
+	failedAt map[string]time.Time // by address, the last dial that failed
 }
 
 // NewPool returns a Pool with no connections.
 func NewPool() *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, gatherer: newGatherer(), conns: map[string]*conn{}}
+	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, gatherer: newGatherer(), conns: map[string]*conn{}, failedAt: map[string]time.Time{}}
 }
 
 // Call sends a copy of the frame, and calls done once with the reply or an error.
@@ -72,6 +77,13 @@ func (p *Pool) open(address string) *conn {
 	p.conns[address] = c
 	p.running.Go(func() {
 		err := c.run(p.ctx, address, p.TLS, p.idlePeriod)
+		if !c.dialled && p.failedAgain(address) {
+			c.fail(err)
+			select {
+			case <-time.After(redialAfter):
+			case <-p.ctx.Done():
+			}
+		}
 		// Forget it first, so that a caller who tries again gets a new one.
 		p.mu.Lock()
 		delete(p.conns, address)
@@ -79,6 +91,15 @@ func (p *Pool) open(address string) *conn {
 		c.fail(err)
 	})
 	return c
+}
+
+// failedAgain notes a failed dial, and reports whether another has just failed.
+func (p *Pool) failedAgain(address string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	again := time.Since(p.failedAt[address]) < 2*redialAfter
+	p.failedAt[address] = time.Now()
+	return again
 }
 
 // Close closes the connections and fails the calls under way.
