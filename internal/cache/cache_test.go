@@ -157,7 +157,7 @@ func TestAnOwnerThatOutgrowsItsRunStaysCached(t *testing.T) {
 	}
 	for key, value := range want {
 		r := c.Reader(place)
-		if got := r.Get([]byte(key)); !bytes.Equal(got, value) || r.Missed && value != nil {
+		if got := r.Get([]byte(key)); !bytes.Equal(got, value) || r.Missed {
 			t.Fatalf("key %x: got %q, want %q; missed: %v", key, got, value, r.Missed)
 		}
 	}
@@ -167,5 +167,10 @@ func TestAnOwnerThatOutgrowsItsRunStaysCached(t *testing.T) {
 	}
 	if budget.Used() > 5<<20 {
 		t.Fatalf("writes alone gave one owner %d bytes", budget.Used())
+	}
+	for key, value := range want {
+		if r := c.Reader(place); !bytes.Equal(r.Get([]byte(key)), value) && !r.Missed {
+			t.Fatalf("key %x was let go, and now passes for absent", key)
+		}
 	}
 }

@@ -41,6 +41,9 @@ type owner struct {
 	// The span as it was when the owner was loaded whole. What the run has no room
 	// for there is kept as single keys, or a busy owner's gets would all miss once.
 	loaded kv.Span
+	// complete says that no key there has been let go, so any other is absent. During
+	// a migration most gets and puts look for a name that is.
+	complete bool
 
 	fills int // how often a read has missed
 }
@@ -74,7 +77,7 @@ func (o *owner) get(key []byte) (value []byte, known bool) {
 		return nil, true
 	}
 	value, known = o.points[string(key[placeEnd:])]
-	return value, known
+	return value, known || o.complete && o.loaded.Contains(key)
 }
 
 // learn keeps a single key's value.
@@ -102,7 +105,7 @@ func (o *owner) forget(key []byte) (wasKnown bool) {
 
 // learnRun replaces the known span.
 func (o *owner) learnRun(span kv.Span, run []pair) {
-	o.span, o.run, o.runBytes = span, run, 0
+	o.span, o.run, o.runBytes, o.complete = span, run, 0, false
 	for _, p := range run {
 		o.runBytes += p.bytes()
 	}
@@ -139,6 +142,12 @@ func (o *owner) write(key, value []byte) {
 	}
 }
 
+// spills decides whether to keep a key that the run may have no place for.
 func (o *owner) spills(key, value []byte) bool {
-	return o.loaded.Contains(key) && !o.span.Contains(key) && o.pointBytes+int64(len(value)) <= maxSpillBytes
+	if !o.loaded.Contains(key) || o.span.Contains(key) {
+		return false
+	}
+	fits := o.pointBytes+int64(len(value)) <= maxSpillBytes
+	o.complete = o.complete && fits
+	return fits
 }

@@ -160,7 +160,7 @@ func (c *Cache) Fill(r *Recorder) {
 		if r.span.Start != nil && (o.span.Start == nil ||
 			cmp.Or(bytes.Compare(o.span.Start, r.span.Start), bytes.Compare(r.span.End, o.span.End)) > 0) {
 			if o.learnRun(r.span, r.run); r.loads {
-				o.loaded = r.span
+				o.loaded, o.complete = r.span, true
 			}
 		}
 		for _, p := range r.points {

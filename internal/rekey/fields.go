@@ -3,8 +3,10 @@ package rekey
 import (
 	"bytes"
 	"encoding/json"
+	"iter"
 	"maps"
 	"slices"
+	"strings"
 	"unicode/utf8"
 	"unsafe"
 
@@ -56,6 +58,11 @@ func quote(name string) string {
 // not map back to the same bytes: the value has a field that only the given
 // layout should have, or spells a renamed field with needless escapes.
 func (m *Mapping) Value(value []byte, to Side) ([]byte, bool) {
+	return m.ValueIn(new([]byte), value, to)
+}
+
+// ValueIn is Value with a buffer for the result, which its next use overwrites.
+func (m *Mapping) ValueIn(buffer *[]byte, value []byte, to Side) ([]byte, bool) {
 	if len(m.toNew) == 0 || to == Neither {
 		return value, true
 	}
@@ -63,34 +70,66 @@ func (m *Mapping) Value(value []byte, to Side) ([]byte, bool) {
 	if to == Old {
 		there, back = back, there
 	}
-	object := gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value)))
-	if !object.IsObject() {
-		return value, true
-	}
-	var mapped []byte
-	copied := 0
-	for key := range object.ForEach {
-		name, renamed := there[key.Str]
-		if _, taken := back[key.Str]; taken && !renamed || renamed && key.Raw != name.from {
-			return nil, false
-		}
+	mapped, copied := (*buffer)[:0], 0
+	for at, literal := range fieldsOf(unsafe.String(unsafe.SliceData(value), len(value))) {
+		field := unquote(literal)
+		name, renamed := there[field]
 		if !renamed {
+			if _, taken := back[field]; taken {
+				return nil, false
+			}
 			continue
 		}
-		if mapped == nil {
-			mapped = make([]byte, 0, len(value)+len(name.to))
+		if copied == 0 {
+			mapped = slices.Grow(mapped, len(value)+len(name.to))
 		}
-		mapped = append(append(mapped, value[copied:key.Index]...), name.to...)
-		copied = key.Index + len(key.Raw)
-		if len(mapped) > memory.MaxValueBytes {
+		mapped = append(append(mapped, value[copied:at]...), name.to...)
+		if copied = at + len(literal); literal != name.from || len(mapped) > memory.MaxValueBytes {
 			return nil, false
 		}
 	}
 	switch {
-	case mapped == nil:
+	case copied == 0:
 		return value, true
 	case len(mapped)+len(value)-copied > memory.MaxValueBytes:
 		return nil, false
 	}
-	return append(mapped, value[copied:]...), true
+	*buffer = append(mapped, value[copied:]...)
+	return *buffer, true
+}
+
+// fieldsOf yields the names of an object's own fields as they are written, each
+// with its index. The value is valid JSON, and need not be an object.
+func fieldsOf(value string) iter.Seq2[int, string] {
+	return func(yield func(int, string) bool) {
+		depth, nameIsNext := 0, false
+		for i := 0; i < len(value); i++ {
+			switch value[i] {
+			case '[':
+				if depth++; depth == 1 {
+					return
+				}
+			case '{':
+				depth++
+				nameIsNext = depth == 1
+			case ',':
+				nameIsNext = depth == 1
+			case ']', '}':
+				depth--
+			case '"':
+				end := memory.EndOfString(value, i)
+				if nameIsNext && !yield(i, value[i:end]) {
+					return
+				}
+				i, nameIsNext = end-1, false
+			}
+		}
+	}
+}
+
+func unquote(literal string) string {
+	if strings.IndexByte(literal, '\\') >= 0 {
+		return gjson.Parse(literal).Str
+	}
+	return strings.TrimSuffix(literal[1:], `"`)
 }

@@ -226,3 +226,28 @@ func FuzzPattern(f *testing.F) {
 		}
 	})
 }
+
+func TestTwinsAgreeWithTwin(t *testing.T) {
+	for _, spec := range []wire.Migration{
+		{From: wire.Pattern{Namespace: &[]string{"notes", "{x}"}}, To: wire.Pattern{Namespace: &[]string{"{x}", "old"}}},
+		{From: wire.Pattern{Owner: new("u{id}")}, To: wire.Pattern{Owner: new("user:{id}")}},
+		{From: wire.Pattern{Key: new("a{id}")}, To: wire.Pattern{Key: new("b{id}")}},
+	} {
+		m, err := rekey.Compile(spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var twins rekey.Twins
+		for _, owner := range []string{"u1", "user:1", "other"} {
+			for _, ns := range [][]string{nil, {"notes", "a"}, {"notes", "old"}, {"a", "old", "deep"}, {"notes", "notes"}, nil} {
+				for _, key := range []string{"a1", "b2", "c"} {
+					n := memory.Name{Owner: owner, Namespace: memory.NewNamespace(ns...), Key: key}
+					want, paired := m.Twin(n)
+					if got, ok := twins.Of(m, n); got != want || ok != paired {
+						t.Errorf("the twin of %s is %s (%t), want %s (%t)", n, got, ok, want, paired)
+					}
+				}
+			}
+		}
+	}
+}

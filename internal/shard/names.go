@@ -61,11 +61,16 @@ func find(o *barrier.Owner, name memory.Name) *barrier.Row {
 
 // valueAs returns a record's value in the layout of one of its live names.
 func valueAs(o *barrier.Owner, live barrier.Live, name memory.Name) []byte {
+	return valueIn(new([]byte), o, live, name)
+}
+
+// valueIn is valueAs with a buffer for the result, which its next use overwrites.
+func valueIn(buffer *[]byte, o *barrier.Owner, live barrier.Live, name memory.Name) []byte {
 	if name == live.Name() {
 		return live.Value()
 	}
 	open := o.Names.Open()
-	value, ok := open.Value(live.Value(), open.Side(name))
+	value, ok := open.ValueIn(buffer, live.Value(), open.Side(name))
 	if !ok {
 		o.Corrupt(live.Revision(), "has a value that does not fit the open migration")
 	}
@@ -97,7 +102,11 @@ func (s *State) layOut(record *memory.Record) *memory.Error {
 // shownAs picks which of a record's live names a scan shows: the one that fits
 // what was asked for or, if both do, the one of the caller's version.
 func (r *reading) shownAs(stored memory.Name, fits func(memory.Name) bool) (memory.Name, bool) {
-	other, ok := twin(r.view, stored)
+	open := r.view.Names.Open()
+	if open == nil {
+		return stored, fits(stored)
+	}
+	other, ok := r.twins.Of(open, stored)
 	switch {
 	case !ok || !fits(other):
 		return stored, fits(stored)

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -65,6 +66,10 @@ type reading struct {
 	slow   func() bool
 	bytes  int // of the records so far
 	most   int
+
+	// While a migration is open.
+	twins  rekey.Twins
+	mapped []byte // the latest value that was put into its other layout
 
 	rehearsal bool
 	corrupt   error
@@ -158,7 +163,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
 	record := h.Header()
 	record.Name, record.Value, record.Score = h.name, h.value, h.score
 	if h.value == nil {
-		record.Value = valueAs(r.owner, h.Live, h.name)
+		record.Value = valueIn(&r.mapped, r.owner, h.Live, h.name)
 	}
 	if op.WithEmbeddings {
 		record.Embedding = h.Embedding()
