@@ -2,12 +2,15 @@ package search
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 	"unicode/utf8"
 	"unsafe"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/internal/memory"
 )
 
 // A counter finds a query's terms in the strings and numbers of JSON values.
@@ -22,6 +25,7 @@ type counter struct {
 	length uint32
 	counts []uint32  // by term
 	found  []posting // the terms with a count
+	passed []int     // scratch
 }
 
 const (
@@ -62,7 +66,7 @@ func (c *counter) json(value string) {
 		end := i + 1
 		switch b := value[i]; {
 		case b == '"':
-			end = endOfString(value, i)
+			end = memory.EndOfString(value, i)
 			if !namesField(value[end:]) {
 				c.text(unescaped(value[i:end]))
 			}
@@ -77,20 +81,6 @@ func (c *counter) json(value string) {
 }
 
 func isDigit(b byte) bool { return '0' <= b && b <= '9' }
-
-// endOfString returns the index after the string that starts at the given one.
-func endOfString(value string, start int) int {
-	for end := start + 1; ; {
-		quote := strings.IndexByte(value[end:], '"')
-		if quote < 0 {
-			return len(value)
-		}
-		before := value[end : end+quote]
-		if end += quote + 1; (len(before)-len(strings.TrimRight(before, `\`)))%2 == 0 {
-			return end
-		}
-	}
-}
 
 // unescaped may leave the quotes, which are no part of a word.
 func unescaped(literal string) string {
@@ -107,71 +97,127 @@ func namesField(rest string) bool {
 	return len(rest) > 0 && rest[0] == ':'
 }
 
-// text is where a search spends its time. For ASCII it takes no branch at the
-// ends of words, which a processor cannot foresee, unless the sieve passes one.
+// text is where a search spends its time, so each kind of script has its own loop.
 func (c *counter) text(text string) {
-	var words, inWord uint32
-	kinds := &c.alphabet.kinds
-	for i := 0; i < len(text); i++ {
-		b := text[i]
-		if b >= utf8.RuneSelf {
-			i, words, inWord = c.beyondASCII(text, i), words-inWord, 0
-			continue
+	for text != "" {
+		plain := asciiPrefix(text)
+		for plain > 0 && plain < len(text) && c.isASCIILetter(text[plain-1]) {
+			plain-- // that word may go on
 		}
-		letter := uint32(kinds[b] & spaced)
-		starts := letter &^ inWord
-		words, inWord = words+starts, letter
-		if starts&c.sieve.passesASCII(b, text[min(i+1, len(text)-1)]) != 0 {
-			c.asciiWord(text[i:])
-		}
+		c.ascii(text[:plain])
+		text = c.beyondASCII(text[plain:])
 	}
-	c.length += words
 }
 
 func (c *counter) isASCIILetter(b byte) bool {
 	return b < utf8.RuneSelf && c.alphabet.kinds[b] == spaced
 }
 
-// asciiWord counts the word at the start of the text, unless that is left to beyondASCII.
-func (c *counter) asciiWord(text string) {
-	end := 1
-	for end < len(text) && c.isASCIILetter(text[end]) {
-		end++
-	}
-	if end == len(text) || text[end] < utf8.RuneSelf {
-		c.word(text[:end])
+// ascii takes no branch at the ends of words, which a processor cannot foresee,
+// unless the sieve passes one.
+func (c *counter) ascii(text string) {
+	var inWord uint64
+	for at := 0; at < len(text); at += 64 {
+		block := text[at:]
+		letters := lettersOf(block)
+		starts, passed := letters&^(letters<<1|inWord), uint64(0)
+		inWord = letters >> 63
+		for c.length += uint32(bits.OnesCount64(starts)); starts != 0; starts &= starts - 1 {
+			i := bits.TrailingZeros64(starts)
+			passed |= uint64(c.sieve.passesASCII(block[i], block[min(i+1, len(block)-1)])) << i
+		}
+		for ; passed != 0; passed &= passed - 1 {
+			start := bits.TrailingZeros64(passed)
+			end := start + bits.TrailingZeros64(^(letters >> start))
+			for end >= 64 && end < len(block) && c.isASCIILetter(block[end]) {
+				end++
+			}
+			c.word(block[start:end])
+		}
 	}
 }
 
-// beyondASCII counts from the start of the word at i to the next space, and returns that end.
-func (c *counter) beyondASCII(text string, i int) (end int) {
-	for i > 0 && c.isASCIILetter(text[i-1]) {
-		i--
-	}
-	rest, _, _ := strings.Cut(text[i:], " ")
-	c.alphabet.eachRun(rest, c.run)
-	return i + len(rest)
-}
-
-func (c *counter) run(run string, of kind) {
-	if of == spaced {
-		if c.length++; c.sieve.passesWord(run) {
-			c.word(run)
-		}
-		return
-	}
-	run = c.alphabet.normal(run)
-	for start, r := range run {
-		if start > 0 && c.alphabet.kind(r) == mark {
-			continue
-		}
-		if c.length++; c.sieve.passes(r) {
-			end := c.alphabet.endOfCharacter(run, start)
-			if c.add(c.number(run[start:end])); end < len(run) {
-				c.add(c.number(run[start:c.alphabet.endOfCharacter(run, end)]))
+// beyondASCII counts up to the next word that follows a separator and starts in
+// ASCII, and returns the text from there.
+func (c *counter) beyondASCII(text string) (rest string) {
+	for text != "" {
+		switch r, size := utf8.DecodeRuneInString(text); c.alphabet.kind(r) {
+		case spaced:
+			text = c.spacedRun(text)
+		case unspaced:
+			text = c.unspacedRun(text)
+		default:
+			if text = text[size:]; text != "" && c.isASCIILetter(text[0]) {
+				return text
 			}
 		}
 	}
+	return ""
+}
+
+// spacedRun counts the word at the start of the text, and returns what follows.
+func (c *counter) spacedRun(text string) (rest string) {
+	end := 0
+	for {
+		r, size := twoBytes(text[end:]), 2
+		if r == 0 {
+			r, size = utf8.DecodeRuneInString(text[end:])
+		}
+		if kind := c.alphabet.kind(r); kind != spaced && kind != mark {
+			break
+		}
+		end += size
+	}
+	if c.length++; c.sieve.passesWord(text[:end]) {
+		c.word(text[:end])
+	}
+	return text[end:]
+}
+
+// unspacedRun counts the characters at the start of the text, and returns what
+// follows. Most runs are normal as they stand, and have no marks.
+func (c *counter) unspacedRun(text string) (rest string) {
+	end, passed := 0, c.passed[:0]
+	for ; c.alphabet.whole[threeBytes(text[end:])]; end += 3 {
+		if c.sieve.passes(rune(threeBytes(text[end:]))) {
+			passed = append(passed, end)
+		}
+	}
+	c.passed = passed
+	if next := c.alphabet.kind(firstRune(text[end:])); next == unspaced || next == mark {
+		return c.unusualRun(text)
+	}
+	c.length += uint32(end / 3)
+	for _, start := range passed {
+		if c.add(c.number(text[start : start+3])); start+3 < end {
+			c.add(c.number(text[start : start+6]))
+		}
+	}
+	return text[end:]
+}
+
+// unusualRun is unspacedRun for any characters.
+func (c *counter) unusualRun(text string) (rest string) {
+	a, size := c.alphabet, len(text)
+	for i, r := range text {
+		if kind := a.kind(r); kind != unspaced && kind != mark {
+			size = i
+			break
+		}
+	}
+	run := a.normal(text[:size])
+	for start, r := range run {
+		if start > 0 && a.kind(r) == mark {
+			continue
+		}
+		if c.length++; c.sieve.passes(r) {
+			end := a.endOfCharacter(run, start)
+			if c.add(c.number(run[start:end])); end < len(run) {
+				c.add(c.number(run[start:a.endOfCharacter(run, end)]))
+			}
+		}
+	}
+	return text[size:]
 }
 
 func (c *counter) word(word string) {

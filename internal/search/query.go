@@ -64,7 +64,16 @@ func unspacedTerms(a *alphabet, run string) []string {
 type sieve struct {
 	seconds [utf8.RuneSelf]uint32 // for a first ASCII character, a set of second ones
 	firsts  [1 << 12]bool         // by the low bits of a first character, or of its initial
-	recent  [1 << 8]struct{ letter, initial rune }
+	// For terms that start beyond ASCII, by the low bits of the first initial, a set of second ones.
+	pairs  [1 << 8]uint32
+	recent [1 << 8]letter
+}
+
+// A letter is what the sieve has found out about a spaced character.
+type letter struct {
+	written, initial rune
+	// Folding makes it one character beyond ASCII, and never joins it to the one before.
+	steady bool
 }
 
 // either gives both cases of an ASCII letter the same bit.
@@ -73,6 +82,13 @@ func either(second byte) uint32 { return 1 << (second % 32) }
 func (s *sieve) add(term string) {
 	first := firstRune(term)
 	s.firsts[int(first)%len(s.firsts)], s.firsts[int(initial(first))%len(s.firsts)] = true, true
+	if first >= utf8.RuneSelf {
+		seconds := ^uint32(0)
+		if _, size := utf8.DecodeRuneInString(term); size < len(term) {
+			seconds = either(byte(initial(firstRune(term[size:]))))
+		}
+		s.pairs[byte(initial(first))] |= seconds
+	}
 	if term == "" || !isASCII(term) {
 		return
 	}
@@ -85,16 +101,37 @@ func (s *sieve) add(term string) {
 }
 
 // passesASCII takes a word's first two bytes as they were written, and returns 1 or 0.
-func (s *sieve) passesASCII(first, second byte) uint32 { return s.seconds[first] >> (second % 32) & 1 }
+func (s *sieve) passesASCII(first, second byte) uint32 {
+	return s.seconds[first%utf8.RuneSelf] >> (second % 32) & 1
+}
 
 // passesWord takes any spaced word as it was written.
 func (s *sieve) passesWord(word string) bool {
-	letter := firstRune(word)
-	known := &s.recent[int(letter)%len(s.recent)]
-	if known.letter != letter {
-		known.letter, known.initial = letter, initial(letter)
+	r, size := utf8.DecodeRuneInString(word)
+	first := s.letter(r)
+	if !s.passes(first.initial) {
+		return false
 	}
-	return s.passes(known.initial)
+	if !first.steady || size == len(word) {
+		return true
+	}
+	second := s.letter(firstRune(word[size:]))
+	return !second.steady || s.pairs[byte(first.initial)]&either(byte(second.initial)) != 0
+}
+
+func (s *sieve) letter(r rune) letter {
+	known := &s.recent[byte(r)]
+	if known.written != r {
+		*known = newLetter(r)
+	}
+	return *known
+}
+
+func newLetter(r rune) letter {
+	folded := fold(string(r))
+	single := utf8.RuneCountInString(folded) == 1 && fold(folded) == folded && initial(r) >= utf8.RuneSelf
+	apart := classify(r) == spaced && classify(firstRune(folded)) == spaced && norm.NFC.PropertiesString(folded).BoundaryBefore()
+	return letter{r, initial(r), single && apart}
 }
 
 func (s *sieve) passes(first rune) bool { return s.firsts[int(first)%len(s.firsts)] }

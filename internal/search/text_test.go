@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"unicode"
 
 	"pgregory.net/rapid"
 )
@@ -76,6 +77,43 @@ func TestEveryTextIsFoundByItsTerms(t *testing.T) {
 		for _, term := range queryTerms(text) {
 			if postings, _ := newCounter([]string{term}).count(value); len(postings) != 1 {
 				t.Fatalf("%q is not found in %s", term, value)
+			}
+		}
+	})
+}
+
+// plainCount is a counter without short cuts.
+func plainCount(text string) (counts map[string]uint32, length uint32) {
+	a, counts := commonAlphabet(), map[string]uint32{}
+	a.eachRun(text, func(run string, of kind) {
+		if of == spaced {
+			counts[stem(fold(run))]++
+			length++
+			return
+		}
+		for run = a.normal(run); run != ""; length++ {
+			end := a.endOfCharacter(run, 0)
+			if counts[run[:end]]++; end < len(run) {
+				counts[run[:a.endOfCharacter(run, end)]]++
+			}
+			run = run[end:]
+		}
+	})
+	return counts, length
+}
+
+func TestShortCutsChangeNoCount(t *testing.T) {
+	pieces := strings.Split(`a|Y|z|Z|ing|0|9|/|:|@|[|{| | |, |é|ß|ж|Ж|и|Й|ё|е|ая|ть|Σ|ς|ά|أ|ل|ש|क|ि|ᄀ|ᅡ|ก|ำ|猫|犬|が|𠮷|ｶ|ﾞ|。|’|`+
+		"`|\u0301|\u0306|\n|"+strings.Repeat("x", 61), "|")
+	piece := rapid.OneOf(rapid.SampledFrom(pieces), rapid.SampledFrom(pieces), rapid.StringOfN(rapid.RuneFrom(nil, unicode.L, unicode.N, unicode.M), 1, 1, -1))
+	rapid.Check(t, func(t *rapid.T) {
+		text := strings.Join(rapid.SliceOf(piece).Draw(t, "text"), "")
+		value, _ := json.Marshal(text)
+		counts, length := plainCount(text)
+		for _, term := range queryTerms(text) {
+			postings, gotLength := newCounter([]string{term}).count(value)
+			if want := []posting{{0, counts[term]}}; !slices.Equal(postings, want) || gotLength != length {
+				t.Fatalf("%q in %s: %v of %d words, want %v of %d", term, value, postings, gotLength, want, length)
 			}
 		}
 	})

@@ -116,15 +116,6 @@ func fold(word string) string {
 	}, cases.Fold().String(norm.NFKD.String(word))))
 }
 
-func isASCII(text string) bool {
-	for i := range len(text) {
-		if text[i] >= utf8.RuneSelf {
-			return false
-		}
-	}
-	return true
-}
-
 // maxStemmedBytes is longer than any word. The stemmers copy at each step.
 const maxStemmedBytes = 64
 
@@ -146,4 +137,21 @@ func stem(word string) string {
 func firstRune(text string) rune {
 	r, _ := utf8.DecodeRuneInString(text)
 	return r
+}
+
+// twoBytes returns the first character if it takes two bytes, as in most alphabets,
+// and otherwise zero. It is several times quicker than a general decoder.
+func twoBytes(text string) rune {
+	if len(text) < 2 || text[0]-0xc2 > 0xdf-0xc2 || text[1]&0xc0 != 0x80 {
+		return 0
+	}
+	return rune(text[0]&0x1f)<<6 | rune(text[1]&0x3f)
+}
+
+// threeBytes is the same for characters of three bytes, which unspaced scripts have.
+func threeBytes(text string) uint16 {
+	if len(text) < 3 || text[0]&0xf0 != 0xe0 || text[1]&0xc0 != 0x80 || text[2]&0xc0 != 0x80 {
+		return 0
+	}
+	return uint16(text[0])<<12 | uint16(text[1]&0x3f)<<6 | uint16(text[2]&0x3f)
 }
