@@ -1,6 +1,7 @@
 package session
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync/atomic"
 
@@ -29,8 +30,9 @@ type group struct {
 	leader    atomic.Int32 // an index
 }
 
-// newRoutes keeps the hints of the old routes, and starts the search for any node
-// at a random one, so that a fleet does not all ask the first.
+// newRoutes keeps the hints of the old routes. It searches for any node in a random
+// order, so that a fleet does not all ask the first, and because addresses that sort
+// together are often in one zone, and fail together.
 func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes, random uint64) *routes {
 	r := &routes{Map: m, cluster: m.Cluster(), history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.ControlGroup().Holders())}
 	for _, shard := range m.Shards {
@@ -44,8 +46,9 @@ func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes,
 		}
 	}
 	slices.Sort(addresses)
-	r.anyNode = &group{addresses: slices.Compact(addresses)}
-	r.anyNode.leader.Store(int32(random % uint64(max(len(r.anyNode.addresses), 1))))
+	addresses = slices.Compact(addresses)
+	rand.New(rand.NewPCG(random, 0)).Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	r.anyNode = &group{addresses: addresses}
 
 	if old != nil && old.Version > 0 {
 		r.control.follow(old.control)

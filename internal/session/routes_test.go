@@ -78,6 +78,23 @@ func TestTheMapComesFromAnySeed(t *testing.T) {
 	w.expect(request(wire.Put), "")
 }
 
+func TestTheMapComesQuicklyWhileAZoneIsSilent(t *testing.T) {
+	w := newWorld(t)
+	for id := wire.NodeID(100); id < 400; id++ {
+		address := fmt.Sprint("m", id)
+		if w.shardMap.Members = append(w.shardMap.Members, wire.Member{ID: id, Address: address, Changed: 1}); id < 200 {
+			w.down[address] = silence
+		}
+	}
+	for range 30 {
+		began := w.now
+		w.shardMap.Version++
+		if w.ends(w.begin(w.session.FetchMap), ""); w.now-began > 10*patience {
+			t.Fatalf("it took %v", w.now-began)
+		}
+	}
+}
+
 func TestMisroutedFetchesADelta(t *testing.T) {
 	w := newWorld(t)
 	w.expect(request(wire.Get), "")

@@ -42,7 +42,6 @@ type Verdict struct {
 
 	Violations [5]int64    `json:"violations"` // of P1 to P5
 	Examples   []violation `json:"examples"`
-	Failures   []string    `json:"failures"` // examples
 }
 
 const maxExamples = 10
@@ -53,10 +52,10 @@ func (v *Verdict) add(other *Verdict) {
 	for i, count := range other.Violations {
 		v.Violations[i] += count
 	}
-	v.Examples, v.Failures = appendFew(v.Examples, other.Examples...), appendFew(v.Failures, other.Failures...)
+	v.Examples = appendFew(v.Examples, other.Examples...)
 }
 
-func appendFew[T any](list []T, more ...T) []T {
+func appendFew(list []violation, more ...violation) []violation {
 	return append(list, more[:min(len(more), maxExamples-len(list))]...)
 }
 
@@ -138,7 +137,7 @@ func (j *judge) count(o *observation, p *plan) {
 		return
 	}
 	if o.Code != "" {
-		v.Failed, v.Failures = v.Failed+1, appendFew(v.Failures, o.Message)
+		v.Failed++
 	}
 	if o.Operation != put && !o.First && o.Latency > readGoal {
 		v.Slow++

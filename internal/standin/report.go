@@ -41,6 +41,7 @@ type Stretch struct {
 	Reads   int64   `json:"reads"`
 	Writes  int64   `json:"writes"`
 	Failed  int64   `json:"failed"`
+	Failure string  `json:"failure,omitempty"` // an example
 	ReadP50 float64 `json:"read_p50_ms"`
 	ReadP99 float64 `json:"read_p99_ms"`
 	PutP99  float64 `json:"put_p99_ms"`
@@ -88,6 +89,7 @@ func (d *director) finishReport(ctx context.Context) {
 		s.Seconds, s.Reads, s.Writes, s.Failed = (end - d.plan.Stretches[i]).Seconds(), t.reads.TotalCount(), t.writes.TotalCount(), t.failed
 		s.ReadP50, s.ReadP99, s.PutP99 = ms(t.reads.ValueAtQuantile(50)), ms(t.reads.ValueAtQuantile(99)), ms(t.writes.ValueAtQuantile(99))
 		s.Longest, s.SlowestStart = ms(max(t.reads.Max(), t.writes.Max())), ms(t.slowestStart.Microseconds())
+		s.Failure = t.failure
 		r.Stretches = append(r.Stretches, s)
 	}
 }
@@ -128,8 +130,10 @@ func (r *Report) Print(w io.Writer) {
 	}
 	fmt.Fprintf(w, "%d of %d calls were judged, %d of them late, on clocks good to %.1f ms. %d records were read back.\n",
 		v.Judged, r.Calls, v.Late, r.ClockErrorMs, r.ReadBack)
-	for _, failure := range v.Failures {
-		fmt.Fprintln(w, "failed:", failure)
+	for _, s := range r.Stretches {
+		if s.Failed > 0 {
+			fmt.Fprintf(w, "A failure in %q: %s\n", s.name(), s.Failure)
+		}
 	}
 	for i, count := range v.Violations {
 		fmt.Fprintf(w, "P%d: %d violations\n", i+1, count)

@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -12,6 +13,7 @@ const readGoal = 10 * time.Millisecond
 // A tally has the calls that were due in one stretch of a run.
 type tally struct {
 	failed        int64
+	failure       string // the last
 	slowestStart  time.Duration
 	reads, writes *hdrhistogram.Histogram // microseconds, of failed calls too
 }
@@ -19,6 +21,7 @@ type tally struct {
 // An exportedTally is a tally as JSON.
 type exportedTally struct {
 	Failed        int64
+	Failure       string
 	SlowestStart  time.Duration
 	Reads, Writes *hdrhistogram.Snapshot
 }
@@ -34,7 +37,7 @@ func (t *tally) add(o *observation) {
 		return
 	}
 	if o.Code != "" {
-		t.failed++
+		t.failed, t.failure = t.failed+1, o.Message
 	}
 	histogram := t.reads
 	if o.Operation == put {
@@ -44,11 +47,12 @@ func (t *tally) add(o *observation) {
 }
 
 func (t *tally) export() exportedTally {
-	return exportedTally{t.failed, t.slowestStart, t.reads.Export(), t.writes.Export()}
+	return exportedTally{t.failed, t.failure, t.slowestStart, t.reads.Export(), t.writes.Export()}
 }
 
 func (t *tally) merge(other exportedTally) {
-	t.failed, t.slowestStart = t.failed+other.Failed, max(t.slowestStart, other.SlowestStart)
+	t.failed, t.failure = t.failed+other.Failed, cmp.Or(other.Failure, t.failure)
+	t.slowestStart = max(t.slowestStart, other.SlowestStart)
 	t.reads.Merge(hdrhistogram.Import(other.Reads))
 	t.writes.Merge(hdrhistogram.Import(other.Writes))
 }
