@@ -40,7 +40,7 @@ func required() []Case {
 	cases := []Case{
 		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, digestsMatched, writesDropped,
 		forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
-		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, replicaDeleted, replicaReturned,
+		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitReplayed, heirFollowed, parentProbed,
 		purgeSearched,
 		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",

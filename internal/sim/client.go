@@ -98,6 +98,7 @@ type app struct {
 // startApp returns an app that makes calls until it is retired.
 func (w *world) startApp(version memory.Version, gateway *client) *app {
 	a := w.newApp(version, gateway)
+	w.fleet.all = append(w.fleet.all, a)
 	for range pick(w.dice, 1, 1, 2) {
 		a.workers++
 		w.after(&a.client.process, 0, func() { w.work(a) })
@@ -121,7 +122,7 @@ func (w *world) newApp(version memory.Version, gateway *client) *app {
 
 // work makes calls in bursts, which race each other more than an even flow does.
 func (w *world) work(a *app) {
-	for !a.retired {
+	for !a.retired && !w.fleet.stopped {
 		if !w.stormy || w.oneIn(4) {
 			a.releases = w.releases
 		}
@@ -191,6 +192,9 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 	}
 	ended := a.client.await(func(wake func()) *session.Call { return a.client.Start(request, wake) })
 
+	if !a.last && len(w.lastRead) > 0 {
+		w.fail("%s made a call during the last read, so no backup can be held against that", a.Name)
+	}
 	event := &w.history.Calls[at]
 	if err := ended.Err(); err != nil {
 		*event = a.Finish(call, start, w.time(), nil, err)

@@ -21,6 +21,7 @@ type fault struct {
 
 const (
 	plannedRestart Case = "planned_restart"
+	lostNode       Case = "lost_node"
 	pausedClient   Case = "paused_client"
 	adriftClient   Case = "adrift_client"
 )
@@ -33,7 +34,8 @@ var faults = []fault{
 	{"empty_disk", 2, (*world).emptyDisk},
 	{"failed_disk", 1, (*world).failDisk},
 	{"slow_disk", 2, (*world).slowDownDisk},
-	{"lost_node", 1, (*world).loseNode},
+	{lostNode, 1, (*world).loseNode},
+	{deadNode, 2, (*world).abandonNode},
 	{plannedRestart, 2, (*world).restartGently},
 	{"paused_node", 3, (*world).pauseNode},
 	{"partition", 4, (*world).partition},
@@ -216,7 +218,7 @@ func (w *world) slowSyncsFor(d time.Duration, m *machine, extra time.Duration) {
 // loseNode has the operator declare a node lost. Sometimes the operator is
 // wrong, and the node still runs or comes back.
 func (w *world) loseNode(lost *machine) bool {
-	if w.lost != nil || w.forgetful != nil || !w.founded() || !lost.joined || w.oldestBinary == 2 {
+	if !w.mayLose(lost) {
 		return false
 	}
 	w.lost = lost
@@ -225,8 +227,19 @@ func (w *world) loseNode(lost *machine) bool {
 		lost.held++
 	}
 	w.sleep(w.spell())
+	w.declareLost(lost, w.spell)
+	w.sleep(w.withinStorm(8 * time.Second))
+	return true
+}
+
+func (w *world) mayLose(m *machine) bool {
+	return w.lost == nil && w.forgetful == nil && w.founded() && m.joined && w.oldestBinary == 1
+}
+
+// declareLost starts to tell every other node, each after a delay of its own.
+func (w *world) declareLost(lost *machine, delay func() time.Duration) {
 	for _, m := range w.machines {
-		w.after(nil, w.spell(), func() {
+		w.after(nil, delay(), func() {
 			for m != lost && !m.barred {
 				if reply := w.askNode(m, wire.NodeCall{DeclareLost: lost.id}); reply != nil && (reply.Err == nil || reply.Err.Code != memory.NotFound) {
 					break // unless it has yet to hear of that node
@@ -235,8 +248,6 @@ func (w *world) loseNode(lost *machine) bool {
 			}
 		})
 	}
-	w.sleep(w.withinStorm(8 * time.Second))
-	return true
 }
 
 func (w *world) restartGently(m *machine) bool {

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -11,6 +12,8 @@ type fleet struct {
 	version memory.Version
 	apps    [4]*app
 	gateway *client
+	all     []*app // that have ever been started
+	stopped bool
 }
 
 const firstOnGateway = 2
@@ -56,6 +59,15 @@ func (w *world) roll(version memory.Version) {
 	w.fleet.version = version
 	for i := range w.fleet.apps {
 		w.after(nil, w.between(0, time.Second), func() { w.replace(i) })
+	}
+}
+
+// stopFleet returns once no app has a call under way, stragglers included. A restore
+// may or may not know of an erase that has yet to be acknowledged.
+func (w *world) stopFleet() {
+	w.fleet.stopped = true
+	for slices.ContainsFunc(w.fleet.all, func(a *app) bool { return a.workers > 0 && !a.client.dead }) {
+		w.sleep(pollEvery)
 	}
 }
 

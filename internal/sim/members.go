@@ -141,14 +141,14 @@ func (w *world) seatLogged(m *machine, made bool, attrs []slog.Attr) {
 	}
 }
 
-// awaitPlacement waits until no group is on a node that is lost or draining, if
+// awaitPlacement waits until no group is on a node that is lost, dead or draining, if
 // there are enough others, and no node has a replica or a row that it should not.
 func (w *world) awaitPlacement() {
 	for _, m := range w.machines {
 		for !m.barred && m != w.lost {
 			reply := w.askNode(m, wire.NodeCall{Map: true})
 			if w.awaits = m.name + " to answer"; reply != nil && reply.Map != nil {
-				if w.awaits = misplaced(reply, m); w.awaits == "" {
+				if w.awaits = w.misplaced(reply, m); w.awaits == "" {
 					w.awaits = "the nodes"
 					break
 				}
@@ -156,15 +156,25 @@ func (w *world) awaitPlacement() {
 			w.sleep(pollEvery)
 		}
 	}
+	if w.undeclared && w.staying(w.operator.Map()) >= placement.Replication {
+		w.count(deadReplaced)
+	}
 }
 
-func misplaced(reply *wire.NodeReply, m *machine) string {
-	leaving := func(id wire.NodeID) bool { return reply.Map.Member(id).Lost || reply.Map.Member(id).Draining }
-	staying := slices.DeleteFunc(slices.Clone(reply.Map.Members), func(m wire.Member) bool { return leaving(m.ID) })
+func (w *world) leaving(m *wire.Member) bool {
+	return m.Lost || m.Draining || w.undeclared && m.ID == w.lost.id
+}
+
+func (w *world) staying(cluster *wire.Map) int {
+	return len(slices.DeleteFunc(slices.Clone(cluster.Members), func(m wire.Member) bool { return w.leaving(&m) }))
+}
+
+func (w *world) misplaced(reply *wire.NodeReply, m *machine) string {
+	leaving := func(id wire.NodeID) bool { return w.leaving(reply.Map.Member(id)) }
 	for group := range reply.Map.Groups {
 		has := slices.ContainsFunc(reply.Groups, func(g wire.GroupState) bool { return g.Group == group.ID })
 		switch {
-		case len(staying) >= placement.Replication && (group.Move != nil || slices.ContainsFunc(group.Replicas, leaving)):
+		case w.staying(reply.Map) >= placement.Replication && (group.Move != nil || slices.ContainsFunc(group.Replicas, leaving)):
 			return fmt.Sprintf("a move of %s", wire.JSON(group))
 		case has != group.Holds(m.id):
 			return fmt.Sprintf("%s to follow %s", m.name, wire.JSON(group))

@@ -65,15 +65,16 @@ type world struct {
 	operator *client
 	named    int
 
-	stormy    bool
-	traps     []trap
-	calmAt    time.Duration
-	forgetful *machine // has an old or empty disk, and has not caught up
-	lost      *machine
-	boots     int
-	oldDisks  int // put in so far
-	births    []*birth
-	rosters   map[wire.GroupID][]wire.Roster // as they became known
+	stormy     bool
+	traps      []trap
+	calmAt     time.Duration
+	forgetful  *machine // has an old or empty disk, and has not caught up
+	lost       *machine
+	undeclared bool // the lost node is dead, and no one has said so
+	boots      int
+	oldDisks   int // put in so far
+	births     []*birth
+	rosters    map[wire.GroupID][]wire.Roster // as they became known
 
 	records         *workload.World
 	releases        *workload.Releases
@@ -142,8 +143,12 @@ func (w *world) script() {
 	w.awaitPlacement()
 	w.awaitReplicas()
 	w.awaits = "the last read"
-	w.readBack()
-	w.compareBackups()
+	w.readBack(false)
+	if w.TargetTime > 0 {
+		w.stopFleet()
+		w.readBack(true)
+		w.compareBackups()
+	}
 	w.awaits = ""
 }
 
@@ -206,9 +211,9 @@ func (w *world) keepsUp(reply *wire.NodeReply, applied map[wire.GroupID]uint64, 
 	return true
 }
 
-func (w *world) readBack() {
+func (w *world) readBack(last bool) {
 	a := w.newApp(w.fleet.version, nil)
-	a.last = true
+	a.last = last
 	for owner := range w.records.Owners {
 		for call := a.ReadBack(w.releases, owner); call != nil; call = call.NextPage() {
 			if !w.perform(a, call) {
