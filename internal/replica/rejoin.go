@@ -30,6 +30,7 @@ type rejoin struct {
 	answers map[wire.NodeID]wire.Answer // of this round
 	askAt   time.Duration
 	best    wire.LogPosition // valid from step 2
+	stuck   bool             // in step 2, there is no leader and the round does not close
 }
 
 // askAgainAfter is the pause between rounds in step 2.
@@ -39,9 +40,9 @@ const askAgainAfter = 500 * time.Millisecond
 func (j *rejoin) objectsTo(last wire.LogPosition) bool { return j != nil && last.Behind(j.best) }
 
 // Rejoining reports whether the replica has yet to show that its log is current,
-// and the members whose silence keeps it out of Raft.
+// and the members whose silence keeps it out of Raft, or keeps it from electing a leader.
 func (r *Replica) Rejoining() (rejoining bool, waitsFor []wire.NodeID) {
-	if r.raft == nil {
+	if r.raft == nil || r.rejoin != nil && r.rejoin.stuck {
 		waitsFor = r.unanswered()
 	}
 	return r.rejoin != nil, waitsFor
@@ -58,6 +59,7 @@ func (r *Replica) unanswered() []wire.NodeID {
 }
 
 func (r *Replica) tickRejoin(now time.Duration) error {
+	r.rejoin.stuck = now > r.rejoin.askAt+askAgainAfter && r.Leader(now) == 0
 	if now < r.rejoin.askAt {
 		return nil
 	}
@@ -141,7 +143,7 @@ func (r *Replica) closeRound(now time.Duration) error {
 		}
 		term = max(term, answer.Term)
 	}
-	j.round, j.answers, j.askAt = j.round+1, nil, now+askAgainAfter
+	j.round, j.answers, j.askAt, j.stuck = j.round+1, nil, now+askAgainAfter, false
 
 	if r.raft != nil {
 		// The best log may have ended in entries that were never committed and

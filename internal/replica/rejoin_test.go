@@ -100,6 +100,31 @@ func TestUnreachableBoundIsAskedAgain(t *testing.T) {
 	g.wantConverged()
 }
 
+// The best log that nodes 2 and 3 were told of dies with node 1. Only an operator
+// can end their wait, so they must say whom it is for.
+func TestUnreachableBoundNamesTheDeadNode(t *testing.T) {
+	g := newGroup(t)
+	g.intercept = func(*raftpb.Message) bool { return true }
+	g.write(1, "never committed")
+	for _, id := range voters {
+		g.start(id, g.members[id].disk, false)
+	}
+	g.run(300 * time.Millisecond)
+	g.members[1].paused, g.intercept = true, nil
+	g.run(3 * time.Second)
+	g.wantServing()
+	for _, id := range voters[1:] {
+		if _, waitsFor := g.members[id].Rejoining(); !slices.Equal(waitsFor, []wire.NodeID{1}) {
+			t.Errorf("node %d waits for %v", id, waitsFor)
+		}
+	}
+
+	g.lost = 1
+	if g.run(5 * time.Second); len(g.serving()) != 1 {
+		t.Fatal("declaring node 1 lost did not end the wait")
+	}
+}
+
 func TestWaitEndsWithAWitnessOrADeclaredLoss(t *testing.T) {
 	g := newGroup(t)
 	g.members[3].paused = true
