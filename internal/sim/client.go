@@ -98,7 +98,6 @@ type app struct {
 // startApp returns an app that makes calls until it is retired.
 func (w *world) startApp(version memory.Version, gateway *client) *app {
 	a := w.newApp(version, gateway)
-	w.fleet.all = append(w.fleet.all, a)
 	for range pick(w.dice, 1, 1, 2) {
 		a.workers++
 		w.after(&a.client.process, 0, func() { w.work(a) })
@@ -192,10 +191,10 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 	}
 	ended := a.client.await(func(wake func()) *session.Call { return a.client.Start(request, wake) })
 
-	if !a.last && len(w.lastRead) > 0 {
-		w.fail("%s made a call during the last read, so no backup can be held against that", a.Name)
-	}
 	event := &w.history.Calls[at]
+	if len(w.lastRead) > 0 && ended.Err() == nil && writes(event) {
+		w.fail("%s wrote during the last read, so no backup can be held against that", a.Name)
+	}
 	if err := ended.Err(); err != nil {
 		*event = a.Finish(call, start, w.time(), nil, err)
 		w.unconfirmed(err)

@@ -4,7 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A fleet is the apps that are meant to run. The last ones share a gateway.
@@ -12,7 +14,6 @@ type fleet struct {
 	version memory.Version
 	apps    [4]*app
 	gateway *client
-	all     []*app // that have ever been started
 	stopped bool
 }
 
@@ -62,13 +63,20 @@ func (w *world) roll(version memory.Version) {
 	}
 }
 
-// stopFleet returns once no app has a call under way, stragglers included. A restore
-// may or may not know of an erase that has yet to be acknowledged.
+// stopFleet returns once no write can land any more, not even a straggler's. A
+// restore may or may not know of an erase that has yet to be acknowledged.
 func (w *world) stopFleet() {
 	w.fleet.stopped = true
-	for slices.ContainsFunc(w.fleet.all, func(a *app) bool { return a.workers > 0 && !a.client.dead }) {
+	mayLand := func(call check.Call) bool {
+		return call.End == check.Never && writes(&call) && call.Start > timeAt(w.now-wire.DefaultNotAfter-2*wire.ClockSlack)
+	}
+	for slices.ContainsFunc(w.history.Calls, mayLand) {
 		w.sleep(pollEvery)
 	}
+}
+
+func writes(call *check.Call) bool {
+	return slices.ContainsFunc(call.Ops, func(op check.Op) bool { return op.Kind.Writes() })
 }
 
 // clientBinary draws the store version of a new client.

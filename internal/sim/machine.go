@@ -52,6 +52,7 @@ type server struct {
 	posted    []func()
 	looping   bool
 	onHangUp  []func()
+	snapshots []*openSnapshot
 }
 
 // loopStallRarity is how many times less often the loop stalls than a read.

@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,11 +19,13 @@ import (
 const (
 	purgeSearched   Case = "confirmed purges whose disks were searched"
 	formerConfirmed Case = "purges confirmed by a former replica"
+	purgeHeldUp     Case = "purges that waited for an open snapshot"
 )
 
 // auditPurges saves a record outside the workload and erases it. It searches each
 // disk that the receipt confirms, and all of them once that says purged.
 func (w *world) auditPurges() {
+	w.auditing = true
 	for w.now < w.calmAt {
 		owner, oldDisks := w.newName("audited")+".", w.oldDisks
 		put := wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}}
@@ -30,7 +34,7 @@ func (w *world) auditPurges() {
 		}
 		w.sleep(w.between(0, w.PurgeWithin))
 		erased := w.audit(owner, pick(w.dice, wire.Op{Kind: wire.EraseOwner}, wire.Op{Kind: wire.EraseKey, Key: "k"}))
-		for purged := false; erased != nil && !purged && w.now < w.calmAt+recoverWithin; w.sleep(3 * pollEvery) {
+		for purged := false; erased != nil && !purged && (w.now < w.calmAt+recoverWithin || w.allCanConfirm()); w.sleep(3 * pollEvery) {
 			at := erased.Results[0].ExpiresAt
 			var report wire.Purge
 			if resp := w.audit("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place}, ErasedAt: at}); resp != nil && codec.Decode(resp.Results[0].Report, &report) != nil {
@@ -40,9 +44,54 @@ func (w *world) auditPurges() {
 				break // a copy of a disk is beyond any purge
 			}
 			w.searchDisks(owner, at, &report)
-			purged = report.At != 0
+			purged, w.receipt = report.At != 0, report
 		}
 	}
+	w.auditing = false
+}
+
+// allCanConfirm reports whether every receipt must say purged in the end. One that
+// waits for a lost node needs an operator's word.
+func (w *world) allCanConfirm() bool {
+	return w.lost == nil && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayBeRemoved })
+}
+
+func (w *world) awaitReceipt() {
+	for w.auditing {
+		w.awaits = fmt.Sprintf("a receipt to say purged: %+v", w.receipt)
+		w.sleep(pollEvery)
+	}
+}
+
+type openSnapshot struct {
+	kv.Snapshot
+	server *server
+}
+
+func (d slowDisk) Snapshot() kv.Snapshot {
+	s := &openSnapshot{d.Store.Snapshot(), d.server}
+	d.server.snapshots = append(d.server.snapshots, s)
+	return s
+}
+
+func (s *openSnapshot) Close() error {
+	s.server.snapshots = slices.DeleteFunc(s.server.snapshots, func(other *openSnapshot) bool { return other == s })
+	return s.Snapshot.Close()
+}
+
+// Purge waits for open snapshots as a real store does, so a backup or a transfer
+// that never lets go of one holds up a receipt.
+func (d slowDisk) Purge(spread time.Duration) error {
+	w, open := d.server.world, slices.Clone(d.server.snapshots)
+	if len(open) > 0 {
+		w.count(purgeHeldUp)
+	}
+	for _, s := range open {
+		for slices.Contains(d.server.snapshots, s) {
+			w.sleep(20 * time.Millisecond)
+		}
+	}
+	return d.Store.Purge(spread)
 }
 
 // audit makes a call that the checker does not see, and returns nil if it fails.

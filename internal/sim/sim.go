@@ -76,6 +76,9 @@ type world struct {
 	births     []*birth
 	rosters    map[wire.GroupID][]wire.Roster // as they became known
 
+	auditing bool
+	receipt  wire.Purge // the auditor's latest
+
 	records         *workload.World
 	releases        *workload.Releases
 	openRekey       string
@@ -142,6 +145,7 @@ func (w *world) script() {
 	}
 	w.awaitPlacement()
 	w.awaitReplicas()
+	w.awaitReceipt()
 	w.awaits = "the last read"
 	w.readBack(false)
 	if w.TargetTime > 0 {
