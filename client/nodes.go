@@ -53,6 +53,14 @@ func (c *Client) onNode(ctx context.Context, verb wire.Verb, id NodeID) (*NodeSt
 	return reply.Node, err
 }
 
+// SplitShard orders a shard to begin at a point of the hash space, as in a
+// ShardStatus's range. Shards split by themselves as they grow or run hot. It gets
+// ErrConflict while the shard at that point is being split or moved.
+func (c *Client) SplitShard(ctx context.Context, at uint32) error {
+	_, err := c.control(ctx, wire.Call{Verb: wire.SplitShard, At: at})
+	return err
+}
+
 // NodeWithMap is Node, with the node's copy of the shard map if it has one.
 func (o Options) NodeWithMap(ctx context.Context, address string) (*NodeState, error) {
 	return o.askNode(ctx, address, wire.NodeCall{Map: true})

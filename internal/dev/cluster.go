@@ -138,20 +138,42 @@ func (c *Cluster) nodeArgs(id wire.NodeID) (args []string) {
 // Join starts one more node, and returns once the cluster serves with it. No other
 // method may run meanwhile. The node is not part of the directory's next run.
 func (c *Cluster) Join(ctx context.Context) (*Process, error) {
+	p, err := c.Spare(wire.NodeID(len(c.Nodes) + 1))
+	if err != nil {
+		return nil, err
+	}
+	return p, c.Admit(ctx, p)
+}
+
+// Spare returns a node that is yet to be admitted. Spares must be admitted in the
+// order of their ids.
+func (c *Cluster) Spare(id wire.NodeID) (*Process, error) {
 	address, err := c.ports.any(loopback)
 	if err != nil {
 		return nil, err
 	}
-	p := c.newProcess(Node, len(c.Nodes)+1, address)
+	p := c.newProcess(Node, int(id), address)
 	p.Argv = []string{c.config.Binary, "node", "--join", strings.Join(c.Addresses(), ","), "--dir", p.Dir, "--listen", address}
 	p.Argv = append(p.Argv, c.nodeArgs(p.ID)...)
+	return p, nil
+}
+
+// Admit is Join for a Spare.
+func (c *Cluster) Admit(ctx context.Context, p *Process) error {
 	c.mu.Lock()
 	c.Nodes = append(c.Nodes, p)
 	c.mu.Unlock()
 	if err := p.Start(); err != nil {
-		return nil, err
+		return err
 	}
-	return p, c.Ready(ctx)
+	return c.Ready(ctx)
+}
+
+// KeepFounders forgets the nodes that have joined, which must be down.
+func (c *Cluster) KeepFounders() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.Nodes = c.Nodes[:c.config.Nodes]
 }
 
 // Start starts every process that is down, and returns once the cluster serves.

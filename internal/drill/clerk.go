@@ -18,26 +18,35 @@ import (
 // records and reading them back. They are recorded and judged like any others.
 type clerk struct {
 	caller
-	names *workload.Releases
+	names   *workload.Releases
+	receipt atomic.Value // of its last erase by key
 }
 
 const clerkCalls = 128 // at once
 
-// withClerk runs n tasks, and then releases the clerk's lease.
-func (d *drill) withClerk(ctx context.Context, n int, task func(ctx context.Context, c *clerk, i int) error) error {
+func (d *drill) newClerk(ctx context.Context, version memory.Version) (*clerk, error) {
 	name := d.fleet.newName("drill")
-	link, err := dial(ctx, client.Options{Nodes: d.addresses, Version: d.version, Process: name})
+	link, err := dial(ctx, client.Options{Nodes: d.addresses, Version: version, Process: name})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	defer link.Close()
 	c := &clerk{names: d.fleet.names()}
-	c.clock, c.route, c.process = d.clock, direct{link}, d.world.Process(name, d.version)
+	c.clock, c.route, c.process = d.clock, direct{link, &c.receipt}, d.world.Process(name, version)
 	c.record = func(_ int, call check.Call) {
 		if call.End != check.Never {
 			d.ledger.addCall(call)
 		}
 	}
+	return c, nil
+}
+
+// withClerk runs n tasks, and then releases the clerk's lease.
+func (d *drill) withClerk(ctx context.Context, n int, task func(ctx context.Context, c *clerk, i int) error) error {
+	c, err := d.newClerk(ctx, d.version)
+	if err != nil {
+		return err
+	}
+	defer c.route.close()
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(clerkCalls)
 	for i := 0; i < n && ctx.Err() == nil; i++ {

@@ -27,16 +27,22 @@ func (d *drill) open(ctx context.Context) (err error) {
 		return err
 	}
 	d.addresses, d.gateway = d.cluster.Addresses(), d.cluster.Endpoint()
-	for _, node := range d.cluster.Nodes {
+	if err := d.prepareSpares(); err != nil {
+		return err
+	}
+	for _, node := range d.machines {
 		node.Argv = append(node.Argv, "--memory-mb=256", "--clock-file="+clockFile(node))
 		if len(d.Faults) > 0 {
 			// Short logs make replicas catch up by snapshot, and frequent state
 			// hashes show a replica that has gone astray.
 			node.Argv = append(node.Argv, "--log-entries=100", "--digest-every=10s")
 		}
+		if chosen(d.Faults, "purge") {
+			node.Argv = append(node.Argv, "--purge-within="+purgeWithin.String())
+		}
 	}
 	if slices.ContainsFunc(d.chosenFaults(), func(f fault) bool { return f.relayed }) {
-		if d.network, err = newNetwork(d.cluster.Nodes); err != nil {
+		if d.network, err = newNetwork(d.machines); err != nil {
 			return err
 		}
 	}
@@ -102,9 +108,13 @@ func (d *drill) whole(ctx context.Context) error {
 func (d *drill) survey(ctx context.Context) ([]*client.NodeState, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	states := make([]*client.NodeState, len(d.addresses))
+	addresses := d.addresses
+	if d.cluster != nil {
+		addresses = d.cluster.Addresses() // with those that have joined
+	}
+	states := make([]*client.NodeState, len(addresses))
 	var all errgroup.Group
-	for i, address := range d.addresses {
+	for i, address := range addresses {
 		all.Go(func() (err error) {
 			if states[i], err = d.admin.Node(ctx, address); err != nil {
 				return fmt.Errorf("the node at %s does not answer", address)

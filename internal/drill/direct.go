@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/check"
@@ -12,7 +13,10 @@ import (
 )
 
 // direct is the route through the public Go client.
-type direct struct{ client *client.Client }
+type direct struct {
+	client  *client.Client
+	receipt *atomic.Value // if set, gets that of each erase by key
+}
 
 // dial waits for a cluster that may be down.
 func dial(ctx context.Context, options client.Options) (c *client.Client, err error) {
@@ -93,6 +97,9 @@ func (d direct) alone(ctx context.Context, operation client.Operation, options [
 		return client.OperationResult{Write: &r}, nil, err
 	case client.EraseKeyRequest:
 		r, err := d.client.EraseKey(ctx, request, options...)
+		if d.receipt != nil {
+			d.receipt.Store(r.Receipt)
+		}
 		return client.OperationResult{Erase: &r}, nil, err
 	}
 	panic(fmt.Sprintf("drill: no method takes a %T", operation))

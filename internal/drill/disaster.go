@@ -71,16 +71,17 @@ func (d *drill) awaitBackups(ctx context.Context, what string, done func(*client
 	return status, err
 }
 
+func lastIsComplete(b *client.Backups) bool { return len(b.Kept) > 0 && b.Kept[len(b.Kept)-1].Complete }
+
 // backUp takes one backup under load, and another once the fleet has stopped.
 func (d *drill) backUp(ctx context.Context) error {
-	complete := func(b *client.Backups) bool { return len(b.Kept) > 0 && b.Kept[len(b.Kept)-1].Complete }
 	if err := inOrder(ctx, d.load, d.staff); err != nil {
 		return err
 	}
 	if _, err := d.admin.SetBackupTarget(ctx, client.BackupTarget{Location: d.target()}); err != nil {
 		return err
 	}
-	if _, err := d.awaitBackups(ctx, "the first backup", complete); err != nil {
+	if _, err := d.awaitBackups(ctx, "the first backup", lastIsComplete); err != nil {
 		return err
 	}
 	if err := inOrder(ctx, beat, d.fleet.retire, d.load); err != nil {
@@ -89,7 +90,7 @@ func (d *drill) backUp(ctx context.Context) error {
 	if _, err := d.admin.TakeBackup(ctx); err != nil {
 		return err
 	}
-	status, err := d.awaitBackups(ctx, "the second backup", complete)
+	status, err := d.awaitBackups(ctx, "the second backup", lastIsComplete)
 	if err == nil {
 		d.say("The last backup holds %s.", show.Count(status.Kept[len(status.Kept)-1].Rows, "memory", "memories"))
 	}
@@ -142,6 +143,7 @@ func (d *drill) loseAndRestore(ctx context.Context) error {
 		}
 		node.Argv = append(node.Argv, "--shards=5")
 	}
+	d.cluster.KeepFounders()
 	if err := patiently(ctx, d.cluster.Start); err != nil {
 		return err
 	}

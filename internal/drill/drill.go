@@ -17,6 +17,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/client"
@@ -36,8 +37,11 @@ type drill struct {
 	ledger *ledger
 	report *Report
 
-	cluster   *dev.Cluster // nil if the cluster is not the drill's own
-	network   *network     // nil unless a fault needs it
+	cluster   *dev.Cluster   // nil if the cluster is not the drill's own
+	network   *network       // nil unless a fault needs it
+	machines  []*dev.Process // its nodes, and the spares that may join
+	draining  *dev.Process
+	oldDisks  atomic.Int64 // rises before a store is copied, and again once the copy is in use
 	addresses []string
 	gateway   string
 	admin     *client.Client

@@ -13,13 +13,11 @@ import (
 // endure plays rounds of random releases under faults until the time is up. It
 // goes on until each kind of fault, and both ends of a re-key, have had their turn.
 func (d *drill) endure(ctx context.Context) error {
-	// Faults of the nodes come one at a time, which keeps within the fault model.
-	// Those of the processes around them come on top.
 	var schedules []*schedule
-	for i, aroundNodes := range []bool{false, true} {
-		kinds := slices.DeleteFunc(d.chosenFaults(), func(f fault) bool { return f.aroundNodes != aroundNodes })
+	for lane := range lanes {
+		kinds := slices.DeleteFunc(d.chosenFaults(), func(f fault) bool { return f.lane != lane })
 		if len(kinds) > 0 {
-			schedules = append(schedules, &schedule{kinds: kinds, rng: rand.New(rand.NewPCG(d.Seed, uint64(1+i)))})
+			schedules = append(schedules, &schedule{kinds: kinds, rng: rand.New(rand.NewPCG(d.Seed, uint64(1+lane)))})
 		}
 	}
 	for end, last := time.Now().Add(d.Duration), false; !last; {
@@ -69,7 +67,7 @@ func (d *drill) storm(ctx context.Context, schedules []*schedule, length time.Du
 
 // calm heals all, and lets the traffic run on beyond any excuse for a failed call.
 func (d *drill) calm(ctx context.Context) error {
-	if err := inOrder(ctx, d.setClocksRight, d.whole); err != nil {
+	if err := inOrder(ctx, d.setClocksRight, d.endDrain, d.whole); err != nil {
 		return err
 	}
 	return sleep(ctx, recovery+2*time.Second)

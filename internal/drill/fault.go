@@ -20,10 +20,22 @@ type fault struct {
 	run  func(*blow, context.Context) (string, error)
 	// excuse lets any call fail while the fault lasts. It is empty if none may, or
 	// if run itself excuses the processes that it harms.
-	excuse      check.FaultKind
-	aroundNodes bool // it harms gateways or workers
-	relayed     bool // it needs relays between the nodes
+	excuse  check.FaultKind
+	lane    lane
+	relayed bool // it needs relays between the nodes
+	ofStore bool // it needs a node that holds replicas
 }
+
+// The faults of one lane come one at a time, which keeps those of the nodes within
+// the fault model. The lanes run side by side.
+type lane int
+
+const (
+	ofNodes   lane = iota
+	ofClients      // gateways and workers
+	ofUpkeep       // no harm, but work that must get done under the others
+	lanes
+)
 
 // plannedRestart is the fault that must not fail a single call.
 const plannedRestart = "restart"
@@ -40,14 +52,19 @@ var faults = []fault{
 	{name: "loss", run: (*blow).loseMessages, excuse: "network", relayed: true},
 	{name: "skew", run: (*blow).skewClocks},
 	{name: "wild-clock", run: (*blow).wildClock, excuse: "clock"},
-	{name: "old-disk", run: (*blow).oldDisk, excuse: check.Crash},
-	{name: "empty-disk", run: (*blow).emptyDisk, excuse: check.Crash},
-	{name: "corrupt-disk", run: (*blow).corruptDisk, excuse: check.Crash},
-	{name: "full-disk", run: (*blow).fullDisk, excuse: check.Crash},
-	{name: "pause-gateway", run: (*blow).pauseGateway, aroundNodes: true},
-	{name: "kill-gateway", run: (*blow).killGateway, aroundNodes: true},
-	{name: "pause-worker", run: (*blow).pauseWorker, aroundNodes: true},
-	{name: "kill-worker", run: (*blow).killWorker, aroundNodes: true},
+	{name: "old-disk", run: (*blow).oldDisk, excuse: check.Crash, ofStore: true},
+	{name: "empty-disk", run: (*blow).emptyDisk, excuse: check.Crash, ofStore: true},
+	{name: "corrupt-disk", run: (*blow).corruptDisk, excuse: check.Crash, ofStore: true},
+	{name: "full-disk", run: (*blow).fullDisk, excuse: check.Crash, ofStore: true},
+	{name: "join", run: (*blow).joinNode},
+	{name: "drain", run: (*blow).drainNode},
+	{name: "pause-gateway", run: (*blow).pauseGateway, lane: ofClients},
+	{name: "kill-gateway", run: (*blow).killGateway, lane: ofClients},
+	{name: "pause-worker", run: (*blow).pauseWorker, lane: ofClients},
+	{name: "kill-worker", run: (*blow).killWorker, lane: ofClients},
+	{name: "split", run: (*blow).splitShard, lane: ofUpkeep},
+	{name: "purge", run: (*blow).purge, lane: ofUpkeep},
+	{name: "backup", run: (*blow).takeBackup, lane: ofUpkeep},
 }
 
 // FaultNames lists the faults that Options.Faults may name.
@@ -75,21 +92,21 @@ func (d *drill) inflict(ctx context.Context, s *schedule) (err error) {
 	f := s.next()
 	b := &blow{drill: d, rng: s.rng, length: upTo(s.rng, time.Second, 4*time.Second)}
 	rest := upTo(s.rng, 500*time.Millisecond, 2*time.Second)
-	if f.aroundNodes {
+	if f.lane != ofNodes {
 		rest *= 4
 	}
 	if err := sleep(ctx, rest); err != nil {
 		return err
 	}
-	if !f.aroundNodes {
-		if b.node, _, err = d.leaderOf(ctx, wire.GroupID(s.rng.IntN(d.Nodes+1))); err != nil {
+	if f.lane == ofNodes {
+		if b.node, err = d.victim(ctx, f, wire.GroupID(s.rng.IntN(d.Nodes+1))); err != nil {
 			return err
 		}
 	}
 
 	defer d.beginIncident(f.name, f.excuse)()
 	effect, err := f.run(b, ctx)
-	if err == nil && !f.aroundNodes {
+	if err == nil && f.lane == ofNodes {
 		err = d.whole(ctx)
 	}
 	if err != nil {
@@ -97,6 +114,17 @@ func (d *drill) inflict(ctx context.Context, s *schedule) (err error) {
 	}
 	d.say("%s: %s.", f.name, effect)
 	return nil
+}
+
+// victim returns a group's leader. One that is draining may soon have no store to harm.
+func (d *drill) victim(ctx context.Context, f fault, group wire.GroupID) (*dev.Process, error) {
+	node, _, err := d.leaderOf(ctx, group)
+	if err == nil && f.ofStore && node == d.draining {
+		if err = d.endDrain(ctx); err == nil {
+			node, _, err = d.leaderOf(ctx, group)
+		}
+	}
+	return node, err
 }
 
 // silence is how long a process must fail to answer to count as paused.

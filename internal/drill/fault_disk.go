@@ -18,6 +18,8 @@ import (
 // oldDisk copies a node's store, lets the node run on, and brings it back on the copy.
 func (b *blow) oldDisk(ctx context.Context) (string, error) {
 	store, backup := server.StoreDir(b.node.Dir), filepath.Join(b.dir, "old-disk")
+	b.oldDisks.Add(1)
+	defer b.oldDisks.Add(1)
 	if err := b.copyFrozen(ctx, store, backup); err != nil {
 		return "", err
 	}

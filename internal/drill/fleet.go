@@ -110,6 +110,13 @@ func (f *fleet) everyone() []*member {
 	return slices.Clone(f.members)
 }
 
+// oldest returns the version of the slot that is the last to take a release.
+func (f *fleet) oldest() memory.Version {
+	f.staffing.Lock()
+	defer f.staffing.Unlock()
+	return f.slots[0].Version
+}
+
 // names returns what the records are called at present.
 func (f *fleet) names() *workload.Releases {
 	f.mu.Lock()

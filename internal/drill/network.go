@@ -94,7 +94,7 @@ func (b *blow) partition(ctx context.Context) (string, error) {
 	node, whom := b.node.ID, "all its peers"
 	cut := func(wire.NodeID) bool { return true }
 	if b.rng.IntN(3) == 0 {
-		nodes := wire.NodeID(b.Nodes)
+		nodes := wire.NodeID(len(b.cluster.Nodes))
 		cut, whom = func(peer wire.NodeID) bool { return (peer+nodes-node)%nodes%2 == 1 }, "half of its peers"
 	}
 	on := func(from, to wire.NodeID) bool { return from == node && cut(to) || to == node && cut(from) }

@@ -55,7 +55,7 @@ func (r *Report) addIncidents(all []incident, o outages) (err error) {
 		}
 		tally := &r.Faults[i]
 		tally.Times++
-		if slices.ContainsFunc(faults, func(f fault) bool { return f.name == in.name && f.aroundNodes }) {
+		if slices.ContainsFunc(faults, func(f fault) bool { return f.name == in.name && f.lane != ofNodes }) {
 			continue // what the nodes did meanwhile is not its doing
 		}
 		longest, failed := o.during(in.span)

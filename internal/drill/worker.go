@@ -111,7 +111,7 @@ func (job *assignment) connect(ctx context.Context) (route, error) {
 		return overHTTP{gateway}, err
 	}
 	c, err := dial(ctx, client.Options{Nodes: job.Nodes, Version: job.Version, Process: job.Name})
-	return direct{c}, err
+	return direct{client: c}, err
 }
 
 func (w *worker) next(p *workload.Process) *workload.Call {

@@ -1,93 +1,24 @@
-// Package disktest searches a node's files for bytes, as someone with the disk could.
+// Package disktest lets tests search the files of a store that is in use.
 package disktest
 
 import (
-	"bytes"
-	"errors"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/colblk"
-
-	"github.com/lanternway/lethe/internal/disk"
+	"github.com/lanternway/lethe/internal/disk/rawfiles"
 )
 
-// Files maps paths to contents. A table's has all its keys and values added,
-// decompressed and in every version.
-type Files map[string][]byte
-
-// Read takes in every file under a directory. If that is in use, it tries until no
-// file has come or gone meanwhile, since bytes could slip by from one to another.
-func Read(t testing.TB, dir string) Files {
+// Read takes in every file under a directory, and tries until they hold still.
+func Read(t testing.TB, dir string) rawfiles.Files {
 	t.Helper()
 	var err error
 	for range 3000 {
-		var files Files
-		if files, err = tryRead(dir); err == nil {
+		var files rawfiles.Files
+		if files, err = rawfiles.Read(dir); err == nil {
 			return files
 		}
 		time.Sleep(10 * time.Millisecond)
 	}
 	t.Fatal(err)
 	return nil
-}
-
-func tryRead(dir string) (Files, error) {
-	files := Files{}
-	paths, err := list(dir)
-	for i := 0; i < len(paths) && err == nil; i++ {
-		path := paths[i]
-		if files[path], err = os.ReadFile(path); err == nil && filepath.Ext(path) == ".sst" {
-			files[path], err = withPairs(files[path])
-		}
-	}
-	if after, _ := list(dir); err == nil && !slices.Equal(paths, after) {
-		err = errors.New("the directory keeps changing")
-	}
-	return files, err
-}
-
-func list(dir string) (paths []string, err error) {
-	err = filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			paths = append(paths, path)
-		}
-		return err
-	})
-	return paths, err
-}
-
-func withPairs(raw []byte) ([]byte, error) {
-	table, err := sstable.NewMemReader(raw, sstable.ReaderOptions{Comparer: disk.Comparer, KeySchemas: sstable.MakeKeySchemas(new(colblk.DefaultKeySchema(disk.Comparer, 16)))})
-	if err != nil {
-		return nil, err
-	}
-	defer table.Close()
-	pairs, err := table.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
-	if err != nil {
-		return nil, err
-	}
-	all := slices.Clone(raw)
-	for pair := pairs.First(); pair != nil && err == nil; pair = pairs.Next() {
-		var value []byte
-		value, _, err = pair.Value(nil)
-		all = append(append(all, pair.K.UserKey...), value...)
-	}
-	return all, errors.Join(err, pairs.Close())
-}
-
-// Holding returns the paths of the files that hold the text.
-func (f Files) Holding(text string) (paths []string) {
-	for path, content := range f {
-		if bytes.Contains(content, []byte(text)) {
-			paths = append(paths, path)
-		}
-	}
-	slices.Sort(paths)
-	return paths
 }
