@@ -75,7 +75,8 @@ func TestPurgeWaitsForTheSnapshotOfABackup(t *testing.T) {
 	running, stop := context.WithCancel(ctx)
 	stopped := make(chan error)
 	go func() { stopped <- m.loop(running, n) }()
-	defer func() { stop(); <-stopped; calls.Close() }()
+	defer calls.Close()
+	defer func() { stop(); must(<-stopped) }()
 
 	var c *client.Client
 	devtest.Eventually(t, func() error {
