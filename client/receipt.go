@@ -73,7 +73,8 @@ func openReceipt(text string, hasher memory.Hasher) (r receipt, _ *memory.Error)
 		return r, memory.Errorf(ErrInvalidRequest, "this is not a receipt; pass the string that an erase returned")
 	}
 	if subtle.ConstantTimeCompare([]byte(text), []byte(r.sealed(hasher))) != 1 {
-		return r, memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster")
+		return r, memory.Errorf(ErrNotFound, "this cluster issued no such receipt; check the receipt and the cluster. "+
+			"A restored cluster honours the erases of the one that was lost, but cannot report on its disks")
 	}
 	return r, nil
 }

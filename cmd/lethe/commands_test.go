@@ -44,6 +44,9 @@ func TestMemoryCommands(t *testing.T) {
 	term.expect(1, `printf '{"owner":"bo","key":"1","value":1}\r\n\r\n{"owner":"bo","key":"2","value":2,"ttl_seconds":60}\r\n{' | lethe import -`,
 		"line 1: expiry_required", "line 4: invalid_request", "Imported 1 memory.", "2 lines were refused")
 
+	term.expect(1, `lethe receipt -xPUS0-9Rsn2SAcItm4whAFMRl6vSWQGAJp6fFMsCAHz5V3HPB0-mg4 --wait`, "issued no such receipt")
+	term.expect(0, `lethe node status`, "node 3 at")
+
 	term.cluster.Gateways[0].Kill()
 	term.expect(1, `lethe status`, "no answer from", "--endpoint")
 }

@@ -74,7 +74,7 @@ func run(args []string) (exitCode int) {
 	if len(args) == 0 {
 		args = []string{"--help"}
 	}
-	command, err := newParser(&CLI{}).Parse(args)
+	command, err := newParser(&CLI{}).Parse(receiptLast(args))
 	if err != nil {
 		fmt.Fprintf(os.Stderr, "lethe: %v\nRun %q for usage.\n", err, helpCommand(err))
 		return exitUsage

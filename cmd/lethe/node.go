@@ -172,10 +172,6 @@ func serveProfiles(address string) error {
 	return nil
 }
 
-type peersFlag struct {
-	Peers peers `required:"" env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"Some nodes, such as the founders. The rest are found from them."`
-}
-
 // peers are sorted by id.
 type peers []wire.Member
 

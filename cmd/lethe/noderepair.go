@@ -52,6 +52,26 @@ func askEach(ctx context.Context, nodes peers, ask func(ctx context.Context, add
 	return answers
 }
 
+type peersFlags struct {
+	Peers    peers  `env:"LETHE_PEERS" placeholder:"ID=HOST:PORT[@ZONE],..." help:"Some nodes, such as the founders. The rest are found from them."`
+	Endpoint string `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"Without --peers, a gateway to find the nodes by (default: ${default})."`
+}
+
+// find returns all the nodes.
+func (f peersFlags) find(ctx context.Context, as client.Options) (peers, error) {
+	if len(f.Peers) > 0 {
+		return everyone(ctx, as, f.Peers), nil
+	}
+	viaGateway := as
+	viaGateway.Endpoint = f.Endpoint
+	c, err := client.Dial(ctx, viaGateway)
+	if err != nil {
+		return nil, fmt.Errorf("%w\nTo do without a gateway, name some nodes with --peers", err)
+	}
+	defer c.Close()
+	return everyone(ctx, as, c.Members()), nil
+}
+
 // everyone adds to some nodes the members that any of them knows, but none that was removed.
 func everyone(ctx context.Context, as client.Options, some peers) peers {
 	known := &wire.Map{}
@@ -119,21 +139,25 @@ func printAnswers(answers []nodeAnswer, asJSON bool) (err error) {
 // NodeStatusCmd is `lethe node status`.
 type NodeStatusCmd struct {
 	AccessFlags
-	Cluster peersFlag `embed:""`
-	JSON    bool      `help:"Print each replica's state as JSON."`
+	Cluster peersFlags `embed:""`
+	JSON    bool       `help:"Print each replica's state as JSON."`
 }
 
 // Run prints a line for each node.
 func (s *NodeStatusCmd) Run(ctx context.Context) error {
 	as := s.options(client.Options{})
-	return printAnswers(askEach(ctx, everyone(ctx, as, s.Cluster.Peers), as.Node), s.JSON)
+	nodes, err := s.Cluster.find(ctx, as)
+	if err != nil {
+		return err
+	}
+	return printAnswers(askEach(ctx, nodes, as.Node), s.JSON)
 }
 
 // DeclareLostCmd is `lethe node declare-lost`.
 type DeclareLostCmd struct {
 	AccessFlags
 	ID      wire.NodeID `arg:"" help:"The node that is gone."`
-	Cluster peersFlag   `embed:""`
+	Cluster peersFlags  `embed:""`
 	Yes     bool        `help:"Accept the risk."`
 	JSON    bool        `help:"Print the surviving nodes' states as JSON."`
 }
@@ -150,18 +174,21 @@ func (DeclareLostCmd) Help() string { return declareLostRisk }
 // Run tells every surviving node. It is safe to repeat.
 func (d *DeclareLostCmd) Run(ctx context.Context) error {
 	as := d.options(client.Options{})
-	d.Cluster.Peers = everyone(ctx, as, d.Cluster.Peers)
-	if _, err := d.Cluster.Peers.member(d.ID); err != nil {
+	nodes, err := d.Cluster.find(ctx, as)
+	if err != nil {
+		return err
+	}
+	if _, err := nodes.member(d.ID); err != nil {
 		return err
 	}
 	var survivors peers
-	before := askEach(ctx, d.Cluster.Peers, as.Node)
+	before := askEach(ctx, nodes, as.Node)
 	for i, a := range before {
 		switch {
 		case a.ID == d.ID && a.State != nil:
 			return fmt.Errorf("node %d is not lost: it answers at %s", d.ID, a.Address)
 		case a.ID != d.ID && !slices.ContainsFunc(before, a.isKnownLostBy):
-			survivors = append(survivors, d.Cluster.Peers[i])
+			survivors = append(survivors, nodes[i])
 		}
 	}
 	if !slices.ContainsFunc(before, func(a nodeAnswer) bool { return a.State != nil }) {

@@ -54,6 +54,9 @@ func (r *NodeRunCmd) takeSeat(ctx context.Context, logger *slog.Logger) (self wi
 		Dir: r.Dir, Cluster: client.Options{Nodes: flags.Join, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
 		Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger,
 	})
+	if errors.Is(err, client.ErrUnauthenticated) {
+		err = fmt.Errorf("%w\nGive an admin key in LETHE_NODE_JOIN_KEY or, if the cluster has TLS, the nodes' directory in --tls", err)
+	}
 	if err != nil {
 		return self, nil, err
 	}

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"io"
+	"regexp"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/remote"
@@ -11,9 +13,21 @@ import (
 
 // ReceiptCmd is `lethe receipt`.
 type ReceiptCmd struct {
-	Receipt string `arg:"" help:"What the erase returned. Put -- before one that starts with a dash."`
+	Receipt string `arg:"" help:"What the erase returned."`
 	Wait    bool   `help:"Wait until the bytes have left every replica."`
 	RemoteFlags
+}
+
+// dashedReceipt is longer than any flag. One receipt in 64 begins with a dash.
+var dashedReceipt = regexp.MustCompile(`^-[\w-]{40,}$`)
+
+// receiptLast keeps the parser from taking a receipt for a flag.
+func receiptLast(args []string) []string {
+	i := slices.IndexFunc(args, dashedReceipt.MatchString)
+	if i < 0 || args[0] != "receipt" || slices.Contains(args, "--") {
+		return args
+	}
+	return slices.Concat(args[:i], args[i+1:], []string{"--", args[i]})
 }
 
 // Run reports on an erase.

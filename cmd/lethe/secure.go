@@ -70,8 +70,13 @@ func (f *listenFlags) load(role access.Standing, address string) (*certs.Bundle,
 
 // mayExpose refuses to serve an address beyond loopback unprotected.
 func (f *listenFlags) mayExpose(address, otherWay string) error {
-	if host, _, _ := net.SplitHostPort(address); f.Insecure || address == "" || host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if f.Insecure || address == "" || isLoopback(address) {
 		return nil
 	}
 	return fmt.Errorf("%s is not on loopback, and would be open to all who can reach it; %s, or --insecure if that network is trusted", address, otherWay)
+}
+
+func isLoopback(address string) bool {
+	host, _, _ := net.SplitHostPort(address)
+	return host == "localhost" || net.ParseIP(host).IsLoopback()
 }

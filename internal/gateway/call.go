@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"strconv"
 	"sync"
@@ -78,8 +79,17 @@ func door[Body, Reply any](
 		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
-		return g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) })
+		return g.explainFloor(r, g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
 	}
+}
+
+// explainFloor tells a caller who declared no version, and so may not know that it has one, how to.
+func (g *gateway) explainFloor(r *http.Request, err error) error {
+	if !errors.Is(err, memory.BelowFloor) || g.Sidecar || r.Header.Get(api.HeaderVersion) != "" {
+		return err
+	}
+	return memory.Errorf(memory.BelowFloor, "%s. This request declared no version: send the header %s, or give the client its `version`",
+		refusalOf(err).Message, api.HeaderVersion)
 }
 
 var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}

@@ -183,6 +183,9 @@ func testAdmin(t *testing.T, c *caller) {
 	c.await("raised", api.PathFloorGet, `{"fleet": "app"}`).has(t, "floor", "2")
 	c.ok(api.PathFloorProofs, `{}`).has(t, "proofs.#.version", "[2]")
 	c.refused(403, memory.BelowFloor, api.PathGet, `{"owner": "admin", "key": "1"}`)
+	if r := c.do(http.MethodPost, api.PathList, `{"owner": "admin"}`); !strings.Contains(r.Raw, api.HeaderVersion) {
+		t.Errorf("a caller without a version is not told how to give one: %s", r.Raw)
+	}
 
 	c.ok(api.PathMigrationStart, strings.ReplaceAll(migration("kept"), `"new"`, `"newer"`))
 	c.await("moved", api.PathMigrationGet, `{"name": "kept"}`)

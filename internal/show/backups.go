@@ -81,9 +81,7 @@ func obstacles(w io.Writer, b *wire.Backups) {
 	if b.Problem != nil {
 		line(w, "Problem: %s.", *b.Problem)
 	}
-	for _, awaited := range b.WaitingFor {
-		line(w, "  waiting for %s", awaited)
-	}
+	waitingFor(w, b.WaitingFor)
 }
 
 func megabytes(n uint64) string { return fmt.Sprintf("%.1f MB", float64(n)/1e6) }

@@ -8,6 +8,7 @@ package transport
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -57,6 +58,9 @@ func (r *frameReader) header() (call uint64, size int, err error) {
 	}
 	size, call = int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint64(header[4:])
 	if size > wire.MaxFrameBytes {
+		if string(header[:4]) == "HTTP" {
+			return 0, 0, errors.New("it speaks HTTP, as a gateway does; give a storage node's address, which `lethe status` shows")
+		}
 		return 0, 0, fmt.Errorf("a frame claims %d bytes; the other end does not speak Lethe's protocol", size)
 	}
 	_, _ = r.Discard(headerBytes) // Peek has shown that they are there
