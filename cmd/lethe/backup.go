@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -39,11 +40,19 @@ func (l *locationArg) UnmarshalText(text []byte) (err error) {
 	switch {
 	case location == "":
 		return errors.New("it is empty")
+	case !strings.Contains(location, "/") && !exists(location):
+		// A mistyped command, such as `lethe backup stats`, must not copy every record there.
+		return fmt.Errorf("%q is neither a command nor a directory; for a new directory, write ./%s", location, location)
 	case !strings.Contains(location, "://"):
 		location, err = filepath.Abs(location)
 	}
 	*l = locationArg(location)
 	return err
+}
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return err == nil
 }
 
 // BackupTakeCmd is `lethe backup take`.

@@ -40,6 +40,7 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	if imported := term.exec(lines.String(), filepath.Join(term.dir, "lethe"), "import", "-"); imported.code != 0 {
 		t.Fatal(imported.stderr)
 	}
+	term.expect(2, "lethe backup stats", "./stats")
 	term.expect(1, "lethe backup", "no backup target")
 	term.expect(1, "lethe backup /dev/null/backups", "cannot be the backup target")
 	term.expect(0, "lethe backup --retention 30d "+target, "kept for 30 days", "complete  600")

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -17,7 +18,7 @@ import (
 
 // DevCmd is `lethe dev`.
 type DevCmd struct {
-	Nodes    int            `default:"3" help:"Storage nodes. They find free ports."`
+	Nodes    *int           `placeholder:"3" help:"Storage nodes, which find free ports (default: as many as --dir holds, or 3)."`
 	Gateways int            `default:"1" help:"HTTP gateways."`
 	Dir      string         `default:"lethe-data" help:"Where data, logs and processes.json go. The same directory brings the same data back."`
 	Listen   string         `default:"127.0.0.1:7400" help:"The first gateway's address; the others take the next ports."`
@@ -32,7 +33,7 @@ const devStartLimit = 2 * time.Minute
 
 // Run keeps a cluster up until ctx ends.
 func (d *DevCmd) Run(ctx context.Context) error {
-	if err := cmp.Or(d.Founding.check(), d.Repair.check(), d.Purge.check()); err != nil {
+	if err := cmp.Or(d.check(), d.Founding.check(), d.Repair.check(), d.Purge.check()); err != nil {
 		return err
 	}
 	if _, err := d.Doors.doors(); err != nil {
@@ -42,9 +43,10 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, devStartLimit)
 	defer cancel()
 	cluster, err := dev.Start(starting, dev.Config{
-		Dir: d.Dir, Nodes: d.Nodes, Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
+		Dir: d.Dir, Nodes: *cmp.Or(d.Nodes, new(int)), Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
 		GatewayArgs: d.Doors.args(), ReplaceAfter: d.Repair.ReplaceAfter,
 		NodeArgs: d.nodeArgs,
+		OnDelay:  func(obstacle error) { fmt.Fprintf(os.Stderr, "Starting: %v.\n", obstacle) },
 		OnExit: func(p *dev.Process) {
 			if ready.Load() {
 				fmt.Fprintf(os.Stderr, "%s has stopped, and stays down. Its log is %s, and processes.json has its argv.\n", p.Name, p.LogPath)
@@ -65,6 +67,17 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	fmt.Println("ready")
 	<-ctx.Done()
 	return cluster.Close()
+}
+
+func (d *DevCmd) check() error {
+	if d.Nodes != nil && *d.Nodes < 1 {
+		return errors.New("--nodes must be at least 1")
+	}
+	_, _, malformed := net.SplitHostPort(d.Listen)
+	if malformed == nil && !isLoopback(d.Listen) || d.Metrics.IsValid() && !d.Metrics.Addr().IsLoopback() {
+		return errors.New("`lethe dev` has no TLS, so it listens only on loopback; to serve a network, run `lethe node` and `lethe gateway`")
+	}
+	return nil
 }
 
 func (d *DevCmd) nodeArgs(id wire.NodeID) []string {

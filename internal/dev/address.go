@@ -39,12 +39,12 @@ func (r *reservations) choose(dir string, cfg Config) (nodes, gateways []string,
 	path := filepath.Join(dir, "nodes.json")
 	switch data, err := os.ReadFile(path); {
 	case errors.Is(err, fs.ErrNotExist):
-		nodes = make([]string, cfg.Nodes)
+		nodes = make([]string, cmp.Or(cfg.Nodes, 3))
 	case err != nil:
 		return nil, nil, err
-	case json.Unmarshal(data, &nodes) != nil:
+	case json.Unmarshal(data, &nodes) != nil || len(nodes) == 0:
 		return nil, nil, fmt.Errorf("%s is damaged; remove it, and give the same --nodes as before", path)
-	case len(nodes) != cfg.Nodes:
+	case cfg.Nodes != 0 && len(nodes) != cfg.Nodes:
 		return nil, nil, fmt.Errorf("%s holds a cluster of %d nodes, not %d; give --nodes %d, or choose another --dir", dir, len(nodes), cfg.Nodes, len(nodes))
 	}
 	if gateways, err = r.consecutive(cmp.Or(cfg.Listen, loopback+":0"), cfg.Gateways); err != nil {

@@ -25,7 +25,7 @@ import (
 type Config struct {
 	Binary   string // the lethe binary; this one if empty
 	Dir      string // the same directory brings the same data back
-	Nodes    int
+	Nodes    int    // if zero, as many as Dir holds, or three in a new one
 	Gateways int
 	// Listen is the first gateway's address, and the others take the ports after
 	// it. If it is empty or has port 0, they find free ports.
@@ -40,6 +40,8 @@ type Config struct {
 	GatewayArgs []string                      // more flags for every gateway
 	// OnExit, if set, hears of each process that ends before Close.
 	OnExit func(p *Process)
+	// OnDelay, if set, hears every few seconds what keeps the cluster from serving.
+	OnDelay func(obstacle error)
 }
 
 // A Cluster is a set of child processes. One that dies stays down.
@@ -70,8 +72,8 @@ func Start(ctx context.Context, cfg Config) (*Cluster, error) {
 
 // New takes the directory and settles the addresses, but starts nothing.
 func New(cfg Config) (_ *Cluster, err error) {
-	if cfg.Nodes < 1 || cfg.Gateways < 0 {
-		return nil, errors.New("--nodes must be at least 1, and --gateways at least 0")
+	if cfg.Nodes < 0 || cfg.Gateways < 0 {
+		return nil, errors.New("--nodes and --gateways cannot be negative")
 	}
 	if cfg.Binary == "" {
 		if cfg.Binary, err = os.Executable(); err != nil {

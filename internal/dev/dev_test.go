@@ -121,6 +121,7 @@ func TestSameDirBringsDataBack(t *testing.T) {
 	_ = first.Wait()
 	awaitGone(t, before...)
 	refused(t, command(t, dir, "--nodes", "5"), "give --nodes 3")
+	refused(t, command(t, dir, "--listen", "0.0.0.0:0"), "only on loopback")
 
 	squatter, err := net.Listen("tcp", before[0].Address)
 	must(t, err)
@@ -138,6 +139,17 @@ func TestSameDirBringsDataBack(t *testing.T) {
 		if _, gone := os.Stat(path); err != nil || gone == nil {
 			t.Errorf("%s has left its witness behind (%v)", p.Name, err)
 		}
+	}
+}
+
+func TestDirKnowsItsNodes(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	first := startDev(t, dir, "--nodes", "1")
+	must(t, errors.Join(first.Process.Signal(syscall.SIGINT), first.Wait()))
+	startDev(t, dir)
+	if list := processes(t, dir); len(list) != 2 {
+		t.Fatalf("processes.json lists %+v", list)
 	}
 }
 

@@ -16,6 +16,7 @@ import (
 const (
 	pollEvery  = 25 * time.Millisecond
 	askTimeout = 2 * time.Second
+	tellEvery  = 5 * time.Second
 )
 
 // Ready waits until every process that should be running serves: each replica
@@ -23,7 +24,7 @@ const (
 // fails at once if a process has failed, unless that is a node declared lost.
 func (c *Cluster) Ready(ctx context.Context) error {
 	var obstacle error
-	for {
+	for told := time.Now(); ; {
 		states, found := c.nodeStates(ctx)
 		for _, p := range c.Processes() {
 			if r := p.latest(); r.err != nil && !r.expected && !isLost(states, p.ID) {
@@ -43,6 +44,10 @@ func (c *Cluster) Ready(ctx context.Context) error {
 		}
 		if ctx.Err() == nil || obstacle == nil {
 			obstacle = found
+		}
+		if c.config.OnDelay != nil && time.Since(told) > tellEvery {
+			c.config.OnDelay(obstacle)
+			told = time.Now()
 		}
 		select {
 		case <-ctx.Done():
@@ -78,6 +83,9 @@ func (c *Cluster) checkGroups(ctx context.Context, states []*client.NodeState) e
 			return fmt.Errorf("node %d does not know the time", state.Node)
 		}
 		for _, g := range state.Groups {
+			if i := slices.IndexFunc(g.WaitsFor, c.isOutsider); i >= 0 {
+				return fmt.Errorf("node %d waits for node %d, which joined by a command of its own; start it the same way", state.Node, g.WaitsFor[i])
+			}
 			if g.Rejoining {
 				return fmt.Errorf("node %d is rejoining group %d, and waits for nodes %v", state.Node, g.Group, g.WaitsFor)
 			}
@@ -92,7 +100,7 @@ func (c *Cluster) checkGroups(ctx context.Context, states []*client.NodeState) e
 		return err
 	}
 	for _, shard := range status.Shards {
-		if !served[shard.ID] && int(shard.Leader) <= len(c.Nodes) {
+		if !served[shard.ID] && !c.isOutsider(shard.Leader) {
 			return fmt.Errorf("shard %d has no leader", shard.ID)
 		}
 		for _, state := range states {
@@ -107,8 +115,10 @@ func (c *Cluster) checkGroups(ctx context.Context, states []*client.NodeState) e
 
 // followsOutsider reports whether a node that a user has joined leads the control group.
 func (c *Cluster) followsOutsider(state *client.NodeState) bool {
-	return slices.ContainsFunc(state.Groups, func(g wire.GroupState) bool { return g.Group == wire.ControlGroup && int(g.Leader) > len(c.Nodes) })
+	return slices.ContainsFunc(state.Groups, func(g wire.GroupState) bool { return g.Group == wire.ControlGroup && c.isOutsider(g.Leader) })
 }
+
+func (c *Cluster) isOutsider(id wire.NodeID) bool { return int(id) > len(c.Nodes) }
 
 func (c *Cluster) status(ctx context.Context) (*client.Status, error) {
 	options := c.AsNode()
