@@ -3,6 +3,7 @@ package remote
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -48,6 +49,9 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" {
 			return reply{}, failure.Error
 		}
+		if bytes.HasPrefix(body, []byte("Client sent an HTTP request to an HTTPS server")) {
+			return reply{}, memory.Errorf(memory.InvalidRequest, "%s has TLS; write https:// in --endpoint, and name the cluster's ca.crt in LETHE_TLS", g.Endpoint)
+		}
 		return reply{}, g.unanswered(ctx, req, fmt.Errorf("its reply (%s) is not a Lethe gateway's", response.Status))
 	}
 	validFor, err := strconv.Atoi(response.Header.Get(api.HeaderValidFor))
@@ -91,6 +95,14 @@ func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Ve
 func (g *Gateway) unanswered(ctx context.Context, req Request, cause error) error {
 	if ctx.Err() != nil {
 		return ctx.Err()
+	}
+	// A handshake that fails has sent nothing, and would fail again.
+	if untrusted, ok := errors.AsType[*tls.CertificateVerificationError](cause); ok {
+		return memory.Errorf(memory.InvalidRequest, "cannot trust %s: %v. Name the cluster's ca.crt in LETHE_TLS, and use a host that `lethe certs --hosts` was given",
+			g.Endpoint, untrusted.Err)
+	}
+	if errors.Is(cause, http.ErrSchemeMismatch) {
+		return memory.Errorf(memory.InvalidRequest, "%s has no TLS; write http:// in --endpoint", g.Endpoint)
 	}
 	code := memory.Unavailable
 	if op, ok := errors.AsType[*net.OpError](cause); ok && op.Op == "dial" {

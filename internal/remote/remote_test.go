@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -87,6 +88,25 @@ func TestTheVersionFollowsTheFloor(t *testing.T) {
 		floor.Store(target)
 		if _, err := Call[api.Found](t.Context(), g, api.PathGet, &api.Get{}); err != nil {
 			t.Errorf("at %d: %v", target, err)
+		}
+	}
+}
+
+func TestAMistakeAboutTLSNamesTheWayOut(t *testing.T) {
+	secure, plain := httptest.NewTLSServer(nil), httptest.NewServer(nil)
+	defer secure.Close()
+	defer plain.Close()
+	for endpoint, advice := range map[string]string{
+		secure.URL: "LETHE_TLS",
+		"http://" + secure.Listener.Addr().String(): "write https://",
+		"https://" + plain.Listener.Addr().String(): "write http://",
+	} {
+		g, err := New(Options{Endpoint: endpoint, Version: 1})
+		if err == nil {
+			err = g.Send(t.Context(), Request{Path: api.PathPut, Body: &api.Put{}}, nil)
+		}
+		if !errors.Is(err, memory.InvalidRequest) || !strings.Contains(err.Error(), advice) {
+			t.Errorf("%s: got %v, want a refusal that says %q", endpoint, err, advice)
 		}
 	}
 }
