@@ -95,6 +95,7 @@ func (a answer) memories() ([]Memory, error) {
 			UpdatedAt: r.UpdatedAt.UTC(),
 			Expiry:    expiryOf(r.ExpiresAt),
 			Unindexed: r.Unindexed,
+			Ancestors: unpackSources(r.Ancestors),
 			Score:     r.Score,
 		})
 		if len(r.Embedding) > 0 {

@@ -27,6 +27,7 @@ func TestMemories(t *testing.T) {
 		"Namespaces":              namespaces,
 		"Owners":                  owners,
 		"Erase":                   erase,
+		"Derived":                 derived,
 		"Batch":                   batch,
 		"IdempotencyKey":          idempotencyKey,
 		"BadInput":                badInput,
@@ -191,7 +192,9 @@ func erase(t *testing.T, u user) {
 	same(t, u.has(), "later")
 
 	status := must(u.Receipt(u.ctx, erased.Receipt))(t)
-	same(t, status, client.ReceiptStatus{State: client.Erased, Epoch: 3, ErasedAt: status.ErasedAt, Replicas: []client.ReplicaPurge{{Node: 1}, {Node: 2}, {Node: 3}}})
+	same(t, status, client.ReceiptStatus{
+		State: client.Erased, Epoch: 3, ErasedAt: status.ErasedAt, Replicas: []client.ReplicaPurge{{Node: 1}, {Node: 2}, {Node: 3}}, DerivedErased: new(uint64(0)),
+	})
 	if before := later.ExpiresAt.Add(-time.Hour).Sub(status.ErasedAt); before <= 0 || before > devtest.Patience {
 		t.Fatalf("the receipt has the erase %s before the next write", before)
 	}

@@ -22,6 +22,7 @@ type Memory struct {
 	Embedding      []float32   // only if the read asked for it
 	MoreEmbeddings [][]float32 // likewise
 	Score          float64     // only in search results
+	Ancestors      []Source    // all that it is derived from; in a get, and beside embeddings
 }
 
 // An Expiry is a record's deadline as the store reports it. Exactly one field is set.
@@ -150,6 +151,13 @@ type PutRequest struct {
 	// MoreEmbeddings have the dimensions of Embedding. A search scores the record by the best of all.
 	MoreEmbeddings [][]float32
 	Unindexed      bool // leaves the record out of search
+
+	// DerivedFrom names the live records that this one came from. An erase that
+	// covers any of them, or of their own sources, covers this one too. A source that
+	// is not live gets ErrNotFound, and a store floor below 2 ErrNeedsFloor.
+	DerivedFrom []Source
+	// Ancestors is for copying a Memory. They need not be live, and bring no others.
+	Ancestors []Source
 
 	// IfRevision refuses the write with ErrRevisionMismatch unless the record
 	// has this revision. Zero means that it must not exist.

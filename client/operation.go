@@ -111,7 +111,8 @@ func (r SearchRequest) operation() operation {
 func (r PutRequest) operation() operation {
 	op := TouchRequest{r.Owner, r.Namespace, r.Key, r.Lifetime, r.IfRevision, r.IfEpoch}.operation()
 	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings), r.Unindexed
-	op.MayBeResent = r.MayBeResent
+	op.MayBeResent, op.Sources, op.Ancestors = r.MayBeResent, packSources(r.DerivedFrom), packSources(r.Ancestors)
+	op.err = cmp.Or(op.err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)))
 	return op
 }
 

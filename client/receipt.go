@@ -30,6 +30,9 @@ type ReceiptStatus struct {
 	// BackupsUntil is by when the last backup that may hold the records is deleted,
 	// or zero if none is left. No restore brings them back meanwhile.
 	BackupsUntil time.Time
+	// DerivedErased is how many records went only because they were derived from what
+	// the erase covered. It is nil while they are being counted, and after a restore.
+	DerivedErased *uint64
 }
 
 // A ReplicaPurge is a node that has held the erased records, or may have.
@@ -44,12 +47,15 @@ type ReplicaPurge struct {
 // a receipt gets ErrInvalidRequest, and one from another cluster ErrNotFound.
 func (c *Client) Receipt(ctx context.Context, text string, options ...CallOption) (ReceiptStatus, error) {
 	r, err := openReceipt(text, c.link.session.Map().Hasher)
-	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place}, ErasedAt: r.at}
+	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place, Revision: r.epoch}, ErasedAt: r.at}
 	return one(ctx, c, operation{Op: op, err: err}, options, func(a answer) (ReceiptStatus, error) {
 		var purge wire.Purge
 		err := codec.Decode(a.Report, &purge)
 		status := ReceiptStatus{State: Erased, Epoch: r.epoch, ErasedAt: r.at.UTC(), PurgedAt: timeOrZero(purge.At)}
 		status.BackupsUntil = timeOrZero(purge.BackupsUntil)
+		if !purge.Uncounted {
+			status.DerivedErased = &purge.Derived
+		}
 		if purge.At != 0 {
 			status.State = Purged
 		}

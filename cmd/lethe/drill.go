@@ -32,11 +32,12 @@ type DrillCmd struct {
 	Dir       string        `placeholder:"DIR" help:"Where the drill makes its directory (default: the temporary directory)."`
 	Keep      bool          `help:"Keep that directory, with the logs and the last round's history, even if the drill passes."`
 
-	Faults   []string      `placeholder:"all|NAME" help:"In place of the story, run random releases under these faults."`
-	Duration time.Duration `default:"1m" help:"The least time to spend on --faults, or on a running cluster."`
-	Round    time.Duration `default:"1m" help:"How much of that time is judged at once."`
-	Tamper   []string      `placeholder:"all|NAME" help:"Afterwards, damage the stopped cluster and ask for a rollback."`
-	Disaster bool          `help:"Play only the end of the story: the loss of every node, and a restore. With --faults, play it after them."`
+	Faults    []string      `placeholder:"all|NAME" help:"In place of the story, run random releases under these faults."`
+	Duration  time.Duration `default:"1m" help:"The least time to spend on --faults, or on a running cluster."`
+	Round     time.Duration `default:"1m" help:"How much of that time is judged at once."`
+	Tamper    []string      `placeholder:"all|NAME" help:"Afterwards, damage the stopped cluster and ask for a rollback."`
+	OldBinary string        `type:"existingfile" placeholder:"PATH" help:"In place of the story, upgrade from this lethe binary, of the store version before. --faults strike between the steps."`
+	Disaster  bool          `help:"Play only the end of the story: the loss of every node, and a restore. With --faults, play it after them."`
 }
 
 // Help lists the faults and scenes.
@@ -77,7 +78,7 @@ func (c *DrillCmd) options() (o drill.Options, err error) {
 	o = drill.Options{
 		Dir: c.Dir, Keep: c.Keep, Lease: c.Lease, Gateway: c.Gateway, Processes: c.Processes, Records: cmp.Or(c.Records, 2000),
 		Seed:   *cmp.Or(c.Seed, new(rand.Uint64N(1_000_000))),
-		Faults: c.Faults, Duration: c.Duration, Round: c.Round, Tamper: c.Tamper, Disaster: c.Disaster,
+		Faults: c.Faults, Duration: c.Duration, Round: c.Round, Tamper: c.Tamper, Disaster: c.Disaster, OldBinary: c.OldBinary,
 	}
 	if o.Nodes, err = strconv.Atoi(c.Nodes); err != nil {
 		o.Addresses = strings.Split(c.Nodes, ",")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"os"
@@ -16,6 +17,18 @@ type labelsFlag struct{ labels []string }
 func (f *labelsFlag) UnmarshalText(text []byte) (err error) {
 	f.labels, err = show.ParseNamespace(string(text))
 	return err
+}
+
+// sourceFlag is written as a namespace whose last label is a key.
+type sourceFlag api.Source
+
+func (f *sourceFlag) UnmarshalText(text []byte) error {
+	labels, err := show.ParseNamespace(string(text))
+	if err != nil || len(labels) == 0 {
+		return cmp.Or(err, errors.New("it needs a key"))
+	}
+	f.Namespace, f.Key = labels[:len(labels)-1], labels[len(labels)-1]
+	return nil
 }
 
 // secondsFlag is a length of time.

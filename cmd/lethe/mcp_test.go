@@ -81,7 +81,9 @@ func TestMCP(t *testing.T) {
 		overHTTP("bo").use("list_memories", `{}`, "memories", `[]`)
 		other.use("forget_memory", `{"key": "hobby"}`, "error", "not_found")
 		other.use("get_memory", `{"key": "hobby", "namespace": ["facts"]}`, "value.text", `"She keeps bees"`)
+		one.use("save_memory", `{"text": "Likes honey", "key": "guess", "ttl_seconds": 600, "derived_from": [{"key": "hobby", "namespace": ["facts"]}]}`, "key", `"guess"`)
 		other.use("forget_memory", `{"key": "hobby", "namespace": ["facts"]}`, "erased", "true")
+		one.use("get_memory", `{"key": "guess"}`, "error", "not_found")
 		one.use("get_memory", `{"key": "hobby", "namespace": ["facts"]}`, "error", "not_found")
 	}
 	overHTTP("").use("list_memories", `{}`, "error", "Lethe-Owner")

@@ -14,10 +14,11 @@ import (
 // PutCmd is `lethe put`.
 type PutCmd struct {
 	NameFlags
-	Value     string                 `arg:"" help:"Any JSON, or - to read it from standard input."`
-	Text      bool                   `help:"The value is plain text; save it as a JSON string."`
-	Embedding decodedFlag[[]float32] `placeholder:"JSON" help:"A list of numbers, for search."`
-	NoIndex   bool                   `help:"Leave the memory out of search."`
+	Value       string                 `arg:"" help:"Any JSON, or - to read it from standard input."`
+	Text        bool                   `help:"The value is plain text; save it as a JSON string."`
+	Embedding   decodedFlag[[]float32] `placeholder:"JSON" help:"A list of numbers, for search."`
+	NoIndex     bool                   `help:"Leave the memory out of search."`
+	DerivedFrom []sourceFlag           `sep:"none" placeholder:"A/B/KEY" help:"A live memory that this one came from, and whose erase covers it too: its labels, then its key. Repeat it for each."`
 	WriteFlags
 	RemoteFlags
 }
@@ -29,6 +30,9 @@ func (c *PutCmd) Run(ctx context.Context) error {
 		return err
 	}
 	put := &api.Put{Name: c.name(), Value: value, Lifetime: c.lifetime(), Conditions: c.conditions(), Embedding: c.Embedding.value}
+	for _, source := range c.DerivedFrom {
+		put.DerivedFrom = append(put.DerivedFrom, api.Source(source))
+	}
 	if c.NoIndex {
 		put.Index = new(false)
 	}

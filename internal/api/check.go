@@ -57,10 +57,7 @@ func (l *Lifetime) check() *memory.Error {
 }
 
 func (p *Put) check() *memory.Error {
-	if len(p.DerivedFrom) > 0 {
-		return memory.Errorf(memory.NeedsFloor, "derived_from needs a newer store version than this cluster runs; leave it out")
-	}
-	return cmp.Or(p.Lifetime.check(), checkEmbedding(p.Embedding))
+	return cmp.Or(p.Lifetime.check(), checkEmbedding(p.Embedding), memory.CheckSourceCounts(len(p.DerivedFrom), len(p.Ancestors)))
 }
 
 func (s *Selection) check() *memory.Error {

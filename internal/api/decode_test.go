@@ -61,7 +61,7 @@ func TestDecodeRefuses(t *testing.T) {
 		{new(Put), `{"embedding":"[1, 0]"}`, "base64"},
 		{new(Put), `{"embedding":"AACAPwA="}`, "32-bit floats"},
 		{new(Put), `{"embedding":"AADAfw=="}`, "finite"},
-		{new(Put), `{"derived_from":[{"namespace":[],"key":"a"}]}`, "needs_floor"},
+		{new(Put), `{"derived_from":[{"owner":"o","namespace":[],"key":"a"}]}`, "owner"},
 		{new(List), `{"limit":0}`, "limit must be from 1 to 1000"},
 		{new(Search), `{"limit":1001}`, "limit must be from 1 to 1000"},
 		{new(ListNamespaces), `{"max_depth":0}`, "max_depth"},

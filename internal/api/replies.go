@@ -17,6 +17,7 @@ type Memory struct {
 	Score          *float64        `json:"score,omitzero"`     // in a search
 	Embedding      []float32       `json:"embedding,omitzero"` // if asked for
 	MoreEmbeddings [][]float32     `json:"more_embeddings,omitzero"`
+	Ancestors      []Source        `json:"ancestors,omitzero"` // likewise, or in a get
 }
 
 // Written answers a Put or Touch.
@@ -70,12 +71,13 @@ type Owners struct {
 
 // A Receipt answers GetReceipt.
 type Receipt struct {
-	State        string         `json:"state"`
-	Epoch        uint64         `json:"epoch"`
-	ErasedAt     time.Time      `json:"erased_at"`
-	PurgedAt     *time.Time     `json:"purged_at"`
-	Replicas     []ReplicaPurge `json:"replicas"`
-	BackupsUntil *time.Time     `json:"backups_until"`
+	State         string         `json:"state"`
+	Epoch         uint64         `json:"epoch"`
+	ErasedAt      time.Time      `json:"erased_at"`
+	PurgedAt      *time.Time     `json:"purged_at"`
+	Replicas      []ReplicaPurge `json:"replicas"`
+	BackupsUntil  *time.Time     `json:"backups_until"`
+	DerivedErased *uint64        `json:"derived_erased"`
 }
 
 // A ReplicaPurge is one node's part in a Receipt.

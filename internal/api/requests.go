@@ -12,6 +12,12 @@ type Name struct {
 	Key       string   `json:"key"`
 }
 
+// A Source names another memory of the same owner.
+type Source struct {
+	Namespace []string `json:"namespace"`
+	Key       string   `json:"key"`
+}
+
 // A Lifetime has exactly one field set. One with none passes here, since it is
 // the storage node that refuses it.
 type Lifetime struct {
@@ -42,7 +48,8 @@ type Put struct {
 	Index *bool `json:"index,omitzero"`
 	Conditions
 	Origin         *Origin     `json:"origin,omitzero"`
-	DerivedFrom    []Name      `json:"derived_from,omitzero"`
+	DerivedFrom    []Source    `json:"derived_from,omitzero"`
+	Ancestors      []Source    `json:"ancestors,omitzero"`
 	Embedding      []float32   `json:"embedding,omitzero"`
 	MoreEmbeddings [][]float32 `json:"more_embeddings,omitzero"`
 }

@@ -27,7 +27,15 @@ const (
 	ownerItem    itemKind = 1 + iota // epoch, revision
 	evidenceItem                     // epoch, evidence
 	recordItem                       // record
+	derivedItem                      // record, with its lineage
 )
+
+func itemOf(record barrier.Carried) item {
+	if len(record.Lineage.Ancestors) > 0 {
+		return item{kind: derivedItem, record: record}
+	}
+	return item{kind: recordItem, record: record}
+}
 
 // Code is the binary form.
 func (it *item) Code(c *codec.Coder) {
@@ -42,6 +50,9 @@ func (it *item) Code(c *codec.Coder) {
 		it.evidence.Code(c)
 	case recordItem:
 		it.record.Code(c)
+	case derivedItem:
+		it.record.Code(c)
+		it.record.Lineage.Code(c)
 	default:
 		c.Require(false)
 	}
@@ -70,7 +81,7 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			state.Store(b, it.place)
 		case evidenceItem:
 			b.Set(erase.EvidenceKey(it.place, it.epoch), codec.Append(nil, &it.evidence))
-		case recordItem:
+		case recordItem, derivedItem:
 			owner := barrier.Owner{View: v, Place: it.place}
 			owner.Adopt(&it.record)
 		}

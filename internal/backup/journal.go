@@ -21,6 +21,9 @@ type Note struct {
 	Scope    memory.Hash `json:"scope,omitzero"` // as in erase.Evidence
 	Epoch    uint64      `json:"epoch,omitzero"`
 	Deadline memory.Time `json:"deadline,omitzero"`
+	// Derived marks a write that gave a record more ancestors, and an erase that may
+	// have taken derived records with it.
+	Derived bool `json:"derived,omitzero"`
 
 	Era *Era `json:"era,omitzero"`
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/erase"
@@ -84,7 +85,7 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 		h.chapters = append(h.chapters, chapter{era: e, ended: final.began})
 	}
 	at := 0
-	for _, note := range notes {
+	for _, note := range asDeadlines(notes) {
 		for at < len(h.chapters)-1 && note.Time > h.chapters[at].ended {
 			at++
 		}
@@ -99,6 +100,27 @@ func newHistory(place memory.Hash, epoch uint64, eras []*era, notes []Note) (*hi
 		h.erases = append(h.erases, note)
 	}
 	return h, nil
+}
+
+// asDeadlines deals with the records that got more ancestors after the backup. The
+// notes do not name those, so the outdated row ends at the owner's next erase that
+// took any derived record: it may have been this one.
+func asDeadlines(notes []Note) (settled []Note) {
+	var nextErase memory.Time
+	for _, note := range slices.Backward(notes) {
+		switch {
+		case !note.Derived:
+		case note.Epoch != 0:
+			nextErase = note.Time
+		case nextErase == 0:
+			continue
+		default:
+			note.Deadline = nextErase
+		}
+		settled = append(settled, note)
+	}
+	slices.Reverse(settled)
+	return settled
 }
 
 func (c *chapter) shorten(note Note) {
@@ -121,7 +143,7 @@ func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool)
 			fits = fits && c.advance(record, reached)
 		}
 		switch {
-		case !fits:
+		case !fits || !c.names(record):
 			tally.Unfit++
 			return false
 		case h.erased(record, c):
@@ -142,18 +164,23 @@ func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool)
 }
 
 // erased holds the record against a chapter's evidence, under every name that it
-// had then. If it lives on, it has the earliest deadline that it was given.
+// and its ancestors had then. If it lives on, it has the earliest deadline that it was given.
 func (h *history) erased(record *barrier.Carried, c *chapter) bool {
 	if c.erases.Found == 0 && c.deadlines == nil {
 		return false
 	}
-	names := c.rules.Names.Aliases(record.Name)
-	for _, name := range names {
+	for _, name := range c.rules.Names.Aliases(record.Name) {
 		if deadline, ok := c.deadlines[erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key)]; ok {
 			record.ExpiresAt = min(record.ExpiresAt, deadline)
 		}
 	}
-	return c.erases.Covers(c.rules.Hasher, names, record.Epoch)
+	return c.erases.Covers(c.rules.Hasher, c.rules.Names.Reaching(record.Name, record.Lineage), record.Epoch)
+}
+
+// names reports whether an erase can still reach the record by each of its ancestors.
+func (e *era) names(record *barrier.Carried) bool {
+	_, whole := e.rules.Names.Ancestors(record.Owner, record.Lineage)
+	return whole
 }
 
 // advance takes a record through the change of names that follows a stage. The

@@ -78,7 +78,7 @@ func (w *Writer) fill() (done bool) {
 				return false
 			}
 			if live, fate := o.Judge(row); fate == barrier.Alive {
-				w.add(item{kind: recordItem, record: live.Carry()})
+				w.add(itemOf(live.Carry()))
 				w.Part.Rows++
 			}
 		}

@@ -9,6 +9,7 @@ package barrier
 import (
 	"slices"
 
+	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -25,7 +26,7 @@ const (
 
 // Judge returns a row's fate and, if it is Alive, the way to its content.
 func (o *Owner) Judge(row *Row) (Live, Fate) {
-	if o.erased(row) {
+	if o.erased(row) || o.erasedWithSource(row) != nil {
 		return Live{}, Erased
 	}
 	deadline := o.deadline(row)
@@ -42,21 +43,39 @@ func (o *Owner) Judge(row *Row) (Live, Fate) {
 
 // erased reports whether an owner erase or a namespace erase covers the row. A
 // key erase has deleted its row already.
-//
-// A namespace erase covers the names that a record had at that moment. A row
-// that got its stored name later was written later, or was judged alive when it
-// was moved.
 func (o *Owner) erased(row *Row) bool {
 	if row.epoch < o.State.MinEpoch {
 		return true
 	}
 	for i := range o.State.Pending {
-		pending := &o.State.Pending[i]
-		if row.namedAt() < pending.At.Time && o.Names.at(pending.At).reaches(pending.Namespace, row) {
+		if o.covers(&o.State.Pending[i], row) {
 			return true
 		}
 	}
 	return false
+}
+
+// A namespace erase covers the names that a record had at that moment. A row
+// that got its stored name later was written later, or was judged alive when it
+// was moved.
+func (o *Owner) covers(pending *erase.Pending, row *Row) bool {
+	return row.namedAt() < pending.At.Time && o.Names.at(pending.At).reaches(pending.Namespace, row.name)
+}
+
+// erasedWithSource returns the first erase since the row was written that covered
+// one of its ancestors, or nil. The row names them all, so none need still exist.
+func (o *Owner) erasedWithSource(row *Row) *erase.Spread {
+	if row.flags&derived == 0 || len(o.State.Spreads) == 0 {
+		return nil
+	}
+	lineage := o.lineage(row)
+	for i := range o.State.Spreads {
+		spread := &o.State.Spreads[i]
+		if row.epoch < spread.Epoch && row.movedAt < spread.At.Time && o.Names.at(spread.At).hasAncestorIn(spread.Scope, row, lineage) {
+			return spread
+		}
+	}
+	return nil
 }
 
 // deadline is the row's own, or an earlier one that a policy sets.
@@ -75,9 +94,11 @@ func (o *Owner) deadline(row *Row) memory.Time {
 // hiddenByEndedPolicy reports whether a policy that is no longer in force had
 // hidden the row by the time it ended.
 func (o *Owner) hiddenByEndedPolicy(row *Row) bool {
-	return slices.ContainsFunc(o.ended, func(ended EndedPolicy) bool {
-		return row.namedAt() < ended.At.Time &&
-			ended.deadline(row) <= ended.At.Time &&
-			o.Names.at(ended.At).caps(ended.Namespace, row)
-	})
+	return slices.ContainsFunc(o.ended, func(ended EndedPolicy) bool { return o.hid(&ended, row) })
+}
+
+func (o *Owner) hid(ended *EndedPolicy, row *Row) bool {
+	return row.namedAt() < ended.At.Time &&
+		ended.deadline(row) <= ended.At.Time &&
+		o.Names.at(ended.At).caps(ended.Namespace, row)
 }

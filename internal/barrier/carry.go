@@ -9,10 +9,11 @@ import (
 // and its ExpiresAt is its own deadline, whatever the policies.
 type Carried struct {
 	memory.Record
-	Epoch uint64
+	Epoch   uint64
+	Lineage Lineage
 }
 
-// Code is the binary form.
+// Code is the binary form, without the Lineage.
 func (r *Carried) Code(c *codec.Coder) {
 	r.Record.Code(c)
 	codec.Uint(c, &r.Epoch)
@@ -32,7 +33,7 @@ func (l Live) OwnDeadline() memory.Time { return l.row.deadline }
 func (l Live) Carry() Carried {
 	record := l.Header()
 	record.Value, record.Embedding, record.ExpiresAt = l.Value(), l.Embedding(), l.OwnDeadline()
-	return Carried{record, l.Epoch()}
+	return Carried{record, l.Epoch(), l.Lineage()}
 }
 
 // Expired reports whether a record that lived under these rules until the given
@@ -46,5 +47,5 @@ func (r *Rules) Expired(record *Carried, at memory.Time) bool {
 // Adopt stores a record as it was. No other row may have its name.
 func (o *Owner) Adopt(record *Carried) {
 	row := record.row()
-	o.insert(&row, &record.Record)
+	o.insert(&row, &record.Record, record.Lineage)
 }

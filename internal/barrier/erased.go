@@ -68,6 +68,9 @@ func (v *View) SweepErased() (done bool) {
 func (o *Owner) sweepErased() {
 	state := &o.State
 	state.Unswept = o.Visit(o.scan(rowPart, state.Unswept, 0), o.reap)
+	for len(state.Spreads) > 0 && !o.spent() && o.sweepSpread(&state.Spreads[0]) {
+		state.Spreads = state.Spreads[1:]
+	}
 	for len(state.Pending) > 0 && !o.spent() && o.sweepPending(&state.Pending[0]) {
 		state.Pending = state.Pending[1:]
 	}

@@ -18,6 +18,7 @@ const (
 	namePart       = 'i'              // hash of the stored name → revision
 	namespacePart  = kv.NamespacePart // hash of each prefix of the stored namespace, revision → nothing
 	quarantinePart = 'q'              // revision → the row as it was before it moved
+	descendantPart = 'r'              // hash of an ancestor's origin, revision → nothing
 	valuePart      = 'v'              // revision → a value too large to lie inline
 	embeddingPart  = 'w'              // revision → embedding
 )

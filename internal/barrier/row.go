@@ -24,6 +24,7 @@ type Row struct {
 	movedAt   memory.Time // zero if it has the name that it was written under
 	due       uint64      // its bucket in the expiry index, or zero
 	inline    []byte
+	lineage   []byte // of a derived row; few reads need it decoded
 }
 
 type flags uint8
@@ -32,6 +33,7 @@ const (
 	valueApart flags = 1 << iota
 	hasEmbedding
 	unindexed
+	derived
 	knownFlags = 1<<iota - 1
 )
 
@@ -55,10 +57,13 @@ func (r *Row) code(c *codec.Coder) {
 	codec.Int(c, &r.movedAt)
 	codec.Uint(c, &r.due)
 	codec.Bytes(c, &r.inline)
+	if r.flags&derived != 0 {
+		codec.Bytes(c, &r.lineage)
+	}
 }
 
 func (r *Row) encode() []byte {
-	c := codec.Encoder(make([]byte, 0, 128+len(r.inline)))
+	c := codec.Encoder(make([]byte, 0, 128+len(r.inline)+len(r.lineage)))
 	r.code(&c)
 	return c.Buffer()
 }

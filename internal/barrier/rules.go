@@ -125,12 +125,12 @@ type mapping struct {
 // a policy does not reach by a name that was rolled back: it would go on deleting
 // records for a release that has been withdrawn.
 func (m mapping) caps(ns memory.Namespace, row *Row) bool {
-	return mapping{m.history.Lasting()}.reaches(ns, row)
+	return mapping{m.history.Lasting()}.reaches(ns, row.name)
 }
 
-// reaches reports whether the row's record has any name, live or retired, in
-// the namespace.
-func (m mapping) reaches(ns memory.Namespace, row *Row) bool {
+// reaches reports whether the record with a live name has any name, live or
+// retired, in the namespace.
+func (m mapping) reaches(ns memory.Namespace, live memory.Name) bool {
 	within := func(name memory.Name) bool { return ns.Covers(name.Namespace) }
-	return within(row.name) || m.history != nil && slices.ContainsFunc(m.history.Aliases(row.name), within)
+	return within(live) || m.history != nil && slices.ContainsFunc(m.history.Aliases(live), within)
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"iter"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
@@ -62,11 +63,9 @@ type Owner struct {
 // Owner reads the erase state of a place.
 func (v *View) Owner(place memory.Hash) *Owner {
 	state, err := erase.Load(v.reader, place)
-	for i := range state.Pending {
-		if !v.Names.knows(state.Pending[i].At) {
-			state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
-			break
-		}
+	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
+		slices.ContainsFunc(state.Spreads, func(s erase.Spread) bool { return !v.Names.knows(s.At) }) {
+		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
 	}
 	v.fail(err)
 	return &Owner{v, place, state}

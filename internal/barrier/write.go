@@ -14,7 +14,7 @@ func (o *Owner) Save() { o.State.Store(o.batch, o.Place) }
 // Put stores a record under the next revision, together with its entry in the
 // expiry index. No row may have its name. The record's ExpiresAt is its own
 // deadline; Put returns the one that policies leave it.
-func (o *Owner) Put(record *memory.Record) (revision uint64, expiresAt memory.Time) {
+func (o *Owner) Put(record *memory.Record, lineage Lineage) (revision uint64, expiresAt memory.Time) {
 	o.State.Revision = max(o.State.Revision, o.RevisionBase) + 1
 	row := Row{
 		revision:  o.State.Revision,
@@ -24,11 +24,11 @@ func (o *Owner) Put(record *memory.Record) (revision uint64, expiresAt memory.Ti
 		updatedAt: o.Now,
 		deadline:  record.ExpiresAt,
 	}
-	return row.revision, o.insert(&row, record)
+	return row.revision, o.insert(&row, record, lineage)
 }
 
 // insert stores a row with its record's content.
-func (o *Owner) insert(row *Row, record *memory.Record) (expiresAt memory.Time) {
+func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expiresAt memory.Time) {
 	if record.Unindexed {
 		row.flags |= unindexed
 	}
@@ -39,6 +39,7 @@ func (o *Owner) insert(row *Row, record *memory.Record) (expiresAt memory.Time) 
 	expiresAt = o.deadline(row)
 	o.schedule(row, expiresAt)
 	o.setValue(row, record.Value)
+	o.setLineage(row, lineage)
 	o.link(row)
 	return expiresAt
 }
@@ -53,6 +54,10 @@ func (o *Owner) Delete(row *Row, why Fate) {
 	}
 	if row.flags&hasEmbedding != 0 {
 		o.batch.Delete(o.key(embeddingPart, row.revision))
+	}
+	if row.flags&derived != 0 {
+		o.countToll(row)
+		o.dropLineage(row)
 	}
 	if row.movedAt != 0 {
 		if kept := o.Quarantined(row.revision); kept != nil {

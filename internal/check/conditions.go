@@ -110,23 +110,16 @@ func (o *owner) mayFail(w *write) bool {
 	switch {
 	case code == memory.StaleEpoch:
 		return op.IfEpoch != nil && o.mayHaveEpochAbove(*op.IfEpoch, w.end)
+	case code == memory.NotFound && op.derives():
+		return o.mayLackSource(w)
 	case op.Kind != wire.Touch && op.IfRevision == nil, code == memory.NotFound && op.Kind != wire.Touch:
 		return false
-	case w.record == nil:
+	case w.record == nil || w.follows(w.record):
 		return true
 	}
-	for _, earlier := range w.writes {
-		if earlier.index < w.index && slices.ContainsFunc(earlier.targets, func(t target) bool { return t.record == w.record }) {
-			return true
-		}
-	}
 
-	known, r := o.knownBefore(w.start), w.record
-	v := r.latest(max(known.position, o.positionAt(known.epoch)))
-	absent := v == nil || v.isErasedAt(known.epoch) || v.closes < w.start
-	mayBeAbsent := func() bool {
-		return absent || o.mayBeGone(v, &probe{Call: w.asCall(), snapshot: snapshot{epoch: anyEpoch}})
-	}
+	r := w.record
+	v, absent := o.foundBy(w, r)
 	next := first(r.versions)
 	if v != nil {
 		next = v.replacedBy
@@ -134,14 +127,38 @@ func (o *owner) mayFail(w *write) bool {
 	mayChange := next != nil && next.start <= w.end || slices.ContainsFunc(r.loose, func(l *write) bool { return l.start <= w.end })
 	switch {
 	case code == memory.NotFound:
-		return mayBeAbsent()
+		return o.mayBeAbsent(w, r)
 	case op.IfRevision == nil:
 		return false
 	case *op.IfRevision == 0:
 		return mayChange || !absent
 	}
-	return mayChange || absent || v.revision != *op.IfRevision || mayBeAbsent()
+	return mayChange || absent || v.revision != *op.IfRevision || o.mayBeAbsent(w, r)
 }
+
+// follows reports whether an earlier write of the same batch can have been aimed at a record.
+func (w *write) follows(r *record) bool {
+	return slices.ContainsFunc(w.writes, func(earlier *write) bool {
+		return earlier.index < w.index && slices.ContainsFunc(earlier.targets, func(t target) bool { return t.record == r })
+	})
+}
+
+// foundBy returns the earliest version of a record that a write can have met, and
+// whether that was surely dead.
+func (o *owner) foundBy(w *write, r *record) (v *write, absent bool) {
+	known := o.knownBefore(w.start)
+	v = r.latest(max(known.position, o.positionAt(known.epoch)))
+	return v, v == nil || v.isErasedAt(known.epoch) || v.closes < w.start
+}
+
+func (o *owner) mayBeAbsent(w *write, r *record) bool {
+	v, absent := o.foundBy(w, r)
+	return absent || o.mayBeGone(v, &probe{Call: w.asCall(), snapshot: snapshot{epoch: anyEpoch}}) ||
+		slices.ContainsFunc(forebears(r.parents...), w.erasesFirst)
+}
+
+// erasesFirst reports whether an earlier write of the same batch can have erased a record.
+func (w *write) erasesFirst(r *record) bool { return w.raises > 0 && w.follows(r) }
 
 // mayBeRetired reports whether an operation can rightly get name_retired.
 func (o *owner) mayBeRetired(call *Call, op *Op) bool {
@@ -156,7 +173,8 @@ func (o *owner) mayBeRetired(call *Call, op *Op) bool {
 		s.key = "any key"
 	}
 	for e := during.first; e <= during.last; e++ {
-		if o.meaning(s, e).standing != live {
+		isRetired := func(source memory.Source) bool { return o.meaning(sourceScope(call, source), e).standing != live }
+		if o.meaning(s, e).standing != live || slices.ContainsFunc(op.Sources, isRetired) {
 			return true
 		}
 	}

@@ -162,7 +162,16 @@ func (o *owner) countErase(w *write, during eras) {
 
 // findErases notes the erases that surely cover a version.
 func findErases(v *write) {
-	for _, c := range v.record.erasures {
+	findErasesOf(v, v.record)
+	byName := v.erasedBy
+	for _, ancestor := range v.sure {
+		findErasesOf(v, ancestor)
+	}
+	v.wentWithSource = v.erasedBy != byName
+}
+
+func findErasesOf(v *write, r *record) {
+	for _, c := range r.erasures {
 		i := c.after(v.highEpoch())
 		if !c.surely || i == len(c.placed) {
 			continue
@@ -178,17 +187,20 @@ func findErases(v *write) {
 
 // mayBeErased reports whether an erase can have covered a version by some epoch and time.
 func (o *owner) mayBeErased(v *write, epoch uint64, by Time) bool {
-	gap, _ := slices.BinarySearch(o.gaps, v.lowEpoch()+1)
+	return o.mayCover([]*record{v.record}, v.lowEpoch(), epoch, by) || o.mayCover(v.likely, v.lowEpoch(), epoch, by)
+}
+
+// mayCover reports whether an erase after one epoch, and by another and some time,
+// can have covered any of the records.
+func (o *owner) mayCover(records []*record, after, epoch uint64, by Time) bool {
+	gap, _ := slices.BinarySearch(o.gaps, after+1)
 	roomForOpen := gap < len(o.gaps) && o.gaps[gap] <= epoch || epoch > o.knownBefore(Never).epoch
-	for _, c := range v.record.erasures {
-		if i := c.after(v.lowEpoch()); i < len(c.placed) && c.placed[i].lowEpoch() <= epoch && c.placed[i].asked <= by {
-			return true
-		}
-		if roomForOpen && len(c.open) > 0 && c.open[0].asked <= by {
-			return true
-		}
+	covers := func(c cover) bool {
+		i := c.after(after)
+		return i < len(c.placed) && c.placed[i].lowEpoch() <= epoch && c.placed[i].asked <= by ||
+			roomForOpen && len(c.open) > 0 && c.open[0].asked <= by
 	}
-	return false
+	return slices.ContainsFunc(records, func(r *record) bool { return slices.ContainsFunc(r.erasures, covers) })
 }
 
 // mayHaveEpochAbove reports whether the owner's epoch can have passed one by some time.

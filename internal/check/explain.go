@@ -152,6 +152,7 @@ func (j *judge) describeOp(op *Op) string {
 	add(op.Deadline != 0, "expires %s", func() any { return j.clock(op.Deadline) })
 	add(op.IfRevision != nil, "if_revision %d", func() any { return *op.IfRevision })
 	add(op.IfEpoch != nil, "if_epoch %d", func() any { return *op.IfEpoch })
+	add(op.derives(), "derived from %v", func() any { return op.Sources })
 	add(op.Filter != "", "filter %s", func() any { return op.Filter })
 	add(op.Limit != 0, "limit %d", func() any { return op.Limit })
 	add(op.After != 0, "after revision %d", func() any { return op.After })

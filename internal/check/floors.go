@@ -73,6 +73,9 @@ func (j *judge) outlasts(a, b *Call) bool {
 
 // readFloors fills in the floors, and judges what the admin replies say of floors.
 func (j *judge) readFloors() {
+	for _, stage := range []*milestones{&j.storeFloors.asks, &j.storeFloors.fences, &j.storeFloors.raises} {
+		stage.note(j.StoreFloor, math.MinInt64)
+	}
 	for _, step := range j.steps {
 		if step.Call.Verb == wire.RaiseFloor {
 			j.floorsOf(step.Call.Fleet).asks.note(step.Call.Version, step.Start)

@@ -59,13 +59,14 @@ type Op struct {
 	Namespace memory.Namespace `json:"namespace,omitzero"` // the prefix, in ListNamespaces
 	Key       string           `json:"key,omitempty"`
 
-	Value      string        `json:"value,omitempty"`
-	TTL        time.Duration `json:"ttl,omitempty"`
-	Deadline   Time          `json:"deadline,omitempty"`
-	Embedding  memory.Vector `json:"embedding,omitempty"`
-	Unindexed  bool          `json:"unindexed,omitempty"`
-	IfRevision *uint64       `json:"if_revision,omitempty"`
-	IfEpoch    *uint64       `json:"if_epoch,omitempty"`
+	Value      string          `json:"value,omitempty"`
+	TTL        time.Duration   `json:"ttl,omitempty"`
+	Deadline   Time            `json:"deadline,omitempty"`
+	Embedding  memory.Vector   `json:"embedding,omitempty"`
+	Unindexed  bool            `json:"unindexed,omitempty"`
+	IfRevision *uint64         `json:"if_revision,omitempty"`
+	IfEpoch    *uint64         `json:"if_epoch,omitempty"`
+	Sources    []memory.Source `json:"sources,omitempty"`
 
 	Filter string `json:"filter,omitempty"` // top-level fields to literals; operators are not modelled
 	Limit  int    `json:"limit,omitempty"`

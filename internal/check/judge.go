@@ -16,6 +16,8 @@ type Options struct {
 	MinServed float64
 	// Recovery is how long after its end a fault still excuses failures. The default is 5 s.
 	Recovery time.Duration
+	// StoreFloor is the one at the history's start. The default is 1.
+	StoreFloor memory.Version
 }
 
 // A judge holds what the admin steps say, which is the same for all owners.
@@ -82,6 +84,7 @@ func (j *judge) callsByOwner() map[string][]*Call {
 			continue
 		}
 		j.checkFence(call)
+		j.checkNeedsFloor(call)
 		during, name := j.erasOf(call.Start, call.End), call.Owner
 		if during.last > 0 {
 			key := nameInEra{memory.Name{Owner: name}, during.last}
@@ -148,7 +151,8 @@ type record struct {
 	versions []*write // its sure writes, in order
 	loose    []*write // those that may have applied to it, at some time
 	erasures []cover
-	met      int // the stamp of the last hearing whose reply held it
+	parents  []*record // that any of its puts has named as sources
+	met      int       // the stamp of the last hearing whose reply held it
 
 	unnamedTouches int // revisions that some loose touch must have made
 	losses         []loss

@@ -67,17 +67,34 @@ const (
 
 	refusesAll   flaw = "refuses everything"
 	refusesReads flaw = "refuses every read"
+
+	soundWithSources  flaw = "is sound, and is given sources"
+	notTransitive     flaw = "forgets the sources of sources"
+	onlyKeysSpread    flaw = "a namespace erase spares what was derived"
+	touchDropsSources flaw = "a touch drops the sources"
+	takesDeadSources  flaw = "accepts a source that is dead"
+	putKeepsSources   flaw = "a put keeps the sources of what it replaces"
+	losesSources      flaw = "finds no source"
+	neverDerives      flaw = "wants a floor that it has"
+	derivesTooSoon    flaw = "takes sources below their floor"
 )
+
+// withSources are the stores whose workload derives records.
+var withSources = []flaw{
+	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverDerives, derivesTooSoon,
+}
 
 func TestSoundStorePasses(t *testing.T) {
 	t.Parallel()
 	var total check.Report
 	for seed := range *seeds {
-		report := check.Judge(record(seed, 2000, sound, hunting), check.Options{})
-		if report.Wrong() != nil {
-			t.Errorf("seed %d: %v", seed, report.Violations[0])
+		for _, f := range []flaw{sound, soundWithSources} {
+			report := check.Judge(record(seed, 2000, f, hunting), check.Options{})
+			if report.Wrong() != nil {
+				t.Errorf("seed %d, %q: %v", seed, f, report.Violations[0])
+			}
+			total.Add(report)
 		}
-		total.Add(report)
 	}
 	t.Log(&total)
 	if err := total.Err(slices.DeleteFunc(slices.Clone(check.Cases), func(c check.Case) bool { return c == check.RollbackRefused })...); err != nil {
@@ -92,13 +109,14 @@ func TestFlawedStoresFail(t *testing.T) {
 		check.Gone: {
 			expiresLate, touchKeepsDeadline, timeGoesBack, searchSkipsBarrier, listingSkipsBarrier, eraseSkipsHorizon,
 			eraseSkipsOtherName, eraseSkipsRetiredNames, eraseSkipsChildren, ignoresIfEpoch, ignoresPolicies, looseningRevives,
+			notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources,
 		},
 		check.Linearizable: {
 			readsFromOldLeader, repeatsApplyAgain, halfBatches, deniesWrites, ignoresIfRevision, failsConditions, eraseResetsRevisions,
 			eraseReachesTooFar, listsOldestFirst, listsSkipOne, listsBothNames, ignoresFilters, searchesOnlyNewest, oneValueLayout,
-			servesRetiredNames,
+			servesRetiredNames, putKeepsSources, losesSources, neverDerives,
 		},
-		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites},
+		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites, derivesTooSoon},
 		check.ProvenRollback: {rollbackRestoresErased, rollbackRestoresOld, rollbackDropsNew},
 		check.Available:      {refusesAll, refusesReads},
 	} {

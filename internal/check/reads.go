@@ -243,7 +243,9 @@ func (h *hearing) checkGet() {
 func (h *hearing) isGone(v *write) bool {
 	switch {
 	case v.isErasedAt(h.epoch):
-		h.note(Gone, ReadAfterErase)
+		if h.note(Gone, ReadAfterErase); v.wentWithSource {
+			h.note(Gone, GoneWithSource)
+		}
 		if m := h.rollbackOver(v); m != nil && m.ended.latest < h.Start && (v.erasedBy == nil || v.erasedBy.end > m.began.earliest) {
 			h.note(ProvenRollback, GoneAfterRollback)
 		}

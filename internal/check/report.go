@@ -39,6 +39,7 @@ const (
 	ReadAfterPowerLoss Case = "writes read back after a power loss"
 	NoExpiryRefused    Case = "puts without expiry refused"
 	ReadAfterErase     Case = "reads of an erased record"
+	GoneWithSource     Case = "reads of a record that went with its source"
 	ReadRacingErase    Case = "reads that overlapped an erase of what they returned"
 	ReadAfterExpiry    Case = "reads of an expired record"
 	ReadInsideWindow   Case = "reads inside an expiry window"
@@ -59,6 +60,7 @@ const (
 	EraseByRetiredName Case = "erases by a retired name"
 	RetiredRefused     Case = "retired names refused"
 	FencedCall         Case = "calls below a raised floor refused"
+	NeededFloor        Case = "puts with sources refused below their store floor"
 	ProofVerified      Case = "drain proofs verified"
 	LiveAfterRollback  Case = "live records read after a rollback"
 	GoneAfterRollback  Case = "erased records read after a rollback"
@@ -68,10 +70,10 @@ const (
 // Cases lists them in order.
 var Cases = []Case{
 	ReadAfterCrash, ReadAfterPowerLoss, NoExpiryRefused,
-	ReadAfterErase, ReadRacingErase, ReadAfterExpiry, ReadInsideWindow, HiddenByPolicy, ReadAfterLoosening,
+	ReadAfterErase, GoneWithSource, ReadRacingErase, ReadAfterExpiry, ReadInsideWindow, HiddenByPolicy, ReadAfterLoosening,
 	UnknownApplied, UnknownOpen, Repeated, ConditionHeld, ConditionFailed, AtomicBatch, BatchReadFirst, LaterPage, Searched,
 	ReadByOtherName, ReadInOtherLayout, EraseDuringRekey, EraseByRetiredName, RetiredRefused,
-	FencedCall, ProofVerified, LiveAfterRollback, GoneAfterRollback, RollbackRefused,
+	FencedCall, NeededFloor, ProofVerified, LiveAfterRollback, GoneAfterRollback, RollbackRefused,
 }
 
 // A Violation is one wrong answer.

@@ -49,6 +49,9 @@ type write struct {
 	renderings []rendering
 	claimed    bool // some revision is known to hold this put's value
 
+	parents [][]*record // for each of a put's sources, the records that it can have meant
+	lineage
+
 	window
 	previous   *write
 	replacedBy *write
@@ -58,6 +61,7 @@ type write struct {
 	firstMiss  *Call  // the first to end of those that found it gone
 
 	seenRenamed, seenConverted bool
+	wentWithSource             bool // erasedBy covers an ancestor, and not the record itself
 }
 
 // A target is a record that a write's name can have meant, and the layout there.
@@ -155,6 +159,7 @@ func (o *owner) split(r *request) {
 		r.writes = append(r.writes, w)
 		if op.Key != "" {
 			o.aim(w)
+			o.aimAtSources(w)
 		}
 		if r.outcome == acknowledged {
 			o.acknowledge(w, &r.call.Results[i])

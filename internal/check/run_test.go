@@ -43,7 +43,12 @@ func record(seed uint64, calls int, f flaw, cfg workload.Config) *check.History 
 		rng:   rand.New(rand.NewPCG(seed, 1)), world: workload.New(cfg), version: 1, clock: 1_800_000_000_000 * ms, left: calls,
 	}
 	for i := range 6 {
-		r.call(r.world.Process(fmt.Sprint("p", i), 1))
+		p := r.world.Process(fmt.Sprint("p", i), 1)
+		p.Derives = slices.Contains(withSources, f)
+		r.call(p)
+	}
+	if slices.Contains(withSources, f) {
+		r.at(r.clock+1000*ms, r.raiseStoreFloor)
 	}
 	r.after(2000*ms, r.release)
 	r.after(5000*ms, r.policy)
@@ -180,6 +185,14 @@ func (r *run) release() {
 			}, func() { end(wire.CommitMigration, wire.NewNames, wire.Committed) })
 		}
 	})
+}
+
+func (r *run) raiseStoreFloor() {
+	r.step(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: 2}, func() wire.Reply {
+		reply := raised(2)
+		r.derives, reply.Floor.Fleet, reply.Floor.Proof.Fleet = true, memory.StoreFleet, memory.StoreFleet
+		return reply
+	}, func() {})
 }
 
 func raised(version memory.Version) wire.Reply {

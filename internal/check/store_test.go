@@ -22,6 +22,7 @@ type store struct {
 	owners   map[string]*owner // by root
 	outcomes map[string]outcome
 	floor    memory.Version
+	derives  bool // its store floor allows sources
 	renames  []wire.Rename
 	names    *rekey.History
 	policies map[memory.Namespace]time.Duration
@@ -59,6 +60,9 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 	}
 	if s.flaw == refusesAll || s.flaw == refusesReads && !writes {
 		return nil, memory.Unavailable
+	}
+	if (&wire.Request{Ops: call.Ops}).Needs() > 1 && (!s.derives && s.flaw != derivesTooSoon || s.flaw == neverDerives) {
+		return nil, memory.NeedsFloor
 	}
 	o := s.owner(call.Owner)
 	s.expire(o)
@@ -98,6 +102,10 @@ func (s *store) admit(owner string, op wire.Op) error {
 	_, status := s.names.Resolve(name)
 	if op.Key == "" {
 		_, status = s.names.ResolveOwner(owner)
+	}
+	for _, source := range op.Sources {
+		_, of := s.names.Resolve(source.Of(owner))
+		status = max(status, of)
 	}
 	switch {
 	case status != rekey.Live && !op.Kind.Erases() && s.flaw != servesRetiredNames:
@@ -246,7 +254,10 @@ func (s *store) write(o *owner, epoch uint64, owner string, op wire.Op) (check.R
 	if i := slices.IndexFunc(o.rows, func(r memory.Record) bool { return r.Name == row.Name }); i >= 0 {
 		old = o.rows[i]
 	}
-	switch {
+	var whole bool
+	switch row.Ancestors, whole = s.trace(o, owner, op.Sources); {
+	case !whole:
+		return check.Result{}, memory.NotFound
 	case op.IfEpoch != nil && (epoch > *op.IfEpoch && s.flaw != ignoresIfEpoch || s.flaw == failsConditions):
 		return check.Result{}, memory.StaleEpoch
 	case op.IfRevision != nil && (old.Revision != *op.IfRevision && s.flaw != ignoresIfRevision || s.flaw == failsConditions):
@@ -254,7 +265,12 @@ func (s *store) write(o *owner, epoch uint64, owner string, op wire.Op) (check.R
 	case op.Kind == wire.Touch && old.Revision == 0:
 		return check.Result{}, memory.NotFound
 	case op.Kind == wire.Touch:
-		row = old
+		if row = old; s.flaw == touchDropsSources {
+			row.Ancestors = nil
+		}
+	}
+	if s.flaw == putKeepsSources {
+		row.Ancestors = slices.Concat(row.Ancestors, old.Ancestors)
 	}
 	o.revision++
 	row.Revision, row.UpdatedAt, row.ExpiresAt = o.revision, s.now, cmp.Or(op.Lifetime.DeadlineAt(s.now), memory.UntilErased)
@@ -272,7 +288,7 @@ func (s *store) erase(o *owner, asked memory.Name, kind wire.OpKind) {
 		o.revision = 0
 	}
 	current, status := s.names.Resolve(asked)
-	o.rows = slices.DeleteFunc(o.rows, func(row memory.Record) bool {
+	covers := func(row memory.Record) bool {
 		twin, _ := s.flip(row, rekey.New)
 		switch {
 		case s.flaw == eraseSkipsOtherName && asked.Namespace != row.Namespace && twin.Name != row.Name,
@@ -286,7 +302,29 @@ func (s *store) erase(o *owner, asked memory.Name, kind wire.OpKind) {
 			return status != rekey.Gone && (row.Name == current || twin.Name == current)
 		}
 		return slices.ContainsFunc(s.names.Aliases(row.Name), func(n memory.Name) bool { return asked.Namespace.Covers(n.Namespace) })
+	}
+	o.rows = slices.DeleteFunc(o.rows, func(row memory.Record) bool {
+		return covers(row) || slices.ContainsFunc(row.Ancestors, func(origin memory.Source) bool {
+			name, _ := s.names.Current(row.Owner, origin)
+			return covers(memory.Record{Name: name}) && (kind == wire.EraseKey || s.flaw != onlyKeysSpread)
+		})
 	})
+}
+
+// trace returns the origins of some sources and their ancestors, and whether all are live.
+func (s *store) trace(o *owner, owner string, sources []memory.Source) (ancestors []memory.Source, whole bool) {
+	for _, source := range sources {
+		stored, _ := s.flip(memory.Record{Name: source.Of(owner)}, rekey.Old)
+		i := slices.IndexFunc(o.rows, func(r memory.Record) bool { return r.Name == stored.Name })
+		if i < 0 && s.flaw != takesDeadSources || s.flaw == losesSources {
+			return nil, false
+		}
+		if ancestors = append(ancestors, s.names.Origin(stored.Name)); i >= 0 && s.flaw != notTransitive {
+			ancestors = append(ancestors, o.rows[i].Ancestors...)
+		}
+	}
+	slices.SortFunc(ancestors, memory.Source.Compare)
+	return slices.Compact(ancestors), true
 }
 
 func (s *store) setNames() {

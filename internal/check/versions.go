@@ -37,15 +37,18 @@ func (o *owner) buildVersions() {
 // too, since its position may be known when its epoch is not.
 func (o *owner) addVersion(v *write) {
 	v.previous = v.record.latest(v.position)
+	if !v.op.Kind.Erases() {
+		if v.source == nil && v.previous != nil && !v.record.mayGet(wire.Put, v.end) {
+			v.source = v.previous.source
+		}
+		o.trace(v) // while it is not yet the latest, since it may be its own source
+	}
 	v.record.versions = append(v.record.versions, v)
 	if v.previous != nil {
 		v.previous.replacedBy = v
 	}
 	if v.op.Kind.Erases() {
 		return
-	}
-	if v.source == nil && v.previous != nil && !v.record.mayGet(wire.Put, v.end) {
-		v.source = v.previous.source
 	}
 	v.window = o.windowOfAny(v, v.record, span{v.start, v.end})
 	findErases(v)
@@ -108,13 +111,13 @@ type probe struct {
 
 // mayBeGone reports whether anything explains a version's absence.
 func (o *owner) mayBeGone(v *write, p *probe) bool {
-	if v.opens <= p.End || o.mayBeErased(v, p.epoch, p.End) {
+	if v.opens <= p.End || o.mayBeErased(v, p.epoch, p.End) || o.mayGoWithSource(v, p) {
 		return true
 	}
 	// A later write explains it only if that one could go unseen as well.
 	lost := loss{v.position, v.position}
 	for w := v.replacedBy; !p.exact && w != nil && w.start <= p.End && w.minEpoch+w.erases <= p.epoch; w = w.replacedBy {
-		if w.op.Kind.Erases() || w.opens <= p.End || p.overlooks != nil && p.overlooks(w) {
+		if w.op.Kind.Erases() || w.opens <= p.End || o.mayCover(w.likely, w.lowEpoch(), p.epoch, p.End) || p.overlooks != nil && p.overlooks(w) {
 			return true
 		}
 		lost.last = w.position

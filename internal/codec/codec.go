@@ -158,6 +158,31 @@ func Bool(c *Coder, v *bool) {
 	}
 }
 
+// Bools codes two booleans in a byte. While the second is false that is the first
+// one's Bool, so a later store version can use it to announce more fields.
+func Bools(c *Coder, first, second *bool) {
+	var b uint8
+	if *first {
+		b |= 1
+	}
+	if *second {
+		b |= 2
+	}
+	if Uint(c, &b); c.decoding {
+		c.Require(b <= 3)
+		*first, *second = b&1 != 0, b&2 != 0
+	}
+}
+
+// Tail reports whether there are more fields at the very end of the input or, when
+// encoding, whether they are needed. Without them the form is an earlier version's.
+func Tail(c *Coder, needed bool) bool {
+	if c.decoding {
+		return len(c.Buffer()) > 0
+	}
+	return needed
+}
+
 // Fixed codes exactly len(v) bytes.
 func Fixed(c *Coder, v []byte) {
 	if c.decoding {

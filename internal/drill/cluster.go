@@ -21,9 +21,13 @@ func (d *drill) open(ctx context.Context) (err error) {
 	if len(d.Addresses) > 0 {
 		return d.join(ctx)
 	}
-	d.heading("Lethe drill, seed %d: %s, a gateway and %s, each a process of its own.",
-		d.Seed, count(d.Nodes, "storage node"), count(d.Processes, "reader/writer"))
-	if d.cluster, err = dev.New(dev.Config{Binary: d.Binary, Dir: d.dir, Nodes: d.Nodes, Gateways: 1, Lease: d.Lease}); err != nil {
+	cfg, digestEvery := dev.Config{Binary: d.Binary, Dir: d.dir, Nodes: d.Nodes, Gateways: 1, Lease: d.Lease}, "10s"
+	if d.OldBinary != "" {
+		cfg.Binary, cfg.Gateways, digestEvery = d.OldBinary, 2, "1s"
+	}
+	d.heading("Lethe drill, seed %d: %s, %s and %s, each a process of its own.",
+		d.Seed, count(d.Nodes, "storage node"), count(cfg.Gateways, "gateway"), count(d.Processes, "reader/writer"))
+	if d.cluster, err = dev.New(cfg); err != nil {
 		return err
 	}
 	d.addresses, d.gateway = d.cluster.Addresses(), d.cluster.Endpoint()
@@ -35,7 +39,7 @@ func (d *drill) open(ctx context.Context) (err error) {
 		if len(d.Faults) > 0 {
 			// Short logs make replicas catch up by snapshot, and frequent state
 			// hashes show a replica that has gone astray.
-			node.Argv = append(node.Argv, "--log-entries=100", "--digest-every=10s")
+			node.Argv = append(node.Argv, "--log-entries=100", "--digest-every="+digestEvery)
 		}
 		if chosen(d.Faults, "purge") {
 			node.Argv = append(node.Argv, "--purge-within="+purgeWithin.String())

@@ -119,9 +119,13 @@ func operationOf(owner string, op wire.Op) client.Operation {
 	case wire.Search:
 		return client.SearchRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Embedding: op.Embedding.AppendTo(nil)}
 	case wire.Put:
+		var sources []client.Source
+		for _, s := range op.Sources {
+			sources = append(sources, client.Source{Namespace: s.Namespace.Labels(), Key: s.Key})
+		}
 		return client.PutRequest{
 			Owner: owner, Namespace: labels, Key: op.Key, Lifetime: lifetime, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch,
-			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Unindexed: op.Unindexed,
+			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Unindexed: op.Unindexed, DerivedFrom: sources,
 		}
 	case wire.Touch:
 		return client.TouchRequest{Owner: owner, Namespace: labels, Key: op.Key, Lifetime: lifetime, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch}

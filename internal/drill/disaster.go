@@ -84,7 +84,7 @@ func (d *drill) backUp(ctx context.Context) error {
 	if _, err := d.awaitBackups(ctx, "the first backup", lastIsComplete); err != nil {
 		return err
 	}
-	if err := inOrder(ctx, beat, d.fleet.retire, d.load); err != nil {
+	if err := inOrder(ctx, beat, d.fleet.retire, d.load, d.deriveSome); err != nil {
 		return err
 	}
 	if _, err := d.admin.TakeBackup(ctx); err != nil {

@@ -46,11 +46,12 @@ type drill struct {
 	gateway   string
 	admin     *client.Client
 
-	fleet     fleet
-	workerLog *os.File
-	version   memory.Version // the app floor, or the version that it is about to reach
-	newest    memory.Version // the highest that has been released
-	releases  int
+	fleet      fleet
+	workerLog  *os.File
+	version    memory.Version // the app floor, or the version that it is about to reach
+	newest     memory.Version // the highest that has been released
+	releases   int
+	storeFloor memory.Version // when the drill began
 
 	rounds    int
 	world     *workload.World // of this round
@@ -63,6 +64,9 @@ func Run(ctx context.Context, options Options, out io.Writer) (*Report, error) {
 	if err := options.check(); err != nil {
 		return nil, err
 	}
+	if options.OldBinary != "" && len(options.Faults) == 0 {
+		options.Faults = upgradeFaults
+	}
 	dir, err := os.MkdirTemp(options.Dir, "lethe-drill-")
 	if err != nil {
 		return nil, err
@@ -71,6 +75,7 @@ func Run(ctx context.Context, options Options, out io.Writer) (*Report, error) {
 		Options: options, narrator: &narrator{out: out, began: time.Now()}, dir: dir, clock: newClock(),
 		rng: rand.New(rand.NewPCG(options.Seed, 0)), report: &Report{Seed: options.Seed}, version: 1, newest: 1,
 	}
+	d.fleet.binary = cmp.Or(d.OldBinary, d.Binary)
 	d.ledger, d.fleet.slots = &ledger{clock: d.clock}, make([]*member, d.Processes)
 
 	playing, abort := context.WithCancelCause(ctx)
@@ -94,10 +99,16 @@ func (d *drill) play(ctx context.Context) (err error) {
 	if err := d.open(ctx); err != nil {
 		return err
 	}
+	if err := d.learnStoreFloor(ctx); err != nil {
+		return err
+	}
 	story := len(d.Faults) == 0 && d.cluster != nil
-	if !story {
+	switch {
+	case d.OldBinary != "":
+		err = d.round(ctx, d.playUpgrade)
+	case !story:
 		err = d.endure(ctx)
-	} else if !d.Disaster {
+	case !d.Disaster:
 		err = d.round(ctx, d.story)
 	}
 	if err == nil && (story || d.Disaster) {
@@ -126,7 +137,7 @@ func (d *drill) round(ctx context.Context, play func(context.Context) error) err
 	err = cmp.Or(context.Cause(ctx), err)
 
 	history := d.ledger.close()
-	verdict := check.Judge(history, check.Options{Recovery: recovery})
+	verdict := check.Judge(history, check.Options{Recovery: recovery, StoreFloor: d.storeFloor})
 	d.report.judged.Add(verdict)
 	err = errors.Join(err, d.report.addIncidents(d.incidents.all, outagesOf(history)))
 	if verdict.Wrong() != nil {

@@ -18,6 +18,7 @@ type fleet struct {
 	// staffing is held while slots change hands.
 	staffing sync.Mutex
 	slots    []*member
+	binary   string // of the workers to come
 
 	mu       sync.Mutex
 	hired    int
@@ -27,17 +28,22 @@ type fleet struct {
 
 func (d *drill) usesGateway(slot int) bool { return d.gateway != "" && slot%3 == 2 }
 
+func (d *drill) assign(version memory.Version, gateway string) assignment {
+	return assignment{
+		Name: d.fleet.newName("app"), Version: version, Clock: d.clock, Nodes: d.addresses, Gateway: gateway,
+		Rate: float64(d.Rate) / float64(d.Processes), Workload: d.world.Config, Input: d.world.Input,
+		Derives: true, binary: d.fleet.binary,
+	}
+}
+
 // fill puts a new worker in a slot, and returns the one that was there. The
 // caller holds the staffing lock.
 func (d *drill) fill(ctx context.Context, slot int, version memory.Version) (former *member, err error) {
-	job := assignment{
-		Name: d.fleet.newName("app"), Version: version, Clock: d.clock, Nodes: d.addresses,
-		Rate: float64(d.Rate) / float64(d.Processes), Workload: d.world.Config, Input: d.world.Input,
-	}
+	var gateway string
 	if d.usesGateway(slot) {
-		job.Gateway = d.gateway
+		gateway = d.gateway
 	}
-	m, err := d.hire(job)
+	m, err := d.hire(d.assign(version, gateway))
 	if err != nil {
 		return nil, err
 	}
@@ -79,6 +85,22 @@ func (d *drill) roll(ctx context.Context, version memory.Version, first, end int
 		}
 	}
 	return leaving.Wait()
+}
+
+// rebuild replaces each worker with one of another binary, at the same app version.
+func (d *drill) rebuild(ctx context.Context, binary string) error {
+	d.fleet.staffing.Lock()
+	defer d.fleet.staffing.Unlock()
+	d.fleet.binary = binary
+	for slot, m := range d.fleet.slots {
+		if _, err := d.fill(ctx, slot, m.Version); err != nil {
+			return err
+		}
+		if err := m.retire(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // staff brings the whole fleet to the drill's version.

@@ -71,6 +71,9 @@ func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operat
 			Name: name, Lifetime: lifetimeOf(op.Lifetime), Conditions: conditions,
 			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Index: new(!op.Unindexed),
 		}
+		for _, s := range op.Sources {
+			put.DerivedFrom = append(put.DerivedFrom, api.Source{Namespace: s.Namespace.Labels(), Key: s.Key})
+		}
 		return api.PathPut, put, api.Operation{Put: put}
 	case wire.Touch:
 		touch := &api.Touch{Name: name, Lifetime: lifetimeOf(op.Lifetime), Conditions: conditions}

@@ -35,7 +35,7 @@ type member struct {
 // hire starts a worker, which idles until its first order. If it exits without
 // having been dismissed, that ends the drill.
 func (d *drill) hire(job assignment) (*member, error) {
-	cmd := exec.Command(d.Binary, WorkerCommand)
+	cmd := exec.Command(job.binary, WorkerCommand)
 	cmd.Stderr = d.workerLog
 	// In a group of its own it misses the terminal's interrupt, and if it is
 	// stopped when the drill dies, the system wakes it and hangs up on it.
@@ -80,7 +80,11 @@ func (m *member) listen(out io.Reader, ledger *ledger) {
 	unfinished := map[int]check.Call{}
 	for lines := json.NewDecoder(bufio.NewReader(out)); ; {
 		var n news
-		switch err := lines.Decode(&n); {
+		err := lines.Decode(&n)
+		if n.Call != nil {
+			n.Call.StoreVersion = m.storeVersion
+		}
+		switch {
 		case err != nil: // the end, or a line that a kill cut short
 			for _, call := range unfinished {
 				ledger.addCall(call)

@@ -13,9 +13,11 @@ import (
 // Options shape a drill. With no Faults and no Addresses it tells the story.
 type Options struct {
 	Binary string // the lethe binary, for nodes, gateways and workers
-	Dir    string // where the drill makes its directory; the system's temporary one if empty
-	Keep   bool   // keep that directory even if the drill passes
-	Seed   uint64
+	// OldBinary, if set, has the store version before Binary's. The drill then plays the upgrade.
+	OldBinary string
+	Dir       string // where the drill makes its directory; the system's temporary one if empty
+	Keep      bool   // keep that directory even if the drill passes
+	Seed      uint64
 
 	Nodes int
 	Lease time.Duration
@@ -45,6 +47,8 @@ func (o *Options) check() error {
 		return errors.New("--duration and --round must be positive")
 	case own && o.Gateway != "":
 		return errors.New("--gateway belongs to a running cluster; give its nodes' addresses in --nodes")
+	case o.OldBinary != "" && (!own || o.Nodes < 3):
+		return errors.New("--old-binary needs the drill's own cluster, of at least 3 nodes")
 	case own && o.Nodes < 3 && len(o.Faults) > 0:
 		return errors.New("--faults needs at least 3 nodes, so that a majority outlives the loss of one")
 	case !own && (len(o.Faults)+len(o.Tamper) > 0 || o.Disaster):

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A span is a stretch of time.
@@ -30,7 +32,7 @@ func outagesOf(h *check.History) (o outages) {
 	for i := range h.Calls {
 		call := &h.Calls[i]
 		during := span{call.Start, call.End}
-		if call.End == check.Never || slices.ContainsFunc(h.Faults, func(f check.Fault) bool {
+		if call.End == check.Never || beforeItsFloor(call, h.Steps) || slices.ContainsFunc(h.Faults, func(f check.Fault) bool {
 			return f.Kind == check.ProcessPaused && f.Target == call.Process && during.overlaps(span{f.Start, f.End})
 		}) {
 			continue
@@ -47,6 +49,17 @@ func outagesOf(h *check.History) (o outages) {
 		o.waits = append(o.waits, waits(calls[key], served[key])...)
 	}
 	return o
+}
+
+// beforeItsFloor reports whether a call names sources, and ended before the store floor
+// was raised for them. It could not have been served. And no shard can remember its
+// id, so the loss of one reply leaves its outcome unknown.
+func beforeItsFloor(call *check.Call, steps []check.Step) bool {
+	if !slices.ContainsFunc(call.Ops, func(op check.Op) bool { return len(op.Sources) > 0 }) {
+		return false
+	}
+	i := slices.IndexFunc(steps, func(s check.Step) bool { return s.Call.Verb == wire.RaiseFloor && s.Call.Fleet == memory.StoreFleet })
+	return i >= 0 && call.End < steps[i].Start
 }
 
 // waits cuts each call short where any call is next served, and joins those that

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -68,21 +67,7 @@ func (d *drill) straggler(ctx context.Context) error {
 		return err
 	}
 	woken()
-	refused := func(c *check.Call) bool { return c.Process == m.Name && c.End > resumed && c.Err == memory.BelowFloor }
-	gotData := func(c *check.Call) bool {
-		return c.Process == m.Name && c.End > resumed && slices.ContainsFunc(c.Results, func(r check.Result) bool { return len(r.Rows) > 0 })
-	}
-	err = await(ctx, m.Name+" to call again", func() error {
-		if d.ledger.count(refused)+d.ledger.count(gotData) == 0 {
-			return errors.New("it has had no answer")
-		}
-		return nil
-	})
-	if err := cmp.Or(err, sleep(ctx, time.Second), m.retire(ctx)); err != nil {
-		return err
-	}
-	d.say("%s wakes and carries on: %s refused with below_floor, %d given data.", m.Name, count(d.ledger.count(refused), "call"), d.ledger.count(gotData))
-	return nil
+	return d.awaitShutOut(ctx, m, resumed)
 }
 
 // badRekey is a release that goes to a few processes and is taken back.

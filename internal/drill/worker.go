@@ -20,7 +20,8 @@ import (
 
 // A worker is a reader/writer process. It reads JSON from its standard input, an
 // assignment and then orders, and writes news to its standard output. When its
-// input ends it finishes its calls, releases its lease and exits.
+// input ends it finishes its calls, releases its lease and exits. In an upgrade
+// some workers are the old binary's, so this JSON may only gain fields.
 
 // WorkerCommand is the hidden command of the lethe binary that calls Work.
 const WorkerCommand = "drill-worker"
@@ -34,6 +35,10 @@ type assignment struct {
 	Rate     float64 // calls a second
 	Workload workload.Config
 	Input    []workload.Record
+	Derives  bool
+
+	binary       string
+	storeVersion memory.Version // of its way to the nodes, if that cannot change
 }
 
 // An order replaces the one before it.
@@ -78,6 +83,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	job.Workload.Input = job.Input
 	w := &worker{out: json.NewEncoder(out)}
 	w.clock, w.route, w.process = job.Clock, route, workload.New(job.Workload).Process(job.Name, job.Version)
+	w.process.Derives = job.Derives
 	w.record = func(serial int, call check.Call) { w.tell(news{Serial: serial, Call: &call}) }
 
 	employed, dismiss := context.WithCancel(ctx)

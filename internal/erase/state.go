@@ -18,6 +18,7 @@ import (
 const (
 	statePart    = 'a'
 	evidencePart = 'e'
+	tollPart     = 'f'
 )
 
 // Key starts the key of one part of what is stored under a place.
@@ -38,6 +39,7 @@ type State struct {
 	Unswept        uint64
 
 	Pending []Pending // oldest first
+	Spreads []Spread  // likewise
 
 	// Migration is the last migration that was open during an erase, and
 	// MigrationEpoch the epoch at which the owner entered it.
@@ -80,14 +82,17 @@ func (s *State) Store(b kv.Batch, place memory.Hash) {
 }
 
 // Unfinished reports whether erased rows may still be on disk.
-func (s *State) Unfinished() bool { return s.Unswept > 0 || len(s.Pending) > 0 }
+func (s *State) Unfinished() bool { return s.Unswept > 0 || len(s.Pending)+len(s.Spreads) > 0 }
 
 // CoverOwner hides every row written so far. The erase must have been recorded.
 func (s *State) CoverOwner() {
 	if s.Revision > s.ErasedRevision {
 		s.Unswept = s.Revision
 	}
-	s.MinEpoch, s.ErasedRevision, s.Pending = s.Epoch, s.Revision, nil
+	s.MinEpoch, s.ErasedRevision = s.Epoch, s.Revision
+	if len(s.Spreads) == 0 { // or they would count rows that had gone before them
+		s.Pending = nil
+	}
 }
 
 // CoverNamespace hides every row that has a name in the namespace at this moment.
@@ -107,13 +112,21 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Migration)
 	codec.Uint(c, &s.MigrationEpoch)
 	codec.Each(c, &s.Pending, (*Pending).Code)
+	if codec.Tail(c, len(s.Spreads) > 0) {
+		codec.Each(c, &s.Spreads, (*Spread).Code)
+	}
 }
 
 // Code is the binary form.
 func (p *Pending) Code(c *codec.Coder) {
 	p.Namespace.Code(c)
-	codec.Word(c, &p.At.Time)
-	codec.Int(c, &p.At.Renames)
-	codec.Bool(c, &p.At.Open)
+	p.At.Code(c)
 	codec.Uint(c, &p.Unswept)
+}
+
+// Code is the binary form.
+func (m *Moment) Code(c *codec.Coder) {
+	codec.Word(c, &m.Time)
+	codec.Int(c, &m.Renames)
+	codec.Bool(c, &m.Open)
 }

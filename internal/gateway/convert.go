@@ -31,11 +31,19 @@ func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
 		Owner: owner, Namespace: p.Namespace, Key: p.Key,
 		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
 		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
+		DerivedFrom: sources[client.Source](p.DerivedFrom), Ancestors: sources[client.Source](p.Ancestors),
 	}
 	if p.IfRevision == nil && p.Origin != nil && p.Origin.Is(c.client.Lineage(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
 		request.IfRevision = &p.Origin.Revision
 	}
 	return request
+}
+
+func sources[To, From client.Source | api.Source](from []From) (to []To) {
+	for _, source := range from {
+		to = append(to, To(source))
+	}
+	return to
 }
 
 func touchRequest(t *api.Touch) client.TouchRequest {
@@ -128,6 +136,7 @@ func memoryOf(m *client.Memory) api.Memory {
 	reply := api.Memory{
 		Name:  api.Name{Owner: m.Owner, Namespace: m.Namespace, Key: m.Key},
 		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
+		Ancestors: sources[api.Source](m.Ancestors),
 	}
 	if len(m.Embedding) > 0 {
 		reply.Embedding, reply.MoreEmbeddings = m.Embedding, m.MoreEmbeddings

@@ -96,7 +96,7 @@ func testWrites(t *testing.T, c *caller) {
 	c.refused(400, memory.ExpiryRequired, api.PathPut, `{`+name+`, "value": 1}`)
 	c.refused(400, memory.ExpiryRequired, api.PathPut, `{`+name+`, "value": 1, "keep_until_erased": false}`)
 	c.refused(400, memory.InvalidRequest, api.PathPut, `{`+name+`, "value": 1, "expires_at": "2001-01-01T00:00:00Z"}`)
-	c.refused(409, memory.NeedsFloor, api.PathPut, `{`+name+`, "value": 1, "ttl_seconds": 60, "derived_from": [{"namespace": [], "key": "j"}]}`)
+	c.refused(404, memory.NotFound, api.PathPut, `{`+name+`, "value": 1, "ttl_seconds": 60, "derived_from": [{"namespace": [], "key": "j"}]}`)
 	c.refused(404, memory.NotFound, api.PathTouch, `{`+name+`, "ttl_seconds": 60}`)
 	c.ok(api.PathGet, `{`+name+`}`).has(t, "memory", "null")
 

@@ -15,9 +15,10 @@ type Record struct {
 	CreatedAt Time
 	UpdatedAt Time
 	ExpiresAt Time
-	Unindexed bool    // left out of search
-	Embedding Vector  // only when the read asked for it
-	Score     float64 // only in search results
+	Unindexed bool     // left out of search
+	Embedding Vector   // only when the read asked for it
+	Ancestors []Source // likewise, or in a get
+	Score     float64  // only in search results
 }
 
 // Code is the binary form.
@@ -28,7 +29,10 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Word(c, &r.CreatedAt)
 	codec.Word(c, &r.UpdatedAt)
 	codec.Word(c, &r.ExpiresAt)
-	codec.Bool(c, &r.Unindexed)
+	derived := len(r.Ancestors) > 0
+	if codec.Bools(c, &r.Unindexed, &derived); derived {
+		CodeSources(c, &r.Ancestors)
+	}
 	codec.Bytes(c, &r.Embedding)
 	codec.Float(c, &r.Score)
 }

@@ -4,7 +4,13 @@ package memory
 type Version uint32
 
 // StoreVersion is this binary's version of the wire, the log entries and the disk.
-const StoreVersion Version = 1
+const StoreVersion = DerivedVersion
+
+// The store versions after the first, by what they brought. Each stays unused in
+// a shard until its log has that fence.
+const (
+	DerivedVersion Version = 2 // records that name their sources, and go with them
+)
 
 // A Fleet is a set of processes that share a floor.
 type Fleet string

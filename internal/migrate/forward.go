@@ -1,6 +1,8 @@
 package migrate
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
@@ -20,6 +22,24 @@ func Translate(m *rekey.Mapping, name memory.Name, value []byte) (twin memory.Na
 	return twin, twinValue, ""
 }
 
+// Strands says, in words that hold no name, if a migration would leave one of a
+// record's ancestors without a name to erase it by. Those that have expired are
+// not among the rows that it checks.
+func Strands(m *rekey.Mapping, ancestors []memory.Name) (problem string) {
+	if m.RenamesOwners() {
+		return ""
+	}
+	for _, name := range ancestors {
+		switch _, maps := m.Twin(name); {
+		case m.Side(name) == rekey.New:
+			return "it is derived from a name that fits the new layout already"
+		case m.Side(name) == rekey.Old && !maps:
+			return "it is derived from a name that would not map to the other layout and back"
+		}
+	}
+	return ""
+}
+
 // check counts the rows to move and those in the way. It also deletes dead
 // rows, so that none lies under a new name when that comes into use.
 func (p pass) check(o *barrier.Owner, from uint64) uint64 {
@@ -28,15 +48,17 @@ func (p pass) check(o *barrier.Owner, from uint64) uint64 {
 		if !alive {
 			return
 		}
+		var problem string
 		switch p.mapping.Side(live.Name()) {
 		case rekey.New:
-			p.object(o, row, "its name fits the new layout already")
+			problem = "its name fits the new layout already"
 		case rekey.Old:
 			p.ToMove++
-			if _, _, problem := Translate(p.mapping, live.Name(), live.Value()); problem != "" {
-				p.object(o, row, problem)
-			}
+			_, _, problem = Translate(p.mapping, live.Name(), live.Value())
 		case rekey.Neither:
+		}
+		if problem = cmp.Or(problem, Strands(p.mapping, live.Ancestors())); problem != "" {
+			p.object(o, row, problem)
 		}
 	})
 }

@@ -18,7 +18,7 @@ type request struct {
 	present  memory.Time // the agreed time at arrival
 	reply    func([]byte)
 	observer Observer
-	needs    memory.Version // the store version, if it is not the first
+	needs    memory.Version // the first store version that can read it
 	length   length         // of a read, as far as is known
 	held     bool           // it counts toward the node's load
 }
@@ -70,7 +70,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 		}
 		return memory.Errorf(memory.InvalidRequest, "the request is malformed, or has more than %d operations", wire.MaxOps)
 	}
-	if req.Validity <= 0 {
+	if req.needs = req.Needs(); req.Validity <= 0 {
 		req.Validity = wire.DefaultValidity
 	}
 	req.Validity = min(req.Validity, wire.MaxValidity)

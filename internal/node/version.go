@@ -40,8 +40,8 @@ func (n *Node) heeds(mail *wire.Mail, letter wire.Letter) bool {
 // A refusal is confirmed as a read is. Otherwise a former leader could give one
 // after the floor has risen.
 func (s *shardGroup) writeIfFenced(req *request, now time.Duration) {
-	if s.state.CheckNeeds(req.needs) == nil {
-		s.write(req, now)
+	if s.state.CheckNeeds(req.needs) == nil || !s.state.Founded() {
+		s.write(req, now) // which refuses it in a shard that has no fence yet
 		return
 	}
 	s.confirm(req.arrived, func(confirmed bool) {

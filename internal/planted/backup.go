@@ -61,8 +61,8 @@ var backupBugs = []bug{
 		name: "restore-checks-one-name", promise: check.Gone,
 		mistake: "A restore misses an erase by another name than the row has in the backup.",
 		edits: []edit{{"backup/prove.go",
-			`names := c.rules.Names.Aliases(record.Name)`,
-			`names := []memory.Name{record.Name}`}},
+			`c.rules.Names.Reaching(record.Name, record.Lineage)`,
+			`append(c.rules.Names.Reaching(record.Name, record.Lineage)[len(c.rules.Names.Aliases(record.Name)):], record.Name)`}},
 		sign: revived,
 	},
 	{

@@ -248,6 +248,14 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 		c.fail(memory.Errorf(memory.Overloaded, "%s", err.Message))
 	case memory.Overloaded, wire.LeaseLapsed:
 		c.rest()
+	case memory.NeedsFloor:
+		// It takes a leader long enough for another attempt to have left. That one's
+		// answer will most likely lift the doubt.
+		if len(c.flights) > 0 && !c.doubt && c.now-c.started < firstResend {
+			c.rest()
+		} else {
+			c.fail(err)
+		}
 	default:
 		c.fail(err)
 	}

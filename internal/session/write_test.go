@@ -41,6 +41,8 @@ func TestWhatBecomesOfAWrite(t *testing.T) {
 		{"garbage, then fenced", []outcome{garbage, refusal(memory.BelowFloor)}, unknown},
 		{"too few results, then fenced", []outcome{{reply: &wire.Response{}}, refusal(memory.BelowFloor)}, unknown},
 		{"silence, then fenced", []outcome{silence, refusal(memory.BelowFloor)}, unknown},
+		{"a want of the floor overtakes an attempt", []outcome{redirect(0).delayed(900 * ms), refusal(memory.NeedsFloor)}, memory.NeedsFloor},
+		{"silence, then a want of the floor", []outcome{silence, refusal(memory.NeedsFloor)}, unknown},
 		{"silence", []outcome{silence}, unknown},
 		{"a late refusal lifts the doubt", []outcome{redirect(0).delayed(900 * ms), redirect(0)}, memory.Unavailable},
 	} {

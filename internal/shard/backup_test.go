@@ -95,7 +95,7 @@ func (k *kept) restore(at memory.Time, places wire.Range, steps int) (*kept, err
 	fresh := &replica{TB: k.TB, store: memkv.New(), id: 7}
 	fresh.reload()
 	fresh.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Fences: memory.Versions{App: 1, Store: 1}}))
-	n := &kept{&bench{replica: fresh, now: k.now, version: k.version, ids: k.ids}, k.target}
+	n := &kept{&bench{replica: fresh, now: k.now, version: k.version, storeVersion: k.storeVersion, ids: k.ids}, k.target}
 	n.orderBackup(func(o *wire.BackupOrder) { o.Closed, o.Restore = true, plan })
 	n.refused(memory.Unavailable, n.request("ana", list("", 1)))
 	if err := n.work(steps); err != nil {

@@ -72,3 +72,39 @@ func BenchmarkMigration(b *testing.B) {
 		b.ReportMetric(float64(b.N*benchOwners*benchRecords)/d.Seconds(), string(phase)+"-rows/s")
 	}
 }
+
+// BenchmarkDerived times one replica's part in a put with sources, in the erase of a
+// source with many descendants, and in sweeping those.
+func BenchmarkDerived(b *testing.B) {
+	s, owners := onDisk(b)
+	s.raiseStoreFence()
+	for _, count := range []int{0, 1, 20, 100} {
+		b.Run(fmt.Sprint("put/sources=", count), func(b *testing.B) {
+			op := deriving("facts/k")
+			for i := range count {
+				op.Sources = append(op.Sources, source(fmt.Sprint("notes/", i)))
+			}
+			for b.Loop() {
+				op.Key = fmt.Sprint(s.ids)
+				s.ok(owners[s.ids%benchOwners], op)
+			}
+		})
+	}
+	for _, count := range []int{10, 100_000} {
+		b.Run(fmt.Sprint("erase/descendants=", count), func(b *testing.B) {
+			var erasing, sweeping time.Duration
+			for b.Loop() {
+				owner := fmt.Sprint("fan-", s.ids)
+				s.ok(owner, deriving("source"))
+				s.fan(owner, "facts", count, "source")
+				start := time.Now()
+				s.ok(owner, on(wire.EraseKey, "source"))
+				erased := time.Now()
+				s.sweep()
+				erasing, sweeping = erasing+erased.Sub(start), sweeping+time.Since(erased)
+			}
+			b.ReportMetric(float64(erasing.Nanoseconds())/float64(b.N), "ns/op")
+			b.ReportMetric(float64(sweeping.Microseconds())/float64(b.N), "sweep-µs/op")
+		})
+	}
+}

@@ -57,7 +57,7 @@ func (r *replica) view(read func(kv.Reader)) {
 }
 
 func (r *replica) reload() {
-	r.view(func(s kv.Reader) { r.state = must(shard.Load(s, r.id, 1)) })
+	r.view(func(s kv.Reader) { r.state = must(shard.Load(s, r.id, memory.StoreVersion)) })
 }
 
 func (r *replica) try(at memory.Time, e *wire.Entry) (shard.Outcome, error) {
@@ -156,10 +156,11 @@ func (r *replica) dump(spans ...kv.Span) (pairs []pair) {
 // A bench is a lone shard with a clock, for tests that tell a story.
 type bench struct {
 	*replica
-	now     memory.Time
-	version memory.Version
-	ids     uint64
-	orders  wire.Orders
+	now          memory.Time
+	version      memory.Version
+	storeVersion memory.Version // of its requests, if not 1
+	ids          uint64
+	orders       wire.Orders
 }
 
 func newBench(t testing.TB) *bench { return newBenchOn(t, memkv.New()) }
@@ -177,7 +178,7 @@ func (b *bench) wait(d time.Duration) memory.Time {
 
 func (b *bench) request(owner string, ops ...wire.Op) *wire.Request {
 	req := &wire.Request{Owner: owner, Ops: ops, NotAfter: b.now.Add(wire.DefaultNotAfter)}
-	req.Lease.Versions = memory.Versions{App: b.version, Store: 1}
+	req.Lease.Versions = memory.Versions{App: b.version, Store: max(b.storeVersion, 1)}
 	b.ids++
 	binary.BigEndian.PutUint64(req.ID[:], b.ids*0x9e3779b97f4a7c15)
 	return req

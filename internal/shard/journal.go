@@ -102,9 +102,9 @@ func (st *step) shipped(upTo uint64) {
 
 // noteErase is given the live name that the erase reached, so that a restore
 // need not resolve a retired one.
-func (w *writing) noteErase(scope memory.Hash) {
+func (w *writing) noteErase(scope memory.Hash, spread bool) {
 	if w.work.Journal.On() {
-		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place, Scope: scope, Epoch: w.owner.State.Epoch})
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place, Scope: scope, Epoch: w.owner.State.Epoch, Derived: spread})
 	}
 }
 
@@ -117,13 +117,26 @@ func (w *writing) noteDeadline(replaced barrier.Live, deadline memory.Time) {
 	}
 }
 
-// record journals the notes of a request that has succeeded, and returns the last.
+// noteLineage notes a write that gives a record an ancestor which the row that it
+// replaces lacks. A restore could not tell that an erase of it covers that row.
+func (w *writing) noteLineage(replaced barrier.Live, lineage barrier.Lineage) {
+	if o, name := w.owner, replaced.Name(); w.work.Journal.On() && !replaced.Lineage().Includes(lineage) {
+		scope := erase.Scope(o.Hasher, o.Place, name.Namespace, name.Key)
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place, Scope: scope, Derived: true})
+	}
+}
+
+// record journals the notes of a request that has succeeded, and returns the
+// last that its answer must wait for.
 func (st *step) record(notes []backup.Note) (last uint64) {
 	j := &st.work.Journal
 	for _, note := range notes {
 		j.Append(st.batch, note)
-		if last = j.Last.Note; note.Epoch == 0 {
-			j.Shortened = last
+		switch {
+		case note.Epoch != 0:
+			last = j.Last.Note
+		case !note.Derived: // which matters only to a later erase, and that waits for it
+			last, j.Shortened = j.Last.Note, j.Last.Note
 		}
 	}
 	return last

@@ -23,7 +23,8 @@ type model struct {
 	policies []wire.Policy
 	renames  []wire.Rename
 	history  *rekey.History
-	closed   *rekey.Mapping // the migration being prepared
+	closed   *rekey.Mapping  // the migration being prepared
+	tolls    map[erasure]int // how many derived records went with each
 }
 
 type counters struct{ epoch, revision uint64 }
@@ -42,13 +43,20 @@ type result struct {
 	ExpiresAt       memory.Time
 }
 
+func inOrder(all []memory.Record) []memory.Record {
+	for i := range all {
+		all[i].Ancestors = sorted(all[i].Ancestors)
+	}
+	return all
+}
+
 func answerOf(resp *wire.Response) answer {
 	if resp.Err != nil {
 		return answer{Code: resp.Err.Code}
 	}
 	a := answer{Epoch: resp.Epoch}
 	for _, r := range resp.Results {
-		a.Results = append(a.Results, result{records(r), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt})
+		a.Results = append(a.Results, result{inOrder(records(r)), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt})
 	}
 	return a
 }
@@ -98,6 +106,7 @@ func (m *model) setNames(migration wire.Migration, state wire.RenameState) {
 		side = rekey.Old
 	}
 	for _, r := range m.records {
+		r.Ancestors = ancestorsIn(mapping, r, side)
 		r, _ = inLayout(mapping, r, side)
 		moved[r.Name] = r
 	}
@@ -110,7 +119,7 @@ func (m *model) setNames(migration wire.Migration, state wire.RenameState) {
 func (m *model) collisions(mapping *rekey.Mapping) []memory.Record {
 	return slices.DeleteFunc(m.sorted(), func(r memory.Record) bool {
 		_, maps := inLayout(mapping, r, rekey.New)
-		return maps && mapping.Side(r.Name) != rekey.New
+		return maps && mapping.Side(r.Name) != rekey.New && !stranded(mapping, r)
 	})
 }
 
@@ -154,6 +163,7 @@ func (m *model) do(req *wire.Request) answer {
 	root := m.history.Root(req.Owner)
 	c, before := m.counters[root], maps.Clone(m.records)
 	a := answer{Epoch: c.epoch, Results: make([]result, len(req.Ops))}
+	tolls := map[erasure]int{}
 	for _, writes := range []bool{false, true} {
 		for i, op := range req.Ops {
 			name := memory.Name{Owner: req.Owner, Namespace: op.Namespace, Key: op.Key}
@@ -161,7 +171,7 @@ func (m *model) do(req *wire.Request) answer {
 			case op.Kind.Writes() != writes:
 			case op.Kind.Erases():
 				c.epoch++
-				m.erase(op.Kind, name)
+				tolls[erasure{root, c.epoch}] = m.erase(op.Kind, name)
 				a.Results[i] = result{Epoch: c.epoch, ExpiresAt: m.now}
 			case writes:
 				c.revision++
@@ -176,25 +186,30 @@ func (m *model) do(req *wire.Request) answer {
 		}
 	}
 	m.counters[root] = c
+	maps.Copy(m.tolls, tolls)
 	return a
 }
 
-func (m *model) erase(kind wire.OpKind, name memory.Name) {
+func (m *model) erase(kind wire.OpKind, name memory.Name) (toll int) {
 	if kind == wire.EraseKey {
 		if current, status := m.history.Resolve(name); status != rekey.Gone {
-			delete(m.records, m.key(current))
+			return m.eraseWhere(func(n memory.Name) bool { return n == m.key(current) })
 		}
 	} else if owner, status := m.history.ResolveOwner(name.Owner); status != rekey.Gone {
 		owner = m.key(memory.Name{Owner: owner, Key: "any"}).Owner
-		m.delete(func(r memory.Record) bool { return r.Owner == owner && within(m.history, r, name.Namespace) })
+		return m.eraseWhere(func(n memory.Name) bool {
+			return n.Owner == owner && within(m.history, memory.Record{Name: n}, name.Namespace)
+		})
 	}
+	return 0
 }
 
 func (m *model) put(op wire.Op, name memory.Name, epochBefore uint64, c counters) (result, memory.Code) {
 	_, status := m.history.Resolve(name)
 	old, exists := m.get(name)
 	r := memory.Record{Name: name, Value: op.Value, Embedding: op.Embedding, Unindexed: op.Unindexed}
-	if op.Kind == wire.Touch {
+	var untraced memory.Code
+	if r.Ancestors, untraced = m.trace(op, name); op.Kind == wire.Touch {
 		r = old
 	}
 	r.Revision, r.CreatedAt, r.UpdatedAt, r.ExpiresAt = c.revision, cmp.Or(old.CreatedAt, m.now), m.now, op.Lifetime.DeadlineAt(m.now)
@@ -207,11 +222,13 @@ func (m *model) put(op wire.Op, name memory.Name, epochBefore uint64, c counters
 		return result{}, memory.InvalidRequest
 	case op.IfEpoch != nil && epochBefore > *op.IfEpoch:
 		return result{}, memory.StaleEpoch
+	case untraced != "":
+		return result{}, untraced
 	case op.Kind == wire.Touch && !exists:
 		return result{}, memory.NotFound
 	case op.IfRevision != nil && *op.IfRevision != old.Revision:
 		return result{}, memory.RevisionMismatch
-	case !movable || !stored:
+	case !movable || !stored || stranded(m.closed, r):
 		return result{}, memory.Conflict
 	}
 	m.records[r.Name] = r
@@ -243,6 +260,7 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 	}
 	for i := range res.Records {
 		r := &res.Records[i]
+		r.Ancestors = m.shownAncestors(op, r.Name, version)
 		if r.ExpiresAt = m.deadline(m.records[m.key(r.Name)]); !op.WithEmbeddings {
 			r.Embedding = nil
 		}

@@ -90,13 +90,17 @@ func (s *State) layOut(record *memory.Record) *memory.Error {
 	}
 	name, value, problem := migrate.Translate(s.rules.mapping, record.Name, record.Value)
 	if problem != "" {
-		return memory.Errorf(memory.Conflict,
-			"migration %q covers this record, and %s; change it, or wait until the migration ends", s.rules.Migration.Name, problem)
+		return s.errUnmovable(problem)
 	}
 	if run.Open() && side != run.Toward() {
 		record.Name, record.Value = name, value
 	}
 	return nil
+}
+
+func (s *State) errUnmovable(problem string) *memory.Error {
+	return memory.Errorf(memory.Conflict,
+		"migration %q covers this record, and %s; change it, or wait until the migration ends", s.rules.Migration.Name, problem)
 }
 
 // shownAs picks which of a record's live names a scan shows: the one that fits

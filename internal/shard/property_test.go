@@ -23,24 +23,30 @@ import (
 var seeds = flag.Int("seeds", 20, "how many random histories to hold against the model")
 
 func TestShardMatchesModel(t *testing.T) {
+	matchModel(t, *seeds, 1,
+		"record", "repeat", "ranked", "erase by a retired name", "collision", "dry run", "commit", "rollback", "second move",
+		"split", "split in a pass", "left out", "mapped back", "name_retired", "conflict", "stale_epoch", "revision_mismatch", "not_found", "unavailable")
+}
+
+// matchModel plays histories at a store version, and wants a full run of them to meet some cases.
+func matchModel(t *testing.T, histories int, store memory.Version, cases ...string) {
 	seen, ran := map[string]int{}, 0
-	for seed := range uint64(*seeds) {
+	for seed := range uint64(histories) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			ran++
-			w := newWorld(t, seed, seen)
+			w := newWorld(t, seed, store, seen)
 			for range 8 {
 				w.populate()
+				w.fanOut()
 				w.live(40)
+				w.fanOut()
 				w.release()
 			}
 			w.eraseEverything()
 		})
 	}
-	for _, event := range []string{
-		"record", "repeat", "ranked", "erase by a retired name", "collision", "dry run", "commit", "rollback", "second move",
-		"split", "split in a pass", "left out", "mapped back", "name_retired", "conflict", "stale_epoch", "revision_mismatch", "not_found", "unavailable",
-	} {
-		if ran >= 20 && seen[event] == 0 {
+	for _, event := range cases {
+		if ran == histories && *seeds >= 20 && seen[event] == 0 {
 			t.Errorf("no history had the case %q", event)
 		}
 	}
@@ -53,7 +59,8 @@ type world struct {
 	*testing.T
 	dice
 	model
-	bench  bench // only makes requests
+	bench  bench          // only makes requests
+	store  memory.Version // the shards' fence
 	shards []*replica
 	orders wire.Orders
 	recent []sent
@@ -67,14 +74,18 @@ type sent struct {
 	answer answer
 }
 
-func newWorld(t *testing.T, seed uint64, seen map[string]int) *world {
-	w := &world{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, seen: seen}
-	w.model = model{now: dawn, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}}
+func newWorld(t *testing.T, seed uint64, store memory.Version, seen map[string]int) *world {
+	w := &world{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, store: store, seen: seen}
+	w.model = model{now: dawn, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, tolls: map[erasure]int{}}
 	shared := memkv.New()
 	for i, r := range []wire.Range{{First: 0, Last: math.MaxInt32}, {First: math.MaxInt32 + 1, Last: math.MaxUint32}} {
 		s := newReplica(t, shared, wire.GroupID(i+1), r)
 		s.echo = newReplica(t, memkv.New(), s.id, r)
 		w.shards = append(w.shards, s)
+	}
+	if w.bench.storeVersion = store; store > 1 {
+		w.orders.Fences.Store = store
+		w.obey()
 	}
 	return w
 }
@@ -115,6 +126,7 @@ func (w *world) populate() {
 		for op.Kind != wire.Put {
 			op = w.op(name, w.now)
 		}
+		w.derive(name.Owner, &op)
 		w.send(name.Owner, op)
 	}
 }
@@ -165,6 +177,7 @@ func (w *world) batch(name memory.Name) {
 	var ops []wire.Op
 	for range 1 + max(0, w.IntN(10)-6) {
 		op := w.op(name, w.now)
+		w.derive(name.Owner, &op)
 		if op.Lifetime != (memory.Lifetime{}) && w.oneIn(5) {
 			r, _ := w.get(name)
 			op.IfRevision = new(r.Revision + uint64(w.IntN(5)/4))
@@ -199,7 +212,7 @@ func (w *world) send(owner string, ops ...wire.Op) {
 		req.Ops[0].Only, req.Ops[0].Offset = resp.Results[0].Ranked, 0
 		scores := resp.Results[0].Scores
 		resp, _ = s.do(w.now, req, func() bool { return true })
-		got.Results[0].Records = records(resp.Results[0])
+		got.Results[0].Records = inOrder(records(resp.Results[0]))
 		for i, score := range scores {
 			got.Results[0].Records[i].Score = score
 		}
@@ -216,6 +229,9 @@ func (w *world) send(owner string, ops ...wire.Op) {
 	w.seen[string(got.Code)]++
 	for _, r := range got.Results {
 		w.seen["record"] += len(r.Records)
+		for _, record := range r.Records {
+			w.seen["ancestor"] += len(record.Ancestors)
+		}
 	}
 }
 
@@ -261,6 +277,7 @@ func (w *world) obey() {
 }
 
 func (w *world) changePolicies(policies []wire.Policy) {
+	w.compareTolls(true)
 	w.orders.Policies = wire.Policies{Revision: w.orders.Policies.Revision + 1, Active: policies}
 	w.obey()
 	w.model.policies = policies
@@ -268,6 +285,7 @@ func (w *world) changePolicies(policies []wire.Policy) {
 }
 
 func (w *world) order(m wire.Migration, phase wire.Phase, dryRun bool) {
+	w.compareTolls(len(w.model.policies) > 0)
 	w.orders.Migration = nextOrder(w.orders.Migration, m, phase)
 	w.orders.Migration.DryRun = dryRun
 	w.obey()
@@ -424,7 +442,7 @@ func (w *world) compare() {
 	}
 }
 
-// eraseEverything expects the sweeper to leave only counters, evidence and rules.
+// eraseEverything expects the sweeper to leave only counters, evidence, tolls and rules.
 func (w *world) eraseEverything() {
 	for len(w.records) > 0 {
 		r := pick(w.dice, w.sorted())
@@ -442,9 +460,12 @@ func (w *world) eraseEverything() {
 	for w.sweep(5) {
 	}
 	for _, p := range w.shards[0].dump(kv.Under(kv.In(kv.OwnerSpace))) {
-		if part := p.Key[1+len(memory.Hash{})]; part != 'a' && part != 'e' || strings.Contains(p.Value, marker) {
+		if part := p.Key[1+len(memory.Hash{})]; part != 'a' && part != 'e' && part != 'f' || strings.Contains(p.Value, marker) {
 			w.Fatalf("left on disk: %q: %q", p.Key, p.Value)
 		}
+	}
+	if w.compareTolls(false); len(w.tolls) > 0 {
+		w.Fatalf("after the last sweep, %d erases are still counting", len(w.tolls))
 	}
 	w.wait(25 * time.Hour)
 	for w.sweep(5) {

@@ -65,6 +65,7 @@ func (r *reading) reportPurge(op *wire.Op, result *wire.Result) {
 	report, err := r.rules.Holders.Report(r.reader, r.purgeHistory(), op.ErasedAt)
 	if r.corrupt = err; err == nil {
 		report.BackupsUntil = r.work.Copying.Kept.Until(op.ErasedAt)
+		r.reportToll(op, report)
 		result.Report = codec.Append(nil, report)
 	}
 }

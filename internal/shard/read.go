@@ -168,6 +168,9 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
 	if op.WithEmbeddings {
 		record.Embedding = h.Embedding()
 	}
+	if op.WithEmbeddings || op.Kind == wire.Get {
+		record.Ancestors = r.ancestorsAs(h)
+	}
 	r.append(result, &record)
 }
 

@@ -133,16 +133,17 @@ func TestFence(t *testing.T) {
 // etcd-io/etcd#11689 and #20793: binaries gave one log or snapshot two meanings.
 func TestABinaryStopsAtWhatItDoesNotKnow(t *testing.T) {
 	b := newBench(t)
-	fence := wire.JSONEntry(wire.FenceEntry, memory.Versions{App: 1, Store: 2})
+	const later = memory.StoreVersion + 1
+	fence := wire.JSONEntry(wire.FenceEntry, memory.Versions{App: 1, Store: later})
 	for _, e := range []*wire.Entry{{Kind: 99}, fence, {Kind: wire.WriteEntry, Body: []byte{1}}} {
 		if _, err := b.try(b.tick(), e); err == nil {
 			t.Errorf("it applied %+v", e)
 		}
 	}
-	b.view(func(s kv.Reader) { b.state = must(shard.Load(s, b.id, 2)) })
+	b.view(func(s kv.Reader) { b.state = must(shard.Load(s, b.id, later)) })
 	b.apply(b.tick(), fence)
 	b.view(func(s kv.Reader) {
-		if _, err := shard.Load(s, b.id, 1); err == nil {
+		if _, err := shard.Load(s, b.id, memory.StoreVersion); err == nil {
 			t.Error("a binary below the store fence loaded the shard")
 		}
 	})

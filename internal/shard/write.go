@@ -19,6 +19,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err := codec.Decode(body, req); err != nil {
 		return Outcome{}, fmt.Errorf("its request: %w", err)
 	}
+	if needs := req.Needs(); needs > st.binary {
+		return Outcome{}, fmt.Errorf("its request is of version %d, and was logged before that fence", needs)
+	}
 	place, refusal := st.admit(req)
 	if refusal != nil {
 		return Outcome{Response: st.refusal(place, refusal)}, nil
@@ -29,7 +32,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	case m != nil:
 		return st.repeat(req, place, m)
 	}
-	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req)); refusal != nil {
+	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(req.Needs())); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
 
@@ -83,10 +86,11 @@ func (st *step) repeat(req *wire.Request, place memory.Hash, m *memo) (Outcome, 
 // A writing is the writes of one request.
 type writing struct {
 	*step
-	owner *barrier.Owner
-	req   *wire.Request
-	epoch uint64 // the owner's, before the request
-	notes []backup.Note
+	owner  *barrier.Owner
+	req    *wire.Request
+	epoch  uint64 // the owner's, before the request
+	notes  []backup.Note
+	traced int // sources and ancestors so far
 }
 
 func (w *writing) run() ([]wire.Result, *memory.Error) {
@@ -131,6 +135,11 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			"the owner is at epoch %d, so something was erased after epoch %d; read again and redo the work", w.epoch, *op.IfEpoch)
 	}
 
+	lineage, err := w.trace(op)
+	if err != nil {
+		return err
+	}
+
 	var revision uint64
 	if row := find(o, record.Name); row != nil {
 		if live, alive := o.Reap(row); alive {
@@ -138,15 +147,20 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			revision, record.CreatedAt = old.Revision, old.CreatedAt
 			if op.Kind == wire.Touch {
 				record.Value, record.Embedding, record.Unindexed = valueAs(o, live, record.Name), live.Embedding(), old.Unindexed
+				lineage = live.Lineage()
+				if err := w.spend(len(lineage.Ancestors)); err != nil {
+					return err
+				}
 			}
 			w.noteDeadline(live, record.ExpiresAt)
+			w.noteLineage(live, lineage)
 			o.Delete(row, barrier.Replaced)
 		}
 	}
-	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record)); err != nil {
+	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
 		return err
 	}
-	result.Revision, result.ExpiresAt = o.Put(&record)
+	result.Revision, result.ExpiresAt = o.Put(&record, lineage)
 	return nil
 }
 
@@ -169,7 +183,7 @@ func (w *writing) erase(op *wire.Op) {
 	o, name := w.owner, nameOf(w.req, op)
 	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
 		o.RecordErase(memory.Hash{}, w.openMigration())
-		w.noteErase(memory.Hash{})
+		w.noteErase(memory.Hash{}, false)
 		return
 	}
 	record := func(ns memory.Namespace, key string) (scope memory.Hash) {
@@ -179,14 +193,15 @@ func (w *writing) erase(op *wire.Op) {
 	}
 	switch op.Kind {
 	case wire.EraseOwner:
-		w.noteErase(record(memory.Namespace{}, ""))
+		w.noteErase(record(memory.Namespace{}, ""), false)
 		o.EraseOwner()
 	case wire.EraseNamespace:
-		w.noteErase(record(name.Namespace, ""))
+		scope := record(name.Namespace, "")
 		o.EraseNamespace(name.Namespace)
+		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}))
 	default:
 		record(name.Namespace, name.Key)
-		var reached memory.Hash
+		reached, spread := memory.Hash{}, false
 		if current, status := w.names().Resolve(name); status != rekey.Gone {
 			reached = erase.Scope(o.Hasher, o.Place, current.Namespace, current.Key)
 			if row := find(o, current); row != nil {
@@ -194,7 +209,8 @@ func (w *writing) erase(op *wire.Op) {
 					o.Delete(row, barrier.Erased)
 				}
 			}
+			spread = w.eraseDerived(w.names().Origin(current))
 		}
-		w.noteErase(reached)
+		w.noteErase(reached, spread)
 	}
 }

@@ -10,6 +10,9 @@ import (
 // Receipt says how far an erase has come.
 func Receipt(w io.Writer, receipt *api.Receipt) {
 	line(w, "Unreadable since %s.", receipt.ErasedAt.Format(time.RFC3339))
+	if n := receipt.DerivedErased; n != nil && *n > 0 {
+		line(w, "%s went with it.", Count(*n, "derived memory", "derived memories"))
+	}
 	if receipt.PurgedAt == nil {
 		line(w, "Its bytes may still be on disks.")
 	} else {

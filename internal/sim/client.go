@@ -115,6 +115,7 @@ func (w *world) newApp(version memory.Version, gateway *client) *app {
 		a.client = w.newClient("client", version)
 	}
 	a.Process = w.records.Process(w.newName("app"), version)
+	a.Derives = a.client.versions.Store >= memory.DerivedVersion
 	w.tracef(a.Name, "starts at version %d on %s", version, a.client.name)
 	return a
 }

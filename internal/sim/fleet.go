@@ -84,5 +84,5 @@ func (w *world) clientBinary() memory.Version {
 	if w.MixedBinaries {
 		return pick(w.dice, w.oldestBinary, 2)
 	}
-	return 1
+	return w.StoreFloor
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/workload"
 )
 
@@ -21,7 +22,8 @@ type profile struct {
 	SplitEvery    time.Duration // by an operator, or never
 	PurgeWithin   time.Duration // zero for the default, which no run reaches
 	LeasePeriod   time.Duration
-	MixedBinaries bool // nodes and clients run store versions 1 and 2
+	MixedBinaries bool           // nodes and clients run store versions 1 and 2
+	StoreFloor    memory.Version // at the founding
 	Workload      workload.Config
 
 	Latency    time.Duration // one way, at most, when nothing is wrong
@@ -69,6 +71,9 @@ func drawProfile(d dice) profile {
 		Repeat:     sometimes(10, 100),
 		Delay:      sometimes(20, 200),
 		Stall:      sometimes(30, 300),
+	}
+	if p.StoreFloor = 1; !p.MixedBinaries && p.Workload.Seed%2 == 0 {
+		p.StoreFloor = memory.StoreVersion
 	}
 	if d.oneIn(40) { // costly, but only so does a snapshot take several chunks
 		p.Shards, p.Workload.Owners, p.Workload.Keys, p.Workload.ValueBytes = 1, 4, 24, 24<<10

@@ -110,7 +110,7 @@ func Run(seed uint64, opts Options) *Result {
 		}
 	}
 	err := w.close()
-	report := check.Judge(&w.history, check.Options{Recovery: recoverWithin})
+	report := check.Judge(&w.history, check.Options{Recovery: recoverWithin, StoreFloor: w.StoreFloor})
 	return &Result{Tally{*report, w.cases}, seed, w.digest.Sum64(), errors.Join(err, report.Wrong())}
 }
 
@@ -158,7 +158,7 @@ func (w *world) script() {
 
 func (w *world) found() {
 	for i := range w.Nodes {
-		m := &machine{id: wire.NodeID(i + 1), name: fmt.Sprint("node", i+1), site: site(i), disk: memkv.New(), binary: 1, skew: w.soundSkew()}
+		m := &machine{id: wire.NodeID(i + 1), name: fmt.Sprint("node", i+1), site: site(i), disk: memkv.New(), binary: w.StoreFloor, skew: w.soundSkew()}
 		m.ledIn = map[wire.GroupID]uint64{}
 		m.keepImage()
 		w.machines = append(w.machines, m)

@@ -47,7 +47,7 @@ func (t *Toolbox) Server() *mcp.Server {
 	add(server, "search_memories", reads, t.search, "Find the memories that best match a question or some words.")
 	add(server, "list_memories", reads, t.list, "List memories, last saved first.")
 	add(server, "get_memory", reads, t.get, "Read one memory in full.")
-	add(server, "forget_memory", erases, t.forget, "Erase one memory for good. Take its key and namespace from a search or a list.")
+	add(server, "forget_memory", erases, t.forget, "Erase one memory for good, with all that was derived from it. Take its key and namespace from a search or a list.")
 	if t.ForgetAll {
 		add(server, "forget_all_memories", erases, t.forgetAll, "Erase all of the user's memories for good. Only if the user has asked for just that.")
 	}

@@ -55,11 +55,12 @@ func showAll(memories []api.Memory, cursor *string) shownPage {
 }
 
 type saveInput struct {
-	Text            string   `json:"text" jsonschema:"what to remember"`
-	Key             string   `json:"key,omitempty" jsonschema:"a name for it; a memory with the same key and namespace is replaced (default: a new key)"`
-	Namespace       []string `json:"namespace,omitempty" jsonschema:"labels that group memories, like folders"`
-	TTLSeconds      *float64 `json:"ttl_seconds,omitempty" jsonschema:"forget it after this many seconds"`
-	KeepUntilErased bool     `json:"keep_until_erased,omitempty" jsonschema:"keep it until it is erased"`
+	Text            string      `json:"text" jsonschema:"what to remember"`
+	Key             string      `json:"key,omitempty" jsonschema:"a name for it; a memory with the same key and namespace is replaced (default: a new key)"`
+	Namespace       []string    `json:"namespace,omitempty" jsonschema:"labels that group memories, like folders"`
+	TTLSeconds      *float64    `json:"ttl_seconds,omitempty" jsonschema:"forget it after this many seconds"`
+	KeepUntilErased bool        `json:"keep_until_erased,omitempty" jsonschema:"keep it until it is erased"`
+	DerivedFrom     []nameInput `json:"derived_from,omitempty" jsonschema:"the memories that it sums up or was drawn from; forgetting any of them forgets it too"`
 }
 
 func (t *Toolbox) save(ctx context.Context, in saveInput) (string, error) {
@@ -72,6 +73,9 @@ func (t *Toolbox) save(ctx context.Context, in saveInput) (string, error) {
 			Text string `json:"text"`
 		}{in.Text}),
 		Lifetime: cmp.Or(api.Lifetime{TTLSeconds: in.TTLSeconds, KeepUntilErased: in.KeepUntilErased}, t.DefaultLifetime),
+	}
+	for _, source := range in.DerivedFrom {
+		put.DerivedFrom = append(put.DerivedFrom, api.Source{Namespace: source.Namespace, Key: source.Key})
 	}
 	if put.Lifetime == (api.Lifetime{}) {
 		return "", memory.Errorf(memory.ExpiryRequired, "every memory needs a lifetime: give ttl_seconds or keep_until_erased")

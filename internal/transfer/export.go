@@ -140,6 +140,7 @@ func (e *Exporter) prepare(page *api.Page, written uint64, done *string) exportP
 				Origin:         api.NewOrigin(e.cluster, &m),
 				Embedding:      m.Embedding,
 				MoreEmbeddings: m.MoreEmbeddings,
+				Ancestors:      m.Ancestors,
 			})
 			out.count, out.written = out.count+1, m.Revision
 		}

@@ -57,7 +57,7 @@ func nextBatch(lines []*api.Line, most int) []*api.Line {
 func aboutLine(code memory.Code) bool {
 	return slices.Contains([]memory.Code{
 		memory.InvalidRequest, memory.ExpiryRequired, memory.TooLarge, memory.RevisionMismatch, memory.StaleEpoch,
-		memory.NameRetired, memory.RecentlyErased, memory.NeedsFloor, memory.Conflict,
+		memory.NameRetired, memory.RecentlyErased, memory.NeedsFloor, memory.Conflict, memory.NotFound,
 	}, code)
 }
 

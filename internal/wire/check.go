@@ -57,7 +57,7 @@ func (op *Op) check(owner string) *memory.Error {
 	case Get, EraseKey:
 		return name.Check()
 	case Put:
-		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts())
+		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts(), op.checkSources())
 	case Touch:
 		return cmp.Or(name.Check(), op.Lifetime.Check())
 	case List:
@@ -79,6 +79,11 @@ func (op *Op) check(owner string) *memory.Error {
 		return op.checkScope(owner)
 	}
 	return memory.Errorf(memory.InvalidRequest, "unknown operation %d", op.Kind)
+}
+
+func (op *Op) checkSources() *memory.Error {
+	return cmp.Or(memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)),
+		memory.CheckSources("derived_from", op.Sources), memory.CheckSources("ancestors", op.Ancestors))
 }
 
 func (op *Op) checkScope(owner string) *memory.Error {

@@ -37,6 +37,9 @@ type Purge struct {
 	Replicas []ReplicaPurge
 	// BackupsUntil is by when the last backup that may hold them goes, or zero if none is left.
 	BackupsUntil memory.Time
+	// Derived is how many records went because it covered one of their ancestors.
+	Derived   uint64
+	Uncounted bool // Derived is not final, or was lost with a cluster
 }
 
 // A ReplicaPurge is one node's part in a Purge.
@@ -57,4 +60,8 @@ func (p *Purge) Code(c *codec.Coder) {
 		codec.Bool(c, &r.Former)
 		codec.Bool(c, &r.Vouched)
 	})
+	if codec.Tail(c, p.Derived > 0 || p.Uncounted) {
+		codec.Uint(c, &p.Derived)
+		codec.Bool(c, &p.Uncounted)
+	}
 }

@@ -50,6 +50,16 @@ func (r *Request) Erases() bool {
 	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Kind.Erases() })
 }
 
+// Needs returns the first store version that can read the request.
+func (r *Request) Needs() memory.Version {
+	for i := range r.Ops {
+		if r.Ops[i].Derives() {
+			return memory.DerivedVersion
+		}
+	}
+	return 1
+}
+
 // Code is the binary form.
 func (r *Request) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Lease.Versions.Store) // first, so that every later version can read it
@@ -95,7 +105,7 @@ const (
 	ListNamespaces        // those with a live record, sorted
 	ListOwners            // those in Request.Shard with a live record; Request.Owner is empty
 	Locate                // the record that Row points to; Request.Owner is empty
-	GetPurge              // of the erase at Row.Place and ErasedAt; Request.Owner is empty
+	GetPurge              // of the erase at Row.Place and ErasedAt, with its epoch in Row.Revision; Request.Owner is empty
 	Put
 	Touch // a write that changes only the lifetime; it makes a new revision
 	EraseKey
@@ -123,6 +133,9 @@ type Op struct {
 	IfEpoch    *uint64 // refused if the owner's epoch is higher
 	// MayBeResent refuses a Put if one with the same name and value came before an erase of the last minute.
 	MayBeResent bool
+	// An erase of any of these erases what a Put has saved. Sources must be live,
+	// and bring their own ancestors. Ancestors, from an export, are taken as they are.
+	Sources, Ancestors []memory.Source
 
 	Query          string
 	Filter         []byte // JSON
@@ -138,6 +151,9 @@ type Op struct {
 	// Only narrows a scanning read to these revisions, from a Result's Ranked.
 	Only []uint64
 }
+
+// Derives reports whether a Put names anything that it came from.
+func (op *Op) Derives() bool { return len(op.Sources)+len(op.Ancestors) > 0 }
 
 // A RowRef points to a record without naming it.
 type RowRef struct {
@@ -180,7 +196,12 @@ func (op *Op) Code(c *codec.Coder) {
 		codec.Bytes(c, &op.Value)
 		codec.Bytes(c, &op.Embedding)
 		codec.Bool(c, &op.Unindexed)
-		codec.Bool(c, &op.MayBeResent)
+		derives := op.Derives()
+		if codec.Bools(c, &op.MayBeResent, &derives); derives {
+			memory.CodeSources(c, &op.Sources)
+			memory.CodeSources(c, &op.Ancestors)
+			c.Require(op.Derives())
+		}
 		op.codeWrite(c)
 	case Touch:
 		op.codeWrite(c)

@@ -56,7 +56,11 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 		if call.Owner == "" {
 			call.Owner = name.Owner
 		}
-		call.Ops, writes = append(call.Ops, p.op(kind, record, name, now)), writes || kind.Writes()
+		op := p.op(kind, record, name, now)
+		if kind == wire.Put && p.Derives && p.oneIn(2) {
+			op.Sources = p.sources(r, owner)
+		}
+		call.Ops, writes = append(call.Ops, op), writes || kind.Writes()
 	}
 	if writes && p.oneIn(8) {
 		call.ID = p.unique()

@@ -33,6 +33,7 @@ func (c *Call) NextPage() *Call { return c.next }
 type Process struct {
 	Name    string
 	Version memory.Version // may be changed while no call is under way
+	Derives bool           // some of its puts name sources, which takes store version 2
 
 	world *World
 	rng   *rand.Rand

@@ -187,3 +187,14 @@ def test_many_tasks_on_one_loop_after_another(endpoint, owner):
 
     asyncio.run(lethe.put(owner, [], "k", 1, ttl=60))
     assert all(asyncio.run(read()))
+
+
+def test_a_derived_memory_goes_with_its_source(lethe, owner):
+    lethe.put(owner, ["turns"], "1", 1, ttl=60)
+    lethe.put(owner, ["facts"], "a", 2, ttl=60, derived_from=[(["turns"], "1")])
+    assert lethe.get(owner, ["facts"], "a").memory.ancestors == ((("turns",), "1"),)
+    erased = lethe.erase_key(owner, ["turns"], "1")
+    assert not lethe.get(owner, ["facts"], "a")
+    assert lethe.receipt(erased.receipt).derived_erased == 1
+    with pytest.raises(NotFoundError):
+        lethe.put(owner, ["facts"], "a", 2, ttl=60, derived_from=[(["turns"], "1")])

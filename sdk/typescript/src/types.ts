@@ -115,6 +115,8 @@ export interface Memory<V = unknown> {
   /** Set if asked for. */
   embedding?: number[];
   moreEmbeddings?: number[][];
+  /** All that it is derived from. Set by a get, and beside embeddings. */
+  ancestors?: Name[];
 }
 
 export interface Read {
@@ -159,6 +161,8 @@ export interface Receipt {
   state: "erased" | "purged";
   epoch: number;
   erasedAt: Date;
+  /** How many memories went with their sources. Null while they are being counted, and after a restore. */
+  derivedErased: number | null;
   /** The whole reply, as the HTTP API describes it. */
   details: Record<string, unknown>;
 }

@@ -2,7 +2,7 @@
 
 import type { Validity } from "./clock.js";
 import { InvalidRequestError } from "./errors.js";
-import type { Erased, Found, Memory, Page, Receipt, Written } from "./types.js";
+import type { Erased, Found, Memory, Name, Page, Receipt, Written } from "./types.js";
 
 export type Json = Record<string, unknown>;
 export type Decode<T> = (body: Json, validity: Validity) => T;
@@ -49,6 +49,7 @@ function memory<V>(body: Json): Memory<V> {
   if (body.score !== undefined) result.score = body.score as number;
   if (body.embedding !== undefined) result.embedding = body.embedding as number[];
   if (body.more_embeddings !== undefined) result.moreEmbeddings = body.more_embeddings as number[][];
+  if (body.ancestors !== undefined) result.ancestors = body.ancestors as Name[];
   return result;
 }
 
@@ -77,7 +78,8 @@ export function erased(body: Json): Erased {
 
 export function receipt(body: Json): Receipt {
   const state = body.state as Receipt["state"];
-  return { state, epoch: epochOf(body), erasedAt: new Date(body.erased_at as string), details: body };
+  const derivedErased = (body.derived_erased as number | null | undefined) ?? null;
+  return { state, epoch: epochOf(body), erasedAt: new Date(body.erased_at as string), derivedErased, details: body };
 }
 
 /** For a reply whose fields are already as this package has them. */

@@ -131,3 +131,16 @@ test("many calls at once, of which one is aborted while it waits", async () => {
   await assert.rejects(erase, { name: "AbortError" });
   assert.ok((await Promise.all(reads)).every(({ memory }) => memory));
 });
+
+test("a derived memory goes with its source", async () => {
+  const { owner, ...source } = newName();
+  const fact = { owner, namespace: ["facts"], key: "a" };
+  const derive = () => lethe.put({ ...fact, value: 2, ttlSeconds: 60, derivedFrom: [source] });
+  await lethe.put({ owner, ...source, value: 1, ttlSeconds: 60 });
+  await derive();
+  assert.deepEqual((await lethe.get(fact)).memory.ancestors, [source]);
+  const { receipt } = await lethe.eraseKey({ owner, ...source });
+  assert.equal((await lethe.get(fact)).memory, null);
+  assert.equal((await lethe.receipt(receipt)).derivedErased, 1);
+  await assert.rejects(derive(), exported.NotFoundError);
+});

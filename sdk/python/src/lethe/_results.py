@@ -29,6 +29,8 @@ class Memory:
     """Set if asked for."""
     more_embeddings: list[list[float]] | None = field(default=None, repr=False)
     """Likewise, if it has several."""
+    ancestors: tuple[tuple[tuple[str, ...], str], ...] = ()
+    """The namespace and key of all that it is derived from. Set by a get, and beside embeddings."""
 
 
 @dataclass(slots=True)
@@ -106,6 +108,12 @@ class Receipt:
     details: Json
     """The whole reply, as the HTTP API describes it."""
 
+    @property
+    def derived_erased(self) -> int | None:
+        """How many memories went with their sources. None while they are being counted, and after a restore."""
+        count: int | None = self.details.get("derived_erased")
+        return count
+
 
 def _deadline(text: str | None) -> datetime | None:
     return None if text is None else datetime.fromisoformat(text)
@@ -124,6 +132,7 @@ def memory(body: Json) -> Memory:
         body.get("score"),
         body.get("embedding"),
         body.get("more_embeddings"),
+        tuple((tuple(each["namespace"]), each["key"]) for each in body["ancestors"]) if "ancestors" in body else (),
     )
 
 

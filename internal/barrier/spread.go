@@ -1,0 +1,90 @@
+package barrier
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// maxOwnSpread bounds the derived rows that one entry deletes, however many erases it has.
+const maxOwnSpread = 1024
+
+// EraseDerived hides the rows that have an ancestor in a scope: the origin of a
+// key or, without a key, a namespace. RecordErase comes first.
+//
+// It deletes the first of them itself, and more if the sweeper is behind. As a rule
+// those are all, and then reads have nothing more to check.
+func (o *Owner) EraseDerived(scope memory.Source) {
+	waiting, rows := len(o.State.Spreads), firstOwnSweep
+	if waiting >= freePending {
+		rows = maxOwnSpread
+	}
+	o.State.CoverDerived(scope, o.Names.Moment(o.Now))
+	if o.Allow(min(rows, maxOwnSpread-o.Worked())); o.sweepSpread(&o.State.Spreads[waiting]) {
+		o.State.Spreads = o.State.Spreads[:waiting]
+	}
+	o.enlist()
+}
+
+func (o *Owner) sweepSpread(spread *erase.Spread) (done bool) {
+	spread.Unswept = o.Visit(o.descendants(spread), func(row *Row) {
+		if _, alive := o.Reap(row); alive {
+			o.Skip()
+		}
+	})
+	return spread.Unswept == 0
+}
+
+// descendants yields the rows that a spread may cover and has yet to look at.
+func (o *Owner) descendants(spread *erase.Spread) iter.Seq[*Row] {
+	var ancestor memory.Source
+	if spread.Scope.Key != "" {
+		ancestor = spread.Scope
+	}
+	return func(yield func(*Row) bool) {
+		if spread.Unswept <= spread.Above {
+			return
+		}
+		for key := range o.reader.Scan(kv.Span{Start: o.descendantKey(ancestor, spread.Unswept), End: o.descendantKey(ancestor, spread.Above)}) {
+			if row := o.indexed(revisionIn(key)); row == nil || !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+// hasAncestorIn reports whether a derived row's lineage meets a spread's scope.
+func (m mapping) hasAncestorIn(scope memory.Source, row *Row, lineage Lineage) bool {
+	if scope.Key != "" {
+		return lineage.has(scope)
+	}
+	return slices.ContainsFunc(lineage.Ancestors, func(origin memory.Source) bool {
+		name, _ := m.history.Current(row.name.Owner, origin)
+		return m.reaches(scope.Namespace, name)
+	})
+}
+
+// countToll counts a derived row that is being deleted, for the erase that it went
+// with: if it was alive until then, and that erase did not cover it by its own name.
+func (o *Owner) countToll(row *Row) {
+	spread := o.erasedWithSource(row)
+	if spread == nil || row.revision <= spread.Above || o.deadline(row) <= spread.At.Time {
+		return
+	}
+	byName := func(p erase.Pending) bool { return p.At.Time <= spread.At.Time && o.covers(&p, row) }
+	byPolicy := func(p EndedPolicy) bool { return p.deadline(row) <= spread.At.Time && o.hid(&p, row) }
+	ownName := erase.Pending{Namespace: spread.Scope.Namespace, At: spread.At}
+	if spread.Scope.Key == "" && byName(ownName) || slices.ContainsFunc(o.State.Pending, byName) || slices.ContainsFunc(o.ended, byPolicy) {
+		return
+	}
+	erase.AddToToll(o.batch, o.Place, spread.Epoch)
+}
+
+// Toll returns how many derived records went with the erase that made an epoch,
+// and whether they have all been counted.
+func (o *Owner) Toll(epoch uint64) (toll uint64, final bool) {
+	return erase.Toll(o.reader, o.Place, epoch), !slices.ContainsFunc(o.State.Spreads, func(s erase.Spread) bool { return s.Epoch == epoch })
+}
