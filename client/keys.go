@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"time"
 	"unicode/utf8"
 
@@ -65,9 +67,30 @@ func (c *Client) CreateKey(ctx context.Context, spec KeySpec) (secret string, _ 
 }
 
 // RevokeKey ends a key. Once the state is KeyRevoked, no shard serves it and
-// every reply to it has lapsed. It waits as CreateKey does.
+// every reply to it has lapsed. It waits as CreateKey does, and a repeat reports on it.
 func (c *Client) RevokeKey(ctx context.Context, id KeyID) (*KeyStatus, error) {
-	return c.changeKey(ctx, wire.RevokeKey, &wire.Key{ID: id})
+	status, err := c.changeKey(ctx, wire.RevokeKey, &wire.Key{ID: id})
+	if errors.Is(err, ErrNotFound) && c.wasRevoked(ctx, id) {
+		return c.Key(ctx, id)
+	}
+	return status, err
+}
+
+// wasRevoked tells a repeat from a mistyped id, which must not pass for a success.
+func (c *Client) wasRevoked(ctx context.Context, id KeyID) bool {
+	for after := uint64(0); ; {
+		page, err := c.Audit(ctx, after)
+		if err != nil || len(page) == 0 {
+			return false
+		}
+		for _, entry := range page {
+			var call wire.Call
+			if entry.Action == wire.RevokeKey && entry.Outcome == "ok" && json.Unmarshal(entry.Details, &call) == nil && call.Key.ID == id {
+				return true
+			}
+			after = entry.Seq
+		}
+	}
 }
 
 func (c *Client) changeKey(ctx context.Context, verb wire.Verb, key *wire.Key) (*KeyStatus, error) {

@@ -54,6 +54,9 @@ var (
 
 func unusable(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
 
+// IsFirst reports whether the object is the one with which a cluster takes up a target.
+func IsFirst(name string) bool { return name == lineageName }
+
 const (
 	lineageName    = "lineage"
 	pulseName      = "pulse"

@@ -1,6 +1,7 @@
 package bucket_test
 
 import (
+	"errors"
 	"os"
 	"slices"
 	"strings"
@@ -45,5 +46,16 @@ func TestDirectory(t *testing.T) {
 	err := b.Delete(append(names, "x/y")...)
 	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 {
 		t.Errorf("deleting everything leaves %v, %v", left, err)
+	}
+}
+
+func TestADirectoryThatHasGoneIsNotMadeAgain(t *testing.T) {
+	dir := t.TempDir() + "/target"
+	b, _ := bucket.Open(dir)
+	if err := b.Put("backups/chunk", nil); err == nil {
+		t.Error("a chunk made the directory")
+	}
+	if err := errors.Join(b.Put("lineage", nil), b.Put("backups/chunk", nil)); err != nil {
+		t.Error(err)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+
+	"github.com/lanternway/lethe/internal/backup"
 )
 
 // A directory keeps each object in a file. A write that was cut short leaves a
@@ -20,6 +22,10 @@ func (d directory) path(name string) string {
 }
 
 func (d directory) Put(name string, data []byte) error {
+	// If a share has been unmounted, rows must not go under its mount point, where no retention reaches.
+	if _, err := os.Stat(string(d)); err != nil && !backup.IsFirst(name) {
+		return err
+	}
 	final := d.path(name)
 	dir := filepath.Dir(final)
 	if err := makeDir(dir); err != nil {

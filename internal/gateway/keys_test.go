@@ -26,6 +26,8 @@ func testKeys(t *testing.T, c *caller) {
 	id := `{"id": ` + c.ok(api.PathKeyCreate, `{"name": "ada", "roles": ["read"], "owner": "ada"}`, admin).Get("id").Raw + `}`
 	c.ok(api.PathKeyGet, id, admin).has(t, "owner", `"ada"`).has(t, "rate", "2000").has(t, "key", "")
 	c.ok(api.PathKeyRevoke, id, admin)
+	c.ok(api.PathKeyRevoke, id, admin)
+	c.refused(404, memory.NotFound, api.PathKeyRevoke, `{"id": "0123456789abcdef"}`, admin)
 	c.ok(api.PathKeyList, `{}`, admin).has(t, "keys.#.name", `["root"]`)
 	c.ok(api.PathAudit, `{}`, admin).has(t, `entries.#(action=="floor/raise").outcome`, `"ok"`)
 }

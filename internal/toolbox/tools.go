@@ -141,7 +141,7 @@ func (t *Toolbox) forget(ctx context.Context, in nameInput) (string, error) {
 	_, looked := t.get(ctx, in)
 	text, err := t.erase(ctx, &api.Erase{Owner: t.Owner, Scope: api.KeyScope, Namespace: append([]string{}, in.Namespace...), Key: &in.Key})
 	if err == nil && memory.CodeOf(looked) == memory.NotFound {
-		return "", looked
+		return "", memory.Errorf(memory.NotFound, "%s. If there once was, whatever was derived from it is now erased: %s", errNoMemory.Message, text)
 	}
 	return text, err
 }
