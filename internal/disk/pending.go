@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/lethe/internal/kv"
 )
 
 // Past the first of each pair of sizes the work starts in the background, and
@@ -38,7 +40,10 @@ type overlay struct {
 	latest map[uint64]int // by the hash of a key, its last write
 	others []int          // deleted spans, and keys whose hash another key has taken
 	order  []sortKey
+	places [1 << 12]bool // by slotOf, those whose keys it sets or deletes
 }
+
+func slotOf(place kv.Place) uint16 { return binary.BigEndian.Uint16(place[len(place)-2:]) >> 4 }
 
 func newOverlay() *overlay { return &overlay{latest: map[uint64]int{}} }
 
@@ -46,6 +51,9 @@ func newOverlay() *overlay { return &overlay{latest: map[uint64]int{}} }
 const replaced kind = 0
 
 func (o *overlay) add(w write, key, value []byte) {
+	if place, ok := kv.PlaceOf(key); ok {
+		o.places[slotOf(place)] = true
+	}
 	i, taken := o.latest[w.hash]
 	if w.kind == deleteSpan || taken && !bytes.Equal(o.key(o.list[i]), key) {
 		o.others = append(o.others, len(o.list))
@@ -108,6 +116,7 @@ func (o *overlay) copyTo(b *pebble.Batch) error {
 func (o *overlay) reset() {
 	o.writes.reset()
 	clear(o.latest)
+	clear(o.places[:])
 	o.others = o.others[:0]
 }
 
@@ -119,6 +128,14 @@ func (p *pending) lookup(hash uint64, key []byte) (value []byte, found bool) {
 		return value, true
 	}
 	return p.leaving.lookup(hash, key)
+}
+
+// mayChange reports false only if Pebble has every commit to a place.
+func (p *pending) mayChange(place kv.Place) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	slot := slotOf(place)
+	return p.filling.places[slot] || p.leaving.places[slot] || len(p.filling.others)+len(p.leaving.others) > 0
 }
 
 // commit logs some writes and makes them visible.

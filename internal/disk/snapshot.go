@@ -29,6 +29,15 @@ func (s *Store) Snapshot() kv.Snapshot {
 	return s.drained()
 }
 
+// SnapshotOf implements kv.Store. A drain would have the read wait for, and do the
+// work of, every other owner's latest writes.
+func (s *Store) SnapshotOf(place kv.Place) kv.Snapshot {
+	if s.pending.mayChange(place) {
+		s.drain()
+	}
+	return s.drained()
+}
+
 // drained returns a snapshot without the pending writes.
 func (s *Store) drained() *snapshot {
 	snap := &snapshot{store: s}

@@ -18,6 +18,8 @@ import (
 type Store interface {
 	// Snapshot returns the state as of now.
 	Snapshot() Snapshot
+	// SnapshotOf is Snapshot for a reader that keeps to one Place, and can be cheaper.
+	SnapshotOf(place Place) Snapshot
 	// Batch starts a set of writes. The core has one open at a time.
 	Batch() Batch
 	// Sync returns once every earlier commit is durable. It is slow, so a node

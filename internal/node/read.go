@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -127,7 +128,7 @@ func (s *shardGroup) readCache(req *request, place memory.Hash) (resp *wire.Resp
 // for has no response.
 func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *wire.Response, needsTime bool, err error) {
 	n, state := s.node, s.state
-	snapshot := n.store.Snapshot()
+	snapshot := n.snapshotFor(req, place)
 	recorder := s.cache.Record(snapshot, place)
 	guide := &barrier.Guide{Reader: recorder, Place: place, Known: s.gaps.of(place, req.arrived)}
 	keepSketches := s.lendSketches(req, guide)
@@ -161,6 +162,14 @@ func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *
 		s.mu.Unlock()
 	}
 	return resp, needsTime, nil
+}
+
+// snapshotFor relies on a short read's needing nothing but its owner's keys.
+func (n *Node) snapshotFor(req *request, place memory.Hash) kv.Snapshot {
+	if req.length == short {
+		return n.store.SnapshotOf(kv.Place(place))
+	}
+	return n.store.Snapshot()
 }
 
 // grant notes a validity for the owners whose records the reply may hold. The

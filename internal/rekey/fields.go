@@ -94,8 +94,9 @@ func (m *Mapping) ValueIn(buffer *[]byte, value []byte, to Side) ([]byte, bool) 
 	case len(mapped)+len(value)-copied > memory.MaxValueBytes:
 		return nil, false
 	}
-	*buffer = append(mapped, value[copied:]...)
-	return *buffer, true
+	mapped = append(mapped, value[copied:]...)
+	*buffer = mapped
+	return mapped, true
 }
 
 // fieldsOf yields the names of an object's own fields as they are written, each
