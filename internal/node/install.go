@@ -140,10 +140,10 @@ func (g *group) Install(mark func(kv.Batch), done func()) error {
 	b.Set(acceptedKey(g.id), nil)
 	mark(b)
 
-	paced := g.replica.Joining(n.cfg.ID)
+	paced, left := g.replica.Joining(n.cfg.ID), kv.Under(stagedKey(g.id))
 	var unpack func(time.Duration)
 	unpack = func(time.Duration) {
-		finished, err := n.unpackChunk(g.id)
+		finished, err := n.unpackChunk(g.id, &left)
 		if n.stop(err); err == nil && !finished {
 			n.copyStep(paced, unpack)
 		} else if err == nil {
@@ -158,14 +158,15 @@ func (g *group) Install(mark func(kv.Batch), done func()) error {
 	return g.machine.clear(b)
 }
 
-// unpackChunk moves the first staged chunk into place.
-func (n *Node) unpackChunk(id wire.GroupID) (finished bool, err error) {
+// unpackChunk moves the first staged chunk that is left into place. A scan from the
+// very first would read all the deleted ones again, until they are compacted away.
+func (n *Node) unpackChunk(id wire.GroupID, left *kv.Span) (finished bool, err error) {
 	b := n.store.Batch()
 	var pairs []byte
 	if err := n.read(func(r kv.Reader) error {
-		for key, value := range r.Scan(kv.Under(stagedKey(id))) {
+		for key, value := range r.Scan(*left) {
 			b.Delete(key)
-			pairs = bytes.Clone(value)
+			pairs, left.Start = bytes.Clone(value), append(bytes.Clone(key), 0)
 			return nil
 		}
 		b.Delete(acceptedKey(id))
@@ -194,8 +195,8 @@ func (n *Node) recoverInstall(id wire.GroupID) error {
 		finished = r.Get(acceptedKey(id)) == nil
 		return nil
 	})
-	for err == nil && !finished {
-		finished, err = n.unpackChunk(id)
+	for left := kv.Under(stagedKey(id)); err == nil && !finished; {
+		finished, err = n.unpackChunk(id, &left)
 	}
 	if err != nil {
 		return err
