@@ -229,7 +229,10 @@ func (r *Replica) fit(f *follower, now time.Duration) bool {
 		return false
 	}
 	progress := r.progress(f.id)
-	return progress.State == tracker.StateReplicate && progress.Match+nearEntries >= r.log.Last().Index
+	near := progress.State == tracker.StateReplicate && progress.Match+nearEntries >= r.log.Last().Index
+	// It may have it all, and its acknowledgement be lost. An idle group would never ask again.
+	r.leader.mustProbe = r.leader.mustProbe || !near
+	return near
 }
 
 func (r *Replica) progress(of wire.NodeID) (found tracker.Progress) {

@@ -70,6 +70,20 @@ func TestDeadVoterDoesNotHoldUpItsReplacement(t *testing.T) {
 	g.wantConverged()
 }
 
+// The newcomer's word that it has the whole log is lost, and no write follows.
+func TestMoveOfAnIdleGroupOutlastsALostAcknowledgement(t *testing.T) {
+	g := newGroup(t)
+	g.intercept = func(m *raftpb.Message) bool {
+		return m.GetFrom() == 4 && m.GetType() == raftpb.MsgAppResp && !m.GetReject()
+	}
+	g.order(1, 2, 4)
+	g.until("the newcomer has caught up", func() bool { return g.members[4].Log().Applied() >= g.members[1].Log().Last().Index })
+	g.members[1].SnapshotSent(4, true)
+	g.run(time.Second)
+	g.intercept = nil
+	g.finish()
+}
+
 func TestLeaderThatLeavesHoldsUpNoWrite(t *testing.T) {
 	g := newGroup(t)
 	g.order(4, 2, 3)
