@@ -104,25 +104,33 @@ func (n *Node) dropStaged(id wire.GroupID) error {
 	}), b.Commit())
 }
 
-// deleteAll spares the store a range deletion, which slows its reads for a
-// while, unless the span is long.
-func deleteAll(b kv.Batch, r kv.Reader, span kv.Span) {
-	const few = 64
-	count := 0
-	for key := range r.Scan(span) {
-		if count++; count > few {
-			b.DeleteSpan(span)
-			return
+// deleteAll spares the store range deletions, which slow its reads for a while,
+// for spans that are short. But a shard with long lifetimes has tens of thousands
+// of those, so it also bounds what it reads on the loop.
+func deleteAll(b kv.Batch, r kv.Reader, spans ...kv.Span) {
+	const few, mostReads = 64, 4096
+	reads := 0
+	deleteKeys := func(span kv.Span) (all bool) {
+		reads++
+		count := 0
+		for key := range r.Scan(span) {
+			if count, reads = count+1, reads+1; count > few {
+				return false
+			}
+			b.Delete(key)
 		}
-		b.Delete(key)
+		return true
+	}
+	for _, span := range spans {
+		if reads >= mostReads || !deleteKeys(span) {
+			b.DeleteSpan(span)
+		}
 	}
 }
 
 func (g *group) deleteState(b kv.Batch) error {
 	return g.node.read(func(r kv.Reader) error {
-		for _, span := range g.machine.spans(r) {
-			deleteAll(b, r, span)
-		}
+		deleteAll(b, r, g.machine.spans(r)...)
 		return nil
 	})
 }

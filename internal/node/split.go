@@ -71,9 +71,7 @@ func (s *shardGroup) divide(b kv.Batch, parent, child *shard.State) error {
 	if born {
 		s.replica.Bear(b, heir.Child, heir.Roster, heir.Entry())
 	} else {
-		for _, span := range child.Spans(b) {
-			deleteAll(b, b, span)
-		}
+		deleteAll(b, b, child.Spans(b)...)
 	}
 	s.meter.rounds = 0
 	if err := s.commit(parent, func() error {

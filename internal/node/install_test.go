@@ -1,0 +1,90 @@
+package node
+
+import (
+	"iter"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/memkv"
+)
+
+// A watchedStore tells of each scan of a snapshot, and of each key that it yields.
+type watchedStore struct {
+	*memkv.Store
+	scans []kv.Span
+	keys  int
+}
+
+type watchedSnapshot struct {
+	kv.Snapshot
+	store *watchedStore
+}
+
+func (w *watchedStore) Snapshot() kv.Snapshot { return watchedSnapshot{w.Store.Snapshot(), w} }
+
+func (w watchedSnapshot) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
+	w.store.scans = append(w.store.scans, span)
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range w.Snapshot.Scan(span) {
+			if w.store.keys++; !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+func TestDeletingManyShortSpansReadsLittle(t *testing.T) {
+	const buckets, rows = 5000, 5
+	store := &watchedStore{Store: memkv.New()}
+	var spans []kv.Span
+	b := store.Batch()
+	for bucket := range uint64(buckets) {
+		for row := range uint64(rows) {
+			b.Set(kv.In(kv.ExpirySpace).Uint64(bucket).Byte('d').Uint64(row), nil)
+		}
+		b.Set(kv.In(kv.ExpirySpace).Uint64(bucket).Byte('k'), nil)
+		spans = append(spans, kv.Under(kv.In(kv.ExpirySpace).Uint64(bucket).Byte('d')))
+	}
+	if err := b.Commit(); err != nil {
+		t.Fatal(err)
+	}
+
+	b = store.Batch()
+	deleteAll(b, store.Snapshot(), spans...)
+	if err := b.Commit(); err != nil || store.keys > buckets {
+		t.Errorf("it read %d keys: %v", store.keys, err)
+	}
+	left := 0
+	for range store.Snapshot().Scan(kv.Under(kv.In(kv.ExpirySpace))) {
+		left++
+	}
+	if left != buckets {
+		t.Errorf("%d keys are left, not %d", left, buckets)
+	}
+}
+
+// A real store reads what was deleted in a span, until it has compacted it.
+func TestUnpackingScansNoDeletedChunk(t *testing.T) {
+	const chunks = 5
+	store := &watchedStore{Store: memkv.New()}
+	n, b := &Node{store: store}, store.Batch()
+	for seq := range uint64(chunks) {
+		c, key := codec.Encoder(nil), []byte(kv.In(kv.OwnerSpace).Uint64(seq))
+		codec.Bytes(&c, &key)
+		codec.Bytes(&c, &key)
+		b.Set(stagedKey(1).Uint64(seq), c.Buffer())
+	}
+	b.Set(acceptedKey(1), []byte{})
+	if err := b.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	if err := n.recoverInstall(1); err != nil || store.keys != chunks {
+		t.Fatalf("it unpacked %d chunks: %v", store.keys, err)
+	}
+	for seq, span := range store.scans[1 : chunks+1] {
+		if span.Contains(stagedKey(1).Uint64(uint64(seq))) {
+			t.Errorf("chunk %d is scanned again", seq)
+		}
+	}
+}
