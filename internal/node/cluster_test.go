@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -39,6 +40,7 @@ type cluster struct {
 	logEntries  int                                                 // from each node's next start
 	digestEvery time.Duration                                       // likewise; a second if zero
 	target      wire.GroupID                                        // the shard that requests go to
+	bucket      backup.Bucket                                       // the backup target
 	loses       func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
 }
 
@@ -75,6 +77,7 @@ func (m *member) start() {
 	cfg := node.Config{
 		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: m.logEntries, DigestEvery: cmp.Or(m.digestEvery, time.Second),
 	}
+	cfg.OpenTarget = func(string) (backup.Bucket, error) { return m.bucket, nil }
 	if int(m.id) > len(m.founders) {
 		cfg.Founders, cfg.Contacts, cfg.Address = nil, m.founders, fmt.Sprint("node", m.id)
 	}

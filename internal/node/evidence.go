@@ -15,6 +15,10 @@ import (
 // caller is told so.
 const evidencePatience = 3 * time.Second
 
+// probeNotes is the size of a shipment after one has failed. Notes pile up in an
+// outage, and every try reads its own on the loop.
+const probeNotes = 16
+
 // A shipper sends a shard's journal to the backup target, one shipment at a time,
 // so the notes that gather meanwhile share the next.
 type shipper struct {
@@ -89,6 +93,9 @@ func (s *shardGroup) ship(now time.Duration) {
 	}
 	if sh.owedSince = cmp.Or(sh.owedSince, now); sh.busy || now < sh.retryAt {
 		return
+	}
+	if sh.failure != nil {
+		j.Last.Note = min(j.Last.Note, j.Shipped+probeNotes)
 	}
 	var shipment *backup.Shipment
 	if n.stop(n.read(func(r kv.Reader) error { shipment = j.Unshipped(r); return nil })); n.err != nil {
