@@ -179,8 +179,8 @@ var goneBugs = []bug{
 		name: "snapshot-keeps-stale-keys", promise: check.Gone,
 		mistake: "A snapshot is laid over the old state, so rows that were deleted meanwhile stay.",
 		edits: []edit{{"node/install.go",
-			`deleteAll(b, r, span)`,
-			`_ = span`}},
+			`deleteAll(b, r, g.machine.spans(r)...)`,
+			`_ = b`}},
 		sign: diverged,
 	},
 	{
