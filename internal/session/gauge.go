@@ -1,128 +1,138 @@
 package session
 
 import (
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/lanternway/lethe/internal/memory"
 )
 
-// A gauge refuses new calls to a node that has a standing queue. Left to grow, that
-// queue would make every reply lapse on its way, and nothing would be served. The
-// node cannot do this alone, since refusing a short read costs it nearly as much
-// as serving it.
+// A gauge sets how many calls of one kind this process may have under way at one
+// node. Left to grow, the node's queue would make every reply lapse on its way. The
+// node cannot prevent that, since refusing a short read costs it nearly as much as
+// serving it, and the queue may as well stand in this process.
 //
-// A queue stands when no call is quick, and one that was sent after that showed
-// fares no better. The backlog of a burst, a stall or a failover shrinks instead.
-// The gauge then admits as many calls as the node gets through in the delay
-// that is tolerated, and tries more whenever one is quick again. One owner gets a
-// quarter of them at most, so a noisy one is refused alone.
+// Every client of a node sees the same delay, and the delay alone sets a client's
+// allowance. So the queue settles where the allowances add up to it, however many
+// clients there are, and those that send the most are refused first.
 type gauge struct {
 	tolerance
 	under   atomic.Int64 // calls admitted that have not ended
 	limit   atomic.Int64
 	limitTo atomic.Int64 // when the limit ends, unless it is renewed
-	refused atomic.Bool  // since the last review
-	// byOwner counts the calls that were admitted under a limit. Owners share slots.
-	byOwner  [256]atomic.Int32
-	noisiest atomic.Pointer[atomic.Int32] // the slot that was last found full
+	refused atomic.Bool  // since it was last renewed
 
-	mu             sync.Mutex
-	base           time.Duration // what a call takes with no queue
-	slowSince      time.Duration // when a slow call ended, with no quick one since; or never
-	slowTook       time.Duration // what that call took
-	reviewedAt     time.Duration
-	served         int64   // since then
-	rate, bestRate float64 // a second: smoothed, and the highest of late
+	mu          sync.Mutex
+	heard, took time.Duration // of the latest call that was served
+	base        time.Duration // what a call takes with no queue
+	backlog     backlog
+	delay       time.Duration // beyond the base, smoothed
+	ahead       float64       // calls under way when one was sent, smoothed alike
+	throughput  throughput
+	slowFor     time.Duration // how long the delay has been more than is tolerated
 }
 
-// A tolerance is the delay that a kind of call may stand in, and how many such
-// calls are admitted whatever it is.
+// A tolerance belongs to a kind of call.
 type tolerance struct {
-	delay time.Duration
-	calls int64
+	// At this delay a client is allowed manyCalls, and at twice that a sixteenth of them.
+	tolerated time.Duration
+	// So many are admitted until it has been passed for a longSpell. A cluster that
+	// copes has its slow moments too.
+	few int64
 }
 
 var (
-	readTolerance  = tolerance{50 * time.Millisecond, 16}
-	writeTolerance = tolerance{250 * time.Millisecond, 64}
+	readTolerance  = tolerance{75 * time.Millisecond, 16}
+	writeTolerance = tolerance{375 * time.Millisecond, 64}
 )
 
 const (
-	reviewEvery = 100 * time.Millisecond
-	limitLife   = time.Second
-	// A limit begins only at one of these. Below them a queue does little harm, and
-	// may well be the work of a re-key or a rebuild.
-	alarmingDelays = 3
-	alarmingCalls  = 1024
+	manyCalls = 1024
+	steepness = 4
 
-	mostDelays    = 6
-	rateSmoothing = 250 * time.Millisecond
-	rateMemory    = 5 * time.Second
+	longSpell   = 2 * time.Second
+	longestBase = 4 // tolerated delays, unless the link was always slower
+	limitLife   = time.Second
+	smoothing   = 100 * time.Millisecond
 )
+
+func (g *gauge) allowance() float64 {
+	return manyCalls * math.Pow(float64(g.tolerated)/float64(max(g.delay, g.tolerated/4)), steepness)
+}
 
 func (g *gauge) limited(now time.Duration) bool { return now < time.Duration(g.limitTo.Load()) }
 
-func (g *gauge) slotOf(place memory.Hash) *atomic.Int32 { return &g.byOwner[place[len(place)-1]] }
-
-func (g *gauge) full(place memory.Hash, now time.Duration) bool {
-	if !g.limited(now) {
-		return false
-	}
-	limit := g.limit.Load()
-	share := max(limit/4, g.calls)
-	full := int64(g.slotOf(place).Load()) >= share
-	if full {
-		g.noisiest.Store(g.slotOf(place))
-	} else if noisiest := g.noisiest.Load(); noisiest != nil {
-		limit += max(int64(noisiest.Load())-share, 0) // others do not pay for its excess
-	}
-	full = full || g.under.Load() >= limit
-	if full && !g.refused.Load() {
-		g.refused.Store(true)
-	}
-	return full
-}
-
-// observe takes in a call that was served.
-func (g *gauge) observe(sent, now time.Duration) {
+// observe takes in a call that was served, and was one of so many when it was sent.
+// If a queue stands, it returns how long a call that is sent now is likely to take.
+func (g *gauge) observe(ahead int64, sent, now time.Duration) (likely time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	took := now - sent
-	stands := false
-	switch g.base = min(g.base, took); {
-	case took-g.base < g.delay:
-		g.slowSince = never
-	case g.slowSince == never || took < g.slowTook*7/8:
-		g.slowSince, g.slowTook = now, took
-	default:
-		stands = sent > g.slowSince && (took-g.base >= alarmingDelays*g.delay || g.under.Load() >= alarmingCalls)
-	}
-	g.served++
-	period, limited := now-g.reviewedAt, g.limited(now)
-	if period < reviewEvery && (limited || !stands || period < reviewEvery/4) {
-		return
+	gap := max(now-g.heard, 0)
+	g.heard, g.took = g.heard+gap, now-sent
+	g.base = min(g.base, g.took)
+	delay, under := g.took-g.base, g.under.Load()
+	stalled := min(gap, delay) > max(2*g.delay, g.tolerated)
+	weight := min(float64(gap)/float64(smoothing), 1)
+	switch stood := g.backlog.standing; {
+	case max(delay, g.delay) < g.tolerated/4:
+		g.backlog = backlog{}
+	case !g.backlog.stands(slowCall{sent, delay, ahead, under, stalled}, now):
+		return 0
+	case !stood:
+		weight = 1
 	}
 
-	g.rate += (float64(g.served) - g.rate*period.Seconds()) / max(period, rateSmoothing).Seconds()
-	g.bestRate = max(g.rate, g.bestRate*float64(rateMemory)/float64(rateMemory+period))
-	switch limit, refused := g.limit.Load(), g.refused.Swap(false); {
-	case stands, refused && g.slowSince != never:
-		window := g.base + g.delay
-		if g.rate < g.bestRate*0.85 {
-			// The limit costs throughput. So the delay is not a queue that it can shorten,
-			// but the link's or this busy process's own, and it may have come to stay.
-			window, g.base = min(max(took, window), g.base+mostDelays*g.delay), g.base+(took-g.base)/4
-		}
-		g.hold(max(int64(g.bestRate*window.Seconds()), g.calls), now)
-	case refused:
-		g.hold(limit+limit/4, now)
+	g.delay += time.Duration(weight * float64(delay-g.delay))
+	g.ahead = max(g.ahead+weight*(float64(ahead)-g.ahead), 1)
+	if g.slowFor += min(gap, limitLife); g.delay < g.tolerated {
+		g.slowFor = 0
 	}
-	g.reviewedAt, g.served = now, 0
+	if g.throughput.note(gap); !g.backlog.standing {
+		return 0
+	}
+	g.setLimit(now)
+	return g.base + time.Duration(float64(g.delay)*float64(under)/g.ahead)
 }
 
-func (g *gauge) hold(limit int64, now time.Duration) {
-	g.limit.Store(limit)
-	g.limitTo.Store(int64(now + limitLife))
+func (g *gauge) setLimit(now time.Duration) {
+	if !g.limited(now) {
+		g.throughput.best = g.throughput.rate
+	} else if g.throughput.halved() && g.base < longestBase*g.tolerated {
+		// A limit costs nothing while a queue stands. So this delay is the link's.
+		g.base, g.delay, g.throughput.best = min(g.base+g.delay, longestBase*g.tolerated), 0, 0
+	}
+	allowed := g.allowance()
+	if g.refused.Swap(false) || float64(g.under.Load()) > allowed {
+		g.limitTo.Store(int64(now + limitLife + g.delay))
+	}
+	// The allowance itself would overshoot. This is the number of calls that, at the
+	// present rate, would make the very delay at which that number is allowed.
+	limit := g.ahead * math.Pow(allowed/g.ahead, 1.0/(steepness+1))
+	least := g.few
+	if g.slowFor > longSpell {
+		least = 1
+	}
+	g.limit.Store(max(int64(math.Round(limit)), least))
+}
+
+// working reports whether the node is still serving calls, so that one which is overdue
+// by so much most likely just waits its turn.
+func (g *gauge) working(overdue, now time.Duration) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return (g.limited(now) || now-g.heard < patience) && overdue < 2*max(g.took, g.delay)
+}
+
+// throughput is in calls served a second: of late, and at best under the present limit.
+type throughput struct{ rate, best float64 }
+
+func (t *throughput) note(gap time.Duration) {
+	const memory = 30 // seconds
+	t.rate = (t.rate + 1) / (1 + gap.Seconds())
+	t.best = max(t.rate, t.best/(1+gap.Seconds()/memory))
+}
+
+func (t *throughput) halved() bool {
+	const telling = 50 // a lower rate halves by chance
+	return t.best > telling && t.rate < t.best/2
 }

@@ -31,7 +31,7 @@ func (m *mill) offer(load float64, length time.Duration) (served, refused int, s
 	for i, end := 0, m.now+length; m.now < end; i, m.now = i+1, m.now+time.Duration(float64(m.cost)/load) {
 		for ; len(m.queue) > 0 && m.queue[0].done <= m.now; m.queue = m.queue[1:] {
 			call := m.queue[0]
-			call.observe(call.sent, call.done)
+			call.observe(call.ahead, call.sent, call.done)
 			call.release()
 			served, slowest = served+1, max(slowest, call.done-call.sent)
 		}
@@ -66,6 +66,39 @@ func TestAFloodIsRefusedAndTheNodeStaysBusy(t *testing.T) {
 	}
 }
 
+// Each of these has just a few calls under way, and hears from the node a few times a second.
+func TestAFleetOfModestClientsIsHeldBack(t *testing.T) {
+	m := newMill(2000)
+	m.offer(0.5, time.Second)
+	m.offer(3, 10*time.Second)
+	if served, _, slowest := m.offer(3, 20*time.Second); served < 195_000 || slowest > wire.MaxValidity*2/3 {
+		t.Errorf("%d of a possible 200,000 were served, the slowest in %v", served, slowest)
+	}
+	m.offer(0.5, 2*time.Second)
+	if _, refused, _ := m.offer(0.9, time.Second); refused > 0 {
+		t.Errorf("%d were refused after the flood", refused)
+	}
+}
+
+func TestASlowMomentCostsAModestClientNothing(t *testing.T) {
+	m := newMill(1)
+	m.cost = time.Millisecond
+	m.offer(0.02, time.Second)
+	m.link = 500 * time.Millisecond
+	if _, refused, _ := m.offer(0.02, 2*time.Second); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+func TestABurstIsNoFlood(t *testing.T) {
+	m := newMill(1)
+	m.offer(0.5, time.Second)
+	_, inBurst, _ := m.offer(100, 5*time.Millisecond)
+	if _, after, _ := m.offer(0.5, 3*time.Second); inBurst+after > 0 {
+		t.Errorf("%d were refused in a burst of 5,000, and %d after it", inBurst, after)
+	}
+}
+
 func TestAStallOrASlowLinkIsNoFlood(t *testing.T) {
 	m := newMill(1)
 	m.offer(0.5, time.Second)
@@ -87,4 +120,47 @@ func TestANoisyOwnerIsRefusedAlone(t *testing.T) {
 	if served, refused, slowest := m.offer(3, 10*time.Second); refused > 0 || served < 95_000 || slowest > wire.MaxValidity/3 {
 		t.Errorf("%d of the others' calls were refused; %d of a possible 100,000 were served, the slowest in %v", refused, served, slowest)
 	}
+}
+
+func TestANodeThatIsAtWorkGetsNoMoreAttempts(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.attempts = nil
+	w.data = func(a attempt) outcome {
+		if a.Ops[0].Kind == wire.List {
+			return silence
+		}
+		return serve(a, "fresh")
+	}
+	lists := func() (n int) {
+		for _, a := range w.attempts {
+			if a.Ops[0].Kind == wire.List {
+				n++
+			}
+		}
+		return n
+	}
+	w.start(request(wire.List))
+	for i := range 14 {
+		if w.runFor(100 * ms); i == 8 {
+			equal(w, "attempts while it serves others", lists(), 1)
+		}
+		w.expect(request(wire.Get), "")
+	}
+	if lists() == 1 {
+		t.Error("a call that the node has lost was not sent again")
+	}
+}
+
+func TestALapsedReadIsNotRepeatedPastTheLimit(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.data = func(a attempt) outcome { return serve(a, "fresh").delayed(2 * wire.DefaultValidity) }
+	first, second := w.start(request(wire.Get)), w.start(request(wire.Get))
+	w.runFor(ms)
+	g := &w.session.gauges.of(w.last().address).reads
+	g.limit.Store(1)
+	g.limitTo.Store(int64(w.now + limitLife))
+	w.ends(first, memory.Overloaded)
+	w.ends(second, "")
 }

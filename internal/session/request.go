@@ -113,7 +113,7 @@ func checkSize(r *Request) *memory.Error {
 
 func (j *dataJob) route(c *Call) *group {
 	routes := c.mappedRoutes()
-	if routes == nil {
+	if routes == nil || c.queued() {
 		return nil
 	}
 	token, ok := c.session.token(c, j.Version, j.Caller)
@@ -190,8 +190,10 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	case len(response.Results) != len(j.Ops):
 		return errMismatch
 	}
-	if f.group.answeredBy(f.address); c.ticket.gauge != nil && f.attempt == 1 {
-		c.ticket.observe(f.sent, c.now)
+	if f.group.answeredBy(f.address); f.address == c.ticket.address {
+		if likely := c.ticket.observe(c.ticket.ahead, f.sent, c.now); likely > 0 && !c.writes {
+			c.session.link.observe(likely, c.now)
+		}
 	}
 	if j.attempt.Reads() {
 		return j.receiveContent(c, f, response)

@@ -30,6 +30,7 @@ type answerer struct {
 
 	seat    *ration.Share
 	rations *rations
+	turn    turn
 	mayMail bool
 	// corked is set while the reader handles a burst of calls. It flushes their
 	// replies itself, in one write and without waking the writer.
@@ -37,11 +38,13 @@ type answerer struct {
 }
 
 func (a *answerer) read(handle Handler) {
+	defer a.turn.end()
 	frames := newFrameReader(a.socket)
 	for a.take(frames, handle) == nil {
 		if frames.hasNext() && a.out.size() < flushBytes {
 			continue
 		}
+		a.turn.end()
 		// Blocking here is what slows a caller that does not read its replies.
 		a.seat.Await(transferLimit)
 		if a.corked.Store(false); a.out.flush(a.socket) != nil {
@@ -62,6 +65,7 @@ func (a *answerer) take(frames *frameReader, handle Handler) error {
 	}
 	var share *ration.Share
 	if size > ration.SmallBytes {
+		a.turn.end()
 		if share = a.makeRoom(call, size); share == nil {
 			return a.refuse(frames, call, size)
 		}
@@ -75,6 +79,9 @@ func (a *answerer) take(frames *frameReader, handle Handler) error {
 	if share.Serve(); !a.corked.Swap(true) {
 		a.seat.Serve()
 	}
+	if !a.isMail(call) {
+		a.turn.count()
+	}
 	if call == oneWay {
 		handle(frame, func([]byte) {})
 	} else {
@@ -83,8 +90,10 @@ func (a *answerer) take(frames *frameReader, handle Handler) error {
 	return nil
 }
 
+func (a *answerer) isMail(call uint64) bool { return call == oneWay && a.mayMail }
+
 func (a *answerer) makeRoom(call uint64, size int) *ration.Share {
-	if call == oneWay && a.mayMail {
+	if a.isMail(call) {
 		return a.rations.mail.Take(int64(size), mailPatience, a.cutOff)
 	}
 	return a.rations.calls.Take(int64(size), callPatience, a.cutOff)

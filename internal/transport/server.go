@@ -24,7 +24,8 @@ const (
 // later and from any goroutine; reply copies its argument and never blocks.
 //
 // It runs on the goroutine that reads the connection, so it sees that
-// connection's frames in order, and holds them up for as long as it takes.
+// connection's frames in order, and holds them up for as long as it takes. Only a
+// few for each core run at once, apart from those of peers' mail.
 type Handler func(frame []byte, reply func(frame []byte))
 
 // A Server is the answering side.
@@ -33,6 +34,7 @@ type Server struct {
 	tls      *tls.Config
 	greet    func(*tls.ConnectionState) Handler
 	rations  *rations
+	turns    turns
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 }
@@ -47,7 +49,7 @@ func Serve(listener net.Listener, handle Handler) *Server {
 // process's memory.
 func ServeTLS(listener net.Listener, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Handler) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), cancel: cancel}
+	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), turns: newTurns(), cancel: cancel}
 	s.running.Go(func() { ration.Patrol(ctx, s.rations.all()...) })
 	s.running.Go(func() { s.accept(ctx) })
 	return s
@@ -96,7 +98,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	ctx, hangUp := context.WithCancel(ctx)
 	a := &answerer{
 		socket: socket, out: newOutbox(), hangUp: hangUp, cutOff: cutOff,
-		seat: seat, rations: s.rations, mayMail: state == nil || len(state.VerifiedChains) > 0,
+		seat: seat, rations: s.rations, turn: turn{turns: s.turns}, mayMail: state == nil || len(state.VerifiedChains) > 0,
 	}
 	s.running.Go(func() {
 		defer hangUp()

@@ -1,0 +1,44 @@
+package transport
+
+import "runtime"
+
+// Go's scheduler has no priorities. If every connection with calls waiting were
+// runnable, each step of a Raft round would queue behind them all, and a flooded node
+// would lose its leases and elections. So connections take turns at handling calls,
+// and wait for those outside the scheduler's queues. Peers' mail needs no turn.
+const (
+	turnsPerCore = 4 // more than one, since a handler may wait for a lock or the disk
+	callsPerTurn = 16
+)
+
+// turns holds a token for each turn that is being taken.
+type turns chan struct{}
+
+func newTurns() turns { return make(turns, turnsPerCore*runtime.GOMAXPROCS(0)) }
+
+// A turn is one connection's. It must end before the connection waits for its socket.
+type turn struct {
+	turns turns
+	calls int // handled in it; zero between turns
+}
+
+// count comes before each call, and waits for a new turn if one is needed.
+func (t *turn) count() {
+	if t.calls == callsPerTurn {
+		t.end()
+	}
+	if t.calls++; t.calls > 1 {
+		return
+	}
+	t.turns <- struct{}{}
+	if len(t.turns) > cap(t.turns)/turnsPerCore {
+		runtime.Gosched() // every core is taken, so other work goes first
+	}
+}
+
+func (t *turn) end() {
+	if t.calls > 0 {
+		t.calls = 0
+		<-t.turns
+	}
+}
