@@ -12,13 +12,26 @@ import (
 
 var errQueueStands = memory.Errorf(memory.Overloaded, "a node gets more calls than it keeps up with; slow down and try again")
 
-// gauges holds a *gaugePair for each address.
+// A class is calls that take about as long as each other, unless they queue.
+type class uint8
+
+const (
+	ungauged class = iota // long reads and erases, which the node bounds
+	smallRead
+	smallWrite
+	largeWrite
+)
+
+// gauges holds a *gates for each address.
 type gauges struct {
 	sync.Map
 	refusingTo atomic.Int64 // until when another refusal is likely
 }
 
-type gaugePair struct{ reads, writes gate }
+// gates are one node's.
+type gates [largeWrite]gate
+
+func (gs *gates) of(c class) *gate { return &gs[c-smallRead] }
 
 // A gate holds calls to its gauge's limit. One owner gets a quarter of that at most,
 // so a noisy one is refused alone.
@@ -38,16 +51,13 @@ type ticket struct {
 }
 
 // admit returns the zero ticket if the call is refused.
-func (gs *gauges) admit(address string, place memory.Hash, writes bool, now time.Duration) ticket {
-	pair := gs.of(address)
-	if pair.full(place, writes, now) {
+func (gs *gauges) admit(address string, place memory.Hash, c class, now time.Duration) ticket {
+	node := gs.of(address)
+	if node.full(place, c, now) {
 		gs.refusingTo.Store(int64(now + limitLife))
 		return ticket{}
 	}
-	g := &pair.reads
-	if writes {
-		g = &pair.writes
-	}
+	g := node.of(c)
 	t := ticket{gauge: &g.gauge, address: address, ahead: g.under.Add(1)}
 	if g.limited(now) {
 		t.owner = g.slotOf(place)
@@ -67,20 +77,21 @@ func (t *ticket) release() {
 	*t = ticket{}
 }
 
-func (gs *gauges) of(address string) *gaugePair {
+func (gs *gauges) of(address string) *gates {
 	found, ok := gs.Load(address)
 	if !ok {
-		found, _ = gs.LoadOrStore(address, &gaugePair{
-			reads:  gate{gauge: gauge{tolerance: readTolerance, base: never}},
-			writes: gate{gauge: gauge{tolerance: writeTolerance, base: never}},
-		})
+		node := new(gates)
+		for c := smallRead; c <= largeWrite; c++ {
+			node.of(c).tolerance, node.of(c).base = tolerances[c], never
+		}
+		found, _ = gs.LoadOrStore(address, node)
 	}
-	return found.(*gaugePair)
+	return found.(*gates)
 }
 
 // full refuses writes whenever it refuses reads, or they would crowd those out.
-func (p *gaugePair) full(place memory.Hash, writes bool, now time.Duration) bool {
-	return p.reads.full(place, now) || writes && p.writes.full(place, now)
+func (gs *gates) full(place memory.Hash, c class, now time.Duration) bool {
+	return gs.of(smallRead).full(place, now) || c != smallRead && gs.of(c).full(place, now)
 }
 
 func (g *gate) slotOf(place memory.Hash) *atomic.Int32 { return &g.byOwner[place[len(place)-1]] }
@@ -112,17 +123,18 @@ func (c *Call) queued() bool {
 }
 
 // surplus reports whether the call is a read that its node's limit has no room for by
-// now. If those were repeated whenever they lapsed, a long queue would never shrink.
+// now, while new calls are being refused. If those were repeated whenever they lapsed,
+// a long queue would never shrink.
 func (c *Call) surplus() bool {
-	t := &c.ticket
-	return t.gauge != nil && !c.writes && t.limited(c.now) && t.under.Load() > t.limit.Load()
+	t, refusing := &c.ticket, c.now < time.Duration(c.session.gauges.refusingTo.Load())
+	return refusing && c.class == smallRead && t.limited(c.now) && t.under.Load() > t.limit.Load()
 }
 
 // Refusal returns the error that a call with this one operation would get from a
 // gauge, or nil. It costs far less than the call, which matters in a flood.
 func (s *Session) Refusal(owner string, op *wire.Op) *memory.Error {
 	to := s.gauges.refusingTo.Load()
-	if to == 0 || owner == "" || !isLight(op) {
+	if to == 0 || owner == "" {
 		return nil
 	}
 	now, routes := s.host.Elapsed(), s.routes.Load()
@@ -130,25 +142,31 @@ func (s *Session) Refusal(owner string, op *wire.Op) *memory.Error {
 		s.gauges.refusingTo.CompareAndSwap(to, 0)
 		return nil
 	}
-	place := routes.placeOf(owner)
+	place, c := routes.placeOf(owner), classify([]wire.Op{*op})
 	address, ok := routes.shardOf(place).first(func(string) bool { return true })
-	if ok && s.gauges.of(address).full(place, op.Kind.Writes(), now) {
+	if ok && c != ungauged && s.gauges.of(address).full(place, c, now) {
 		return errQueueStands
 	}
 	return nil
 }
 
-// light picks the requests that are slow only when they queue. The node bounds the others.
-func light(ops []wire.Op) bool {
-	weight := 0
+func classify(ops []wire.Op) class {
+	const smallRecords = 100
+	weight, writes := 0, false
 	for i := range ops {
-		if weight += max(ops[i].Limit, 10); weight > lightRecords || !isLight(&ops[i]) {
-			return false
+		op := &ops[i]
+		if op.Limit > smallRecords || scans(*op) || op.Kind.Erases() {
+			return ungauged
 		}
+		weight, writes = weight+max(op.Limit, 10), writes || op.Kind.Writes()
 	}
-	return true
+	switch small := weight <= smallRecords; {
+	case small && writes:
+		return smallWrite
+	case small:
+		return smallRead
+	case writes:
+		return largeWrite
+	}
+	return ungauged
 }
-
-const lightRecords = 100
-
-func isLight(op *wire.Op) bool { return op.Limit <= lightRecords && !scans(*op) && !op.Kind.Erases() }

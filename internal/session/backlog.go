@@ -17,18 +17,15 @@ type slowCall struct {
 	stalled      bool  // the node served nothing for a long while before it
 }
 
-// longestBurst is how long a queue may grow before it is taken for a flood.
-const longestBurst = 50 * time.Millisecond
-
-// stands takes in a slow call. The queue stands once it has gone on growing while the
-// node was at work, or once a call that was sent after it showed fares no better.
-func (b *backlog) stands(c slowCall, now time.Duration) bool {
+// stands takes in a slow call. The queue stands once it has grown for longer than a burst
+// lasts, or once a call that was sent after it showed fares no better.
+func (b *backlog) stands(c slowCall, longestBurst, now time.Duration) bool {
 	switch {
 	case b.seen == 0,
 		c.stalled && (b.standing || c.delay > 2*b.first.delay),
 		!b.standing && c.delay < b.first.delay*7/8:
 		*b = backlog{seen: now, first: c}
-	case now-b.seen > longestBurst && c.under > b.first.under*3/2,
+	case now-b.seen > longestBurst && c.under >= b.first.under && c.delay > b.first.delay*5/4,
 		c.sent > b.seen && c.under >= c.ahead*7/8:
 		b.standing = true
 	}

@@ -61,9 +61,9 @@ type Call struct {
 	job     job
 	key     *wire.Credential
 	errand  bool
-	writes  bool        // so the caller must be told if its outcome is in doubt
-	keyed   bool        // an earlier request may have had its id
-	light   bool        // so a gauge must admit it
+	writes  bool // so the caller must be told if its outcome is in doubt
+	keyed   bool // an earlier request may have had its id
+	class   class
 	place   memory.Hash // the owner's, at the latest attempt
 	ticket  ticket
 
@@ -152,6 +152,10 @@ func (c *Call) readClock() {
 }
 
 func (c *Call) attempt() {
+	if c.queued() {
+		c.next, c.waiting = c.now+patience, false
+		return
+	}
 	g := c.job.route(c)
 	if c.waiting = g == nil; c.waiting {
 		c.next = c.now + patience
@@ -166,8 +170,8 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if c.light && c.attempts == 0 {
-		if c.ticket = c.session.gauges.admit(address, c.place, c.writes, c.now); c.ticket.gauge == nil {
+	if c.class != ungauged && c.attempts == 0 {
+		if c.ticket = c.session.gauges.admit(address, c.place, c.class, c.now); c.ticket.gauge == nil {
 			c.fail(errQueueStands)
 			return
 		}

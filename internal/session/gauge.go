@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// A gauge sets how many calls of one kind this process may have under way at one
+// A gauge sets how many calls of one class this process may have under way at one
 // node. Left to grow, the node's queue would make every reply lapse on its way. The
 // node cannot prevent that, since refusing a short read costs it nearly as much as
 // serving it, and the queue may as well stand in this process.
@@ -32,7 +32,7 @@ type gauge struct {
 	slowFor     time.Duration // how long the delay has been more than is tolerated
 }
 
-// A tolerance belongs to a kind of call.
+// A tolerance belongs to a class of calls.
 type tolerance struct {
 	// At this delay a client is allowed manyCalls, and at twice that a sixteenth of them.
 	tolerated time.Duration
@@ -41,10 +41,11 @@ type tolerance struct {
 	few int64
 }
 
-var (
-	readTolerance  = tolerance{75 * time.Millisecond, 16}
-	writeTolerance = tolerance{375 * time.Millisecond, 64}
-)
+var tolerances = [...]tolerance{
+	smallRead:  {75 * time.Millisecond, 16},
+	smallWrite: {375 * time.Millisecond, 64},
+	largeWrite: {time.Second, 64},
+}
 
 const (
 	manyCalls = 1024
@@ -76,7 +77,7 @@ func (g *gauge) observe(ahead int64, sent, now time.Duration) (likely time.Durat
 	switch stood := g.backlog.standing; {
 	case max(delay, g.delay) < g.tolerated/4:
 		g.backlog = backlog{}
-	case !g.backlog.stands(slowCall{sent, delay, ahead, under, stalled}, now):
+	case !g.backlog.stands(slowCall{sent, delay, ahead, under, stalled}, g.tolerated*2/3, now):
 		return 0
 	case !stood:
 		weight = 1
@@ -120,7 +121,7 @@ func (g *gauge) setLimit(now time.Duration) {
 func (g *gauge) working(overdue, now time.Duration) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return (g.limited(now) || now-g.heard < patience) && overdue < 2*max(g.took, g.delay)
+	return (g.limited(now) || now-g.heard < max(patience, g.tolerated/2)) && overdue < 2*max(g.took, g.delay)
 }
 
 // throughput is in calls served a second: of late, and at best under the present limit.

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 
 // A mill is a node that serves one read at a time, and its clients' gauges.
 type mill struct {
+	class      class
 	cost, link time.Duration
 	noisy      bool // one owner makes most calls, and its refusals are not counted
 	gauges     []gauges
@@ -23,7 +25,7 @@ type milled struct {
 }
 
 func newMill(clients int) *mill {
-	return &mill{cost: 100 * time.Microsecond, gauges: make([]gauges, clients)}
+	return &mill{class: smallRead, cost: 100 * time.Microsecond, gauges: make([]gauges, clients)}
 }
 
 // offer sends a multiple of what the node can serve.
@@ -39,7 +41,7 @@ func (m *mill) offer(load float64, length time.Duration) (served, refused int, s
 		if m.noisy && i%8 != 0 {
 			place[15] = 255
 		}
-		if g := m.gauges[i%len(m.gauges)].admit("node", place, false, m.now); g.gauge != nil {
+		if g := m.gauges[i%len(m.gauges)].admit("node", place, m.class, m.now); g.gauge != nil {
 			m.free = max(m.free, m.now) + m.cost
 			m.queue = append(m.queue, milled{g, m.now, m.free + m.link})
 		} else if place[15] != 255 {
@@ -77,6 +79,14 @@ func TestAFleetOfModestClientsIsHeldBack(t *testing.T) {
 	m.offer(0.5, 2*time.Second)
 	if _, refused, _ := m.offer(0.9, time.Second); refused > 0 {
 		t.Errorf("%d were refused after the flood", refused)
+	}
+}
+
+func TestLargeBatchesAreRefusedBeforeTheyTimeOut(t *testing.T) {
+	m := newMill(1)
+	m.class, m.cost = classify(slices.Repeat([]wire.Op{{Kind: wire.Put}}, 100)), 20*time.Millisecond
+	if served, _, slowest := m.offer(3, time.Minute); served < 2900 || slowest > DefaultTimeout/2 {
+		t.Errorf("%d of a possible 3,000 were served, the slowest in %v", served, slowest)
 	}
 }
 
@@ -158,9 +168,10 @@ func TestALapsedReadIsNotRepeatedPastTheLimit(t *testing.T) {
 	w.data = func(a attempt) outcome { return serve(a, "fresh").delayed(2 * wire.DefaultValidity) }
 	first, second := w.start(request(wire.Get)), w.start(request(wire.Get))
 	w.runFor(ms)
-	g := &w.session.gauges.of(w.last().address).reads
+	g := w.session.gauges.of(w.last().address).of(smallRead)
 	g.limit.Store(1)
 	g.limitTo.Store(int64(w.now + limitLife))
+	w.expect(request(wire.Get), memory.Overloaded)
 	w.ends(first, memory.Overloaded)
 	w.ends(second, "")
 }

@@ -77,8 +77,8 @@ func (s *Session) Start(r *Request, wake func()) *Call {
 	c.flights, c.tried, c.arrivals = j.flight[:0], j.tried[:0], j.arrival[:0]
 	c.writes = j.attempt.Writes()
 	c.keyed = c.writes && r.IdempotencyKey != ""
-	c.light = light(r.Ops)
-	if j.scans = !c.light && slices.ContainsFunc(r.Ops, scans); j.scans {
+	c.class = classify(r.Ops)
+	if j.scans = c.class == ungauged && slices.ContainsFunc(r.Ops, scans); j.scans {
 		c.budget, c.resend = scanFactor*c.budget, scanFactor*c.resend
 	}
 	if err := checkSize(r); err != nil {
@@ -113,7 +113,7 @@ func checkSize(r *Request) *memory.Error {
 
 func (j *dataJob) route(c *Call) *group {
 	routes := c.mappedRoutes()
-	if routes == nil || c.queued() {
+	if routes == nil {
 		return nil
 	}
 	token, ok := c.session.token(c, j.Version, j.Caller)
