@@ -57,7 +57,10 @@ func (gs *gauges) admit(address string, place memory.Hash, c class, now time.Dur
 		gs.refusingTo.Store(int64(now + limitLife))
 		return ticket{}
 	}
-	g := node.of(c)
+	return node.of(c).enter(address, place, now)
+}
+
+func (g *gate) enter(address string, place memory.Hash, now time.Duration) ticket {
 	t := ticket{gauge: &g.gauge, address: address, ahead: g.under.Add(1)}
 	if g.limited(now) {
 		t.owner = g.slotOf(place)
@@ -113,6 +116,17 @@ func (g *gate) full(place memory.Hash, now time.Duration) bool {
 		g.refused.Store(true)
 	}
 	return full
+}
+
+// admit gets the call its ticket, or refuses it. One that has waited for a map or a
+// lease is a stall's backlog rather than new load, and is only counted.
+func (c *Call) admit(address string) bool {
+	if gs := &c.session.gauges; c.now > c.started {
+		c.ticket = gs.of(address).of(c.class).enter(address, c.place, c.now)
+	} else if c.ticket = gs.admit(address, c.place, c.class, c.now); c.ticket.gauge == nil {
+		c.fail(errQueueStands)
+	}
+	return !c.done
 }
 
 // queued reports whether the call has an attempt with a node that is slow but at

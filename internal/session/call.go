@@ -170,11 +170,8 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if c.class != ungauged && c.attempts == 0 {
-		if c.ticket = c.session.gauges.admit(address, c.place, c.class, c.now); c.ticket.gauge == nil {
-			c.fail(errQueueStands)
-			return
-		}
+	if c.class != ungauged && c.attempts == 0 && !c.admit(address) {
+		return
 	}
 	if slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address }) {
 		c.resend *= 2
