@@ -55,7 +55,7 @@ var (
 func unusable(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
 
 // IsFirst reports whether the object is the one with which a cluster takes up a target.
-func IsFirst(name string) bool { return name == lineageName }
+func IsFirst(name string) bool { return name == pulseName }
 
 const (
 	lineageName    = "lineage"

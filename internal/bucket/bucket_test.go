@@ -55,7 +55,7 @@ func TestADirectoryThatHasGoneIsNotMadeAgain(t *testing.T) {
 	if err := b.Put("backups/chunk", nil); err == nil {
 		t.Error("a chunk made the directory")
 	}
-	if err := errors.Join(b.Put("lineage", nil), b.Put("backups/chunk", nil)); err != nil {
+	if err := errors.Join(b.Put("pulse", nil), b.Put("backups/chunk", nil)); err != nil {
 		t.Error(err)
 	}
 }
