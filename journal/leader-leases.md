@@ -19,13 +19,13 @@ election timeout is never used, so the simulator need not replace `crypto/rand`.
 Quorum reads are the same mechanism with a lease of length zero (`--quorum-reads`), and are what a leader
 falls back on after it has begun a transfer.
 
-**One check, at arrival.** The design checks the lease after the snapshot. That is not needed. If the
+**One check, at arrival.** The first design checked the lease after the snapshot. That is not needed. If the
 node was the only leader at some moment after the request arrived, then its state from then on has all
 that was acknowledged before, and any successor takes over after the reader's send, so the successor's
 750 ms wait covers the validity. The same holds for "all that was committed at its arrival is applied":
 only what the leader has applied has been acknowledged or shown to anyone.
 
-**A fourth hole in promises.** The design lists three ways round a follower's refusal to vote: a
+**A fourth hole in promises.** The first design listed three ways round a follower's refusal to vote: a
 restart, a transfer and a higher term. There is another. A follower asks for pre-votes, then hears the
 leader again and promises, and then a late pre-vote arrives. It becomes a candidate, votes for itself,
 and wins with one other vote inside the lease. So a follower drops pre-vote replies while its promise

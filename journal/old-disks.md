@@ -3,7 +3,7 @@
 **Problem.** Raft assumes that a disk keeps what it synced. A restored volume or a replaced disk does
 not, and a replica on one can elect a leader that lacks acknowledged writes, or erases.
 
-The design's rule is kept: ask every other voter, take the highest term with the vote spent, and vote
+The first design's rule is kept: ask every other voter, take the highest term with the vote spent, and vote
 for no log behind the best one reported. Four things in it had to change.
 
 **"The next term if its log is shorter than `Match`" is not enough.** Node 1 leads term 1, is cut off, and
@@ -20,7 +20,7 @@ lowest bound of any whole round (`TestUnreachableBoundIsAskedAgain`). Replacing 
 rejected: with five voters, an entry can move from a voter that has yet to answer again to ones that
 answered earlier, and be missed.
 
-**An empty disk is an old disk.** The design has it join as a new replica, which needs a change of
+**An empty disk is an old disk.** The first design had it join as a new replica, which needs a change of
 membership, and so a leader and the control group. As the oldest possible copy it needs nothing new.
 Founding a cluster is then the same code again, with every answer empty.
 

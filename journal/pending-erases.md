@@ -1,7 +1,7 @@
 # Bounding pending erases without refusing one
 
-**Problem.** The design wants a namespace erase to be one small entry whatever the number of rows, and
-wants no read to depend on the sweeper. But every read decodes its owner's pending erases and holds each
+**Problem.** A namespace erase should be one small entry whatever the number of rows, and
+no read should depend on the sweeper. But every read decodes its owner's pending erases and holds each
 older row against them. A burst of 10,000 that outruns the sweeper would slow that owner's reads by as
 much.
 

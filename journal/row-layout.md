@@ -16,7 +16,7 @@ inline limit are estimates, and have not been tuned.
 
 ## Measured
 
-`go test ./internal/shard -run '^$' -bench . -cpu 2`, on an otherwise idle AMD EPYC sandbox: one replica on
+`go test ./internal/shard -run '^$' -bench . -cpu 2`, on an otherwise idle AMD EPYC virtual machine: one replica on
 Pebble without Raft or sync, 1,000 owners of 100 rows of 400 bytes, Zipf traffic. Three alternating runs.
 
 | | b789093 | bad8a7d |
@@ -35,7 +35,7 @@ Growing it by appends had been over a third of a list's profile.
 The aim was about 20 µs a call over the client and all replicas. The shard alone is over that for a list
 and a put.
 
-- The design has a list as one seek. It is two: the erase state is looked up before the scan, which was a
+- A list was meant to be one seek. It is two: the erase state is looked up before the scan, which was a
   fifth of a list's profile. The state sorts just before the rows so that one scan can read both, but the
   scan's lower end comes from that state, and no row may be judged before it is loaded.
 - A put of a new record with a one-label namespace writes eight keys and looks up three or four.
