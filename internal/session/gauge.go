@@ -39,12 +39,15 @@ type tolerance struct {
 	// So many are admitted until it has been passed for a longSpell. A cluster that
 	// copes has its slow moments too.
 	few int64
+	// Large writes are answered in clumps, seconds apart in a flood, and by the second
+	// clump the rest have timed out. So each is taken at face value, with no base.
+	clumped bool
 }
 
 var tolerances = [...]tolerance{
-	smallRead:  {75 * time.Millisecond, 16},
-	smallWrite: {375 * time.Millisecond, 64},
-	largeWrite: {time.Second, 64},
+	smallRead:  {75 * time.Millisecond, 16, false},
+	smallWrite: {375 * time.Millisecond, 64, false},
+	largeWrite: {time.Second, 64, true},
 }
 
 const (
@@ -70,13 +73,17 @@ func (g *gauge) observe(ahead int64, sent, now time.Duration) (likely time.Durat
 	defer g.mu.Unlock()
 	gap := max(now-g.heard, 0)
 	g.heard, g.took = g.heard+gap, now-sent
-	g.base = min(g.base, g.took)
+	if g.base = min(g.base, g.took); g.clumped {
+		g.base = 0
+	}
 	delay, under := g.took-g.base, g.under.Load()
 	stalled := min(gap, delay) > max(2*g.delay, g.tolerated)
 	weight := min(float64(gap)/float64(smoothing), 1)
 	switch stood := g.backlog.standing; {
 	case max(delay, g.delay) < g.tolerated/4:
 		g.backlog = backlog{}
+	case g.clumped:
+		g.backlog.standing = true
 	case !g.backlog.stands(slowCall{sent, delay, ahead, under, stalled}, g.tolerated*2/3, now):
 		return 0
 	case !stood:
@@ -98,7 +105,7 @@ func (g *gauge) observe(ahead int64, sent, now time.Duration) (likely time.Durat
 func (g *gauge) setLimit(now time.Duration) {
 	if !g.limited(now) {
 		g.throughput.best = g.throughput.rate
-	} else if g.throughput.halved() && g.base < longestBase*g.tolerated {
+	} else if g.throughput.halved() && !g.clumped && g.base < longestBase*g.tolerated {
 		// A limit costs nothing while a queue stands. So this delay is the link's.
 		g.base, g.delay, g.throughput.best = min(g.base+g.delay, longestBase*g.tolerated), 0, 0
 	}
