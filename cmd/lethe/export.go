@@ -22,6 +22,9 @@ func (c *ExportCmd) Run(ctx context.Context) error {
 	summaryAsJSON := c.JSON
 	c.JSON = false // a refusal must not land among the memories
 	return c.with(func(out console) (err error) {
+		if err := out.CheckStoreFloor(ctx); err != nil {
+			return err
+		}
 		var ticker show.Ticker
 		exporter := transfer.Exporter{Gateway: out.Gateway, Out: os.Stdout, Progress: func(counts transfer.Exported) {
 			if ticker.Due() {

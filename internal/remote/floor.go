@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -50,13 +51,27 @@ func (g *Gateway) lowestOpenVersion(ctx context.Context, maxAge time.Duration) m
 	if time.Since(f.checked) < maxAge {
 		return f.version
 	}
-	ctx, cancel := context.WithTimeout(ctx, floorCheckTimeout)
-	defer cancel()
-	var floor wire.FloorStatus
-	answer, err := g.exchange(ctx, Request{Path: api.PathFloorGet, Body: &api.Fleet{Fleet: memory.AppFleet}}, 0)
-	if err == nil && json.Unmarshal(answer.body, &floor) == nil {
+	if floor, known := g.askFloor(ctx, memory.AppFleet); known {
 		f.version = floor.Target
 	}
 	f.checked = time.Now()
 	return f.version
+}
+
+func (g *Gateway) askFloor(ctx context.Context, fleet memory.Fleet) (floor wire.FloorStatus, known bool) {
+	ctx, cancel := context.WithTimeout(ctx, floorCheckTimeout)
+	defer cancel()
+	answer, err := g.exchange(ctx, Request{Path: api.PathFloorGet, Body: &api.Fleet{Fleet: fleet}}, 0)
+	known = err == nil && json.Unmarshal(answer.body, &floor) == nil
+	return floor, known
+}
+
+// CheckStoreFloor fails if the cluster's memories may have parts that this binary
+// would drop from a copy. It lets the copy go on while the control group is down.
+func (g *Gateway) CheckStoreFloor(ctx context.Context) error {
+	if floor, known := g.askFloor(ctx, memory.StoreFleet); known && floor.Floor > memory.StoreVersion {
+		return fmt.Errorf("this lethe binary has store version %d, below the cluster's store floor of %d, and could leave out parts of memories; run a newer binary",
+			memory.StoreVersion, floor.Floor)
+	}
+	return nil
 }

@@ -110,3 +110,12 @@ func TestAMistakeAboutTLSNamesTheWayOut(t *testing.T) {
 		}
 	}
 }
+
+func TestABinaryBelowTheStoreFloorMakesNoCopy(t *testing.T) {
+	for floor, refused := range map[memory.Version]bool{memory.StoreVersion - 1: false, memory.StoreVersion: false, memory.StoreVersion + 1: true} {
+		g, _ := fakeGateway(t, 1, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintf(w, `{"floor": %d}`, floor) })
+		if err := g.CheckStoreFloor(t.Context()); (err != nil) != refused {
+			t.Errorf("at store floor %d, got %v", floor, err)
+		}
+	}
+}
