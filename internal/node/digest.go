@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
@@ -25,8 +26,9 @@ func (g *group) proposeDigestIfDue(now time.Duration) {
 	if now < d.dueAt {
 		return
 	}
-	changed := g.replica.Log().Applied() > d.latest[g.node.cfg.ID].Index
-	if d.dueAt != 0 && changed {
+	// An idle group is hashed again only for a replica that skipped the last time, as by a snapshot.
+	unchecked := func(id wire.NodeID) bool { return d.latest[id].Index < g.replica.Log().Applied() }
+	if d.dueAt != 0 && slices.ContainsFunc(g.replica.Voters, unchecked) {
 		g.propose(&wire.Entry{Kind: wire.DigestEntry}, now, proposal{done: func(*applied) {}})
 	}
 	every := g.node.cfg.DigestEvery
