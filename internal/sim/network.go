@@ -46,6 +46,7 @@ func (w *world) travel(from, to site) (took time.Duration, arrives bool) {
 // when it arrives.
 func (w *world) sendMail(from, to *machine, frame []byte) {
 	w.traceFrame(from.name, to.name, frame)
+	w.noteRepeats(from, frame)
 	if w.mailed += len(frame) + mailOverhead; w.mailed > maxMailed {
 		w.fail("no progress: the nodes flood each other with mail")
 	}

@@ -28,6 +28,7 @@ func (w *world) auditPurges() {
 	w.auditing = true
 	for w.now < w.calmAt {
 		owner, oldDisks := w.newName("audited")+".", w.oldDisks
+		w.audited, w.repeats = []byte(owner), map[string]bool{}
 		put := wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}}
 		if w.audit(owner, put) == nil {
 			continue
@@ -123,7 +124,7 @@ func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Pur
 		w.count(purgeSearched)
 		for _, disk := range []kv.Store{m.disk.Copy(), m.disk.PowerLoss(0)} {
 			for key, value := range disk.Snapshot().Scan(kv.Span{Start: []byte{0}, End: []byte{0xff}}) {
-				if bytes.Contains(value, []byte(owner)) && !loggedAfter(key, value, erasedAt) {
+				if bytes.Contains(value, []byte(owner)) && !loggedAfter(key, value, erasedAt) && !w.repeats[string(value)] {
 					w.fail("%s still holds %s under %q, though its purge is confirmed: %+v", m.name, owner, key, report)
 				}
 			}
@@ -136,4 +137,26 @@ func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Pur
 func loggedAfter(key, value []byte, erasedAt memory.Time) bool {
 	raw, e := &raftpb.Entry{}, &wire.Entry{}
 	return key[0] == kv.LogSpace && proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && e.Time > erasedAt
+}
+
+// noteRepeats finds those that loggedAfter misses, because a clock that went back
+// stamped them. It needs to see them behind the erase, in the log of their sender.
+func (w *world) noteRepeats(from *machine, mail []byte) {
+	if w.audited == nil || !bytes.Contains(mail, w.audited) {
+		return
+	}
+	disk := from.disk.Copy().Snapshot()
+	defer disk.Close()
+	var erasedIn []byte // the group's part of a key
+	for key, value := range disk.Scan(kv.Under(kv.In(kv.LogSpace))) {
+		if !kv.IsEntry(key) || !bytes.Contains(value, w.audited) {
+			continue
+		}
+		raw, e, req, group := &raftpb.Entry{}, &wire.Entry{}, &wire.Request{}, key[:len(key)-8]
+		if bytes.Equal(group, erasedIn) {
+			w.repeats[string(value)] = true
+		} else if proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && codec.Decode(e.Body, req) == nil && req.Erases() {
+			erasedIn = bytes.Clone(group)
+		}
+	}
 }

@@ -77,7 +77,9 @@ type world struct {
 	rosters    map[wire.GroupID][]wire.Roster // as they became known
 
 	auditing bool
-	receipt  wire.Purge // the auditor's latest
+	audited  []byte          // the owner of the auditor's latest record
+	repeats  map[string]bool // log entries about it that follow its erase
+	receipt  wire.Purge      // the auditor's latest
 
 	records         *workload.World
 	releases        *workload.Releases
