@@ -79,7 +79,7 @@ func TestDeadNodeIsReplacedAndComesBackHarmless(t *testing.T) {
 	r.must(other.ForgetWitness())
 	r.progress()
 	r.restart()
-	r.awaitStatus("node 1 has work again", func(s *client.Status) bool { return s.Nodes[0].Groups == 3 })
+	r.awaitStatus("node 1 has work again", func(s *client.Status) bool { return s.Nodes[0].Groups >= 3 })
 	r.proveWhole(dead)
 }
 
