@@ -29,3 +29,27 @@ A seed makes about six migrations, so only the hour-long drills met the names th
 
 An open loop's longest wait was 11 s after a kill, though the elections took 1.3 s. The client could not get its
 replies fast enough from two nodes, so that figure was its own backlog. A second, light client now measures the gap.
+
+## Where moves, splits, purge and backups meet
+
+They were built side by side. The simulator then got a node that stays dead and purges that wait for snapshots, the drill got
+joins, drains, splits, backups and purges, and the node's loop was read for work that grows with the data.
+
+| Alarm | How rare | Cause | Fix |
+|---|---|---|---|
+| A restore loses or revives a row | 3 seeds in 2,700 | An erase or a write raced the read that backups were held against | The simulator: one more read, once no write can land |
+| A group stands still, and names no one | 2 seeds in 3,200 | After a power loss its voters wanted a log as good as that of a node that then died | The store: they say whom they wait for |
+| A move never ends | 1 seed in 4,200 | The newcomer died before it acknowledged its snapshot, and the shard was idle | The store: the leader probes |
+| A confirmed purge leaves bytes | 1 seed | A repeat of the erase was stamped before it, by a clock that had gone back | The simulator: it goes by the log's order |
+
+Reading found three costs that neither the simulator nor a small drill can show. The first two were measured once each, on
+Pebble alone and a busy machine.
+
+| Work on the loop | Before | After |
+|---|---|---|
+| Unpacking a snapshot of 400 MiB: each step scanned over the chunks that it had deleted | 18 s; 42 ms a step at worst, over 200 steps | 2.4 s |
+| Deleting a million entries of the expiry index, in 30,000 buckets as a year's lifetime makes | 1.5 s in one turn | 33 ms with range deletions alone; the first 4,096 keys still go one by one |
+| A try at a backup target that is down | Up to 10,000 notes read, twice a second for each shard | 16 notes |
+
+Range deletions have a price: until the memtable is flushed, each further one made the next read take about 18 ms. And an unpaced
+snapshot now unpacks faster than Pebble flushes, which held the loop for up to 170 ms in that measurement.
