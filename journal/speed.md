@@ -138,8 +138,7 @@ out: a list would no longer be one scan, and they are one more place for erased 
 - **The client** is flat now, and alone costs about as much as all of Valkey's turn at peak. System calls are 15%, waking
   threads 13%, allocation 9%, and the first touch of a reply that another core has copied 5%.
 - **A cached read** costs a node about 9 µs, mostly misses of the processor's cache, in the binary search and the rows.
-- **A read that misses** first moves the pending writes into Pebble, on its connection and under its shard's lock.
-  That may be why read p99 is still 44 and 62 ms in the `change` case, against 7 when quiet (`de721b9`, two runs).
+- **Reads during change** have [their own page](tails.md).
 - **The gateway** writes a list in two system calls, since `net/http` buffers 4 KiB. Writing is 16% of the servers' CPU
   with a gateway, and encoding JSON 5%. Neither was changed.
 

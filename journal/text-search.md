@@ -45,6 +45,10 @@ A scan has none of these problems, and these made it quick enough:
 - Most words are ruled out by their first two letters, before any folding or stemming. Doing the same for other scripts,
   and skipping normalization where it changes nothing, took 3,000 Cyrillic or Han values from 16-18 ms to about 10. Latin
   takes 3 to 4.
+- One loop for each kind of script: 64 bytes of ASCII at a time, characters of two and three bytes decoded in line, and
+  a second letter in the sieve for other alphabets. `BenchmarkText`, one run each on a busy machine: Latin 2.2 to 1.9 ms,
+  Cyrillic 9.2 to 5.6, Han 8.9 to 4.2. A cache of each record's words was not built: it would not help a first search, and
+  would keep words after their record. A test against a plain count found that folding Cherokee twice changes it again.
 - A score needs the whole selection's counts, so the first version scanned a huge owner twice, in 2.1, 3.9 and 3.8 s for a
   million rows. Now weak matches are dropped on the way, under a ceiling that shows at the end whether a second scan is
   needed. `docs/search.md` has today's figures. The machine was overloaded for both, so they do not give a ratio.
