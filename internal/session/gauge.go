@@ -110,7 +110,10 @@ func (g *gauge) setLimit(now time.Duration) {
 		g.base, g.delay, g.throughput.best = min(g.base+g.delay, longestBase*g.tolerated), 0, 0
 	}
 	allowed := g.allowance()
-	if g.refused.Swap(false) || float64(g.under.Load()) > allowed {
+	// Short of these a queue does little harm, and may be callers catching up after a failover.
+	under := g.under.Load()
+	harmful := g.delay >= 2*g.tolerated || under >= manyCalls || g.clumped
+	if g.refused.Swap(false) || harmful && float64(under) > allowed {
 		g.limitTo.Store(int64(now + limitLife + g.delay))
 	}
 	// The allowance itself would overshoot. This is the number of calls that, at the
