@@ -120,6 +120,33 @@ func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
 	}
 }
 
+func TestEmptyParentDoesNotReplayOverItsChild(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.keepLogs()
+	away := c.awaitLead()
+	c.do(put("erased", time.Hour))
+	c.do(put("kept", time.Hour))
+	away.kill()
+	c.until("another node leads", func() bool { return c.leader() != nil })
+	c.split()
+	c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool { return to == away.id && letter.Group == parent }
+	away.disk = memkv.New()
+	away.start()
+	c.until("the child has come first", func() bool { return away.shard().Snapshots > 0 })
+	c.loses, c.target = nil, parent
+	c.until("the parent has come too", func() bool { return away.shard().Applied > 0 })
+	if away.shard().Snapshots == 0 {
+		t.Fatal("the parent began with its log")
+	}
+	c.target = child
+	c.awaitLead()
+	c.expect("erased", 0)
+	c.expect("kept", 1)
+	c.awaitSameState()
+}
+
 // cockroachdb/cockroach#16749: applying a split overwrote what the child's replica had voted.
 func TestOldDiskThatReplaysASplitForgetsNoWrite(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)

@@ -82,7 +82,7 @@ var linearizableBugs = []bug{
 		edits: []edit{{"replica/replica.go",
 			`case m.GetType() == raftpb.MsgPreVoteResp && r.election.campaigns == 0:`,
 			`case false:`}},
-		sign: twoLeaders,
+		test: test{"replica", "TestOwnLatePreVoteDoesNotBreakAPromise"},
 	},
 
 	// The cache.

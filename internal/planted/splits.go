@@ -62,6 +62,7 @@ var splitBugs = []bug{
 			{"node/ranges.go", `return ok && founding != `, `return false && ok && founding != `},
 			{"node/split.go", `if s.state.Heir() != nil {`, `if false {`},
 		},
+		test: test{"node", "TestEmptyParentDoesNotReplayOverItsChild"},
 	},
 	{
 		name: "unreported-child-is-fenced", promise: check.Fenced,
