@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/clock"
+	"github.com/lanternway/lethe/internal/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -57,17 +58,40 @@ func (w *world) swingClocks(*machine) bool {
 // that starts with one peer in reach has neither, so that is outside the fault model.
 const plainlyWild = 2 * time.Second
 
-// mayHaveTwoPeers reports whether some node may be left with only two peers.
-// Otherwise each has four, in the control group.
-func (w *world) mayHaveTwoPeers() bool { return w.Nodes == 3 || w.ReplaceAfter > 0 || w.lost != nil }
+// hasTwoPeers reports whether a node has no more than two peers with a say in the
+// time: by the rosters on its disk, or by the map that it is about to learn of.
+func (w *world) hasTwoPeers(m *machine) bool {
+	cluster, disk := w.operator.Map(), m.disk.Copy()
+	var stored, listed [][]wire.NodeID
+	for _, id := range raftlog.Groups(disk.Snapshot()) {
+		if log, err := raftlog.Open(disk, id, wire.Roster{}); err == nil {
+			stored = append(stored, log.Header.Roster.Voters)
+		}
+	}
+	for group := range cluster.Groups {
+		listed = append(listed, group.Replicas)
+	}
+	few := func(groups [][]wire.NodeID) bool {
+		voters := slices.Concat(slices.DeleteFunc(groups, func(voters []wire.NodeID) bool { return !slices.Contains(voters, m.id) })...)
+		if len(voters) == 0 {
+			voters = slices.Clone(cluster.Control)
+		}
+		slices.Sort(voters)
+		return len(slices.DeleteFunc(slices.Compact(voters), func(id wire.NodeID) bool { return id == m.id || w.machines[id-1] == w.lost })) <= 2
+	}
+	if len(stored) == 0 && int(m.id) <= w.Founders && w.Founders == 3 {
+		return true // it starts with the founders' control group
+	}
+	if !w.founded() {
+		return w.Founders == 3
+	}
+	return few(stored) || few(listed)
+}
 
 func (w *world) canTellClocksApart() bool {
-	if !w.mayHaveTwoPeers() {
-		return true
-	}
 	boots := w.boots
 	return !slices.ContainsFunc(w.machines, func(m *machine) bool {
-		if m.server == nil {
+		if m.server == nil || !w.hasTwoPeers(m) {
 			return false
 		}
 		reply := w.askNode(m, wire.NodeCall{})
@@ -76,9 +100,12 @@ func (w *world) canTellClocksApart() bool {
 }
 
 // beforeBoot keeps a starting node from meeting a clock that it cannot find out.
-func (w *world) beforeBoot() {
+func (w *world) beforeBoot(starting *machine) {
+	if !w.hasTwoPeers(starting) {
+		return
+	}
 	w.boots++
-	if m := w.wildMachine(); w.mayHaveTwoPeers() && m.skew.Abs() > clock.MaxError && m.skew.Abs() < plainlyWild {
+	if m := w.wildMachine(); m.skew.Abs() > clock.MaxError && m.skew.Abs() < plainlyWild {
 		m.skew *= 4
 	}
 }

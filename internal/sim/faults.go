@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -160,7 +161,8 @@ func (w *world) swapDisk(m *machine, disk *memkv.Store) bool {
 		return false
 	}
 	w.kill(m, true)
-	if m.disk, m.forgot = disk, true; w.oneIn(2) {
+	m.disk, m.emptied = disk, m.emptied || len(raftlog.Groups(disk.Snapshot())) == 0
+	if w.oneIn(2) {
 		m.witness = witness{}
 	}
 	if w.forgetful == nil {

@@ -23,9 +23,9 @@ type machine struct {
 	binary  memory.Version
 	ledIn   map[wire.GroupID]uint64 // the last term in which it led each group
 
-	joined, forgot, mayBeRemoved, barred bool
-	seatedBy                             uint64 // the latest map by which it has made a replica
-	deleted                              []wire.GroupID
+	joined, emptied, mayBeRemoved, barred bool
+	seatedBy                              uint64 // the latest map by which it has made a replica
+	deleted                               []wire.GroupID
 
 	skew      time.Duration // of its wall clock
 	slowSyncs time.Duration // added to each, at most
@@ -63,7 +63,7 @@ func (w *world) boot(m *machine) {
 	if m.server != nil || m.held > 0 {
 		return
 	}
-	w.beforeBoot()
+	w.beforeBoot(m)
 	s := &server{machine: m, world: w, stopwatch: w.newStopwatch()}
 	m.server = s
 	w.tracef(m.name, "starts at store version %d", m.binary)

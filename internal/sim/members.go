@@ -65,7 +65,7 @@ func (m *machine) zone() string { return fmt.Sprint("zone", (m.id-1)%3) }
 // seat tells a node where it belongs: among the founders, or whom to ask. A founder
 // that has lost its disk is started like a later node if the others may be gone.
 func (w *world) seat(m *machine) (founders, contacts []wire.Member) {
-	if int(m.id) <= len(w.founders) && (!m.forgot || w.DrainEvery == 0) {
+	if int(m.id) <= len(w.founders) && (!m.emptied || w.DrainEvery == 0) {
 		return w.founders, nil
 	}
 	for _, other := range w.machines {

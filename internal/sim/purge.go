@@ -20,6 +20,7 @@ const (
 	purgeSearched   Case = "confirmed purges whose disks were searched"
 	formerConfirmed Case = "purges confirmed by a former replica"
 	purgeHeldUp     Case = "purges that waited for an open snapshot"
+	repeatPurged    Case = "repeats logged after an erase that a later pass took"
 )
 
 // auditPurges saves a record outside the workload and erases it. It searches each
@@ -48,7 +49,33 @@ func (w *world) auditPurges() {
 			purged, w.receipt = report.At != 0, report
 		}
 	}
+	w.awaitLaterPass()
 	w.auditing = false
+}
+
+// awaitLaterPass wants the repeats that a search has excused to leave too.
+func (w *world) awaitLaterPass() {
+	deadline := w.now + recoverWithin + w.PurgeWithin
+	for _, owner := range slices.Compact(w.lingering) {
+		w.count(repeatPurged)
+		for _, m := range w.machines {
+			for m != w.lost && !m.barred && m.holds(owner) {
+				if w.now > deadline {
+					w.fail("%s still holds a repeat for %s, a whole period later", m.name, owner)
+				}
+				w.sleep(pollEvery)
+			}
+		}
+	}
+}
+
+func (m *machine) holds(text string) bool {
+	for _, value := range m.disk.Copy().Snapshot().Scan(kv.Span{Start: []byte{0}, End: []byte{0xff}}) {
+		if bytes.Contains(value, []byte(text)) {
+			return true
+		}
+	}
+	return false
 }
 
 // allCanConfirm reports whether every receipt must say purged in the end. One that
@@ -124,7 +151,11 @@ func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Pur
 		w.count(purgeSearched)
 		for _, disk := range []kv.Store{m.disk.Copy(), m.disk.PowerLoss(0)} {
 			for key, value := range disk.Snapshot().Scan(kv.Span{Start: []byte{0}, End: []byte{0xff}}) {
-				if bytes.Contains(value, []byte(owner)) && !loggedAfter(key, value, erasedAt) && !w.repeats[string(value)] {
+				switch {
+				case !bytes.Contains(value, []byte(owner)):
+				case loggedAfter(key, value, erasedAt) || w.repeats[string(value)]:
+					w.lingering = append(w.lingering, owner)
+				default:
 					w.fail("%s still holds %s under %q, though its purge is confirmed: %+v", m.name, owner, key, report)
 				}
 			}

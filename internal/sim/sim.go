@@ -76,10 +76,11 @@ type world struct {
 	births     []*birth
 	rosters    map[wire.GroupID][]wire.Roster // as they became known
 
-	auditing bool
-	audited  []byte          // the owner of the auditor's latest record
-	repeats  map[string]bool // log entries about it that follow its erase
-	receipt  wire.Purge      // the auditor's latest
+	lingering []string // audited owners whose repeats outlasted their purge
+	auditing  bool
+	audited   []byte          // the owner of the auditor's latest record
+	repeats   map[string]bool // log entries about it that follow its erase
+	receipt   wire.Purge      // the auditor's latest
 
 	records         *workload.World
 	releases        *workload.Releases
@@ -151,6 +152,8 @@ func (w *world) script() {
 	w.awaits = "the last read"
 	w.readBack(false)
 	if w.TargetTime > 0 {
+		w.startApp(w.fleet.version, nil) // so that erases go on to the last moment
+		w.sleep(w.between(0, pollEvery))
 		w.stopFleet()
 		w.readBack(true)
 		w.compareBackups()
