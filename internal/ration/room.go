@@ -73,9 +73,15 @@ func (r *Room) take(size int64, now time.Duration, evict func()) *Share {
 	return s
 }
 
-// slowest returns the share that has waited longest, if since before a time.
+// slowest returns the share that has waited longest, if since before a time. Of
+// thousands, the longest of a sample will do, or each newcomer would pay for all.
 func (r *Room) slowest(before time.Duration) (slowest *Share) {
+	const sample = 256
+	seen := 0
 	for s := range r.shares {
+		if seen++; seen > sample && slowest != nil {
+			break
+		}
 		if since := time.Duration(s.since.Load()); since != 0 && since < before {
 			slowest, before = s, since
 		}
