@@ -205,7 +205,10 @@ func (p *Process) end(signal os.Signal) <-chan struct{} {
 }
 
 // Kill ends the process as a crash does, and returns once it is gone.
-func (p *Process) Kill() { <-p.end(syscall.SIGKILL) }
+func (p *Process) Kill() {
+	<-p.end(syscall.SIGKILL)
+	p.latest() // waits for its end to be published, which reads every Argv
+}
 
 // Stop asks for a planned stop, and returns Err once the process is gone.
 func (p *Process) Stop() error {
