@@ -3,6 +3,9 @@ package node
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A short read that misses the cache is cheapest where it arrives. But once such
@@ -13,6 +16,9 @@ const (
 	diskPatience = 250 * time.Millisecond
 	diskRead     = 150 * time.Microsecond // a read that takes longer has waited
 	coldSamples  = 16
+	// A larger reply is slow by its size. In every lane at once, such replies would
+	// outgrow a small node; on their connection they wait for its reader.
+	coldReplyBytes = 256 << 10
 )
 
 // coldness is how many more of the latest short reads of the store have waited
@@ -20,10 +26,11 @@ const (
 type coldness struct{ waited atomic.Int32 }
 
 // note may lose a sample to another goroutine's.
-func (c *coldness) note(took time.Duration) {
-	if waited := c.waited.Load(); took > diskRead && waited < coldSamples {
+func (c *coldness) note(took time.Duration, resp *wire.Response) {
+	slow := took > diskRead && resp != nil && resp.Err != shard.ErrBulky && resp.RecordBytes() <= coldReplyBytes
+	if waited := c.waited.Load(); slow && waited < coldSamples {
 		c.waited.Store(waited + 1)
-	} else if took <= diskRead && waited > 0 {
+	} else if !slow && waited > 0 {
 		c.waited.Store(waited - 1)
 	}
 }

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 )
@@ -31,5 +32,20 @@ func TestReadsLeaveTheirConnectionWhileTheDiskIsSlow(t *testing.T) {
 	c.expect("kept", 1)
 	if c.drag = 0; !read(20) {
 		t.Error("reads still take a lane after the disk has recovered")
+	}
+}
+
+func TestLargeRepliesStayOnTheirConnection(t *testing.T) {
+	c := newCluster(t, 1)
+	leader := c.awaitLead()
+	large := put("large", time.Hour)
+	large.Value = []byte(`"` + strings.Repeat("x", 1e6) + `"`)
+	c.do(large)
+	c.drag = 200 * time.Microsecond
+	for i := range 40 {
+		size := 0
+		if leader.node.Handle(leader.request(get("large")), func(reply []byte) { size = len(reply) }); size < 1e6 {
+			t.Fatalf("read %d had %d bytes when its handler returned", i, size)
+		}
 	}
 }

@@ -28,7 +28,8 @@ const (
 )
 
 func (n *Node) openLanes() {
-	cores := n.cfg.Cores
+	// A small node on a large machine has memory for the replies of fewer lanes.
+	cores := min(n.cfg.Cores, max(int(n.cached.Limit/(3*usualReplyBytes)), 4))
 	n.lanes[short] = newLanes(n.host, diskLanes, diskPatience)
 	n.lanes[long] = newLanes(n.host, cores-1-cores/4, 250*time.Millisecond)
 	n.lanes[huge] = newLanes(n.host, cores/4, 10*time.Second)

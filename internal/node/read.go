@@ -156,7 +156,7 @@ func (s *shardGroup) readStore(req *request, place memory.Hash, p *pace) (resp *
 		s.mu.Unlock()
 	}
 	if p == nil {
-		s.coldness.note(n.host.Elapsed() - began)
+		s.coldness.note(n.host.Elapsed()-began, resp)
 		s.mu.Lock()
 		s.cache.Fill(recorder)
 		s.mu.Unlock()

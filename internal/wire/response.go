@@ -61,11 +61,7 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 // Send lends the response's binary form to send, and uses the response up.
 func (r *Response) Send(send func(frame []byte)) {
 	frame := buffers.Get().(*buffer)
-	size := 0
-	for i := range r.Results {
-		size += 64 + r.Results[i].Records.Size()
-	}
-	send(codec.Append(slices.Grow(frame[:0], size), r))
+	send(codec.Append(slices.Grow(frame[:0], 64*len(r.Results)+r.RecordBytes()), r))
 	buffers.Put(frame)
 	for i := range r.Results {
 		if records := &r.Results[i].Records; cap(records.packed) == len(buffer{}) {
@@ -73,6 +69,14 @@ func (r *Response) Send(send func(frame []byte)) {
 			*records = Records{}
 		}
 	}
+}
+
+// RecordBytes is the size of the records in all results.
+func (r *Response) RecordBytes() (size int) {
+	for i := range r.Results {
+		size += r.Results[i].Records.Size()
+	}
+	return size
 }
 
 // A Result is what one Op returned.
