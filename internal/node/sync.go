@@ -44,10 +44,10 @@ func (n *Node) openSyncer(witness Witness) error {
 		}
 		return nil
 	})
-	if !s.diskCurrent {
-		// A random start, so that no other copy of the disk fits the counts to come.
-		s.count = n.random.Uint64()
-	}
+	// A random start, so that no other copy of the disk fits the counts to come. A
+	// current disk needs one too: a copy may share its count and lack its last writes,
+	// which were never acknowledged and now will be.
+	s.count = n.random.Uint64()
 	return err
 }
 

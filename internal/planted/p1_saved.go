@@ -41,6 +41,14 @@ var savedBugs = []bug{
 		sign: lostLog,
 	},
 	{
+		name: "count-outlives-a-restart", promise: check.Saved,
+		mistake: "A node that restarts on a current disk goes on with its sync count, which an older copy shares.",
+		edits: []edit{{"node/sync.go",
+			`s.count = n.random.Uint64()`,
+			`if !s.diskCurrent { s.count = n.random.Uint64() }`}},
+		test: test{"node", "TestCopyFromBeforeARestartIsNotCurrent"},
+	},
+	{
 		name: "match-by-length", promise: check.Saved,
 		mistake: "An old log passes for what the leader counts on, because it is as long.",
 		edits: []edit{{"replica/rejoin.go",

@@ -1,0 +1,25 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+)
+
+// Writes that no sync has covered do not change the count, and a restart makes them durable.
+func TestCopyFromBeforeARestartIsNotCurrent(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.awaitLead()
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	m := c.members[1]
+	m.kill()
+	image := m.disk.Copy()
+	if m.start(); m.shard().Rejoining {
+		t.Fatal("a node whose process alone died has to rejoin")
+	}
+	m.kill()
+	m.disk = image
+	if m.start(); !m.shard().Rejoining {
+		t.Fatal("the witness vouches for a copy from before the last start")
+	}
+}
