@@ -18,7 +18,7 @@ const (
 	// patiencePerByte allows for sending a large request at 10 MB/s.
 	patiencePerByte = 100 * time.Nanosecond
 	// firstResend is how long a node is left alone with an attempt before it gets
-	// another. It doubles each time.
+	// another. It doubles with each that this node has left unanswered.
 	firstResend = time.Second
 
 	// Between rounds in which every node has refused. While an outage lasts, calls
@@ -74,7 +74,7 @@ type Call struct {
 	waiting      bool          // for a map or a lease
 	backoff      time.Duration
 	leisure      time.Duration // a backoff that would cost it nothing
-	resend       time.Duration
+	resend       time.Duration // firstResend, or more for a scan
 
 	attempts int
 	disowned int // attempts whose key was refused
@@ -173,8 +173,11 @@ func (c *Call) attempt() {
 	if c.class != ungauged && c.attempts == 0 && !c.admit(address) {
 		return
 	}
-	if slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address }) {
-		c.resend *= 2
+	resend := c.resend
+	for _, f := range c.flights {
+		if f.address == address {
+			resend *= 2
+		}
 	}
 
 	frame := c.job.frame(c)
@@ -183,7 +186,7 @@ func (c *Call) attempt() {
 	}
 	c.attempts++
 	attempt := c.attempts
-	c.flights = append(c.flights, flight{attempt, g, address, c.now, c.now + c.resend})
+	c.flights = append(c.flights, flight{attempt, g, address, c.now, c.now + resend})
 	c.tried = append(c.tried, address)
 	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
 	c.session.host.Send(address, frame, func(reply []byte, err error) {

@@ -63,6 +63,26 @@ func TestWhatBecomesOfAWrite(t *testing.T) {
 	}
 }
 
+func TestADeadNodeDelaysNoResendToAnother(t *testing.T) {
+	w := newWorld(t)
+	w.down["n2"], w.down["n3"] = silence, redirect(0)
+	began, lostAt := w.now, time.Duration(0)
+	w.data = func(a attempt) outcome {
+		switch {
+		case a.at < began+5*time.Second:
+			return redirect(0)
+		case lostAt == 0:
+			lostAt = a.at
+			return silence
+		}
+		return serve(a, "")
+	}
+	w.expect(request(wire.Put), "")
+	if waited := w.now - lostAt; waited > 2*firstResend {
+		t.Fatalf("one lost attempt cost %v", waited)
+	}
+}
+
 func TestAReadIsNeverInDoubt(t *testing.T) {
 	w := newWorld(t)
 	w.script(brokenConn, silence, refusal(memory.BelowFloor))
