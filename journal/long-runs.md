@@ -42,6 +42,14 @@ joins, drains, splits, backups and purges, and the node's loop was read for work
 | A move never ends | 1 seed in 4,200 | The newcomer died before it acknowledged its snapshot, and the shard was idle | The store: the leader probes |
 | A confirmed purge leaves bytes | 1 seed | A repeat of the erase was stamped before it, by a clock that had gone back | The simulator: it goes by the log's order |
 
+The next 100,000 seeds, and the whole test suite on a loaded machine, found three faults in the store.
+
+| Alarm | How rare | Cause | Fix |
+|---|---|---|---|
+| An old disk passes for current, and Raft finds its log cut short | 1 seed in 100,000 | A copy shared the sync count with a later restart, which made one more entry durable and acknowledged it | Every start draws a new count |
+| A call fails 5 s after the faults end | 1 seed in 100,000 | Resends to a dead node doubled the wait before a resend to the leader | Each node's own silence sets its wait |
+| A node of 256 MiB takes 318 to 451 | Every time, with 32 threads on a share of 8 cores | Reads of 1 MB looked slow, so they spread over the lanes for a slow disk | Large replies stay on their connection. Sending them to the lanes for bulky replies did not help; four lanes did, but would leave a disk idle. |
+
 Reading found three costs that neither the simulator nor a small drill can show. The first two were measured once each, on
 Pebble alone and a busy machine.
 

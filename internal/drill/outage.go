@@ -32,7 +32,7 @@ func outagesOf(h *check.History) (o outages) {
 	for i := range h.Calls {
 		call := &h.Calls[i]
 		during := span{call.Start, call.End}
-		if call.End == check.Never || beforeItsFloor(call, h.Steps) || slices.ContainsFunc(h.Faults, func(f check.Fault) bool {
+		if call.End == check.Never || unknownBeforeItsFloor(call, h.Steps) || slices.ContainsFunc(h.Faults, func(f check.Fault) bool {
 			return f.Kind == check.ProcessPaused && f.Target == call.Process && during.overlaps(span{f.Start, f.End})
 		}) {
 			continue
@@ -51,11 +51,11 @@ func outagesOf(h *check.History) (o outages) {
 	return o
 }
 
-// beforeItsFloor reports whether a call names sources, and ended before the store floor
-// was raised for them. It could not have been served. And no shard can remember its
-// id, so the loss of one reply leaves its outcome unknown.
-func beforeItsFloor(call *check.Call, steps []check.Step) bool {
-	if !slices.ContainsFunc(call.Ops, func(op check.Op) bool { return len(op.Sources) > 0 }) {
+// unknownBeforeItsFloor reports whether a call names sources, and ended in doubt before
+// the store floor was raised for them. No shard can remember its id, so the loss of one
+// refusal leaves its outcome unknown.
+func unknownBeforeItsFloor(call *check.Call, steps []check.Step) bool {
+	if call.Err != memory.OutcomeUnknown || !slices.ContainsFunc(call.Ops, func(op check.Op) bool { return len(op.Sources) > 0 }) {
 		return false
 	}
 	i := slices.IndexFunc(steps, func(s check.Step) bool { return s.Call.Verb == wire.RaiseFloor && s.Call.Fleet == memory.StoreFleet })

@@ -135,7 +135,7 @@ func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) er
 	if err := cmp.Or(node.Start(), u.whole(ctx)); err != nil {
 		return err
 	}
-	// An idle shard hashes nothing, so give each one entries to apply.
+	// A leader of store version 1 hashes no idle shard, so give each one entries to apply.
 	stir := &wire.Policy{Namespace: memory.NewNamespace("upgrade drill"), MaxTTLSeconds: 3600, Version: 1}
 	for _, verb := range []wire.Verb{wire.SetPolicy, wire.DeletePolicy} {
 		if _, err := u.pursue(ctx, wire.Call{Verb: verb, Policy: stir}, func(r wire.Reply) bool { return r.Policy.State != wire.PolicyWaiting }); err != nil {
