@@ -132,8 +132,12 @@ func (l Ledger) Report(r kv.Reader, history kv.Key, erased memory.Time) (*wire.P
 
 // addTo gives a report each holder's first confirmation of the erase. A replica
 // that was waited for before, and is no longer listed, has been cleared meanwhile.
+// One that was cleared and has been given the shard again must confirm anew.
 func (l Ledger) addTo(report *wire.Purge, erased memory.Time) {
-	report.Replicas = slices.DeleteFunc(report.Replicas, func(known wire.ReplicaPurge) bool { return known.At == 0 })
+	report.Replicas = slices.DeleteFunc(report.Replicas, func(known wire.ReplicaPurge) bool {
+		i := l.index(known.Node)
+		return known.At == 0 || i >= 0 && (l[i].Through < erased || known.Former && l[i].Left == 0)
+	})
 	var last memory.Time
 	for _, h := range l {
 		if last = max(last, h.At); slices.ContainsFunc(report.Replicas, func(known wire.ReplicaPurge) bool { return known.Node == h.Node }) {

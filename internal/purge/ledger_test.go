@@ -86,3 +86,14 @@ func TestFormerAndNewReplicasAreWaitedFor(t *testing.T) {
 	s.claim(55, wire.PurgeClaim{Node: 5, Destroyed: true}) // with no node to take its place
 	s.expect(60, "1:0 4:0 5v:55 all:0")
 }
+
+func TestAReplicaThatComesBackConfirmsAnew(t *testing.T) {
+	s := newShard(t)
+	s.replicas(5, 1, 2, 4)
+	s.claim(12, wire.PurgeClaim{Node: 3, Absent: 11})
+	s.expect(10, "1:0 2:0 3f:12 4:0 all:0")
+	s.replicas(13, 1, 2, 3, 4)
+	s.expect(10, "1:0 2:0 3:0 4:0 all:0")
+	s.claim(20, wire.PurgeClaim{Node: 3, Through: 15})
+	s.expect(10, "1:0 2:0 3:20 4:0 all:0")
+}

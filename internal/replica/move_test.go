@@ -201,6 +201,36 @@ func TestReplicaIsNeverTwoRostersBehindItsLog(t *testing.T) {
 	}
 }
 
+func TestEmptyReplicaOutsideTheRosterIgnoresAnOldHeartbeat(t *testing.T) {
+	g := newGroup(t)
+	var late *raftpb.Message
+	g.intercept = func(m *raftpb.Message) bool {
+		if m.GetType() == raftpb.MsgHeartbeat && m.GetTo() == 3 && g.move == nil {
+			late = m
+		}
+		return false
+	}
+	g.write(1, "first")
+	g.run(time.Second)
+	g.order(1, 2, 4)
+	g.finish()
+
+	g.intercept = func(m *raftpb.Message) bool { return m.GetTo() == 3 }
+	g.order(1, 2, 3)
+	returned := func() bool {
+		_, waitsFor := g.members[3].Rejoining()
+		return waitsFor == nil && g.members[3].Term() > 0
+	}
+	g.until("node 3 is a learner again", func() bool { return g.members[3].Joining(3) && returned() })
+	calledOff := wire.Roster{Version: g.members[3].Version + 1, Voters: g.members[3].Voters}
+	if err := g.members[3].Adopt(calledOff); err != nil {
+		t.Fatal(err)
+	}
+	if g.members[3].receive(late); g.members[3].Log().Last().Index != 0 || late.GetCommit() == 0 {
+		t.Fatal("the heartbeat did not speak of entries that the replica lacks")
+	}
+}
+
 func TestMessagesFromAnEarlierStintDoNotCount(t *testing.T) {
 	for _, kind := range []raftpb.MessageType{raftpb.MsgAppResp, raftpb.MsgHeartbeat} {
 		g := newGroup(t)

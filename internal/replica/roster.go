@@ -128,7 +128,7 @@ func (r *Replica) fromEarlierStint(m *raftpb.Message) bool {
 		return r.Joining(wire.NodeID(m.GetFrom())) && !slices.Equal(m.GetContext(), r.stint())
 	case raftpb.MsgHeartbeat:
 		// One of an earlier term is harmless, and its answer tells the leader to step down.
-		return r.Joining(r.Self) && m.GetTerm() >= r.Term() && m.GetCommit() > r.log.Last().Index
+		return !r.Votes(r.Self) && m.GetTerm() >= r.Term() && m.GetCommit() > r.log.Last().Index
 	default:
 		return false
 	}
