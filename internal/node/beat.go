@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/replica"
@@ -69,8 +70,9 @@ func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Dura
 }
 
 func (n *Node) updateClock() {
-	if len(n.groups) == 0 && n.view.Load() == nil {
-		return // it has no one to compare with yet
+	votes := func(g *group) bool { return g.replica.Votes(n.cfg.ID) }
+	if len(n.peers.clocks) == 0 && !slices.ContainsFunc(n.groups, votes) {
+		return // it has no one to compare with yet, and only a sole voter may trust itself
 	}
 	before := n.host.Elapsed()
 	wall := n.host.Wall()

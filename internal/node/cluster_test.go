@@ -54,6 +54,7 @@ type member struct {
 	node    *node.Node // nil while it is down
 	stopped error
 	mayStop bool
+	skew    time.Duration // of its wall clock
 }
 
 // newCluster starts a node for each store version.
@@ -102,7 +103,7 @@ func (m *member) Elapsed() time.Duration {
 	return m.now
 }
 
-func (m *member) Wall() memory.Time  { return dawn.Add(m.now) }
+func (m *member) Wall() memory.Time  { return dawn.Add(m.now + m.skew) }
 func (m *member) Random(b []byte)    { _, _ = m.random.Read(b) }
 func (m *member) Store(count uint64) { m.witness = &count }
 

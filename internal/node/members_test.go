@@ -56,3 +56,27 @@ func TestFormerVotersElectNobody(t *testing.T) {
 	c.loses = nil
 	c.until("they have deleted their replicas", func() bool { return len(former[0].groups())+len(former[1].groups()) == 0 })
 }
+
+func TestNodeThatVotesNowhereDoesNotTrustItsOwnClock(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	wild := c.members[0]
+	c.join()
+	wild.drain()
+	wild.kill()
+
+	// As a founder it makes a control replica, learns that it is no voter, and only then gets a map.
+	wild.disk, wild.skew = memkv.New(), time.Hour
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		return to == wild.id && (letter.Topic == wire.BriefingTopic || letter.Topic == wire.BeatBackTopic)
+	}
+	wild.start()
+	c.wait(3 * time.Second)
+	c.loses = nil
+	c.until("it gives out the map", func() bool {
+		reply := ask[wire.MapReply](wild, wire.MapFrame, wire.MapRequest{})
+		if off := reply.Now.Sub(dawn.Add(c.now)); reply.Err == nil && off.Abs() > time.Second {
+			t.Fatalf("it tells clients a time that is off by %v", off)
+		}
+		return reply.Err == nil
+	})
+}

@@ -95,6 +95,9 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 			r.awaitElection(now)
 		}
 	case raftpb.MsgPreVoteResp:
+		if m.GetReject() && m.GetTerm() > r.Term() { // only its term was old, which is no reason to back off
+			r.election.campaignAt = min(r.election.campaignAt, now+campaignRetry)
+		}
 		// It has promised since it asked, and winning would make it vote for itself.
 		return now >= r.election.promisedUntil
 	case raftpb.MsgTimeoutNow:

@@ -154,3 +154,25 @@ func TestIdleGroupSendsNoRaftMessage(t *testing.T) {
 	g.run(time.Minute)
 	g.wantServing(1)
 }
+
+func TestCandidateThatLearnsOfANewerTermDoesNotBackOff(t *testing.T) {
+	g := newGroup(t)
+	var asked *raftpb.Message
+	g.intercept = func(m *raftpb.Message) bool {
+		if m.GetFrom() == 3 && m.GetType() == raftpb.MsgPreVote {
+			asked = m
+		}
+		return false
+	}
+	g.isolate(3)
+	g.run(30 * time.Second) // by now it waits for seconds between tries
+	asked = nil
+	g.until("node 3 campaigns", func() bool { return asked != nil })
+	g.members[3].receive(&raftpb.Message{
+		Type: raftpb.MsgPreVoteResp.Enum(), From: new(uint64(2)), To: new(uint64(3)), Term: new(asked.GetTerm()), Reject: new(true),
+	})
+	asked = nil
+	if g.run(time.Second); asked == nil {
+		t.Fatal("it did not ask again in the new term")
+	}
+}
