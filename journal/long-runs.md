@@ -42,7 +42,7 @@ joins, drains, splits, backups and purges, and the node's loop was read for work
 | A move never ends | 1 seed in 4,200 | The newcomer died before it acknowledged its snapshot, and the shard was idle | The store: the leader probes |
 | A confirmed purge leaves bytes | 1 seed | A repeat of the erase was stamped before it, by a clock that had gone back | The simulator: it goes by the log's order |
 
-The next two runs of 100,000 seeds, and the whole test suite on a loaded machine, found seven faults in the store.
+The next runs, of 100,000 seeds each, and the whole test suite on a loaded machine, found eight faults in the store.
 
 | Alarm | How rare | Cause | Fix |
 |---|---|---|---|
@@ -52,6 +52,7 @@ The next two runs of 100,000 seeds, and the whole test suite on a loaded machine
 | A node stops on a log cut short | 1 seed in 100,000 | A newcomer whose move was called off took a heartbeat from its earlier stint | Any replica without a vote drops those |
 | An admin call is refused as too far ahead | 1 seed in 100,000 | A node with no vote and no map had no clock to compare with, trusted its own, and told a client | Only a sole voter trusts itself |
 | The control group has no leader 6 s after the faults end | 1 seed in 100,000 | The one candidate that could win asked in an old term, and then backed off | It asks again at once |
+| A shard never serves again | 1 seed in 100,000 | It had split, and both followers were empty. They wanted a snapshot, and the new leader offered one only after a commit. | Any leader offers it |
 | A node of 256 MiB takes 318 to 451 | Every time, with 32 threads on a share of 8 cores | Reads of 1 MB looked slow, so they spread over the lanes for a slow disk | Large replies stay on their connection. Sending them to the lanes for bulky replies did not help; four lanes did, but would leave a disk idle. |
 
 Reading found three costs that neither the simulator nor a small drill can show. The first two were measured once each, on

@@ -101,6 +101,7 @@ func (g *group) touch() {
 func (g *group) tick(now time.Duration) {
 	g.touch()
 	g.node.stop(g.replica.Tick(now))
+	g.preventReplay()
 	g.tickSnapshots(now)
 	if g.replica.Ready() {
 		g.machine.lead(now)

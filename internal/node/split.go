@@ -22,13 +22,18 @@ func (c *controlGroup) orderSplits(now time.Duration) {
 	}
 }
 
+// preventReplay has the leader of a shard that has split send snapshots to empty
+// replicas; see wouldReplay. It cannot wait until it is ready, which may need them.
+func (g *group) preventReplay() {
+	if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() && s.state.Heir() != nil {
+		g.node.stop(g.replica.Log().DropFirst())
+	}
+}
+
 // followSplit logs the split that the map orders, if the shard has yet to.
 func (s *shardGroup) followSplit(now time.Duration) {
 	if s.ordering || !s.replica.Settled() || !s.state.Founded() {
 		return
-	}
-	if s.state.Heir() != nil {
-		s.node.stop(s.replica.Log().DropFirst()) // see wouldReplay
 	}
 	info := s.listed
 	if info == nil || info.Split == nil || info.Split.At > s.state.Range().Last || s.replica.Version != info.Roster().Version {

@@ -147,6 +147,27 @@ func TestEmptyParentDoesNotReplayOverItsChild(t *testing.T) {
 	c.awaitSameState()
 }
 
+func TestParentWhoseOtherReplicasAreEmptyGoesOn(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.keepLogs()
+	first, second := c.awaitLead(), c.members[1]
+	c.do(put("k", time.Hour))
+	c.members[2].kill()
+	c.split()
+	c.wait(time.Second)
+
+	// The second has never led, so its log is whole.
+	first.kill()
+	first.disk, c.members[2].disk, c.target = memkv.New(), memkv.New(), parent
+	first.start()
+	c.members[2].start()
+	c.until("all have the parent's state", func() bool {
+		return !slices.ContainsFunc(c.members, func(m *member) bool { return m.shard().Applied < second.shard().Applied })
+	})
+	c.target = child
+	c.expect("k", 1)
+}
+
 // cockroachdb/cockroach#16749: applying a split overwrote what the child's replica had voted.
 func TestOldDiskThatReplaysASplitForgetsNoWrite(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)

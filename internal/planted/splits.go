@@ -60,7 +60,7 @@ var splitBugs = []bug{
 		mistake: "An empty replica of a shard that has split replays its log from the first entry, over its child's rows.",
 		edits: []edit{
 			{"node/ranges.go", `return ok && founding != `, `return false && ok && founding != `},
-			{"node/split.go", `if s.state.Heir() != nil {`, `if false {`},
+			{"node/split.go", `g.replica.Leading() && s.state.Heir() != nil {`, `s == nil {`},
 		},
 		test: test{"node", "TestEmptyParentDoesNotReplayOverItsChild"},
 	},
