@@ -27,15 +27,6 @@ const (
 	pollEvery = 100 * time.Millisecond
 )
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 // await polls until nothing is missing. When patience runs out, it says what still was.
 func await(ctx context.Context, what string, missing func() error) error {
 	for deadline := time.Now().Add(patience); ; {
@@ -46,7 +37,7 @@ func await(ctx context.Context, what string, missing func() error) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("stalled: waited %s for %s: %w", patience, what, err)
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := host.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/lethe/internal/host"
 )
 
 // endure plays rounds of random releases under faults until the time is up. It
@@ -70,7 +72,7 @@ func (d *drill) calm(ctx context.Context) error {
 	if err := inOrder(ctx, d.setClocksRight, d.endDrain, d.whole); err != nil {
 		return err
 	}
-	return sleep(ctx, recovery+2*time.Second)
+	return host.Sleep(ctx, recovery+2*time.Second)
 }
 
 // clearAway ends a round: it reads all back, erases the owners, and sees them gone.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -95,7 +96,7 @@ func (d *drill) inflict(ctx context.Context, s *schedule) (err error) {
 	if f.lane != ofNodes {
 		rest *= 4
 	}
-	if err := sleep(ctx, rest); err != nil {
+	if err := host.Sleep(ctx, rest); err != nil {
 		return err
 	}
 	if f.lane == ofNodes {

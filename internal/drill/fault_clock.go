@@ -29,7 +29,7 @@ func (b *blow) skewClocks(ctx context.Context) (string, error) {
 		}
 		offsets = append(offsets, fmt.Sprintf("%+d", offset.Milliseconds()))
 	}
-	return fmt.Sprintf("the clocks are now %s ms off", strings.Join(offsets, ", ")), sleep(ctx, b.length)
+	return fmt.Sprintf("the clocks are now %s ms off", strings.Join(offsets, ", ")), host.Sleep(ctx, b.length)
 }
 
 func (b *blow) wildClock(ctx context.Context) (string, error) {
@@ -40,7 +40,7 @@ func (b *blow) wildClock(ctx context.Context) (string, error) {
 	}
 	text, _ := os.ReadFile(clockFile(b.node))
 	before, _ := time.ParseDuration(string(text)) // zero if it was never set
-	if err := cmp.Or(setClock(ctx, b.node, offset), sleep(ctx, b.length)); err != nil {
+	if err := cmp.Or(setClock(ctx, b.node, offset), host.Sleep(ctx, b.length)); err != nil {
 		return "", err
 	}
 	return fmt.Sprintf("%s was %s %s for %s", b.node.Name, offset.Abs(), direction, seconds(b.length)), setClock(ctx, b.node, before)

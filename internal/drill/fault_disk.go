@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/server"
 	"github.com/lanternway/lethe/internal/show"
 )
@@ -24,7 +25,7 @@ func (b *blow) oldDisk(ctx context.Context) (string, error) {
 		return "", err
 	}
 	then, err := b.applied(ctx)
-	if err := cmp.Or(err, sleep(ctx, b.length)); err != nil {
+	if err := cmp.Or(err, host.Sleep(ctx, b.length)); err != nil {
 		return "", err
 	}
 	var lost uint64
@@ -46,7 +47,7 @@ func (b *blow) oldDisk(ctx context.Context) (string, error) {
 
 // copyFrozen copies a store as a snapshot of its volume would.
 func (b *blow) copyFrozen(ctx context.Context, store, backup string) error {
-	if err := cmp.Or(b.node.Pause(), sleep(ctx, silence)); err != nil {
+	if err := cmp.Or(b.node.Pause(), host.Sleep(ctx, silence)); err != nil {
 		return err
 	}
 	return cmp.Or(os.CopyFS(backup, os.DirFS(store)), b.node.Resume())
@@ -128,7 +129,7 @@ func (b *blow) fullDisk(ctx context.Context) (string, error) {
 	if err := b.lastWords(ctx, "Make room"); err != nil {
 		return "", err
 	}
-	return b.node.Name + " could not write, stopped, and came back when it had room", cmp.Or(sleep(ctx, b.length/2), b.node.Start())
+	return b.node.Name + " could not write, stopped, and came back when it had room", cmp.Or(host.Sleep(ctx, b.length/2), b.node.Start())
 }
 
 // lastWords waits for the node to stop by itself, with advice that names the way out.

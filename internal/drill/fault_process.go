@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/witness"
 )
 
@@ -26,7 +27,7 @@ func (b *blow) crash(ctx context.Context, meanwhile func(*dev.Process) error, pr
 			}
 		}
 	}
-	if err := sleep(ctx, b.length); err != nil {
+	if err := host.Sleep(ctx, b.length); err != nil {
 		return err
 	}
 	return start(processes...)
@@ -65,7 +66,7 @@ func (b *blow) restart(ctx context.Context) (string, error) {
 		return "", err
 	}
 	effect := fmt.Sprintf("%s handed over and stopped in %s", b.node.Name, seconds(time.Since(began)))
-	return effect, cmp.Or(sleep(ctx, b.length/2), b.node.Start())
+	return effect, cmp.Or(host.Sleep(ctx, b.length/2), b.node.Start())
 }
 
 func (b *blow) pauseLeader(ctx context.Context) (string, error) {
@@ -77,7 +78,7 @@ func (b *blow) pauseLeader(ctx context.Context) (string, error) {
 
 // freeze pauses a process and makes sure that it no longer answers.
 func (b *blow) freeze(ctx context.Context, p *dev.Process, ask func(context.Context) error) (string, error) {
-	if err := cmp.Or(p.Pause(), sleep(ctx, b.length-silence)); err != nil {
+	if err := cmp.Or(p.Pause(), host.Sleep(ctx, b.length-silence)); err != nil {
 		return "", err
 	}
 	briefly, cancel := context.WithTimeout(ctx, silence)
@@ -128,7 +129,7 @@ func (b *blow) pauseWorker(ctx context.Context) (string, error) {
 	err := m.pause(ctx)
 	b.fleet.staffing.Unlock()
 	b.length *= 2 // some pauses outlast the lease
-	return fmt.Sprintf("%s was frozen for %s", m.Name, seconds(b.length)), cmp.Or(err, sleep(ctx, b.length), m.resume())
+	return fmt.Sprintf("%s was frozen for %s", m.Name, seconds(b.length)), cmp.Or(err, host.Sleep(ctx, b.length), m.resume())
 }
 
 func (b *blow) killWorker(ctx context.Context) (string, error) {

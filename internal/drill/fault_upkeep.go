@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/disk/rawfiles"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/wire"
 	"github.com/lanternway/lethe/internal/workload"
 )
@@ -102,7 +103,7 @@ func (b *blow) purged(ctx context.Context, receipt string) error {
 	}
 	status, err := c.Receipt(ctx, receipt)
 	if c.Close(); err == nil && status.State != client.Purged {
-		return cmp.Or(sleep(ctx, purgeWithin/32), fmt.Errorf("it says %+v", status))
+		return cmp.Or(host.Sleep(ctx, purgeWithin/32), fmt.Errorf("it says %+v", status))
 	}
 	return err
 }

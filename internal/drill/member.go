@@ -15,6 +15,7 @@ import (
 	"syscall"
 
 	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/host"
 )
 
 // A member is a worker process as the drill sees it.
@@ -139,11 +140,11 @@ func (m *member) holdReply(ctx context.Context) error {
 
 // pause freezes the worker, and makes sure that it has stopped answering.
 func (m *member) pause(ctx context.Context) error {
-	if err := cmp.Or(m.process.Signal(syscall.SIGSTOP), sleep(ctx, silence)); err != nil {
+	if err := cmp.Or(m.process.Signal(syscall.SIGSTOP), host.Sleep(ctx, silence)); err != nil {
 		return err
 	}
 	pending := m.ping()
-	if err := sleep(ctx, silence); err != nil || pending() != nil {
+	if err := host.Sleep(ctx, silence); err != nil || pending() != nil {
 		return err
 	}
 	return noEffect(m.Name + " answered while it was paused")

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -78,13 +79,13 @@ func (n *network) close() {
 // brave lets the weather last for the length of the blow.
 func (b *blow) brave(ctx context.Context, w *weather, format string, args ...any) (string, error) {
 	b.network.weather.Store(w)
-	err := sleep(ctx, b.length)
+	err := host.Sleep(ctx, b.length)
 	b.network.weather.Store(nil)
 	if err == nil && w.met.Load() == 0 {
 		err = noEffect("no message came that way")
 	}
 	// Until the last delayed message has landed, the fault is not over.
-	err = cmp.Or(err, sleep(ctx, w.delay))
+	err = cmp.Or(err, host.Sleep(ctx, w.delay))
 	return fmt.Sprintf("%s for %s (%s)", fmt.Sprintf(format, args...), seconds(b.length), count(int(w.met.Load()), "message")), err
 }
 

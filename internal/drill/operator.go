@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 	"github.com/lanternway/lethe/internal/workload"
@@ -64,7 +65,7 @@ func (d *drill) pursue(ctx context.Context, call wire.Call, done func(wire.Reply
 		case time.Since(progressed) > patience:
 			return reply, fmt.Errorf("stalled: %s made no progress for %s: %s", call.Verb, patience, wire.JSON(reply))
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := host.Sleep(ctx, pollEvery); err != nil {
 			return reply, err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/host"
 )
 
 var errUnfit = errors.New("the drill cannot use that cluster")
@@ -79,7 +80,7 @@ func (d *drill) watch(ctx context.Context) (stop func()) {
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		w := watcher{drill: d, cpu: make([]float64, len(d.addresses)), lastWell: d.clock.now()}
-		for ; ctx.Err() == nil; _ = sleep(ctx, 2*pollEvery) {
+		for ; ctx.Err() == nil; _ = host.Sleep(ctx, 2*pollEvery) {
 			w.look(ctx)
 		}
 		w.endSpell()

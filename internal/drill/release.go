@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/show"
 	"github.com/lanternway/lethe/internal/wire"
@@ -37,7 +38,7 @@ func (d *drill) release(ctx context.Context) error {
 func (d *drill) oneIn(n int) bool { return d.rng.IntN(n) == 0 }
 
 func (d *drill) dwell(ctx context.Context) error {
-	return sleep(ctx, upTo(d.rng, time.Second, 5*time.Second))
+	return host.Sleep(ctx, upTo(d.rng, time.Second, 5*time.Second))
 }
 
 // canary starts a re-key and gives its version to some of the fleet. It returns
@@ -120,7 +121,7 @@ func (d *drill) rollOut(ctx context.Context, version memory.Version) error {
 		return err
 	}
 	d.say("Release %d: the floor has risen.", version)
-	return cmp.Or(sleep(ctx, time.Second), d.staff(ctx))
+	return cmp.Or(host.Sleep(ctx, time.Second), d.staff(ctx))
 }
 
 // excuseBelow is for as long as a raise has closed the door, and no longer.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/show"
 	"github.com/lanternway/lethe/internal/wire"
@@ -21,7 +22,7 @@ func (d *drill) story(ctx context.Context) error {
 }
 
 // beat lets the traffic run for a moment.
-func beat(ctx context.Context) error { return sleep(ctx, 2*time.Second) }
+func beat(ctx context.Context) error { return host.Sleep(ctx, 2*time.Second) }
 
 func (d *drill) prologue(ctx context.Context) error {
 	d.say("The cluster is up. Saving %s of %s.", show.Count(d.world.Records(), "memory", "memories"), count(d.world.Owners, "owner"))
@@ -219,7 +220,7 @@ func (d *drill) crashLeader(ctx context.Context, down time.Duration) error {
 		return err
 	}
 	d.say("%s, the leader of %s, is killed (SIGKILL).", leader.Name, count(shards, "shard"))
-	if err := sleep(ctx, down); err != nil {
+	if err := host.Sleep(ctx, down); err != nil {
 		return err
 	}
 	if err := leader.Start(); err != nil {

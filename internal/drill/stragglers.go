@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/show"
 	"github.com/lanternway/lethe/internal/wire"
@@ -163,7 +164,7 @@ func (d *drill) awaitShutOut(ctx context.Context, m *member, resumed check.Time)
 		}
 		return nil
 	})
-	if err := cmp.Or(err, sleep(ctx, time.Second), m.retire(ctx)); err != nil {
+	if err := cmp.Or(err, host.Sleep(ctx, time.Second), m.retire(ctx)); err != nil {
 		return err
 	}
 	who := m.Name

@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/check"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/remote"
 	"github.com/lanternway/lethe/internal/workload"
@@ -129,7 +130,7 @@ func (w *worker) hold(ctx context.Context) {
 		w.tell(news{Holding: true})
 	}
 	for w.order.Load().Hold {
-		if sleep(ctx, pollEvery) != nil {
+		if host.Sleep(ctx, pollEvery) != nil {
 			return
 		}
 	}

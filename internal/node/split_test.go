@@ -48,6 +48,18 @@ func (c *cluster) outrunParent() {
 	c.outrun()
 }
 
+// missSplitAndErase saves two records, and kills the leader before a split and the erase of one.
+func (c *cluster) missSplitAndErase() *member {
+	away := c.awaitLead()
+	c.do(put("erased", time.Hour))
+	c.do(put("kept", time.Hour))
+	away.kill()
+	c.until("another node leads", func() bool { return c.leader() != nil })
+	c.split()
+	c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+	return away
+}
+
 func TestSplitWhileAVoterIsDownMovesNoRows(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.keepLogs()
@@ -98,13 +110,7 @@ func TestChildServesWhileTheControlGroupIsDown(t *testing.T) {
 func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
 	for _, disk := range []string{"its own", "empty"} {
 		c := newCluster(t, 1, 1, 1)
-		away := c.awaitLead()
-		c.do(put("erased", time.Hour))
-		c.do(put("kept", time.Hour))
-		away.kill()
-		c.until("another node leads", func() bool { return c.leader() != nil })
-		c.split()
-		c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+		away := c.missSplitAndErase()
 		if disk == "empty" {
 			away.disk = memkv.New()
 		} else {
@@ -123,13 +129,7 @@ func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
 func TestEmptyParentDoesNotReplayOverItsChild(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.keepLogs()
-	away := c.awaitLead()
-	c.do(put("erased", time.Hour))
-	c.do(put("kept", time.Hour))
-	away.kill()
-	c.until("another node leads", func() bool { return c.leader() != nil })
-	c.split()
-	c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+	away := c.missSplitAndErase()
 
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool { return to == away.id && letter.Group == parent }
 	away.disk = memkv.New()

@@ -201,11 +201,11 @@ func TestReplicaIsNeverTwoRostersBehindItsLog(t *testing.T) {
 	}
 }
 
-func TestEmptyReplicaOutsideTheRosterIgnoresAnOldHeartbeat(t *testing.T) {
-	g := newGroup(t)
-	var late *raftpb.Message
+// leaveAndReturn makes node 3 a learner again, which hears nothing. It returns the
+// last message of a kind from its first stint.
+func (g *group) leaveAndReturn(kind raftpb.MessageType) (late *raftpb.Message) {
 	g.intercept = func(m *raftpb.Message) bool {
-		if m.GetType() == raftpb.MsgHeartbeat && m.GetTo() == 3 && g.move == nil {
+		if m.GetType() == kind && (m.GetFrom() == 3 || m.GetTo() == 3) && g.move == nil {
 			late = m
 		}
 		return false
@@ -217,11 +217,16 @@ func TestEmptyReplicaOutsideTheRosterIgnoresAnOldHeartbeat(t *testing.T) {
 
 	g.intercept = func(m *raftpb.Message) bool { return m.GetTo() == 3 }
 	g.order(1, 2, 3)
-	returned := func() bool {
+	g.until("node 3 is a learner again", func() bool {
 		_, waitsFor := g.members[3].Rejoining()
-		return waitsFor == nil && g.members[3].Term() > 0
-	}
-	g.until("node 3 is a learner again", func() bool { return g.members[3].Joining(3) && returned() })
+		return g.members[3].Joining(3) && waitsFor == nil && g.members[3].Term() > 0
+	})
+	return late
+}
+
+func TestEmptyReplicaOutsideTheRosterIgnoresAnOldHeartbeat(t *testing.T) {
+	g := newGroup(t)
+	late := g.leaveAndReturn(raftpb.MsgHeartbeat)
 	calledOff := wire.Roster{Version: g.members[3].Version + 1, Voters: g.members[3].Voters}
 	if err := g.members[3].Adopt(calledOff); err != nil {
 		t.Fatal(err)
@@ -234,24 +239,7 @@ func TestEmptyReplicaOutsideTheRosterIgnoresAnOldHeartbeat(t *testing.T) {
 func TestMessagesFromAnEarlierStintDoNotCount(t *testing.T) {
 	for _, kind := range []raftpb.MessageType{raftpb.MsgAppResp, raftpb.MsgHeartbeat} {
 		g := newGroup(t)
-		var late *raftpb.Message
-		g.intercept = func(m *raftpb.Message) bool {
-			if m.GetType() == kind && (m.GetFrom() == 3 || m.GetTo() == 3) && g.move == nil {
-				late = m
-			}
-			return false
-		}
-		g.write(1, "first")
-		g.run(time.Second)
-		g.order(1, 2, 4)
-		g.finish()
-
-		g.intercept = func(m *raftpb.Message) bool { return m.GetTo() == 3 }
-		g.order(1, 2, 3)
-		g.until("node 3 is a learner again", func() bool {
-			_, waitsFor := g.members[3].Rejoining()
-			return g.members[3].Joining(3) && waitsFor == nil && g.members[3].Term() > 0
-		})
+		late := g.leaveAndReturn(kind)
 		g.members[late.GetTo()].receive(late)
 		g.intercept = nil
 		g.finish()

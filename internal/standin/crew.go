@@ -69,7 +69,7 @@ func RunCrew(ctx context.Context, director string, access Access, listener net.L
 			return nil
 		}
 		c.follow(work, p, &a)
-		if err := sleep(ctx, pollEvery); err != nil {
+		if err := host.Sleep(ctx, pollEvery); err != nil {
 			return err
 		}
 		if work.Err() != nil {
@@ -94,7 +94,7 @@ func (c *crew) fetchPlan(ctx context.Context, director string, a *account) (*pla
 			}
 			return p, err
 		}
-		if _, refused := errors.AsType[refusal](err); refused || time.Since(began) > patience || sleep(ctx, pollEvery) != nil {
+		if _, refused := errors.AsType[refusal](err); refused || time.Since(began) > patience || host.Sleep(ctx, pollEvery) != nil {
 			return nil, fmt.Errorf("asking the director: %w", err)
 		}
 	}
@@ -128,7 +128,7 @@ func (c *crew) begin(ctx context.Context, p *plan) {
 		c.running.Go(func() { bag.deliver(ctx) })
 	}
 	c.running.Go(func() {
-		for sleep(ctx, pollEvery) == nil {
+		for host.Sleep(ctx, pollEvery) == nil {
 			// The plan is as old as the time in it, and says all that was so by then.
 			p := c.plan.Load()
 			c.judge.catchUp(p.Now-judgeAfter, p)
@@ -156,7 +156,7 @@ func (b *mailbag) add(o *observation) {
 
 // deliver sends each parcel until it is taken. To judge one twice does no harm.
 func (b *mailbag) deliver(ctx context.Context) {
-	for body := []byte(nil); sleep(ctx, pollEvery) == nil; {
+	for body := []byte(nil); host.Sleep(ctx, pollEvery) == nil; {
 		b.mu.Lock()
 		if len(body) == 0 && len(b.unsent) > 0 {
 			body, b.unsent = codec.Append(body, &b.unsent), b.unsent[:0]

@@ -133,7 +133,7 @@ func (d *director) await(ctx context.Context, what string, look func() (progress
 		} else if time.Since(changedAt) > patience {
 			return fmt.Errorf("waited %v in vain for %s: %s", patience, what, progress)
 		}
-		if err := sleep(ctx, pollEvery/2); err != nil {
+		if err := host.Sleep(ctx, pollEvery/2); err != nil {
 			return err
 		}
 	}
@@ -175,7 +175,7 @@ func (d *director) scene(name string) { d.stretch(func(s *Stretch) { s.Scene = n
 func (d *director) watch(ctx context.Context) {
 	const showEvery = 5 * time.Second
 	var shown Verdict
-	for shownAt := time.Now(); sleep(ctx, pollEvery/2) == nil; {
+	for shownAt := time.Now(); host.Sleep(ctx, pollEvery/2) == nil; {
 		p := d.current()
 		fault, _ := os.ReadFile(p.FaultFile) // no file is no fault
 		d.stretch(func(s *Stretch) { s.Fault = strings.TrimSpace(string(fault)) })

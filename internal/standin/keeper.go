@@ -91,7 +91,7 @@ func (c *crew) loadBatch(ctx context.Context, owner int, from recordID, count in
 func (c *crew) eraseAsPlanned(ctx context.Context) error {
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(keeperCalls)
-	for next := 0; c.plan.Load().Stage < readingBack && sleep(ctx, pollEvery) == nil; {
+	for next := 0; c.plan.Load().Stage < readingBack && host.Sleep(ctx, pollEvery) == nil; {
 		for p := c.plan.Load(); next < p.ErasesDue; next++ {
 			// Half fall on busy owners, where reads will overlap them.
 			number, random := next, rand.New(rand.NewPCG(p.Seed, uint64(next)))

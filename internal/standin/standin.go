@@ -14,6 +14,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -67,21 +68,12 @@ const (
 	patience = 2 * time.Minute
 )
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}
-
 // persist repeats a call that is safe to repeat, through any fault that passes.
 func persist[T any](ctx context.Context, call func() (T, error)) (T, error) {
 	for began := time.Now(); ; {
 		result, err := call()
 		passing := slices.Contains([]memory.Code{memory.Unavailable, memory.Overloaded, memory.OutcomeUnknown}, memory.CodeOf(err))
-		if !passing || time.Since(began) > patience || sleep(ctx, pollEvery) != nil {
+		if !passing || time.Since(began) > patience || host.Sleep(ctx, pollEvery) != nil {
 			return result, err
 		}
 	}

@@ -86,7 +86,7 @@ func (d *director) staff(ctx context.Context, edit func(*plan)) error {
 
 // settle leaves new processes time to connect to the nodes.
 func (d *director) settle(ctx context.Context) error {
-	return sleep(ctx, min(d.current().Hold/2, 15*time.Second))
+	return host.Sleep(ctx, min(d.current().Hold/2, 15*time.Second))
 }
 
 func (d *director) steady(ctx context.Context) error { return d.hold(ctx, "steady") }
@@ -95,7 +95,7 @@ func (d *director) steady(ctx context.Context) error { return d.hold(ctx, "stead
 func (d *director) hold(ctx context.Context, scene string) error {
 	before := d.readMeters(ctx)
 	d.scene(scene)
-	if err := sleep(ctx, d.current().Hold); err != nil {
+	if err := host.Sleep(ctx, d.current().Hold); err != nil {
 		return err
 	}
 	d.report.Costs = append(d.report.Costs, costBetween(scene, before, d.readMeters(ctx)))

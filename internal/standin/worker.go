@@ -95,7 +95,7 @@ func (w *worker) serve(ctx context.Context, startedAt time.Duration) {
 		if w.call(observation{Operation: get, Owner: rand.IntN(w.Owners), First: true}, startedAt, new(atomic.Uint64)) {
 			break
 		}
-		_ = sleep(ctx, pollEvery)
+		_ = host.Sleep(ctx, pollEvery)
 	}
 	var calls sync.WaitGroup
 	switch {
