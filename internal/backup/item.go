@@ -82,8 +82,7 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 		case evidenceItem:
 			b.Set(erase.EvidenceKey(it.place, it.epoch), codec.Append(nil, &it.evidence))
 		case recordItem, derivedItem:
-			owner := barrier.Owner{View: v, Place: it.place}
-			owner.Adopt(&it.record)
+			v.Adopt(it.place, &it.record)
 		}
 	}
 	return nil

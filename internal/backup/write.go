@@ -63,13 +63,13 @@ func (w *Writer) Step(b Bucket) (done bool, err error) {
 
 func (w *Writer) fill() (done bool) {
 	for o := range w.view.Owners(w.at.Place) {
-		if o.Place != w.at.Place || w.at.Revision == 0 {
-			if w.at = (barrier.Cursor{Place: o.Place}); len(w.chunk) >= chunkBytes {
+		if o.Place() != w.at.Place || w.at.Revision == 0 {
+			if w.at = (barrier.Cursor{Place: o.Place()}); len(w.chunk) >= chunkBytes {
 				return false
 			}
 			w.at.Revision = barrier.Newest
-			w.add(item{kind: ownerItem, epoch: o.State.Epoch, revision: o.State.Revision})
-			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place) {
+			w.add(item{kind: ownerItem, epoch: o.Epoch(), revision: o.LastRevision()})
+			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place()) {
 				w.add(item{kind: evidenceItem, epoch: epoch, evidence: evidence})
 			}
 		}

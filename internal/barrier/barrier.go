@@ -44,11 +44,11 @@ func (o *Owner) Judge(row *Row) (Live, Fate) {
 // erased reports whether an owner erase or a namespace erase covers the row. A
 // key erase has deleted its row already.
 func (o *Owner) erased(row *Row) bool {
-	if row.epoch < o.State.MinEpoch {
+	if row.epoch < o.state.MinEpoch {
 		return true
 	}
-	for i := range o.State.Pending {
-		if o.covers(&o.State.Pending[i], row) {
+	for i := range o.state.Pending {
+		if o.covers(&o.state.Pending[i], row) {
 			return true
 		}
 	}
@@ -65,12 +65,12 @@ func (o *Owner) covers(pending *erase.Pending, row *Row) bool {
 // erasedWithSource returns the first erase since the row was written that covered
 // one of its ancestors, or nil. The row names them all, so none need still exist.
 func (o *Owner) erasedWithSource(row *Row) *erase.Spread {
-	if row.flags&derived == 0 || len(o.State.Spreads) == 0 {
+	if row.flags&derived == 0 || len(o.state.Spreads) == 0 {
 		return nil
 	}
 	lineage := o.lineage(row)
-	for i := range o.State.Spreads {
-		spread := &o.State.Spreads[i]
+	for i := range o.state.Spreads {
+		spread := &o.state.Spreads[i]
 		if row.epoch < spread.Epoch && row.movedAt < spread.At.Time && o.Names.at(spread.At).hasAncestorIn(spread.Scope, row, lineage) {
 			return spread
 		}

@@ -39,13 +39,13 @@ func (l Live) Carry() Carried {
 // Expired reports whether a record that lived under these rules until the given
 // time would have expired by then.
 func (r *Rules) Expired(record *Carried, at memory.Time) bool {
-	o, row := Owner{View: &View{Rules: r, Now: at}}, record.row()
+	o, row := Owner{view: &View{Rules: r, Now: at}}, record.row()
 	_, fate := o.Judge(&row)
 	return fate != Alive
 }
 
 // Adopt stores a record as it was. No other row may have its name.
-func (o *Owner) Adopt(record *Carried) {
-	row := record.row()
+func (v *View) Adopt(place memory.Hash, record *Carried) {
+	o, row := Owner{view: v, place: place}, record.row()
 	o.insert(&row, &record.Record, record.Lineage)
 }

@@ -18,19 +18,19 @@ const (
 
 // EraseOwner hides all of the owner's rows. RecordErase comes first.
 func (o *Owner) EraseOwner() {
-	o.State.CoverOwner()
+	o.state.CoverOwner()
 	o.enlist()
 }
 
 // EraseNamespace hides the rows that have a name in the namespace. RecordErase
 // comes first.
 func (o *Owner) EraseNamespace(ns memory.Namespace) {
-	waiting := len(o.State.Pending)
-	o.State.CoverNamespace(ns, o.Names.Moment(o.Now))
-	if len(o.State.Pending) > max(waiting, freePending) {
+	waiting := len(o.state.Pending)
+	o.state.CoverNamespace(ns, o.Names.Moment(o.Now))
+	if len(o.state.Pending) > max(waiting, freePending) {
 		for range 1 << ((waiting - freePending) / pendingPerDoubling) {
-			if o.Allow(firstOwnSweep); o.sweepPending(&o.State.Pending[waiting]) {
-				o.State.Pending = o.State.Pending[:waiting]
+			if o.Allow(firstOwnSweep); o.sweepPending(&o.state.Pending[waiting]) {
+				o.state.Pending = o.state.Pending[:waiting]
 				break
 			}
 		}
@@ -42,8 +42,8 @@ func pendingKey(place memory.Hash) kv.Key { return kv.In(kv.PendingSpace).Bytes(
 
 // enlist leaves the owner's place for the sweeper.
 func (o *Owner) enlist() {
-	if o.State.Unfinished() {
-		o.batch.Set(pendingKey(o.Place), nil)
+	if o.state.Unfinished() {
+		o.batch.Set(pendingKey(o.place), nil)
 	}
 }
 
@@ -56,7 +56,7 @@ func (v *View) SweepErased() (done bool) {
 		}
 		o := v.Owner(placeAt(key[1:]))
 		o.sweepErased()
-		if o.Save(); o.State.Unfinished() {
+		if o.Save(); o.state.Unfinished() {
 			return false
 		}
 		v.batch.Delete(key)
@@ -66,7 +66,7 @@ func (v *View) SweepErased() (done bool) {
 }
 
 func (o *Owner) sweepErased() {
-	state := &o.State
+	state := &o.state
 	state.Unswept = o.Visit(o.scan(rowPart, state.Unswept, 0), o.reap)
 	for len(state.Spreads) > 0 && !o.spent() && o.sweepSpread(&state.Spreads[0]) {
 		state.Spreads = state.Spreads[1:]

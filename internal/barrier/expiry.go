@@ -71,14 +71,14 @@ func (r *Rules) ExpirySpans(reader kv.Reader) (spans []kv.Span) {
 
 func (o *Owner) schedule(row *Row, deadline memory.Time) {
 	if row.due = dueAt(row.updatedAt, deadline); row.due != 0 {
-		o.batch.Set(expiryKey(row.due, o.Place, row.revision), nil)
+		o.batch.Set(expiryKey(row.due, o.place, row.revision), nil)
 		o.batch.Set(o.calendarKey(row.due), nil)
 	}
 }
 
 func (o *Owner) unschedule(row *Row) {
 	if row.due != 0 {
-		o.batch.Delete(expiryKey(row.due, o.Place, row.revision))
+		o.batch.Delete(expiryKey(row.due, o.place, row.revision))
 	}
 }
 
@@ -121,7 +121,7 @@ func (v *View) SweepExpired(at *ExpiryCursor) (done bool) {
 			if v.spent() {
 				return false
 			}
-			if o == nil || o.Place != at.Place {
+			if o == nil || o.place != at.Place {
 				o = v.Owner(at.Place)
 			}
 			if row := o.indexed(at.Revision); row != nil {

@@ -32,7 +32,7 @@ type Guide struct {
 // worthJudging yields the rows above a revision, less any that a Guide can spare
 // the caller.
 func (o *Owner) worthJudging(from, above uint64) iter.Seq[*Row] {
-	if g, ok := o.reader.(*Guide); ok && g.Place == o.Place {
+	if g, ok := o.reader.(*Guide); ok && g.Place == o.place {
 		return g.rows(o, from, above)
 	}
 	return o.scan(rowPart, from, above)
@@ -40,7 +40,7 @@ func (o *Owner) worthJudging(from, above uint64) iter.Seq[*Row] {
 
 func (g *Guide) rows(o *Owner, from, above uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
-		top := min(from, o.State.Revision) // of the gap that the scan is in
+		top := min(from, o.state.Revision) // of the gap that the scan is in
 		for _, part := range [][2]uint64{{from, max(above, g.Known.Top)}, {min(from, g.Known.Above), above}} {
 			for row := range o.scan(rowPart, part[0], part[1]) {
 				if _, fate := o.Judge(row); fate == Alive {

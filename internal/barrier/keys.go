@@ -30,16 +30,16 @@ func revisionKey(place memory.Hash, part byte, revision uint64) kv.Key {
 	return erase.Key(place, part).Uint64(^revision)
 }
 
-func (o *Owner) key(part byte, revision uint64) kv.Key { return revisionKey(o.Place, part, revision) }
+func (o *Owner) key(part byte, revision uint64) kv.Key { return revisionKey(o.place, part, revision) }
 
 func (o *Owner) nameKey(name memory.Name) kv.Key {
 	hash := o.Hasher.Name(name)
-	return erase.Key(o.Place, namePart).Bytes(hash[:])
+	return erase.Key(o.place, namePart).Bytes(hash[:])
 }
 
 func (o *Owner) namespaceKey(ns memory.Namespace, revision uint64) kv.Key {
-	hash := o.Hasher.Namespace(o.Place, ns)
-	return erase.Key(o.Place, namespacePart).Bytes(hash[:]).Uint64(^revision)
+	hash := o.Hasher.Namespace(o.place, ns)
+	return erase.Key(o.place, namespacePart).Bytes(hash[:]).Uint64(^revision)
 }
 
 // revisionIn returns the revision at the end of a key.

@@ -84,8 +84,8 @@ func (o *Owner) lineage(row *Row) (l Lineage) {
 // The index of descendants leads from an ancestor to the rows that have it, and
 // from the zero Source to every derived row. Only sweeps use it.
 func (o *Owner) descendantKey(ancestor memory.Source, revision uint64) kv.Key {
-	hash := erase.Scope(o.Hasher, o.Place, ancestor.Namespace, ancestor.Key)
-	return erase.Key(o.Place, descendantPart).Bytes(hash[:]).Uint64(^revision)
+	hash := erase.Scope(o.Hasher, o.place, ancestor.Namespace, ancestor.Key)
+	return erase.Key(o.place, descendantPart).Bytes(hash[:]).Uint64(^revision)
 }
 
 func (o *Owner) setLineage(row *Row, l Lineage) {

@@ -36,7 +36,7 @@ const (
 func (o *Owner) Nearest(records Selection, query memory.Vector, keep int) []search.Hit {
 	nearest := search.NewNearest(query, keep)
 	g, ok := o.reader.(*Guide)
-	if !ok || g.Place != o.Place || g.Sketches == nil {
+	if !ok || g.Place != o.place || g.Sketches == nil {
 		for revision, embedding := range o.embeddings(records.All) {
 			nearest.Offer(revision, embedding)
 		}
@@ -44,7 +44,7 @@ func (o *Owner) Nearest(records Selection, query memory.Vector, keep int) []sear
 	}
 
 	s := g.Sketches
-	if s.Epoch != o.State.Epoch || o.present-s.CheckedAt > sketchbookLife {
+	if s.Epoch != o.state.Epoch || o.present-s.CheckedAt > sketchbookLife {
 		s.Through = 0
 	}
 	sieve, falseLeads := s.update(o, records.All, query, nearest), 0
@@ -80,7 +80,7 @@ func (s *Sketches) update(o *Owner, records iter.Seq[Live], query memory.Vector,
 			}
 		}
 	}
-	room, through := s.Room-s.Bytes, o.State.Revision
+	room, through := s.Room-s.Bytes, o.state.Revision
 	for revision, embedding := range o.embeddings(unsketched) {
 		if nearest.Offer(revision, embedding); room < search.SketchBytes(embedding.Dimensions()) {
 			through = 0
@@ -91,7 +91,7 @@ func (s *Sketches) update(o *Owner, records iter.Seq[Live], query memory.Vector,
 	}
 
 	if s.Through == 0 {
-		s.Epoch, s.CheckedAt = o.State.Epoch, o.present
+		s.Epoch, s.CheckedAt = o.state.Epoch, o.present
 	} else {
 		kept = s.All
 	}

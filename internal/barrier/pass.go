@@ -64,8 +64,8 @@ type Cursor struct {
 // reached the end. Its visit returns what Visit does.
 func (v *View) Pass(at *Cursor, visit func(o *Owner, from uint64) (next uint64)) (done bool) {
 	for o := range v.Owners(at.Place) {
-		if o.Place != at.Place {
-			*at = Cursor{Place: o.Place}
+		if o.place != at.Place {
+			*at = Cursor{Place: o.place}
 		}
 		if v.spent() {
 			return false

@@ -26,7 +26,7 @@ const (
 func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		credit, sparseBelow := patience, uint64(0)
-		for row := range o.worthJudging(from, o.State.ErasedRevision) {
+		for row := range o.worthJudging(from, o.state.ErasedRevision) {
 			if row.storedIn(scope) {
 				if !yield(row) {
 					return
@@ -46,11 +46,11 @@ func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
 // byIndex merges the indexes of the namespaces, a chunk at a time.
 func (o *Owner) byIndex(scope []memory.Namespace, from uint64, yield func(*Row) bool) {
 	var revisions []uint64
-	for from > o.State.ErasedRevision {
+	for from > o.state.ErasedRevision {
 		revisions = revisions[:0]
 		for _, ns := range scope {
 			room := indexChunk
-			for key := range o.reader.Scan(kv.Span{Start: o.namespaceKey(ns, from), End: o.namespaceKey(ns, o.State.ErasedRevision)}) {
+			for key := range o.reader.Scan(kv.Span{Start: o.namespaceKey(ns, from), End: o.namespaceKey(ns, o.state.ErasedRevision)}) {
 				revisions = append(revisions, revisionIn(key))
 				if room--; room == 0 {
 					break

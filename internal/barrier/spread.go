@@ -18,13 +18,13 @@ const maxOwnSpread = 1024
 // It deletes the first of them itself, and more if the sweeper is behind. As a rule
 // those are all, and then reads have nothing more to check.
 func (o *Owner) EraseDerived(scope memory.Source) {
-	waiting, rows := len(o.State.Spreads), firstOwnSweep
+	waiting, rows := len(o.state.Spreads), firstOwnSweep
 	if waiting >= freePending {
 		rows = maxOwnSpread
 	}
-	o.State.CoverDerived(scope, o.Names.Moment(o.Now))
-	if o.Allow(min(rows, maxOwnSpread-o.Worked())); o.sweepSpread(&o.State.Spreads[waiting]) {
-		o.State.Spreads = o.State.Spreads[:waiting]
+	o.state.CoverDerived(scope, o.Names.Moment(o.Now))
+	if o.Allow(min(rows, maxOwnSpread-o.Worked())); o.sweepSpread(&o.state.Spreads[waiting]) {
+		o.state.Spreads = o.state.Spreads[:waiting]
 	}
 	o.enlist()
 }
@@ -77,14 +77,14 @@ func (o *Owner) countToll(row *Row) {
 	byName := func(p erase.Pending) bool { return p.At.Time <= spread.At.Time && o.covers(&p, row) }
 	byPolicy := func(p EndedPolicy) bool { return p.deadline(row) <= spread.At.Time && o.hid(&p, row) }
 	ownName := erase.Pending{Namespace: spread.Scope.Namespace, At: spread.At}
-	if spread.Scope.Key == "" && byName(ownName) || slices.ContainsFunc(o.State.Pending, byName) || slices.ContainsFunc(o.ended, byPolicy) {
+	if spread.Scope.Key == "" && byName(ownName) || slices.ContainsFunc(o.state.Pending, byName) || slices.ContainsFunc(o.ended, byPolicy) {
 		return
 	}
-	erase.AddToToll(o.batch, o.Place, spread.Epoch)
+	erase.AddToToll(o.batch, o.place, spread.Epoch)
 }
 
 // Toll returns how many derived records went with the erase that made an epoch,
 // and whether they have all been counted.
 func (o *Owner) Toll(epoch uint64) (toll uint64, final bool) {
-	return erase.Toll(o.reader, o.Place, epoch), !slices.ContainsFunc(o.State.Spreads, func(s erase.Spread) bool { return s.Epoch == epoch })
+	return erase.Toll(o.reader, o.place, epoch), !slices.ContainsFunc(o.state.Spreads, func(s erase.Spread) bool { return s.Epoch == epoch })
 }

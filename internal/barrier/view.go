@@ -53,12 +53,30 @@ func (v *View) fail(err error) {
 	}
 }
 
-// An Owner is the part of a View that lies under one place.
+// An Owner is the part of a View that lies under one place. Its fields are private,
+// so that no row is judged by anything but the erase state that is stored beside it.
 type Owner struct {
-	*View
-	Place memory.Hash
-	State erase.State
+	*view
+	place memory.Hash
+	state erase.State
 }
+
+type view = View
+
+// View returns what the owner is a part of.
+func (o *Owner) View() *View { return o.view }
+
+// Place is where the owner's keys lie.
+func (o *Owner) Place() memory.Hash { return o.place }
+
+// Epoch counts the owner's erases.
+func (o *Owner) Epoch() uint64 { return o.state.Epoch }
+
+// LastRevision is that of the owner's latest write.
+func (o *Owner) LastRevision() uint64 { return o.state.Revision }
+
+// Unfinished reports whether erased rows are still to be deleted.
+func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
 
 // Owner reads the erase state of a place.
 func (v *View) Owner(place memory.Hash) *Owner {
@@ -97,7 +115,12 @@ func (v *View) firstPlace(span kv.Span) (memory.Hash, bool) {
 
 // Evidence gathers the evidence of the erases since the open migration began.
 func (o *Owner) Evidence(migration uint64) erase.Dossier {
-	return o.State.Since(o.reader, o.Place, migration)
+	return o.state.Since(o.reader, o.place, migration)
+}
+
+// RecentErases gathers the evidence of the erases after an epoch, from a time on.
+func (o *Owner) RecentErases(after uint64, from memory.Time) erase.Dossier {
+	return o.state.Recent(o.reader, o.place, after, from)
 }
 
 // Named returns the row that is stored under a name, or nil.
@@ -160,5 +183,5 @@ func (o *Owner) apart(part byte, revision uint64) []byte {
 
 // Corrupt fails the View because of a row that cannot be as it is.
 func (o *Owner) Corrupt(revision uint64, problem string) {
-	o.fail(fmt.Errorf("revision %d of place %s %s", revision, o.Place, problem))
+	o.fail(fmt.Errorf("revision %d of place %s %s", revision, o.place, problem))
 }

@@ -9,17 +9,17 @@ import (
 )
 
 // Save writes the owner's erase state, which Put and the erases change.
-func (o *Owner) Save() { o.State.Store(o.batch, o.Place) }
+func (o *Owner) Save() { o.state.Store(o.batch, o.place) }
 
 // Put stores a record under the next revision, together with its entry in the
 // expiry index. No row may have its name. The record's ExpiresAt is its own
 // deadline; Put returns the one that policies leave it.
 func (o *Owner) Put(record *memory.Record, lineage Lineage) (revision uint64, expiresAt memory.Time) {
-	o.State.Revision = max(o.State.Revision, o.RevisionBase) + 1
+	o.state.Revision = max(o.state.Revision, o.RevisionBase) + 1
 	row := Row{
-		revision:  o.State.Revision,
+		revision:  o.state.Revision,
 		name:      record.Name,
-		epoch:     o.State.Epoch,
+		epoch:     o.state.Epoch,
 		createdAt: cmp.Or(record.CreatedAt, o.Now),
 		updatedAt: o.Now,
 		deadline:  record.ExpiresAt,
@@ -117,5 +117,5 @@ func (o *Owner) unlink(row *Row) {
 // RecordErase raises the epoch and leaves the evidence of an erase of this
 // scope. Migration counts the open migration, and is zero if none is open.
 func (o *Owner) RecordErase(scope memory.Hash, migration uint64) {
-	o.State.Record(o.batch, o.Place, erase.Evidence{Time: o.Now, Scope: scope}, migration)
+	o.state.Record(o.batch, o.place, erase.Evidence{Time: o.Now, Scope: scope}, migration)
 }

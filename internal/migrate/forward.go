@@ -65,7 +65,7 @@ func (p pass) check(o *barrier.Owner, from uint64) uint64 {
 
 func (p pass) object(o *barrier.Owner, row *barrier.Row, reason string) {
 	if p.Collisions++; p.Collision == nil {
-		p.Collision = &wire.Collision{Row: wire.RowRef{Place: o.Place, Revision: row.Revision()}, Reason: reason}
+		p.Collision = &wire.Collision{Row: wire.RowRef{Place: o.Place(), Revision: row.Revision()}, Reason: reason}
 	}
 }
 

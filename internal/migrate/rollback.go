@@ -17,7 +17,7 @@ func (p pass) audit(o *barrier.Owner, _ uint64) uint64 {
 	evidence := o.Evidence(p.Seq)
 	p.EpochsAudited += evidence.Found
 	if evidence.Missing != 0 && p.Gap == nil {
-		p.Gap = &wire.Gap{Shard: o.Shard, Place: o.Place, Epoch: evidence.Missing}
+		p.Gap = &wire.Gap{Shard: o.Shard, Place: o.Place(), Epoch: evidence.Missing}
 	}
 	return 0
 }

@@ -52,7 +52,7 @@ var backupBugs = []bug{
 	{
 		name: "shortened-deadline-leaves-no-evidence", promise: check.Gone,
 		mistake: "A restore gives a record back the lifetime that it had in the backup.",
-		edits: []edit{{"shard/write.go",
+		edits: []edit{{"shard/put.go",
 			`w.noteDeadline(live, record.ExpiresAt)`,
 			``}},
 		sign: revived,

@@ -11,7 +11,7 @@ var derivedBugs = []bug{
 	{
 		name: "touch-drops-sources", promise: check.Gone,
 		mistake: "A touch saves the record again without its lineage.",
-		edits:   []edit{{"shard/write.go", `lineage = live.Lineage()`, ``}},
+		edits:   []edit{{"shard/put.go", `lineage = live.Lineage()`, ``}},
 	},
 	{
 		name: "erased-source-accepted", promise: check.Gone,
@@ -21,12 +21,12 @@ var derivedBugs = []bug{
 	{
 		name: "source-forgets-other-name", promise: check.Gone,
 		mistake: "A key erase looks for descendants under the name that it was given, whatever the re-keys.",
-		edits:   []edit{{"shard/write.go", `w.eraseDerived(w.names().Origin(current))`, `w.eraseDerived(name.Source())`}},
+		edits:   []edit{{"shard/erase.go", `w.eraseDerived(w.names().Origin(current))`, `w.eraseDerived(name.Source())`}},
 	},
 	{
 		name: "namespace-erase-does-not-spread", promise: check.Gone,
 		mistake: "Only the erase of a key reaches derived records.",
-		edits:   []edit{{"shard/write.go", `w.eraseDerived(memory.Source{Namespace: name.Namespace})`, `false`}},
+		edits:   []edit{{"shard/erase.go", `w.eraseDerived(memory.Source{Namespace: name.Namespace})`, `false`}},
 	},
 	{
 		name: "descendants-wait-for-the-sweeper", promise: check.Gone,
@@ -64,7 +64,7 @@ var derivedBugs = []bug{
 	{
 		name: "restore-forgets-later-sources", promise: check.Gone,
 		mistake: "A record that was given a source after the backup comes back, although it went with that source.",
-		edits:   []edit{{"shard/write.go", `w.noteLineage(live, lineage)`, ``}},
+		edits:   []edit{{"shard/put.go", `w.noteLineage(live, lineage)`, ``}},
 		test:    test{"shard", "TestRestoreLeavesOutWhatWentWithItsSource"},
 	},
 }

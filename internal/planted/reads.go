@@ -16,7 +16,7 @@ var readBugs = []bug{
 		name: "gap-covers-the-future", promise: check.Linearizable,
 		mistake: "A gap reaches above the owner's latest revision, and hides later writes.",
 		edits: []edit{{"barrier/gap.go",
-			`top := min(from, o.State.Revision)`,
+			`top := min(from, o.state.Revision)`,
 			`top := from`}},
 	},
 	{

@@ -114,7 +114,7 @@ func (w *writing) eraseDerived(scope memory.Source) (took bool) {
 		return false
 	}
 	w.owner.EraseDerived(scope)
-	toll, final := w.owner.Toll(w.owner.State.Epoch)
+	toll, final := w.owner.Toll(w.owner.Epoch())
 	return toll > 0 || !final
 }
 

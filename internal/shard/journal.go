@@ -104,7 +104,7 @@ func (st *step) shipped(upTo uint64) {
 // need not resolve a retired one.
 func (w *writing) noteErase(scope memory.Hash, spread bool) {
 	if w.work.Journal.On() {
-		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place, Scope: scope, Epoch: w.owner.State.Epoch, Derived: spread})
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Scope: scope, Epoch: w.owner.Epoch(), Derived: spread})
 	}
 }
 
@@ -112,8 +112,8 @@ func (w *writing) noteErase(scope memory.Hash, spread bool) {
 // which a backup may hold.
 func (w *writing) noteDeadline(replaced barrier.Live, deadline memory.Time) {
 	if o, name := w.owner, replaced.Name(); w.work.Journal.On() && deadline < replaced.OwnDeadline() {
-		scope := erase.Scope(o.Hasher, o.Place, name.Namespace, name.Key)
-		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place, Scope: scope, Deadline: deadline})
+		scope := erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key)
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: scope, Deadline: deadline})
 	}
 }
 
@@ -121,8 +121,8 @@ func (w *writing) noteDeadline(replaced barrier.Live, deadline memory.Time) {
 // replaces lacks. A restore could not tell that an erase of it covers that row.
 func (w *writing) noteLineage(replaced barrier.Live, lineage barrier.Lineage) {
 	if o, name := w.owner, replaced.Name(); w.work.Journal.On() && !replaced.Lineage().Includes(lineage) {
-		scope := erase.Scope(o.Hasher, o.Place, name.Namespace, name.Key)
-		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place, Scope: scope, Derived: true})
+		scope := erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key)
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: scope, Derived: true})
 	}
 }
 

@@ -41,8 +41,8 @@ func (s *State) checkOwner(owner string) *memory.Error {
 }
 
 // twin returns a record's other live name, if it has one.
-func twin(v *barrier.View, name memory.Name) (memory.Name, bool) {
-	if open := v.Names.Open(); open != nil {
+func twin(names *barrier.Names, name memory.Name) (memory.Name, bool) {
+	if open := names.Open(); open != nil {
 		return open.Twin(name)
 	}
 	return name, false
@@ -52,7 +52,7 @@ func twin(v *barrier.View, name memory.Name) (memory.Name, bool) {
 func find(o *barrier.Owner, name memory.Name) *barrier.Row {
 	row := o.Named(name)
 	if row == nil {
-		if other, ok := twin(o.View, name); ok {
+		if other, ok := twin(o.Names, name); ok {
 			return o.Named(other)
 		}
 	}

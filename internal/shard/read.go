@@ -46,7 +46,7 @@ func (s *State) ReadUpTo(most int, r kv.Reader, req *wire.Request, present memor
 	case refusal != nil:
 		return wire.Refusal(refusal), false, nil
 	}
-	resp := &wire.Response{Place: place, Epoch: o.State.Epoch, Results: results}
+	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results}
 	if rd.dead >= pileRows {
 		resp.Pile = wire.RowRef{Place: place, Revision: rd.firstDead}
 	}
@@ -188,7 +188,7 @@ func (r *reading) append(result *wire.Result, record *memory.Record) {
 // an entry's effect depend on a binary's stemmers and tables of characters. So
 // one whose reply is too large fails only after the writes.
 func (s *State) rehearseReads(o *barrier.Owner, req *wire.Request) *memory.Error {
-	r := reading{State: s, view: o.View, owner: o, req: req, most: wire.MaxRecordsBytes, rehearsal: true}
+	r := reading{State: s, view: o.View(), owner: o, req: req, most: wire.MaxRecordsBytes, rehearsal: true}
 	records := 0
 	for i := range req.Ops {
 		op := &req.Ops[i]

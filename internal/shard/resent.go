@@ -18,7 +18,7 @@ import (
 const resendWindow = time.Minute
 
 func contentID(o *barrier.Owner, op *wire.Op) *wire.Request {
-	name := erase.Scope(o.Hasher, o.Place, op.Namespace, op.Key)
+	name := erase.Scope(o.Hasher, o.Place(), op.Namespace, op.Key)
 	return &wire.Request{ID: o.Hasher.Text("content:" + string(name[:]) + string(op.Value)), Fingerprint: 1}
 }
 
@@ -29,7 +29,7 @@ func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error,
 		if !op.MayBeResent {
 			continue
 		}
-		first, err := st.recall(o.Place, contentID(o, op))
+		first, err := st.recall(o.Place(), contentID(o, op))
 		if err != nil {
 			return nil, err
 		}
@@ -37,7 +37,7 @@ func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error,
 			continue
 		}
 		written := first.response.Epoch
-		since := o.State.Recent(st.batch, o.Place, written, st.time.Add(-resendWindow))
+		since := o.RecentErases(written, st.time.Add(-resendWindow))
 		if since.Covers(o.Hasher, o.Names.Aliases(nameOf(req, op)), written) {
 			return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
 				"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
@@ -50,7 +50,7 @@ func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error,
 func (st *step) rememberContent(o *barrier.Owner, req *wire.Request, results []wire.Result) {
 	for i := range req.Ops {
 		if op := &req.Ops[i]; op.MayBeResent {
-			st.remember(contentID(o, op), &wire.Response{Place: o.Place, Epoch: results[i].Epoch})
+			st.remember(contentID(o, op), &wire.Response{Place: o.Place(), Epoch: results[i].Epoch})
 		}
 	}
 }

@@ -151,7 +151,8 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 	skip, started := op.Offset, false
 	for o := range r.view.Owners(at.Place) {
 		if result.Records.Len() == op.Limit || started && skip == 0 && r.slow != nil && r.slow() {
-			result.Cursor = o.Place[:]
+			place := o.Place()
+			result.Cursor = place[:]
 			return nil
 		}
 		started = true

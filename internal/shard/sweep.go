@@ -50,7 +50,7 @@ func (st *step) sweepPile(batch *sweepBatch, outcome *Outcome) error {
 		found = found || !alive
 	})
 	if outcome.Rows = v.Worked(); found {
-		outcome.Pile = wire.RowRef{Place: o.Place, Revision: next}
+		outcome.Pile = wire.RowRef{Place: o.Place(), Revision: next}
 	}
 	return st.settle(v)
 }

@@ -7,9 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -38,12 +36,12 @@ func (st *step) write(body []byte) (Outcome, error) {
 
 	v := st.edit()
 	o := v.Owner(place)
-	response := &wire.Response{Settled: true, Place: place, Epoch: o.State.Epoch}
+	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
 	resent, err := st.checkResent(o, req)
 	if err != nil {
 		return Outcome{}, err
 	}
-	w := writing{step: st, owner: o, req: req, epoch: o.State.Epoch}
+	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
 	if response.Err = cmp.Or(resent, st.rehearseReads(o, req)); response.Err == nil {
 		response.Results, response.Err = w.run()
 	}
@@ -53,7 +51,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{Response: response}, v.Err()
 	}
 	o.Save()
-	st.work.Erased = st.work.Erased || o.State.Unfinished()
+	st.work.Erased = st.work.Erased || o.Unfinished()
 	if req.Erases() {
 		st.noteErase()
 	}
@@ -108,109 +106,7 @@ func (w *writing) run() ([]wire.Result, *memory.Error) {
 		default:
 			continue
 		}
-		result.Epoch = w.owner.State.Epoch
+		result.Epoch = w.owner.Epoch()
 	}
 	return results, nil
-}
-
-// put applies a Put or a Touch. Its refusals are remembered, so only those of
-// checkName may hold a name.
-func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
-	o := w.owner
-	record := memory.Record{
-		Name:      nameOf(w.req, op),
-		Value:     op.Value,
-		Embedding: op.Embedding,
-		Unindexed: op.Unindexed,
-		ExpiresAt: op.Lifetime.DeadlineAt(w.time),
-	}
-	if err := cmp.Or(op.Lifetime.Check(), w.checkName(record.Name)); err != nil {
-		return err
-	}
-	if record.ExpiresAt <= w.time {
-		return memory.Errorf(memory.InvalidRequest, "expires_at has passed; give a time after %s", w.time)
-	}
-	if op.IfEpoch != nil && w.epoch > *op.IfEpoch {
-		return memory.Errorf(memory.StaleEpoch,
-			"the owner is at epoch %d, so something was erased after epoch %d; read again and redo the work", w.epoch, *op.IfEpoch)
-	}
-
-	lineage, err := w.trace(op)
-	if err != nil {
-		return err
-	}
-
-	var revision uint64
-	if row := find(o, record.Name); row != nil {
-		if live, alive := o.Reap(row); alive {
-			old := live.Header()
-			revision, record.CreatedAt = old.Revision, old.CreatedAt
-			if op.Kind == wire.Touch {
-				record.Value, record.Embedding, record.Unindexed = valueAs(o, live, record.Name), live.Embedding(), old.Unindexed
-				lineage = live.Lineage()
-				if err := w.spend(len(lineage.Ancestors)); err != nil {
-					return err
-				}
-			}
-			w.noteDeadline(live, record.ExpiresAt)
-			w.noteLineage(live, lineage)
-			o.Delete(row, barrier.Replaced)
-		}
-	}
-	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
-		return err
-	}
-	result.Revision, result.ExpiresAt = o.Put(&record, lineage)
-	return nil
-}
-
-// checkRevision is given zero if there is no live record.
-func checkRevision(op *wire.Op, revision uint64) *memory.Error {
-	switch {
-	case op.Kind == wire.Touch && revision == 0:
-		return memory.Errorf(memory.NotFound, "there is no live record to touch; put it again")
-	case op.IfRevision == nil || *op.IfRevision == revision:
-		return nil
-	case revision == 0:
-		return memory.Errorf(memory.RevisionMismatch, "if_revision is %d, but there is no live record; read it again", *op.IfRevision)
-	}
-	return memory.Errorf(memory.RevisionMismatch, "if_revision is %d, but the record is at revision %d; read it again", *op.IfRevision, revision)
-}
-
-// erase applies an erase of any scope, which cannot fail. It reaches records by
-// their retired names too.
-func (w *writing) erase(op *wire.Op) {
-	o, name := w.owner, nameOf(w.req, op)
-	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
-		o.RecordErase(memory.Hash{}, w.openMigration())
-		w.noteErase(memory.Hash{}, false)
-		return
-	}
-	record := func(ns memory.Namespace, key string) (scope memory.Hash) {
-		scope = erase.Scope(o.Hasher, o.Place, ns, key)
-		o.RecordErase(scope, w.openMigration())
-		return scope
-	}
-	switch op.Kind {
-	case wire.EraseOwner:
-		w.noteErase(record(memory.Namespace{}, ""), false)
-		o.EraseOwner()
-	case wire.EraseNamespace:
-		scope := record(name.Namespace, "")
-		o.EraseNamespace(name.Namespace)
-		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}))
-	default:
-		record(name.Namespace, name.Key)
-		reached, spread := memory.Hash{}, false
-		if current, status := w.names().Resolve(name); status != rekey.Gone {
-			reached = erase.Scope(o.Hasher, o.Place, current.Namespace, current.Key)
-			if row := find(o, current); row != nil {
-				if _, alive := o.Reap(row); alive {
-					o.Delete(row, barrier.Erased)
-				}
-			}
-			spread = w.eraseDerived(w.names().Origin(current))
-		}
-		w.noteErase(reached, spread)
-	}
 }

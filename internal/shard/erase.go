@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// erase applies an erase of any scope, which cannot fail. It reaches records by
+// their retired names too.
+func (w *writing) erase(op *wire.Op) {
+	o, name := w.owner, nameOf(w.req, op)
+	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
+		o.RecordErase(memory.Hash{}, w.openMigration())
+		w.noteErase(memory.Hash{}, false)
+		return
+	}
+	record := func(ns memory.Namespace, key string) (scope memory.Hash) {
+		scope = erase.Scope(o.Hasher, o.Place(), ns, key)
+		o.RecordErase(scope, w.openMigration())
+		return scope
+	}
+	switch op.Kind {
+	case wire.EraseOwner:
+		w.noteErase(record(memory.Namespace{}, ""), false)
+		o.EraseOwner()
+	case wire.EraseNamespace:
+		scope := record(name.Namespace, "")
+		o.EraseNamespace(name.Namespace)
+		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}))
+	default:
+		record(name.Namespace, name.Key)
+		reached, spread := memory.Hash{}, false
+		if current, status := w.names().Resolve(name); status != rekey.Gone {
+			reached = erase.Scope(o.Hasher, o.Place(), current.Namespace, current.Key)
+			if row := find(o, current); row != nil {
+				if _, alive := o.Reap(row); alive {
+					o.Delete(row, barrier.Erased)
+				}
+			}
+			spread = w.eraseDerived(w.names().Origin(current))
+		}
+		w.noteErase(reached, spread)
+	}
+}
