@@ -26,7 +26,7 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := inOrder(ctx, u.deriveTooSoon, beat); err != nil {
+	if err := inOrder(ctx, u.deriveSome, beat); err != nil {
 		return err
 	}
 	for _, m := range callers {
@@ -85,14 +85,6 @@ func (u *upgrade) hireStragglers(ctx context.Context) (callers []*member, _ erro
 		callers = append(callers, m)
 	}
 	return callers, nil
-}
-
-func (u *upgrade) deriveTooSoon(ctx context.Context) error {
-	if err := u.deriveSome(ctx); !errors.Is(err, memory.NeedsFloor) {
-		return cmp.Or(err, errors.New("a put with sources was accepted below its store floor"))
-	}
-	u.say("A put with derived_from is refused with needs_floor.")
-	return nil
 }
 
 // deriveSome gives each owner a chain of records, each derived from the one before.

@@ -61,5 +61,5 @@ func (w *world) needsDeclaring(dead *machine) bool {
 			}
 		}
 	}
-	return w.oldestBinary == 2
+	return w.upgrading()
 }

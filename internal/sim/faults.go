@@ -113,8 +113,8 @@ func (w *world) keepDown(m *machine) bool {
 	m.held++
 	w.sleep(w.spell())
 	// While the operator upgrades the nodes, they stay upgraded.
-	if m.held--; w.MixedBinaries && w.founded() && m.server == nil && (w.oldestBinary == 1 || w.cases[storeFloorRaised] > 0) {
-		m.binary = pick[memory.Version](w.dice, 1, 2, 2)
+	if m.held--; w.MixedBinaries && w.founded() && m.server == nil && (!w.upgrading() || w.cases[storeFloorRaised] > 0) {
+		m.binary = pick(w.dice, w.StoreFloor, memory.StoreVersion, memory.StoreVersion)
 	}
 	w.boot(m)
 	return true
@@ -235,7 +235,7 @@ func (w *world) loseNode(lost *machine) bool {
 }
 
 func (w *world) mayLose(m *machine) bool {
-	return w.lost == nil && w.forgetful == nil && w.founded() && m.joined && w.oldestBinary == 1
+	return w.lost == nil && w.forgetful == nil && w.founded() && m.joined && !w.upgrading()
 }
 
 // declareLost starts to tell every other node, each after a delay of its own.

@@ -79,10 +79,13 @@ func writes(call *check.Call) bool {
 	return slices.ContainsFunc(call.Ops, func(op check.Op) bool { return op.Kind.Writes() })
 }
 
+// upgrading reports whether the founding binary is no longer deployed.
+func (w *world) upgrading() bool { return w.oldestBinary > w.StoreFloor }
+
 // clientBinary draws the store version of a new client.
 func (w *world) clientBinary() memory.Version {
 	if w.MixedBinaries {
-		return pick(w.dice, w.oldestBinary, 2)
+		return pick(w.dice, w.oldestBinary, memory.StoreVersion)
 	}
 	return w.StoreFloor
 }

@@ -125,9 +125,9 @@ func (s *server) stopped(err error) {
 	case errors.Is(err, node.ErrDeclaredLost) && m.mayBeRemoved:
 		m.barred = true
 		m.held++
-	case m.binary == 1 && w.storeRaiseAsked && strings.Contains(err.Error(), "store version"):
+	case m.binary < memory.StoreVersion && w.storeRaiseAsked && strings.Contains(err.Error(), "store version"):
 		w.count(stoppedBelowFloor)
-		m.binary = 2
+		m.binary = memory.StoreVersion
 	default:
 		w.fail("%s stopped: %w", m.name, err)
 	}

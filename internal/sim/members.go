@@ -49,7 +49,7 @@ func (w *world) joinNodes() {
 				break
 			}
 			if err.Code == memory.BelowFloor {
-				m.binary = 2
+				m.binary = memory.StoreVersion
 			}
 			w.sleep(pollEvery)
 		}

@@ -21,7 +21,7 @@ func (w *world) operate() {
 		switch {
 		case w.oneIn(4):
 			w.changePolicy()
-		case w.MixedBinaries && w.oldestBinary == 1 && w.oneIn(3):
+		case w.MixedBinaries && !w.upgrading() && w.oneIn(3):
 			w.raiseStoreFloor()
 		default:
 			w.release()
@@ -150,16 +150,16 @@ func (w *world) verified(err error) {
 
 // raiseStoreFloor upgrades the nodes, but perhaps not the last, and the fleet.
 func (w *world) raiseStoreFloor() {
-	w.oldestBinary = 2
+	w.oldestBinary = memory.StoreVersion
 	w.roll(w.fleet.version)
 	for i, m := range w.machines {
-		if m.binary == 1 && (i < w.Nodes-1 || w.lost != nil || w.oneIn(2)) {
-			m.binary = 2
+		if m.binary < memory.StoreVersion && (i < w.Nodes-1 || w.lost != nil || w.oneIn(2)) {
+			m.binary = memory.StoreVersion
 			w.during(plannedRestart, func() bool { return w.restartGently(m) })
 		}
 	}
 	w.storeRaiseAsked = true
-	w.raise(memory.StoreFleet, 2)
+	w.raise(memory.StoreFleet, memory.StoreVersion)
 	w.count(storeFloorRaised)
 }
 

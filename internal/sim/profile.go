@@ -22,7 +22,7 @@ type profile struct {
 	SplitEvery    time.Duration // by an operator, or never
 	PurgeWithin   time.Duration // zero for the default, which no run reaches
 	LeasePeriod   time.Duration
-	MixedBinaries bool           // nodes and clients run store versions 1 and 2
+	MixedBinaries bool           // nodes and clients run the founding version and this one
 	StoreFloor    memory.Version // at the founding
 	Workload      workload.Config
 
@@ -72,7 +72,7 @@ func drawProfile(d dice) profile {
 		Delay:      sometimes(20, 200),
 		Stall:      sometimes(30, 300),
 	}
-	if p.StoreFloor = 1; !p.MixedBinaries && p.Workload.Seed%2 == 0 {
+	if p.StoreFloor = pick[memory.Version](d, 1, 2, 2); !p.MixedBinaries && !d.oneIn(8) {
 		p.StoreFloor = memory.StoreVersion
 	}
 	if d.oneIn(40) { // costly, but only so does a snapshot take several chunks

@@ -99,11 +99,11 @@ type world struct {
 func Run(seed uint64, opts Options) *Result {
 	w := &world{
 		dice: dice{rand.New(rand.NewPCG(seed, seed*0x9e3779b97f4a7c15))}, Options: opts, seed: seed,
-		releases: &workload.Releases{}, oldestBinary: 1, calmAt: stormFor,
+		releases: &workload.Releases{}, calmAt: stormFor,
 		rosters: map[wire.GroupID][]wire.Roster{}, cases: map[Case]int{}, digest: xxhash.New(), awaits: "the start",
 	}
 	w.profile = drawProfile(w.dice)
-	w.records = workload.New(w.Workload)
+	w.records, w.oldestBinary = workload.New(w.Workload), w.StoreFloor
 	w.tracef("profile", "%+v", w.profile)
 
 	w.after(nil, 0, w.script)
