@@ -3,6 +3,7 @@ package memory
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -37,6 +38,24 @@ func (t Time) String() string {
 
 // MarshalText writes RFC 3339.
 func (t Time) MarshalText() ([]byte, error) { return t.UTC().MarshalText() }
+
+// ParseInstant reads RFC 3339, also as Python and SQL write it: with a space for
+// the T, and an offset of +0100 or +01.
+func ParseInstant(text string) (time.Time, bool) {
+	const date = len(time.DateOnly)
+	if len(text) < len("2006-01-02T15:04:05Z") || text[4] != '-' || !strings.ContainsRune("Tt ", rune(text[date])) {
+		return time.Time{}, false
+	}
+	if text[date] != 'T' || text[len(text)-1] == 'z' {
+		text = text[:date] + "T" + strings.ToUpper(text[date+1:])
+	}
+	for _, layout := range [...]string{time.RFC3339, "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"} {
+		if t, err := time.Parse(layout, text); err == nil {
+			return t, true
+		}
+	}
+	return time.Time{}, false
+}
 
 // UnmarshalText reads RFC 3339. An offset can take a time out of the years that
 // can be written again, and such a time is refused.

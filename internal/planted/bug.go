@@ -42,7 +42,11 @@ var (
 // A test is an ordinary one, in a package under internal/.
 type test struct{ pkg, name string }
 
-var bugs = slices.Concat(savedBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs, backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs)
+var bugs = slices.Concat(
+	savedBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
+	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
+	selectionBugs,
+)
 
 func named(name string) (*bug, error) {
 	if i := slices.IndexFunc(bugs, func(b bug) bool { return b.name == name }); i >= 0 {

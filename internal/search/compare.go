@@ -7,9 +7,12 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/internal/memory"
 )
 
 // maxExponent bounds the exponents in a filter. Those in values are clamped far
@@ -50,19 +53,52 @@ func (d decimal) compare(other decimal) int {
 	return d.sign * cmp.Or(cmp.Compare(d.exponent, other.exponent), strings.Compare(d.digits, other.digits))
 }
 
-func hasHugeExponent(value gjson.Result) bool {
+// anywhere reports whether a value, or any value inside it, passes a test.
+func anywhere(value gjson.Result, passes test) bool {
 	if value.Type == gjson.JSON {
 		for _, element := range value.ForEach {
-			if hasHugeExponent(element) {
+			if anywhere(element, passes) {
 				return true
 			}
 		}
 	}
-	if value.Type != gjson.Number {
-		return false
+	return passes(value)
+}
+
+func hasHugeExponent(value gjson.Result) bool {
+	return anywhere(value, func(number gjson.Result) bool {
+		if number.Type != gjson.Number {
+			return false
+		}
+		exponent := parseDecimal(number.Raw).exponent
+		return max(exponent, -exponent) > maxExponent
+	})
+}
+
+// compareWith orders the fields of a bound's type against it. Two times compare
+// as instants, whatever their zones, and other strings by their bytes.
+func (d dialect) compareWith(bound gjson.Result) func(field gjson.Result) int {
+	if bound.Type == gjson.Number {
+		number := parseDecimal(bound.Raw)
+		return func(field gjson.Result) int { return parseDecimal(field.Raw).compare(number) }
 	}
-	exponent := parseDecimal(value.Raw).exponent
-	return max(exponent, -exponent) > maxExponent
+	text := stringOf(bound)
+	instant, isTime := d.instant(text)
+	return func(field gjson.Result) int {
+		if isTime {
+			if other, ok := d.instant(stringOf(field)); ok {
+				return other.Compare(instant)
+			}
+		}
+		return strings.Compare(stringOf(field), text)
+	}
+}
+
+func (d dialect) instant(text string) (time.Time, bool) {
+	if d.verbatim {
+		return time.Time{}, false
+	}
+	return memory.ParseInstant(text)
 }
 
 // stringOf returns a string's text. After half of a surrogate pair gjson drops
@@ -77,18 +113,21 @@ func stringOf(value gjson.Result) string {
 }
 
 // appendCanonical appends a form that is the same for equal values, however
-// their numbers and strings are spelled and their fields ordered.
-func appendCanonical(form []byte, value gjson.Result) []byte {
+// their numbers, strings and times are spelled and their fields ordered.
+func (d dialect) appendCanonical(form []byte, value gjson.Result) []byte {
 	switch {
 	case value.Type == gjson.String:
+		if instant, ok := d.instant(stringOf(value)); ok {
+			return append(instant.UTC().AppendFormat(append(form, '@'), time.RFC3339Nano), 0xff)
+		}
 		return appendText(form, stringOf(value))
 	case value.Type == gjson.Number:
-		d := parseDecimal(value.Raw)
-		return appendText(strconv.AppendInt(append(form, "-0+"[d.sign+1]), d.exponent, 10), d.digits)
+		n := parseDecimal(value.Raw)
+		return appendText(strconv.AppendInt(append(form, "-0+"[n.sign+1]), n.exponent, 10), n.digits)
 	case value.IsArray():
 		form = append(form, '[')
 		for _, element := range value.ForEach {
-			form = appendCanonical(form, element)
+			form = d.appendCanonical(form, element)
 		}
 		return append(form, ']')
 	case value.IsObject():
@@ -98,7 +137,7 @@ func appendCanonical(form []byte, value gjson.Result) []byte {
 		}
 		form = append(form, '{')
 		for _, name := range slices.Sorted(maps.Keys(fields)) {
-			form = appendCanonical(appendText(form, name), fields[name])
+			form = d.appendCanonical(appendText(form, name), fields[name])
 		}
 		return append(form, '}')
 	}

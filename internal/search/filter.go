@@ -4,6 +4,7 @@
 package search
 
 import (
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -24,20 +25,37 @@ const (
 // field equals nothing, not even null. So $ne and $nin hold for both, and no
 // other operator does.
 type Filter struct {
+	dialect
 	conditions []condition
 }
 
-type condition struct {
-	path  []string
-	holds test
+// A dialect is the filter language of a store version.
+type dialect struct {
+	// verbatim is versions 1 and 2: every dot leads into an object, a time is a
+	// string, a list has no members, and all but a field's own operators is a literal.
+	verbatim bool
 }
 
-// A test is given a field, which may not exist.
+// A condition holds if a field at its path passes the test or, when negated, if none does.
+type condition struct {
+	path    string
+	passes  test
+	negated bool
+}
+
 type test func(field gjson.Result) bool
 
 // ParseFilter compiles a filter. An absent, null or empty one gives nil, which
 // matches every value.
-func ParseFilter(text []byte) (*Filter, *memory.Error) {
+func ParseFilter(text []byte) (*Filter, *memory.Error) { return dialect{}.parse(text) }
+
+// ParseLoggedFilter compiles the filter of a batch that was logged below store
+// version 3, where what it matches can decide whether the batch's writes apply.
+func ParseLoggedFilter(text []byte) (*Filter, *memory.Error) {
+	return dialect{verbatim: true}.parse(text)
+}
+
+func (d dialect) parse(text []byte) (*Filter, *memory.Error) {
 	if text == nil {
 		return nil, nil
 	}
@@ -51,13 +69,17 @@ func ParseFilter(text []byte) (*Filter, *memory.Error) {
 	if !fields.IsObject() {
 		return nil, invalid(`filter must be an object such as {"kind": "fact", "score": {"$gte": 3}}`)
 	}
-	f := new(Filter)
-	for field, wanted := range fields.ForEach {
-		if err := f.add(stringOf(field), wanted); err != nil {
-			return nil, err
+	f := &Filter{dialect: d}
+	for key, wanted := range fields.ForEach {
+		field := stringOf(key)
+		switch {
+		case strings.HasPrefix(field, "$"):
+			return nil, invalid("filter has the operator %q in place of a field; each field takes a literal or %s, and all must hold", field, operators)
+		case hasHugeExponent(wanted):
+			return nil, invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
 		}
-		if len(f.conditions) > maxConditions {
-			return nil, memory.Errorf(memory.TooLarge, "filter has more than %d conditions; use $in for a list of values", maxConditions)
+		if err := f.add(field, wanted); err != nil {
+			return nil, err
 		}
 	}
 	if len(f.conditions) == 0 {
@@ -66,26 +88,30 @@ func ParseFilter(text []byte) (*Filter, *memory.Error) {
 	return f, nil
 }
 
-func (f *Filter) add(field string, wanted gjson.Result) *memory.Error {
-	if strings.HasPrefix(field, "$") {
-		return invalid("filter has the operator %q in place of a field; each field takes a literal or %s, and all must hold", field, operators)
-	}
-	if hasHugeExponent(wanted) {
-		return invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
-	}
-	path := strings.SplitN(field, ".", memory.MaxNesting+1) // no value is deeper
-	if !hasOperator(wanted) {
-		f.conditions = append(f.conditions, condition{path, oneOf(wanted)})
+func (f *Filter) add(path string, wanted gjson.Result) *memory.Error {
+	switch {
+	case hasOperator(wanted):
+		for operator, operand := range wanted.ForEach {
+			if err := f.addOperator(path, stringOf(operator), operand); err != nil {
+				return err
+			}
+		}
 		return nil
-	}
-	for operator, operand := range wanted.ForEach {
-		holds, err := parseOperator(field, stringOf(operator), operand)
-		if err != nil {
+	case f.verbatim:
+	case wanted.IsObject() && !isConnective(path, wanted) && anywhere(wanted, hasOperator):
+		// {"a": {"b": {"$gt": 1}}} is {"a.b": {"$gt": 1}}.
+		for key, inner := range wanted.ForEach {
+			if err := f.add(path+"."+stringOf(key), inner); err != nil {
+				return err
+			}
+		}
+		return nil
+	default:
+		if err := checkLiteral(path, wanted); err != nil {
 			return err
 		}
-		f.conditions = append(f.conditions, condition{path, holds})
 	}
-	return nil
+	return f.addOperator(path, "$eq", wanted)
 }
 
 func hasOperator(wanted gjson.Result) bool {
@@ -99,59 +125,59 @@ func hasOperator(wanted gjson.Result) bool {
 	return false
 }
 
-func parseOperator(field, operator string, operand gjson.Result) (test, *memory.Error) {
+func (f *Filter) addOperator(path, operator string, operand gjson.Result) *memory.Error {
+	c := condition{path: path, negated: operator == "$ne" || operator == "$nin"}
 	switch operator {
-	case "$eq":
-		return oneOf(operand), nil
-	case "$ne":
-		return not(oneOf(operand)), nil
+	case "$eq", "$ne":
+		c.passes = f.oneOf(operand)
 	case "$in", "$nin":
 		if !operand.IsArray() {
-			return nil, invalid("filter on %q: %s takes a list", field, operator)
+			return invalid("filter on %q: %s takes a list", path, operator)
 		}
 		if operand.Get("#").Int() > maxChoices {
-			return nil, memory.Errorf(memory.TooLarge, "filter on %q: %s has more than %d values", field, operator, maxChoices)
+			return memory.Errorf(memory.TooLarge, "filter on %q: %s has more than %d values", path, operator, maxChoices)
 		}
-		if operator == "$nin" {
-			return not(oneOf(operand.Array()...)), nil
-		}
-		return oneOf(operand.Array()...), nil
+		c.passes = f.orAMember(f.oneOf(operand.Array()...))
 	case "$gt", "$gte", "$lt", "$lte":
 		if operand.Type != gjson.Number && operand.Type != gjson.String {
-			return nil, invalid("filter on %q: %s takes a number or a string", field, operator)
+			return invalid("filter on %q: %s takes a number or a string", path, operator)
 		}
-		return beyond(operand, strings.HasPrefix(operator, "$gt"), strings.HasSuffix(operator, "e")), nil
+		c.passes = f.beyond(operand, strings.HasPrefix(operator, "$gt"), strings.HasSuffix(operator, "e"))
+	default:
+		return invalid("filter on %q: unknown operator %q; the operators are %s", path, operator, operators)
 	}
-	return nil, invalid("filter on %q: unknown operator %q; the operators are %s", field, operator, operators)
+	if f.conditions = append(f.conditions, c); len(f.conditions) > maxConditions {
+		return memory.Errorf(memory.TooLarge, "filter has more than %d conditions; use $in for a list of values", maxConditions)
+	}
+	return nil
 }
 
 func invalid(format string, args ...any) *memory.Error {
 	return memory.Errorf(memory.InvalidRequest, format, args...)
 }
 
-func not(holds test) test { return func(field gjson.Result) bool { return !holds(field) } }
-
-func oneOf(literals ...gjson.Result) test {
+func (d dialect) oneOf(literals ...gjson.Result) test {
 	var types [gjson.JSON + 1]bool
 	set := make(map[string]bool, len(literals))
 	for _, literal := range literals {
-		types[literal.Type], set[string(appendCanonical(nil, literal))] = true, true
+		types[literal.Type], set[string(d.appendCanonical(nil, literal))] = true, true
+	}
+	return func(field gjson.Result) bool { return types[field.Type] && set[string(d.appendCanonical(nil, field))] }
+}
+
+// orAMember also lets a list pass by any one of its members.
+func (d dialect) orAMember(passes test) test {
+	if d.verbatim {
+		return passes
 	}
 	return func(field gjson.Result) bool {
-		return field.Exists() && types[field.Type] && set[string(appendCanonical(nil, field))]
+		return passes(field) || field.IsArray() && slices.ContainsFunc(field.Array(), passes)
 	}
 }
 
 // beyond tests for a field above or below a bound, which is a number or a string.
-func beyond(bound gjson.Result, above, orEqual bool) test {
-	var compare func(field gjson.Result) int
-	if bound.Type == gjson.Number {
-		number := parseDecimal(bound.Raw)
-		compare = func(field gjson.Result) int { return parseDecimal(field.Raw).compare(number) }
-	} else {
-		text := stringOf(bound)
-		compare = func(field gjson.Result) int { return strings.Compare(stringOf(field), text) }
-	}
+func (d dialect) beyond(bound gjson.Result, above, orEqual bool) test {
+	compare := d.compareWith(bound)
 	return func(field gjson.Result) bool {
 		if field.Type != bound.Type {
 			return false
@@ -168,27 +194,36 @@ func (f *Filter) Match(value []byte) bool {
 	}
 	root := gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value)))
 	for _, c := range f.conditions {
-		if !c.holds(lookUp(root, c.path)) {
+		if f.anyAt(root, c.path, c.passes) == c.negated {
 			return false
 		}
 	}
 	return true
 }
 
-// lookUp follows a path through objects. Of fields with one name the last
+// anyAt reports whether a field at a path passes a test. A dot in the path may
+// lead into an object or be part of a name. Of fields with one name the last
 // counts, as it does for the JSON parsers that callers use.
-func lookUp(value gjson.Result, path []string) gjson.Result {
-	for _, name := range path {
-		if !value.IsObject() {
-			return gjson.Result{}
-		}
-		var found gjson.Result
-		for key, field := range value.ForEach {
-			if stringOf(key) == name {
-				found = field
-			}
-		}
-		value = found
+func (d dialect) anyAt(object gjson.Result, path string, passes test) bool {
+	if !object.IsObject() {
+		return false
 	}
-	return value
+	type step struct {
+		name  string
+		field gjson.Result
+	}
+	steps := make([]step, 0, 2)
+	for key, field := range object.ForEach {
+		name := stringOf(key)
+		if rest, ok := strings.CutPrefix(path, name); !ok || rest != "" && rest[0] != '.' || d.verbatim && strings.Contains(name, ".") {
+			continue
+		}
+		steps = append(slices.DeleteFunc(steps, func(s step) bool { return len(s.name) == len(name) }), step{name, field})
+	}
+	for _, s := range steps {
+		if s.name == path && passes(s.field) || s.name != path && d.anyAt(s.field, path[len(s.name)+1:], passes) {
+			return true
+		}
+	}
+	return false
 }

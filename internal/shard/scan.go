@@ -24,7 +24,11 @@ type selection struct {
 // scan runs a List, Search or ListNamespaces.
 func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	s := selection{reading: r, op: op, scope: op.Namespace}
-	if s.filter, err = search.ParseFilter(op.Filter); err != nil {
+	parse := search.ParseFilter
+	if r.rehearsal {
+		parse = search.ParseLoggedFilter
+	}
+	if s.filter, err = parse(op.Filter); err != nil {
 		return err
 	}
 	at, err := resumeAt(op)

@@ -1,0 +1,18 @@
+package main
+
+import "github.com/lanternway/lethe/internal/check"
+
+var selectionBugs = []bug{
+	{
+		name: "foreign-filter-is-literal", promise: check.Linearizable,
+		mistake: "A filter in another store's language is taken for a literal, and matches nothing.",
+		edits:   []edit{{"search/filter.go", `checkLiteral(path, wanted); err != nil`, `checkLiteral(path, wanted); false`}},
+		test:    test{"search", "TestFilterErrorsNameTheCause"},
+	},
+	{
+		name: "times-compare-as-bytes", promise: check.Linearizable,
+		mistake: "A filter orders times in different zones by their text.",
+		edits:   []edit{{"search/compare.go", `if isTime {`, `if isTime && false {`}},
+		test:    test{"search", "TestFilter"},
+	},
+}
