@@ -158,6 +158,8 @@ type PutRequest struct {
 	DerivedFrom []Source
 	// Ancestors is for copying a Memory. They need not be live, and bring no others.
 	Ancestors []Source
+	// KeepSources keeps the ancestors of the record that this one replaces, if there is one.
+	KeepSources bool
 
 	// IfRevision refuses the write with ErrRevisionMismatch unless the record
 	// has this revision. Zero means that it must not exist.
@@ -165,6 +167,14 @@ type PutRequest struct {
 	// IfEpoch refuses the write with ErrStaleEpoch if anything of the owner's
 	// has been erased since the read that returned this epoch.
 	IfEpoch *uint64
+	// IfOwnerEpoch is IfEpoch for erases of the whole owner alone. Below store floor 3
+	// it counts every erase.
+	IfOwnerEpoch *uint64
+	// IfSourcesEpoch is for a changed copy of a record that was read at this epoch. The
+	// put is refused with ErrStaleEpoch if the record is gone, and may have gone with a
+	// source: if an erase since has taken any derived record or, below store floor 3, if
+	// there was any erase.
+	IfSourcesEpoch *uint64
 	// MayBeResent is for a put made on behalf of a caller that retries without an
 	// idempotency key. It is refused with ErrRecentlyErased if an earlier such put
 	// saved the same value under this name, and that was erased in the last minute.

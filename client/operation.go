@@ -112,6 +112,7 @@ func (r PutRequest) operation() operation {
 	op := TouchRequest{r.Owner, r.Namespace, r.Key, r.Lifetime, r.IfRevision, r.IfEpoch}.operation()
 	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings), r.Unindexed
 	op.MayBeResent, op.Sources, op.Ancestors = r.MayBeResent, packSources(r.DerivedFrom), packSources(r.Ancestors)
+	op.KeepSources, op.IfOwnerEpoch, op.IfSourcesEpoch = r.KeepSources, r.IfOwnerEpoch, r.IfSourcesEpoch
 	op.err = cmp.Or(op.err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)))
 	return op
 }

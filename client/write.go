@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
@@ -10,7 +11,13 @@ import (
 
 // Put saves a record. It returns once a majority of replicas have synced it.
 func (c *Client) Put(ctx context.Context, r PutRequest, options ...CallOption) (WriteResult, error) {
-	return one(ctx, c, r.operation(), options, answer.write)
+	result, err := one(ctx, c, r.operation(), options, answer.write)
+	if r.revises() && errors.Is(err, ErrNeedsFloor) {
+		if r, err = c.inOlderTerms(ctx, r.Owner, r, options); err == nil {
+			return c.Put(ctx, r, options...)
+		}
+	}
+	return result, err
 }
 
 // Touch gives a record a new lifetime. A dead record gets ErrNotFound.
@@ -39,6 +46,19 @@ func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOp
 // state before its writes, unless the batch had to be sent again: a repeat
 // writes nothing, and reads what is there by then.
 func (c *Client) Batch(ctx context.Context, owner string, operations []Operation, options ...CallOption) (BatchResult, error) {
+	result, err := c.batch(ctx, owner, operations, options)
+	if errors.Is(err, ErrNeedsFloor) {
+		switch older, err := c.batchInOlderTerms(ctx, owner, operations, options); {
+		case err != nil:
+			return BatchResult{}, err
+		case older != nil:
+			return c.batch(ctx, owner, older, options)
+		}
+	}
+	return result, err
+}
+
+func (c *Client) batch(ctx context.Context, owner string, operations []Operation, options []CallOption) (BatchResult, error) {
 	ops := make([]wire.Op, len(operations))
 	for i, o := range operations {
 		op := operation{err: memory.Errorf(ErrInvalidRequest, "it is nil")}

@@ -42,9 +42,21 @@ type Items struct {
 // A PutItem saves an item.
 type PutItem struct {
 	ItemName
-	Value      json.RawMessage `json:"value"`
-	Index      json.RawMessage `json:"index,omitzero"` // false, or the fields to embed
-	TTLMinutes *float64        `json:"ttl,omitzero"`
+	Value json.RawMessage `json:"value"`
+	Index json.RawMessage `json:"index,omitzero"` // false, or the fields to embed
+	TTL   json.RawMessage `json:"ttl,omitzero"`   // in minutes, or null for no expiry
+}
+
+// Lifetime is what TTL says, or else the given default.
+func (p *PutItem) Lifetime(otherwise Lifetime) Lifetime {
+	switch ttl := gjson.ParseBytes(p.TTL); {
+	case p.TTL == nil:
+		return otherwise
+	case ttl.Type == gjson.Null:
+		return Lifetime{KeepUntilErased: true}
+	default:
+		return Lifetime{TTLSeconds: new(ttl.Num * 60)}
+	}
 }
 
 // Indexed reports whether a search by query is to find the item.
@@ -54,7 +66,7 @@ func (p *PutItem) Indexed() bool {
 }
 
 func (p *PutItem) check() *memory.Error {
-	index := gjson.ParseBytes(p.Index)
+	index, ttl := gjson.ParseBytes(p.Index), gjson.ParseBytes(p.TTL)
 	switch {
 	case slices.ContainsFunc(p.Namespace, func(label string) bool { return label == "" || strings.Contains(label, ".") }):
 		return invalid("a namespace label may not be empty or hold a period, which joins labels in a GET")
@@ -64,8 +76,8 @@ func (p *PutItem) check() *memory.Error {
 		return invalid("value must be a JSON object")
 	case index.Type != gjson.Null && !index.IsBool() && !index.IsArray():
 		return invalid("index must be false or a list of fields")
-	case p.TTLMinutes != nil && !(*p.TTLMinutes > 0 && *p.TTLMinutes <= MaxTTLSeconds/60):
-		return invalid("ttl is in minutes, and must be more than 0 and at most 100 years")
+	case ttl.Type != gjson.Null && !(ttl.Num > 0 && ttl.Num <= MaxTTLSeconds/60):
+		return invalid("ttl is in minutes, and must be a number above 0 and at most 100 years, or null for no expiry")
 	}
 	return nil
 }

@@ -158,19 +158,20 @@ func Bool(c *Coder, v *bool) {
 	}
 }
 
-// Bools codes two booleans in a byte. While the second is false that is the first
-// one's Bool, so a later store version can use it to announce more fields.
-func Bools(c *Coder, first, second *bool) {
+// Bools codes up to seven booleans in a byte. While the later ones are false that is
+// the form without them, so a later store version can use them to announce more fields.
+func Bools(c *Coder, flags ...*bool) {
 	var b uint8
-	if *first {
-		b |= 1
-	}
-	if *second {
-		b |= 2
+	for i, flag := range flags {
+		if *flag {
+			b |= 1 << i
+		}
 	}
 	if Uint(c, &b); c.decoding {
-		c.Require(b <= 3)
-		*first, *second = b&1 != 0, b&2 != 0
+		c.Require(b>>len(flags) == 0)
+		for i, flag := range flags {
+			*flag = b&(1<<i) != 0
+		}
 	}
 }
 

@@ -31,6 +31,7 @@ func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
 		Owner: owner, Namespace: p.Namespace, Key: p.Key,
 		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
 		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
+		KeepSources: p.KeepSources, IfOwnerEpoch: p.IfOwnerEpoch, IfSourcesEpoch: p.IfSourcesEpoch,
 		DerivedFrom: sources[client.Source](p.DerivedFrom), Ancestors: sources[client.Source](p.Ancestors),
 	}
 	if p.IfRevision == nil && p.Origin != nil && p.Origin.Is(c.client.Lineage(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {

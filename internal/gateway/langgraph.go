@@ -45,10 +45,8 @@ func (c *call) putItem(ctx context.Context, body *api.PutItem) (noContent, error
 	if err != nil {
 		return noContent{}, err
 	}
-	put := &api.Put{Name: h.name(body.Key), Value: body.Value, Index: new(body.Indexed()), Lifetime: c.doors.DefaultLifetime}
-	if body.TTLMinutes != nil {
-		put.Lifetime = api.Lifetime{TTLSeconds: new(*body.TTLMinutes * 60)}
-	}
+	// An item has no place for its sources, so a caller that changes one cannot name them again.
+	put := &api.Put{Name: h.name(body.Key), Value: body.Value, Index: new(body.Indexed()), Lifetime: body.Lifetime(c.doors.DefaultLifetime), KeepSources: true}
 	if put.Lifetime == (api.Lifetime{}) {
 		return noContent{}, memory.Errorf(memory.ExpiryRequired, "every item needs a lifetime: give ttl, in minutes, or start the gateway with --default-ttl")
 	}

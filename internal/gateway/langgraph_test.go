@@ -74,7 +74,7 @@ func testItems(t *testing.T, c *caller) {
 	}
 	c.ok(api.PathItemSearch, prefix+`}`).has(t, "items.#.key", `["a b"]`)
 
-	c.do(http.MethodPut, api.PathItems, `{"namespace": ["lg"], "key": "k", "value": {}, "ttl": null}`).isRefusal(t, 400, memory.ExpiryRequired)
+	c.do(http.MethodPut, api.PathItems, `{"namespace": ["lg"], "key": "k", "value": {}}`).isRefusal(t, 400, memory.ExpiryRequired)
 	for _, bad := range []string{`[], "value": {}`, `["a.b"], "value": {}`, `["langgraph"], "value": {}`, `["lg"], "value": 1`, `["lg"], "value": {}, "index": 1`} {
 		c.do(http.MethodPut, api.PathItems, `{"key": "k", "ttl": 1, "namespace": `+bad+`}`).isRefusal(t, 400, memory.InvalidRequest)
 	}

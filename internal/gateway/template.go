@@ -8,10 +8,9 @@ import (
 	"github.com/lanternway/lethe/internal/memory"
 )
 
-// ownerLabel marks the owner's place in a template. It also stands in that place
-// in the stored namespace, so that the names of two templates never meet, and one
-// policy or migration covers every owner.
-const ownerLabel = "{owner}"
+// ownerLabel marks the owner's place in a template. Since it stays in that place in
+// the stored namespace, the names of two templates never meet.
+const ownerLabel = memory.OwnerLabel
 
 // A Template is the first labels of some LangGraph namespaces, one of which is
 // the owner, as in memories/{owner}. The label * fits any.

@@ -45,7 +45,7 @@ type test struct{ pkg, name string }
 var bugs = slices.Concat(
 	savedBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
-	selectionBugs,
+	selectionBugs, langGraphBugs,
 )
 
 func named(name string) (*bug, error) {

@@ -29,8 +29,11 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 		return memory.Errorf(memory.StaleEpoch,
 			"the owner is at epoch %d, so something was erased after epoch %d; read again and redo the work", w.epoch, *op.IfEpoch)
 	}
+	if err := w.checkEpochs(op); err != nil {
+		return err
+	}
 
-	lineage, err := w.trace(op)
+	lineage, err := w.trace(w.keepingSources(op))
 	if err != nil {
 		return err
 	}

@@ -52,12 +52,16 @@ func (r *Request) Erases() bool {
 
 // Needs returns the first store version that can read the request.
 func (r *Request) Needs() memory.Version {
+	needs := memory.Version(1)
 	for i := range r.Ops {
-		if r.Ops[i].Derives() {
-			return memory.DerivedVersion
+		switch op := &r.Ops[i]; {
+		case op.revises():
+			return memory.StrictVersion
+		case op.Derives():
+			needs = memory.DerivedVersion
 		}
 	}
-	return 1
+	return needs
 }
 
 // Code is the binary form.
@@ -136,6 +140,10 @@ type Op struct {
 	// An erase of any of these erases what a Put has saved. Sources must be live,
 	// and bring their own ancestors. Ancestors, from an export, are taken as they are.
 	Sources, Ancestors []memory.Source
+	// For a Put that saves what its sender made of an earlier read.
+	KeepSources    bool    // it keeps the ancestors of the record that it replaces
+	IfOwnerEpoch   *uint64 // refused if the whole owner was erased after this epoch
+	IfSourcesEpoch *uint64 // refused if there is no live record, and a derived one was erased after this epoch
 
 	Query          string
 	Filter         []byte // JSON
@@ -154,6 +162,10 @@ type Op struct {
 
 // Derives reports whether a Put names anything that it came from.
 func (op *Op) Derives() bool { return len(op.Sources)+len(op.Ancestors) > 0 }
+
+func (op *Op) revises() bool {
+	return op.KeepSources || op.IfOwnerEpoch != nil || op.IfSourcesEpoch != nil
+}
 
 // A RowRef points to a record without naming it.
 type RowRef struct {
@@ -196,11 +208,17 @@ func (op *Op) Code(c *codec.Coder) {
 		codec.Bytes(c, &op.Value)
 		codec.Bytes(c, &op.Embedding)
 		codec.Bool(c, &op.Unindexed)
-		derives := op.Derives()
-		if codec.Bools(c, &op.MayBeResent, &derives); derives {
+		derives, revises := op.Derives(), op.revises()
+		if codec.Bools(c, &op.MayBeResent, &derives, &revises); derives {
 			memory.CodeSources(c, &op.Sources)
 			memory.CodeSources(c, &op.Ancestors)
 			c.Require(op.Derives())
+		}
+		if revises {
+			codec.Bool(c, &op.KeepSources)
+			codec.Optional(c, &op.IfOwnerEpoch)
+			codec.Optional(c, &op.IfSourcesEpoch)
+			c.Require(op.revises())
 		}
 		op.codeWrite(c)
 	case Touch:

@@ -1,0 +1,48 @@
+package main
+
+import "github.com/lanternway/lethe/internal/check"
+
+var langGraphBugs = []bug{
+	{
+		name: "erase-misses-the-owner-label", promise: check.Gone,
+		mistake: "An erase of memories/ana gets a receipt, although ana's records lie under memories/{owner}.",
+		edits:   []edit{{"shard/ownerlabel.go", `label == w.req.Owner &&`, `label == "" &&`}},
+		test:    test{"shard", "TestAnEraseThatSpellsOutTheOwnerLabelIsRefused"},
+	},
+	{
+		name: "run-saves-to-an-erased-owner", promise: check.Gone,
+		mistake: "if_owner_epoch misses an owner erase that came right after the read.",
+		edits:   []edit{{"barrier/since.go", `o.state.MinEpoch > epoch`, `o.state.MinEpoch > epoch+1`}},
+		test:    test{"shard", "TestOnlyAnOwnerEraseFailsIfOwnerEpoch"},
+	},
+	{
+		name: "delete-fails-another-runs-put", promise: check.Linearizable,
+		mistake: "if_owner_epoch counts key erases too.",
+		edits:   []edit{{"barrier/since.go", `o.state.MinEpoch > epoch`, `o.state.Epoch > epoch`}},
+		test:    test{"shard", "TestOnlyAnOwnerEraseFailsIfOwnerEpoch"},
+	},
+	{
+		name: "restore-forgets-the-owner-erase", promise: check.Gone,
+		mistake: "if_owner_epoch trusts the minimum epoch, which a restore does not bring back.",
+		edits:   []edit{{"barrier/since.go", `memory.Time(o.RevisionBase)`, `memory.Time(0)`}},
+		test:    test{"shard", "TestARestoreDoesNotHideAnEraseFromAnEpochCondition"},
+	},
+	{
+		name: "change-strips-sources", promise: check.Gone,
+		mistake: "A put with keep_sources drops the ancestors of the record that it replaces.",
+		edits:   []edit{{"shard/revise.go", `if !op.KeepSources {`, `if true {`}},
+		test:    test{"shard", "TestAChangedRecordKeepsItsSources"},
+	},
+	{
+		name: "change-revives-an-unswept-descendant", promise: check.Gone,
+		mistake: "if_sources_epoch sees only the derived records that have been deleted already.",
+		edits:   []edit{{"erase/since.go", `return len(s.Spreads) > 0 &&`, `return false &&`}},
+		test:    test{"shard", "TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord"},
+	},
+	{
+		name: "old-floor-drops-the-owner-epoch", promise: check.Gone,
+		mistake: "Below store floor 3 a put is sent again without its condition.",
+		edits:   []edit{{"../client/revise.go", `earlier(r.IfEpoch, r.IfOwnerEpoch)`, `earlier(r.IfEpoch, nil)`}},
+		test:    test{"server", "TestRevisingPutsWorkBelowStoreFloor3"},
+	},
+}

@@ -1,0 +1,51 @@
+package server_test
+
+import (
+	"archive/zip"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+func TestRevisingPutsWorkBelowStoreFloor3(t *testing.T) {
+	t.Parallel()
+	archive, err := zip.OpenReader(archiveOf(memory.DerivedVersion))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	dir := t.TempDir()
+	if err := os.CopyFS(filepath.Join(dir, "node-1"), archive); err != nil {
+		t.Fatal(err)
+	}
+	d, ctx := open(t, dev.Config{Dir: dir}, 2), t.Context()
+	stale := func(put client.PutRequest) {
+		t.Helper()
+		_, alone := d.Put(ctx, put)
+		_, batched := d.Batch(ctx, diarist, []client.Operation{put})
+		if !errors.Is(alone, client.ErrStaleEpoch) || !errors.Is(batched, client.ErrStaleEpoch) {
+			t.Fatalf("the put got %v, and in a batch %v", alone, batched)
+		}
+	}
+
+	start, err := d.EraseOwner(ctx, diarist)
+	d.ok(start, err)
+	d.ok(d.Batch(ctx, diarist, []client.Operation{note("chat/1"), note("facts/a", "chat/1"), note("facts/b", "chat/1")}))
+	a, b, summary := note("facts/a"), note("facts/b"), note("facts/summary")
+	a.KeepSources, a.IfSourcesEpoch, b.KeepSources, summary.IfOwnerEpoch = true, &start.Epoch, true, &start.Epoch
+	d.ok(d.Put(ctx, a, client.IdempotencyKey("a")))
+	d.ok(d.Put(ctx, a, client.IdempotencyKey("a")))
+	d.ok(d.Batch(ctx, diarist, []client.Operation{&b, summary}))
+	d.erase("chat/1")
+	stale(a)
+	d.holds("facts/summary")
+
+	d.ok(d.EraseOwner(ctx, diarist))
+	stale(summary)
+	d.holds()
+}
