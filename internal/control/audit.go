@@ -48,9 +48,25 @@ func (m *Machine) audit(call *wire.Call, refusal *memory.Error) {
 	m.trail = append(m.trail, entry)
 	m.save(numberKey(auditKey, entry.Seq), entry)
 	if len(m.trail) > maxAudit {
-		m.batch.Delete(numberKey(auditKey, m.trail[0].Seq))
-		m.trail = m.trail[1:]
+		oldest := m.spareEntry(m.sharer(call.By))
+		m.batch.Delete(numberKey(auditKey, m.trail[oldest].Seq))
+		m.trail = slices.Delete(m.trail, oldest, oldest+1)
 	}
+}
+
+// spareEntry picks the entry that makes room for a key's new one: the oldest, or
+// the key's own oldest once it has half of the trail. So it cannot flush out the others'.
+func (m *Machine) spareEntry(key wire.KeyID) int {
+	oldest, count := 0, 0
+	for i := len(m.trail) - 1; key != "" && i >= 0; i-- {
+		if m.trail[i].By.Key == key {
+			oldest, count = i, count+1
+		}
+	}
+	if count > maxAudit/2 {
+		return oldest
+	}
+	return 0
 }
 
 // details is a call's arguments, without secrets or owners' names.

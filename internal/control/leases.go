@@ -13,11 +13,10 @@ func (m *Machine) grant(req *wire.LeaseRequest, by wire.KeyID) wire.Reply {
 	if err := m.admit(req.Versions); err != nil {
 		return refuse(err)
 	}
-	l, err := m.leases.Grant(req)
+	l, err := m.leases.Grant(req, by)
 	if err != nil {
 		return refuse(err)
 	}
-	l.Key = by
 	m.save(key(clockKey), m.leases.Clock)
 	m.save(numberKey(leaseKey, l.ID), l)
 	return m.granted(l)

@@ -154,7 +154,7 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 	case wire.DeletePolicy:
 		return m.deletePolicy(call.Policy.Namespace)
 	}
-	return refuse(invalid("there is no verb %.64q; the caller may be newer than the storage nodes", call.Verb))
+	return refuse(errNoVerb(call.Verb))
 }
 
 // advance takes every step that the state allows. A rollback that ends frees a

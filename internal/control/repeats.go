@@ -15,6 +15,7 @@ type remembered struct {
 	ID       uint64        `json:"id"`
 	NotAfter memory.Time   `json:"not_after"`
 	Refusal  *memory.Error `json:"refusal"`
+	Key      wire.KeyID    `json:"key,omitempty"` // from store version 3
 }
 
 const (
@@ -30,10 +31,10 @@ func (m *Machine) once(call *wire.Call) wire.Reply {
 	if call.ID == 0 {
 		return m.administer(call)
 	}
-	switch at := slices.IndexFunc(m.calls, func(c remembered) bool { return c.ID == call.ID }); {
-	case at >= 0 && m.calls[at].Refusal != nil:
-		return refuse(m.calls[at].Refusal)
-	case at >= 0:
+	switch first := m.recall(call.ID); {
+	case first != nil && first.Refusal != nil:
+		return refuse(first.Refusal)
+	case first != nil:
 		return m.reportOn(call)
 	case m.time == 0:
 		return refuse(memory.Errorf(memory.Unavailable, "no majority of the control group agrees on the time; check the nodes' clocks"))
@@ -41,13 +42,40 @@ func (m *Machine) once(call *wire.Call) wire.Reply {
 		return refuse(memory.Errorf(wire.TooLate, "the call did not reach the control group in time; make it again"))
 	case call.NotAfter > m.time.Add(wire.MaxNotAfter):
 		return refuse(invalid("not_after may be at most %v ahead", wire.MaxNotAfter))
-	case len(m.calls) >= maxRemembered:
+	case m.rememberedOf(m.sharer(call.By)) >= maxRemembered-len(m.calls):
 		return refuse(memory.Errorf(memory.Overloaded, "the control group has had too many admin calls lately; poll less often"))
 	}
 	reply := m.administer(call)
-	m.calls = append(m.calls, remembered{call.ID, call.NotAfter, reply.Err})
+	m.calls = append(m.calls, remembered{call.ID, call.NotAfter, reply.Err, m.sharer(call.By)})
 	m.save(numberKey(repeatKey, call.ID), m.calls[len(m.calls)-1])
 	return reply
+}
+
+func (m *Machine) recall(id uint64) *remembered {
+	if id != 0 {
+		if at := slices.IndexFunc(m.calls, func(c remembered) bool { return c.ID == id }); at >= 0 {
+			return &m.calls[at]
+		}
+	}
+	return nil
+}
+
+// sharer returns the key that is held to a share of the remembered calls and of
+// the audit trail, if any is. Before store version 3 one key could fill both.
+func (m *Machine) sharer(by wire.Actor) wire.KeyID {
+	if m.floors.Store.Fence() < memory.StrictVersion {
+		return ""
+	}
+	return by.Key
+}
+
+func (m *Machine) rememberedOf(key wire.KeyID) (count int) {
+	for i := 0; key != "" && i < len(m.calls); i++ {
+		if m.calls[i].Key == key {
+			count++
+		}
+	}
+	return count
 }
 
 // reportOn says where the subject of a call stands, without making the call again.

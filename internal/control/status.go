@@ -46,10 +46,26 @@ func (m *Machine) status() *wire.Status {
 	for _, g := range m.migrations {
 		s.Migrations = append(s.Migrations, *m.migrationStatus(g))
 	}
+	dropOldReports(s.Migrations)
 	for _, p := range slices.Concat(m.policies.Ordered.Active, m.policies.Waiting) {
 		s.Policies = append(s.Policies, *m.policyStatus(p, wire.PolicyActive))
 	}
 	return s
+}
+
+// maxReportLines bounds the shards in the rollbacks' reports of one status.
+const maxReportLines = 20_000
+
+// dropOldReports keeps a status within a frame. A migration's own always has its report.
+func dropOldReports(migrations []wire.MigrationStatus) {
+	lines := 0
+	for i, g := range slices.Backward(migrations) {
+		if g.Report != nil {
+			if lines += len(g.Report.Shards); lines > maxReportLines {
+				migrations[i].Report = nil
+			}
+		}
+	}
 }
 
 func (m *Machine) migrationStatus(g *migration) *wire.MigrationStatus {

@@ -45,6 +45,8 @@ type Table struct {
 	granted map[origin]*Lease
 	due     map[wire.Tick][]wire.LeaseID // by last tick; renewals and releases leave stale ids
 	perApp  map[memory.Version]int
+	all     use
+	byKey   map[wire.KeyID]use
 }
 
 // An origin tells a repeated grant from a new one.
@@ -63,6 +65,7 @@ func NewTable() *Table {
 		granted: map[origin]*Lease{},
 		due:     map[wire.Tick][]wire.LeaseID{},
 		perApp:  map[memory.Version]int{},
+		byKey:   map[wire.KeyID]use{},
 	}
 }
 
@@ -74,6 +77,7 @@ func (t *Table) Add(l *Lease) {
 	}
 	t.due[l.LastTick] = append(t.due[l.LastTick], l.ID)
 	t.perApp[l.Versions.App]++
+	t.count(l, 1)
 }
 
 // Get returns a live lease, or nil.
@@ -85,7 +89,7 @@ func (t *Table) Granted(req *wire.LeaseRequest) *Lease {
 }
 
 // Grant makes a lease that lasts one period.
-func (t *Table) Grant(req *wire.LeaseRequest) (*Lease, *memory.Error) {
+func (t *Table) Grant(req *wire.LeaseRequest, key wire.KeyID) (*Lease, *memory.Error) {
 	if len(t.live) >= MaxLeases {
 		return nil, memory.Errorf(memory.Overloaded, "the cluster has %d live leases, which is its limit; close clients that are not in use", MaxLeases)
 	}
@@ -93,6 +97,7 @@ func (t *Table) Grant(req *wire.LeaseRequest) (*Lease, *memory.Error) {
 	l := &Lease{
 		Token:   wire.Token{ID: t.LastID, Versions: req.Versions, LastTick: t.Now + t.Period},
 		Nonce:   req.Nonce,
+		Key:     key,
 		Process: clip(req.Process),
 		Callers: clipAll(req.Callers),
 	}
@@ -102,7 +107,11 @@ func (t *Table) Grant(req *wire.LeaseRequest) (*Lease, *memory.Error) {
 
 // Renew makes a live lease last one period from now.
 func (t *Table) Renew(l *Lease, callers []string) {
-	l.Callers = clipAll(callers)
+	if callers = clipAll(callers); !slices.Equal(callers, l.Callers) {
+		t.count(l, -1)
+		l.Callers = callers
+		t.count(l, 1)
+	}
 	if last := t.Now + t.Period; last > l.LastTick {
 		l.LastTick = last
 		t.due[last] = append(t.due[last], l.ID)
@@ -111,6 +120,7 @@ func (t *Table) Renew(l *Lease, callers []string) {
 
 // End takes a live lease out of the table for good.
 func (t *Table) End(l *Lease) {
+	t.count(l, -1)
 	delete(t.live, l.ID)
 	delete(t.granted, l.origin())
 	if t.perApp[l.Versions.App]--; t.perApp[l.Versions.App] == 0 {

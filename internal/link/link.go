@@ -14,8 +14,12 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// fullBytes is the size at which mail leaves without waiting for Flush.
-const fullBytes = 1 << 20
+const (
+	// fullBytes is the size at which mail leaves without waiting for Flush.
+	fullBytes = 1 << 20
+	// letterBytes is about what a letter takes besides its body.
+	letterBytes = 8
+)
 
 // A Link is one node's end of its exchange with one peer.
 type Link struct {
@@ -55,16 +59,23 @@ func (l *Link) Accept(mail *wire.Mail) bool {
 	}
 	greeting := *ours
 	greeting.ToIncarnation, greeting.Echo, greeting.Letters = mail.FromIncarnation, mail.Challenge, nil
-	l.post(&greeting, 0)
+	_ = l.post(&greeting, 0)
 	return false
 }
 
-// Send queues a letter.
-func (l *Link) Send(letter wire.Letter) {
+// Send queues a letter, unless it is too large for a frame.
+func (l *Link) Send(letter wire.Letter) error {
+	if len(letter.Body) >= fullBytes {
+		l.Flush() // so that it has a frame to itself
+		alone := l.next
+		alone.Letters = []wire.Letter{letter}
+		return l.post(&alone, len(letter.Body))
+	}
 	l.next.Letters = append(l.next.Letters, letter)
-	if l.size += len(letter.Body); l.size >= fullBytes {
+	if l.size += letterBytes + len(letter.Body); l.size >= fullBytes {
 		l.Flush()
 	}
+	return nil
 }
 
 // Flush sends the letters that wait, as one frame.
@@ -72,12 +83,17 @@ func (l *Link) Flush() {
 	if len(l.next.Letters) == 0 {
 		return
 	}
-	l.post(&l.next, l.size)
+	_ = l.post(&l.next, l.size)
 	clear(l.next.Letters)
 	l.next.Letters, l.size = l.next.Letters[:0], 0
 }
 
-func (l *Link) post(mail *wire.Mail, size int) {
-	frame := make([]byte, 0, 64+8*len(mail.Letters)+size)
-	l.send(codec.Append(append(frame, byte(wire.PeerFrame)), mail))
+// post fails only for mail that is far past fullBytes.
+func (l *Link) post(mail *wire.Mail, size int) error {
+	frame := codec.Append(append(make([]byte, 0, 64+letterBytes+size), byte(wire.PeerFrame)), mail)
+	if len(frame) > wire.MaxFrameBytes {
+		return wire.ErrFrameTooLarge
+	}
+	l.send(frame)
+	return nil
 }

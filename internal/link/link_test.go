@@ -1,6 +1,7 @@
 package link_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -23,7 +24,9 @@ func newEnd(t *testing.T, self, peer wire.NodeID, incarnation uint64) *end {
 }
 
 func (e *end) say() []byte {
-	e.Send(wire.Letter{Topic: wire.BeatTopic})
+	if err := e.Send(wire.Letter{Topic: wire.BeatTopic}); err != nil {
+		e.t.Fatal(err)
+	}
 	e.Flush()
 	return e.sent[len(e.sent)-1]
 }
@@ -71,5 +74,15 @@ func TestOtherClustersAreIgnored(t *testing.T) {
 	a.SetCluster(1)
 	if b.SetCluster(3); meet(a, b) {
 		t.Error("nodes of two clusters talk")
+	}
+}
+
+func TestALetterThatFitsNoFrameIsRefusedAndALargeOneTravelsAlone(t *testing.T) {
+	e, body := newEnd(t, 1, 2, 10), make([]byte, wire.MaxFrameBytes)
+	if err := errors.Join(e.Send(wire.Letter{Body: body[:500_000]}), e.Send(wire.Letter{Body: body[:wire.MaxFrameBytes-100]})); err != nil || len(e.sent) != 2 {
+		t.Fatalf("got %d frames, and %v", len(e.sent), err)
+	}
+	if err := e.Send(wire.Letter{Body: body}); !errors.Is(err, wire.ErrFrameTooLarge) || len(e.sent) != 2 {
+		t.Fatalf("got %d frames, and %v", len(e.sent), err)
 	}
 }

@@ -19,9 +19,9 @@ type controlGroup struct {
 	*group
 	state *control.Machine
 
-	next     wire.Command
-	replies  []func(wire.Reply) // for next.Calls
-	urgent   bool               // next has more than renewals, which wait for a tick
+	next     wire.Command // the leader's own part of it
+	queue    control.Queue
+	urgent   bool // more is waiting than some renewals, which can wait for a tick
 	inFlight bool
 	tickAt   time.Duration
 	splitAt  time.Duration
@@ -100,9 +100,10 @@ func (c *controlGroup) submit(now time.Duration) {
 	if c.inFlight || !c.urgent && c.replica.Leading() {
 		return
 	}
-	e, replies := wire.JSONEntry(wire.CommandEntry, c.next), c.replies
+	replies := c.queue.Fill(&c.next, c.state)
+	e := wire.JSONEntry(wire.CommandEntry, c.next)
 	e.Time = c.node.clock.Present(now)
-	c.next, c.replies, c.urgent = wire.Command{}, nil, false
+	c.next, c.urgent = wire.Command{}, c.queue.Len() > 0
 	c.inFlight = c.propose(e, now, proposal{done: func(result *applied) {
 		for i, reply := range replies {
 			if result == nil {
@@ -115,7 +116,7 @@ func (c *controlGroup) submit(now time.Duration) {
 		c.node.timers.add(now, c.submit)
 	}})
 	if !c.inFlight {
-		for _, reply := range replies {
+		for _, reply := range append(replies, c.queue.Drain()...) {
 			c.redirect(now, reply)
 		}
 	}
@@ -140,19 +141,22 @@ func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.
 			}
 		})
 	default:
-		if len(c.replies) == 0 {
+		if err := c.queue.Add(call, reply); err != nil {
+			reply(wire.Reply{Err: err})
+			return
+		}
+		if c.queue.Len() == 1 {
 			// If this node stops leading, no tick will come to answer for it.
 			c.node.timers.add(now+2*wire.TickPeriod, c.hurry)
 		}
-		c.next.Calls, c.replies = append(c.next.Calls, *call), append(c.replies, reply)
-		if call.Verb != wire.RenewLease {
+		if call.Verb != wire.RenewLease || c.queue.Full() {
 			c.hurry(now)
 		}
 	}
 }
 
 func (c *controlGroup) hurry(now time.Duration) {
-	if len(c.next.Calls)+len(c.next.Reports) > 0 {
+	if c.queue.Len() > 0 {
 		c.urgent = true
 		c.submit(now)
 	}
@@ -196,8 +200,7 @@ func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wir
 		return
 	}
 	if news := c.state.News(report); news != nil {
-		c.next.Reports = slices.DeleteFunc(c.next.Reports, func(r wire.NodeReport) bool { return r.Node == from })
-		c.next.Reports = append(c.next.Reports, *news)
+		c.queue.AddReport(*news)
 		c.hurry(now)
 	}
 }

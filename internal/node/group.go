@@ -152,6 +152,11 @@ func (g *group) noteTerm(now time.Duration) {
 
 // propose appends an entry to the log, unless this node cannot commit it now.
 func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
+	if len(e.Body) > wire.MaxEntryBytes {
+		// Whoever made it lacks a bound. Logged, it could keep every later entry from committing.
+		g.node.cfg.Logger.Error("an entry is too large to log", "group", g.id, "kind", e.Kind, "bytes", len(e.Body))
+		return false
+	}
 	g.noteTerm(now)
 	g.proposed++
 	e.Proposal, p.id = g.proposed, g.proposed

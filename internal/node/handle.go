@@ -12,8 +12,12 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// maxCallBytes bounds the frames that are JSON.
-const maxCallBytes = 1 << 20
+// Frames that are JSON. Large ones count against their key, as a request does
+// against its owner.
+const (
+	maxCallBytes   = 1 << 20
+	largeCallBytes = 2 << 10
+)
 
 var (
 	errStarting  = memory.Errorf(memory.Unavailable, "the node has not joined a cluster yet; a new cluster needs all its nodes up once")
@@ -64,11 +68,18 @@ func handleJSON[T any](n *Node, from sender, body []byte, reply func([]byte), an
 		reply(jsonRefusal(memory.Errorf(memory.TooLarge, "the call has %d bytes; the limit is %d", len(body), maxCallBytes)))
 	} else if err := json.Unmarshal(body, call); err != nil {
 		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "malformed call: %v", err)))
-	} else if reply, ok := n.load.admit(len(body), reply); !ok {
+	} else if reply, ok := n.admitCall(from, len(body), reply); !ok {
 		reply(jsonRefusal(errOverloaded))
 	} else {
 		n.post(func(now time.Duration) { answer(from, call, now, func(result any) { reply(asJSON(result)) }) })
 	}
+}
+
+func (n *Node) admitCall(from sender, size int, reply func([]byte)) (func([]byte), bool) {
+	if key := from.Actor().Key; key != "" && size > largeCallBytes {
+		return n.load.admitFor(string(key), size, reply)
+	}
+	return n.load.admit(size, reply)
 }
 
 // readyJSON is a reply that is encoded already. A json.RawMessage would be parsed again.

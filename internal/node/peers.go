@@ -79,7 +79,9 @@ func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
 		return
 	}
 	p := n.peer(to)
-	if p.Send(letter); !p.hasMail {
+	if err := p.Send(letter); err != nil {
+		n.cfg.Logger.Error("a message cannot be sent", "to", to, "topic", letter.Topic, "group", letter.Group, "error", err)
+	} else if !p.hasMail {
 		p.hasMail = true
 		n.peers.withMail = append(n.peers.withMail, p)
 	}

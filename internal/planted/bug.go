@@ -46,6 +46,7 @@ var bugs = slices.Concat(
 	savedBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, langGraphBugs,
+	controlBugs,
 )
 
 func named(name string) (*bug, error) {

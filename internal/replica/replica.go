@@ -88,6 +88,9 @@ type Replica struct {
 // Open loads a replica from the store, or starts an empty one.
 func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, error) {
 	l, err := raftlog.Open(store, cfg.Group, cfg.Roster)
+	if err == nil {
+		err = l.DropUnsendable()
+	}
 	if err != nil {
 		return nil, err
 	}

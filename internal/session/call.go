@@ -222,7 +222,9 @@ func (c *Call) receiveAll() {
 		if a.err == nil {
 			a.err = c.job.receive(c, f, a.reply)
 		}
-		if a.err != nil {
+		if errors.Is(a.err, wire.ErrNotSent) && errors.Is(a.err, memory.TooLarge) {
+			c.fail(wire.ErrFrameTooLarge)
+		} else if a.err != nil {
 			c.doubt = c.doubt || !errors.Is(a.err, wire.ErrNotSent)
 			c.obstacle, c.next = memory.Errorf(memory.Unavailable, "node %s: %v", f.address, a.err), c.now
 		}

@@ -19,7 +19,11 @@ const (
 	mailPatience = 2 * ration.Grace
 )
 
-var errNoRoom = memory.Errorf(memory.Overloaded, "the node has too many large requests arriving; try again shortly, or send less at a time")
+var (
+	errNoRoom         = memory.Errorf(memory.Overloaded, "the node has too many large requests arriving; try again shortly, or send less at a time")
+	errNoRoomForReply = memory.Errorf(memory.Overloaded, "the node has too many large replies on their way; try again shortly, or ask for less at a time")
+	errReplyTooLarge  = memory.Errorf(memory.TooLarge, "the reply is larger than a frame, which holds %d bytes; ask for less at a time", wire.MaxFrameBytes)
+)
 
 // An answerer is one incoming connection.
 type answerer struct {
@@ -114,9 +118,12 @@ func (a *answerer) refuse(frames *frameReader, call uint64, size int) error {
 
 func (a *answerer) reply(call uint64, request, frame []byte) {
 	var share *ration.Share
+	if len(frame) > wire.MaxFrameBytes {
+		frame = withheld(request, errReplyTooLarge)
+	}
 	if len(frame) > ration.SmallBytes {
 		if share = a.rations.replies.Take(int64(len(frame)), 0, a.cutOff); share == nil {
-			frame = withheld(request)
+			frame = withheld(request, errNoRoomForReply)
 		}
 		share.Await(transferLimit)
 	}
@@ -128,11 +135,10 @@ func (a *answerer) reply(call uint64, request, frame []byte) {
 	}
 }
 
-// withheld stands in for a reply that there is no room for.
-func withheld(request []byte) []byte {
-	code := memory.OutcomeUnknown
+// withheld stands in for a reply that cannot be sent.
+func withheld(request []byte, why *memory.Error) []byte {
 	if wire.OnlyReads(request) {
-		code = memory.Overloaded
+		return wire.RefusalFrame(request, why)
 	}
-	return wire.RefusalFrame(request, memory.Errorf(code, "the node has too many large replies on their way; try again shortly, or ask for less at a time"))
+	return wire.RefusalFrame(request, memory.Errorf(memory.OutcomeUnknown, "%s", why.Message))
 }

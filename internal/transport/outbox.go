@@ -20,10 +20,7 @@ const (
 // buffers are shared, so that a quiet connection holds none.
 var buffers = sync.Pool{New: func() any { return new([]byte) }}
 
-var (
-	errQueueFull = errors.New("the connection's queue is full")
-	errTooLarge  = errors.New("the frame is too large")
-)
+var errQueueFull = errors.New("the connection's queue is full")
 
 // An outbox gathers the frames bound for one connection, so that one system call
 // writes all that arrived since the last.
@@ -52,7 +49,7 @@ func (o *outbox) add(call uint64, frame []byte, share *ration.Share) (first bool
 	case o.closed:
 		return false, net.ErrClosed
 	case len(frame) > wire.MaxFrameBytes:
-		return false, errTooLarge
+		return false, wire.ErrFrameTooLarge
 	case len(o.queued)+len(frame) > maxQueuedBytes:
 		return false, errQueueFull
 	}

@@ -52,7 +52,8 @@ func (p *Pool) Call(address string, frame []byte, done func(reply []byte, err er
 }
 
 // Send sends a copy of a frame that gets no reply. It drops the frame if the
-// address cannot be reached or too much is queued for it.
+// address cannot be reached or too much is queued for it. Package link makes none
+// that is too large.
 func (p *Pool) Send(address string, frame []byte) { _ = p.send(address, frame, nil) }
 
 func (p *Pool) send(address string, frame []byte, done func([]byte, error)) error {

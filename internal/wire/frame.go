@@ -43,6 +43,7 @@ const (
 	MaxRequestBytes = 8 << 20
 	MaxRecordsBytes = 24 << 20 // in one response; a list ends its page early to stay below
 	MaxFrameBytes   = 32 << 20
+	MaxEntryBytes   = MaxFrameBytes - 1<<20
 	MaxOps          = 1000 // in one request
 	MaxLimit        = 1000 // results of one read
 	MaxOffset       = 100_000
@@ -76,6 +77,9 @@ const ReplyTooLarge memory.Code = "reply_too_large"
 // ErrNotSent marks a frame that never left its sender. After any other failure
 // the frame may have arrived.
 var ErrNotSent = errors.New("not sent")
+
+// ErrFrameTooLarge refuses to send a frame that no receiver would take.
+var ErrFrameTooLarge = memory.Errorf(memory.TooLarge, "the message is larger than a frame, which holds %d bytes", MaxFrameBytes)
 
 // A NodeID names a storage node, and is its Raft id in every group. Zero is no node.
 type NodeID uint64

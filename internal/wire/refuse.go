@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"encoding/json"
+
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/memory"
 )
@@ -23,6 +25,14 @@ func OnlyReads(frame []byte) bool {
 	if len(inner) == 0 {
 		return true
 	}
-	var request Request
-	return Kind(inner[0]) == MapFrame || Kind(inner[0]) == DataFrame && codec.Decode(inner[1:], &request) == nil && !request.Writes()
+	switch body := inner[1:]; Kind(inner[0]) {
+	case DataFrame:
+		var request Request
+		return codec.Decode(body, &request) == nil && !request.Writes()
+	case ControlFrame:
+		var call Call
+		return json.Unmarshal(body, &call) == nil && call.Verb.Reads()
+	default:
+		return Kind(inner[0]) == MapFrame
+	}
 }

@@ -1,0 +1,70 @@
+package node_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/raftlog"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func (c *cluster) controlLeader() (leader *member) {
+	c.until("the control group has a leader", func() bool {
+		for _, m := range c.members {
+			if m.node != nil && ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{}).Groups[0].Serving {
+				leader = m
+			}
+		}
+		return leader != nil
+	})
+	return leader
+}
+
+// Each "<" takes six bytes in the log.
+func TestRenewalsWithLongNamesLeaveTheControlGroupWorking(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	leader, answered := c.controlLeader(), 0
+	renewal := wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.RenewLease, Lease: &wire.LeaseRequest{ID: 1, Process: "NAME"}})
+	for range 40 {
+		leader.node.Handle([]byte(strings.Replace(string(renewal), "NAME", strings.Repeat("<", 1_000_000), 1)), func(reply []byte) {
+			if answered++; !strings.Contains(string(reply), string(wire.LeaseLapsed)) && !strings.Contains(string(reply), "overloaded") {
+				t.Errorf("a renewal got %s", reply)
+			}
+		})
+	}
+	c.until("every renewal is answered", func() bool { return answered == 40 })
+	c.call(wire.Call{Verb: wire.SplitShard, At: 1 << 31})
+}
+
+// Store version 2 could log a command that no frame carries. After a power loss
+// no replica may vote for a shorter log than that one.
+func TestAControlGroupThatLoggedTooLargeAnEntryRecovers(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	c.do(put("k", time.Hour))
+	leader := c.controlLeader()
+	for _, m := range c.members {
+		m.kill()
+		m.witness = nil
+	}
+	log, err := raftlog.Open(leader.disk, wire.ControlGroup, wire.Roster{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	data := codec.Append(nil, wire.JSONEntry(wire.CommandEntry, wire.Command{Calls: []wire.Call{{Name: strings.Repeat("x", wire.MaxFrameBytes)}}}))
+	b, last := leader.disk.Batch(), log.Last()
+	if err := errors.Join(log.Append(b, []*raftpb.Entry{{Term: &last.Term, Index: new(last.Index + 1), Data: data}}), b.Commit()); err != nil {
+		t.Fatal(err)
+	}
+	for _, m := range c.members {
+		m.start()
+	}
+	c.call(wire.Call{Verb: wire.GetStatus})
+	c.call(wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("notes")}})
+	c.expect("k", 1)
+}
