@@ -28,10 +28,14 @@ const (
 	evidenceItem                     // epoch, evidence
 	recordItem                       // record
 	derivedItem                      // record, with its lineage
+	renewedItem                      // record, with its lineage and its renewal
 )
 
 func itemOf(record barrier.Carried) item {
-	if len(record.Lineage.Ancestors) > 0 {
+	switch {
+	case record.Renewal != barrier.Renewal{}:
+		return item{kind: renewedItem, record: record}
+	case len(record.Lineage.Ancestors) > 0:
 		return item{kind: derivedItem, record: record}
 	}
 	return item{kind: recordItem, record: record}
@@ -53,6 +57,10 @@ func (it *item) Code(c *codec.Coder) {
 	case derivedItem:
 		it.record.Code(c)
 		it.record.Lineage.Code(c)
+	case renewedItem:
+		it.record.Code(c)
+		it.record.Lineage.Code(c)
+		it.record.Renewal.Code(c)
 	default:
 		c.Require(false)
 	}
@@ -81,7 +89,7 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			state.Store(b, it.place)
 		case evidenceItem:
 			b.Set(erase.EvidenceKey(it.place, it.epoch), codec.Append(nil, &it.evidence))
-		case recordItem, derivedItem:
+		case recordItem, derivedItem, renewedItem:
 			v.Adopt(it.place, &it.record)
 		}
 	}

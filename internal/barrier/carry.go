@@ -11,9 +11,10 @@ type Carried struct {
 	memory.Record
 	Epoch   uint64
 	Lineage Lineage
+	Renewal Renewal
 }
 
-// Code is the binary form, without the Lineage.
+// Code is the binary form, without the Lineage and the Renewal.
 func (r *Carried) Code(c *codec.Coder) {
 	r.Record.Code(c)
 	codec.Uint(c, &r.Epoch)
@@ -22,7 +23,7 @@ func (r *Carried) Code(c *codec.Coder) {
 func (r *Carried) row() Row {
 	return Row{
 		revision: r.Revision, name: r.Name, epoch: r.Epoch,
-		createdAt: r.CreatedAt, updatedAt: r.UpdatedAt, deadline: r.ExpiresAt,
+		createdAt: r.CreatedAt, updatedAt: r.UpdatedAt, deadline: r.ExpiresAt, renewal: r.Renewal,
 	}
 }
 
@@ -33,7 +34,7 @@ func (l Live) OwnDeadline() memory.Time { return l.row.deadline }
 func (l Live) Carry() Carried {
 	record := l.Header()
 	record.Value, record.Embedding, record.ExpiresAt = l.Value(), l.Embedding(), l.OwnDeadline()
-	return Carried{record, l.Epoch(), l.Lineage()}
+	return Carried{record, l.Epoch(), l.Lineage(), l.row.renewal}
 }
 
 // Expired reports whether a record that lived under these rules until the given

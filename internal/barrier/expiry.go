@@ -70,7 +70,7 @@ func (r *Rules) ExpirySpans(reader kv.Reader) (spans []kv.Span) {
 }
 
 func (o *Owner) schedule(row *Row, deadline memory.Time) {
-	if row.due = dueAt(row.updatedAt, deadline); row.due != 0 {
+	if row.due = dueAt(row.refreshedAt(), deadline); row.due != 0 {
 		o.batch.Set(expiryKey(row.due, o.place, row.revision), nil)
 		o.batch.Set(o.calendarKey(row.due), nil)
 	}
@@ -85,11 +85,16 @@ func (o *Owner) unschedule(row *Row) {
 // Review deletes a dead row, and files a live one under the deadline that the
 // policies now leave it.
 func (o *Owner) Review(row *Row) {
-	if live, alive := o.Reap(row); alive && dueAt(row.updatedAt, live.expiresAt) != row.due {
-		o.unschedule(row)
-		o.schedule(row, live.expiresAt)
-		o.batch.Set(o.key(rowPart, row.revision), row.encode())
+	if live, alive := o.Reap(row); alive && dueAt(row.refreshedAt(), live.expiresAt) != row.due {
+		o.reschedule(row, live.expiresAt)
 	}
+}
+
+// reschedule stores a row again, filed under another deadline.
+func (o *Owner) reschedule(row *Row, deadline memory.Time) {
+	o.unschedule(row)
+	o.schedule(row, deadline)
+	o.batch.Set(o.key(rowPart, row.revision), row.encode())
 }
 
 // An ExpiryCursor is where the sweep of the expiry index goes on. Nothing is

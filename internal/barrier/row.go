@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/codec"
@@ -25,6 +26,10 @@ type Row struct {
 	due       uint64      // its bucket in the expiry index, or zero
 	inline    []byte
 	lineage   []byte // of a derived row; few reads need it decoded
+
+	// From store version 3 on, and otherwise zero.
+	first, previous uint64 // revisions, if it has replaced a live record
+	renewal         Renewal
 }
 
 type flags uint8
@@ -34,11 +39,20 @@ const (
 	hasEmbedding
 	unindexed
 	derived
+	rewritten
+	renewed
 	knownFlags = 1<<iota - 1
 )
 
 // Revision is the row's place in its owner's order of writes.
 func (r *Row) Revision() uint64 { return r.revision }
+
+// First is the revision that the record was created with. No write, renewal or
+// re-key changes it, so it tells a walk which record it has before it.
+func (r *Row) First() uint64 { return cmp.Or(r.first, r.revision) }
+
+// Previous is the revision that the row has replaced, or zero.
+func (r *Row) Previous() uint64 { return r.previous }
 
 func (r *Row) namedAt() memory.Time { return max(r.updatedAt, r.movedAt) }
 
@@ -60,9 +74,26 @@ func (r *Row) code(c *codec.Coder) {
 	if r.flags&derived != 0 {
 		codec.Bytes(c, &r.lineage)
 	}
+	if r.flags&rewritten != 0 {
+		codec.Uint(c, &r.first)
+		codec.Uint(c, &r.previous)
+	} else {
+		r.first, r.previous = 0, 0 // a scan decodes into one Row again and again
+	}
+	if r.flags&renewed != 0 {
+		r.renewal.Code(c)
+	} else {
+		r.renewal = Renewal{}
+	}
 }
 
 func (r *Row) encode() []byte {
+	if r.first != 0 {
+		r.flags |= rewritten
+	}
+	if r.renewal != (Renewal{}) {
+		r.flags |= renewed
+	}
 	c := codec.Encoder(make([]byte, 0, 128+len(r.inline)+len(r.lineage)))
 	r.code(&c)
 	return c.Buffer()
@@ -80,6 +111,9 @@ func (l Live) Name() memory.Name { return l.row.name }
 
 // Revision is the record's revision.
 func (l Live) Revision() uint64 { return l.row.revision }
+
+// First is the revision that it was created with.
+func (l Live) First() uint64 { return l.row.First() }
 
 // Epoch is the owner's epoch when the record was written.
 func (l Live) Epoch() uint64 { return l.row.epoch }

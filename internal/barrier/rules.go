@@ -2,6 +2,7 @@ package barrier
 
 import (
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
@@ -61,10 +62,10 @@ type EndedPolicy struct {
 }
 
 func (p *Policy) deadline(row *Row) memory.Time {
-	if p.MaxTTLSeconds > int64(memory.LastTime-row.updatedAt)/second {
+	if p.MaxTTLSeconds > int64(memory.LastTime-row.refreshedAt())/second {
 		return memory.UntilErased
 	}
-	return row.updatedAt + memory.Time(p.MaxTTLSeconds*second)
+	return row.refreshedAt() + memory.Time(p.MaxTTLSeconds*second)
 }
 
 // Names is a shard's name mapping, now and at every earlier moment.
@@ -95,6 +96,19 @@ func (n *Names) Moment(t memory.Time) erase.Moment {
 // knows reports whether the mapping has ever been the one that at marks.
 func (n *Names) knows(at erase.Moment) bool {
 	return at.Renames <= len(n.renames) && (at.Renames > 0 || at.Renames == 0 && !at.Open)
+}
+
+// Since yields the mapping at a moment, and then the one that each migration has
+// left, or has now. It yields nothing for a moment that has never been.
+func (n *Names) Since(at erase.Moment) iter.Seq[*rekey.History] {
+	return func(yield func(*rekey.History) bool) {
+		for now := n.Moment(0); n.knows(at) && yield(n.at(at).history) && at != now; {
+			if !at.Open {
+				at.Renames++
+			}
+			at.Open = at.Renames == now.Renames && now.Open
+		}
+	}
 }
 
 func (n *Names) at(at erase.Moment) mapping {

@@ -13,8 +13,9 @@ func (o *Owner) Save() { o.state.Store(o.batch, o.place) }
 
 // Put stores a record under the next revision, together with its entry in the
 // expiry index. No row may have its name. The record's ExpiresAt is its own
-// deadline; Put returns the one that policies leave it.
-func (o *Owner) Put(record *memory.Record, lineage Lineage) (revision uint64, expiresAt memory.Time) {
+// deadline; Put returns the one that policies leave it. Replaced is the live row
+// that it takes over from, or nil. Store version 2 knows neither that nor a TTL.
+func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revision uint64, expiresAt memory.Time) {
 	o.state.Revision = max(o.state.Revision, o.RevisionBase) + 1
 	row := Row{
 		revision:  o.state.Revision,
@@ -23,6 +24,10 @@ func (o *Owner) Put(record *memory.Record, lineage Lineage) (revision uint64, ex
 		createdAt: cmp.Or(record.CreatedAt, o.Now),
 		updatedAt: o.Now,
 		deadline:  record.ExpiresAt,
+		renewal:   Renewal{TTL: record.TTL},
+	}
+	if replaced != nil {
+		row.first, row.previous = replaced.First(), replaced.revision
 	}
 	return row.revision, o.insert(&row, record, lineage)
 }

@@ -3,6 +3,7 @@ package memory
 import (
 	"encoding/binary"
 	"math"
+	"time"
 
 	"github.com/lanternway/lethe/internal/codec"
 )
@@ -19,6 +20,10 @@ type Record struct {
 	Embedding Vector   // only when the read asked for it
 	Ancestors []Source // likewise, or in a get
 	Score     float64  // only in search results
+
+	// TTL is what a renewal is to give a record that is being stored, if not the
+	// time from then to its deadline. Code leaves it out.
+	TTL time.Duration
 }
 
 // Code is the binary form.
