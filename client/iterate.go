@@ -4,30 +4,57 @@ import (
 	"cmp"
 	"context"
 	"iter"
-	"math"
 	"slices"
+	"strings"
 )
 
 // All yields every record that a ListRequest covers, last written first, in
 // pages of r.Limit (200 if zero). An error ends the sequence.
 //
 // Each record is valid as it is yielded, however slow the loop: a page that has
-// lapsed is read again. The pages are not one snapshot. A record that is written
-// meanwhile moves to the front, where All has already been.
+// lapsed is read again. The pages are not one snapshot. A record that is live
+// throughout is yielded, and one that is rewritten before its turn comes last.
+// None is yielded twice, unless a re-key renames it and it is rewritten too.
 func (c *Client) All(ctx context.Context, r ListRequest, options ...CallOption) iter.Seq2[Memory, error] {
 	return func(yield func(Memory, error) bool) {
-		r, last := r, uint64(math.MaxUint64)
+		r, first := r, r.Cursor
 		r.Limit = cmp.Or(r.Limit, 200)
-		paginate(r.Cursor, options, func(cursor string, options []CallOption) (page[Memory], error) {
-			r.Cursor = cursor
-			list, err := c.List(ctx, r, options...)
-			unseen := slices.DeleteFunc(list.Memories, func(m Memory) bool { return m.Revision >= last })
-			return page[Memory]{unseen, list.Cursor, list.Validity}, err
+		done := yielded{revisions: map[uint64]bool{}, records: map[identity]bool{}}
+		paginate(first, options, func(cursor string, options []CallOption) (page[Memory], error) {
+			if r.Cursor = cursor; cursor != first {
+				r.Offset = 0
+			}
+			next := r
+			if cursor == "" && len(done.revisions) > 0 {
+				next.Limit = 1 // to get to a cursor: the head of a list can bring new records for ever
+			}
+			list, err := c.List(ctx, next, options...)
+			return page[Memory]{slices.DeleteFunc(list.Memories, done.has), list.Cursor, list.Validity}, err
 		}, func(m Memory, err error) bool {
-			last = m.Revision
+			done.revisions[m.Revision], done.records[identityOf(m)] = true, true
 			return yield(m, err)
 		})
 	}
+}
+
+// yielded is what a walk has handed on. A re-key keeps a record's revision, and a
+// write keeps its identity.
+type yielded struct {
+	revisions map[uint64]bool
+	records   map[identity]bool
+}
+
+type identity struct {
+	name    string
+	created int64
+}
+
+func identityOf(m Memory) identity {
+	return identity{strings.Join(m.Namespace, "\xff") + "\xff" + m.Key, m.CreatedAt.UnixMicro()}
+}
+
+func (y *yielded) has(m Memory) bool {
+	return y.revisions[m.Revision] || y.records[identityOf(m)]
 }
 
 // AllOwners yields every owner that has a live record, under the same terms as All.

@@ -121,7 +121,11 @@ func (c Caller) MayRequest(req *wire.Request) *memory.Error {
 		return nil
 	}
 	for i := range req.Ops {
-		if err := c.mayDo(req.Ops[i].Kind, req.Owner); err != nil {
+		err := c.mayDo(req.Ops[i].Kind, req.Owner)
+		if err == nil && req.Ops[i].Renew {
+			err = c.mayDo(wire.Touch, req.Owner)
+		}
+		if err != nil {
 			return wire.InOp(err, i, len(req.Ops))
 		}
 	}

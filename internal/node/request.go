@@ -47,8 +47,8 @@ func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
 		req.refuse(errNoReplica)
 	case req.present == 0:
 		req.refuse(errNoClock)
-	case req.needs > 1:
-		s.onLoop(req, func(now time.Duration) { s.writeIfFenced(req, now) })
+	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
+		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
 		s.count(req)
 		s.onLoop(req, func(now time.Duration) { s.write(req, now) })

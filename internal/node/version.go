@@ -34,13 +34,20 @@ func (n *Node) heeds(mail *wire.Mail, letter wire.Letter) bool {
 	return mail.StoreVersion >= n.storeFence() || letter.Topic == wire.CheckInTopic
 }
 
-// writeIfFenced takes a request that an earlier store version could not read. It
+// fenced reports, off the loop, whether the shard has switched a store version on.
+func (s *shardGroup) fenced(version memory.Version) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.state.StoreFence() >= version
+}
+
+// takeIfFenced takes a request that an earlier store version could not read. It
 // is logged only behind the fence, where no such replica will ever get to it.
 //
 // A refusal is confirmed as a read is. Otherwise a former leader could give one
 // after the floor has risen.
-func (s *shardGroup) writeIfFenced(req *request, now time.Duration) {
-	if s.state.CheckNeeds(req.needs) == nil || !s.state.Founded() {
+func (s *shardGroup) takeIfFenced(req *request, now time.Duration) {
+	if req.Writes() && s.state.CheckNeeds(req.needs) == nil || !s.state.Founded() {
 		s.write(req, now) // which refuses it in a shard that has no fence yet
 		return
 	}
@@ -50,6 +57,8 @@ func (s *shardGroup) writeIfFenced(req *request, now time.Duration) {
 			s.redirect(req, now)
 		case refusal != nil:
 			req.refuse(refusal)
+		case !req.Writes():
+			s.serveLater(req)
 		default:
 			s.node.post(func(now time.Duration) { s.write(req, now) })
 		}

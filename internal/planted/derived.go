@@ -40,7 +40,7 @@ var derivedBugs = []bug{
 	{
 		name: "sources-logged-before-the-fence", promise: check.Fenced,
 		mistake: "A new leader logs a put with sources, which its old followers cannot read.",
-		edits:   []edit{{"node/request.go", `case req.needs > 1:`, `case req.needs > n.cfg.StoreVersion:`}},
+		edits:   []edit{{"node/request.go", `case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):`, `case req.needs > n.cfg.StoreVersion:`}},
 		sign:    stopped,
 	},
 	{

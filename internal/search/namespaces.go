@@ -11,8 +11,9 @@ import (
 // A NamespaceQuery says which namespaces to list. Prefix and Suffix apply to a
 // record's whole namespace, before MaxDepth cuts it short.
 type NamespaceQuery struct {
-	Prefix, Suffix memory.Namespace // the label "*" matches any one label
-	MaxDepth       int              // 0: no limit
+	Prefix, Suffix memory.Namespace  // the label "*" matches any one label
+	MaxDepth       int               // 0: no limit
+	After          *memory.Namespace // if set, only those that sort after it
 	Offset, Limit  int
 }
 
@@ -27,6 +28,7 @@ type Witness struct {
 type Namespaces struct {
 	query          NamespaceQuery
 	prefix, suffix []string
+	after          []string
 	first          *btree.BTreeG[labelled]
 	scratch        []string
 }
@@ -40,7 +42,11 @@ func sortsBefore(a, b labelled) bool { return slices.Compare(a.labels, b.labels)
 
 // NewNamespaces returns an empty listing.
 func NewNamespaces(query NamespaceQuery) *Namespaces {
-	return &Namespaces{query: query, prefix: query.Prefix.Labels(), suffix: query.Suffix.Labels(), first: btree.NewG(16, sortsBefore)}
+	n := &Namespaces{query: query, prefix: query.Prefix.Labels(), suffix: query.Suffix.Labels(), first: btree.NewG(16, sortsBefore)}
+	if query.After != nil {
+		n.after = query.After.Labels()
+	}
+	return n
 }
 
 // Offer adds a record's namespace. It keeps no reference to ns.
@@ -55,7 +61,7 @@ func (n *Namespaces) Offer(id uint64, ns memory.Namespace) {
 	if n.query.MaxDepth > 0 {
 		labels = labels[:min(len(labels), n.query.MaxDepth)]
 	}
-	if n.first.Has(labelled{labels: labels}) {
+	if n.query.After != nil && slices.Compare(labels, n.after) <= 0 || n.first.Has(labelled{labels: labels}) {
 		return
 	}
 	if n.first.Len() == n.query.Offset+n.query.Limit {

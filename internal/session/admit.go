@@ -172,7 +172,7 @@ func classify(ops []wire.Op) class {
 		if op.Limit > smallRecords || scans(*op) || op.Kind.Erases() {
 			return ungauged
 		}
-		weight, writes = weight+max(op.Limit, 10), writes || op.Kind.Writes()
+		weight, writes = weight+max(op.Limit, 10), writes || op.Kind.Writes() || op.Renew
 	}
 	switch small := weight <= smallRecords; {
 	case small && writes:

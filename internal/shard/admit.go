@@ -25,8 +25,7 @@ func checkOp(op *wire.Op) *memory.Error {
 	if _, err := search.ParseFilter(op.Filter); err != nil {
 		return err
 	}
-	_, err := resumeAt(op)
-	return err
+	return checkCursor(op)
 }
 
 // admit refuses a request that this shard must not serve as it stands, and

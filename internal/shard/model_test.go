@@ -25,6 +25,9 @@ type model struct {
 	history  *rekey.History
 	closed   *rekey.Mapping  // the migration being prepared
 	tolls    map[erasure]int // how many derived records went with each
+
+	fence      memory.Version
+	asVersion2 bool // the request is logged below store version 3
 }
 
 type counters struct{ epoch, revision uint64 }
@@ -161,6 +164,7 @@ func (m *model) do(req *wire.Request) answer {
 		return answer{Code: memory.Unavailable}
 	}
 	root := m.history.Root(req.Owner)
+	m.asVersion2 = req.Writes() && m.fence < memory.StrictVersion
 	c, before := m.counters[root], maps.Clone(m.records)
 	a := answer{Epoch: c.epoch, Results: make([]result, len(req.Ops))}
 	tolls := map[erasure]int{}
@@ -255,7 +259,11 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 		res.Records = page(ranked(m.selected(op, name, version), op), op)
 	default:
 		name.Namespace = op.Prefix
-		res.Records = page(namespacesOf(m.selected(op, name, version)), op)
+		all := namespacesOf(m.selected(op, name, version))
+		if _, retired := m.history.RetiredNamespace(name.Owner, op.Prefix, version); retired && op.Offset > 0 && !m.asVersion2 && len(all) == 0 {
+			return res, memory.NameRetired
+		}
+		res.Records = page(all, op)
 		return res, ""
 	}
 	for i := range res.Records {
@@ -265,7 +273,7 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 			r.Embedding = nil
 		}
 	}
-	if _, retired := m.history.RetiredNamespace(name.Owner, name.Namespace, version); retired && op.Kind != wire.Get && op.Offset+len(m.selected(op, name, version)) == 0 {
+	if _, retired := m.history.RetiredNamespace(name.Owner, name.Namespace, version); retired && op.Kind != wire.Get && (op.Offset == 0 || !m.asVersion2) && len(m.selected(op, name, version)) == 0 {
 		return res, memory.NameRetired
 	}
 	return res, ""

@@ -76,7 +76,7 @@ type sent struct {
 
 func newWorld(t *testing.T, seed uint64, store memory.Version, seen map[string]int) *world {
 	w := &world{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, store: store, seen: seen}
-	w.model = model{now: dawn, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, tolls: map[erasure]int{}}
+	w.model = model{now: dawn, fence: store, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, tolls: map[erasure]int{}}
 	shared := memkv.New()
 	for i, r := range []wire.Range{{First: 0, Last: math.MaxInt32}, {First: math.MaxInt32 + 1, Last: math.MaxUint32}} {
 		s := newReplica(t, shared, wire.GroupID(i+1), r)

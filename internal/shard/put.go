@@ -39,6 +39,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	}
 
 	var revision uint64
+	var replaced *barrier.Row
 	if row := find(o, record.Name); row != nil {
 		if live, alive := o.Reap(row); alive {
 			old := live.Header()
@@ -52,13 +53,15 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			}
 			w.noteDeadline(live, record.ExpiresAt)
 			w.noteLineage(live, lineage)
-			o.Delete(row, barrier.Replaced)
+			if o.Delete(row, barrier.Replaced); w.StoreFence() >= memory.StrictVersion {
+				replaced = row
+			}
 		}
 	}
 	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
 		return err
 	}
-	result.Revision, result.ExpiresAt = o.Put(&record, lineage)
+	result.Revision, result.ExpiresAt = o.Put(&record, lineage, replaced)
 	return nil
 }
 

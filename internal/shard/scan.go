@@ -17,13 +17,13 @@ type selection struct {
 	op     *wire.Op
 	scope  memory.Namespace
 	filter *search.Filter
-	from   uint64
+	walk   walk
 	leads  []hit // that a ranking has fetched one by one
 }
 
 // scan runs a List, Search or ListNamespaces.
 func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
-	s := selection{reading: r, op: op, scope: op.Namespace}
+	s := selection{reading: r, op: op, scope: op.Namespace, walk: walk{next: barrier.Newest}}
 	parse := search.ParseFilter
 	if r.rehearsal {
 		parse = search.ParseLoggedFilter
@@ -31,41 +31,50 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	if s.filter, err = parse(op.Filter); err != nil {
 		return err
 	}
-	at, err := resumeAt(op)
-	if err != nil {
-		return err
-	}
-	s.from = at.Revision
 	switch op.Kind {
 	case wire.List:
-		s.list(result)
+		err = s.list(result)
 	case wire.Search:
 		return s.search(result)
 	default:
-		s.namespaces(result)
+		err = s.namespaces(result)
 	}
-	if result.Records.Len() == 0 && result.Ranked == nil {
-		return r.retiredScope(op)
+	if err == nil && result.Records.Len() == 0 && result.Ranked == nil {
+		if retired := r.retiredScope(op); retired != nil && s.empty() {
+			return retired
+		}
+	}
+	return err
+}
+
+// retiredScope is the refusal for a page that is empty because its
+// namespace is retired. One that finds records, in namespaces below, gets none.
+func (r *reading) retiredScope(op *wire.Op) *memory.Error {
+	scope, later := op.Namespace, op.Cursor != nil || op.Offset > 0
+	switch {
+	case op.Only != nil:
+		return nil
+	case later && r.StoreFence() < memory.StrictVersion && r.req.Writes():
+		return nil // as replicas of store version 2 apply such a batch
+	case later && op.Kind == wire.ListNamespaces:
+		scope = op.Prefix
+	case op.Kind != wire.List && op.Kind != wire.Search:
+		return nil
+	}
+	if current, retired := r.names().RetiredNamespace(r.req.Owner, scope, r.req.Lease.Versions.App); retired {
+		return errRetiredScope(current)
 	}
 	return nil
 }
 
-// retiredScope is the refusal for a first page that is empty because its
-// namespace is retired. One that finds records, in namespaces below, gets none.
-func (r *reading) retiredScope(op *wire.Op) *memory.Error {
-	if op.Kind != wire.List && op.Kind != wire.Search || op.Cursor != nil || op.Only != nil || op.Offset > 0 {
-		return nil
-	}
-	if current, retired := r.names().RetiredNamespace(r.req.Owner, op.Namespace, r.req.Lease.Versions.App); retired {
-		return memory.Errorf(memory.NameRetired, "a migration has retired this namespace; use %s", current)
-	}
-	return nil
+func errRetiredScope(current memory.Namespace) *memory.Error {
+	return memory.Errorf(memory.NameRetired, "a migration has retired this namespace; use %s", current)
 }
 
 // tooSlow reports whether the Result should name its records, not hold them.
 func (s *selection) tooSlow() bool { return s.op.Only == nil && s.slow != nil && s.slow() }
 
-// hits yields the selection, newest first, or in the order of the Op's Only.
+// hits yields what is left of the selection's walk, or the records of the Op's Only.
 func (s *selection) hits() iter.Seq[hit] {
 	return func(yield func(hit) bool) {
 		for _, revision := range s.op.Only {
@@ -76,11 +85,12 @@ func (s *selection) hits() iter.Seq[hit] {
 		if s.op.Only != nil {
 			return
 		}
-		for row := range s.owner.Rows(s.names().Reach(s.scope, false), s.from) {
+		for row := range s.owner.Rows(s.names().Reach(s.scope, false), s.walk.next) {
 			if h, ok := s.match(row); ok && !yield(h) {
 				return
 			}
 		}
+		s.owed(yield)
 	}
 }
 
@@ -97,31 +107,34 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 	return h, s.filter.Match(h.value)
 }
 
-func (s *selection) list(result *wire.Result) {
-	skip, next := s.op.Offset, s.from
+func (s *selection) list(result *wire.Result) *memory.Error {
+	if err := s.beginPage(); err != nil {
+		return err
+	}
+	skip, after := s.op.Offset, s.walk
 	for h := range s.hits() {
 		if skip > 0 {
 			skip--
 			continue
 		}
 		if count := result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
-			result.Cursor = binary.BigEndian.AppendUint64(nil, next)
+			result.Cursor = after.cursor()
 			break
 		}
 		s.add(s.op, result, h)
-		// Not the next hit: a row in between may be one by the time the list goes on.
-		next = h.Revision() - 1
+		after.pass(h)
 	}
 	if result.Records.Len() > 0 && s.tooSlow() {
 		_ = result.Records.Each(func(record memory.Record) { result.Ranked = append(result.Ranked, record.Revision) }) // just encoded
 		result.Records = wire.Records{}
 	}
+	return nil
 }
 
 // pageFull ends a page of large records early, unless the page is fixed already.
 func (s *selection) pageFull() bool { return s.bytes >= pageBytes && s.op.Only == nil || s.full() }
 
-func (s *selection) namespaces(result *wire.Result) {
+func (s *selection) namespaces(result *wire.Result) *memory.Error {
 	op := s.op
 	labels := op.Prefix.Labels()
 	if wild := slices.Index(labels, "*"); wild >= 0 {
@@ -130,9 +143,15 @@ func (s *selection) namespaces(result *wire.Result) {
 	if literal := memory.NewNamespace(labels...); s.scope.Covers(literal) {
 		s.scope = literal
 	}
-	listing := search.NewNamespaces(search.NamespaceQuery{
-		Prefix: op.Prefix, Suffix: op.Suffix, MaxDepth: op.MaxDepth, Offset: op.Offset, Limit: op.Limit,
-	})
+	query := search.NamespaceQuery{Prefix: op.Prefix, Suffix: op.Suffix, MaxDepth: op.MaxDepth, Offset: op.Offset, Limit: op.Limit}
+	if len(op.Cursor) > 0 {
+		last, err := parseNamespaceCursor(op.Cursor)
+		if err != nil {
+			return err
+		}
+		query.After = &last
+	}
+	listing := search.NewNamespaces(query)
 	for h := range s.hits() {
 		listing.Offer(h.Revision(), h.name.Namespace)
 	}
@@ -144,16 +163,18 @@ func (s *selection) namespaces(result *wire.Result) {
 			s.append(result, &memory.Record{Name: memory.Name{Namespace: found.Namespace}})
 		}
 	}
+	return nil
 }
 
 // listOwners lists owners by place. A slow page ends early, with a cursor.
 func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
-	at, err := resumeAt(op)
-	if err != nil {
+	if err := checkCursor(op); err != nil {
 		return err
 	}
+	var from memory.Hash
+	copy(from[:], op.Cursor)
 	skip, started := op.Offset, false
-	for o := range r.view.Owners(at.Place) {
+	for o := range r.view.Owners(from) {
 		if result.Records.Len() == op.Limit || started && skip == 0 && r.slow != nil && r.slow() {
 			place := o.Place()
 			result.Cursor = place[:]
@@ -176,24 +197,8 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 	}
 	// Only the shard knows where it ends: the caller's map may not show a split yet.
 	if last := r.rules.Range.Last; last < wire.Everywhere.Last {
-		result.Cursor = make([]byte, len(at.Place))
+		result.Cursor = make([]byte, len(from))
 		binary.BigEndian.PutUint32(result.Cursor, last+1)
 	}
 	return nil
-}
-
-// resumeAt reads a cursor, which is the revision or the place at which the
-// next page starts. Neither changes in a migration.
-func resumeAt(op *wire.Op) (at barrier.Cursor, _ *memory.Error) {
-	switch {
-	case len(op.Cursor) == 0:
-		at.Revision = barrier.Newest
-	case op.Kind == wire.List && len(op.Cursor) == 8:
-		at.Revision = binary.BigEndian.Uint64(op.Cursor)
-	case op.Kind == wire.ListOwners && len(op.Cursor) == len(at.Place):
-		at.Place = memory.Hash(op.Cursor)
-	default:
-		return at, memory.Errorf(memory.InvalidRequest, "cursor is not one that this kind of list returned; start again without it")
-	}
-	return at, nil
 }

@@ -28,6 +28,7 @@ const (
 	SplitEntry                          // Splitting, as JSON
 	RosterEntry                         // RosterChange, as JSON; package replica handles it
 	BackupEntry                         // a step of a backup or a restore; package shard owns the body
+	RenewEntry                          // the records that a read has found; package shard owns the body
 )
 
 // An Entry is the data of one Raft entry. Its effect depends only on the log.

@@ -27,7 +27,8 @@ type Request struct {
 
 	MaxReplyBytes int // of records, for a request that only reads; 0 for no limit of its own
 
-	// Only for requests that write. They are the same in every attempt.
+	// Only for requests that write. They are the same in every attempt. A read that
+	// renews has a NotAfter too, which is RenewWithin from each attempt's send.
 	ID       memory.Hash
 	NotAfter memory.Time
 	// Fingerprint is a hash of Ops if the caller chose ID, and otherwise zero.
@@ -50,12 +51,26 @@ func (r *Request) Erases() bool {
 	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Kind.Erases() })
 }
 
+// RenewWithin keeps an attempt that was long delayed from renewing anything. By
+// then its reply has lapsed, whatever the clocks' error.
+const RenewWithin = 2 * time.Second
+
+// Renews reports whether the reply must wait until its records are renewed.
+func (r *Request) Renews() bool {
+	for i := range r.Ops {
+		if r.Ops[i].Renew {
+			return true
+		}
+	}
+	return false
+}
+
 // Needs returns the first store version that can read the request.
 func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
-		case op.revises():
+		case op.revises(), op.Renew, op.walks():
 			return memory.StrictVersion
 		case op.Derives():
 			needs = memory.DerivedVersion
@@ -85,7 +100,9 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Word(c, &r.NotAfter)
 		codec.Uint(c, &r.Fingerprint)
 	} else {
-		codec.Int(c, &r.MaxReplyBytes)
+		if codec.Int(c, &r.MaxReplyBytes); r.Renews() {
+			codec.Word(c, &r.NotAfter)
+		}
 	}
 }
 
@@ -151,6 +168,7 @@ type Op struct {
 	Offset         int
 	Cursor         []byte // from the previous page's Result
 	WithEmbeddings bool
+	Renew          bool             // begins anew the lifetime of each record that a Get, List or Search returns
 	Prefix, Suffix memory.Namespace // the label "*" matches any one label
 	MaxDepth       int              // 0: no limit
 	Row            RowRef
@@ -165,6 +183,14 @@ func (op *Op) Derives() bool { return len(op.Sources)+len(op.Ancestors) > 0 }
 
 func (op *Op) revises() bool {
 	return op.KeepSources || op.IfOwnerEpoch != nil || op.IfSourcesEpoch != nil
+}
+
+// PlainCursorBytes is the size of a List's cursor in store version 2.
+const PlainCursorBytes = 8
+
+// walks reports whether the Op has a cursor that store version 2 does not know.
+func (op *Op) walks() bool {
+	return len(op.Cursor) > 0 && (op.Kind == ListNamespaces || op.Kind == List && len(op.Cursor) != PlainCursorBytes)
 }
 
 // A RowRef points to a record without naming it.
@@ -186,19 +212,24 @@ func (op *Op) Code(c *codec.Coder) {
 	codec.String(c, &op.Key)
 	switch op.Kind {
 	case Get:
-		codec.Bool(c, &op.WithEmbeddings)
+		codec.Bools(c, &op.WithEmbeddings, &op.Renew)
 	case List, ListOwners:
 		codec.Bytes(c, &op.Cursor)
-		op.codeScan(c)
+		op.codeScan(c, &op.Renew)
+		c.Require(op.Kind == List || !op.Renew)
 	case Search:
 		codec.String(c, &op.Query)
 		codec.Bytes(c, &op.Embedding)
-		op.codeScan(c)
+		op.codeScan(c, &op.Renew)
 	case ListNamespaces:
 		op.Prefix.Code(c)
 		op.Suffix.Code(c)
 		codec.Int(c, &op.MaxDepth)
-		op.codeScan(c)
+		resumes := len(op.Cursor) > 0
+		if op.codeScan(c, &resumes); resumes {
+			codec.Bytes(c, &op.Cursor)
+			c.Require(len(op.Cursor) > 0)
+		}
 	case Locate:
 		op.Row.Code(c)
 	case GetPurge:
@@ -229,11 +260,12 @@ func (op *Op) Code(c *codec.Coder) {
 	}
 }
 
-func (op *Op) codeScan(c *codec.Coder) {
+// codeScan codes one more flag, which store version 2 does not know.
+func (op *Op) codeScan(c *codec.Coder, flag *bool) {
 	codec.Bytes(c, &op.Filter)
 	codec.Int(c, &op.Limit)
 	codec.Int(c, &op.Offset)
-	codec.Bool(c, &op.WithEmbeddings)
+	codec.Bools(c, &op.WithEmbeddings, flag)
 	codec.Each(c, &op.Only, func(revision *uint64, c *codec.Coder) {
 		c.Require(len(op.Only) <= MaxLimit)
 		codec.Uint(c, revision)
