@@ -57,6 +57,9 @@ func (a answer) erase() (EraseResult, error) {
 }
 
 func (a answer) inBatch(kind wire.OpKind) (result OperationResult, err error) {
+	if a.Err != nil {
+		return OperationResult{Err: a.Err}, nil
+	}
 	switch kind {
 	case wire.Get:
 		result.Get, err = pointer(a.get())

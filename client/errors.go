@@ -35,7 +35,8 @@ const (
 	ErrOverloaded       = memory.Overloaded
 	ErrUnavailable      = memory.Unavailable
 	ErrOutcomeUnknown   = memory.OutcomeUnknown
-	ErrReplyTooLarge    = wire.ReplyTooLarge // only with MaxReplyBytes
+	ErrNotRepeatable    = memory.NotRepeatable // only in an OperationResult
+	ErrReplyTooLarge    = wire.ReplyTooLarge   // only with MaxReplyBytes
 )
 
 // CodeOf returns the code in err, or "" if it has none.

@@ -222,12 +222,13 @@ type OperationResult struct {
 	Search *SearchResult
 	Write  *WriteResult // a put or a touch
 	Erase  *EraseResult
+	// Err is why a read failed in a batch whose writes were applied. It wraps an *Error.
+	Err error
 }
 
 // A BatchResult has one result for each operation, in order.
 type BatchResult struct {
 	Results []OperationResult
-	// Validity never lapses if the batch only writes. To read again without
-	// writing again, repeat the batch under the same IdempotencyKey.
+	// Validity never lapses if the batch only writes.
 	Validity Validity
 }

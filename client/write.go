@@ -43,8 +43,11 @@ func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOp
 }
 
 // Batch runs operations on one owner's records atomically. Its reads see the
-// state before its writes, unless the batch had to be sent again: a repeat
-// writes nothing, and reads what is there by then.
+// state before its writes.
+//
+// If it both reads and writes, check the Err of each read. A repeat, such as the
+// client's own after a lost reply, writes nothing. It gives ErrNotRepeatable for the
+// reads that the writes may have changed, and runs the others again.
 func (c *Client) Batch(ctx context.Context, owner string, operations []Operation, options ...CallOption) (BatchResult, error) {
 	result, err := c.batch(ctx, owner, operations, options)
 	if errors.Is(err, ErrNeedsFloor) {

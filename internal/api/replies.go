@@ -52,7 +52,8 @@ type Erased struct {
 	Epoch   uint64 `json:"epoch"`
 }
 
-// Results answers a Batch. Each is the reply that its operation gets alone.
+// Results answers a Batch. Each is the reply that its operation gets alone, or the
+// Failure of a read beside writes that were applied.
 type Results[T any] struct {
 	Results []T `json:"results"`
 }

@@ -8,12 +8,12 @@ import (
 
 // Every read pays for each pending erase of its owner. So once freePending are
 // waiting for the sweeper, a namespace erase deletes its own first rows, and
-// twice as many for every pendingPerDoubling more. The list can then grow only
-// with the logarithm of the owner's size, and no erase is ever refused.
+// twice as many for every pendingPerDoubling more, up to maxDoublings.
 const (
 	freePending        = 8
 	firstOwnSweep      = 64
 	pendingPerDoubling = 4
+	maxDoublings       = 3
 )
 
 // EraseOwner hides all of the owner's rows. RecordErase comes first.
@@ -23,12 +23,16 @@ func (o *Owner) EraseOwner() {
 }
 
 // EraseNamespace hides the rows that have a name in the namespace. RecordErase
-// comes first.
-func (o *Owner) EraseNamespace(ns memory.Namespace) {
+// comes first. Before store version 3, the doublings were not bounded.
+func (o *Owner) EraseNamespace(ns memory.Namespace, bounded bool) {
 	waiting := len(o.state.Pending)
 	o.state.CoverNamespace(ns, o.Names.Moment(o.Now))
 	if len(o.state.Pending) > max(waiting, freePending) {
-		for range 1 << ((waiting - freePending) / pendingPerDoubling) {
+		doublings := (waiting - freePending) / pendingPerDoubling
+		if bounded {
+			doublings = min(doublings, maxDoublings)
+		}
+		for range 1 << doublings {
 			if o.Allow(firstOwnSweep); o.sweepPending(&o.state.Pending[waiting]) {
 				o.state.Pending = o.state.Pending[:waiting]
 				break

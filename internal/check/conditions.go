@@ -92,9 +92,6 @@ func (o *owner) checkRefusals(calls []*Call) {
 	for _, call := range calls {
 		isRetired := func(op Op) bool { return o.mayBeRetired(call, &op) }
 		switch {
-		case call.Err == memory.OutcomeUnknown && call.ID != "" && call.reads():
-			// A repeat whose reads are refused must not say that its writes never applied.
-			o.excused[call] = slices.ContainsFunc(call.Ops, isRetired)
 		case call.Err != memory.NameRetired:
 		case slices.ContainsFunc(call.Ops, isRetired):
 			o.count(RetiredRefused)

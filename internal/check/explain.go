@@ -101,7 +101,9 @@ func (j *judge) describeCall(call *Call) string {
 	var ops []string
 	for i := range call.Ops {
 		text := j.describeOp(&call.Ops[i])
-		if i < len(call.Results) {
+		if i < len(call.Results) && call.Results[i].Err != "" {
+			text += " → " + string(call.Results[i].Err)
+		} else if i < len(call.Results) {
 			text += " → " + j.describeResult(&call.Ops[i], &call.Results[i])
 		}
 		ops = append(ops, text)

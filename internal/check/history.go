@@ -75,6 +75,8 @@ type Op struct {
 
 // A Result is what one Op returned.
 type Result struct {
+	// Err is set, and nothing else, if a read failed beside writes that applied.
+	Err memory.Code `json:"error,omitempty"`
 	// Epoch is the one that a read saw, or the owner's after a write or erase.
 	Epoch      uint64             `json:"epoch,omitempty"`
 	Revision   uint64             `json:"revision,omitempty"`   // of a put or touch

@@ -18,6 +18,9 @@ type Options struct {
 	Recovery time.Duration
 	// StoreFloor is the one at the history's start. The default is 1.
 	StoreFloor memory.Version
+	// OldBinaries says that released binaries lead shards until the store floor is 3.
+	// Theirs answer the reads of a repeated batch from after its writes.
+	OldBinaries bool
 }
 
 // A judge holds what the admin steps say, which is the same for all owners.
@@ -180,5 +183,6 @@ func (j *judge) judgeOwner(name string, calls []*Call) {
 	o.checkConditions()
 	o.checkReads()
 	o.checkRefusals(calls)
+	o.excuseRepeats(calls)
 	o.checkVersions()
 }

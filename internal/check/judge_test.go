@@ -44,6 +44,7 @@ const (
 
 	readsFromOldLeader   flaw = "an old leader serves"
 	repeatsApplyAgain    flaw = "a repeat applies again"
+	repeatsReadAgain     flaw = "a repeat reads its own writes"
 	halfBatches          flaw = "a refused batch half applies"
 	deniesWrites         flaw = "refuses writes that it applied"
 	ignoresIfRevision    flaw = "ignores if_revision"
@@ -112,7 +113,7 @@ func TestFlawedStoresFail(t *testing.T) {
 			notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources,
 		},
 		check.Linearizable: {
-			readsFromOldLeader, repeatsApplyAgain, halfBatches, deniesWrites, ignoresIfRevision, failsConditions, eraseResetsRevisions,
+			readsFromOldLeader, repeatsApplyAgain, repeatsReadAgain, halfBatches, deniesWrites, ignoresIfRevision, failsConditions, eraseResetsRevisions,
 			eraseReachesTooFar, listsOldestFirst, listsSkipOne, listsBothNames, ignoresFilters, searchesOnlyNewest, oneValueLayout,
 			servesRetiredNames, putKeepsSources, losesSources, neverDerives,
 		},

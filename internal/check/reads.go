@@ -59,7 +59,7 @@ func (o *owner) checkReads() {
 func (o *owner) locate(r *read) {
 	known := o.knownBefore(r.Start)
 	if r.own != nil && r.own.position != 0 {
-		// The reads of a batch see the state before its writes, unless they ran again.
+		// The reads of a batch see the state before its writes, or else a later one.
 		if r.position < r.own.position && r.epoch == r.own.minEpoch && known.position < r.own.position {
 			o.countReadFirst(r)
 		}
@@ -112,6 +112,7 @@ func (h *hearing) note(p Promise, c Case) {
 
 func (h *hearing) hear() {
 	h.stamp, h.returned = h.stamp+1, h.returned[:0]
+	h.checkOwnWrites()
 	for i := range h.result.Rows {
 		h.checkRow(&h.result.Rows[i])
 	}

@@ -31,6 +31,10 @@ func ResultsOf(ops []wire.Op, resp *wire.Response) ([]Result, error) {
 	results := make([]Result, len(resp.Results))
 	for i := range min(len(ops), len(results)) {
 		from, to := &resp.Results[i], &results[i]
+		if from.Err != nil {
+			to.Err = from.Err.Code
+			continue
+		}
 		if ops[i].Kind.Writes() {
 			*to = Result{Epoch: from.Epoch, Revision: from.Revision, ExpiresAt: Time(from.ExpiresAt)}
 			continue

@@ -52,6 +52,7 @@ const (
 	ConditionFailed    Case = "conditional writes refused"
 	AtomicBatch        Case = "batches of several writes"
 	BatchReadFirst     Case = "batch reads that saw the state before their own write"
+	ReadNotRepeated    Case = "reads of a repeated batch rightly refused"
 	LaterPage          Case = "lists continued from a cursor"
 	Searched           Case = "searches with results"
 	ReadByOtherName    Case = "records read by another name than they were written by"
@@ -71,7 +72,7 @@ const (
 var Cases = []Case{
 	ReadAfterCrash, ReadAfterPowerLoss, NoExpiryRefused,
 	ReadAfterErase, GoneWithSource, ReadRacingErase, ReadAfterExpiry, ReadInsideWindow, HiddenByPolicy, ReadAfterLoosening,
-	UnknownApplied, UnknownOpen, Repeated, ConditionHeld, ConditionFailed, AtomicBatch, BatchReadFirst, LaterPage, Searched,
+	UnknownApplied, UnknownOpen, Repeated, ConditionHeld, ConditionFailed, AtomicBatch, BatchReadFirst, ReadNotRepeated, LaterPage, Searched,
 	ReadByOtherName, ReadInOtherLayout, EraseDuringRekey, EraseByRetiredName, RetiredRefused,
 	FencedCall, NeededFloor, ProofVerified, LiveAfterRollback, GoneAfterRollback, RollbackRefused,
 }

@@ -101,7 +101,9 @@ func (o *owner) collect(calls []*Call) {
 			o.attempt(r, call)
 		}
 		for i := range call.Results {
-			if !call.Ops[i].Kind.Writes() {
+			if call.Results[i].Err != "" {
+				o.checkFailedRead(call, i, r)
+			} else if !call.Ops[i].Kind.Writes() {
 				o.reads = append(o.reads, &read{Call: call, op: &call.Ops[i], result: &call.Results[i], own: r})
 			}
 		}

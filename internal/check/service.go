@@ -25,7 +25,7 @@ func (j *judge) checkService() {
 		if cutOff || troubles[""].overlap(call) || troubles[call.Process].overlap(call) {
 			continue
 		}
-		if calls++; call.End == Never || call.Err != "" && !j.isExpected(call) {
+		if calls++; call.End == Never || call.Err != "" && !j.isExpected(call) || call.lostReads() && !j.excused[call] {
 			if failures++; len(failed) < 5 {
 				failed = append(failed, call)
 			}

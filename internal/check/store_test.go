@@ -52,7 +52,7 @@ func (s *store) owner(name string) *owner {
 	return s.owners[root]
 }
 
-// do applies a call. Its reads run again if it is a repeat.
+// do applies a call. A repeat refuses its reads.
 func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result, error) {
 	writes := (&wire.Request{Ops: call.Ops}).Writes()
 	if version < s.floor && (writes && s.flaw != fenceSkipsWrites || !writes && s.flaw != fenceSkipsReads) {
@@ -89,12 +89,19 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 			s.outcomes[call.ID] = first
 		}
 	}
-	for i, op := range call.Ops {
+	s.complete(results, call.Ops, first.results, repeated)
+	return results, first.err
+}
+
+// complete adds the results of a call's writes to those of its reads.
+func (s *store) complete(results []check.Result, ops []wire.Op, written []check.Result, repeated bool) {
+	for i, op := range ops {
 		if op.Kind.Writes() {
-			results[i] = first.results[i]
+			results[i] = written[i]
+		} else if repeated && s.flaw != repeatsReadAgain {
+			results[i] = check.Result{Err: memory.NotRepeatable}
 		}
 	}
-	return results, first.err
 }
 
 func (s *store) admit(owner string, op wire.Op) error {

@@ -136,6 +136,8 @@ func operationOf(owner string, op wire.Op) client.Operation {
 
 func resultOf(r client.OperationResult) check.Result {
 	switch {
+	case r.Err != nil:
+		return check.Result{Err: client.CodeOf(r.Err)}
 	case r.Get != nil && r.Get.Memory != nil:
 		return check.Result{Epoch: r.Get.Epoch, Rows: rowsOf(*r.Get.Memory)}
 	case r.Get != nil:

@@ -105,6 +105,7 @@ func lifetimeOf(l memory.Lifetime) api.Lifetime {
 // anyReply has the fields of every reply about memories.
 type anyReply struct {
 	api.Written
+	api.Failure
 	Memory     *api.Memory  `json:"memory"`
 	Memories   []api.Memory `json:"memories"`
 	Cursor     string       `json:"cursor"`
@@ -113,6 +114,9 @@ type anyReply struct {
 }
 
 func (r anyReply) result(kind wire.OpKind) check.Result {
+	if r.Error != nil {
+		return check.Result{Err: r.Error.Code}
+	}
 	result := check.Result{Epoch: r.Epoch, Cursor: []byte(r.Cursor), Namespaces: namespacesOf(r.Namespaces)}
 	if kind == wire.Put || kind == wire.Touch {
 		result.Revision, result.ExpiresAt = r.Revision, check.Time(deadlineAt(r.ExpiresAt))

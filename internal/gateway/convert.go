@@ -91,6 +91,8 @@ func orZero[T any](optional *T) (value T) {
 
 func operationReply(r client.OperationResult) any {
 	switch {
+	case r.Err != nil:
+		return api.Failure{Error: refusalOf(r.Err)}
 	case r.Get != nil:
 		return found(r.Get)
 	case r.List != nil:

@@ -23,6 +23,7 @@ const (
 	NameRetired      Code = "name_retired"
 	RollbackRefused  Code = "rollback_refused"
 	RecentlyErased   Code = "recently_erased"
+	NotRepeatable    Code = "not_repeatable" // only of one read in a batch
 	NeedsFloor       Code = "needs_floor"
 	Conflict         Code = "conflict"
 	Overloaded       Code = "overloaded"

@@ -28,7 +28,8 @@ type shardGroup struct {
 	gaps  gaps
 	batch *cache.Batch // each entry's, in turn
 
-	taking map[memory.Hash]int // by owner, the batches in the log that read and erase; changed under mu
+	taking    map[memory.Hash]int // by owner, the batches in the log that read and erase; changed under mu
+	answering map[batchID]bool    // the batches that read and write, from their proposal to their answer
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these two has an entry in the log
@@ -48,7 +49,7 @@ type shardGroup struct {
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
-	s := &shardGroup{cache: cache.New(&n.cached), taking: map[memory.Hash]int{}}
+	s := &shardGroup{cache: cache.New(&n.cached), taking: map[memory.Hash]int{}, answering: map[batchID]bool{}}
 	s.batch = s.cache.NewBatch(s.mu.RLocker())
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
@@ -17,6 +16,8 @@ type write struct {
 	// The state just before its entry, if it also reads.
 	state    *shard.State
 	snapshot kv.Snapshot
+	term     uint64 // in which it was logged
+	batch    batchID
 	// The note that the backup target must have before it is answered, or zero.
 	stream wire.Stream
 	note   uint64
@@ -66,12 +67,15 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	w := &write{request: req, shard: s}
 	p := proposal{done: w.applied}
 	if req.Reads() {
-		// A shorter one could lapse on the way, and a repeat's reads come after its writes.
+		// A shorter one could lapse on the way, and a repeat may lose reads.
 		req.Validity, req.length = max(req.Validity, takingValidity), req.likelyLength()
+		w.batch = batchID{s.state.Place(req.Owner), req.ID}
 		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
 	}
 	s.noteTerm(now)
-	switch present := s.node.clock.Present(now); {
+	present := s.node.clock.Present(now)
+	entry := &wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Keys: req.keys, Body: req.body}
+	switch {
 	case !s.replica.Leading():
 		s.redirect(req, now)
 	case !s.state.Founded():
@@ -85,19 +89,42 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errNoClock)
 	case s.node.backedUp(req, now):
 		req.refuse(errNoLane)
+	case req.Reads() && s.answering[w.batch]:
+		req.refuse(errAnswering)
+	case s.state.NeedsTrial(&req.Request) && !s.try(req, entry):
 	case req.Reads() && req.Erases() && !w.beginTaking(now):
 		req.refuse(errRepliesOut)
-	case !s.propose(&wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Keys: req.keys, Body: req.body}, now, p):
+	case !s.propose(entry, now, p):
 		w.endTaking()
 		s.redirect(req, now)
+	case req.Reads():
+		w.term, s.answering[w.batch] = s.term, true
 	}
+}
+
+// try reports whether a request may be logged, and otherwise answers it.
+func (s *shardGroup) try(req *request, e *wire.Entry) bool {
+	b := s.node.store.Batch()
+	refusal, err := s.state.Try(b, e)
+	if err = discard(b, err); err != nil {
+		s.node.failRead(req, err, errStopped)
+	} else if refusal != nil {
+		req.answer(refusal)
+	}
+	return err == nil && refusal == nil
+}
+
+// answer ends a write that has been proposed.
+func (w *write) answer(resp *wire.Response) {
+	delete(w.shard.answering, w.batch)
+	w.request.answer(resp)
 }
 
 // applied answers a write whose entry a majority has synced.
 func (w *write) applied(result *applied) {
 	defer w.endTaking()
 	if result == nil {
-		w.refuse(errUnknown)
+		w.answer(wire.Refusal(errUnknown))
 		return
 	}
 	n, resp := w.shard.node, result.Response
@@ -117,43 +144,7 @@ func (w *write) applied(result *applied) {
 	// The batch's own reads stay valid through that wait. Any later erase is
 	// applied after this note, on this same loop.
 	_, resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
-	w.runReads(confirmAt, resp)
-}
-
-// runReads runs the reads of a batch that has been applied, and answers it.
-func (w *write) runReads(confirmAt time.Duration, resp *wire.Response) {
-	n := w.shard.node
-	n.offLoop(w.request, func(p *pace) {
-		answer := func(reads *wire.Response, corrupt error) {
-			if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {
-				n.failRead(w.request, err, errUnknown)
-				return
-			}
-			n.post(func(time.Duration) { w.answerAt(confirmAt, w.withReads(resp, reads)) })
-		}
-		if resp.Err != nil {
-			answer(nil, nil)
-			return
-		}
-		var from kv.Reader = w.snapshot
-		if p != nil {
-			p.Reader, from = from, p
-		}
-		reads, corrupt := w.read(from, usualReplyBytes)
-		if p != nil && p.overrun {
-			w.length = huge
-			w.runReads(confirmAt, resp)
-			return
-		}
-		if corrupt != nil || reads.Err != shard.ErrBulky || !n.inBulkyLane(w.request, func(*pace) { answer(w.read(w.snapshot, wire.MaxRecordsBytes)) }) {
-			answer(reads, corrupt)
-		}
-	})
-}
-
-func (w *write) read(from kv.Reader, mostBytes int) (*wire.Response, error) {
-	reads, _, err := w.state.ReadUpTo(mostBytes, from, &w.Request, 0, nil)
-	return reads, err
+	w.runReads(confirmAt, &result.Outcome)
 }
 
 // answerAt answers no sooner than the given time, and only once the backup target
@@ -170,25 +161,8 @@ func (w *write) answerAt(at time.Duration, resp *wire.Response) {
 		return
 	}
 	if at == 0 {
-		w.answer(resp)
+		w.answerFresh(resp)
 	} else {
-		w.shard.node.timers.add(at, func(time.Duration) { w.answer(resp) })
+		w.shard.node.timers.add(at, func(time.Duration) { w.answerFresh(resp) })
 	}
-}
-
-// withReads fills in the results of a batch's reads.
-func (w *write) withReads(resp, reads *wire.Response) *wire.Response {
-	if resp.Err != nil {
-		return resp
-	}
-	if reads.Err != nil {
-		return wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", reads.Err.Message))
-	}
-	resp.Epoch = reads.Epoch
-	for i := range w.Ops {
-		if !w.Ops[i].Kind.Writes() {
-			resp.Results[i] = reads.Results[i]
-		}
-	}
-	return resp
 }

@@ -63,6 +63,8 @@ func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
 			result.Records, result.Ranked, result.Scores = scored(fetched.Records, result.Scores), nil, nil
 		case result.Records.Len() > 0 && !slices.Equal(identities(*result), identities(fetched)):
 			return nil
+		case result.Records.Len() > 0 && r.followUp[i].Kind == wire.Get:
+			result.Records = fetched.Records // the same revision, with its deadline as it is now
 		}
 	}
 	return &answer

@@ -13,7 +13,8 @@ var errLapsed = memory.Errorf(memory.Unavailable, "replies took longer than they
 
 // receiveContent hands a read's results on if they are complete and still valid,
 // and otherwise reads again. If the request also writes, that has been applied by
-// now, and a repeat runs only its reads.
+// now, and a repeat loses the reads that it may have changed. So it first tries, as
+// for a long scan, to show that the records which it has got still live.
 func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) error {
 	if !j.scans && !c.writes {
 		c.session.link.observe(c.now-f.sent, c.now)
@@ -30,7 +31,11 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 		return nil
 	}
 
-	reply := Reply{response, f.sent + min(response.Validity, wire.MaxValidity)}
+	longest := wire.MaxValidity
+	if c.writes { // the node renews a batch's until it answers
+		longest = c.now - f.sent + wire.MaxValidity
+	}
+	reply := Reply{response, f.sent + min(response.Validity, longest)}
 	if err := j.decode(reply); err != nil {
 		return err
 	}
@@ -44,6 +49,8 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 		needed := 2 * (c.now - f.sent)
 		if j.scans && j.ranking == nil {
 			j.ranking, needed = newRanking(j.Ops, response), 0
+		} else if c.writes && j.ranking == nil {
+			j.ranking = newRanking(j.Ops, response)
 		}
 		j.readAgain(c, errLapsed, needed)
 		return nil
@@ -72,7 +79,7 @@ func (j *dataJob) firstValidity(c *Call) time.Duration {
 	case j.Validity > 0:
 		return min(j.Validity, wire.MaxValidity)
 	case c.writes:
-		return wire.BatchValidity
+		return max(wire.BatchValidity, c.session.link.validity(c.now))
 	}
 	return c.session.link.validity(c.now)
 }

@@ -19,7 +19,7 @@ type Outcome struct {
 	// Note is how far the journal must have reached the backup target before the
 	// request is answered.
 	Note uint64
-	// Rows is how many rows a MigrateEntry or SweepEntry worked on.
+	// Rows is how many rows a MigrateEntry or SweepEntry worked on, or the like of a request's work.
 	Rows int
 	// Pile is where the pile of a SweepEntry goes on, if it does.
 	Pile wire.RowRef
@@ -28,6 +28,9 @@ type Outcome struct {
 	Trim uint64
 	// Child is the state of the shard that a SplitEntry has made.
 	Child *State
+
+	repeat bool // the request had been applied before
+	strict bool // the Response is a refusal that came with store version 3
 }
 
 // A step is one entry being applied. It changes its own copy of the state.
@@ -36,13 +39,15 @@ type step struct {
 	work  work // replaces the State's if it has changed
 	batch kv.Batch
 	index uint64
+	meter meter
+	trial bool // it is only being tried
 }
 
 // Apply applies the entry at this index of the log. The batch must be empty,
 // because a refused request resets it. After an error the replica must stop,
 // and the batch must not be committed.
 func (s *State) Apply(b kv.Batch, index uint64, e *wire.Entry) (*State, Outcome, error) {
-	st := step{s.At(e.Time), *s.work, b, index}
+	st := step{State: s.At(e.Time), work: *s.work, batch: b, index: index}
 	outcome, err := st.apply(e)
 	if err != nil {
 		return nil, Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", s.id, index, err)

@@ -28,7 +28,7 @@ func (w *writing) erase(op *wire.Op) {
 		o.EraseOwner()
 	case wire.EraseNamespace:
 		scope := record(name.Namespace, "")
-		o.EraseNamespace(name.Namespace)
+		o.EraseNamespace(name.Namespace, w.strict())
 		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}))
 	default:
 		record(name.Namespace, name.Key)

@@ -98,20 +98,13 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 		}
 		return resp, false
 	}
-	var reads *wire.Response
-	if req.Reads() {
-		reads = r.read(r.state.At(present), req, 0, slow)
-	}
+	before, snapshot := r.state.At(present), r.store.Snapshot()
 	outcome := r.apply(present, writeEntry(req))
-	if resp = outcome.Response; resp.Err == nil && reads != nil {
-		if reads.Err != nil {
-			r.Fatalf("the writes were applied, but the reads refused: %v", reads.Err)
-		}
-		for i, op := range req.Ops {
-			if !op.Kind.Writes() {
-				resp.Results[i] = reads.Results[i]
-			}
-		}
+	if resp = outcome.Response; resp.Err == nil && req.Reads() {
+		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, req, &outcome))
+	}
+	if err := snapshot.Close(); err != nil {
+		r.Fatal(err)
 	}
 	return resp, outcome.Hid
 }

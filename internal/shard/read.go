@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/kv"
@@ -39,8 +38,8 @@ func (s *State) ReadUpTo(most int, r kv.Reader, req *wire.Request, present memor
 	rd := reading{State: s, reader: r, view: v, owner: o, req: req, slow: slow, most: most}
 	results, refusal := rd.run()
 	switch {
-	case cmp.Or(v.Err(), rd.corrupt) != nil:
-		return nil, false, fmt.Errorf("this replica of shard %d is corrupt and must be rebuilt: %w", s.id, cmp.Or(v.Err(), rd.corrupt))
+	case rd.err() != nil:
+		return nil, false, rd.err()
 	case v.NeedsTime():
 		return nil, true, nil
 	case refusal != nil:
@@ -92,16 +91,31 @@ func (r *reading) run() ([]wire.Result, *memory.Error) {
 		if err := r.read(&r.req.Ops[i], &results[i]); err != nil {
 			return nil, wire.InOp(err, i, len(results))
 		}
-		if r.full() && r.most < wire.MaxRecordsBytes {
-			return nil, ErrBulky
-		} else if r.full() {
-			return nil, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; ask for fewer records", wire.MaxRecordsBytes)
+		if err := r.checkRoom(); err != nil {
+			return nil, err
 		}
 	}
 	return results, nil
 }
 
 func (r *reading) full() bool { return r.bytes > r.most }
+
+func (r *reading) checkRoom() *memory.Error {
+	switch {
+	case !r.full():
+		return nil
+	case r.most < wire.MaxRecordsBytes:
+		return ErrBulky
+	}
+	return memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; ask for fewer records", wire.MaxRecordsBytes)
+}
+
+func (r *reading) err() error {
+	if err := cmp.Or(r.view.Err(), r.corrupt); err != nil {
+		return fmt.Errorf("this replica of shard %d is corrupt and must be rebuilt: %w", r.id, err)
+	}
+	return nil
+}
 
 func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := r.checkNames(op); err != nil {
@@ -178,35 +192,4 @@ func (r *reading) append(result *wire.Result, record *memory.Record) {
 	before := result.Records.Size()
 	result.Records.Add(record)
 	r.bytes += result.Records.Size() - before
-}
-
-// rehearseReads returns the refusal that the reads of a request with writes
-// would get. The node runs them afterwards, when it is too late to refuse. Most
-// cannot be refused for what they find, and those need not run on every replica.
-//
-// A search is never ranked here. That could hold up the log for seconds, and make
-// an entry's effect depend on a binary's stemmers and tables of characters. So
-// one whose reply is too large fails only after the writes.
-func (s *State) rehearseReads(o *barrier.Owner, req *wire.Request) *memory.Error {
-	r := reading{State: s, view: o.View(), owner: o, req: req, most: wire.MaxRecordsBytes, rehearsal: true}
-	records := 0
-	for i := range req.Ops {
-		op := &req.Ops[i]
-		if err := r.checkNames(op); err != nil {
-			return wire.InOp(err, i, len(req.Ops))
-		}
-		switch op.Kind {
-		case wire.Get, wire.List:
-			records += max(1, len(op.Only))
-		case wire.ListNamespaces:
-			records += 1 + op.Limit*2*memory.MaxNameBytes/maxRecordBytes
-		default:
-		}
-	}
-	retired := func(op wire.Op) bool { return r.retiredScope(&op) != nil }
-	if records <= spareRecords && !slices.ContainsFunc(req.Ops, retired) {
-		return nil
-	}
-	_, err := r.run()
-	return err
 }

@@ -87,6 +87,27 @@ func (st *step) recall(place memory.Hash, req *wire.Request) (*memo, error) {
 	return nil, nil
 }
 
+// checkFormerPlaces refuses a request that is remembered where the owner's name led
+// before a migration. The session asks about the places of other shards.
+func (st *step) checkFormerPlaces(req *wire.Request) (Outcome, error) {
+	if !st.strict() && !st.trial {
+		return Outcome{}, nil
+	}
+	for _, root := range st.names().FormerRoots(req.Owner) {
+		if place := st.rules.Hasher.Owner(root); st.rules.Range.Contains(place) {
+			if m, err := st.recall(place, req); err != nil || m != nil {
+				return inDoubt(wire.UsedBeforeRename), err
+			}
+		}
+	}
+	return Outcome{}, nil
+}
+
+// inDoubt ends a call whose first attempt cannot be answered for.
+func inDoubt(why string) Outcome {
+	return Outcome{Response: &wire.Response{Err: memory.Errorf(memory.OutcomeUnknown, "%s", why), Settled: true}, strict: true}
+}
+
 func (st *step) remember(req *wire.Request, response *wire.Response) {
 	ws, now := &st.work.Windows, windowOf(st.time)
 	if ws[1] != now {

@@ -30,25 +30,35 @@ func (st *step) write(body []byte) (Outcome, error) {
 	case m != nil:
 		return st.repeat(req, place, m)
 	}
+	if outcome, err := st.checkFormerPlaces(req); err != nil || outcome.Response != nil {
+		return outcome, err
+	}
 	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(req.Needs())); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
 
+	st.startMeter(req)
 	v := st.edit()
 	o := v.Owner(place)
+	backlog := o.Backlog()
 	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
 	resent, err := st.checkResent(o, req)
 	if err != nil {
 		return Outcome{}, err
 	}
 	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
-	if response.Err = cmp.Or(resent, st.rehearseReads(o, req)); response.Err == nil {
+	if response.Err = cmp.Or(resent, st.checkReads(o, req)); response.Err == nil {
 		response.Results, response.Err = w.run()
+	}
+	rows := st.meter.keys / keysPerRow
+	if refusal := st.checkWork(req, o, backlog); refusal != nil {
+		st.meter.Reset()
+		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
 	}
 	if response.Err != nil {
 		st.batch.Reset()
 		st.remember(req, response)
-		return Outcome{Response: response}, v.Err()
+		return Outcome{Response: response, Rows: rows}, v.Err()
 	}
 	o.Save()
 	st.work.Erased = st.work.Erased || o.Unfinished()
@@ -57,7 +67,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
-	return Outcome{Response: response, Hid: req.Erases(), Note: st.record(w.notes)}, st.settle(v)
+	return Outcome{Response: response, Hid: req.Erases(), Note: st.record(w.notes), Rows: rows}, st.settle(v)
 }
 
 // repeat answers a request whose id is remembered.
@@ -67,18 +77,18 @@ func (st *step) repeat(req *wire.Request, place memory.Hash, m *memo) (Outcome, 
 		conflict := memory.Errorf(memory.Conflict, "this idempotency key was used for a different request; use a new one")
 		return Outcome{Response: wire.Refusal(conflict)}, nil
 	}
-	outcome, v := Outcome{Response: &m.response, Hid: applied && req.Erases()}, st.edit()
+	outcome := Outcome{Response: &m.response, Hid: applied && req.Erases(), repeat: true}
 	if applied {
 		outcome.Note = st.work.Journal.noteBehind(req)
 	}
-	if applied && req.Reads() {
-		// The reads run again. Their refusal would say that nothing was written.
-		if refusal := st.rehearseReads(v.Owner(place), req); refusal != nil {
-			m.response.Results, m.response.Err = nil, memory.Errorf(memory.OutcomeUnknown,
-				"the batch's writes were applied, but its reads cannot be repeated: %s", refusal.Message)
+	if applied && st.trial {
+		// An older binary rehearses the reads of a repeat too.
+		st.startMeter(req)
+		if _ = st.checkReads(st.edit().Owner(place), req); st.meter.overrun() {
+			return inDoubt("the batch's writes were applied, but its reads have become too long to repeat"), nil
 		}
 	}
-	return outcome, v.Err()
+	return outcome, nil
 }
 
 // A writing is the writes of one request.

@@ -29,6 +29,10 @@ type Response struct {
 	Pile RowRef
 }
 
+// UsedBeforeRename explains the OutcomeUnknown of a request that a former place of its owner remembers.
+const UsedBeforeRename = "this request was first sent before a migration gave the owner's name to other records, and may have been applied then. " +
+	"It has not been applied again; if it is meant for the name as it is now, use a new idempotency key"
+
 // Refusal returns the response that carries err.
 func Refusal(err *memory.Error) *Response { return &Response{Err: err} }
 
@@ -81,6 +85,10 @@ func (r *Response) RecordBytes() (size int) {
 
 // A Result is what one Op returned.
 type Result struct {
+	// Err replaces all else if a read has failed beside writes that stand. It is sent
+	// only to callers of store version 3.
+	Err *memory.Error
+
 	// Of a read. ListNamespaces fills in only each record's Namespace, and
 	// ListOwners only its Owner.
 	Records Records
@@ -100,9 +108,26 @@ type Result struct {
 	Epoch     uint64      // the owner's, after this Op
 }
 
+// failedCount stands in place of the number of records, and announces an Err.
+const failedCount = -1
+
 // Code is the binary form.
 func (r *Result) Code(c *codec.Coder) {
-	codec.Int(c, &r.Records.count)
+	count := r.Records.count
+	if r.Err != nil && !c.Decoding() {
+		count = failedCount
+	}
+	if codec.Int(c, &count); count == failedCount {
+		if c.Decoding() {
+			*r = Result{Err: new(memory.Error)}
+		}
+		codec.String(c, &r.Err.Code)
+		codec.String(c, &r.Err.Message)
+		return
+	}
+	if c.Decoding() {
+		r.Err, r.Records.count = nil, count
+	}
 	codec.Bytes(c, &r.Records.packed)
 	c.Require(0 <= r.Records.count && r.Records.count <= min(len(r.Records.packed), MaxLimit))
 	codec.Bytes(c, &r.Cursor)

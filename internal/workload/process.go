@@ -137,6 +137,9 @@ func (p *Process) learn(call *Call, results []check.Result) {
 	}
 	for i := range min(len(call.Ops), len(results)) {
 		op, result := call.Ops[i], &results[i]
+		if result.Err != "" {
+			continue
+		}
 		p.epochs[call.Owner] = result.Epoch
 		last := result.Revision
 		if len(result.Rows) > 0 {

@@ -1,0 +1,97 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// This file is the reads of a request that also writes. A repeat cannot run again
+// those that the writes have changed. So the node sees to it that the first attempt
+// is the one that answers, and that its reply leaves with a validity worth having.
+
+// A batchID is a request's id at its place.
+type batchID struct{ place, id memory.Hash }
+
+var errAnswering = memory.Errorf(memory.Unavailable, "an earlier attempt at this batch is still being answered")
+
+// validityPerByte allows for passing a large reply on, through a gateway, at 50 MB/s.
+const validityPerByte = 20 * time.Nanosecond
+
+// runReads runs the reads of a batch that has been applied, and answers it.
+func (w *write) runReads(confirmAt time.Duration, outcome *shard.Outcome) {
+	n := w.shard.node
+	n.offLoop(w.request, func(p *pace) {
+		answer := func(resp *wire.Response, corrupt error) {
+			if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {
+				n.failRead(w.request, err, errUnknown)
+				return
+			}
+			n.post(func(time.Duration) { w.answerAt(confirmAt, resp) })
+		}
+		if outcome.Response.Err != nil {
+			answer(outcome.Response, nil)
+			return
+		}
+		var from kv.Reader = w.snapshot
+		if p != nil {
+			p.Reader, from = from, p
+		}
+		resp, corrupt := w.state.Complete(usualReplyBytes, from, &w.Request, outcome)
+		switch {
+		case p != nil && p.overrun:
+			w.length = huge
+			w.runReads(confirmAt, outcome)
+		case corrupt == nil && resp.Err == shard.ErrBulky:
+			// It waits however long the line is, since a refusal would lose its reads.
+			n.bulky.add(w.Owner, n.host.Elapsed(), func(in *line) {
+				answer(w.state.Complete(wire.MaxRecordsBytes, w.snapshot, &w.Request, outcome))
+				n.bulky.leave(in, n.host.Elapsed())
+			})
+		default:
+			answer(resp, corrupt)
+		}
+	})
+}
+
+// answerFresh answers, after extending a validity that slow reads or a long wait
+// have used up. That takes what a new read takes: a confirmed leader, and a grant
+// before the snapshot. If it fails, the caller finds the reply lapsed, and repeats.
+func (w *write) answerFresh(resp *wire.Response) {
+	s, n := w.shard, w.shard.node
+	if w.snapshot == nil || resp.Err != nil {
+		w.answer(resp)
+		return
+	}
+	now := n.host.Elapsed()
+	wanted := w.Validity + time.Duration(resp.RecordBytes())*validityPerByte
+	if left := w.arrived + resp.Validity - now; left >= min(wanted, wire.MaxValidity)-wire.BatchValidity/2 {
+		w.answer(resp)
+		return
+	}
+	s.confirm(now, func(confirmed bool) {
+		present := n.clock.Present(n.host.Elapsed())
+		// In another term, another leader may have acknowledged a repeat.
+		if !confirmed || s.term != w.term || present == 0 || s.state.AdmitKeys(w.keys) != nil {
+			w.answer(resp)
+			return
+		}
+		granted := n.horizon.Grant(resp.Place, now, wanted)
+		state, snapshot := s.state, n.store.Snapshot()
+		n.host.Go(func() {
+			holds, corrupt := state.StillHolds(snapshot, w.state, &w.Request, resp, present)
+			if err := cmp.Or(snapshot.Close(), corrupt); err != nil {
+				n.failRead(w.request, err, errUnknown)
+				return
+			}
+			if taken := now - w.arrived; holds {
+				resp.Validity = taken - taken/1000 + granted // the caller's clock may run slower
+			}
+			n.post(func(time.Duration) { w.answer(resp) })
+		})
+	})
+}
