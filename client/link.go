@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/arrival"
 	"github.com/lanternway/lethe/internal/certs"
 	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
@@ -132,6 +133,11 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	call := start(w.wake)
+	if call.Writes() {
+		if request, ok := arrival.From(ctx); ok {
+			call.Relayed(request.Start(), request.NotAfter)
+		}
+	}
 	for ctx.Err() == nil {
 		if call.Poll() {
 			return l.outcome(call)

@@ -6,12 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"os"
 	"runtime/debug"
 
 	"github.com/lanternway/lethe/internal/access"
+	"github.com/lanternway/lethe/internal/arrival"
 	"github.com/lanternway/lethe/internal/gateway"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -43,7 +44,8 @@ func (c *GatewayCmd) Validate() error {
 	return nil
 }
 
-func (c *GatewayCmd) listen() (net.Listener, error) {
+// https returns nil for a gateway without TLS.
+func (c *GatewayCmd) https() (*tls.Config, error) {
 	bundle, err := c.Secure.load(access.Gateway, c.Listen)
 	if err != nil {
 		return nil, err
@@ -56,14 +58,7 @@ func (c *GatewayCmd) listen() (net.Listener, error) {
 		}
 		config = &tls.Config{Certificates: []tls.Certificate{public}}
 	}
-	listener, err := net.Listen("tcp", c.Listen)
-	if err != nil {
-		return nil, fmt.Errorf("%w; choose another address with --listen", err)
-	}
-	if config != nil {
-		listener = tls.NewListener(listener, config)
-	}
-	return listener, nil
+	return config, nil
 }
 
 // Run serves until it is stopped.
@@ -72,9 +67,13 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listener, err := c.listen()
+	https, err := c.https()
 	if err != nil {
 		return err
+	}
+	listener, err := arrival.Listen(c.Listen, host.Elapsed)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --listen", err)
 	}
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(400) // a gateway keeps next to nothing, and would collect all the time
@@ -84,6 +83,6 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	logger.Info("gateway listening", "address", listener.Addr().String())
 	return gateway.Serve(ctx, listener, gateway.Options{
 		Nodes: c.Nodes, TLS: c.Secure.TLS, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
-		Doors: doors, MemoryBytes: c.MemoryMB << 20,
+		HTTPS: https, Doors: doors, MemoryBytes: c.MemoryMB << 20,
 	})
 }

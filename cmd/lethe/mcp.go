@@ -2,9 +2,10 @@ package main
 
 import (
 	"context"
+	"os"
 
-	"github.com/modelcontextprotocol/go-sdk/mcp"
-
+	"github.com/lanternway/lethe/internal/arrival"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/remote"
 	"github.com/lanternway/lethe/internal/toolbox"
@@ -23,6 +24,7 @@ func (c *MCPCmd) Run(ctx context.Context) error {
 	if err := memory.CheckText("--owner", c.Owner); err != nil {
 		return err
 	}
+	input := arrival.NewFile(os.Stdin, host.Elapsed)
 	return c.with(func(out console) error {
 		tools := &toolbox.Toolbox{
 			Owner: c.Owner, DefaultLifetime: c.DefaultTTL.Lifetime, ForgetAll: c.ForgetAll,
@@ -30,6 +32,6 @@ func (c *MCPCmd) Run(ctx context.Context) error {
 				return out.Send(ctx, remote.Request{Path: path, Body: body}, prepare)
 			},
 		}
-		return tools.Server().Run(ctx, &mcp.StdioTransport{})
+		return tools.ServeStream(ctx, input, os.Stdout)
 	})
 }

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/arrival"
 	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/ration"
@@ -20,6 +22,7 @@ import (
 type call struct {
 	headers
 	doors   *Doors
+	caller  access.Caller
 	client  *client.Client // at the caller's version
 	arrived time.Duration  // on host.Elapsed
 	place   ration.Hold
@@ -58,29 +61,51 @@ func door[Body, Reply any](
 	handle func(*call, context.Context, *Body) (Reply, error),
 ) handler {
 	return func(g *gateway, w http.ResponseWriter, r *http.Request) error {
-		_, cluster, err := g.admit(r)
+		caller, cluster, err := g.admit(r)
 		if err != nil {
 			return err
 		}
 		buffer := buffers.Get().(*bytes.Buffer)
 		defer recycle(buffer)
 
-		c, body := &call{doors: &g.Doors, arrived: host.Elapsed()}, new(Body)
+		c, body := &call{doors: &g.Doors, caller: caller, arrived: host.Elapsed()}, new(Body)
 		if c.headers, err = g.readHeaders(r); err != nil {
 			return err
 		}
 		if err := read(w, r, buffer, body); err != nil {
 			return err
 		}
-		if c.place, err = g.takePlace(r, body, buffer.Len()); err != nil {
+		// The nodes judge the key again. This is so that what they would refuse takes no
+		// place, lease or embedding.
+		needs := g.needsOf(body)
+		if refusal := caller.MayRequest(&needs); refusal != nil {
+			return refusal
+		}
+		if c.place, err = g.takePlace(r, needs.Owner, buffer.Len()); err != nil {
 			return err
 		}
 		defer c.place.Release()
-		ctx, cancel := context.WithTimeout(r.Context(), requestTimeout)
+		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), requestTimeout)
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
 		return g.explainFloor(r, g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
 	}
+}
+
+// itemAllowance keeps a LangGraph put, which is known only by its content, well inside
+// the minute in which the shard refuses a copy of what it has erased.
+const itemAllowance = 20 * time.Second
+
+// dated adds what a request says of its time to what its socket has told.
+func (c *call) dated(ctx context.Context, body any) context.Context {
+	request, _ := arrival.From(ctx)
+	if _, item := body.(*api.PutItem); item && c.idempotencyKey == "" {
+		request.Allowance = itemAllowance
+	}
+	if !c.notAfter.IsZero() {
+		request.NotAfter = max(memory.TimeOf(c.notAfter), 1)
+	}
+	return arrival.With(ctx, request)
 }
 
 // explainFloor tells a caller who declared no version, and so may not know that it has one, how to.

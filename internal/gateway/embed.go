@@ -7,7 +7,12 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/memory"
 )
+
+var errEmbedsTooFast = memory.Errorf(memory.Overloaded,
+	"this key has more texts embedded in a second than its rate allows; slow down, give embeddings, or use a key with a higher rate")
 
 // embed gives an embedding to each put and search that has text and came without
 // one, if the operator has named an endpoint.
@@ -29,6 +34,12 @@ func (c *call) embed(ctx context.Context, operations ...api.Operation) error {
 		case op.Search != nil && op.Search.Embedding == nil:
 			want(&op.Search.Embedding, op.Search.Query)
 		}
+	}
+	if len(texts) == 0 {
+		return nil
+	}
+	if c.caller.Spend(len(texts), host.Elapsed()) != nil {
+		return errEmbedsTooFast
 	}
 	embeddings, err := c.doors.Embedder.Embed(ctx, texts)
 	if err != nil {

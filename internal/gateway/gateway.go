@@ -5,6 +5,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/arrival"
 	"github.com/lanternway/lethe/internal/embed"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/ration"
@@ -22,8 +24,9 @@ import (
 // Options configure a gateway.
 type Options struct {
 	Nodes   []string
-	TLS     string // its directory from `lethe certs`, if the nodes have TLS
-	Process string // its name in a drain; the client's default if empty
+	TLS     string      // its directory from `lethe certs`, if the nodes have TLS
+	HTTPS   *tls.Config // what it shows its callers; nil for plain HTTP
+	Process string      // its name in a drain; the client's default if empty
 	// Version, if set, is the highest app version at which a request runs.
 	Version memory.Version
 	// Sidecar makes Version that of a request which declares none.
@@ -65,7 +68,7 @@ type gateway struct {
 
 // Serve answers on the listener until ctx ends. Then it finishes the requests
 // under way and releases its leases. The nodes need not be up when it starts.
-func Serve(ctx context.Context, listener net.Listener, options Options) error {
+func Serve(ctx context.Context, listener *arrival.Listener, options Options) error {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	g := &gateway{
 		Options:   options,
@@ -85,7 +88,7 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 	go ration.Patrol(ctx, g.intake.seats, g.intake.bodies, g.intake.replies)
 	failed := make(chan error, 1)
 	go func() {
-		failed <- server.Serve(listener)
+		failed <- server.Serve(g.secured(listener))
 		stop()
 	}()
 
@@ -103,6 +106,13 @@ func Serve(ctx context.Context, listener net.Listener, options Options) error {
 		return serving
 	}
 	return err
+}
+
+func (g *gateway) secured(listener net.Listener) net.Listener {
+	if g.HTTPS == nil {
+		return listener
+	}
+	return tls.NewListener(listener, g.HTTPS)
 }
 
 // connect tries until a node answers or ctx ends.

@@ -16,7 +16,9 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/arrival"
 	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -50,8 +52,13 @@ func listen(t *testing.T) net.Listener {
 	return listener
 }
 
-func serve(t *testing.T, options Options) *caller {
-	listener := listen(t)
+func serve(t *testing.T, options Options) *caller { return serveOn(t, host.Elapsed, options) }
+
+func serveOn(t *testing.T, clock arrival.Clock, options Options) *caller {
+	listener, err := arrival.Listen("127.0.0.1:0", clock)
+	if err != nil {
+		t.Fatal(err)
+	}
 	options.Logger = slog.New(slog.DiscardHandler)
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})

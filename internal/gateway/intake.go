@@ -12,8 +12,10 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/arrival"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/ration"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // How long a gateway waits for a client, while it has room to.
@@ -23,6 +25,14 @@ const (
 	idleLimit     = 2 * time.Minute
 	// roomPatience lets a large body or reply wait until a stalled one can be put out.
 	roomPatience = ration.Grace + 100*time.Millisecond
+)
+
+const (
+	// workAllowance is how long a gateway may work on a request before a write's own time begins.
+	workAllowance = transferLimit + requestTimeout
+	// A connection is closed after a request older than maxReusedAge. What its client has
+	// queued behind that request may be as old, and not in the socket yet.
+	maxReusedAge = wire.DefaultNotAfter / 2
 )
 
 var errNoRoomForBody = memory.Errorf(memory.Overloaded, "this gateway has too many large requests in hand; try again shortly, or send less at a time")
@@ -45,6 +55,7 @@ func newIntake(memoryBytes int64) *intake {
 
 // A visitor is one connection.
 type visitor struct {
+	socket *arrival.Conn
 	seat   *ration.Share
 	cutOff func()
 }
@@ -53,12 +64,15 @@ type visitorKey struct{}
 
 // server returns an HTTP server that gives the handler an exchange to write to.
 func (in *intake) server(handler http.Handler) *http.Server {
+	var protocols http.Protocols
+	protocols.SetHTTP1(true) // one request at a time, or a socket could not date them
 	return &http.Server{
+		Protocols: &protocols,
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			x := &exchange{ResponseWriter: w, intake: in, visitor: r.Context().Value(visitorKey{}).(*visitor)}
 			x.seat.Serve()
 			defer x.end()
-			handler.ServeHTTP(x, r)
+			handler.ServeHTTP(x, r.WithContext(arrival.With(r.Context(), x.socket.Request(workAllowance))))
 		}),
 		ConnContext:       in.welcome,
 		ConnState:         in.follow,
@@ -74,7 +88,7 @@ func (in *intake) welcome(ctx context.Context, conn net.Conn) context.Context {
 	if secured, ok := conn.(*tls.Conn); ok {
 		socket = secured.NetConn() // TLS would wait to say goodbye
 	}
-	v := &visitor{cutOff: func() { _ = socket.Close() }}
+	v := &visitor{socket: socket.(*arrival.Conn), cutOff: func() { _ = socket.Close() }}
 	if v.seat = in.seats.Take(1, 0, v.cutOff); v.seat == nil {
 		v.cutOff()
 	}
@@ -85,8 +99,12 @@ func (in *intake) welcome(ctx context.Context, conn net.Conn) context.Context {
 
 func (in *intake) follow(conn net.Conn, state http.ConnState) {
 	switch state {
+	case http.StateActive:
+		v, _ := in.visitors.Load(conn)
+		v.(*visitor).socket.Serving(true)
 	case http.StateIdle:
 		v, _ := in.visitors.Load(conn)
+		v.(*visitor).socket.Serving(false)
 		v.(*visitor).seat.Await(idleLimit + headerLimit)
 	case http.StateClosed:
 		v, _ := in.visitors.LoadAndDelete(conn)
@@ -100,11 +118,22 @@ func (in *intake) follow(conn net.Conn, state http.ConnState) {
 type exchange struct {
 	http.ResponseWriter
 	*visitor
-	intake *intake
-	body   *ration.Share
+	intake   *intake
+	body     *ration.Share
+	answered bool
+}
+
+func (x *exchange) WriteHeader(status int) {
+	if x.answered = true; x.socket.Age() > maxReusedAge {
+		x.Header().Set("Connection", "close")
+	}
+	x.ResponseWriter.WriteHeader(status)
 }
 
 func (x *exchange) Write(data []byte) (int, error) {
+	if !x.answered {
+		x.WriteHeader(http.StatusOK)
+	}
 	x.seat.Await(transferLimit)
 	x.body.Await(transferLimit)
 	return x.ResponseWriter.Write(data)

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -23,6 +24,7 @@ type doorman struct {
 	ring     atomic.Pointer[access.Keyring]
 	fetching sync.Mutex
 	askedAt  atomic.Int64 // on host.Elapsed; zero before the first time
+	heard    atomic.Bool  // until then, no keys does not mean that the cluster has none
 }
 
 // How old the keys may be for a caller that they admit, and for one that they do not.
@@ -30,6 +32,8 @@ const (
 	keysLastFor     = time.Second
 	refusalsLastFor = 100 * time.Millisecond
 )
+
+var errKeysUnknown = memory.Errorf(memory.Unavailable, "no storage node has told this gateway the cluster's keys yet; try again")
 
 func keyOf(r *http.Request) string {
 	if scheme, key, _ := strings.Cut(r.Header.Get("Authorization"), " "); strings.EqualFold(scheme, "Bearer") {
@@ -46,13 +50,18 @@ func (g *gateway) admit(r *http.Request) (access.Caller, *client.Client, error) 
 	}
 	d, key, now := &g.doorman, keyOf(r), host.Elapsed()
 	credential := wire.ParseCredential(key)
+	heard := d.heard.Load()
 	caller, refusal := d.ring.Load().Identify(d.standing, &credential)
-	if asked := time.Duration(d.askedAt.Load()); refusal != nil || asked == 0 || asked < now-2*keysLastFor {
+	if asked := time.Duration(d.askedAt.Load()); refusal != nil || !heard || asked < now-2*keysLastFor {
 		d.fetching.Lock()
 		d.fetch(cluster, now-refusalsLastFor)
+		heard = d.heard.Load()
 		caller, refusal = d.ring.Load().Identify(d.standing, &credential)
 	} else if asked < now-keysLastFor && d.fetching.TryLock() {
 		go d.fetch(cluster, now-keysLastFor)
+	}
+	if !heard {
+		return access.Caller{}, nil, errKeysUnknown
 	}
 	if refusal != nil {
 		return caller, nil, refusal
@@ -68,8 +77,10 @@ func (d *doorman) fetch(cluster *client.Client, before time.Duration) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	keys, _ := cluster.KeyDigests(ctx, d.ring.Load().Revision) // without a node, nothing can be served anyway
-	d.ring.Store(d.ring.Load().With(keys))
+	if keys, err := cluster.KeyDigests(ctx, d.ring.Load().Revision); err == nil { // without a node, nothing can be served anyway
+		d.ring.Store(d.ring.Load().With(keys))
+		d.heard.Store(true)
+	}
 	d.askedAt.Store(int64(cmp.Or(host.Elapsed(), 1)))
 }
 

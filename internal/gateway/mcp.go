@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
-	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/arrival"
 	"github.com/lanternway/lethe/internal/host"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/toolbox"
@@ -41,6 +41,7 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 		return err
 	}
 	tools := &toolbox.Toolbox{DefaultLifetime: g.DefaultLifetime, ForgetAll: g.MCPForgetAll, Store: g.storeFor(r)}
+	tools.IdempotencyKey = r.Header.Get(api.HeaderIdempotencyKey)
 	named := r.Header.Values(headerOwner)
 	switch tools.Owner = cmp.Or(g.MCPOwner, caller.Owner(), r.Header.Get(headerOwner)); {
 	case len(named) > 1 || len(named) == 1 && named[0] != tools.Owner:
@@ -68,20 +69,23 @@ func readMessages(w http.ResponseWriter, r *http.Request) error {
 	if err := memory.CheckNesting("the body", body.Bytes()); err != nil {
 		return err
 	}
-	if bytes.HasPrefix(bytes.TrimSpace(body.Bytes()), []byte("[")) && gjson.GetBytes(body.Bytes(), "#").Int() > maxMCPMessages {
+	switch messages := toolbox.CountMessages(body.Bytes()); {
+	case messages > maxMCPMessages:
 		return memory.Errorf(memory.TooLarge, "the batch has more than %d messages; send them one at a time", maxMCPMessages)
+	case messages > 1 && r.Header.Get(api.HeaderIdempotencyKey) != "":
+		return memory.Errorf(memory.InvalidRequest, "an %s stands for one message; send them one at a time", api.HeaderIdempotencyKey)
 	}
 	r.Body = io.NopCloser(&body)
 	return nil
 }
 
 // storeFor has the tools call this gateway's own routes, with the headers of the
-// request that they serve. They can do nothing that its sender could not.
+// request that they serve, and its time. They can do nothing that its sender could not.
 func (g *gateway) storeFor(outer *http.Request) toolbox.Store {
+	request, _ := arrival.From(outer.Context())
 	return func(ctx context.Context, path string, body any, prepare func([]byte) error) error {
-		r := outer.Clone(ctx)
+		r := outer.Clone(arrival.With(ctx, request))
 		r.URL.Path = path
-		r.Header.Del(api.HeaderIdempotencyKey)
 		for range maxLapses {
 			r.Body = io.NopCloser(bytes.NewReader(api.Append(nil, body)))
 			reply, sent := &heldReply{header: http.Header{}}, host.Elapsed()

@@ -13,7 +13,7 @@ import (
 func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
 	g := &gateway{Options: Options{Doors: doors(t)}, intake: newIntake(1 << 30), places: ration.NewPlaces(maxRequests)}
 	admitted := func(body any) bool {
-		hold, err := g.takePlace(httptest.NewRequest(http.MethodPost, "/", nil), body, 0)
+		hold, err := g.takePlace(httptest.NewRequest(http.MethodPost, "/", nil), g.needsOf(body).Owner, 0)
 		hold.Release()
 		return err == nil
 	}
@@ -27,7 +27,7 @@ func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
 		}
 	}
 	for range 4 {
-		if _, err := g.takePlace(httptest.NewRequest(http.MethodPost, "/", nil), bodies("noisy")[0], api.MaxBodyBytes); err != nil {
+		if _, err := g.takePlace(httptest.NewRequest(http.MethodPost, "/", nil), "noisy", api.MaxBodyBytes); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -95,6 +95,8 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		methods := slices.Sorted(maps.Keys(route))
 		w.Header().Set("Allow", strings.Join(methods, ", "))
 		status, err = http.StatusMethodNotAllowed, memory.Errorf(memory.InvalidRequest, "%s takes a %s", path, strings.Join(methods, " or "))
+	case wouldIgnoreKey(r):
+		err = errTakesNoKey(path)
 	default:
 		err = route.handler(r.Method)(g, w, r)
 	}
@@ -107,6 +109,7 @@ func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		if status == http.StatusUnauthorized {
 			w.Header().Set("WWW-Authenticate", "Bearer")
 		}
+		g.date(w)
 		writeJSON(w, status, api.Append(nil, api.Failure{Error: refusal}))
 		outcome = string(refusal.Code)
 	}
@@ -149,7 +152,18 @@ func (g *gateway) readiness(w http.ResponseWriter, r *http.Request) error {
 	if err := c.Ping(ctx); err != nil {
 		return err
 	}
+	g.date(w)
 	return g.health(w, r)
+}
+
+// date gives a reply the cluster's time, in place of this machine's. Clients that
+// stamp their writes set their clocks by it.
+func (g *gateway) date(w http.ResponseWriter) {
+	select {
+	case <-g.connected:
+		w.Header().Set("Date", g.client.Now().Format(http.TimeFormat))
+	default:
+	}
 }
 
 func (g *gateway) scrape(w http.ResponseWriter, r *http.Request) error {

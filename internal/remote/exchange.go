@@ -21,6 +21,7 @@ type reply struct {
 	body       []byte
 	lapses     bool
 	validUntil time.Duration // on host.Elapsed
+	date       time.Time
 }
 
 // exchange is one round trip. Version 0 declares none.
@@ -41,7 +42,8 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 	if err != nil {
 		return reply{}, g.unanswered(ctx, req, err)
 	}
-	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil {
+	date, err := http.ParseTime(response.Header.Get("Date"))
+	if err == nil {
 		g.date.Store(date.Unix())
 	}
 	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "application/json" {
@@ -55,7 +57,7 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 		return reply{}, g.unanswered(ctx, req, fmt.Errorf("its reply (%s) is not a Lethe gateway's", response.Status))
 	}
 	validFor, err := strconv.Atoi(response.Header.Get(api.HeaderValidFor))
-	return reply{body, err == nil, sent + time.Duration(validFor)*time.Millisecond}, nil
+	return reply{body, err == nil, sent + time.Duration(validFor)*time.Millisecond, date}, nil
 }
 
 func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Version) (*http.Request, error) {
@@ -84,6 +86,9 @@ func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Ve
 	}
 	if req.IdempotencyKey != "" {
 		request.Header.Set(api.HeaderIdempotencyKey, req.IdempotencyKey)
+	}
+	if req.notAfter != "" {
+		request.Header.Set(api.HeaderNotAfter, req.notAfter)
 	}
 	if req.Validity != 0 {
 		request.Header.Set(api.HeaderValidFor, strconv.FormatInt(req.Validity.Milliseconds(), 10))

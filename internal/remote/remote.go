@@ -76,6 +76,8 @@ type Request struct {
 	Body           any // a pointer to a body of package api, or nil for a GET
 	IdempotencyKey string
 	Validity       time.Duration // 0: the gateway's default
+
+	notAfter string
 }
 
 // Call posts a body and decodes the reply. A refusal is a *memory.Error.
@@ -94,6 +96,9 @@ func Call[Reply any](ctx context.Context, g *Gateway, path string, body any) (re
 // on it and hands nothing on. If the reply has lapsed by then, Send reads again.
 // What the last prepare made is valid when Send returns nil.
 func (g *Gateway) Send(ctx context.Context, req Request, prepare func(reply []byte) error) error {
+	if err := g.stamp(ctx, &req); err != nil {
+		return err
+	}
 	for range maxLapses {
 		reply, err := g.exchangeAboveFloor(ctx, req)
 		if err != nil {

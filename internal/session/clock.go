@@ -29,3 +29,6 @@ func (k *clusterClock) observe(now memory.Time, sent, received time.Duration) {
 		k.origin.Store(int64(better))
 	}
 }
+
+// Now returns the cluster's present. It means nothing until a node has answered.
+func (s *Session) Now() memory.Time { return s.clock.at(s.host.Elapsed()) }

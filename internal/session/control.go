@@ -10,7 +10,7 @@ import (
 // Control returns a call to the control group's leader, which fills in reply if
 // it ends well. It needs no lease.
 func (s *Session) Control(call *wire.Call, reply *wire.Reply, wake func()) *Call {
-	c := s.newCall(&controlJob{*call, reply}, wake)
+	c := s.newCall(&controlJob{call: *call, reply: reply}, wake)
 	c.writes = !call.Verb.Reads()
 	return &c
 }
@@ -18,6 +18,7 @@ func (s *Session) Control(call *wire.Call, reply *wire.Reply, wake func()) *Call
 type controlJob struct {
 	call  wire.Call
 	reply *wire.Reply
+	relay relay
 }
 
 func (j *controlJob) route(c *Call) *group {
@@ -32,6 +33,9 @@ func (j *controlJob) frame(c *Call) []byte {
 	if c.attempts == 0 && j.call.Verb.Administers() {
 		// Its time is up before the call gives up, so that it cannot overtake the next.
 		j.call.ID, j.call.NotAfter = c.session.random()|1, c.session.clock.at(c.now).Add(min(c.budget*4/5, wire.DefaultNotAfter))
+		if j.relay.relayed {
+			j.call.NotAfter = min(j.call.NotAfter, j.relay.notAfter(c))
+		}
 	}
 	return wire.JSONFrame(wire.ControlFrame, &j.call)
 }

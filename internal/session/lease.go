@@ -13,6 +13,7 @@ import (
 // A gateway's callers choose the versions and the names, so both are bounded.
 const (
 	maxLeases      = 256
+	maxLeasesOfKey = 64
 	maxCallers     = 64
 	maxCallerBytes = 200
 )
@@ -30,6 +31,12 @@ type lease struct {
 	own      bool // the process itself has used it, so it is kept while idle
 	usedAt   time.Duration
 	callers  []caller
+
+	// What decides which lease gives way, when there are too many.
+	key       wire.Credential // that asked for it
+	shared    bool            // another key has used it too
+	uses      uint64
+	displaced bool // it is to be released
 
 	token   wire.Token // its ID is zero while there is none
 	period  time.Duration
@@ -58,9 +65,9 @@ func (s *Session) token(c *Call, version memory.Version, callerName string) (tok
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l := s.leaseFor(cmp.Or(version, s.config.Versions.App))
+	l := s.leaseFor(cmp.Or(version, s.config.Versions.App), c.key)
 	if l == nil {
-		c.fail(memory.Errorf(memory.Overloaded, "this process already serves %d app versions; use fewer", maxLeases))
+		c.fail(errTooManyVersions)
 		return token, false
 	}
 	l.own, l.usedAt = l.own || version == 0, max(l.usedAt, c.now)
@@ -75,6 +82,7 @@ func (s *Session) token(c *Call, version memory.Version, callerName string) (tok
 		if version == 0 && s.own.Load() == nil {
 			s.own.Store(new(l.token))
 		}
+		l.uses++
 		return l.token, true
 	case l.refusal != nil && l.refusedAt >= c.started:
 		// An older refusal would not do: the raise may have been withdrawn since.
@@ -85,18 +93,6 @@ func (s *Session) token(c *Call, version memory.Version, callerName string) (tok
 	}
 	c.obstacle = errNoLease
 	return token, false
-}
-
-func (s *Session) leaseFor(version memory.Version) *lease {
-	if i := slices.IndexFunc(s.leases, func(l *lease) bool { return l.versions.App == version }); i >= 0 {
-		return s.leases[i]
-	}
-	if len(s.leases) >= maxLeases {
-		return nil
-	}
-	l := &lease{versions: memory.Versions{App: version, Store: s.config.Versions.Store}}
-	s.leases = append(s.leases, l)
-	return l
 }
 
 // note records a caller's use of the lease, and reports whether it is new.
@@ -135,7 +131,7 @@ func (s *Session) tendLeases(now time.Duration) (next time.Duration) {
 		held := l.token.ID != 0
 		dropAt := l.usedAt + max(l.period, longestGap)
 		switch {
-		case s.closed.Load():
+		case s.closed.Load(), l.displaced:
 			dropAt = 0
 		case l.own && held:
 			dropAt, l.usedAt = never, now // its calls leave no trace

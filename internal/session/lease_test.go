@@ -163,16 +163,6 @@ func TestAWriteInDoubtStaysSoWhenItsLeaseIsRefused(t *testing.T) {
 	w.expect(request(wire.Put), memory.OutcomeUnknown)
 }
 
-func TestVersionsAreBounded(t *testing.T) {
-	w := newWorld(t)
-	for version := range memory.Version(maxLeases) {
-		w.expect(as(version+1, "a"), "")
-	}
-	w.expect(as(maxLeases+1, "a"), memory.Overloaded)
-	w.runFor(leasePeriod)
-	w.expect(as(maxLeases+1, "a"), "")
-}
-
 func TestCloseEndsCallsAndReleasesEveryLease(t *testing.T) {
 	w := newWorld(t)
 	w.expect(request(wire.Get), "")

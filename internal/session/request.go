@@ -59,6 +59,7 @@ type dataJob struct {
 	ranking *ranking // while the content of a slow scan is being fetched
 	detour  *detour
 	scans   bool
+	relay   relay
 
 	// Room for what most calls need: one attempt at one operation.
 	flight   [1]flight
@@ -153,7 +154,7 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 
 // identify gives a write the id and not-after time that all its attempts share.
 func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
-	j.attempt.NotAfter = cmp.Or(j.NotAfter, c.session.clock.at(c.started).Add(wire.DefaultNotAfter))
+	j.attempt.NotAfter = cmp.Or(j.NotAfter, j.relay.notAfter(c))
 	if !c.keyed {
 		c.session.host.Random(j.attempt.ID[:])
 		return
@@ -219,7 +220,7 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 	case err.Code == wire.TooLate && j.NotAfter != 0:
 		c.fail(memory.Errorf(memory.Conflict, "its not-after time, %s, has passed", j.NotAfter))
 	case err.Code == wire.TooLate:
-		c.fail(memory.Errorf(memory.Unavailable, "it did not reach the log within %s; try again", wire.DefaultNotAfter))
+		c.fail(memory.Errorf(memory.Unavailable, "it did not reach the log within %s of its arrival; try again", wire.DefaultNotAfter))
 	default:
 		if err.Code == wire.LeaseLapsed {
 			c.session.doubtLease(j.attempt.Lease)

@@ -159,6 +159,7 @@ func (w *world) Send(address string, frame []byte, done func([]byte, error)) {
 
 func (w *world) handle(address string, frame []byte) outcome {
 	failure, down := w.down[address]
+	_, frame = wire.Unkeyed(frame)
 	switch kind, body := wire.Kind(frame[0]), frame[1:]; {
 	case kind == wire.DataFrame:
 		a := attempt{address: address, at: w.now}

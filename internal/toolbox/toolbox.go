@@ -25,6 +25,8 @@ type Toolbox struct {
 	Owner           string
 	DefaultLifetime api.Lifetime // if zero, the model must choose one
 	ForgetAll       bool         // offer the tool that erases the owner
+	// IdempotencyKey is the one that Store sends, if it serves one call under a key.
+	IdempotencyKey string
 }
 
 const instructions = "Long-term memory of the user that you are working with. Search it before you answer from what they may have " +

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base32"
 	"encoding/json"
 	"strings"
 	"time"
@@ -68,7 +70,7 @@ func (t *Toolbox) save(ctx context.Context, in saveInput) (string, error) {
 		return "", memory.Errorf(memory.InvalidRequest, "text is empty; give what to remember")
 	}
 	put := &api.Put{
-		Name: api.Name{Owner: t.Owner, Namespace: in.Namespace, Key: cmp.Or(in.Key, strings.ToLower(rand.Text()[:12]))},
+		Name: api.Name{Owner: t.Owner, Namespace: in.Namespace, Key: cmp.Or(in.Key, t.newKey(in))},
 		Value: api.Append(nil, struct {
 			Text string `json:"text"`
 		}{in.Text}),
@@ -86,6 +88,17 @@ func (t *Toolbox) save(ctx context.Context, in saveInput) (string, error) {
 			ExpiresAt *time.Time `json:"expires_at"`
 		}{put.Key, w.ExpiresAt}
 	})
+}
+
+// newKey names a memory that was saved without a key. A repeat under an idempotency
+// key must come to the same name, or it would be another request.
+func (t *Toolbox) newKey(in saveInput) string {
+	text := rand.Text()
+	if t.IdempotencyKey != "" {
+		digest := sha256.Sum256([]byte(t.IdempotencyKey + "\n" + in.Text))
+		text = base32.StdEncoding.EncodeToString(digest[:])
+	}
+	return strings.ToLower(text[:12])
 }
 
 func (t *Toolbox) selection(namespace []string, limit int) api.Selection {

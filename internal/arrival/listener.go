@@ -1,0 +1,136 @@
+package arrival
+
+import (
+	"errors"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A Listener accepts TCP connections that date their requests.
+type Listener struct {
+	tcp   *net.TCPListener
+	fd    int32
+	clock Clock
+	// emptyAt is when the accept queue was last seen empty. Only Accept uses it.
+	emptyAt time.Duration
+	// looks counts the rounds over the connections. It is a clock that stops in a pause.
+	looks   atomic.Int64
+	closed  chan struct{}
+	closing sync.Once
+
+	mu    sync.Mutex
+	conns map[*Conn]struct{}
+}
+
+// Listen returns a Listener on a host:port.
+func Listen(address string, clock Clock) (*Listener, error) {
+	l := &Listener{clock: clock, emptyAt: clock(), closed: make(chan struct{}), conns: map[*Conn]struct{}{}}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	l.tcp = listener.(*net.TCPListener)
+	if _, l.fd, err = descriptor(l.tcp); err != nil {
+		return nil, errors.Join(err, listener.Close())
+	}
+	go l.watch()
+	return l, nil
+}
+
+// Addr returns the address that it listens on.
+func (l *Listener) Addr() net.Addr { return l.tcp.Addr() }
+
+// Close leaves the accepted connections open.
+func (l *Listener) Close() error {
+	l.closing.Do(func() { close(l.closed) })
+	return l.tcp.Close()
+}
+
+// Accept returns a *Conn. Calls must not overlap.
+func (l *Listener) Accept() (net.Conn, error) {
+	for {
+		now := l.clock()
+		if queue := []unix.PollFd{{Fd: l.fd, Events: unix.POLLIN}}; poll(queue) && queue[0].Revents == 0 {
+			l.emptyAt = now
+		}
+		if err := l.tcp.SetDeadline(time.Now().Add(lookEvery)); err != nil {
+			return nil, err
+		}
+		socket, err := l.tcp.AcceptTCP()
+		if errors.Is(err, os.ErrDeadlineExceeded) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		c, err := newConn(l, socket, l.emptyAt)
+		if err != nil {
+			return nil, errors.Join(err, socket.Close())
+		}
+		l.mu.Lock()
+		l.conns[c] = struct{}{}
+		l.mu.Unlock()
+		return c, nil
+	}
+}
+
+func (l *Listener) forget(c *Conn) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.conns, c)
+}
+
+func (l *Listener) watch() {
+	ticker := time.NewTicker(lookEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-l.closed:
+			return
+		case <-ticker.C:
+			l.look()
+			l.looks.Add(1)
+		}
+	}
+}
+
+// maxPolled is below what any system lets one poll ask about.
+const maxPolled = 256
+
+// look notes which sockets are empty, and wakes none of their readers. If a
+// descriptor has been reused meanwhile, the note goes to a closed connection.
+func (l *Listener) look() {
+	l.mu.Lock()
+	all := slices.Collect(maps.Keys(l.conns))
+	l.mu.Unlock()
+	var room [maxPolled]unix.PollFd
+	for conns := range slices.Chunk(all, maxPolled) {
+		sockets, now := room[:len(conns)], l.clock()
+		for i, c := range conns {
+			sockets[i] = unix.PollFd{Fd: c.fd, Events: unix.POLLIN}
+		}
+		if !poll(sockets) {
+			continue
+		}
+		for i, c := range conns {
+			if sockets[i].Revents == 0 {
+				c.emptyAt.Store(int64(now))
+			}
+		}
+	}
+}
+
+// poll does not wait. It reports whether the sockets' Revents are set.
+func poll(sockets []unix.PollFd) bool {
+	for {
+		if _, err := unix.Poll(sockets, 0); !errors.Is(err, unix.EINTR) {
+			return err == nil
+		}
+	}
+}
