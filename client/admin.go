@@ -193,18 +193,6 @@ func (c *Client) Node(ctx context.Context, address string) (*NodeState, error) {
 	return c.link.askNode(ctx, address, wire.NodeCall{}, c.key)
 }
 
-// DeclareLost tells the node at an address that another node is gone for ever,
-// and vouches for the disks that remain.
-func (c *Client) DeclareLost(ctx context.Context, address string, lost NodeID) (*NodeState, error) {
-	return c.link.askNode(ctx, address, wire.NodeCall{DeclareLost: lost}, c.key)
-}
-
-// DeclareLost is Client.DeclareLost without a Client. Dial needs a node that
-// knows the time, and a cluster that has lost nodes may have none.
-func (o Options) DeclareLost(ctx context.Context, address string, lost NodeID) (*NodeState, error) {
-	return o.askNode(ctx, address, wire.NodeCall{DeclareLost: lost})
-}
-
 // Node is Client.Node without a Client, for a cluster that Dial cannot reach.
 func (o Options) Node(ctx context.Context, address string) (*NodeState, error) {
 	return o.askNode(ctx, address, wire.NodeCall{})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -171,47 +172,33 @@ You vouch that the remaining disks are current: none was restored from a copy, r
 // Help explains the risk.
 func (DeclareLostCmd) Help() string { return declareLostRisk }
 
-// Run tells every surviving node. It is safe to repeat.
+// Run is safe to repeat.
 func (d *DeclareLostCmd) Run(ctx context.Context) error {
 	as := d.options(client.Options{})
 	nodes, err := d.Cluster.find(ctx, as)
 	if err != nil {
 		return err
 	}
-	if _, err := nodes.member(d.ID); err != nil {
-		return err
-	}
-	var survivors peers
-	before := askEach(ctx, nodes, as.Node)
-	for i, a := range before {
-		switch {
-		case a.ID == d.ID && a.State != nil:
-			return fmt.Errorf("node %d is not lost: it answers at %s", d.ID, a.Address)
-		case a.ID != d.ID && !slices.ContainsFunc(before, a.isKnownLostBy):
-			survivors = append(survivors, nodes[i])
-		}
-	}
-	if !slices.ContainsFunc(before, func(a nodeAnswer) bool { return a.State != nil }) {
-		return errors.New("no node answers; start the surviving nodes first, and check --peers")
+	declaration, err := as.SurveyLoss(ctx, nodes, d.ID)
+	if err != nil {
+		return fmt.Errorf("%w\nNothing was changed", err)
 	}
 	if !d.Yes {
 		return fmt.Errorf("nothing was changed.\n\n%s\n\nTo declare node %d lost, repeat this command with --yes", declareLostRisk, d.ID)
 	}
-	after := askEach(ctx, survivors, func(ctx context.Context, address string) (*client.NodeState, error) {
-		// Only a node that has just given the expected id: the address may be another cluster's.
-		if a := before[slices.IndexFunc(before, func(a nodeAnswer) bool { return a.Address == address })]; a.State == nil {
-			return nil, errors.New(a.Error)
+	answers, err := declaration.Carry()
+	var survivors []nodeAnswer
+	for _, a := range answers {
+		survivor := nodeAnswer{ID: a.Node.ID, Address: a.Node.Address, State: a.Reply}
+		if a.Err != nil {
+			survivor.Error = a.Err.Error()
 		}
-		return as.DeclareLost(ctx, address, d.ID)
-	})
-	if printAnswers(after, d.JSON) != nil {
-		return fmt.Errorf("not every surviving node has taken node %d as lost; mend what is shown above, and repeat this command", d.ID)
+		survivors = append(survivors, survivor)
 	}
-	return nil
-}
-
-func (a nodeAnswer) isKnownLostBy(other nodeAnswer) bool {
-	return other.State != nil && slices.Contains(other.State.Lost, a.ID)
+	if survivors == nil {
+		return err
+	}
+	return cmp.Or(err, printAnswers(survivors, d.JSON))
 }
 
 // NodeDiscardCmd is `lethe node discard`. It is not a flag of `lethe node`, where

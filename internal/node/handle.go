@@ -139,14 +139,9 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		return
 	}
 	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0}
-	if call.DeclareLost != 0 {
-		state.Err = n.declareLost(call.DeclareLost)
-		n.meetPeers()
-	}
 	if view := n.view.Load(); call.Map && view != nil {
 		state.Map = view.Map
 	}
-	state.Lost = n.identity.Lost
 	for _, g := range n.groups {
 		r := g.replica
 		group := wire.GroupState{
@@ -161,5 +156,10 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		group.Rejoining = group.Rejoining || r.MayBearForgotten()
 		state.Groups = append(state.Groups, group)
 	}
+	if n.stop(n.answerLoss(call, &state)); n.err != nil {
+		reply(wire.NodeReply{Err: memory.Errorf(memory.OutcomeUnknown, "the node's disk has failed")})
+		return
+	}
+	state.Lost = n.identity.Lost
 	n.afterSync(false, func() { reply(state) })
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -110,25 +109,7 @@ func (n *Node) contact(turn int) wire.NodeID {
 
 func (n *Node) isLost(id wire.NodeID) bool { return slices.Contains(n.identity.Lost, id) }
 
-// declareLost takes the operator's word that a node will not return. Returning
-// replicas stop waiting for it, and its mail is refused from now on.
-func (n *Node) declareLost(id wire.NodeID) *memory.Error {
-	switch {
-	case n.member(id) == nil:
-		return memory.Errorf(memory.NotFound, "the cluster has no node %d", id)
-	case id == n.cfg.ID:
-		return memory.Errorf(memory.Conflict, "node %d is not lost: it is the one that answers", id)
-	}
-	for _, g := range n.groups {
-		left := slices.DeleteFunc(slices.Clone(g.replica.Voters), func(v wire.NodeID) bool { return v == id || n.isLost(v) })
-		if 2*len(left) <= len(g.replica.Voters) {
-			return memory.Errorf(memory.Conflict, "without node %d, group %d could never have a majority again", id, g.id)
-		}
-	}
-	n.stop(n.bar(id))
-	return nil
-}
-
+// bar has returning replicas stop waiting for a node, and refuses its mail from now on.
 func (n *Node) bar(id wire.NodeID) error {
 	switch {
 	case id == n.cfg.ID:

@@ -7,7 +7,7 @@ var controlBugs = []bug{
 		name: "names-clipped-only-when-applied", promise: check.Available,
 		mistake: "The control group logs a lease's names whole, in a command of any size.",
 		edits: []edit{
-			{"control/bounds.go", `Lease: lease.Clip(call.Lease)}`, `Lease: []*wire.LeaseRequest{call.Lease, lease.Clip(call.Lease)}[0]}`},
+			{"control/bounds.go", `!call.Verb.Administers() && call.Lease != nil {`, `false {`},
 			{"control/bounds.go", `size > maxCallBytes {`, `false {`},
 		},
 		test: test{"control", "TestAFloodOfLongNamesLeavesRoomForOtherKeys"},
@@ -35,5 +35,29 @@ var controlBugs = []bug{
 			`len(frame) > wire.MaxFrameBytes {`,
 			`false {`}},
 		test: test{"transport", "TestWhatFitsNoFrameIsAnErrorToItsCaller"},
+	},
+	{
+		name: "loss-judged-by-own-groups", promise: check.Saved,
+		mistake: "A node that is told of a loss looks only at the groups that it is in.",
+		edits: []edit{{"node/loss.go",
+			`n.knownMap(), replicas)`,
+			`new(wire.Map), replicas)`}},
+		test: test{"server", "TestRefusedDeclareLostChangesNothing"},
+	},
+	{
+		name: "loss-forgets-the-lost", promise: check.Saved,
+		mistake: "A declaration of a loss takes the nodes that were lost before it for voters.",
+		edits: []edit{{"loss/declare.go",
+			`slices.Concat(d.barred, d.listed.Nodes)`,
+			`nil`}},
+		sign: sign{"a command ended a majority", "would end the majority"},
+	},
+	{
+		name: "rival-losses-both-agreed", promise: check.Saved,
+		mistake: "A node accepts a declaration after it has promised a later one.",
+		edits: []edit{{"loss/vote.go",
+			`len(call.Nodes) > 0 && call.Ballot >= vote.Promised:`,
+			`len(call.Nodes) > 0:`}},
+		test: test{"loss", "TestRivalDeclarationsNeverEndAMajority"},
 	},
 }

@@ -46,6 +46,7 @@ func required() []Case {
 		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
+	cases = append(cases, commandCases...)
 	for _, f := range faults {
 		cases = append(cases, f.name)
 	}

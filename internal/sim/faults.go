@@ -238,8 +238,13 @@ func (w *world) mayLose(m *machine) bool {
 	return w.lost == nil && w.forgetful == nil && w.founded() && m.joined && !w.upgrading()
 }
 
-// declareLost starts to tell every other node, each after a delay of its own.
+// declareLost starts the command. That of store version 2 tells every other node
+// by itself, each after a delay of its own.
 func (w *world) declareLost(lost *machine, delay func() time.Duration) {
+	if !w.oneIn(3) {
+		w.after(nil, delay(), func() { w.runDeclareLost(lost) })
+		return
+	}
 	for _, m := range w.machines {
 		w.after(nil, delay(), func() {
 			for m != lost && !m.barred {

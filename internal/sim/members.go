@@ -30,9 +30,15 @@ const (
 
 // manage makes one attempt at a call about a node.
 func (w *world) manage(call wire.Call) (*wire.NodeStatus, *memory.Error) {
-	var reply wire.Reply
-	err := w.operator.await(func(wake func()) *session.Call { return w.operator.Control(&call, &reply, wake) }).Err()
-	return reply.Node, err
+	reply := w.tryCall(call)
+	return reply.Node, reply.Err
+}
+
+// tryCall makes one attempt at a call that the checker does not see.
+func (w *world) tryCall(call wire.Call) *wire.Reply {
+	reply := new(wire.Reply)
+	reply.Err = w.operator.await(func(wake func()) *session.Call { return w.operator.Control(&call, reply, wake) }).Err()
+	return reply
 }
 
 // joinNodes lets the machines in that are no founders, in the order of their ids.

@@ -128,6 +128,7 @@ func (w *world) script() {
 		w.after(nil, 0, w.storm)
 	}
 	w.after(nil, 0, w.joinNodes)
+	w.after(nil, 0, w.giveWrongCommands)
 	if w.DrainEvery > 0 {
 		w.after(nil, 0, w.drainNodes)
 	}

@@ -154,8 +154,9 @@ type Reply struct {
 // A NodeCall is a request to one node, which works without the control group.
 // With no field set it only asks how the node is.
 type NodeCall struct {
-	DeclareLost NodeID `json:"declare_lost,omitempty"`
-	Map         bool   `json:"map,omitempty"` // asks for the map too
+	DeclareLost NodeID    `json:"declare_lost,omitempty"`
+	Loss        *LossCall `json:"loss,omitempty"`
+	Map         bool      `json:"map,omitempty"` // asks for the map too
 }
 
 // A NodeReply is a node's own account of itself.
@@ -166,6 +167,9 @@ type NodeReply struct {
 	Groups []GroupState  `json:"groups"`
 	Lost   []NodeID      `json:"lost,omitempty"`
 	Map    *Map          `json:"map,omitempty"`
+	// Loss and Granted answer a LossCall, from store version 3.
+	Loss    *LossVote `json:"loss,omitempty"`
+	Granted bool      `json:"granted,omitempty"`
 	// CPUSeconds is the process's user and system time. The node's host fills it in.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// Wall is the machine's own clock, which may be wrong. The host fills it in too.
