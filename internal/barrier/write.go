@@ -22,12 +22,15 @@ func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revi
 		name:      record.Name,
 		epoch:     o.state.Epoch,
 		createdAt: cmp.Or(record.CreatedAt, o.Now),
-		updatedAt: o.Now,
+		updatedAt: cmp.Or(record.UpdatedAt, o.Now),
 		deadline:  record.ExpiresAt,
-		renewal:   Renewal{TTL: record.TTL},
+		renewal:   Renewal{record.RenewedAt, record.TTL},
 	}
 	if replaced != nil {
 		row.first, row.previous = replaced.First(), replaced.revision
+	}
+	if row.updatedAt < o.Now {
+		row.movedAt = o.Now // it is imported, and no earlier erase or ended policy has met it
 	}
 	return row.revision, o.insert(&row, record, lineage)
 }

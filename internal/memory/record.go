@@ -16,14 +16,16 @@ type Record struct {
 	CreatedAt Time
 	UpdatedAt Time
 	ExpiresAt Time
-	Unindexed bool     // left out of search
-	Embedding Vector   // only when the read asked for it
-	Ancestors []Source // likewise, or in a get
-	Score     float64  // only in search results
+	Unindexed bool       // left out of search
+	Embedding Vector     // only when the read asked for it
+	Ancestors []Source   // likewise, or in a get
+	Score     float64    // only in search results
+	ForExport *ForExport // beside embeddings, from store version 3 on
 
 	// TTL is what a renewal is to give a record that is being stored, if not the
 	// time from then to its deadline. Code leaves it out.
-	TTL time.Duration
+	TTL       time.Duration
+	RenewedAt Time // of an imported one, or zero; likewise
 }
 
 // Code is the binary form.
@@ -34,9 +36,15 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Word(c, &r.CreatedAt)
 	codec.Word(c, &r.UpdatedAt)
 	codec.Word(c, &r.ExpiresAt)
-	derived := len(r.Ancestors) > 0
-	if codec.Bools(c, &r.Unindexed, &derived); derived {
+	derived, exported := len(r.Ancestors) > 0, r.ForExport != nil
+	if codec.Bools(c, &r.Unindexed, &derived, &exported); derived {
 		CodeSources(c, &r.Ancestors)
+	}
+	if exported {
+		if c.Decoding() {
+			r.ForExport = new(ForExport)
+		}
+		r.ForExport.Code(c)
 	}
 	codec.Bytes(c, &r.Embedding)
 	codec.Float(c, &r.Score)

@@ -52,7 +52,7 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 			return place, nil
 		}
 		copy(place[:], op.Cursor)
-	case wire.Locate, wire.GetPurge:
+	case wire.Locate, wire.GetPurge, wire.GetTraces:
 		place = op.Row.Place
 	default:
 		// Another shard may have activated the rename, and then it holds this owner.

@@ -61,6 +61,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
 		return err
 	}
+	w.date(op, &record)
 	result.Revision, result.ExpiresAt = o.Put(&record, lineage, replaced)
 	return nil
 }

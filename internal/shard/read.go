@@ -137,6 +137,8 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 		return r.listOwners(op, result)
 	case wire.GetPurge:
 		r.reportPurge(op, result)
+	case wire.GetTraces:
+		r.reportTraces(result)
 	default:
 	}
 	return nil
@@ -180,7 +182,9 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
 		record.Value = valueIn(&r.mapped, r.owner, h.Live, h.name)
 	}
 	if op.WithEmbeddings {
-		record.Embedding = h.Embedding()
+		if record.Embedding = h.Embedding(); r.strict() {
+			record.ForExport = h.ForExport()
+		}
 	}
 	if op.WithEmbeddings || op.Kind == wire.Get {
 		record.Ancestors = r.ancestorsAs(h)

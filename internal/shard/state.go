@@ -59,6 +59,7 @@ type rules struct {
 	Holders        purge.Ledger                `json:"holders"`
 	Heir           *Heir                       `json:"heir,omitempty"`
 	RevisionBase   uint64                      `json:"revision_base,omitempty"`
+	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
 
 	// Compiled from the above.
 	barrier barrier.Rules

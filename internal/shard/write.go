@@ -47,6 +47,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{}, err
 	}
 	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
+	if refusal, err := w.beginImport(); refusal != nil || err != nil {
+		return Outcome{Response: wire.Refusal(refusal)}, cmp.Or(err, v.Err())
+	}
 	if response.Err = cmp.Or(resent, st.checkReads(o, req)); response.Err == nil {
 		response.Results, response.Err = w.run()
 	}
@@ -99,6 +102,8 @@ type writing struct {
 	epoch  uint64 // the owner's, before the request
 	notes  []backup.Note
 	traced int // sources and ancestors so far
+
+	importing *importing // nil unless it has lines
 }
 
 func (w *writing) run() ([]wire.Result, *memory.Error) {
@@ -112,6 +117,10 @@ func (w *writing) run() ([]wire.Result, *memory.Error) {
 			}
 			w.erase(op)
 			result.ExpiresAt = w.time
+		case op.Line != nil:
+			if err := w.importing.line(op, result); err != nil {
+				return nil, wire.InOp(err, i, len(results))
+			}
 		case op.Kind.Writes():
 			if err := w.put(op, result); err != nil {
 				return nil, wire.InOp(err, i, len(results))

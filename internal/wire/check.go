@@ -22,7 +22,7 @@ func (r *Request) Check() *memory.Error {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ListOwners, Locate, GetPurge:
+		case EraseNamespace, EraseOwner, ListOwners, Locate, GetPurge, GetTraces:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -57,7 +57,7 @@ func (op *Op) check(owner string) *memory.Error {
 	case Get, EraseKey:
 		return name.Check()
 	case Put:
-		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts(), op.checkSources())
+		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts(), op.checkSources(), op.Line.check())
 	case Touch:
 		return cmp.Or(name.Check(), op.Lifetime.Check())
 	case List:
@@ -68,7 +68,7 @@ func (op *Op) check(owner string) *memory.Error {
 		return cmp.Or(op.checkScope(owner), op.checkScan(), op.Prefix.Check(), op.Suffix.Check())
 	case ListOwners:
 		return op.checkScan()
-	case Locate, GetPurge:
+	case Locate, GetPurge, GetTraces:
 		return nil
 	case EraseNamespace:
 		if op.Namespace.IsRoot() {

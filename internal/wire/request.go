@@ -65,12 +65,17 @@ func (r *Request) Renews() bool {
 	return false
 }
 
+// Imports reports whether the request has lines of an import.
+func (r *Request) Imports() bool {
+	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Line != nil })
+}
+
 // Needs returns the first store version that can read the request.
 func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
-		case op.revises(), op.Renew, op.walks():
+		case op.Line != nil, op.revises(), op.Renew, op.walks():
 			return memory.StrictVersion
 		case op.Derives():
 			needs = memory.DerivedVersion
@@ -118,7 +123,7 @@ func (r *Request) Frame() []byte {
 // OpKind says what an Op does.
 type OpKind uint8
 
-// The operations. Writes come last.
+// The operations.
 const (
 	Get            OpKind = 1 + iota
 	List                  // last written first
@@ -132,13 +137,14 @@ const (
 	EraseKey
 	EraseNamespace // alone in its request
 	EraseOwner     // alone in its request
+	GetTraces      // a read of those at Row.Place, for an import of Request.Owner
 )
 
 // Writes reports whether the operation changes anything.
-func (k OpKind) Writes() bool { return k >= Put }
+func (k OpKind) Writes() bool { return Put <= k && k <= EraseOwner }
 
 // Erases reports whether the operation raises the owner's epoch.
-func (k OpKind) Erases() bool { return k >= EraseKey }
+func (k OpKind) Erases() bool { return EraseKey <= k && k <= EraseOwner }
 
 // An Op is one operation. Each kind uses the fields that Code lists for it.
 type Op struct {
@@ -161,6 +167,8 @@ type Op struct {
 	KeepSources    bool    // it keeps the ancestors of the record that it replaces
 	IfOwnerEpoch   *uint64 // refused if the whole owner was erased after this epoch
 	IfSourcesEpoch *uint64 // refused if there is no live record, and a derived one was erased after this epoch
+
+	Line *Line // makes a Put a line of an import
 
 	Query          string
 	Filter         []byte // JSON
@@ -230,7 +238,7 @@ func (op *Op) Code(c *codec.Coder) {
 			codec.Bytes(c, &op.Cursor)
 			c.Require(len(op.Cursor) > 0)
 		}
-	case Locate:
+	case Locate, GetTraces:
 		op.Row.Code(c)
 	case GetPurge:
 		op.Row.Code(c)
@@ -238,7 +246,13 @@ func (op *Op) Code(c *codec.Coder) {
 	case Put:
 		codec.Bytes(c, &op.Value)
 		codec.Bytes(c, &op.Embedding)
-		codec.Bool(c, &op.Unindexed)
+		isLine := op.Line != nil
+		if codec.Bools(c, &op.Unindexed, &isLine); isLine {
+			if c.Decoding() {
+				op.Line = new(Line)
+			}
+			op.Line.Code(c)
+		}
 		derives, revises := op.Derives(), op.revises()
 		if codec.Bools(c, &op.MayBeResent, &derives, &revises); derives {
 			memory.CodeSources(c, &op.Sources)

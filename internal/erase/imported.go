@@ -1,0 +1,45 @@
+package erase
+
+import (
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// importedPart leads from a name's Scope to an Imported. By itself it holds the
+// owner's Imports.
+const importedPart = 'y'
+
+// Imported is the evidence that a line from elsewhere was saved under a name. A
+// deadline or a policy leaves no evidence, so this keeps the line from being
+// saved again once its record has gone.
+type Imported struct {
+	Record                memory.Hash // as in the line
+	Revision              uint64
+	UpdatedAt, ExportedAt memory.Time
+	SavedAs               uint64 // the revision that it got here, or zero once it has been edited
+}
+
+// Code is the binary form.
+func (i *Imported) Code(c *codec.Coder) {
+	codec.Fixed(c, i.Record[:])
+	codec.Uint(c, &i.Revision)
+	codec.Int(c, &i.UpdatedAt)
+	codec.Int(c, &i.ExportedAt)
+	codec.Uint(c, &i.SavedAs)
+}
+
+// ImportedKey is where the Imported of a name's scope is kept.
+func ImportedKey(place, scope memory.Hash) kv.Key { return ImportsKey(place).Bytes(scope[:]) }
+
+// Imports are the first and last times at which an owner got a line from elsewhere.
+type Imports struct{ First, Last memory.Time }
+
+// Code is the binary form.
+func (i *Imports) Code(c *codec.Coder) {
+	codec.Word(c, &i.First)
+	codec.Word(c, &i.Last)
+}
+
+// ImportsKey is where an owner's Imports are kept. Every ImportedKey begins with it.
+func ImportsKey(place memory.Hash) kv.Key { return Key(place, importedPart) }

@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+)
+
+// A Line makes a Put a line of an import, which the shard saves or skips. Each
+// field is zero if the file does not give it; a line with neither Record nor
+// UpdatedAt is a new write.
+type Line struct {
+	Record   memory.Hash // the RecordID in the cluster that exported it
+	Revision uint64      // its revision there
+
+	CreatedAt, UpdatedAt, RenewedAt, ExportedAt memory.Time
+	Renewal                                     time.Duration // the lifetime that a renewal gives
+
+	// Former sums up the Traces at the other places that the owner's name has
+	// led to, which may lie in other shards.
+	Former       Traces
+	FormerPlaces int
+}
+
+// Copies reports whether the line is a copy of an earlier write.
+func (l *Line) Copies() bool { return l.Record != memory.Hash{} || l.UpdatedAt != 0 }
+
+// Code is the binary form.
+func (l *Line) Code(c *codec.Coder) {
+	codec.Fixed(c, l.Record[:])
+	codec.Uint(c, &l.Revision)
+	codec.Int(c, &l.CreatedAt)
+	codec.Int(c, &l.UpdatedAt)
+	codec.Int(c, &l.RenewedAt)
+	codec.Int(c, &l.ExportedAt)
+	codec.Int(c, &l.Renewal)
+	l.Former.Code(c)
+	codec.Int(c, &l.FormerPlaces)
+}
+
+func (l *Line) check() *memory.Error {
+	switch {
+	case l == nil:
+	case min(l.CreatedAt, l.UpdatedAt, l.RenewedAt, l.ExportedAt) < 0 || l.Renewal < 0:
+		return memory.Errorf(memory.InvalidRequest, "a line's times must be after 1970, and renewal_seconds positive")
+	case l.UpdatedAt == 0 && max(l.CreatedAt, l.RenewedAt, l.ExportedAt) != 0:
+		return memory.Errorf(memory.InvalidRequest, "a line with created_at, renewed_at or exported_at needs updated_at too")
+	case l.CreatedAt > l.UpdatedAt:
+		return memory.Errorf(memory.InvalidRequest, "created_at is later than updated_at")
+	}
+	return nil
+}
+
+// Traces are the times of the last erase and the last import at a place, or zero.
+type Traces struct{ Erased, Imported memory.Time }
+
+// Code is the binary form.
+func (t *Traces) Code(c *codec.Coder) {
+	codec.Int(c, &t.Erased)
+	codec.Int(c, &t.Imported)
+}
+
+// ClusterID names a cluster, and all that are restored from it.
+func ClusterID(placer memory.Hasher) string { return placer.Text("cluster id").String() }
+
+// RecordID stands for one name in one cluster.
+func RecordID(cluster string, name memory.Name) memory.Hash {
+	return memory.Hasher{Key: memory.Hasher{}.Text(cluster)}.Name(name)
+}
+
+// A Verdict is what became of a line. It is the Report of the line's Result.
+type Verdict string
+
+// The verdicts. Only with the first has anything been written.
+const (
+	LineSaved     Verdict = "saved"
+	LineUnchanged Verdict = "unchanged" // the record is there, as the line has it
+	LineExpired   Verdict = "expired"   // by its deadline, or by a policy
+	LineErased    Verdict = "erased"    // an erase covers it, or one of its ancestors
+	LineChanged   Verdict = "changed"   // the record has been rewritten, or has gone
+)
