@@ -55,7 +55,7 @@ func testEmbeddings(t *testing.T, c *caller) {
 		}
 	}
 	for _, other := range []string{"[1]", "[1, 0, 1, 0, 1]", "[1, 0, 1, 0, 1, 0, 1, 0]"} {
-		c.ok(api.PathSearch, `{"owner": "several", "embedding": `+other+`}`).has(t, "memories", "[]")
+		c.refused(400, memory.InvalidRequest, api.PathSearch, `{"owner": "several", "embedding": `+other+`}`)
 	}
 	for _, bad := range []string{`[1, 0], "more_embeddings": [[1]]`, `[1], "more_embeddings": [[1, 0, 1]]`, `[1], "more_embeddings": [[]]`, `[1], "more_embeddings": [[0]]`, `null, "more_embeddings": [[1]]`} {
 		c.refused(400, memory.InvalidRequest, api.PathPut, put+`"key": "bad", "embedding": `+bad+`}`)

@@ -15,4 +15,10 @@ var selectionBugs = []bug{
 		edits:   []edit{{"search/compare.go", `if isTime {`, `if isTime && false {`}},
 		test:    test{"search", "TestFilter"},
 	},
+	{
+		name: "other-dimension-is-empty", promise: check.Linearizable,
+		mistake: "A search with another model's embedding finds nothing, and does not say why.",
+		edits:   []edit{{"shard/search.go", `return s.checkDimensions()`, `return nil`}},
+		test:    test{"shard", "TestSearchAmongEmbeddingsOfAnotherSizeIsRefused"},
+	},
 }

@@ -44,6 +44,7 @@ type result struct {
 	More            bool
 	Revision, Epoch uint64
 	ExpiresAt       memory.Time
+	Failed          bool // a read beside writes
 }
 
 func inOrder(all []memory.Record) []memory.Record {
@@ -59,7 +60,7 @@ func answerOf(resp *wire.Response) answer {
 	}
 	a := answer{Epoch: resp.Epoch}
 	for _, r := range resp.Results {
-		a.Results = append(a.Results, result{inOrder(records(r)), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt})
+		a.Results = append(a.Results, result{inOrder(records(r)), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt, r.Err != nil})
 	}
 	return a
 }
@@ -182,6 +183,9 @@ func (m *model) do(req *wire.Request) answer {
 				a.Results[i], a.Code = m.put(op, name, a.Epoch, c)
 			default:
 				a.Results[i], a.Code = m.read(op, name, req.Lease.Versions.App)
+				if a.Code == memory.InvalidRequest && req.Writes() { // for what it found, so after the writes
+					a.Results[i], a.Code = result{Failed: true}, ""
+				}
 			}
 			if a.Code != "" {
 				m.records = before
@@ -191,6 +195,9 @@ func (m *model) do(req *wire.Request) answer {
 	}
 	m.counters[root] = c
 	maps.Copy(m.tolls, tolls)
+	if req.Lease.Versions.Store < memory.StrictVersion && slices.ContainsFunc(a.Results, func(r result) bool { return r.Failed }) {
+		return answer{Code: memory.OutcomeUnknown}
+	}
 	return a
 }
 
@@ -256,7 +263,12 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 		all := m.selected(op, name, version)
 		res.Records, res.More = page(all, op), len(all) > op.Offset+op.Limit
 	case wire.Search:
-		res.Records = page(ranked(m.selected(op, name, version), op), op)
+		all := m.selected(op, name, version)
+		found, embedded := ranked(all, op), func(r memory.Record) bool { return r.Embedding != nil && !r.Unindexed }
+		if len(found) == 0 && op.Embedding != nil && slices.ContainsFunc(all, embedded) {
+			return res, memory.InvalidRequest
+		}
+		res.Records = page(found, op)
 	default:
 		name.Namespace = op.Prefix
 		all := namespacesOf(m.selected(op, name, version))

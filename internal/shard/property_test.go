@@ -220,7 +220,7 @@ func (w *world) send(owner string, ops ...wire.Op) {
 	if !reflect.DeepEqual(got, want) {
 		w.Fatalf("%.3000s", fmt.Sprintf("after %s\nrequest %+v\n got %v\nwant %v", wire.JSON(w.renames), req, got, want))
 	}
-	if erased := got.Code == "" && slices.ContainsFunc(ops, func(op wire.Op) bool { return op.Kind.Erases() }); hid != erased {
+	if erased := (got.Code == "" || got.Code == memory.OutcomeUnknown) && slices.ContainsFunc(ops, func(op wire.Op) bool { return op.Kind.Erases() }); hid != erased {
 		w.Fatalf("Hid is %v for %+v", hid, req)
 	}
 	if resp.Settled && !req.Reads() {

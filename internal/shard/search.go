@@ -21,12 +21,30 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 		return nil
 	}
 	best, slow := s.rank(), s.tooSlow()
+	if len(best) == 0 && s.op.Embedding != nil && s.op.Only == nil {
+		return s.checkDimensions()
+	}
 	for _, found := range best[min(s.op.Offset, len(best)):] {
 		if slow {
 			result.Ranked, result.Scores = append(result.Ranked, found.ID), append(result.Scores, found.Score)
 		} else if h, ok := s.fetch(found.ID); ok && !s.full() {
 			h.score = found.Score
 			s.add(s.op, result, h)
+		}
+	}
+	return nil
+}
+
+// checkDimensions refuses a search that found nothing because its embedding and
+// the records' come from different models.
+func (s *selection) checkDimensions() *memory.Error {
+	for h := range s.hits() {
+		if !h.Searchable() {
+			continue
+		}
+		for stored := range h.Embedding().Parts() {
+			return memory.Errorf(memory.InvalidRequest, "the embedding has %d dimensions, but no memory in this search has one of that size: "+
+				"the newest has %d; search with the model that they were saved with", s.op.Embedding.Dimensions(), stored.Dimensions())
 		}
 	}
 	return nil

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,5 +67,34 @@ func TestDeadRecordsSwayNoScore(t *testing.T) {
 	}
 	if got, want := scores("bob"), scores("ada"); len(want) != 2 || !slices.Equal(got, want) {
 		t.Errorf("beside dead rows the hits are %q, and without them %q", got, want)
+	}
+}
+
+func TestSearchAmongEmbeddingsOfAnotherSizeIsRefused(t *testing.T) {
+	b := newBench(t)
+	save := func(path string, floats ...float32) {
+		op := put(path, `"tea"`, forever)
+		op.Embedding = memory.VectorOf(floats)
+		b.ok("ada", op)
+	}
+	save("old/1", 1, 2, 3)
+	save("mixed/1", 1, 2)
+	save("mixed/2", 1, 2, 3)
+	save("erased/1", 1, 2, 3)
+	b.ok("ada", eraseNamespace("erased"))
+	b.ok("ada", put("old/plain", "1", forever), put("plain/1", "1", forever))
+	search := func(namespace, query string) wire.Op {
+		return wire.Op{Kind: wire.Search, Namespace: ns(namespace), Query: query, Embedding: memory.VectorOf([]float32{1, 0}), Limit: 5}
+	}
+	for _, query := range []string{"", "coffee"} {
+		refusal := b.refused(memory.InvalidRequest, b.request("ada", search("old", query))).Err
+		if !strings.Contains(refusal.Message, "has 2 dimensions") || !strings.Contains(refusal.Message, "has 3") {
+			t.Errorf("the refusal lacks a size: %v", refusal)
+		}
+	}
+	for namespace, want := range map[string]int{"mixed": 1, "plain": 0, "erased": 0} {
+		if got := len(records(b.ok("ada", search(namespace, "")))); got != want {
+			t.Errorf("found %d in %s, want %d", got, namespace, want)
+		}
 	}
 }
