@@ -3,6 +3,7 @@ package client
 import (
 	"slices"
 
+	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
@@ -41,10 +42,15 @@ func (a answer) search() (SearchResult, error) {
 	return SearchResult{memories, a.reply.Epoch, a.validity}, err
 }
 
-func (a answer) namespaces() (NamespacesResult, error) {
+func (a answer) namespaces(limit int) (NamespacesResult, error) {
 	namespaces := make([][]string, 0, a.Records.Len())
-	err := a.Records.Each(func(r memory.Record) { namespaces = append(namespaces, r.Namespace.Labels()) })
-	return NamespacesResult{namespaces, a.reply.Epoch, a.validity}, err
+	var cursor []byte // the last namespace of a full page
+	err := a.Records.Each(func(r memory.Record) {
+		if namespaces = append(namespaces, r.Namespace.Labels()); len(namespaces) == limit {
+			cursor = codec.Append(nil, new(r.Namespace))
+		}
+	})
+	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity}, err
 }
 
 func (a answer) write() (WriteResult, error) {

@@ -63,6 +63,10 @@ type GetRequest struct {
 	Namespace     []string
 	Key           string
 	WithEmbedding bool
+	// RefreshTTL gives each record that is returned the lifetime of its last write anew,
+	// and restarts a policy's count. Its revision and its place in lists stay. It takes
+	// a key that may write, and gets ErrNeedsFloor below store floor 3.
+	RefreshTTL bool
 }
 
 // A GetResult answers a GetRequest.
@@ -81,6 +85,7 @@ type ListRequest struct {
 	Cursor         string          // from the previous page
 	Offset         int             // records to pass over; a Cursor costs less
 	WithEmbeddings bool
+	RefreshTTL     bool // as in GetRequest
 }
 
 // A ListResult is one page.
@@ -102,6 +107,7 @@ type SearchRequest struct {
 	Limit          int // 10 if zero; at most MaxLimit
 	Offset         int
 	WithEmbeddings bool
+	RefreshTTL     bool // as in GetRequest
 }
 
 // A SearchResult has the best match first.
@@ -117,12 +123,14 @@ type NamespacesRequest struct {
 	Prefix, Suffix []string // the label "*" matches any one label
 	MaxDepth       int      // cuts longer namespaces short; no limit if zero
 	Limit          int      // 100 if zero; at most MaxLimit
-	Offset         int
+	Cursor         string   // from the previous page; it gets ErrNeedsFloor below store floor 3
+	Offset         int      // namespaces to pass over; unlike a Cursor, it shifts as others come and go
 }
 
 // A NamespacesResult is sorted by labels.
 type NamespacesResult struct {
 	Namespaces [][]string // never nil
+	Cursor     string     // empty at the end; the last page may be empty
 	Epoch      uint64
 	Validity   Validity
 }

@@ -79,6 +79,7 @@ func (r GetRequest) operation() operation {
 		Namespace:      memory.NewNamespace(r.Namespace...),
 		Key:            r.Key,
 		WithEmbeddings: r.WithEmbedding,
+		Renew:          r.RefreshTTL,
 	}}
 }
 
@@ -92,6 +93,7 @@ func (r ListRequest) operation() operation {
 		Cursor:         cursor,
 		Offset:         r.Offset,
 		WithEmbeddings: r.WithEmbeddings,
+		Renew:          r.RefreshTTL,
 	}}
 }
 
@@ -105,6 +107,7 @@ func (r SearchRequest) operation() operation {
 		Limit:          cmp.Or(r.Limit, 10),
 		Offset:         r.Offset,
 		WithEmbeddings: r.WithEmbeddings,
+		Renew:          r.RefreshTTL,
 	}}
 }
 

@@ -27,14 +27,17 @@ func (c *Client) Search(ctx context.Context, r SearchRequest, options ...CallOpt
 
 // Namespaces lists the namespaces that hold a live record.
 func (c *Client) Namespaces(ctx context.Context, r NamespacesRequest, options ...CallOption) (NamespacesResult, error) {
-	return one(ctx, c, operation{owner: r.Owner, Op: wire.Op{
+	cursor, err := decodeCursor(r.Cursor)
+	op := wire.Op{
 		Kind:     wire.ListNamespaces,
 		Prefix:   memory.NewNamespace(r.Prefix...),
 		Suffix:   memory.NewNamespace(r.Suffix...),
 		MaxDepth: r.MaxDepth,
 		Limit:    cmp.Or(r.Limit, 100),
 		Offset:   r.Offset,
-	}}, options, answer.namespaces)
+		Cursor:   cursor,
+	}
+	return one(ctx, c, operation{op, r.Owner, err}, options, func(a answer) (NamespacesResult, error) { return a.namespaces(op.Limit) })
 }
 
 // Locate reads the record that a migration's Collision points to, if it still lives.

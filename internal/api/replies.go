@@ -61,6 +61,7 @@ type Results[T any] struct {
 // Namespaces answers ListNamespaces.
 type Namespaces struct {
 	Namespaces [][]string `json:"namespaces"`
+	Cursor     *string    `json:"cursor"` // nil at the end
 	Epoch      uint64     `json:"epoch"`
 }
 

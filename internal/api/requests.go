@@ -71,6 +71,7 @@ type Touch struct {
 type Get struct {
 	Name
 	WithEmbeddings bool `json:"with_embeddings,omitzero"`
+	RefreshTTL     bool `json:"refresh_ttl,omitzero"`
 }
 
 // A Selection is the memories that a List or Search looks at.
@@ -80,6 +81,7 @@ type Selection struct {
 	Filter         json.RawMessage `json:"filter,omitzero"`
 	Limit          *int            `json:"limit,omitzero"`
 	WithEmbeddings bool            `json:"with_embeddings,omitzero"`
+	RefreshTTL     bool            `json:"refresh_ttl,omitzero"`
 }
 
 // A List reads memories, last written first.
@@ -134,6 +136,11 @@ type Operation struct {
 // Writes reports whether the operation changes anything.
 func (op Operation) Writes() bool { return op.Put != nil || op.Touch != nil || op.Erase != nil }
 
+// Renews reports whether the operation is a read that renews what it finds.
+func (op Operation) Renews() bool {
+	return op.Get != nil && op.Get.RefreshTTL || op.List != nil && op.List.RefreshTTL || op.Search != nil && op.Search.RefreshTTL
+}
+
 // ListNamespaces reads the namespaces that hold a live memory.
 type ListNamespaces struct {
 	Owner    string   `json:"owner"`
@@ -141,6 +148,7 @@ type ListNamespaces struct {
 	Suffix   []string `json:"suffix,omitzero"`
 	MaxDepth *int     `json:"max_depth,omitzero"`
 	Limit    *int     `json:"limit,omitzero"`
+	Cursor   string   `json:"cursor,omitzero"`
 	Offset   int      `json:"offset,omitzero"`
 }
 

@@ -61,7 +61,7 @@ func (o *owner) checkWasLive(w *write) {
 	}
 	// A touch that nobody saw may have come between, and given the record more time.
 	mayBeTouched := v != nil && w.op.IfRevision == nil && w.record.mayGet(wire.Touch, min(v.closes, w.end)) &&
-		w.start <= w.record.keptUntil(v.closes, w.end)
+		w.start <= o.keptUntil(w.record, v.closes, w.end)
 	switch {
 	case v == nil:
 		o.violate(w.end, []Promise{Linearizable}, "a touch applied to a record that was never put").cite(w)

@@ -152,9 +152,9 @@ func (o *owner) windowOf(op *Op, r *record, applied span) window {
 
 // windowOfAny returns the widest window of the operations that a write may be.
 func (o *owner) windowOfAny(w *write, r *record, applied span) window {
-	all := o.windowOf(w.op, r, applied)
+	all := o.renewedWindowOf(w.op, r, applied)
 	for _, op := range w.orElse {
-		one := o.windowOf(op, r, applied)
+		one := o.renewedWindowOf(op, r, applied)
 		all = window{
 			opens: min(all.opens, one.opens), closes: max(all.closes, one.closes),
 			shown: span{min(all.shown.from, one.shown.from), max(all.shown.until, one.shown.until)},

@@ -156,6 +156,7 @@ func (j *judge) describeOp(op *Op) string {
 	add(op.IfEpoch != nil, "if_epoch %d", func() any { return *op.IfEpoch })
 	add(op.derives(), "derived from %v", func() any { return op.Sources })
 	add(op.Filter != "", "filter %s", func() any { return op.Filter })
+	add(op.Renew, "%s", func() any { return "renewing" })
 	add(op.Limit != 0, "limit %d", func() any { return op.Limit })
 	add(op.After != 0, "after revision %d", func() any { return op.After })
 	return strings.Join(parts, " ")

@@ -70,7 +70,10 @@ type Op struct {
 
 	Filter string `json:"filter,omitempty"` // top-level fields to literals; operators are not modelled
 	Limit  int    `json:"limit,omitempty"`
-	After  uint64 `json:"after,omitempty"` // with a cursor: the last revision on the page before
+	Renew  bool   `json:"renew,omitempty"`
+	Cursor []byte `json:"cursor,omitempty"`
+	// After goes with a cursor. The pages before have shown the list down to this revision.
+	After uint64 `json:"after,omitempty"`
 }
 
 // A Result is what one Op returned.

@@ -104,7 +104,7 @@ func (o *owner) choose(s *sighting, found placement, touches []*write, tangled m
 		fitting = append(fitting, put)
 	}
 	fitting = slices.DeleteFunc(fitting, func(w *write) bool {
-		return !o.windowOf(w.op, found.record, span{w.start, s.first.End}).shown.has(s.row.ExpiresAt)
+		return !o.renewedWindowOf(w.op, found.record, span{w.start, s.first.End}).shown.has(s.row.ExpiresAt)
 	})
 	switch {
 	case len(fitting) == 0:

@@ -134,6 +134,7 @@ type owner struct {
 
 	requests   []*request
 	reads      []*read
+	renewers   []renewer
 	byRevision map[uint64]*write
 	byValue    map[uint64]placement
 	log        []*request // those with a position, in order
@@ -176,10 +177,12 @@ func (j *judge) judgeOwner(name string, calls []*Call) {
 	}
 	slices.SortStableFunc(calls, func(a, b *Call) int { return cmp.Compare(a.Start, b.Start) })
 	o.collect(calls)
+	o.collectRenewers(calls)
 	o.identify()
 	o.order()
 	o.placeErases()
 	o.buildVersions()
+	o.checkRenewals()
 	o.checkConditions()
 	o.checkReads()
 	o.checkRefusals(calls)

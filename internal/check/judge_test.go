@@ -97,6 +97,8 @@ func TestSoundStorePasses(t *testing.T) {
 			total.Add(report)
 		}
 	}
+	total.Add(walkTale(2, 1).judge(3)) // that store is of version 2
+	total.Add(renewalTale(18_000*ms, 16_000*ms, true).judge(3))
 	t.Log(&total)
 	if err := total.Err(slices.DeleteFunc(slices.Clone(check.Cases), func(c check.Case) bool { return c == check.RollbackRefused })...); err != nil {
 		t.Fatal(err)

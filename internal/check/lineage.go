@@ -101,7 +101,7 @@ func (o *owner) inherit(v *write, meant []*record) {
 	}
 	r := meant[0]
 	parent := r.latest(v.position)
-	if parent == nil || parent.isErasedAt(v.lowEpoch()) || r.keptUntil(parent.closes, v.end) < v.start {
+	if parent == nil || parent.isErasedAt(v.lowEpoch()) || o.keptUntil(r, parent.closes, v.end) < v.start {
 		o.violate(v.end, []Promise{Gone, Linearizable}, "a record was derived from one that was not live").cite(parent, v)
 		return
 	}
@@ -123,14 +123,25 @@ func (o *owner) mayLackSource(w *write) bool {
 	})
 }
 
-// checkNeedsFloor holds a call that names sources to the store floor.
-func (j *judge) checkNeedsFloor(call *Call) {
-	derives := slices.ContainsFunc(call.Ops, func(op Op) bool { return op.derives() })
+// needs returns the store version that brought what a call uses, or zero for the first.
+func (c *Call) needs() memory.Version {
 	switch {
-	case derives && call.Err == "" && call.End < j.storeFloors.asked(derivingVersion):
-		j.violate(call.End, []Promise{Fenced}, "a put with sources applied below the store floor that allows them").cite(call)
+	case c.renews():
+		return renewingVersion
+	case slices.ContainsFunc(c.Ops, func(op Op) bool { return op.derives() }):
+		return derivingVersion
+	}
+	return 0
+}
+
+// checkNeedsFloor holds a call that names sources, or renews, to the store floor.
+func (j *judge) checkNeedsFloor(call *Call) {
+	needs := call.needs()
+	switch {
+	case needs != 0 && call.Err == "" && call.End < j.storeFloors.asked(needs):
+		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
 	case call.Err != memory.NeedsFloor:
-	case derives && call.Start <= j.storeFloors.raised(derivingVersion):
+	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
 	default:

@@ -12,9 +12,10 @@ import (
 // A read is one get, list, search or listing of namespaces that was answered.
 type read struct {
 	*Call
-	op     *Op
-	result *Result
-	own    *request // the writes in the same batch, or nil
+	op                *Op
+	result            *Result
+	own               *request // the writes in the same batch, or nil
+	before, firstPage *read    // of its walk, if they are known
 	// snapshot is the least that it must have seen. Its epoch is exact.
 	snapshot
 }
@@ -22,6 +23,7 @@ type read struct {
 // checkReads takes the reads in the order of their snapshots, so that what is
 // dead for one is dead for all the rest.
 func (o *owner) checkReads() {
+	o.linkPages()
 	for _, r := range o.reads {
 		o.locate(r)
 	}
@@ -156,7 +158,7 @@ func (h *hearing) checkRow(row *Row) {
 		h.countFace(v, f)
 	}
 	v.record.met = h.stamp
-	h.checkAlive(v)
+	h.checkAlive(v, row)
 }
 
 func (h *hearing) countFace(v *write, f *face) {
@@ -171,7 +173,7 @@ func (h *hearing) countFace(v *write, f *face) {
 }
 
 // checkAlive judges a returned version by the read's end, not by its snapshot alone.
-func (h *hearing) checkAlive(v *write) {
+func (h *hearing) checkAlive(v *write, row *Row) {
 	switch {
 	case v.isErasedAt(h.epoch):
 		h.find(h.blame(v, h.Call, Gone, Linearizable), "an erased record was returned", v, v.erasedBy)
@@ -179,6 +181,8 @@ func (h *hearing) checkAlive(v *write) {
 		h.find(h.blame(v, h.Call, Gone), "a reply held a record after its erase was acknowledged", v, v.firstAcked)
 	case v.closes < h.End:
 		h.find(h.blame(v, h.Call, Gone), "an expired record was returned", v)
+	case len(h.renewers) > 0 && row.ExpiresAt.plus(grace) < h.End: // since renewals leave closes vague
+		h.find(h.blame(v, h.Call, Gone), "a record was returned after the deadline that it showed", v)
 	case v.isReplacedAt(h.position):
 		h.find(h.blameLoss(v.record.latest(h.position)), "a read returned a version that had been replaced", v, v.record.latest(h.position))
 	case v.firstAcked != nil && v.firstAcked.start <= h.End:

@@ -54,6 +54,8 @@ const (
 	BatchReadFirst     Case = "batch reads that saw the state before their own write"
 	ReadNotRepeated    Case = "reads of a repeated batch rightly refused"
 	LaterPage          Case = "lists continued from a cursor"
+	RewrittenInWalk    Case = "records that a walk showed although they were rewritten before their turn"
+	Renewed            Case = "records renewed by a read"
 	Searched           Case = "searches with results"
 	ReadByOtherName    Case = "records read by another name than they were written by"
 	ReadInOtherLayout  Case = "values read in another layout than they were written in"
@@ -61,7 +63,7 @@ const (
 	EraseByRetiredName Case = "erases by a retired name"
 	RetiredRefused     Case = "retired names refused"
 	FencedCall         Case = "calls below a raised floor refused"
-	NeededFloor        Case = "puts with sources refused below their store floor"
+	NeededFloor        Case = "calls refused below the store floor that they need"
 	ProofVerified      Case = "drain proofs verified"
 	LiveAfterRollback  Case = "live records read after a rollback"
 	GoneAfterRollback  Case = "erased records read after a rollback"
@@ -73,6 +75,7 @@ var Cases = []Case{
 	ReadAfterCrash, ReadAfterPowerLoss, NoExpiryRefused,
 	ReadAfterErase, GoneWithSource, ReadRacingErase, ReadAfterExpiry, ReadInsideWindow, HiddenByPolicy, ReadAfterLoosening,
 	UnknownApplied, UnknownOpen, Repeated, ConditionHeld, ConditionFailed, AtomicBatch, BatchReadFirst, ReadNotRepeated, LaterPage, Searched,
+	RewrittenInWalk, Renewed,
 	ReadByOtherName, ReadInOtherLayout, EraseDuringRekey, EraseByRetiredName, RetiredRefused,
 	FencedCall, NeededFloor, ProofVerified, LiveAfterRollback, GoneAfterRollback, RollbackRefused,
 }

@@ -59,16 +59,13 @@ func (h *hearing) overlooks(f *face) func(*write) bool {
 
 func (h *hearing) checkList() {
 	rows, more := h.result.Rows, len(h.result.Cursor) > 0
-	above := h.op.After
-	if above != 0 {
+	if h.op.After != 0 {
 		h.note(Linearizable, LaterPage)
 	}
-	for _, row := range rows {
-		if above != 0 && row.Revision >= above {
-			h.find([]Promise{Linearizable}, "a list is not in the order of last writes, or repeats part of the page before")
-			return
-		}
-		above = row.Revision
+	inPlace, ordered := h.countInPlace()
+	if !ordered {
+		h.find([]Promise{Linearizable}, "a list is not in the order of last writes, or repeats part of the page before")
+		return
 	}
 	if len(rows) > h.op.Limit || more && len(rows) == 0 {
 		h.find([]Promise{Linearizable}, "a list is over its limit, or is empty and has a cursor")
@@ -79,13 +76,16 @@ func (h *hearing) checkList() {
 	}
 	pageStart := h.byRevision[h.op.After]
 	for v, f := range h.candidates() {
-		if more && compareWrites(v, h.returned[len(rows)-1]) < 0 {
+		if more && inPlace == len(rows) && compareWrites(v, h.returned[len(rows)-1]) < 0 {
 			break
 		}
 		onEarlierPage := h.op.After != 0 && (pageStart == nil || compareWrites(v, pageStart) >= 0)
 		if v.record.met != h.stamp && !onEarlierPage && h.surelySelects(v, f) {
 			h.checkMiss(v, h.overlooks(f))
 		}
+	}
+	if !more {
+		h.checkWalk()
 	}
 }
 

@@ -55,8 +55,8 @@ func (o *owner) addVersion(v *write) {
 	if v.outcome != acknowledged {
 		return
 	}
-	if got := v.call.Results[v.index].ExpiresAt; !v.shown.has(got) {
-		o.violate(v.end, []Promise{Saved}, "a write was acknowledged with %s", o.describeExpiry(got, v)).cite(v)
+	if got, own := v.call.Results[v.index].ExpiresAt, o.windowOf(v.op, v.record, span{v.start, v.end}); !own.shown.has(got) {
+		o.violate(v.end, []Promise{Saved}, "a write was acknowledged with %s", o.describeExpiry(got, &write{window: own})).cite(v)
 	}
 }
 
@@ -75,11 +75,14 @@ func (r *record) mayGet(kind wire.OpKind, by Time) bool {
 
 // keptUntil bounds how far the loose touches begun by some time can have put off
 // a window's close. Each applies once, and only while the record lives.
-func (r *record) keptUntil(closes, by Time) Time {
+func (o *owner) keptUntil(r *record, closes, by Time) Time {
 	var lifetimes Time
 	for _, w := range r.loose {
 		if w.op.Kind != wire.Touch || w.start > by {
 			continue
+		}
+		if slices.ContainsFunc(o.renewers, func(n renewer) bool { return n.from <= by && n.until >= w.start && o.mayRenew(n, r) }) {
+			return Never
 		}
 		if given := w.op.deadline(0).plus(grace); w.op.TTL != 0 {
 			lifetimes += given

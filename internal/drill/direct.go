@@ -113,11 +113,11 @@ func operationOf(owner string, op wire.Op) client.Operation {
 	}
 	switch op.Kind {
 	case wire.Get:
-		return client.GetRequest{Owner: owner, Namespace: labels, Key: op.Key}
+		return client.GetRequest{Owner: owner, Namespace: labels, Key: op.Key, RefreshTTL: op.Renew}
 	case wire.List:
-		return client.ListRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Cursor: string(op.Cursor)}
+		return client.ListRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Cursor: string(op.Cursor), RefreshTTL: op.Renew}
 	case wire.Search:
-		return client.SearchRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Embedding: op.Embedding.AppendTo(nil)}
+		return client.SearchRequest{Owner: owner, Namespace: labels, Filter: op.Filter, Limit: op.Limit, Embedding: op.Embedding.AppendTo(nil), RefreshTTL: op.Renew}
 	case wire.Put:
 		var sources []client.Source
 		for _, s := range op.Sources {

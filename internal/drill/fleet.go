@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,7 +19,8 @@ type fleet struct {
 	// staffing is held while slots change hands.
 	staffing sync.Mutex
 	slots    []*member
-	binary   string // of the workers to come
+	binary   string      // of the workers to come
+	upgraded atomic.Bool // the store floor has risen to this binary's version
 
 	mu       sync.Mutex
 	hired    int
@@ -32,7 +34,7 @@ func (d *drill) assign(version memory.Version, gateway string) assignment {
 	return assignment{
 		Name: d.fleet.newName("app"), Version: version, Clock: d.clock, Nodes: d.addresses, Gateway: gateway,
 		Rate: float64(d.Rate) / float64(d.Processes), Workload: d.world.Config, Input: d.world.Input,
-		Derives: true, binary: d.fleet.binary,
+		Derives: true, Renews: d.storeFloor >= memory.StrictVersion || d.fleet.upgraded.Load(), binary: d.fleet.binary,
 	}
 }
 

@@ -54,11 +54,11 @@ func (h overHTTP) send(ctx context.Context, call *workload.Call, stamp func()) (
 // bodyOf returns an operation as a request of its own, and as part of a batch.
 func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operation) {
 	name := api.Name{Owner: owner, Namespace: op.Namespace.Labels(), Key: op.Key}
-	selection := api.Selection{Owner: owner, Namespace: name.Namespace, Filter: op.Filter, Limit: &op.Limit}
+	selection := api.Selection{Owner: owner, Namespace: name.Namespace, Filter: op.Filter, Limit: &op.Limit, RefreshTTL: op.Renew}
 	conditions := api.Conditions{IfRevision: op.IfRevision, IfEpoch: op.IfEpoch}
 	switch op.Kind {
 	case wire.Get:
-		get := &api.Get{Name: name}
+		get := &api.Get{Name: name, RefreshTTL: op.Renew}
 		return api.PathGet, get, api.Operation{Get: get}
 	case wire.List:
 		list := &api.List{Selection: selection, Cursor: string(op.Cursor)}

@@ -26,7 +26,7 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := inOrder(ctx, u.deriveSome, beat); err != nil {
+	if err := inOrder(ctx, u.deriveSome, u.renewTooSoon, beat); err != nil {
 		return err
 	}
 	for _, m := range callers {
@@ -43,7 +43,8 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	}
 	settled()
 	u.say("The store floor is %d.", memory.StoreVersion)
-	if err := inOrder(ctx, u.deriveSome, u.forgetSource); err != nil {
+	u.fleet.upgraded.Store(true)
+	if err := inOrder(ctx, u.deriveSome, u.renewSome, u.forgetSource); err != nil {
 		return err
 	}
 
@@ -93,6 +94,45 @@ func (d *drill) deriveSome(ctx context.Context) error {
 		_, _, err := c.insist(ctx, func(p *workload.Process) *workload.Call { return p.Chain(c.names, owner) })
 		return err
 	})
+}
+
+// renewAll draws a list that renews what one owner has.
+func (c *clerk) renewAll(owner int) draw {
+	return func(p *workload.Process) *workload.Call {
+		call := p.ReadBack(c.names, owner)
+		call.Ops[0].Renew = true
+		return call
+	}
+}
+
+// renewTooSoon asks each shard for a renewal while it may still have an old replica.
+func (u *upgrade) renewTooSoon(ctx context.Context) error {
+	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
+		switch _, _, err := c.insist(ctx, c.renewAll(owner)); {
+		case err == nil:
+			return fmt.Errorf("a read renewed records below store floor %d", memory.StrictVersion)
+		case errors.Is(err, memory.NeedsFloor):
+			return nil
+		default:
+			return err
+		}
+	})
+	if err == nil {
+		u.say("A read that renews is refused with needs_floor, for each of %s.", count(u.world.Owners, "owner"))
+	}
+	return err
+}
+
+// renewSome asks again. It is the checker that judges the new deadlines.
+func (u *upgrade) renewSome(ctx context.Context) error {
+	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
+		_, _, err := c.insist(ctx, c.renewAll(owner))
+		return err
+	})
+	if err == nil {
+		u.say("The same reads now renew what they find.")
+	}
+	return err
 }
 
 // forgetSource erases the first record of each chain, and asks for the last. The

@@ -37,6 +37,7 @@ type assignment struct {
 	Workload workload.Config
 	Input    []workload.Record
 	Derives  bool
+	Renews   bool
 
 	binary       string
 	storeVersion memory.Version // of its way to the nodes, if that cannot change
@@ -84,7 +85,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	job.Workload.Input = job.Input
 	w := &worker{out: json.NewEncoder(out)}
 	w.clock, w.route, w.process = job.Clock, route, workload.New(job.Workload).Process(job.Name, job.Version)
-	w.process.Derives = job.Derives
+	w.process.Derives, w.process.Renews = job.Derives, job.Renews
 	w.record = func(serial int, call check.Call) { w.tell(news{Serial: serial, Call: &call}) }
 
 	employed, dismiss := context.WithCancel(ctx)

@@ -31,9 +31,9 @@ type call struct {
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	wrote    bool             // it has applied writes as well as read
 
-	embedded    bool         // it holds embeddings that its caller did not send
-	mayBeResent bool         // its caller retries a put without an id
-	renewed     []api.Memory // whose lifetimes it has renewed
+	embedded    bool // it holds embeddings that its caller did not send
+	mayBeResent bool // its caller retries a put without an id
+	renewal     renewal
 }
 
 // rely notes that the reply holds what a read returned.

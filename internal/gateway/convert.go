@@ -12,11 +12,11 @@ import (
 func (c *call) operation(owner string, op api.Operation) client.Operation {
 	switch {
 	case op.Get != nil:
-		return getRequest(op.Get)
+		return c.getRequest(op.Get)
 	case op.List != nil:
-		return listRequest(op.List)
+		return c.listRequest(op.List)
 	case op.Search != nil:
-		return searchRequest(op.Search)
+		return c.searchRequest(op.Search)
 	case op.Put != nil:
 		return c.putRequest(owner, op.Put)
 	case op.Touch != nil:
@@ -58,21 +58,21 @@ func lifetime(l api.Lifetime) client.Lifetime {
 	return client.Lifetime{TTL: l.TTL(), ExpiresAt: orZero(l.ExpiresAt), UntilErased: l.KeepUntilErased}
 }
 
-func getRequest(g *api.Get) client.GetRequest {
-	return client.GetRequest{Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings}
+func (c *call) getRequest(g *api.Get) client.GetRequest {
+	return client.GetRequest{Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings, RefreshTTL: c.renewal.ask(g.RefreshTTL)}
 }
 
-func listRequest(l *api.List) client.ListRequest {
+func (c *call) listRequest(l *api.List) client.ListRequest {
 	return client.ListRequest{
 		Owner: l.Owner, Namespace: l.Namespace, Filter: l.Filter, Limit: orZero(l.Limit), WithEmbeddings: l.WithEmbeddings,
-		Cursor: l.Cursor, Offset: l.Offset,
+		Cursor: l.Cursor, Offset: l.Offset, RefreshTTL: c.renewal.ask(l.RefreshTTL),
 	}
 }
 
-func searchRequest(s *api.Search) client.SearchRequest {
+func (c *call) searchRequest(s *api.Search) client.SearchRequest {
 	return client.SearchRequest{
 		Owner: s.Owner, Namespace: s.Namespace, Filter: s.Filter, Limit: orZero(s.Limit), WithEmbeddings: s.WithEmbeddings,
-		Query: s.Query, Embedding: s.Embedding, Offset: s.Offset,
+		Query: s.Query, Embedding: s.Embedding, Offset: s.Offset, RefreshTTL: c.renewal.ask(s.RefreshTTL),
 	}
 }
 

@@ -85,17 +85,11 @@ func (c *call) getItem(ctx context.Context, body *api.GetItem) (*api.Item, error
 	if err != nil {
 		return nil, err
 	}
-	found, err := c.readItems(ctx, body.RefreshTTL, func() ([]api.Memory, error) {
-		found, err := c.get(ctx, &api.Get{Name: h.name(body.Key)})
-		if err != nil || found.Memory == nil {
-			return nil, err
-		}
-		return []api.Memory{*found.Memory}, nil
-	})
-	if len(found) == 0 {
+	found, err := c.get(ctx, &api.Get{Name: h.name(body.Key), RefreshTTL: body.RefreshTTL})
+	if err != nil || found.Memory == nil {
 		return nil, err
 	}
-	return new(h.item(&found[0])), err
+	return new(h.item(found.Memory)), nil
 }
 
 func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Items, error) {
@@ -103,17 +97,16 @@ func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Ite
 	if err != nil {
 		return nil, err
 	}
-	selection := api.Selection{Owner: h.owner, Namespace: h.namespace, Filter: body.Filter, Limit: cmp.Or(body.Limit, new(10))}
-	found, err := c.readItems(ctx, body.RefreshTTL, func() ([]api.Memory, error) {
-		if body.Query == "" {
-			return c.fullPage(ctx, api.List{Selection: selection, Offset: body.Offset})
+	selection := api.Selection{Owner: h.owner, Namespace: h.namespace, Filter: body.Filter, Limit: cmp.Or(body.Limit, new(10)), RefreshTTL: body.RefreshTTL}
+	var found []api.Memory
+	if body.Query == "" {
+		found, err = c.fullPage(ctx, api.List{Selection: selection, Offset: body.Offset})
+	} else {
+		var hits *api.Hits
+		if hits, err = c.search(ctx, &api.Search{Selection: selection, Query: body.Query, Offset: body.Offset}); err == nil {
+			found = hits.Memories
 		}
-		hits, err := c.search(ctx, &api.Search{Selection: selection, Query: body.Query, Offset: body.Offset})
-		if err != nil {
-			return nil, err
-		}
-		return hits.Memories, nil
-	})
+	}
 	reply := new(api.Items)
 	for i := range found {
 		reply.Items = append(reply.Items, h.item(&found[i]))
@@ -129,11 +122,14 @@ func (c *call) fullPage(ctx context.Context, list api.List) (all []api.Memory, _
 		if err != nil {
 			return nil, err
 		}
-		if all = append(all, page.Memories...); page.Cursor == nil || len(all) == limit {
+		fresh := slices.DeleteFunc(page.Memories, func(m api.Memory) bool { // a later page may repeat one that was rewritten
+			return slices.ContainsFunc(all, func(met api.Memory) bool { return met.Key == m.Key && slices.Equal(met.Namespace, m.Namespace) })
+		})
+		if all = append(all, fresh...); page.Cursor == nil || len(all) == limit {
 			return all, nil
 		}
-		for i := range page.Memories {
-			size += len(page.Memories[i].Value)
+		for i := range fresh {
+			size += len(fresh[i].Value)
 		}
 		if size > maxPageBytes {
 			return nil, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; lower the limit", maxPageBytes)

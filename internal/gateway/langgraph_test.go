@@ -62,10 +62,10 @@ func testItems(t *testing.T, c *caller) {
 
 	// A renewal keeps the lifetime and the order, and answers with the page that was asked for.
 	c.ok(api.PathItemSearch, prefix+`, "offset": 1, "refresh_ttl": true}`).has(t, "items.#.key", `["a b"]`)
-	c.ok(api.PathItemSearch, prefix+`, "refresh_ttl": true}`).has(t, "items.#.key", `["a b","hidden"]`)
+	c.ok(api.PathItemSearch, prefix+`, "refresh_ttl": true}`).has(t, "items.#.key", `["hidden","a b"]`)
 	c.item("namespace=memories.lg.food&key=a+b&refresh_ttl=true").has(t, "key", `"a b"`)
-	stored := c.ok(api.PathList, `{"owner": "lg"}`).has(t, "memories.#.revision", `[7,5,3]`).has(t, "memories.0.namespace", `["memories","{owner}","food"]`)
-	if life := stored.Get("memories.0.expires_at").Time().Sub(stored.Get("memories.0.updated_at").Time()); life.Minutes() != 90 {
+	stored := c.ok(api.PathList, `{"owner": "lg"}`).has(t, "memories.#.revision", `[3,2,1]`).has(t, "memories.2.namespace", `["memories","{owner}","food"]`)
+	if life := stored.Get("memories.2.expires_at").Time().Sub(stored.Get("memories.2.updated_at").Time()); life.Minutes() <= 90 || life.Minutes() > 91 {
 		t.Errorf("the renewed lifetime is %s", life)
 	}
 

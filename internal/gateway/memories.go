@@ -24,13 +24,13 @@ func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
 }
 
 func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
-	result, err := c.client.Get(ctx, getRequest(body), c.options()...)
+	result, err := renewing(ctx, c, func() (client.GetResult, error) { return c.client.Get(ctx, c.getRequest(body), c.options()...) })
 	c.rely(&result.Validity)
 	return found(&result), err
 }
 
 func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
-	result, err := c.client.List(ctx, listRequest(body), c.options()...)
+	result, err := renewing(ctx, c, func() (client.ListResult, error) { return c.client.List(ctx, c.listRequest(body), c.options()...) })
 	c.rely(&result.Validity)
 	return page(&result), err
 }
@@ -39,7 +39,9 @@ func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) 
 	if err := c.embed(ctx, api.Operation{Search: body}); err != nil {
 		return nil, err
 	}
-	result, err := c.client.Search(ctx, searchRequest(body), c.options()...)
+	result, err := renewing(ctx, c, func() (client.SearchResult, error) {
+		return c.client.Search(ctx, c.searchRequest(body), c.options()...)
+	})
 	c.rely(&result.Validity)
 	return hits(&result), err
 }
@@ -47,10 +49,10 @@ func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) 
 func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Namespaces, error) {
 	result, err := c.client.Namespaces(ctx, client.NamespacesRequest{
 		Owner: body.Owner, Prefix: body.Prefix, Suffix: body.Suffix,
-		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Offset: body.Offset,
+		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Cursor: body.Cursor, Offset: body.Offset,
 	}, c.options()...)
 	c.rely(&result.Validity)
-	return api.Namespaces{Namespaces: result.Namespaces, Epoch: result.Epoch}, err
+	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch}, err
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
@@ -81,15 +83,19 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	if err := cmp.Or(c.embed(ctx, body.Operations...), c.learnLineage(ctx, body.Operations...)); err != nil {
 		return nil, err
 	}
-	operations := make([]client.Operation, len(body.Operations))
-	for i, op := range body.Operations {
-		operations[i] = c.operation(body.Owner, op)
-	}
-	batch, err := c.client.Batch(ctx, body.Owner, operations, c.options()...)
+	batch, err := renewing(ctx, c, func() (client.BatchResult, error) {
+		operations := make([]client.Operation, len(body.Operations))
+		for i, op := range body.Operations {
+			operations[i] = c.operation(body.Owner, op)
+		}
+		batch, err := c.client.Batch(ctx, body.Owner, operations, c.options()...)
+		c.wrote = c.wrote || writes && err == nil
+		return batch, err
+	}, body.Operations...)
 	if err != nil {
 		return nil, err
 	}
-	if c.wrote = writes; reads {
+	if reads {
 		c.rely(&batch.Validity)
 	}
 	reply := &api.Results[any]{Results: make([]any, len(batch.Results))}

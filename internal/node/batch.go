@@ -31,7 +31,7 @@ func (w *write) runReads(confirmAt time.Duration, outcome *shard.Outcome) {
 				n.failRead(w.request, err, errUnknown)
 				return
 			}
-			n.post(func(time.Duration) { w.answerAt(confirmAt, resp) })
+			n.post(func(now time.Duration) { w.renewReads(confirmAt, now, resp) })
 		}
 		if outcome.Response.Err != nil {
 			answer(outcome.Response, nil)

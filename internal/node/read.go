@@ -20,7 +20,7 @@ var (
 	errNoLane    = memory.Errorf(memory.Overloaded, "the node has too many searches and other long reads waiting; send fewer")
 )
 
-// read answers a request that changes nothing. Under a leader lease a short one
+// read answers a request that has no writes. Under a leader lease a short one
 // runs on the caller's goroutine and sends no message.
 func (s *shardGroup) read(req *request) {
 	switch req.length = req.likelyLength(); {
@@ -109,7 +109,11 @@ func (s *shardGroup) serve(req *request, p *pace) {
 			s.node.post(func(time.Duration) { s.notePile(pile) })
 		}
 		resp.Validity = validity
-		req.answer(resp)
+		if req.Renews() && resp.Err == nil {
+			s.renewRead(req, resp)
+		} else {
+			req.answer(resp)
+		}
 	}
 }
 

@@ -132,6 +132,9 @@ func (j *dataJob) route(c *Call) *group {
 	}
 	shard := j.detour.around(routes.shardOf(place), place)
 	c.place, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id
+	if !c.writes && j.attempt.Renews() {
+		j.attempt.NotAfter = c.session.clock.at(c.now).Add(wire.RenewWithin)
+	}
 	if c.attempts == 0 {
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {

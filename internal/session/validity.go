@@ -16,7 +16,7 @@ var errLapsed = memory.Errorf(memory.Unavailable, "replies took longer than they
 // now, and a repeat loses the reads that it may have changed. So it first tries, as
 // for a long scan, to show that the records which it has got still live.
 func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) error {
-	if !j.scans && !c.writes {
+	if !j.scans && !c.writes && !j.attempt.Renews() {
 		c.session.link.observe(c.now-f.sent, c.now)
 	}
 	if j.ranking != nil {
@@ -78,7 +78,7 @@ func (j *dataJob) firstValidity(c *Call) time.Duration {
 		return 0
 	case j.Validity > 0:
 		return min(j.Validity, wire.MaxValidity)
-	case c.writes:
+	case c.writes || j.attempt.Renews():
 		return max(wire.BatchValidity, c.session.link.validity(c.now))
 	}
 	return c.session.link.validity(c.now)

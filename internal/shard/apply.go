@@ -11,7 +11,7 @@ import (
 
 // An Outcome is what the proposer of an entry needs to know.
 type Outcome struct {
-	// Response answers a WriteEntry. The Results of its reads are left empty.
+	// Response answers a WriteEntry, with the Results of its reads left empty, or a RenewEntry.
 	Response *wire.Response
 	// Hid says that the request, or the one that it repeats, erased something.
 	// Its answer must wait out the owner's reply horizon.
@@ -70,6 +70,8 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 			return Outcome{Response: wire.Refusal(refusal)}, nil
 		}
 		return st.write(e.Body)
+	case wire.RenewEntry:
+		err = order(e, st.Founded(), func(batch *renewBatch) error { return st.renew(batch, e.Keys, &outcome) })
 	case wire.TimeEntry:
 	case wire.FoundEntry:
 		err = order(e, !st.Founded(), st.found)

@@ -116,6 +116,7 @@ func (w *world) newApp(version memory.Version, gateway *client) *app {
 	}
 	a.Process = w.records.Process(w.newName("app"), version)
 	a.Derives = a.client.versions.Store >= memory.DerivedVersion
+	a.Renews = a.client.versions.Store >= memory.StrictVersion
 	w.tracef(a.Name, "starts at version %d on %s", version, a.client.name)
 	return a
 }

@@ -62,6 +62,10 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 		}
 		call.Ops, writes = append(call.Ops, op), writes || kind.Writes()
 	}
+	if !writes && p.Renews && owner%2 == 0 && p.oneIn(8) { // the other owners' deadlines stay exact
+		op := &call.Ops[0]
+		op.Renew = op.Kind != wire.ListNamespaces
+	}
 	if writes && p.oneIn(8) {
 		call.ID = p.unique()
 	}

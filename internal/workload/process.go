@@ -21,7 +21,7 @@ type Call struct {
 	Ops   []wire.Op // more than one is a batch
 	ID    string    // the idempotency key, or empty
 
-	after uint64 // the last revision on the page before
+	after uint64 // the pages before have shown the list down to this revision
 	next  *Call
 }
 
@@ -34,6 +34,7 @@ type Process struct {
 	Name    string
 	Version memory.Version // may be changed while no call is under way
 	Derives bool           // some of its puts name sources, which takes store version 2
+	Renews  bool           // some of its reads renew, which takes store version 3
 
 	world *World
 	rng   *rand.Rand
@@ -149,9 +150,11 @@ func (p *Process) learn(call *Call, results []check.Result) {
 		case op.Key != "":
 			p.revisions[memory.Name{Owner: call.Owner, Namespace: op.Namespace, Key: op.Key}] = last
 		case op.Kind == wire.List && len(result.Cursor) > 0 && last > 0:
-			op.Cursor = slices.Clone(result.Cursor)
+			if op.Cursor = slices.Clone(result.Cursor); call.after != 0 && last >= call.after {
+				last = 1 // it has come to the records that were rewritten
+			}
 			call.next = &Call{Owner: call.Owner, Ops: []wire.Op{op}, after: last}
-			if op.Limit < turnLimit && p.rng.IntN(2) == 0 {
+			if op.Limit < turnLimit && (call.after != 0 || p.oneIn(2)) {
 				p.followUps = append(p.followUps, call.next)
 			}
 		}

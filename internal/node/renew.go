@@ -1,0 +1,65 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// renewRead answers a read once the records of its reply are renewed. It reads
+// again if one of them has expired first.
+func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
+	renewal := shard.NewRenewal(&req.Request, resp)
+	s.onLoop(req, func(now time.Duration) {
+		s.renew(req, renewal, now, func(refusal *wire.Response) {
+			switch {
+			case refusal != nil:
+				req.answer(refusal)
+			case renewal.Outrun:
+				s.serveLater(req)
+			default:
+				req.answer(renewal.Response())
+			}
+		})
+	})
+}
+
+// renewReads renews what the reads of an applied batch have found, and answers it.
+// Its writes stand whatever happens here, so a failure leaves its outcome open.
+func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
+	renewal := shard.NewRenewal(&w.Request, resp)
+	w.shard.renew(w.request, renewal, now, func(refusal *wire.Response) {
+		if refusal != nil {
+			w.answer(wire.Refusal(errUnknown))
+		} else {
+			w.answerAt(confirmAt, renewal.Response())
+		}
+	})
+}
+
+// renew logs a renewal's entries one at a time. It calls done on the loop, with nil
+// if all have applied.
+func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
+	e := renewal.Next()
+	if e == nil {
+		done(nil)
+		return
+	}
+	next := func(result *applied) {
+		switch {
+		case result == nil:
+			done(wire.Refusal(errNotLeader))
+		case result.Response.Err != nil:
+			done(result.Response)
+		default:
+			renewal.Applied(result.Response.Results, s.state.Time())
+			s.node.post(func(now time.Duration) { s.renew(req, renewal, now, done) })
+		}
+	}
+	if e.Time, e.Keys = s.node.clock.Present(now), req.keys; e.Time == 0 {
+		done(wire.Refusal(errNoClock))
+	} else if !s.propose(e, now, proposal{done: next}) {
+		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
+	}
+}
