@@ -6,10 +6,12 @@
 // first shows that the journals have no gap, and then takes each row through all
 // that happened after its backup.
 //
-//	lineage                              the streams that have used the target
+//	lineage                              the streams that have used the target, and the claims to it
 //	pulse                                when its cluster was last alive
 //	evidence/STREAM/SHARD/notes/FROM-TO  a run of a journal
 //	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least
+//	evidence/STREAM/cut                  where its restore ended the journals before it
+//	evidence/STREAM/deleted              the time up to which it deletes backups
 //	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
 //	backups/TIME/SHARD-TIME/index        written after its chunks
 //	backups/TIME/manifest                written after its parts
@@ -37,6 +39,10 @@ import (
 type Bucket interface {
 	// Put returns once the object is durable. It is never seen in part.
 	Put(name string, data []byte) error
+	// Swap is Put if the object is the old one, or is missing and old is nil, at the
+	// very moment of the write. Otherwise it returns ErrChanged and stores nothing.
+	// One call writes at most once, however late.
+	Swap(name string, old, data []byte) error
 	// Get returns the objects in order, with nil for any that does not exist.
 	Get(names ...string) ([][]byte, error)
 	// List returns the full names of what lies directly in a folder, sorted. A
@@ -44,7 +50,12 @@ type Bucket interface {
 	List(folder string) ([]string, error)
 	// Delete passes over names that do not exist.
 	Delete(names ...string) error
+	// Check returns an error if the target keeps what is deleted, or cannot Swap.
+	Check() error
 }
+
+// ErrChanged is the failure of a Swap.
+var ErrChanged = errors.New("another writer has changed the object")
 
 // The ways in which an object can be of no use.
 var (
@@ -56,6 +67,9 @@ func unusable(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(e
 
 // IsFirst reports whether the object is the one with which a cluster takes up a target.
 func IsFirst(name string) bool { return name == pulseName }
+
+// HoldsRows reports whether the object is in a backup.
+func HoldsRows(name string) bool { return strings.HasPrefix(name, backupsPrefix) }
 
 const (
 	lineageName    = "lineage"
@@ -139,15 +153,19 @@ func getJSON[T any](b Bucket, names ...string) ([]T, error) {
 	}
 	values := make([]T, len(names))
 	for i, name := range names {
-		body, err := unpack(name, objects[i])
-		if err != nil {
+		if err := unpackJSON(name, objects[i], &values[i]); err != nil {
 			return nil, err
-		}
-		if json.Unmarshal(body, &values[i]) != nil {
-			return nil, fmt.Errorf("%s %w", name, ErrDamaged)
 		}
 	}
 	return values, nil
+}
+
+func unpackJSON(name string, object []byte, into any) error {
+	body, err := unpack(name, object)
+	if err == nil && json.Unmarshal(body, into) != nil {
+		return fmt.Errorf("%s %w", name, ErrDamaged)
+	}
+	return err
 }
 
 func getOne[T any](b Bucket, name string) (value T, err error) {
@@ -156,6 +174,46 @@ func getOne[T any](b Bucket, name string) (value T, err error) {
 		return value, err
 	}
 	return values[0], nil
+}
+
+func getOrZero[T any](b Bucket, name string) (T, error) {
+	value, err := getOne[T](b, name)
+	if errors.Is(err, ErrMissing) {
+		err = nil
+	}
+	return value, err
+}
+
+const maxSwaps = 8
+
+// update changes an object, which is the zero T while it is missing, in one step.
+// No value may come twice, or a late update could take it for the one that it had read.
+func update[T any](b Bucket, name string, change func(*T) error) (err error) {
+	for range maxSwaps {
+		if err = tryUpdate(b, name, change); !errors.Is(err, ErrChanged) {
+			break
+		}
+	}
+	return err
+}
+
+func tryUpdate[T any](b Bucket, name string, change func(*T) error) error {
+	var value T
+	old, err := b.Get(name)
+	if err == nil && old[0] != nil {
+		err = unpackJSON(name, old[0], &value)
+	}
+	if err != nil {
+		return err
+	}
+	before := wire.JSON(value)
+	if err := change(&value); err != nil {
+		return err
+	}
+	if after := wire.JSON(value); !bytes.Equal(before, after) {
+		return b.Swap(name, old[0], pack(name, after))
+	}
+	return nil
 }
 
 // deleteFolder goes one folder at a time, since a target may hold millions of names.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,9 +11,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A restore takes the target over, after which the cluster that had it can confirm
-// no erase. So a cluster leaves a pulse there, and a restore listens for one. An old
-// pulse proves nothing: the target may have only just come back.
+// A restore claims the target, after which the cluster that had it can confirm no
+// erase. To spare a healthy cluster that, each leaves a pulse there, and a restore
+// first listens for one. Safety rests on the claim alone.
 const (
 	PulseEvery = 2 * time.Second
 	quietFor   = 3 * PulseEvery
@@ -28,16 +29,21 @@ type pulse struct {
 // ErrTooSoon means that an errand has not failed, and should be run again.
 var ErrTooSoon = errors.New("the cluster that uses the target may still be running")
 
-// Run does an errand at the given present. All are safe to repeat.
-func Run(b Bucket, e *wire.Errand, present memory.Time) (result wire.ErrandResult, err error) {
+// Run does an errand at the given present. All are safe to repeat, and to finish
+// at any later time. The nonce is random.
+func Run(b Bucket, e *wire.Errand, present memory.Time, nonce uint64) (result wire.ErrandResult, err error) {
 	switch e.Kind {
-	case wire.ClaimErrand:
-		return result, claim(b, e, present)
+	case wire.ListenErrand:
+		return result, listen(b, e, present)
 	case wire.PlanErrand:
 		result.Plan, result.Kept, err = planRestore(b, e, present)
 		return result, err
+	case wire.ReleaseErrand:
+		return result, release(b, e.Stream)
+	case wire.OwnErrand:
+		return result, own(b, e, present)
 	case wire.VacateErrand:
-		return result, vacate(b, e.Stream)
+		return result, vacate(b, e)
 	default:
 	}
 	if err := checkOwner(b, e.Stream); err != nil {
@@ -45,45 +51,71 @@ func Run(b Bucket, e *wire.Errand, present memory.Time) (result wire.ErrandResul
 	}
 	switch e.Kind {
 	case wire.SealErrand:
-		return result, seal(b, e)
+		return result, seal(b, e, nonce)
 	case wire.PruneErrand:
-		return result, prune(b, e.Backup)
+		return result, prune(b, e.Stream, e.Backup)
 	default:
 		return result, putJSON(b, pulseName, pulse{present, e.Target, e.Waiting})
 	}
 }
 
-func claim(b Bucket, e *wire.Errand, present memory.Time) error {
-	streams, err := readLineage(b)
-	switch {
-	case err != nil, streams.last() == e.Stream:
-		return err
-	case streams.last() != e.After && e.After == 0:
-		return errors.New("the target holds the backups of another cluster; restore from it, or choose an empty one")
-	case streams.last() != e.After:
-		return errNotOurs
-	}
-	if err := putJSON(b, pulseName, pulse{present, e.Target, e.Waiting}); err != nil {
+func own(b Bucket, e *wire.Errand, present memory.Time) error {
+	if err := b.Check(); err != nil {
 		return err
 	}
-	return putJSON(b, lineageName, append(streams, e.Stream))
+	return update(b, lineageName, func(l *lineage) error {
+		if err := l.own(e.Stream, e.After); err != nil {
+			return err
+		}
+		return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting})
+	})
 }
 
-func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
+// listen takes no claim, so a restore that it refuses has none to give back. An old
+// pulse tells nothing: the target may have only just come back.
+func listen(b Bucket, e *wire.Errand, present memory.Time) error {
 	last, err := getOne[pulse](b, pulseName)
 	switch {
 	case err != nil && !unusable(err):
-		return nil, nil, err
-	case e.Since != 0 && last.Time > e.Since.Add(wire.ClockSlack):
-		return nil, nil, errors.New("the cluster that uses the target is still running; stop it first, or restore as a rehearsal")
-	case e.Since != 0 && present < e.Since.Add(quietFor):
-		return nil, nil, ErrTooSoon
+		return err
+	case last.Time > e.Since.Add(wire.ClockSlack):
+		return errors.New("the cluster that uses the target is still running; stop it first, or restore as a rehearsal")
+	case present < e.Since.Add(quietFor):
+		return ErrTooSoon
 	}
-	plan, kept, err := NewPlan(b, e.Backup)
+	l, err := readLineage(b)
+	if err == nil {
+		err = l.claim(e.Stream) // on a copy
+	}
+	if err != nil {
+		return err
+	}
+	return b.Check()
+}
+
+func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
+	if e.Obstacle != nil {
+		return nil, nil, e.Obstacle
+	}
+	var claim uint64
+	if !e.Rehearsal {
+		claim = e.Stream
+		if err := update(b, lineageName, func(l *lineage) error { return l.claim(claim) }); err != nil {
+			return nil, nil, err
+		}
+	}
+	last, err := getOne[pulse](b, pulseName)
+	if err != nil && !unusable(err) {
+		return nil, nil, err
+	}
+	plan, kept, err := newPlan(b, e.Backup, claim)
+	if errors.Is(err, ErrChanged) {
+		plan, kept, err = newPlan(b, e.Backup, claim)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
-	if e.Since != 0 && plan.Time > present.Add(wire.ClockSlack) {
+	if !e.Rehearsal && plan.Time > present.Add(wire.ClockSlack) {
 		return nil, nil, fmt.Errorf("the evidence goes up to %s, and the nodes' clocks say %s; set them right", plan.Time, present)
 	}
 	if last.Time != 0 {
@@ -93,15 +125,30 @@ func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePl
 	return plan, kept, nil
 }
 
+func release(b Bucket, stream uint64) error {
+	err := update(b, lineageName, func(l *lineage) error {
+		if len(l.Former)+len(l.Streams) == 0 { // perhaps a share that is not mounted just now
+			return errNoLineage
+		}
+		l.release(stream)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return b.Delete(cutName(stream))
+}
+
 // seal also shows that this node finds what the others wrote.
-func seal(b Bucket, e *wire.Errand) error {
+func seal(b Bucket, e *wire.Errand, nonce uint64) error {
 	if err := checkCover(e.Parts); err != nil {
 		return err
 	}
 	if _, err := indexes(b, e.Parts); err != nil {
 		return err
 	}
-	return putJSON(b, backupPrefix(e.Backup)+manifestName, manifest{e.Stream, e.Target, e.Places, e.Parts})
+	name := backupPrefix(e.Backup) + manifestName
+	return fence{e.Stream, e.Backup, nonce}.complete(b, name, pack(name, wire.JSON(manifest{e.Stream, e.Target, e.Places, e.Parts})))
 }
 
 func indexes(b Bucket, parts []wire.Part) ([]index, error) {
@@ -113,8 +160,15 @@ func indexes(b Bucket, parts []wire.Part) ([]index, error) {
 }
 
 // deleteBackups takes each manifest first, so that no backup seems whole and is not.
-func deleteBackups(b Bucket, upTo memory.Time) error {
+// Once it has returned nil, the target has no content of them, and takes none.
+func deleteBackups(b Bucket, stream uint64, upTo memory.Time) error {
+	if err := markDeleted(b, stream, upTo); err != nil {
+		return err
+	}
 	times, err := backupTimes(b)
+	if err == nil { // after the listing, or a deleter that was paused could take a later stream's
+		err = checkOwner(b, stream)
+	}
 	for _, backup := range times {
 		if err == nil && backup <= upTo {
 			if err = b.Delete(backupPrefix(backup) + manifestName); err == nil {
@@ -122,13 +176,16 @@ func deleteBackups(b Bucket, upTo memory.Time) error {
 			}
 		}
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return b.Check()
 }
 
 // prune also deletes the notes that the oldest backup left reflects. That backup
 // holds the evidence of their erases.
-func prune(b Bucket, upTo memory.Time) error {
-	if err := deleteBackups(b, upTo); err != nil {
+func prune(b Bucket, stream uint64, upTo memory.Time) error {
+	if err := deleteBackups(b, stream, upTo); err != nil {
 		return err
 	}
 	times, err := backupTimes(b)
@@ -156,11 +213,11 @@ func pruneEvidence(b Bucket, oldest memory.Time) error {
 			return err
 		}
 	}
-	streams, err := readLineage(b)
-	return errors.Join(err, deleteStreams(b, streams[:max(slices.Index(streams, m.Stream), 0)]))
+	l, err := readLineage(b)
+	return errors.Join(err, deleteStreams(b, l.Streams[:max(slices.Index(l.Streams, m.Stream), 0)]))
 }
 
-func deleteStreams(b Bucket, streams lineage) error {
+func deleteStreams(b Bucket, streams []uint64) error {
 	for _, stream := range streams {
 		if err := deleteFolder(b, streamPrefix(stream)); err != nil {
 			return err
@@ -170,17 +227,27 @@ func deleteStreams(b Bucket, streams lineage) error {
 }
 
 // vacate deletes the backups too: with no more evidence to come, they could never
-// be restored. It leaves alone a target that another cluster has taken over.
-func vacate(b Bucket, stream uint64) error {
-	streams, err := readLineage(b)
-	if err != nil || streams.last() != stream {
+// be restored. The lineage stays, to turn away what its former streams have on the way.
+func vacate(b Bucket, e *wire.Errand) error {
+	l, err := readLineage(b)
+	switch {
+	case err != nil:
+		return err
+	case e.Unused && l.last() != e.Stream:
+		return nil
+	case !l.isFormer(e.Stream):
+		if err := l.owned(e.Stream); err != nil {
+			return fmt.Errorf("%w, so its backups cannot be deleted; `lethe backup stop --target-lost` gives it up as it is", err)
+		}
+		if err := cmp.Or(deleteBackups(b, e.Stream, memory.LastTime), e.Obstacle); err != nil {
+			return err
+		}
+	}
+	if err := update(b, lineageName, func(l *lineage) error { return l.vacate(e.Stream) }); err != nil {
 		return err
 	}
-	if err := deleteBackups(b, memory.LastTime); err != nil {
-		return err
+	if l, err = readLineage(b); err == nil && len(l.Streams) == 0 {
+		err = b.Delete(pulseName)
 	}
-	if err := deleteStreams(b, streams); err != nil {
-		return err
-	}
-	return b.Delete(pulseName, lineageName)
+	return errors.Join(err, deleteStreams(b, l.Former))
 }

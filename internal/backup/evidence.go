@@ -3,6 +3,7 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strconv"
@@ -14,22 +15,46 @@ import (
 // ErrGap refuses a restore that could bring back what was erased.
 var ErrGap = errors.New("the evidence has a gap")
 
-// readJournal returns the notes after a position, and those of every shard that
-// has been split off since.
-func readJournal(b Bucket, stream uint64, after Position) ([]Note, error) {
-	notes, err := readNotes(b, stream, after)
+// A cut is the last note that counts of each shard's journal. A restore makes one
+// after its claim, so it covers all that was confirmed. Survivors may go on to ship
+// notes, which the restored cluster has never seen, and whose epochs it uses again.
+type cut map[wire.GroupID]uint64
+
+func cutName(heir uint64) string { return streamPrefix(heir) + "cut" }
+
+// journals reads the evidence of one stream.
+type journals struct {
+	bucket  Bucket
+	stream  uint64
+	cut     cut // nil if all notes count
+	reached cut // by the reads so far
+}
+
+// openJournals takes the stream that was or is being restored from this one, or zero.
+func openJournals(b Bucket, stream, heir uint64) (j *journals, err error) {
+	if j = (&journals{bucket: b, stream: stream, reached: cut{}}); heir != 0 {
+		j.cut, err = getOrZero[cut](b, cutName(heir))
+	}
+	return j, err
+}
+
+// family returns the notes after a position, and those of every shard that has
+// been split off since.
+func (j *journals) family(after Position) ([]Note, error) {
+	notes, err := j.notes(after)
 	for _, note := range notes {
 		if err == nil && note.Era != nil && note.Era.Child != 0 {
 			var more []Note
-			more, err = readJournal(b, stream, Position{Shard: note.Era.Child})
+			more, err = j.family(Position{Shard: note.Era.Child})
 			notes = append(notes, more...)
 		}
 	}
 	return notes, err
 }
 
-// readNotes returns one shard's notes after a position, if none is missing.
-func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) {
+// notes returns one shard's notes after a position, if none is missing.
+func (j *journals) notes(after Position) (notes []Note, _ error) {
+	b, stream := j.bucket, j.stream
 	// Marks come first, so that they promise no run that was written meanwhile.
 	marks, err := listMarks(b, stream, after.Shard)
 	if err != nil {
@@ -51,11 +76,19 @@ func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) 
 		return fmt.Errorf("%w: %s lacks %s of shard %d's journal", ErrGap, prefix, which, after.Shard)
 	}
 
+	end, isCut := j.cut[after.Shard]
+	if !isCut {
+		end = marks[len(marks)-1].last
+	}
+
 	// Runs overlap where a new leader has sent notes again.
 	var names []string
 	var wanted []uint64 // how many at the end of each are new
 	have := after.Note
 	for _, r := range runs {
+		if isCut && have >= end {
+			break
+		}
 		if r.first > have+1 {
 			return nil, missing(have+1, r.first-1)
 		}
@@ -63,13 +96,15 @@ func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) 
 			names, wanted, have = append(names, r.name), append(wanted, r.last-have), r.last
 		}
 	}
-	if end := marks[len(marks)-1].last; have < end {
+	if have < end {
 		return nil, missing(have+1, end)
 	}
 
 	contents, err := getJSON[[]Note](b, names...)
 	if unusable(err) {
 		return nil, fmt.Errorf("%w: %w", ErrGap, err)
+	} else if err != nil {
+		return nil, err
 	}
 	for i, content := range contents {
 		if uint64(len(content)) < wanted[i] {
@@ -77,22 +112,33 @@ func readNotes(b Bucket, stream uint64, after Position) (notes []Note, _ error) 
 		}
 		notes = append(notes, content[len(content)-int(wanted[i]):]...)
 	}
-	return notes, err
+	if j.reached[after.Shard] = have; isCut {
+		notes = notes[:max(end, after.Note)-after.Note]
+	}
+	return notes, nil
 }
 
-// readStream returns all notes of a cluster that began with a restore.
-func readStream(b Bucket, stream uint64) (notes []Note, _ error) {
-	names, err := b.List(streamPrefix(stream))
-	if err != nil {
-		return nil, err
+// shards returns those that have a journal, in order.
+func (j *journals) shards() (shards []wire.GroupID, _ error) {
+	if j.cut != nil {
+		return slices.Sorted(maps.Keys(j.cut)), nil
 	}
-	var shards []wire.GroupID
+	names, err := j.bucket.List(streamPrefix(j.stream))
 	for _, name := range names {
 		if shard, err := strconv.ParseUint(path.Base(name), 10, 64); err == nil {
 			shards = append(shards, wire.GroupID(shard))
 		}
 	}
 	slices.Sort(shards)
+	return shards, err
+}
+
+// all returns every note of a cluster that began with a restore.
+func (j *journals) all() (notes []Note, _ error) {
+	shards, err := j.shards()
+	if err != nil {
+		return nil, err
+	}
 
 	// A shard's id is higher than its parent's, so it has been read by its turn.
 	var ranges []wire.Range
@@ -101,7 +147,7 @@ func readStream(b Bucket, stream uint64) (notes []Note, _ error) {
 		if read[shard] {
 			continue
 		}
-		family, err := readJournal(b, stream, Position{Shard: shard})
+		family, err := j.family(Position{Shard: shard})
 		if err != nil {
 			return nil, err
 		}
@@ -113,37 +159,7 @@ func readStream(b Bucket, stream uint64) (notes []Note, _ error) {
 		notes = append(notes, family...)
 	}
 	if err := floor.Cover(ranges); err != nil {
-		return nil, fmt.Errorf("%w: in %s, %w", ErrGap, streamPrefix(stream), err)
+		return nil, fmt.Errorf("%w: in %s, %w", ErrGap, streamPrefix(j.stream), err)
 	}
 	return notes, nil
-}
-
-// A lineage is the streams that have used a target, oldest first. Each but the
-// first is a cluster that was restored from the one before.
-type lineage []uint64
-
-func readLineage(b Bucket) (lineage, error) {
-	streams, err := getOne[lineage](b, lineageName)
-	if errors.Is(err, ErrMissing) {
-		return nil, nil
-	}
-	return streams, err
-}
-
-func (l lineage) last() uint64 {
-	if len(l) == 0 {
-		return 0
-	}
-	return l[len(l)-1]
-}
-
-var errNotOurs = errors.New("the target is not this cluster's: it was emptied, another cluster was restored from it, " +
-	"or it is a directory that the nodes do not share")
-
-func checkOwner(b Bucket, stream uint64) error {
-	streams, err := readLineage(b)
-	if err == nil && streams.last() != stream {
-		return errNotOurs
-	}
-	return err
 }

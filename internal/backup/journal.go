@@ -118,7 +118,12 @@ func (s *Shipment) Ship(b Bucket) error {
 	if err := s.mark(b, s.Last); err != nil || s.Unserved {
 		return err
 	}
-	return checkOwner(b, s.Stream.ID)
+	// Only now: a restore that claims the target after this read finds the notes.
+	l, err := readLineage(b)
+	if err != nil || l.vacatedBy(s.Stream.ID) {
+		return err
+	}
+	return l.owned(s.Stream.ID)
 }
 
 // mark says how far a journal goes. Without it, one whose last run was lost

@@ -63,7 +63,7 @@ func NewLoader(plan *wire.RestorePlan, places wire.Range, from Checkpoint) *Load
 // Step returns the next Load. After an error the Loader is of no more use.
 func (l *Loader) Step(b Bucket) (_ Load, err error) {
 	if l.source == nil {
-		if l.source, err = openSource(b, l.plan.Backup); err != nil {
+		if l.source, err = openSource(b, l.plan.Backup, l.plan.Claim); err != nil {
 			return Load{}, err
 		}
 		l.parts = l.source.Parts

@@ -13,6 +13,12 @@ import (
 // gap. A backup of zero means the newest. The plan's Time is that of the last
 // evidence.
 func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
+	return newPlan(b, backup, 0)
+}
+
+// newPlan also makes the cut of a restore that has claimed the target. If another
+// attempt has just made it, it returns ErrChanged.
+func newPlan(b Bucket, backup memory.Time, claim uint64) (*wire.RestorePlan, []wire.Backup, error) {
 	kept, err := List(b)
 	if err != nil {
 		return nil, nil, err
@@ -25,12 +31,15 @@ func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, er
 	if backup == 0 {
 		return nil, nil, errors.New("the target holds no complete backup")
 	}
-	s, err := openSource(b, backup)
+	s, err := openSource(b, backup, claim)
 	if err != nil {
 		return nil, nil, err
 	}
+	if slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup && !k.Complete }) {
+		return nil, nil, fmt.Errorf("backup %s is being deleted", backup)
+	}
 
-	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.streams.last(), Places: s.Places}
+	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
 	for _, part := range s.Parts {
 		idx, notes, err := s.open(part)
 		if err != nil {
@@ -53,7 +62,10 @@ func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, er
 			}
 		}
 	}
-	return plan, kept, nil
+	if claim != 0 && s.last.cut == nil {
+		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
+	}
+	return plan, kept, err
 }
 
 // takeFurthest moves each rule on to where a shard had got. Orders only move

@@ -19,8 +19,12 @@ type manifest struct {
 }
 
 // List returns the backups at a target, oldest first. One whose manifest is
-// missing or damaged is not complete.
+// missing or damaged is not complete, nor is one that is about to be deleted.
 func List(b Bucket) (backups []wire.Backup, _ error) {
+	deleted, err := deletedUpTo(b)
+	if err != nil {
+		return nil, err
+	}
 	times, err := backupTimes(b)
 	for _, backup := range times {
 		m, err := getOne[manifest](b, backupPrefix(backup)+manifestName)
@@ -28,7 +32,7 @@ func List(b Bucket) (backups []wire.Backup, _ error) {
 			return nil, err
 		}
 		backups = append(backups, wire.BackupOf(backup, m.Parts))
-		backups[len(backups)-1].Complete = err == nil
+		backups[len(backups)-1].Complete = err == nil && backup > deleted[m.Stream]
 	}
 	return backups, err
 }
@@ -37,24 +41,37 @@ func List(b Bucket) (backups []wire.Backup, _ error) {
 type source struct {
 	bucket Bucket
 	manifest
-	streams lineage
-	later   []Note // of the clusters that were restored from this one
+	own, last *journals // of the backup's stream, and of the target's last
+	later     []Note    // of the clusters that were restored from this one
 }
 
-func openSource(b Bucket, backup memory.Time) (s *source, err error) {
+// openSource takes the stream of the restore that has claimed the target, or zero.
+func openSource(b Bucket, backup memory.Time, claim uint64) (s *source, err error) {
 	s = &source{bucket: b}
 	if s.manifest, err = getOne[manifest](b, backupPrefix(backup)+manifestName); err != nil {
 		return nil, err
 	}
-	if s.streams, err = readLineage(b); err != nil {
+	l, err := readLineage(b)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrGap, err)
 	}
-	at := slices.Index(s.streams, s.Stream)
+	at := slices.Index(l.Streams, s.Stream)
 	if at < 0 {
 		return nil, fmt.Errorf("%w: %s is missing or another cluster's, so nothing shows who used the target after this backup", ErrGap, lineageName)
 	}
-	for _, stream := range s.streams[at+1:] {
-		notes, err := readStream(b, stream)
+	if claim != 0 && !slices.Contains(l.Claims, claim) {
+		return nil, errClaimOver
+	}
+	heirs := slices.Concat(l.Streams[at+1:], []uint64{claim})
+	for i, stream := range l.Streams[at:] {
+		if s.last, err = openJournals(b, stream, heirs[i]); err != nil {
+			return nil, err
+		}
+		if i == 0 {
+			s.own = s.last
+			continue
+		}
+		notes, err := s.last.all()
 		if err != nil {
 			return nil, err
 		}
@@ -78,7 +95,7 @@ func (s *source) open(part wire.Part) (index, []Note, error) {
 	if err != nil {
 		return idx, nil, err
 	}
-	notes, err := readJournal(s.bucket, s.Stream, idx.After)
+	notes, err := s.own.family(idx.After)
 	for _, note := range s.later {
 		if note.Era != nil || part.Range.Contains(note.Place) {
 			notes = append(notes, note)

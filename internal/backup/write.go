@@ -24,6 +24,7 @@ type index struct {
 type Writer struct {
 	Part wire.Part
 
+	fence  fence
 	reader kv.Reader
 	view   *barrier.View
 	index  index
@@ -33,17 +34,23 @@ type Writer struct {
 }
 
 // NewWriter returns the Writer of a snapshot that has these rules, and has
-// reached this logged time and this note.
-func NewWriter(backup memory.Time, r kv.Reader, compiled *barrier.Rules, rules wire.Rules, logged memory.Time, after Position) *Writer {
+// reached this logged time and the end of this journal. The nonce is random.
+func NewWriter(backup memory.Time, r kv.Reader, compiled *barrier.Rules, rules wire.Rules, logged memory.Time, j *Journal, nonce uint64) *Writer {
 	return &Writer{
+		fence:  fence{j.Stream.ID, backup, nonce},
 		Part:   wire.Part{Backup: backup, Shard: compiled.Shard, Time: logged, Range: compiled.Range},
-		reader: r, view: barrier.Read(r, compiled, logged, logged), index: index{After: after, Rules: rules},
+		reader: r, view: barrier.Read(r, compiled, logged, logged), index: index{After: j.Last, Rules: rules},
 	}
 }
 
 // Step writes one chunk, and reports whether it was the last. After an error the
 // Writer is of no more use. The part counts only if the snapshot closes well.
 func (w *Writer) Step(b Bucket) (done bool, err error) {
+	if len(w.index.Chunks) == 0 { // or each try of a cluster that has lost the target would leave a placeholder
+		if err := w.fence.check(b); err != nil {
+			return false, err
+		}
+	}
 	w.chunk = w.chunk[:0]
 	if done = w.fill(); w.view.Err() != nil {
 		return false, w.view.Err()
@@ -53,10 +60,11 @@ func (w *Writer) Step(b Bucket) (done bool, err error) {
 		object := pack(name, w.chunk)
 		w.Part.Bytes += uint64(len(object))
 		w.index.Chunks = append(w.index.Chunks, w.last)
-		err = b.Put(name, object)
+		err = w.fence.create(b, name, object)
 	}
 	if err == nil && done {
-		err = putJSON(b, partPrefix(w.Part)+indexName, w.index)
+		name := partPrefix(w.Part) + indexName
+		err = w.fence.create(b, name, pack(name, wire.JSON(w.index)))
 	}
 	return done, err
 }

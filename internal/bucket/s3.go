@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"os"
 	"slices"
@@ -15,11 +16,14 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+
+	"github.com/lanternway/lethe/internal/backup"
 )
 
 // An s3 is a prefix in a bucket.
 type s3 struct {
 	client         minio.Core
+	once           *minio.Client // sends no request twice
 	bucket, prefix string
 }
 
@@ -53,39 +57,84 @@ func openS3(location string) (*s3, error) {
 	if id == "" || secret == "" {
 		return nil, errors.New("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are not set; every node needs them for an S3 target, and so do backup list and verify")
 	}
-	client, err := minio.NewCore(endpoint.Host, &minio.Options{
+	options := minio.Options{
 		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
 		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: tries,
-	})
-	if err != nil {
+	}
+	client, err := minio.NewCore(endpoint.Host, new(options))
+	options.MaxRetries = 1
+	once, onceErr := minio.New(endpoint.Host, &options)
+	if err := cmp.Or(err, onceErr); err != nil {
 		return nil, fmt.Errorf("the S3 target: %w", err)
 	}
-	return &s3{*client, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
+	return &s3{*client, once, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
 }
 
 func (s *s3) Put(name string, data []byte) error {
+	_, err := s.put(s.client.Client, name, data, minio.PutObjectOptions{})
+	return err
+}
+
+func (s *s3) put(client *minio.Client, name string, data []byte, opts minio.PutObjectOptions) (minio.UploadInfo, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	_, err := s.client.Client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
-		minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true})
+	opts.DisableMultipart, opts.SendContentMd5 = true, true
+	return client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), opts)
+}
+
+func (s *s3) Swap(name string, old, data []byte) error {
+	found, etag, err := s.get(name)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(found, old) {
+		return backup.ErrChanged
+	}
+	written, err := s.putIf(name, etag, data)
+	// Versioning may be switched on at any time. The first write that shows it is a
+	// placeholder's, so no row follows.
+	if err == nil && isVersion(written.VersionID) && backup.HoldsRows(name) {
+		return s.checkVersioning()
+	}
 	return err
+}
+
+// putIf writes if the object has the ETag, or is missing and the ETag is empty.
+func (s *s3) putIf(name, etag string, data []byte) (minio.UploadInfo, error) {
+	var opts minio.PutObjectOptions
+	if etag == "" {
+		opts.SetMatchETagExcept("*")
+	} else {
+		opts.SetMatchETag(etag)
+	}
+	written, err := s.put(s.once, name, data, opts)
+	if refusal := minio.ToErrorResponse(err); refusal.StatusCode == http.StatusPreconditionFailed ||
+		refusal.Code == "ConditionalRequestConflict" || refusal.Code == minio.NoSuchKey {
+		err = backup.ErrChanged
+	}
+	return written, err
 }
 
 func (s *s3) Get(names ...string) ([][]byte, error) {
 	objects := make([][]byte, len(names))
-	return objects, each(names, func(i int, name string) error {
-		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
-		defer cancel()
-		body, _, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
-		if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		defer body.Close()
-		objects[i], err = io.ReadAll(body)
+	return objects, each(names, func(i int, name string) (err error) {
+		objects[i], _, err = s.get(name)
 		return err
 	})
+}
+
+func (s *s3) get(name string) (object []byte, etag string, _ error) {
+	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
+	defer cancel()
+	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return nil, "", nil
+	} else if err != nil {
+		return nil, "", err
+	}
+	defer body.Close()
+	object, err = io.ReadAll(body)
+	return object, info.ETag, err
 }
 
 func (s *s3) List(folder string) (names []string, _ error) {

@@ -191,12 +191,15 @@ func (m *Machine) Errand() *wire.Errand {
 	case b.State == "":
 		return nil
 	case b.State == wire.TargetSetting:
-		e.Kind = wire.ClaimErrand
+		e.Kind = wire.OwnErrand
 	case b.State == wire.TargetStopping:
 		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
 			return nil
 		}
-		e.Kind = wire.VacateErrand
+		e.Kind, e.Unused = wire.VacateErrand, b.Order.Stream.ID == 0
+		if old := m.oldNodes(memory.StrictVersion); len(old) > 0 && !e.Unused {
+			e.Obstacle = fmt.Errorf("node %d runs store version %d, which could still write to a deleted backup; upgrade it", old[0].Node, old[0].Versions.Store)
+		}
 	case b.Prune != 0:
 		e.Kind, e.Backup = wire.PruneErrand, b.Prune
 	case b.Order.Take != 0 && floor.Everywhere(m.shards, b.hasPart):
@@ -248,7 +251,7 @@ func (m *Machine) errandDone(r *wire.ErrandResult) {
 		b.State, b.Target = "", wire.Target{}
 		b.Problem = fmt.Sprintf("%s cannot be the backup target: %s", r.Errand.Target.Location, r.Problem)
 	case r.Problem != "":
-	case r.Errand.Kind == wire.ClaimErrand:
+	case r.Errand.Kind == wire.OwnErrand:
 		b.State = wire.TargetActive
 		b.order(func(o *wire.BackupOrder) { o.Stream = wire.Stream{Location: b.Target.Location, ID: b.Stream} })
 	case r.Errand.Kind == wire.VacateErrand:
@@ -275,6 +278,11 @@ func (m *Machine) backupsStatus() *wire.Backups {
 	if b.Order.Take != 0 {
 		status.Kept[len(b.Kept)-1] = wire.BackupOf(b.Order.Take, m.parts())
 		status.WaitingFor = m.waitForShards(b.hasPart, "write its part of the backup")
+	}
+	for i := range status.Kept {
+		if kept := &status.Kept[i]; kept.Time <= b.Prune || b.State == wire.TargetStopping {
+			kept.Complete = false // it is being deleted
+		}
 	}
 	if b.Restore != nil {
 		m.describeRestore(status)

@@ -12,16 +12,23 @@ import (
 // A restore takes a new cluster through these steps:
 //
 //	closing   Every shard shows that it never held a record, and stops serving.
-//	checking  The leader shows that the backup is whole, and its evidence too.
+//	checking  The leader listens for the target's cluster, claims the target, and
+//	          only then shows that the backup is whole, and its evidence too.
 //	loading   The cluster takes on the lost one's rules, and shards prove and load their rows.
 //	opening   The target has been taken over, and shards serve.
 //
-// It can be refused in the first two, which change nothing. After those it waits
-// for whatever is in its way.
+// It can be refused in the first two, and has given its claim back by then. After
+// those it waits for whatever is in its way.
 type restore struct {
 	wire.RestoreStatus
 	Stream uint64 `json:"stream"`
+
+	Claiming bool   `json:"claiming,omitzero"` // from here on the target may hold its claim
+	Refusing string `json:"refusing,omitzero"` // the refusal, until the claim is given back
 }
+
+var errCannotClaim = fmt.Errorf("below a store floor of %d a cluster cannot claim the target, so it could miss an erase; "+
+	"restore into a new cluster of this binary, or raise the floor", memory.StrictVersion)
 
 // restoring reports whether the cluster is closed, or has yet to open.
 func (m *Machine) restoring() bool { return m.backups.Restore != nil && m.backups.Restore.Running() }
@@ -83,6 +90,10 @@ func (m *Machine) advanceRestore() {
 }
 
 func (b *backups) refuseRestore(why string) {
+	if r := b.Restore; r.Claiming {
+		r.Refusing, b.Problem = why, ""
+		return
+	}
 	b.Restore.State, b.Restore.Refusal, b.Problem = wire.RestoreRefused, &why, ""
 	b.order(func(o *wire.BackupOrder) { o.Closed = false })
 }
@@ -92,13 +103,19 @@ func (b *backups) refuseRestore(why string) {
 func (m *Machine) restoreErrand() *wire.Errand {
 	switch b, r := &m.backups, m.backups.Restore; {
 	case r.State == wire.RestoreChecking:
-		e := &wire.Errand{Kind: wire.PlanErrand, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup}
-		if !r.Rehearsal {
-			e.Since = r.StartedAt
+		e := &wire.Errand{Kind: wire.PlanErrand, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
+		switch {
+		case r.Rehearsal:
+		case m.floors.Store.Version < memory.StrictVersion:
+			e.Obstacle = errCannotClaim
+		case r.Refusing != "":
+			e.Kind = wire.ReleaseErrand
+		case !r.Claiming:
+			e.Kind, e.Since = wire.ListenErrand, r.StartedAt
 		}
 		return e
 	case r.State == wire.RestoreLoading && floor.Everywhere(m.shards, b.loaded):
-		return &wire.Errand{Kind: wire.ClaimErrand, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After, Waiting: slices.Clone(m.policies.Waiting)}
+		return &wire.Errand{Kind: wire.OwnErrand, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After, Waiting: slices.Clone(m.policies.Waiting)}
 	}
 	return nil
 }
@@ -106,10 +123,15 @@ func (m *Machine) restoreErrand() *wire.Errand {
 func (m *Machine) restoreErrandDone(result *wire.ErrandResult) {
 	b, plan := &m.backups, result.Plan
 	switch {
-	case result.Errand.Kind == wire.ClaimErrand && result.Problem == "":
+	case result.Errand.Kind == wire.OwnErrand && result.Problem == "":
 		b.State, b.Target, b.Stream = wire.TargetActive, result.Errand.Target, result.Errand.Stream
 		m.open()
-	case result.Errand.Kind == wire.ClaimErrand:
+	case result.Errand.Kind == wire.ListenErrand && result.Problem == "":
+		b.Restore.Claiming = true
+	case result.Errand.Kind == wire.ReleaseErrand && result.Problem == "":
+		b.Restore.Claiming = false
+		b.refuseRestore(b.Restore.Refusing)
+	case result.Errand.Kind == wire.OwnErrand, result.Errand.Kind == wire.ReleaseErrand:
 	case plan == nil:
 		b.refuseRestore(result.Problem)
 	case len(m.oldNodes(plan.Fences.Store)) > 0:
@@ -181,6 +203,9 @@ func (m *Machine) describeRestore(status *wire.Backups) {
 		status.WaitingFor = m.waitForShards(b.obeyed, "close")
 	case wire.RestoreChecking:
 		status.WaitingFor = []string{"the check that the backup's cluster has stopped, and that its evidence has no gap"}
+		if why := b.Restore.Refusing; why != "" {
+			status.WaitingFor = []string{"the target to take its claim back, since the restore is refused: " + why}
+		}
 	case wire.RestoreLoading:
 		status.Restore.Tally, status.WaitingFor = m.tally(), m.waitForShards(b.loaded, "load its rows")
 	case wire.RestoreOpening:

@@ -35,7 +35,7 @@ func (s *shardGroup) startCopying(now time.Duration) {
 	if !restoring {
 		job.snapshot = n.store.Snapshot()
 	}
-	job.Job = s.state.NewJob(job.snapshot)
+	job.Job = s.state.NewJob(job.snapshot, n.nonce())
 	s.copying, n.copying = true, n.copying+1
 	job.step(now)
 }

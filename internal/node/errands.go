@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"errors"
 	"time"
 
@@ -35,8 +36,9 @@ func (c *controlGroup) run(r *runner, next func() *wire.Errand, every, now time.
 	}
 	r.busy, r.last = true, errand.Kind
 	var result wire.ErrandResult
+	nonce := c.node.nonce()
 	c.node.atTarget(errand.Target.Location, func(b backup.Bucket) (err error) {
-		result, err = backup.Run(b, errand, present)
+		result, err = backup.Run(b, errand, present, nonce)
 		return err
 	}, func(err error, now time.Duration) {
 		r.busy, r.nextAt, result.Errand = false, now+every, *errand
@@ -48,6 +50,13 @@ func (c *controlGroup) run(r *runner, next func() *wire.Errand, every, now time.
 			c.submit(now)
 		}
 	})
+}
+
+// nonce tells one attempt at the target from every other.
+func (n *Node) nonce() uint64 {
+	var random [8]byte
+	n.host.Random(random[:])
+	return binary.LittleEndian.Uint64(random[:])
 }
 
 // atTarget runs work off the loop, and then done on it.

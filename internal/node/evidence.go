@@ -39,6 +39,11 @@ type awaitedNote struct {
 	done   func(unconfirmed *memory.Error)
 }
 
+// settled reports whether the target has the note, or has been given up since.
+func (a *awaitedNote) settled(j backup.Journal) bool {
+	return a.stream != j.Stream || a.note <= j.Shipped
+}
+
 // journal returns the shard's, with all that this node knows to be shipped.
 func (s *shardGroup) journal() backup.Journal {
 	j, sh := s.state.Journal(), &s.shipper
@@ -53,11 +58,11 @@ func (s *shardGroup) journal() backup.Journal {
 // or with a refusal if that takes too long.
 func (s *shardGroup) awaitNote(stream wire.Stream, note uint64, done func(unconfirmed *memory.Error)) {
 	sh, now := &s.shipper, s.node.host.Elapsed()
-	if j := s.journal(); j.Stream == stream && note <= j.Shipped {
+	awaited, giveUpAt := &awaitedNote{stream, note, done}, now+evidencePatience
+	if awaited.settled(s.journal()) {
 		done(nil)
 		return
 	}
-	awaited, giveUpAt := &awaitedNote{stream, note, done}, now+evidencePatience
 	if sh.failure != nil {
 		giveUpAt = max(sh.failingSince+evidencePatience, now+2*targetRetry)
 	}
@@ -84,6 +89,7 @@ func (sh *shipper) unconfirmed() *memory.Error {
 // ship logs what has been shipped, and ships what has not.
 func (s *shardGroup) ship(now time.Duration) {
 	n, sh, j := s.node, &s.shipper, s.journal()
+	s.confirmNotes()
 	if !sh.logging && j.Shipped > s.state.Journal().Shipped {
 		s.chore(s.state.Shipped(j.Shipped), now, &sh.logging, func(*applied) {})
 	}
@@ -130,10 +136,15 @@ func (s *shardGroup) shipmentEnded(shipment *backup.Shipment, err error, now tim
 		return
 	}
 	sh.shipped, sh.owedSince = max(sh.shipped, shipment.Last.Note), 0
+	s.confirmNotes()
+}
+
+func (s *shardGroup) confirmNotes() {
+	sh, j := &s.shipper, s.journal()
 	waiting := sh.waiting
 	sh.waiting = nil
 	for _, awaited := range waiting {
-		if awaited.stream == sh.stream && awaited.note <= sh.shipped {
+		if awaited.settled(j) {
 			awaited.done(nil)
 		} else {
 			sh.waiting = append(sh.waiting, awaited)

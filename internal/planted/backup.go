@@ -6,6 +6,7 @@ var (
 	undone  = sign{"a restore undid a confirmation", "restore: the acknowledged"}
 	unruled = sign{"a restore fell behind the rules", "restore: it has the rules"}
 	revived = sign{"a restore revived a record", " revives revision"}
+	lateRow = sign{"a deleted backup got an object", "receipts say that its backup is gone"}
 )
 
 var backupBugs = []bug{
@@ -69,8 +70,8 @@ var backupBugs = []bug{
 		name: "restore-ignores-a-lost-tail", promise: check.Gone,
 		mistake: "Evidence without a hole counts as complete, though its end is missing.",
 		edits: []edit{{"backup/evidence.go",
-			`end := marks[len(marks)-1].last; have < end {`,
-			`end := marks[len(marks)-1].last; false {`}},
+			`if have < end {`,
+			`if false {`}},
 		test: test{"shard", "TestAnyLossAtTheTargetIsRefusedByName"},
 	},
 	{
@@ -80,5 +81,62 @@ var backupBugs = []bug{
 			`plan.Places, uint64(st.time), plan.Renames`,
 			`plan.Places, 0, plan.Renames`}},
 		test: test{"shard", "TestRestoreLowersNoCounter"},
+	},
+	{
+		name: "claim-stops-no-shard", promise: check.Gone,
+		mistake: "Survivors go on confirming erases after a restore has claimed their target.",
+		edits: []edit{{"backup/lineage.go",
+			`case len(l.Claims) > 0:`,
+			`case false:`}},
+		sign: sign{"a restore undid a survivor's confirmation", "beside survivors"},
+	},
+	{
+		name: "claim-read-before-the-evidence-is-written", promise: check.Gone,
+		mistake: "A shard reads the claim, and only then writes its evidence.",
+		edits: []edit{
+			{"backup/journal.go", "	l, err := readLineage(b)\n", ""},
+			{"backup/journal.go", "	// A child's journal exists,", "	l, err := readLineage(b)\n	// A child's journal exists,"},
+		},
+		test: test{"shard", "TestARestoreHasEveryEraseThatSurvivorsConfirm"},
+	},
+	{
+		name: "late-claim-is-taken", promise: check.Available,
+		mistake: "A former leader's claim lands after its restore was refused, and stays.",
+		edits: []edit{{"backup/lineage.go",
+			`case l.isFormer(stream), slices.Contains(l.Streams, stream):`,
+			`case slices.Contains(l.Streams, stream):`}},
+		test: test{"shard", "TestAClaimThatIsGivenBackNeverComesAgain"},
+	},
+	{
+		name: "survivors-notes-count", promise: check.Saved,
+		mistake: "Notes that survivors ship after a restore are held against the restored cluster's records.",
+		edits: []edit{{"backup/plan.go",
+			`if claim != 0 && s.last.cut == nil {`,
+			`if false {`}},
+		test: test{"shard", "TestWhatSurvivorsShipAfterTheClaimDoesNotCount"},
+	},
+	{
+		name: "late-write-reaches-a-deleted-backup", promise: check.Gone,
+		mistake: "A leader checks that its backup is still wanted, and then writes whatever has happened since.",
+		edits: []edit{{"backup/fence.go",
+			`return b.Swap(name, placeholder, object)`,
+			`return b.Put(name, object)`}},
+		sign: lateRow,
+	},
+	{
+		name: "backup-sealed-while-it-is-deleted", promise: check.Saved,
+		mistake: "A former leader writes a manifest after the new one has deleted it.",
+		edits: []edit{{"backup/fence.go",
+			`case f.backup <= mark, l.isFormer(f.stream):`,
+			`case mark < 0, l.isFormer(f.stream):`}},
+		test: test{"shard", "TestABackupIsNotSealedWhileItIsDeleted"},
+	},
+	{
+		name: "late-stop-deletes-later-backups", promise: check.Saved,
+		mistake: "A leader that was paused in a stop deletes the backups of the target's next use.",
+		edits: []edit{{"backup/errand.go",
+			`		err = checkOwner(b, stream)`,
+			``}},
+		test: test{"shard", "TestAPausedStopSparesTheNextUseOfTheTarget"},
 	},
 }

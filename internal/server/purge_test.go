@@ -30,12 +30,12 @@ type stuckTarget struct {
 	freed   <-chan struct{}
 }
 
-func (s stuckTarget) Put(name string, data []byte) error {
+func (s stuckTarget) Swap(name string, old, data []byte) error {
 	if strings.HasPrefix(name, "backups/") {
 		s.reached()
 		<-s.freed
 	}
-	return s.Bucket.Put(name, data)
+	return s.Bucket.Swap(name, old, data)
 }
 
 type noWitness struct{}

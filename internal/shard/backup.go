@@ -153,8 +153,8 @@ func (s *State) HasJob() bool {
 }
 
 // NewJob returns the job that HasJob has reported. A backup reads the snapshot
-// that goes with the State until its last step.
-func (s *State) NewJob(r kv.Reader) *Job {
+// that goes with the State until its last step. The nonce is random.
+func (s *State) NewJob(r kv.Reader, nonce uint64) *Job {
 	w, j := &s.work.Copying, &s.work.Journal
 	job := &Job{stamp: backupChange{Job: w.job(), Range: s.rules.Range}, problem: w.Problem}
 	if w.Plan != nil {
@@ -163,7 +163,7 @@ func (s *State) NewJob(r kv.Reader) *Job {
 		return job
 	}
 	job.Location, job.after = j.Stream.Location, j.Last.Note
-	job.writer = backup.NewWriter(w.Take, r, &s.rules.barrier, s.rules.ordered(), s.time, j.Last)
+	job.writer = backup.NewWriter(w.Take, r, &s.rules.barrier, s.rules.ordered(), s.time, &j.Journal, nonce)
 	return job
 }
 
@@ -189,10 +189,11 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 }
 
 // Failed returns the entry that tells the operator why the job has failed, or nil
-// if that is no news.
+// if that is no news. A part is named by the logged time, so if an earlier try has
+// taken its name, the entry is needed to move that on.
 func (job *Job) Failed(err error) *wire.Entry {
 	change := job.stamp
-	if change.Problem = err.Error(); change.Problem == job.problem {
+	if change.Problem = err.Error(); change.Problem == job.problem && !errors.Is(err, backup.ErrChanged) {
 		return nil
 	}
 	return change.entry()

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -32,11 +33,18 @@ func newKept(t *testing.T) *kept {
 }
 
 func (k *kept) useTarget(stream, after uint64) {
-	k.errand(wire.Errand{Kind: wire.ClaimErrand, Stream: stream, After: after})
+	if after != 0 {
+		k.errand(wire.Errand{Kind: wire.PlanErrand, Stream: stream})
+	}
+	k.errand(wire.Errand{Kind: wire.OwnErrand, Stream: stream, After: after})
 	k.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = stream })
 }
 
-func (k *kept) errand(e wire.Errand) { must(backup.Run(k.target, &e, k.now)) }
+func (k *kept) errand(e wire.Errand) wire.ErrandResult { return must(k.tryErrand(k.target, e)) }
+
+func (k *kept) tryErrand(b backup.Bucket, e wire.Errand) (wire.ErrandResult, error) {
+	return backup.Run(b, &e, k.now, rand.Uint64())
+}
 
 func (k *kept) orderBackup(change func(*wire.BackupOrder)) {
 	change(&k.orders.Backup)
@@ -62,7 +70,7 @@ func (k *kept) ship() {
 func (k *kept) work(steps int) (err error) {
 	for err == nil && k.state.HasJob() {
 		k.view(func(r kv.Reader) {
-			job := k.state.NewJob(r)
+			job := k.state.NewJob(r, rand.Uint64())
 			for i, done := 0, false; i < steps && !done && err == nil; i++ {
 				var e *wire.Entry
 				if e, done, err = job.Step(k.target); e != nil && err == nil {
@@ -91,6 +99,10 @@ func (k *kept) restore(at memory.Time, places wire.Range, steps int) (*kept, err
 	if err != nil {
 		return nil, err
 	}
+	return k.load(plan, places, steps)
+}
+
+func (k *kept) load(plan *wire.RestorePlan, places wire.Range, steps int) (*kept, error) {
 	plan.Time = k.tick()
 	fresh := &replica{TB: k.TB, store: memkv.New(), id: 7}
 	fresh.reload()

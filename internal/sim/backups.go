@@ -32,13 +32,21 @@ const (
 	eraseUnconfirmed     Case = "erases told that they wait for the backup target"
 )
 
-var backupCases = []Case{confirmationRestored, backupCompared, restoreLeftOutErased, restoreCrossedRekey, backupPruned, eraseUnconfirmed}
+var backupCases = []Case{
+	confirmationRestored, backupCompared, restoreLeftOutErased, restoreCrossedRekey, backupPruned, eraseUnconfirmed,
+	writerOutlivedBackup, stoppedBesideWriter, restoredBesideSurvivors, survivorsCutOff, claimGivenBack, rehearsed,
+}
 
 // keeping is what the simulator knows of backups.
 type keeping struct {
 	objects      membucket.Bucket
 	targetBackAt time.Duration
 	lastRead     []sighting
+	epochs       map[memory.Hash]uint64 // of each owner's last acknowledged erase
+
+	listed []wire.Backup // by the control group, when it was last asked
+	gone   []memory.Time // listed once, and no longer
+	hold   *hold         // waits for the next write to a backup
 }
 
 // A sighting is a record that the last read returned.
@@ -47,23 +55,39 @@ type sighting struct {
 	place memory.Hash
 }
 
-// keepBackups sets the target, which may take several tries in a storm.
 func (w *world) keepBackups() {
-	w.objects = membucket.Bucket{}
+	w.objects, w.epochs = membucket.Bucket{}, map[memory.Hash]uint64{}
+	w.setTarget()
+	w.after(nil, 0, w.watchBackups)
+	for w.now < w.calmAt {
+		w.sleep(w.withinStorm(w.between(0, 12*time.Second)))
+		if w.now < w.calmAt {
+			pick(w.dice, w.outliveBackup, w.outliveBackup, w.restoreBeside, w.restoreBeside, w.rehearse)()
+		}
+	}
+}
+
+// setTarget may take several tries in a storm.
+func (w *world) setTarget() {
 	every := pick[int64](w.dice, 4, 10, 3600)
 	call := wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{
 		Target: wire.Target{Location: targetLocation, EverySeconds: every, RetentionSeconds: every * pick[int64](w.dice, 3, 100)},
 	}}
 	for {
-		var reply wire.Reply
-		w.operator.await(func(wake func()) *session.Call { return w.operator.Control(&call, &reply, wake) })
-		if b := reply.Backups; b != nil && b.State == wire.TargetActive {
+		if b := w.askBackups(call); b != nil && b.State == wire.TargetActive {
 			return
 		} else if b != nil && w.now > w.calmAt+recoverWithin {
 			w.fail("the target cannot be set: %s", wire.JSON(b))
 		}
 		w.sleep(w.between(0, pollEvery))
 	}
+}
+
+// askBackups returns nil if the call fails.
+func (w *world) askBackups(call wire.Call) *wire.Backups {
+	var reply wire.Reply
+	w.operator.await(func(wake func()) *session.Call { return w.operator.Control(&call, &reply, wake) })
+	return reply.Backups
 }
 
 // A restored is a backup in a store of its own.
@@ -134,7 +158,10 @@ func (w *world) restoreNow() *restored {
 // acknowledged.
 func (w *world) confirmed(ops []wire.Op, resp *wire.Response) {
 	i := slices.IndexFunc(ops, func(op wire.Op) bool { return op.Kind.Erases() })
-	if w.TargetTime == 0 || i < 0 || !w.oneIn(4) {
+	if w.epochs == nil || i < 0 {
+		return
+	}
+	if w.epochs[resp.Place] = max(w.epochs[resp.Place], resp.Results[i].Epoch); !w.oneIn(4) {
 		return
 	}
 	if r := w.restoreNow(); r != nil && r.owner(resp.Place).Epoch < resp.Results[i].Epoch {

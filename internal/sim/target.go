@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"strings"
 	"time"
@@ -33,14 +34,33 @@ func (t target) call(work func()) error {
 }
 
 func (t target) Put(name string, data []byte) error {
-	return t.call(func() { _ = t.objects.Put(name, data) })
+	t.holdWriter(name)
+	return t.call(func() {
+		_ = t.objects.Put(name, data)
+		t.targetChanged(name)
+	})
 }
+
+func (t target) Swap(name string, old, data []byte) (outcome error) {
+	t.holdWriter(name)
+	err := t.call(func() {
+		outcome = t.objects.Swap(name, old, data)
+		t.targetChanged(name)
+	})
+	return cmp.Or(err, outcome)
+}
+
+func (t target) Check() error { return t.call(func() {}) }
 
 func (t target) Delete(names ...string) error {
 	if len(names) > 0 && strings.HasSuffix(names[0], "/manifest") {
 		t.count(backupPruned)
+		t.holdWriter(names[0])
 	}
-	return t.call(func() { _ = t.objects.Delete(names...) })
+	return t.call(func() {
+		_ = t.objects.Delete(names...)
+		t.targetChanged(names...)
+	})
 }
 
 func (t target) Get(names ...string) (found [][]byte, _ error) {

@@ -97,7 +97,8 @@ type RestorePlan struct {
 	Target Target        `json:"target"`
 	Backup memory.Time   `json:"backup"`
 	Rows   uint64        `json:"rows"`
-	After  uint64        `json:"after"` // the last stream to have used the target
+	After  uint64        `json:"after"`          // the last stream to have used the target
+	Claim  uint64        `json:"claim,omitzero"` // the stream that has claimed it; zero in a rehearsal
 	Places memory.Hasher `json:"places"`
 	Time   memory.Time   `json:"time"` // at which rows are judged; later than all evidence
 	Rules
@@ -149,13 +150,17 @@ type Errand struct {
 	Kind   ErrandKind  `json:"kind"`
 	Target Target      `json:"target"`
 	Stream uint64      `json:"stream,omitempty"`
-	After  uint64      `json:"after,omitempty"` // Claim: the stream that must be the last, or zero for an unused target
+	After  uint64      `json:"after,omitempty"` // Own: the stream that must be the last, or zero for an unused target
 	Backup memory.Time `json:"backup,omitzero"` // Seal and Plan: this one; Prune: this one and all before it
 
-	Waiting []Policy      `json:"-"` // Claim and Pulse: the policies that wait for a floor
+	Waiting []Policy      `json:"-"` // Own and Pulse: the policies that wait for a floor
 	Parts   []Part        `json:"-"` // Seal
 	Places  memory.Hasher `json:"-"` // Seal
-	Since   memory.Time   `json:"-"` // Plan: a pulse after this shows a cluster alive; zero if that does not matter
+	Since   memory.Time   `json:"-"` // Listen: a pulse after this shows a cluster alive
+
+	Rehearsal bool  `json:"-"` // Plan: it takes no claim
+	Unused    bool  `json:"-"` // Vacate: no shard was ever told of the target
+	Obstacle  error `json:"-"` // Plan and Vacate: why it must not succeed
 }
 
 // ErrandKind says what an Errand does.
@@ -163,12 +168,14 @@ type ErrandKind string
 
 // The kinds of errand.
 const (
-	ClaimErrand  ErrandKind = "claim"  // makes a stream the target's last
-	PulseErrand  ErrandKind = "pulse"  // shows that the cluster lives, and that the target works
-	SealErrand   ErrandKind = "seal"   // completes a backup
-	PruneErrand  ErrandKind = "prune"  // deletes old backups, and the evidence that only they need
-	VacateErrand ErrandKind = "vacate" // deletes everything
-	PlanErrand   ErrandKind = "plan"   // checks that a backup can be restored
+	OwnErrand     ErrandKind = "claim"   // makes a stream the target's last
+	PulseErrand   ErrandKind = "pulse"   // shows that the cluster lives, and that the target works
+	SealErrand    ErrandKind = "seal"    // completes a backup
+	PruneErrand   ErrandKind = "prune"   // deletes old backups, and the evidence that only they need
+	VacateErrand  ErrandKind = "vacate"  // deletes everything
+	PlanErrand    ErrandKind = "plan"    // claims the target, and then checks that a backup can be restored
+	ListenErrand  ErrandKind = "listen"  // checks that the target's cluster is silent
+	ReleaseErrand ErrandKind = "release" // gives a claim back
 )
 
 // An ErrandResult is how an errand went.

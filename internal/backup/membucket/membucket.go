@@ -2,8 +2,11 @@
 package membucket
 
 import (
+	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/lanternway/lethe/internal/backup"
 )
 
 // A Bucket is objects by name. It is for one goroutine at a time.
@@ -14,6 +17,17 @@ func (b Bucket) Put(name string, data []byte) error {
 	b[name] = data
 	return nil
 }
+
+// Swap implements backup.Bucket.
+func (b Bucket) Swap(name string, old, data []byte) error {
+	if !bytes.Equal(b[name], old) {
+		return backup.ErrChanged
+	}
+	return b.Put(name, data)
+}
+
+// Check implements backup.Bucket.
+func (b Bucket) Check() error { return nil }
 
 // Get implements backup.Bucket.
 func (b Bucket) Get(names ...string) (found [][]byte, _ error) {

@@ -1,0 +1,71 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/lanternway/lethe/internal/backup"
+)
+
+func (s *s3) Check() error {
+	if err := s.checkVersioning(); err != nil {
+		return err
+	}
+	return s.checkConditions()
+}
+
+// isVersion reports whether a delete would leave an object with this version id behind.
+func isVersion(id string) bool { return id != "" && id != "null" }
+
+// checkVersioning lets a suspended bucket pass, since none can go back to having no
+// versioning at all, but only without the versions that it kept before.
+func (s *s3) checkVersioning() error {
+	ctx, cancel := context.WithTimeout(context.Background(), listTimeout)
+	defer cancel()
+	config, err := s.client.GetBucketVersioning(ctx, s.bucket)
+	switch {
+	case minio.ToErrorResponse(err).Code == minio.NotImplemented:
+		return nil
+	case err != nil:
+		return fmt.Errorf("cannot tell whether the bucket has versioning, which takes s3:GetBucketVersioning: %w", err)
+	case config.Enabled():
+		return errors.New("the bucket has versioning, which would keep erased bytes; suspend it, or use another bucket")
+	case !config.Suspended():
+		return nil
+	}
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix, Recursive: true, WithVersions: true}) {
+		if object.Err != nil {
+			return fmt.Errorf("cannot tell whether the bucket keeps old versions, which takes s3:ListBucketVersions: %w", object.Err)
+		}
+		if name := strings.TrimPrefix(object.Key, s.prefix); backup.HoldsRows(name) && !object.IsLatest && !object.IsDeleteMarker {
+			return fmt.Errorf("the bucket's versioning is suspended, but it keeps an old version of %s; delete the old versions", name)
+		}
+	}
+	return ctx.Err()
+}
+
+// checkConditions tries each write that must fail, since some stores ignore the headers.
+func (s *s3) checkConditions() error {
+	name := "probe-" + rand.Text()
+	refuses := func(etag string) error {
+		switch _, err := s.putIf(name, etag, []byte("refused")); {
+		case errors.Is(err, backup.ErrChanged):
+			return nil
+		case err != nil:
+			return fmt.Errorf("a conditional write to the bucket failed: %w", err)
+		}
+		return errors.New("the store ignores If-Match or If-None-Match on a write, so it could not turn away a late one; use one that has conditional writes")
+	}
+	written, err := s.putIf(name, "", []byte("taken"))
+	if err != nil {
+		return fmt.Errorf("a conditional write to the bucket failed: %w", err)
+	}
+	err = cmp.Or(refuses(""), refuses(strings.Repeat("0", len(written.ETag))), s.Delete(name), refuses(written.ETag))
+	return errors.Join(err, s.Delete(name))
+}

@@ -1,0 +1,76 @@
+package control_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var atTarget = &wire.BackupCall{Target: wire.Target{Location: "/backups"}}
+
+// withBackups returns a cluster whose nodes run the version that it was founded at.
+func withBackups(t *testing.T, floor memory.Version, call wire.Call) *cluster {
+	g := genesis(3, 3, 1)
+	g.StoreVersion = floor
+	c := found(t, g)
+	for _, member := range g.Members {
+		c.apply(wire.Command{Reports: []wire.NodeReport{{Node: member.ID, StoreVersion: floor}}})
+	}
+	c.time = 1
+	c.ok(call)
+	c.obeyBackups()
+	return c
+}
+
+func (c *cluster) obeyBackups() {
+	s, order := c.follow(0, true), c.View().Orders.Backup
+	s.Backup = wire.BackupProgress{Step: order.Step, Closed: order.Closed, Part: wire.Part{Backup: order.Take, Range: s.Range}}
+	c.report(s)
+}
+
+func (c *cluster) endErrand(kind wire.ErrandKind, result wire.ErrandResult) {
+	c.t.Helper()
+	result.Errand = *c.Errand()
+	want(c.t, "the errand", result.Errand.Kind, kind)
+	c.apply(wire.Command{Errands: []wire.ErrandResult{result}})
+	c.Machine = load(c.t, c.store) // as a new leader would
+}
+
+func (c *cluster) backups() *wire.Backups { return c.ok(wire.Call{Verb: wire.GetBackups}).Backups }
+
+func TestARestoreIsRefusedOnlyOnceItsClaimIsGivenBack(t *testing.T) {
+	tooNew := &wire.RestorePlan{Rules: wire.Rules{Fences: memory.Versions{Store: newest}}}
+	for _, planned := range []wire.ErrandResult{{Problem: "a gap"}, {Plan: tooNew}} {
+		c := withBackups(t, memory.StrictVersion, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
+		c.endErrand(wire.ListenErrand, wire.ErrandResult{})
+		c.endErrand(wire.PlanErrand, planned)
+		c.endErrand(wire.ReleaseErrand, wire.ErrandResult{Problem: "the target is down"})
+		want(t, "with the claim", c.backups().Restore.State, wire.RestoreChecking)
+		c.endErrand(wire.ReleaseErrand, wire.ErrandResult{})
+		want(t, "without it", c.backups().Restore.State, wire.RestoreRefused)
+	}
+}
+
+func TestBelowItsStoreFloorOnlyARehearsalIsPlanned(t *testing.T) {
+	for _, rehearsal := range []bool{false, true} {
+		c := withBackups(t, memory.DerivedVersion, wire.Call{Verb: wire.RestoreBackup, Backup: &wire.BackupCall{Target: atTarget.Target, Rehearsal: rehearsal}})
+		want(t, "it may succeed", c.Errand().Obstacle == nil, rehearsal)
+		c.endErrand(wire.PlanErrand, wire.ErrandResult{Problem: "refused"})
+		want(t, "the state", c.backups().Restore.State, wire.RestoreRefused)
+	}
+}
+
+func TestAStopWaitsForOldBinariesAndListsNoBackupAsComplete(t *testing.T) {
+	for _, version := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
+		c := withBackups(t, version, wire.Call{Verb: wire.SetTarget, Backup: atTarget})
+		c.endErrand(wire.OwnErrand, wire.ErrandResult{})
+		c.obeyBackups()
+		c.endErrand(wire.SealErrand, wire.ErrandResult{})
+		want(t, "complete", c.backups().Kept[0].Complete, true)
+		c.ok(wire.Call{Verb: wire.StopBackups})
+		c.obeyBackups()
+		want(t, "complete in a stop", c.backups().Kept[0].Complete, false)
+		want(t, "the stop may end", c.Errand().Obstacle == nil, version == memory.StrictVersion)
+	}
+}
