@@ -51,7 +51,8 @@ func (c *Client) WithKey(key string) *Client {
 // cannot be shown again. The first key must be an admin's, and closes the cluster.
 //
 // It waits a few seconds for every shard to know the key. If one is slow to, the
-// state is KeyWaiting.
+// state is KeyWaiting. The secret also comes with ErrOutcomeUnknown, since the key
+// may be the first, and then nothing can be done without it.
 func (c *Client) CreateKey(ctx context.Context, spec KeySpec) (secret string, _ *KeyStatus, _ error) {
 	// JSON would quietly turn invalid UTF-8 into some other owner.
 	if !utf8.ValidString(spec.Owner) || !utf8.ValidString(spec.OwnerPrefix) {
@@ -60,7 +61,10 @@ func (c *Client) CreateKey(ctx context.Context, spec KeySpec) (secret string, _ 
 	var credential wire.Credential
 	host.Random(credential[:])
 	status, err := c.changeKey(ctx, wire.CreateKey, &wire.Key{ID: credential.ID(), KeySpec: spec, Digest: credential.Digest()})
-	if err != nil {
+	switch {
+	case errors.Is(err, ErrOutcomeUnknown):
+		return credential.Text(), nil, memory.Errorf(ErrOutcomeUnknown, "key %s may have been made; if the list of keys shows it, revoke it and make another: %v", credential.ID(), err)
+	case err != nil:
 		return "", nil, err
 	}
 	return credential.Text(), status, nil

@@ -68,6 +68,9 @@ func (c *KeyCreateCmd) create(ctx context.Context, out console, body *api.Create
 	defer cluster.Close()
 	secret, status, err := cluster.CreateKey(ctx, body.Spec())
 	if err != nil {
+		if secret != "" {
+			fmt.Fprintln(os.Stderr, "If the key was made, it is", secret)
+		}
 		return nil, err
 	}
 	return &api.NewKey{KeyStatus: *status, Secret: secret}, nil

@@ -12,6 +12,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/show"
 )
 
@@ -90,7 +91,9 @@ func run(args []string) (exitCode int) {
 	case err == nil:
 		return 0
 	case ctx.Err() != nil && errors.Is(err, context.Canceled):
-		fmt.Fprintln(os.Stderr, "lethe: interrupted")
+		if fmt.Fprintln(os.Stderr, "lethe: interrupted"); errors.Is(err, memory.OutcomeUnknown) {
+			fmt.Fprintln(os.Stderr, "lethe:", show.SafeLines(err.Error()))
+		}
 		return exitInterrupted
 	}
 	fmt.Fprintln(os.Stderr, "lethe:", show.SafeLines(err.Error()))

@@ -55,7 +55,6 @@ func awaitDrained(ctx context.Context, c *client.Client, node *client.NodeStatus
 				node.ID, show.Count(node.Groups, "group", "groups"), show.Count(node.OwesPurges, "more", "more"))
 		}
 		if err := pause(ctx); err != nil {
-			fmt.Fprintln(os.Stderr, "The cluster carries on without this command.")
 			return err
 		}
 		if next, err := c.GetNode(ctx, node.ID); err == nil {
@@ -95,7 +94,7 @@ func (d *NodeDrainCmd) Run(ctx context.Context) error {
 		}
 		node, err := change(ctx, d.ID)
 		if err == nil && !d.Cancel && !d.NoWait {
-			err = awaitDrained(ctx, c, node)
+			err = partWay(awaitDrained(ctx, c, node))
 		}
 		if err == nil {
 			fmt.Printf(outcome, d.ID)
@@ -111,6 +110,9 @@ type NodeRemoveCmd struct{ MemberFlags }
 func (r *NodeRemoveCmd) Run(ctx context.Context) error {
 	return r.with(ctx, func(c *client.Client) error {
 		node, err := c.DrainNode(ctx, r.ID)
+		if err != nil {
+			return err
+		}
 		for removed := false; err == nil && !removed; {
 			if err = awaitDrained(ctx, c, node); err == nil {
 				node, err = c.RemoveNode(ctx, r.ID)
@@ -123,7 +125,7 @@ func (r *NodeRemoveCmd) Run(ctx context.Context) error {
 		if err == nil && node.OwesPurges > 0 {
 			fmt.Printf("Its disk may still hold rows, and receipts wait for it. Destroy that disk, then run: lethe node declare-destroyed %d\n", r.ID)
 		}
-		return err
+		return partWay(err)
 	})
 }
 

@@ -45,7 +45,9 @@ func (f *RemoteFlags) with(work func(console) error) error {
 	}
 	defer gateway.Close()
 	c := console{gateway, f.JSON}
-	err = work(c)
+	if err = work(c); gateway.Changed() {
+		err = partWay(err)
+	}
 	refusal, ok := errors.AsType[*memory.Error](err)
 	if !ok {
 		return err
@@ -123,7 +125,6 @@ func follow[Reply any](ctx context.Context, c console, reply *Reply, path string
 		case <-time.After(pause):
 			pause = min(pause+pause/4, 500*time.Millisecond)
 		case <-ctx.Done():
-			fmt.Fprintln(os.Stderr, "The cluster carries on without this command.")
 			return nil, ctx.Err()
 		}
 		next, err := remote.Call[Reply](ctx, c.Gateway, path, body)

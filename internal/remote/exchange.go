@@ -72,7 +72,7 @@ func (g *Gateway) newRequest(ctx context.Context, req Request, version memory.Ve
 	if g.APIKey != "" {
 		request.Header.Set("Authorization", "Bearer "+g.APIKey)
 	}
-	if req.writes() {
+	if req.writes() || req.administers() {
 		// net/http would resend it unasked, and a refused second connection would
 		// pass for a write that was never sent.
 		request.GetBody = nil
@@ -112,7 +112,7 @@ func (g *Gateway) unanswered(ctx context.Context, req Request, cause error) erro
 	code := memory.Unavailable
 	if op, ok := errors.AsType[*net.OpError](cause); ok && op.Op == "dial" {
 		cause = op.Err
-	} else if req.writes() {
+	} else if req.writes() || req.administers() {
 		code = memory.OutcomeUnknown
 	}
 	return memory.Errorf(code, "no answer from %s: %v. Start a cluster with `lethe dev`, or name its gateway with --endpoint", g.Endpoint, cause)

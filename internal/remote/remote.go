@@ -33,9 +33,10 @@ type Options struct {
 // A Gateway is safe for concurrent use.
 type Gateway struct {
 	Options
-	http  *http.Client
-	floor floorFollower
-	date  atomic.Int64 // of the latest reply, in seconds
+	http    *http.Client
+	floor   floorFollower
+	changed atomic.Bool
+	date    atomic.Int64 // of the latest reply, in seconds
 }
 
 const (
@@ -101,7 +102,7 @@ func (g *Gateway) Send(ctx context.Context, req Request, prepare func(reply []by
 	}
 	for range maxLapses {
 		reply, err := g.exchangeAboveFloor(ctx, req)
-		if err != nil {
+		if g.noteChange(req, err); err != nil {
 			return err
 		}
 		if err := prepare(reply.body); err != nil {
