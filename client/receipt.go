@@ -31,7 +31,7 @@ type ReceiptStatus struct {
 	// or zero if none is left. No restore brings them back meanwhile.
 	BackupsUntil time.Time
 	// DerivedErased is how many records went only because they were derived from what
-	// the erase covered. It is nil while they are being counted, and after a restore.
+	// the erase covered. It is nil while they are being counted.
 	DerivedErased *uint64
 }
 
@@ -43,27 +43,60 @@ type ReplicaPurge struct {
 	Vouched  bool      // an operator confirmed in its place, having destroyed its disk
 }
 
+// An Erase is what an erase aimed at. That of a namespace has no Key, and that of
+// an owner no Namespace either.
+type Erase struct {
+	Owner     string
+	Namespace []string
+	Key       string
+}
+
 // Receipt reports on the erase that returned the receipt. A string that is not
-// a receipt gets ErrInvalidRequest, and one from another cluster ErrNotFound.
+// a receipt gets ErrInvalidRequest, and one of no erase in this cluster ErrNotFound.
 func (c *Client) Receipt(ctx context.Context, text string, options ...CallOption) (ReceiptStatus, error) {
+	return c.receipt(ctx, text, Erase{}, options)
+}
+
+// ReceiptOf is Receipt for one that somebody else has handed over. It also gets
+// ErrNotFound if the receipt is that of any other erase.
+func (c *Client) ReceiptOf(ctx context.Context, text string, erase Erase, options ...CallOption) (ReceiptStatus, error) {
+	if err := memory.CheckText("owner", erase.Owner); err != nil {
+		return ReceiptStatus{}, err
+	}
+	return c.receipt(ctx, text, erase, options)
+}
+
+var errScopeUnchecked = memory.Errorf(memory.NeedsFloor, "a node of store version 2 cannot tell which erase a receipt is of; upgrade every node")
+
+func (c *Client) receipt(ctx context.Context, text string, erase Erase, options []CallOption) (ReceiptStatus, error) {
 	r, err := openReceipt(text, c.link.session.Map().Hasher)
 	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place, Revision: r.epoch}, ErasedAt: r.at}
-	return one(ctx, c, operation{Op: op, err: err}, options, func(a answer) (ReceiptStatus, error) {
-		var purge wire.Purge
-		err := codec.Decode(a.Report, &purge)
-		status := ReceiptStatus{State: Erased, Epoch: r.epoch, ErasedAt: r.at.UTC(), PurgedAt: timeOrZero(purge.At)}
-		status.BackupsUntil = timeOrZero(purge.BackupsUntil)
-		if !purge.Uncounted {
-			status.DerivedErased = &purge.Derived
-		}
-		if purge.At != 0 {
-			status.State = Purged
-		}
-		for _, replica := range purge.Replicas {
-			status.Replicas = append(status.Replicas, ReplicaPurge{replica.Node, timeOrZero(replica.At), replica.Former, replica.Vouched})
-		}
-		return status, err
+	op.Namespace, op.Key = memory.NewNamespace(erase.Namespace...), erase.Key
+	purge, failure := one(ctx, c, operation{owner: erase.Owner, Op: op, err: err}, options, func(a answer) (purge wire.Purge, err error) {
+		err = codec.Decode(a.Report, &purge)
+		return purge, err
 	})
+	switch {
+	case failure != nil:
+		return ReceiptStatus{}, failure
+	case erase.Owner != "" && !purge.ScopeChecked:
+		return ReceiptStatus{}, errScopeUnchecked
+	}
+	return r.status(&purge), nil
+}
+
+func (r *receipt) status(purge *wire.Purge) ReceiptStatus {
+	status := ReceiptStatus{State: Erased, Epoch: r.epoch, ErasedAt: r.at.UTC(), PurgedAt: timeOrZero(purge.At), BackupsUntil: timeOrZero(purge.BackupsUntil)}
+	if !purge.Uncounted {
+		status.DerivedErased = &purge.Derived
+	}
+	if purge.At != 0 {
+		status.State = Purged
+	}
+	for _, replica := range purge.Replicas {
+		status.Replicas = append(status.Replicas, ReplicaPurge{replica.Node, timeOrZero(replica.At), replica.Former, replica.Vouched})
+	}
+	return status
 }
 
 func timeOrZero(t memory.Time) time.Time {
@@ -85,8 +118,8 @@ func openReceipt(text string, hasher memory.Hasher) (r receipt, _ *memory.Error)
 	return r, nil
 }
 
-// A receipt names an erase without naming its owner. It is sealed only after
-// the erase is acknowledged, so a good seal is all the proof that Erased needs.
+// A receipt names an erase without naming its owner. The seal shows a typing error
+// or another cluster's receipt. The proof is the shard's evidence of that erase.
 type receipt struct {
 	place memory.Hash
 	epoch uint64

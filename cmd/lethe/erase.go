@@ -18,16 +18,19 @@ type EraseCmd struct {
 
 // Run erases for good. A forgotten flag never widens what it covers.
 func (c *EraseCmd) Run(ctx context.Context) error {
-	erase := &api.Erase{Owner: c.Owner, Namespace: c.Namespace.labels, Key: c.Key}
-	switch {
-	case c.Key != nil:
-		erase.Scope, erase.Namespace = api.KeyScope, append([]string{}, erase.Namespace...)
-	case !c.All:
+	if c.Key == nil && !c.All {
 		return errors.New("say what to erase: --key for one memory, --namespace with --all for a namespace, or --all alone for the whole owner")
-	case len(erase.Namespace) > 0:
-		erase.Scope = api.NamespaceScope
-	default:
-		erase.Scope = api.OwnerScope
 	}
-	return askOnce(ctx, &c.RemoteFlags, api.PathErase, erase, show.Erased)
+	return askOnce(ctx, &c.RemoteFlags, api.PathErase, eraseOf(c.Owner, c.Namespace.labels, c.Key), show.Erased)
+}
+
+// eraseOf returns the narrowest erase that has these names.
+func eraseOf(owner string, namespace []string, key *string) *api.Erase {
+	erase := &api.Erase{Owner: owner, Scope: api.OwnerScope, Namespace: namespace, Key: key}
+	if key != nil {
+		erase.Scope, erase.Namespace = api.KeyScope, append([]string{}, namespace...)
+	} else if len(namespace) > 0 {
+		erase.Scope = api.NamespaceScope
+	}
+	return erase
 }

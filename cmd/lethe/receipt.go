@@ -13,8 +13,11 @@ import (
 
 // ReceiptCmd is `lethe receipt`.
 type ReceiptCmd struct {
-	Receipt string `arg:"" help:"What the erase returned."`
-	Wait    bool   `help:"Wait until the bytes have left every replica."`
+	Receipt   string     `arg:"" help:"What the erase returned."`
+	Wait      bool       `help:"Wait until the bytes have left every replica."`
+	Owner     string     `short:"o" help:"Also check that it is the receipt of the erase of this owner, or of the --namespace or --key given."`
+	Namespace labelsFlag `short:"n" placeholder:"A/B" help:"With --owner: the namespace that the erase named."`
+	Key       *string    `short:"k" help:"With --owner: the key that the erase named."`
 	RemoteFlags
 }
 
@@ -34,6 +37,9 @@ func receiptLast(args []string) []string {
 func (c *ReceiptCmd) Run(ctx context.Context) error {
 	return c.with(func(out console) error {
 		body := &api.GetReceipt{Receipt: c.Receipt}
+		if c.Owner != "" || c.Key != nil || len(c.Namespace.labels) > 0 {
+			body.Erase = eraseOf(c.Owner, c.Namespace.labels, c.Key)
+		}
 		receipt, err := remote.Call[api.Receipt](ctx, out.Gateway, api.PathReceipt, body)
 		if err == nil && c.Wait {
 			receipt, err = follow(ctx, out, receipt, api.PathReceipt, body, func(r *api.Receipt) bool { return r.PurgedAt != nil }, show.Receipt)

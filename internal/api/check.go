@@ -73,6 +73,13 @@ func (s *Search) check() *memory.Error {
 
 // An erase must spell out its scope. A field too many or too few may mean that
 // it would destroy more than the caller thinks, or confirm the wrong thing.
+func (g *GetReceipt) check() *memory.Error {
+	if g.Erase == nil {
+		return nil
+	}
+	return g.Erase.check()
+}
+
 func (e *Erase) check() *memory.Error {
 	switch e.Scope {
 	case KeyScope:

@@ -161,4 +161,5 @@ type ListOwners struct {
 // GetReceipt asks how far an erase has come.
 type GetReceipt struct {
 	Receipt string `json:"receipt"`
+	Erase   *Erase `json:"erase,omitzero"` // that it must be the receipt of
 }

@@ -60,4 +60,22 @@ var controlBugs = []bug{
 			`len(call.Nodes) > 0:`}},
 		test: test{"loss", "TestRivalDeclarationsNeverEndAMajority"},
 	},
+	{
+		name: "receipt-taken-on-its-seal", promise: check.Gone,
+		mistake: "A shard reports on a receipt without looking for its erase.",
+		edits: []edit{{"shard/receipt.go",
+			`if stored == nil {
+		return errNoErase`,
+			`if stored == nil {
+		return nil`}},
+		sign: sign{"a forged receipt verified", "a forged receipt was answered"},
+	},
+	{
+		name: "receipt-of-any-scope", promise: check.Gone,
+		mistake: "The receipt of one key's erase passes for that of its owner's.",
+		edits: []edit{{"shard/receipt.go",
+			`r.Place(owner) != place ||`,
+			`r.Place(owner) != place || false &&`}},
+		sign: sign{"a forged receipt verified", "a forged receipt was answered"},
+	},
 }

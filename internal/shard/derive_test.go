@@ -33,9 +33,16 @@ func (b *bench) raiseStoreFence() *bench {
 	return b
 }
 
+// askReceipt asks about an erase with the receipt that its evidence makes.
+func askReceipt(r *replica, b *bench, place memory.Hash, epoch uint64) *wire.Response {
+	var evidence erase.Evidence
+	must(0, codec.Decode(r.store.Snapshot().Get(erase.EvidenceKey(place, epoch)), &evidence))
+	resp, _ := r.do(b.now, b.request("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: place, Revision: epoch}, ErasedAt: evidence.Time}), nil)
+	return resp
+}
+
 func toll(r *replica, b *bench, place memory.Hash, epoch uint64) (report wire.Purge) {
-	resp, _ := r.do(b.now, b.request("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: place, Revision: epoch}, ErasedAt: dawn}), nil)
-	must(0, codec.Decode(resp.Results[0].Report, &report))
+	must(0, codec.Decode(askReceipt(r, b, place, epoch).Results[0].Report, &report))
 	return report
 }
 
@@ -223,8 +230,8 @@ func TestRestoreLeavesOutWhatWentWithItsSource(t *testing.T) {
 
 	n := k.restored()
 	n.holds("ana", "f/2", "c/2")
-	if report := toll(n.replica, n.bench, hasher.Owner("ana"), epoch); !report.Uncounted {
-		t.Errorf("the restored shard claims the count %d", report.Derived)
+	if resp := askReceipt(n.replica, n.bench, hasher.Owner("ana"), epoch); resp.Err == nil || resp.Err.Code != memory.NotFound {
+		t.Errorf("the restored shard reports on an erase of the lost one: %+v", resp)
 	}
 	n.ok("ana", eraseNamespace("a"))
 	n.holds("ana")

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -59,13 +58,4 @@ func (st *step) confirmPurge(claim *wire.PurgeClaim, outcome *Outcome) error {
 	}
 	outcome.Trim = min(claim.Trimmed, st.index)
 	return st.amend(func(r *rules) { r.Holders = r.Holders.Confirm(st.batch, st.purgeHistory(), claim, st.time) })
-}
-
-func (r *reading) reportPurge(op *wire.Op, result *wire.Result) {
-	report, err := r.rules.Holders.Report(r.reader, r.purgeHistory(), op.ErasedAt)
-	if r.corrupt = err; err == nil {
-		report.BackupsUntil = r.work.Copying.Kept.Until(op.ErasedAt)
-		r.reportToll(op, report)
-		result.Report = codec.Append(nil, report)
-	}
 }

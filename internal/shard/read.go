@@ -136,7 +136,7 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 	case wire.ListOwners:
 		return r.listOwners(op, result)
 	case wire.GetPurge:
-		r.reportPurge(op, result)
+		return r.reportPurge(op, result)
 	case wire.GetTraces:
 		r.reportTraces(result)
 	default:

@@ -20,6 +20,7 @@ const (
 	purgeSearched   Case = "confirmed purges whose disks were searched"
 	formerConfirmed Case = "purges confirmed by a former replica"
 	purgeHeldUp     Case = "purges that waited for an open snapshot"
+	receiptForged   Case = "forged receipts that got no answer"
 	repeatPurged    Case = "repeats logged after an erase that a later pass took"
 )
 
@@ -39,18 +40,43 @@ func (w *world) auditPurges() {
 		for purged := false; erased != nil && !purged && (w.now < w.calmAt+recoverWithin || w.allCanConfirm()); w.sleep(3 * pollEvery) {
 			at := erased.Results[0].ExpiresAt
 			var report wire.Purge
-			if resp := w.audit("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place}, ErasedAt: at}); resp != nil && codec.Decode(resp.Results[0].Report, &report) != nil {
+			if resp := w.audit("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place, Revision: erased.Results[0].Epoch}, ErasedAt: at}); resp != nil && codec.Decode(resp.Results[0].Report, &report) != nil {
 				w.fail("a receipt cannot be decoded")
 			}
 			if w.oldDisks != oldDisks {
 				break // a copy of a disk is beyond any purge
 			}
 			w.searchDisks(owner, at, &report)
+			if report.At != 0 {
+				w.forgeReceipt(owner, erased)
+			}
 			purged, w.receipt = report.At != 0, report
 		}
 	}
 	w.awaitLaterPass()
 	w.auditing = false
+}
+
+// forgeReceipt changes one thing in the receipt of an owner's only erase.
+func (w *world) forgeReceipt(owner string, erased *wire.Response) {
+	if w.MixedBinaries {
+		return // older nodes take any
+	}
+	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place, Revision: erased.Results[0].Epoch}, ErasedAt: erased.Results[0].ExpiresAt}
+	switch w.IntN(4) {
+	case 0:
+		owner, op.Row.Place[len(op.Row.Place)-1] = "", op.Row.Place[len(op.Row.Place)-1]+1
+	case 1:
+		owner, op.Row.Revision = "", op.Row.Revision+1
+	case 2:
+		owner, op.ErasedAt = "", op.ErasedAt-1
+	default:
+		op.Key = "another"
+	}
+	if w.audit(owner, op) != nil {
+		w.fail("a forged receipt was answered: %+v", op)
+	}
+	w.count(receiptForged)
 }
 
 // awaitLaterPass wants the repeats that a search has excused to leave too.

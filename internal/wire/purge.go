@@ -39,7 +39,10 @@ type Purge struct {
 	BackupsUntil memory.Time
 	// Derived is how many records went because it covered one of their ancestors.
 	Derived   uint64
-	Uncounted bool // Derived is not final, or was lost with a cluster
+	Uncounted bool // Derived is not final
+	// ScopeChecked says that the request named the erase, and the evidence agrees. A
+	// node of store version 2 ignores that name, and none of its clients sends one.
+	ScopeChecked bool
 }
 
 // A ReplicaPurge is one node's part in a Purge.
@@ -60,8 +63,8 @@ func (p *Purge) Code(c *codec.Coder) {
 		codec.Bool(c, &r.Former)
 		codec.Bool(c, &r.Vouched)
 	})
-	if codec.Tail(c, p.Derived > 0 || p.Uncounted) {
+	if codec.Tail(c, p.Derived > 0 || p.Uncounted || p.ScopeChecked) {
 		codec.Uint(c, &p.Derived)
-		codec.Bool(c, &p.Uncounted)
+		codec.Bools(c, &p.Uncounted, &p.ScopeChecked)
 	}
 }

@@ -1,0 +1,63 @@
+package server_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/dev"
+	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/transport"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Two of a shard's three nodes are down. Two other nodes have no replica of it,
+// and so no reason of their own to object to anything.
+func TestRefusedDeclareLostChangesNothing(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: devtest.Start(t, dev.Config{Nodes: 5, Shards: 1}), t: t}
+	c, ctx := devtest.Dial(t, r.Cluster, client.Options{}), devtest.Context(t)
+	_, err := c.Put(ctx, client.PutRequest{Owner: "ana", Key: "k", Value: []byte("1"), Lifetime: client.Lifetime{UntilErased: true}})
+	r.must(err)
+	status, err := c.Status(ctx)
+	r.must(err)
+	replicas := status.Shards[0].Replicas
+	first, second := r.Nodes[replicas[1]-1], r.Nodes[replicas[2]-1]
+	first.Kill()
+	second.Kill()
+
+	declare := func(p *dev.Process) string {
+		return fmt.Sprint("node declare-lost ", p.ID, " --yes --peers ", r.Peers())
+	}
+	r.lethe(declare(first), false, "outcome_unknown", fmt.Sprintf("nodes [%d] may not", second.ID))
+	r.lethe(declare(second), false, "conflict", "majority", "Nothing was changed")
+	pool := transport.NewPool()
+	defer pool.Close()
+	for _, p := range r.Nodes {
+		if p == first || p == second {
+			continue
+		}
+		// As the command of store version 2 would.
+		answered := make(chan error, 1)
+		pool.Call(p.Address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{DeclareLost: second.ID}), func(_ []byte, err error) { answered <- err })
+		r.must(<-answered)
+		state, err := p.State(ctx)
+		if r.must(err); !slices.Equal(state.Lost, []wire.NodeID{first.ID}) {
+			t.Fatalf("%s takes %v for lost", p.Name, state.Lost)
+		}
+	}
+
+	r.must(second.Start())
+	devtest.Eventually(t, func() error {
+		got, err := c.Get(ctx, client.GetRequest{Owner: "ana", Key: "k"})
+		if err == nil && got.Memory == nil {
+			return errors.New("the record is gone")
+		}
+		return err
+	})
+	r.lethe(declare(first), true, fmt.Sprintf("knows nodes [%d] as lost", first.ID))
+	_, err = client.Options{}.DeclareLost(ctx, second.Address, first.ID)
+	r.must(err)
+}
