@@ -22,6 +22,9 @@ func (d *drill) open(ctx context.Context) (err error) {
 		return d.join(ctx)
 	}
 	cfg, digestEvery := dev.Config{Binary: d.Binary, Dir: d.dir, Nodes: d.Nodes, Gateways: 1, Lease: d.Lease}, "10s"
+	if chosen(d.Faults, lateRequest) {
+		cfg.Gateways = 2
+	}
 	if d.OldBinary != "" {
 		cfg.Binary, cfg.Gateways, digestEvery = d.OldBinary, 2, "1s"
 	}

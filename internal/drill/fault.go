@@ -60,6 +60,7 @@ var faults = []fault{
 	{name: "join", run: (*blow).joinNode},
 	{name: "drain", run: (*blow).drainNode},
 	{name: "pause-gateway", run: (*blow).pauseGateway, lane: ofClients},
+	{name: lateRequest, run: (*blow).delayRequests, lane: ofClients},
 	{name: "kill-gateway", run: (*blow).killGateway, lane: ofClients},
 	{name: "pause-worker", run: (*blow).pauseWorker, lane: ofClients},
 	{name: "kill-worker", run: (*blow).killWorker, lane: ofClients},

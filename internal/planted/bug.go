@@ -47,6 +47,7 @@ var bugs = slices.Concat(
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, langGraphBugs,
 	controlBugs,
+	gatewayBugs,
 )
 
 func named(name string) (*bug, error) {

@@ -43,6 +43,7 @@ func required() []Case {
 		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitReplayed, heirFollowed, parentProbed,
 		purgeSearched, purgeHeldUp,
+		lateCopySent,
 		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}

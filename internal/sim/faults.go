@@ -49,6 +49,7 @@ var faults = []fault{
 	{"wild_clock", 2, (*world).wildClock},
 	{"target_outage", 3, (*world).cutTarget},
 	{pausedClient, 2, (*world).pauseClient},
+	{pausedGateway, 1, (*world).pauseGateway},
 	{"killed_client", 1, (*world).killClient},
 }
 
