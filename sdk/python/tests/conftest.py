@@ -12,6 +12,7 @@ import socket
 import subprocess
 import threading
 import uuid
+import zipfile
 from dataclasses import dataclass
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -45,9 +46,16 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def dev(directory):
+def dev(directory, *flags):
     port = free_ports(2)
-    command = ["lethe", "dev", f"--dir={directory}", f"--listen=127.0.0.1:{port}", "--gateways=2", "--shards=3"]
+    command = [
+        "lethe",
+        "dev",
+        f"--dir={directory}",
+        f"--listen=127.0.0.1:{port}",
+        "--gateways=2",
+        *(flags or ["--shards=3"]),
+    ]
     command += ["--langgraph-owner=memories/{owner}", "--langgraph-owner={owner}", "--default-ttl=1h"]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
@@ -61,6 +69,16 @@ def dev(directory):
 @pytest.fixture(scope="session")
 def endpoint(tmp_path_factory):
     with dev(tmp_path_factory.mktemp("lethe")) as cluster:
+        yield cluster.endpoints[0]
+
+
+@pytest.fixture(scope="session")
+def endpoint_at_floor_2(tmp_path_factory):
+    """Of a cluster that store version 2 founded. Its app floor is 2."""
+    directory = tmp_path_factory.mktemp("lethe")
+    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/server/testdata/store-2.zip") as archive:
+        archive.extractall(directory / "node-1")
+    with dev(directory, "--nodes=1", "--shards=1") as cluster:
         yield cluster.endpoints[0]
 
 

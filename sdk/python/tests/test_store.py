@@ -101,8 +101,10 @@ def test_lifetimes(open_store, store, other, owner):
     store.put((owner,), "given", {}, ttl=0.5)
     store.put((owner,), "none", {}, ttl=None)
     open_store(ttl={"default_ttl": math.inf}).put((owner,), "inf", {})
+    store.batch([PutOp((owner,), "op", {}, ttl=None)])
     lifetimes = {m.key: m.expires_at and m.expires_at - m.updated_at for m in other.list(owner)}
-    assert lifetimes == {"default": timedelta(minutes=5), "given": timedelta(seconds=30), "none": None, "inf": None}
+    kept = dict.fromkeys(["none", "inf", "op"])
+    assert lifetimes == {"default": timedelta(minutes=5), "given": timedelta(seconds=30), **kept}
     with pytest.raises(ExpiryRequiredError, match="default_ttl"):
         open_store(ttl=None).put((owner,), "k", {})
 

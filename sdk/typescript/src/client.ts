@@ -37,13 +37,19 @@ export class Lethe {
     options?: t.CallOptions,
   ): AsyncGenerator<t.Memory<V>, void> {
     const { pageSize = 200, ...selection } = request;
-    let last = Infinity; // the revision yielded last; they fall along a list
+    // A memory that is rewritten meanwhile may come again. A re-key keeps its revision, and a write its identity.
+    const yielded = new Set<number | string>();
+    const identity = ({ namespace, key, createdAt }: t.Memory) => JSON.stringify([namespace, key, createdAt]);
+    let began: Date | undefined; // or a first page that is read again could bring new memories for ever
+    const isDue = (memory: t.Memory) =>
+      !(began && memory.createdAt > began) && !yielded.has(memory.revision) && !yielded.has(identity(memory));
     for (;;) {
       const page = await this.list<V>({ ...selection, limit: pageSize }, options);
-      const ahead = page.memories.filter((memory) => memory.revision < last).reverse();
+      if (!selection.cursor) began ??= page.memories[0]?.updatedAt;
+      const ahead = page.memories.filter(isDue).reverse();
       while (ahead.length > 0 && !page.validity.lapsed) {
         const memory = ahead.pop()!;
-        last = memory.revision;
+        yielded.add(memory.revision).add(identity(memory));
         yield memory;
       }
       if (ahead.length > 0) options = { signal: options?.signal, validForMs: MAX_VALIDITY_MS };

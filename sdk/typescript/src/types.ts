@@ -63,10 +63,18 @@ export type Put = Touch & {
   index?: boolean;
   /** Other memories of this owner, whose erase covers this one too. */
   derivedFrom?: readonly Name[];
+  /** Keeps the ancestors of the memory that this one replaces. */
+  keepSources?: boolean;
+  /** As ifEpoch, but only an erase of the whole owner counts. */
+  ifOwnerEpoch?: number;
+  /** For a changed copy of a memory that you read at this epoch: it must not have gone with a source since. */
+  ifSourcesEpoch?: number;
 };
 
 export interface Get extends Name {
   withEmbeddings?: boolean;
+  /** Starts the memory's lifetime over. */
+  refreshTtl?: boolean;
 }
 
 export interface Selection {
@@ -76,6 +84,8 @@ export interface Selection {
   limit?: number;
   offset?: number;
   withEmbeddings?: boolean;
+  /** Starts the lifetime of each memory in the reply over. */
+  refreshTtl?: boolean;
 }
 
 export interface List extends Selection {

@@ -1,6 +1,6 @@
 // The tests start their own `lethe dev`, from the PATH, and talk to nothing else.
 
-import { spawn } from "node:child_process";
+import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import http from "node:http";
@@ -9,6 +9,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
+import { fileURLToPath } from "node:url";
 
 export { randomUUID as newOwner } from "node:crypto";
 
@@ -31,9 +32,23 @@ export async function freePorts() {
   }
 }
 
+const newDirectory = () => mkdtemp(join(tmpdir(), "lethe-"));
+
 export async function dev(after, ...flags) {
-  const [directory, port] = [await mkdtemp(join(tmpdir(), "lethe-")), await freePorts()];
-  const command = ["dev", `--dir=${directory}`, `--listen=127.0.0.1:${port}`, "--gateways=2", "--shards=3", ...flags];
+  return devIn(await newDirectory(), after, "--shards=3", ...flags);
+}
+
+/** Starts a cluster that store version 2 founded. Its app floor is 2. */
+export async function devAtFloor2(after) {
+  const directory = await newDirectory();
+  const archive = fileURLToPath(new URL("../../../internal/server/testdata/store-2.zip", import.meta.url));
+  execFileSync("python3", ["-m", "zipfile", "--extract", archive, join(directory, "node-1")]);
+  return devIn(directory, after, "--nodes=1", "--shards=1");
+}
+
+async function devIn(directory, after, ...flags) {
+  const port = await freePorts();
+  const command = ["dev", `--dir=${directory}`, `--listen=127.0.0.1:${port}`, "--gateways=2", ...flags];
   const child = spawn("lethe", command, { stdio: ["ignore", "pipe", "inherit"] });
   const ended = once(child, "exit");
   after(async () => {

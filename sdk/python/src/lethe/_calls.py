@@ -1,6 +1,5 @@
 """Each call of the clients, as a plan. Durations are seconds."""
 
-import math
 from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
@@ -45,14 +44,19 @@ def put(
     more_embeddings: Sequence[Collection[float]] = (),
     index: bool = True,
     derived_from: Sequence[Source] = (),
+    keep_sources: bool = False,
     if_revision: int | None = None,
     if_epoch: int | None = None,
+    if_owner_epoch: int | None = None,
+    if_sources_epoch: int | None = None,
     idempotency_key: str | None = None,
 ) -> Plan[Written]:
     """Saves any JSON value, in place of the whole memory with that name.
 
     Give exactly one of ttl, expires_at and keep_until_erased. With if_revision (0: must not exist) the write needs
-    the memory to be as you read it. With if_epoch it needs nothing of the owner's to have been erased since.
+    the memory to be as you read it. With if_epoch it needs nothing of the owner's to have been erased since, and
+    with if_owner_epoch only that the whole owner was not. To save a changed copy of a derived memory, give
+    keep_sources, and the epoch of your read as if_sources_epoch.
     """
     op = Put(
         namespace,
@@ -65,8 +69,11 @@ def put(
         more_embeddings=more_embeddings,
         index=index,
         derived_from=derived_from,
+        keep_sources=keep_sources,
         if_revision=if_revision,
         if_epoch=if_epoch,
+        if_owner_epoch=if_owner_epoch,
+        if_sources_epoch=if_sources_epoch,
     )
     return single(session, owner, op, idempotency_key=idempotency_key)
 
@@ -104,10 +111,12 @@ def get(
     key: str,
     *,
     with_embeddings: bool = False,
+    refresh_ttl: bool = False,
     valid_for: float | None = None,
 ) -> Plan[Found]:
-    """Reads one memory."""
-    return single(session, owner, Get(namespace, key, with_embeddings=with_embeddings), valid_for=valid_for)
+    """Reads one memory. Here and in list and search, refresh_ttl starts the lifetime of what is read over."""
+    op = Get(namespace, key, with_embeddings=with_embeddings, refresh_ttl=refresh_ttl)
+    return single(session, owner, op, valid_for=valid_for)
 
 
 def list_page(
@@ -120,10 +129,19 @@ def list_page(
     offset: int = 0,
     cursor: str | None = None,
     with_embeddings: bool = False,
+    refresh_ttl: bool = False,
     valid_for: float | None = None,
 ) -> Plan[Page]:
     """Reads one page of the memories in a namespace and below it, last written first."""
-    op = List(namespace, filter=filter, limit=limit, offset=offset, cursor=cursor, with_embeddings=with_embeddings)
+    op = List(
+        namespace,
+        filter=filter,
+        limit=limit,
+        offset=offset,
+        cursor=cursor,
+        with_embeddings=with_embeddings,
+        refresh_ttl=refresh_ttl,
+    )
     return single(session, owner, op, valid_for=valid_for)
 
 
@@ -138,6 +156,7 @@ def search(
     limit: int = 10,
     offset: int = 0,
     with_embeddings: bool = False,
+    refresh_ttl: bool = False,
     valid_for: float | None = None,
 ) -> Plan[Page]:
     """Reads the memories that best match a text, an embedding or both."""
@@ -149,6 +168,7 @@ def search(
         limit=limit,
         offset=offset,
         with_embeddings=with_embeddings,
+        refresh_ttl=refresh_ttl,
     )
     return single(session, owner, op, valid_for=valid_for)
 
@@ -240,14 +260,18 @@ class Walk:
         self._session, self._owner, self._op = session, owner, op
         self._page: Page | None = None
         self._ahead: deque[Memory] = deque()
-        self._last: float = math.inf  # the revision handed out last; they fall along a list
+        # A memory that is rewritten meanwhile may come again. A re-key keeps its revision, and a write its identity.
+        self._revisions: set[int] = set()
+        self._identities: set[object] = set()
+        self._began: datetime | None = None  # or a first page that is read again could bring new memories for ever
         self._valid_for: float | None = None
 
     def take(self) -> Memory | None:
         """Gives the next memory, or None if that takes a call of fill."""
         if not self._ahead or self._page is None or self._page.validity.lapsed:
             return None
-        self._last = self._ahead[0].revision
+        self._revisions.add(self._ahead[0].revision)
+        self._identities.add(_identity(self._ahead[0]))
         return self._ahead.popleft()
 
     def fill(self) -> Plan[bool]:
@@ -259,5 +283,16 @@ class Walk:
                 return False
             self._op = replace(self._op, cursor=self._page.cursor)
         self._page = page = yield from single(self._session, self._owner, self._op, valid_for=self._valid_for)
-        self._ahead = deque(memory for memory in page if memory.revision < self._last)
+        if self._began is None and self._op.cursor is None and page.memories:
+            self._began = page.memories[0].updated_at
+        self._ahead = deque(filter(self._is_due, page))
         return True
+
+    def _is_due(self, memory: Memory) -> bool:
+        if self._began is not None and memory.created_at > self._began:
+            return False
+        return memory.revision not in self._revisions and _identity(memory) not in self._identities
+
+
+def _identity(memory: Memory) -> object:
+    return memory.namespace, memory.key, memory.created_at

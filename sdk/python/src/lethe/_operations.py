@@ -27,6 +27,11 @@ def _lifetime(ttl: float | timedelta | None, expires_at: datetime | None, keep_u
     }
 
 
+def _if_set(**fields: object) -> Json:
+    """For the fields that a gateway of store version 2 refuses, even as null."""
+    return {name: value for name, value in fields.items() if value is not None}
+
+
 def _vector(embedding: Collection[float] | None) -> str | None:
     """Packs the numbers, which is many times quicker than printing them."""
     if embedding is None:
@@ -45,13 +50,15 @@ class Get:
     key: str
     _: KW_ONLY
     with_embeddings: bool = False
+    refresh_ttl: bool = False
 
     verb: ClassVar = "get"
     writes: ClassVar = False
     decode = staticmethod(_results.found)
 
     def body(self) -> Json:
-        return {"namespace": self.namespace, "key": self.key, "with_embeddings": self.with_embeddings}
+        name = {"namespace": self.namespace, "key": self.key}
+        return name | {"with_embeddings": self.with_embeddings} | _if_set(refresh_ttl=self.refresh_ttl or None)
 
 
 @dataclass(frozen=True, slots=True)
@@ -62,6 +69,7 @@ class _Selection:
     limit: int | None = None
     offset: int = 0
     with_embeddings: bool = False
+    refresh_ttl: bool = False
 
     writes: ClassVar = False
     decode = staticmethod(_results.page)
@@ -73,6 +81,7 @@ class _Selection:
             "limit": self.limit,
             "offset": self.offset,
             "with_embeddings": self.with_embeddings,
+            **_if_set(refresh_ttl=self.refresh_ttl or None),
         }
 
 
@@ -145,6 +154,9 @@ class Put(_Write):
     more_embeddings: Sequence[Collection[float]] = ()
     index: bool = True
     derived_from: Sequence[Source] = ()
+    keep_sources: bool = False
+    if_owner_epoch: int | None = None
+    if_sources_epoch: int | None = None
 
     verb: ClassVar = "put"
 
@@ -155,6 +167,8 @@ class Put(_Write):
             "more_embeddings": [_vector(each) for each in self.more_embeddings] or None,
             "index": self.index,
             "derived_from": [{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
+            **_if_set(keep_sources=self.keep_sources or None),
+            **_if_set(if_owner_epoch=self.if_owner_epoch, if_sources_epoch=self.if_sources_epoch),
         }
 
 

@@ -1,26 +1,23 @@
 import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } from "@langchain/langgraph-checkpoint";
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
-import {
-  InvalidRequestError,
-  NotFoundError,
-  OutcomeUnknownError,
-  RevisionMismatchError,
-  TooLargeError,
-} from "../errors.js";
+import { InvalidRequestError, OutcomeUnknownError, StaleEpochError, TooLargeError } from "../errors.js";
 import { lapseError } from "../session.js";
 import type * as t from "../types.js";
+import type { Run } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
 const MAX_ROUNDS = 4;
+const MAX_CATCH_UPS = 16;
 
 export interface Settings {
   client: Lethe;
   templates: Templates;
   fuse: boolean;
   scanOwners: number;
-  renew: boolean;
+  /** Never false, which a gateway of store version 2 would refuse. */
+  refreshTtl?: true;
 }
 
 /** The embeddings of texts. One that is similar to nothing is undefined. */
@@ -34,7 +31,6 @@ export interface Step {
 interface Answer {
   result: unknown;
   validities: Validity[];
-  memories: t.Memory[];
 }
 
 /** How one of LangGraph's operations is read: what to send, and what to make of the replies. */
@@ -50,10 +46,11 @@ export class Batch {
   constructor(
     private readonly settings: Settings,
     private readonly vectors: Vectors, // by query
+    private readonly run: Run,
   ) {}
 
   /** Reads again, without the writes, until all that it returns is valid at one moment. */
-  async run(operations: Operation[], writes: Step[]): Promise<unknown[]> {
+  async carryOut(operations: Operation[], writes: Step[]): Promise<unknown[]> {
     for (let round = 0; round < MAX_ROUNDS; round++) {
       const began = new Stopwatch();
       const readings = await Promise.all(operations.map((op) => this.#reading(op)));
@@ -62,7 +59,6 @@ export class Batch {
       const answers = await Promise.all(
         readings.map(async (each) => each.answer(replies.slice(next, (next += each.steps.length)))),
       );
-      if (this.settings.renew && !round) await this.#renew(answers.flatMap(({ memories }) => memories));
       const results = answers.map(({ result }) => result);
       if (![...new Set(answers.flatMap(({ validities }) => validities))].some((validity) => validity.lapsed))
         return results;
@@ -74,7 +70,7 @@ export class Batch {
   }
 
   async #reading(op: Operation): Promise<Reading> {
-    if ("value" in op) return { steps: [], answer: () => ({ result: undefined, validities: [], memories: [] }) };
+    if ("value" in op) return { steps: [], answer: () => ({ result: undefined, validities: [] }) };
     if ("namespacePrefix" in op) {
       const steps = await this.#searchSteps(op);
       return { steps, answer: (pages) => this.#search(op, steps, pages as t.Page[]) };
@@ -82,8 +78,8 @@ export class Batch {
     if ("key" in op) {
       const { owner, namespace } = this.settings.templates.stored(op.namespace);
       return {
-        steps: [{ owner, op: { get: { namespace, key: op.key } } }],
-        answer: ([found]) => this.#get(found as t.Found),
+        steps: [{ owner, op: { get: { namespace, key: op.key, refreshTtl: this.settings.refreshTtl } } }],
+        answer: ([found]) => this.#get(owner, found as t.Found),
       };
     }
     const answer = await this.#namespaces(op);
@@ -110,7 +106,7 @@ export class Batch {
   async #sendTo(owner: string, operations: t.Operation[]): Promise<unknown[]> {
     if (operations.length <= MAX_LIMIT) {
       try {
-        return await this.settings.client.batch({ owner, operations }, this.#call);
+        return await this.#sendGuarded(owner, operations);
       } catch (error) {
         if (!(error instanceof TooLargeError) || operations.length === 1) throw error;
       }
@@ -121,9 +117,26 @@ export class Batch {
     );
   }
 
-  #get({ memory, validity }: t.Found): Answer {
-    if (!memory) return { result: null, validities: [], memories: [] };
-    return { result: this.#item(memory), validities: [validity], memories: [memory] };
+  /** Sends again what was refused for another run's delete, as it is below store floor 3. */
+  async #sendGuarded(owner: string, unguarded: t.Operation[]): Promise<unknown[]> {
+    const { client } = this.settings;
+    for (let tries = 1; ; tries++) {
+      const [epoch, operations] = [this.run.epochOf(owner), unguarded.map((op) => this.run.guard(owner, op))];
+      try {
+        const results = await client.batch({ owner, operations }, this.#call);
+        operations.forEach((op, i) => this.run.wrote(owner, op, results[i]));
+        return results;
+      } catch (error) {
+        if (!(error instanceof StaleEpochError)) throw error;
+        this.run.catchUp(owner, await client.list({ owner, limit: 100 }));
+        if (this.run.epochOf(owner) === epoch || tries === MAX_CATCH_UPS) throw error;
+      }
+    }
+  }
+
+  #get(owner: string, { memory, epoch, validity }: t.Found): Answer {
+    this.run.read(owner, epoch, memory ? [memory] : []);
+    return memory ? { result: this.#item(memory), validities: [validity] } : { result: null, validities: [] };
   }
 
   async #searchSteps(op: SearchOperation): Promise<Step[]> {
@@ -133,10 +146,11 @@ export class Batch {
     // Other stores ignore a query when they have no index, and graphs count on getting items back.
     const wantsNewest = query === undefined || !this.vectors.has(query);
     const scopes = await this.#scopes(op.namespacePrefix, false);
-    // The cluster can skip the offset, unless several reads have to be merged first.
-    const offset = scopes.length === 1 && !(query && wantsNewest) ? start : 0;
+    // The cluster can skip the offset and renew what is left, unless several reads have to be merged first.
+    const alone = scopes.length === 1 && !(query && wantsNewest);
+    const [offset, refreshTtl] = alone ? [start, this.settings.refreshTtl] : [0];
     return (start === end ? [] : scopes).flatMap(({ owner, namespace }) => {
-      const list = { namespace, filter: op.filter, offset, limit: Math.min(end - offset, MAX_LIMIT) };
+      const list = { namespace, filter: op.filter, offset, limit: Math.min(end - offset, MAX_LIMIT), refreshTtl };
       const search = { ...list, embedding, query: embedding && !this.settings.fuse ? undefined : query };
       return [...(query ? [{ owner, op: { search } }] : []), ...(wantsNewest ? [{ owner, op: { list } }] : [])];
     });
@@ -147,13 +161,16 @@ export class Batch {
     const skipped = steps[0] ? (selectionOf(steps[0].op).offset ?? 0) : 0;
     const hits = new Map<string, { memory: t.Memory; validity: Validity }>();
     for (const [i, { owner, op }] of steps.entries()) {
+      const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
       for (let page = firsts[i]!, count = skipped; ;) {
+        this.run.read(owner, page.epoch, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
+          names.add(name);
           if (!hits.has(name)) hits.set(name, { memory, validity: page.validity });
         }
         count += page.memories.length;
-        const limit = Math.min(end - count, MAX_LIMIT);
+        const limit = Math.min(end - skipped - names.size, MAX_LIMIT);
         if (limit && "list" in op && page.cursor) {
           page = await this.settings.client.list(
             { ...op.list, owner, limit, offset: 0, cursor: page.cursor },
@@ -167,11 +184,12 @@ export class Batch {
     // The sort is stable, so the cluster's order decides ties.
     const kept = [...hits.values()].sort((a, b) => byRank(a.memory, b.memory)).slice(start - skipped, end - skipped);
     const memories = kept.map(({ memory }) => memory);
-    return {
-      result: memories.map((memory) => this.#item(memory)),
-      validities: kept.map(({ validity }) => validity),
-      memories,
-    };
+    if (this.settings.refreshTtl && steps.length > 1) {
+      await this.#send(
+        memories.map(({ owner, namespace, key }) => ({ owner, op: { get: { namespace, key, refreshTtl: true } } })),
+      );
+    }
+    return { result: memories.map((memory) => this.#item(memory)), validities: kept.map(({ validity }) => validity) };
   }
 
   async #namespaces(op: ListNamespacesOperation): Promise<Answer> {
@@ -190,7 +208,8 @@ export class Batch {
       for (let offset = 0, more = end > 0; more;) {
         const limit = exact ? Math.min(end - offset, MAX_LIMIT) : MAX_LIMIT;
         const request = { owner, prefix: stored, limit, offset, ...(exact && { suffix, maxDepth: op.maxDepth }) };
-        const { namespaces, validity } = await client.namespaces(request, this.#call);
+        const { namespaces, epoch, validity } = await client.namespaces(request, this.#call);
+        this.run.read(owner, epoch, []);
         for (const namespace of namespaces) {
           const shown = templates.shown({ owner, namespace });
           const labels = shown.slice(0, op.maxDepth);
@@ -203,7 +222,7 @@ export class Batch {
     const kept = sortedAsUtf8([...found.keys()])
       .slice(start, end)
       .map((name) => found.get(name)!);
-    return { result: kept.map(({ labels }) => labels), validities: kept.map(({ validity }) => validity), memories: [] };
+    return { result: kept.map(({ labels }) => labels), validities: kept.map(({ validity }) => validity) };
   }
 
   async #scopes(prefix: string[], wildcards: boolean): Promise<Scope[]> {
@@ -223,36 +242,6 @@ export class Batch {
       cursor = page.cursor;
     } while (cursor !== null);
     return owners.flatMap((owner) => templates.scopesOf(owner, prefix, wildcards));
-  }
-
-  /** Starts each lifetime over, unless the memory has changed or gone since it was read. */
-  async #renew(memories: t.Memory[]): Promise<void> {
-    const unique = new Map(memories.map((memory) => [`${memory.revision} ${memory.owner}`, memory]));
-    // A touch moves a memory to the front of a list, so the oldest goes first.
-    const oldestFirst = [...unique.values()].sort((a, b) => a.revision - b.revision);
-    const touches = oldestFirst.flatMap(({ owner, namespace, key, revision, updatedAt, expiresAt }): Step[] => {
-      if (!expiresAt) return [];
-      return [
-        {
-          owner,
-          op: {
-            touch: { namespace, key, ttlSeconds: Math.max(+expiresAt - +updatedAt, 1) / 1000, ifRevision: revision },
-          },
-        },
-      ];
-    });
-    if (!(await this.#tryToSend(touches)) && touches.length > 1)
-      for (const touch of touches) await this.#tryToSend([touch]);
-  }
-
-  async #tryToSend(touches: Step[]): Promise<boolean> {
-    try {
-      await this.#send(touches);
-      return true;
-    } catch (error) {
-      if (error instanceof NotFoundError || error instanceof RevisionMismatchError) return false;
-      throw error;
-    }
   }
 
   #item(memory: t.Memory): SearchItem {

@@ -12,6 +12,7 @@ import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
 import { textsAt } from "./fields.js";
+import { Run, RunStore, currentRunKey } from "./runs.js";
 import { Templates } from "./templates.js";
 
 export interface StoreOptions {
@@ -33,7 +34,7 @@ export interface StoreOptions {
   scanOwners?: number;
 }
 
-type TimedPut = PutOperation & { options?: { ttl?: number } };
+type TimedPut = PutOperation & { options?: { ttl?: number | null } };
 
 /** A LangGraph store whose items expire and are erased for good. */
 export class LetheStore extends BaseStore {
@@ -41,6 +42,17 @@ export class LetheStore extends BaseStore {
   readonly #settings: Settings;
   readonly #defaultTtl?: number;
   readonly #index?: IndexConfig;
+  readonly #runs = new WeakMap<object, Run>();
+
+  /**
+   * A graph queues its nodes' operations in an AsyncBatchedStore, which sends them on from outside any node. Of a store
+   * with this name it takes the property `store`, once for each run. Nothing else tells one run's batches from another's.
+   */
+  readonly lg_name = "AsyncBatchedStore";
+
+  get store(): BaseStore {
+    return new RunStore(this);
+  }
 
   constructor({ client, owner, ttl, index, fuse = false, scanOwners = 0 }: StoreOptions) {
     super();
@@ -50,31 +62,34 @@ export class LetheStore extends BaseStore {
       templates: new Templates(owner),
       fuse,
       scanOwners,
-      renew: ttl?.refreshOnRead ?? false,
+      refreshTtl: ttl?.refreshOnRead || undefined,
     };
     this.#defaultTtl = ttl?.defaultTtl;
     this.#index = index;
   }
 
-  /** Takes a lifetime in minutes too, as LangGraph's PostgreSQL store does. */
+  /** Takes a lifetime in minutes too, as LangGraph's PostgreSQL store does. Null means "until erased". */
   override async put(
     namespace: string[],
     key: string,
     value: Record<string, unknown>,
     index?: false | string[],
-    options?: { ttl?: number },
+    options?: { ttl?: number | null },
   ): Promise<void> {
     validateNamespace(namespace);
     await this.batch<TimedPut[]>([{ namespace, key, value, index, options }]);
   }
 
   async batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
+    const runKey = currentRunKey();
+    const run = this.#runs.get(runKey) ?? new Run();
+    this.#runs.set(runKey, run);
     const last = new Map<string, TimedPut>();
     for (const op of operations) if ("value" in op) last.set(JSON.stringify([op.namespace, op.key]), op);
     const puts = [...last.values()];
     const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
     const writes = puts.map((op) => this.#write(op, documents));
-    return (await new Batch(this.#settings, queries).run(operations, writes)) as OperationResults<Op>;
+    return (await new Batch(this.#settings, queries, run).carryOut(operations, writes)) as OperationResults<Op>;
   }
 
   /** Does nothing, for code that was written for a store with tables to create. */
@@ -91,7 +106,7 @@ export class LetheStore extends BaseStore {
     }
     validateNamespace(op.namespace, { allowReservedRoot: true });
     const { owner, namespace } = this.#settings.templates.stored(op.namespace);
-    const minutes = op.options?.ttl ?? this.#defaultTtl;
+    const minutes = op.options?.ttl === null ? Infinity : (op.options?.ttl ?? this.#defaultTtl);
     if (minutes === undefined) {
       throw new ExpiryRequiredError(
         'every item needs a lifetime: give the store ttl: { defaultTtl: minutes }; Infinity means "until erased"',
@@ -102,7 +117,8 @@ export class LetheStore extends BaseStore {
       .map((text) => documents.get(text))
       .filter((vector) => vector !== undefined);
     const content = { value: op.value, embedding, moreEmbeddings, index: op.index !== false };
-    return { owner, op: { put: { namespace, key: op.key, ...content, ...lifetime } } };
+    // An item has no place for its sources, so whoever changes one cannot name them again.
+    return { owner, op: { put: { namespace, key: op.key, ...content, ...lifetime, keepSources: true } } };
   }
 
   async #embedDocuments(puts: PutOperation[]): Promise<Vectors> {

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Sequence
-from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any
 
@@ -10,14 +9,16 @@ from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, Sear
 
 from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
-from .._errors import InvalidRequestError, NotFoundError, OutcomeUnknownError, RevisionMismatchError, TooLargeError
-from .._operations import Get, List, Operation, Search, Touch
+from .._errors import InvalidRequestError, OutcomeUnknownError, StaleEpochError, TooLargeError
+from .._operations import Get, List, Operation, Search
 from .._results import Memory, Page
 from .._session import Plan, Session, lapse_error
+from ._runs import Run
 from ._templates import OWNER, Labels, Scope, Templates
 
 _MAX_LIMIT = 1000  # of a page, and of the operations in a batch
 _MAX_ROUNDS = 4
+_MAX_CATCH_UPS = 16
 
 Step = tuple[str, Operation]  # with its owner
 
@@ -26,7 +27,6 @@ Step = tuple[str, Operation]  # with its owner
 class _Answer:
     result: Result = None
     validities: list[Validity] = field(default_factory=list)
-    renew: list[Memory] = field(default_factory=list)
 
 
 @dataclass(slots=True)
@@ -36,16 +36,18 @@ class Batch:
     vectors: dict[str, list[float]]  # by query
     fuse: bool
     scan_owners: int
+    run: Run
     valid_for: float | None = None
+    _seen: list[tuple[str, int, Sequence[Memory]]] = field(default_factory=list)  # in this round, by owner and epoch
 
-    def run(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
+    def plan(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
         """Reads again, without the writes, until all that it returns is valid at one moment."""
         for attempt in range(_MAX_ROUNDS):
-            began = elapsed()
+            began, self._seen = elapsed(), []
             answers = yield from self._round(ops, () if attempt else writes)
-            if not attempt:
-                yield from self._renew([memory for answer in answers for memory in answer.renew])
             results = [answer.result for answer in answers]
+            for seen in self._seen:
+                self.run.read(*seen)
             first = min((each for answer in answers for each in answer.validities), key=lambda v: v.until, default=None)
             if first is None or not first.lapsed:
                 return results
@@ -58,7 +60,7 @@ class Batch:
         for i, op in enumerate(ops):
             if isinstance(op, GetOp):
                 owner, namespace = self.templates.stored(op.namespace)
-                steps[i] = [(owner, Get(namespace, op.key))]
+                steps[i] = [(owner, Get(namespace, op.key, refresh_ttl=op.refresh_ttl))]
             elif isinstance(op, SearchOp):
                 steps[i] = yield from self._search_steps(op)
             elif isinstance(op, ListNamespacesOp):
@@ -68,10 +70,9 @@ class Batch:
         for i, op in enumerate(ops):
             if isinstance(op, GetOp):
                 found = next(replies)
-                if memory := found.memory:
-                    answers[i] = _Answer(
-                        Item(**self._fields(memory)), [found.validity], [memory] if op.refresh_ttl else []
-                    )
+                self._seen.append((steps[i][0][0], found.epoch, [found.memory] if found else []))
+                if found:
+                    answers[i] = _Answer(Item(**self._fields(found.memory)), [found.validity])
             elif isinstance(op, SearchOp):
                 answers[i] = yield from self._search(op, [(step, next(replies)) for step in steps[i]])
         return answers
@@ -91,12 +92,28 @@ class Batch:
         """Splits what is too much for one batch."""
         if len(ops) <= _MAX_LIMIT:
             try:
-                return (yield from _calls.batch(self.session, owner, ops, valid_for=self.valid_for))
+                return (yield from self._send_guarded(owner, ops))
             except TooLargeError:
                 if len(ops) == 1:
                     raise
         half = len(ops) // 2
         return (yield from self._send_to(owner, ops[:half])) + (yield from self._send_to(owner, ops[half:]))
+
+    def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
+        """Sends again what was refused for another run's delete, as it is below store floor 3."""
+        guarded, tries = [self.run.guard(owner, op) for op in ops], 0
+        while True:
+            try:
+                results = yield from _calls.batch(self.session, owner, guarded, valid_for=self.valid_for)
+            except StaleEpochError:
+                self.run.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
+                refused, guarded, tries = guarded, [self.run.guard(owner, op) for op in ops], tries + 1
+                if guarded == refused or tries == _MAX_CATCH_UPS:
+                    raise
+            else:
+                for op, result in zip(guarded, results, strict=True):
+                    self.run.wrote(owner, op, result)
+                return results
 
     def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:
         newest, best = List(filter=op.filter), Search(filter=op.filter, query=op.query)
@@ -110,11 +127,12 @@ class Batch:
             # Other stores ignore a query when they have no index, and graphs count on getting items back.
             reads = [best, newest]
         scopes = yield from self._scopes(op.namespace_prefix, wildcards=False)
-        # The cluster can skip the offset, unless several reads have to be merged first.
-        offset = op.offset if len(scopes) == len(reads) == 1 else 0
+        # The cluster can skip the offset and renew what is left, unless several reads have to be merged first.
+        alone = len(scopes) == len(reads) == 1
+        offset, refresh_ttl = op.offset if alone else 0, alone and op.refresh_ttl
         limit = min(_end(op) - offset, _MAX_LIMIT)
         return [
-            (owner, replace(read, namespace=stored, offset=offset, limit=limit))
+            (owner, replace(read, namespace=stored, offset=offset, limit=limit, refresh_ttl=refresh_ttl))
             for owner, stored in scopes
             for read in reads
             if op.limit
@@ -125,25 +143,27 @@ class Batch:
         skipped = 0
         for (owner, read), page in firsts:
             assert isinstance(read, List | Search)
-            count = skipped = read.offset
+            names, skipped = set(), read.offset  # a memory that is rewritten between two pages may be on both
             while True:
+                self._seen.append((owner, page.epoch, page.memories))
                 for memory in page:
-                    hits.setdefault((owner, memory.namespace, memory.key), (memory, page.validity))
-                count += len(page)
-                limit = min(_end(op) - count, _MAX_LIMIT)
+                    names.add(name := (owner, memory.namespace, memory.key))
+                    hits.setdefault(name, (memory, page.validity))
+                limit = min(_end(op) - skipped - len(names), _MAX_LIMIT)
                 if limit and isinstance(read, List) and page.cursor:
                     read = replace(read, cursor=page.cursor, offset=0, limit=limit)
                 elif limit and isinstance(read, Search) and len(page) == read.limit:
-                    read = replace(read, offset=count, limit=limit)
+                    read = replace(read, offset=read.offset + len(page), limit=limit)
                 else:
                     break
                 page = yield from _calls.single(self.session, owner, read, valid_for=self.valid_for)
         # The sort is stable, so the cluster's order decides ties.
         kept = sorted(hits.values(), key=lambda hit: _rank(hit[0]))[op.offset - skipped : _end(op) - skipped]
+        if op.refresh_ttl and len(firsts) > 1:
+            yield from self._send([(m.owner, Get(m.namespace, m.key, refresh_ttl=True)) for m, _ in kept])
         return _Answer(
             [SearchItem(**self._fields(memory), score=memory.score) for memory, _ in kept],
             [validity for _, validity in kept],
-            [memory for memory, _ in kept if op.refresh_ttl],
         )
 
     def _namespaces(self, op: ListNamespacesOp) -> Plan[_Answer]:
@@ -169,6 +189,7 @@ class Batch:
                     offset=offset,
                     valid_for=self.valid_for,
                 )
+                self._seen.append((owner, page.epoch, ()))
                 for namespace in page.namespaces:
                     shown = self.templates.shown(owner, namespace)
                     if exact or _ends_with(shown, suffix):
@@ -197,27 +218,6 @@ class Batch:
         raise InvalidRequestError(
             f"the cluster has more owners than scan_owners, {self.scan_owners}; name the owner in the prefix"
         )
-
-    def _renew(self, memories: list[Memory]) -> Plan[None]:
-        """Starts each lifetime over, unless the memory has changed or gone since it was read."""
-        # A touch moves a memory to the front of a list, so the oldest goes first.
-        unique = sorted({(memory.owner, memory.revision): memory for memory in memories}.items())
-        touches = [
-            (
-                memory.owner,
-                Touch(
-                    memory.namespace, memory.key, ttl=memory.expires_at - memory.updated_at, if_revision=memory.revision
-                ),
-            )
-            for _, memory in unique
-            if memory.expires_at
-        ]
-        try:
-            yield from self._send(touches)
-        except (NotFoundError, RevisionMismatchError):
-            for touch in touches if len(touches) > 1 else ():
-                with suppress(NotFoundError, RevisionMismatchError):
-                    yield from self._send([touch])
 
     def _fields(self, memory: Memory) -> dict[str, Any]:
         return {

@@ -23,6 +23,7 @@ from .._errors import ExpiryRequiredError
 from .._operations import EraseKey, Put
 from .._session import Plan
 from ._batch import Batch, Step
+from ._runs import current_run
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
@@ -83,7 +84,7 @@ class LetheStore(BaseStore):
             queries = {query: await self.embeddings.aembed_query(query) for query in _queries(ops)}
         return await self.client._arun(self._plan(ops, documents, queries))
 
-    # An explicit ttl=None means "no expiry", but in a PutOp it looks the same as no ttl at all.
+    # An explicit ttl=None means "no expiry". Without a default_ttl, its PutOp would look the same as a forgotten ttl's.
 
     def put(
         self,
@@ -128,14 +129,16 @@ class LetheStore(BaseStore):
         documents = {text: vector for text, vector in documents.items() if any(vector)}
         last = {(tuple(op.namespace), op.key): op for op in ops if isinstance(op, PutOp)}
         writes = [self._write(op, documents) for op in last.values()]
-        return Batch(self.client, self._templates, queries, self._fuse, self._scan_owners).run(ops, writes)
+        batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, current_run(self.client))
+        return batch.plan(ops, writes)
 
     def _write(self, op: PutOp, documents: Vectors) -> Step:
         owner, namespace = self._templates.stored(op.namespace)
         if op.value is None:
             return owner, EraseKey(namespace, op.key)
-        minutes = self.ttl_config.get("default_ttl") if op.ttl is None else op.ttl
-        if minutes is None:
+        # BaseStore.put has filled in the default, so None means "no expiry", as it does to LangGraph's own stores.
+        minutes = math.inf if op.ttl is None else op.ttl
+        if op.ttl is None and self.ttl_config.get("default_ttl") is None:
             raise ExpiryRequiredError(
                 'every item needs a lifetime: give the put a ttl, or the store ttl={"default_ttl": minutes};'
                 ' math.inf means "until erased"'
@@ -150,6 +153,7 @@ class LetheStore(BaseStore):
             embedding=vectors[0] if vectors else None,
             more_embeddings=vectors[1:],
             index=op.index is not False,
+            keep_sources=True,  # an Item has no place for them, so whoever changes one cannot name them again
         )
 
     def _texts(self, ops: list[Op]) -> list[str]:

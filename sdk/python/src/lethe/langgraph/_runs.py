@@ -1,0 +1,110 @@
+"""What one run of a graph has read, so that it cannot save it again after an erase."""
+
+import threading
+from collections.abc import Iterable
+from dataclasses import dataclass, field, replace
+from typing import Any, cast
+from weakref import WeakKeyDictionary
+
+from langchain_core.callbacks import BaseCallbackHandler
+from langchain_core.runnables.config import var_child_runnable_config
+from langchain_core.tracers.context import register_configure_hook
+
+from .._client import Lethe
+from .._operations import EraseKey, Operation, Put
+from .._results import Memory, Page
+from ._templates import Labels
+
+
+@dataclass(slots=True)
+class _Reading:
+    """What a run knows of one owner."""
+
+    first: int  # the epoch of its first read
+    epoch: int  # the owner was not erased between that one and this
+    revision: int = 0  # it was given out no later than that epoch
+    deletes: set[int] = field(default_factory=set)  # the epochs that the run's own made
+    items: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the epoch at which each was last seen
+
+
+class Run:
+    """Its nodes may use it from several threads."""
+
+    def __init__(self) -> None:
+        self._owners: dict[str, _Reading] = {}
+        self._lock = threading.Lock()
+
+    def read(self, owner: str, epoch: int, memories: Iterable[Memory]) -> None:
+        with self._lock:
+            reading = self._owners.setdefault(owner, _Reading(epoch, epoch))
+            if epoch < reading.first:  # an earlier read was slower
+                reading.first, reading.epoch, reading.revision = epoch, epoch, 0
+            for memory in memories:
+                reading.items[memory.namespace, memory.key] = epoch
+                if epoch <= reading.epoch:
+                    reading.revision = max(reading.revision, memory.revision)
+
+    def guard(self, owner: str, op: Operation) -> Operation:
+        """Makes a put depend on what the run has read."""
+        if not isinstance(op, Put) or not (reading := self._owners.get(owner)):
+            return op
+        return replace(
+            op, if_owner_epoch=reading.epoch, if_sources_epoch=reading.items.get((tuple(op.namespace), op.key))
+        )
+
+    # Below store floor 3 any erase fails if_owner_epoch. So the run moves its epoch past
+    # the erases that it can prove were not of the whole owner.
+
+    def wrote(self, owner: str, op: Operation, result: Any) -> None:
+        with self._lock:
+            if not (reading := self._owners.get(owner)):
+                return
+            if isinstance(op, EraseKey):
+                reading.items.pop((tuple(op.namespace), op.key), None)
+                reading.deletes.add(result.epoch)
+            elif isinstance(op, Put) and op.if_owner_epoch is not None:
+                reading.epoch = max(reading.epoch, result.epoch)
+                reading.revision = max(reading.revision, result.revision)
+            while reading.epoch + 1 in reading.deletes:
+                reading.epoch += 1
+
+    def catch_up(self, owner: str, newest: Page) -> None:
+        """An erase of the owner would have left no memory from before it."""
+        with self._lock:
+            reading = self._owners[owner]
+            if any(memory.revision <= reading.revision for memory in newest):
+                reading.epoch = max(reading.epoch, newest.epoch)
+
+
+class _Carrier(BaseCallbackHandler):
+    """Holds a run's reads. LangChain hands it down to every node, subgraph and tool, and it heeds no event."""
+
+    run_inline = True
+    ignore_llm = ignore_retry = ignore_chain = ignore_agent = True
+    ignore_retriever = ignore_chat_model = ignore_custom_event = True
+
+    def __init__(self) -> None:
+        self.runs: dict[Lethe, Run] = {}
+
+    @classmethod
+    def get(cls) -> "_Carrier":
+        """Stands in for the hook's context variable. LangChain takes the result only where none is inherited."""
+        return cls()
+
+
+# LangGraph has no object of its own that is new for each run and shared with subgraphs:
+# a RunControl may serve many runs, and a run_id is optional.
+register_configure_hook(cast(Any, _Carrier), inheritable=True, handle_class=_Carrier)
+
+_by_writer: WeakKeyDictionary[object, _Carrier] = WeakKeyDictionary()
+
+
+def current_run(client: Lethe) -> Run:
+    """Outside a graph, each call is a run of its own."""
+    config = var_child_runnable_config.get() or {}
+    handlers = getattr(config.get("callbacks"), "inheritable_handlers", ())
+    carrier = next((handler for handler in handlers if isinstance(handler, _Carrier)), None)
+    if not carrier and (runtime := config.get("configurable", {}).get("__pregel_runtime")):
+        # A graph that is given a ready-made CallbackManager skips the hook. Its stream writer is new for each run.
+        carrier = _by_writer.setdefault(runtime.stream_writer, _Carrier())
+    return carrier.runs.setdefault(client, Run()) if carrier else Run()

@@ -1,0 +1,209 @@
+"""A graph's run beside erases, at store floors 2 and 3."""
+
+import asyncio
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypedDict
+
+import pytest
+from langchain_core.callbacks import CallbackManager
+from langgraph.checkpoint.memory import InMemorySaver
+from langgraph.config import get_store
+from langgraph.func import entrypoint, task
+from langgraph.graph import START, StateGraph
+from langgraph.runtime import RunControl
+
+from lethe import Lethe, StaleEpochError
+from lethe.langgraph import LetheStore
+
+
+@pytest.fixture(params=["endpoint", "endpoint_at_floor_2"])
+def store(request):
+    with LetheStore(
+        Lethe(request.getfixturevalue(request.param), version=2), owner="memories/{owner}", ttl={"default_ttl": 5}
+    ) as store:
+        yield store
+
+
+@pytest.fixture
+def home(store, owner):
+    store.put(("memories", owner), "a", {"text": "tea"})
+    store.put(("memories", owner), "b", {"text": "cat"})
+    return "memories", owner
+
+
+class State(TypedDict, total=False):
+    unused: int
+
+
+def chain(*nodes, **options):
+    """Gives a graph that runs the nodes in turn. A function's result is dropped."""
+
+    def quiet(node):
+        async def awaited(_):
+            await node()
+
+        def called(_):
+            node()
+
+        return node if hasattr(node, "invoke") else awaited if asyncio.iscoroutinefunction(node) else called
+
+    builder = StateGraph(State).add_sequence([(str(i), quiet(node)) for i, node in enumerate(nodes)])
+    return builder.add_edge(START, "0").compile(**options)
+
+
+def elsewhere(call, *args):
+    """A new thread is outside the run."""
+    with ThreadPoolExecutor() as pool:
+        return pool.submit(call, *args).result()
+
+
+def keys(store, home):
+    return sorted(item.key for item in store.search(home, limit=1000))
+
+
+SHAPES = {
+    "one node": lambda read, erase, save: [lambda: (read(), erase(), save())],
+    "three nodes": lambda read, erase, save: [read, erase, save],
+    "a subgraph reads": lambda read, erase, save: [chain(read), erase, save],
+    "a subgraph saves": lambda read, erase, save: [read, erase, chain(chain(save))],
+    "it reads again": lambda read, erase, save: [read, erase, read, save],
+}
+
+
+@pytest.mark.parametrize("shape", SHAPES.values(), ids=SHAPES)
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_run_cannot_save_to_an_owner_erased_since_it_read(store, home, owner, shape, awaited):
+    def read():
+        get_store().search(home)
+
+    def save():
+        get_store().put(home, "summary", {})
+
+    def invoke(graph, control=RunControl()):  # noqa: B008, since a server may share one among its runs
+        return asyncio.run(graph.ainvoke({}, control=control)) if awaited else graph.invoke({}, control=control)
+
+    with pytest.raises(StaleEpochError):
+        invoke(chain(*shape(read, lambda: store.client.erase_owner(owner), save), store=store))
+    assert keys(store, home) == []
+    invoke(chain(read, save, store=store))
+    assert keys(store, home) == ["summary"]
+
+
+@pytest.mark.parametrize("read", ["get", "get nothing", "search", "list_namespaces"])
+def test_every_kind_of_read_counts(store, home, owner, read):
+    async def node():
+        await {
+            "get": lambda: store.aget(home, "a"),
+            "get nothing": lambda: store.aget(home, "absent"),
+            "search": lambda: store.asearch(home, query="tea"),
+            "list_namespaces": lambda: store.alist_namespaces(prefix=home),
+        }[read]()
+        store.client.erase_owner(owner)
+        await store.aput((home[0], owner + "2"), "another owner's", {})
+        with pytest.raises(StaleEpochError):
+            await store.aput(home, "summary", {})
+
+    asyncio.run(chain(node).ainvoke({}))
+    assert keys(store, home) == []
+
+
+def test_a_task_that_outlives_its_run_is_held_to_it(store, home, owner):
+    async def main():
+        erased, tasks = asyncio.Event(), []
+
+        async def summarize():
+            await erased.wait()
+            await store.aput(home, "summary", {})
+
+        async def node():
+            await store.asearch(home)
+            tasks.append(asyncio.create_task(summarize()))
+
+        await chain(node, store=store).ainvoke({})
+        store.client.erase_owner(owner)
+        erased.set()
+        await tasks[0]
+
+    with pytest.raises(StaleEpochError):
+        asyncio.run(main())
+
+
+def test_the_functional_api(store, home, owner):
+    @entrypoint(store=store)
+    def flow(_):
+        task(lambda: get_store().search(home), name="read")().result()
+        store.client.erase_owner(owner)
+        task(lambda: get_store().put(home, "summary", {}), name="save")().result()
+
+    with pytest.raises(StaleEpochError):
+        flow.invoke({})
+
+
+@pytest.mark.parametrize("callbacks", [None, CallbackManager([])], ids=["plain", "a ready-made manager"])
+def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
+    erases = [lambda _: None, store.client.erase_owner]
+    nodes = [lambda: store.search(home), lambda: erases.pop()(owner), lambda: store.put(home, "summary", {})]
+    graph = chain(*nodes, store=store, checkpointer=InMemorySaver())
+    config = {"configurable": {"thread_id": "1"}, "callbacks": callbacks}
+    with pytest.raises(StaleEpochError):
+        graph.invoke({}, config)
+    graph.invoke({}, config)
+    assert keys(store, home) == ["summary"]
+
+
+def test_ordinary_deletes_fail_no_put(store, home):
+    def consolidate():
+        for item in store.search(home):
+            store.delete(home, item.key)
+        store.put(home, "a", {"text": "all in one"})
+
+    nodes = [lambda: store.search(home), lambda: elsewhere(store.delete, home, "a"), lambda: store.put(home, "c", {})]
+    chain(*nodes, store=store).invoke({})
+    assert keys(store, home) == ["b", "c"]
+    chain(consolidate, store=store).invoke({})
+    assert keys(store, home) == ["a"]
+
+
+def test_runs_side_by_side_fail_only_if_they_read_before_the_erase(store, home, owner):
+    count = 8
+    all_have_read = threading.Barrier(count, action=lambda: store.client.erase_owner(owner), timeout=60)
+
+    def run(name, between):
+        nodes = [lambda: store.search(home), between, lambda: store.put(home, name, {})]
+        chain(*nodes, store=store).invoke({})
+
+    with ThreadPoolExecutor(count) as pool:
+        early = [pool.submit(run, "early", all_have_read.wait) for _ in range(count)]
+        assert [type(each.exception()) for each in early] == [StaleEpochError] * count
+        store.put(home, "back", {})
+        list(pool.map(lambda i: run(f"late {i}", lambda: store.delete(home, "absent")), range(count)))
+    assert keys(store, home) == ["back", *(f"late {i}" for i in range(count))]
+
+
+@pytest.fixture
+def source(store, home, owner):
+    """Of the item "fact"."""
+    store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    store.client.put(owner, ["memories", "{owner}"], "fact", {"n": 1}, ttl=60, derived_from=[(["chat"], "1")])
+    return owner, ["chat"], "1"
+
+
+def test_a_changed_item_goes_with_its_source(store, home, source):
+    store.put(home, "fact", store.get(home, "fact").value | {"n": 2})
+    store.client.erase_key(*source)
+    assert keys(store, home) == ["a", "b"]
+
+
+@pytest.mark.parametrize("by_search", [False, True])
+def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, source, by_search):
+    def node():
+        [item] = store.search(home, filter={"n": 1}) if by_search else [store.get(home, "fact")]
+        store.get(home, "a")
+        store.client.erase_key(*source)
+        store.put(home, "a", {"text": "coffee"})
+        with pytest.raises(StaleEpochError):
+            store.put(home, "fact", item.value | {"n": 2})
+
+    chain(node, store=store).invoke({})
+    assert keys(store, home) == ["a", "b"]

@@ -1,0 +1,96 @@
+// What one run of a graph has read, so that it cannot save it again after an erase.
+
+import { AsyncLocalStorage } from "node:async_hooks";
+import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
+import { BaseStore, type Operation, type OperationResults } from "@langchain/langgraph-checkpoint";
+import type * as t from "../types.js";
+
+const sender = new AsyncLocalStorage<RunStore>();
+
+/** A store as one run of a graph uses it, with its subgraphs. */
+export class RunStore extends BaseStore {
+  constructor(private readonly shared: BaseStore) {
+    super();
+  }
+
+  batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
+    return sender.run(this, () => this.shared.batch(operations));
+  }
+}
+
+/** Gives an object that stands for the caller's run. Outside a graph, each call is a run of its own. */
+export function currentRunKey(): object {
+  // A node may go past the graph's queue, or its graph may have no store. A writer is new for each run too.
+  const config = AsyncLocalStorageProviderSingleton.getRunnableConfig() as
+    | { store?: { store?: unknown }; writer?: object }
+    | undefined;
+  const queued = config?.store?.store;
+  return sender.getStore() ?? (queued instanceof RunStore ? queued : config?.writer) ?? {};
+}
+
+/** What a run knows of one owner. */
+interface Reading {
+  /** The epoch of its first read. */
+  first: number;
+  /** The owner was not erased between that one and this. */
+  epoch: number;
+  /** It was given out no later than that epoch. */
+  revision: number;
+  /** The epochs that the run's own deletes made. */
+  deletes: Set<number>;
+  /** The epoch at which each item was last seen. */
+  items: Map<string, number>;
+}
+
+const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
+
+export class Run {
+  readonly #owners = new Map<string, Reading>();
+
+  read(owner: string, epoch: number, memories: readonly t.Memory[]): void {
+    let reading = this.#owners.get(owner);
+    // An earlier read may have been slower.
+    if (!reading || epoch < reading.first) {
+      reading = { deletes: new Set(), items: new Map(), ...reading, first: epoch, epoch, revision: 0 };
+      this.#owners.set(owner, reading);
+    }
+    for (const memory of memories) {
+      reading.items.set(nameOf(memory), epoch);
+      if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, memory.revision);
+    }
+  }
+
+  /** Makes a put depend on what the run has read. */
+  guard(owner: string, op: t.Operation): t.Operation {
+    const reading = this.#owners.get(owner);
+    if (!reading || !("put" in op)) return op;
+    return { put: { ...op.put, ifOwnerEpoch: reading.epoch, ifSourcesEpoch: reading.items.get(nameOf(op.put)) } };
+  }
+
+  // Below store floor 3 any erase fails ifOwnerEpoch. So the run moves its epoch past
+  // the erases that it can prove were not of the whole owner.
+
+  epochOf(owner: string): number | undefined {
+    return this.#owners.get(owner)?.epoch;
+  }
+
+  wrote(owner: string, op: t.Operation, result: unknown): void {
+    const reading = this.#owners.get(owner);
+    if (!reading) return;
+    if ("erase" in op) {
+      reading.items.delete(nameOf(op.erase));
+      reading.deletes.add((result as t.Erased).epoch);
+    } else if ("put" in op && op.put.ifOwnerEpoch !== undefined) {
+      reading.epoch = Math.max(reading.epoch, (result as t.Written).epoch);
+      reading.revision = Math.max(reading.revision, (result as t.Written).revision);
+    }
+    while (reading.deletes.has(reading.epoch + 1)) reading.epoch++;
+  }
+
+  /** An erase of the owner would have left no memory from before it. */
+  catchUp(owner: string, newest: t.Page): void {
+    const reading = this.#owners.get(owner)!;
+    if (newest.memories.some(({ revision }) => revision <= reading.revision))
+      reading.epoch = Math.max(reading.epoch, newest.epoch);
+  }
+}
