@@ -109,18 +109,6 @@ def test_lifetimes(open_store, store, other, owner):
         open_store(ttl=None).put((owner,), "k", {})
 
 
-def test_a_read_renews_only_when_asked(store, other, owner):
-    store.put((owner,), "a", {}, ttl=1)
-    store.put((owner,), "b", {}, ttl=2)
-    before = other.list(owner).memories
-    store.get((owner,), "a")
-    assert other.list(owner).memories == before
-    store.search((owner,), refresh_ttl=True)
-    for old, new in zip(before, other.list(owner), strict=True):
-        assert new.expires_at > old.expires_at
-        assert new.expires_at - new.updated_at == old.expires_at - old.updated_at
-
-
 def test_a_batch_reads_first_and_the_last_put_wins(store, owner):
     a, b = (owner + "a",), (owner + "b",)
     store.put(a, "k", {"n": 0})

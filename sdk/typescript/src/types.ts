@@ -102,6 +102,7 @@ export interface ListNamespaces {
   prefix?: Namespace;
   suffix?: Namespace;
   maxDepth?: number;
+  cursor?: string | null;
   limit?: number;
   offset?: number;
 }
@@ -146,6 +147,8 @@ export interface Page<V = unknown> extends Read {
 
 export interface Namespaces extends Read {
   namespaces: string[][];
+  /** Where the listing goes on; null at its end. */
+  cursor: string | null;
 }
 
 /** A page may be short, or empty, before the end. */

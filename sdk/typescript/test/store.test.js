@@ -69,7 +69,7 @@ test("namespaces", async () => {
   assert.deepEqual(await list({ maxDepth: 1 }), ["memories"]);
 });
 
-test("lifetimes, which a read renews only when asked", async () => {
+test("lifetimes", async () => {
   const owner = newOwner();
   const stored = async () => (await lethe.list({ owner })).memories;
   const lifetimes = (memories) => memories.map(({ expiresAt, updatedAt }) => expiresAt && expiresAt - updatedAt);
@@ -77,16 +77,8 @@ test("lifetimes, which a read renews only when asked", async () => {
   await store.put([owner], "for good", {}, undefined, { ttl: Infinity });
   await store.put([owner], "given", {}, undefined, { ttl: 0.5 });
   await store.put([owner], "default", {});
-  const before = await stored();
-  await store.search([owner]);
-  assert.deepEqual(await stored(), before);
-  await open({ ttl: { refreshOnRead: true } }).search([owner]);
-  const renewed = await stored();
-  assert.deepEqual(
-    renewed.map(({ revision }) => revision),
-    [5, 4, 1],
-  );
-  for (const each of [before, renewed]) assert.deepEqual(lifetimes(each), [300_000, 30_000, null]);
+  await store.put([owner], "null", {}, undefined, { ttl: null });
+  assert.deepEqual(lifetimes(await stored()), [null, 300_000, 30_000, null]);
 });
 
 test("a batch reads first, and the last put wins", async () => {

@@ -204,6 +204,7 @@ def namespaces(
     max_depth: int | None = None,
     limit: int = 100,
     offset: int = 0,
+    cursor: str | None = None,
     valid_for: float | None = None,
 ) -> Plan[Namespaces]:
     """Reads the namespaces that hold a live memory. In prefix and suffix, "*" is any one label."""
@@ -214,6 +215,7 @@ def namespaces(
         "max_depth": max_depth,
         "limit": limit,
         "offset": offset,
+        **({"cursor": cursor} if cursor else {}),
     }
     return session._call(
         "/v1/namespaces/list", body, _results.namespaces, Options(reads=True, scans=True, valid_for=valid_for)

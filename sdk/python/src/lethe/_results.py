@@ -69,6 +69,8 @@ class Namespaces:
     namespaces: list[tuple[str, ...]]
     epoch: int
     validity: Validity = field(repr=False)
+    cursor: str | None = None
+    """Where the listing goes on; None at its end."""
 
 
 @dataclass(slots=True)
@@ -145,7 +147,7 @@ def page(body: Json, validity: Validity) -> Page:
 
 
 def namespaces(body: Json, validity: Validity) -> Namespaces:
-    return Namespaces([tuple(each) for each in body["namespaces"]], body["epoch"], validity)
+    return Namespaces([tuple(each) for each in body["namespaces"]], body["epoch"], validity, body.get("cursor"))
 
 
 def owners(body: Json, validity: Validity) -> Owners:

@@ -22,8 +22,7 @@ export class RunStore extends BaseStore {
 export function currentRunKey(): object {
   // A node may go past the graph's queue, or its graph may have no store. A writer is new for each run too.
   const config = AsyncLocalStorageProviderSingleton.getRunnableConfig() as
-    | { store?: { store?: unknown }; writer?: object }
-    | undefined;
+    { store?: { store?: unknown }; writer?: object } | undefined;
   const queued = config?.store?.store;
   return sender.getStore() ?? (queued instanceof RunStore ? queued : config?.writer) ?? {};
 }

@@ -1,0 +1,80 @@
+"""Pages beside renewals, writes, policies and re-keys."""
+
+import os
+import subprocess
+from datetime import UTC, datetime, timedelta
+
+import pytest
+
+from lethe import Lethe, NameRetiredError, Put
+from lethe.langgraph import LetheStore
+
+KEYS = [f"{i:02}" for i in range(30)]
+
+
+def operate(endpoint, *command):
+    subprocess.run(["lethe", *command], check=True, env=os.environ | {"LETHE_ENDPOINT": endpoint})
+
+
+@pytest.fixture
+def store(other):
+    return LetheStore(other, owner="{owner}", ttl={"default_ttl": 5})
+
+
+@pytest.mark.parametrize("query", [None, "tea"])
+def test_pages_that_renew_miss_nothing_and_renew_nothing_else(store, other, owner, query):
+    other.batch(owner, [Put(["{owner}"], key, {"text": "tea"}, ttl=60) for key in KEYS])
+    before = other.list(owner, limit=30).memories
+    store.search((owner,), query=query)
+    assert other.list(owner, limit=30).memories == before
+
+    read = []
+    for offset in 20, 0, 10:
+        read += [item.key for item in store.search((owner,), query=query, offset=offset, refresh_ttl=True)]
+        after = other.list(owner, limit=30).memories
+        assert [memory.key for memory in after] == KEYS[::-1]
+        assert {new.key for old, new in zip(before, after, strict=True) if new.expires_at > old.expires_at} == {*read}
+    assert sorted(read) == KEYS
+
+
+def test_a_renewal_keeps_a_deadline_in_the_year_9999(store, other, owner):
+    far = datetime(9999, 12, 31, tzinfo=UTC)
+    other.put(owner, ["{owner}"], "k", {}, expires_at=far)
+    assert store.get((owner,), "k", refresh_ttl=True)
+    assert other.get(owner, ["{owner}"], "k").memory.expires_at >= far
+
+
+def test_a_renewal_restarts_a_policys_clock_and_does_not_outlast_it(endpoint, store, other, owner):
+    stored = ["{owner}", "capped " + owner]
+    store.put((owner, stored[1]), "k", {}, ttl=None)
+    operate(endpoint, "policy", "set", "/".join(stored), "--max-ttl=1h", "--version=1", "--wait")
+    capped = other.get(owner, stored, "k").memory.expires_at
+    store.get((owner, stored[1]), "k", refresh_ttl=True)
+    assert capped < other.get(owner, stored, "k").memory.expires_at < capped + timedelta(minutes=10)
+    operate(endpoint, "policy", "delete", "/".join(stored), "--wait")
+    assert other.get(owner, stored, "k").memory.expires_at is None
+
+
+def test_all_completes_beside_writes(lethe, other, owner):
+    other.batch(owner, [Put(["notes"], key, {}, ttl=60) for key in KEYS])
+    walked = []
+    for memory in lethe.all(owner, ["notes"], page_size=10):
+        other.touch(owner, ["notes"], KEYS[len(walked)], ttl=60)
+        other.put(owner, ["notes"], memory.key, {"seen": True}, ttl=60)
+        other.put(owner, ["notes"], "new " + memory.key, {}, ttl=60)
+        walked.append(memory.key)
+    assert sorted(walked) == KEYS
+
+
+def test_all_fails_when_its_name_is_retired(own_cluster, connect, owner):
+    endpoint = own_cluster.endpoints[0]
+    with Lethe(endpoint, version=2) as writer:
+        writer.batch(owner, [Put(["notes"], key, {}, ttl=600) for key in KEYS])
+    walk = connect(endpoint, version=2).all(owner, ["notes"], page_size=10)
+    next(walk)
+    patterns = '--from={"namespace": ["notes"]}', '--to={"namespace": ["diary"]}'
+    operate(endpoint, "migrate", "start", "diary", "--version=2", *patterns, "--wait")
+    operate(endpoint, "floor", "raise", "2", "--wait")
+    operate(endpoint, "migrate", "commit", "diary", "--wait")
+    with pytest.raises(NameRetiredError):
+        list(walk)

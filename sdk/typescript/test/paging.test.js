@@ -1,0 +1,90 @@
+// Pages beside renewals, writes, policies and re-keys.
+
+import { dev, keys, newOwner } from "./harness.js";
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+import { Lethe, NameRetiredError } from "@lanternway/lethe";
+import { LetheStore } from "@lanternway/lethe/langgraph";
+
+const { endpoint } = await dev(after);
+const lethe = new Lethe({ endpoint, version: 2 });
+const open = (refreshOnRead) => new LetheStore({ client: lethe, owner: "{owner}", ttl: { refreshOnRead } });
+const operate = (...command) =>
+  promisify(execFile)("lethe", command, { env: { ...process.env, LETHE_ENDPOINT: endpoint } });
+const KEYS = Array.from({ length: 30 }, (_, i) => `${i}`.padStart(2, "0"));
+
+async function filled(namespace) {
+  const owner = newOwner();
+  const operations = KEYS.map((key) => ({ put: { namespace, key, value: { text: "tea" }, ttlSeconds: 600 } }));
+  await lethe.batch({ owner, operations });
+  return owner;
+}
+
+/** Dates count milliseconds, so a renewal shows only after one has passed. */
+const aMoment = () => new Promise((resolve) => setTimeout(resolve, 5));
+
+for (const query of [undefined, "tea"]) {
+  test(`pages that renew miss nothing and renew nothing else, with the query ${query}`, async () => {
+    const owner = await filled(["{owner}"]);
+    const stored = async () => (await lethe.list({ owner, limit: 30 })).memories;
+    const before = await stored();
+    await aMoment();
+    await open(false).search([owner], { query });
+    assert.deepEqual(await stored(), before);
+
+    const read = [];
+    for (const offset of [20, 0, 10]) {
+      read.push(...keys(await open(true).search([owner], { query, offset })));
+      const now = await stored();
+      assert.deepEqual(keys(now), KEYS.toReversed());
+      assert.deepEqual(keys(now.filter(({ expiresAt }, i) => expiresAt > before[i].expiresAt)).sort(), read.sort());
+    }
+    assert.deepEqual(read, KEYS);
+  });
+}
+
+test("a renewal keeps a deadline in the year 9999", async () => {
+  const [name, expiresAt] = [{ owner: newOwner(), namespace: ["{owner}"], key: "k" }, new Date("9999-12-31")];
+  await lethe.put({ ...name, value: {}, expiresAt });
+  assert.ok(await open(true).get([name.owner], "k"));
+  assert.ok((await lethe.get(name)).memory.expiresAt >= expiresAt);
+});
+
+test("a renewal restarts a policy's clock, and does not outlast it", async () => {
+  const name = { owner: newOwner(), namespace: ["{owner}", "capped"], key: "k" };
+  const deadline = async () => (await lethe.get(name)).memory.expiresAt;
+  await lethe.put({ ...name, value: {}, keepUntilErased: true });
+  await operate("policy", "set", "{owner}/capped", "--max-ttl=1h", "--version=1", "--wait");
+  const capped = await deadline();
+  await open(true).get([name.owner, "capped"], "k");
+  const gained = (await deadline()) - capped;
+  assert.ok(gained > 0 && gained < 600_000, `${gained} ms`);
+  await operate("policy", "delete", "{owner}/capped", "--wait");
+  assert.equal(await deadline(), null);
+});
+
+test("all completes beside writes", async () => {
+  const notes = { owner: await filled(["notes"]), namespace: ["notes"] };
+  const walked = [];
+  await aMoment();
+  for await (const { key } of lethe.all({ ...notes, pageSize: 10 })) {
+    await lethe.touch({ ...notes, key: KEYS[walked.length], ttlSeconds: 60 });
+    for (const each of [key, `new ${key}`]) await lethe.put({ ...notes, key: each, value: {}, ttlSeconds: 60 });
+    walked.push(key);
+  }
+  assert.deepEqual(walked.sort(), KEYS);
+});
+
+test("all fails when its name is retired", async () => {
+  const walk = lethe.all({ owner: await filled(["drafts"]), namespace: ["drafts"], pageSize: 10 });
+  await walk.next();
+  const patterns = ['--from={"namespace": ["drafts"]}', '--to={"namespace": ["diary"]}'];
+  await operate("migrate", "start", "diary", "--version=2", ...patterns, "--wait");
+  await operate("floor", "raise", "2", "--wait");
+  await operate("migrate", "commit", "diary", "--wait");
+  await assert.rejects(async () => {
+    while (!(await walk.next()).done);
+  }, NameRetiredError);
+});
