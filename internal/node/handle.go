@@ -76,8 +76,8 @@ func handleJSON[T any](n *Node, from sender, body []byte, reply func([]byte), an
 }
 
 func (n *Node) admitCall(from sender, size int, reply func([]byte)) (func([]byte), bool) {
-	if key := from.Actor().Key; key != "" && size > largeCallBytes {
-		return n.load.admitFor(string(key), size, reply)
+	if size > largeCallBytes {
+		return n.load.admitFor(string(from.Actor().Key), size, reply)
 	}
 	return n.load.admit(size, reply)
 }

@@ -1,0 +1,21 @@
+# Declaring a node lost
+
+**Problem.** The command told each node separately, and each judged only the groups that it was in. With two of a shard's three nodes down, the
+third refused the second declaration and the others accepted it. One node's word reaches the control group, which bars the node everywhere. So a
+refused command destroyed the shard.
+
+| Option | Why not |
+|---|---|
+| Decide in the control group | It may be the group that waits for the lost node. |
+| Have each node judge the whole map | It fixes one operator, and is what the older command now gets. Two operators can still each win some nodes. |
+| Ask all, then tell all | The same race, between the two steps. |
+| Reserve at each node, then commit | A command that dies leaves a lock. If the lock lapses, a paused command commits after its rival; if it does not, nobody can safely release it. |
+| One round of Paxos on the list of lost nodes | Chosen. A higher ballot overtakes a dead command, and carries on whatever that may have decided. |
+
+**Which majority.** A majority of each of the lost node's groups would be the most exact. But it is both other voters of every group, so one more node
+that is down anywhere among a dozen peers would block the command. A majority of all nodes is enough for any two declarations to meet.
+
+**What remains.** A declaration that died after one node had accepted it may be carried on to the list by a later one. That node is then counted as lost but not
+barred, which can only make a later declaration be refused. Repeating the first one, or draining that node, ends it.
+
+`TestRivalDeclarationsNeverEndAMajority` interleaves two commands call by call, with lost, repeated and late calls.
