@@ -1,8 +1,12 @@
 """A graph's run beside erases, at store floors 2 and 3."""
 
 import asyncio
+import os
+import signal
 import threading
+import uuid
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
@@ -207,3 +211,46 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, so
 
     chain(node, store=store).invoke({})
     assert keys(store, home) == ["a", "b"]
+
+
+def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster):
+    """A user is erased and comes back, again and again, beside runs that read, delete and save."""
+    store = LetheStore(Lethe(own_cluster.endpoints, timeout=60), owner="{owner}", ttl={"default_ttl": 10})
+    victims = {10: own_cluster.pids("gateway")[0], 20: own_cluster.pids("node")[0]}
+    erases = SimpleNamespace(begun=0, ended=0)
+    done, saves, refusals = threading.Event(), threading.Semaphore(0), []
+
+    def summarize():
+        profile = store.get(("ana",), "profile")
+        store.delete(("ana",), "scratch")
+        if profile:
+            store.put(("ana",), uuid.uuid4().hex, profile.value)
+            saves.release()
+
+    def work():
+        graph = chain(summarize, store=store)
+        while not done.is_set():
+            ended = erases.ended
+            try:
+                graph.invoke({})
+            except StaleEpochError:
+                refusals.append(erases.begun > ended)
+
+    with store, ThreadPoolExecutor(8) as pool:
+        workers = [pool.submit(work) for _ in range(8)]
+        try:
+            for life in range(30):
+                store.put(("ana",), "profile", {"life": life})
+                assert all(saves.acquire(timeout=90) for _ in range(8))
+                if life in victims:
+                    os.kill(victims[life], signal.SIGKILL)
+                assert {item.value["life"] for item in store.search(("ana",), limit=1000)} == {life}
+                erases.begun += 1
+                store.client.erase_owner("ana")
+                erases.ended += 1
+        finally:
+            done.set()
+        for worker in workers:
+            worker.result()
+        assert keys(store, ("ana",)) == []
+    assert set(refusals) == {True}, "some runs are refused, and only beside an erase of the owner"
