@@ -47,6 +47,9 @@ func (ask nodeAsker) declareLost(ctx context.Context, address string, lost NodeI
 	if err != nil {
 		return nil, err
 	}
+	if first.Node == lost {
+		return nil, memory.Errorf(ErrConflict, "node %d is not lost: it is the one that answers", lost)
+	}
 	if first.Map == nil {
 		return nil, memory.Errorf(ErrUnavailable, "the node at %s does not know the cluster's members yet; name another", address)
 	}

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -50,13 +49,14 @@ func TestRefusedDeclareLostChangesNothing(t *testing.T) {
 	}
 
 	r.must(second.Start())
-	devtest.Eventually(t, func() error {
-		got, err := c.Get(ctx, client.GetRequest{Owner: "ana", Key: "k"})
-		if err == nil && got.Memory == nil {
-			return errors.New("the record is gone")
-		}
+	devtest.Eventually(t, func() error { // a write needs that node, where a read might rest on a lease
+		_, err := c.Put(ctx, client.PutRequest{Owner: "ana", Key: "later", Value: []byte("2"), Lifetime: client.Lifetime{UntilErased: true}})
 		return err
 	})
+	got, err := c.Get(ctx, client.GetRequest{Owner: "ana", Key: "k"})
+	if r.must(err); got.Memory == nil {
+		t.Fatal("the record is gone")
+	}
 	r.lethe(declare(first), true, fmt.Sprintf("knows nodes [%d] as lost", first.ID))
 	_, err = client.Options{}.DeclareLost(ctx, second.Address, first.ID)
 	r.must(err)
