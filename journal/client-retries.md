@@ -24,10 +24,47 @@ simulator runs too, and there is one timer for each client rather than for each 
 - *An attempt can reuse the clock reading from the top of its poll.* After a pause during decoding, the re-read
   counted its validity from before the pause and lapsed too. Safe, but wasteful; a test of the pause found it.
 - *A write can always be sent again under its id.* Ids are remembered by place, and an owner rename changes the
-  place of a new name. A write in doubt whose place changes now ends as `outcome_unknown`.
+  place of a new name. A write in doubt whose place changes now ends as `outcome_unknown`. That missed a repeat by a *new*
+  call under the same key; see below.
 - *An empty reply needs no validity*, which would let a slow scan that finds nothing finish. But a straggler could
   then return success after its fence. The session fetches a revision that cannot exist instead, which is quick.
 - *A slow scan's follow-up is the reply.* That was a wrong answer, which the simulator and the drill both found: the
   rows were those of the scan's snapshot, but the epoch and a batch's other reads were the follow-up's. A reply
   could show an erase and miss a put before it, and `if_epoch` would have accepted work from before the erase. Now
   the reply is the first snapshot as a whole, and the follow-up only shows that its records still live.
+
+## Repeats of a batch that reads and writes
+
+**Problem.** A repeat ran its reads after its own writes. The repeat of a get and an erase said that there had been no record,
+and the checker allowed it. The client's own retries are repeats, so a slow search was enough to cause it.
+
+| Option | Why not, or why |
+|---|---|
+| Remember what the reads saw | Puts content where no erase reaches it. |
+| Keep the first reply in the leader's memory for some seconds | It would hand on a record after the batch's own erase was acknowledged, and a repeat's answer would depend on luck. |
+| Fail the whole repeat | Loses the writes' revisions and receipts. Kept only for clients that cannot decode anything else. |
+| Remember which reads the writes changed | Exact, but a new stored form, so nothing below floor 3. And a later re-key can bring a write into another read's view. |
+| **Work it out at the repeat, from the names and the erases' counts of derived records** | Chosen. It stores nothing. It errs toward refusing, since it follows a name through every past migration. |
+
+An error is right, but a caller should meet it only in a fault. Three things had made repeats without one:
+
+- The client sends again after a second of silence. The leader now refuses an attempt while an earlier one is being answered.
+- Slow reads, or another caller's long validity, used up the reply's. The leader now renews it as it answers, if it has led
+  throughout and no other request has erased the records. Holding off repeats is what makes that safe for the batch's own erases.
+- A reply lapses in the client. It now first asks whether the records that it has got still live, as after a long scan.
+
+Renewal in the client alone was weighed. It cannot know whether another holder of the key has had the erase acknowledged meanwhile.
+
+## A key across an owner's rename
+
+**Problem.** An erase of `new:ada` is remembered at that name's place. A rename then gives the name the place of `old:ada`, and
+the repeat erased that owner.
+
+| Option | Why not, or why |
+|---|---|
+| Count remembered ids as collisions, or move them | They hold no names, so no pattern can find them. |
+| Keep new names closed until the ids are forgotten | Makes every owner rename 24 minutes longer. |
+| Refuse keyed writes under new names for that long | The Python and TypeScript clients key every write. |
+| **Ask the former place first** | Chosen. It costs keyed writes under a new name one more round trip, for 30 minutes after a client hears of the rename. |
+
+Clients and leaders of store version 2 neither ask nor answer, so the gap stays until they are gone.

@@ -137,7 +137,10 @@ func (s *Session) install(reply *wire.MapReply) error {
 		if err != nil {
 			return err
 		}
-		routes = newRoutes(m, history, routes.seeds, routes, s.random())
+		renamed := len(m.OwnerRenames) != len(routes.OwnerRenames)
+		if routes = newRoutes(m, history, routes.seeds, routes, s.random()); renamed {
+			routes.renamedAt = s.host.Elapsed()
+		}
 		s.routes.Store(routes)
 		s.announce()
 	}

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
@@ -13,9 +14,10 @@ import (
 // routes is a shard map made ready for use. Only the hints in it ever change.
 type routes struct {
 	*wire.Map
-	cluster uint64 // Map.Cluster, worked out once
-	history *rekey.History
-	seeds   []string
+	cluster   uint64 // Map.Cluster, worked out once
+	history   *rekey.History
+	seeds     []string
+	renamedAt time.Duration // when the session heard of the latest rename of owners
 
 	shards  []*group // in the order of Map.Shards
 	control *group
@@ -51,6 +53,7 @@ func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes,
 	r.anyNode = &group{addresses: addresses}
 
 	if old != nil && old.Version > 0 {
+		r.renamedAt = old.renamedAt
 		r.control.follow(old.control)
 		for i, shard := range m.Shards {
 			r.shards[i].follow(old.shards[old.IndexAt(shard.Range.First)])

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/search"
@@ -54,6 +56,10 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 		copy(place[:], op.Cursor)
 	case wire.Locate, wire.GetPurge, wire.GetTraces:
 		place = op.Row.Place
+	case wire.Recall:
+		if place = op.Row.Place; place != s.Place(req.Owner) && !slices.Contains(s.formerPlaces(req.Owner), place) {
+			return place, s.errElsewhere()
+		}
 	default:
 		// Another shard may have activated the rename, and then it holds this owner.
 		if s.work.Migration.Ready() && s.closedOwner(req.Owner) {

@@ -137,6 +137,8 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 		return r.listOwners(op, result)
 	case wire.GetPurge:
 		return r.reportPurge(op, result)
+	case wire.Recall:
+		r.reportRemembered(op, result)
 	case wire.GetTraces:
 		r.reportTraces(result)
 	default:

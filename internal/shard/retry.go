@@ -44,6 +44,19 @@ func (ws *windows) forget(b kv.Batch, r wire.Range, now memory.Time) {
 	}
 }
 
+// find returns the stored memo of a request, or nil.
+func (ws *windows) find(r kv.Reader, place, id memory.Hash, now memory.Time) []byte {
+	for _, w := range ws {
+		if w == 0 || w.outdated(now) {
+			continue
+		}
+		if stored := r.Get(w.key(place, id)); stored != nil {
+			return stored
+		}
+	}
+	return nil
+}
+
 func (ws *windows) spans(r wire.Range) (spans []kv.Span) {
 	for _, w := range ws {
 		if w != 0 {
@@ -72,19 +85,31 @@ func (st *step) recall(place memory.Hash, req *wire.Request) (*memo, error) {
 	if req.Fingerprint == 0 && req.NotAfter > st.latestNotAfter {
 		return nil, nil
 	}
-	for _, w := range st.work.Windows {
-		if w == 0 || w.outdated(st.time) {
-			continue
-		}
-		if stored := st.batch.Get(w.key(place, req.ID)); stored != nil {
-			m := new(memo)
-			if err := codec.Decode(stored, m); err != nil {
-				return nil, fmt.Errorf("the outcome of request %s: %w", req.ID, err)
-			}
-			return m, nil
-		}
+	stored := st.work.Windows.find(st.batch, place, req.ID, st.time)
+	if stored == nil {
+		return nil, nil
 	}
-	return nil, nil
+	m := new(memo)
+	if err := codec.Decode(stored, m); err != nil {
+		return nil, fmt.Errorf("the outcome of request %s: %w", req.ID, err)
+	}
+	return m, nil
+}
+
+// reportRemembered answers a Recall.
+func (r *reading) reportRemembered(op *wire.Op, result *wire.Result) {
+	var id memory.Hash
+	if copy(id[:], op.Key); r.work.Windows.find(r.reader, op.Row.Place, id, r.time) != nil {
+		result.Revision = 1
+	}
+}
+
+// formerPlaces are where an owner's name led before migrations.
+func (s *State) formerPlaces(owner string) (places []memory.Hash) {
+	for _, root := range s.names().FormerRoots(owner) {
+		places = append(places, s.rules.Hasher.Owner(root))
+	}
+	return places
 }
 
 // checkFormerPlaces refuses a request that is remembered where the owner's name led
@@ -93,8 +118,8 @@ func (st *step) checkFormerPlaces(req *wire.Request) (Outcome, error) {
 	if !st.strict() && !st.trial {
 		return Outcome{}, nil
 	}
-	for _, root := range st.names().FormerRoots(req.Owner) {
-		if place := st.rules.Hasher.Owner(root); st.rules.Range.Contains(place) {
+	for _, place := range st.formerPlaces(req.Owner) {
+		if st.rules.Range.Contains(place) {
 			if m, err := st.recall(place, req); err != nil || m != nil {
 				return inDoubt(wire.UsedBeforeRename), err
 			}

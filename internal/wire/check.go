@@ -22,7 +22,7 @@ func (r *Request) Check() *memory.Error {
 			return InOp(err, i, len(r.Ops))
 		}
 		switch op.Kind {
-		case EraseNamespace, EraseOwner, ListOwners, Locate, GetPurge, GetTraces:
+		case EraseNamespace, EraseOwner, ListOwners, Locate, GetPurge, GetTraces, Recall:
 			if len(r.Ops) > 1 {
 				return memory.Errorf(memory.InvalidRequest, "operation %d must be sent alone; a batch erases only keys", i+1)
 			}
@@ -75,7 +75,7 @@ func (op *Op) check(owner string) *memory.Error {
 			return memory.Errorf(memory.InvalidRequest, `namespace is missing or empty; to erase everything, use scope "owner"`)
 		}
 		return op.checkScope(owner)
-	case EraseOwner:
+	case EraseOwner, Recall:
 		return op.checkScope(owner)
 	}
 	return memory.Errorf(memory.InvalidRequest, "unknown operation %d", op.Kind)

@@ -138,6 +138,7 @@ const (
 	EraseNamespace // alone in its request
 	EraseOwner     // alone in its request
 	GetTraces      // a read of those at Row.Place, for an import of Request.Owner
+	Recall         // the Result has a Revision if Row.Place, once the owner's, remembers the request whose id is in Key
 )
 
 // Writes reports whether the operation changes anything.
@@ -238,7 +239,7 @@ func (op *Op) Code(c *codec.Coder) {
 			codec.Bytes(c, &op.Cursor)
 			c.Require(len(op.Cursor) > 0)
 		}
-	case Locate, GetTraces:
+	case Locate, GetTraces, Recall:
 		op.Row.Code(c)
 	case GetPurge:
 		op.Row.Code(c)

@@ -1,0 +1,51 @@
+package node_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// submit returns where the response to a frame will be.
+func (m *member) submit(frame []byte) *wire.Response {
+	resp := new(wire.Response)
+	m.node.Handle(frame, func(reply []byte) {
+		if err := codec.Decode(bytes.Clone(reply), resp); err != nil {
+			m.Error(err)
+		}
+	})
+	return resp
+}
+
+func TestNoRepeatOvertakesABatchThatIsBeingAnswered(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	c.do(put("k", time.Hour))
+	leader := c.awaitLead()
+	frame := c.request(get("k"), put("k", time.Hour))
+	first, second := leader.submit(frame), leader.submit(frame)
+	c.until("the batch is answered", func() bool { return len(first.Results) > 0 })
+	if second.Err == nil || second.Err.Code != memory.Unavailable || first.Results[0].Records.Len() != 1 {
+		t.Fatalf("the second attempt got %v, and the first %d records", second.Err, first.Results[0].Records.Len())
+	}
+	third := leader.submit(frame)
+	c.until("a later repeat is answered", func() bool { return third.Settled })
+}
+
+func TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	big := put("big", time.Hour)
+	big.Value = []byte(`"` + strings.Repeat("x", 100_000) + `"`)
+	revision := c.do(big).Revision
+	scan := wire.Op{Kind: wire.List, Limit: 1, Filter: []byte(`{"n":-1}`)}
+	resp := c.awaitLead().submit(c.request(append(slices.Repeat([]wire.Op{scan}, 999), put("k", time.Hour))...))
+	c.until("the batch is answered", func() bool { return resp.Err != nil || resp.Settled })
+	if resp.Err == nil || resp.Err.Code != memory.TooLarge || c.do(put("k", time.Hour)).Revision != revision+1 {
+		t.Fatalf("got %v, want a refusal that writes nothing", resp.Err)
+	}
+}
