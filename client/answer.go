@@ -106,6 +106,7 @@ func (a answer) memories() ([]Memory, error) {
 			Unindexed: r.Unindexed,
 			Ancestors: unpackSources(r.Ancestors),
 			Score:     r.Score,
+			ForExport: forExport(r.ForExport),
 		})
 		if len(r.Embedding) > 0 {
 			memories[len(memories)-1].unpack(r.Embedding)

@@ -38,7 +38,7 @@ type RestoreOptions struct {
 
 // Lineage returns the ClusterID or, in a restored cluster, that of the first one
 // that held its records. A Client learns of a restore with the next Ping.
-func (c *Client) Lineage() string { return c.link.session.Map().Placer().Text("cluster id").String() }
+func (c *Client) Lineage() string { return wire.ClusterID(c.link.session.Map().Placer()) }
 
 // Backups reports on backups and restores. The calls below return at once, and
 // this one shows how they go on.

@@ -49,9 +49,12 @@ func putAndGet(t *testing.T, u user) {
 	get := u.getRequest("notes/é/k")
 	get.WithEmbedding = true
 	at := written.ExpiresAt.Add(-time.Hour)
-	same(t, must(u.Get(u.ctx, get))(t).Memory, &client.Memory{
+	found := must(u.Get(u.ctx, get))(t).Memory
+	same(t, found.ForExport.ReadAt.Before(at), false)
+	same(t, found, &client.Memory{
 		Owner: u.owner, Namespace: put.Namespace, Key: "k", Value: put.Value, Revision: written.Revision,
 		CreatedAt: at, UpdatedAt: at, Expiry: written.Expiry, Unindexed: true, Embedding: put.Embedding,
+		ForExport: &client.ForExport{Own: written.Expiry, Renewal: time.Hour, ReadAt: found.ForExport.ReadAt},
 	})
 	same(t, u.get("notes/é/k").Embedding, nil)
 

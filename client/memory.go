@@ -23,6 +23,7 @@ type Memory struct {
 	MoreEmbeddings [][]float32 // likewise
 	Score          float64     // only in search results
 	Ancestors      []Source    // all that it is derived from; in a get, and beside embeddings
+	ForExport      *ForExport  // beside embeddings, from store floor 3 on
 }
 
 // An Expiry is a record's deadline as the store reports it. Exactly one field is set.

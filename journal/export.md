@@ -2,20 +2,51 @@
 
 ## Revival
 
-The interface gives each line `expires_at` and `if_epoch`. Listing the ways in which a record dies showed that these
-miss three: a touch that shortens the deadline, a rewrite followed by expiry, and a policy set after the export. None
-raises the epoch, and the line still has the old, later deadline.
+A line was first an ordinary put with `if_epoch`, and with an `origin` that the gateway turned into `if_revision` in the
+line's own cluster. That failed in six ways. An epoch is a bare counter: in another cluster it was too high, and let an erased
+owner back in, or too low, and skipped everything. An owner's rename gave a name another owner's revisions. A restore shortened a
+deadline and kept the revision. `expires_at` was the deadline that a policy had given. And the command line dropped expired
+lines by the gateway's clock. All have one root: the judge was outside the shard, and had only counters to go by.
+
+Now the shard judges each line as it applies it. A line of its own cluster is never saved anew, since its record is either
+still there or has died. For a line from elsewhere the question is which erases cover it.
 
 | Option | Why not |
 |---|---|
-| Raise the epoch on those too | Every touch could refuse a summarizer's write, and a policy would have to visit every owner. |
-| `if_revision` on every line | Right in the same cluster, and refuses every line in any other. |
-| A flag on `import` | Whoever forgets it revives records, and lines posted with curl are not covered. |
-| **`origin`: a revision, and a hash of cluster and name** | Chosen. The gateway treats it as `if_revision` where the hash matches, and ignores it elsewhere. |
+| Every erase that covers its name | A user who was once erased could never be moved in again. |
+| Those since the export | The source knows nothing of an erase here, so its next export revives the record. |
+| Those since the record's last write | Safe, but it skips records that were never here. A file of version 2 has no time at all. |
+| **Those since the export and, from the owner's first import on, since the last write** | Chosen. An erase before the first import cannot have met a copy. That also gives a rule for lines without times. |
 
-The hash covers the name, so that editing the owner to make a copy works. The price: a second import of one file into
-its own cluster skips everything, at one refused request a line (5,881 lines of 8 owners took 2.7 s, against 0.2 s for
-the first).
+The two clusters' clocks are not trusted to agree. A line from more than 2 s in the future is refused, and an erase covers lines
+written up to 2 s after it. So an erase that follows an import always covers the imported line.
+
+Imports below store version 3, and those that a restore lost, have left no evidence. A line that is older than the upgrade or the
+restore is therefore held against every erase since its last write.
+
+A deadline or a policy kills a record without evidence. A high-water mark for each owner would cover that, but would also skip
+the rest of a file of which a part had been imported. So each name that an import saves keeps one small key, with no name in it.
+Backups do not hold those keys, so after a restore only erases, and live records, keep a line from elsewhere out.
+
+A line with neither `origin` nor `updated_at` stays a new write. Treating it as old would have barred an erased owner from
+every hand-written file for ever.
+
+## Bounded work
+
+Evidence lies by epoch, so finding a scope means reading all of it. An index that every erase maintains would have cost
+all erases a write, and needed a pass over old directories and restores. Instead an import builds its owner's index, 4,096 erases
+to an entry, and is told to try again until that is done: 25 entries for 100,000 erases, once.
+
+When a rename has given the owner's name to another, the earlier holder's evidence may lie in another shard. Sending the lines
+there too would have put names into a log that the owner's purge does not wait for. So the client reads just two times from that
+place, of its last erase and its last import, and the shard refuses lines that come without them. That is coarse: any erase of
+the earlier holder counts.
+
+## Times
+
+An imported row keeps its `updated_at`, so a policy does not count anew and a renewal gives the lifetime that it gave before. The
+barrier took that time for when the row got its name, so an erase that was still being swept would have hidden the new row. It
+is stored as if it had just been moved.
 
 ## Order
 

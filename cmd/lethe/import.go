@@ -18,7 +18,7 @@ type ImportCmd struct {
 	RemoteFlags
 }
 
-// Run saves every line that it can, and fails if any was refused.
+// Run saves every line that it can, and fails if any was refused or there was none.
 func (c *ImportCmd) Run(ctx context.Context) error {
 	input, err := openInput(c.File)
 	if err != nil {
@@ -41,7 +41,7 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 		counts, err := importer.Run(ctx, input)
 		if err != nil {
 			if counts.Imported > 0 {
-				fmt.Fprintf(os.Stderr, "At least %s got in. Importing the file again overwrites them.\n", show.Count(counts.Imported, "memory", "memories"))
+				fmt.Fprintf(os.Stderr, "At least %s got in. The file can be imported again.\n", show.Count(counts.Imported, "memory", "memories"))
 			}
 			return err
 		}
@@ -59,7 +59,8 @@ func describeImport(w io.Writer, counts transfer.Imported) {
 			fmt.Fprintf(w, "Skipped %s: %s.\n", show.Count(lines, "line", "lines"), why)
 		}
 	}
-	skipped(counts.Expired, "expires_at has passed")
-	skipped(counts.Erased, "the owner has had an erase since the export")
-	skipped(counts.Changed, "the memory was rewritten or has gone since the export")
+	skipped(counts.Unchanged, "the memory is there already")
+	skipped(counts.Expired, "expires_at has passed, or a policy has ended the memory")
+	skipped(counts.Erased, "an erase in this cluster covers the memory, or one of its ancestors")
+	skipped(counts.Changed, "the memory has been rewritten in this cluster, or has gone from it")
 }

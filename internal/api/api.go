@@ -18,6 +18,7 @@ const (
 	PathSearch     = "/v1/memories/search"
 	PathTouch      = "/v1/memories/touch"
 	PathBatch      = "/v1/memories/batch"
+	PathImport     = "/v1/memories/import"
 	PathNamespaces = "/v1/namespaces/list"
 	PathOwners     = "/v1/owners/list"
 	PathErase      = "/v1/erase"

@@ -57,7 +57,7 @@ func (l *Lifetime) check() *memory.Error {
 }
 
 func (p *Put) check() *memory.Error {
-	return cmp.Or(p.Lifetime.check(), checkEmbedding(p.Embedding), memory.CheckSourceCounts(len(p.DerivedFrom), len(p.Ancestors)))
+	return cmp.Or(p.Lifetime.check(), p.Provenance.check(), checkEmbedding(p.Embedding), memory.CheckSourceCounts(len(p.DerivedFrom), len(p.Ancestors)))
 }
 
 func (s *Selection) check() *memory.Error {

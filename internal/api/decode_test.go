@@ -143,7 +143,7 @@ func FuzzDecode(f *testing.F) {
 
 func TestOriginHoldsForOneNameInOneCluster(t *testing.T) {
 	name := Name{"ana", []string{"a"}, "k"}
-	origin := NewOrigin("here", &Memory{Name: name, Revision: 7})
+	origin := LineOf("here", &Memory{Name: name, Revision: 7}, 0).Origin
 	if !origin.Is("here", name) || origin.Is("there", name) || origin.Is("here", Name{"bo", name.Namespace, name.Key}) || origin.Record == (memory.Hash{}) {
 		t.Errorf("%+v", origin)
 	}

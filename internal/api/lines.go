@@ -78,15 +78,7 @@ func decodeLine(data []byte, put *Put) *memory.Error {
 	return err
 }
 
-// AppendLine appends a put body as one line. Line breaks in its value become
-// spaces; JSON allows them only between tokens, so the meaning is the same.
+// AppendLine appends a put body as one line.
 func AppendLine(dst []byte, put *Put) []byte {
-	start := len(dst)
-	dst = Append(dst, put)
-	for i, b := range dst[start:] {
-		if b == '\n' || b == '\r' {
-			dst[start+i] = ' '
-		}
-	}
-	return append(dst, '\n')
+	return append(append(dst, memory.OnOneLine(Append(nil, put))...), '\n')
 }

@@ -47,10 +47,10 @@ type Put struct {
 	Lifetime
 	Index *bool `json:"index,omitzero"`
 	Conditions
-	IfOwnerEpoch   *uint64     `json:"if_owner_epoch,omitzero"`
-	IfSourcesEpoch *uint64     `json:"if_sources_epoch,omitzero"`
-	KeepSources    bool        `json:"keep_sources,omitzero"`
-	Origin         *Origin     `json:"origin,omitzero"`
+	IfOwnerEpoch   *uint64 `json:"if_owner_epoch,omitzero"`
+	IfSourcesEpoch *uint64 `json:"if_sources_epoch,omitzero"`
+	KeepSources    bool    `json:"keep_sources,omitzero"`
+	Provenance
 	DerivedFrom    []Source    `json:"derived_from,omitzero"`
 	Ancestors      []Source    `json:"ancestors,omitzero"`
 	Embedding      []float32   `json:"embedding,omitzero"`

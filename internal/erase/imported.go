@@ -6,8 +6,7 @@ import (
 	"github.com/lanternway/lethe/internal/memory"
 )
 
-// importedPart leads from a name's Scope to an Imported. By itself it holds the
-// owner's Imports.
+// importedPart leads from a name's Scope to an Imported.
 const importedPart = 'y'
 
 // Imported is the evidence that a line from elsewhere was saved under a name. A
@@ -30,7 +29,7 @@ func (i *Imported) Code(c *codec.Coder) {
 }
 
 // ImportedKey is where the Imported of a name's scope is kept.
-func ImportedKey(place, scope memory.Hash) kv.Key { return ImportsKey(place).Bytes(scope[:]) }
+func ImportedKey(place, scope memory.Hash) kv.Key { return Key(place, importedPart).Bytes(scope[:]) }
 
 // Imports are the first and last times at which an owner got a line from elsewhere.
 type Imports struct{ First, Last memory.Time }
@@ -41,5 +40,6 @@ func (i *Imports) Code(c *codec.Coder) {
 	codec.Word(c, &i.Last)
 }
 
-// ImportsKey is where an owner's Imports are kept. Every ImportedKey begins with it.
-func ImportsKey(place memory.Hash) kv.Key { return Key(place, importedPart) }
+// ImportsKey is where an owner's Imports are kept. Only the erase state may end
+// with its part: the cache knows it by that.
+func ImportsKey(place memory.Hash) kv.Key { return Key(place, importedPart).Byte(0) }

@@ -8,8 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/memory"
 )
 
-// indexPart leads from a scope to the time of its last erase. By itself it holds
-// the epoch up to which that is complete.
+// indexPart leads from a scope to the time of its last erase.
 const indexPart = 'x'
 
 // An Index finds an owner's evidence by scope. Only imports need it, so they
@@ -22,10 +21,13 @@ type Index struct {
 
 func (x Index) key(scope memory.Hash) kv.Key { return Key(x.Place, indexPart).Bytes(scope[:]) }
 
+// doneKey holds the epoch up to which the index is complete.
+func (x Index) doneKey() kv.Key { return Key(x.Place, indexPart).Byte(0) }
+
 // CatchUp adds at most so many erases, and returns how many are left up to the
 // epoch. Evidence that cannot be read counts as an erase of the owner, just now.
 func (x Index) CatchUp(epoch, most uint64, now memory.Time) (left uint64) {
-	done, _ := binary.Uvarint(x.Batch.Get(Key(x.Place, indexPart)))
+	done, _ := binary.Uvarint(x.Batch.Get(x.doneKey()))
 	if done >= epoch {
 		return 0
 	}
@@ -39,7 +41,7 @@ func (x Index) CatchUp(epoch, most uint64, now memory.Time) (left uint64) {
 			x.Batch.Set(x.key(e.Scope), binary.AppendUvarint(nil, uint64(e.Time)))
 		}
 	}
-	x.Batch.Set(Key(x.Place, indexPart), binary.AppendUvarint(nil, done))
+	x.Batch.Set(x.doneKey(), binary.AppendUvarint(nil, done))
 	return epoch - done
 }
 

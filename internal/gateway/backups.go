@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"slices"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/api"
@@ -24,13 +23,4 @@ func (c *call) stopBackups(ctx context.Context, body *api.StopBackups) (any, err
 
 func (c *call) restore(ctx context.Context, body *api.Restore) (any, error) {
 	return c.client.Restore(ctx, body.Location, client.RestoreOptions{Backup: orZero(body.Backup), Rehearsal: body.Rehearsal})
-}
-
-// learnLineage comes before an origin is judged. The gateway may be older than a
-// restore, and would then take the lost cluster's export for a stranger's.
-func (c *call) learnLineage(ctx context.Context, operations ...api.Operation) error {
-	if !slices.ContainsFunc(operations, func(op api.Operation) bool { return op.Put != nil && op.Put.Origin != nil }) {
-		return nil
-	}
-	return c.client.Ping(ctx)
 }

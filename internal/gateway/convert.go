@@ -27,17 +27,13 @@ func (c *call) operation(owner string, op api.Operation) client.Operation {
 }
 
 func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
-	request := client.PutRequest{
+	return client.PutRequest{
 		Owner: owner, Namespace: p.Namespace, Key: p.Key,
 		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
 		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
 		KeepSources: p.KeepSources, IfOwnerEpoch: p.IfOwnerEpoch, IfSourcesEpoch: p.IfSourcesEpoch,
 		DerivedFrom: sources[client.Source](p.DerivedFrom), Ancestors: sources[client.Source](p.Ancestors),
 	}
-	if p.IfRevision == nil && p.Origin != nil && p.Origin.Is(c.client.Lineage(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
-		request.IfRevision = &p.Origin.Revision
-	}
-	return request
 }
 
 func sources[To, From client.Source | api.Source](from []From) (to []To) {
@@ -139,7 +135,7 @@ func memoryOf(m *client.Memory) api.Memory {
 	reply := api.Memory{
 		Name:  api.Name{Owner: m.Owner, Namespace: m.Namespace, Key: m.Key},
 		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
-		Ancestors: sources[api.Source](m.Ancestors),
+		Ancestors: sources[api.Source](m.Ancestors), ForExport: forExport(m.ForExport),
 	}
 	if len(m.Embedding) > 0 {
 		reply.Embedding, reply.MoreEmbeddings = m.Embedding, m.MoreEmbeddings

@@ -11,7 +11,7 @@ import (
 // All others refuse a key, so a new route cannot ignore one by oversight.
 var takesIdempotencyKey = map[string]bool{
 	// The shard remembers the key.
-	api.PathPut: true, api.PathTouch: true, api.PathBatch: true, api.PathErase: true, api.PathItems: true, pathMCP: true,
+	api.PathPut: true, api.PathTouch: true, api.PathBatch: true, api.PathImport: true, api.PathErase: true, api.PathItems: true, pathMCP: true,
 
 	// These read, and some clients put a key on every call.
 	api.PathGet: true, api.PathList: true, api.PathSearch: true, api.PathNamespaces: true, api.PathOwners: true, api.PathReceipt: true,

@@ -16,10 +16,11 @@ var keyedCalls = map[string][]struct {
 	body   string
 	writes bool
 }{
-	"POST " + api.PathPut:   {{putOf("k"), true}},
-	"POST " + api.PathTouch: {{`{"owner": "ana", "namespace": ["{owner}"], "key": "k", "ttl_seconds": 60}`, true}},
-	"POST " + api.PathBatch: {{`{"owner": "ana", "operations": [{"put": {"key": "k", "value": 1, "ttl_seconds": 600}}]}`, true}},
-	"POST " + api.PathErase: {{`{"owner": "ana", "scope": "owner"}`, true}},
+	"POST " + api.PathPut:    {{putOf("k"), true}},
+	"POST " + api.PathTouch:  {{`{"owner": "ana", "namespace": ["{owner}"], "key": "k", "ttl_seconds": 60}`, true}},
+	"POST " + api.PathBatch:  {{`{"owner": "ana", "operations": [{"put": {"key": "k", "value": 1, "ttl_seconds": 600}}]}`, true}},
+	"POST " + api.PathImport: {{`{"owner": "ana", "lines": [{"key": "other", "value": 1, "ttl_seconds": 600}]}`, true}},
+	"POST " + api.PathErase:  {{`{"owner": "ana", "scope": "owner"}`, true}},
 	"POST " + pathMCP: {
 		{toolCall("save_memory", `{"text": "tea"}`), true},
 		{toolCall("save_memory", `{"text": "tea", "key": "k"}`), true},

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -11,7 +10,10 @@ import (
 )
 
 func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
-	if err := cmp.Or(c.embed(ctx, api.Operation{Put: body}), c.learnLineage(ctx, api.Operation{Put: body})); err != nil {
+	if body.Copies() {
+		return c.putCopy(ctx, body.Owner, *body)
+	}
+	if err := c.embed(ctx, api.Operation{Put: body}); err != nil {
 		return nil, err
 	}
 	result, err := c.client.Put(ctx, c.putRequest(body.Owner, body), c.options()...)
@@ -75,12 +77,15 @@ func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 }
 
 func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
+	if hasCopies(body) {
+		return c.batchOfCopies(ctx, body)
+	}
 	reads := slices.ContainsFunc(body.Operations, func(op api.Operation) bool { return !op.Writes() })
 	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)
 	if reads && writes && c.idempotencyKey == "" {
 		c.idempotencyKey = rand.Text() // reading again must not write again
 	}
-	if err := cmp.Or(c.embed(ctx, body.Operations...), c.learnLineage(ctx, body.Operations...)); err != nil {
+	if err := c.embed(ctx, body.Operations...); err != nil {
 		return nil, err
 	}
 	batch, err := renewing(ctx, c, func() (client.BatchResult, error) {

@@ -18,6 +18,8 @@ func (g *gateway) needsOf(body any) wire.Request {
 		return needs(body.Owner, wire.List)
 	case *api.Search:
 		return needs(body.Owner, wire.Search)
+	case *api.Import:
+		return needs(body.Owner, wire.Put)
 	case *api.Touch:
 		return needs(body.Owner, wire.Touch)
 	case *api.Erase:

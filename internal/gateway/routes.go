@@ -42,6 +42,7 @@ var routes = map[string]route{
 	api.PathSearch:     post((*call).search),
 	api.PathTouch:      post((*call).touch),
 	api.PathBatch:      post((*call).batch),
+	api.PathImport:     post((*call).importLines),
 	api.PathNamespaces: post((*call).namespaces),
 	api.PathOwners:     post((*call).owners),
 	api.PathErase:      post((*call).erase),

@@ -42,10 +42,7 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 	if err != nil {
 		return reply{}, g.unanswered(ctx, req, err)
 	}
-	date, err := http.ParseTime(response.Header.Get("Date"))
-	if err == nil {
-		g.date.Store(date.Unix())
-	}
+	date, _ := http.ParseTime(response.Header.Get("Date")) // zero if there is none
 	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "application/json" {
 		var failure api.Failure
 		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" {

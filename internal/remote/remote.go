@@ -36,7 +36,6 @@ type Gateway struct {
 	http    *http.Client
 	floor   floorFollower
 	changed atomic.Bool
-	date    atomic.Int64 // of the latest reply, in seconds
 }
 
 const (
@@ -67,9 +66,6 @@ func New(opts Options) (*Gateway, error) {
 
 // Close drops idle connections.
 func (g *Gateway) Close() { g.http.CloseIdleConnections() }
-
-// Date returns the gateway's clock at its latest reply, rounded down to a second.
-func (g *Gateway) Date() time.Time { return time.Unix(g.date.Load(), 0) }
 
 // A Request is one call.
 type Request struct {
@@ -128,5 +124,5 @@ func (r Request) writes() bool {
 	if batch, ok := r.Body.(*api.Batch); ok {
 		return slices.ContainsFunc(batch.Operations, api.Operation.Writes)
 	}
-	return r.Path == api.PathPut || r.Path == api.PathTouch || r.Path == api.PathErase
+	return r.Path == api.PathPut || r.Path == api.PathImport || r.Path == api.PathTouch || r.Path == api.PathErase
 }

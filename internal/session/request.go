@@ -148,7 +148,7 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 	switch op := &j.Ops[0]; op.Kind {
 	case wire.ListOwners:
 		return j.Place
-	case wire.Locate, wire.GetPurge:
+	case wire.Locate, wire.GetPurge, wire.GetTraces:
 		return op.Row.Place
 	default:
 		return routes.placeOf(j.Owner)

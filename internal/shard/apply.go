@@ -55,6 +55,9 @@ func (s *State) Apply(b kv.Batch, index uint64, e *wire.Entry) (*State, Outcome,
 	if !st.Founded() {
 		return s, outcome, nil
 	}
+	if err := st.noteUpgrade(s); err != nil {
+		return nil, Outcome{}, err
+	}
 	st.noteRules(s)
 	if st.work != *s.work {
 		st.State.work = new(st.work)

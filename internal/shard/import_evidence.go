@@ -57,6 +57,13 @@ func (s *State) importsKnownFrom() memory.Time {
 	return max(s.rules.StrictSince, memory.Time(s.rules.RevisionBase))
 }
 
+func (st *step) noteUpgrade(before *State) error {
+	if !before.Founded() || before.strict() || !st.strict() {
+		return nil
+	}
+	return st.amend(func(r *rules) { r.StrictSince = st.time })
+}
+
 // namesOf returns every name under which evidence may speak of a record.
 func (im *importing) namesOf(name memory.Name) []memory.Name {
 	names := im.past.Names(name)

@@ -131,17 +131,7 @@ func (e *Exporter) prepare(page *api.Page, written uint64, done *string) exportP
 	out := exportPage{written: written}
 	for _, m := range slices.Backward(page.Memories) {
 		if m.Revision > written {
-			out.lines = api.AppendLine(out.lines, &api.Put{
-				Name:           m.Name,
-				Value:          m.Value,
-				Lifetime:       api.Lifetime{ExpiresAt: m.ExpiresAt, KeepUntilErased: m.ExpiresAt == nil},
-				Index:          m.Index,
-				Conditions:     api.Conditions{IfEpoch: &page.Epoch},
-				Origin:         api.NewOrigin(e.cluster, &m),
-				Embedding:      m.Embedding,
-				MoreEmbeddings: m.MoreEmbeddings,
-				Ancestors:      m.Ancestors,
-			})
+			out.lines = api.AppendLine(out.lines, api.LineOf(e.cluster, &m, page.Epoch))
 			out.count, out.written = out.count+1, m.Revision
 		}
 	}

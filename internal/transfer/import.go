@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"hash/maphash"
 	"io"
 	"sync"
@@ -12,19 +13,23 @@ import (
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Imported counts the lines of an import by what became of them.
 type Imported struct {
-	Imported int `json:"imported"`
-	Expired  int `json:"skipped_expired"`
-	Erased   int `json:"skipped_erased"`  // the owner has had an erase since the export
-	Changed  int `json:"skipped_changed"` // rewritten, or gone, since the export
-	Refused  int `json:"refused"`
+	Imported  int `json:"imported"`
+	Unchanged int `json:"skipped_unchanged"`
+	Expired   int `json:"skipped_expired"`
+	Erased    int `json:"skipped_erased"`
+	Changed   int `json:"skipped_changed"`
+	Refused   int `json:"refused"`
 }
 
 // Lines returns the sum.
-func (c Imported) Lines() int { return c.Imported + c.Expired + c.Erased + c.Changed + c.Refused }
+func (c Imported) Lines() int {
+	return c.Imported + c.Unchanged + c.Expired + c.Erased + c.Changed + c.Refused
+}
 
 // An Importer saves JSON Lines of put bodies. Owners proceed side by side, and
 // each owner's lines apply in the order of the file.
@@ -34,8 +39,9 @@ type Importer struct {
 	Refused  func(line int, why *memory.Error)
 	Progress func(Imported)
 
-	mu     sync.Mutex
-	counts Imported
+	cluster string
+	mu      sync.Mutex
+	counts  Imported
 }
 
 const (
@@ -48,13 +54,18 @@ const (
 // weight is about the memory that a line takes.
 func weight(line *api.Line) int64 { return int64(line.Size) + 400 }
 
+// ErrEmpty means that the input had no line, as when the program that fed it failed.
+var ErrEmpty = errors.New("the input has no lines, so nothing was imported; check the file, or the command that writes it")
+
 // Run imports to the end of the input, passing over lines that are refused. It
 // stops early only if the input or the cluster fails.
 func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) {
 	// This fails at once on a wrong endpoint, where a batch would be retried.
-	if _, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil); err != nil {
+	nodes, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil)
+	if err != nil {
 		return Imported{}, err
 	}
+	im.cluster = nodes.Cluster
 	group, ctx := errgroup.WithContext(ctx)
 	window := semaphore.NewWeighted(windowBytes)
 	var queues [lanes]chan *api.Line
@@ -65,12 +76,14 @@ func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) 
 	// A read of a pipe cannot be interrupted, so the group does not wait for one.
 	dealt := make(chan error, 1)
 	go func() { dealt <- im.deal(ctx, input, queues[:], window) }()
-	err := group.Wait()
-	if err == nil {
+	if err = group.Wait(); err == nil {
 		err = <-dealt
 	}
 	im.mu.Lock()
 	defer im.mu.Unlock()
+	if err == nil && im.counts.Lines() == 0 {
+		err = ErrEmpty
+	}
 	return im.counts, err
 }
 
@@ -128,10 +141,23 @@ func (im *Importer) runLane(ctx context.Context, queue chan *api.Line, window *s
 	}
 }
 
-func (im *Importer) count(counter *int, lines int) {
+func (im *Importer) count(verdicts []wire.Verdict) {
 	im.mu.Lock()
 	defer im.mu.Unlock()
-	*counter += lines
+	for _, verdict := range verdicts {
+		switch verdict {
+		case wire.LineSaved:
+			im.counts.Imported++
+		case wire.LineUnchanged:
+			im.counts.Unchanged++
+		case wire.LineExpired:
+			im.counts.Expired++
+		case wire.LineErased:
+			im.counts.Erased++
+		default:
+			im.counts.Changed++
+		}
+	}
 	im.Progress(im.counts)
 }
 

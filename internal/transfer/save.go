@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,35 +12,34 @@ import (
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
-	// clockSlack is how far the cluster's time may be from Gateway.Date.
-	clockSlack = 3 * time.Second
 	// patience is how long a batch waits for a cluster in trouble. It is well
 	// within the time for which the cluster remembers an idempotency key.
 	patience   = time.Minute
 	retryPause = 500 * time.Millisecond
 )
 
-// save writes one owner's lines in order. A batch is atomic, so one bad line
+// save sends one owner's lines in order. A batch is atomic, so one bad line
 // fails it; batches then shrink until that line stands alone, and grow again.
 func (im *Importer) save(ctx context.Context, lines []*api.Line) error {
-	lines = im.skip(lines, &im.counts.Expired, func(p *api.Put) bool { return im.expires(p, -clockSlack) })
 	for most := batchLines; len(lines) > 0; {
 		batch := nextBatch(lines, most)
-		err := im.send(ctx, batch)
+		verdicts, err := im.send(ctx, batch)
 		refusal, _ := errors.AsType[*memory.Error](err)
 		switch {
 		case err == nil:
-			im.count(&im.counts.Imported, len(batch))
+			im.count(verdicts)
 			lines, most = lines[len(batch):], min(2*most, batchLines)
 		case refusal == nil || !aboutLine(refusal.Code):
 			return fmt.Errorf("stopped at line %d: %w", batch[0].Number, err)
 		case len(batch) > 1:
 			most = len(batch) / 2
 		default:
-			lines = im.passOver(lines, refusal)
+			im.refuse(lines[0], refusal)
+			lines = lines[1:]
 		}
 	}
 	return nil
@@ -61,45 +61,31 @@ func aboutLine(code memory.Code) bool {
 	}, code)
 }
 
-// passOver accounts for the first line, which was refused, and returns those
-// that are still to be tried.
-func (im *Importer) passOver(lines []*api.Line, refusal *memory.Error) []*api.Line {
-	switch put := &lines[0].Put; {
-	case refusal.Code == memory.StaleEpoch:
-		stale := *put.IfEpoch
-		return im.skip(lines, &im.counts.Erased, func(p *api.Put) bool { return p.IfEpoch != nil && *p.IfEpoch <= stale })
-	case refusal.Code == memory.RevisionMismatch && put.IfRevision == nil:
-		im.count(&im.counts.Changed, 1)
-	case refusal.Code == memory.InvalidRequest && im.expires(put, clockSlack):
-		im.count(&im.counts.Expired, 1)
-	default:
-		im.refuse(lines[0], refusal)
-	}
-	return lines[1:]
-}
-
-func (im *Importer) skip(lines []*api.Line, counter *int, unwanted func(*api.Put) bool) []*api.Line {
-	kept := slices.DeleteFunc(lines, func(line *api.Line) bool { return unwanted(&line.Put) })
-	im.count(counter, len(lines)-len(kept))
-	return kept
-}
-
-// expires goes by the gateway's clock, since this machine's may be far off.
-func (im *Importer) expires(put *api.Put, within time.Duration) bool {
-	return put.ExpiresAt != nil && put.ExpiresAt.Before(im.Gateway.Date().Add(within))
-}
-
-// send repeats a batch, under one idempotency key, until it has an answer.
-func (im *Importer) send(ctx context.Context, lines []*api.Line) error {
-	batch := &api.Batch{Owner: lines[0].Put.Owner}
+// send returns a verdict for each line.
+func (im *Importer) send(ctx context.Context, lines []*api.Line) ([]wire.Verdict, error) {
+	body := &api.Import{Owner: lines[0].Put.Owner}
 	for _, line := range lines {
-		put := line.Put
-		put.Owner = ""
-		batch.Operations = append(batch.Operations, api.Operation{Put: &put})
+		body.Lines = append(body.Lines, line.Put)
+		body.Lines[len(body.Lines)-1].Owner = ""
 	}
-	request := remote.Request{Path: api.PathBatch, Body: batch, IdempotencyKey: rand.Text()}
+	var reply api.Results[api.Judged]
+	if err := im.post(ctx, api.PathImport, body, &reply); isBelowFloor(err) {
+		return im.sendAsPuts(ctx, body)
+	} else if err != nil {
+		return nil, err
+	}
+	verdicts := make([]wire.Verdict, len(reply.Results))
+	for i, result := range reply.Results {
+		verdicts[i] = result.Verdict
+	}
+	return verdicts, nil
+}
+
+// post repeats a request, under one idempotency key, until it has an answer.
+func (im *Importer) post(ctx context.Context, path string, body, reply any) error {
+	request := remote.Request{Path: path, Body: body, IdempotencyKey: rand.Text()}
 	for start := time.Now(); ; {
-		err := im.Gateway.Send(ctx, request, func([]byte) error { return nil })
+		err := im.Gateway.Send(ctx, request, func(data []byte) error { return json.Unmarshal(data, reply) })
 		if !remote.Passing(err) || time.Since(start) > patience {
 			return err
 		}

@@ -58,7 +58,7 @@ func (s *site) contents(owner string) (all []client.Memory) {
 	s.t.Helper()
 	for m, err := range s.All(s.t.Context(), client.ListRequest{Owner: owner, WithEmbeddings: true}) {
 		s.must(nil, err)
-		m.Revision, m.CreatedAt, m.UpdatedAt = 0, time.Time{}, time.Time{}
+		m.Revision, m.ForExport.ReadAt = 0, time.Time{}
 		all = append(all, m)
 	}
 	return all
@@ -138,8 +138,8 @@ func TestAnOldExportRevivesNothing(t *testing.T) {
 	})
 	s.must(s.DeletePolicy(ctx, []string{"n1"}))
 
-	s.load(bytes.NewReader(file.Bytes()), Imported{Imported: 2, Erased: 3, Changed: 4})
-	if keys := s.keys("ana"); !slices.Equal(keys, []string{"5", "2", "3"}) || string(s.contents("ana")[2].Value) != `"newer"` || s.keys("erased") != nil {
+	s.load(bytes.NewReader(file.Bytes()), Imported{Unchanged: 2, Erased: 3, Changed: 4})
+	if keys := s.keys("ana"); !slices.Equal(keys, []string{"3", "5", "2"}) || string(s.contents("ana")[0].Value) != `"newer"` || s.keys("erased") != nil {
 		t.Errorf("ana has %q, and the erased owner %q", keys, s.keys("erased"))
 	}
 

@@ -1,0 +1,140 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ForExport is what a copy of a Memory needs, and other readers do not.
+type ForExport struct {
+	Own       Expiry        // the record's own deadline, whatever the policies
+	Renewal   time.Duration // the lifetime that a renewal gives
+	RenewedAt time.Time     // zero if it has had no renewal
+	ReadAt    time.Time     // on the cluster's clock
+}
+
+// A Line is a put that may be a copy of an earlier write. Leave out what is not
+// known: without Origin and UpdatedAt it is a new write.
+type Line struct {
+	PutRequest
+	Origin                                      Origin
+	CreatedAt, UpdatedAt, RenewedAt, ExportedAt time.Time
+	Renewal                                     time.Duration
+}
+
+// An Origin says which record of which cluster a Line was read from.
+type Origin struct {
+	Record   [16]byte
+	Revision uint64
+}
+
+// A Verdict is what became of a Line.
+type Verdict = wire.Verdict
+
+// The verdicts. Only with the first has anything been written.
+const (
+	LineSaved     = wire.LineSaved
+	LineUnchanged = wire.LineUnchanged // the record is there, as the line has it
+	LineExpired   = wire.LineExpired   // by its deadline, or by a policy
+	LineErased    = wire.LineErased    // an erase covers it, or one of its ancestors
+	LineChanged   = wire.LineChanged   // the record has been rewritten, or has gone
+)
+
+// A LineResult answers a Line.
+type LineResult struct {
+	Verdict     Verdict
+	WriteResult // of the record, if it was saved or is unchanged
+}
+
+// Import saves those of an owner's lines that revive nothing and undo no later
+// write, in order and atomically. A line that no put could save fails them all.
+// Below store floor 3 it gets ErrNeedsFloor.
+func (c *Client) Import(ctx context.Context, owner string, lines []Line, options ...CallOption) ([]LineResult, error) {
+	if c.link.session.Map() == nil {
+		if err := c.Ping(ctx); err != nil {
+			return nil, err
+		}
+	}
+	for {
+		known := c.link.session.Map()
+		results, err := c.importBy(ctx, known, owner, lines, options)
+		if !errors.Is(err, ErrConflict) || c.Ping(ctx) != nil || len(c.link.session.Map().OwnerRenames) <= len(known.OwnerRenames) {
+			return results, err
+		}
+	}
+}
+
+// importBy is refused if the map lacks a rename that concerns the owner.
+func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, lines []Line, options []CallOption) ([]LineResult, error) {
+	former, places, err := c.formerTraces(ctx, known, owner)
+	if err != nil {
+		return nil, err
+	}
+	ops := make([]wire.Op, len(lines))
+	for i, line := range lines {
+		op := line.operation()
+		if op.owner != "" && op.owner != owner {
+			op.err = memory.Errorf(ErrInvalidRequest, "its owner is not the import's; send one import for each owner")
+		}
+		if op.err != nil {
+			return nil, wire.InOp(op.err, i, len(lines))
+		}
+		ops[i] = op.Op
+		ops[i].Line = &wire.Line{
+			Record: line.Origin.Record, Revision: line.Origin.Revision, Renewal: line.Renewal, Former: former, FormerPlaces: places,
+			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
+		}
+	}
+	var e exchange[[]LineResult]
+	e.request = session.Request{Owner: owner, Ops: ops, Decode: func(reply session.Reply) error {
+		e.result = make([]LineResult, len(ops))
+		for i, r := range reply.Results {
+			if e.result[i] = (LineResult{Verdict(r.Report), WriteResult{Epoch: r.Epoch}}); r.Revision != 0 {
+				e.result[i].Revision, e.result[i].Expiry = r.Revision, expiryOf(r.ExpiresAt)
+			}
+		}
+		return nil
+	}}
+	return e.do(ctx, c, options)
+}
+
+// formerTraces asks about the erases and imports of the owners who had this name before.
+func (c *Client) formerTraces(ctx context.Context, known *wire.Map, owner string) (sum wire.Traces, count int, _ error) {
+	names, err := rekey.NewHistory(known.OwnerRenames)
+	if err != nil {
+		return sum, 0, err
+	}
+	roots := names.FormerRoots(owner)
+	for _, root := range roots {
+		op := operation{owner: owner, Op: wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: known.Placer().Owner(root)}}}
+		traces, err := one(ctx, c, op, nil, answer.traces)
+		if err != nil {
+			return sum, 0, err
+		}
+		sum = wire.Traces{Erased: max(sum.Erased, traces.Erased), Imported: max(sum.Imported, traces.Imported)}
+	}
+	return sum, len(roots), nil
+}
+
+func (a answer) traces() (traces wire.Traces, err error) {
+	err = codec.Decode(a.Report, &traces)
+	return traces, err
+}
+
+func forExport(f *memory.ForExport) *ForExport {
+	if f == nil {
+		return nil
+	}
+	converted := &ForExport{Own: expiryOf(f.OwnDeadline), Renewal: f.Renewal, ReadAt: f.ReadAt.UTC()}
+	if f.RenewedAt != 0 {
+		converted.RenewedAt = f.RenewedAt.UTC()
+	}
+	return converted
+}
