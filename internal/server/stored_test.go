@@ -56,7 +56,10 @@ type diary struct {
 	cluster *dev.Cluster
 }
 
-const diarist = "ana"
+const (
+	diarist = "ana"
+	century = 100 * 365 * 24 * time.Hour
+)
 
 var (
 	largeValue = json.RawMessage(`"` + strings.Repeat("large ", 500) + `"`)
@@ -64,7 +67,8 @@ var (
 		Name: "episodic", Version: 2, Fields: map[string]string{"text": "content"},
 		From: wire.Pattern{Namespace: &[]string{"notes"}}, To: wire.Pattern{Namespace: &[]string{"episodic"}},
 	}
-	toDialogue = client.Migration{
+	renewLasting = client.GetRequest{Owner: diarist, Namespace: []string{"turns"}, Key: "lasting", RefreshTTL: true}
+	toDialogue   = client.Migration{
 		Name: "dialogue", Version: 3, From: wire.Pattern{Namespace: &[]string{"turns"}}, To: wire.Pattern{Namespace: &[]string{"dialogue"}},
 	}
 )
@@ -166,7 +170,7 @@ func writeDirectory(t *testing.T, binary string) {
 
 	large, expiring, lasting := note("files/large"), note("turns/expired"), note("turns/lasting")
 	large.Value, large.Embedding = largeValue, []float32{1, 2, 3}
-	expiring.Lifetime, lasting.Lifetime = client.Lifetime{TTL: time.Hour}, client.Lifetime{TTL: 100 * 365 * 24 * time.Hour}
+	expiring.Lifetime, lasting.Lifetime = client.Lifetime{TTL: time.Hour}, client.Lifetime{TTL: century}
 	for _, put := range []client.PutRequest{note("notes/kept"), note("notes/erased"), note("drafts/erased"), note("capped/hidden"), large, expiring, lasting} {
 		d.ok(d.Put(ctx, put))
 	}
@@ -191,6 +195,10 @@ func writeDirectory(t *testing.T, binary string) {
 	d.move(toDialogue)
 	d.erase("notes/erased")
 	d.ok(d.Put(ctx, note("turns/last")))
+	if version >= memory.StrictVersion { // a row that has replaced another, and a renewed one with its quarantined copy
+		d.ok(d.Put(ctx, note("turns/last")))
+		d.ok(d.Get(ctx, renewLasting))
+	}
 	d.ok(nil, errors.Join(d.Close(), d.cluster.Close()))
 
 	file, err := os.OpenFile(archiveOf(version), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
@@ -221,7 +229,18 @@ func (d diary) readDirectory(version memory.Version) {
 		d.Fatalf("a put with a source got %v", err)
 	}
 
+	lasting := memories[len(memories)-3]
+	if renewed := lasting.ExpiresAt.Sub(lasting.UpdatedAt) > century; renewed != (version >= memory.StrictVersion) {
+		d.Fatalf("the renewal is not as it was left: %+v", lasting)
+	}
+	if _, err := d.Get(ctx, renewLasting); version < memory.StrictVersion != errors.Is(err, client.ErrNeedsFloor) {
+		d.Fatalf("a read that renews got %v", err)
+	}
+
 	d.raise(memory.StoreFleet, memory.StoreVersion)
+	if got, err := d.Get(ctx, renewLasting); err != nil || got.Memory.Revision != lasting.Revision || time.Until(got.Memory.ExpiresAt).Round(time.Hour) != century {
+		d.Fatalf("a read that renews got %+v, %v", got.Memory, err)
+	}
 	d.ok(d.Put(ctx, note("facts/c", "turns/last")))
 	d.await(wire.RolledBack, func() (*wire.MigrationStatus, error) { return d.RollBackMigration(ctx, toDialogue.Name, false) })
 	d.erase("turns/expired")

@@ -25,6 +25,7 @@ type model struct {
 	history  *rekey.History
 	closed   *rekey.Mapping  // the migration being prepared
 	tolls    map[erasure]int // how many derived records went with each
+	pasts    map[written]past
 
 	fence      memory.Version
 	asVersion2 bool // the request is logged below store version 3
@@ -49,7 +50,7 @@ type result struct {
 
 func inOrder(all []memory.Record) []memory.Record {
 	for i := range all {
-		all[i].Ancestors = sorted(all[i].Ancestors)
+		all[i].Ancestors, all[i].ForExport = sorted(all[i].Ancestors), nil // the tests of imports hold that to account
 	}
 	return all
 }
@@ -72,7 +73,7 @@ func within(h *rekey.History, r memory.Record, ns memory.Namespace) bool {
 func (m *model) deadline(r memory.Record) memory.Time {
 	for _, p := range m.policies {
 		if within(m.history.Lasting(), r, p.Namespace) {
-			r.ExpiresAt = min(r.ExpiresAt, r.UpdatedAt.Add(time.Duration(p.MaxTTLSeconds)*time.Second))
+			r.ExpiresAt = min(r.ExpiresAt, max(r.UpdatedAt, m.pasts[writtenOf(r)].renewedAt).Add(time.Duration(p.MaxTTLSeconds)*time.Second))
 		}
 	}
 	return r.ExpiresAt
@@ -243,6 +244,7 @@ func (m *model) put(op wire.Op, name memory.Name, epochBefore uint64, c counters
 		return result{}, memory.Conflict
 	}
 	m.records[r.Name] = r
+	m.notePut(r, old)
 	return result{Revision: r.Revision, Epoch: c.epoch, ExpiresAt: m.deadline(r)}, ""
 }
 

@@ -64,6 +64,7 @@ type world struct {
 	shards []*replica
 	orders wire.Orders
 	recent []sent
+	walker *walker
 	seen   map[string]int
 }
 
@@ -76,7 +77,7 @@ type sent struct {
 
 func newWorld(t *testing.T, seed uint64, store memory.Version, seen map[string]int) *world {
 	w := &world{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, store: store, seen: seen}
-	w.model = model{now: dawn, fence: store, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, tolls: map[erasure]int{}}
+	w.model = model{now: dawn, fence: store, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, tolls: map[erasure]int{}, pasts: map[written]past{}}
 	shared := memkv.New()
 	for i, r := range []wire.Range{{First: 0, Last: math.MaxInt32}, {First: math.MaxInt32 + 1, Last: math.MaxUint32}} {
 		s := newReplica(t, shared, wire.GroupID(i+1), r)
@@ -155,6 +156,10 @@ func (w *world) live(events int) {
 			w.compare()
 		case n < 51 && len(w.shards) < 6 && w.oneIn(2):
 			w.split()
+		case n < 65 && w.store >= memory.StrictVersion:
+			w.renew(name)
+		case n < 95 && w.store >= memory.StrictVersion:
+			w.turnPage()
 		default:
 			w.batch(name)
 		}
