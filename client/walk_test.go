@@ -15,107 +15,119 @@ import (
 
 func TestWalksAndRenewals(t *testing.T) {
 	t.Parallel()
-	c := devtest.Dial(t, devtest.Start(t, dev.Config{}), client.Options{Timeout: devtest.Patience})
-	const records = 30
-	save := func(ctx context.Context, owner string, i int) error {
-		_, err := c.Put(ctx, client.PutRequest{
-			Owner: owner, Namespace: []string{fmt.Sprintf("n%02d", i)}, Key: "k", Value: []byte("{}"), Lifetime: client.Lifetime{TTL: time.Hour},
-		})
-		return err
-	}
-	fill := func(t *testing.T) (owner string, names []string) {
-		for i := range records {
-			if err := save(t.Context(), t.Name(), i); err != nil {
-				t.Fatal(err)
-			}
-			names = append(names, fmt.Sprintf("n%02d", i))
-		}
-		return t.Name(), names
-	}
-	walk := func(t *testing.T, r client.ListRequest, each func(client.Memory)) (names []string) {
-		for m, err := range c.All(t.Context(), r) {
-			if names = append(names, slices.Clone(m.Namespace)...); err != nil || len(names) > 10*records {
-				t.Fatalf("after %d records: %v", len(names), err)
-			}
-			each(m)
-		}
-		return slices.Sorted(slices.Values(names))
-	}
+	c := pager{devtest.Dial(t, devtest.Start(t, dev.Config{}), client.Options{Timeout: devtest.Patience})}
+	t.Run("All yields each record once beside writers", c.eachOnceBesideWriters)
+	t.Run("All ends although its loop is slow and adds records", c.endsBesideItsOwnWrites)
+	t.Run("pages that renew keep their order", c.renewingKeepsOrder)
+	t.Run("namespaces do not shift under a cursor", c.namespacesDoNotShift)
+}
 
-	t.Run("All yields each record once beside writers", func(t *testing.T) {
-		owner, want := fill(t)
-		ctx, stop := context.WithCancel(t.Context())
-		var writers sync.WaitGroup
-		defer writers.Wait()
-		defer stop()
-		for w := range 8 {
-			writers.Go(func() {
-				for i := w; save(ctx, owner, i%records) == nil; i += 7 {
-				}
-			})
-		}
-		for limit := range 40 {
-			if got := walk(t, client.ListRequest{Owner: owner, Limit: 1 + limit%7, RefreshTTL: limit%2 == 0}, func(client.Memory) {}); !slices.Equal(got, want) {
-				t.Fatalf("walk %d yielded %q", limit, got)
-			}
-		}
+// A pager keeps each of an owner's records in a namespace of its own.
+type pager struct{ *client.Client }
+
+const paged = 30
+
+func (c pager) save(ctx context.Context, owner string, i int) error {
+	_, err := c.Put(ctx, client.PutRequest{
+		Owner: owner, Namespace: []string{fmt.Sprintf("n%02d", i)}, Key: "k", Value: []byte("{}"), Lifetime: client.Lifetime{TTL: time.Hour},
 	})
+	return err
+}
 
-	t.Run("All ends although its loop is slow and adds records", func(t *testing.T) {
-		owner, want := fill(t)
-		added := records
-		got := walk(t, client.ListRequest{Owner: owner}, func(client.Memory) {
-			if added++; save(t.Context(), owner, added) != nil {
-				t.Fatal("a put failed")
-			}
-			if added > records+3 {
-				return
-			}
-			// An erase returns only once the page has lapsed.
-			if _, err := c.EraseKey(t.Context(), client.EraseKeyRequest{Owner: owner, Key: "none"}); err != nil {
-				t.Fatal(err)
+func (c pager) fill(t *testing.T) (owner string, names []string) {
+	for i := range paged {
+		if err := c.save(t.Context(), t.Name(), i); err != nil {
+			t.Fatal(err)
+		}
+		names = append(names, fmt.Sprintf("n%02d", i))
+	}
+	return t.Name(), names
+}
+
+func (c pager) walk(t *testing.T, r client.ListRequest, each func(client.Memory)) (names []string) {
+	for m, err := range c.All(t.Context(), r) {
+		if names = append(names, m.Namespace...); err != nil || len(names) > 10*paged {
+			t.Fatalf("after %d records: %v", len(names), err)
+		}
+		each(m)
+	}
+	return slices.Sorted(slices.Values(names))
+}
+
+func (c pager) eachOnceBesideWriters(t *testing.T) {
+	owner, want := c.fill(t)
+	ctx, stop := context.WithCancel(t.Context())
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	for w := range 8 {
+		writers.Go(func() {
+			for i := w; c.save(ctx, owner, i%paged) == nil; {
+				i += 7
 			}
 		})
-		if len(got) < records || len(got) > records+1 || !slices.Equal(got[:records], want) {
-			t.Fatalf("it yielded %q", got)
+	}
+	for limit := range 40 {
+		if got := c.walk(t, client.ListRequest{Owner: owner, Limit: 1 + limit%7, RefreshTTL: limit%2 == 0}, func(client.Memory) {}); !slices.Equal(got, want) {
+			t.Fatalf("walk %d yielded %q", limit, got)
+		}
+	}
+}
+
+func (c pager) endsBesideItsOwnWrites(t *testing.T) {
+	owner, want := c.fill(t)
+	added := paged
+	got := c.walk(t, client.ListRequest{Owner: owner}, func(client.Memory) {
+		if added++; c.save(t.Context(), owner, added) != nil {
+			t.Fatal("a put failed")
+		}
+		if added > paged+3 {
+			return
+		}
+		// An erase returns only once the page has lapsed.
+		if _, err := c.EraseKey(t.Context(), client.EraseKeyRequest{Owner: owner, Key: "none"}); err != nil {
+			t.Fatal(err)
 		}
 	})
+	if len(got) < paged || len(got) > paged+1 || !slices.Equal(got[:paged], want) {
+		t.Fatalf("it yielded %q", got)
+	}
+}
 
-	t.Run("pages that renew keep their order", func(t *testing.T) {
-		owner, _ := fill(t)
-		before, err := c.List(t.Context(), client.ListRequest{Owner: owner, Limit: records})
-		for offset := 0; offset < records && err == nil; offset += 10 {
-			var batch client.BatchResult
-			batch, err = c.Batch(t.Context(), owner, []client.Operation{
-				client.ListRequest{Limit: 10, Offset: offset, RefreshTTL: true}, client.EraseKeyRequest{Key: "none"},
-			})
-			for i := 0; i < 10 && err == nil; i++ {
-				got, was := batch.Results[0].List.Memories[i], before.Memories[offset+i]
-				if got.Revision != was.Revision || !got.ExpiresAt.After(was.ExpiresAt) {
-					t.Fatalf("record %d is %+v, and was %+v", offset+i, got, was)
-				}
+func (c pager) renewingKeepsOrder(t *testing.T) {
+	owner, _ := c.fill(t)
+	before, err := c.List(t.Context(), client.ListRequest{Owner: owner, Limit: paged})
+	for offset := 0; offset < paged && err == nil; offset += 10 {
+		var batch client.BatchResult
+		batch, err = c.Batch(t.Context(), owner, []client.Operation{
+			client.ListRequest{Limit: 10, Offset: offset, RefreshTTL: true}, client.EraseKeyRequest{Key: "none"},
+		})
+		for i := 0; i < 10 && err == nil; i++ {
+			got, was := batch.Results[0].List.Memories[i], before.Memories[offset+i]
+			if got.Revision != was.Revision || !got.ExpiresAt.After(was.ExpiresAt) {
+				t.Fatalf("record %d is %+v, and was %+v", offset+i, got, was)
 			}
+		}
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (c pager) namespacesDoNotShift(t *testing.T) {
+	owner, want := c.fill(t)
+	var got []string
+	for r, more := (client.NamespacesRequest{Owner: owner, Limit: 10}), true; more; {
+		page, err := c.Namespaces(t.Context(), r)
+		if got = append(got, slices.Concat(page.Namespaces...)...); err == nil && page.Cursor != "" {
+			_, err = c.EraseNamespace(t.Context(), owner, page.Namespaces[0])
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
-	})
-
-	t.Run("namespaces do not shift under a cursor", func(t *testing.T) {
-		owner, want := fill(t)
-		var got []string
-		for r, more := (client.NamespacesRequest{Owner: owner, Limit: 10}), true; more; {
-			page, err := c.Namespaces(t.Context(), r)
-			if got = append(got, slices.Concat(page.Namespaces...)...); err == nil && page.Cursor != "" {
-				_, err = c.EraseNamespace(t.Context(), owner, page.Namespaces[0])
-			}
-			if err != nil {
-				t.Fatal(err)
-			}
-			r.Cursor, more = page.Cursor, page.Cursor != ""
-		}
-		if !slices.Equal(got, want) {
-			t.Fatalf("the pages show %q", got)
-		}
-	})
+		r.Cursor, more = page.Cursor, page.Cursor != ""
+	}
+	if !slices.Equal(got, want) {
+		t.Fatalf("the pages show %q", got)
+	}
 }

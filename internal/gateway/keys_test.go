@@ -99,6 +99,7 @@ func TestKeysAtEveryDoor(t *testing.T) {
 		allowed string
 	}{
 		"get":          {over("POST", api.PathGet, `{`+name+`}`), "read ada acme"},
+		"renewing get": {over("POST", api.PathGet, `{`+name+`, "refresh_ttl": true}`), "ada acme"},
 		"put":          {over("POST", api.PathPut, `{`+name+`, "value": 1, "ttl_seconds": 60}`), "write ada acme"},
 		"erase":        {over("POST", api.PathErase, `{"owner": "acme:ada", "scope": "namespace", "namespace": ["n"]}`), "erase ada acme"},
 		"batch":        {over("POST", api.PathBatch, `{"owner": "acme:ada", "operations": [{"get": {"key": "k"}}, {"put": {"key": "k", "value": 1, "ttl_seconds": 60}}]}`), "ada acme"},

@@ -1,10 +1,7 @@
 package server_test
 
 import (
-	"archive/zip"
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -17,16 +14,7 @@ import (
 
 func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader(archiveOf(memory.DerivedVersion))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer archive.Close()
-	dir := t.TempDir()
-	if err := os.CopyFS(filepath.Join(dir, "node-1"), archive); err != nil {
-		t.Fatal(err)
-	}
-	d, ctx := open(t, dev.Config{Dir: dir, Gateways: 1}, 2), t.Context()
+	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{Gateways: 1}), t.Context()
 	gateway, err := remote.New(remote.Options{Endpoint: d.cluster.Endpoint(), Version: 2})
 	d.ok(gateway, err)
 

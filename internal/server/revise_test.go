@@ -1,10 +1,7 @@
 package server_test
 
 import (
-	"archive/zip"
 	"errors"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/lanternway/lethe/client"
@@ -14,16 +11,7 @@ import (
 
 func TestRevisingPutsWorkBelowStoreFloor3(t *testing.T) {
 	t.Parallel()
-	archive, err := zip.OpenReader(archiveOf(memory.DerivedVersion))
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer archive.Close()
-	dir := t.TempDir()
-	if err := os.CopyFS(filepath.Join(dir, "node-1"), archive); err != nil {
-		t.Fatal(err)
-	}
-	d, ctx := open(t, dev.Config{Dir: dir}, 2), t.Context()
+	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{}), t.Context()
 	stale := func(put client.PutRequest) {
 		t.Helper()
 		_, alone := d.Put(ctx, put)

@@ -35,18 +35,22 @@ func TestDirectoryOfEveryStoreVersionOpens(t *testing.T) {
 	for version := memory.Version(1); version <= memory.StoreVersion; version++ {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			t.Parallel()
-			archive, err := zip.OpenReader(archiveOf(version))
-			if err != nil {
-				t.Fatalf("%v; docs/store-versions.md says how to add it", err)
-			}
-			defer archive.Close()
-			dir := t.TempDir()
-			if err := os.CopyFS(filepath.Join(dir, "node-1"), archive); err != nil {
-				t.Fatal(err)
-			}
-			open(t, dev.Config{Dir: dir}, 2).readDirectory(version)
+			openArchive(t, version, dev.Config{}).readDirectory(version)
 		})
 	}
+}
+
+func openArchive(t *testing.T, version memory.Version, cfg dev.Config) diary {
+	archive, err := zip.OpenReader(archiveOf(version))
+	if err != nil {
+		t.Fatalf("%v; docs/store-versions.md says how to add it", err)
+	}
+	defer archive.Close()
+	cfg.Dir = t.TempDir()
+	if err := os.CopyFS(filepath.Join(cfg.Dir, "node-1"), archive); err != nil {
+		t.Fatal(err)
+	}
+	return open(t, cfg, 2)
 }
 
 // A diary is one owner's records in a cluster of one node.

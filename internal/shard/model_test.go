@@ -184,7 +184,9 @@ func (m *model) do(req *wire.Request) answer {
 				a.Results[i], a.Code = m.put(op, name, a.Epoch, c)
 			default:
 				a.Results[i], a.Code = m.read(op, name, req.Lease.Versions.App)
-				if a.Code == memory.InvalidRequest && req.Writes() { // for what it found, so after the writes
+				_, owner := m.history.ResolveOwner(req.Owner)
+				emptied := a.Code == memory.NameRetired && op.Kind != wire.Get && owner == rekey.Live && !m.asVersion2
+				if (a.Code == memory.InvalidRequest || emptied) && req.Writes() { // for what it found, so after the writes
 					a.Results[i], a.Code = result{Failed: true}, ""
 				}
 			}

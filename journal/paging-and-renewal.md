@@ -1,0 +1,39 @@
+# Walks that survive writes, and renewal in the shard
+
+## Walks
+
+A cursor was the next revision. A touch or an overwrite moved a record above it, so the walk skipped a live record. A commit or a rollback
+between pages gave an empty last page: 10 records of 30, and no error.
+
+| Option | Why not |
+|---|---|
+| Fail the walk when the owner has been written to | A busy owner could never be read. |
+| Hold a snapshot for the walk | It dies with the leader, and keeps erased bytes. |
+| Order lists by creation | Lists are newest first by last write, and the main job reads them so. |
+| Walk again over what was written meanwhile, until nothing was | It never ends beside a faster writer. The export did this. |
+| Leave a forwarding key at each replaced revision | Exactly once and in order, but every overwrite pays a key, and cursors expire with those keys. |
+| Show all rewritten records at the end, by first revision | It ends, but a loop that updates what it reads sees everything twice, at a cost that is quadratic. |
+| **The same, but the cursor notes which may be owed** | Chosen. A row keeps its first and its previous revision, a few bytes and no key. A rewrite of a revision that the walk has passed is not owed. |
+
+The cursor holds a range of first revisions, not a set, so that its size is fixed. That is why a record can come twice.
+
+The iterators read a lapsed page again, and used to skip revisions at or above the last one yielded. Rewritten records break that. The first
+replacement skipped records created after the first page's newest write, and was wrong: an import keeps its source's times. Now they remember what they yielded,
+and read a lapsed first page again with a limit of one, which gets them to a cursor.
+
+## Renewal
+
+The gateway and both LangGraph packages each renewed with a touch, whose lifetime was `expires_at` less `updated_at`. That reordered the list (three
+pages by offset missed 20 of 30), overflowed for the year 9999, took a policy's deadline for the record's own, and gave an imported record only the time that it had left.
+
+| Option | Why not |
+|---|---|
+| Log the read, and renew what it finds as it applies | A scan or a ranking would run on every replica and hold up the log. |
+| A second request from the client, naming revisions | Two round trips inside one validity, and logic in each client. |
+| **The leader reads, logs the revisions in its reply, and then answers** | Chosen. The entry has no names, needs no request id, and has at most 256 rows. |
+
+Each attempt carries a not-after time 2 s ahead. Without it, a copy that was delayed in the network could renew at any later time, and the checker
+could put no bound on any deadline in its scope.
+
+A record without a deadline is not renewed, as before, so that reading it stays free of writes. The checker first assumed otherwise, and the simulator
+showed the difference: a policy that is set later counts from that record's last write.
