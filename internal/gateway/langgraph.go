@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -164,15 +165,20 @@ func (c *call) namespacesEndingInOwner(ctx context.Context, h home, body *api.Li
 	listing := search.NewNamespaces(search.NamespaceQuery{
 		Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: cmp.Or(orZero(body.Limit), 100), Offset: body.Offset,
 	})
-	for offset, more := 0, true; more; offset += client.MaxLimit {
-		stored, err := c.namespaces(ctx, &api.ListNamespaces{Owner: h.owner, Prefix: h.namespace, Limit: new(client.MaxLimit), Offset: offset})
+	for offset, next := 0, new(""); next != nil; offset += client.MaxLimit {
+		list := api.ListNamespaces{Owner: h.owner, Prefix: h.namespace, Limit: new(client.MaxLimit), Cursor: *next}
+		stored, err := c.namespaces(ctx, &list)
+		if errors.Is(err, memory.NeedsFloor) { // below store floor 3 there are only offsets, which an erase can shift
+			list.Cursor, list.Offset = "", offset
+			stored, err = c.namespaces(ctx, &list)
+		}
 		if err != nil {
 			return nil, err
 		}
 		for _, namespace := range stored.Namespaces {
 			listing.Offer(0, memory.NewNamespace(h.outside(namespace)...))
 		}
-		more = len(stored.Namespaces) == client.MaxLimit
+		next = stored.Cursor
 	}
 	reply := new(api.ItemNamespaces)
 	for _, found := range listing.Page() {

@@ -53,8 +53,11 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 		Owner: body.Owner, Prefix: body.Prefix, Suffix: body.Suffix,
 		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Cursor: body.Cursor, Offset: body.Offset,
 	}, c.options()...)
+	if err != nil {
+		return api.Namespaces{}, err // the call may go on, and must not rely on this
+	}
 	c.rely(&result.Validity)
-	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch}, err
+	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch}, nil
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {

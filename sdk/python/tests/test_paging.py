@@ -5,6 +5,8 @@ import subprocess
 from datetime import UTC, datetime, timedelta
 
 import pytest
+from langgraph.store.base import PutOp
+from langgraph_sdk import get_sync_client
 
 from lethe import Lethe, NameRetiredError, Put
 from lethe.langgraph import LetheStore
@@ -78,3 +80,15 @@ def test_all_fails_when_its_name_is_retired(own_cluster, connect, owner):
     operate(endpoint, "migrate", "commit", "diary", "--wait")
     with pytest.raises(NameRetiredError):
         list(walk)
+
+
+@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_2"])
+def test_namespaces_past_one_page(request, cluster, owner):
+    endpoint = request.getfixturevalue(cluster)
+    with LetheStore(Lethe(endpoint, version=2), owner="{owner}") as store:
+        store.batch([PutOp((owner, f"{i:04}", owner), "k", {}, ttl=5) for i in range(1002)])
+        last = [(owner, "1000", owner), (owner, "1001", owner)]
+        assert store.list_namespaces(prefix=(owner,), offset=1000) == last
+    with get_sync_client(url=endpoint, headers={"Lethe-Protocol-Version": "2"}) as stock:
+        listed = stock.store.list_namespaces(prefix=[owner], suffix=[owner], offset=1000)
+        assert [*map(tuple, listed["namespaces"])] == last

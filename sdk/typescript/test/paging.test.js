@@ -1,6 +1,6 @@
 // Pages beside renewals, writes, policies and re-keys.
 
-import { dev, keys, newOwner } from "./harness.js";
+import { dev, devAtFloor2, keys, newOwner } from "./harness.js";
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, test } from "node:test";
@@ -87,4 +87,13 @@ test("all fails when its name is retired", async () => {
   await assert.rejects(async () => {
     while (!(await walk.next()).done);
   }, NameRetiredError);
+});
+
+test("namespaces past one page, below store floor 3", async (t) => {
+  const client = new Lethe({ endpoint: (await devAtFloor2((end) => t.after(end))).endpoint, version: 2 });
+  const store = new LetheStore({ client, owner: "{owner}", ttl: { defaultTtl: 5 } });
+  await store.batch(
+    Array.from({ length: 1002 }, (_, i) => ({ namespace: ["bo", `${1000 + i}`], key: "k", value: {} })),
+  );
+  assert.deepEqual((await store.listNamespaces({ prefix: ["bo"], offset: 1000 })).map(String), ["bo,2000", "bo,2001"]);
 });

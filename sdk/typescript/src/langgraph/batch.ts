@@ -1,7 +1,13 @@
 import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } from "@langchain/langgraph-checkpoint";
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
-import { InvalidRequestError, OutcomeUnknownError, StaleEpochError, TooLargeError } from "../errors.js";
+import {
+  InvalidRequestError,
+  NeedsFloorError,
+  OutcomeUnknownError,
+  StaleEpochError,
+  TooLargeError,
+} from "../errors.js";
 import { lapseError } from "../session.js";
 import type * as t from "../types.js";
 import type { Run } from "./runs.js";
@@ -193,7 +199,7 @@ export class Batch {
   }
 
   async #namespaces(op: ListNamespacesOperation): Promise<Answer> {
-    const { client, templates } = this.settings;
+    const { templates } = this.settings;
     const [start, end] = range(op, 100);
     const conditions = op.matchConditions ?? [];
     const paths = new Map(conditions.map(({ matchType, path }) => [matchType, path]));
@@ -205,10 +211,13 @@ export class Batch {
     for (const { owner, namespace: stored } of await this.#scopes(prefix, true)) {
       // The cluster has a placeholder for the owner's label, so it can neither match nor sort by that label.
       const exact = named && !suffix.includes(owner) && !suffix.includes(OWNER);
+      let cursor: string | null = null;
       for (let offset = 0, more = end > 0; more;) {
         const limit = exact ? Math.min(end - offset, MAX_LIMIT) : MAX_LIMIT;
         const request = { owner, prefix: stored, limit, offset, ...(exact && { suffix, maxDepth: op.maxDepth }) };
-        const { namespaces, epoch, validity } = await client.namespaces(request, this.#call);
+        const page = await this.#namespacesFrom(cursor, request);
+        const { namespaces, epoch, validity } = page;
+        cursor = page.cursor;
         this.run.read(owner, epoch, []);
         for (const namespace of namespaces) {
           const shown = templates.shown({ owner, namespace });
@@ -223,6 +232,16 @@ export class Batch {
       .slice(start, end)
       .map((name) => found.get(name)!);
     return { result: kept.map(({ labels }) => labels), validities: kept.map(({ validity }) => validity) };
+  }
+
+  /** Below store floor 3 there are only offsets, which an expiry can shift. */
+  async #namespacesFrom(cursor: string | null, request: t.Owned & t.ListNamespaces): Promise<t.Namespaces> {
+    try {
+      return await this.settings.client.namespaces(cursor ? { ...request, cursor, offset: 0 } : request, this.#call);
+    } catch (error) {
+      if (!(error instanceof NeedsFloorError)) throw error;
+      return this.settings.client.namespaces(request, this.#call);
+    }
   }
 
   async #scopes(prefix: string[], wildcards: boolean): Promise<Scope[]> {

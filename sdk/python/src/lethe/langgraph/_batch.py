@@ -3,13 +3,14 @@
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import Any
 
 from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, SearchItem, SearchOp
 
 from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
-from .._errors import InvalidRequestError, OutcomeUnknownError, StaleEpochError, TooLargeError
+from .._errors import InvalidRequestError, NeedsFloorError, OutcomeUnknownError, StaleEpochError, TooLargeError
 from .._operations import Get, List, Operation, Search
 from .._results import Memory, Page
 from .._session import Plan, Session, lapse_error
@@ -176,25 +177,29 @@ class Batch:
         for owner, stored in (yield from self._scopes(prefix, wildcards=True)):
             # The cluster has a placeholder for the owner's label, so it can neither match nor sort by that label.
             exact = named and owner not in suffix and OWNER not in suffix
-            offset, more = 0, end > 0
+            offset, cursor, more = 0, None, end > 0
             while more:
                 limit = min(end - offset, _MAX_LIMIT) if exact else _MAX_LIMIT
-                page = yield from _calls.namespaces(
+                read = partial(
+                    _calls.namespaces,
                     self.session,
                     owner,
                     prefix=stored,
                     suffix=suffix if exact else (),
                     max_depth=op.max_depth if exact else None,
                     limit=limit,
-                    offset=offset,
                     valid_for=self.valid_for,
                 )
+                try:
+                    page = yield from read(cursor=cursor, offset=0 if cursor else offset)
+                except NeedsFloorError:  # below store floor 3 there are only offsets, which an expiry can shift
+                    page = yield from read(offset=offset)
                 self._seen.append((owner, page.epoch, ()))
                 for namespace in page.namespaces:
                     shown = self.templates.shown(owner, namespace)
                     if exact or _ends_with(shown, suffix):
                         found[shown[: op.max_depth]] = page.validity
-                offset += limit
+                offset, cursor = offset + limit, page.cursor
                 more = len(page.namespaces) == limit and (offset < end or not exact)
         kept = sorted(found)[op.offset : end]
         return _Answer(kept, [found[namespace] for namespace in kept])
