@@ -132,6 +132,24 @@ func (c Caller) MayRequest(req *wire.Request) *memory.Error {
 	return nil
 }
 
+// Confined reports whether the caller may reach only some owners.
+func (c Caller) Confined() bool {
+	return c.key != nil && (c.key.Owner != "" || c.key.OwnerPrefix != "")
+}
+
+// MayReach refuses a caller whose erase, by a name that it may use, leads to an owner
+// that has another name now.
+func (c Caller) MayReach(currentOwner string) *memory.Error {
+	if c.key == nil || c.key.reaches(currentOwner) {
+		return nil
+	}
+	return forbidden("a migration has retired this owner's name, and key %s is confined to other owners than the one that it leads to", c.key.ID)
+}
+
+func (k *key) reaches(owner string) bool {
+	return (k.Owner == "" || owner == k.Owner) && strings.HasPrefix(owner, k.OwnerPrefix)
+}
+
 func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	role := wire.ReadRole
 	switch {
@@ -149,7 +167,7 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	case k.Owner == "" && k.OwnerPrefix == "":
 	case kind == wire.ListOwners || kind == wire.Locate:
 		return forbidden("key %s is confined to some owners, and this looks across all", k.ID)
-	case k.Owner != "" && owner != k.Owner, !strings.HasPrefix(owner, k.OwnerPrefix):
+	case !k.reaches(owner):
 		return forbidden("key %s is confined to other owners than this one", k.ID)
 	}
 	return nil

@@ -174,7 +174,7 @@ func (h *history) erased(record *barrier.Carried, c *chapter) bool {
 			record.ExpiresAt = min(record.ExpiresAt, deadline)
 		}
 	}
-	return c.erases.Covers(c.rules.Hasher, c.rules.Names.Reaching(record.Name, record.Lineage), record.Epoch)
+	return c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch)
 }
 
 // names reports whether an erase can still reach the record by each of its ancestors.

@@ -55,11 +55,10 @@ func (o *Owner) erased(row *Row) bool {
 	return false
 }
 
-// A namespace erase covers the names that a record had at that moment. A row
-// that got its stored name later was written later, or was judged alive when it
-// was moved.
+// A namespace erase goes by the names of its moment. A row that got its stored name
+// later was written later, or was judged alive when it was moved.
 func (o *Owner) covers(pending *erase.Pending, row *Row) bool {
-	return row.namedAt() < pending.At.Time && o.Names.at(pending.At).reaches(pending.Namespace, row.name)
+	return row.namedAt() < pending.At.Time && o.Names.covers(pending.At, pending.Namespace, row.name)
 }
 
 // erasedWithSource returns the first erase since the row was written that covered
@@ -71,7 +70,7 @@ func (o *Owner) erasedWithSource(row *Row) *erase.Spread {
 	lineage := o.lineage(row)
 	for i := range o.state.Spreads {
 		spread := &o.state.Spreads[i]
-		if row.epoch < spread.Epoch && row.movedAt < spread.At.Time && o.Names.at(spread.At).hasAncestorIn(spread.Scope, row, lineage) {
+		if row.epoch < spread.Epoch && row.movedAt < spread.At.Time && o.Names.hasAncestorIn(spread.At, spread.Scope, row, lineage) {
 			return spread
 		}
 	}
@@ -83,8 +82,7 @@ func (o *Owner) deadline(row *Row) memory.Time {
 	deadline := row.deadline
 	for i := range o.policies {
 		policy := &o.policies[i]
-		capped := policy.deadline(row)
-		if capped < deadline && row.storedIn(policy.scope) && o.Names.current.caps(policy.Namespace, row) {
+		if capped := policy.deadline(row); capped < deadline && policy.covers(row) {
 			deadline = capped
 		}
 	}
@@ -94,11 +92,9 @@ func (o *Owner) deadline(row *Row) memory.Time {
 // hiddenByEndedPolicy reports whether a policy that is no longer in force had
 // hidden the row by the time it ended.
 func (o *Owner) hiddenByEndedPolicy(row *Row) bool {
-	return slices.ContainsFunc(o.ended, func(ended EndedPolicy) bool { return o.hid(&ended, row) })
+	return slices.ContainsFunc(o.ended, func(ended endedPolicy) bool { return ended.hid(row) })
 }
 
-func (o *Owner) hid(ended *EndedPolicy, row *Row) bool {
-	return row.namedAt() < ended.At.Time &&
-		ended.deadline(row) <= ended.At.Time &&
-		o.Names.at(ended.At).caps(ended.Namespace, row)
+func (p *endedPolicy) hid(row *Row) bool {
+	return row.namedAt() < p.at && p.deadline(row) <= p.at && p.covers(row)
 }

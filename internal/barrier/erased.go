@@ -22,14 +22,14 @@ func (o *Owner) EraseOwner() {
 	o.enlist()
 }
 
-// EraseNamespace hides the rows that have a name in the namespace. RecordErase
+// EraseNamespace hides the rows that the namespace means at this moment. RecordErase
 // comes first. Before store version 3, the doublings were not bounded.
-func (o *Owner) EraseNamespace(ns memory.Namespace, bounded bool) {
+func (o *Owner) EraseNamespace(ns memory.Namespace, at erase.Moment) {
 	waiting := len(o.state.Pending)
-	o.state.CoverNamespace(ns, o.Names.Moment(o.Now))
+	o.state.CoverNamespace(ns, at)
 	if len(o.state.Pending) > max(waiting, freePending) {
 		doublings := (waiting - freePending) / pendingPerDoubling
-		if bounded {
+		if at.Exact {
 			doublings = min(doublings, maxDoublings)
 		}
 		for range 1 << doublings {
@@ -83,7 +83,7 @@ func (o *Owner) sweepErased() {
 // sweepPending looks where the erased rows were stored at the time. They are
 // still there, because a dead row is never moved.
 func (o *Owner) sweepPending(pending *erase.Pending) (done bool) {
-	scope := o.Names.at(pending.At).history.Reach(pending.Namespace, true)
+	scope := o.Names.at(pending.At).Reach(pending.Namespace, true)
 	pending.Unswept = o.Visit(o.Rows(scope, pending.Unswept), o.reap)
 	return pending.Unswept == 0
 }

@@ -60,16 +60,6 @@ func (n *Names) Ancestors(owner string, lineage Lineage) (names []memory.Name, w
 	return names, whole
 }
 
-// Reaching returns every name, live or retired, whose erase covers a record.
-func (n *Names) Reaching(stored memory.Name, lineage Lineage) []memory.Name {
-	names := n.Aliases(stored)
-	ancestors, _ := n.Ancestors(stored.Owner, lineage)
-	for _, ancestor := range ancestors {
-		names = append(names, n.Aliases(ancestor)...)
-	}
-	return names
-}
-
 func (o *Owner) lineage(row *Row) (l Lineage) {
 	if row.flags&derived == 0 {
 		return l

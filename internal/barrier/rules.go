@@ -21,59 +21,15 @@ type Rules struct {
 	// RevisionBase is below every revision that is given out. A restore raises it.
 	RevisionBase uint64
 
-	policies []activePolicy
-	ended    []EndedPolicy
-}
-
-// WithPolicies returns the rules with these policies.
-func (r Rules) WithPolicies(active []Policy, ended []EndedPolicy) Rules {
-	r.policies, r.ended = make([]activePolicy, len(active)), ended
-	for i, policy := range active {
-		r.policies[i] = activePolicy{policy, r.Names.Reach(policy.Namespace, true)}
-	}
-	return r
-}
-
-// An activePolicy knows where its rows can be stored, which spares all other
-// rows the work of finding their names.
-type activePolicy struct {
-	Policy
-	scope []memory.Namespace
-}
-
-// A Policy caps the lifetime of the records that have any name in a namespace.
-type Policy struct {
-	Namespace     memory.Namespace `json:"namespace"`
-	MaxTTLSeconds int64            `json:"max_ttl_seconds"`
-}
-
-// PoliciesOf returns the policies of an order.
-func PoliciesOf(ordered wire.Policies) (active []Policy) {
-	for _, p := range ordered.Active {
-		active = append(active, Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds})
-	}
-	return active
-}
-
-// An EndedPolicy is kept until the rows that it hid have been deleted.
-type EndedPolicy struct {
-	Policy
-	At erase.Moment `json:"at"`
-}
-
-func (p *Policy) deadline(row *Row) memory.Time {
-	if p.MaxTTLSeconds > int64(memory.LastTime-row.refreshedAt())/second {
-		return memory.UntilErased
-	}
-	return row.refreshedAt() + memory.Time(p.MaxTTLSeconds*second)
+	policies []compiledPolicy
+	ended    []endedPolicy
 }
 
 // Names is a shard's name mapping, now and at every earlier moment.
 type Names struct {
 	*rekey.History
 	renames []wire.Rename
-	current mapping
-	earlier sync.Map // erase.Moment without its time → mapping, compiled on first use
+	earlier sync.Map // erase.Moment of no time or era → *rekey.History, compiled on first use
 }
 
 // NewNames compiles the migrations that have been active, oldest first.
@@ -85,12 +41,19 @@ func NewNames(renames []wire.Rename) (*Names, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the shard's migrations: %w", err)
 	}
-	return &Names{History: history, renames: renames, current: mapping{history}}, nil
+	return &Names{History: history, renames: renames}, nil
 }
 
 // Moment marks the current mapping as the one in force at t.
 func (n *Names) Moment(t memory.Time) erase.Moment {
 	return erase.Moment{Time: t, Renames: len(n.renames), Open: n.Open() != nil}
+}
+
+// Exactly is Moment for an erase of what a namespace showed in an era.
+func (n *Names) Exactly(t memory.Time, era rekey.Era) erase.Moment {
+	at := n.Moment(t)
+	at.Exact, at.Era = true, int(era)
+	return at
 }
 
 // knows reports whether the mapping has ever been the one that at marks.
@@ -102,7 +65,7 @@ func (n *Names) knows(at erase.Moment) bool {
 // left, or has now. It yields nothing for a moment that has never been.
 func (n *Names) Since(at erase.Moment) iter.Seq[*rekey.History] {
 	return func(yield func(*rekey.History) bool) {
-		for now := n.Moment(0); n.knows(at) && yield(n.at(at).history) && at != now; {
+		for now := n.Moment(0); n.knows(at) && yield(n.at(at)) && at != now; {
 			if !at.Open {
 				at.Renames++
 			}
@@ -111,12 +74,12 @@ func (n *Names) Since(at erase.Moment) iter.Seq[*rekey.History] {
 	}
 }
 
-func (n *Names) at(at erase.Moment) mapping {
-	if at.Time = 0; at == n.Moment(0) {
-		return n.current
+func (n *Names) at(at erase.Moment) *rekey.History {
+	if at = (erase.Moment{Renames: at.Renames, Open: at.Open}); at == n.Moment(0) {
+		return n.History
 	}
 	if known, ok := n.earlier.Load(at); ok {
-		return known.(mapping)
+		return known.(*rekey.History)
 	}
 	renames := slices.Clone(n.renames[:at.Renames])
 	if at.Open {
@@ -126,25 +89,22 @@ func (n *Names) at(at erase.Moment) mapping {
 	if err != nil {
 		panic(err) // a part of what has compiled before
 	}
-	n.earlier.Store(at, then.current)
-	return then.current
+	n.earlier.Store(at, then.History)
+	return then.History
 }
 
-// A mapping is the names at one moment.
-type mapping struct {
-	history *rekey.History // nil before the first migration
+// covers reports whether an erase of a namespace covers the record that had a live
+// name at its moment.
+func (n *Names) covers(at erase.Moment, ns memory.Namespace, live memory.Name) bool {
+	if at.Exact {
+		return n.at(at).Shows(rekey.Era(at.Era), ns, live)
+	}
+	return hadNameIn(n.at(at), ns, live)
 }
 
-// caps reports whether a policy on the namespace covers the row. Unlike an erase,
-// a policy does not reach by a name that was rolled back: it would go on deleting
-// records for a release that has been withdrawn.
-func (m mapping) caps(ns memory.Namespace, row *Row) bool {
-	return mapping{m.history.Lasting()}.reaches(ns, row.name)
-}
-
-// reaches reports whether the record with a live name has any name, live or
-// retired, in the namespace.
-func (m mapping) reaches(ns memory.Namespace, live memory.Name) bool {
+// hadNameIn is store version 2's rule: the record has any name, live or retired, in
+// the namespace.
+func hadNameIn(h *rekey.History, ns memory.Namespace, live memory.Name) bool {
 	within := func(name memory.Name) bool { return ns.Covers(name.Namespace) }
-	return within(live) || m.history != nil && slices.ContainsFunc(m.history.Aliases(live), within)
+	return within(live) || h != nil && slices.ContainsFunc(h.Aliases(live), within)
 }

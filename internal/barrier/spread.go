@@ -17,12 +17,12 @@ const maxOwnSpread = 1024
 //
 // It deletes the first of them itself, and more if the sweeper is behind. As a rule
 // those are all, and then reads have nothing more to check.
-func (o *Owner) EraseDerived(scope memory.Source) {
+func (o *Owner) EraseDerived(scope memory.Source, at erase.Moment) {
 	waiting, rows := len(o.state.Spreads), firstOwnSweep
 	if waiting >= freePending {
 		rows = maxOwnSpread
 	}
-	o.state.CoverDerived(scope, o.Names.Moment(o.Now))
+	o.state.CoverDerived(scope, at)
 	if o.Allow(min(rows, maxOwnSpread-o.Worked())); o.sweepSpread(&o.state.Spreads[waiting]) {
 		o.state.Spreads = o.state.Spreads[:waiting]
 	}
@@ -57,13 +57,13 @@ func (o *Owner) descendants(spread *erase.Spread) iter.Seq[*Row] {
 }
 
 // hasAncestorIn reports whether a derived row's lineage meets a spread's scope.
-func (m mapping) hasAncestorIn(scope memory.Source, row *Row, lineage Lineage) bool {
+func (n *Names) hasAncestorIn(at erase.Moment, scope memory.Source, row *Row, lineage Lineage) bool {
 	if scope.Key != "" {
 		return lineage.has(scope)
 	}
 	return slices.ContainsFunc(lineage.Ancestors, func(origin memory.Source) bool {
-		name, _ := m.history.Current(row.name.Owner, origin)
-		return m.reaches(scope.Namespace, name)
+		name, _ := n.at(at).Current(row.name.Owner, origin)
+		return n.covers(at, scope.Namespace, name)
 	})
 }
 
@@ -75,7 +75,7 @@ func (o *Owner) countToll(row *Row) {
 		return
 	}
 	byName := func(p erase.Pending) bool { return p.At.Time <= spread.At.Time && o.covers(&p, row) }
-	byPolicy := func(p EndedPolicy) bool { return p.deadline(row) <= spread.At.Time && o.hid(&p, row) }
+	byPolicy := func(p endedPolicy) bool { return p.deadline(row) <= spread.At.Time && p.hid(row) }
 	ownName := erase.Pending{Namespace: spread.Scope.Namespace, At: spread.At}
 	if spread.Scope.Key == "" && byName(ownName) || slices.ContainsFunc(o.state.Pending, byName) || slices.ContainsFunc(o.ended, byPolicy) {
 		return

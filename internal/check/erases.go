@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // An erasure is the erases that cover the same records.
@@ -42,14 +44,13 @@ func (o *owner) placeErases() {
 	}
 	o.fillGaps(byEpoch, open)
 
-	type key struct {
-		scope
-		eras
-	}
-	var keys []key
-	erasures := map[key]*erasure{}
+	var keys []aim
+	erasures := map[aim]*erasure{}
 	for _, w := range o.erases {
-		k := key{w.scope(), o.erasOf(w.start, w.end)}
+		k := aim{scope: w.scope(), eras: o.erasOf(w.start, w.end)}
+		if w.op.Kind == wire.EraseNamespace {
+			k.rules, k.version = o.rulesDuring(w.start, w.end), w.call.Version
+		}
 		if erasures[k] == nil {
 			keys, erasures[k] = append(keys, k), &erasure{}
 		}
@@ -61,16 +62,16 @@ func (o *owner) placeErases() {
 		o.countErase(w, k.eras)
 	}
 	for _, k := range keys {
-		e := erasures[k]
+		e, reach := erasures[k], o.reach(k)
 		e.index()
 		if k.key == "" {
 			for _, r := range o.records { // in any order: each is on its own
-				o.attach(r, e, k.scope, k.eras)
+				r.attach(e, reach)
 			}
 			continue
 		}
 		for _, t := range cmp.Or(first(e.placed), first(e.open)).targets {
-			o.attach(t.record, e, k.scope, k.eras)
+			t.record.attach(e, reach)
 		}
 	}
 }
@@ -137,14 +138,9 @@ func (e *erasure) after(epoch uint64) int {
 	return sort.Search(len(e.placed), func(i int) bool { return e.placed[i].lowEpoch() > epoch })
 }
 
-func (o *owner) attach(r *record, e *erasure, s scope, during eras) {
-	some, all := false, true
-	for era := during.first; era <= during.last; era++ {
-		covered := o.reaches(s, r, era)
-		some, all = some || covered, all && covered
-	}
-	if some {
-		r.erasures = append(r.erasures, cover{e, all})
+func (r *record) attach(e *erasure, reach func(*record) (maybe, surely bool)) {
+	if maybe, surely := reach(r); maybe {
+		r.erasures = append(r.erasures, cover{e, surely})
 	}
 }
 

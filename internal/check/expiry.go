@@ -41,6 +41,7 @@ type policy struct {
 	wire.Policy
 	began, ended moment
 	deleted      bool
+	named        moment // when its namespace got a policy, and has had one since
 }
 
 // readPolicies follows the changes of each namespace's policy. A change may
@@ -49,10 +50,10 @@ func (j *judge) readPolicies() {
 	var changes []*policy
 	for _, step := range slices.SortedStableFunc(slices.Values(j.steps), func(a, b *Step) int { return cmp.Compare(a.Start, b.Start) }) {
 		deleted := step.Call.Verb == wire.DeletePolicy
-		if step.Call.Policy == nil || step.Call.Verb != wire.SetPolicy && !deleted || step.wasInvalid() {
+		if step.Call.Policy == nil || step.Call.Verb != wire.SetPolicy && !deleted || step.wasRefused() {
 			continue
 		}
-		change := &policy{*step.Call.Policy, moment{step.Start, Never}, moment{Never, Never}, deleted}
+		change := &policy{Policy: *step.Call.Policy, began: moment{step.Start, Never}, ended: moment{Never, Never}, deleted: deleted}
 		if !deleted {
 			change.began.earliest = max(step.Start, j.floors.asked(change.Version))
 		}
@@ -69,11 +70,22 @@ func (j *judge) readPolicies() {
 			p.ended = moment{min(p.ended.earliest, change.began.earliest), min(p.ended.latest, change.began.latest)}
 		}
 	}
+	named := map[memory.Namespace]moment{}
+	for _, p := range changes {
+		if first, has := named[p.Namespace]; p.deleted {
+			delete(named, p.Namespace)
+		} else {
+			if p.named = p.began; has {
+				p.named = moment{min(first.earliest, p.began.earliest), min(first.latest, p.began.latest)}
+			}
+			named[p.Namespace] = p.named
+		}
+	}
 	j.policies = slices.DeleteFunc(changes, func(p *policy) bool { return p.deleted })
 }
 
-func (s *Step) wasInvalid() bool {
-	return s.Reply.Err != nil && s.Reply.Err.Code == memory.InvalidRequest
+func (s *Step) wasRefused() bool {
+	return s.Reply.Err != nil && (s.Reply.Err.Code == memory.InvalidRequest || s.Reply.Err.Code == memory.NeedsFloor)
 }
 
 // A limit is a policy's cap while it covers one record.
@@ -82,41 +94,46 @@ type limit struct {
 	maybe, surely span
 }
 
-// limitsOf returns the caps that a record comes under, by any of its names that
-// was not rolled back.
+// limitsOf returns the caps that a record comes under.
 func (o *owner) limitsOf(r *record) []limit {
 	if r.limits != nil || len(o.policies) == 0 {
 		return r.limits
 	}
 	r.limits = []limit{}
-	last := era(len(o.eraBegins) - 1)
 	for _, p := range o.policies {
-		during := o.erasOf(p.began.earliest, p.ended.latest)
-		covered := func(e era) bool {
-			return e <= during.last && anyWithin(o.namesOf(r, e).lasting, p.Namespace)
-		}
-		for e := during.first; e <= during.last; e++ {
-			if !covered(e) {
-				continue
-			}
-			from, until := moment{math.MinInt64, math.MinInt64}, moment{Never, Never}
-			if e > during.first {
-				from = moment{o.eraBegins[e].earliest, o.eraBegins[e].latest.plus(grace)}
-			}
-			for covered(e + 1) {
-				e++
-			}
-			if e < last {
-				until = o.eraBegins[e+1]
-			}
-			r.limits = append(r.limits, limit{
-				cap:    Time(p.MaxTTLSeconds) * second,
-				maybe:  span{max(p.began.earliest, from.earliest), min(p.ended.latest, until.latest)},
-				surely: span{max(p.began.latest, from.latest), min(p.ended.earliest, until.earliest)},
-			})
+		r.limits = append(r.limits, o.limitsBy(p, func(e era) bool { _, surely := o.caps(p, r, e); return surely })...)
+		for _, l := range o.limitsBy(p, func(e era) bool { maybe, _ := o.caps(p, r, e); return maybe }) {
+			l.surely = span{Never, math.MinInt64}
+			r.limits = append(r.limits, l)
 		}
 	}
 	return r.limits
+}
+
+// limitsBy returns a limit for each run of eras in which a policy covers a record.
+func (o *owner) limitsBy(p *policy, covered func(era) bool) (limits []limit) {
+	during, last := o.erasOf(p.began.earliest, p.ended.latest), era(len(o.eraBegins)-1)
+	for e := during.first; e <= during.last; e++ {
+		if !covered(e) {
+			continue
+		}
+		from, until := moment{math.MinInt64, math.MinInt64}, moment{Never, Never}
+		if e > during.first {
+			from = moment{o.eraBegins[e].earliest, o.eraBegins[e].latest.plus(grace)}
+		}
+		for e < during.last && covered(e+1) {
+			e++
+		}
+		if e < last {
+			until = o.eraBegins[e+1]
+		}
+		limits = append(limits, limit{
+			cap:    Time(p.MaxTTLSeconds) * second,
+			maybe:  span{max(p.began.earliest, from.earliest), min(p.ended.latest, until.latest)},
+			surely: span{max(p.began.latest, from.latest), min(p.ended.earliest, until.earliest)},
+		})
+	}
+	return limits
 }
 
 // A window is when a write expires. A read that ends before it must see the

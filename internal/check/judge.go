@@ -186,6 +186,7 @@ func (j *judge) judgeOwner(name string, calls []*Call) {
 	o.checkConditions()
 	o.checkReads()
 	o.checkRefusals(calls)
+	o.checkMeanings(calls)
 	o.excuseRepeats(calls)
 	o.checkVersions()
 }

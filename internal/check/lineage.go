@@ -144,6 +144,9 @@ func (j *judge) checkNeedsFloor(call *Call) {
 	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
+	case j.mayOverreach(call):
+		j.excused[call] = true
+		j.count(EraseRefused)
 	default:
 		j.violate(call.End, []Promise{Linearizable}, "a call got needs_floor, though the floor allowed it").cite(call)
 	}

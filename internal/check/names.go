@@ -230,7 +230,8 @@ func (o *owner) faceIn(r *record, s scope, e era, version memory.Version) (shown
 	return shown
 }
 
-// reaches reports whether an erase of the scope covers a record.
+// reaches reports whether an erase of a key covers a record, or whether the record has
+// had a name in a wider scope.
 func (o *owner) reaches(s scope, r *record, e era) bool {
 	if s.key != "" {
 		meaning := o.meaning(s, e)

@@ -31,6 +31,11 @@ func (m *Machine) start(call *wire.Call) wire.Reply {
 		}
 		return refuse(memory.Errorf(memory.Conflict, "migration %q is %s, and one is open at a time; %s", last.Order.Name, m.state(last), way))
 	}
+	if m.strict() {
+		if err := m.checkReuse(spec); err != nil {
+			return refuse(err)
+		}
+	}
 
 	g := &migration{Order: wire.MigrationOrder{Migration: spec, Seq: 1, Step: 1, Phase: wire.Check, DryRun: call.DryRun}, StartedAt: m.time}
 	if last != nil {

@@ -36,7 +36,7 @@ func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
 		return refuse(memory.Errorf(memory.TooLarge, "there are %d policies, which is the limit; delete one, or cover several namespaces by their parent", maxPolicies))
 	}
 	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(p.Namespace))
-	if !slices.Contains(ps.Ordered.Active, p) {
+	if !slices.Contains(ps.Ordered.Active, p) || m.strict() && ps.Ordered.BindingOf(p.Namespace) == nil {
 		ps.Waiting = append(ps.Waiting, p)
 	}
 	m.save(key(policiesKey), ps)
@@ -49,6 +49,7 @@ func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
 	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(ns))
 	if slices.ContainsFunc(ps.Ordered.Active, in(ns)) {
 		ps.order(ns)
+		ps.Ordered.Bindings = slices.DeleteFunc(slices.Clone(ps.Ordered.Bindings), func(b wire.Binding) bool { return b.Namespace == ns })
 	}
 	m.save(key(policiesKey), ps)
 	return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: ns}, wire.PolicyDeleted)}
@@ -57,7 +58,7 @@ func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
 // order replaces a namespace's policy with the given one, or with none.
 func (ps *policies) order(ns memory.Namespace, replacement ...wire.Policy) {
 	others := slices.DeleteFunc(slices.Clone(ps.Ordered.Active), in(ns))
-	ps.Ordered = wire.Policies{Revision: ps.Ordered.Revision + 1, Active: append(others, replacement...)}
+	ps.Ordered = wire.Policies{Revision: ps.Ordered.Revision + 1, Active: append(others, replacement...), Bindings: ps.Ordered.Bindings}
 	ps.Unlogged = slices.DeleteFunc(ps.Unlogged, func(c policyChange) bool { return c.Namespace == ns })
 	ps.Unlogged = append(ps.Unlogged, policyChange{ns, ps.Ordered.Revision})
 }
@@ -68,6 +69,7 @@ func (m *Machine) advancePolicies() {
 	for _, p := range ps.Waiting {
 		if allowed(p) {
 			ps.order(p.Namespace, p)
+			m.bind(p.Namespace)
 			changed = true
 		}
 	}

@@ -160,7 +160,7 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 		}
 	}
 
-	m.policies.Ordered = wire.Policies{Revision: plan.Policies.Revision}
+	m.policies.Ordered = wire.Policies{Revision: plan.Policies.Revision, Bindings: plan.Policies.Bindings}
 	for _, p := range plan.Policies.Active {
 		p.Version = m.floors.App.Version
 		m.policies.Ordered.Active = append(m.policies.Ordered.Active, p)

@@ -89,7 +89,11 @@ func (d *drill) startRekey(ctx context.Context, version memory.Version, rowsPerS
 	migration := d.world.DrawRekey(names, d.rng, version, forms...)
 	d.fleet.announce(names)
 	if _, err := d.pursue(ctx, wire.Call{Verb: wire.StartMigration, Migration: &migration, RowsPerSecond: &rowsPerSecond}, answered); err != nil {
-		return nil, err
+		if names = d.fleet.names(); memory.CodeOf(err) != memory.Conflict || !names.Refuse() {
+			return nil, err
+		}
+		d.fleet.announce(names)
+		return &wire.MigrationStatus{Migration: migration, State: wire.Refused, Refusal: new(err.Error())}, nil
 	}
 	return d.follow(ctx, migration.Name, wire.Moving, wire.Moved, wire.Refused)
 }

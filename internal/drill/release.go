@@ -51,7 +51,7 @@ func (d *drill) canary(ctx context.Context, version memory.Version) (*wire.Migra
 		return nil, err
 	}
 	if rekey.State == wire.Refused {
-		d.say("Release %d: its re-key to %s is refused, since records collide with it.", version, inWords(rekey.To))
+		d.say("Release %d: its re-key to %s is refused, since records have, or have had, its new names.", version, inWords(rekey.To))
 		return nil, nil
 	}
 	d.say("Release %d: re-keying %s to %s.", version, inWords(rekey.From), inWords(rekey.To))

@@ -1,6 +1,8 @@
 package erase
 
 import (
+	"strconv"
+
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -17,6 +19,18 @@ type Evidence struct {
 func Scope(hasher memory.Hasher, place memory.Hash, ns memory.Namespace, key string) memory.Hash {
 	return hasher.Name(memory.Name{Owner: string(place[:]), Namespace: ns, Key: key})
 }
+
+// NamespaceScope hashes what an erase of a namespace aims at.
+func NamespaceScope(hasher memory.Hasher, place memory.Hash, ns memory.Namespace, at Moment) memory.Hash {
+	if !at.Exact {
+		return Scope(hasher, place, ns, "")
+	}
+	return Scope(hasher, place, ns, EraKey(at.Era))
+}
+
+// EraKey takes the place of a key in the scope of an Exact erase. It is not UTF-8, so
+// no record has it.
+func EraKey(era int) string { return "\xff" + strconv.Itoa(era) }
 
 // Code is the binary form.
 func (e *Evidence) Code(c *codec.Coder) {
@@ -67,7 +81,18 @@ func (s *State) Since(r kv.Reader, place memory.Hash, migration uint64) (d Dossi
 	return d
 }
 
-// Covers reports whether an erase reached a record that has these names and
+// CoversIn reports whether an Exact erase reached a record that was in a namespace in
+// an era, and was written at this epoch.
+func (d Dossier) CoversIn(hasher memory.Hasher, era int, ns memory.Namespace, written uint64) bool {
+	for prefix := range ns.Prefixes() {
+		if d.latest[NamespaceScope(hasher, d.place, prefix, Moment{Exact: true, Era: era})] > written {
+			return true
+		}
+	}
+	return false
+}
+
+// Covers reports whether any other erase reached a record that has these names and
 // was written at this epoch.
 func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint64) bool {
 	erased := func(ns memory.Namespace, key string) bool { return d.latest[Scope(hasher, d.place, ns, key)] > written }

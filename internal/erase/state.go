@@ -52,6 +52,10 @@ type Moment struct {
 	Time    memory.Time `json:"time"`
 	Renames int         `json:"renames"` // how many migrations had been active
 	Open    bool        `json:"open"`    // whether the last of them still was
+	// An Exact erase covers what a read of its namespace showed in a rekey.Era. Store
+	// version 2's covered whatever had had a name there.
+	Exact bool `json:"exact,omitzero"`
+	Era   int  `json:"era,omitzero"`
 }
 
 // A Pending is a namespace erase whose rows are not all deleted yet.
@@ -128,5 +132,7 @@ func (p *Pending) Code(c *codec.Coder) {
 func (m *Moment) Code(c *codec.Coder) {
 	codec.Word(c, &m.Time)
 	codec.Int(c, &m.Renames)
-	codec.Bool(c, &m.Open)
+	if codec.Bools(c, &m.Open, &m.Exact); m.Exact {
+		codec.Int(c, &m.Era)
+	}
 }

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/memory"
@@ -40,6 +41,15 @@ func Strands(m *rekey.Mapping, ancestors []memory.Name) (problem string) {
 	return ""
 }
 
+// Takes says, in words that hold no name, if a migration would give other records a
+// retired name of a record or of one of its ancestors.
+func Takes(m *rekey.Mapping, names *barrier.Names, live ...memory.Name) (problem string) {
+	if slices.ContainsFunc(live, func(name memory.Name) bool { return names.Takes(m, name) }) {
+		return "one of its retired names, or of its sources', fits the new layout and would come to mean another record"
+	}
+	return ""
+}
+
 // check counts the rows to move and those in the way. It also deletes dead
 // rows, so that none lies under a new name when that comes into use.
 func (p pass) check(o *barrier.Owner, from uint64) uint64 {
@@ -57,7 +67,10 @@ func (p pass) check(o *barrier.Owner, from uint64) uint64 {
 			_, _, problem = Translate(p.mapping, live.Name(), live.Value())
 		case rekey.Neither:
 		}
-		if problem = cmp.Or(problem, Strands(p.mapping, live.Ancestors())); problem != "" {
+		if problem = cmp.Or(problem, Strands(p.mapping, live.Ancestors())); problem == "" && p.strict {
+			problem = Takes(p.mapping, o.Names, append(live.Ancestors(), live.Name())...)
+		}
+		if problem != "" {
 			p.object(o, row, problem)
 		}
 	})

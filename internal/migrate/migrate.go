@@ -92,9 +92,10 @@ func (r *Run) Toward() rekey.Side {
 	return rekey.New
 }
 
-// Batch runs the next batch of the step, within the View's allowance.
-func (r *Run) Batch(v *barrier.View, mapping *rekey.Mapping) {
-	p := pass{r, mapping}
+// Batch runs the next batch of the step, within the View's allowance. Strict is
+// set from store version 3 on.
+func (r *Run) Batch(v *barrier.View, mapping *rekey.Mapping, strict bool) {
+	p := pass{r, mapping, strict}
 	visit := p.check
 	switch r.Phase {
 	case wire.Move:
@@ -114,4 +115,5 @@ func (r *Run) Batch(v *barrier.View, mapping *rekey.Mapping) {
 type pass struct {
 	*Run
 	mapping *rekey.Mapping
+	strict  bool
 }

@@ -66,7 +66,7 @@ func (p pass) restoreRow(o *barrier.Owner, evidence erase.Dossier, live barrier.
 // no erase has reached under any of its names, or its ancestors', since it was written.
 func prove(o *barrier.Owner, evidence erase.Dossier, row *barrier.Row) (barrier.Live, barrier.Fate) {
 	live, fate := o.Judge(row)
-	if fate == barrier.Alive && evidence.Found > 0 && evidence.Covers(o.Hasher, o.Names.Reaching(live.Name(), live.Lineage()), live.Epoch()) {
+	if fate == barrier.Alive && evidence.Found > 0 && o.Erased(evidence, live.Name(), live.Lineage(), live.Epoch()) {
 		return barrier.Live{}, barrier.Erased
 	}
 	return live, fate

@@ -141,7 +141,11 @@ func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.
 			}
 		})
 	default:
-		if err := c.queue.Add(call, reply); err != nil {
+		err := c.state.CheckNames(call)
+		if err == nil {
+			err = c.queue.Add(call, reply)
+		}
+		if err != nil {
 			reply(wire.Reply{Err: err})
 			return
 		}

@@ -47,6 +47,9 @@ func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
 		req.refuse(errNoReplica)
 	case req.present == 0:
 		req.refuse(errNoClock)
+	case req.Erases():
+		s.count(req)
+		s.onLoop(req, func(now time.Duration) { s.takeErase(req, from.Caller, now) })
 	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():

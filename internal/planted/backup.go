@@ -62,8 +62,9 @@ var backupBugs = []bug{
 		name: "restore-checks-one-name", promise: check.Gone,
 		mistake: "A restore misses an erase by another name than the row has in the backup.",
 		edits: []edit{{"backup/prove.go",
-			`c.rules.Names.Reaching(record.Name, record.Lineage)`,
-			`append(c.rules.Names.Reaching(record.Name, record.Lineage)[len(c.rules.Names.Aliases(record.Name)):], record.Name)`}},
+			`c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch)`,
+			`c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch) && (len(record.Lineage.Ancestors) > 0 || c.erases.Covers(c.rules.Hasher, []memory.Name{record.Name}, record.Epoch) ||
+				c.erases.CoversIn(c.rules.Hasher, int(c.rules.Names.Era()), record.Namespace, record.Epoch))`}},
 		sign: revived,
 	},
 	{

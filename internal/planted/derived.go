@@ -21,12 +21,12 @@ var derivedBugs = []bug{
 	{
 		name: "source-forgets-other-name", promise: check.Gone,
 		mistake: "A key erase looks for descendants under the name that it was given, whatever the re-keys.",
-		edits:   []edit{{"shard/erase.go", `w.eraseDerived(w.names().Origin(current))`, `w.eraseDerived(name.Source())`}},
+		edits:   []edit{{"shard/erase.go", `w.eraseDerived(w.names().Origin(current),`, `w.eraseDerived(name.Source(),`}},
 	},
 	{
 		name: "namespace-erase-does-not-spread", promise: check.Gone,
 		mistake: "Only the erase of a key reaches derived records.",
-		edits:   []edit{{"shard/erase.go", `w.eraseDerived(memory.Source{Namespace: name.Namespace})`, `false`}},
+		edits:   []edit{{"shard/erase.go", `w.eraseDerived(memory.Source{Namespace: name.Namespace}, at)`, `false`}},
 	},
 	{
 		name: "descendants-wait-for-the-sweeper", promise: check.Gone,
@@ -52,13 +52,13 @@ var derivedBugs = []bug{
 	{
 		name: "rollback-proof-skips-ancestors", promise: check.ProvenRollback,
 		mistake: "A rollback holds only a row's own names against the evidence.",
-		edits:   []edit{{"migrate/rollback.go", `o.Names.Reaching(live.Name(), live.Lineage())`, `o.Names.Aliases(live.Name())`}},
+		edits:   []edit{{"migrate/rollback.go", `live.Name(), live.Lineage(),`, `live.Name(), barrier.Lineage{},`}},
 		test:    test{"shard", "TestEvidenceAloneLeavesOutADerivedRow"},
 	},
 	{
 		name: "restore-skips-ancestors", promise: check.Gone,
 		mistake: "A restore holds only a row's own names against the evidence.",
-		edits:   []edit{{"backup/prove.go", `Reaching(record.Name, record.Lineage)`, `Aliases(record.Name)`}},
+		edits:   []edit{{"backup/prove.go", `record.Name, record.Lineage,`, `record.Name, barrier.Lineage{},`}},
 		test:    test{"shard", "TestRestoreLeavesOutWhatWentWithItsSource"},
 	},
 	{

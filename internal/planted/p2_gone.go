@@ -170,7 +170,7 @@ var goneBugs = []bug{
 		name: "wide-erase-skips-aliases", promise: check.Gone,
 		mistake: "A namespace erase covers only stored names.",
 		edits: []edit{{"barrier/barrier.go",
-			`o.Names.at(pending.At).reaches(pending.Namespace, row.name)`,
+			`o.Names.covers(pending.At, pending.Namespace, row.name)`,
 			`pending.Namespace.Covers(row.name.Namespace)`}},
 	},
 

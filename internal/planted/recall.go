@@ -25,7 +25,7 @@ var recallBugs = []bug{
 	{
 		name: "resent-put-forgets-other-name", promise: check.Gone,
 		mistake: "During a re-key, a put that is sent again is held only to the erases of the name that it gives.",
-		edits:   []edit{{"shard/resent.go", `o.Names.Aliases(nameOf(req, op))`, `[]memory.Name{nameOf(req, op)}`}},
+		edits:   []edit{{"shard/resent.go", `o.Erased(since, nameOf(req, op), barrier.Lineage{}, written)`, `since.Covers(o.Hasher, []memory.Name{nameOf(req, op)}, written)`}},
 		test:    test{"shard", "TestAResentPutIsRefusedAfterAnEraseOfItsOtherName"},
 	},
 }

@@ -23,6 +23,7 @@ type chain struct {
 
 type step struct {
 	*Mapping
+	name       string
 	state      wire.RenameState
 	version    memory.Version
 	ownerStage int
@@ -33,11 +34,7 @@ type step struct {
 // aliases, which reads may need for every row, from being quadratic.
 func extend(steps []step, next step) []step {
 	for i, s := range steps {
-		retired := &s.from
-		if s.rolledBack() {
-			retired = &s.to
-		}
-		if apart := retired.excludes(&next.to) || s.owners && retired.owner.excludes(next.to.owner); !apart {
+		if s.mayLoseTo(next.Mapping) {
 			steps[i].rivals = append(steps[i].rivals, len(steps))
 		}
 	}
@@ -46,6 +43,20 @@ func extend(steps []step, next step) []step {
 
 func (s step) committed() bool  { return s.state == wire.NewNames }
 func (s step) rolledBack() bool { return s.state == wire.OldNames }
+
+// sides returns the pattern that the step has retired, and the one that it has kept.
+func (s step) sides() (retired, successor *pattern) {
+	if s.rolledBack() {
+		return &s.to, &s.from
+	}
+	return &s.from, &s.to
+}
+
+// mayLoseTo reports whether a later migration might claim a name that the step retired.
+func (s step) mayLoseTo(later *Mapping) bool {
+	retired, _ := s.sides()
+	return !retired.excludes(&later.to) && (!s.owners || !retired.owner.excludes(later.to.owner))
+}
 
 // asOf returns n with the name that its owner had during step i.
 func (c chain) asOf(i int, n memory.Name) memory.Name {
@@ -81,6 +92,12 @@ func (c chain) origin(n memory.Name, stage int) (origin memory.Name, live bool) 
 	return n, true
 }
 
+// live reports whether a line is at n at a stage.
+func (c chain) live(n memory.Name, stage int) bool {
+	_, live := c.origin(n, stage)
+	return live
+}
+
 // follow returns where the line that is at n at one stage is at a later one, if
 // it has not ended.
 func (c chain) follow(n memory.Name, from, to int) (current memory.Name, live bool) {
@@ -101,14 +118,13 @@ func (c chain) follow(n memory.Name, from, to int) (current memory.Name, live bo
 // last. It does if it gives n to another line. It also does if it takes over
 // n's namespace, where an erase must from then on mean only the newcomers.
 func (c chain) claims(i int, n, twin memory.Name) bool {
-	_, live := c.origin(twin, i)
-	return live || twin.Namespace != n.Namespace
+	return c.live(twin, i) || twin.Namespace != n.Namespace
 }
 
 // resolve returns a live name of the line that n reaches at a stage. If it is
 // Gone, the name returned is the origin of the line that ended.
 func (c chain) resolve(n memory.Name, stage int) (memory.Name, Status) {
-	if _, live := c.origin(n, stage); live {
+	if c.live(n, stage) {
 		return n, Live
 	}
 	origin, had, mixedAt := c.lastHolder(n, stage)

@@ -27,6 +27,7 @@ const (
 type History struct {
 	owners chain
 	rows   []step
+	all    []step // of both kinds, in order
 	open   *Mapping
 	// lasting leaves out the migrations that were rolled back. It is nil if none was.
 	lasting *History
@@ -40,14 +41,14 @@ func NewHistory(renames []wire.Rename) (*History, error) {
 		if err != nil {
 			return nil, fmt.Errorf("migration %d of the history: %w", i+1, err)
 		}
-		s := step{Mapping: mapping, state: rename.State, version: rename.Version, ownerStage: len(h.owners.steps)}
+		s := step{Mapping: mapping, name: rename.Name, state: rename.State, version: rename.Version, ownerStage: len(h.owners.steps)}
 		switch {
 		case rename.State == wire.BothNames && i == len(renames)-1:
 			h.open = mapping
 		case !s.committed() && !s.rolledBack():
 			return nil, fmt.Errorf("migration %d of %d in the history cannot be in state %q", i+1, len(renames), rename.State)
 		}
-		if mapping.owners {
+		if h.all = append(h.all, s); mapping.owners {
 			h.owners.steps = extend(h.owners.steps, s)
 		} else {
 			h.rows = extend(h.rows, s)

@@ -121,7 +121,7 @@ func (s *State) StillHolds(r kv.Reader, earlier *State, req *wire.Request, resp 
 		if op.Kind != wire.Get || len(record.Ancestors) > 0 || since.Missing != 0 {
 			return false
 		}
-		return !since.Covers(o.Hasher, o.Names.Aliases(record.Name), ownEpoch)
+		return !o.Erased(since, record.Name, barrier.Lineage{}, ownEpoch)
 	}
 	holds := true
 	for i := range resp.Results {

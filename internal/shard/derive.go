@@ -1,9 +1,11 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/migrate"
 	"github.com/lanternway/lethe/internal/rekey"
@@ -83,7 +85,7 @@ func checkLineage(lineage barrier.Lineage) *memory.Error {
 func (w *writing) checkMovable(lineage barrier.Lineage) *memory.Error {
 	if run := &w.work.Migration; run.Closed() || run.Open() {
 		ancestors, _ := w.names().Ancestors(w.req.Owner, lineage)
-		if problem := migrate.Strands(w.rules.mapping, ancestors); problem != "" {
+		if problem := cmp.Or(migrate.Strands(w.rules.mapping, ancestors), w.taken(ancestors...)); problem != "" {
 			return w.errUnmovable(problem)
 		}
 	}
@@ -109,11 +111,11 @@ func (r *reading) ancestorsAs(h hit) (sources []memory.Source) {
 
 // eraseDerived follows an erase of a key's origin or of a namespace, and reports
 // whether that may have taken any record with it.
-func (w *writing) eraseDerived(scope memory.Source) (took bool) {
+func (w *writing) eraseDerived(scope memory.Source, at erase.Moment) (took bool) {
 	if w.StoreFence() < memory.DerivedVersion {
 		return false
 	}
-	w.owner.EraseDerived(scope)
+	w.owner.EraseDerived(scope, at)
 	toll, final := w.owner.Toll(w.owner.Epoch())
 	return toll > 0 || !final
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// erase applies an erase of any scope, which cannot fail. It reaches records by
-// their retired names too.
+// erase applies an erase of any scope that has passed checkErase. It reaches records
+// by their retired names too.
 func (w *writing) erase(op *wire.Op) {
 	o, name := w.owner, nameOf(w.req, op)
 	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
@@ -17,21 +17,21 @@ func (w *writing) erase(op *wire.Op) {
 		w.noteErase(memory.Hash{}, false)
 		return
 	}
-	record := func(ns memory.Namespace, key string) (scope memory.Hash) {
-		scope = erase.Scope(o.Hasher, o.Place(), ns, key)
+	record := func(scope memory.Hash) memory.Hash {
 		o.RecordErase(scope, w.openMigration())
 		return scope
 	}
 	switch op.Kind {
 	case wire.EraseOwner:
-		w.noteErase(record(memory.Namespace{}, ""), false)
+		w.noteErase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
 		o.EraseOwner()
 	case wire.EraseNamespace:
-		scope := record(name.Namespace, "")
-		o.EraseNamespace(name.Namespace, w.strict())
-		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}))
+		at := w.aim(name.Namespace)
+		scope := record(erase.NamespaceScope(o.Hasher, o.Place(), name.Namespace, at))
+		o.EraseNamespace(name.Namespace, at)
+		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}, at))
 	default:
-		record(name.Namespace, name.Key)
+		record(erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key))
 		reached, spread := memory.Hash{}, false
 		if current, status := w.names().Resolve(name); status != rekey.Gone {
 			reached = erase.Scope(o.Hasher, o.Place(), current.Namespace, current.Key)
@@ -40,7 +40,7 @@ func (w *writing) erase(op *wire.Op) {
 					o.Delete(row, barrier.Erased)
 				}
 			}
-			spread = w.eraseDerived(w.names().Origin(current))
+			spread = w.eraseDerived(w.names().Origin(current), w.names().Moment(w.time))
 		}
 		w.noteErase(reached, spread)
 	}

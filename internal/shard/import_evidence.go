@@ -29,8 +29,11 @@ func (im *importing) isErased(c *candidate) bool {
 		from = max(line.UpdatedAt, 1)
 	}
 	erased := func(name memory.Name) bool { return im.lastErase(name) >= from }
-	return im.epoch > 0 && (slices.ContainsFunc(c.names, erased) || slices.ContainsFunc(c.Ancestors, func(s memory.Source) bool {
-		return im.looks > maxLooks || slices.ContainsFunc(im.namesOf(s.Of(im.req.Owner)), erased)
+	covered := func(names []memory.Name) bool {
+		return slices.ContainsFunc(names, erased) || im.lastExactErase(names[0]) >= from
+	}
+	return im.epoch > 0 && (covered(c.names) || slices.ContainsFunc(c.Ancestors, func(s memory.Source) bool {
+		return im.looks > maxLooks || covered(im.namesOf(s.Of(im.req.Owner)))
 	}))
 }
 
@@ -76,6 +79,17 @@ func (im *importing) lastErase(name memory.Name) memory.Time {
 	last := max(im.lastEraseOf(name.Source()), im.lastEraseOf(memory.Source{}))
 	for prefix := range name.Namespace.Prefixes() {
 		last = max(last, im.lastEraseOf(memory.Source{Namespace: prefix}))
+	}
+	return last
+}
+
+// lastExactErase is lastErase for the namespaces that store version 3 has erased, each
+// of which covered only what it showed in one era.
+func (im *importing) lastExactErase(name memory.Name) (last memory.Time) {
+	for era, ns := range im.names().EverShown(name) {
+		for prefix := range ns.Prefixes() {
+			last = max(last, im.lastEraseOf(memory.Source{Namespace: prefix, Key: erase.EraKey(int(era))}))
+		}
 	}
 	return last
 }

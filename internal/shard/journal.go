@@ -42,14 +42,10 @@ func (j *journal) holdBack(report *wire.ShardReport) {
 }
 
 func (r *rules) ordered() wire.Rules {
-	ordered := wire.Rules{
+	return wire.Rules{
 		Fences:   memory.Versions{App: r.Fences.App.Version, Store: r.Fences.Store.Version},
-		Policies: wire.Policies{Revision: r.PolicyRevision}, Renames: r.Renames,
+		Policies: barrier.OrderOf(r.PolicyRevision, r.Policies), Renames: r.Renames,
 	}
-	for _, p := range r.Policies {
-		ordered.Policies.Active = append(ordered.Policies.Active, wire.Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds})
-	}
-	return ordered
 }
 
 func (st *step) noteEra(child wire.GroupID) {

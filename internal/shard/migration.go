@@ -46,7 +46,7 @@ func (st *step) migrate(batch *migrateBatch, outcome *Outcome) error {
 	}
 	before, v := run.Names(), st.edit()
 	v.Allow(batch.Rows)
-	run.Batch(v, st.rules.mapping)
+	run.Batch(v, st.rules.mapping, st.strict())
 	outcome.Rows = v.Worked()
 	if err := st.settle(v); err != nil {
 		return err

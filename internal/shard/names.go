@@ -84,6 +84,9 @@ func (s *State) layOut(record *memory.Record) *memory.Error {
 	if !run.Closed() && !run.Open() {
 		return nil
 	}
+	if problem := s.taken(record.Name); problem != "" {
+		return s.errUnmovable(problem)
+	}
 	side := s.rules.mapping.Side(record.Name)
 	if side == rekey.Neither {
 		return nil
@@ -96,6 +99,15 @@ func (s *State) layOut(record *memory.Record) *memory.Error {
 		record.Name, record.Value = name, value
 	}
 	return nil
+}
+
+// taken is migrate.Takes for a migration that is being prepared. Once that is active
+// the names are its own, and no record that is written can have had them.
+func (s *State) taken(live ...memory.Name) (problem string) {
+	if !s.strict() || !s.work.Migration.Closed() {
+		return ""
+	}
+	return migrate.Takes(s.rules.mapping, s.names(), live...)
 }
 
 func (s *State) errUnmovable(problem string) *memory.Error {

@@ -30,11 +30,11 @@ func (w *writing) missesOwnerLabel(op *wire.Op, at int) bool {
 		if _, alive := w.live(current); alive {
 			return false
 		}
-	} else if holds, sure := w.owner.Holds(op.Namespace); holds || !sure {
-		both, _ := w.owner.Holds(stored)
+	} else if holds, sure := w.holds(op.Namespace); holds || !sure {
+		both, _ := w.holds(stored)
 		return both
 	}
 	// The records that were meant may have expired, and left others derived from them.
-	holds, sure := w.owner.Holds(memory.NewNamespace(stored.Labels()[:at+1]...))
+	holds, sure := w.holds(memory.NewNamespace(stored.Labels()[:at+1]...))
 	return holds || !sure
 }

@@ -28,7 +28,7 @@ func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
 	if evidence.Time != op.ErasedAt || uint64(evidence.Time) < r.rules.RevisionBase {
 		return errNoErase
 	}
-	if owner := r.req.Owner; owner != "" && (r.Place(owner) != place || evidence.Scope != erase.Scope(r.owner.Hasher, place, op.Namespace, op.Key)) {
+	if owner := r.req.Owner; owner != "" && (r.Place(owner) != place || !r.owner.Aimed(evidence, op.Namespace, op.Key)) {
 		return errOtherErase
 	}
 	return nil

@@ -38,7 +38,7 @@ func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error,
 		}
 		written := first.response.Epoch
 		since := o.RecentErases(written, st.time.Add(-resendWindow))
-		if since.Covers(o.Hasher, o.Names.Aliases(nameOf(req, op)), written) {
+		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) {
 			return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
 				"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
 		}

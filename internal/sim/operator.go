@@ -70,7 +70,8 @@ func (w *world) takeBack(old, next memory.Version, rekey string) bool {
 	return rekey == "" || w.finishRekey(wire.RollBackMigration, rekey)
 }
 
-// startRekey returns the name of the migration that it has started.
+// startRekey returns the name of the migration that it has started, or nothing if that
+// was refused for reusing a name.
 func (w *world) startRekey(version memory.Version) string {
 	var spec wire.Migration
 	w.changeReleases(func(r *workload.Releases) { spec = w.records.DrawRekey(r, w.Rand, version) })
@@ -78,10 +79,14 @@ func (w *world) startRekey(version memory.Version) string {
 	get := wire.Call{Verb: wire.GetMigration, Name: spec.Name}
 	prepared := func(r wire.Reply) bool { return r.Migration.State != wire.Preparing }
 	if w.oneIn(8) {
-		w.must(wire.Call{Verb: wire.StartMigration, Migration: &spec, DryRun: true})
+		if !w.start(wire.Call{Verb: wire.StartMigration, Migration: &spec, DryRun: true}) {
+			return ""
+		}
 		w.poll(get, prepared)
 	}
-	w.must(wire.Call{Verb: wire.StartMigration, Migration: &spec, RowsPerSecond: new(pick(w.dice, 0, wire.Unthrottled, 5, 20))})
+	if !w.start(wire.Call{Verb: wire.StartMigration, Migration: &spec, RowsPerSecond: new(pick(w.dice, 0, wire.Unthrottled, 5, 20))}) {
+		return ""
+	}
 	if w.oneIn(8) {
 		// The operator hurries on. Someone still watches, or the checker would have
 		// to allow for either set of names all along.
@@ -95,6 +100,21 @@ func (w *world) startRekey(version memory.Version) string {
 		w.ask(wire.Call{Verb: wire.PaceMigration, Name: spec.Name, Paused: new(false)})
 	}
 	return spec.Name
+}
+
+// start reports whether a migration was taken on.
+func (w *world) start(call wire.Call) bool {
+	reply, justly := w.ask(call), false
+	if reply.Err == nil {
+		return true
+	}
+	w.changeReleases(func(r *workload.Releases) { justly = r.Refuse() })
+	if !justly || reply.Err.Code != memory.Conflict {
+		w.fail("%s was refused: %w", wire.JSON(call), reply.Err)
+	}
+	w.openRekey = ""
+	w.count(reuseRefused)
+	return false
 }
 
 // finishRekey commits or rolls back, and reports whether the migration has ended.
@@ -173,12 +193,17 @@ func (w *world) changePolicy() {
 		call.Policy = new(w.records.DrawPolicy(w.releases, w.Rand, w.fleet.version+pick[memory.Version](w.dice, 0, 0, 1)))
 		w.policies = append(w.policies, call.Policy.Namespace)
 	}
+	if err := w.ask(call).Err; err != nil && err.Code == memory.NeedsFloor && w.StoreFloor < memory.StrictVersion {
+		return // it would have covered records that have left the namespace
+	}
 	if call.Policy.Version > w.fleet.version {
 		w.must(call)
 		return
 	}
 	w.poll(call, func(r wire.Reply) bool { return r.Policy.State != wire.PolicyWaiting })
 }
+
+const reuseRefused Case = "re-keys refused for reusing a name"
 
 const pollEvery = 400 * time.Millisecond
 

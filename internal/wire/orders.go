@@ -17,6 +17,25 @@ type Orders struct {
 type Policies struct {
 	Revision uint64   `json:"revision"` // rises with each change
 	Active   []Policy `json:"active,omitempty"`
+	// Bindings has one for each policy that was set at store version 3 or later.
+	Bindings []Binding `json:"bindings,omitempty"`
+}
+
+// A Binding says what a policy's namespace means: what it did after so many commits
+// of migrations. The policy follows those records from there on, until it is deleted.
+type Binding struct {
+	Namespace memory.Namespace `json:"namespace"`
+	Commits   int              `json:"commits"`
+}
+
+// BindingOf returns that of a namespace's policy, or nil.
+func (p *Policies) BindingOf(ns memory.Namespace) *Binding {
+	for i := range p.Bindings {
+		if p.Bindings[i].Namespace == ns {
+			return &p.Bindings[i]
+		}
+	}
+	return nil
 }
 
 // A Policy caps the lifetime of records in a namespace, from their last write.

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -28,6 +29,8 @@ type Rekey struct {
 	Shelf  int    `json:"shelf"` // the one that it moves, or -1 for whole owners
 	From   Layout `json:"from"`
 	To     Layout `json:"to"`
+	// Reuses says that it may give a retired name to other records, which store version 3 refuses.
+	Reuses bool `json:"reuses"`
 }
 
 // A Layout is how the names on a shelf begin, and how its values' fields end.
@@ -49,6 +52,8 @@ const (
 	SomeOwners             // a new namespace, for the owners that a pattern selects
 	Reclaim                // into a retired namespace, this shelf's or another's
 	Owners                 // a new prefix for whole owners
+	Nest                   // into a live namespace that has another shelf in it
+	Again                  // repeats the shelf's or the owners' rolled-back re-key, or undoes the committed one
 	forms
 )
 
@@ -70,15 +75,21 @@ func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, a
 	if form == Everything || rng.IntN(2) == 0 {
 		k.To.Fields = "_" + fresh
 	}
-	vacant := w.vacant(r)
+	vacant, nests := w.vacant(r), w.nests(r, k.Shelf)
+	again, canAgain := r.again(rng)
+	k.Reuses = slices.ContainsFunc(r.Rekeys, func(k Rekey) bool { return k.Reuses && k.Active })
 	switch {
+	case form == Again && canAgain && !k.Reuses: // or another shelf may be there by now
+		k.Shelf, k.From, k.To = again.Shelf, again.From, again.To
 	case form == Owners:
 		k.Shelf, k.From, k.To = -1, Layout{Owner: r.ownerPrefix()}, Layout{Owner: fresh + ":"}
 	case form == Keys || k.From.Namespace.IsRoot():
 		k.To.Key = fresh + ":"
 	case form == Reclaim && len(vacant) > 0:
 		claimed := vacant[rng.IntN(len(vacant))]
-		k.To.Namespace, k.To.Key = claimed.Namespace, claimed.Key
+		k.To.Namespace, k.To.Key, k.Reuses = claimed.Namespace, claimed.Key, true
+	case form == Nest && len(nests) > 0:
+		k.To.Namespace = memory.NewNamespace(append(nests[rng.IntN(len(nests))].Labels(), fresh)...)
 	default:
 		labels := k.From.Namespace.Labels()
 		k.To.Namespace = memory.NewNamespace([][]string{
@@ -144,6 +155,57 @@ func (r *Releases) ownerPrefix() (prefix string) {
 		}
 	}
 	return prefix
+}
+
+// again returns the repeat or the undoing of the last active re-key of some shelf, or
+// of the owners, if a pattern can say it.
+func (r *Releases) again(rng *rand.Rand) (_ Rekey, ok bool) {
+	last := map[int]Rekey{}
+	for _, k := range r.Rekeys {
+		if k.Active {
+			last[k.Shelf] = k
+		}
+	}
+	var possible []Rekey
+	for _, shelf := range slices.Sorted(maps.Keys(last)) {
+		k := last[shelf]
+		if k.State == wire.Committed {
+			k.From, k.To = k.To, k.From
+		}
+		toldApart := !strings.HasPrefix(k.From.Owner, k.To.Owner) || !strings.HasPrefix(k.From.Key, k.To.Key) || !k.To.Namespace.Covers(k.From.Namespace)
+		if toldApart && (shelf < 0 || k.From.Owner == "") {
+			possible = append(possible, k)
+		}
+	}
+	if len(possible) == 0 {
+		return Rekey{}, false
+	}
+	return possible[rng.IntN(len(possible))], true
+}
+
+// nests returns the namespaces above other shelves that no re-key has had for a shelf.
+func (w *World) nests(r *Releases, but int) (above []memory.Namespace) {
+	used := slices.Clone(w.shelves)
+	for _, k := range r.Rekeys {
+		if k.Shelf >= 0 {
+			used = append(used, k.To.Namespace)
+		}
+	}
+	for shelf := range w.shelves {
+		ns := parent(w.layout(r, shelf).Namespace)
+		if shelf != but && !slices.ContainsFunc(used, func(shelf memory.Namespace) bool { return shelf.Covers(ns) }) {
+			above = append(above, ns)
+		}
+	}
+	return above
+}
+
+// Refuse notes that the latest re-key was refused at its start, and reports whether
+// there was cause.
+func (r *Releases) Refuse() (justly bool) {
+	k := &r.Rekeys[len(r.Rekeys)-1]
+	k.State = wire.Refused
+	return k.Reuses
 }
 
 // vacant returns the retired layouts whose namespace no record is near.

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/access"
+)
+
+// takeErase holds an erase to what its names mean, where the log would not: it knows
+// no caller, and below store floor 3 it lets a name reach too far.
+//
+// The answer is confirmed as a read is, so it rests on no names that had been
+// retired before the request arrived.
+func (s *shardGroup) takeErase(req *request, from access.Caller, now time.Duration) {
+	if !s.state.Founded() || !from.Confined() && s.state.CheckErases(s.node.store.Snapshot, &req.Request) == nil {
+		s.takeIfFenced(req, now)
+		return
+	}
+	s.confirm(req.arrived, func(confirmed bool) {
+		if !confirmed {
+			s.redirect(req, now)
+			return
+		}
+		s.node.post(func(now time.Duration) {
+			if refusal := cmp.Or(from.MayReach(s.state.CurrentOwner(req.Owner)), s.state.CheckErases(s.node.store.Snapshot, &req.Request)); refusal != nil {
+				req.refuse(refusal)
+			} else {
+				s.takeIfFenced(req, now)
+			}
+		})
+	})
+}
