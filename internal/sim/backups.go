@@ -52,7 +52,8 @@ type keeping struct {
 // A sighting is a record that the last read returned.
 type sighting struct {
 	check.Row
-	place memory.Hash
+	place     memory.Hash
+	renewedAt memory.Time
 }
 
 func (w *world) keepBackups() {
@@ -175,10 +176,14 @@ func (w *world) unconfirmed(err *memory.Error) {
 	}
 }
 
-func (w *world) sighted(place memory.Hash, rows []check.Row) {
-	for _, row := range rows {
-		w.lastRead = append(w.lastRead, sighting{row, place})
-	}
+func (w *world) sighted(page *wire.Response) {
+	_ = page.Results[0].Records.Each(func(r memory.Record) { // the session has decoded them
+		s := sighting{Row: check.RowOf(r.Name, r.Value, r.Revision, r.ExpiresAt), place: page.Place}
+		if r.ForExport != nil {
+			s.renewedAt = r.ForExport.RenewedAt
+		}
+		w.lastRead = append(w.lastRead, s)
+	})
 }
 
 // confirmedStep checks that a restore knows of a change of the rules that has just
@@ -207,7 +212,7 @@ func (w *world) confirmedStep(reply *wire.Reply) {
 }
 
 // compareBackups wants no record that the last read lacked, and every record that
-// it had and that has not been written since the backup.
+// it had and that has been neither written nor renewed since the backup.
 func (w *world) compareBackups() {
 	// By then, whatever any shard's clock had expired for the last read is expired.
 	at := memory.Time(w.time()).Add(wire.ClockSlack)
@@ -247,7 +252,10 @@ func (r *restored) compare(lastRead []sighting) (err error) {
 		}
 	})
 	for _, s := range lastRead {
-		got := rows[s.Name]
+		got, found := rows[s.Name]
+		if !found && s.renewedAt > r.plan.Backup.Add(-wire.ClockSlack) {
+			continue // the backup may have an earlier deadline
+		}
 		if s.ExpiresAt > check.Time(r.plan.Time) && s.Revision <= r.owner(s.place).Revision && (got.Revision != s.Revision || got.Value != s.Value) {
 			err = fmt.Errorf("loses or changes revision %d at %s", s.Revision, s.place)
 		}

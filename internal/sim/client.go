@@ -179,6 +179,9 @@ func (w *world) perform(a *app, call *workload.Call) (served bool) {
 func (w *world) performHolding(a *app, call *workload.Call, validity time.Duration, hold func(session.Reply)) (served bool) {
 	start, at := w.time(), len(w.history.Calls)
 	w.history.Calls = append(w.history.Calls, a.Begin(call, start))
+	if a.last {
+		call.Ops[0].WithEmbeddings = true // which also shows when each record was renewed
+	}
 	replies := 0
 	request := &session.Request{Owner: call.Owner, Ops: call.Ops, IdempotencyKey: call.ID, Validity: validity}
 	request.Decode = func(reply session.Reply) error {
@@ -204,7 +207,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		*event = a.FinishResponse(call, start, w.time(), ended.Reply().Response)
 		w.confirmed(call.Ops, ended.Reply().Response)
 		if a.last {
-			w.sighted(ended.Reply().Place, event.Results[0].Rows)
+			w.sighted(ended.Reply().Response)
 		}
 	}
 	event.StoreVersion = a.client.versions.Store
