@@ -19,6 +19,9 @@ type item struct {
 	revision uint64
 	evidence erase.Evidence
 	record   barrier.Carried
+	imports  erase.Imports
+	scope    memory.Hash
+	imported erase.Imported
 }
 
 type itemKind uint8
@@ -29,7 +32,13 @@ const (
 	recordItem                       // record
 	derivedItem                      // record, with its lineage
 	renewedItem                      // record, with its lineage and its renewal
+	importsItem                      // imports
+	importedItem                     // scope, imported
 )
+
+func (it *item) isEvidence() bool {
+	return it.kind == evidenceItem || it.kind == importsItem || it.kind == importedItem
+}
 
 func itemOf(record barrier.Carried) item {
 	switch {
@@ -61,6 +70,11 @@ func (it *item) Code(c *codec.Coder) {
 		it.record.Code(c)
 		it.record.Lineage.Code(c)
 		it.record.Renewal.Code(c)
+	case importsItem:
+		it.imports.Code(c)
+	case importedItem:
+		codec.Fixed(c, it.scope[:])
+		it.imported.Code(c)
 	default:
 		c.Require(false)
 	}
@@ -89,6 +103,10 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			state.Store(b, it.place)
 		case evidenceItem:
 			b.Set(erase.EvidenceKey(it.place, it.epoch), codec.Append(nil, &it.evidence))
+		case importsItem:
+			b.Set(erase.ImportsKey(it.place), codec.Append(nil, &it.imports))
+		case importedItem:
+			b.Set(erase.ImportedKey(it.place, it.scope), codec.Append(nil, &it.imported))
 		case recordItem, derivedItem, renewedItem:
 			v.Adopt(it.place, &it.record)
 		}

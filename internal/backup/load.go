@@ -141,7 +141,7 @@ func (l *Loader) nextItem(p *partReader) error {
 	case !l.wants(it.place):
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
-	case it.kind == evidenceItem || l.owner.prove(&it.record, &l.tally):
+	case it.isEvidence() || l.owner.prove(&it.record, &l.tally):
 		l.add(it)
 	}
 	return nil

@@ -24,13 +24,14 @@ type index struct {
 type Writer struct {
 	Part wire.Part
 
-	fence  fence
-	reader kv.Reader
-	view   *barrier.View
-	index  index
-	at     barrier.Cursor
-	chunk  []byte
-	last   memory.Hash
+	fence    fence
+	reader   kv.Reader
+	view     *barrier.View
+	index    index
+	at       barrier.Cursor
+	imported *memory.Hash // the scope at which that evidence goes on, if the owner has any left
+	chunk    []byte
+	last     memory.Hash
 }
 
 // NewWriter returns the Writer of a snapshot that has these rules, and has
@@ -80,6 +81,13 @@ func (w *Writer) fill() (done bool) {
 			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place()) {
 				w.add(item{kind: evidenceItem, epoch: epoch, evidence: evidence})
 			}
+			if imports := (item{kind: importsItem}); codec.Decode(w.reader.Get(erase.ImportsKey(o.Place())), &imports.imports) == nil {
+				w.add(imports)
+				w.imported = new(memory.Hash)
+			}
+		}
+		if w.imported != nil && !w.fillImported() {
+			return false
 		}
 		for row := range o.Rows(barrier.Anywhere, w.at.Revision) {
 			if w.at.Revision = row.Revision(); len(w.chunk) >= chunkBytes {
@@ -91,6 +99,17 @@ func (w *Writer) fill() (done bool) {
 			}
 		}
 	}
+	return true
+}
+
+func (w *Writer) fillImported() (done bool) {
+	for scope, imported := range erase.AllImported(w.reader, w.at.Place, *w.imported) {
+		if *w.imported = scope; len(w.chunk) >= chunkBytes {
+			return false
+		}
+		w.add(item{kind: importedItem, scope: scope, imported: imported})
+	}
+	w.imported = nil
 	return true
 }
 

@@ -1,6 +1,8 @@
 package erase
 
 import (
+	"iter"
+
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -30,6 +32,20 @@ func (i *Imported) Code(c *codec.Coder) {
 
 // ImportedKey is where the Imported of a name's scope is kept.
 func ImportedKey(place, scope memory.Hash) kv.Key { return Key(place, importedPart).Bytes(scope[:]) }
+
+// AllImported yields the evidence of an owner's imports, from a scope on. What cannot
+// be read is left out.
+func AllImported(r kv.Reader, place, from memory.Hash) iter.Seq2[memory.Hash, Imported] {
+	return func(yield func(memory.Hash, Imported) bool) {
+		span := kv.Span{Start: ImportedKey(place, from), End: kv.Under(Key(place, importedPart)).End}
+		for key, stored := range r.Scan(span) {
+			var i Imported
+			if codec.Decode(stored, &i) == nil && !yield(memory.Hash(key[len(key)-len(from):]), i) {
+				return
+			}
+		}
+	}
+}
 
 // Imports are the first and last times at which an owner got a line from elsewhere.
 type Imports struct{ First, Last memory.Time }

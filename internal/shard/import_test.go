@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -170,6 +171,32 @@ func TestALineIsSavedOnce(t *testing.T) {
 			b.holds("ana")
 		})
 	}
+}
+
+func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
+	const count = 40_000 // whose evidence fills more than one chunk
+	k := newKept(t)
+	k.orders.Fences.Store, k.storeVersion = memory.StrictVersion, memory.StrictVersion
+	k.obey()
+	var lines []wire.Op
+	for i := range count {
+		lines = append(lines, k.foreign(fmt.Sprint("a/", i), 1))
+	}
+	for batch := range slices.Chunk(lines, wire.MaxOps) {
+		k.ok("ana", batch...)
+	}
+	k.backUp()
+	k.setPolicies(wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 1})
+	k.wait(time.Minute)
+	k.setPolicies()
+
+	n := k.restored()
+	n.storeVersion = memory.StrictVersion
+	for batch := range slices.Chunk(lines, wire.MaxOps) {
+		n.ok("ana", batch...)
+	}
+	n.holds("ana")
+	n.imports(n.foreign("a/new", 1), wire.LineSaved)
 }
 
 func TestAnImportUndoesNoLaterWrite(t *testing.T) {
