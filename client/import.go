@@ -118,7 +118,7 @@ func (c *Client) formerTraces(ctx context.Context, known *wire.Map, owner string
 		if err != nil {
 			return sum, 0, err
 		}
-		sum = wire.Traces{Erased: max(sum.Erased, traces.Erased), Imported: max(sum.Imported, traces.Imported)}
+		sum.Erased, sum.Imported, sum.Revision = max(sum.Erased, traces.Erased), max(sum.Imported, traces.Imported), max(sum.Revision, traces.Revision)
 	}
 	return sum, len(roots), nil
 }

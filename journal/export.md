@@ -26,7 +26,7 @@ restore is therefore held against every erase since its last write.
 
 A deadline or a policy kills a record without evidence. A high-water mark for each owner would cover that, but would also skip
 the rest of a file of which a part had been imported. So each name that an import saves keeps one small key, with no name in it.
-Backups do not hold those keys, so after a restore only erases, and live records, keep a line from elsewhere out.
+Backups hold those keys. The target is not told of each, so a restore forgets the imports since its backup, with their records.
 
 A line with neither `origin` nor `updated_at` stays a new write. Treating it as old would have barred an erased owner from
 every hand-written file for ever.
@@ -38,8 +38,8 @@ all erases a write, and needed a pass over old directories and restores. Instead
 to an entry, and is told to try again until that is done: 25 entries for 100,000 erases, once.
 
 When a rename has given the owner's name to another, the earlier holder's evidence may lie in another shard. Sending the lines
-there too would have put names into a log that the owner's purge does not wait for. So the client reads just two times from that
-place, of its last erase and its last import, and the shard refuses lines that come without them. That is coarse: any erase of
+there too would have put names into a log that the owner's purge does not wait for. So the client reads just three numbers from that
+place, its last erase, import and revision, and the shard refuses lines that come without them. That is coarse: any erase of
 the earlier holder counts.
 
 ## Times

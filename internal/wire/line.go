@@ -52,13 +52,17 @@ func (l *Line) check() *memory.Error {
 	return nil
 }
 
-// Traces are the times of the last erase and the last import at a place, or zero.
-type Traces struct{ Erased, Imported memory.Time }
+// Traces are the last erase, import and write at a place. Each is zero if there was none.
+type Traces struct {
+	Erased, Imported memory.Time
+	Revision         uint64
+}
 
 // Code is the binary form.
 func (t *Traces) Code(c *codec.Coder) {
 	codec.Int(c, &t.Erased)
 	codec.Int(c, &t.Imported)
+	codec.Uint(c, &t.Revision)
 }
 
 // ClusterID names a cluster, and all that are restored from it.
