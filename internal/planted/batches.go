@@ -27,6 +27,12 @@ var batchBugs = []bug{
 		test:    test{"node", "TestNoRepeatOvertakesABatchThatIsBeingAnswered"},
 	},
 	{
+		name: "key-forgotten-by-rename", promise: check.Linearizable,
+		mistake: "A client does not ask whether an owner's former place remembers an idempotency key.",
+		edits:   []edit{{"session/inquiry.go", `if !c.keyed ||`, `if true ||`}},
+		test:    test{"session", "TestAKeyedWriteAsksItsOwnersFormerPlace"},
+	},
+	{
 		name: "shard-forgets-former-place", promise: check.Linearizable,
 		mistake: "A shard applies a request again that it remembers at the owner's former place.",
 		edits:   []edit{{"shard/retry.go", `err != nil || m != nil {`, `err != nil && m != nil {`}},

@@ -59,6 +59,7 @@ type dataJob struct {
 	ranking *ranking // while the content of a slow scan is being fetched
 	detour  *detour
 	scans   bool
+	renames int // of owners, that it has inquired about
 	relay   relay
 
 	// Room for what most calls need: one attempt at one operation.
@@ -140,6 +141,9 @@ func (j *dataJob) route(c *Call) *group {
 		if c.writes {
 			j.identify(c, routes.Hasher)
 		}
+	}
+	if j.inquire(c, routes) {
+		return c.job.route(c)
 	}
 	return shard
 }
