@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import free_ports
 
-from lethe import Get, Lethe, OutcomeUnknownError, OverloadedError, Put, UnavailableError, _results
+from lethe import EraseKey, Get, Lethe, NotRepeatableError, OutcomeUnknownError, OverloadedError, Put, UnavailableError, _results
 
 
 def lose(forward):
@@ -80,6 +80,16 @@ def test_a_batch_that_lapses_writes_once(connect, proxy, other, owner):
     found, _ = connect(proxy.url).batch(owner, [Get([], "old"), Put([], "new", 1, ttl=60)])
     assert not found
     assert not other.list(owner)
+
+
+def test_a_batch_whose_reply_is_lost_never_says_that_it_took_nothing(connect, proxy, other, owner):
+    other.batch(owner, [Put([], "job", 1, ttl=60), Put([], "other", 2, ttl=60)])
+    proxy.faults = [lose]
+    with pytest.raises(OutcomeUnknownError) as raised:
+        connect(proxy.url).batch(owner, [Get([], "job"), Get([], "other"), EraseKey([], "job")])
+    job, unchanged, erased = raised.value.results
+    assert isinstance(job, NotRepeatableError)
+    assert (unchanged.memory.value, erased.epoch) == (2, 1)
 
 
 @pytest.mark.parametrize("first", [lose, refuse(503, "outcome_unknown"), lambda _: (502, {}, b"Bad Gateway")])

@@ -117,6 +117,16 @@ def test_a_batch_reads_first_and_the_last_put_wins(store, owner):
     assert (store.get(a, "k").value, store.get(b, "k").value) == ({"n": 2}, {})
 
 
+def test_a_read_that_a_lost_reply_took_with_it_runs_again(proxy, owner):
+    def lose(forward):
+        forward()
+
+    proxy.faults = [lose]
+    with LetheStore(proxy.url, owner="{owner}") as store:
+        item, _ = store.batch([GetOp((owner,), "k"), PutOp((owner,), "k", {"n": 1}, ttl=1)])
+    assert item.value == {"n": 1}
+
+
 def test_one_owners_item_is_not_held_past_its_erase_while_another_is_read(proxy, store, other, owner):
     def erase(forward):
         other.erase_owner(owner)

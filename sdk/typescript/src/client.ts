@@ -1,5 +1,6 @@
 import { MAX_VALIDITY_MS } from "./clock.js";
-import { type Kind, Session } from "./session.js";
+import { LetheError, OutcomeUnknownError } from "./errors.js";
+import { errorFor, type Kind, Session } from "./session.js";
 import type * as t from "./types.js";
 import * as wire from "./wire.js";
 
@@ -64,8 +65,9 @@ export class Lethe {
   }
 
   /**
-   * Runs operations atomically, and gives their results in order. The reads see the state before the writes, unless
-   * they lapse or their reply is lost. Then they run again, while the writes apply once.
+   * Runs operations atomically, and gives their results in order. The reads see the state before the writes. If the
+   * writes apply and a read fails, as one that they changed does when the reply was lost, it throws an
+   * {@link OutcomeUnknownError} that has the results.
    */
   async batch<const Ops extends readonly t.Operation[]>(
     request: t.Owned & { operations: Ops },
@@ -74,15 +76,20 @@ export class Lethe {
     const operations = request.operations.map((op) =>
       Object.fromEntries(Object.entries(op).map(([verb, body]) => [verb, wire.encode(body as object)])),
     );
-    const decode: wire.Decode<never> = (body, validity) =>
-      operations.map((op, i) =>
-        wire.decoders[Object.keys(op)[0]!]!((body.results as wire.Json[])[i]!, validity),
-      ) as never;
-    return this.#call("/v1/memories/batch", { ...request, operations }, decode, options, {
+    const decode: wire.Decode<unknown[]> = (body, validity) =>
+      operations.map((op, i) => {
+        const result = (body.results as wire.Json[])[i]!;
+        return result.error ? errorFor(result.error as never) : wire.decoders[Object.keys(op)[0]!]!(result, validity);
+      });
+    const results = await this.#call("/v1/memories/batch", { ...request, operations }, decode, options, {
       reads: operations.some((op) => op.get ?? op.list ?? op.search),
       writes: operations.some((op) => op.put ?? op.touch ?? op.erase),
       scans: operations.some((op) => op.search ?? op.list?.filter),
     });
+    const failure = results.find((result) => result instanceof LetheError);
+    if (!failure) return results as never;
+    const error = new OutcomeUnknownError(`the batch's writes were applied, but a read failed: ${failure.message}`);
+    throw Object.assign(error, { results });
   }
 
   /** Reads the namespaces that hold a live memory, sorted. */

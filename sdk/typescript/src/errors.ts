@@ -67,6 +67,11 @@ export class RecentlyErasedError extends LetheError {
   override readonly code = "recently_erased";
 }
 
+/** A read of a repeated batch may have been changed by the batch's writes. It is found in results, never thrown. */
+export class NotRepeatableError extends LetheError {
+  override readonly code = "not_repeatable";
+}
+
 /** The feature needs a higher version floor. */
 export class NeedsFloorError extends LetheError {
   override readonly code = "needs_floor";
@@ -90,4 +95,6 @@ export class UnavailableError extends LetheError {
 /** The write may have been applied. Read it back, or repeat it under the same idempotency key. */
 export class OutcomeUnknownError extends LetheError {
   override readonly code = "outcome_unknown";
+  /** Of a batch whose writes were applied: each result, with a {@link LetheError} for each read that failed. */
+  declare results?: unknown[];
 }

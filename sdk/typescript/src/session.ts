@@ -173,10 +173,14 @@ function judge(reply: Reply | NoReply, gateway: Gateway): { error: Error; unsure
 }
 
 /** Keeps a code that is newer than this package, on a plain LetheError. */
+export function errorFor({ code, message }: { code: string; message: string }): errors.LetheError {
+  return Object.assign(new (BY_CODE.get(code) ?? LetheError)(message), { code });
+}
+
 function refusalIn(body: string): errors.LetheError | undefined {
   try {
     const { code, message } = (JSON.parse(body) as { error: { code: unknown; message: string } }).error;
-    if (typeof code === "string") return Object.assign(new (BY_CODE.get(code) ?? LetheError)(message), { code });
+    if (typeof code === "string") return errorFor({ code, message });
   } catch {
     return undefined;
   }

@@ -79,8 +79,12 @@ test("a batch that lapses writes once", async (t) => {
   };
   const { url } = await proxy(t, endpoint, [late]);
   const operations = [{ list: {} }, { put: { namespace: [], key: "new", value: 1, ttlSeconds: 60 } }];
-  const [page] = await new Lethe(url).batch({ owner, operations });
-  assert.deepEqual([page.memories, await keysOf(owner)], [[], []]);
+  await assert.rejects(new Lethe(url).batch({ owner, operations }), (error) => {
+    const [page, written] = error.results;
+    assert.deepEqual([error.code, page.code, written.revision], ["outcome_unknown", "not_repeatable", 2]);
+    return true;
+  });
+  assert.deepEqual(await keysOf(owner), []);
 });
 
 test("a write in doubt stays in doubt", async (t) => {

@@ -166,3 +166,11 @@ test("paths of fields", () => {
   };
   for (const [path, texts] of Object.entries(paths)) assert.deepEqual(textsAt(value, path), texts);
 });
+
+test("a read that a lost reply took with it runs again", async (t) => {
+  const { url } = await proxy(t, endpoint, [async (forward) => void (await forward())]);
+  const [namespace, value] = [[newOwner()], { n: 1 }];
+  const lossy = open({ client: url });
+  const [item] = await lossy.batch([{ namespace, key: "k" }, { namespace, key: "k", value }]);
+  assert.deepEqual(item.value, value);
+});

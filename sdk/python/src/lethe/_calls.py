@@ -8,6 +8,7 @@ from typing import Any
 
 from . import _results
 from ._clock import MAX_VALIDITY, Validity
+from ._errors import LetheError, OutcomeUnknownError, error_for
 from ._operations import EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
 from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session
@@ -183,16 +184,24 @@ def batch(
 ) -> Plan[list[Any]]:
     """Runs operations atomically, and gives their results in order.
 
-    The reads see the state before the writes, unless they lapse or their reply is lost. Then they run again,
-    while the writes apply once.
+    The reads see the state before the writes. If the writes apply and a read fails, as one that they changed does
+    when the reply was lost, it raises an OutcomeUnknownError that has the results.
     """
     ops = list(operations)
 
     def decode(reply: Json, validity: Validity) -> list[Any]:
-        return [op.decode(result, validity) for op, result in zip(ops, reply["results"], strict=True)]
+        return [
+            error_for(**result["error"]) if "error" in result else op.decode(result, validity)
+            for op, result in zip(ops, reply["results"], strict=True)
+        ]
 
     body = {"owner": owner, "operations": [{op.verb: op.body()} for op in ops]}
-    return session._call("/v1/memories/batch", body, decode, _options(ops, valid_for, idempotency_key))
+    results = yield from session._call("/v1/memories/batch", body, decode, _options(ops, valid_for, idempotency_key))
+    if failure := next((result for result in results if isinstance(result, LetheError)), None):
+        error = OutcomeUnknownError(f"the batch's writes were applied, but a read failed: {failure}")
+        error.results = results
+        raise error
+    return results
 
 
 def namespaces(

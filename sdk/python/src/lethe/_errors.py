@@ -1,5 +1,7 @@
 """One exception for each error code."""
 
+from typing import Any
+
 
 class LetheError(Exception):
     """A refusal. The message may quote your own names, so think before you log it.
@@ -82,6 +84,12 @@ class RecentlyErasedError(LetheError):
     code = "recently_erased"
 
 
+class NotRepeatableError(LetheError):
+    """A read of a repeated batch may have been changed by the batch's writes. It is found in results, never raised."""
+
+    code = "not_repeatable"
+
+
 class NeedsFloorError(LetheError):
     """The feature needs a higher version floor."""
 
@@ -110,6 +118,8 @@ class OutcomeUnknownError(LetheError):
     """The write may have been applied. Read it back, or repeat it under the same idempotency key."""
 
     code = "outcome_unknown"
+    results: list[Any] | None = None
+    """Of a batch whose writes were applied: each result, with a LetheError for each read that failed."""
 
 
 _BY_CODE = {kind.code: kind for kind in LetheError.__subclasses__()}
