@@ -64,7 +64,9 @@ func TestAKeyAppliesOnceAcrossAnOwnersRename(t *testing.T) {
 	}
 	rename := client.Migration{Name: "tenants", Version: 2, From: client.Pattern{Owner: new("old:{id}")}, To: client.Pattern{Owner: new("new:{id}")}}
 	reaches(t, "moved", func(m *client.MigrationStatus) string { return string(m.State) },
-		func() (*client.MigrationStatus, error) { return u.StartMigration(u.ctx, rename, client.MigrationOptions{}) })
+		func() (*client.MigrationStatus, error) {
+			return u.StartMigration(u.ctx, rename, client.MigrationOptions{})
+		})
 	for i := range owners {
 		u.owner = fmt.Sprint("new:", i)
 		refused(t, client.ErrOutcomeUnknown, erase(i, "before"))

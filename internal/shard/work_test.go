@@ -95,7 +95,9 @@ func TestNoScanHoldsUpTheLog(t *testing.T) {
 		b.fill("ada", "notes", 1000, forever)
 		scan := list("", 1)
 		scan.Filter = []byte(`{"n":-1}`)
-		scans := func(count int) []wire.Op { return append(slices.Repeat([]wire.Op{scan}, count), put("k", `1`, forever)) }
+		scans := func(count int) []wire.Op {
+			return append(slices.Repeat([]wire.Op{scan}, count), put("k", `1`, forever))
+		}
 		if strict {
 			b.costs(20, "", scans(200)...)
 			return

@@ -8,7 +8,17 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 from conftest import free_ports
 
-from lethe import EraseKey, Get, Lethe, NotRepeatableError, OutcomeUnknownError, OverloadedError, Put, UnavailableError, _results
+from lethe import (
+    EraseKey,
+    Get,
+    Lethe,
+    NotRepeatableError,
+    OutcomeUnknownError,
+    OverloadedError,
+    Put,
+    UnavailableError,
+    _results,
+)
 
 
 def lose(forward):

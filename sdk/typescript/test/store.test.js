@@ -171,6 +171,9 @@ test("a read that a lost reply took with it runs again", async (t) => {
   const { url } = await proxy(t, endpoint, [async (forward) => void (await forward())]);
   const [namespace, value] = [[newOwner()], { n: 1 }];
   const lossy = open({ client: url });
-  const [item] = await lossy.batch([{ namespace, key: "k" }, { namespace, key: "k", value }]);
+  const [item] = await lossy.batch([
+    { namespace, key: "k" },
+    { namespace, key: "k", value },
+  ]);
   assert.deepEqual(item.value, value);
 });

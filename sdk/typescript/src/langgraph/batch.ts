@@ -3,6 +3,7 @@ import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
 import {
   InvalidRequestError,
+  LetheError,
   NeedsFloorError,
   OutcomeUnknownError,
   StaleEpochError,
@@ -108,8 +109,16 @@ export class Batch {
     return replies;
   }
 
-  /** Splits what is too much for one batch. */
+  /** Sends the reads that failed beside the writes again, without those. */
   async #sendTo(owner: string, operations: t.Operation[]): Promise<unknown[]> {
+    const results = await this.#sendSplit(owner, operations);
+    const failed = operations.filter((_, i) => results[i] instanceof LetheError);
+    const again = failed.length > 0 ? await this.#sendSplit(owner, failed) : [];
+    return results.map((result) => (result instanceof LetheError ? again.shift() : result));
+  }
+
+  /** Splits what is too much for one batch. */
+  async #sendSplit(owner: string, operations: t.Operation[]): Promise<unknown[]> {
     if (operations.length <= MAX_LIMIT) {
       try {
         return await this.#sendGuarded(owner, operations);
@@ -118,8 +127,8 @@ export class Batch {
       }
     }
     const half = operations.length >> 1;
-    return (await this.#sendTo(owner, operations.slice(0, half))).concat(
-      await this.#sendTo(owner, operations.slice(half)),
+    return (await this.#sendSplit(owner, operations.slice(0, half))).concat(
+      await this.#sendSplit(owner, operations.slice(half)),
     );
   }
 
@@ -129,7 +138,10 @@ export class Batch {
     for (let tries = 1; ; tries++) {
       const [epoch, operations] = [this.run.epochOf(owner), unguarded.map((op) => this.run.guard(owner, op))];
       try {
-        const results = await client.batch({ owner, operations }, this.#call);
+        const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
+          if (error instanceof OutcomeUnknownError && error.results) return error.results;
+          throw error;
+        });
         operations.forEach((op, i) => this.run.wrote(owner, op, results[i]));
         return results;
       } catch (error) {

@@ -10,7 +10,14 @@ from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, Sear
 
 from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
-from .._errors import InvalidRequestError, NeedsFloorError, OutcomeUnknownError, StaleEpochError, TooLargeError
+from .._errors import (
+    InvalidRequestError,
+    LetheError,
+    NeedsFloorError,
+    OutcomeUnknownError,
+    StaleEpochError,
+    TooLargeError,
+)
 from .._operations import Get, List, Operation, Search
 from .._results import Memory, Page
 from .._session import Plan, Session, lapse_error
@@ -90,6 +97,15 @@ class Batch:
         return replies
 
     def _send_to(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
+        """Sends the reads that failed beside the writes again, without those."""
+        results = yield from self._send_split(owner, ops)
+        if failed := [i for i, result in enumerate(results) if isinstance(result, LetheError)]:
+            again = yield from self._send_split(owner, [ops[i] for i in failed])
+            for i, result in zip(failed, again, strict=True):
+                results[i] = result
+        return results
+
+    def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Splits what is too much for one batch."""
         if len(ops) <= _MAX_LIMIT:
             try:
@@ -98,7 +114,7 @@ class Batch:
                 if len(ops) == 1:
                     raise
         half = len(ops) // 2
-        return (yield from self._send_to(owner, ops[:half])) + (yield from self._send_to(owner, ops[half:]))
+        return (yield from self._send_split(owner, ops[:half])) + (yield from self._send_split(owner, ops[half:]))
 
     def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Sends again what was refused for another run's delete, as it is below store floor 3."""
@@ -111,10 +127,14 @@ class Batch:
                 refused, guarded, tries = guarded, [self.run.guard(owner, op) for op in ops], tries + 1
                 if guarded == refused or tries == _MAX_CATCH_UPS:
                     raise
-            else:
-                for op, result in zip(guarded, results, strict=True):
-                    self.run.wrote(owner, op, result)
-                return results
+                continue
+            except OutcomeUnknownError as error:
+                if error.results is None:
+                    raise
+                results = error.results
+            for op, result in zip(guarded, results, strict=True):
+                self.run.wrote(owner, op, result)
+            return results
 
     def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:
         newest, best = List(filter=op.filter), Search(filter=op.filter, query=op.query)
