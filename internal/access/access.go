@@ -151,16 +151,18 @@ func (k *key) reaches(owner string) bool {
 }
 
 func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
-	role := wire.ReadRole
+	roles := []wire.Role{wire.ReadRole}
 	switch {
+	case kind == wire.Recall: // a step of a write
+		roles = []wire.Role{wire.WriteRole, wire.EraseRole}
 	case kind == wire.GetPurge: // it takes a receipt, and shows no name
 		return c.Has(wire.EraseRole, wire.ReadRole, wire.AdminRole)
 	case kind.Erases():
-		role = wire.EraseRole
+		roles[0] = wire.EraseRole
 	case kind.Writes():
-		role = wire.WriteRole
+		roles[0] = wire.WriteRole
 	}
-	if err := c.Has(role); err != nil {
+	if err := c.Has(roles...); err != nil {
 		return err
 	}
 	switch k := c.key; {
