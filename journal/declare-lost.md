@@ -13,7 +13,11 @@ refused command destroyed the shard.
 | One round of Paxos on the list of lost nodes | Chosen. A higher ballot overtakes a dead command, and carries on whatever that may have decided. |
 
 **Which majority.** A majority of each of the lost node's groups would be the most exact. But it is both other voters of every group, so one more node
-that is down anywhere among a dozen peers would block the command. A majority of all nodes is enough for any two declarations to meet.
+that is down anywhere among a dozen peers would block the command. A majority of the cluster is enough for any two declarations to meet.
+
+It was first a majority of all members. The simulator then had a fourth node join just as the control group stopped: it could not start without that group, which waited
+for a lost node, which two of four could not declare. Only nodes that hold a replica count now, by the newest map that any answer has. Two commands that go by maps
+with several moves between them could therefore miss each other.
 
 **What remains.** A declaration that died after one node had accepted it may be carried on to the list by a later one. That node is then counted as lost but not
 barred, which can only make a later declaration be refused. Repeating the first one, or draining that node, ends it.

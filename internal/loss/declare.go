@@ -27,10 +27,10 @@ type Declaration struct {
 	ask     Ask
 	cluster *wire.Map
 
-	present  []wire.Member // the survivors that answered
-	absent   []Answer      // and those that did not
-	majority int
-	ballot   uint64 // the highest that any node has promised
+	present  []wire.Member        // the survivors that answered
+	absent   []Answer             // and those that did not
+	electors map[wire.NodeID]bool // the nodes whose votes count
+	ballot   uint64               // the highest that any node has promised
 
 	// What the latest answers show.
 	barred   []wire.NodeID
@@ -46,12 +46,15 @@ func Survey(nodes []wire.Member, id wire.NodeID, ask Ask) (*Declaration, error) 
 		return nil, err
 	}
 	d.hear(answers)
-	d.countMajority(answers)
+	d.findElectors()
+	d.findAbsent(answers)
 	if err := d.check(); err != nil {
 		return nil, err
 	}
-	if len(d.present) < d.majority && !d.decided() {
-		return nil, memory.Errorf(memory.Unavailable, "only %d of the nodes answer, and it takes a majority of %d to declare one lost; start more of them", len(d.present), d.majority)
+	voting := len(slices.DeleteFunc(slices.Clone(d.present), func(m wire.Member) bool { return !d.electors[m.ID] }))
+	if voting < d.majority() && !d.decided() {
+		return nil, memory.Errorf(memory.Unavailable,
+			"only %d of the %d nodes that hold replicas answer, and it takes a majority to declare one lost; start more of them", voting, len(d.electors))
 	}
 	return d, nil
 }
@@ -87,9 +90,29 @@ func (d *Declaration) meet(answers []Answer) error {
 	return nil
 }
 
-// countMajority leaves out the nodes that are barred, or drained and so may be stopped.
-func (d *Declaration) countMajority(answers []Answer) {
-	voters := 0
+// findElectors leaves out the nodes that hold nothing. One that is drained may be
+// stopped, and one that has just joined may need the control group to start.
+func (d *Declaration) findElectors() {
+	d.electors = map[wire.NodeID]bool{}
+	for group := range d.cluster.Groups {
+		for _, id := range group.Replicas {
+			d.electors[id] = true
+		}
+	}
+	if d.cluster.Version == 0 { // no node has a map
+		for _, member := range d.cluster.Members {
+			d.electors[member.ID] = true
+		}
+	}
+	for _, id := range d.barred {
+		delete(d.electors, id)
+	}
+}
+
+func (d *Declaration) majority() int { return len(d.electors)/2 + 1 }
+
+// findAbsent sorts the survivors into those that answer and those that do not.
+func (d *Declaration) findAbsent(answers []Answer) {
 	for _, member := range d.cluster.Members {
 		if slices.Contains(d.barred, member.ID) {
 			d.present = slices.DeleteFunc(d.present, func(m wire.Member) bool { return m.ID == member.ID })
@@ -102,11 +125,7 @@ func (d *Declaration) countMajority(answers []Answer) {
 		if answer.Reply == nil && member.ID != d.id {
 			d.absent = append(d.absent, answer)
 		}
-		if answer.Reply != nil || !member.Draining || len(d.cluster.Neighbourhood(member.ID)) > 0 {
-			voters++
-		}
 	}
-	d.majority = voters/2 + 1
 }
 
 func (d *Declaration) hear(answers []Answer) {
@@ -168,7 +187,7 @@ func (d *Declaration) agree() *memory.Error {
 			break
 		}
 		ballot := d.ballot + 1
-		if granted, _ := d.poll(wire.LossCall{Ballot: ballot}); granted < d.majority {
+		if granted, _ := d.poll(wire.LossCall{Ballot: ballot}); granted < d.majority() {
 			continue
 		}
 		if refusal = d.check(); refusal != nil {
@@ -176,7 +195,7 @@ func (d *Declaration) agree() *memory.Error {
 		}
 		list := slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(d.listed.Nodes), d.id))))
 		granted, denied := d.poll(wire.LossCall{Ballot: ballot, Nodes: list})
-		if granted >= d.majority {
+		if granted >= d.majority() {
 			return nil
 		}
 		mayBeListed = mayBeListed || denied < len(d.present)
@@ -196,7 +215,9 @@ func (d *Declaration) poll(call wire.LossCall) (granted, denied int) {
 		switch {
 		case a.Reply == nil:
 		case a.Reply.Loss == nil || a.Reply.Granted:
-			granted++
+			if d.electors[a.Node.ID] {
+				granted++
+			}
 		case len(call.Nodes) == 0 || a.Reply.Loss.Accepted < call.Ballot: // or it may have granted an earlier copy
 			denied++
 		}

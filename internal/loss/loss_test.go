@@ -93,6 +93,18 @@ func TestARefusalChangesNothingAndAnUnfinishedDeclarationResumes(t *testing.T) {
 	}
 }
 
+// The control group may have admitted a node, and stopped before that could start.
+func TestNodesThatHoldNothingHaveNoVote(t *testing.T) {
+	c := newCluster()
+	c.Control = []wire.NodeID{1, 4, 5}
+	if err := c.declare(4, c.without(4, 5)); !errors.Is(err, memory.Unavailable) || c.anyListed(4) {
+		t.Errorf("with one holder and two others up, got %v", err)
+	}
+	if err := c.declare(4, c.without(2, 3, 4)); !errors.Is(err, memory.OutcomeUnknown) || !c.anyBarred(4) {
+		t.Errorf("with two holders up, got %v", err)
+	}
+}
+
 // Operators declare nodes 4 and 5 at once, and the shard can spare only one. Their
 // calls take turns at random, and some are lost, repeated or arrive much later.
 func TestRivalDeclarationsNeverEndAMajority(t *testing.T) {

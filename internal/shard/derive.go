@@ -120,11 +120,10 @@ func (w *writing) eraseDerived(scope memory.Source, at erase.Moment) (took bool)
 	return toll > 0 || !final
 }
 
-// reportToll adds to a receipt. A restore, which sets RevisionBase to its time,
-// brings back no counts.
+// reportToll adds to a receipt.
 func (r *reading) reportToll(op *wire.Op, report *wire.Purge) {
 	if r.StoreFence() >= memory.DerivedVersion {
 		toll, final := r.owner.Toll(op.Row.Revision)
-		report.Derived, report.Uncounted = toll, !final || uint64(op.ErasedAt) < r.rules.RevisionBase
+		report.Derived, report.Uncounted = toll, !final
 	}
 }
