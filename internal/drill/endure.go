@@ -31,6 +31,7 @@ func (d *drill) endure(ctx context.Context) error {
 		err := d.round(ctx, func(ctx context.Context) error {
 			d.heading("Round %d", d.rounds)
 			defer d.watch(ctx)()
+			defer d.runTransfers(ctx)()
 			return inOrder(ctx, d.load, d.staff, storm, d.calm, d.fleet.retire, d.clearAway)
 		})
 		if err != nil {

@@ -47,7 +47,7 @@ var bugs = slices.Concat(
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, langGraphBugs,
 	controlBugs, batchBugs,
-	gatewayBugs,
+	gatewayBugs, importBugs,
 )
 
 func named(name string) (*bug, error) {

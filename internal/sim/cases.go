@@ -74,7 +74,7 @@ func (t *Tally) Add(other *Tally) {
 
 // Err names each violation, and each promise and hard case that was never met.
 func (t *Tally) Err() error {
-	all := []error{t.Report.Err(check.Cases...)}
+	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases)...)}
 	for _, c := range required() {
 		if t.Cases[c] == 0 {
 			all = append(all, fmt.Errorf("there was no case of: %s", c))

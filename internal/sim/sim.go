@@ -89,10 +89,11 @@ type world struct {
 	oldestBinary    memory.Version     // that is still being deployed
 	storeRaiseAsked bool
 
-	history check.History
-	cases   map[Case]int
-	digest  *xxhash.Digest
-	awaits  string // what the script waits for; empty once it has ended
+	history   check.History
+	transfers check.Report
+	cases     map[Case]int
+	digest    *xxhash.Digest
+	awaits    string // what the script waits for; empty once it has ended
 }
 
 // Run simulates one seed. Runs share nothing, so several may go on at once.
@@ -114,6 +115,7 @@ func Run(seed uint64, opts Options) *Result {
 	}
 	err := w.close()
 	report := check.Judge(&w.history, check.Options{Recovery: recoverWithin, StoreFloor: w.StoreFloor})
+	report.Add(&w.transfers)
 	return &Result{Tally{*report, w.cases}, seed, w.digest.Sum64(), errors.Join(err, report.Wrong())}
 }
 
@@ -137,6 +139,9 @@ func (w *world) script() {
 	}
 	if w.PurgeWithin > 0 {
 		w.after(nil, 0, w.auditPurges)
+	}
+	if w.oneIn(2) {
+		w.after(nil, 0, w.runTransfers)
 	}
 	if w.TargetTime > 0 {
 		w.after(nil, w.anyScale(time.Millisecond, 10*time.Second), w.keepBackups)
