@@ -28,7 +28,6 @@ const clockError = 2 * time.Second
 type importing struct {
 	*writing
 	past    rekey.Past
-	formers int // other places that the owner's name has led to
 	imports erase.Imports
 
 	lastErases map[memory.Source]memory.Time // those looked up so far
@@ -47,11 +46,11 @@ func (w *writing) beginImport() (*memory.Error, error) {
 	}
 	place := w.owner.Place()
 	im := &importing{writing: w, past: past, lastErases: map[memory.Source]memory.Time{}}
-	im.formers = len(w.names().FormerRoots(w.req.Owner))
 	load(w.batch, w.owner, erase.ImportsKey(place), &im.imports)
 	w.importing = im
 
-	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Copies() && op.Line.FormerPlaces < im.formers }) {
+	formers := len(w.names().FormerRoots(w.req.Owner))
+	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Copies() && op.Line.FormerPlaces < formers }) {
 		return memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again"), nil
 	}
 	if left := im.index().CatchUp(w.owner.Epoch(), indexedPerEntry, w.time); left > 0 {
@@ -138,8 +137,8 @@ func (im *importing) judge(c *candidate) wire.Verdict {
 func (im *importing) isSameWrite(c *candidate, live barrier.Live) bool {
 	line, sameTime := c.Line, live.Header().UpdatedAt == c.Line.UpdatedAt
 	switch last := c.imported; {
-	case c.ours: // revisions count by place, so only a time tells those of two places apart
-		return live.Revision() == line.Revision && (sameTime || line.UpdatedAt == 0 && im.formers == 0)
+	case c.ours: // revisions count by place, so without a time the line may be a former holder's
+		return live.Revision() == line.Revision && (sameTime || line.UpdatedAt == 0 && line.Revision > line.Former.Revision)
 	case last != nil:
 		return live.Revision() == last.SavedAs && line.ExportedAt >= last.ExportedAt &&
 			line.Record == last.Record && line.Revision == last.Revision && line.UpdatedAt == last.UpdatedAt

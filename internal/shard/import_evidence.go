@@ -128,6 +128,7 @@ func (r *reading) reportTraces(result *wire.Result) {
 	var imports erase.Imports
 	load(r.reader, r.owner, erase.ImportsKey(r.owner.Place()), &imports)
 	traces := wire.Traces{Erased: erase.TimeOf(r.reader, r.owner.Place(), r.owner.Epoch(), r.time), Imported: imports.Last}
+	traces.Revision = r.owner.LastRevision()
 	result.Report = codec.Append(nil, &traces)
 }
 

@@ -307,14 +307,31 @@ func TestAFormerHoldersEraseKeepsItsLinesOut(t *testing.T) {
 		b.ok("ana", wire.Op{Kind: wire.EraseOwner})
 		b.run(wire.Migration{Name: "m", Version: 1, From: wire.Pattern{Owner: new("bo")}, To: wire.Pattern{Owner: new("ana")}}, wire.Check, wire.Move, wire.Commit)
 		b.refused(memory.Conflict, b.request("ana", line))
-
-		traces := b.ok("ana", wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: hasher.Owner("ana")}})
-		if err := codec.Decode(traces.Report, &line.Line.Former); err != nil {
-			b.Fatal(err)
-		}
-		line.Line.FormerPlaces = 1
-		b.imports(line, wire.LineErased)
+		b.imports(b.withTraces(line), wire.LineErased)
 	})
+}
+
+func TestALineWithoutTimesEditsOnlyItsOwnRecord(t *testing.T) {
+	b := newImporter(t)
+	b.ok("ana", put("a/1", `"the first ana's"`, ttl(time.Second)))
+	b.ok("bo", put("a/1", `"bo's"`, forever), put("a/2", `"bo's"`, forever))
+	stale := ofVersion2(b.export("a/1"))
+	stale.Lifetime = forever
+	b.wait(time.Minute)
+	b.run(wire.Migration{Name: "m", Version: 1, From: wire.Pattern{Owner: new("bo")}, To: wire.Pattern{Owner: new("ana")}}, wire.Check, wire.Move, wire.Commit)
+	fresh := ofVersion2(b.export("a/2"))
+	b.imports(b.withTraces(stale), wire.LineChanged)
+	b.imports(b.withTraces(fresh), wire.LineUnchanged)
+}
+
+// withTraces adds what the first owner to be called ana has left.
+func (b *bench) withTraces(line wire.Op) wire.Op {
+	traces := b.ok("ana", wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: hasher.Owner("ana")}})
+	if err := codec.Decode(traces.Report, &line.Line.Former); err != nil {
+		b.Fatal(err)
+	}
+	line.Line.FormerPlaces = 1
+	return line
 }
 
 func TestALineWithoutOriginIsANewWrite(t *testing.T) {

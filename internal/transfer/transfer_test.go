@@ -143,7 +143,16 @@ func TestAnOldExportRevivesNothing(t *testing.T) {
 		t.Errorf("ana has %q, and the erased owner %q", keys, s.keys("erased"))
 	}
 
-	// Under another name the lines are new memories.
+	// Under another name the lines are new memories, once that owner's shard has dropped the policy.
+	devtest.Eventually(t, func() error {
+		for _, owner := range []string{"copy", "copy 2"} {
+			probe := client.PutRequest{Owner: owner, Namespace: []string{"n1"}, Key: "probe", Value: []byte("1"), Lifetime: client.Lifetime{UntilErased: true}}
+			if written, err := s.Put(ctx, probe); err != nil || !written.UntilErased {
+				return fmt.Errorf("%s got %+v, %w", owner, written, err)
+			}
+		}
+		return nil
+	})
 	s.load(strings.NewReader(strings.NewReplacer(`"ana"`, `"copy"`, `"erased"`, `"copy 2"`).Replace(file.String())), Imported{Imported: 9})
 }
 
