@@ -45,7 +45,7 @@ type test struct{ pkg, name string }
 var bugs = slices.Concat(
 	savedBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
-	selectionBugs, langGraphBugs,
+	selectionBugs, pagingBugs, langGraphBugs,
 	controlBugs, batchBugs,
 	gatewayBugs, importBugs,
 )

@@ -1,0 +1,61 @@
+package main
+
+import "github.com/lanternway/lethe/internal/check"
+
+// Walks through pages, and reads that renew.
+var pagingBugs = []bug{
+	{
+		name: "walk-skips-rewritten", promise: check.Linearizable,
+		mistake: "A walk does not come back for a record that was rewritten before its turn.",
+		edits:   []edit{{"shard/scan.go", `s.owed(yield)`, ``}},
+	},
+	{
+		name: "walk-trusts-a-second-rewrite", promise: check.Linearizable,
+		mistake: "A record that was rewritten twice between two pages is taken for one that was shown.",
+		edits:   []edit{{"shard/walk.go", ` && row.Previous() <= w.seen`, ``}},
+		test:    test{"shard", "TestWalksAndRenewalsMatchModel"},
+	},
+	{
+		name: "walk-outlives-its-name", promise: check.Linearizable,
+		mistake: "A walk ends quietly after its namespace was retired and given to other records.",
+		edits:   []edit{{"shard/walk.go", `case retired:`, `case retired && false:`}},
+		test:    test{"shard", "TestAWalkFailsOnceItsNameIsRetired"},
+	},
+	{
+		name: "export-chases-the-head", promise: check.Available,
+		mistake: "An export goes back to the head of the list for as long as anyone writes.",
+		edits:   []edit{{"transfer/walk.go", `descents++`, ``}},
+		test:    test{"transfer", "TestAnExportEndsBesideFasterWriters"},
+	},
+	{
+		name: "renewal-not-awaited", promise: check.Saved,
+		mistake: "A read that renews is answered like any other.",
+		edits:   []edit{{"node/read.go", `if req.Renews() && resp.Err == nil {`, `if false {`}},
+	},
+	{
+		name: "renewal-adds-to-the-lifetime", promise: check.Saved,
+		mistake: "Each renewal counts the lifetime from the last write to the deadline that the one before has left.",
+		edits:   []edit{{"barrier/renew.go", `row.renewal = Renewal{o.Now, l.TTL()}`, `row.renewal = Renewal{At: o.Now}`}},
+		test:    test{"shard", "TestRenewalLeavesOrderAndRevisionsAlone"},
+	},
+	{
+		name: "renewal-shortens", promise: check.Saved,
+		mistake: "A renewal brings a far deadline forward to the longest lifetime that it can count.",
+		edits:   []edit{{"barrier/renew.go", `max(row.deadline, min(`, `max(0, min(`}},
+		test:    test{"shard", "TestRenewalNeverShortensOrOverflows"},
+	},
+	{
+		name: "renewal-keeps-a-policys-deadline", promise: check.Saved,
+		mistake: "A renewal makes a policy's deadline the record's own.",
+		edits:   []edit{{"barrier/renew.go", `o.reschedule(&row, expiresAt)`, `row.deadline = expiresAt; o.reschedule(&row, expiresAt)`}},
+		test:    test{"shard", "TestRenewalRestartsAPolicyAndKeepsTheRecordsOwnDeadline"},
+	},
+	{
+		name: "renewal-revives", promise: check.Gone,
+		mistake: "A renewal judges a row as of the read that found it, not as of its entry.",
+		edits: []edit{{"shard/renew.go",
+			`	v := st.edit()`,
+			`	v := st.edit(); v.Now = batch.NotAfter.Add(-wire.DefaultNotAfter)`}},
+		test: test{"shard", "TestRenewalRevivesNothing"},
+	},
+}
