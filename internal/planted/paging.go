@@ -13,7 +13,7 @@ var pagingBugs = []bug{
 		name: "walk-trusts-a-second-rewrite", promise: check.Linearizable,
 		mistake: "A record that was rewritten twice between two pages is taken for one that was shown.",
 		edits:   []edit{{"shard/walk.go", ` && row.Previous() <= w.seen`, ``}},
-		test:    test{"shard", "TestWalksAndRenewalsMatchModel"},
+		test:    test{"shard", "TestAWalkShowsWhatWasRewrittenBeforeItsTurn"},
 	},
 	{
 		name: "walk-outlives-its-name", promise: check.Linearizable,
