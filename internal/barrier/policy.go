@@ -71,6 +71,8 @@ type compiledPolicy struct {
 	// scope is where they can be stored, which spares all other rows a closer look.
 	scope []memory.Namespace
 	has   func(live memory.Name) bool
+
+	spellings []spelling // of a Bound policy only
 }
 
 type endedPolicy struct {
@@ -84,11 +86,13 @@ func (p Policy) compile(h *rekey.History) compiledPolicy {
 	compiled := compiledPolicy{Policy: p, scope: h.Reach(p.Namespace, true)}
 	if p.Bound {
 		cover := h.Cover(p.Namespace, p.Commits)
-		compiled.has = cover.Has
+		compiled.has, compiled.spellings = cover.Has, p.spellings(h)
 	} else {
 		compiled.has = func(live memory.Name) bool { return hadNameIn(h.Lasting(), p.Namespace, live) }
 	}
 	return compiled
 }
 
-func (p *compiledPolicy) covers(row *Row) bool { return row.storedIn(p.scope) && p.has(row.name) }
+func (p *compiledPolicy) covers(row *Row) bool {
+	return row.storedIn(p.scope) && p.has(row.name) || p.coversBySpelling(row)
+}

@@ -6,8 +6,20 @@ var langGraphBugs = []bug{
 	{
 		name: "erase-misses-the-owner-label", promise: check.Gone,
 		mistake: "An erase of memories/ana gets a receipt, although ana's records lie under memories/{owner}.",
-		edits:   []edit{{"shard/ownerlabel.go", `label == w.req.Owner &&`, `label == "" &&`}},
+		edits:   []edit{{"shard/ownerlabel.go", `label == req.Owner &&`, `label == "" &&`}},
 		test:    test{"shard", "TestAnEraseThatSpellsOutTheOwnerLabelIsRefused"},
+	},
+	{
+		name: "policy-misses-the-owner-label", promise: check.Gone,
+		mistake: "A policy on memories/ana covers none of ana's records under memories/{owner}.",
+		edits:   []edit{{"barrier/policy.go", ` || p.coversBySpelling(row)`, ``}},
+		test:    test{"shard", "TestAPolicyThatSpellsOutTheOwnerLabelCoversThatOwner"},
+	},
+	{
+		name: "one-owners-policy-covers-all", promise: check.Saved,
+		mistake: "A policy on memories/ana covers every owner's memories/{owner}.",
+		edits:   []edit{{"barrier/ownerlabel.go", `slices.Contains(s.owners, row.name.Owner)`, `!slices.Contains(s.owners, "")`}},
+		test:    test{"shard", "TestAPolicyThatSpellsOutTheOwnerLabelCoversThatOwner"},
 	},
 	{
 		name: "run-saves-to-an-erased-owner", promise: check.Gone,

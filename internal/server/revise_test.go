@@ -36,4 +36,10 @@ func TestRevisingPutsWorkBelowStoreFloor3(t *testing.T) {
 	d.ok(d.EraseOwner(ctx, diarist))
 	stale(summary)
 	d.holds()
+
+	// The leader refuses what the log of version 2 would accept.
+	d.ok(d.Put(ctx, note("{owner}/item")))
+	if _, err := d.EraseNamespace(ctx, diarist, []string{diarist}); !errors.Is(err, client.ErrInvalidRequest) {
+		t.Errorf("an erase that spells out the owner's label got %v", err)
+	}
 }

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
@@ -58,18 +60,19 @@ func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *
 	return nil
 }
 
-// checkErase is checkMeaning as the log applies it.
+// checkErase is checkMeaning and checkOwnerLabel as the log applies them.
 func (w *writing) checkErase(op *wire.Op) *memory.Error {
 	if !w.strict() {
 		return nil
 	}
-	return w.checkMeaning(w.owner, w.req, op)
+	return cmp.Or(w.checkMeaning(w.owner, w.req, op), w.checkOwnerLabel(w.owner, w.req, op))
 }
 
 // CheckErases refuses, before it is logged, a request with an erase that the shard's
-// store version could only get wrong. It reads the store only after a migration.
+// store version could only get wrong. It reads the store only after a migration, or for
+// a namespace that has the owner's name in it.
 func (s *State) CheckErases(snapshot func() kv.Snapshot, req *wire.Request) (refusal *memory.Error) {
-	if s.strict() || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 || !s.rules.Range.Contains(s.Place(req.Owner)) {
+	if s.strict() || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !spellsOwner(req) || !s.rules.Range.Contains(s.Place(req.Owner)) {
 		return nil
 	}
 	r := snapshot()
@@ -80,7 +83,7 @@ func (s *State) CheckErases(snapshot func() kv.Snapshot, req *wire.Request) (ref
 		if !op.Kind.Erases() {
 			continue
 		}
-		if refusal = s.checkMeaning(o, req, op); refusal == nil && op.Kind == wire.EraseNamespace {
+		if refusal = cmp.Or(s.checkMeaning(o, req, op), s.checkOwnerLabel(o, req, op)); refusal == nil && op.Kind == wire.EraseNamespace {
 			if m := s.meaning(req, op.Namespace); s.names().Strays(op.Namespace, m) && o.Overreaches(op.Namespace, m.Era) {
 				refusal = errOverreach
 			}
@@ -98,12 +101,6 @@ func (w *writing) aim(ns memory.Namespace) erase.Moment {
 		return w.names().Moment(w.time)
 	}
 	return w.names().Exactly(w.time, w.meaning(w.req, ns).Era)
-}
-
-// holds reports whether an erase of the namespace would cover a live record, as
-// barrier.Owner.Holds does.
-func (w *writing) holds(ns memory.Namespace) (holds, sure bool) {
-	return w.owner.Holds(ns, w.meaning(w.req, ns).Era)
 }
 
 // CurrentOwner returns a live name of the owner that a name reaches, or else that name.

@@ -49,3 +49,39 @@ func TestAnEraseLoggedByVersion2IsNeverRefusedForItsLabels(t *testing.T) {
 	b.ok("ana", eraseNamespace("memories/ana/notes"))
 	b.holds("ana", "memories/{owner}/notes/a")
 }
+
+func TestAPolicyThatSpellsOutTheOwnerLabelCoversThatOwner(t *testing.T) {
+	for name, story := range map[string]struct {
+		migration       wire.Migration
+		phases          []wire.Phase
+		ana, bo, stored string
+	}{
+		"as it is":           {ana: "ana", bo: "bo", stored: "memories/{owner}/notes/a"},
+		"an open rename":     {movingOwners("{id}", "acme:{id}"), []wire.Phase{wire.Check, wire.Move}, "acme:ana", "acme:bo", "memories/{owner}/notes/a"},
+		"a committed rename": {movingOwners("{id}", "acme:{id}"), []wire.Phase{wire.Check, wire.Move, wire.Commit}, "acme:ana", "acme:bo", "memories/{owner}/notes/a"},
+		"a re-key":           {renaming("memories", "kept"), []wire.Phase{wire.Check, wire.Move, wire.Commit}, "ana", "bo", "kept/{owner}/notes/a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBench(t).fenceStore(memory.StrictVersion)
+			b.bindPolicy("memories/ana/notes", 60, 0)
+			b.ok("ana", put("memories/{owner}/notes/a", `{}`, forever), put("memories/ana/notes/a", `{}`, forever), put("{owner}/notes/a", `{}`, forever))
+			b.ok("bo", put("memories/{owner}/notes/a", `{}`, forever))
+			if story.phases != nil {
+				b.run(story.migration, story.phases...)
+			}
+			b.wait(2 * time.Minute)
+			b.holds(story.ana, "{owner}/notes/a")
+			b.holds(story.bo, story.stored)
+			b.setPolicies()
+			b.holds(story.ana, "{owner}/notes/a")
+		})
+	}
+}
+
+func TestAPolicyLoggedByVersion2CoversOnlyItsOwnSpelling(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.setPolicies(wire.Policy{Namespace: ns("memories/ana"), MaxTTLSeconds: 60})
+	b.ok("ana", put("memories/{owner}/a", `{}`, forever))
+	b.fenceStore(memory.StrictVersion).wait(2 * time.Minute)
+	b.holds("ana", "memories/{owner}/a")
+}

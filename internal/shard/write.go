@@ -112,7 +112,7 @@ func (w *writing) run() ([]wire.Result, *memory.Error) {
 		op, result := &w.req.Ops[i], &results[i]
 		switch {
 		case op.Kind.Erases():
-			if err := cmp.Or(w.checkErase(op), w.checkOwnerLabel(op)); err != nil {
+			if err := w.checkErase(op); err != nil {
 				return nil, wire.InOp(err, i, len(results))
 			}
 			w.erase(op)

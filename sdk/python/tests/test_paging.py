@@ -8,7 +8,7 @@ import pytest
 from langgraph.store.base import PutOp
 from langgraph_sdk import get_sync_client
 
-from lethe import Lethe, NameRetiredError, Put
+from lethe import InvalidRequestError, Lethe, NameRetiredError, Put
 from lethe.langgraph import LetheStore
 
 KEYS = [f"{i:02}" for i in range(30)]
@@ -92,3 +92,13 @@ def test_namespaces_past_one_page(request, cluster, owner):
     with get_sync_client(url=endpoint, headers={"Lethe-Protocol-Version": "2"}) as stock:
         listed = stock.store.list_namespaces(prefix=[owner], suffix=[owner], offset=1000)
         assert [*map(tuple, listed["namespaces"])] == last
+
+
+def test_an_erase_or_policy_on_the_graphs_namespace_does_not_miss(endpoint, store, other, owner):
+    for user in owner, owner + "2":
+        store.put((user, "notes"), "k", {}, ttl=None)
+    with pytest.raises(InvalidRequestError, match=r"\{owner\}"):
+        other.erase_namespace(owner, [owner, "notes"])
+    operate(endpoint, "policy", "set", owner + "/notes", "--max-ttl=1h", "--version=1", "--wait")
+    [capped], [kept] = other.list(owner), other.list(owner + "2")
+    assert (capped.expires_at, kept.expires_at) == (capped.updated_at + timedelta(hours=1), None)

@@ -97,3 +97,12 @@ test("namespaces past one page, below store floor 3", async (t) => {
   );
   assert.deepEqual((await store.listNamespaces({ prefix: ["bo"], offset: 1000 })).map(String), ["bo,2000", "bo,2001"]);
 });
+
+test("an erase or a policy on the graph's namespace does not miss", async () => {
+  const owners = [newOwner(), newOwner()];
+  for (const owner of owners) await open().put([owner, "notes"], "k", {}, undefined, { ttl: null });
+  await assert.rejects(lethe.eraseNamespace({ owner: owners[0], namespace: [owners[0], "notes"] }), /\{owner\}/);
+  await operate("policy", "set", `${owners[0]}/notes`, "--max-ttl=1h", "--version=1", "--wait");
+  const [capped, kept] = await Promise.all(owners.map(async (owner) => (await lethe.list({ owner })).memories[0]));
+  assert.deepEqual([capped.expiresAt - capped.updatedAt, kept.expiresAt], [3_600_000, null]);
+});
