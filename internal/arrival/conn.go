@@ -23,6 +23,7 @@ type Conn struct {
 	// that was read ahead, into a buffer, keeps the time of the one before it.
 	headAt  atomic.Int64
 	serving atomic.Bool
+	readAt  int64 // after that read. It spares later ones the clock, which is a system call.
 
 	// The Read under way. The function is made once, so that a Read allocates nothing.
 	try    func(fd uintptr) (done bool)
@@ -63,18 +64,19 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return c.n, nil
 }
 
-// tryRead takes both times before it reads. After a pause at any point, each can
+// tryRead uses only times from before it reads. After a pause at any point, they can
 // then only be too early.
 func (c *Conn) tryRead(fd uintptr) (done bool) {
-	now, emptyAt := c.listener.clock(), c.emptyAt.Load()
+	emptyAt := c.emptyAt.Load()
 	for c.err = syscall.EINTR; errors.Is(c.err, syscall.EINTR); {
 		c.n, c.err = syscall.Read(int(fd), c.buffer)
 	}
 	if errors.Is(c.err, syscall.EAGAIN) {
-		c.emptyAt.Store(int64(now))
+		c.emptyAt.Store(max(emptyAt, c.readAt))
 		return false
 	}
 	if !c.serving.Load() {
+		c.readAt = int64(c.listener.clock())
 		c.headAt.Store(emptyAt)
 	}
 	return true

@@ -98,8 +98,12 @@ const itemAllowance = 20 * time.Second
 
 // dated adds what a request says of its time to what its socket has told.
 func (c *call) dated(ctx context.Context, body any) context.Context {
+	_, item := body.(*api.PutItem)
+	if !item && c.notAfter.IsZero() {
+		return ctx
+	}
 	request, _ := arrival.From(ctx)
-	if _, item := body.(*api.PutItem); item && c.idempotencyKey == "" {
+	if item && c.idempotencyKey == "" {
 		request.Allowance = itemAllowance
 	}
 	if !c.notAfter.IsZero() {

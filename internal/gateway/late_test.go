@@ -28,7 +28,7 @@ import (
 )
 
 // A slowClock lags behind the gateway's own, so that it can jump ahead to it. While it is
-// paused it stops whoever reads it, as a listener does before each accept and each read.
+// paused it stops whoever reads it, as a listener does before each accept and after it has read a request.
 type slowClock struct {
 	lag      atomic.Int64
 	running  sync.RWMutex

@@ -17,7 +17,7 @@ var gatewayBugs = []bug{
 		mistake: "A request is dated by the read that found it.",
 		edits: []edit{{"arrival/conn.go",
 			`c.headAt.Store(emptyAt)`,
-			`c.headAt.Store(max(emptyAt, int64(now)))`}},
+			`c.headAt.Store(c.readAt)`}},
 		test: test{"gateway", pausedGatewayTest},
 	},
 	{
