@@ -3,11 +3,13 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/lanternway/lethe/internal/bucket"
+	"github.com/lanternway/lethe/internal/bucket/buckettest"
 	"github.com/lanternway/lethe/internal/dev/devtest"
 )
 
@@ -23,7 +26,7 @@ func TestDisasterWithS3(t *testing.T) {
 	t.Setenv("AWS_ACCESS_KEY_ID", "lethe")
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "lethe-secret")
 	t.Setenv("AWS_SESSION_TOKEN", "")
-	weed, endpoint := startSeaweed(t)
+	weed, admin, endpoint := startSeaweed(t)
 	location := "s3://backups/some/prefix?endpoint=http://" + endpoint
 
 	t.Run("a listing takes several pages", func(t *testing.T) {
@@ -49,13 +52,41 @@ func TestDisasterWithS3(t *testing.T) {
 			t.Error("a wrong key reads an empty bucket")
 		}
 	})
+	t.Run("a swap is conditional", func(t *testing.T) {
+		b, _ := bucket.Open("s3://backups/swaps?endpoint=http://" + endpoint)
+		buckettest.Swaps(t, b, 1)
+	})
+	t.Run("a bucket that keeps erased bytes is refused", func(t *testing.T) { refuseVersioning(t, admin, endpoint) })
 	disaster(t, location, func() (heal func()) {
 		_ = weed.Signal(syscall.SIGSTOP)
 		return func() { _ = weed.Signal(syscall.SIGCONT) }
 	})
 }
 
-func startSeaweed(t *testing.T) (_ *os.Process, endpoint string) {
+func refuseVersioning(t *testing.T, admin *minio.Client, endpoint string) {
+	ctx, location := t.Context(), "s3://versioned?endpoint=http://"+endpoint
+	if err := errors.Join(admin.MakeBucket(ctx, "versioned", minio.MakeBucketOptions{}), admin.EnableVersioning(ctx, "versioned")); err != nil {
+		t.Fatal(err)
+	}
+	newTerminal(t).expect(1, "lethe backup '"+location+"'", "the bucket has versioning")
+
+	b, _ := bucket.Open(location)
+	if err := b.Swap("backups/chunk", nil, []byte("placeholder")); err == nil {
+		t.Error("a writer does not notice that versioning has been switched on")
+	}
+	if err := errors.Join(b.Delete("backups/chunk"), admin.SuspendVersioning(ctx, "versioned")); err != nil {
+		t.Fatal(err)
+	}
+	if err := b.Check(); err == nil || !strings.Contains(err.Error(), "old version of backups/chunk") {
+		t.Errorf("suspended, with an old version: %v", err)
+	}
+	clean, _ := bucket.Open("s3://versioned/clean?endpoint=http://" + endpoint)
+	if err := clean.Check(); err != nil {
+		t.Errorf("suspended, with none: %v", err)
+	}
+}
+
+func startSeaweed(t *testing.T) (_ *os.Process, admin *minio.Client, endpoint string) {
 	dir := t.TempDir()
 	args := []string{
 		"server", "-s3", "-dir=" + dir, "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=64", "-volume.max=20",
@@ -85,5 +116,5 @@ func startSeaweed(t *testing.T) (_ *os.Process, endpoint string) {
 		t.Fatal(err)
 	}
 	devtest.Eventually(t, func() error { return admin.MakeBucket(t.Context(), "backups", minio.MakeBucketOptions{}) })
-	return weed.Process, endpoint
+	return weed.Process, admin, endpoint
 }

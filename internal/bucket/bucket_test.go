@@ -2,12 +2,17 @@ package bucket_test
 
 import (
 	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/bucket"
+	"github.com/lanternway/lethe/internal/bucket/buckettest"
 )
 
 func TestBadLocationsAreRefused(t *testing.T) {
@@ -46,6 +51,39 @@ func TestDirectory(t *testing.T) {
 	err := b.Delete(append(names, "x/y")...)
 	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 {
 		t.Errorf("deleting everything leaves %v, %v", left, err)
+	}
+}
+
+func TestDirectorySwaps(t *testing.T) {
+	b, _ := bucket.Open(t.TempDir())
+	buckettest.Swaps(t, b, 60)
+}
+
+// A careless store answers every write with success, and has the given versioning.
+func carelessStore(t *testing.T, versioning string) backup.Bucket {
+	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch w.Header().Set("ETag", `"1"`); {
+		case r.URL.Query().Has("versioning"):
+			fmt.Fprintf(w, "<VersioningConfiguration>%s</VersioningConfiguration>", versioning)
+		case r.Method == http.MethodDelete:
+			w.WriteHeader(http.StatusNoContent)
+		}
+	}))
+	t.Cleanup(store.Close)
+	t.Setenv("AWS_ACCESS_KEY_ID", "id")
+	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
+	b, err := bucket.Open("s3://backups?endpoint=" + store.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func TestAStoreThatCouldKeepErasedBytesIsRefused(t *testing.T) {
+	for versioning, want := range map[string]string{"<Status>Enabled</Status>": "has versioning", "": "ignores If-Match"} {
+		if err := carelessStore(t, versioning).Check(); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
 	}
 }
 

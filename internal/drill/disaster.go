@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/check"
 	"github.com/lanternway/lethe/internal/memory"
@@ -18,10 +20,26 @@ import (
 	"github.com/lanternway/lethe/internal/workload"
 )
 
-// disaster loses the whole cluster, and restores a backup that is older than two
+// disaster plays two scenes side by side, since both mostly wait.
+func (d *drill) disaster(ctx context.Context) error {
+	var beside errgroup.Group
+	var erases uint64
+	beside.Go(func() (err error) {
+		erases, err = d.restoreBesideSurvivors(ctx)
+		return err
+	})
+	if err := errors.Join(d.loseEverything(ctx), beside.Wait()); err != nil {
+		return err
+	}
+	d.say("Meanwhile another cluster lost three of five nodes, and the other two acknowledged %s through a rehearsal, "+
+		"a refused restore and a restore. None came back.", count(erases, "erase"))
+	return nil
+}
+
+// loseEverything loses the whole cluster, and restores a backup that is older than two
 // re-keys and many erases. Nothing is saved after that backup except what expires
 // before the restore, so the checker need forgive nothing.
-func (d *drill) disaster(ctx context.Context) error {
+func (d *drill) loseEverything(ctx context.Context) error {
 	d.heading("Disaster: back up, erase, re-key, lose every node, restore")
 	if err := inOrder(ctx, d.backUp, d.forgetSome, d.shortenSome); err != nil {
 		return err
@@ -61,9 +79,9 @@ func (d *drill) target() string {
 }
 
 // awaitBackups waits until the cluster's backups are as wanted.
-func (d *drill) awaitBackups(ctx context.Context, what string, done func(*client.Backups) bool) (status *client.Backups, err error) {
+func awaitBackups(ctx context.Context, admin *client.Client, what string, done func(*client.Backups) bool) (status *client.Backups, err error) {
 	err = await(ctx, what, func() (err error) {
-		if status, err = d.admin.Backups(ctx); err == nil && !done(status) {
+		if status, err = admin.Backups(ctx); err == nil && !done(status) {
 			return errors.New(string(wire.JSON(status)))
 		}
 		return err
@@ -81,7 +99,7 @@ func (d *drill) backUp(ctx context.Context) error {
 	if _, err := d.admin.SetBackupTarget(ctx, client.BackupTarget{Location: d.target()}); err != nil {
 		return err
 	}
-	if _, err := d.awaitBackups(ctx, "the first backup", lastIsComplete); err != nil {
+	if _, err := awaitBackups(ctx, d.admin, "the first backup", lastIsComplete); err != nil {
 		return err
 	}
 	if err := inOrder(ctx, beat, d.fleet.retire, d.load, d.deriveSome); err != nil {
@@ -90,7 +108,7 @@ func (d *drill) backUp(ctx context.Context) error {
 	if _, err := d.admin.TakeBackup(ctx); err != nil {
 		return err
 	}
-	status, err := d.awaitBackups(ctx, "the second backup", lastIsComplete)
+	status, err := awaitBackups(ctx, d.admin, "the second backup", lastIsComplete)
 	if err == nil {
 		d.say("The last backup holds %s.", show.Count(status.Kept[len(status.Kept)-1].Rows, "memory", "memories"))
 	}
@@ -156,25 +174,42 @@ func (d *drill) loseAndRestore(ctx context.Context) error {
 	if err := d.restoreWithoutLastEvidence(ctx); err != nil {
 		return err
 	}
-	restore, err := d.restore(ctx)
-	if err == nil && restore.Refusal != nil {
-		err = errors.New("the restore was refused: " + *restore.Refusal)
-	}
+	restore, err := mustRestore(ctx, d.admin, d.target(), client.RestoreOptions{})
 	if err == nil {
 		d.say("With the file back, the restore goes ahead: %s", show.Tally(restore.Tally))
 	}
 	return err
 }
 
-func (d *drill) restore(ctx context.Context) (*wire.RestoreStatus, error) {
-	if _, err := d.admin.Restore(ctx, d.target(), client.RestoreOptions{}); err != nil {
+func tryRestore(ctx context.Context, admin *client.Client, target string, options client.RestoreOptions) (*wire.RestoreStatus, error) {
+	if _, err := admin.Restore(ctx, target, options); err != nil {
 		return nil, err
 	}
-	status, err := d.awaitBackups(ctx, "the restore", func(b *client.Backups) bool { return !b.Restore.Running() })
+	status, err := awaitBackups(ctx, admin, "the restore", func(b *client.Backups) bool { return !b.Restore.Running() })
 	if err != nil {
 		return nil, err
 	}
 	return status.Restore, nil
+}
+
+func mustRestore(ctx context.Context, admin *client.Client, target string, options client.RestoreOptions) (*wire.RestoreStatus, error) {
+	restore, err := tryRestore(ctx, admin, target, options)
+	if err == nil && restore.Refusal != nil {
+		err = errors.New("the restore was refused: " + *restore.Refusal)
+	}
+	return restore, err
+}
+
+// refuseRestore wants a refusal that gives the cause, and returns it.
+func refuseRestore(ctx context.Context, admin *client.Client, target string, options client.RestoreOptions, cause string) (string, error) {
+	restore, err := tryRestore(ctx, admin, target, options)
+	switch {
+	case err != nil:
+		return "", err
+	case restore.Refusal == nil || !strings.Contains(*restore.Refusal, cause):
+		return "", fmt.Errorf("a restore was not refused with %q: %s", cause, wire.JSON(restore))
+	}
+	return *restore.Refusal, nil
 }
 
 // restoreWithoutLastEvidence takes away the very end of a shard's evidence, which
@@ -188,12 +223,9 @@ func (d *drill) restoreWithoutLastEvidence(ctx context.Context) error {
 	if err := os.Rename(last, aside); err != nil {
 		return err
 	}
-	restore, err := d.restore(ctx)
-	if err == nil && (restore.Refusal == nil || !strings.Contains(*restore.Refusal, "of shard 1's journal")) {
-		err = fmt.Errorf("a restore without shard 1's last evidence was not refused for it: %s", wire.JSON(restore))
-	}
+	refusal, err := refuseRestore(ctx, d.admin, d.target(), client.RestoreOptions{}, "of shard 1's journal")
 	if err == nil {
-		d.say("With one file of evidence taken away, the restore is refused: %s.", *restore.Refusal)
+		d.say("With one file of evidence taken away, the restore is refused: %s.", refusal)
 	}
 	return cmp.Or(err, os.Rename(aside, last))
 }

@@ -56,7 +56,7 @@ func (b *blow) takeBackup(ctx context.Context) (string, error) {
 	}); err != nil {
 		return "", err
 	}
-	status, err := b.awaitBackups(ctx, "a backup", func(s *client.Backups) bool { return len(s.Kept) >= begun && lastIsComplete(s) })
+	status, err := awaitBackups(ctx, b.admin, "a backup", func(s *client.Backups) bool { return len(s.Kept) >= begun && lastIsComplete(s) })
 	if err != nil {
 		return "", err
 	}
