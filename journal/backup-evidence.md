@@ -38,7 +38,7 @@ for its identity, so that survivors of the old cluster stay strangers.
 | Guess | What showed it | Now |
 |---|---|---|
 | A split's note can name the child's journal, which the child then starts. | The simulator restores just after confirmations. In 300 seeds, dozens refused a sound backup: the cluster was lost between the parent's shipment and the child's first. | The parent writes the child's empty mark first. |
-| A pulse that is 6 s old shows that the cluster is gone. | A test restored over a live cluster whose target had just come back from an outage. | A restore listens for 6 s itself. |
+| A pulse that is 6 s old shows that the cluster is gone. | A test restored over a live cluster whose target had just come back from an outage. | A restore listens for 6 s itself, and its safety rests on [a claim](backup-fencing.md). |
 | A restored cluster is simply a new one. | Its export differed from the original's in `origin`. An old export would have revived what a policy had ended. | Origins go by the key for places. |
 | Listing by prefix is enough. | Arithmetic: 12 billion records are millions of chunks. | Listing by folder |
 | A folder goes with its last object. | SeaweedFS went on listing deleted backups. | The S3 target looks inside. |
