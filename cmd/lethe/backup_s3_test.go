@@ -54,7 +54,7 @@ func TestDisasterWithS3(t *testing.T) {
 	})
 	t.Run("a swap is conditional", func(t *testing.T) {
 		b, _ := bucket.Open("s3://backups/swaps?endpoint=http://" + endpoint)
-		buckettest.Swaps(t, b, 1)
+		buckettest.Swaps(t, b)
 	})
 	t.Run("a bucket that keeps erased bytes is refused", func(t *testing.T) { refuseVersioning(t, admin, endpoint) })
 	disaster(t, location, func() (heal func()) {

@@ -56,7 +56,7 @@ func TestDirectory(t *testing.T) {
 
 func TestDirectorySwaps(t *testing.T) {
 	b, _ := bucket.Open(t.TempDir())
-	buckettest.Swaps(t, b, 60)
+	buckettest.Swaps(t, b)
 }
 
 // A careless store answers every write with success, and has the given versioning.

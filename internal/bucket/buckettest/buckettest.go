@@ -11,28 +11,37 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 )
 
-const writers = 4
+const (
+	rounds  = 60
+	writers = 4
+)
 
 // Swaps races writers against each other, and against a delete.
-func Swaps(t *testing.T, b backup.Bucket, rounds int) {
+func Swaps(t *testing.T, b backup.Bucket) {
 	if err := errors.Join(b.Check(), b.Put("pulse", []byte("1")), b.Swap("race/other", nil, []byte("1")), b.Swap("race/other", []byte("1"), []byte("2"))); err != nil {
 		t.Fatal(err)
 	}
+	// The rounds run side by side, since a store may hold a contended write for seconds.
+	var all sync.WaitGroup
 	for round := range rounds {
-		name := fmt.Sprint("race/", round)
-		first := raceSwaps(t, b, name, nil, func() {})
-		second := raceSwaps(t, b, name, first, func() {})
-		if second == nil {
-			continue
+		all.Go(func() { race(t, b, fmt.Sprint("race/", round)) })
+	}
+	all.Wait()
+}
+
+func race(t *testing.T, b backup.Bucket, name string) {
+	first := raceSwaps(t, b, name, nil, func() {})
+	second := raceSwaps(t, b, name, first, func() {})
+	if second == nil {
+		return
+	}
+	raceSwaps(t, b, name, second, func() {
+		if err := b.Delete(name); err != nil {
+			t.Error(err)
 		}
-		raceSwaps(t, b, name, second, func() {
-			if err := b.Delete(name); err != nil {
-				t.Error(err)
-			}
-		})
-		if found, err := b.Get(name); err != nil || found[0] != nil {
-			t.Fatalf("a swap has outlived a delete: %q, %v", found, err)
-		}
+	})
+	if found, err := b.Get(name); err != nil || found[0] != nil {
+		t.Errorf("a swap has outlived a delete: %q, %v", found, err)
 	}
 }
 
