@@ -17,7 +17,7 @@ var pagingBugs = []bug{
 	},
 	{
 		name: "walk-outlives-its-name", promise: check.Linearizable,
-		mistake: "A walk ends quietly after its namespace was retired and given to other records.",
+		mistake: "A walk ends quietly after its namespace was retired, because records below it fill the page.",
 		edits:   []edit{{"shard/walk.go", `case retired:`, `case retired && false:`}},
 		test:    test{"shard", "TestAWalkFailsOnceItsNameIsRetired"},
 	},
@@ -54,8 +54,8 @@ var pagingBugs = []bug{
 		name: "renewal-revives", promise: check.Gone,
 		mistake: "A renewal judges a row as of the read that found it, not as of its entry.",
 		edits: []edit{{"shard/renew.go",
-			`	v := st.edit()`,
-			`	v := st.edit(); v.Now = batch.NotAfter.Add(-wire.DefaultNotAfter)`}},
+			`if live, alive := o.Reap(row); alive {`,
+			`v.Now = batch.NotAfter.Add(-wire.DefaultNotAfter); live, alive := o.Reap(row); if v.Now = st.time; alive {`}},
 		test: test{"shard", "TestRenewalRevivesNothing"},
 	},
 }

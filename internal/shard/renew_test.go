@@ -93,7 +93,7 @@ func TestRenewalRestartsAPolicyAndKeepsTheRecordsOwnDeadline(t *testing.T) {
 
 func TestRenewalRevivesNothing(t *testing.T) {
 	for name, end := range map[string]func(*bench){
-		"expiry":            func(b *bench) { b.wait(11 * time.Second) },
+		"expiry":            func(b *bench) { b.wait(6 * time.Second) },
 		"a namespace erase": func(b *bench) { b.ok("ana", eraseNamespace("notes")) },
 		"a policy that has ended": func(b *bench) {
 			b.setPolicies(wire.Policy{Namespace: ns("notes"), MaxTTLSeconds: 1})
@@ -103,11 +103,13 @@ func TestRenewalRevivesNothing(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			b := newBench(t).atVersion3()
-			b.ok("ana", put("notes/1", "{}", ttl(10*time.Second)))
+			b.ok("ana", put("notes/1", "{}", ttl(5*time.Second)))
 			req := b.request("ana", wire.Op{Kind: wire.List, Limit: 1, Renew: true})
 			resp := b.send(req)
 			end(b)
-			b.renew(b.tick(), req, resp)
+			if err := b.renew(b.tick(), req, resp).Err; err != nil {
+				t.Fatal(err)
+			}
 			b.holds("ana")
 		})
 	}
