@@ -42,6 +42,10 @@ there too would have put names into a log that the owner's purge does not wait f
 place, its last erase, import and revision, and the shard refuses lines that come without them. That is coarse: any erase of
 the earlier holder counts.
 
+The first rule for a line of this cluster without times was that it never matches a record of a renamed owner, whose revisions may
+be another's. The simulator showed that this gave the wrong verdict for every renamed owner. Now it matches if the earlier holder never
+reached its revision.
+
 ## Times
 
 An imported row keeps its `updated_at`, so a policy does not count anew and a renewal gives the lifetime that it gave before. The
