@@ -1,6 +1,6 @@
 # LangGraph's store beside erases
 
-`BaseStore` has no place for an owner, an epoch or a source. Three wrong answers came of that, each found by running a real graph.
+`BaseStore` has no place for an owner, an epoch or a source. Three wrong answers came of that.
 
 ## A run saved its summary of a user who had been erased
 
@@ -47,7 +47,7 @@ record, which the counts for receipts answer in one seek.
 The stored label is `{owner}`. Translating in the packages would leave out the other clients, and only gateways know templates.
 
 An **erase** names its owner, so the shard can see that a label is that name and that records lie under `{owner}` there. It refuses.
-Erasing both spellings would destroy records that a read of the name does not show.
+Erasing both spellings would destroy records that a read of the name does not show. Below store floor 3 the leader refuses before it logs.
 
 A **policy** names no owner, and may come before any record, so nothing can tell that it should be refused. It is translated: it also
 covers the rows whose `{owner}` label stands for that very name.
