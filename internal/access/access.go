@@ -159,7 +159,7 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 		return c.Has(wire.EraseRole, wire.ReadRole, wire.AdminRole)
 	case kind.Erases():
 		roles[0] = wire.EraseRole
-	case kind.Writes():
+	case kind.Writes(), kind == wire.GetTraces:
 		roles[0] = wire.WriteRole
 	}
 	if err := c.Has(roles...); err != nil {

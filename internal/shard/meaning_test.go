@@ -10,18 +10,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// benchAt returns a bench whose shard is fenced at a store version.
-func benchAt(t testing.TB, store memory.Version) *bench {
-	b := newBench(t)
-	b.raiseTo(store)
-	return b
-}
-
-func (b *bench) raiseTo(store memory.Version) {
-	b.storeVersion, b.orders.Fences.Store = store, store
-	b.obey()
-}
-
 // moving returns a migration from one path of labels to another.
 func moving(from, to string) wire.Migration {
 	return wire.Migration{Name: to, Version: 2, From: wire.Pattern{Namespace: new(strings.Split(from, "/"))}, To: wire.Pattern{Namespace: new(strings.Split(to, "/"))}}
@@ -73,7 +61,7 @@ func TestALiveNamespaceCoversWhatAReadOfItShows(t *testing.T) {
 		}, "chat", "facts/v2:1", "talk/v2:1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := benchAt(t, memory.StrictVersion)
+			b := newBench(t).fenceStore(memory.StrictVersion)
 			story.history(b)
 			b.keep("ana", story.stays, story.goes)
 			source := on(wire.Get, story.stays)
@@ -91,7 +79,7 @@ func TestALiveNamespaceCoversWhatAReadOfItShows(t *testing.T) {
 }
 
 func TestARolledBackReleaseErasesItsOwnNamespaceOrIsRefused(t *testing.T) {
-	b := benchAt(t, memory.StrictVersion)
+	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.rolledBack(notesToEpisodic)
 	b.version = notesToEpisodic.Version
 	b.keep("ana", "notes/1", "episodic/v2/other")
@@ -103,7 +91,7 @@ func TestARolledBackReleaseErasesItsOwnNamespaceOrIsRefused(t *testing.T) {
 }
 
 func TestVersion2ErasesKeepTheirMeaning(t *testing.T) {
-	b := benchAt(t, memory.DerivedVersion)
+	b := newBench(t).fenceStore(memory.DerivedVersion)
 	b.committed(moving("chat/facts", "facts"))
 	b.keep("ana", "facts/1")
 	b.keep("bo", "chat/1")
@@ -113,18 +101,18 @@ func TestVersion2ErasesKeepTheirMeaning(t *testing.T) {
 		}
 	}
 	b.ok("ana", eraseNamespace("chat")) // as a leader of version 2 logs it
-	b.raiseTo(memory.StrictVersion)
+	b.fenceStore(memory.StrictVersion)
 	b.reload()
 	b.holds("ana")
 }
 
 func TestANameThatVersion2ReusedIsLiveOrRefused(t *testing.T) {
-	b := benchAt(t, memory.DerivedVersion)
+	b := newBench(t).fenceStore(memory.DerivedVersion)
 	b.keep("ana", "notes/1", "drafts/1", "drafts/2")
 	b.committed(moving("notes", "archive"))
 	second := moving("drafts", "notes")
 	b.run(second, wire.Check, wire.Move)
-	b.raiseTo(memory.StrictVersion)
+	b.fenceStore(memory.StrictVersion)
 	b.ok("ana", on(wire.EraseKey, "notes/2"))
 	b.run(second, wire.Audit, wire.Restore)
 	b.refused(memory.Conflict, b.request("ana", on(wire.EraseKey, "notes/1")))
@@ -134,12 +122,12 @@ func TestANameThatVersion2ReusedIsLiveOrRefused(t *testing.T) {
 	b.ok("ana", eraseNamespace("drafts"))
 	b.holds("ana")
 
-	b = benchAt(t, memory.DerivedVersion)
+	b = newBench(t).fenceStore(memory.DerivedVersion)
 	b.keep("a:1", "notes/1")
 	b.keep("c:1", "notes/1")
 	b.committed(movingOwners("a:{id}", "b:{id}"))
 	b.rolledBack(movingOwners("c:{id}", "a:{id}"))
-	b.raiseTo(memory.StrictVersion)
+	b.fenceStore(memory.StrictVersion)
 	b.refused(memory.Conflict, b.request("a:1", wire.Op{Kind: wire.EraseOwner}))
 	for _, owner := range []string{"b:1", "c:1"} {
 		b.holds(owner, "notes/1")
@@ -149,7 +137,7 @@ func TestANameThatVersion2ReusedIsLiveOrRefused(t *testing.T) {
 }
 
 func TestTheCheckFindsARetiredNameThatLooksNew(t *testing.T) {
-	b := benchAt(t, memory.StrictVersion)
+	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.keep("globex:bo", "notes/1")
 	b.keep("bo", "notes/1")
 	b.committed(movingOwners("{id}", "acme:{id}"))
@@ -175,7 +163,7 @@ func TestAPolicyCoversWhatItsNameMeantAndFollowsThat(t *testing.T) {
 		"set on a retired one": {"chat/facts", 1, []string{"chat/1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := benchAt(t, memory.StrictVersion)
+			b := newBench(t).fenceStore(memory.StrictVersion)
 			b.committed(moving("chat/facts", "facts"))
 			b.keep("ana", "facts/1", "chat/1")
 			b.bindPolicy(story.policy, 10, story.commits)
@@ -186,7 +174,7 @@ func TestAPolicyCoversWhatItsNameMeantAndFollowsThat(t *testing.T) {
 }
 
 func TestAPolicyKeepsItsRecordsWhenItsNameIsTaken(t *testing.T) {
-	b := benchAt(t, memory.StrictVersion)
+	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.bindPolicy("turns", 10, 0)
 	b.committed(moving("turns", "chat"))
 	b.run(moving("scratch", "turns"), wire.Check, wire.Move)
@@ -196,13 +184,13 @@ func TestAPolicyKeepsItsRecordsWhenItsNameIsTaken(t *testing.T) {
 }
 
 func TestWhatAVersion2PolicyHidStaysHidden(t *testing.T) {
-	b := benchAt(t, memory.DerivedVersion)
+	b := newBench(t).fenceStore(memory.DerivedVersion)
 	b.committed(moving("chat/facts", "facts"))
 	b.setPolicies(wire.Policy{Namespace: ns("chat"), MaxTTLSeconds: 10})
 	b.keep("ana", "facts/old")
 	b.wait(time.Minute)
 	b.keep("ana", "facts/new")
-	b.raiseTo(memory.StrictVersion)
+	b.fenceStore(memory.StrictVersion)
 	b.bindPolicy("chat", 10, 1)
 	b.wait(time.Minute)
 	b.holds("ana", "facts/new")
@@ -211,7 +199,7 @@ func TestWhatAVersion2PolicyHidStaysHidden(t *testing.T) {
 func BenchmarkListUnderAPolicy(b *testing.B) {
 	for _, rekeys := range []int{1, 100} {
 		b.Run(fmt.Sprint("rekeys=", rekeys), func(b *testing.B) {
-			s := benchAt(b, memory.StrictVersion)
+			s := newBench(b).fenceStore(memory.StrictVersion)
 			s.bindPolicy("n0", 3600, 0)
 			s.fill("ana", "n0", 100, forever)
 			for i := range rekeys {

@@ -21,6 +21,7 @@ type model struct {
 	records  map[memory.Name]memory.Record // in the new layout while a migration is open
 	counters map[string]counters           // by root
 	policies []wire.Policy
+	bindings []wire.Binding
 	renames  []wire.Rename
 	history  *rekey.History
 	closed   *rekey.Mapping  // the migration being prepared
@@ -72,7 +73,7 @@ func within(h *rekey.History, r memory.Record, ns memory.Namespace) bool {
 
 func (m *model) deadline(r memory.Record) memory.Time {
 	for _, p := range m.policies {
-		if within(m.history.Lasting(), r, p.Namespace) {
+		if m.caps(p, r) {
 			r.ExpiresAt = min(r.ExpiresAt, max(r.UpdatedAt, m.pasts[writtenOf(r)].renewedAt).Add(time.Duration(p.MaxTTLSeconds)*time.Second))
 		}
 	}
@@ -124,7 +125,7 @@ func (m *model) setNames(migration wire.Migration, state wire.RenameState) {
 func (m *model) collisions(mapping *rekey.Mapping) []memory.Record {
 	return slices.DeleteFunc(m.sorted(), func(r memory.Record) bool {
 		_, maps := inLayout(mapping, r, rekey.New)
-		return maps && mapping.Side(r.Name) != rekey.New && !stranded(mapping, r)
+		return maps && mapping.Side(r.Name) != rekey.New && !stranded(mapping, r) && !m.takes(mapping, r)
 	})
 }
 
@@ -175,9 +176,11 @@ func (m *model) do(req *wire.Request) answer {
 			name := memory.Name{Owner: req.Owner, Namespace: op.Namespace, Key: op.Key}
 			switch {
 			case op.Kind.Writes() != writes:
+			case op.Kind.Erases() && m.isAmbiguous(op.Kind, name, req.Lease.Versions.App):
+				a.Code = memory.Conflict
 			case op.Kind.Erases():
 				c.epoch++
-				tolls[erasure{root, c.epoch}] = m.erase(op.Kind, name)
+				tolls[erasure{root, c.epoch}] = m.erase(op.Kind, name, req.Lease.Versions.App)
 				a.Results[i] = result{Epoch: c.epoch, ExpiresAt: m.now}
 			case writes:
 				c.revision++
@@ -204,16 +207,15 @@ func (m *model) do(req *wire.Request) answer {
 	return a
 }
 
-func (m *model) erase(kind wire.OpKind, name memory.Name) (toll int) {
+func (m *model) erase(kind wire.OpKind, name memory.Name, version memory.Version) (toll int) {
 	if kind == wire.EraseKey {
 		if current, status := m.history.Resolve(name); status != rekey.Gone {
 			return m.eraseWhere(func(n memory.Name) bool { return n == m.key(current) })
 		}
 	} else if owner, status := m.history.ResolveOwner(name.Owner); status != rekey.Gone {
 		owner = m.key(memory.Name{Owner: owner, Key: "any"}).Owner
-		return m.eraseWhere(func(n memory.Name) bool {
-			return n.Owner == owner && within(m.history, memory.Record{Name: n}, name.Namespace)
-		})
+		covers := m.meant(owner, name.Namespace, version)
+		return m.eraseWhere(func(n memory.Name) bool { return n.Owner == owner && covers(n) })
 	}
 	return 0
 }
@@ -242,7 +244,7 @@ func (m *model) put(op wire.Op, name memory.Name, epochBefore uint64, c counters
 		return result{}, memory.NotFound
 	case op.IfRevision != nil && *op.IfRevision != old.Revision:
 		return result{}, memory.RevisionMismatch
-	case !movable || !stored || stranded(m.closed, r):
+	case !movable || !stored || stranded(m.closed, r) || m.takes(m.closed, r):
 		return result{}, memory.Conflict
 	}
 	m.records[r.Name] = r

@@ -283,9 +283,9 @@ func (w *world) obey() {
 
 func (w *world) changePolicies(policies []wire.Policy) {
 	w.compareTolls(true)
-	w.orders.Policies = wire.Policies{Revision: w.orders.Policies.Revision + 1, Active: policies}
+	w.orders.Policies = wire.Policies{Revision: w.orders.Policies.Revision + 1, Active: policies, Bindings: w.bind(policies)}
 	w.obey()
-	w.model.policies = policies
+	w.model.policies, w.bindings = policies, w.orders.Policies.Bindings
 	w.expire()
 }
 
