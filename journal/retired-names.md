@@ -29,7 +29,7 @@ now live namespace `a` erases the records in `b`.
 The opposite, that fitting `to` always claims a name, revives: after `notes/{id}` → `episodic/note:{id}`
 and then `{id}` → `v2:{id}` everywhere, a record that began as (`notes`, `v2:y`) escapes an erase of `notes`.
 
-## The rule (`internal/rekey/chain.go`)
+## How a name is resolved (`internal/rekey/chain.go`)
 
 - Owners and rows are resolved apart: the owner through owner renames alone, then the row, with the name
   that this owner had at each step. No name can lead out of its owner's place.
@@ -71,3 +71,28 @@ rollback: the bad release listed `episodic/v2` and was told that there was nothi
 *every* key of its namespace was retired, and here only the `note:` keys were. Refusing everyone would shut
 out, for good, whoever keeps other keys there. So the refusal goes to callers at the migration's version, who
 are known to look for those keys. After a commit the floor keeps the old callers out anyway.
+
+## Store version 3: one meaning
+
+The rule above says which record a *name* reaches, and store version 2 took it for namespaces too: an erase or a policy
+covered every record with any alias in the namespace or below. Tests that crossed features broke that in five ways.
+An erase of the live `prefs` destroyed `notes`, which had been `prefs/notes` for the length of a rolled-back re-key. An
+erase or a policy on `chat` destroyed `facts`. A reused name made a receipt say `purged` while the record lived, and took
+a policy from its records. A confined key erased another tenant. The model that agreed with the rule on 9,000 chains had
+been given the same rule.
+
+`docs/names.md` has the new one. These were the choices.
+
+| Question | Weighed | Chosen, and why |
+|---|---|---|
+| What a retired namespace covers | Every alias in it. That is wrong one step later: after `chat/facts` to `facts` and `chat` to `talk`, `chat` would still reach `facts`. | What a read showed in the last era in which it was live. A live namespace is the same rule with the present era, so an erase logs one number. |
+| When a namespace is retired | When a list of it is refused. But that looks only at the most general key, and misses `notes/v2:{id}` leaving after every key had become `v2:{id}`. | Follow the most general names in it forward, until none is left. |
+| Reused names | Tracking both meanings: for owners they lie in two shards. Refusing any overlap of patterns: after `{id}` to `acme:{id}` every other name is retired, so no owner could be renamed again. | The control group refuses patterns that plainly take retired names. The check pass finds the few records whose old name merely looks new. |
+| Evidence | A flag for "live": an import across re-keys would again be judged by names that the record did not have then. A new field: it changes three stored forms. | The era is hashed into the scope. Version 2's hashes keep their meaning because they differ. |
+| A policy on a live parent, when a re-key takes records out | Letting go: records outlive their deadline. Refusing the re-key: a policy that waits for the same floor as the commit slips through. Writing the cap into the rows: deleting the policy would not lift it. | The control group notes the number of commits when the policy is set, and it follows every later one. |
+| A policy's cost | A cache by name, which distinct keys defeat. | Its records are worked out once, as prefixes of today's names. Patterns that prefixes cannot express are undone for each row. |
+| Version 2's policies | Converting them at the fence. Nothing says whether one was set before or after a reuse, so either guess destroys or uncaps records. | They keep their meaning until they are set again. |
+| Below floor 3 | Refusing every erase of a namespace that has lost a part, which would stop a working application. | The leader looks at the owner's rows, and refuses only if the two rules differ there. |
+
+`go test ./internal/shard -run '^$' -bench UnderAPolicy` lists 100 rows under a policy. One run on a busy machine gave
+0.15 ms after one re-key and 0.10 ms after 100, so the history is lost in the noise.

@@ -47,7 +47,7 @@ var bugs = slices.Concat(
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, pagingBugs, langGraphBugs,
 	controlBugs, batchBugs,
-	gatewayBugs, importBugs,
+	gatewayBugs, nameBugs, importBugs,
 )
 
 func named(name string) (*bug, error) {

@@ -124,6 +124,7 @@ func TestAWalkFailsOnceItsNameIsRetired(t *testing.T) {
 	b.fill("ana", "notes", 30, forever)
 	got, err := b.walk(list("notes", 10), once(func() {
 		b.run(toArchive, wire.Check, wire.Move, wire.Commit)
+		b.ok("ana", eraseNamespace("archive")) // or the check would keep the name for those records
 		b.run(reuse, wire.Check, wire.Move)
 	}))
 	if err == nil || err.Code != memory.NameRetired {
