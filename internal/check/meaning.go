@@ -17,6 +17,9 @@ const (
 	EraseRefused     Case = "erases refused for what their name might mean"
 )
 
+// NameCases lists them.
+var NameCases = []Case{EraseSparesMoved, EraseRefused}
+
 // rules says which of the two can have been in force.
 type rules struct{ old, strict bool }
 

@@ -30,7 +30,7 @@ var nameBugs = []bug{
 	{
 		name: "ambiguous-erase-acknowledged", promise: check.Gone,
 		mistake: "An erase by a name that store version 2 reused picks one of its meanings.",
-		edits:   []edit{{"shard/meaning.go", `return w.checkMeaning(w.owner, w.req, op)`, `return nil`}},
+		edits:   []edit{{"shard/meaning.go", `w.checkMeaning(w.owner, w.req, op), `, ``}},
 		test:    test{"shard", "TestANameThatVersion2ReusedIsLiveOrRefused"},
 	},
 	{

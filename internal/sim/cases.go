@@ -45,6 +45,7 @@ func required() []Case {
 		purgeSearched, purgeHeldUp, receiptForged,
 		lateCopySent,
 		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
+		reuseRefused,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
 	cases = append(cases, commandCases...)
@@ -74,7 +75,7 @@ func (t *Tally) Add(other *Tally) {
 
 // Err names each violation, and each promise and hard case that was never met.
 func (t *Tally) Err() error {
-	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases)...)}
+	all := []error{t.Report.Err(slices.Concat(check.Cases, check.TransferCases, check.NameCases)...)}
 	for _, c := range required() {
 		if t.Cases[c] == 0 {
 			all = append(all, fmt.Errorf("there was no case of: %s", c))
