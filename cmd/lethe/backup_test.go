@@ -60,7 +60,7 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 		return nil
 	})
 	term.expect(0, "lethe backup verify "+target, "569 memories live; left out 31 erased")
-	const export = "lethe export | sort"
+	const export = `lethe export | sed 's/,"exported_at":"[^"]*"//' | sort`
 	before := term.expect(0, export).stdout
 
 	lost := term.cluster

@@ -140,4 +140,20 @@ var backupBugs = []bug{
 			``}},
 		test: test{"shard", "TestAPausedStopSparesTheNextUseOfTheTarget"},
 	},
+	{
+		name: "refused-restore-keeps-its-claim", promise: check.Available,
+		mistake: "A restore is refused while its claim still keeps the old cluster from confirming erases.",
+		edits: []edit{{"control/restore.go",
+			`if r := b.Restore; r.Claiming {`,
+			`if r := b.Restore; false {`}},
+		test: test{"control", "TestARestoreIsRefusedOnlyOnceItsClaimIsGivenBack"},
+	},
+	{
+		name: "versioned-bucket-accepted", promise: check.Gone,
+		mistake: "A bucket that keeps what is deleted passes as a target.",
+		edits: []edit{{"bucket/s3_check.go",
+			`case config.Enabled():`,
+			`case false:`}},
+		test: test{"bucket", "TestAStoreThatCouldKeepErasedBytesIsRefused"},
+	},
 }
