@@ -95,7 +95,7 @@ func TestAWalkShowsWhatWasRewrittenBeforeItsTurn(t *testing.T) {
 }
 
 func TestAWalkFailsOnceItsNameIsRetired(t *testing.T) {
-	toArchive, reuse := renaming("notes", "archive"), renaming("drafts", "notes")
+	toArchive := renaming("notes", "archive")
 	for name, test := range map[string]struct {
 		namespace string
 		end       func(*bench)
@@ -119,16 +119,33 @@ func TestAWalkFailsOnceItsNameIsRetired(t *testing.T) {
 		}
 	}
 
+	// Here the next page would not be empty.
+	for name, then := range map[string]func(*bench){
+		"with records below it": func(*bench) {},
+		"and live again":        func(b *bench) { b.run(renaming("archive", "notes"), wire.Check, wire.Move) },
+	} {
+		b := newBench(t).atVersion3()
+		b.fill("ana", "notes/below", 5, forever)
+		b.fill("ana", "notes", 30, forever)
+		got, err := b.walk(list("notes", 10), once(func() {
+			b.run(toArchive, wire.Check, wire.Move, wire.Commit)
+			then(b)
+		}))
+		if err == nil || err.Code != memory.NameRetired {
+			t.Errorf("its name retired %s, a walk ended with %v and the error %v", name, got, err)
+		}
+	}
+}
+
+func TestACursorGoesOnUnderTheCurrentName(t *testing.T) {
 	b := newBench(t).atVersion3()
-	b.fill("ana", "drafts", 5, forever)
-	b.fill("ana", "notes", 30, forever)
-	got, err := b.walk(list("notes", 10), once(func() {
-		b.run(toArchive, wire.Check, wire.Move, wire.Commit)
-		b.ok("ana", eraseNamespace("archive")) // or the check would keep the name for those records
-		b.run(reuse, wire.Check, wire.Move)
-	}))
-	if err == nil || err.Code != memory.NameRetired {
-		t.Errorf("after its name went to other records, a walk ended with %v and the error %v", got, err)
+	b.fill("ana", "notes", 4, forever)
+	op := list("archive", 1)
+	op.Cursor = b.ok("ana", list("notes", 1)).Cursor
+	b.ok("ana", touch("notes/2"))
+	b.run(renaming("notes", "archive"), wire.Check, wire.Move, wire.Commit)
+	if got, err := b.walk(op, func([]string) {}); err != nil || fmt.Sprint(got) != "[1 0 2]" {
+		t.Fatalf("the rest of the walk is %v (%v)", got, err)
 	}
 }
 
