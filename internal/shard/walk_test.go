@@ -123,8 +123,13 @@ func TestAWalkFailsOnceItsNameIsRetired(t *testing.T) {
 	for name, then := range map[string]func(*bench){
 		"with records below it": func(*bench) {},
 		"and live again":        func(b *bench) { b.run(renaming("archive", "notes"), wire.Check, wire.Move) },
+		"and given to other records": func(b *bench) {
+			b.ok("ana", eraseNamespace("archive")) // or the check would keep the name for those records
+			b.run(renaming("drafts", "notes"), wire.Check, wire.Move)
+		},
 	} {
 		b := newBench(t).atVersion3()
+		b.fill("ana", "drafts", 5, forever)
 		b.fill("ana", "notes/below", 5, forever)
 		b.fill("ana", "notes", 30, forever)
 		got, err := b.walk(list("notes", 10), once(func() {
