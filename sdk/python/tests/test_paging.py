@@ -1,5 +1,6 @@
 """Pages beside renewals, writes, policies and re-keys."""
 
+import json
 import os
 import subprocess
 from datetime import UTC, datetime, timedelta
@@ -102,3 +103,10 @@ def test_an_erase_or_policy_on_the_graphs_namespace_does_not_miss(endpoint, stor
     operate(endpoint, "policy", "set", owner + "/notes", "--max-ttl=1h", "--version=1", "--wait")
     [capped], [kept] = other.list(owner), other.list(owner + "2")
     assert (capped.expires_at, kept.expires_at) == (capped.updated_at + timedelta(hours=1), None)
+
+
+def test_all_shows_what_is_newer_than_an_imported_head(lethe, other, endpoint, owner):
+    other.batch(owner, [Put(["notes"], key, {}, ttl=60) for key in KEYS])
+    line = {"owner": owner, "key": "old", "value": {}, "keep_until_erased": True, "updated_at": "2020-01-01T00:00:00Z"}
+    subprocess.run(["lethe", "import", "--endpoint", endpoint, "-"], input=json.dumps(line), text=True, check=True)
+    assert sorted(memory.key for memory in lethe.all(owner, page_size=10)) == [*KEYS, "old"]

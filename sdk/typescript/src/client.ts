@@ -41,12 +41,11 @@ export class Lethe {
     // A memory that is rewritten meanwhile may come again. A re-key keeps its revision, and a write its identity.
     const yielded = new Set<number | string>();
     const identity = ({ namespace, key, createdAt }: t.Memory) => JSON.stringify([namespace, key, createdAt]);
-    let began: Date | undefined; // or a first page that is read again could bring new memories for ever
-    const isDue = (memory: t.Memory) =>
-      !(began && memory.createdAt > began) && !yielded.has(memory.revision) && !yielded.has(identity(memory));
+    const isDue = (memory: t.Memory) => !yielded.has(memory.revision) && !yielded.has(identity(memory));
     for (;;) {
-      const page = await this.list<V>({ ...selection, limit: pageSize }, options);
-      if (!selection.cursor) began ??= page.memories[0]?.updatedAt;
+      // A first page that lapsed half way could not be read again without newer memories, so it holds just one.
+      const limit = selection.cursor ? pageSize : 1;
+      const page = await this.list<V>({ ...selection, limit }, options);
       const ahead = page.memories.filter(isDue).reverse();
       while (ahead.length > 0 && !page.validity.lapsed) {
         const memory = ahead.pop()!;

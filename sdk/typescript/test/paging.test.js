@@ -106,3 +106,13 @@ test("an erase or a policy on the graph's namespace does not miss", async () => 
   const [capped, kept] = await Promise.all(owners.map(async (owner) => (await lethe.list({ owner })).memories[0]));
   assert.deepEqual([capped.expiresAt - capped.updatedAt, kept.expiresAt], [3_600_000, null]);
 });
+
+test("all shows what is newer than an imported head", async () => {
+  const owner = await filled(["notes"]);
+  const lines = [{ key: "old", value: {}, keep_until_erased: true, updated_at: "2020-01-01T00:00:00Z" }];
+  const body = JSON.stringify({ owner, lines });
+  await fetch(`${endpoint}/v1/memories/import`, { method: "POST", headers: { "Lethe-Protocol-Version": "2" }, body });
+  const walked = [];
+  for await (const { key } of lethe.all({ owner, pageSize: 10 })) walked.push(key);
+  assert.deepEqual(walked.sort(), [...KEYS, "old"]);
+});

@@ -274,7 +274,6 @@ class Walk:
         # A memory that is rewritten meanwhile may come again. A re-key keeps its revision, and a write its identity.
         self._revisions: set[int] = set()
         self._identities: set[object] = set()
-        self._began: datetime | None = None  # or a first page that is read again could bring new memories for ever
         self._valid_for: float | None = None
 
     def take(self) -> Memory | None:
@@ -293,15 +292,13 @@ class Walk:
             if self._page.cursor is None:
                 return False
             self._op = replace(self._op, cursor=self._page.cursor)
-        self._page = page = yield from single(self._session, self._owner, self._op, valid_for=self._valid_for)
-        if self._began is None and self._op.cursor is None and page.memories:
-            self._began = page.memories[0].updated_at
+        # A first page that lapsed half way could not be read again without newer memories, so it holds just one.
+        op = replace(self._op, limit=1) if self._op.cursor is None else self._op
+        self._page = page = yield from single(self._session, self._owner, op, valid_for=self._valid_for)
         self._ahead = deque(filter(self._is_due, page))
         return True
 
     def _is_due(self, memory: Memory) -> bool:
-        if self._began is not None and memory.created_at > self._began:
-            return False
         return memory.revision not in self._revisions and _identity(memory) not in self._identities
 
 
