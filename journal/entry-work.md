@@ -23,7 +23,11 @@ to check the meter in its loops. The price is that a change to the number of loo
 Reads no longer run in an entry at all. So a read that fails for what it finds can no longer refuse the writes, and fails alone.
 
 With its own sweep bounded, an erase can leave the list of pending erases growing, and every row is judged against that list. So
-at 64 a further large erase waits for the sweeper. Until now no erase was ever refused.
+keys count for more as the list grows, and at 512 a further large erase waits for the sweeper. Until now no erase was ever refused.
+
+**Wrong guess.** The first limit was 64. But an owner with 20,000 derived records leaves an entry in the list with every namespace erase,
+however small, and 500 such erases had not ended after 48 s. Each also judged every derived row against all the others. Now an
+erase's sweep judges only the rows that it covers itself.
 
 **Not bounded yet.** A rollback's batch reads all the evidence that one owner has left since the migration began. A split copies
-the notes that the backup target lacks. The meter counts keys, not the comparisons that pending erases cost for each row.
+the notes that the backup target lacks.

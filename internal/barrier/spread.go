@@ -31,6 +31,11 @@ func (o *Owner) EraseDerived(scope memory.Source, at erase.Moment) {
 
 func (o *Owner) sweepSpread(spread *erase.Spread) (done bool) {
 	spread.Unswept = o.Visit(o.descendants(spread), func(row *Row) {
+		// To judge every derived row would cost as much again for each other spread.
+		if spread.At.Exact && !o.Names.hasAncestorIn(spread.At, spread.Scope, row, o.lineage(row)) {
+			o.Skip()
+			return
+		}
 		if _, alive := o.Reap(row); alive {
 			o.Skip()
 		}

@@ -17,9 +17,11 @@ const (
 	maxWorkKeys  = 128 << 10 // that one request reads, writes or deletes
 	maxWorkBytes = 64 << 20
 
-	// maxBacklog is how many of an owner's erases may be waiting for the sweeper when
-	// a request adds more. Every row that is judged is held against each of them.
-	maxBacklog = 64
+	// Every row that is judged is held against each of its owner's erases that wait for
+	// the sweeper. So for each backlogPerKey of those, a key counts once more. And once
+	// there are maxBacklog, no request may add to them.
+	backlogPerKey = 64
+	maxBacklog    = 512
 
 	keysPerRow = 16 // about what a sweep or a migration spends on a row
 )
@@ -35,10 +37,13 @@ var (
 type meter struct {
 	kv.Batch
 	keys, bytes int
+	backlog     int // the owner's, before the request
 	bounded     bool
 }
 
-func (m *meter) overrun() bool { return m.bounded && (m.keys > maxWorkKeys || m.bytes > maxWorkBytes) }
+func (m *meter) overrun() bool {
+	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes)
+}
 
 func (m *meter) spend(key, value []byte) (within bool) {
 	m.keys, m.bytes = m.keys+1, m.bytes+len(key)+len(value)
@@ -97,11 +102,12 @@ func (st *step) startMeter(req *wire.Request) {
 
 // checkWork lifts the meter's bounds, and refuses a request that has passed them,
 // or has added to a long backlog. The refusal is not remembered.
-func (st *step) checkWork(req *wire.Request, o *barrier.Owner, backlog int) *memory.Error {
-	overrun := st.meter.overrun()
+func (st *step) checkWork(req *wire.Request, o *barrier.Owner) *memory.Error {
+	overrun, backlog := st.meter.overrun(), st.meter.backlog
 	st.meter.bounded = false
 	switch {
-	case overrun && isLoneErase(req), (st.strict() || st.trial) && backlog >= maxBacklog && o.Backlog() > backlog:
+	case overrun && (isLoneErase(req) || backlog >= backlogPerKey),
+		(st.strict() || st.trial) && backlog >= maxBacklog && o.Backlog() > backlog:
 		return errBacklog
 	case overrun:
 		return errTooMuchWork

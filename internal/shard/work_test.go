@@ -148,14 +148,24 @@ func TestTheLargestPlainBatchIsWithinTheBounds(t *testing.T) {
 
 func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
 	b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
-	b.ok("ada", put("small/k", `1`, forever))
 	b.fill("ada", "notes", 28_000, forever)
 	for range 64 {
 		b.costs(10_000, "", eraseNamespace("notes"))
 	}
-	b.costs(10_000, memory.Overloaded, eraseNamespace("notes"))
-	b.costs(10_000, "", eraseNamespace("small"))
 	b.holds("ada")
+}
+
+func TestABacklogOfErasesIsBounded(t *testing.T) {
+	b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
+	b.ok("ada", put("turn", `1`, forever), put("lone", `1`, forever))
+	b.fan("ada", "facts", 4000, "turn")
+	b.costs(workKeys, "", slices.Repeat([]wire.Op{on(wire.EraseKey, "turn")}, 600)...)
+
+	b.costs(workKeys, memory.Overloaded, on(wire.EraseKey, "turn"), on(wire.EraseKey, "turn"), on(wire.EraseKey, "turn"))
+	b.costs(workKeys/9, memory.Overloaded, slices.Repeat([]wire.Op{put("a/b/c/d/e/f/k", `1`, forever)}, wire.MaxOps)...)
+	b.costs(100, "", put("k", `1`, forever))
+	b.costs(100, "", on(wire.EraseKey, "lone"))
+	b.costs(100, "", wire.Op{Kind: wire.EraseOwner})
 	b.sweep()
-	b.costs(10_000, "", eraseNamespace("notes"))
+	b.costs(workKeys, "", slices.Repeat([]wire.Op{put("a/b/c/d/e/f/k", `1`, forever)}, wire.MaxOps)...)
 }

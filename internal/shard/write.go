@@ -40,7 +40,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	st.startMeter(req)
 	v := st.edit()
 	o := v.Owner(place)
-	backlog := o.Backlog()
+	st.meter.backlog = o.Backlog()
 	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
 	resent, err := st.checkResent(o, req)
 	if err != nil {
@@ -54,7 +54,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		response.Results, response.Err = w.run()
 	}
 	rows := st.meter.keys / keysPerRow
-	if refusal := st.checkWork(req, o, backlog); refusal != nil {
+	if refusal := st.checkWork(req, o); refusal != nil {
 		st.meter.Reset()
 		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
 	}
