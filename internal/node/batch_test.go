@@ -49,3 +49,29 @@ func TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas(t *testing.T) 
 		t.Fatalf("got %v, want a refusal that writes nothing", resp.Err)
 	}
 }
+
+func TestAKeyThatOnlyWritesMayAskAFormerPlaceOfItsOwnOwner(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	leader, credential := c.awaitLead(), wire.Credential{1}
+	place := leader.submit(c.request(get("k")))
+	c.until("the get is answered", func() bool { return len(place.Results) > 0 })
+	ask := func() *memory.Error {
+		var resp wire.Response
+		frame := c.request(wire.Op{Kind: wire.Recall, Row: wire.RowRef{Place: place.Place}, Key: "id"})
+		if err := codec.Decode(leader.exchange(wire.Keyed(&credential, frame)), &resp); err != nil {
+			t.Fatal(err)
+		}
+		return resp.Err
+	}
+	spec := wire.KeySpec{Name: "writer", Roles: []wire.Role{wire.WriteRole}, Owner: c.owner}
+	key := &wire.Key{ID: credential.ID(), Digest: credential.Digest(), KeySpec: spec}
+	c.call(wire.Call{Verb: wire.CreateKey, Key: key})
+	c.until("the key is active", func() bool { return c.call(wire.Call{Verb: wire.GetKey, Key: key}).Key.State == wire.KeyActive })
+	if err := ask(); err != nil {
+		t.Fatal(err)
+	}
+	c.owner += "-other"
+	if err := ask(); err == nil || err.Code != memory.Forbidden {
+		t.Fatalf("for another owner it got %v", err)
+	}
+}
