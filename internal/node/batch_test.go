@@ -63,9 +63,15 @@ func TestAKeyThatOnlyWritesMayAskAFormerPlaceOfItsOwnOwner(t *testing.T) {
 		}
 		return resp.Err
 	}
+	admin := wire.Credential{2} // the first key must be one
+	c.call(wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: admin.ID(), Digest: admin.Digest(), KeySpec: wire.KeySpec{Name: "admin", Roles: wire.Roles}}})
 	spec := wire.KeySpec{Name: "writer", Roles: []wire.Role{wire.WriteRole}, Owner: c.owner}
 	key := &wire.Key{ID: credential.ID(), Digest: credential.Digest(), KeySpec: spec}
-	c.call(wire.Call{Verb: wire.CreateKey, Key: key})
+	create := wire.Keyed(&admin, wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.CreateKey, Key: key}))
+	c.wait(time.Second)
+	for _, m := range c.members { // of which one leads the control group
+		m.exchange(create)
+	}
 	c.until("the key is active", func() bool { return c.call(wire.Call{Verb: wire.GetKey, Key: key}).Key.State == wire.KeyActive })
 	if err := ask(); err != nil {
 		t.Fatal(err)
