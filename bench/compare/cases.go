@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/bench"
@@ -10,12 +12,11 @@ import (
 // cases each measure something on a loaded cluster, and note their figures.
 var cases = map[string]func(context.Context, *trial) error{
 	"turn":   turn,
-	"light":  light,
+	"rate":   rate,
 	"curve":  curve,
 	"puts":   peakOf(mix{puts: 1}),
 	"writes": peakOf(mix{lists: 2, gets: 1, puts: 6}),
 	"search": search,
-	"cold":   cold,
 
 	"change":    letheOnly(change),
 	"erase":     letheOnly(eraseWhileRead),
@@ -29,107 +30,99 @@ var cases = map[string]func(context.Context, *trial) error{
 // letheOnly is a case that holds Lethe to its own quiet figures.
 func letheOnly(run func(context.Context, *trial, *lethe) error) func(context.Context, *trial) error {
 	return func(ctx context.Context, t *trial) error {
-		l, ok := t.store.(*lethe)
-		if c, isCrowd := t.store.(*crowd); isCrowd {
-			l, ok = c.lethe, true
+		if l, ok := t.store.(*lethe); ok {
+			return run(ctx, t, l)
 		}
-		if !ok {
-			return nil
-		}
-		if t.peakRate == 0 {
-			if _, err := t.peak(ctx, standardTurn); err != nil {
-				return err
-			}
-		}
-		return run(ctx, t, l)
+		return nil
 	}
 }
 
-// probe is the length of a measurement that only looks for a load, and so warms up.
-const probe = time.Second
+// turn measures the number that matters, at the shape's rate. It is zero for a run
+// that misses a condition, such as read p99 within 10 ms.
+func turn(ctx context.Context, t *trial) error {
+	readsBefore := t.servers.diskReads()
+	r, err := t.steady(ctx, t.Duration)
+	if err != nil {
+		return err
+	}
+	if len(r.Unmet) == 0 {
+		t.score("turns per CPU-s", r.TurnsPerCPUSecond)
+	} else {
+		t.score("turns per CPU-s", 0)
+		fmt.Println("      it would count with", strings.Join(r.Unmet, " and "))
+	}
+	t.note("clients' µs a turn", 1e6*r.CPU.Bench/r.Turns)
+	t.note("servers' µs a turn", 1e6*(r.CPU.Total-r.CPU.Bench)/r.Turns)
+	for i, calls := range []bench.Calls{r.Read, r.Put, r.Turn} {
+		name := []string{"read", "put", "turn"}[i]
+		t.note(name+" p50, ms", calls.P50)
+		t.note(name+" p99, ms", calls.P99)
+	}
+	if t.shape.memoryMB > 0 {
+		t.note("disk reads a turn", (t.servers.diskReads()-readsBefore)/r.Turns)
+	}
+	return nil
+}
 
-// peak finds the number of workers with which a closed loop is fastest, and measures that.
-func (t *trial) peak(ctx context.Context, m mix) (*bench.Report, error) {
-	best, fastest := 0, 0.0
-	for _, workers := range []int{64, 256, 1024, 4096} {
-		r, err := t.measure(ctx, load{m, 0, workers, probe})
-		if err != nil {
+// probe is the length of a measurement that only looks for a load.
+const probe = 1500 * time.Millisecond
+
+// peak finds how many turns at once make a closed loop fastest, and returns its probe.
+func (t *trial) peak(ctx context.Context, m mix) (best *bench.Report, _ error) {
+	for _, calls := range []int{1000, 4000} {
+		r, err := t.measure(ctx, t.closedLoop(m, calls/int(m.calls()), probe))
+		switch {
+		case err != nil:
 			return nil, err
-		}
-		if overloaded(r) > 0 {
-			// These workers spin on refusals. They would understate the peak, and so
+		case best != nil && overloaded(r) > 0:
+			// These turns spin on refusals. They would understate the peak, and so
 			// would the limit that they leave behind for a moment.
 			sleep(ctx, 2*time.Second)
-			break
-		}
-		if r.TurnsPerSecond > 1.1*fastest { // more workers cost CPU, so they must earn it
-			best, fastest = workers, r.TurnsPerSecond
+		case best == nil || r.TurnsPerSecond > 1.1*best.TurnsPerSecond: // more of them cost CPU, so they must earn it
+			best = r
 		}
 	}
-	r, err := t.measure(ctx, load{m, 0, best, t.Duration})
-	if err == nil && m == standardTurn {
-		t.peakRate = r.TurnsPerSecond
+	if m == standardTurn {
+		t.peakRate = best.TurnsPerSecond
 	}
-	return r, err
+	return best, nil
 }
 
-// highest steps down from the peak to the first open loop whose figure counts. It
-// returns an empty report if there is none.
-func (t *trial) highest(ctx context.Context, peak float64) (*bench.Report, error) {
-steps:
-	for _, share := range []float64{0.9, 0.8, 0.7, 0.6, 0.5, 0.4, 0.3, 0.2, 0.1} {
-		var r *bench.Report
-		for _, length := range []time.Duration{probe, t.Duration} {
-			var err error
-			if r, err = t.measure(ctx, openLoop(standardTurn, share*peak, length)); err != nil {
-				return nil, err
-			}
-			if len(r.Unmet) > 0 {
-				continue steps
-			}
-		}
-		return r, nil
+// rate halves its way to the highest open loop whose figure would count.
+func rate(ctx context.Context, t *trial) error {
+	if t.system.kind == "null" {
+		return nil
 	}
-	return &bench.Report{}, nil
-}
-
-// turn measures the standard turn: the number that matters, and the highest rates.
-func turn(ctx context.Context, t *trial) error {
 	peak, err := t.peak(ctx, standardTurn)
 	if err != nil {
 		return err
 	}
-	counted, err := t.highest(ctx, peak.TurnsPerSecond)
-	if err != nil {
-		return err
+	highest := new(bench.Report)
+	for low, step := 0.0, 0.55*peak.TurnsPerSecond; step > peak.TurnsPerSecond/32; step /= 2 {
+		r, err := t.measure(ctx, t.openLoop(standardTurn, low+step, probe))
+		if err != nil {
+			return err
+		}
+		if len(r.Unmet) == 0 {
+			highest, low = r, low+step
+		}
 	}
-	t.score("turns per CPU-s, read p99 within 10 ms", counted.TurnsPerCPUSecond)
-	t.score("turns/s, read p99 within 10 ms", counted.TurnsPerSecond)
-	t.score("turns per CPU-s at peak", peak.TurnsPerCPUSecond)
-	t.score("turns/s at peak", peak.TurnsPerSecond)
-	return nil
-}
-
-// light measures a load too thin for anything to be batched.
-func light(ctx context.Context, t *trial) error {
-	r, err := t.measure(ctx, openLoop(standardTurn, 200, t.Duration))
-	if err != nil {
-		return err
-	}
-	t.score("turns per CPU-s", r.TurnsPerCPUSecond)
-	t.note("read p50, ms", r.Read.P50)
-	t.note("read p99, ms", r.Read.P99)
+	t.score("turns/s with read p99 within 10 ms", highest.TurnsPerSecond)
+	t.score("turns per CPU-s there", highest.TurnsPerCPUSecond)
 	return nil
 }
 
 func peakOf(m mix) func(context.Context, *trial) error {
 	return func(ctx context.Context, t *trial) error {
 		peak, err := t.peak(ctx, m)
+		if err == nil {
+			peak, err = t.measure(ctx, t.closedLoop(m, peak.Config.Concurrency, t.Duration))
+		}
 		if err != nil {
 			return err
 		}
-		t.score("calls/s at peak", peak.TurnsPerSecond*m.calls())
 		t.score("calls per CPU-s at peak", peak.TurnsPerCPUSecond*m.calls())
+		t.score("calls/s at peak", peak.TurnsPerSecond*m.calls())
 		return nil
 	}
 }
@@ -142,7 +135,7 @@ func curve(ctx context.Context, t *trial) error {
 	}
 	var points []point
 	for _, share := range []float64{0.1, 0.25, 0.4, 0.55, 0.7, 0.85, 1} {
-		r, err := t.measure(ctx, openLoop(standardTurn, share*peak.TurnsPerSecond, t.Duration))
+		r, err := t.measure(ctx, t.openLoop(standardTurn, share*peak.TurnsPerSecond, t.Duration))
 		if err != nil {
 			return err
 		}

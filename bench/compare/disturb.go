@@ -15,13 +15,13 @@ import (
 	"github.com/lanternway/lethe/internal/bench"
 )
 
-// steady measures standard turns at half the peak rate, with other work beside them.
+// steady measures standard turns at the shape's rate, with other work beside them.
 func (t *trial) steady(ctx context.Context, length time.Duration, beside ...func() error) (*bench.Report, error) {
 	var group errgroup.Group
 	for _, work := range beside {
 		group.Go(work)
 	}
-	r, err := t.measure(ctx, openLoop(standardTurn, t.peakRate/2, length))
+	r, err := t.measure(ctx, t.openLoop(standardTurn, t.shape.rate, length))
 	return r, errors.Join(err, group.Wait())
 }
 
@@ -73,7 +73,7 @@ const eraseEvery = 10 * time.Millisecond
 func (t *trial) erasing(ctx context.Context, l *lethe, owners int, took *latencies) func() error {
 	return func() error {
 		return repeat(ctx, eraseEvery, t.Duration, took, func(i int) (err error) {
-			owner, namespace := t.bench.Owner(i%min(owners, t.Owners)), []string{"scratch"}
+			owner, namespace := t.bench.Owner(i%min(owners, t.shape.owners)), []string{"scratch"}
 			if i%10 == 9 {
 				_, err = l.Client.EraseNamespace(ctx, owner, namespace)
 			} else {
@@ -128,7 +128,7 @@ func change(ctx context.Context, t *trial, l *lethe) error {
 	if err != nil {
 		return err
 	}
-	busy, err := t.steady(ctx, t.Duration, rollOut, t.erasing(ctx, l, t.Owners, new(latencies)))
+	busy, err := t.steady(ctx, t.Duration, rollOut, t.erasing(ctx, l, t.shape.owners, new(latencies)))
 	if err != nil {
 		return err
 	}
@@ -151,7 +151,11 @@ func change(ctx context.Context, t *trial, l *lethe) error {
 
 // overload offers three times the peak, from as many callers as a large fleet has.
 func overload(ctx context.Context, t *trial, _ *lethe) error {
-	const callers = 50_000
+	if _, err := t.peak(ctx, standardTurn); err != nil {
+		return err
+	}
+	flood := t.closedLoop(standardTurn, 5000, t.Duration)
+	flood.Rate = 3 * t.peakRate
 	before := t.servers.largestMiB()
 	most := before
 	watching, stop := context.WithCancel(ctx)
@@ -161,7 +165,7 @@ func overload(ctx context.Context, t *trial, _ *lethe) error {
 			most = max(most, t.servers.largestMiB())
 		}
 	})
-	r, err := t.measure(ctx, load{standardTurn, 3 * t.peakRate, callers, t.Duration})
+	r, err := t.measure(ctx, flood)
 	stop()
 	watcher.Wait()
 	if err != nil {

@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"strconv"
 
 	"github.com/lanternway/lethe/client"
@@ -14,43 +16,26 @@ import (
 // benchVersion leaves room for an older release to be rolled out.
 const benchVersion = 2
 
-// lethe is Lethe through its Go client.
-type lethe struct {
-	*bench.Native
-	servers  *servers
-	cluster  *dev.Cluster
-	key      string
-	profiler string // the first node's address for profiles
+// A letheCluster is a way to run Lethe.
+type letheCluster struct {
+	gateways int  // which share the nodes' cores
+	secure   bool // TLS on every connection, and an API key on every call
 }
 
-func (l *lethe) CPUSeconds(ctx context.Context) map[string]float64 { return l.servers.CPUSeconds(ctx) }
-
-func startLethe(ctx context.Context, s *servers) (bench.Store, error) {
-	return startCluster(ctx, s, 0, false)
-}
-
-// startLetheTLS has TLS on every connection, and an API key on every call.
-func startLetheTLS(ctx context.Context, s *servers) (bench.Store, error) {
-	return startCluster(ctx, s, 0, true)
-}
-
-func startCluster(ctx context.Context, s *servers, gateways int, secure bool) (*lethe, error) {
+func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error) {
 	ports, err := freePorts(replicas)
 	if err != nil {
-		return nil, err
+		return to, err
 	}
+	s.profiler = loopback + ":" + ports[0]
 	cluster, err := dev.New(dev.Config{
-		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: gateways, Secure: secure,
+		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, Secure: c.secure,
 		NodeArgs: func(id wire.NodeID) []string {
-			args := append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
-			if s.memoryMB > 0 {
-				args = append(args, "--memory-mb", strconv.Itoa(s.memoryMB))
-			}
-			return args
+			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
 		},
 	})
 	if err != nil {
-		return nil, err
+		return to, err
 	}
 	s.atClose(func() {
 		for _, p := range cluster.Processes() {
@@ -59,36 +44,51 @@ func startCluster(ctx context.Context, s *servers, gateways int, secure bool) (*
 		cluster.Close()
 	})
 	for _, p := range cluster.Processes() {
-		p.Argv = s.pinned(p.Argv...)
+		if p.Argv, err = s.confined(p.Name, s.pinned(p.Argv...)); err != nil {
+			return to, err
+		}
 	}
 	if err := cluster.Start(ctx); err != nil {
-		return nil, err
+		return to, err
 	}
 	for _, p := range cluster.Processes() {
 		s.pids[p.Name] = p.Pid()
 	}
-	l := &lethe{servers: s, cluster: cluster, profiler: loopback + ":" + ports[0]}
-	if secure {
-		if l.key, err = cluster.NewKey(ctx); err != nil {
-			return nil, err
+	if s.memoryMB > 0 {
+		s.shrink = func() error { return shrinkNodes(ctx, cluster, s) }
+	}
+	if to = (target{Addresses: cluster.Addresses(), TLS: cluster.Certs("ca.crt")}); c.gateways > 0 {
+		to.Endpoint = cluster.Endpoint()
+	}
+	if c.secure {
+		to.Key, err = cluster.NewKey(ctx)
+	}
+	return to, err
+}
+
+// shrinkNodes restarts the nodes with three quarters of their memory. The rest is
+// for the kernel, whose cache all files go through.
+func shrinkNodes(ctx context.Context, cluster *dev.Cluster, s *servers) error {
+	for _, p := range cluster.Nodes {
+		p.Kill()
+		if err := p.Start("--memory-mb", strconv.Itoa(s.memoryMB*3/4)); err != nil {
+			return err
 		}
+		s.pids[p.Name] = p.Pid()
 	}
-	c, err := l.dial(ctx, benchVersion)
-	l.Native = &bench.Native{Client: c, Version: benchVersion}
-	return l, err
+	return cluster.Ready(ctx)
 }
 
-// dial returns one more client, which is closed with the servers at the latest.
-func (l *lethe) dial(ctx context.Context, version client.Version) (*client.Client, error) {
-	process := "compare-v" + strconv.Itoa(int(version))
-	c, err := client.Dial(ctx, client.Options{Nodes: l.cluster.Addresses(), Version: version, Process: process, APIKey: l.key, TLS: l.cluster.Certs("ca.crt")})
-	if err == nil {
-		l.servers.atClose(func() { c.Close() })
-	}
-	return c, err
+// lethe is Lethe through its Go client.
+type lethe struct {
+	*bench.Native
+	servers *servers
+	target
 }
 
-// letheHTTP is Lethe through one gateway, which shares the nodes' cores.
+func (l *lethe) CPUSeconds(ctx context.Context) map[string]float64 { return l.servers.CPUSeconds(ctx) }
+
+// letheHTTP is Lethe through a gateway.
 type letheHTTP struct {
 	bench.HTTP
 	servers *servers
@@ -98,11 +98,22 @@ func (l letheHTTP) CPUSeconds(ctx context.Context) map[string]float64 {
 	return l.servers.CPUSeconds(ctx)
 }
 
-func startLetheHTTP(ctx context.Context, s *servers) (bench.Store, error) {
-	l, err := startCluster(ctx, s, 1, false)
-	if err != nil {
-		return nil, err
+func dialLethe(ctx context.Context, to target, s *servers) (bench.Store, error) {
+	l := &lethe{servers: s, target: to}
+	c, err := l.dial(ctx, benchVersion)
+	if l.Native = (&bench.Native{Client: c, Version: benchVersion}); err != nil || to.Endpoint == "" {
+		return l, err
 	}
-	gateway, err := remote.New(remote.Options{Endpoint: l.cluster.Endpoint(), Version: l.Version, Process: "compare"})
+	gateway, err := remote.New(remote.Options{Endpoint: to.Endpoint, Version: benchVersion, Process: "compare"})
 	return letheHTTP{bench.HTTP{Native: l.Native, Gateways: []*remote.Gateway{gateway}}, s}, err
+}
+
+// dial returns one more client, which is closed with the servers at the latest.
+func (l *lethe) dial(ctx context.Context, version client.Version) (*client.Client, error) {
+	process := fmt.Sprintf("compare-v%d-%d", version, os.Getpid())
+	c, err := client.Dial(ctx, client.Options{Nodes: l.Addresses, Version: version, Process: process, APIKey: l.Key, TLS: l.TLS})
+	if err == nil {
+		l.servers.atClose(func() { c.Close() })
+	}
+	return c, err
 }

@@ -6,12 +6,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"os/signal"
-	"runtime"
-	"runtime/debug"
 	"slices"
 	"strings"
 	"syscall"
@@ -21,35 +20,35 @@ import (
 )
 
 type options struct {
-	Systems []string `default:"lethe,valkey-zset,valkey-keys,valkey-sharded,postgres,etcd,mongodb" help:"Of: ${systems}."`
+	Shape   []string `default:"fleet,concurrent,single,light,cold" help:"Of those, and batch."`
+	Systems []string `default:"lethe,valkey,valkey-sharded,postgres,null" help:"Of: ${systems}."`
 	Lethe   []string `default:"lethe" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"A lethe binary, with more flags for its nodes. May be repeated; ratios are of the last."`
-	Case    []string `default:"turn" help:"Run in this order on each cluster. Of: ${cases}."`
+	Case    []string `default:"turn,rate" help:"Run in this order on each cluster. Of: ${cases}."`
 	Repeats int      `default:"3" help:"Runs of each system, each on a new cluster with new data."`
 
-	Owners   int           `default:"5000" help:"Owners loaded."`
-	Records  int           `default:"200" help:"Records loaded for each owner."`
-	Skew     float64       `default:"0.99" help:"Zipf's exponent for drawing owners; 0 is uniform."`
-	MemoryMB int           `name:"memory-mb" help:"Each replica's memory, for Lethe and PostgreSQL (default: Lethe's own default, and 4 GB of buffers)."`
-	Duration time.Duration `default:"5s" help:"The length of a measurement."`
+	Duration time.Duration `default:"15s" help:"The length of a measurement."`
+	Rate     float64       `placeholder:"N" help:"Turns a second, in place of the shape's."`
+	Owners   int           `placeholder:"N" help:"Owners, in place of the shape's."`
+	MemoryMB int           `name:"memory-mb" placeholder:"N" help:"Each replica's memory, the kernel's cache included, in place of the shape's."`
 
 	ServerCores string `default:"0-5" help:"The cores that all servers share."`
-	DriverCores string `default:"6-15" help:"The cores of this process: the clients and the checks."`
+	ClientCores string `default:"6-11" help:"The cores that all clients share."`
+	JudgeCores  string `default:"12-15" help:"The cores of this process, which loads the data and judges the calls."`
+	Cgroup      string `type:"existingdir" placeholder:"DIR" help:"The control group under which memory is limited (default: this process's)."`
 	Dir         string `type:"existingdir" help:"Where the clusters keep their data (default: the temporary directory)."`
 	Plot        string `type:"path" placeholder:"FILE" help:"Draw the curve case there, as SVG."`
-	Profiles    string `type:"existingdir" placeholder:"DIR" help:"Write CPU profiles of each case there: this process's and a Lethe node's. They cost a little speed."`
+	Profiles    string `type:"existingdir" placeholder:"DIR" help:"Write CPU profiles there: of one client throughout, and of a Lethe node in each case. They cost a little speed."`
 }
 
 func main() {
 	var o options
 	cli := kong.Parse(&o, kong.Name("compare"), kong.Description("Measure Lethe and its peers in turn."),
 		kong.Vars{"systems": names(systems), "cases": names(cases)})
-	cli.FatalIfErrorf(pin(o.DriverCores))
-
-	// With next to no heap, a client would be judged by how often it made the collector run.
-	debug.SetGCPercent(400)
-	applicationHeap := make([]byte, 32<<20)
-	defer runtime.KeepAlive(applicationHeap)
-
+	if assignment := os.Getenv(workerVariable); assignment != "" {
+		cli.FatalIfErrorf(work(assignment))
+		return
+	}
+	cli.FatalIfErrorf(pin(o.JudgeCores))
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	cli.FatalIfErrorf(o.run(ctx))
@@ -72,7 +71,7 @@ func pin(cores string) error {
 	return syscall.Exec(taskset, append([]string{taskset, "-c", cores, self}, os.Args[1:]...), append(os.Environ(), pinned+"=1"))
 }
 
-func (o *options) run(ctx context.Context) error {
+func (o *options) run(ctx context.Context) (failures error) {
 	chosen, err := o.systems()
 	if err != nil {
 		return err
@@ -82,30 +81,49 @@ func (o *options) run(ctx context.Context) error {
 			return fmt.Errorf("there is no case %q; choose from %s", name, names(cases))
 		}
 	}
-	var all results
-	var failures error
+	var wanted []shape
+	for _, name := range o.Shape {
+		i := slices.IndexFunc(shapes, func(s shape) bool { return s.name == name })
+		if i < 0 {
+			return fmt.Errorf("there is no shape %q; see --help", name)
+		}
+		wanted = append(wanted, o.adjusted(shapes[i]))
+	}
+	var ratios strings.Builder
+	for _, s := range wanted {
+		var all results
+		err := o.runShape(ctx, s, chosen, &all)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		fmt.Printf("\n== %s\n", s.name)
+		if all.print(os.Stdout, chosen); o.Plot != "" {
+			err = errors.Join(err, os.WriteFile(o.Plot, plot(chosen, all.curves), 0o644))
+		}
+		if failures = errors.Join(failures, err); err == nil { // a ratio that left out a system would flatter the rest
+			all.printRatio(&ratios, s.name, chosen)
+		}
+	}
+	fmt.Print("\n", ratios.String())
+	return failures
+}
+
+func (o *options) runShape(ctx context.Context, shape shape, chosen []system, all *results) (failures error) {
 	for run := range o.Repeats {
 		seed := rand.Uint64N(1 << 48)
 		for _, s := range chosen {
-			fmt.Printf("\n%s, run %d of %d\n", s.name, run+1, o.Repeats)
-			t := &trial{options: o, system: s, results: &all}
-			if err := t.run(ctx, seed); ctx.Err() != nil {
-				return ctx.Err()
-			} else if err != nil {
+			if ctx.Err() != nil || s.inMemory && shape.memoryMB > 0 || s.kind == "null" && run > 0 {
+				continue
+			}
+			fmt.Printf("\n%s: %s, run %d of %d\n", shape.name, s.name, run+1, o.Repeats)
+			t := &trial{options: o, shape: shape, system: s, results: all}
+			if err := t.run(ctx, seed); err != nil {
 				fmt.Println("  failed:", err)
-				failures = errors.Join(failures, fmt.Errorf("%s, run %d: %w", s.name, run+1, err))
+				failures = errors.Join(failures, fmt.Errorf("%s: run %d of %s failed", shape.name, run+1, s.name))
 			}
 		}
 	}
-	all.print(os.Stdout, chosen)
-	if o.Plot != "" {
-		failures = errors.Join(failures, os.WriteFile(o.Plot, plot(chosen, all.curves), 0o644))
-	}
-	if failures != nil {
-		return failures // a ratio that left out a system would flatter the rest
-	}
-	all.printRatio(os.Stdout, chosen)
-	return nil
+	return failures
 }
 
 // systems returns those asked for, Lethe's once for each binary.
@@ -115,12 +133,15 @@ func (o *options) systems() (chosen []system, err error) {
 		if !ok {
 			return nil, fmt.Errorf("there is no system %q; choose from %s", name, names(systems))
 		}
+		s.kind, s.name = name, name
 		commands := o.Lethe
-		if !s.ours {
-			commands = []string{s.command[0]}
+		if name == "null" {
+			chosen, commands = append(chosen, s), nil
+		} else if !s.ours {
+			commands = s.command
 		}
 		for i, command := range commands {
-			if s.name, s.command = name, strings.Fields(command); len(s.command) == 0 {
+			if s.command = strings.Fields(command); len(s.command) == 0 {
 				return nil, errors.New("--lethe needs a binary")
 			}
 			if len(commands) > 1 {
@@ -135,11 +156,4 @@ func (o *options) systems() (chosen []system, err error) {
 	return chosen, nil
 }
 
-func names[V any](m map[string]V) string {
-	var keys []string
-	for key := range m {
-		keys = append(keys, key)
-	}
-	slices.Sort(keys)
-	return strings.Join(keys, ", ")
-}
+func names[V any](m map[string]V) string { return strings.Join(slices.Sorted(maps.Keys(m)), ", ") }

@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	day       = client.Lifetime{TTL: bench.Lifetime}
+	day       = client.Lifetime{TTL: bench.Day}
 	notes     = []string{"notes"}
 	valueSeed = maphash.MakeSeed()
 )

@@ -27,7 +27,7 @@ func (t *trial) score(name string, value float64) {
 
 // note also prints the figure at once, so that an interrupted run still shows it.
 func (t *trial) note(name string, value float64) *figure {
-	fmt.Printf("    %s: %s\n", name, number(value))
+	fmt.Printf("      %s: %s\n", name, number(value))
 	return t.results.add(t.current+": "+name, t.system.name, value)
 }
 
@@ -51,7 +51,7 @@ func (f *figure) ratio(systems []system) (ratio float64, ok bool) {
 	var ours, best float64
 	for _, s := range systems {
 		switch runs := f.runs[s.name]; {
-		case len(runs) == 0:
+		case len(runs) == 0 || s.kind == "null":
 		case s.ours:
 			ours, ok = median(runs), true
 		default:
@@ -63,7 +63,6 @@ func (f *figure) ratio(systems []system) (ratio float64, ok bool) {
 
 // print writes each figure's median for each system, and then every run.
 func (r *results) print(w io.Writer, systems []system) {
-	fmt.Fprintln(w)
 	for _, f := range r.figures {
 		fmt.Fprint(w, f.name)
 		if ratio, ok := f.ratio(systems); ok {
@@ -85,10 +84,10 @@ func (r *results) print(w io.Writer, systems []system) {
 }
 
 // printRatio writes the ratio of the first scored figure.
-func (r *results) printRatio(w io.Writer, systems []system) {
+func (r *results) printRatio(w io.Writer, shape string, systems []system) {
 	if at := slices.IndexFunc(r.figures, func(f *figure) bool { return f.scored }); at >= 0 {
 		if ratio, ok := r.figures[at].ratio(systems); ok {
-			fmt.Fprintf(w, "lethe / best peer: %.2f\n", ratio)
+			fmt.Fprintf(w, "%s: lethe / best peer: %.2f\n", shape, ratio)
 		}
 	}
 }

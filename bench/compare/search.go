@@ -95,9 +95,7 @@ func (t *trial) measureSearches(ctx context.Context, store searcher, shape strin
 			best, fastest = workers, rate
 		}
 	}
-	if t.Profiles != "" {
-		defer t.profile(ctx, t.Duration)()
-	}
+	defer t.profileNode(ctx, t.Duration)()
 	perSecond, perCPUSecond, err := measure(best, t.Duration)
 	if err != nil {
 		return err
@@ -183,7 +181,7 @@ func (p *postgres) saveVectors(ctx context.Context, owner string, vectors [][]fl
 	var batch pgx.Batch
 	for i, vector := range vectors {
 		key := strconv.Itoa(i)
-		batch.Queue(`insert into vectors values ($1, $2, $3, $4, $5::real[])`, owner, int64(rank(key)), time.Now().Add(bench.Lifetime), valueOf(owner, key), vector)
+		batch.Queue(`insert into vectors values ($1, $2, $3, $4, $5::real[])`, owner, int64(rank(key)), time.Now().Add(bench.Day), valueOf(owner, key), vector)
 	}
 	p.oneOwner.Lock() // keeps an owner's rows together on disk
 	defer p.oneOwner.Unlock()
@@ -193,10 +191,13 @@ func (p *postgres) saveVectors(ctx context.Context, owner string, vectors [][]fl
 // vectorSchema keeps vectors in their rows, which spares a look-up for each.
 const vectorSchema = `
 	create extension vector;
-	create table vectors (like memories, embedding vector storage plain, primary key (owner, rank))`
+	create table vectors (like memories, embedding vector storage plain, primary key (scope, rank))`
 
 func (p *postgres) nearest(ctx context.Context, owner string, query []float32) ([]bench.Record, error) {
-	const sql = `select rank, value from vectors where owner = $1 and expires_at > now()
+	const sql = `select rank, value from vectors where scope = $1 and expires_at > now()
 		order by embedding <=> (select $2::real[]::vector) limit 10`
-	return p.read(ctx, sql, owner, nil, query, nil)
+	var read bench.Read
+	rows, _ := p.readers.Query(context.WithoutCancel(ctx), sql, owner, query) // the rows have its error
+	err := collect(rows, &read)
+	return read.Found, err
 }

@@ -23,10 +23,16 @@ type servers struct {
 	command  []string
 	dir      string
 	cores    string
-	memoryMB int                 // for each; 0 leaves it to the system
+	memoryMB int                 // for each; 0 is no limit
+	cgroup   string              // in which their groups are made
+	measured time.Duration       // the length of a measurement
+	rate     float64             // of puts, and so of expiry
 	user     *syscall.Credential // nil for this process's own
 
 	pids     map[string]int
+	groups   []string
+	profiler string       // the address for profiles of one Lethe node
+	shrink   func() error // if set, it makes loaded servers fit their memory
 	cleanups []func()
 }
 
@@ -58,7 +64,11 @@ func (s *servers) launch(name string, argv ...string) error {
 		return err
 	}
 	defer log.Close()
-	cmd := s.cmd(argv...)
+	confined, err := s.confined(name, argv)
+	if err != nil {
+		return err
+	}
+	cmd := s.cmd(confined...)
 	cmd.Stdout, cmd.Stderr = log, log
 	if err := cmd.Start(); err != nil {
 		return err
@@ -86,6 +96,7 @@ func (s *servers) close() {
 		f()
 	}
 	os.RemoveAll(s.dir)
+	s.removeGroups()
 	unix.Sync() // or the next system would pay for this one's writes
 }
 

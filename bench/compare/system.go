@@ -8,31 +8,44 @@ import (
 	"unsafe"
 
 	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/memory"
 )
 
 const replicas = 3
 
-// A system is a store in one configuration. All keep three replicas, and
+// A system is a store in one configuration. All but null keep three replicas, and
 // acknowledge a write once two have synced it.
 type system struct {
-	name    string
-	ours    bool
-	command []string // the server's binary, and for Lethe more flags
-	// start returns once the cluster serves. Its client is closed with the servers.
-	start func(context.Context, *servers) (bench.Store, error)
+	kind, name string // its key in systems, and what the results call it
+	ours       bool
+	inMemory   bool     // it cannot hold more than its memory
+	command    []string // the server's binary, and for Lethe more flags
+	start      func(context.Context, *servers) (target, error)
+	// dial returns a client, which is closed with the servers. A worker has none of them.
+	dial func(context.Context, target, *servers) (bench.Store, error)
+}
+
+// A target is how to reach a cluster that serves.
+type target struct {
+	Addresses          []string
+	Endpoint, Key, TLS string // Lethe's
+	Processes          int    // that share the load
+	data               bench.Data
 }
 
 var systems = map[string]system{
-	"lethe":          {ours: true, start: startLethe},
-	"lethe-crowd":    {ours: true, start: startCrowd},
-	"lethe-tls":      {ours: true, start: startLetheTLS},
-	"lethe-http":     {ours: true, start: startLetheHTTP},
-	"valkey-zset":    {command: []string{"valkey-server"}, start: valkeyLayout{primaries: 1}.start},
-	"valkey-keys":    {command: []string{"valkey-server"}, start: valkeyLayout{primaries: 1, keyPerRecord: true}.start},
-	"valkey-sharded": {command: []string{"valkey-server"}, start: valkeyLayout{primaries: 3}.start},
-	"postgres":       {command: []string{"postgres"}, start: startPostgres},
-	"etcd":           {command: []string{"etcd"}, start: startEtcd},
-	"mongodb":        {command: []string{"mongod"}, start: startMongo},
+	"lethe":          {ours: true, start: letheCluster{}.start, dial: dialLethe},
+	"lethe-tls":      {ours: true, start: letheCluster{secure: true}.start, dial: dialLethe},
+	"lethe-http":     {ours: true, start: letheCluster{gateways: 1}.start, dial: dialLethe},
+	"valkey":         {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(1).start, dial: dialValkey},
+	"valkey-sharded": {command: []string{"valkey-server"}, inMemory: true, start: valkeyPrimaries(3).start, dial: dialValkey},
+	"postgres":       {command: []string{"postgres"}, start: startPostgres, dial: dialPostgres},
+	"etcd":           {command: []string{"etcd"}, inMemory: true, start: startEtcd, dial: dialEtcd},
+	"mongodb":        {command: []string{"mongod"}, inMemory: true, start: startMongo, dial: dialMongo},
+	"null": {
+		start: func(context.Context, *servers) (target, error) { return target{}, nil },
+		dial:  func(_ context.Context, to target, _ *servers) (bench.Store, error) { return bench.Null(to.data), nil },
+	},
 }
 
 // A tidier is a store that serves better if it is tidied after a load.
@@ -40,9 +53,9 @@ type tidier interface {
 	tidy(context.Context) error
 }
 
-// rank is a record's place in its owner's order, for a peer. The bench numbers
-// its keys as their puts begin, so one index serves a peer for both lists and
-// gets, and it need not count revisions.
+// rank is a record's place in its namespace's order, for a peer. The bench's keys
+// are numbers that rise as their puts begin, so one index serves a peer for both
+// lists and gets, and it need not count revisions.
 func rank(key string) uint64 {
 	n, _ := strconv.ParseUint(key, 10, 64)
 	return n + 1
@@ -62,36 +75,33 @@ func putOne(ctx context.Context, store bench.Store, r bench.Record) (uint64, err
 	return rank(r.Key), err
 }
 
+// lasting reports whether a record outlives any run, so that a peer need not see to its deletion.
+func lasting(r *bench.Record) bool { return time.Until(r.ExpiresAt.UTC()) > bench.Day/2 }
+
 // pack makes one string of a record, for a store without fields: its deadline,
 // its key's length, its key and its value.
 func pack(r bench.Record) string {
 	b := make([]byte, 0, 9+len(r.Key)+len(r.Value))
-	b = binary.BigEndian.AppendUint64(b, uint64(time.Now().Add(bench.Lifetime).UnixMilli()))
+	b = binary.BigEndian.AppendUint64(b, uint64(r.ExpiresAt))
 	return view(append(append(append(b, byte(len(r.Key))), r.Key...), r.Value...))
 }
 
-// unpack copies nothing. A record that is damaged or past its deadline is not live.
-func unpack(b []byte, owner string, namespace []string, now time.Time) (r bench.Record, live bool) {
-	if len(b) < 9 || len(b) < 9+int(b[8]) || int64(binary.BigEndian.Uint64(b)) <= now.UnixMilli() {
-		return r, false
+// unpack copies nothing. It passes over a record that is damaged or past its deadline.
+func unpack(b []byte, into *bench.Read, now memory.Time) {
+	if len(b) >= 9 && len(b) >= 9+int(b[8]) && memory.Time(binary.BigEndian.Uint64(b)) > now {
+		found(into, view(b[9:][:b[8]]), b[9+int(b[8]):])
 	}
-	return peerRecord(owner, namespace, view(b[9:][:b[8]]), b[9+int(b[8]):]), true
 }
 
-func peerRecord(owner string, namespace []string, key string, value []byte) bench.Record {
-	return bench.Record{Name: bench.Name{Owner: owner, Namespace: namespace, Key: key}, Value: value, Revision: rank(key)}
+func found(r *bench.Read, key string, value []byte) {
+	r.Found = append(r.Found, bench.Record{Name: bench.Name{Owner: r.Owner, Namespace: r.Namespace, Key: key}, Value: value, Revision: rank(key)})
 }
 
 // view returns bytes that will not change as a string.
 func view(b []byte) string { return unsafe.String(unsafe.SliceData(b), len(b)) }
 
-// sortKey orders an owner's records newest first, for a store with one ordered key.
-func sortKey(n bench.Name) string { return n.Owner + "/" + strconv.FormatUint(^rank(n.Key), 16) }
+// scope is one string for an owner's namespace.
+func scope(n *bench.Name) string { return n.Owner + "/" + n.Namespace[0] }
 
-// first turns a page of at most one record into the answer to a get.
-func first(page []bench.Record, err error) (bench.Record, bool, error) {
-	if len(page) == 0 {
-		return bench.Record{}, false, err
-	}
-	return page[0], true, err
-}
+// sortKey orders a namespace's records newest first, for a store with one ordered key.
+func sortKey(n *bench.Name) string { return scope(n) + "/" + strconv.FormatUint(^rank(n.Key), 16) }

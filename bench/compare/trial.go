@@ -4,24 +4,22 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
-	"runtime/pprof"
 	"time"
 
 	"github.com/lanternway/lethe/internal/bench"
 )
 
-// A trial is one run of one system: a new cluster, new data, and each case in turn.
+// A trial is one run of one system in one shape: a new cluster, new data, and each case in turn.
 type trial struct {
 	*options
+	shape   shape
 	system  system
 	results *results
 
 	servers *servers
-	store   bench.Store
+	store   bench.Store // this process's client, for all but the turns
 	bench   *bench.Bench
 	current string // the case
 
@@ -29,31 +27,22 @@ type trial struct {
 	peakRate float64 // standard turns a second; 0 until measured
 }
 
+// warmup fills caches, opens connections, and lets the first records expire.
+const warmup = 4 * time.Second
+
 func (t *trial) run(ctx context.Context, seed uint64) error {
 	dir, err := os.MkdirTemp(t.Dir, "lethe-compare-")
 	if err != nil {
 		return err
 	}
-	t.servers = &servers{command: t.system.command, dir: dir, cores: t.ServerCores, memoryMB: t.MemoryMB, pids: map[string]int{}}
+	t.servers = &servers{
+		command: t.system.command, dir: dir, cores: t.ServerCores, memoryMB: t.shape.memoryMB, cgroup: t.Cgroup, pids: map[string]int{},
+		measured: t.Duration, rate: t.shape.rate,
+	}
 	defer t.servers.close()
-	if t.store, err = t.system.start(ctx, t.servers); err != nil {
-		return err
+	if err := t.setUp(ctx, seed); err != nil {
+		return fmt.Errorf("%w%s", err, t.servers.lastWords())
 	}
-
-	began := time.Now()
-	cfg := bench.Config{
-		Owners: t.Owners, Records: t.Records, ValueBytes: 400, Namespace: []string{"bench"}, Skew: t.Skew, Seed: seed,
-		Lists: 1, ListLimit: 20, Concurrency: 1, Duration: t.Duration,
-	}
-	if t.bench, err = bench.Load(ctx, t.store, cfg, io.Discard); err != nil {
-		return err
-	}
-	t.loadRate = float64(t.Owners*t.Records) / time.Since(began).Seconds()
-	if err := t.settle(ctx); err != nil {
-		return err
-	}
-	fmt.Printf("  loaded %d records in %.1f s\n", t.Owners*t.Records, time.Since(began).Seconds())
-
 	for _, t.current = range t.Case {
 		fmt.Printf("  %s\n", t.current)
 		if err := cases[t.current](ctx, t); err != nil {
@@ -61,6 +50,51 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 		}
 	}
 	return nil
+}
+
+// setUp leaves the system in a steady state at the shape's rate.
+func (t *trial) setUp(ctx context.Context, seed uint64) error {
+	to, err := t.system.start(ctx, t.servers)
+	if err != nil {
+		return err
+	}
+	to.Processes, to.data = 1, t.shape.data(seed)
+	if t.store, err = t.system.dial(ctx, to, t.servers); err != nil {
+		return err
+	}
+	began, steady := time.Now(), t.openLoop(standardTurn, t.shape.rate, warmup)
+	if t.bench, err = bench.New(ctx, t.store, bench.Config{Data: to.data, Load: steady, CallersRank: !t.system.ours}, io.Discard); err != nil {
+		return err
+	}
+	t.loadRate, to.Processes = float64(t.bench.Loaded())/time.Since(began).Seconds(), t.shape.processes
+	if err := t.hire(to); err != nil {
+		return err
+	}
+	if t.bench.Loaded() > 0 {
+		if err := t.loadPast(ctx); err != nil {
+			return err
+		}
+		fmt.Printf("  loaded %d records in %.1f s; a replica's files have %d MiB\n", t.bench.Loaded(), time.Since(began).Seconds(), t.servers.fileBytes()/replicas>>20)
+	}
+	_, err = t.measure(ctx, steady)
+	return err
+}
+
+func (t *trial) loadPast(ctx context.Context) error {
+	if err := t.settle(ctx); err != nil {
+		return err
+	}
+	if t.servers.shrink != nil {
+		if err := t.servers.shrink(); err != nil {
+			return err
+		}
+	}
+	// Each batch is one owner's, and most owners have few records in the past.
+	allowed := 3*time.Second + time.Duration((1.5*workingRecords+50*float64(t.shape.owners))/t.loadRate*float64(time.Second))
+	if err := t.bench.LoadPast(ctx, allowed); err != nil {
+		return err
+	}
+	return t.servers.limitMemory()
 }
 
 func (t *trial) settle(ctx context.Context) error {
@@ -81,35 +115,33 @@ var standardTurn = mix{6, 3, 1}
 
 func (m mix) calls() float64 { return float64(m.lists + m.gets + m.puts) }
 
-// A load is what one measurement asks of a system.
-type load struct {
-	mix
-	rate    float64 // turns a second; 0 is a closed loop
-	workers int
-	length  time.Duration
+func (t *trial) closedLoop(m mix, turns int, length time.Duration) bench.Load {
+	return bench.Load{Lists: m.lists, Gets: m.gets, Puts: m.puts, ListLimit: 20, Reads: t.shape.reads, Concurrency: turns, Duration: length}
 }
 
-// openLoop has workers enough that only a system which falls behind runs out of them.
-func openLoop(m mix, rate float64, length time.Duration) load { return load{m, rate, 1024, length} }
+// openLoop allows so many turns at once that only a system which falls behind reaches that.
+func (t *trial) openLoop(m mix, rate float64, length time.Duration) bench.Load {
+	load := t.closedLoop(m, max(1024, 64*t.shape.processes), length)
+	load.Rate = rate
+	return load
+}
 
 // measure prints each measurement, also those that only look for a load. A wrong
 // answer is an error.
-func (t *trial) measure(ctx context.Context, l load) (*bench.Report, error) {
-	b := t.bench
-	b.Lists, b.Gets, b.Puts, b.Rate, b.Concurrency, b.Duration = l.lists, l.gets, l.puts, l.rate, l.workers, l.length
-	if t.Profiles != "" && l.length >= t.Duration {
-		defer t.profile(ctx, l.length)()
+func (t *trial) measure(ctx context.Context, load bench.Load) (*bench.Report, error) {
+	if t.bench.Load = load; t.current != "" && load.Duration >= t.Duration {
+		defer t.profileNode(ctx, load.Duration)()
 	}
-	r, err := b.Measure(ctx)
+	r, err := t.bench.Measure(ctx)
 	if err != nil {
 		return nil, err
 	}
-	asked := fmt.Sprintf("%d workers", l.workers)
-	if l.rate > 0 {
-		asked = fmt.Sprintf("%.0f turns/s", l.rate)
+	asked := fmt.Sprintf("%d at once", load.Concurrency)
+	if load.Rate > 0 {
+		asked = fmt.Sprintf("%.0f turns/s", load.Rate)
 	}
-	fmt.Printf("    %14s %4.1f s: %6.0f turns/s, %5.0f per CPU-s (client %2.0f%%), read p50 %.2f p99 %.2f ms, put p99 %.1f ms, %.2f%% answered\n",
-		asked, r.Seconds, r.TurnsPerSecond, r.TurnsPerCPUSecond, 100*r.CPU.Bench/r.CPU.Total, r.Read.P50, r.Read.P99, r.Put.P99, 100*r.Answered)
+	fmt.Printf("    %14s %4.1f s: %6.0f turns/s, %5.0f per CPU-s (client %2.0f%%), read p50 %.2f p99 %.2f ms, put p50 %.1f p99 %.1f ms, %.2f%% answered\n",
+		asked, r.Seconds, r.TurnsPerSecond, r.TurnsPerCPUSecond, 100*r.CPU.Bench/r.CPU.Total, r.Read.P50, r.Read.P99, r.Put.P50, r.Put.P99, 100*r.Answered)
 	for _, f := range r.Failures {
 		fmt.Printf("      %d failed like this: %s\n", f.Calls, f.Example)
 	}
@@ -117,51 +149,4 @@ func (t *trial) measure(ctx context.Context, l load) (*bench.Report, error) {
 		return nil, fmt.Errorf("%v died", r.CPU.Unknown)
 	}
 	return r, r.Err()
-}
-
-// profile keeps the profiles of a case's last full measurement. Failing to is no
-// reason to lose the measurement.
-func (t *trial) profile(ctx context.Context, length time.Duration) (stop func()) {
-	path := func(process string) string {
-		return filepath.Join(t.Profiles, fmt.Sprintf("%s-%s-%s.pprof", t.system.name, t.current, process))
-	}
-	complain := func(err error) {
-		if err != nil {
-			fmt.Println("      no profile:", err)
-		}
-	}
-	fetched := make(chan error, 1)
-	if l, ok := t.store.(*lethe); ok {
-		url := fmt.Sprintf("http://%s/debug/pprof/profile?seconds=%d", l.profiler, max(1, length/time.Second))
-		go func() { fetched <- download(ctx, url, path("node")) }()
-	} else {
-		close(fetched)
-	}
-	file, err := os.Create(path("client"))
-	if err == nil {
-		err = pprof.StartCPUProfile(file)
-	}
-	complain(err)
-	return func() {
-		pprof.StopCPUProfile()
-		file.Close()
-		complain(<-fetched)
-	}
-}
-
-func download(ctx context.Context, url, path string) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return err
-	}
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, body, 0o644)
 }

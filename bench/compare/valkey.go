@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/maphash"
+	"hash/crc32"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -14,19 +14,68 @@ import (
 	"github.com/valkey-io/valkey-go"
 
 	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/host"
 )
 
-// A valkeyLayout is one way to keep records in Valkey. Each owner has a sorted
-// set, of whole records or of their keys.
-type valkeyLayout struct {
-	keyPerRecord bool
-	primaries    int // each with two replicas; the client spreads the owners
+// valkeyPrimaries is how many there are, each with two replicas. The client spreads the owners.
+type valkeyPrimaries int
+
+func (n valkeyPrimaries) start(ctx context.Context, s *servers) (to target, _ error) {
+	ports, err := freePorts(int(n) * replicas)
+	if err != nil {
+		return to, err
+	}
+	for i, port := range ports {
+		name := fmt.Sprintf("valkey-%d", i+1)
+		if err := os.Mkdir(filepath.Join(s.dir, name), 0o755); err != nil {
+			return to, err
+		}
+		// The log is next rewritten once it is about twice a primary's share of the data.
+		argv := []string{
+			s.command[0], "--bind", loopback, "--port", port, "--dir", name, "--save", "",
+			"--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-min-size", fmt.Sprint(1000/int(n), "mb"),
+			"--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0", "--latency-tracking", "no",
+		}
+		if i < int(n) {
+			to.Addresses = append(to.Addresses, loopback+":"+port)
+		} else {
+			argv = append(argv, "--replicaof", loopback, ports[i%int(n)])
+		}
+		if err := s.launch(name, argv...); err != nil {
+			return to, err
+		}
+	}
+	return to, s.await(ctx, func(ctx context.Context) (err error) {
+		for _, address := range to.Addresses {
+			err = errors.Join(err, checkReplicas(ctx, address))
+		}
+		return err
+	})
 }
 
+func checkReplicas(ctx context.Context, address string) error {
+	c, err := connectValkey(address)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	info, err := c.Do(ctx, c.B().Info().Section("replication").Build()).ToString()
+	if err == nil && strings.Count(info, "state=online") < replicas-1 {
+		return errors.New("a replica is not online")
+	}
+	return err
+}
+
+func connectValkey(address string) (valkey.Client, error) {
+	return valkey.NewClient(valkey.ClientOption{
+		InitAddress: []string{address}, ForceSingleClient: true, DisableCache: true,
+		AlwaysPipelining: true, PipelineMultiplex: -1, YieldBeforeFlush: true, // one connection, in few writes
+	})
+}
+
+// valkeyStore keeps each namespace's whole records in one sorted set.
 type valkeyStore struct {
 	*servers
-	valkeyLayout
-	seed   maphash.Seed
 	groups []*valkeyGroup
 }
 
@@ -41,70 +90,30 @@ type valkeyWrite struct {
 	done     chan error
 }
 
-func (l valkeyLayout) start(ctx context.Context, s *servers) (bench.Store, error) {
-	store := &valkeyStore{servers: s, valkeyLayout: l, seed: maphash.MakeSeed()}
-	ports, err := freePorts(l.primaries * replicas)
-	if err != nil {
-		return nil, err
-	}
-	for i, port := range ports {
-		name := fmt.Sprintf("valkey-%d", i+1)
-		if err := os.Mkdir(filepath.Join(s.dir, name), 0o755); err != nil {
-			return nil, err
-		}
-		argv := []string{
-			s.command[0], "--bind", loopback, "--port", port, "--dir", name, "--save", "",
-			"--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-percentage", "0",
-			"--repl-diskless-sync-delay", "0", "--client-output-buffer-limit", "replica 0 0 0", "--latency-tracking", "no", "--hz", "50",
-		}
-		if i >= l.primaries {
-			argv = append(argv, "--replicaof", loopback, ports[i%l.primaries])
-		}
-		if err := s.launch(name, argv...); err != nil {
-			return nil, err
-		}
-	}
-	for _, port := range ports[:l.primaries] {
-		g, err := dialValkey(ctx, s, port)
+func dialValkey(ctx context.Context, to target, s *servers) (bench.Store, error) {
+	store := &valkeyStore{servers: s}
+	for _, address := range to.Addresses {
+		c, err := connectValkey(address)
 		if err != nil {
 			return nil, err
 		}
+		g := &valkeyGroup{c, make(chan valkeyWrite, 4096)}
+		s.atClose(func() { close(g.writes); g.Close() })
+		go g.commit(context.WithoutCancel(ctx))
 		store.groups = append(store.groups, g)
 	}
 	return store, nil
 }
 
-func dialValkey(ctx context.Context, s *servers, port string) (*valkeyGroup, error) {
-	g := &valkeyGroup{writes: make(chan valkeyWrite, 4096)}
-	err := s.await(ctx, func(context.Context) (err error) {
-		g.Client, err = valkey.NewClient(valkey.ClientOption{
-			InitAddress: []string{loopback + ":" + port}, ForceSingleClient: true, DisableCache: true,
-			AlwaysPipelining: true, PipelineMultiplex: -1, YieldBeforeFlush: true, // one connection, in few writes
-		})
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	s.atClose(func() { close(g.writes); g.Close() })
-	go g.commit(context.WithoutCancel(ctx))
-	return g, s.await(ctx, func(ctx context.Context) error {
-		info, err := g.Do(ctx, g.B().Info().Section("replication").Build()).ToString()
-		if err == nil && strings.Count(info, "state=online") < replicas-1 {
-			return errors.New("a replica is not online")
-		}
-		return err
-	})
-}
-
-// commitRest was the best of 0, 2, 4, 8 and 16 ms.
-const commitRest = 8 * time.Millisecond
+// commitEvery was the best of 0, 2, 4, 8 and 16 ms.
+const commitEvery = 8 * time.Millisecond
 
 // commit sends all waiting writes behind one WAITAOF. That command blocks its
-// connection, so one for each put would take the pipelining from writes. It then
-// rests, because the primary serves no reads while it syncs.
+// connection, so one for each put would take the pipelining from writes. All
+// processes write at the same instants, because a primary serves no reads while it syncs.
 func (g *valkeyGroup) commit(ctx context.Context) {
 	for first := range g.writes {
+		time.Sleep(time.Until(time.Now().Truncate(commitEvery).Add(commitEvery)))
 		waiting, commands := []valkeyWrite{first}, first.commands
 		for range len(g.writes) {
 			w := <-g.writes
@@ -116,7 +125,6 @@ func (g *valkeyGroup) commit(ctx context.Context) {
 				w.done <- err
 			}
 		}()
-		time.Sleep(commitRest)
 	}
 }
 
@@ -145,80 +153,74 @@ func (g *valkeyGroup) write(commands ...valkey.Completed) error {
 	return <-done
 }
 
-// read goes without a context, which spares valkey-go a select on each call.
-func (g *valkeyGroup) read(command valkey.Completed) valkey.ValkeyResult {
-	return g.Do(context.Background(), command)
-}
-
 func (v *valkeyStore) groupOf(owner string) *valkeyGroup {
-	return v.groups[maphash.String(v.seed, owner)%uint64(len(v.groups))]
+	return v.groups[crc32.ChecksumIEEE([]byte(owner))%uint32(len(v.groups))]
 }
 
-func valkeyKey(n bench.Name) string   { return n.Owner + "/" + n.Key }
-func valkeyScore(n bench.Name) string { return strconv.FormatUint(rank(n.Key), 10) }
+func valkeyScore(n *bench.Name) string { return strconv.FormatUint(rank(n.Key), 10) }
 
-func (v *valkeyStore) Put(ctx context.Context, r bench.Record) (uint64, error) {
-	return putOne(ctx, v, r)
+// Put also deletes what has expired in the set, which goes as a whole if no put follows.
+func (v *valkeyStore) Put(_ context.Context, r bench.Record) (uint64, error) {
+	g, expired := v.groupOf(r.Owner), int64(rank(r.Key))-bench.IDsIn(time.Until(r.ExpiresAt.UTC())+time.Second)
+	trim := g.B().Zremrangebyscore().Key(scope(&r.Name)).Min("-inf").Max(strconv.FormatInt(expired, 10)).Build()
+	return rank(r.Key), g.write(append(g.add(r), trim)...)
 }
 
 func (v *valkeyStore) Load(_ context.Context, records []bench.Record) ([]uint64, error) {
 	g := v.groupOf(records[0].Owner)
-	add := g.B().Zadd().Key(records[0].Owner).ScoreMember()
-	if !v.keyPerRecord {
-		for _, r := range records {
-			add = add.ScoreMember(float64(rank(r.Key)), pack(r))
-		}
-		return ranks(records), g.write(add.Build())
-	}
-	commands := valkey.Commands{g.B().Multi().Build()}
+	return ranks(records), g.write(g.add(records...)...)
+}
+
+func (g *valkeyGroup) add(records ...bench.Record) valkey.Commands {
+	last := &records[len(records)-1]
+	add := g.B().Zadd().Key(scope(&last.Name)).ScoreMember()
 	for _, r := range records {
-		key := valkeyKey(r.Name)
-		commands = append(commands, g.B().Set().Key(key).Value(pack(r)).Px(bench.Lifetime).Build())
-		add = add.ScoreMember(float64(rank(r.Key)), key)
+		add = add.ScoreMember(float64(rank(r.Key)), pack(r))
 	}
-	return ranks(records), g.write(append(commands, add.Build(), g.B().Exec().Build())...)
+	if lasting(last) {
+		return valkey.Commands{add.Build()}
+	}
+	// A second late, since the puts of two processes may pass each other.
+	return valkey.Commands{add.Build(), g.B().Expireat().Key(scope(&last.Name)).Timestamp(last.ExpiresAt.UTC().Unix() + 2).Build()}
 }
 
 func (v *valkeyStore) Erase(_ context.Context, n bench.Name) error {
 	g := v.groupOf(n.Owner)
-	return g.write(g.B().Zremrangebyscore().Key(n.Owner).Min(valkeyScore(n)).Max(valkeyScore(n)).Build(), g.B().Del().Key(valkeyKey(n)).Build())
+	return g.write(g.B().Zremrangebyscore().Key(scope(&n)).Min(valkeyScore(&n)).Max(valkeyScore(&n)).Build())
 }
 
-func (v *valkeyStore) Get(_ context.Context, n bench.Name) (r bench.Record, found bool, err error) {
-	g := v.groupOf(n.Owner)
-	var packed []byte
-	if v.keyPerRecord {
-		if packed, err = g.read(g.B().Get().Key(valkeyKey(n)).Build()).AsBytes(); valkey.IsValkeyNil(err) {
-			return r, false, nil
-		}
-	} else {
-		score := valkeyScore(n)
-		var members []valkey.ValkeyMessage
-		if members, err = g.read(g.B().Zrange().Key(n.Owner).Min(score).Max(score).Byscore().Build()).ToArray(); len(members) > 0 {
-			packed, err = members[0].AsBytes()
-		}
-	}
-	r, found = unpack(packed, n.Owner, n.Namespace, time.Now())
-	return r, found, err
+// Reads go without a context, which spares valkey-go a select on each call.
+
+func (v *valkeyStore) Read(_ context.Context, r *bench.Read) error {
+	g := v.groupOf(r.Owner)
+	return unpackAll(g.Do(context.Background(), g.query(r)), r)
 }
 
-func (v *valkeyStore) List(_ context.Context, owner string, namespace []string, limit int, page []bench.Record) ([]bench.Record, error) {
-	g := v.groupOf(owner)
-	reply := g.read(g.B().Zrange().Key(owner).Min("0").Max(strconv.Itoa(limit - 1)).Rev().Build())
-	if v.keyPerRecord {
-		keys, err := reply.AsStrSlice()
-		if len(keys) == 0 {
-			return page, err
-		}
-		reply = g.read(g.B().Mget().Key(keys...).Build())
+func (v *valkeyStore) ReadAll(_ context.Context, reads []*bench.Read) (err error) {
+	g, queries := v.groupOf(reads[0].Owner), make(valkey.Commands, len(reads))
+	for i, r := range reads {
+		queries[i] = g.query(r)
 	}
+	for i, reply := range g.DoMulti(context.Background(), queries...) {
+		err = errors.Join(err, unpackAll(reply, reads[i]))
+	}
+	return err
+}
+
+func (g *valkeyGroup) query(r *bench.Read) valkey.Completed {
+	if r.Limit > 0 {
+		return g.B().Zrange().Key(scope(&r.Name)).Min("0").Max(strconv.Itoa(r.Limit - 1)).Rev().Build()
+	}
+	score := valkeyScore(&r.Name)
+	return g.B().Zrange().Key(scope(&r.Name)).Min(score).Max(score).Byscore().Build()
+}
+
+func unpackAll(reply valkey.ValkeyResult, into *bench.Read) error {
 	members, err := reply.ToArray()
-	now := time.Now()
+	now := host.Wall()
 	for i := range members {
-		packed, _ := members[i].AsBytes() // nil for a key that has expired
-		if r, live := unpack(packed, owner, namespace, now); live {
-			page = append(page, r)
-		}
+		packed, _ := members[i].AsBytes() // each is a string
+		unpack(packed, into, now)
 	}
-	return page, err
+	return err
 }

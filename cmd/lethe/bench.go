@@ -35,7 +35,7 @@ type BenchCmd struct {
 	ListLimit int `group:"A turn" default:"20" help:"Records in each list."`
 
 	Rate        float64       `group:"Load" placeholder:"N" help:"Turns a second, in an open loop (default: a closed loop)."`
-	Concurrency int           `group:"Load" placeholder:"N" help:"Calls under way at most (default: 64, or 1024 with --rate)."`
+	Concurrency int           `group:"Load" placeholder:"N" help:"Turns under way at most (default: 64, or 1024 with --rate)."`
 	Warmup      time.Duration `group:"Load" default:"2s" help:"How long to run before measuring."`
 	Duration    time.Duration `group:"Load" default:"10s" help:"How long to measure."`
 
@@ -66,12 +66,15 @@ func (b *BenchCmd) Run(ctx context.Context) error {
 
 func (b *BenchCmd) config() (bench.Config, error) {
 	cfg := bench.Config{
-		Owners: b.Owners, Records: b.Records, ValueBytes: b.ValueBytes, Namespace: b.Namespace.labels, Skew: b.Skew, Seed: rand.Uint64N(1 << 48),
-		Lists: b.Lists, Gets: b.Gets, Puts: b.Puts, ListLimit: b.ListLimit,
-		Rate: b.Rate, Concurrency: cmp.Or(b.Concurrency, 64), Warmup: b.Warmup, Duration: b.Duration,
+		Data: bench.Data{Owners: b.Owners, Records: b.Records, ValueBytes: b.ValueBytes, Namespace: b.Namespace.labels, Skew: b.Skew, Seed: rand.Uint64N(1 << 48)},
+		Load: bench.Load{
+			Lists: b.Lists, Gets: b.Gets, Puts: b.Puts, ListLimit: b.ListLimit, Reads: bench.InSequence,
+			Rate: b.Rate, Concurrency: cmp.Or(b.Concurrency, 64), Duration: b.Duration,
+		},
+		Warmup: b.Warmup,
 	}
 	if b.Rate > 0 {
-		cfg.Concurrency = cmp.Or(b.Concurrency, 1024)
+		cfg.Reads, cfg.Concurrency = bench.AtOnce, cmp.Or(b.Concurrency, 1024)
 	}
 	if b.Rekey {
 		cfg.Rekey = &bench.Rekey{Erases: b.Erases, RowsPerSecond: int(b.RekeyRate)}

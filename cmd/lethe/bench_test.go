@@ -23,9 +23,9 @@ func TestBench(t *testing.T) {
 	nodes := len(term.cluster.Nodes)
 	term.expect(0, small, "correct turns per CPU-second", "counts only with: an open loop")
 	term.expect(1, small+"--lists 0 --gets 0 --puts 0", "at least one")
-	measure("--rate 10 --http", nodes+1)
+	measure("--rate 100 --http", nodes+1)
 	term.expect(1, small+"--rekey-rate max", "needs --rekey")
-	term.expect(0, small+"--rate 20 --rekey --erases 60", "rollback", "read back and checked")
+	term.expect(0, small+"--rate 100 --rekey --erases 60", "rollback", "read back and checked")
 
 	// Both names fit the bench's lists, so each version is shown its own layout.
 	term.expect(0, `lethe migrate start v2 --version 2 --from '{"namespace": ["bench"]}' --to '{"namespace": ["bench", "v2"]}' --field text=content --wait`)

@@ -30,10 +30,11 @@ type fake struct {
 type flaws struct {
 	sees       func(all []Record) []Record // what a get or list is served from
 	page       func(page []Record) []Record
-	get        func(r Record) (Record, bool)
+	get        func(*Record)
 	put        func(apply func() uint64) (uint64, error)
 	keepErased bool
-	gate       func() error // every measured call passes it first
+	lateBy     time.Duration // of expiry
+	gate       func() error  // every measured call passes it first
 }
 
 func travel() { time.Sleep(time.Millisecond + rand.N(time.Millisecond)) }
@@ -74,31 +75,32 @@ func (f *fake) Put(_ context.Context, r Record) (uint64, error) {
 	return f.apply(r), nil
 }
 
-func (f *fake) Get(_ context.Context, n Name) (r Record, found bool, err error) {
+func (f *fake) Read(_ context.Context, r *Read) error {
 	if err := f.arrive(); err != nil {
-		return r, false, err
+		return err
 	}
 	defer travel()
-	all := f.snapshot(n.Owner)
-	if i := slices.IndexFunc(all, func(r Record) bool { return r.Key == n.Key }); i >= 0 {
-		if r, found = all[i], true; f.get != nil {
-			r, found = f.get(r)
+	all := slices.DeleteFunc(slices.Clone(f.snapshot(r.Owner)), func(stored Record) bool {
+		return stored.Namespace[0] != r.Namespace[0] || time.Now().After(stored.ExpiresAt.UTC().Add(f.lateBy))
+	})
+	if r.Limit > 0 {
+		r.Found = append(r.Found, all[max(0, len(all)-r.Limit):]...)
+		if slices.Reverse(r.Found); f.page != nil {
+			r.Found = f.page(r.Found)
+		}
+	} else if i := slices.IndexFunc(all, func(stored Record) bool { return stored.Key == r.Key }); i >= 0 {
+		if r.Found = append(r.Found, all[i]); f.get != nil {
+			f.get(&r.Found[0])
 		}
 	}
-	return r, found, nil
+	return nil
 }
 
-func (f *fake) List(_ context.Context, owner string, _ []string, limit int, page []Record) ([]Record, error) {
-	if err := f.arrive(); err != nil {
-		return page, err
+func (f *fake) ReadAll(ctx context.Context, reads []*Read) (err error) {
+	for _, r := range reads {
+		err = errors.Join(err, f.Read(ctx, r))
 	}
-	defer travel()
-	all := f.snapshot(owner)
-	page = append(page, all[max(0, len(all)-limit):]...)
-	if slices.Reverse(page); f.page != nil {
-		page = f.page(page)
-	}
-	return page, nil
+	return err
 }
 
 func (f *fake) Load(_ context.Context, records []Record) (revisions []uint64, err error) {
@@ -109,9 +111,11 @@ func (f *fake) Load(_ context.Context, records []Record) (revisions []uint64, er
 }
 
 func (f *fake) Erase(_ context.Context, n Name) error {
+	travel()
+	defer travel()
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	f.records[n.Owner] = slices.DeleteFunc(f.records[n.Owner], func(r Record) bool { return r.Key == n.Key && !f.keepErased })
+	f.records[n.Owner] = slices.DeleteFunc(f.records[n.Owner], func(r Record) bool { return r.Key == n.Key && r.Namespace[0] == n.Namespace[0] && !f.keepErased })
 	return nil
 }
 
@@ -121,8 +125,8 @@ func (f *fake) CPUSeconds(context.Context) map[string]float64 {
 
 func standard() Config {
 	return Config{
-		Owners: 5, Records: 30, ValueBytes: 100, Namespace: []string{"bench"}, Skew: 0.99, Seed: 1,
-		Lists: 6, Gets: 3, Puts: 1, ListLimit: 20, Concurrency: 32, Duration: 500 * time.Millisecond,
+		Data: Data{Owners: 5, Records: 30, ValueBytes: 100, Namespace: []string{"bench"}, Skew: 0.99, Seed: 1},
+		Load: Load{Lists: 6, Gets: 3, Puts: 1, ListLimit: 20, Reads: InSequence, Concurrency: 32, Duration: 500 * time.Millisecond},
 	}
 }
 
@@ -149,6 +153,9 @@ func TestRightStorePasses(t *testing.T) {
 		"reads only":  func(c *Config) { c.Puts = 0 },
 		"short lists": func(c *Config) { c.Records, c.ListLimit = 1, 1000 },
 		"one at most": func(c *Config) { c.ListLimit, c.Puts = 1, 10 },
+		"at once":     func(c *Config) { c.Reads = AtOnce },
+		"in a batch":  func(c *Config) { c.Reads = InBatch },
+		"uneven":      func(c *Config) { c.Sigma, c.Lasting, c.Uniform = 1.5, []string{"facts", "prefs"}, 0.5 },
 		"warmed up":   func(c *Config) { c.Warmup, c.Records = c.Duration, 250 },
 	} {
 		cfg := standard()
@@ -188,26 +195,27 @@ func TestWrongStoreIsCaught(t *testing.T) {
 		flaws        flaws
 		reads, cause string
 	}{
-		"stale lists":        {stale, lists, "a list misses"},
-		"stale gets":         {stale, gets, "a get misses"},
-		"erased, listed":     {flaws{keepErased: true}, lists, "is dead"},
-		"erased, got":        {flaws{keepErased: true}, gets, "is dead"},
-		"old records lost":   {flaws{sees: func(all []Record) []Record { return all[5:] }}, gets, "a get misses"},
-		"empty lists":        {flaws{page: func([]Record) []Record { return nil }}, lists, "a list misses"},
-		"short lists":        {flaws{page: func(p []Record) []Record { return p[:19] }}, lists, "a list misses"},
-		"long lists":         {flaws{page: func(p []Record) []Record { return append(p, p[19]) }}, lists, "returned 21"},
-		"a hole":             {flaws{sees: func(all []Record) []Record { return slices.Delete(slices.Clone(all), len(all)-9, len(all)-8) }}, lists, "a list misses"},
+		"stale lists":        {stale, lists, "a read lacks"},
+		"stale gets":         {stale, gets, "a read lacks"},
+		"erased, listed":     {flaws{keepErased: true}, lists, "after its erase"},
+		"erased, got":        {flaws{keepErased: true}, gets, "after its erase"},
+		"old records lost":   {flaws{sees: func(all []Record) []Record { return all[5:] }}, gets, "a read lacks"},
+		"empty lists":        {flaws{page: func([]Record) []Record { return nil }}, lists, "a read lacks"},
+		"short lists":        {flaws{page: func(p []Record) []Record { return p[:19] }}, lists, "a read lacks"},
+		"long lists":         {flaws{page: func(p []Record) []Record { return append(p, p[19]) }}, lists, "nobody wrote"},
+		"a hole":             {flaws{sees: func(all []Record) []Record { return slices.Delete(slices.Clone(all), len(all)-9, len(all)-8) }}, lists, "a read lacks"},
 		"a repeat":           {onPage(func(p []Record) { p[19] = p[18] }), lists, "out of order"},
-		"a swap":             {onPage(func(p []Record) { p[3], p[4] = p[4], p[3] }), lists, "a list"},
-		"another's value":    {onPage(func(p []Record) { p[7].Value = p[8].Value }), lists, "the value shown"},
-		"one changed byte":   {onPage(func(p []Record) { p[19].Value = slices.Replace(slices.Clone(p[19].Value), 90, 91, '!') }), lists, "the value shown"},
-		"another owner":      {onPage(func(p []Record) { p[0].Owner += "0" }), lists, "the name"},
-		"another namespace":  {onPage(func(p []Record) { p[0].Namespace = nil }), lists, "the name"},
-		"a respelled key":    {onPage(func(p []Record) { p[0].Key = "+" + p[0].Key }), lists, "the name"},
-		"a changed revision": {flaws{get: func(r Record) (Record, bool) { r.Revision += 1 << 40; return r, true }}, gets, "has revision"},
-		"a put dropped":      {flaws{put: func(func() uint64) (uint64, error) { return uint64(time.Now().UnixNano()), nil }}, gets, "a get misses"},
-		"a refusal applied":  {flaws{put: func(apply func() uint64) (uint64, error) { apply(); return 0, errRefused }}, lists, "is dead"},
-		"revisions repeat":   {flaws{put: func(func() uint64) (uint64, error) { return 1, nil }}, "", "after another had"},
+		"a swap":             {onPage(func(p []Record) { p[3], p[4] = p[4], p[3] }), lists, "out of order"},
+		"another's value":    {onPage(func(p []Record) { p[7].Value = p[8].Value }), lists, "nobody wrote"},
+		"one changed byte":   {onPage(func(p []Record) { p[19].Value = slices.Replace(slices.Clone(p[19].Value), 90, 91, '!') }), lists, "nobody wrote"},
+		"another owner":      {onPage(func(p []Record) { p[0].Owner += "0" }), lists, "nobody wrote"},
+		"another namespace":  {onPage(func(p []Record) { p[0].Namespace = nil }), lists, "nobody wrote"},
+		"a respelled key":    {onPage(func(p []Record) { p[0].Key = "+" + p[0].Key }), lists, "nobody wrote"},
+		"a changed revision": {flaws{get: func(r *Record) { r.Revision += 1 << 40 }}, gets, "has revisions"},
+		"a put dropped":      {flaws{put: func(func() uint64) (uint64, error) { return uint64(time.Now().UnixNano()), nil }}, gets, "a read lacks"},
+		"a refusal applied":  {flaws{put: func(apply func() uint64) (uint64, error) { apply(); return 0, errRefused }}, lists, "was refused"},
+		"revisions repeat":   {flaws{put: func(func() uint64) (uint64, error) { return 1 << 40, nil }}, "", "share revision"},
+		"revisions fall":     {flaws{put: func(func() uint64) (uint64, error) { return uint64(math.MaxInt64 - time.Now().UnixNano()), nil }}, "", "after another had"},
 		"everything refused": {flaws{gate: func() error { return errRefused }}, lists, "no call was answered"},
 	} {
 		cfg := standard()
@@ -228,13 +236,13 @@ func TestWrongStoreIsCaught(t *testing.T) {
 
 func TestOpenLoop(t *testing.T) {
 	cfg := standard()
-	cfg.Rate, cfg.Duration = 100, 2*time.Second
+	cfg.Rate, cfg.Reads, cfg.Duration = 100, AtOnce, 2*time.Second
 	r := runFake(t, cfg, flaws{})
-	if len(r.Unmet) > 0 || r.Turns != 200 || r.Read.P50 < 2 || r.Read.Max > 4.1 || r.CPU.Servers["server"] != 1000 || r.TurnsPerCPUSecond != 200/(1000+r.CPU.Bench) {
+	if len(r.Unmet) > 0 || math.Abs(r.Turns-200) > 40 || r.Read.P50 < 2 || r.Read.Max > 4.1 || r.Turn.P50 < 4 || r.Turn.Max > 8.1 || r.CPU.Servers["server"] != 1000 || r.TurnsPerCPUSecond != r.Turns/(1000+r.CPU.Bench) {
 		t.Errorf("a quiet store: %+v", r)
 	}
 
-	// A stall holds up only four calls in the store, but a tenth of them all are due during it.
+	// A stall holds up only four turns in the store, but a tenth of them all are due during it.
 	cfg.Concurrency = 4
 	var began sync.Once
 	var stall time.Time
@@ -245,12 +253,12 @@ func TestOpenLoop(t *testing.T) {
 		}
 		return nil
 	}})
-	if r.Answered != 1 || r.Read.P99 < 150 || !slices.Equal(r.Unmet, []string{"read p99 within 10 ms"}) {
+	if r.Answered != 1 || r.Read.P99 < 100 || r.Read.Max < 150 || !slices.Equal(r.Unmet, []string{"read p99 within 10 ms"}) {
 		t.Errorf("a stalled store: %+v", r)
 	}
 
 	cfg.Rate = 10_000
-	if r = runFake(t, cfg, flaws{}); r.List.Calls != 120_000 || r.Get.Calls != 60_000 || r.Put.Calls != 20_000 || r.Answered > 0.1 {
+	if r = runFake(t, cfg, flaws{}); r.Put.Calls/1000 != 20 && r.Put.Calls/1000 != 19 || r.List.Calls != 6*r.Put.Calls || r.Get.Calls != 3*r.Put.Calls || r.Answered > 0.2 {
 		t.Errorf("an overloaded store: %+v", r)
 	}
 }
@@ -265,11 +273,11 @@ func TestServersThatCannotBeMetered(t *testing.T) {
 func TestOwnersFollowZipf(t *testing.T) {
 	const turns = 200_000
 	for _, skew := range []float64{0, 0.99} {
-		d := newData(&Config{Owners: 10, Skew: skew, Seed: 7})
+		d, random := newData(Data{Owners: 10, ValueBytes: 100, Skew: skew}, time.Now()), rand.New(rand.NewPCG(7, 0))
 		var drawn [10]float64
 		var total float64
-		for turn := range turns {
-			drawn[d.ownerOf(turn)]++
+		for range turns {
+			drawn[d.drawOwner(random)]++
 		}
 		for rank := range drawn {
 			total += 1 / math.Pow(float64(rank+1), skew)

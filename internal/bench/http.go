@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -25,11 +26,9 @@ type HTTP struct {
 
 func (s HTTP) gateway() *remote.Gateway { return s.Gateways[rand.IntN(len(s.Gateways))] }
 
-func httpRecord(m *api.Memory) Record { return Record{Name(m.Name), m.Value, m.Revision} }
-
 // Put implements Store.
 func (s HTTP) Put(ctx context.Context, r Record) (uint64, error) {
-	body := &api.Put{Name: api.Name(r.Name), Value: r.Value, Lifetime: api.Lifetime{TTLSeconds: new(Lifetime.Seconds())}}
+	body := &api.Put{Name: api.Name(r.Name), Value: r.Value, Lifetime: api.Lifetime{TTLSeconds: new(time.Until(r.ExpiresAt.UTC()).Seconds())}}
 	written, err := remote.Call[api.Written](ctx, s.gateway(), api.PathPut, body)
 	if err != nil {
 		return 0, err
@@ -37,28 +36,27 @@ func (s HTTP) Put(ctx context.Context, r Record) (uint64, error) {
 	return written.Revision, nil
 }
 
-// Get implements Store.
-func (s HTTP) Get(ctx context.Context, n Name) (Record, bool, error) {
-	got, err := remote.Call[api.Found](ctx, s.gateway(), api.PathGet, &api.Get{Name: api.Name(n)})
-	if err != nil || got.Memory == nil {
-		return Record{}, false, err
+// Read implements Store.
+func (s HTTP) Read(ctx context.Context, r *Read) error {
+	if r.Limit == 0 {
+		got, err := remote.Call[api.Found](ctx, s.gateway(), api.PathGet, &api.Get{Name: api.Name(r.Name)})
+		if err == nil && got.Memory != nil {
+			r.Found = append(r.Found, Record{Name: Name(got.Memory.Name), Value: got.Memory.Value, Revision: got.Memory.Revision})
+		}
+		return err
 	}
-	return httpRecord(got.Memory), true, nil
-}
-
-// List implements Store.
-func (s HTTP) List(ctx context.Context, owner string, namespace []string, limit int, page []Record) ([]Record, error) {
-	body := &api.List{Selection: api.Selection{Owner: owner, Namespace: namespace, Limit: &limit}}
-	start := len(page)
-	err := s.gateway().Send(ctx, remote.Request{Path: api.PathList, Body: body}, func(reply []byte) error {
-		page = page[:start]
+	body := &api.List{Selection: api.Selection{Owner: r.Owner, Namespace: r.Namespace, Limit: &r.Limit}}
+	return s.gateway().Send(ctx, remote.Request{Path: api.PathList, Body: body}, func(reply []byte) error {
+		r.Found = r.Found[:0]
 		for _, m := range gjson.GetBytes(reply, "memories").ForEach {
-			page = append(page, parseRecord(m))
+			r.Found = append(r.Found, parseRecord(m))
 		}
 		return nil
 	})
-	return page, err
 }
+
+// ReadAll keeps Native's from passing for the gateway's.
+func (s HTTP) ReadAll(context.Context, []*Read) error { return errors.ErrUnsupported }
 
 // parseRecord takes only the fields that are checked. With encoding/json, a page
 // would cost its caller more than it costs the gateway and the nodes.

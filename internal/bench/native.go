@@ -20,43 +20,78 @@ type Native struct {
 	mapping atomic.Pointer[rekey.Mapping]
 }
 
-func putRequest(r Record) client.PutRequest {
-	return client.PutRequest{Owner: r.Owner, Namespace: r.Namespace, Key: r.Key, Value: r.Value, Lifetime: client.Lifetime{TTL: Lifetime}}
+func putRequest(r Record, lifetime client.Lifetime) client.PutRequest {
+	return client.PutRequest{Owner: r.Owner, Namespace: r.Namespace, Key: r.Key, Value: r.Value, Lifetime: lifetime}
 }
 
 func nativeRecord(m *client.Memory) Record {
-	return Record{Name{m.Owner, m.Namespace, m.Key}, m.Value, m.Revision}
+	return Record{Name: Name{m.Owner, m.Namespace, m.Key}, Value: m.Value, Revision: m.Revision}
 }
 
 // Put implements Store.
 func (s *Native) Put(ctx context.Context, r Record) (uint64, error) {
-	written, err := s.Client.Put(ctx, putRequest(r))
+	written, err := s.Client.Put(ctx, putRequest(r, client.Lifetime{TTL: time.Until(r.ExpiresAt.UTC())}))
 	return written.Revision, err
 }
 
-// Get implements Store.
-func (s *Native) Get(ctx context.Context, n Name) (Record, bool, error) {
-	got, err := s.Client.Get(ctx, client.GetRequest{Owner: n.Owner, Namespace: n.Namespace, Key: n.Key})
-	if err != nil || got.Memory == nil {
-		return Record{}, false, err
-	}
-	return nativeRecord(got.Memory), true, nil
+func (r *Read) asGet() client.GetRequest {
+	return client.GetRequest{Owner: r.Owner, Namespace: r.Namespace, Key: r.Key}
 }
 
-// List implements Store.
-func (s *Native) List(ctx context.Context, owner string, namespace []string, limit int, page []Record) ([]Record, error) {
-	got, err := s.Client.List(ctx, client.ListRequest{Owner: owner, Namespace: namespace, Limit: limit})
-	for i := range got.Memories {
-		page = append(page, nativeRecord(&got.Memories[i]))
+func (r *Read) asList() client.ListRequest {
+	return client.ListRequest{Owner: r.Owner, Namespace: r.Namespace, Limit: r.Limit}
+}
+
+func (r *Read) got(result *client.GetResult) {
+	if result.Memory != nil {
+		r.Found = append(r.Found, nativeRecord(result.Memory))
 	}
-	return page, err
+}
+
+func (r *Read) listed(result *client.ListResult) {
+	for i := range result.Memories {
+		r.Found = append(r.Found, nativeRecord(&result.Memories[i]))
+	}
+}
+
+// Read implements Store.
+func (s *Native) Read(ctx context.Context, r *Read) error {
+	if r.Limit == 0 {
+		result, err := s.Client.Get(ctx, r.asGet())
+		r.got(&result)
+		return err
+	}
+	result, err := s.Client.List(ctx, r.asList())
+	r.listed(&result)
+	return err
+}
+
+// ReadAll implements Batcher.
+func (s *Native) ReadAll(ctx context.Context, reads []*Read) error {
+	operations := make([]client.Operation, len(reads))
+	for i, r := range reads {
+		if r.Limit == 0 {
+			operations[i] = r.asGet()
+		} else {
+			operations[i] = r.asList()
+		}
+	}
+	batch, err := s.Client.Batch(ctx, reads[0].Owner, operations)
+	for i, result := range batch.Results {
+		if result.Get != nil {
+			reads[i].got(result.Get)
+		} else {
+			reads[i].listed(result.List)
+		}
+	}
+	return err
 }
 
 // Load implements Store.
 func (s *Native) Load(ctx context.Context, records []Record) (revisions []uint64, err error) {
 	puts := make([]client.Operation, len(records))
 	for i, r := range records {
-		puts[i] = putRequest(r)
+		puts[i] = putRequest(r, client.Lifetime{ExpiresAt: r.ExpiresAt.UTC()})
 	}
 	batch, err := s.Client.Batch(ctx, records[0].Owner, puts)
 	if err != nil {

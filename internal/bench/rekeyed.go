@@ -73,7 +73,7 @@ func mapBack(mapping *rekey.Mapping, page []Record) (mapped bool) {
 		name := memory.Name{Owner: r.Owner, Namespace: memory.NewNamespace(r.Namespace...), Key: r.Key}
 		if old, ok := mapping.Twin(name); ok && mapping.Side(name) == rekey.New {
 			value, _ := mapping.Value(r.Value, rekey.Old) // nil, and so wrong, if it has no old form
-			page[i], mapped = Record{Name{old.Owner, old.Namespace.Labels(), old.Key}, value, r.Revision}, true
+			page[i], mapped = Record{Name: Name{old.Owner, old.Namespace.Labels(), old.Key}, Value: value, Revision: r.Revision}, true
 		}
 	}
 	return mapped

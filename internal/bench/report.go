@@ -36,6 +36,7 @@ type Report struct {
 	Get      Calls   `json:"get"`
 	Put      Calls   `json:"put"`
 	Read     Calls   `json:"read"` // lists and gets together
+	Turn     Calls   `json:"turn"`
 
 	Rollback *Rollback `json:"rollback,omitempty"`
 
@@ -65,7 +66,7 @@ type Failure struct {
 // CPU is the processor time that the measured turns took, in seconds.
 type CPU struct {
 	Total   float64            `json:"total"`
-	Bench   float64            `json:"bench"` // this process: the store's client, and the checks
+	Bench   float64            `json:"bench"` // the processes that made the turns: the store's client, and the checks
 	Servers map[string]float64 `json:"servers"`
 	Unknown []string           `json:"unknown"` // servers that were down, or had restarted
 }
@@ -84,24 +85,25 @@ func cpuBetween(before, after map[string]float64, own float64) CPU {
 	return cpu
 }
 
-func (t *tally) of(ops ...operation) (c Calls) {
+func (t *tally) of(kinds ...kind) (c Calls) {
 	latencies := newHistogram()
-	for _, op := range ops {
-		c.Calls, c.Answered = c.Calls+t.calls[op], c.Answered+t.answered[op]
-		latencies.Merge(t.microseconds[op])
+	for _, k := range kinds {
+		c.Calls, c.Answered = c.Calls+t.Calls[k], c.Answered+t.Answered[k]
+		latencies.Merge(t.Microseconds[k].Histogram)
 	}
 	ms := func(percentile float64) float64 { return float64(latencies.ValueAtPercentile(percentile)) / 1000 }
 	c.P50, c.P99, c.P999, c.Max = ms(50), ms(99), ms(99.9), ms(100)
 	return c
 }
 
-func (b *Bench) report(t *tally, took time.Duration, cpu CPU, rollback *Rollback) *Report {
-	all, turns := t.of(list, get, put), float64(t.correct)/float64(b.callsPerTurn())
+func (b *Bench) report(t *tally, wrong int64, took time.Duration, cpu CPU, rollback *Rollback) *Report {
+	all := t.of(list, get, put)
+	turns := float64(all.Answered-wrong) / float64(b.callsPerTurn())
 	report := &Report{
 		Config: b.Config, Seconds: took.Seconds(), CPU: cpu, Rollback: rollback, Unmet: []string{},
 		Turns: turns, TurnsPerSecond: turns / took.Seconds(), TurnsPerCPUSecond: turns / cpu.Total,
 		Answered: float64(all.Answered) / float64(max(all.Calls, 1)),
-		List:     t.of(list), Get: t.of(get), Put: t.of(put), Read: t.of(list, get),
+		List:     t.of(list), Get: t.of(get), Put: t.of(put), Read: t.of(list, get), Turn: t.of(wholeTurn),
 		Wrong:         b.faults.wrong,
 		WrongExamples: append([]string{}, b.faults.examples...),
 		Failures:      append([]Failure{}, b.faults.failures...),
@@ -149,6 +151,7 @@ func (r *Report) Print(w io.Writer) {
 	row("list", c.Lists, r.List)
 	row("get", c.Gets, r.Get)
 	row("put", c.Puts, r.Put)
+	row("turn", 1, r.Turn)
 	table.Flush()
 
 	fmt.Fprintf(w, "\nAnswered  %.3f%%\n", 100*r.Answered)

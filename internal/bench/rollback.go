@@ -6,12 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"sync/atomic"
 	"text/tabwriter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/lethe/internal/ledger"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -49,11 +51,11 @@ const (
 // A rehearsal is a Rekey under way.
 type rehearsal struct {
 	*Bench
-	migrator  Migrator
-	migration wire.Migration
-	status    atomic.Pointer[wire.MigrationStatus]
-	erases    int // sent so far
-	erased    atomic.Int64
+	migrator    Migrator
+	migration   wire.Migration
+	status      atomic.Pointer[wire.MigrationStatus]
+	rollingBack bool
+	erases      atomic.Int64 // sent so far
 }
 
 func (b *Bench) rekey(ctx context.Context) (*Rollback, error) {
@@ -82,26 +84,28 @@ func (b *Bench) rekey(ctx context.Context) (*Rollback, error) {
 const newKeyPrefix = "note:"
 
 func (h *rehearsal) rehearse(ctx context.Context) (result *Rollback, err error) {
-	result = new(Rollback)
+	result = &Rollback{Erased: -int64(h.judge.erased())}
 	move := func() (*wire.MigrationStatus, error) {
 		return h.migrator.Migrate(ctx, h.migration, h.Rekey.RowsPerSecond)
 	}
 	if result.Move, err = h.pass(ctx, move, wire.Moved); err != nil {
 		return nil, err
 	}
+	h.rollingBack = true
 	restore := func() (*wire.MigrationStatus, error) { return h.migrator.RollBack(ctx, h.migration.Name) }
 	if result.Restore, err = h.pass(ctx, restore, wire.RolledBack); err != nil {
 		return nil, err
 	}
-	result.Counts, result.Erased = h.status.Load().Counts, h.erased.Load()
+	result.Counts, result.Erased = h.status.Load().Counts, result.Erased+int64(h.judge.erased())
 
 	var kept atomic.Int64
-	err = h.eachOwner(ctx, "reading back", func(ctx context.Context, owner *ledger) error {
-		due, began := owner.beginReadBack()
-		records, err := h.migrator.All(ctx, owner.owner)
-		if err == nil {
+	err = h.eachOwner(ctx, "reading back", func(ctx context.Context, owner int) error {
+		c, call := h.data.collection(owner, 0), ledger.Call{Operation: ledger.List, Sent: h.data.now()}
+		records, err := h.migrator.All(ctx, h.Owner(owner))
+		if call.Ended = h.data.now(); err == nil {
 			kept.Add(int64(len(records)))
-			h.faults.noteWrong(owner.checkPage(due, began, records, false))
+			h.data.note(&call, c, records)
+			h.judge.observe(c, &call)
 		}
 		return err
 	})
@@ -111,9 +115,10 @@ func (h *rehearsal) rehearse(ctx context.Context) (result *Rollback, err error) 
 
 // pass keeps up turns and erases while it repeats a call, until that reports the goal.
 func (h *rehearsal) pass(ctx context.Context, ask func() (*wire.MigrationStatus, error), goal wire.MigrationState) (pass Pass, err error) {
-	p := h.newPhase(forAges)
-	tallied := make(chan *tally)
-	go func() { tallied <- h.drive(ctx, p, h.progress) }()
+	load, began, stop, tallied := h.Load, time.Now(), make(chan struct{}), make(chan *tally)
+	load.Duration = forAges
+	go func() { tallied <- h.driver.drive(ctx, load, stop) }()
+	defer h.showProgress(h.progress)()
 	var erasing errgroup.Group
 	erasing.SetLimit(erasers)
 	for err == nil && pass.Seconds == 0 {
@@ -126,14 +131,14 @@ func (h *rehearsal) pass(ctx context.Context, ask func() (*wire.MigrationStatus,
 			err = errors.New(*status.Refusal)
 		default:
 			if h.status.Store(status); status.State == goal {
-				pass.Seconds = time.Since(p.began).Seconds()
+				pass.Seconds = time.Since(began).Seconds()
 			}
 			h.keepErasing(ctx, &erasing, status)
 		}
 		time.Sleep(pollEvery)
 	}
 	err = cmp.Or(err, erasing.Wait())
-	p.end()
+	close(stop)
 	tally, status := <-tallied, h.status.Load()
 	if pass.Rows = status.Moved; goal == wire.RolledBack {
 		pass.Rows = status.Restored
@@ -145,7 +150,7 @@ func (h *rehearsal) pass(ctx context.Context, ask func() (*wire.MigrationStatus,
 
 func (h *rehearsal) progress() string {
 	s := h.status.Load()
-	return fmt.Sprintf("%s: %d of %d rows moved, %d restored, %d erased", s.State, s.Moved, s.ToMove, s.Restored, h.erased.Load())
+	return fmt.Sprintf("%s: %d of %d rows moved, %d restored, %d erases, %s", s.State, s.Moved, s.ToMove, s.Restored, h.erases.Load(), &h.faults)
 }
 
 // keepErasing sends the erases that are due: half of them in step with the rows
@@ -155,37 +160,33 @@ func (h *rehearsal) keepErasing(ctx context.Context, erasing *errgroup.Group, s 
 	if s.State == wire.RolledBack {
 		share = 1
 	}
-	for ; float64(h.erases) < share*float64(h.Rekey.Erases) && ctx.Err() == nil; h.erases++ {
-		i := h.erases
+	for float64(h.erases.Load()) < share*float64(h.Rekey.Erases) && ctx.Err() == nil {
+		i := int(h.erases.Add(1) - 1)
 		erasing.Go(func() error { return h.erase(ctx, i) })
 	}
 }
 
 // erase makes one erase, by the old name and the new in turn. Of every hundred,
 // four take a namespace and one an owner.
-func (h *rehearsal) erase(ctx context.Context, i int) (err error) {
-	random := h.data.draw(eraseStream, i)
-	owner := h.owners[random%uint64(h.Owners)]
-	owner.oneErase <- struct{}{}
-	defer func() { <-owner.oneErase }()
-	seq, _, _ := owner.beginGet(random >> 32)
-	name := owner.name(seq)
-	if i%2 == 1 {
+func (h *rehearsal) erase(ctx context.Context, i int) error {
+	random := rand.New(rand.NewPCG(h.Seed, uint64(i)))
+	c := h.data.collection(random.IntN(h.Owners), 0)
+	var id ledger.ID
+	h.judge.with(c, func(l *ledger.Ledger) { id = l.Pick(random.Uint64()) })
+	name := h.data.name(c, id)
+	// The new namespace does not outlast the rollback for a caller of the old version.
+	wipe := i%25 == 12 || i%100 == 50
+	if i%2 == 1 && (!wipe || !h.rollingBack) {
 		name.Namespace, name.Key = *h.migration.To.Namespace, newKeyPrefix+name.Key
 	}
-	send := func() error { return h.store.Erase(ctx, name) }
 	if i%100 == 50 {
 		name.Namespace = nil
 	}
-	if i%25 == 12 || name.Namespace == nil {
-		seq, send = everything, func() error { return h.migrator.EraseAll(ctx, name.Owner, name.Namespace) }
+	if wipe {
+		return h.judge.erasing(c, (*ledger.Ledger).BeginWipe, func() error { return h.migrator.EraseAll(ctx, name.Owner, name.Namespace) })
 	}
-	covered := owner.beginErase(seq)
-	if err := send(); err != nil {
-		return fmt.Errorf("erasing: %w", err)
-	}
-	h.erased.Add(int64(owner.endErase(covered)))
-	return nil
+	begin := func(l *ledger.Ledger, now ledger.Moment) func(ledger.Moment) { return l.BeginErase(id, now) }
+	return h.judge.erasing(c, begin, func() error { return h.store.Erase(ctx, name) })
 }
 
 func (r *Rollback) print(w io.Writer, quietP99 float64) {

@@ -72,12 +72,12 @@ func TestRollbackIsChecked(t *testing.T) {
 		cause  string
 	}{
 		"a right store":      {func(now, _ []Record) []Record { return now }, ""},
-		"an old row is lost": {func(now, _ []Record) []Record { return now[min(1, len(now)):] }, "misses"},
-		"later writes lost":  {func(now, before []Record) []Record { return slices.DeleteFunc(now, newerThan(before)) }, "misses"},
+		"an old row is lost": {func(now, _ []Record) []Record { return now[min(1, len(now)):] }, "lacks"},
+		"later writes lost":  {func(now, before []Record) []Record { return slices.DeleteFunc(now, newerThan(before)) }, "lacks"},
 		"erased rows return": {func(now, before []Record) []Record {
 			return slices.Concat(before, slices.DeleteFunc(now, not(newerThan(before))))
-		}, "was erased"},
-		"a row keeps its key": {func(now, _ []Record) []Record { return append(now, Record{Name: Name{Key: newKeyPrefix + "1"}}) }, "the name"},
+		}, "after its erase"},
+		"a row keeps its key": {func(now, _ []Record) []Record { return append(now, Record{Name: Name{Key: newKeyPrefix + "1"}}) }, "nobody wrote"},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			cfg := standard()

@@ -4,11 +4,12 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Lifetime is how long every record is saved for.
-const Lifetime = 24 * time.Hour
+// Day is how long a record is saved for, unless Data says otherwise.
+const Day = 24 * time.Hour
 
 // A Name identifies a record.
 type Name struct {
@@ -20,10 +21,18 @@ type Name struct {
 // A Record is what a store keeps. The bench never writes a name twice.
 type Record struct {
 	Name
-	Value []byte
-	// Revision is the record's rank in its owner's order: positive, never shared,
+	Value     []byte
+	ExpiresAt memory.Time // of one that is to be saved
+	// Revision is the record's rank in its namespace's order: positive, never shared,
 	// and higher than that of any put acknowledged before its own began.
 	Revision uint64
+}
+
+// A Read gets the record with a name or, given a limit, lists the newest in its namespace.
+type Read struct {
+	Name
+	Limit int
+	Found []Record // newest first
 }
 
 // A Store is a system under test, behind its own client. It is called from many
@@ -32,12 +41,10 @@ type Record struct {
 type Store interface {
 	// Put saves a record, and returns its revision.
 	Put(ctx context.Context, r Record) (revision uint64, err error)
-	// Get returns a record, if there is one.
-	Get(ctx context.Context, n Name) (r Record, found bool, err error)
-	// List appends an owner's newest records to page, newest first.
-	List(ctx context.Context, owner string, namespace []string, limit int, page []Record) ([]Record, error)
+	// Read appends what it finds to r.Found.
+	Read(ctx context.Context, r *Read) error
 
-	// Load puts records of one owner, in order. Neither it nor Erase is measured.
+	// Load puts records of one namespace, in order. Neither it nor Erase is measured.
 	Load(ctx context.Context, records []Record) (revisions []uint64, err error)
 	// Erase removes a record.
 	Erase(ctx context.Context, n Name) error
@@ -45,6 +52,11 @@ type Store interface {
 	// CPUSeconds returns the time that each server process has used so far, by a
 	// name for that process. It is NaN for one that did not answer.
 	CPUSeconds(ctx context.Context) map[string]float64
+}
+
+// A Batcher is a Store that takes several reads of one owner as one request.
+type Batcher interface {
+	ReadAll(ctx context.Context, reads []*Read) error
 }
 
 // Rekeyed is a Store whose lists may rightly show records in another layout than

@@ -3,71 +3,83 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
+	"github.com/lanternway/lethe/internal/ledger"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
-type operation int
+// A kind is a ledger.Operation, or a whole turn.
+type kind int
 
 const (
-	list operation = iota
-	get
-	put
-	operations = iota
+	list      = kind(ledger.List)
+	get       = kind(ledger.Get)
+	put       = kind(ledger.Put)
+	wholeTurn = put + 1
+	kinds     = wholeTurn + 1
 )
 
-// A tally counts calls and their latencies, by operation.
+// A tally counts calls and their latencies, by kind.
 type tally struct {
 	mu              sync.Mutex
-	calls, answered [operations]int64
-	correct         int64
-	microseconds    [operations]*hdrhistogram.Histogram // of failed calls too
+	Calls, Answered [kinds]int64
+	Microseconds    [kinds]histogram // of failed calls too
 }
 
 const longestLatency = time.Hour
 
-func newHistogram() *hdrhistogram.Histogram {
-	return hdrhistogram.New(1, longestLatency.Microseconds(), 3)
+// A histogram can be sent by gob.
+type histogram struct{ *hdrhistogram.Histogram }
+
+func newHistogram() histogram {
+	return histogram{hdrhistogram.New(1, longestLatency.Microseconds(), 3)}
 }
 
-// newTallies returns enough tallies for the workers to share without waiting.
-func newTallies(workers int) []*tally {
-	tallies := make([]*tally, min(workers, 8))
-	for i := range tallies {
-		tallies[i] = &tally{microseconds: [...]*hdrhistogram.Histogram{newHistogram(), newHistogram(), newHistogram()}}
+func (h histogram) GobEncode() ([]byte, error) {
+	return h.Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+func (h *histogram) GobDecode(data []byte) (err error) {
+	h.Histogram, err = hdrhistogram.Decode(data)
+	return err
+}
+
+func newTally() *tally {
+	t := new(tally)
+	for k := range kinds {
+		t.Microseconds[k] = newHistogram()
 	}
-	return tallies
+	return t
 }
 
-func (t *tally) add(op operation, latency time.Duration, answered, right bool) {
+func (t *tally) add(k kind, latency time.Duration, answered bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.calls[op]++
-	if answered {
-		t.answered[op]++
+	if t.Calls[k]++; answered {
+		t.Answered[k]++
 	}
-	if answered && right {
-		t.correct++
-	}
-	_ = t.microseconds[op].RecordValue(max(0, min(latency, longestLatency)).Microseconds()) // it is in range
+	_ = t.Microseconds[k].RecordValue(max(0, min(latency, longestLatency)).Microseconds()) // it is in range
 }
 
-// sum adds the other tallies to the first.
-func sum(tallies []*tally) *tally {
-	total := tallies[0]
-	for _, t := range tallies[1:] {
-		total.correct += t.correct
-		for op := range operations {
-			total.calls[op] += t.calls[op]
-			total.answered[op] += t.answered[op]
-			total.microseconds[op].Merge(t.microseconds[op])
-		}
+// addUnsent counts the calls of a turn that was due, and never began.
+func (t *tally) addUnsent(l *Load) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for k, calls := range [kinds]int{list: l.Lists, get: l.Gets, put: l.Puts, wholeTurn: 1} {
+		t.Calls[k] += int64(calls)
 	}
-	return total
+}
+
+func (t *tally) merge(other *tally) {
+	for k := range kinds {
+		t.Calls[k], t.Answered[k] = t.Calls[k]+other.Calls[k], t.Answered[k]+other.Answered[k]
+		t.Microseconds[k].Merge(other.Microseconds[k].Histogram)
+	}
 }
 
 // faults is what went wrong over a whole run, load and warm-up included.
@@ -80,31 +92,34 @@ type faults struct {
 
 const maxExamples = 10
 
-func (f *faults) noteWrong(err error) {
-	if err == nil {
-		return
-	}
+func (f *faults) noteWrong(what string) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.wrong++; len(f.examples) < maxExamples {
-		f.examples = append(f.examples, err.Error())
+		f.examples = append(f.examples, what)
 	}
 }
 
-func (f *faults) noteFailed(err error) {
-	if err == nil {
-		return
-	}
-	code := cmp.Or(memory.CodeOf(err), "other")
+func (f *faults) wrongSoFar() int64 {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for i := range f.failures {
-		if f.failures[i].Code == code {
-			f.failures[i].Calls++
-			return
+	return f.wrong
+}
+
+func (f *faults) noteFailed(err error) {
+	f.add(Failure{cmp.Or(memory.CodeOf(err), "other"), 1, err.Error()})
+}
+
+func (f *faults) add(failures ...Failure) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, failure := range failures {
+		if i := slices.IndexFunc(f.failures, func(known Failure) bool { return known.Code == failure.Code }); i >= 0 {
+			f.failures[i].Calls += failure.Calls
+		} else {
+			f.failures = append(f.failures, failure)
 		}
 	}
-	f.failures = append(f.failures, Failure{code, 1, err.Error()})
 }
 
 func (f *faults) String() string {

@@ -1,19 +1,15 @@
 package standin
 
 import (
-	"math"
 	"sync"
 	"time"
+
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 // A moment is a time on the director's elapsed clock. No wall clock has a part in
 // a verdict, so a run may set them as it likes.
-type moment = time.Duration
-
-const (
-	longAgo moment = math.MinInt64 / 2
-	never   moment = math.MaxInt64 / 2
-)
+type moment = ledger.Moment
 
 // driftRatio says that two elapsed clocks drift apart by at most one part in 1,000.
 const driftRatio = 1000

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 // A director tells the story, and adds up the crews' accounts.
@@ -39,7 +40,7 @@ type director struct {
 func Direct(ctx context.Context, cfg Config, access Access, listener net.Listener, progress io.Writer) (*Report, error) {
 	ctx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
-	d := &director{access: access, progress: progress, began: host.Elapsed(), fail: fail, plan: plan{Config: cfg, RaisedAt: never}}
+	d := &director{access: access, progress: progress, began: host.Elapsed(), fail: fail, plan: plan{Config: cfg, RaisedAt: ledger.Never}}
 	server := answering(d.hear)
 	go func() { _ = server.Serve(listener) }() // until it is closed
 	defer server.Close()

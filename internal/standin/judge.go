@@ -1,13 +1,12 @@
 package standin
 
 import (
-	"cmp"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 // judgeAfter is how long an observation waits for the earlier ones that are still
@@ -25,7 +24,7 @@ type judge struct {
 	mu      sync.Mutex
 	waiting []observation
 	upTo    moment // all that ended before this and arrived in time has been judged
-	ledgers map[int]*ledger
+	ledgers map[int]*ledger.Ledger
 	verdict Verdict
 	tallies []*tally // by stretch
 }
@@ -40,8 +39,8 @@ type Verdict struct {
 	Slow   int64 `json:"slow"`   // reads over the goal
 	Fenced int64 `json:"fenced"` // the straggler's calls that got below_floor
 
-	Violations [5]int64    `json:"violations"` // of P1 to P5
-	Examples   []violation `json:"examples"`
+	Violations [5]int64           `json:"violations"` // of P1 to P5
+	Examples   []ledger.Violation `json:"examples"`
 }
 
 const maxExamples = 10
@@ -55,11 +54,11 @@ func (v *Verdict) add(other *Verdict) {
 	v.Examples = appendFew(v.Examples, other.Examples...)
 }
 
-func appendFew(list []violation, more ...violation) []violation {
+func appendFew(list []ledger.Violation, more ...ledger.Violation) []ledger.Violation {
 	return append(list, more[:min(len(more), maxExamples-len(list))]...)
 }
 
-func (v *Verdict) note(wrong *violation) {
+func (v *Verdict) note(wrong *ledger.Violation) {
 	v.Violations[wrong.Promise-1]++
 	v.Examples = appendFew(v.Examples, *wrong)
 }
@@ -87,16 +86,7 @@ func (j *judge) catchUp(upTo moment, p *plan) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	var due []*observation
-	all := slices.Concat(j.waiting, arrived)
-	j.waiting = make([]observation, 0, len(all))
-	for i := range all {
-		if all[i].Ended < upTo {
-			due = append(due, &all[i])
-		} else {
-			j.waiting = append(j.waiting, all[i])
-		}
-	}
-	slices.SortFunc(due, func(a, b *observation) int { return cmp.Compare(a.Ended, b.Ended) })
+	due, j.waiting = ledger.Due(append(j.waiting, arrived...), upTo)
 	for _, o := range due {
 		j.count(o, p)
 		j.blame(o.Owner, j.check(o, p))
@@ -104,26 +94,12 @@ func (j *judge) catchUp(upTo moment, p *plan) {
 	j.upTo = upTo
 }
 
-func (j *judge) check(o *observation, p *plan) *violation {
-	l := j.ledger(o.Owner)
-	switch {
-	case o.Code != "" && o.Code != client.ErrOutcomeUnknown && o.Operation == put:
-		return l.notSaved(o.ID)
-	case o.Code != "":
-		return nil
-	case o.Version < p.Floor && p.RaisedAt < max(o.Sent, o.ValidUntil):
-		return broken(4, "version %d was served after the floor had risen to %d", o.Version, p.Floor)
-	case o.Garbled:
-		return errGarbled
-	case o.Operation == put:
-		return l.saved(o.Shown[0], o)
-	case o.Operation == get:
-		return l.got(o)
+func (j *judge) check(o *observation, p *plan) *ledger.Violation {
+	if o.Code == "" && o.Version < p.Floor && p.RaisedAt < max(o.Sent, o.ValidUntil) {
+		return ledger.Broken(4, "version %d was served after the floor had risen to %d", o.Version, p.Floor)
 	}
-	return l.listed(o, fromTheTop)
+	return j.ledgerOf(o.Owner).Judge(&o.Call)
 }
-
-var errGarbled = broken(3, "a read returned a name or a value that nobody wrote")
 
 func (j *judge) count(o *observation, p *plan) {
 	v := &j.verdict
@@ -139,7 +115,7 @@ func (j *judge) count(o *observation, p *plan) {
 	if o.Code != "" {
 		v.Failed++
 	}
-	if o.Operation != put && !o.First && o.Latency > readGoal {
+	if o.Operation != ledger.Put && !o.First && o.Latency > readGoal {
 		v.Slow++
 	}
 	next, _ := slices.BinarySearch(p.Stretches, o.Ended-o.Latency)
@@ -149,27 +125,27 @@ func (j *judge) count(o *observation, p *plan) {
 	j.tallies[max(next-1, 0)].add(o)
 }
 
-func (j *judge) ledger(owner int) *ledger {
+func (j *judge) ledgerOf(owner int) *ledger.Ledger {
 	if j.ledgers[owner] == nil {
 		if j.ledgers == nil {
-			j.ledgers = map[int]*ledger{}
+			j.ledgers = map[int]*ledger.Ledger{}
 		}
-		j.ledgers[owner] = new(ledger)
+		j.ledgers[owner] = &ledger.Ledger{Lifetime: lifeUnderTest}
 	}
 	return j.ledgers[owner]
 }
 
-func (j *judge) blame(owner int, wrong *violation) {
+func (j *judge) blame(owner int, wrong *ledger.Violation) {
 	if wrong != nil {
-		j.verdict.note(&violation{wrong.Promise, fmt.Sprintf("owner %d: %s", owner, wrong.What)})
+		j.verdict.note(ledger.Broken(wrong.Promise, "owner %d: %s", owner, wrong.What))
 	}
 }
 
 // amend lets the judge's own crew use an owner's ledger.
-func (j *judge) amend(owner int, use func(*ledger) *violation) {
+func (j *judge) amend(owner int, use func(*ledger.Ledger) *ledger.Violation) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.blame(owner, use(j.ledger(owner)))
+	j.blame(owner, use(j.ledgerOf(owner)))
 }
 
 // account fills in the judge's part of a crew's account.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 const ms = time.Millisecond
@@ -14,19 +15,19 @@ const ms = time.Millisecond
 // In these histories a record's revision is its id, and a call takes 5 ms.
 const brief = firstDrawnID + 50 - firstDrawnID%50
 
-func call(op operation, at moment, id recordID, shown ...recordID) observation {
-	o := observation{Operation: op, ID: id, Version: 2, Sent: at, Ended: at + 5*ms, ValidUntil: at}
-	if op != put {
+func call(op ledger.Operation, at moment, id ledger.ID, shown ...ledger.ID) observation {
+	o := observation{Call: ledger.Call{Operation: op, ID: id, Sent: at, Ended: at + 5*ms, ValidUntil: at}, Version: 2}
+	if op != ledger.Put {
 		o.ValidUntil += 50 * ms
 	}
 	for _, id := range shown {
-		o.Shown = append(o.Shown, sighting{id, uint64(id)})
+		o.Shown = append(o.Shown, ledger.Sighting{ID: id, Revision: uint64(id)})
 	}
 	return o
 }
 
-func putAt(at moment, id recordID) observation        { return call(put, at, id, id) }
-func listAt(at moment, shown ...recordID) observation { return call(list, at, 0, shown...) }
+func putAt(at moment, id ledger.ID) observation        { return call(ledger.Put, at, id, id) }
+func listAt(at moment, shown ...ledger.ID) observation { return call(ledger.List, at, 0, shown...) }
 
 func with(o observation, edit func(*observation)) observation {
 	edit(&o)
@@ -38,25 +39,25 @@ func failing(code client.Code) func(*observation) {
 }
 
 func TestJudge(t *testing.T) {
-	eraseKey := func(l *ledger) { l.find(2).erase = erasure{1000 * ms, 1100 * ms} }
-	wipe := func(l *ledger) { l.wipes = []erasure{{1000 * ms, 1100 * ms}} }
+	eraseKey := func(l *ledger.Ledger) { l.BeginErase(2, 1000*ms)(1100 * ms) }
+	wipe := func(l *ledger.Ledger) { l.BeginWipe(1000 * ms)(1100 * ms) }
 	// Every history follows the puts of records 1 and 2, at 10 and 20 ms.
 	for name, c := range map[string]struct {
-		erase   func(*ledger)
+		erase   func(*ledger.Ledger)
 		history []observation
 		broken  int
 	}{
-		"all is shown":                  {history: parcel{listAt(30*ms, 2, 1), call(get, 30*ms, 1, 1), call(get, 30*ms, 7)}},
+		"all is shown":                  {history: parcel{listAt(30*ms, 2, 1), call(ledger.Get, 30*ms, 1, 1), call(ledger.Get, 30*ms, 7)}},
 		"a full page":                   {history: parcel{with(listAt(30*ms, 2), func(o *observation) { o.More = true })}},
 		"a read overlaps a put":         {history: parcel{putAt(30*ms, 3), listAt(33*ms, 2, 1), listAt(32*ms, 3, 2, 1)}},
 		"a stale list":                  {history: parcel{listAt(30*ms, 1)}, broken: 3},
-		"a stale get":                   {history: parcel{call(get, 30*ms, 2)}, broken: 3},
+		"a stale get":                   {history: parcel{call(ledger.Get, 30*ms, 2)}, broken: 3},
 		"a page ends early":             {history: parcel{listAt(30*ms, 2)}, broken: 3},
 		"a gap below a newer record":    {history: parcel{putAt(30*ms, 3), listAt(33*ms, 4, 2, 1)}, broken: 3},
 		"out of order":                  {history: parcel{listAt(30*ms, 1, 2)}, broken: 3},
-		"the wrong record":              {history: parcel{call(get, 30*ms, 1, 2)}, broken: 3},
+		"the wrong record":              {history: parcel{call(ledger.Get, 30*ms, 1, 2)}, broken: 3},
 		"garbled":                       {history: parcel{with(listAt(30*ms, 2, 1), func(o *observation) { o.Garbled = true })}, broken: 3},
-		"a put applied twice":           {history: parcel{with(call(get, 30*ms, 2, 2), func(o *observation) { o.Shown[0].Revision = 9 })}, broken: 3},
+		"a put applied twice":           {history: parcel{with(call(ledger.Get, 30*ms, 2, 2), func(o *observation) { o.Shown[0].Revision = 9 })}, broken: 3},
 		"a revision repeats":            {history: parcel{with(putAt(30*ms, 3), func(o *observation) { o.Shown[0].Revision = 2 })}, broken: 3},
 		"a revision falls":              {history: parcel{putAt(30*ms, 5), putAt(40*ms, 4)}, broken: 3},
 		"a put in doubt shows later":    {history: parcel{with(putAt(30*ms, 3), failing(client.ErrOutcomeUnknown)), listAt(40*ms, 2, 1), listAt(50*ms, 3, 2, 1)}},
@@ -65,7 +66,7 @@ func TestJudge(t *testing.T) {
 		"a put that showed is refused":  {history: parcel{listAt(40*ms, 3, 2, 1), with(putAt(38*ms, 3), failing(client.ErrOverloaded))}, broken: 1},
 		"reads overlap an erase":        {eraseKey, parcel{listAt(1010*ms, 2, 1), listAt(1020*ms, 1), listAt(1200*ms, 1)}, 0},
 		"gone before its erase":         {eraseKey, parcel{listAt(900*ms, 1)}, 3},
-		"erased, and shown":             {eraseKey, parcel{call(get, 1200*ms, 2, 2)}, 2},
+		"erased, and shown":             {eraseKey, parcel{call(ledger.Get, 1200*ms, 2, 2)}, 2},
 		"valid beyond the erase":        {eraseKey, parcel{listAt(1080*ms, 2, 1)}, 2},
 		"gone, and back":                {eraseKey, parcel{listAt(1010*ms, 1), listAt(1020*ms, 2, 1)}, 2},
 		"a put overlaps a wipe":         {wipe, parcel{putAt(1050*ms, 3), putAt(1060*ms, 4), listAt(1200*ms, 4)}, 0},
@@ -84,7 +85,7 @@ func TestJudge(t *testing.T) {
 			j, p := new(judge), &plan{Floor: 2, RaisedAt: 10 * time.Second}
 			j.receive(parcel{putAt(10*ms, 1), putAt(20*ms, 2)})
 			if j.catchUp(26*ms, p); c.erase != nil {
-				c.erase(j.ledger(0))
+				c.erase(j.ledgerOf(0))
 			}
 			slices.Reverse(c.history) // the order of arrival must not matter
 			j.receive(c.history)
@@ -102,19 +103,19 @@ func TestJudge(t *testing.T) {
 }
 
 func TestReadBackBlamesLossAndRollback(t *testing.T) {
-	l := new(ledger)
-	for id := range recordID(3) {
+	l := &ledger.Ledger{Lifetime: lifeUnderTest}
+	for id := range ledger.ID(3) {
 		o := putAt(0, id+1)
-		l.saved(o.Shown[0], &o)
+		l.Judge(&o.Call)
 	}
-	l.find(1).erase = erasure{10 * ms, 20 * ms}
+	l.BeginErase(1, 10*ms)(20 * ms)
 	if wrong := finalPage(l, new(listAt(time.Second, 2)), 3, true); wrong != nil {
 		t.Errorf("a second page: %v", wrong)
 	}
-	if wrong := finalPage(l, new(listAt(time.Second, 3)), fromTheTop, true); wrong == nil || wrong.Promise != 1 {
+	if wrong := finalPage(l, new(listAt(time.Second, 3)), ledger.FromTheTop, true); wrong == nil || wrong.Promise != 1 {
 		t.Errorf("a lost record: %v", wrong)
 	}
-	if wrong := finalPage(l, new(listAt(time.Second, 3, 2, 1)), fromTheTop, true); wrong == nil || wrong.Promise != 5 {
+	if wrong := finalPage(l, new(listAt(time.Second, 3, 2, 1)), ledger.FromTheTop, true); wrong == nil || wrong.Promise != 5 {
 		t.Errorf("a revived record: %v", wrong)
 	}
 }

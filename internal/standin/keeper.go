@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 // A crew loads, erases and reads back the owners that it judges, so the judge
@@ -57,18 +58,18 @@ func (c *crew) load(ctx context.Context, p *plan) error {
 	step := max(min(batchRecords, batchBytes/p.ValueBytes), 1)
 	for owner := range p.owners {
 		for from, size := 0, p.size(owner); from < size && ctx.Err() == nil; from += step {
-			calls.Go(func() error { return c.loadBatch(ctx, owner, recordID(from), min(step, size-from)) })
+			calls.Go(func() error { return c.loadBatch(ctx, owner, ledger.ID(from), min(step, size-from)) })
 		}
 	}
 	return calls.Wait()
 }
 
-func (c *crew) loadBatch(ctx context.Context, owner int, from recordID, count int) error {
+func (c *crew) loadBatch(ctx context.Context, owner int, from ledger.ID, count int) error {
 	puts := make([]client.Operation, count)
 	for i := range puts {
-		puts[i] = c.scribe.put(owner, from+recordID(i))
+		puts[i] = c.scribe.put(owner, from+ledger.ID(i))
 	}
-	o := observation{Sent: host.Elapsed()}
+	o := observation{Call: ledger.Call{Sent: host.Elapsed()}}
 	batch, err := persist(ctx, func() (client.BatchResult, error) {
 		return c.caller().Batch(ctx, c.scribe.ownerName(owner), puts, client.IdempotencyKey(fmt.Sprint("load-", from)))
 	})
@@ -77,9 +78,9 @@ func (c *crew) loadBatch(ctx context.Context, owner int, from recordID, count in
 	}
 	o.convert(c.clock.read())
 	c.loaded.Add(int64(count))
-	c.judge.amend(owner, func(l *ledger) (wrong *violation) {
+	c.judge.amend(owner, func(l *ledger.Ledger) (wrong *ledger.Violation) {
 		for i := 0; i < count && wrong == nil; i++ {
-			wrong = l.saved(sighting{from + recordID(i), batch.Results[i].Write.Revision}, &o)
+			wrong = l.Saved(ledger.Sighting{ID: from + ledger.ID(i), Revision: batch.Results[i].Write.Revision}, &o.Call)
 		}
 		return wrong
 	})
@@ -112,37 +113,32 @@ func (c *crew) eraseAsPlanned(ctx context.Context) error {
 func (c *crew) erase(ctx context.Context, number, owner int, random *rand.Rand) error {
 	names, name, once := []layout{oldLayout, newLayout}[number%2], c.scribe.ownerName(owner), client.IdempotencyKey(fmt.Sprint("erase-", number))
 	var send func() (client.EraseResult, error)
-	var target func(*ledger) *erasure
-	c.judge.amend(owner, func(l *ledger) *violation {
+	var acknowledge func(moment)
+	c.judge.amend(owner, func(l *ledger.Ledger) *ledger.Violation {
+		sent := c.clock.read().earliest(host.Elapsed())
 		if share := number % 100; share < 5 && !c.scribe.isGiant(owner) {
-			wipe := len(l.wipes)
-			l.wipes = append(l.wipes, erasure{never, never})
-			target = func(l *ledger) *erasure { return &l.wipes[wipe] }
+			acknowledge = l.BeginWipe(sent)
 			send = func() (client.EraseResult, error) {
 				if share == 0 {
 					return c.caller().EraseOwner(ctx, name, once)
 				}
-				return c.caller().EraseNamespace(ctx, name, names.namespace, once)
+				return c.caller().EraseNamespace(ctx, name, oldLayout.namespace, once) // the new one does not outlast the rollback
 			}
 		} else {
-			id := l.records[len(l.records)-1].ID
-			if random.IntN(2) == 0 {
-				id = l.records[random.IntN(len(l.records))].ID
-			}
-			target = func(l *ledger) *erasure { return &l.find(id).erase }
+			id := l.Pick(random.Uint64())
+			acknowledge = l.BeginErase(id, sent)
 			send = func() (client.EraseResult, error) {
 				return c.caller().EraseKey(ctx, client.EraseKeyRequest{Owner: name, Namespace: names.namespace, Key: names.key(id)}, once)
 			}
 		}
-		target(l).sent = min(target(l).sent, c.clock.read().earliest(host.Elapsed()))
 		return nil
 	})
 	if _, err := persist(ctx, send); err != nil {
 		return err
 	}
 	acknowledged := c.clock.read().latest(host.Elapsed())
-	c.judge.amend(owner, func(l *ledger) *violation {
-		target(l).acknowledged = min(target(l).acknowledged, acknowledged)
+	c.judge.amend(owner, func(*ledger.Ledger) *ledger.Violation {
+		acknowledge(acknowledged)
 		return nil
 	})
 	c.erased.Add(1)
@@ -161,8 +157,8 @@ func (c *crew) readAllBack(ctx context.Context, p *plan) error {
 // readOwnerBack judges all that an owner has, in any namespace, once all is quiet.
 func (c *crew) readOwnerBack(ctx context.Context, owner int) error {
 	request := client.ListRequest{Owner: c.scribe.ownerName(owner), Limit: client.MaxLimit}
-	for below := uint64(fromTheTop); ; {
-		o := observation{Owner: owner, Sent: host.Elapsed()}
+	for below := uint64(ledger.FromTheTop); ; {
+		o := observation{Call: ledger.Call{Sent: host.Elapsed()}, Owner: owner}
 		page, err := persist(ctx, func() (client.ListResult, error) { return c.caller().List(ctx, request) })
 		if !o.end(page.Validity, err) {
 			return err
@@ -170,7 +166,7 @@ func (c *crew) readOwnerBack(ctx context.Context, owner int) error {
 		o.convert(c.clock.read())
 		c.scribe.note(&o, page.Memories...)
 		o.More, request.Cursor = page.Cursor != "", page.Cursor
-		c.judge.amend(owner, func(l *ledger) *violation { return finalPage(l, &o, below, c.plan.Load().RolledBack) })
+		c.judge.amend(owner, func(l *ledger.Ledger) *ledger.Violation { return finalPage(l, &o, below, c.plan.Load().RolledBack) })
 		c.readBack.Add(int64(len(o.Shown)))
 		if !o.More {
 			return nil
@@ -183,18 +179,15 @@ func (c *crew) readOwnerBack(ctx context.Context, owner int) error {
 
 // finalPage judges a page of the read-back. What is amiss by now is no stale
 // read: a record was lost, or the rollback brought one back.
-func finalPage(l *ledger, o *observation, below uint64, rolledBack bool) *violation {
-	wrong := errGarbled
-	if !o.Garbled {
-		wrong = l.listed(o, below)
-	}
+func finalPage(l *ledger.Ledger, o *observation, below uint64, rolledBack bool) *ledger.Violation {
+	wrong := l.Listed(&o.Call, below)
 	switch {
 	case wrong == nil:
 		return nil
 	case wrong.Promise != 2:
-		return broken(1, "at the end, %s", wrong.What)
+		return ledger.Broken(1, "at the end, %s", wrong.What)
 	case rolledBack:
-		return broken(5, "after the rollback, %s", wrong.What)
+		return ledger.Broken(5, "after the rollback, %s", wrong.What)
 	}
 	return wrong
 }

@@ -6,41 +6,20 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
-type operation uint8
-
-const (
-	list operation = iota
-	get
-	put
-)
-
-// An observation is one call and its answer, less the content, which its worker
-// has checked. Times are on the worker's machine until its crew converts them.
+// An observation is a call, with who made it. Times are on the worker's machine
+// until its crew converts them.
 type observation struct {
-	Operation operation
+	ledger.Call
 	Owner     int
-	ID        recordID // of a get or a put
 	Version   client.Version
 	First     bool // its process began with it
 	Straggler bool // its process has been paused
 
-	Latency     time.Duration // from when it was due
-	Sent, Ended moment
-	ValidUntil  moment // of a read
-
-	Code    client.Code // empty if it was answered
-	Message string
-	Shown   []sighting // newest first
-	More    bool       // a list ended before the oldest record
-	Garbled bool       // it showed a name or a value that nobody wrote
-}
-
-// A sighting is a record that a read returned, or a put saved.
-type sighting struct {
-	ID       recordID
-	Revision uint64
+	Latency time.Duration // from when it was due
+	Message string        // of its error
 }
 
 // end notes how a call ended, and reports whether it was answered.
@@ -59,24 +38,12 @@ func (o *observation) convert(clock offset) {
 }
 
 func (o *observation) code(c *codec.Coder) {
-	codec.Uint(c, &o.Operation)
+	o.Encode(c)
 	codec.Int(c, &o.Owner)
-	codec.Uint(c, &o.ID)
 	codec.Uint(c, &o.Version)
-	codec.Bool(c, &o.First)
-	codec.Bool(c, &o.Straggler)
+	codec.Bools(c, &o.First, &o.Straggler)
 	codec.Int(c, &o.Latency)
-	codec.Int(c, &o.Sent)
-	codec.Int(c, &o.Ended)
-	codec.Int(c, &o.ValidUntil)
-	codec.String(c, &o.Code)
 	codec.String(c, &o.Message)
-	codec.Each(c, &o.Shown, func(s *sighting, c *codec.Coder) {
-		codec.Uint(c, &s.ID)
-		codec.Uint(c, &s.Revision)
-	})
-	codec.Bool(c, &o.More)
-	codec.Bool(c, &o.Garbled)
 }
 
 // A parcel is observations on their way to their judge.

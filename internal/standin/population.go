@@ -1,7 +1,6 @@
 package standin
 
 import (
-	"bytes"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 // A Population is a run's owners, numbered from the smallest. Their sizes are
@@ -28,7 +28,6 @@ const (
 	medianRecords = 100
 	sizeSpread    = 1.462 // ln(3000/100), over the 2.326 deviations to p99
 	giantRecords  = 1_000_000
-	minValueBytes = 32
 )
 
 func (p *Population) isGiant(owner int) bool { return owner >= p.Owners-p.Giants }
@@ -50,22 +49,27 @@ func (p *Population) drawOwner(random *rand.Rand) int {
 
 func (p *Population) runName() string { return fmt.Sprintf("standin-%012x", p.Seed) }
 
-// A recordID is a record's key. Loaded records count from zero, and workers draw
-// theirs at random, so each key is written once.
-type recordID uint64
-
+// Loaded records count from zero, and workers draw their ids at random.
 const (
-	firstDrawnID recordID = 1 << 62
-	lifetime              = 24 * time.Hour
+	firstDrawnID ledger.ID = 1 << 62
+	lifetime               = 24 * time.Hour
 	// briefLifetime is for one put in fifty, so that records expire all through a run.
 	briefLifetime = 5 * time.Second
 )
 
-func (id recordID) lifetime() time.Duration {
+func lifetimeOf(id ledger.ID) time.Duration {
 	if id >= firstDrawnID && id%50 == 0 {
 		return briefLifetime
 	}
 	return lifetime
+}
+
+// lifeUnderTest leaves out the lifetimes that no run reaches.
+func lifeUnderTest(id ledger.ID) time.Duration {
+	if lifetimeOf(id) == briefLifetime {
+		return briefLifetime
+	}
+	return ledger.Never
 }
 
 // A layout is how one release names records and their one field.
@@ -80,7 +84,7 @@ var (
 	newLayout = layout{[]string{"episodic", "v2"}, "note:", "content"}
 )
 
-func (l *layout) key(id recordID) string { return l.keyPrefix + strconv.FormatUint(uint64(id), 36) }
+func (l *layout) key(id ledger.ID) string { return l.keyPrefix + strconv.FormatUint(uint64(id), 36) }
 
 func (p *Population) migration(version client.Version) client.Migration {
 	return client.Migration{
@@ -91,56 +95,39 @@ func (p *Population) migration(version client.Version) client.Migration {
 	}
 }
 
-// A scribe writes records in one layout, and recognizes them. A value is a window
-// on one long random text, so to check it takes a comparison and no memory.
+// A scribe writes records in one layout, and recognizes them.
 type scribe struct {
 	Population
 	layout
 	ownerPrefix string
-	head, text  []byte
+	values      *ledger.Values
 }
 
-const textWindows = 1 << 20
-
-var valueTail = []byte(`"}`)
-
 func newScribe(p Population, l layout) *scribe {
-	const letters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789 ."
-	s := &scribe{p, l, p.runName() + "-", []byte(`{"` + l.field + `":"`), make([]byte, textWindows+p.ValueBytes)}
-	random := rand.NewPCG(p.Seed, 0)
-	for i := range s.text {
-		s.text[i] = letters[random.Uint64()%uint64(len(letters))]
-	}
-	return s
+	return &scribe{p, l, p.runName() + "-", ledger.NewValues(p.Seed, l.field, p.ValueBytes)}
 }
 
 func (s *scribe) ownerName(owner int) string { return s.ownerPrefix + strconv.Itoa(owner) }
 
-func (s *scribe) textOf(owner int, id recordID) []byte {
-	return s.text[rand.NewPCG(uint64(owner), uint64(id)).Uint64()%textWindows:][:s.ValueBytes-len(`{"text":""}`)]
-}
-
-func (s *scribe) put(owner int, id recordID) client.PutRequest {
+func (s *scribe) put(owner int, id ledger.ID) client.PutRequest {
 	return client.PutRequest{
 		Owner: s.ownerName(owner), Namespace: s.namespace, Key: s.key(id),
-		Value: slices.Concat(s.head, s.textOf(owner, id), valueTail), Lifetime: client.Lifetime{TTL: id.lifetime()},
+		Value: s.values.Of(owner, id), Lifetime: client.Lifetime{TTL: lifetimeOf(id)},
 	}
 }
 
 // note adds memories to an observation, and marks it if one is not as it was put.
 func (s *scribe) note(o *observation, memories ...client.Memory) {
 	name := s.ownerName(o.Owner)
-	o.Shown = make([]sighting, len(memories))
+	o.Shown = make([]ledger.Sighting, len(memories))
 	for i := range memories {
 		m := &memories[i]
 		digits, prefixed := strings.CutPrefix(m.Key, s.keyPrefix)
 		id, err := strconv.ParseUint(digits, 36, 64)
-		text, head := bytes.CutPrefix(m.Value, s.head)
-		text, tail := bytes.CutSuffix(text, valueTail)
 		named := prefixed && err == nil && m.Owner == name && slices.Equal(m.Namespace, s.namespace)
-		if !named || !head || !tail || !bytes.Equal(text, s.textOf(o.Owner, recordID(id))) {
+		if !named || !s.values.Is(m.Value, o.Owner, ledger.ID(id)) {
 			o.Garbled = true
 		}
-		o.Shown[i] = sighting{recordID(id), m.Revision}
+		o.Shown[i] = ledger.Sighting{ID: ledger.ID(id), Revision: m.Revision}
 	}
 }

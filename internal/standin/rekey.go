@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/control"
+	"github.com/lanternway/lethe/internal/ledger"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -32,7 +33,7 @@ func (d *director) rekey(ctx context.Context) error {
 	}
 	d.report.Rekey = &r.status.Counts
 	if err := control.VerifyRollback(r.status.Report); err != nil {
-		d.report.Verdict.note(broken(5, "the rollback's report does not hold: %v", err))
+		d.report.Verdict.note(ledger.Broken(5, "the rollback's report does not hold: %v", err))
 	}
 	finish := func(p *plan) { p.NewLayout, p.RolledBack, p.ErasesDue = false, true, p.Erases }
 	return d.awaitCrews(ctx, "the last erases", finish, func(a *account) (string, bool) {

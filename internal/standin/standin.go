@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/ledger"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -42,8 +43,8 @@ func (c *Config) Check() error {
 		return errors.New("a run needs at least one owner, one crew and two processes")
 	case c.Giants < 0 || c.Giants >= c.Owners:
 		return errors.New("there must be fewer giants than owners, and not fewer than none")
-	case c.ValueBytes < minValueBytes || c.ValueBytes > memory.MaxValueBytes/2:
-		return fmt.Errorf("a value must have from %d to %d bytes", minValueBytes, memory.MaxValueBytes/2)
+	case c.ValueBytes < ledger.MinValueBytes || c.ValueBytes > memory.MaxValueBytes/2:
+		return fmt.Errorf("a value must have from %d to %d bytes", ledger.MinValueBytes, memory.MaxValueBytes/2)
 	case !(c.Rate >= 0 && c.Rate < 1e9) || c.Erases < 0 || c.Hold <= 0:
 		return errors.New("the rate and the erases must not be negative, and the hold must be positive")
 	}

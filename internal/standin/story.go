@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/floor"
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 var acts = map[string]func(*director, context.Context) error{
@@ -170,7 +171,7 @@ func (d *director) roll(ctx context.Context) error {
 	raisedAt := host.Elapsed()
 	d.report.FloorSeconds = (raisedAt - heldAt).Seconds()
 	if err := floor.Verify(status.Proof); err != nil {
-		d.report.Verdict.note(broken(4, "the drain proof does not hold: %v", err))
+		d.report.Verdict.note(ledger.Broken(4, "the drain proof does not hold: %v", err))
 	}
 
 	wake := func(p *plan) { p.Floor, p.RaisedAt, p.Straggler = p.Version+1, raisedAt, resumed }

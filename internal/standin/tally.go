@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 // readGoal is the p99 that reads are meant to keep within.
@@ -40,7 +42,7 @@ func (t *tally) add(o *observation) {
 		t.failed, t.failure = t.failed+1, o.Message
 	}
 	histogram := t.reads
-	if o.Operation == put {
+	if o.Operation == ledger.Put {
 		histogram = t.writes
 	}
 	_ = histogram.RecordValue(min(max(o.Latency, 0), time.Hour).Microseconds()) // it is in range

@@ -13,10 +13,13 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/ledger"
 )
 
 // The standard turn, as separate calls.
-var turn = [...]operation{list, list, get, list, put, list, get, list, list, get}
+var turn = [...]ledger.Operation{
+	ledger.List, ledger.List, ledger.Get, ledger.List, ledger.Put, ledger.List, ledger.Get, ledger.List, ledger.List, ledger.Get,
+}
 
 const (
 	listLimit = 20
@@ -92,7 +95,7 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Ui
 func (w *worker) serve(ctx context.Context, startedAt time.Duration) {
 	// The first answer shows that this process has the map and a lease.
 	for ctx.Err() == nil {
-		if w.call(observation{Operation: get, Owner: rand.IntN(w.Owners), First: true}, startedAt, new(atomic.Uint64)) {
+		if w.call(observation{Call: ledger.Call{Operation: ledger.Get}, Owner: rand.IntN(w.Owners), First: true}, startedAt, new(atomic.Uint64)) {
 			break
 		}
 		_ = host.Sleep(ctx, pollEvery)
@@ -139,14 +142,14 @@ func (w *worker) turns(ctx context.Context, offer func(o observation, newest *at
 	for random := newRandom(); ctx.Err() == nil; {
 		owner, newest := w.drawOwner(random), new(atomic.Uint64)
 		for _, op := range turn {
-			o := observation{Operation: op, Owner: owner}
+			o := observation{Call: ledger.Call{Operation: op}, Owner: owner}
 			switch {
-			case op == put:
-				o.ID = firstDrawnID + recordID(random.Uint64N(uint64(firstDrawnID)))
-			case op == get && random.IntN(3) == 0: // what a stale replica would lack
-				o.ID = recordID(newest.Load())
-			case op == get:
-				o.ID = recordID(random.IntN(w.size(owner)))
+			case op == ledger.Put:
+				o.ID = firstDrawnID + ledger.ID(random.Uint64N(uint64(firstDrawnID)))
+			case op == ledger.Get && random.IntN(3) == 0: // what a stale replica would lack
+				o.ID = ledger.ID(newest.Load())
+			case op == ledger.Get:
+				o.ID = ledger.ID(random.IntN(w.size(owner)))
 			}
 			if ctx.Err() == nil {
 				offer(o, newest)
@@ -160,25 +163,25 @@ func (w *worker) call(o observation, due time.Duration, newest *atomic.Uint64) b
 	ctx := context.Background()
 	o.Version, o.Sent = w.duty.Version, host.Elapsed()
 	switch o.Operation {
-	case list:
+	case ledger.List:
 		page, err := w.client.List(ctx, client.ListRequest{Owner: w.ownerName(o.Owner), Namespace: w.namespace, Limit: listLimit})
 		if o.end(page.Validity, err) {
 			w.note(&o, page.Memories...)
 			o.More = page.Cursor != ""
 		}
-	case get:
+	case ledger.Get:
 		got, err := w.client.Get(ctx, client.GetRequest{Owner: w.ownerName(o.Owner), Namespace: w.namespace, Key: w.key(o.ID)})
 		if o.end(got.Validity, err) && got.Memory != nil {
 			w.note(&o, *got.Memory)
 		}
-	case put:
+	case ledger.Put:
 		written, err := w.client.Put(ctx, w.put(o.Owner, o.ID))
 		if o.end(client.Validity{}, err) {
-			o.Shown = []sighting{{o.ID, written.Revision}}
+			o.Shown = []ledger.Sighting{{ID: o.ID, Revision: written.Revision}}
 		}
 		o.ValidUntil = o.Sent
 	}
-	if o.Latency = o.Ended - due; o.Operation != get && len(o.Shown) > 0 {
+	if o.Latency = o.Ended - due; o.Operation != ledger.Get && len(o.Shown) > 0 {
 		newest.Store(uint64(o.Shown[0].ID))
 	}
 	w.mu.Lock()

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Each server of a shape with a memory limit runs in a control group of its own,
+// which counts the kernel's cache of its files too.
+
+// ownCgroup returns this process's group in the first version of that interface.
+// The second allows no group to have both processes and limited children.
+func ownCgroup() (string, error) {
+	groups, err := os.ReadFile("/proc/self/cgroup")
+	if found := regexp.MustCompile(`(?m)^\d+:memory:(.*)$`).FindSubmatch(groups); found != nil {
+		return filepath.Join("/sys/fs/cgroup/memory", string(found[1])), nil
+	}
+	return "", errors.Join(err, errors.New("to limit memory, give --cgroup an empty control group whose children have the memory controller"))
+}
+
+// confined returns a command line that runs in a new group, if memory is to be limited.
+func (s *servers) confined(name string, argv []string) (_ []string, err error) {
+	if s.memoryMB == 0 {
+		return argv, nil
+	}
+	if s.cgroup == "" {
+		if s.cgroup, err = ownCgroup(); err != nil {
+			return nil, err
+		}
+	}
+	group, err := os.MkdirTemp(s.cgroup, "compare-"+name+"-")
+	if err != nil {
+		return nil, err
+	}
+	s.groups = append(s.groups, group)
+	members := filepath.Join(group, "cgroup.procs")
+	if s.user != nil {
+		err = errors.Join(os.Chmod(group, 0o755), os.Chown(members, int(s.user.Uid), int(s.user.Gid)))
+	}
+	return append([]string{"sh", "-c", `echo $$ > "$0" && exec "$@"`, members}, argv...), err
+}
+
+// limitMemory follows the load, which would otherwise take many times as long.
+func (s *servers) limitMemory() error {
+	unix.Sync()
+	for _, group := range s.groups {
+		limit := filepath.Join(group, "memory.max")
+		if _, err := os.Stat(limit); err != nil {
+			limit = filepath.Join(group, "memory.limit_in_bytes")
+		}
+		if err := os.WriteFile(limit, []byte(strconv.Itoa(s.memoryMB<<20)), 0); err != nil {
+			return fmt.Errorf("a server does not fit in %d MiB: %w", s.memoryMB, err)
+		}
+	}
+	return nil
+}
+
+func (s *servers) removeGroups() {
+	for _, group := range s.groups {
+		for try := 0; try < 100 && os.Remove(group) != nil; try++ { // until its last process has gone
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
+// fileBytes passes over the files that a server deletes meanwhile.
+func (s *servers) fileBytes() (bytes int64) {
+	_ = filepath.Walk(s.dir, func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			bytes += info.Size()
+		}
+		return nil
+	})
+	return bytes
+}
+
+// diskReads counts the reads of the device that holds the servers' files.
+func (s *servers) diskReads() (reads float64) {
+	var dir unix.Stat_t
+	if unix.Stat(s.dir, &dir) == nil {
+		stat, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(dir.Dev), unix.Minor(dir.Dev)))
+		_, _ = fmt.Sscan(string(stat), &reads) // zero on a file system without a device
+	}
+	return reads
+}
