@@ -95,4 +95,5 @@ been given the same rule.
 | Below floor 3 | Refusing every erase of a namespace that has lost a part, which would stop a working application. | The leader looks at the owner's rows, and refuses only if the two rules differ there. |
 
 `go test ./internal/shard -run '^$' -bench UnderAPolicy` lists 100 rows under a policy. One run on a busy machine gave
-0.15 ms after one re-key and 0.10 ms after 100, so the history is lost in the noise.
+0.15 ms after one re-key and 0.10 ms after 100, so the history is lost in the noise. On three real nodes, also busy, a text search of
+400 rows took 0.7 ms at first and 1.7 ms after 100 re-keys and 50 policies, at the median of one run; store version 2 had gone from 0.3 to 11 ms.

@@ -45,13 +45,14 @@ func (h *History) Reuses(m *Mapping) (migration string, reuses bool) {
 // all of them, or some in a namespace that has been retired as a whole.
 func (c chain) reuses(i int) (migration string, _ bool) {
 	next := c.steps[i]
-	given := next.to.example()
+	given, tried := next.to.example(), map[memory.Name]bool{}
 	for _, s := range slices.Backward(c.steps[:i]) {
 		pattern, _ := s.sides()
-		if pattern.excludes(&next.to) {
+		retired := pattern.example()
+		if pattern.excludes(&next.to) || tried[retired] {
 			continue
 		}
-		retired := pattern.example()
+		tried[retired] = s.namespaces
 		if c.takes(i, retired) {
 			return s.name, true
 		}
@@ -101,10 +102,20 @@ func (h *History) Takes(m *Mapping, live memory.Name) bool {
 	if !slices.ContainsFunc(c.steps, func(s step) bool { return s.mayLoseTo(m) }) {
 		return false
 	}
-	return slices.ContainsFunc(c.appendAliases(nil, live), func(alias memory.Name) bool {
-		side, twin, ok := m.pair(alias)
-		return side == New && ok && twin != live && c.live(twin, len(c.steps))
-	})
+	name := live
+	for i := range slices.Backward(c.steps) {
+		side, alias, paired := c.pair(i, name)
+		if !paired {
+			continue
+		}
+		if is, heir, ok := m.pair(alias); is == New && ok && heir != live && c.live(heir, len(c.steps)) && !c.claimedAfter(i, alias) {
+			return true
+		}
+		if side == New {
+			name = alias
+		}
+	}
+	return false
 }
 
 // AmbiguousOwner reports whether an owner's name is out of use, and has belonged
