@@ -21,6 +21,10 @@ The iterators read a lapsed page again, and used to skip revisions at or above t
 replacement skipped records created after the first page's newest write, and was wrong: an import keeps its source's times. Now they remember what they yielded,
 and read a lapsed first page again with a limit of one, which gets them to a cursor.
 
+A page that is slow to find is named first and fetched afterwards. If one of its records was rewritten in between, the whole scan ran again, and
+met the same writer. Leaving that record to the end of the walk would make a first page miss a live record. Fetching its newest revision would
+mix two snapshots. So the second scan gets the first one's findings in its cursor, skips what that has ruled out, and is a snapshot of its own.
+
 ## Renewal
 
 The gateway and both LangGraph packages each renewed with a touch, whose lifetime was `expires_at` less `updated_at`. That reordered the list (three

@@ -11,14 +11,24 @@ import (
 // How many rows a question may look at, since it holds up the node's loop.
 const (
 	maxProbed       = 64
-	maxProbedStrays = 1024 // only between an upgrade and the raise of its floor
+	maxProbedStrays = 1024 // only before the raise to store floor 3, or for an erase that covers nothing
 )
 
 // Holds reports whether a record lives that a read of the namespace showed in an
 // era. It is not sure if it gave up among other rows.
 func (o *Owner) Holds(ns memory.Namespace, era rekey.Era) (holds, sure bool) {
+	return o.holds(ns, era, maxProbed)
+}
+
+// MayHold is Holds for a caller who must take a doubt for a yes. So it looks further.
+func (o *Owner) MayHold(ns memory.Namespace, era rekey.Era) bool {
+	holds, sure := o.holds(ns, era, maxProbedStrays)
+	return holds || !sure
+}
+
+func (o *Owner) holds(ns memory.Namespace, era rekey.Era, limit int) (holds, sure bool) {
 	rows := o.Rows(o.Names.Reach(ns, era != o.Names.Era()), Newest)
-	return o.probe(rows, maxProbed, func(row *Row) bool { return o.Names.Shows(era, ns, row.name) })
+	return o.probe(rows, limit, func(row *Row) bool { return o.Names.Shows(era, ns, row.name) })
 }
 
 // Overreaches reports whether store version 2's erase of the namespace may destroy

@@ -86,6 +86,11 @@ func (o *owner) withdrawn(ns memory.Namespace, e era, version memory.Version) er
 	return 0
 }
 
+// withdrawnFromAny reports whether some release means other records by a namespace.
+func (o *owner) withdrawnFromAny(ns memory.Namespace, e era) bool {
+	return slices.ContainsFunc(o.active, func(m *migration) bool { return o.withdrawn(ns, e, m.Version) > 0 })
+}
+
 // lastLive returns the era whose records an erase of a namespace is aimed at.
 func (o *owner) lastLive(ns memory.Namespace, e era, version memory.Version) era {
 	if own := o.withdrawn(ns, e, version); own > 0 {
@@ -204,7 +209,7 @@ func (o *owner) checkMeanings(calls []*Call) {
 			for e := during.first; e <= during.last; e++ {
 				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
 				if op.Kind.Erases() && (standing > retired || standing == retired && reused) ||
-					op.Kind == wire.EraseNamespace && o.withdrawn(op.Namespace, e, call.Version) > 0 {
+					op.Kind == wire.EraseNamespace && o.withdrawnFromAny(op.Namespace, e) {
 					return true
 				}
 			}

@@ -34,6 +34,12 @@ var nameBugs = []bug{
 		test:    test{"shard", "TestANameThatVersion2ReusedIsLiveOrRefused"},
 	},
 	{
+		name: "withdrawn-namespace-erased-in-vain", promise: check.Gone,
+		mistake: "An erase of a namespace that a rollback has emptied is acknowledged, and covers nothing.",
+		edits:   []edit{{"shard/meaning.go", ` && m.Withdrawn == nil {`, ` {`}},
+		test:    test{"shard", "TestAnEmptyNamespaceThatARollbackLeftIsNotErasedInVain"},
+	},
+	{
 		name: "policy-follows-backwards", promise: check.Saved,
 		mistake: "A policy covers records that had left its namespace before it was set.",
 		edits:   []edit{{"control/names.go", `Commits: m.commits()}`, `Commits: 0}`}},

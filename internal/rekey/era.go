@@ -96,6 +96,9 @@ type Meaning struct {
 	Mixed bool
 	// Reused says that it was retired from different records at different times.
 	Reused bool
+	// Withdrawn are the eras that a live namespace means to releases whose migrations
+	// into it were rolled back.
+	Withdrawn []Era
 }
 
 // Namespace returns what one of a live owner's namespaces means to a caller at an
@@ -113,6 +116,16 @@ func (h *History) Namespace(owner string, ns memory.Namespace, caller memory.Ver
 	here := func(n memory.Name) bool { return n.Namespace == ns && rows.live(n, len(h.rows)) }
 	elsewhere := func(held holder) bool { return !ns.Covers(held.current.Namespace) }
 	present.Mixed = !slices.ContainsFunc(tenants, here) && slices.ContainsFunc(rows.holders(anyKey), elsewhere)
+	for i, s := range h.rows {
+		if !s.rolledBack() || s.version == caller {
+			continue
+		}
+		if _, arrives := rows.newNameIn(i, anyKey); arrives {
+			if theirs, step, _ := rows.tenants(anyKey, s.version); len(theirs) == 0 && step == i {
+				present.Withdrawn = append(present.Withdrawn, openEra(i))
+			}
+		}
+	}
 	return present
 }
 

@@ -60,7 +60,7 @@ func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
 			if fetched.Records.Len() != len(result.Ranked) {
 				return nil
 			}
-			result.Records, result.Ranked, result.Scores = scored(fetched.Records, result.Scores), nil, nil
+			result.Records, result.Ranked, result.Scores, result.Report = scored(fetched.Records, result.Scores), nil, nil, nil
 		case result.Records.Len() > 0 && !slices.Equal(identities(*result), identities(fetched)):
 			return nil
 		case result.Records.Len() > 0 && r.followUp[i].Kind == wire.Get:
@@ -68,6 +68,18 @@ func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
 		}
 	}
 	return &answer
+}
+
+// rescan returns the operations to send once a record has gone. A slow list goes on
+// from what it has found, so that it ends beside a writer of its records.
+func (r *ranking) rescan(ops []wire.Op) []wire.Op {
+	ops = slices.Clone(ops)
+	for i, result := range r.Results {
+		if isRanked(result) && len(result.Report) > 0 {
+			ops[i].Cursor = result.Report
+		}
+	}
+	return ops
 }
 
 // scored gives a search's records the scores of its ranking. The follow-up cannot

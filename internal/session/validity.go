@@ -21,8 +21,11 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 	}
 	if j.ranking != nil {
 		if response = j.ranking.refreshed(response); response == nil {
+			ops := j.ranking.rescan(j.Ops)
 			j.ranking = nil
-			j.readAgain(c, errUnsteady, 0)
+			if j.readAgain(c, errUnsteady, 0); !c.writes {
+				j.attempt.Ops = ops
+			}
 			return nil
 		}
 	} else if slices.ContainsFunc(response.Results, isRanked) {

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/erase"
@@ -23,6 +24,8 @@ var (
 		"at different times; nothing was erased. Erase what you mean by its current name")
 	errPartlyRetired = memory.Errorf(memory.Conflict, "a migration has retired the namespace for some records, and others are "+
 		"stored in it; nothing was erased. Erase those by key, or the ones that have moved by their current namespace")
+	errWithdrawn = memory.Errorf(memory.Conflict, "the namespace is empty, but a rollback has taken records out of it that live on "+
+		"under their earlier names; nothing was erased. Erase those by key, or by their current namespace")
 	errOverreach = memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase would also destroy records that a migration has taken "+
 		"out of the namespace; nothing was erased. Erase by key or by narrower namespaces, or run `lethe floor raise --fleet store %[1]d`", memory.StrictVersion)
 )
@@ -48,7 +51,7 @@ func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *
 		return nil
 	}
 	m := s.meaning(req, op.Namespace)
-	if !m.Retired && !m.Mixed {
+	if !m.Retired && !m.Mixed && m.Withdrawn == nil {
 		return nil
 	}
 	switch shows, sure := o.Holds(op.Namespace, s.names().Era()); {
@@ -56,6 +59,8 @@ func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *
 		return errReused
 	case m.Retired && (shows || !sure):
 		return errPartlyRetired
+	case !shows && slices.ContainsFunc(m.Withdrawn, func(era rekey.Era) bool { return o.MayHold(op.Namespace, era) }):
+		return errWithdrawn
 	}
 	return nil
 }

@@ -84,7 +84,12 @@ func (m *model) isAmbiguous(kind wire.OpKind, name memory.Name, version memory.V
 	stored := m.key(memory.Name{Owner: owner, Key: "any"}).Owner
 	shown := slices.ContainsFunc(m.sorted(), func(r memory.Record) bool { return r.Owner == stored && m.shows(name.Namespace, r.Name) })
 	meaning := m.history.Namespace(owner, name.Namespace, version)
-	return meaning.Reused || meaning.Retired && shown || meaning.Mixed && !shown
+	// The releases that were rolled back may mean other records by it.
+	otherwise := slices.ContainsFunc(m.renames, func(r wire.Rename) bool {
+		covers := m.meant(owner, name.Namespace, r.Version)
+		return slices.ContainsFunc(m.sorted(), func(r memory.Record) bool { return r.Owner == stored && covers(r.Name) })
+	})
+	return meaning.Reused || meaning.Retired && shown || (meaning.Mixed || !meaning.Retired && otherwise) && !shown
 }
 
 // takes reports whether a migration would give away a retired name of a record or an ancestor.

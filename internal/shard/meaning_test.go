@@ -90,6 +90,22 @@ func TestARolledBackReleaseErasesItsOwnNamespaceOrIsRefused(t *testing.T) {
 	b.holds("ana")
 }
 
+func TestAnEmptyNamespaceThatARollbackLeftIsNotErasedInVain(t *testing.T) {
+	for _, version := range []memory.Version{notesToEpisodic.Version - 1, notesToEpisodic.Version + 1} {
+		b := newBench(t).fenceStore(memory.StrictVersion)
+		b.keep("ana", "notes/1")
+		b.rolledBack(notesToEpisodic)
+		b.version = version
+		b.refused(memory.Conflict, b.request("ana", eraseNamespace("episodic/v2")))
+		b.ok("ana", eraseNamespace("episodic")) // no release meant the notes by it
+		b.ok("bo", eraseNamespace("episodic/v2"))
+		b.holds("ana", "notes/1")
+		b.fill("ana", "notes", 200, forever)
+		b.ok("ana", eraseNamespace("notes"))
+		b.ok("ana", eraseNamespace("episodic/v2"))
+	}
+}
+
 func TestVersion2ErasesKeepTheirMeaning(t *testing.T) {
 	b := newBench(t).fenceStore(memory.DerivedVersion)
 	b.committed(moving("chat/facts", "facts"))

@@ -85,7 +85,16 @@ func (s *selection) hits() iter.Seq[hit] {
 		if s.op.Only != nil {
 			return
 		}
-		for row := range s.owner.Rows(s.names().Reach(s.scope, false), s.walk.next) {
+		unscanned := s.walk.next
+		if found := s.walk.found; found != nil {
+			for row := range s.rowsAgain(0, s.walk.next) {
+				if h, ok := s.match(row); ok && !yield(h) {
+					return
+				}
+			}
+			unscanned = min(unscanned, found.next)
+		}
+		for row := range s.owner.Rows(s.names().Reach(s.scope, false), unscanned) {
 			if h, ok := s.match(row); ok && !yield(h) {
 				return
 			}
@@ -111,14 +120,15 @@ func (s *selection) list(result *wire.Result) *memory.Error {
 	if err := s.beginPage(); err != nil {
 		return err
 	}
-	skip, after := s.op.Offset, s.walk
+	skip, after, beyond := s.op.Offset, s.walk, stop{}
+	after.found = nil
 	for h := range s.hits() {
 		if skip > 0 {
 			skip--
 			continue
 		}
 		if count := result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
-			result.Cursor = after.cursor()
+			result.Cursor, beyond = after.cursor(), stop{h.First(), h.Revision()}
 			break
 		}
 		s.add(s.op, result, h)
@@ -126,7 +136,9 @@ func (s *selection) list(result *wire.Result) *memory.Error {
 	}
 	if result.Records.Len() > 0 && s.tooSlow() {
 		_ = result.Records.Each(func(record memory.Record) { result.Ranked = append(result.Ranked, record.Revision) }) // just encoded
-		result.Records = wire.Records{}
+		if result.Records = (wire.Records{}); !s.walk.plain && s.op.Offset == 0 {
+			result.Report = s.rescanCursor(result.Ranked, beyond)
+		}
 	}
 	return nil
 }

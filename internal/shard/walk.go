@@ -29,6 +29,7 @@ type walk struct {
 	// and owedTop at most, are still to come.
 	owedTop, owedAbove uint64
 	names              erase.Moment // at the latest page, without its time
+	found              *findings    // if this page has been scanned before
 
 	// A plain walk has only next, as in store version 2, and misses what is rewritten.
 	plain bool
@@ -43,6 +44,11 @@ func (w *walk) Code(c *codec.Coder) {
 	codec.Int(c, &w.names.Renames)
 	codec.Bool(c, &w.names.Open)
 	c.Require(w.names.Renames >= 0)
+	again := w.found != nil
+	if codec.Bool(c, &again); again {
+		w.found = cmp.Or(w.found, new(findings))
+		w.found.Code(c)
+	}
 }
 
 func (w *walk) cursor() []byte {
@@ -71,10 +77,15 @@ func (s *selection) beginPage() (err *memory.Error) {
 		*w = walk{top: last, next: barrier.Newest, plain: s.StoreFence() < memory.StrictVersion}
 	} else if *w, err = parseWalk(s.op.Cursor); err != nil || w.plain {
 		return err
+	} else if w.next == barrier.Newest {
+		w.top = last // the first page, scanned again
 	} else if err := s.checkWalk(); err != nil {
 		return err
 	} else if last > w.seen && w.next > 0 {
 		s.noteOwed()
+	}
+	if w.names != s.names().Moment(0) || w.seen < s.rules.RevisionBase {
+		w.found = nil
 	}
 	w.seen, w.names = last, s.names().Moment(0)
 	return nil
@@ -138,18 +149,34 @@ func (s *selection) owed(yield func(hit) bool) {
 	if w.owedTop == 0 {
 		return
 	}
-	var found [][2]uint64
-	for row := range s.rowsAbove(w.top) {
-		if first := row.First(); w.owedAbove < first && first <= w.owedTop {
-			found = append(found, [2]uint64{first, row.Revision()})
-		}
-	}
-	slices.SortFunc(found, func(a, b [2]uint64) int { return cmp.Compare(b[0], a[0]) })
-	for _, f := range found {
-		if h, ok := s.match(s.owner.Row(f[1])); ok && !yield(h) {
+	unscanned := w.owedTop
+	if w.found != nil {
+		unscanned = min(unscanned, w.found.owedTop)
+		if !s.byFirst(s.rowsAgain(w.top, barrier.Newest), max(w.owedAbove, unscanned), w.owedTop, yield) {
 			return
 		}
 	}
+	if unscanned > w.owedAbove {
+		s.byFirst(s.rowsAbove(w.top), w.owedAbove, unscanned, yield)
+	}
+}
+
+// byFirst yields the hits among some rows whose first revision is above one and up to
+// another, the highest first. It reports whether more are wanted.
+func (s *selection) byFirst(rows iter.Seq[*barrier.Row], above, upTo uint64, yield func(hit) bool) bool {
+	var stops []stop
+	for row := range rows {
+		if first := row.First(); above < first && first <= upTo {
+			stops = append(stops, stop{first, row.Revision()})
+		}
+	}
+	slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(b.first, a.first) })
+	for _, at := range stops {
+		if h, ok := s.match(s.owner.Row(at.revision)); ok && !yield(h) {
+			return false
+		}
+	}
+	return true
 }
 
 // pass moves the walk beyond a record. It goes no further, to the next hit: a row
