@@ -28,6 +28,7 @@ func (j *judge) readMigrations() (all []*migration) {
 		for _, status := range migrationsIn(&step.Reply) {
 			m := byName[status.Name]
 			if m == nil || m.outcome == wire.Refused && status.State != wire.Refused && step.Start > m.began.latest {
+				status.Migration = j.asStarted(status.Migration, step)
 				m = &migration{
 					Migration: status.Migration, from: newPattern(status.From, status.From), to: newPattern(status.To, status.From),
 					began: moment{j.firstAsked(wire.StartMigration, status.Name), Never}, ended: moment{Never, Never}, evicting: Never,
@@ -41,6 +42,19 @@ func (j *judge) readMigrations() (all []*migration) {
 		j.settle(m)
 	}
 	return all
+}
+
+// asStarted puts back the owner that a status does not show, from the operator's call.
+func (j *judge) asStarted(shown wire.Migration, in *Step) wire.Migration {
+	if shown.From.Owner == nil || *shown.From.Owner != "{one owner}" {
+		return shown
+	}
+	for _, step := range j.steps {
+		if given := step.Call.Migration; given != nil && given.Name == shown.Name && step.Start <= in.End {
+			shown = *given
+		}
+	}
+	return shown
 }
 
 func migrationsIn(reply *wire.Reply) (statuses []wire.MigrationStatus) {

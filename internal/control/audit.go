@@ -32,7 +32,7 @@ func (m *Machine) administer(call *wire.Call) wire.Reply {
 
 // audit records an operator's call and its outcome.
 func (m *Machine) audit(call *wire.Call, refusal *memory.Error) {
-	entry := wire.AuditEntry{At: m.time, By: call.By, Action: call.Verb, Details: details(*call), Outcome: "ok"}
+	entry := wire.AuditEntry{At: m.time, By: call.By, Action: call.Verb, Details: details(m.redacted(*call)), Outcome: "ok"}
 	if refusal != nil {
 		entry.Outcome = string(refusal.Code)
 	}

@@ -109,7 +109,7 @@ func (m *Machine) View() *wire.View { return m.view }
 func (m *Machine) Tick() wire.Tick { return m.leases.Now }
 
 func (m *Machine) answer(call *wire.Call) wire.Reply {
-	if err := cmp.Or(m.admitActor(call.By), check(call), m.admitWhileRestoring(call.Verb)); err != nil {
+	if err := cmp.Or(m.admitActor(call.By), m.check(call), m.admitWhileRestoring(call.Verb)); err != nil {
 		return refuse(err)
 	}
 	switch call.Verb {
@@ -161,8 +161,12 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 // fence, and a floor that rises frees a commit and policies.
 func (m *Machine) advance() {
 	m.advanceMigration()
+	sealed := m.seals()
 	for _, fleet := range memory.Fleets {
 		m.advanceFloor(m.floors.Of(fleet))
+	}
+	if m.seals() && !sealed {
+		m.sealStored()
 	}
 	m.advanceMigration()
 	m.advancePolicies()

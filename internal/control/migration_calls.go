@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -15,7 +16,7 @@ import (
 const refusalTicks = 20
 
 func (m *Machine) start(call *wire.Call) wire.Reply {
-	spec, last, at := *call.Migration, m.latest(), m.find(call.Migration.Name)
+	spec, last, at := m.sealed(*call.Migration), m.latest(), m.find(call.Migration.Name)
 	if at >= 0 && !m.migrations[at].leftNoTrace() {
 		switch g := m.migrations[at]; {
 		case !bytes.Equal(wire.JSON(spec), wire.JSON(g.Order.Migration)):
@@ -31,7 +32,7 @@ func (m *Machine) start(call *wire.Call) wire.Reply {
 		}
 		return refuse(memory.Errorf(memory.Conflict, "migration %q is %s, and one is open at a time; %s", last.Order.Name, m.state(last), way))
 	}
-	if m.strict() {
+	if m.strict() && !rekey.Sealed(spec) { // which Admit has checked, with the names at hand
 		if err := m.checkReuse(spec); err != nil {
 			return refuse(err)
 		}

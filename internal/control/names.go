@@ -50,6 +50,14 @@ func (m *Machine) checkReuse(spec wire.Migration) *memory.Error {
 	return nil
 }
 
+// checkNewReuse is checkReuse for a call that may be a repeat.
+func (m *Machine) checkNewReuse(spec wire.Migration) *memory.Error {
+	if at := m.find(spec.Name); at >= 0 && !m.migrations[at].leftNoTrace() {
+		return nil
+	}
+	return m.checkReuse(spec)
+}
+
 // CheckNames refuses, before it is logged, a call that store version 2 would accept
 // and could only get wrong. From version 3 on the log sees to these itself.
 func (m *Machine) CheckNames(call *wire.Call) *memory.Error {
@@ -58,9 +66,7 @@ func (m *Machine) CheckNames(call *wire.Call) *memory.Error {
 	}
 	switch {
 	case call.Verb == wire.StartMigration && check(call) == nil:
-		if at := m.find(call.Migration.Name); at < 0 || m.migrations[at].leftNoTrace() {
-			return m.checkReuse(*call.Migration)
-		}
+		return m.checkNewReuse(*call.Migration)
 	case call.Verb == wire.SetPolicy && check(call) == nil:
 		ns, ps := call.Policy.Namespace, &m.policies
 		known := slices.ContainsFunc(ps.Waiting, in(ns)) || slices.ContainsFunc(ps.Ordered.Active, in(ns))

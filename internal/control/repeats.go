@@ -25,7 +25,7 @@ const (
 
 // once answers a call from the log.
 func (m *Machine) once(call *wire.Call) wire.Reply {
-	if !call.Verb.Administers() || check(call) != nil {
+	if !call.Verb.Administers() || m.check(call) != nil {
 		return m.answer(call)
 	}
 	if call.ID == 0 {

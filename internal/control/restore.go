@@ -137,7 +137,7 @@ func (m *Machine) restoreErrandDone(result *wire.ErrandResult) {
 	case len(m.oldNodes(plan.Fences.Store)) > 0:
 		b.refuseRestore(fmt.Sprintf("the backup's cluster had a store floor of %d; upgrade every node first", plan.Fences.Store))
 	default:
-		r := b.Restore
+		r, plan := b.Restore, m.SealPlan(plan)
 		r.State, r.Backup, r.Rows = wire.RestoreLoading, plan.Backup, plan.Rows
 		m.inherit(plan)
 		b.order(func(o *wire.BackupOrder) { o.Restore = plan })

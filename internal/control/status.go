@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -70,7 +71,7 @@ func dropOldReports(migrations []wire.MigrationStatus) {
 
 func (m *Machine) migrationStatus(g *migration) *wire.MigrationStatus {
 	status := &wire.MigrationStatus{
-		Migration: g.Order.Migration, State: m.state(g), DryRun: g.Order.DryRun, StartedAt: g.StartedAt,
+		Migration: rekey.Redact(g.Order.Migration), State: m.state(g), DryRun: g.Order.DryRun, StartedAt: g.StartedAt,
 		Paused: g.Order.Paused, RowsPerSecond: cmp.Or(g.Order.RowsPerSecond, wire.DefaultRowsPerSecond),
 		Counts: m.counts(g), WaitingFor: []string{}, Refusal: g.refusal(), Collision: g.Collision, Report: g.Report,
 	}

@@ -141,7 +141,7 @@ func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.
 			}
 		})
 	default:
-		err := c.state.CheckNames(call)
+		call, err := c.state.Admit(call)
 		if err == nil {
 			err = c.queue.Add(call, reply)
 		}

@@ -46,6 +46,7 @@ func (c *controlGroup) run(r *runner, next func() *wire.Errand, every, now time.
 			result.Problem = err.Error()
 		}
 		if !errors.Is(err, backup.ErrTooSoon) && c.replica.Leading() && c.state.ErrandNews(&result) {
+			result.Plan = c.state.SealPlan(result.Plan)
 			c.next.Errands, c.urgent = append(c.next.Errands, result), true
 			c.submit(now)
 		}

@@ -113,12 +113,13 @@ func (n *Node) schedulePass(last memory.Time) error {
 func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
 	p := &pass{began: present}
 	for _, g := range n.groups {
+		// The control group's log too: an operator's call may have named an owner.
+		p.trims = append(p.trims, trim{g, g.replica.Log().Applied()})
 		s, ok := g.machine.(*shardGroup)
 		if !ok {
 			continue
 		}
 		p.trimAt = now + min(followersNeed, n.purgeShare(waitsUpTo))
-		p.trims = append(p.trims, trim{g, g.replica.Log().Applied()})
 		if places, ok := s.claim(); ok {
 			p.marks = append(p.marks, mark{places, s.state.Swept(), g.replica.Log().Applied()})
 		}

@@ -70,12 +70,12 @@ func (a *area) each(other *area, holds func(stem, stem) bool) bool {
 }
 
 // area returns one that has every name which fits the pattern. It is exact if no
-// variable is followed by anything, or used twice.
+// variable is followed by anything or used twice, and the owner is not sealed.
 func (p *pattern) area() (a area, exact bool) {
 	var used []variable
-	exact = true
+	exact = !p.sealed()
 	stemOf := func(t *template) stem {
-		if t == nil {
+		if t == nil || t.seal != nil {
 			return stem{}
 		}
 		for _, h := range t.holes {

@@ -100,6 +100,8 @@ func (t *trail) through(m *Mapping, left *memory.Namespace) *trail {
 	switch {
 	case t.step == nil && len(moving) == 0 && !slices.ContainsFunc(t.rules, func(r rule) bool { return to.meets(&r.area) }):
 		return t
+	case t.step == nil && m.owners && !slices.ContainsFunc(t.rules, func(r rule) bool { return r.owner != stem{} }) && m.from.sealed():
+		return t // no rule tells owners apart
 	case t.step != nil || !exactFrom || !exactTo:
 		return &trail{step: m, before: t, left: left}
 	}

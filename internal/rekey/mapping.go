@@ -58,6 +58,9 @@ func (m *Mapping) compilePatterns(from, to wire.Pattern) *memory.Error {
 	if err := cmp.Or(fromErr, toErr); err != nil {
 		return err
 	}
+	if m.from.sealed() != m.to.sealed() {
+		return invalid("only one of from.owner and to.owner is sealed; write {{ and }} for literal braces")
+	}
 	m.owners = from.Owner != nil && *from.Owner != *to.Owner
 	m.namespaces = !slices.EqualFunc(m.from.labels, m.to.labels, sameTemplate)
 	if m.owners && (len(m.from.labels)+len(m.to.labels) > 0 || from.Key != nil) {

@@ -21,6 +21,10 @@ func parsePattern(side string, p wire.Pattern, vs *variables) (parsed pattern, r
 			return nil
 		}
 		t, err := parseTemplate(*text, vs)
+		if part == "owner" && isSealed(text) {
+			t = template{}
+			t.seal, err = parseSeal(*text)
+		}
 		if err != nil && refusal == nil {
 			refusal = invalid("%s.%s: %v", side, part, err)
 		}
@@ -92,7 +96,9 @@ func (p *pattern) matchLabels(ns memory.Namespace, b *bindings) (matched int, ok
 
 // render rewrites n, which fitted the source pattern with these bindings.
 func (p *pattern) render(n memory.Name, source *pattern, b *bindings) memory.Name {
-	if p.owner != nil {
+	if p.sealed() {
+		n.Owner = p.owner.seal.open(source.owner, n.Owner)
+	} else if p.owner != nil {
 		n.Owner = p.owner.render(b)
 	}
 	if len(p.labels)+len(source.labels) > 0 {

@@ -13,13 +13,13 @@ import (
 // broken it already (Ambiguous).
 
 // Reuses returns the migration whose retired names m would give to other records.
-// The history must have none open.
+// The history must have none open, and m must not be sealed.
 func (h *History) Reuses(m *Mapping) (migration string, reuses bool) {
 	if h == nil {
 		return "", false
 	}
 	if m.owners {
-		return chain{steps: append(slices.Clip(h.owners.steps), step{Mapping: m})}.reuses(len(h.owners.steps))
+		return chain{steps: append(slices.Clip(h.owners.steps), step{Mapping: m})}.reuses(len(h.owners.steps), m.to.example().Owner)
 	}
 	// A pattern that selects owners has an example of its own.
 	owners := []string{m.to.example().Owner}
@@ -34,7 +34,7 @@ func (h *History) Reuses(m *Mapping) (migration string, reuses bool) {
 			rows.owners = []string{owner}
 		}
 		rows.steps = append(slices.Clip(rows.steps), step{Mapping: m, ownerStage: len(h.owners.steps)})
-		if migration, reuses = rows.reuses(len(h.rows)); reuses {
+		if migration, reuses = rows.reuses(len(h.rows), owner); reuses {
 			break
 		}
 	}
@@ -42,8 +42,9 @@ func (h *History) Reuses(m *Mapping) (migration string, reuses bool) {
 }
 
 // reuses returns the earlier migration whose retired names step i plainly takes:
-// all of them, or some in a namespace that has been retired as a whole.
-func (c chain) reuses(i int) (migration string, _ bool) {
+// all of them, or some in a namespace that has been retired as a whole. Of the
+// owners that are sealed, it knows only the given one by name.
+func (c chain) reuses(i int, owner string) (migration string, _ bool) {
 	next := c.steps[i]
 	given, tried := next.to.example(), map[memory.Name]bool{}
 	for _, s := range slices.Backward(c.steps[:i]) {
@@ -53,6 +54,9 @@ func (c chain) reuses(i int) (migration string, _ bool) {
 			continue
 		}
 		tried[retired] = s.namespaces
+		if pattern.sealed() && pattern.owner.seal.matches(owner) {
+			retired.Owner = owner
+		}
 		if c.takes(i, retired) {
 			return s.name, true
 		}
@@ -142,7 +146,7 @@ func (c chain) ambiguous(n memory.Name) bool {
 		case held.lostAt < 0:
 			return true
 		}
-		_, plainly := c.reuses(held.lostAt)
+		_, plainly := c.reuses(held.lostAt, n.Owner)
 		return plainly
 	})
 }

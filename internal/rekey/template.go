@@ -56,6 +56,7 @@ func (b *bindings) bind(v variable, text string) bool {
 type template struct {
 	prefix string
 	holes  []hole
+	seal   *seal // in place of both, for an owner
 }
 
 // A hole is a variable and the literal text after it, which only the last may lack.
@@ -100,6 +101,9 @@ func parseTemplate(text string, vs *variables) (template, error) {
 // match binds the template's variables. Each but the last takes as little as it
 // can, so nothing is tried twice.
 func (t *template) match(text string, b *bindings) bool {
+	if t.seal != nil {
+		return t.seal.matches(text)
+	}
 	text, ok := strings.CutPrefix(text, t.prefix)
 	if !ok || len(t.holes) == 0 {
 		return ok && text == ""
@@ -136,7 +140,15 @@ func (t *template) excludes(other *template) bool {
 	if t == nil || other == nil {
 		return false
 	}
-	if len(t.holes)+len(other.holes) == 0 {
+	if other.seal != nil {
+		t, other = other, t
+	}
+	switch {
+	case other.seal != nil:
+		return t.seal.hash != other.seal.hash
+	case t.seal != nil:
+		return len(other.holes) == 0 && !t.seal.matches(other.prefix)
+	case len(t.holes)+len(other.holes) == 0:
 		return t.prefix != other.prefix
 	}
 	return !strings.HasPrefix(t.prefix, other.prefix) && !strings.HasPrefix(other.prefix, t.prefix)

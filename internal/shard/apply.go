@@ -130,6 +130,7 @@ func (st *step) amend(change func(*rules)) error {
 		amended = *st.rules
 	}
 	change(&amended)
+	amended.sealOwners()
 	st.rules = &amended
 	return cmp.Or(st.checkBinary(), amended.compile(st.id))
 }

@@ -42,7 +42,7 @@ func required() []Case {
 		forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitReplayed, heirFollowed, parentProbed,
-		purgeSearched, purgeHeldUp, receiptForged,
+		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
 		lateCopySent,
 		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
 		reuseRefused,

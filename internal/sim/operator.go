@@ -94,6 +94,7 @@ func (w *world) startRekey(version memory.Version) string {
 	} else {
 		w.poll(get, prepared)
 	}
+	w.searchForPatterns(&spec)
 	if w.oneIn(5) {
 		w.ask(wire.Call{Verb: wire.PaceMigration, Name: spec.Name, Paused: new(true)})
 		w.linger()

@@ -24,7 +24,7 @@ type aliases struct {
 func (k *Rekey) apply(a alias) (alias, bool) {
 	owner, selected := strings.CutPrefix(a.Owner, k.From.Owner)
 	key, keyed := strings.CutPrefix(a.Key, k.From.Key)
-	if !selected || !keyed || !k.From.Namespace.Covers(a.Namespace) {
+	if !selected || k.Literal && owner != "" || !keyed || !k.From.Namespace.Covers(a.Namespace) {
 		return a, false
 	}
 	below := a.Namespace.Labels()[len(k.From.Namespace.Labels()):]

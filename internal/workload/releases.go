@@ -29,6 +29,8 @@ type Rekey struct {
 	Shelf  int    `json:"shelf"` // the one that it moves, or -1 for whole owners
 	From   Layout `json:"from"`
 	To     Layout `json:"to"`
+	// Literal says that the layouts have one owner's whole names, and not prefixes.
+	Literal bool `json:"literal"`
 	// Reuses says that it may give a retired name to other records, which store version 3 refuses.
 	Reuses bool `json:"reuses"`
 }
@@ -51,7 +53,7 @@ const (
 	Everything             // namespace, keys and fields at once
 	SomeOwners             // a new namespace, for the owners that a pattern selects
 	Reclaim                // into a retired namespace, this shelf's or another's
-	Owners                 // a new prefix for whole owners
+	Owners                 // a new prefix for whole owners or, unless the form is asked for, a new name for one
 	Nest                   // into a live namespace that has another shelf in it
 	Again                  // repeats the shelf's or the owners' rolled-back re-key, or undoes the committed one
 	forms
@@ -80,7 +82,10 @@ func (w *World) DrawRekey(r *Releases, rng *rand.Rand, version memory.Version, a
 	k.Reuses = slices.ContainsFunc(r.Rekeys, func(k Rekey) bool { return k.Reuses && k.Active })
 	switch {
 	case form == Again && canAgain && !k.Reuses: // or another shelf may be there by now
-		k.Shelf, k.From, k.To = again.Shelf, again.From, again.To
+		k.Shelf, k.From, k.To, k.Literal = again.Shelf, again.From, again.To, again.Literal
+	case form == Owners && len(among) == 0 && rng.IntN(2) == 0:
+		owner := r.aliases(w.record(rng.IntN(w.HotOwners), 0).Name, version).usual.Owner
+		k.Shelf, k.From, k.To, k.Literal = -1, Layout{Owner: owner}, Layout{Owner: owner + "~" + fresh}, true
 	case form == Owners:
 		k.Shelf, k.From, k.To = -1, Layout{Owner: r.ownerPrefix()}, Layout{Owner: fresh + ":"}
 	case form == Keys || k.From.Namespace.IsRoot():
@@ -150,7 +155,7 @@ func (w *World) layout(r *Releases, shelf int) Layout {
 
 func (r *Releases) ownerPrefix() (prefix string) {
 	for _, k := range r.Rekeys {
-		if k.Shelf < 0 && k.State == wire.Committed {
+		if k.Shelf < 0 && !k.Literal && k.State == wire.Committed {
 			prefix = k.To.Owner
 		}
 	}
@@ -172,7 +177,7 @@ func (r *Releases) again(rng *rand.Rand) (_ Rekey, ok bool) {
 		if k.State == wire.Committed {
 			k.From, k.To = k.To, k.From
 		}
-		toldApart := !strings.HasPrefix(k.From.Owner, k.To.Owner) || !strings.HasPrefix(k.From.Key, k.To.Key) || !k.To.Namespace.Covers(k.From.Namespace)
+		toldApart := k.Literal || !strings.HasPrefix(k.From.Owner, k.To.Owner) || !strings.HasPrefix(k.From.Key, k.To.Key) || !k.To.Namespace.Covers(k.From.Namespace)
 		if toldApart && (shelf < 0 || k.From.Owner == "") {
 			possible = append(possible, k)
 		}
@@ -232,6 +237,10 @@ func (w *World) vacant(r *Releases) (retired []Layout) {
 
 func (k *Rekey) migration() wire.Migration {
 	m := wire.Migration{Name: k.Name, Version: k.Version}
+	if k.Literal {
+		m.From.Owner, m.To.Owner = new(literal(k.From.Owner)), new(literal(k.To.Owner))
+		return m
+	}
 	if k.From.Owner != k.To.Owner {
 		m.From.Owner, m.To.Owner = new(literal(k.From.Owner)+"{owner}"), new(literal(k.To.Owner)+"{owner}")
 		return m
