@@ -15,4 +15,6 @@ ignores those names, so the reply says that they were checked, and the client re
 **Restores.** A restored shard has the lost cluster's evidence, and a ledger of its own new disks. A receipt sealed anew would have said `purged` of
 disks that nobody has seen. Evidence from before the restore therefore verifies nothing.
 
-**Not closed.** Whoever guesses an erase's microsecond can see `erased` between its commit and its confirmation. That erase has happened.
+**A guessed receipt.** Whoever guessed an erase's microsecond could at first see `erased` between its commit and its confirmation. The answer now waits as a repeat of the
+erase would: for the owner's replies to lapse, and for the backup target if that may lack a note as old as the erase. Waiting for the whole journal was simpler, but an
+outage of the target would then have failed every earlier receipt.

@@ -45,6 +45,15 @@ func TestMemoryCommands(t *testing.T) {
 		"line 1: expiry_required", "line 4: invalid_request", "Imported 1 memory.", "2 lines were refused")
 
 	term.expect(1, `lethe receipt -xPUS0-9Rsn2SAcItm4whAFMRl6vSWQGAJp6fFMsCAHz5V3HPB0-mg4 --wait`, "issued no such receipt")
+	receiptOf := func(erase string) string { return `lethe receipt $(lethe erase ` + erase + ` --json | cut -d'"' -f4) ` }
+	term.expect(0, receiptOf(`-o cy -n a/b -k 1`)+`-o cy -n a/b -k 1`)
+	term.expect(0, receiptOf(`-o cy -k 1`)+`-o cy -k 1`)
+	term.expect(0, receiptOf(`-o cy -n a --all`)+`-o cy -n a`)
+	term.expect(0, receiptOf(`-o cy --all`)+`-o cy`)
+	for _, other := range []string{`-o cy`, `-o cy -n a/b`, `-o cy -n a/b -k 2`, `-o di -n a/b -k 1`} {
+		term.expect(1, receiptOf(`-o cy -n a/b -k 1`)+other, "not that of this erase")
+	}
+	term.expect(1, receiptOf(`-o cy -k 1`)+`-k 1`, "owner is missing")
 	term.expect(0, `lethe node status`, "node 3 at")
 
 	term.cluster.Gateways[0].Kill()

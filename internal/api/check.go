@@ -71,8 +71,6 @@ func (s *Search) check() *memory.Error {
 	return cmp.Or(s.Selection.check(), checkEmbedding(s.Embedding))
 }
 
-// An erase must spell out its scope. A field too many or too few may mean that
-// it would destroy more than the caller thinks, or confirm the wrong thing.
 func (g *GetReceipt) check() *memory.Error {
 	if g.Erase == nil {
 		return nil
@@ -80,6 +78,8 @@ func (g *GetReceipt) check() *memory.Error {
 	return g.Erase.check()
 }
 
+// An erase must spell out its scope. A field too many or too few may mean that
+// it would destroy more than the caller thinks, or confirm the wrong thing.
 func (e *Erase) check() *memory.Error {
 	switch e.Scope {
 	case KeyScope:

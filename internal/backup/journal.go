@@ -93,6 +93,19 @@ func (j *Journal) Unshipped(r kv.Reader) *Shipment {
 	return s
 }
 
+// MayOwe reports whether the target may still lack a note of that time.
+func (j *Journal) MayOwe(r kv.Reader, at memory.Time) (bool, error) {
+	switch {
+	case j.Shipped >= j.Last.Note:
+		return false, nil
+	case j.Shipped == 0 && j.Parent.Shard != 0: // its first note stands in for its parent's
+		return true, nil
+	}
+	var oldest Note
+	err := json.Unmarshal(r.Get(j.key(j.Shipped+1)), &oldest)
+	return oldest.Time <= at, err
+}
+
 // Ship returns nil once a restore is sure to find the notes, or to miss them.
 // Any replica may ship what its log has committed, as often as it likes.
 func (s *Shipment) Ship(b Bucket) error {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/memory"
 )
 
 func (c *call) receipt(ctx context.Context, body *api.GetReceipt) (any, error) {
@@ -20,6 +21,11 @@ func (c *call) receipt(ctx context.Context, body *api.GetReceipt) (any, error) {
 
 func (c *call) receiptStatus(ctx context.Context, body *api.GetReceipt) (client.ReceiptStatus, error) {
 	if e := body.Erase; e != nil {
+		if e.Key != nil { // the client would take an empty one for none
+			if err := memory.CheckText("key", *e.Key); err != nil {
+				return client.ReceiptStatus{}, err
+			}
+		}
 		return c.client.ReceiptOf(ctx, body.Receipt, client.Erase{Owner: e.Owner, Namespace: e.Namespace, Key: orZero(e.Key)}, c.options()...)
 	}
 	return c.client.Receipt(ctx, body.Receipt, c.options()...)

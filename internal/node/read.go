@@ -109,9 +109,12 @@ func (s *shardGroup) serve(req *request, p *pace) {
 			s.node.post(func(time.Duration) { s.notePile(pile) })
 		}
 		resp.Validity = validity
-		if req.Renews() && resp.Err == nil {
+		switch {
+		case resp.Err == nil && req.Renews():
 			s.renewRead(req, resp)
-		} else {
+		case resp.Err == nil && req.Ops[0].Kind == wire.GetPurge:
+			s.onLoop(req, func(now time.Duration) { s.answerReceipt(req, resp, now) })
+		default:
 			req.answer(resp)
 		}
 	}
@@ -182,6 +185,8 @@ func (s *shardGroup) grant(req *request, asked time.Duration) (place memory.Hash
 	switch op := &req.Ops[0]; op.Kind {
 	case wire.ListOwners:
 		return place, s.node.horizon.GrantAll(req.arrived, asked)
+	case wire.GetPurge: // its reply holds no record, and must not wait for itself
+		return op.Row.Place, wire.MaxValidity
 	case wire.Locate:
 		place = op.Row.Place
 	default:
