@@ -133,7 +133,7 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 	w := waiters.Get().(*waiter)
 	defer waiters.Put(w)
 	call := start(w.wake)
-	if call.Writes() {
+	if call.Changes() {
 		if request, ok := arrival.From(ctx); ok {
 			call.Relayed(request.Start(), request.NotAfter)
 		}

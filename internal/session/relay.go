@@ -37,5 +37,21 @@ func (r relay) notAfter(c *Call) memory.Time {
 	return cmp.Or(r.stamp, c.session.clock.at(start).Add(wire.DefaultNotAfter))
 }
 
-// Writes reports whether the call may change anything.
-func (c *Call) Writes() bool { return c.writes }
+var errLateRenewal = memory.Errorf(memory.Unavailable, "the read has waited too long to renew what it finds; try again")
+
+// renewBy returns the last moment at which a read's next attempt may renew. One that
+// had waited here would lengthen lives, even of records that were put after it was sent.
+func (r relay) renewBy(c *Call) (_ memory.Time, inTime bool) {
+	now := c.session.clock.at(c.now)
+	last := now.Add(wire.RenewWithin)
+	if r.relayed {
+		last = min(last, r.notAfter(c))
+	}
+	return last, last >= now
+}
+
+// Changes reports whether the call may change anything.
+func (c *Call) Changes() bool {
+	j, data := c.job.(*dataJob)
+	return c.writes || data && j.attempt.Renews()
+}

@@ -27,3 +27,18 @@ func TestARelayedWriteCountsFromItsArrival(t *testing.T) {
 		equal(w, "a raise's not-after time", w.calls[len(w.calls)-1].NotAfter, test.want)
 	}
 }
+
+func TestARelayedReadRenewsOnlyWhileAWriteCouldApply(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	read := request(wire.Get)
+	read.Ops[0].Renew = true
+	waited := func(d time.Duration) *Call {
+		return w.begin(func(wake func()) *Call { return w.session.Start(&read, wake).Relayed(w.now-d, 0) })
+	}
+	present := w.session.Now()
+	w.ends(waited(wire.DefaultNotAfter-time.Second), "")
+	equal(w, "its not-after time", w.last().NotAfter, present.Add(time.Second))
+	w.ends(waited(time.Minute), memory.Unavailable)
+	equal(w, "the last that was sent", w.last().NotAfter, present.Add(time.Second))
+}

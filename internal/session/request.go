@@ -134,7 +134,11 @@ func (j *dataJob) route(c *Call) *group {
 	shard := j.detour.around(routes.shardOf(place), place)
 	c.place, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id
 	if !c.writes && j.attempt.Renews() {
-		j.attempt.NotAfter = c.session.clock.at(c.now).Add(wire.RenewWithin)
+		var inTime bool
+		if j.attempt.NotAfter, inTime = j.relay.renewBy(c); !inTime {
+			c.fail(errLateRenewal)
+			return nil
+		}
 	}
 	if c.attempts == 0 {
 		j.attempt.Validity = j.firstValidity(c)
@@ -203,7 +207,7 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 			c.session.link.observe(likely, c.now)
 		}
 	}
-	if j.attempt.Reads() {
+	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
 		return j.receiveContent(c, f, response)
 	}
 	written := Reply{response, never}

@@ -28,7 +28,7 @@ type Request struct {
 	MaxReplyBytes int // of records, for a request that only reads; 0 for no limit of its own
 
 	// Only for requests that write. They are the same in every attempt. A read that
-	// renews has a NotAfter too, which is RenewWithin from each attempt's send.
+	// renews has a NotAfter too, which is at most RenewWithin from each attempt's send.
 	ID       memory.Hash
 	NotAfter memory.Time
 	// Fingerprint is a hash of Ops if the caller chose ID, and otherwise zero.
