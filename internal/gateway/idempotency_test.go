@@ -90,3 +90,27 @@ func TestEveryRouteHonoursAKeyOrRefusesIt(t *testing.T) {
 	save := toolCall("save_memory", `{"text": "tea"}`)
 	c.dial(nil).send(raw(http.MethodPost, pathMCP, "["+save+","+save+"]", asMCP("Idempotency-Key: both")...)).reply().isRefusal(t, 400, memory.InvalidRequest)
 }
+
+func TestARepeatedForgetGivesItsFirstResult(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: doors(t)})
+	forget := func(key string) reply {
+		return c.dial(nil).send(raw(http.MethodPost, pathMCP, toolCall("forget_memory", `{"key": "k"}`), asMCP("Idempotency-Key: "+key)...)).reply()
+	}
+	put := func() { c.ok(api.PathPut, `{"owner": "ana", "key": "k", "value": 1, "ttl_seconds": 600}`) }
+	missed := forget("missed")
+	put()
+	found := forget("found")
+	if !strings.Contains(missed.Raw, "not_found") || found.Get("result.isError").Bool() || !strings.Contains(found.Raw, "receipt") {
+		t.Fatalf("a miss got %s, and a hit %s", missed.Raw, found.Raw)
+	}
+	for range 2 { // without the memory, and with a new one
+		for key, first := range map[string]reply{"missed": missed, "found": found} {
+			if repeat := forget(key); repeat.Raw != first.Raw {
+				t.Errorf("the repeat got %s, not %s", repeat.Raw, first.Raw)
+			}
+		}
+		c.ok(api.PathList, `{"owner": "ana"}`).has(t, "epoch", "3")
+		put()
+	}
+}

@@ -152,11 +152,30 @@ func (t *Toolbox) get(ctx context.Context, in nameInput) (string, error) {
 // that got the name wrong would tell the user that the memory is gone.
 func (t *Toolbox) forget(ctx context.Context, in nameInput) (string, error) {
 	_, looked := t.get(ctx, in)
-	text, err := t.erase(ctx, &api.Erase{Owner: t.Owner, Scope: api.KeyScope, Namespace: append([]string{}, in.Namespace...), Key: &in.Key})
-	if err == nil && memory.CodeOf(looked) == memory.NotFound {
+	erase := &api.Erase{Owner: t.Owner, Scope: api.KeyScope, Namespace: append([]string{}, in.Namespace...), Key: &in.Key}
+	missing := memory.CodeOf(looked) == memory.NotFound
+	text, err := t.eraseNoting(ctx, erase, missing)
+	if t.IdempotencyKey != "" && memory.CodeOf(err) == memory.Conflict { // the first look may have ended otherwise
+		missing = !missing
+		text, err = t.eraseNoting(ctx, erase, missing)
+	}
+	if err == nil && missing {
 		return "", memory.Errorf(memory.NotFound, "%s. If there once was, whatever was derived from it is now erased: %s", errNoMemory.Message, text)
 	}
 	return text, err
+}
+
+// eraseNoting leaves word of the look for a repeat, whose own look comes too late. A
+// shard remembers which request took an idempotency key and refuses any other, so a
+// miss is sent as another request with the same effect: the erase twice over.
+func (t *Toolbox) eraseNoting(ctx context.Context, erase *api.Erase, missing bool) (string, error) {
+	if !missing || t.IdempotencyKey == "" {
+		return t.erase(ctx, erase)
+	}
+	inBatch := *erase
+	inBatch.Owner = ""
+	twice := &api.Batch{Owner: t.Owner, Operations: []api.Operation{{Erase: &inBatch}, {Erase: &inBatch}}}
+	return ask(ctx, t, api.PathBatch, twice, func(all *api.Results[api.Erased]) any { return showErased(&all.Results[0]) })
 }
 
 func (t *Toolbox) forgetAll(ctx context.Context, _ struct{}) (string, error) {
@@ -164,10 +183,12 @@ func (t *Toolbox) forgetAll(ctx context.Context, _ struct{}) (string, error) {
 }
 
 func (t *Toolbox) erase(ctx context.Context, erase *api.Erase) (string, error) {
-	return ask(ctx, t, api.PathErase, erase, func(erased *api.Erased) any {
-		return struct {
-			Erased  bool   `json:"erased"`
-			Receipt string `json:"receipt"`
-		}{true, erased.Receipt}
-	})
+	return ask(ctx, t, api.PathErase, erase, showErased)
+}
+
+func showErased(erased *api.Erased) any {
+	return struct {
+		Erased  bool   `json:"erased"`
+		Receipt string `json:"receipt"`
+	}{true, erased.Receipt}
 }
