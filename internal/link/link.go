@@ -91,7 +91,7 @@ func (l *Link) Flush() {
 // post fails only for mail that is far past fullBytes.
 func (l *Link) post(mail *wire.Mail, size int) error {
 	frame := codec.Append(append(make([]byte, 0, 64+letterBytes+size), byte(wire.PeerFrame)), mail)
-	if len(frame) > wire.MaxFrameBytes {
+	if len(frame) > wire.MaxMailBytes {
 		return wire.ErrFrameTooLarge
 	}
 	l.send(frame)

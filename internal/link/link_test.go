@@ -78,8 +78,8 @@ func TestOtherClustersAreIgnored(t *testing.T) {
 }
 
 func TestALetterThatFitsNoFrameIsRefusedAndALargeOneTravelsAlone(t *testing.T) {
-	e, body := newEnd(t, 1, 2, 10), make([]byte, wire.MaxFrameBytes)
-	if err := errors.Join(e.Send(wire.Letter{Body: body[:500_000]}), e.Send(wire.Letter{Body: body[:wire.MaxFrameBytes-100]})); err != nil || len(e.sent) != 2 {
+	e, body := newEnd(t, 1, 2, 10), make([]byte, wire.MaxMailBytes)
+	if err := errors.Join(e.Send(wire.Letter{Body: body[:500_000]}), e.Send(wire.Letter{Body: body[:wire.MaxMailBytes-100]})); err != nil || len(e.sent) != 2 {
 		t.Fatalf("got %d frames, and %v", len(e.sent), err)
 	}
 	if err := e.Send(wire.Letter{Body: body}); !errors.Is(err, wire.ErrFrameTooLarge) || len(e.sent) != 2 {

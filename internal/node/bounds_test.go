@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"errors"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -45,6 +46,12 @@ func TestRenewalsWithLongNamesLeaveTheControlGroupWorking(t *testing.T) {
 // Store version 2 could log a command that no frame carries. After a power loss
 // no replica may vote for a shorter log than that one.
 func TestAControlGroupThatLoggedTooLargeAnEntryRecovers(t *testing.T) {
+	for _, size := range []int{wire.MaxFrameBytes + 1, wire.MaxFrameBytes, wire.MaxFrameBytes - 20} {
+		t.Run(strconv.Itoa(size), func(t *testing.T) { testRecoveryFromAnEntryOf(t, size) })
+	}
+}
+
+func testRecoveryFromAnEntryOf(t *testing.T, size int) {
 	c := newCluster(t, 2, 2, 2)
 	c.do(put("k", time.Hour))
 	leader := c.controlLeader()
@@ -56,7 +63,10 @@ func TestAControlGroupThatLoggedTooLargeAnEntryRecovers(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	data := codec.Append(nil, wire.JSONEntry(wire.CommandEntry, wire.Command{Calls: []wire.Call{{Name: strings.Repeat("x", wire.MaxFrameBytes)}}}))
+	naming := func(bytes int) []byte {
+		return codec.Append(nil, wire.JSONEntry(wire.CommandEntry, wire.Command{Calls: []wire.Call{{Name: strings.Repeat("x", bytes)}}}))
+	}
+	data := naming(2*size - len(naming(size)))
 	b, last := leader.disk.Batch(), log.Last()
 	if err := errors.Join(log.Append(b, []*raftpb.Entry{{Term: &last.Term, Index: new(last.Index + 1), Data: data}}), b.Commit()); err != nil {
 		t.Fatal(err)

@@ -2,9 +2,10 @@ package raftlog
 
 import "github.com/lanternway/lethe/internal/wire"
 
-// DropUnsendable cuts a log that has just been opened before the first entry that no
-// frame can carry. Store version 2 could log such an entry, and its group then
-// committed nothing more for as long as that log led.
+// DropUnsendable cuts a log that has just been opened before the first entry that is
+// larger than a frame. Store version 2 could log such an entry, and its group then
+// committed nothing more for as long as that log led. One that is a little smaller
+// may have been sent and committed, so it stays, and mail has room for it.
 //
 // No other replica can have that entry, and so none has a later one of this log.
 // Among several voters, nothing that is cut was ever committed. It must come before

@@ -57,7 +57,7 @@ func (r *frameReader) header() (call uint64, size int, err error) {
 		return 0, 0, err
 	}
 	size, call = int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint64(header[4:])
-	if size > wire.MaxFrameBytes {
+	if size > frameLimit(call) {
 		if string(header[:4]) == "HTTP" {
 			return 0, 0, errors.New("it speaks HTTP, as a gateway does; give a storage node's address, which `lethe status` shows")
 		}
@@ -93,4 +93,12 @@ func (r *frameReader) hasNext() bool {
 	}
 	header, _ := r.Peek(headerBytes)
 	return r.Buffered()-headerBytes >= int(binary.BigEndian.Uint32(header))
+}
+
+// frameLimit returns the most bytes of a call's frame. Mail belongs to no call.
+func frameLimit(call uint64) int {
+	if call == oneWay {
+		return wire.MaxMailBytes
+	}
+	return wire.MaxFrameBytes
 }

@@ -48,7 +48,7 @@ func (o *outbox) add(call uint64, frame []byte, share *ration.Share) (first bool
 	switch {
 	case o.closed:
 		return false, net.ErrClosed
-	case len(frame) > wire.MaxFrameBytes:
+	case len(frame) > frameLimit(call):
 		return false, wire.ErrFrameTooLarge
 	case len(o.queued)+len(frame) > maxQueuedBytes:
 		return false, errQueueFull

@@ -24,3 +24,12 @@ func TestWhatFitsNoFrameIsAnErrorToItsCaller(t *testing.T) {
 		}
 	}
 }
+
+func TestMailMayBeALittleLargerThanAFrame(t *testing.T) {
+	arrived := make(chan int, 1)
+	_, address := serve(t, func(frame []byte, _ func([]byte)) { arrived <- len(frame) })
+	newPool(t).Send(address, make([]byte, wire.MaxMailBytes))
+	if size := <-arrived; size != wire.MaxMailBytes {
+		t.Errorf("%d bytes arrived", size)
+	}
+}

@@ -22,7 +22,7 @@ func newRations(memoryBytes int64) *rations {
 	return &rations{
 		seats:   ration.NewRoom(ration.Connections(memoryBytes)),
 		calls:   ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
-		mail:    ration.NewRoom(max(memoryBytes/16, wire.MaxFrameBytes)),
+		mail:    ration.NewRoom(max(memoryBytes/16, wire.MaxMailBytes)),
 		replies: ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
 	}
 }

@@ -44,9 +44,11 @@ const (
 	MaxRecordsBytes = 24 << 20 // in one response; a list ends its page early to stay below
 	MaxFrameBytes   = 32 << 20
 	MaxEntryBytes   = MaxFrameBytes - 1<<20
-	MaxOps          = 1000 // in one request
-	MaxLimit        = 1000 // results of one read
-	MaxOffset       = 100_000
+	// MaxMailBytes lets mail carry any entry that a log keeps, which may fill a frame by itself.
+	MaxMailBytes = MaxFrameBytes + 4<<10
+	MaxOps       = 1000 // in one request
+	MaxLimit     = 1000 // results of one read
+	MaxOffset    = 100_000
 
 	DefaultValidity = 50 * time.Millisecond
 	MaxValidity     = 750 * time.Millisecond
