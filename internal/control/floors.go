@@ -9,8 +9,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// maxProofLines bounds the leases and shards in one list of proofs, so that it fits a frame.
-const maxProofLines = 100_000
+// maxProofsBytes bounds a list of several proofs, so that it fits a frame. One alone always does.
+const maxProofsBytes = wire.MaxFrameBytes / 2
 
 func (m *Machine) raise(f *floor.Floor, target memory.Version, evict bool) wire.Reply {
 	if target <= f.Version {
@@ -149,15 +149,16 @@ func (m *Machine) raisedStatus(f *floor.Floor, version memory.Version) *wire.Flo
 
 // listProofs returns the proofs of a fleet and a version; either may be left out.
 func (m *Machine) listProofs(fleet memory.Fleet, version memory.Version) (reply wire.Reply) {
-	lines := 0
 	for _, proof := range m.proofs {
 		if (fleet == "" || proof.Fleet == fleet) && (version == 0 || proof.Version == version) {
 			reply.Proofs = append(reply.Proofs, proof)
-			lines += len(proof.Leases) + len(proof.Shards)
 		}
 	}
-	if lines > maxProofLines && len(reply.Proofs) > 1 {
-		return refuse(memory.Errorf(memory.TooLarge, "the %d proofs are too long for one reply; ask for one by its fleet and version", len(reply.Proofs)))
+	size := 0
+	for i := 0; i < len(reply.Proofs) && len(reply.Proofs) > 1; i++ {
+		if size += len(wire.JSON(reply.Proofs[i])); size > maxProofsBytes {
+			return refuse(memory.Errorf(memory.TooLarge, "the %d proofs are too long for one reply; ask for one by its fleet and version", len(reply.Proofs)))
+		}
 	}
 	return reply
 }
