@@ -18,6 +18,7 @@ func (o *owner) checkConditions() {
 			if op.IfEpoch != nil && r.minEpoch > *op.IfEpoch {
 				o.violate(r.end, []Promise{Gone, Linearizable}, "a write applied though an erase came after its if_epoch").cite(w)
 			}
+			o.checkEpochs(w)
 			switch {
 			case w.record == nil:
 			case op.IfRevision != nil && *op.IfRevision == 0:
@@ -106,7 +107,7 @@ func (o *owner) mayFail(w *write) bool {
 	op, code := w.op, w.call.Err
 	switch {
 	case code == memory.StaleEpoch:
-		return op.IfEpoch != nil && o.mayHaveEpochAbove(*op.IfEpoch, w.end)
+		return op.IfEpoch != nil && o.mayHaveEpochAbove(*op.IfEpoch, w.end) || o.mayBeStale(w)
 	case code == memory.NotFound && op.derives():
 		return o.mayLackSource(w)
 	case op.Kind != wire.Touch && op.IfRevision == nil, code == memory.NotFound && op.Kind != wire.Touch:

@@ -68,6 +68,10 @@ type Op struct {
 	IfEpoch    *uint64         `json:"if_epoch,omitempty"`
 	Sources    []memory.Source `json:"sources,omitempty"`
 
+	KeepSources    bool    `json:"keep_sources,omitempty"`
+	IfOwnerEpoch   *uint64 `json:"if_owner_epoch,omitempty"`
+	IfSourcesEpoch *uint64 `json:"if_sources_epoch,omitempty"`
+
 	Filter string `json:"filter,omitempty"` // top-level fields to literals; operators are not modelled
 	Limit  int    `json:"limit,omitempty"`
 	Renew  bool   `json:"renew,omitempty"`

@@ -133,7 +133,7 @@ func (o *owner) choose(s *sighting, found placement, touches []*write, tangled m
 func (o *owner) standIn(w *write) *write {
 	alone := *w
 	alone.raises, alone.op = 0, new(*w.op)
-	alone.op.IfEpoch, alone.op.IfRevision = nil, nil
+	alone.op.IfEpoch, alone.op.IfRevision, alone.op.IfOwnerEpoch, alone.op.IfSourcesEpoch = nil, nil, nil, nil
 	alone.request = &request{call: w.call, outcome: unknown, writes: []*write{&alone}, start: w.start, end: Never, maxEpoch: anyEpoch}
 	o.requests = append(o.requests, alone.request)
 	return &alone

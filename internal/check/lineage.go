@@ -70,6 +70,11 @@ func guessLineage(put *write) (l lineage) {
 			l.sure = union(l.sure, meant...)
 		}
 	}
+	if put.op.KeepSources {
+		for _, t := range put.targets {
+			l.likely = union(l.likely, forebears(t.record.parents...)...)
+		}
+	}
 	return l
 }
 
@@ -79,6 +84,9 @@ func (o *owner) trace(v *write) {
 	case v.op.Kind == wire.Put:
 		for _, meant := range v.parents {
 			o.inherit(v, meant)
+		}
+		if v.op.KeepSources {
+			o.keepSources(v)
 		}
 	case v.source == nil:
 		v.likely = forebears(v.record.parents...)
@@ -126,7 +134,7 @@ func (o *owner) mayLackSource(w *write) bool {
 // needs returns the store version that brought what a call uses, or zero for the first.
 func (c *Call) needs() memory.Version {
 	switch {
-	case c.renews():
+	case c.renews(), slices.ContainsFunc(c.Ops, func(op Op) bool { return op.revises() }):
 		return renewingVersion
 	case slices.ContainsFunc(c.Ops, func(op Op) bool { return op.derives() }):
 		return derivingVersion

@@ -126,6 +126,7 @@ func operationOf(owner string, op wire.Op) client.Operation {
 		return client.PutRequest{
 			Owner: owner, Namespace: labels, Key: op.Key, Lifetime: lifetime, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch,
 			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Unindexed: op.Unindexed, DerivedFrom: sources,
+			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
 		}
 	case wire.Touch:
 		return client.TouchRequest{Owner: owner, Namespace: labels, Key: op.Key, Lifetime: lifetime, IfRevision: op.IfRevision, IfEpoch: op.IfEpoch}

@@ -70,6 +70,7 @@ func bodyOf(owner string, op wire.Op) (path string, body any, batched api.Operat
 		put := &api.Put{
 			Name: name, Lifetime: lifetimeOf(op.Lifetime), Conditions: conditions,
 			Value: op.Value, Embedding: op.Embedding.AppendTo(nil), Index: new(!op.Unindexed),
+			KeepSources: op.KeepSources, IfOwnerEpoch: op.IfOwnerEpoch, IfSourcesEpoch: op.IfSourcesEpoch,
 		}
 		for _, s := range op.Sources {
 			put.DerivedFrom = append(put.DerivedFrom, api.Source{Namespace: s.Namespace.Labels(), Key: s.Key})

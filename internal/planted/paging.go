@@ -30,7 +30,7 @@ var pagingBugs = []bug{
 	{
 		name: "renewal-not-awaited", promise: check.Saved,
 		mistake: "A read that renews is answered like any other.",
-		edits:   []edit{{"node/read.go", `if req.Renews() && resp.Err == nil {`, `if false {`}},
+		edits:   []edit{{"node/read.go", `case resp.Err == nil && req.Renews():`, `case false:`}},
 	},
 	{
 		name: "renewal-adds-to-the-lifetime", promise: check.Saved,

@@ -60,6 +60,9 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 		if kind == wire.Put && p.Derives && p.oneIn(2) {
 			op.Sources = p.sources(r, owner)
 		}
+		if kind == wire.Put && p.Renews && p.oneIn(3) {
+			p.revise(&op, call.Owner)
+		}
 		call.Ops, writes = append(call.Ops, op), writes || kind.Writes()
 	}
 	if !writes && p.Renews && owner%2 == 0 && p.oneIn(8) { // the other owners' deadlines stay exact

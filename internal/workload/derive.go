@@ -15,6 +15,19 @@ func (p *Process) sources(r *Releases, owner int) (sources []memory.Source) {
 	return sources
 }
 
+// revise makes a put that of a run which read the record, lately or some erases ago.
+func (p *Process) revise(op *wire.Op, owner string) {
+	epoch := p.epochs[owner]
+	epoch -= min(epoch, uint64(p.uneven(8)))
+	op.KeepSources = p.oneIn(2)
+	if p.oneIn(2) {
+		op.IfOwnerEpoch = &epoch
+	}
+	if p.oneIn(2) {
+		op.IfSourcesEpoch = &epoch
+	}
+}
+
 // Chain returns a batch that saves a few of an owner's records, to last a day, each
 // derived from the one before.
 func (p *Process) Chain(r *Releases, owner int) *Call {

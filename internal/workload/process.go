@@ -34,7 +34,7 @@ type Process struct {
 	Name    string
 	Version memory.Version // may be changed while no call is under way
 	Derives bool           // some of its puts name sources, which takes store version 2
-	Renews  bool           // some of its reads renew, which takes store version 3
+	Renews  bool           // some of its reads renew and some of its puts revise, which takes store version 3
 
 	world *World
 	rng   *rand.Rand
