@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/api"
 	"github.com/lanternway/lethe/internal/dev"
@@ -61,13 +62,23 @@ func testItems(t *testing.T, c *caller) {
 	}
 
 	// A renewal keeps the lifetime and the order, and answers with the page that was asked for.
-	c.ok(api.PathItemSearch, prefix+`, "offset": 1, "refresh_ttl": true}`).has(t, "items.#.key", `["a b"]`)
-	c.ok(api.PathItemSearch, prefix+`, "refresh_ttl": true}`).has(t, "items.#.key", `["hidden","a b"]`)
-	c.item("namespace=memories.lg.food&key=a+b&refresh_ttl=true").has(t, "key", `"a b"`)
-	stored := c.ok(api.PathList, `{"owner": "lg"}`).has(t, "memories.#.revision", `[3,2,1]`).has(t, "memories.2.namespace", `["memories","{owner}","food"]`)
-	if life := stored.Get("memories.2.expires_at").Time().Sub(stored.Get("memories.2.updated_at").Time()); life.Minutes() <= 90 || life.Minutes() > 91 {
-		t.Errorf("the renewed lifetime is %s", life)
+	renewedAt := func() time.Time {
+		m := c.ok(api.PathList, `{"owner": "lg", "with_embeddings": true}`).Get("memories.2")
+		at := m.Get("for_export.renewed_at").Time()
+		if life := m.Get("expires_at").Time().Sub(at); life != 90*time.Minute {
+			t.Errorf("the renewed lifetime is %s", life)
+		}
+		return at
 	}
+	c.ok(api.PathItemSearch, prefix+`, "offset": 1, "refresh_ttl": true}`).has(t, "items.#.key", `["a b"]`)
+	first := renewedAt()
+	c.ok(api.PathItemSearch, prefix+`, "refresh_ttl": true}`).has(t, "items.#.key", `["hidden","a b"]`)
+	second := renewedAt()
+	c.item("namespace=memories.lg.food&key=a+b&refresh_ttl=true").has(t, "key", `"a b"`)
+	if third := renewedAt(); !first.Before(second) || !second.Before(third) {
+		t.Errorf("three reads renewed it at %v, %v and %v", first, second, third)
+	}
+	c.ok(api.PathList, `{"owner": "lg"}`).has(t, "memories.#.revision", `[3,2,1]`).has(t, "memories.2.namespace", `["memories","{owner}","food"]`)
 
 	for range 2 {
 		c.done(http.MethodDelete, `{"namespace": ["memories", "lg"], "key": "hidden"}`)

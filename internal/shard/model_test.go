@@ -46,7 +46,7 @@ type result struct {
 	More            bool
 	Revision, Epoch uint64
 	ExpiresAt       memory.Time
-	Failed          bool // a read beside writes
+	Failed          memory.Code // a read beside writes
 }
 
 func inOrder(all []memory.Record) []memory.Record {
@@ -62,7 +62,11 @@ func answerOf(resp *wire.Response) answer {
 	}
 	a := answer{Epoch: resp.Epoch}
 	for _, r := range resp.Results {
-		a.Results = append(a.Results, result{inOrder(records(r)), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt, r.Err != nil})
+		got := result{inOrder(records(r)), r.Cursor != nil, r.Revision, r.Epoch, r.ExpiresAt, ""}
+		if r.Err != nil {
+			got.Failed = r.Err.Code
+		}
+		a.Results = append(a.Results, got)
 	}
 	return a
 }
@@ -190,7 +194,7 @@ func (m *model) do(req *wire.Request) answer {
 				_, owner := m.history.ResolveOwner(req.Owner)
 				emptied := a.Code == memory.NameRetired && op.Kind != wire.Get && owner == rekey.Live && !m.asVersion2
 				if (a.Code == memory.InvalidRequest || emptied) && req.Writes() { // for what it found, so after the writes
-					a.Results[i], a.Code = result{Failed: true}, ""
+					a.Results[i], a.Code = result{Failed: a.Code}, ""
 				}
 			}
 			if a.Code != "" {
@@ -201,7 +205,7 @@ func (m *model) do(req *wire.Request) answer {
 	}
 	m.counters[root] = c
 	maps.Copy(m.tolls, tolls)
-	if req.Lease.Versions.Store < memory.StrictVersion && slices.ContainsFunc(a.Results, func(r result) bool { return r.Failed }) {
+	if req.Lease.Versions.Store < memory.StrictVersion && slices.ContainsFunc(a.Results, func(r result) bool { return r.Failed != "" }) {
 		return answer{Code: memory.OutcomeUnknown}
 	}
 	return a

@@ -54,6 +54,8 @@ type sighting struct {
 	check.Row
 	place     memory.Hash
 	renewedAt memory.Time
+	// writtenUntil is the deadline that it would have, had no read renewed it.
+	writtenUntil memory.Time
 }
 
 func (w *world) keepBackups() {
@@ -180,7 +182,7 @@ func (w *world) sighted(page *wire.Response) {
 	_ = page.Results[0].Records.Each(func(r memory.Record) { // the session has decoded them
 		s := sighting{Row: check.RowOf(r.Name, r.Value, r.Revision, r.ExpiresAt), place: page.Place}
 		if r.ForExport != nil {
-			s.renewedAt = r.ForExport.RenewedAt
+			s.renewedAt, s.writtenUntil = r.ForExport.RenewedAt, r.UpdatedAt.Add(r.ExpiresAt.Sub(max(r.ForExport.RenewedAt, r.UpdatedAt)))
 		}
 		w.lastRead = append(w.lastRead, s)
 	})
@@ -253,7 +255,7 @@ func (r *restored) compare(lastRead []sighting) (err error) {
 	})
 	for _, s := range lastRead {
 		got, found := rows[s.Name]
-		if !found && s.renewedAt > r.plan.Backup.Add(-wire.ClockSlack) {
+		if !found && s.renewedAt > r.plan.Backup.Add(-wire.ClockSlack) && s.writtenUntil <= r.plan.Time {
 			continue // the backup may have an earlier deadline
 		}
 		if s.ExpiresAt > check.Time(r.plan.Time) && s.Revision <= r.owner(s.place).Revision && (got.Revision != s.Revision || got.Value != s.Value) {

@@ -29,6 +29,7 @@ def test_pages_that_renew_miss_nothing_and_renew_nothing_else(store, other, owne
     other.batch(owner, [Put(["{owner}"], key, {"text": "tea"}, ttl=60) for key in KEYS])
     before = other.list(owner, limit=30).memories
     store.search((owner,), query=query)
+    store.get((owner,), KEYS[0])
     assert other.list(owner, limit=30).memories == before
 
     read = []
@@ -38,6 +39,21 @@ def test_pages_that_renew_miss_nothing_and_renew_nothing_else(store, other, owne
         assert [memory.key for memory in after] == KEYS[::-1]
         assert {new.key for old, new in zip(before, after, strict=True) if new.expires_at > old.expires_at} == {*read}
     assert sorted(read) == KEYS
+
+
+def test_a_renewal_gives_each_record_its_own_lifetime(store, other, owner):
+    def present():
+        other.put(owner, ["clock"], "now", {}, ttl=60)
+        return other.get(owner, ["clock"], "now").memory.updated_at
+
+    minutes = {"a": 1, "b": 2}
+    for key, ttl in minutes.items():
+        store.put((owner,), key, {}, ttl=ttl)
+    before = present()
+    store.search((owner,), refresh_ttl=True)
+    after = present()
+    for key, ttl in minutes.items():
+        assert before <= other.get(owner, ["{owner}"], key).memory.expires_at - timedelta(minutes=ttl) <= after
 
 
 def test_a_renewal_keeps_a_deadline_in_the_year_9999(store, other, owner):

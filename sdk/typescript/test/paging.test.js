@@ -45,6 +45,27 @@ for (const query of [undefined, "tea"]) {
   });
 }
 
+test("a renewal gives each record its own lifetime, and only when asked", async () => {
+  const [owner, namespace] = [newOwner(), ["{owner}"]];
+  const stored = async (key) => (await lethe.get({ owner, namespace, key })).memory;
+  const put = (key, lifetime) => lethe.put({ owner, namespace, key, value: {}, ...lifetime });
+  const present = () => put("clock", { keepUntilErased: true }).then(async () => (await stored("clock")).updatedAt);
+  const lifetimes = Object.entries({ a: 30, b: 300 });
+  for (const [key, ttlSeconds] of lifetimes) await put(key, { ttlSeconds });
+  const unrenewed = await stored("a");
+  await aMoment();
+  await open().search([owner]);
+  assert.deepEqual(await stored("a"), unrenewed);
+  const before = await present();
+  await open(true).search([owner]);
+  assert.equal((await stored("clock")).expiresAt, null);
+  const then = await present();
+  for (const [key, seconds] of lifetimes) {
+    const renewedAt = (await stored(key)).expiresAt - 1000 * seconds;
+    assert.ok(before <= renewedAt && renewedAt <= then, key);
+  }
+});
+
 test("a renewal keeps a deadline in the year 9999", async () => {
   const [name, expiresAt] = [{ owner: newOwner(), namespace: ["{owner}"], key: "k" }, new Date("9999-12-31")];
   await lethe.put({ ...name, value: {}, expiresAt });
