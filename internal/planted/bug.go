@@ -47,7 +47,7 @@ var bugs = slices.Concat(
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, pagingBugs, langGraphBugs,
 	controlBugs, batchBugs, confirmationBugs,
-	gatewayBugs, nameBugs, importBugs,
+	gatewayBugs, nameBugs, sealBugs, importBugs,
 )
 
 func named(name string) (*bug, error) {
