@@ -5,6 +5,7 @@ import (
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -102,11 +103,11 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			state := erase.State{Epoch: it.epoch, Revision: it.revision}
 			state.Store(b, it.place)
 		case evidenceItem:
-			b.Set(erase.EvidenceKey(it.place, it.epoch), codec.Append(nil, &it.evidence))
+			b.Set(layout.Evidence(it.place, it.epoch), codec.Append(nil, &it.evidence))
 		case importsItem:
-			b.Set(erase.ImportsKey(it.place), codec.Append(nil, &it.imports))
+			b.Set(layout.Imports(it.place), codec.Append(nil, &it.imports))
 		case importedItem:
-			b.Set(erase.ImportedKey(it.place, it.scope), codec.Append(nil, &it.imported))
+			b.Set(layout.Imported(it.place, it.scope), codec.Append(nil, &it.imported))
 		case recordItem, derivedItem, renewedItem:
 			v.Adopt(it.place, &it.record)
 		}

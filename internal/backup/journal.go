@@ -7,6 +7,7 @@ import (
 	"path"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -51,11 +52,7 @@ type Journal struct {
 	Parent Position `json:"parent,omitzero"`
 }
 
-const journalPart = 'j' // under kv.ShardSpace and the shard's id
-
-func (j *Journal) key(note uint64) kv.Key {
-	return kv.In(kv.ShardSpace).Uint64(uint64(j.Last.Shard)).Byte(journalPart).Uint64(note)
-}
+func (j *Journal) key(note uint64) []byte { return layout.JournalNote(j.Last.Shard, note) }
 
 // On reports whether there is a target to keep a journal for.
 func (j *Journal) On() bool { return j.Stream.ID != 0 }

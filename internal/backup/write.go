@@ -5,6 +5,7 @@ import (
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -81,7 +82,7 @@ func (w *Writer) fill() (done bool) {
 			for epoch, evidence := range erase.AllEvidence(w.reader, o.Place()) {
 				w.add(item{kind: evidenceItem, epoch: epoch, evidence: evidence})
 			}
-			if imports := (item{kind: importsItem}); codec.Decode(w.reader.Get(erase.ImportsKey(o.Place())), &imports.imports) == nil {
+			if imports := (item{kind: importsItem}); codec.Decode(w.reader.Get(layout.Imports(o.Place())), &imports.imports) == nil {
 				w.add(imports)
 				w.imported = new(memory.Hash)
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -40,9 +41,9 @@ func (o *Owner) embeddingsOf(wanted []uint64, yield func(uint64, memory.Vector) 
 	slices.Reverse(wanted)
 	for wanted = slices.Compact(wanted); len(wanted) > 0; {
 		before, steps := len(wanted), 0
-		span := kv.Span{Start: o.key(embeddingPart, wanted[0]), End: o.key(embeddingPart, wanted[len(wanted)-1]-1)}
+		span := kv.Span{Start: o.key(layout.EmbeddingPart, wanted[0]), End: o.key(layout.EmbeddingPart, wanted[len(wanted)-1]-1)}
 		for key, embedding := range o.reader.Scan(span) {
-			if revisionIn(key) != wanted[0] {
+			if layout.RevisionIn(key) != wanted[0] {
 				if steps++; steps == stepsPerSeek {
 					break
 				}

@@ -2,7 +2,7 @@ package barrier
 
 import (
 	"github.com/lanternway/lethe/internal/erase"
-	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -42,23 +42,21 @@ func (o *Owner) EraseNamespace(ns memory.Namespace, at erase.Moment) {
 	o.enlist()
 }
 
-func pendingKey(place memory.Hash) kv.Key { return kv.In(kv.PendingSpace).Bytes(place[:]) }
-
 // enlist leaves the owner's place for the sweeper.
 func (o *Owner) enlist() {
 	if o.state.Unfinished() {
-		o.batch.Set(pendingKey(o.place), nil)
+		o.batch.Set(layout.Pending(o.place), nil)
 	}
 }
 
 // SweepErased runs one batch of deleting erased rows, and reports whether none
 // are left in the shard.
 func (v *View) SweepErased() (done bool) {
-	for key := range v.reader.Scan(Places(kv.In(kv.PendingSpace), v.Range)) {
+	for key := range v.reader.Scan(layout.PendingOwners(v.Range)) {
 		if v.spent() {
 			return false
 		}
-		o := v.Owner(placeAt(key[1:]))
+		o := v.Owner(layout.PlaceIn(key))
 		o.sweepErased()
 		if o.Save(); o.state.Unfinished() {
 			return false
@@ -71,7 +69,7 @@ func (v *View) SweepErased() (done bool) {
 
 func (o *Owner) sweepErased() {
 	state := &o.state
-	state.Unswept = o.Visit(o.scan(rowPart, state.Unswept, 0), o.reap)
+	state.Unswept = o.Visit(o.scan(layout.RowPart, state.Unswept, 0), o.reap)
 	for len(state.Spreads) > 0 && !o.spent() && o.sweepSpread(&state.Spreads[0]) {
 		state.Spreads = state.Spreads[1:]
 	}

@@ -1,12 +1,12 @@
 package barrier
 
 import (
-	"encoding/binary"
 	"iter"
 	"math"
 	"math/bits"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -22,10 +22,7 @@ const (
 	maxBucketSeconds = 1024
 )
 
-const (
-	second       = 1_000_000
-	calendarPart = 'x' // under kv.ShardSpace and the shard's id
-)
+const second = 1_000_000
 
 // dueAt returns the first bucket at or after the deadline, or zero for none.
 func dueAt(written, deadline memory.Time) uint64 {
@@ -37,24 +34,14 @@ func dueAt(written, deadline memory.Time) uint64 {
 	return (uint64(deadline-1)/second/width + 1) * width
 }
 
-func bucketKey(due uint64) kv.Key { return kv.In(kv.ExpirySpace).Uint64(due) }
-
-func expiryKey(due uint64, place memory.Hash, revision uint64) kv.Key {
-	return bucketKey(due).Bytes(place[:]).Uint64(^revision)
-}
-
-func (r *Rules) calendarKey(due uint64) kv.Key {
-	return kv.In(kv.ShardSpace).Uint64(uint64(r.Shard)).Byte(calendarPart).Uint64(due)
-}
-
 // calendar yields the shard's buckets from first to last.
 func (r *Rules) calendar(reader kv.Reader, first, last uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		if first > last {
 			return
 		}
-		for key := range reader.Scan(kv.Span{Start: r.calendarKey(first), End: r.calendarKey(last + 1)}) {
-			if !yield(binary.BigEndian.Uint64(key[len(key)-8:])) {
+		for key := range reader.Scan(kv.Span{Start: layout.Calendar(r.Shard, first), End: layout.Calendar(r.Shard, last+1)}) {
+			if !yield(layout.DueIn(key)) {
 				return
 			}
 		}
@@ -64,21 +51,21 @@ func (r *Rules) calendar(reader kv.Reader, first, last uint64) iter.Seq[uint64] 
 // ExpirySpans returns the shard's part of the expiry index.
 func (r *Rules) ExpirySpans(reader kv.Reader) (spans []kv.Span) {
 	for due := range r.calendar(reader, 0, math.MaxInt64) {
-		spans = append(spans, Places(bucketKey(due), r.Range))
+		spans = append(spans, layout.Expiries(due, r.Range))
 	}
 	return spans
 }
 
 func (o *Owner) schedule(row *Row, deadline memory.Time) {
 	if row.due = dueAt(row.refreshedAt(), deadline); row.due != 0 {
-		o.batch.Set(expiryKey(row.due, o.place, row.revision), nil)
-		o.batch.Set(o.calendarKey(row.due), nil)
+		o.batch.Set(layout.Expiry(row.due, o.place, row.revision), nil)
+		o.batch.Set(layout.Calendar(o.Shard, row.due), nil)
 	}
 }
 
 func (o *Owner) unschedule(row *Row) {
 	if row.due != 0 {
-		o.batch.Delete(expiryKey(row.due, o.place, row.revision))
+		o.batch.Delete(layout.Expiry(row.due, o.place, row.revision))
 	}
 }
 
@@ -94,7 +81,7 @@ func (o *Owner) Review(row *Row) {
 func (o *Owner) reschedule(row *Row, deadline memory.Time) {
 	o.unschedule(row)
 	o.schedule(row, deadline)
-	o.batch.Set(o.key(rowPart, row.revision), row.encode())
+	o.batch.Set(o.key(layout.RowPart, row.revision), row.encode())
 }
 
 // An ExpiryCursor is where the sweep of the expiry index goes on. Nothing is
@@ -117,12 +104,13 @@ func (r *Rules) ExpiryDue(reader kv.Reader, at ExpiryCursor, present memory.Time
 func (v *View) SweepExpired(at *ExpiryCursor) (done bool) {
 	var o *Owner
 	for due := range v.calendar(v.reader, at.Due, uint64(v.Now)/second) {
-		span := Places(bucketKey(due), v.Range)
+		span := layout.Expiries(due, v.Range)
 		if due == at.Due && at.Revision != 0 && at.Place.Point() >= v.Range.First { // a child inherits its cursor
-			span.Start = expiryKey(due, at.Place, at.Revision)
+			span.Start = layout.Expiry(due, at.Place, at.Revision)
 		}
 		for key := range v.reader.Scan(span) {
-			*at = ExpiryCursor{due, Cursor{placeAt(key[1+8:]), revisionIn(key)}}
+			place, revision := layout.ExpiringRow(key)
+			*at = ExpiryCursor{due, Cursor{place, revision}}
 			if v.spent() {
 				return false
 			}
@@ -134,7 +122,7 @@ func (v *View) SweepExpired(at *ExpiryCursor) (done bool) {
 			}
 			v.budget.rows++
 		}
-		v.batch.Delete(v.calendarKey(due))
+		v.batch.Delete(layout.Calendar(v.Shard, due))
 		*at = ExpiryCursor{Due: due + 1}
 		if v.budget.rows++; v.spent() {
 			return false

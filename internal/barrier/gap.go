@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -35,14 +36,14 @@ func (o *Owner) worthJudging(from, above uint64) iter.Seq[*Row] {
 	if g, ok := o.reader.(*Guide); ok && g.Place == o.place {
 		return g.rows(o, from, above)
 	}
-	return o.scan(rowPart, from, above)
+	return o.scan(layout.RowPart, from, above)
 }
 
 func (g *Guide) rows(o *Owner, from, above uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		top := min(from, o.state.Revision) // of the gap that the scan is in
 		for _, part := range [][2]uint64{{from, max(above, g.Known.Top)}, {min(from, g.Known.Above), above}} {
-			for row := range o.scan(rowPart, part[0], part[1]) {
+			for row := range o.scan(layout.RowPart, part[0], part[1]) {
 				if _, fate := o.Judge(row); fate == Alive {
 					g.passed(top, row.revision)
 					top = row.revision - 1

@@ -5,7 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
-	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -73,9 +73,9 @@ func (o *Owner) lineage(row *Row) (l Lineage) {
 
 // The index of descendants leads from an ancestor to the rows that have it, and
 // from the zero Source to every derived row. Only sweeps use it.
-func (o *Owner) descendantKey(ancestor memory.Source, revision uint64) kv.Key {
+func (o *Owner) descendantKey(ancestor memory.Source, revision uint64) []byte {
 	hash := erase.Scope(o.Hasher, o.place, ancestor.Namespace, ancestor.Key)
-	return erase.Key(o.place, descendantPart).Bytes(hash[:]).Uint64(^revision)
+	return layout.Descendant(o.place, hash, revision)
 }
 
 func (o *Owner) setLineage(row *Row, l Lineage) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -48,7 +49,7 @@ func (l Live) Renew() (expiresAt memory.Time) {
 		// A rollback judges the quarantined copy by its own deadline.
 		if kept := o.Quarantined(row.revision); kept != nil {
 			kept.renewal, kept.deadline = row.renewal, row.deadline
-			o.batch.Set(o.key(quarantinePart, kept.revision), kept.encode())
+			o.batch.Set(o.key(layout.QuarantinePart, kept.revision), kept.encode())
 		}
 	}
 	return expiresAt

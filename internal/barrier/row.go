@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -126,7 +127,7 @@ func (l Live) Value() []byte {
 	if l.row.flags&valueApart == 0 {
 		return l.row.inline
 	}
-	return l.owner.apart(valuePart, l.row.revision)
+	return l.owner.apart(layout.ValuePart, l.row.revision)
 }
 
 // Embedding is the record's embedding, or nil.
@@ -134,7 +135,7 @@ func (l Live) Embedding() memory.Vector {
 	if l.row.flags&hasEmbedding == 0 {
 		return nil
 	}
-	return l.owner.apart(embeddingPart, l.row.revision)
+	return l.owner.apart(layout.EmbeddingPart, l.row.revision)
 }
 
 // Header is the record without its value and embedding.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -51,7 +52,7 @@ func (o *Owner) byIndex(scope []memory.Namespace, from uint64, yield func(*Row) 
 		for _, ns := range scope {
 			room := indexChunk
 			for key := range o.reader.Scan(kv.Span{Start: o.namespaceKey(ns, from), End: o.namespaceKey(ns, o.state.ErasedRevision)}) {
-				revisions = append(revisions, revisionIn(key))
+				revisions = append(revisions, layout.RevisionIn(key))
 				if room--; room == 0 {
 					break
 				}
@@ -72,14 +73,14 @@ func (o *Owner) byIndex(scope []memory.Namespace, from uint64, yield func(*Row) 
 }
 
 // scan yields the rows of one part, from one revision down to just above another.
-func (o *Owner) scan(part byte, from, above uint64) iter.Seq[*Row] {
+func (o *Owner) scan(part layout.RevisionPart, from, above uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		if from <= above {
 			return
 		}
 		var row Row
 		for key, stored := range o.reader.Scan(kv.Span{Start: o.key(part, from), End: o.key(part, above)}) {
-			if !o.decode(&row, revisionIn(key), stored) || !yield(&row) {
+			if !o.decode(&row, layout.RevisionIn(key), stored) || !yield(&row) {
 				return
 			}
 		}
@@ -88,4 +89,4 @@ func (o *Owner) scan(part byte, from, above uint64) iter.Seq[*Row] {
 
 // All yields every row from the given revision down, also those that an owner
 // erase covers.
-func (o *Owner) All(from uint64) iter.Seq[*Row] { return o.scan(rowPart, from, 0) }
+func (o *Owner) All(from uint64) iter.Seq[*Row] { return o.scan(layout.RowPart, from, 0) }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -54,7 +55,7 @@ func (o *Owner) descendants(spread *erase.Spread) iter.Seq[*Row] {
 			return
 		}
 		for key := range o.reader.Scan(kv.Span{Start: o.descendantKey(ancestor, spread.Unswept), End: o.descendantKey(ancestor, spread.Above)}) {
-			if row := o.indexed(revisionIn(key)); row == nil || !yield(row) {
+			if row := o.indexed(layout.RevisionIn(key)); row == nil || !yield(row) {
 				return
 			}
 		}

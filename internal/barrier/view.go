@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -92,23 +93,23 @@ func (v *View) Owner(place memory.Hash) *Owner {
 // Owners yields the shard's owners, from the given place on.
 func (v *View) Owners(from memory.Hash) iter.Seq[*Owner] {
 	return func(yield func(*Owner) bool) {
-		span := Places(kv.In(kv.OwnerSpace), v.Range)
+		span := layout.Owners(v.Range)
 		if from.Point() >= v.Range.First {
-			span.Start = kv.In(kv.OwnerSpace).Bytes(from[:])
+			span.Start = layout.Owner(from).Start
 		}
 		for span.Contains(span.Start) {
 			place, ok := v.firstPlace(span)
 			if !ok || !yield(v.Owner(place)) {
 				return
 			}
-			span.Start = kv.Under(kv.In(kv.OwnerSpace).Bytes(place[:])).End
+			span.Start = layout.Owner(place).End
 		}
 	}
 }
 
 func (v *View) firstPlace(span kv.Span) (memory.Hash, bool) {
 	for key := range v.reader.Scan(span) {
-		return placeAt(key[1:]), true
+		return layout.PlaceIn(key), true
 	}
 	return memory.Hash{}, false
 }
@@ -139,7 +140,7 @@ func (o *Owner) Named(name memory.Name) *Row {
 }
 
 // Row returns the row with this revision, or nil.
-func (o *Owner) Row(revision uint64) *Row { return o.load(rowPart, revision) }
+func (o *Owner) Row(revision uint64) *Row { return o.load(layout.RowPart, revision) }
 
 // indexed returns a row that an index points to.
 func (o *Owner) indexed(revision uint64) *Row {
@@ -150,7 +151,7 @@ func (o *Owner) indexed(revision uint64) *Row {
 	return row
 }
 
-func (o *Owner) load(part byte, revision uint64) *Row {
+func (o *Owner) load(part layout.RevisionPart, revision uint64) *Row {
 	stored := o.reader.Get(o.key(part, revision))
 	if stored == nil {
 		return nil
@@ -172,7 +173,7 @@ func (o *Owner) decode(row *Row, revision uint64, stored []byte) bool {
 	return true
 }
 
-func (o *Owner) apart(part byte, revision uint64) []byte {
+func (o *Owner) apart(part layout.RevisionPart, revision uint64) []byte {
 	stored := o.reader.Get(o.key(part, revision))
 	if stored == nil {
 		o.Corrupt(revision, "has lost its value or embedding")

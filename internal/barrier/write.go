@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 
 	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -42,7 +43,7 @@ func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expire
 	}
 	if len(record.Embedding) > 0 {
 		row.flags |= hasEmbedding
-		o.batch.Set(o.key(embeddingPart, row.revision), record.Embedding)
+		o.batch.Set(o.key(layout.EmbeddingPart, row.revision), record.Embedding)
 	}
 	expiresAt = o.deadline(row)
 	o.schedule(row, expiresAt)
@@ -56,12 +57,12 @@ func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expire
 func (o *Owner) Delete(row *Row, why Fate) {
 	o.unlink(row)
 	o.unschedule(row)
-	o.batch.Delete(o.key(rowPart, row.revision))
+	o.batch.Delete(o.key(layout.RowPart, row.revision))
 	if row.flags&valueApart != 0 {
-		o.batch.Delete(o.key(valuePart, row.revision))
+		o.batch.Delete(o.key(layout.ValuePart, row.revision))
 	}
 	if row.flags&hasEmbedding != 0 {
-		o.batch.Delete(o.key(embeddingPart, row.revision))
+		o.batch.Delete(o.key(layout.EmbeddingPart, row.revision))
 	}
 	if row.flags&derived != 0 {
 		o.countToll(row)
@@ -95,19 +96,19 @@ func (l Live) Rename(name memory.Name, value []byte) {
 
 func (o *Owner) setValue(row *Row, value []byte) {
 	if len(value) > maxInlineBytes {
-		o.batch.Set(o.key(valuePart, row.revision), value)
+		o.batch.Set(o.key(layout.ValuePart, row.revision), value)
 		row.flags, row.inline = row.flags|valueApart, nil
 		return
 	}
 	if row.flags&valueApart != 0 {
-		o.batch.Delete(o.key(valuePart, row.revision))
+		o.batch.Delete(o.key(layout.ValuePart, row.revision))
 	}
 	row.flags, row.inline = row.flags&^valueApart, value
 }
 
 // link writes the row and the indexes of its name.
 func (o *Owner) link(row *Row) {
-	o.batch.Set(o.key(rowPart, row.revision), row.encode())
+	o.batch.Set(o.key(layout.RowPart, row.revision), row.encode())
 	o.batch.Set(o.nameKey(row.name), binary.AppendUvarint(nil, row.revision))
 	for prefix := range row.name.Namespace.Prefixes() {
 		o.batch.Set(o.namespaceKey(prefix, row.revision), nil)

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // A Batch is a kv.Batch that writes through the cache, and reads from it until
@@ -71,7 +72,7 @@ func (b *Batch) Delete(key []byte) {
 // DeleteSpan implements kv.Batch.
 func (b *Batch) DeleteSpan(span kv.Span) {
 	b.Batch.DeleteSpan(span)
-	b.cleared = b.cleared || span.Start[0] <= kv.OwnerSpace && span.End[0] >= kv.OwnerSpace
+	b.cleared = b.cleared || layout.MayHoldOwners(span)
 }
 
 // Reset implements kv.Batch.

@@ -8,7 +8,7 @@ package cache
 import (
 	"sync/atomic"
 
-	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -41,14 +41,10 @@ type Cache struct {
 // New returns an empty cache.
 func New(budget *Budget) *Cache { return &Cache{budget: budget, owners: map[memory.Hash]*owner{}} }
 
-const placeEnd = 1 + len(memory.Hash{})
-
-// placeOf returns the place of a key in kv.OwnerSpace.
+// placeOf returns the place of an owner's key. A bound that ends with the place has none.
 func placeOf(key []byte) (memory.Hash, bool) {
-	if len(key) <= placeEnd || key[0] != kv.OwnerSpace {
-		return memory.Hash{}, false
-	}
-	return memory.Hash(key[1:placeEnd]), true
+	place, ok := layout.PlaceOf(key)
+	return place, ok && len(layout.AfterPlace(key)) > 0
 }
 
 func (c *Cache) commitsTo(place memory.Hash) *uint32 { return &c.commits[place[len(place)-1]] }

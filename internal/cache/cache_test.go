@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/cache"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
 )
@@ -27,7 +28,7 @@ type rig struct {
 func (r *rig) place() memory.Hash { return memory.Hash{0: byte(r.IntN(3)), 15: byte(r.IntN(2))} }
 
 func (r *rig) key(place memory.Hash) kv.Key {
-	key := kv.In(kv.OwnerSpace).Bytes(place[:])
+	key := kv.In(layout.OwnerSpace).Bytes(place[:])
 	if r.IntN(8) == 0 {
 		return key.Byte('a')
 	}
@@ -63,7 +64,7 @@ func describe(value []byte) string {
 func (r *rig) read() {
 	place := r.place()
 	point, limit := r.key(place), r.IntN(8)
-	span := kv.Under(kv.In(kv.OwnerSpace).Bytes(place[:]).Byte('b'))
+	span := kv.Under(kv.In(layout.OwnerSpace).Bytes(place[:]).Byte('b'))
 	if r.IntN(4) == 0 {
 		span.Start = append(span.Start, byte(r.IntN(12)))
 	}
@@ -90,7 +91,7 @@ func (r *rig) read() {
 		}
 	}
 	recorder := r.cache.Record(snapshot, place)
-	recorder.Prefetch(kv.Span{Start: span.Start[:18], End: kv.In(kv.OwnerSpace).Bytes(place[:]).Byte('n')})
+	recorder.Prefetch(kv.Span{Start: span.Start[:18], End: kv.In(layout.OwnerSpace).Bytes(place[:]).Byte('n')})
 	if got := query(recorder); got != want {
 		r.t.Fatalf("a recorder reads %s, and the store has %s", got, want)
 	}
@@ -126,7 +127,9 @@ func TestAnOwnerThatOutgrowsItsRunStaysCached(t *testing.T) {
 	store, budget := memkv.New(), &cache.Budget{Limit: 1 << 30}
 	c := cache.New(budget)
 	var place memory.Hash
-	key := func(part byte, n uint32) kv.Key { return kv.In(kv.OwnerSpace).Bytes(place[:]).Byte(part).Uint32(^n) }
+	key := func(part byte, n uint32) kv.Key {
+		return kv.In(layout.OwnerSpace).Bytes(place[:]).Byte(part).Uint32(^n)
+	}
 	for range 5 { // enough misses to have it loaded whole
 		snapshot := store.Snapshot()
 		recorder := c.Record(snapshot, place)

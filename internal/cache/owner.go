@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -58,9 +59,9 @@ func newPair(key, value []byte) pair {
 
 func (p pair) bytes() int64 { return int64(pairBytes + len(p.key) + len(p.value)) }
 
-// isState picks the erase state, the one key that ends with its part. Every
-// request reads it and every write sets it, so it is kept on followers too.
-func isState(key []byte) bool { return len(key) == placeEnd+1 }
+// isState picks the erase state. Every request reads it and every write sets it,
+// so it is kept on followers too.
+func isState(key []byte) bool { return layout.IsEraseState(key) }
 
 func (o *owner) search(key []byte) (int, bool) {
 	return slices.BinarySearchFunc(o.run, key, func(p pair, key []byte) int { return bytes.Compare(p.key, key) })
@@ -76,7 +77,7 @@ func (o *owner) get(key []byte) (value []byte, known bool) {
 		}
 		return nil, true
 	}
-	value, known = o.points[string(key[placeEnd:])]
+	value, known = o.points[string(layout.AfterPlace(key))]
 	return value, known || o.complete && o.loaded.Contains(key)
 }
 
@@ -90,14 +91,14 @@ func (o *owner) learn(key, value []byte) {
 	if o.forget(key); o.points == nil {
 		o.points = map[string][]byte{}
 	}
-	o.points[string(key[placeEnd:])] = value
+	o.points[string(layout.AfterPlace(key))] = value
 	o.pointBytes += pair{key, value}.bytes()
 }
 
 func (o *owner) forget(key []byte) (wasKnown bool) {
-	value, known := o.points[string(key[placeEnd:])]
+	value, known := o.points[string(layout.AfterPlace(key))]
 	if known {
-		delete(o.points, string(key[placeEnd:]))
+		delete(o.points, string(layout.AfterPlace(key)))
 		o.pointBytes -= pair{key, value}.bytes()
 	}
 	return known

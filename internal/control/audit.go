@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -46,10 +47,10 @@ func (m *Machine) audit(call *wire.Call, refusal *memory.Error) {
 	}
 	entry.Seq++
 	m.trail = append(m.trail, entry)
-	m.save(numberKey(auditKey, entry.Seq), entry)
+	m.save(layout.ControlAudit.Key(entry.Seq), entry)
 	if len(m.trail) > maxAudit {
 		oldest := m.spareEntry(m.sharer(call.By))
-		m.batch.Delete(numberKey(auditKey, m.trail[oldest].Seq))
+		m.batch.Delete(layout.ControlAudit.Key(m.trail[oldest].Seq))
 		m.trail = slices.Delete(m.trail, oldest, oldest+1)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -45,7 +46,7 @@ func (m *Machine) saveBackups() {
 	if kept != b.Order.Kept {
 		b.order(func(o *wire.BackupOrder) { o.Kept = kept })
 	}
-	m.save(key(backupsKey), b)
+	m.save(layout.ControlBackups.Key(), b)
 }
 
 // order changes what shards are told.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -47,7 +48,7 @@ func (m *Machine) advanceFloor(f *floor.Floor) {
 	}
 	raise := f.Raise
 	if proof := f.Finish(m.shards, m.leases.Now, m.time); proof != nil {
-		m.save(numberKey(proofKey, uint64(len(m.proofs))), proof)
+		m.save(layout.ControlProofs.Key(uint64(len(m.proofs))), proof)
 		m.proofs = append(m.proofs, *proof)
 		m.dropRaise(f, raise)
 	}
@@ -104,12 +105,12 @@ func (m *Machine) oldNodes(target memory.Version) (nodes []wire.Holder) {
 	return nodes
 }
 
-func (m *Machine) saveFloor(f *floor.Floor) { m.save(fleetKey(floorKey, f.Fleet), f) }
+func (m *Machine) saveFloor(f *floor.Floor) { m.save(layout.Floor(f.Fleet), f) }
 
 // dropRaise stores that a raise is over.
 func (m *Machine) dropRaise(f *floor.Floor, raise *floor.Raise) {
 	for _, end := range raise.Ended {
-		m.batch.Delete(fleetKey(endKey, f.Fleet).Uint64(uint64(end.Lease)))
+		m.batch.Delete(layout.LeaseEnd(f.Fleet, uint64(end.Lease)))
 	}
 	m.saveFloor(f)
 }

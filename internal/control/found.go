@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/placement"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,9 +26,9 @@ func (m *Machine) found(g *wire.Genesis) {
 	m.floors.App = floor.Floor{Fleet: memory.AppFleet, Version: 1}
 	m.floors.Store = floor.Floor{Fleet: memory.StoreFleet, Version: g.StoreVersion}
 
-	SaveMap(m.batch, key(mapKey), m.cluster)
-	m.save(key(binariesKey), m.binaries)
-	m.save(key(clockKey), m.leases.Clock)
+	SaveMap(m.batch, layout.ControlMap(), m.cluster)
+	m.save(layout.ControlBinaries.Key(), m.binaries)
+	m.save(layout.ControlClock.Key(), m.leases.Clock)
 	m.saveFloor(&m.floors.App)
 	m.saveFloor(&m.floors.Store)
 }
@@ -50,5 +51,5 @@ func (m *Machine) changeMap(edit func(next *wire.Map)) {
 	next.Members, next.OwnerRenames = slices.Clone(next.Members), slices.Clone(next.OwnerRenames)
 	edit(&next)
 	m.cluster = &next
-	SaveMap(m.batch, key(mapKey), next.Since(next.Version-1))
+	SaveMap(m.batch, layout.ControlMap(), next.Since(next.Version-1))
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/floor"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -20,7 +21,7 @@ func FuzzStoredValue(f *testing.F) {
 		c.settle()
 	}
 	var keys [][]byte
-	for key, value := range c.store.Snapshot().Scan(kv.Under(kv.In(kv.ControlSpace))) {
+	for key, value := range c.store.Snapshot().Scan(kv.Under(kv.In(layout.ControlSpace))) {
 		f.Add(uint(len(keys)), bytes.Clone(value))
 		f.Add(uint(len(keys)), []byte(`{}`))
 		keys = append(keys, bytes.Clone(key))

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -95,7 +96,7 @@ func (m *Machine) createKey(k wire.Key) *memory.Error {
 		k.Rate = cmp.Or(k.Rate, defaultConfinedRate)
 	}
 	k.Rate = cmp.Or(k.Rate, defaultRate)
-	m.save(key(apiKeyKey).Bytes([]byte(k.ID)), k)
+	m.save(layout.APIKey(k.ID), k)
 	m.reviseKeys(slices.Insert(slices.Clone(m.keys.Live), at, k))
 	return nil
 }
@@ -109,14 +110,14 @@ func (m *Machine) revokeKey(id wire.KeyID) *memory.Error {
 	if !slices.ContainsFunc(left, administers) {
 		return memory.Errorf(memory.Conflict, "this is the last admin key; make another first")
 	}
-	m.batch.Delete(key(apiKeyKey).Bytes([]byte(id)))
+	m.batch.Delete(layout.APIKey(id))
 	m.reviseKeys(left)
 	return nil
 }
 
 func (m *Machine) reviseKeys(live []wire.Key) {
 	m.keys = wire.Keys{Revision: m.keys.Revision + 1, Live: live}
-	m.save(key(keysRevisionKey), m.keys.Revision)
+	m.save(layout.ControlKeysRevision.Key(), m.keys.Revision)
 }
 
 // keyStatus waits for the latest change, whichever key that was about.

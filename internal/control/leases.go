@@ -1,6 +1,7 @@
 package control
 
 import (
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/lease"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -17,8 +18,8 @@ func (m *Machine) grant(req *wire.LeaseRequest, by wire.KeyID) wire.Reply {
 	if err != nil {
 		return refuse(err)
 	}
-	m.save(key(clockKey), m.leases.Clock)
-	m.save(numberKey(leaseKey, l.ID), l)
+	m.save(layout.ControlClock.Key(), m.leases.Clock)
+	m.save(layout.ControlLeases.Key(uint64(l.ID)), l)
 	return m.granted(l)
 }
 
@@ -55,7 +56,7 @@ func (m *Machine) renew(l *lease.Lease, req *wire.LeaseRequest) wire.Reply {
 	}
 	if !m.evicts(l.Versions) {
 		m.leases.Renew(l, req.Callers)
-		m.save(numberKey(leaseKey, l.ID), l)
+		m.save(layout.ControlLeases.Key(uint64(l.ID)), l)
 	}
 	return m.granted(l)
 }
@@ -84,14 +85,14 @@ func (m *Machine) tick() {
 			m.ended(l, wire.Lapsed)
 		}
 	}
-	m.save(key(clockKey), m.leases.Clock)
+	m.save(layout.ControlClock.Key(), m.leases.Clock)
 }
 
 func (m *Machine) ended(l *lease.Lease, how wire.Ending) {
-	m.batch.Delete(numberKey(leaseKey, l.ID))
+	m.batch.Delete(layout.ControlLeases.Key(uint64(l.ID)))
 	for _, fleet := range memory.Fleets {
 		if end := m.floors.Of(fleet).Drain(l, how, m.leases.Now); end != nil {
-			m.save(fleetKey(endKey, fleet).Uint64(uint64(l.ID)), end)
+			m.save(layout.LeaseEnd(fleet, uint64(l.ID)), end)
 		}
 	}
 }

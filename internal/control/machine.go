@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/floor"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/lease"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -184,7 +185,7 @@ func (m *Machine) publish() {
 	}
 	next.Version++
 	m.view = next
-	m.save(key(viewKey), next.Version)
+	m.save(layout.ControlViewVersion.Key(), next.Version)
 }
 
 func (m *Machine) draftView() *wire.View {

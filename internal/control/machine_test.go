@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/floor"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -77,7 +78,7 @@ func TestBadCallsChangeNothing(t *testing.T) {
 
 func contents(s *memkv.Store) string {
 	var all bytes.Buffer
-	for key, value := range s.Snapshot().Scan(kv.Under([]byte{kv.ControlSpace})) {
+	for key, value := range s.Snapshot().Scan(kv.Under([]byte{layout.ControlSpace})) {
 		fmt.Fprintf(&all, "%x %s\n", key, value)
 	}
 	return all.String()

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/placement"
 	"github.com/lanternway/lethe/internal/wire"
@@ -84,7 +85,7 @@ func (m *Machine) join(call *wire.Call) wire.Reply {
 			next.Members = append(next.Members, wire.Member{ID: id, Address: node.Address, Zone: node.Zone, Ticket: node.Ticket, Changed: next.Version})
 		})
 		m.binaries[id] = call.Version
-		m.save(key(binariesKey), m.binaries)
+		m.save(layout.ControlBinaries.Key(), m.binaries)
 	}
 	return m.onMember(call, m.rejoin)
 }

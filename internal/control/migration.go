@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -179,7 +180,7 @@ func renamesOwners(g *migration) bool {
 	return err == nil && mapping.RenamesOwners()
 }
 
-func (m *Machine) saveMigration(g *migration) { m.save(numberKey(migrationKey, g.Order.Seq), g) }
+func (m *Machine) saveMigration(g *migration) { m.save(layout.ControlMigrations.Key(g.Order.Seq), g) }
 
 // counts sums what the shards have reported.
 func (m *Machine) counts(g *migration) (sum wire.Counts) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -46,7 +47,7 @@ func (m *Machine) start(call *wire.Call) wire.Reply {
 		g.Order.RowsPerSecond = *call.RowsPerSecond
 	}
 	if at >= 0 {
-		m.batch.Delete(numberKey(migrationKey, m.migrations[at].Order.Seq))
+		m.batch.Delete(layout.ControlMigrations.Key(m.migrations[at].Order.Seq))
 		m.migrations = slices.Delete(m.migrations, at, at+1)
 	}
 	m.migrations = append(m.migrations, g)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -39,7 +40,7 @@ func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
 	if !slices.Contains(ps.Ordered.Active, p) || m.strict() && ps.Ordered.BindingOf(p.Namespace) == nil {
 		ps.Waiting = append(ps.Waiting, p)
 	}
-	m.save(key(policiesKey), ps)
+	m.save(layout.ControlPolicies.Key(), ps)
 	m.advancePolicies()
 	return wire.Reply{Policy: m.policyStatus(p, wire.PolicyActive)}
 }
@@ -51,7 +52,7 @@ func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
 		ps.order(ns)
 		ps.Ordered.Bindings = slices.DeleteFunc(slices.Clone(ps.Ordered.Bindings), func(b wire.Binding) bool { return b.Namespace == ns })
 	}
-	m.save(key(policiesKey), ps)
+	m.save(layout.ControlPolicies.Key(), ps)
 	return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: ns}, wire.PolicyDeleted)}
 }
 
@@ -78,7 +79,7 @@ func (m *Machine) advancePolicies() {
 		ps.Unlogged, changed = ps.Unlogged[1:], true
 	}
 	if changed {
-		m.save(key(policiesKey), ps)
+		m.save(layout.ControlPolicies.Key(), ps)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -47,7 +48,7 @@ func (m *Machine) once(call *wire.Call) wire.Reply {
 	}
 	reply := m.administer(call)
 	m.calls = append(m.calls, remembered{call.ID, call.NotAfter, reply.Err, m.sharer(call.By)})
-	m.save(numberKey(repeatKey, call.ID), m.calls[len(m.calls)-1])
+	m.save(layout.ControlCalls.Key(uint64(call.ID)), m.calls[len(m.calls)-1])
 	return reply
 }
 
@@ -108,7 +109,7 @@ func (m *Machine) forgetCalls() {
 	m.calls = slices.DeleteFunc(m.calls, func(c remembered) bool {
 		over := c.NotAfter.Add(clockSlack) < m.time
 		if over {
-			m.batch.Delete(numberKey(repeatKey, c.ID))
+			m.batch.Delete(layout.ControlCalls.Key(uint64(c.ID)))
 		}
 		return over
 	})

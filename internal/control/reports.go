@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"reflect"
 
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -62,7 +63,7 @@ func (m *Machine) hear(report *wire.NodeReport) {
 	}
 	if m.upgraded(news) {
 		m.binaries[news.Node] = news.StoreVersion
-		m.save(key(binariesKey), m.binaries)
+		m.save(layout.ControlBinaries.Key(), m.binaries)
 	}
 	if m.moved(news) {
 		m.changeMember(news.Node, func(member *wire.Member) { member.Address = news.Address })
@@ -80,7 +81,7 @@ func (m *Machine) hear(report *wire.NodeReport) {
 		}
 		known := &m.shards[m.shardAt[shard.Shard]]
 		*known = merge(*known, shard)
-		m.save(numberKey(shardKey, shard.Shard), known)
+		m.save(layout.ControlReports.Key(uint64(shard.Shard)), known)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -167,7 +168,7 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 	}
 	// Of the others, the shards' evidence has the later word.
 	m.policies.Waiting = slices.DeleteFunc(slices.Clone(plan.Waiting), func(p wire.Policy) bool { return p.Version <= m.floors.App.Version })
-	m.save(key(policiesKey), &m.policies)
+	m.save(layout.ControlPolicies.Key(), &m.policies)
 
 	var ownerRenames []wire.Rename
 	for i, rename := range plan.Renames {

@@ -3,6 +3,7 @@ package control
 import (
 	"encoding/json"
 
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -91,7 +92,7 @@ func (m *Machine) sealStored() {
 		var call wire.Call
 		if entry := &m.trail[i]; json.Unmarshal(entry.Details, &call) == nil && call.Migration != nil && rekey.SpellsOwner(*call.Migration) {
 			entry.Details = details(m.redacted(call))
-			m.save(numberKey(auditKey, entry.Seq), entry)
+			m.save(layout.ControlAudit.Key(entry.Seq), entry)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -26,7 +27,7 @@ func (c *cluster) admitted(call wire.Call) wire.Call {
 }
 
 func (c *cluster) stores(text string) bool {
-	for _, value := range c.store.Snapshot().Scan(kv.Under(kv.In(kv.ControlSpace))) {
+	for _, value := range c.store.Snapshot().Scan(kv.Under(kv.In(layout.ControlSpace))) {
 		if bytes.Contains(value, []byte(text)) {
 			return true
 		}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -96,7 +97,7 @@ func (m *Machine) endSplit(child *wire.ShardReport) {
 	}
 	if known := &m.shards[at]; known.Shard != 0 {
 		known.Range = kept
-		m.save(numberKey(shardKey, parent.ID), known)
+		m.save(layout.ControlReports.Key(uint64(parent.ID)), known)
 	}
 	if g := m.latest(); g != nil && g.AuditedAt != nil {
 		g.AuditedAt[child.Shard] = g.AuditedAt[parent.ID]

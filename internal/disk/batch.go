@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // A batch is a list of writes. If it scans, or reads when it has grown long, it
@@ -46,7 +47,7 @@ func (b *batch) Get(key []byte) []byte {
 	switch {
 	case s.Err() != nil:
 		return nil
-	case kv.IsEntry(key):
+	case layout.IsEntry(key):
 		return s.entry(key)
 	case len(b.writes.list) > maxSearched:
 		return s.get(b.index(), key)

@@ -11,6 +11,7 @@ import (
 	"github.com/google/btree"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // entries finds the Raft entries that lie in the commit log. They hide any with
@@ -21,7 +22,7 @@ type entries struct {
 }
 
 type entryRef struct {
-	key            [kv.EntryKeyBytes]byte
+	key            [layout.EntryKeyBytes]byte
 	size, checksum uint32
 	at             position
 }
@@ -36,7 +37,7 @@ func refTo(key []byte) (ref entryRef) {
 	return ref
 }
 
-var logSpace = kv.Under([]byte{kv.LogSpace})
+var logSpace = layout.Logs()
 
 func mayHoldEntries(span kv.Span) bool {
 	return bytes.Compare(span.Start, logSpace.End) < 0 && bytes.Compare(logSpace.Start, span.End) < 0 && !isEmpty(span)
@@ -57,7 +58,7 @@ func (e *entries) follow(ws *writes, at position) {
 			ref.at, ref.size = at+position(w.keyEnd), w.end-w.keyEnd
 			ref.checksum = checksum(ws.value(w), ref.at)
 			e.tree.ReplaceOrInsert(ref)
-		case kv.IsEntry(ws.key(w)):
+		case layout.IsEntry(ws.key(w)):
 			e.tree.Delete(refTo(ws.key(w)))
 		}
 	}
@@ -152,7 +153,7 @@ func (s *Store) fetchAll(refs []entryRef) pairs {
 func only(entries bool, scan pairs) pairs {
 	return func(yield func(key, value []byte) bool) {
 		for key, value := range scan {
-			if kv.IsEntry(key) == entries && !yield(key, value) {
+			if layout.IsEntry(key) == entries && !yield(key, value) {
 				return
 			}
 		}

@@ -17,10 +17,11 @@ import (
 
 	"github.com/lanternway/lethe/internal/disk"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 )
 
-func groupKey(group int) kv.Key { return kv.In(kv.LogSpace).Uint64(uint64(group)) }
+func groupKey(group int) kv.Key { return kv.In(layout.LogSpace).Uint64(uint64(group)) }
 
 func entryKey(group, index int) kv.Key { return groupKey(group).Byte('e').Uint64(uint64(index)) }
 

@@ -1,6 +1,8 @@
 package disk
 
-import "github.com/lanternway/lethe/internal/kv"
+import (
+	"github.com/lanternway/lethe/internal/kv/layout"
+)
 
 // Flush moves the store's writes from memory into tables.
 func Flush(s *Store) error {
@@ -9,7 +11,7 @@ func Flush(s *Store) error {
 }
 
 // KnownAbsent reports whether a get of the key would be answered by the filter.
-func KnownAbsent(s *Store, key []byte) bool { return s.filter.lacks(kv.Family(key), hashOf(key)) }
+func KnownAbsent(s *Store, key []byte) bool { return s.filter.lacks(layout.Family(key), hashOf(key)) }
 
 // ReadFamilies does the filter's background work.
 func ReadFamilies(s *Store) { s.readFamilies() }

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // A filter knows that a key is absent, without a look at each level of Pebble.
@@ -94,7 +95,7 @@ func (f *filter) follow(ws *writes) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, w := range ws.list {
-		if prefix := kv.Family(ws.key(w)); prefix != nil && w.kind == setKey {
+		if prefix := layout.Family(ws.key(w)); prefix != nil && w.kind == setKey {
 			if fam := f.families[string(prefix)]; fam != nil && fam.followed {
 				f.add(w.hash)
 			}
@@ -146,7 +147,7 @@ func (s *Store) readFamily(r kv.Reader, fam *family) {
 
 // getFiltered is a get of what is committed.
 func (s *Store) getFiltered(hash uint64, key []byte) []byte {
-	prefix := kv.Family(key)
+	prefix := layout.Family(key)
 	if prefix != nil && s.filter.lacks(prefix, hash) {
 		return nil
 	}

@@ -10,10 +10,11 @@ import (
 
 	"github.com/lanternway/lethe/internal/disk"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 func nameKey(owner, name int) kv.Key {
-	return kv.In(kv.OwnerSpace).Uint64(0).Uint64(uint64(owner)).Byte('i').Uint64(0).Uint64(uint64(name))
+	return kv.In(layout.OwnerSpace).Uint64(0).Uint64(uint64(owner)).Byte('i').Uint64(0).Uint64(uint64(name))
 }
 
 // Families are read while commits add to them, one outgrows its share of the

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // Past the first of each pair of sizes the work starts in the background, and
@@ -51,8 +52,8 @@ func newOverlay() *overlay { return &overlay{latest: map[uint64]int{}} }
 const replaced kind = 0
 
 func (o *overlay) add(w write, key, value []byte) {
-	if place, ok := kv.PlaceOf(key); ok {
-		o.places[slotOf(place)] = true
+	if place, ok := layout.PlaceOf(key); ok {
+		o.places[slotOf(kv.Place(place))] = true
 	}
 	i, taken := o.latest[w.hash]
 	if w.kind == deleteSpan || taken && !bytes.Equal(o.key(o.list[i]), key) {

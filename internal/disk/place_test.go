@@ -10,11 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 func placeKey(n uint64) (kv.Place, kv.Key) {
 	place := kv.Place{14: byte(n)}
-	return place, kv.In(kv.OwnerSpace).Bytes(place[:]).Byte('a')
+	return place, kv.In(layout.OwnerSpace).Bytes(place[:]).Byte('a')
 }
 
 // Each reader's drains leave the other's place on its way into Pebble.
@@ -57,7 +58,7 @@ func TestSnapshotOfAPlaceHasASpanDeletedOverIt(t *testing.T) {
 	must(t, store.Snapshot().Close())
 
 	b = store.Batch()
-	b.DeleteSpan(kv.Under(kv.In(kv.OwnerSpace)))
+	b.DeleteSpan(kv.Under(kv.In(layout.OwnerSpace)))
 	must(t, b.Commit())
 	snapshot := store.SnapshotOf(place)
 	if got := snapshot.Get(key); got != nil {

@@ -6,15 +6,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // Comparer is the tables' order. It has their Bloom filters hold runs and not keys,
 // which makes those smaller, and lets a scan pass over the levels that lack its run.
 var Comparer = func() *pebble.Comparer {
 	c := *pebble.DefaultComparer
-	c.Name, c.Split = "lethe.runs.1", kv.Run
+	c.Name, c.Split = "lethe.runs.1", layout.Run
 	c.ImmediateSuccessor = func(dst, run []byte) []byte {
-		if next := append(bytes.Clone(run), 0); kv.Run(next) == len(next) {
+		if next := append(bytes.Clone(run), 0); layout.Run(next) == len(next) {
 			return append(dst, next...)
 		}
 		return append(dst, kv.Under(run).End...)
@@ -30,7 +31,7 @@ func keepValuesInline([]byte) (policy pebble.SpanPolicy, end []byte, err error) 
 
 // first puts an iterator that is bounded by the span on its first key.
 func first(it *pebble.Iterator, span kv.Span) bool {
-	if bytes.Equal(span.Start[:kv.Run(span.Start)], span.End[:kv.Run(span.End)]) {
+	if bytes.Equal(span.Start[:layout.Run(span.Start)], span.End[:layout.Run(span.End)]) {
 		return it.SeekPrefixGE(span.Start)
 	}
 	return it.First()

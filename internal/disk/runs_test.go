@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/disk"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 )
 
@@ -18,16 +19,16 @@ func TestRunsReadAsOtherKeys(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 5))
 	few := func() uint64 { return []uint64{0, 1, 2, 1<<64 - 1}[random.IntN(4)] }
 	pair := func() (a, b kv.Key) {
-		run := kv.In(kv.OwnerSpace).Uint64(0).Uint64(few())
+		run := kv.In(layout.OwnerSpace).Uint64(0).Uint64(few())
 		switch random.IntN(4) {
 		case 0:
-			run = run.Byte(kv.RowPart)
+			run = run.Byte(byte(layout.RowPart))
 		case 1:
-			run = run.Byte(kv.NamespacePart).Uint64(0).Uint64(few())
+			run = run.Byte('n').Uint64(0).Uint64(few())
 		case 2:
 			run = run.Byte('i').Uint64(few())
 		default:
-			run = kv.In(kv.ExpirySpace).Uint64(few())
+			run = kv.In(layout.ExpirySpace).Uint64(few())
 		}
 		a, b = slices.Clone(run).Uint64(random.Uint64N(40)), run.Uint64(random.Uint64N(40))
 		if random.IntN(8) == 0 {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // A snapshot is an open iterator, which sees one state for as long as it lives
@@ -68,7 +69,7 @@ func (s *snapshot) idle(span kv.Span) *pebble.Iterator {
 }
 
 func (s *snapshot) Get(key []byte) []byte {
-	if kv.IsEntry(key) {
+	if layout.IsEntry(key) {
 		return s.store.entry(key)
 	}
 	// The seek would go on through the key's run, but no further.

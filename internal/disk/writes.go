@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // writes is a list of changes. Its data is their form in the commit log: for
@@ -74,7 +75,7 @@ func (ws *writes) key(w write) []byte   { return ws.data[w.start:w.keyEnd] }
 func (ws *writes) value(w write) []byte { return ws.data[w.keyEnd:w.end] }
 func (ws *writes) span(w write) kv.Span { return kv.Span{Start: ws.key(w), End: ws.value(w)} }
 
-func (ws *writes) setsEntry(w write) bool { return w.kind == setKey && kv.IsEntry(ws.key(w)) }
+func (ws *writes) setsEntry(w write) bool { return w.kind == setKey && layout.IsEntry(ws.key(w)) }
 
 // changes reports whether a write sets or deletes the key.
 func (ws *writes) changes(w write, hash uint64, key []byte) bool {

@@ -1,20 +1,20 @@
 package erase
 
 import (
-	"encoding/binary"
 	"iter"
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
 // AllEvidence yields an owner's evidence by epoch. What cannot be read is left out.
 func AllEvidence(r kv.Reader, place memory.Hash) iter.Seq2[uint64, Evidence] {
 	return func(yield func(uint64, Evidence) bool) {
-		for key, stored := range r.Scan(kv.Under(Key(place, evidencePart))) {
+		for key, stored := range r.Scan(layout.AllEvidence(place)) {
 			var e Evidence
-			if codec.Decode(stored, &e) == nil && !yield(binary.BigEndian.Uint64(key[len(key)-8:]), e) {
+			if codec.Decode(stored, &e) == nil && !yield(layout.EpochIn(key), e) {
 				return
 			}
 		}

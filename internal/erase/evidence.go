@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -38,11 +39,6 @@ func (e *Evidence) Code(c *codec.Coder) {
 	codec.Fixed(c, e.Scope[:])
 }
 
-// EvidenceKey is where the erase that raised an owner to this epoch is kept.
-func EvidenceKey(place memory.Hash, epoch uint64) kv.Key {
-	return Key(place, evidencePart).Uint64(epoch)
-}
-
 // Record raises the epoch and writes the evidence. Migration counts the open
 // migration, and is zero if none is open.
 func (s *State) Record(b kv.Batch, place memory.Hash, e Evidence, migration uint64) {
@@ -50,7 +46,7 @@ func (s *State) Record(b kv.Batch, place memory.Hash, e Evidence, migration uint
 		s.Migration, s.MigrationEpoch = migration, s.Epoch
 	}
 	s.Epoch++
-	b.Set(EvidenceKey(place, s.Epoch), codec.Append(nil, &e))
+	b.Set(layout.Evidence(place, s.Epoch), codec.Append(nil, &e))
 }
 
 // A Dossier is the evidence of one owner's erases since a migration began.
@@ -71,7 +67,7 @@ func (s *State) Since(r kv.Reader, place memory.Hash, migration uint64) (d Dossi
 	d.place, d.latest = place, map[memory.Hash]uint64{}
 	for epoch := s.Epoch; epoch > s.MigrationEpoch; epoch-- {
 		var e Evidence
-		if codec.Decode(r.Get(EvidenceKey(place, epoch)), &e) != nil {
+		if codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
 			d.Missing = epoch
 			continue
 		}

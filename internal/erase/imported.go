@@ -5,11 +5,9 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
-
-// importedPart leads from a name's Scope to an Imported.
-const importedPart = 'y'
 
 // Imported is the evidence that a line from elsewhere was saved under a name. A
 // deadline or a policy leaves no evidence, so this keeps the line from being
@@ -30,17 +28,14 @@ func (i *Imported) Code(c *codec.Coder) {
 	codec.Uint(c, &i.SavedAs)
 }
 
-// ImportedKey is where the Imported of a name's scope is kept.
-func ImportedKey(place, scope memory.Hash) kv.Key { return Key(place, importedPart).Bytes(scope[:]) }
-
 // AllImported yields the evidence of an owner's imports, from a scope on. What cannot
 // be read is left out.
 func AllImported(r kv.Reader, place, from memory.Hash) iter.Seq2[memory.Hash, Imported] {
 	return func(yield func(memory.Hash, Imported) bool) {
-		span := kv.Span{Start: ImportedKey(place, from), End: kv.Under(Key(place, importedPart)).End}
+		span := layout.ImportedFrom(place, from)
 		for key, stored := range r.Scan(span) {
 			var i Imported
-			if codec.Decode(stored, &i) == nil && !yield(memory.Hash(key[len(key)-len(from):]), i) {
+			if codec.Decode(stored, &i) == nil && !yield(layout.ScopeIn(key), i) {
 				return
 			}
 		}
@@ -55,7 +50,3 @@ func (i *Imports) Code(c *codec.Coder) {
 	codec.Word(c, &i.First)
 	codec.Word(c, &i.Last)
 }
-
-// ImportsKey is where an owner's Imports are kept. Only the erase state may end
-// with its part: the cache knows it by that.
-func ImportsKey(place memory.Hash) kv.Key { return Key(place, importedPart).Byte(0) }

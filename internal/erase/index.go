@@ -5,11 +5,9 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
-
-// indexPart leads from a scope to the time of its last erase.
-const indexPart = 'x'
 
 // An Index finds an owner's evidence by scope. Only imports need it, so they
 // build it, and it can always be built again from the evidence.
@@ -19,35 +17,30 @@ type Index struct {
 	Place  memory.Hash
 }
 
-func (x Index) key(scope memory.Hash) kv.Key { return Key(x.Place, indexPart).Bytes(scope[:]) }
-
-// doneKey holds the epoch up to which the index is complete.
-func (x Index) doneKey() kv.Key { return Key(x.Place, indexPart).Byte(0) }
-
 // CatchUp adds at most so many erases, and returns how many are left up to the
 // epoch. Evidence that cannot be read counts as an erase of the owner, just now.
 func (x Index) CatchUp(epoch, most uint64, now memory.Time) (left uint64) {
-	done, _ := binary.Uvarint(x.Batch.Get(x.doneKey()))
+	done, _ := binary.Uvarint(x.Batch.Get(layout.ErasesIndexed(x.Place)))
 	if done >= epoch {
 		return 0
 	}
 	whole := Scope(x.Hasher, x.Place, memory.Namespace{}, "")
 	for last := min(epoch, done+most); done < last; done++ {
 		var e Evidence
-		if codec.Decode(x.Batch.Get(EvidenceKey(x.Place, done+1)), &e) != nil {
+		if codec.Decode(x.Batch.Get(layout.Evidence(x.Place, done+1)), &e) != nil {
 			e = Evidence{Time: now, Scope: whole}
 		}
 		if e.Scope != whole || e.Time > x.Last(whole) {
-			x.Batch.Set(x.key(e.Scope), binary.AppendUvarint(nil, uint64(e.Time)))
+			x.Batch.Set(layout.LastErase(x.Place, e.Scope), binary.AppendUvarint(nil, uint64(e.Time)))
 		}
 	}
-	x.Batch.Set(x.doneKey(), binary.AppendUvarint(nil, done))
+	x.Batch.Set(layout.ErasesIndexed(x.Place), binary.AppendUvarint(nil, done))
 	return epoch - done
 }
 
 // Last returns when a scope was last erased, or zero.
 func (x Index) Last(scope memory.Hash) memory.Time {
-	at, _ := binary.Uvarint(x.Batch.Get(x.key(scope)))
+	at, _ := binary.Uvarint(x.Batch.Get(layout.LastErase(x.Place, scope)))
 	return memory.Time(at)
 }
 
@@ -55,7 +48,7 @@ func (x Index) Last(scope memory.Hash) memory.Time {
 // the evidence cannot be read, it may have been just now.
 func TimeOf(r kv.Reader, place memory.Hash, epoch uint64, now memory.Time) memory.Time {
 	var e Evidence
-	if epoch > 0 && codec.Decode(r.Get(EvidenceKey(place, epoch)), &e) != nil {
+	if epoch > 0 && codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
 		return now
 	}
 	return e.Time

@@ -3,6 +3,7 @@ package erase
 import (
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -12,7 +13,7 @@ func (s *State) Recent(r kv.Reader, place memory.Hash, after uint64, from memory
 	d := Dossier{place: place, latest: map[memory.Hash]uint64{}}
 	for epoch := s.Epoch; epoch > after; epoch-- {
 		var e Evidence
-		if codec.Decode(r.Get(EvidenceKey(place, epoch)), &e) != nil {
+		if codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
 			d.Missing = epoch
 			continue
 		}

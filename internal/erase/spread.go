@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
 
@@ -34,15 +35,13 @@ func (s *State) CoverDerived(scope memory.Source, at Moment) {
 	s.Spreads = append(s.Spreads, Spread{s.Epoch, scope, at, s.Revision, s.ErasedRevision})
 }
 
-func tollKey(place memory.Hash, epoch uint64) kv.Key { return Key(place, tollPart).Uint64(epoch) }
-
 // Toll returns how many derived records have been deleted for the erase that made an epoch.
 func Toll(r kv.Reader, place memory.Hash, epoch uint64) uint64 {
-	toll, _ := binary.Uvarint(r.Get(tollKey(place, epoch)))
+	toll, _ := binary.Uvarint(r.Get(layout.CascadeCount(place, epoch)))
 	return toll
 }
 
 // AddToToll counts one more.
 func AddToToll(b kv.Batch, place memory.Hash, epoch uint64) {
-	b.Set(tollKey(place, epoch), binary.AppendUvarint(nil, Toll(b, place, epoch)+1))
+	b.Set(layout.CascadeCount(place, epoch), binary.AppendUvarint(nil, Toll(b, place, epoch)+1))
 }

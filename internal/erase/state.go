@@ -10,21 +10,9 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
-
-// The parts of a place that this package owns. The state sorts before every
-// other key of its place.
-const (
-	statePart    = 'a'
-	evidencePart = 'e'
-	tollPart     = 'f'
-)
-
-// Key starts the key of one part of what is stored under a place.
-func Key(place memory.Hash, part byte) kv.Key {
-	return kv.In(kv.OwnerSpace).Bytes(place[:]).Byte(part)
-}
 
 // State is an owner's counters and unfinished erases. It is never deleted, so
 // that no epoch or revision repeats.
@@ -67,7 +55,7 @@ type Pending struct {
 
 // Load reads an owner's state, which is zero if the owner is unknown.
 func Load(r kv.Reader, place memory.Hash) (s State, err error) {
-	stored := r.Get(Key(place, statePart))
+	stored := r.Get(layout.EraseState(place))
 	if stored == nil {
 		return s, nil
 	}
@@ -82,7 +70,7 @@ func Load(r kv.Reader, place memory.Hash) (s State, err error) {
 func (s *State) Store(b kv.Batch, place memory.Hash) {
 	c := codec.Encoder(make([]byte, 0, 32))
 	s.Code(&c)
-	b.Set(Key(place, statePart), c.Buffer())
+	b.Set(layout.EraseState(place), c.Buffer())
 }
 
 // Unfinished reports whether erased rows may still be on disk.

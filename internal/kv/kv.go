@@ -1,5 +1,5 @@
 // Package kv is the ordered store as the core sees it. Package disk implements
-// it on Pebble, and package memkv in memory.
+// it on Pebble, and package memkv in memory. Package layout makes its keys.
 //
 // Read errors are sticky, so that the core need not check each one: after a
 // failure, reads find nothing, and Close or Commit returns the error. Nothing
@@ -16,6 +16,7 @@ import (
 // Commits are visible at once and become durable in order: a crash keeps the
 // batches up to some point, each whole, and at least those before the last Sync.
 type Store interface {
+	LogReader
 	// Snapshot returns the state as of now.
 	Snapshot() Snapshot
 	// SnapshotOf is Snapshot for a reader that keeps to one Place, and can be cheaper.
@@ -33,6 +34,9 @@ type Store interface {
 	// it may read the disk, so a node calls it off its loop too.
 	Size(span Span) uint64
 }
+
+// A Place is the hash under which an owner's keys lie.
+type Place [16]byte
 
 // A Reader reads keys in order. It is for one goroutine at a time.
 type Reader interface {
@@ -55,6 +59,7 @@ type Snapshot interface {
 // on top, except that a scan does not see what is written while it runs.
 type Batch interface {
 	Reader
+	LogWriter
 	// Set and Delete copy their arguments.
 	Set(key, value []byte)
 	Delete(key []byte)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/release"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -67,7 +68,7 @@ func (c *controlGroup) load(r kv.Reader) (err error) {
 
 func (c *controlGroup) clear(b kv.Batch) error { return b.Commit() }
 
-func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{kv.Under(kv.In(kv.ControlSpace))} }
+func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{layout.Control()} }
 
 func (c *controlGroup) lead(now time.Duration) {
 	c.orderSplits(now)

@@ -8,14 +8,13 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // ErrDeclaredLost stops a node that comes back after it was declared lost.
 var ErrDeclaredLost = errors.New("this node was removed or declared lost, and is barred from the cluster for ever; delete its directory")
-
-func identityKey() kv.Key { return kv.In(kv.NodeSpace).Byte('i') }
 
 // identity is what a node knows without the control group.
 type identity struct {
@@ -34,7 +33,7 @@ func (n *Node) loadIdentity() (view *wire.View, err error) {
 	n.identity = identity{ID: n.cfg.ID, Control: controlVoters(n.cfg.Founders)}
 	err = n.read(func(r kv.Reader) (err error) {
 		view, err = loadView(r)
-		return errors.Join(err, readJSON(r, identityKey(), &n.identity))
+		return errors.Join(err, readJSON(r, layout.NodeIdentity.Key(), &n.identity))
 	})
 	switch {
 	case err != nil:
@@ -42,17 +41,17 @@ func (n *Node) loadIdentity() (view *wire.View, err error) {
 	case n.identity.ID != n.cfg.ID:
 		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", n.identity.ID, n.cfg.ID)
 	}
-	return view, n.save(identityKey(), wire.JSON(n.identity))
+	return view, n.save(layout.NodeIdentity.Key(), wire.JSON(n.identity))
 }
 
-func readJSON(r kv.Reader, key kv.Key, into any) error {
+func readJSON(r kv.Reader, key []byte, into any) error {
 	if data := r.Get(key); data != nil {
 		return json.Unmarshal(data, into)
 	}
 	return nil
 }
 
-func (n *Node) save(key kv.Key, value []byte) error {
+func (n *Node) save(key []byte, value []byte) error {
 	b := n.store.Batch()
 	b.Set(key, value)
 	return b.Commit()
@@ -120,5 +119,5 @@ func (n *Node) bar(id wire.NodeID) error {
 	n.cfg.Logger.Warn("a node is declared lost", "lost", id)
 	n.identity.Lost = append(n.identity.Lost, id)
 	n.afterSync(true, nil)
-	return n.save(identityKey(), wire.JSON(n.identity))
+	return n.save(layout.NodeIdentity.Key(), wire.JSON(n.identity))
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -35,9 +36,6 @@ type incoming struct {
 	accepted bool
 }
 
-func stagedKey(id wire.GroupID) kv.Key   { return kv.In(kv.NodeSpace).Byte('c').Uint64(uint64(id)) }
-func acceptedKey(id wire.GroupID) kv.Key { return kv.In(kv.NodeSpace).Byte('m').Uint64(uint64(id)) }
-
 func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration) {
 	if chunk.Index <= g.replica.Log().Applied() {
 		// It is late, and may hold what this node has purged since. Raft would not want it.
@@ -58,7 +56,7 @@ func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration
 	}
 	if in.heardAt = now; chunk.Seq == in.next && !in.whole {
 		in.next++
-		g.node.stop(g.node.save(stagedKey(g.id).Uint64(chunk.Seq), chunk.Pairs))
+		g.node.stop(g.node.save(layout.StagedChunk(g.id, chunk.Seq), chunk.Pairs))
 		if chunk.Message != nil && g.node.err == nil {
 			g.offerSnapshot(in, chunk.Message, now)
 		}
@@ -99,7 +97,7 @@ func (g *group) dropIncoming() {
 func (n *Node) dropStaged(id wire.GroupID) error {
 	b := n.store.Batch()
 	return cmp.Or(n.read(func(r kv.Reader) error {
-		deleteAll(b, r, kv.Under(stagedKey(id)))
+		deleteAll(b, r, layout.StagedChunks(id))
 		return nil
 	}), b.Commit())
 }
@@ -145,10 +143,10 @@ func (g *group) Install(mark func(kv.Batch), done func()) error {
 	if err := g.deleteState(b); err != nil {
 		return discard(b, err)
 	}
-	b.Set(acceptedKey(g.id), nil)
+	b.Set(layout.SnapshotAccepted(g.id), nil)
 	mark(b)
 
-	paced, left := g.replica.Joining(n.cfg.ID), kv.Under(stagedKey(g.id))
+	paced, left := g.replica.Joining(n.cfg.ID), layout.StagedChunks(g.id)
 	var unpack func(time.Duration)
 	unpack = func(time.Duration) {
 		finished, err := n.unpackChunk(g.id, &left)
@@ -177,7 +175,7 @@ func (n *Node) unpackChunk(id wire.GroupID, left *kv.Span) (finished bool, err e
 			pairs, left.Start = bytes.Clone(value), append(bytes.Clone(key), 0)
 			return nil
 		}
-		b.Delete(acceptedKey(id))
+		b.Delete(layout.SnapshotAccepted(id))
 		finished = true
 		return nil
 	}); err != nil {
@@ -200,10 +198,10 @@ func (n *Node) unpackChunk(id wire.GroupID, left *kv.Span) (finished bool, err e
 func (n *Node) recoverInstall(id wire.GroupID) error {
 	finished := true
 	err := n.read(func(r kv.Reader) error {
-		finished = r.Get(acceptedKey(id)) == nil
+		finished = r.Get(layout.SnapshotAccepted(id)) == nil
 		return nil
 	})
-	for left := kv.Under(stagedKey(id)); err == nil && !finished; {
+	for left := layout.StagedChunks(id); err == nil && !finished; {
 		finished, err = n.unpackChunk(id, &left)
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 )
 
@@ -41,10 +42,10 @@ func TestDeletingManyShortSpansReadsLittle(t *testing.T) {
 	b := store.Batch()
 	for bucket := range uint64(buckets) {
 		for row := range uint64(rows) {
-			b.Set(kv.In(kv.ExpirySpace).Uint64(bucket).Byte('d').Uint64(row), nil)
+			b.Set(kv.In(layout.ExpirySpace).Uint64(bucket).Byte('d').Uint64(row), nil)
 		}
-		b.Set(kv.In(kv.ExpirySpace).Uint64(bucket).Byte('k'), nil)
-		spans = append(spans, kv.Under(kv.In(kv.ExpirySpace).Uint64(bucket).Byte('d')))
+		b.Set(kv.In(layout.ExpirySpace).Uint64(bucket).Byte('k'), nil)
+		spans = append(spans, kv.Under(kv.In(layout.ExpirySpace).Uint64(bucket).Byte('d')))
 	}
 	if err := b.Commit(); err != nil {
 		t.Fatal(err)
@@ -56,7 +57,7 @@ func TestDeletingManyShortSpansReadsLittle(t *testing.T) {
 		t.Errorf("it read %d keys: %v", store.keys, err)
 	}
 	left := 0
-	for range store.Snapshot().Scan(kv.Under(kv.In(kv.ExpirySpace))) {
+	for range store.Snapshot().Scan(kv.Under(kv.In(layout.ExpirySpace))) {
 		left++
 	}
 	if left != buckets {
@@ -70,12 +71,12 @@ func TestUnpackingScansNoDeletedChunk(t *testing.T) {
 	store := &watchedStore{Store: memkv.New()}
 	n, b := &Node{store: store}, store.Batch()
 	for seq := range uint64(chunks) {
-		c, key := codec.Encoder(nil), []byte(kv.In(kv.OwnerSpace).Uint64(seq))
+		c, key := codec.Encoder(nil), []byte(kv.In(layout.OwnerSpace).Uint64(seq))
 		codec.Bytes(&c, &key)
 		codec.Bytes(&c, &key)
-		b.Set(stagedKey(1).Uint64(seq), c.Buffer())
+		b.Set(layout.StagedChunk(1, seq), c.Buffer())
 	}
-	b.Set(acceptedKey(1), []byte{})
+	b.Set(layout.SnapshotAccepted(1), []byte{})
 	if err := b.Commit(); err != nil {
 		t.Fatal(err)
 	}
@@ -83,7 +84,7 @@ func TestUnpackingScansNoDeletedChunk(t *testing.T) {
 		t.Fatalf("it unpacked %d chunks: %v", store.keys, err)
 	}
 	for seq, span := range store.scans[1 : chunks+1] {
-		if span.Contains(stagedKey(1).Uint64(uint64(seq))) {
+		if span.Contains(layout.StagedChunk(1, uint64(seq))) {
 			t.Errorf("chunk %d is scanned again", seq)
 		}
 	}

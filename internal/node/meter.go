@@ -7,8 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -121,7 +120,7 @@ func (m *meter) cut(r wire.Range) uint32 {
 // weigh returns the bytes in a range and, if they are too many, where to cut it.
 func (n *Node) weigh(r wire.Range) (bytes uint64, cut uint32) {
 	upTo := func(last uint32) uint64 {
-		return n.store.Size(barrier.Places(kv.In(kv.OwnerSpace), wire.Range{First: r.First, Last: last}))
+		return n.store.Size(layout.Owners(wire.Range{First: r.First, Last: last}))
 	}
 	if bytes = upTo(r.Last); bytes > n.cfg.ShardBytes {
 		cut = halve(r, bytes, func(point uint32) uint64 { return upTo(point - 1) })

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -37,7 +38,7 @@ func TestPileOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
 	c.wait(time.Second)
 	keys, snapshot := 0, leader.disk.Snapshot()
 	defer snapshot.Close()
-	for range snapshot.Scan(kv.Under(kv.In(kv.OwnerSpace))) {
+	for range snapshot.Scan(kv.Under(kv.In(layout.OwnerSpace))) {
 		keys++
 	}
 	if keys > 10 {

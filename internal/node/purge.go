@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -26,8 +27,6 @@ const (
 
 // followersNeed is the pause before step 2, unless the deadline leaves less.
 const followersNeed = 30 * time.Second
-
-func lastPassKey() kv.Key { return kv.In(kv.NodeSpace).Byte('p') }
 
 type purger struct {
 	dueAt    memory.Time
@@ -98,7 +97,7 @@ func (n *Node) allShards(holds func(*shardGroup) bool) bool {
 // resumePurges keeps to the schedule across restarts. An empty store starts one.
 func (n *Node) resumePurges(present memory.Time) error {
 	last := present
-	if err := n.read(func(r kv.Reader) error { return readJSON(r, lastPassKey(), &last) }); err != nil {
+	if err := n.read(func(r kv.Reader) error { return readJSON(r, layout.NodeLastPurge.Key(), &last) }); err != nil {
 		return err
 	}
 	return n.schedulePass(min(last, present))
@@ -107,7 +106,7 @@ func (n *Node) resumePurges(present memory.Time) error {
 func (n *Node) schedulePass(last memory.Time) error {
 	every := n.purgeShare(passesEvery)
 	n.purger.dueAt = last.Add(every + every*time.Duration(n.cfg.ID%8)/16)
-	return n.save(lastPassKey(), wire.JSON(last))
+	return n.save(layout.NodeLastPurge.Key(), wire.JSON(last))
 }
 
 func (n *Node) markShards(present memory.Time, now time.Duration) *pass {

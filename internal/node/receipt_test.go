@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -19,7 +20,7 @@ func (m *member) guessReceipt(epoch uint64) wire.Op {
 	m.until("the erase applies", func() bool {
 		disk := m.disk.Snapshot()
 		defer disk.Close()
-		return codec.Decode(bytes.Clone(disk.Get(erase.EvidenceKey(place, epoch))), &evidence) == nil
+		return codec.Decode(bytes.Clone(disk.Get(layout.Evidence(place, epoch))), &evidence) == nil
 	})
 	return wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: place, Revision: epoch}, ErasedAt: evidence.Time}
 }

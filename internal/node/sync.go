@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // A Witness keeps a count that outlives the process but not the machine, and
@@ -18,8 +19,6 @@ type Witness interface {
 	Load() (count uint64, ok bool)
 	Store(count uint64)
 }
-
-func syncCountKey() kv.Key { return kv.In(kv.NodeSpace).Byte('s') }
 
 // syncer makes log writes durable with one sync at a time for all groups.
 type syncer struct {
@@ -37,7 +36,7 @@ func (n *Node) openSyncer(witness Witness) error {
 	s := &n.syncer
 	s.witness = witness
 	err := n.read(func(r kv.Reader) error {
-		if stored := r.Get(syncCountKey()); len(stored) == 8 {
+		if stored := r.Get(layout.NodeSyncCount.Key()); len(stored) == 8 {
 			s.count = binary.BigEndian.Uint64(stored)
 			witnessed, ok := witness.Load()
 			s.diskCurrent = ok && s.count-witnessed <= 1 // one sync may have been under way
@@ -62,7 +61,7 @@ func (n *Node) startSyncer() error {
 }
 
 func (n *Node) saveSyncCount() error {
-	return n.save(syncCountKey(), binary.BigEndian.AppendUint64(nil, n.syncer.count))
+	return n.save(layout.NodeSyncCount.Key(), binary.BigEndian.AppendUint64(nil, n.syncer.count))
 }
 
 // afterSync calls f, if it is not nil, once all log writes so far are durable.

@@ -6,15 +6,12 @@ import (
 
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // The map grows with the cluster, and so does the number of those who follow it.
 // So it is sent and saved only as deltas, apart from the rest of the view.
-
-func viewKey() kv.Key { return kv.In(kv.NodeSpace).Byte('v') }
-func keysKey() kv.Key { return kv.In(kv.NodeSpace).Byte('K') }
-func mapKey() kv.Key  { return kv.In(kv.NodeSpace).Byte('M') }
 
 func withoutMap(view *wire.View) []byte {
 	bare := *view
@@ -24,13 +21,13 @@ func withoutMap(view *wire.View) []byte {
 
 // loadView returns the last view that the node saved, if any.
 func loadView(r kv.Reader) (view *wire.View, err error) {
-	if err = readJSON(r, viewKey(), &view); view == nil || err != nil {
+	if err = readJSON(r, layout.NodeView.Key(), &view); view == nil || err != nil {
 		return nil, err
 	}
-	if view.Map, err = control.LoadMap(r, mapKey()); view.Map == nil && err == nil {
+	if view.Map, err = control.LoadMap(r, layout.NodeMap()); view.Map == nil && err == nil {
 		err = errors.New("the saved view has no map")
 	}
-	return view, errors.Join(err, readJSON(r, keysKey(), &view.Keys))
+	return view, errors.Join(err, readJSON(r, layout.NodeAPIKeys.Key(), &view.Keys))
 }
 
 // knownMap is empty until the node has a view.
@@ -66,11 +63,11 @@ func (n *Node) learn(tick wire.Tick, view *wire.View) error {
 		return nil
 	}
 	b := n.store.Batch()
-	b.Set(viewKey(), withoutMap(view))
+	b.Set(layout.NodeView.Key(), withoutMap(view))
 	if view.Orders.Keys > n.keyring.Load().Revision {
-		b.Set(keysKey(), wire.JSON(view.Keys))
+		b.Set(layout.NodeAPIKeys.Key(), wire.JSON(view.Keys))
 	}
-	control.SaveMap(b, mapKey(), view.Map.Since(n.knownMap().Version))
+	control.SaveMap(b, layout.NodeMap(), view.Map.Since(n.knownMap().Version))
 	if err := b.Commit(); err != nil {
 		return err
 	}

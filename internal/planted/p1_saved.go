@@ -68,7 +68,7 @@ var savedBugs = []bug{
 		name: "crash-halves-snapshot", promise: check.Saved,
 		mistake: "A snapshot that a crash interrupts stays half unpacked.",
 		edits: []edit{{"node/install.go",
-			`finished = r.Get(acceptedKey(id)) == nil`,
+			`finished = r.Get(layout.SnapshotAccepted(id)) == nil`,
 			``}},
 		sign: diverged,
 	},

@@ -191,7 +191,7 @@ var goneBugs = []bug{
 				`// Store writes the state.`,
 				`func Forget(key, value []byte) []byte {
 					var s State
-					if len(key) != len(Key(memory.Hash{}, 0)) || string(key) != string(Key(memory.Hash(key[1:]), statePart)) || codec.Decode(value, &s) != nil {
+					if string(key) != string(layout.EraseState(layout.PlaceIn(key))) || codec.Decode(value, &s) != nil {
 						return value
 					}
 					s.MinEpoch, s.ErasedRevision, s.Pending = 0, 0, nil

@@ -32,7 +32,10 @@ var readBugs = []bug{
 		mistake: "A dead record's sketch gives it a place in the ranking.",
 		edits: []edit{{"barrier/nearest.go",
 			`if falseLeads++; falseLeads > maxFalseLeads {`,
-			`if stored := o.reader.Get(o.key(embeddingPart, revision)); stored != nil { return stored }; if falseLeads++; falseLeads > maxFalseLeads {`}},
+			`if stored := o.reader.Get(o.key(layout.EmbeddingPart, revision)); stored != nil { return stored }; if falseLeads++; falseLeads > maxFalseLeads {`},
+			{"barrier/nearest.go",
+				`import (`,
+				`import ("github.com/lanternway/lethe/internal/kv/layout"`}},
 		test: test{"node", "TestSketchesChangeNoSearch"},
 	},
 	{

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -93,14 +94,14 @@ func (l Ledger) IsNews(claim *wire.PurgeClaim, lastErase memory.Time) bool {
 }
 
 // Confirm returns the ledger with a claim that is news, and adds it to the
-// history under the prefix. A former holder that is clear appears there a last time.
-func (l Ledger) Confirm(b kv.Batch, history kv.Key, claim *wire.PurgeClaim, now memory.Time) Ledger {
+// shard's history. A former holder that is clear appears there a last time.
+func (l Ledger) Confirm(b kv.Batch, shard wire.GroupID, claim *wire.PurgeClaim, now memory.Time) Ledger {
 	next, i := slices.Clone(l), l.index(claim.Node)
 	h, clears := &next[i], l[i].clears(claim)
 	if h.Through, h.At = claim.Through, now; clears {
 		h.Through, h.Vouched = memory.LastTime, claim.Destroyed
 	}
-	b.Set(history.Uint64(uint64(now)), wire.JSON(next))
+	b.Set(layout.Purge(shard, now), wire.JSON(next))
 	if clears && h.Left != 0 {
 		next = slices.Delete(next, i, i+1)
 	}
@@ -112,9 +113,9 @@ func (l Ledger) Confirm(b kv.Batch, history kv.Key, claim *wire.PurgeClaim, now 
 const maxHistory = 4096
 
 // Report says how far the purge of what was erased at a logged time has come.
-func (l Ledger) Report(r kv.Reader, history kv.Key, erased memory.Time) (*wire.Purge, error) {
+func (l Ledger) Report(r kv.Reader, shard wire.GroupID, erased memory.Time) (*wire.Purge, error) {
 	report, steps := new(wire.Purge), 0
-	for _, stored := range r.Scan(kv.Span{Start: slices.Clip(history).Uint64(uint64(erased)), End: kv.Under(history).End}) {
+	for _, stored := range r.Scan(layout.PurgesFrom(shard, erased)) {
 		var then Ledger
 		if err := json.Unmarshal(stored, &then); err != nil {
 			return nil, fmt.Errorf("the history of purges: %w", err)

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/purge"
@@ -34,14 +33,14 @@ func (s *shard) replicas(at memory.Time, ids ...wire.NodeID) {
 func (s *shard) claim(at memory.Time, claim wire.PurgeClaim) {
 	claim.Through, claim.Absent = claim.Through*second, claim.Absent*second
 	if b := s.store.Batch(); s.ledger.IsNews(&claim, at*second) {
-		s.ledger = s.ledger.Confirm(b, kv.In('h'), &claim, at*second)
+		s.ledger = s.ledger.Confirm(b, 1, &claim, at*second)
 		_ = b.Commit()
 	}
 }
 
 func (s *shard) expect(erased memory.Time, want string) {
 	s.Helper()
-	report, err := s.ledger.Report(s.store.Snapshot(), kv.In('h'), erased*second)
+	report, err := s.ledger.Report(s.store.Snapshot(), 1, erased*second)
 	if err != nil {
 		s.Fatal(err)
 	}

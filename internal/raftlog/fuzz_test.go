@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
@@ -30,7 +31,7 @@ func FuzzStoredValue(f *testing.F) {
 		f.Fatal("the commit failed")
 	}
 	var keys [][]byte
-	for key, value := range store.Snapshot().Scan(kv.Under(kv.In(kv.LogSpace))) {
+	for key, value := range store.Snapshot().Scan(kv.Under(kv.In(layout.LogSpace))) {
 		f.Add(uint(len(keys)), bytes.Clone(value))
 		keys = append(keys, bytes.Clone(key))
 	}

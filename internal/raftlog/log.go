@@ -8,6 +8,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -51,11 +53,6 @@ type Log struct {
 	applied uint64
 }
 
-func (l *Log) key(part byte) kv.Key     { return kv.In(kv.LogSpace).Uint64(uint64(l.group)).Byte(part) }
-func (l *Log) headerKey() kv.Key        { return headers().Uint64(uint64(l.group)) }
-func (l *Log) appliedKey() kv.Key       { return l.key('a') }
-func (l *Log) entryKey(i uint64) kv.Key { return l.key('e').Uint64(i) }
-
 func (l *Log) codeHeader(c *codec.Coder) {
 	codec.Uint(c, &l.Header.Term)
 	codec.Uint(c, &l.Header.Vote)
@@ -78,31 +75,42 @@ func Open(store kv.Store, group wire.GroupID, roster wire.Roster) (*Log, error) 
 }
 
 func (l *Log) load(r kv.Reader) error {
-	if header := r.Get(l.headerKey()); header != nil {
+	if header := r.Get(layout.LogHeader(l.group)); header != nil {
 		l.Header = Header{}
 		if err := codec.Decode(header, codec.Func(l.codeHeader)); err != nil {
 			return err
 		}
 	}
-	if applied := r.Get(l.appliedKey()); applied != nil {
+	if applied := r.Get(layout.LogApplied(l.group)); applied != nil {
 		if err := codec.Decode(applied, codec.Func(l.codeApplied)); err != nil {
 			return err
 		}
 	}
-	for _, value := range r.Scan(kv.Under(l.key('e'))) {
-		entry := &raftpb.Entry{}
-		if err := proto.Unmarshal(value, entry); err != nil {
-			return err
-		}
+	err := l.each(0, math.MaxUint64, func(entry *raftpb.Entry) error {
 		if entry.GetIndex() != l.Last().Index+1 {
 			return fmt.Errorf("entry %d is missing", l.Last().Index+1)
 		}
 		l.push(entry, nil)
+		return nil
+	})
+	if err != nil {
+		return err
 	}
 	if l.applied < l.base.Index || l.applied > l.Last().Index {
 		return fmt.Errorf("the applied entry %d is not in it", l.applied)
 	}
 	return nil
+}
+
+// each decodes the stored entries from lo up to, but not including, hi.
+func (l *Log) each(lo, hi uint64, use func(*raftpb.Entry) error) error {
+	return l.store.ReadEntries(l.group, lo, hi, func(stored []byte) error {
+		entry := &raftpb.Entry{}
+		if err := proto.Unmarshal(stored, entry); err != nil {
+			return err
+		}
+		return use(entry)
+	})
 }
 
 func (l *Log) at(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
@@ -132,7 +140,7 @@ func (l *Log) Len() int { return len(l.slots) }
 
 // SaveHeader writes the Header.
 func (l *Log) SaveHeader(b kv.Batch) {
-	b.Set(l.headerKey(), codec.Append(nil, codec.Func(l.codeHeader)))
+	b.Set(layout.LogHeader(l.group), codec.Append(nil, codec.Func(l.codeHeader)))
 }
 
 // Append writes entries, and drops those that they replace.
@@ -149,7 +157,7 @@ func (l *Log) Append(b kv.Batch, entries []*raftpb.Entry) error {
 		if value, err = (proto.MarshalOptions{}).MarshalAppend(value[:0], entry); err != nil {
 			return err
 		}
-		b.Set(l.entryKey(entry.GetIndex()), value)
+		b.AppendEntry(l.group, entry.GetIndex(), value)
 		l.push(entry, entry)
 	}
 	return nil
@@ -157,7 +165,7 @@ func (l *Log) Append(b kv.Batch, entries []*raftpb.Entry) error {
 
 func (l *Log) drop(b kv.Batch, first, last uint64) {
 	if first <= last {
-		b.DeleteSpan(kv.Span{Start: l.entryKey(first), End: l.entryKey(last + 1)})
+		b.DropEntries(l.group, first, last+1)
 	}
 }
 
@@ -166,7 +174,7 @@ func (l *Log) MarkApplied(b kv.Batch, index uint64) {
 	if l.applied = index; index > l.base.Index {
 		l.at(index).cached = nil
 	}
-	b.Set(l.appliedKey(), codec.Append(nil, codec.Func(l.codeApplied)))
+	b.Set(layout.LogApplied(l.group), codec.Append(nil, codec.Func(l.codeApplied)))
 }
 
 // Restart empties the log, in the batch that installs the state as of a position.
@@ -180,8 +188,8 @@ func (l *Log) Restart(b kv.Batch, at wire.LogPosition) {
 // Delete removes the log from the store. It must not be written to again.
 func (l *Log) Delete(b kv.Batch) {
 	l.drop(b, l.base.Index+1, l.Last().Index)
-	b.Delete(l.headerKey())
-	b.Delete(l.appliedKey())
+	b.Delete(layout.LogHeader(l.group))
+	b.Delete(layout.LogApplied(l.group))
 }
 
 // DropFirst drops entry 1, which must be applied, so that Raft sends a snapshot
@@ -296,13 +304,11 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 var ErrUnreadable = errors.New("the Raft log is unreadable")
 
 func (l *Log) read(lo, hi uint64) (entries []*raftpb.Entry, err error) {
-	snapshot := l.store.Snapshot()
-	for _, value := range snapshot.Scan(kv.Span{Start: l.entryKey(lo), End: l.entryKey(hi)}) {
-		entry := &raftpb.Entry{}
-		err = errors.Join(err, proto.Unmarshal(value, entry))
+	err = l.each(lo, hi, func(entry *raftpb.Entry) error {
 		entries = append(entries, entry)
-	}
-	if err = errors.Join(err, snapshot.Close()); err == nil && uint64(len(entries)) != hi-lo {
+		return nil
+	})
+	if err == nil && uint64(len(entries)) != hi-lo {
 		err = errors.New("entries are missing")
 	}
 	if err != nil {

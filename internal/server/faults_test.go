@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/dev/devtest"
 	"github.com/lanternway/lethe/internal/disk"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/server"
 	"github.com/lanternway/lethe/internal/wire"
@@ -173,7 +174,7 @@ func TestDivergedReplicaIsDiscardedAndRebuilt(t *testing.T) {
 	store, err := disk.Open(server.StoreDir(p.Dir), disk.Options{CacheBytes: 8 << 20})
 	r.must(err)
 	b := store.Batch()
-	b.Set(kv.In(kv.OwnerSpace).Bytes(make([]byte, 40)), nil)
+	b.Set(kv.In(layout.OwnerSpace).Bytes(make([]byte, 40)), nil)
 	r.must(errors.Join(b.Commit(), store.Close()))
 
 	r.must(p.Start())

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/migrate"
 	"github.com/lanternway/lethe/internal/wire"
@@ -103,7 +104,7 @@ func (st *step) orderBackup(order *wire.BackupOrder) error {
 }
 
 func (st *step) neverUsed() bool {
-	for range st.batch.Scan(barrier.Places(kv.In(kv.OwnerSpace), st.rules.Range)) {
+	for range st.batch.Scan(layout.Owners(st.rules.Range)) {
 		return false
 	}
 	return true

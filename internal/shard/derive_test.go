@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -36,7 +37,7 @@ func (b *bench) raiseStoreFence() *bench {
 // askReceipt asks about an erase with the receipt that its evidence makes.
 func askReceipt(r *replica, b *bench, place memory.Hash, epoch uint64) *wire.Response {
 	var evidence erase.Evidence
-	must(0, codec.Decode(r.store.Snapshot().Get(erase.EvidenceKey(place, epoch)), &evidence))
+	must(0, codec.Decode(r.store.Snapshot().Get(layout.Evidence(place, epoch)), &evidence))
 	resp, _ := r.do(b.now, b.request("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: place, Revision: epoch}, ErasedAt: evidence.Time}), nil)
 	return resp
 }
@@ -129,7 +130,7 @@ func TestABatchOfErasesDeletesABoundedNumberOfRows(t *testing.T) {
 	}
 	place := hasher.Owner("ada")
 	b.ok("ada", erases...)
-	if left := len(b.dump(kv.Under(erase.Key(place, kv.RowPart)))); left < sources*each-1024 {
+	if left := len(b.dump(kv.Under(partOf(place, 'b')))); left < sources*each-1024 {
 		t.Errorf("the entry left only %d rows to the sweeper", left)
 	}
 	b.holds("ada")
@@ -197,7 +198,7 @@ func TestEvidenceAloneLeavesOutADerivedRow(t *testing.T) {
 			b.wait(2 * time.Minute)
 			b.run(notesToEpisodic, wire.Check, wire.Move)
 			place := hasher.Owner("ada")
-			saved := b.dump(kv.Span{Start: erase.Key(place, 'b'), End: erase.Key(place, 'z')})
+			saved := b.dump(kv.Span{Start: partOf(place, 'b'), End: partOf(place, 'z')})
 			b.ok("ada", op)
 			b.sweep()
 			batch := b.store.Batch()

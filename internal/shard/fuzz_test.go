@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/shard"
@@ -56,7 +57,7 @@ func FuzzRequest(f *testing.F) {
 			return
 		}
 		b := start.copy(t)
-		owners := kv.Under(kv.In(kv.OwnerSpace))
+		owners := kv.Under(kv.In(layout.OwnerSpace))
 		before := b.dump(owners)
 		if resp := b.send(req); resp.Err != nil && !slices.Equal(before, b.dump(owners)) {
 			t.Fatalf("the request changed rows, but got %v", resp.Err)

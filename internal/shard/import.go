@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -46,7 +47,7 @@ func (w *writing) beginImport() (*memory.Error, error) {
 	}
 	place := w.owner.Place()
 	im := &importing{writing: w, past: past, lastErases: map[memory.Source]memory.Time{}}
-	load(w.batch, w.owner, erase.ImportsKey(place), &im.imports)
+	load(w.batch, w.owner, layout.Imports(place), &im.imports)
 	w.importing = im
 
 	formers := len(w.names().FormerRoots(w.req.Owner))
@@ -202,9 +203,9 @@ func (im *importing) noteImport(op *wire.Op, savedAs uint64, edited bool) {
 	if !edited { // or the file that it was edited from could undo the edit
 		imported.SavedAs = savedAs
 	}
-	im.batch.Set(erase.ImportedKey(place, im.scope(op.Namespace, op.Key)), codec.Append(nil, &imported))
+	im.batch.Set(layout.Imported(place, im.scope(op.Namespace, op.Key)), codec.Append(nil, &imported))
 	if im.imports.Last != im.time {
 		im.imports = erase.Imports{First: cmp.Or(im.imports.First, im.time), Last: im.time}
-		im.batch.Set(erase.ImportsKey(place), codec.Append(nil, &im.imports))
+		im.batch.Set(layout.Imports(place), codec.Append(nil, &im.imports))
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -107,7 +108,7 @@ func (im *importing) lastEraseOf(scope memory.Source) memory.Time {
 func (im *importing) lastImport(names []memory.Name) (last *erase.Imported) {
 	for _, name := range names {
 		found := new(erase.Imported)
-		if im.imports.First != 0 && load(im.batch, im.owner, erase.ImportedKey(im.owner.Place(), im.scope(name.Namespace, name.Key)), found) &&
+		if im.imports.First != 0 && load(im.batch, im.owner, layout.Imported(im.owner.Place(), im.scope(name.Namespace, name.Key)), found) &&
 			(last == nil || found.UpdatedAt > last.UpdatedAt) {
 			last = found
 		}
@@ -126,13 +127,13 @@ func (im *importing) index() erase.Index {
 // reportTraces answers for a place that the name of an import's owner once led to.
 func (r *reading) reportTraces(result *wire.Result) {
 	var imports erase.Imports
-	load(r.reader, r.owner, erase.ImportsKey(r.owner.Place()), &imports)
+	load(r.reader, r.owner, layout.Imports(r.owner.Place()), &imports)
 	traces := wire.Traces{Erased: erase.TimeOf(r.reader, r.owner.Place(), r.owner.Epoch(), r.time), Imported: imports.Last}
 	traces.Revision = r.owner.LastRevision()
 	result.Report = codec.Append(nil, &traces)
 }
 
-func load(r kv.Reader, o *barrier.Owner, key kv.Key, into interface{ Code(*codec.Coder) }) (found bool) {
+func load(r kv.Reader, o *barrier.Owner, key []byte, into interface{ Code(*codec.Coder) }) (found bool) {
 	stored := r.Get(key)
 	if stored != nil && codec.Decode(stored, into) != nil {
 		o.Corrupt(0, "has evidence of an import that cannot be decoded")

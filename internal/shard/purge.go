@@ -1,12 +1,9 @@
 package shard
 
 import (
-	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
-
-func (s *State) purgeHistory() kv.Key { return prefix(s.id).Byte(purgePart) }
 
 // Swept returns the logged time at which the shard last had no erased row, and
 // none in an expiry bucket that was due.
@@ -57,5 +54,5 @@ func (st *step) confirmPurge(claim *wire.PurgeClaim, outcome *Outcome) error {
 		return nil
 	}
 	outcome.Trim = min(claim.Trimmed, st.index)
-	return st.amend(func(r *rules) { r.Holders = r.Holders.Confirm(st.batch, st.purgeHistory(), claim, st.time) })
+	return st.amend(func(r *rules) { r.Holders = r.Holders.Confirm(st.batch, st.id, claim, st.time) })
 }

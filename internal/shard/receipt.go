@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/erase"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -16,7 +17,7 @@ var (
 // checkReceipt holds a receipt against the evidence of its erase. Its seal proves
 // nothing, since every client has the key to it.
 func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
-	place, stored := op.Row.Place, r.reader.Get(erase.EvidenceKey(op.Row.Place, op.Row.Revision))
+	place, stored := op.Row.Place, r.reader.Get(layout.Evidence(op.Row.Place, op.Row.Revision))
 	if stored == nil {
 		return errNoErase
 	}
@@ -39,7 +40,7 @@ func (r *reading) reportPurge(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := r.checkReceipt(op); err != nil {
 		return err
 	}
-	report, err := r.rules.Holders.Report(r.reader, r.purgeHistory(), op.ErasedAt)
+	report, err := r.rules.Holders.Report(r.reader, r.id, op.ErasedAt)
 	if r.corrupt = err; err == nil {
 		report.BackupsUntil, report.ScopeChecked = r.work.Copying.Kept.Until(op.ErasedAt), r.req.Owner != ""
 		r.reportToll(op, report)

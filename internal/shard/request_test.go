@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -192,7 +191,7 @@ func TestDamageStopsTheReplica(t *testing.T) {
 	}
 
 	b.state = state
-	row := b.dump(kv.Under(erase.Key(b.state.Place("ada"), 'b')))[0]
+	row := b.dump(kv.Under(partOf(b.state.Place("ada"), 'b')))[0]
 	if err := (tamper.Saved{Key: []byte(row.Key), Value: []byte(row.Value[:9])}).Plant(store); err != nil {
 		t.Fatal(err)
 	}

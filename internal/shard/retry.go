@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -24,9 +24,7 @@ type window uint64
 
 func windowOf(t memory.Time) window { return 1 + window(t)/window(windowLength.Microseconds()) }
 
-func (w window) prefix() kv.Key { return kv.In(kv.RequestSpace).Uint64(uint64(w)) }
-
-func (w window) key(place, id memory.Hash) kv.Key { return w.prefix().Bytes(place[:]).Bytes(id[:]) }
+func (w window) key(place, id memory.Hash) []byte { return layout.Request(uint64(w), place, id) }
 
 func (w window) outdated(now memory.Time) bool { return w != 0 && w+1 < windowOf(now) }
 
@@ -38,7 +36,7 @@ func (ws *windows) outdated(now memory.Time) bool { return ws[0].outdated(now) |
 func (ws *windows) forget(b kv.Batch, r wire.Range, now memory.Time) {
 	for i, w := range ws {
 		if w.outdated(now) {
-			b.DeleteSpan(barrier.Places(w.prefix(), r))
+			b.DeleteSpan(layout.Requests(uint64(w), r))
 			ws[i] = 0
 		}
 	}
@@ -60,7 +58,7 @@ func (ws *windows) find(r kv.Reader, place, id memory.Hash, now memory.Time) []b
 func (ws *windows) spans(r wire.Range) (spans []kv.Span) {
 	for _, w := range ws {
 		if w != 0 {
-			spans = append(spans, barrier.Places(w.prefix(), r))
+			spans = append(spans, layout.Requests(uint64(w), r))
 		}
 	}
 	return spans

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/tamper"
@@ -111,7 +110,7 @@ func TestEvidenceAloneLeavesOutAnErasedRow(t *testing.T) {
 	for name, op := range erasesOfDoomed {
 		t.Run(name, func(t *testing.T) {
 			b, place := moved(t)
-			before := b.dump(kv.Span{Start: erase.Key(place, 'b'), End: erase.Key(place, 0xff)})
+			before := b.dump(kv.Span{Start: partOf(place, 'b'), End: partOf(place, 0xff)})
 			b.ok("ada", op)
 			b.sweep()
 			for _, p := range before {

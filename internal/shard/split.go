@@ -1,7 +1,7 @@
 package shard
 
 import (
-	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -50,9 +50,8 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	child.work.Copying.Tally = wire.Tally{}
 	child.State.work = &child.work
 
-	from := prefix(st.id)
-	for key, value := range st.batch.Scan(kv.Under(from)) {
-		st.batch.Set(prefix(child.id).Bytes(key[len(from):]), value)
+	for key, value := range st.batch.Scan(layout.Shard(st.id)) {
+		st.batch.Set(layout.ForShard(child.id, key), value)
 	}
 	st.splitJournal(&child, kept)
 	child.store(st.batch, Unfounded(child.id, child.binary))

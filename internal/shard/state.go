@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/migrate"
 	"github.com/lanternway/lethe/internal/purge"
@@ -34,16 +35,6 @@ type State struct {
 	work           *work
 	rules          *rules // nil until the shard is founded
 }
-
-// The keys under kv.ShardSpace and the shard's id. Package barrier has one more.
-const (
-	purgePart = 'p' // and a logged time
-	rulesPart = 'r'
-	timePart  = 't'
-	workPart  = 'w'
-)
-
-func prefix(id wire.GroupID) kv.Key { return kv.In(kv.ShardSpace).Uint64(uint64(id)) }
 
 // rules are the orders that the shard has logged.
 type rules struct {
@@ -89,7 +80,7 @@ func Unfounded(id wire.GroupID, binaryVersion memory.Version) *State {
 // Load reads a shard's state, for a binary of the given store version.
 func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, error) {
 	s := Unfounded(id, binaryVersion)
-	storedRules := r.Get(prefix(id).Byte(rulesPart))
+	storedRules := r.Get(layout.ShardRules(id))
 	if storedRules == nil {
 		return s, nil
 	}
@@ -98,8 +89,8 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 	if fenced := s.checkBinary(); fenced != nil {
 		return nil, fenced
 	}
-	err = errors.Join(err, json.Unmarshal(r.Get(prefix(id).Byte(workPart)), s.work), s.rules.compile(id))
-	storedTime := r.Get(prefix(id).Byte(timePart))
+	err = errors.Join(err, json.Unmarshal(r.Get(layout.ShardWork(id)), s.work), s.rules.compile(id))
+	storedTime := r.Get(layout.ShardTime(id))
 	if len(storedTime) != 16 {
 		err = errors.Join(err, errors.New("it has no logged time"))
 	}
@@ -114,12 +105,12 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 // store writes what has changed since before.
 func (s *State) store(b kv.Batch, before *State) {
 	times := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(s.time))
-	b.Set(prefix(s.id).Byte(timePart), binary.BigEndian.AppendUint64(times, uint64(s.latestNotAfter)))
+	b.Set(layout.ShardTime(s.id), binary.BigEndian.AppendUint64(times, uint64(s.latestNotAfter)))
 	if s.work != before.work || !before.Founded() {
-		b.Set(prefix(s.id).Byte(workPart), wire.JSON(s.work))
+		b.Set(layout.ShardWork(s.id), wire.JSON(s.work))
 	}
 	if s.rules != before.rules {
-		b.Set(prefix(s.id).Byte(rulesPart), wire.JSON(s.rules))
+		b.Set(layout.ShardRules(s.id), wire.JSON(s.rules))
 	}
 }
 
@@ -184,11 +175,11 @@ func (s *State) Report() wire.ShardReport {
 // Spans returns where all of the shard's replicated state lies, in key order.
 func (s *State) Spans(r kv.Reader) []kv.Span {
 	if !s.Founded() {
-		return []kv.Span{kv.Under(prefix(s.id))}
+		return []kv.Span{layout.Shard(s.id)}
 	}
 	spans := append(s.work.Windows.spans(s.rules.Range),
-		barrier.Places(kv.In(kv.OwnerSpace), s.rules.Range),
-		barrier.Places(kv.In(kv.PendingSpace), s.rules.Range),
-		kv.Under(prefix(s.id)))
+		layout.Owners(s.rules.Range),
+		layout.PendingOwners(s.rules.Range),
+		layout.Shard(s.id))
 	return append(spans, s.rules.barrier.ExpirySpans(r)...)
 }

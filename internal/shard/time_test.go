@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -121,7 +122,7 @@ func TestTighteningAPolicyGetsExistingRowsSwept(t *testing.T) {
 	b.setPolicies(wire.Policy{Namespace: ns("chat"), MaxTTLSeconds: 30})
 	b.sweep()
 	b.wait(40 * time.Second)
-	if b.sweep(); len(b.dump(kv.Under(kv.In(kv.OwnerSpace)))) != 1 {
+	if b.sweep(); len(b.dump(kv.Under(kv.In(layout.OwnerSpace)))) != 1 {
 		t.Error("the rows are still stored")
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/placement"
 	"github.com/lanternway/lethe/internal/session"
@@ -189,7 +189,7 @@ func (w *world) misplaced(reply *wire.NodeReply, m *machine) string {
 	if len(reply.Groups) == 0 {
 		disk := m.disk.Snapshot()
 		defer disk.Close()
-		for key := range disk.Scan(kv.Span{Start: kv.In(kv.NodeSpace + 1), End: kv.In(0xff)}) {
+		for key := range disk.Scan(layout.Replicated()) {
 			return fmt.Sprintf("%s, which holds nothing, to delete the key %q", m.name, key)
 		}
 	}

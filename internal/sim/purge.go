@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
@@ -96,7 +97,7 @@ func (w *world) awaitLaterPass() {
 }
 
 func (m *machine) holds(text string) bool {
-	for _, value := range m.disk.Copy().Snapshot().Scan(kv.Span{Start: []byte{0}, End: []byte{0xff}}) {
+	for _, value := range m.disk.Copy().Snapshot().Scan(layout.Everything()) {
 		if bytes.Contains(value, []byte(text)) {
 			return true
 		}
@@ -176,7 +177,7 @@ func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Pur
 		}
 		w.count(purgeSearched)
 		for _, disk := range []kv.Store{m.disk.Copy(), m.disk.PowerLoss(0)} {
-			for key, value := range disk.Snapshot().Scan(kv.Span{Start: []byte{0}, End: []byte{0xff}}) {
+			for key, value := range disk.Snapshot().Scan(layout.Everything()) {
 				switch {
 				case !bytes.Contains(value, []byte(owner)):
 				case loggedAfter(key, value, erasedAt) || w.repeats[string(value)]:
@@ -193,7 +194,7 @@ func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Pur
 // like any other, and go with a later pass.
 func loggedAfter(key, value []byte, erasedAt memory.Time) bool {
 	raw, e := &raftpb.Entry{}, &wire.Entry{}
-	return key[0] == kv.LogSpace && proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && e.Time > erasedAt
+	return layout.IsEntry(key) && proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && e.Time > erasedAt
 }
 
 // noteRepeats finds those that loggedAfter misses, because a clock that went back
@@ -204,16 +205,16 @@ func (w *world) noteRepeats(from *machine, mail []byte) {
 	}
 	disk := from.disk.Copy().Snapshot()
 	defer disk.Close()
-	var erasedIn []byte // the group's part of a key
-	for key, value := range disk.Scan(kv.Under(kv.In(kv.LogSpace))) {
-		if !kv.IsEntry(key) || !bytes.Contains(value, w.audited) {
+	erasedIn := map[wire.GroupID]bool{}
+	for key, value := range disk.Scan(layout.Logs()) {
+		if !layout.IsEntry(key) || !bytes.Contains(value, w.audited) {
 			continue
 		}
-		raw, e, req, group := &raftpb.Entry{}, &wire.Entry{}, &wire.Request{}, key[:len(key)-8]
-		if bytes.Equal(group, erasedIn) {
+		raw, e, req, group := &raftpb.Entry{}, &wire.Entry{}, &wire.Request{}, layout.EntryGroup(key)
+		if erasedIn[group] {
 			w.repeats[string(value)] = true
 		} else if proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && codec.Decode(e.Body, req) == nil && req.Erases() {
-			erasedIn = bytes.Clone(group)
+			erasedIn[group] = true
 		}
 	}
 }

@@ -6,12 +6,10 @@
 package tamper
 
 import (
-	"encoding/binary"
 	"errors"
 
-	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/erase"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,8 +23,8 @@ func Place(store kv.Store, owner string) (place memory.Hash, err error) {
 	snapshot := store.Snapshot()
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
 	var last wire.GroupID
-	for key := range snapshot.Scan(kv.Under(kv.In(kv.ShardSpace))) {
-		if id := wire.GroupID(binary.BigEndian.Uint64(key[1:])); id != last {
+	for key := range snapshot.Scan(layout.Shards()) {
+		if id := layout.ShardIn(key); id != last {
 			last = id
 			state, err := shard.Load(snapshot, id, memory.StoreVersion)
 			if err != nil {
@@ -43,7 +41,7 @@ func Place(store kv.Store, owner string) (place memory.Hash, err error) {
 // RemoveEvidence deletes the evidence of the erase that raised an owner to this
 // epoch, and returns it so that it can be put back.
 func RemoveEvidence(store kv.Store, place memory.Hash, epoch uint64) (Saved, error) {
-	saved, err := save(store, erase.EvidenceKey(place, epoch))
+	saved, err := save(store, layout.Evidence(place, epoch))
 	if err != nil {
 		return saved, err
 	}
@@ -53,7 +51,7 @@ func RemoveEvidence(store kv.Store, place memory.Hash, epoch uint64) (Saved, err
 // SaveQuarantined copies a row out of quarantine. Its revision is that of the
 // record when the migration moved it.
 func SaveQuarantined(store kv.Store, row wire.RowRef) (Saved, error) {
-	return save(store, barrier.QuarantineKey(row))
+	return save(store, layout.QuarantinePart.Key(row.Place, row.Revision))
 }
 
 // Saved is a key and its value as they were stored.

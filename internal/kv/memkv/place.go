@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 )
 
 // SnapshotOf implements kv.Store. It panics at a read of another place, to which a
@@ -16,7 +17,7 @@ type confined struct {
 }
 
 func (c confined) check(key []byte) {
-	if place, ok := kv.PlaceOf(key); !ok || place != c.place {
+	if place, ok := layout.PlaceOf(key); !ok || kv.Place(place) != c.place {
 		panic("memkv: a read has left the place of its snapshot")
 	}
 }
