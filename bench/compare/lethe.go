@@ -31,7 +31,11 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 	cluster, err := dev.New(dev.Config{
 		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, Secure: c.secure,
 		NodeArgs: func(id wire.NodeID) []string {
-			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
+			args := []string{"--profile-listen", loopback + ":" + ports[id-1]}
+			if s.memoryMB > 0 {
+				args = append(args, "--memory-mb", "8192") // for a quick load, after which they shrink
+			}
+			return append(args, s.command[1:]...)
 		},
 	})
 	if err != nil {

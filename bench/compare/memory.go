@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -49,14 +50,15 @@ func (s *servers) confined(name string, argv []string) (_ []string, err error) {
 }
 
 // limitMemory follows the load, which would otherwise take many times as long.
-func (s *servers) limitMemory() error {
-	unix.Sync()
+func (s *servers) limitMemory(ctx context.Context) error {
 	for _, group := range s.groups {
+		unix.Sync()
 		limit := filepath.Join(group, "memory.max")
 		if _, err := os.Stat(limit); err != nil {
 			limit = filepath.Join(group, "memory.limit_in_bytes")
 		}
-		if err := os.WriteFile(limit, []byte(strconv.Itoa(s.memoryMB<<20)), 0); err != nil {
+		// It is refused while the processes that served the load are still ending.
+		if err := s.await(ctx, func(context.Context) error { return os.WriteFile(limit, []byte(strconv.Itoa(s.memoryMB<<20)), 0) }); err != nil {
 			return fmt.Errorf("a server does not fit in %d MiB: %w", s.memoryMB, err)
 		}
 	}

@@ -25,6 +25,7 @@ import (
 // so that none waits behind a commit.
 type postgres struct {
 	*servers
+	target
 	readers, writers *pgxpool.Pool
 
 	createVectors func() error // once, since only searches need pgvector
@@ -47,13 +48,13 @@ func startPostgres(ctx context.Context, s *servers) (to target, _ error) {
 		return to, err
 	}
 	to.Addresses = []string{loopback + ":" + ports[0]}
-	sweeper, err := newPool(ctx, to, s, 1, "&synchronous_commit=off")
+	admin, err := newPool(ctx, to, s, 1, "")
 	if err != nil {
 		return to, err
 	}
 	err = s.await(ctx, func(ctx context.Context) error {
 		var standbys int
-		err := sweeper.QueryRow(ctx, `select count(*) from pg_stat_replication where sync_state = 'quorum'`).Scan(&standbys)
+		err := admin.QueryRow(ctx, `select count(*) from pg_stat_replication where sync_state = 'quorum'`).Scan(&standbys)
 		if err == nil && standbys < replicas-1 {
 			return errors.New("a standby is not streaming")
 		}
@@ -62,23 +63,50 @@ func startPostgres(ctx context.Context, s *servers) (to target, _ error) {
 	if err != nil {
 		return to, err
 	}
-	if _, err := sweeper.Exec(ctx, postgresSchema); err != nil {
-		return to, err
+	_, err = admin.Exec(ctx, postgresSchema)
+	admin.Close()
+	return to, err
+}
+
+// maintain deletes expired records every second, and vacuums once in the length of a
+// measurement. It also begins the first checkpoint, as only a backup can ask for a
+// spread one. The server's timer begins the others.
+func (p *postgres) maintain(ctx context.Context, measured time.Duration) error {
+	p.writers.Reset() // the load's connections would hold the server's memory
+	pool, err := newPool(ctx, p.target, p.servers, 3, "&synchronous_commit=off&vacuum_cost_delay=1&vacuum_cost_limit=2000")
+	if err != nil {
+		return err
 	}
 	ctx, stop := context.WithCancel(ctx)
-	s.atClose(stop)
-	go func() {
-		for sleep(ctx, time.Second) {
-			if _, err := sweeper.Exec(ctx, `delete from memories where expires_at < now() and expires_at < 'infinity'`); err != nil && ctx.Err() == nil {
-				fmt.Println("      a sweep failed:", err)
-			}
+	p.atClose(stop)
+	run := func(sql string) {
+		if _, err := pool.Exec(ctx, sql); err != nil && ctx.Err() == nil {
+			fmt.Printf("      %s: %v\n", sql, err)
 		}
-	}()
-	return to, nil
+	}
+	every := func(period time.Duration, sql string) {
+		for next := time.Now().Add(period / 2); sleep(ctx, time.Until(next)); next = next.Add(period) {
+			run(sql)
+		}
+	}
+	vacuum := `vacuum (truncate false) memories`
+	run(vacuum)          // of what the load left
+	if p.ShortOfMemory { // nobody would read a large table's whole index from disk for so few dead rows
+		vacuum = `vacuum (truncate false, index_cleanup off) memories`
+	}
+	go run(`select pg_backup_start('', false); select pg_backup_stop(false)`)
+	go every(time.Second, `delete from memories where expires_at < now() and expires_at < 'infinity'`)
+	go every(measured, vacuum)
+	return nil
 }
 
 func newPool(ctx context.Context, to target, s *servers, connections int, settings string) (*pgxpool.Pool, error) {
-	pool, err := pgxpool.New(ctx, fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable&pool_max_conns=%d%s", to.Addresses[0], connections, settings))
+	config, err := pgxpool.ParseConfig(fmt.Sprintf("postgres://bench@%s/postgres?sslmode=disable&pool_max_conns=%d%s", to.Addresses[0], connections, settings))
+	if err != nil {
+		return nil, err
+	}
+	config.ShouldPing = func(context.Context, pgxpool.ShouldPingParams) bool { return false } // it would after a second's rest
+	pool, err := pgxpool.NewWithConfig(ctx, config)
 	if err == nil {
 		s.atClose(pool.Close)
 	}
@@ -86,15 +114,19 @@ func newPool(ctx context.Context, to target, s *servers, connections int, settin
 }
 
 // dialPostgres shares 32 connections for reads and 64 for writes among the processes,
-// but gives each at least two of either.
+// but gives each at least two of either. Under a memory limit each connection takes from the cache.
 func dialPostgres(ctx context.Context, to target, s *servers) (_ bench.Store, err error) {
-	p := &postgres{servers: s}
+	p := &postgres{servers: s, target: to}
 	p.createVectors = sync.OnceValue(func() error {
 		_, err := p.writers.Exec(ctx, vectorSchema)
 		return err
 	})
-	if p.readers, err = newPool(ctx, to, s, max(32/to.Processes, 2), ""); err == nil {
-		p.writers, err = newPool(ctx, to, s, max(64/to.Processes, 2), "")
+	readers, writers := max(32/to.Processes, 2), max(64/to.Processes, 2)
+	if to.ShortOfMemory {
+		writers = 1
+	}
+	if p.readers, err = newPool(ctx, to, s, readers, ""); err == nil {
+		p.writers, err = newPool(ctx, to, s, writers, "")
 	}
 	return p, err
 }
@@ -107,6 +139,10 @@ func launchPostgres(s *servers, ports []string) error {
 			return err
 		}
 	}
+	commitDelay := "0"
+	if s.rate >= 1000 { // or there would be no other commit to wait for
+		commitDelay = "2000" // µs, the best of 0, 2 and 5 ms
+	}
 	name := func(i int) string { return fmt.Sprintf("postgres-%d", i+1) }
 	err := s.prepare(filepath.Join(filepath.Dir(s.command[0]), "initdb"), "-D", name(0), "-U", "bench", "-A", "trust", "--locale=C", "--no-sync", "--no-data-checksums")
 	for i := 1; i < replicas && err == nil; i++ {
@@ -116,10 +152,10 @@ func launchPostgres(s *servers, ports []string) error {
 		argv := []string{s.command[0], "-D", name(i), "-h", loopback, "-p", ports[i], "-k", ""}
 		for _, setting := range []string{
 			"synchronous_standby_names=ANY 1 (*)", "primary_conninfo=user=bench host=" + loopback + " port=" + ports[0],
-			fmt.Sprintf("shared_buffers=%dMB", cmp.Or(s.memoryMB/4, 4096)), "wal_retrieve_retry_interval=100ms", "max_connections=300", "max_wal_size=16GB", "wal_keep_size=8GB",
-			// One vacuum falls inside a measurement, and a checkpoint, which is spread over its whole period.
-			fmt.Sprintf("checkpoint_timeout=%.0fs", max(s.measured.Seconds(), 30)), "autovacuum_naptime=5s", "autovacuum_vacuum_scale_factor=0",
-			fmt.Sprintf("autovacuum_vacuum_threshold=%.0f", s.rate*s.measured.Seconds()), "autovacuum_vacuum_insert_threshold=-1", "autovacuum_analyze_threshold=2000000000",
+			fmt.Sprintf("shared_buffers=%dMB", cmp.Or(s.memoryMB/4, 4096)), "wal_retrieve_retry_interval=100ms", "max_connections=300", "hot_standby=off",
+			"max_wal_size=16GB", "min_wal_size=1GB", "wal_receiver_create_temp_slot=on", // so that log files are reused
+			fmt.Sprintf("checkpoint_timeout=%.0fs", max(s.measured.Seconds(), 30)), "autovacuum=off", // see maintain
+			"commit_delay=" + commitDelay, "commit_siblings=0", "io_method=sync",
 			"plan_cache_mode=force_generic_plan", "enable_seqscan=off", "enable_bitmapscan=off", "jit=off", "track_activities=off",
 		} {
 			argv = append(argv, "-c", setting)
@@ -135,7 +171,6 @@ func (p *postgres) tidy(ctx context.Context) error {
 			return err
 		}
 	}
-	p.writers.Reset() // idle connections would hold the server's memory
 	return nil
 }
 

@@ -30,6 +30,7 @@ type target struct {
 	Addresses          []string
 	Endpoint, Key, TLS string // Lethe's
 	Processes          int    // that share the load
+	ShortOfMemory      bool   // the servers are
 	data               bench.Data
 }
 
@@ -51,6 +52,11 @@ var systems = map[string]system{
 // A tidier is a store that serves better if it is tidied after a load.
 type tidier interface {
 	tidy(context.Context) error
+}
+
+// A maintainer is a store that needs a client to delete what has expired.
+type maintainer interface {
+	maintain(ctx context.Context, measured time.Duration) error
 }
 
 // rank is a record's place in its namespace's order, for a peer. The bench's keys

@@ -59,6 +59,7 @@ func (t *trial) setUp(ctx context.Context, seed uint64) error {
 		return err
 	}
 	to.Processes, to.data = 1, t.shape.data(seed)
+	to.ShortOfMemory = t.shape.memoryMB > 0
 	if t.store, err = t.system.dial(ctx, to, t.servers); err != nil {
 		return err
 	}
@@ -76,6 +77,14 @@ func (t *trial) setUp(ctx context.Context, seed uint64) error {
 		}
 		fmt.Printf("  loaded %d records in %.1f s; a replica's files have %d MiB\n", t.bench.Loaded(), time.Since(began).Seconds(), t.servers.fileBytes()/replicas>>20)
 	}
+	if store, ok := t.store.(maintainer); ok {
+		if err := store.maintain(ctx, t.Duration); err != nil {
+			return err
+		}
+	}
+	if err := t.servers.limitMemory(ctx); err != nil {
+		return err
+	}
 	_, err = t.measure(ctx, steady)
 	return err
 }
@@ -91,10 +100,7 @@ func (t *trial) loadPast(ctx context.Context) error {
 	}
 	// Each batch is one owner's, and most owners have few records in the past.
 	allowed := 3*time.Second + time.Duration((1.5*workingRecords+50*float64(t.shape.owners))/t.loadRate*float64(time.Second))
-	if err := t.bench.LoadPast(ctx, allowed); err != nil {
-		return err
-	}
-	return t.servers.limitMemory()
+	return t.bench.LoadPast(ctx, allowed)
 }
 
 func (t *trial) settle(ctx context.Context) error {
