@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv/memkv"
+	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -75,6 +76,30 @@ func TestSplitWhileAVoterIsDownMovesNoRows(t *testing.T) {
 	c.expect("k", 1)
 	if snapshots := away.shard().Snapshots; snapshots > 0 {
 		t.Fatalf("the child needed %d snapshots", snapshots)
+	}
+}
+
+// The child may have its fence before the parent has.
+func TestParentLeavesTheFloorOfAnOwnerThatItGaveAwayToTheChild(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	c.do(put("k", time.Hour))
+	c.split()
+	for _, m := range c.members {
+		m.kill()
+		m.binary = memory.StrictVersion
+		m.start()
+	}
+	c.do(get("k"))
+	renewing := get("k")
+	renewing.Renew = true
+	paging := wire.Op{Kind: wire.ListNamespaces, Limit: 1, Cursor: codec.Append(nil, new(memory.NewNamespace("a")))}
+	for _, op := range []wire.Op{renewing, paging} {
+		for shard, want := range map[wire.GroupID]memory.Code{parent: wire.Misrouted, child: memory.NeedsFloor} {
+			c.target = shard
+			if got := c.answer(new(wire.Credential), c.owner, op); got != want {
+				t.Errorf("shard %d answered %q to %+v, want %s", shard, got, op, want)
+			}
+		}
 	}
 }
 

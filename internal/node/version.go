@@ -52,11 +52,11 @@ func (s *shardGroup) takeIfFenced(req *request, now time.Duration) {
 		return
 	}
 	s.confirm(req.arrived, func(confirmed bool) {
-		switch refusal := s.state.CheckNeeds(req.needs); {
+		switch refusal := s.state.RefuseUnfenced(&req.Request, req.needs); {
 		case !confirmed:
 			s.redirect(req, now)
 		case refusal != nil:
-			req.refuse(refusal)
+			req.answer(refusal)
 		case !req.Writes():
 			s.serveLater(req)
 		default:

@@ -90,6 +90,19 @@ func (s *State) CheckNeeds(version memory.Version) *memory.Error {
 		"upgrade every node, gateway and Go client, then run `lethe floor raise --fleet store %[1]d`", version)
 }
 
+// RefuseUnfenced is CheckNeeds for a request that has not been admitted. The fence
+// says nothing of an owner that is elsewhere, since shards get theirs one by one.
+func (s *State) RefuseUnfenced(req *wire.Request, needs memory.Version) *wire.Response {
+	unfenced := s.CheckNeeds(needs)
+	if unfenced == nil {
+		return nil
+	}
+	if place, err := s.admit(req); err != nil && err.Code == wire.Misrouted {
+		return s.refusal(place, err)
+	}
+	return wire.Refusal(unfenced)
+}
+
 func (s *State) errElsewhere() *memory.Error {
 	return memory.Errorf(wire.Misrouted, "the owner is not in shard %d; fetch the map", s.id)
 }
