@@ -19,6 +19,19 @@ It was first a majority of all members. The simulator then had a fourth node joi
 for a lost node, which two of four could not declare. Only nodes that hold a replica count now, by the newest map that any answer has. Two commands that go by maps
 with several moves between them could therefore miss each other.
 
+**Nodes that keep no list.** A node of store version 2 says yes and remembers nothing. In the simulator a declaration was cut off before any node had heard
+its last step, and a second one then passed for another voter of the same group. The docs had only asked for one declaration at a time.
+
+| Option below floor 3 | Why not |
+|---|---|
+| Refuse the command | A cluster that waits for a dead node could not raise its floor, and operators would turn to the older command, which checks less. |
+| Tell one node first, as an arbiter | An old node judges only its own groups, and its word spreads before the next has judged. |
+| Need an answer from every survivor | Two dead nodes that share no group would block each other for ever. |
+| Count every silent node as lost | Chosen. A dead node is silent to every operator, so no list is needed. It refuses only while a group of the subject has no majority up, which the declaration would not mend. |
+
+Two operators who each reach the other's subject can still both pass, and old nodes offer nothing that could order them. So can a command that
+runs just after the fence, beside one that began before it. The simulator's second operator therefore reaches the first one's subject only where that is promised.
+
 **What remains.** A declaration that died after one node had accepted it may be carried on to the list by a later one. That node is then counted as lost but not
 barred, which can only make a later declaration be refused. Repeating the first one, or draining that node, ends it.
 

@@ -56,7 +56,33 @@ func Survey(nodes []wire.Member, id wire.NodeID, ask Ask) (*Declaration, error) 
 		return nil, memory.Errorf(memory.Unavailable,
 			"only %d of the %d nodes that hold replicas answer, and it takes a majority to declare one lost; start more of them", voting, len(d.electors))
 	}
+	if !allKeepLists(answers) && !d.decided() {
+		if err := d.checkWithoutLists(); err != nil {
+			return nil, err
+		}
+	}
 	return d, nil
+}
+
+// allKeepLists reports whether the cluster has shut out the binaries that keep no
+// list. Until then a majority's yes may leave no trace for the next declaration.
+func allKeepLists(answers []Answer) bool {
+	fenced := func(a Answer) bool { return a.Reply != nil && a.Reply.StoreFence >= memory.StrictVersion }
+	old := func(a Answer) bool { return a.Reply != nil && a.Reply.Loss == nil }
+	return slices.ContainsFunc(answers, fenced) && !slices.ContainsFunc(answers, old)
+}
+
+// checkWithoutLists takes every silent node for the subject of an unfinished declaration.
+func (d *Declaration) checkWithoutLists() *memory.Error {
+	var silent []wire.NodeID
+	for _, a := range d.absent {
+		silent = append(silent, a.Node.ID)
+	}
+	if Check(d.id, slices.Concat(silent, d.barred, d.listed.Nodes), d.cluster, d.replicas) == nil {
+		return nil
+	}
+	return memory.Errorf(memory.Unavailable, "nodes %v do not answer either, and a group cannot spare them beside node %d; "+
+		"below store floor %d nothing shows whether they are being declared lost too, so start them first", silent, d.id, memory.StrictVersion)
 }
 
 // meet finds who answers, and the newest map.

@@ -17,6 +17,8 @@ type cluster struct {
 	*wire.Map
 	votes  map[wire.NodeID]wire.LossVote
 	barred map[wire.NodeID][]wire.NodeID
+	fence  memory.Version
+	old    []wire.NodeID // they keep no list
 }
 
 func newCluster() *cluster {
@@ -24,7 +26,7 @@ func newCluster() *cluster {
 	for _, id := range m.Control {
 		m.Members = append(m.Members, wire.Member{ID: id})
 	}
-	return &cluster{m, map[wire.NodeID]wire.LossVote{}, map[wire.NodeID][]wire.NodeID{}}
+	return &cluster{m, map[wire.NodeID]wire.LossVote{}, map[wire.NodeID][]wire.NodeID{}, memory.StrictVersion, nil}
 }
 
 func (c *cluster) answer(id wire.NodeID, call wire.NodeCall) *wire.NodeReply {
@@ -32,7 +34,11 @@ func (c *cluster) answer(id wire.NodeID, call wire.NodeCall) *wire.NodeReply {
 	if c.votes[id] = vote; call.DeclareLost != 0 {
 		c.barred[id] = append(c.barred[id], call.DeclareLost)
 	}
-	return &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id], Loss: &vote, Granted: granted}
+	if slices.Contains(c.old, id) {
+		delete(c.votes, id)
+		return &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id]}
+	}
+	return &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id], StoreFence: c.fence, Loss: &vote, Granted: granted}
 }
 
 // declare runs a command, whose calls go through send.
@@ -102,6 +108,53 @@ func TestNodesThatHoldNothingHaveNoVote(t *testing.T) {
 	}
 	if err := c.declare(4, c.without(2, 3, 4)); !errors.Is(err, memory.OutcomeUnknown) || !c.anyBarred(4) {
 		t.Errorf("with two holders up, got %v", err)
+	}
+}
+
+// Node 4 is dead, and its declaration reaches the nodes only after another has run.
+func TestBelowTheFloorAnUnfinishedDeclarationStillCounts(t *testing.T) {
+	for _, nodes := range []struct {
+		fence memory.Version
+		old   []wire.NodeID
+	}{
+		{2, []wire.NodeID{1, 2, 3, 4, 5}},
+		{2, []wire.NodeID{1, 2, 3}}, // the second command hears only these
+		{memory.StrictVersion, []wire.NodeID{1, 2, 3}},
+	} {
+		c := newCluster()
+		c.fence, c.old = nodes.fence, nodes.old
+		var late []func()
+		first := c.declare(4, func(to wire.NodeID, call wire.NodeCall) *wire.NodeReply {
+			if call.DeclareLost != 0 {
+				late = append(late, func() { c.answer(to, call) })
+				return nil
+			}
+			return c.without(4)(to, call)
+		})
+		second := c.declare(5, c.without(4, 5))
+		for _, arrive := range late {
+			arrive()
+		}
+		if !errors.Is(first, memory.OutcomeUnknown) || !errors.Is(second, memory.Unavailable) || c.anyBarred(5) {
+			t.Errorf("%+v: got %v, then %v, and the nodes bar %v", nodes, first, second, c.barred)
+		}
+		// One that has barred its node may go on, and a silent node that every group can spare is no obstacle.
+		if err := c.declare(4, c.without(4, 5)); !errors.Is(err, memory.OutcomeUnknown) {
+			t.Errorf("%+v: the repeat got %v", nodes, err)
+		}
+		c.barred = map[wire.NodeID][]wire.NodeID{}
+		if err := c.declare(4, c.without(2, 4)); !c.anyBarred(4) {
+			t.Errorf("%+v: with node 2 down, got %v", nodes, err)
+		}
+	}
+}
+
+// A new binary that has no fence may have been an old one during the last declaration.
+func TestNewBinariesBelowTheFloorAreNotTrustedToHaveAList(t *testing.T) {
+	c := newCluster()
+	c.fence = 2
+	if err := c.declare(5, c.without(4, 5)); !errors.Is(err, memory.Unavailable) || c.anyListed(5) {
+		t.Errorf("got %v, and the votes %v", err, c.votes)
 	}
 }
 

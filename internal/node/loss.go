@@ -32,6 +32,7 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply) error {
 	if n.cfg.StoreVersion < memory.StrictVersion {
 		return nil
 	}
+	reply.StoreFence = n.storeFence()
 	vote, reply.Granted = loss.Vote(vote, call.Loss)
 	if reply.Loss = &vote; !reply.Granted {
 		return nil

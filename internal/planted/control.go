@@ -53,6 +53,22 @@ var controlBugs = []bug{
 		sign: sign{"a command ended a majority", "would end the majority"},
 	},
 	{
+		name: "old-nodes-trusted-to-list-a-loss", promise: check.Saved,
+		mistake: "A declaration of a loss relies on the agreement of nodes that keep no list.",
+		edits: []edit{{"loss/declare.go",
+			`!allKeepLists(answers) && !d.decided()`,
+			`false`}},
+		test: test{"loss", "TestBelowTheFloorAnUnfinishedDeclarationStillCounts"},
+	},
+	{
+		name: "parent-judges-its-childs-floor", promise: check.Linearizable,
+		mistake: "A shard without its fence says needs_floor about an owner that it has given away.",
+		edits: []edit{{"shard/admit.go",
+			`err != nil && err.Code == wire.Misrouted {`,
+			`err != nil && false {`}},
+		test: test{"node", "TestParentLeavesTheFloorOfAnOwnerThatItGaveAwayToTheChild"},
+	},
+	{
 		name: "rival-losses-both-agreed", promise: check.Saved,
 		mistake: "A node accepts a declaration after it has promised a later one.",
 		edits: []edit{{"loss/vote.go",

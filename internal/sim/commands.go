@@ -62,7 +62,7 @@ func (w *world) runDeclareLost(lost *machine) {
 			steps = 1 + w.IntN(3)
 		}
 		told := false
-		err := w.declare(lost, func(call wire.NodeCall) bool {
+		err := w.declare(lost, func(_ *machine, call wire.NodeCall) bool {
 			told = told || call.DeclareLost != 0
 			return steps != 0 || w.oneIn(3)
 		}, func() { steps -= min(max(steps, 0), 1) })
@@ -71,7 +71,7 @@ func (w *world) runDeclareLost(lost *machine) {
 			w.fail("declare-lost told nodes to bar %s, and was refused: %w", lost.name, err)
 		case told && !rivalled:
 			rivalled = true
-			w.after(nil, 0, func() { w.declareOneMore(lost) })
+			w.after(nil, 0, func() { w.declareOneMore(lost, err == nil) })
 		}
 		if err == nil {
 			if tries > 0 {
@@ -85,9 +85,11 @@ func (w *world) runDeclareLost(lost *machine) {
 
 // declareOneMore aims at a node that a group cannot spare beside the lost one. If
 // that were barred anywhere, it would stop without cause.
-func (w *world) declareOneMore(lost *machine) {
-	if w.MixedBinaries {
-		return // older nodes keep no list
+func (w *world) declareOneMore(lost *machine, finished bool) {
+	// Older nodes keep no list, so only its silence shows that a node is being declared lost.
+	var unreachable *machine
+	if w.StoreFloor < memory.StrictVersion && !finished {
+		unreachable = lost
 	}
 	for group := range w.operator.Map().Groups {
 		unmoved := func() bool { return len(w.rosters[group.ID]) == 0 }
@@ -96,12 +98,12 @@ func (w *world) declareOneMore(lost *machine) {
 		}
 		others := slices.DeleteFunc(slices.Clone(group.Replicas), func(id wire.NodeID) bool { return id == lost.id })
 		victim := w.machines[pick(w.dice, others...)-1]
-		err := w.declare(victim, func(call wire.NodeCall) bool {
+		err := w.declare(victim, func(to *machine, call wire.NodeCall) bool {
 			changes := call.DeclareLost != 0 || len(call.Loss.Nodes) > 0
 			if changes && unmoved() {
 				w.fail("declare-lost would end the majority of group %d, which has lost %s, with %s", group.ID, lost.name, victim.name)
 			}
-			return !changes // the lost node has been replaced meanwhile, but two are outside the fault model
+			return !changes && to != unreachable // the lost node has been replaced meanwhile, but two are outside the fault model
 		}, func() {})
 		if errors.Is(err, memory.Conflict) {
 			w.count(lossRefused)
@@ -111,7 +113,7 @@ func (w *world) declareOneMore(lost *machine) {
 }
 
 // declare runs the command once, as an operator who cannot reach its subject.
-func (w *world) declare(subject *machine, reaches func(wire.NodeCall) bool, afterStep func()) error {
+func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) bool, afterStep func()) error {
 	var members []wire.Member
 	for _, m := range w.machines {
 		if m.joined {
@@ -122,7 +124,7 @@ func (w *world) declare(subject *machine, reaches func(wire.NodeCall) bool, afte
 		defer afterStep()
 		answers, waiting := make([]loss.Answer, len(nodes)), 0
 		for i, node := range nodes {
-			if answers[i] = (loss.Answer{Node: node, Err: memory.Unavailable}); node.ID != subject.id && reaches(call) {
+			if answers[i] = (loss.Answer{Node: node, Err: memory.Unavailable}); node.ID != subject.id && reaches(w.machines[node.ID-1], call) {
 				waiting++
 				w.after(nil, 0, func() {
 					answers[i].Reply = w.askNode(w.machines[node.ID-1], call)

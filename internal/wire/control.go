@@ -167,9 +167,10 @@ type NodeReply struct {
 	Groups []GroupState  `json:"groups"`
 	Lost   []NodeID      `json:"lost,omitempty"`
 	Map    *Map          `json:"map,omitempty"`
-	// Loss and Granted answer a LossCall, from store version 3.
-	Loss    *LossVote `json:"loss,omitempty"`
-	Granted bool      `json:"granted,omitempty"`
+	// Loss, Granted and StoreFence answer a LossCall, from store version 3.
+	StoreFence memory.Version `json:"store_fence,omitempty"`
+	Loss       *LossVote      `json:"loss,omitempty"`
+	Granted    bool           `json:"granted,omitempty"`
 	// CPUSeconds is the process's user and system time. The node's host fills it in.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// Wall is the machine's own clock, which may be wrong. The host fills it in too.
