@@ -51,11 +51,10 @@ const (
 // A rehearsal is a Rekey under way.
 type rehearsal struct {
 	*Bench
-	migrator    Migrator
-	migration   wire.Migration
-	status      atomic.Pointer[wire.MigrationStatus]
-	rollingBack bool
-	erases      atomic.Int64 // sent so far
+	migrator  Migrator
+	migration wire.Migration
+	status    atomic.Pointer[wire.MigrationStatus]
+	erases    atomic.Int64 // sent so far
 }
 
 func (b *Bench) rekey(ctx context.Context) (*Rollback, error) {
@@ -91,7 +90,6 @@ func (h *rehearsal) rehearse(ctx context.Context) (result *Rollback, err error) 
 	if result.Move, err = h.pass(ctx, move, wire.Moved); err != nil {
 		return nil, err
 	}
-	h.rollingBack = true
 	restore := func() (*wire.MigrationStatus, error) { return h.migrator.RollBack(ctx, h.migration.Name) }
 	if result.Restore, err = h.pass(ctx, restore, wire.RolledBack); err != nil {
 		return nil, err
@@ -174,16 +172,21 @@ func (h *rehearsal) erase(ctx context.Context, i int) error {
 	var id ledger.ID
 	h.judge.with(c, func(l *ledger.Ledger) { id = l.Pick(random.Uint64()) })
 	name := h.data.name(c, id)
-	// The new namespace does not outlast the rollback for a caller of the old version.
-	wipe := i%25 == 12 || i%100 == 50
-	if i%2 == 1 && (!wipe || !h.rollingBack) {
+	old := name.Namespace
+	if i%2 == 1 {
 		name.Namespace, name.Key = *h.migration.To.Namespace, newKeyPrefix+name.Key
 	}
 	if i%100 == 50 {
 		name.Namespace = nil
 	}
-	if wipe {
-		return h.judge.erasing(c, (*ledger.Ledger).BeginWipe, func() error { return h.migrator.EraseAll(ctx, name.Owner, name.Namespace) })
+	if i%25 == 12 || name.Namespace == nil {
+		return h.judge.erasing(c, (*ledger.Ledger).BeginWipe, func() error {
+			err := h.migrator.EraseAll(ctx, name.Owner, name.Namespace)
+			if errors.Is(err, memory.Conflict) && i%2 == 1 { // the rollback has given the new namespace two meanings
+				return h.migrator.EraseAll(ctx, name.Owner, old)
+			}
+			return err
+		})
 	}
 	begin := func(l *ledger.Ledger, now ledger.Moment) func(ledger.Moment) { return l.BeginErase(id, now) }
 	return h.judge.erasing(c, begin, func() error { return h.store.Erase(ctx, name) })

@@ -48,12 +48,29 @@ func (h *hearing) countInPlace() (inPlace int, ordered bool) {
 	for ; inPlace < len(rows) && (above == 0 || rows[inPlace].Revision < above); inPlace++ {
 		above = rows[inPlace].Revision
 	}
-	for _, v := range h.returned[inPlace:] {
-		if h.before == nil || h.firstPage == nil || v.revision < h.op.After || v.position <= h.firstPage.position {
+	for i, v := range h.returned[inPlace:] {
+		if !h.mayBeOwed(v) || slices.Contains(h.returned[:inPlace+i], v) {
 			return inPlace, false
 		}
 	}
 	return inPlace, true
+}
+
+// mayBeOwed reports whether a version can have replaced one that the walk began with,
+// and no earlier page has shown it.
+func (h *hearing) mayBeOwed(v *write) bool {
+	first := h.firstPage
+	if h.before == nil || first == nil || first.End < h.storeFloors.asked(walkingVersion) ||
+		v.revision < h.op.After || v.position <= first.position {
+		return false
+	}
+	for page := h.before; page != nil; page = page.before {
+		if slices.ContainsFunc(page.result.Rows, func(row Row) bool { return row.Revision == v.revision }) {
+			return false
+		}
+	}
+	early := func(w *write) bool { return w.start <= first.End }
+	return v.record == nil || slices.ContainsFunc(v.record.versions, early) || slices.ContainsFunc(v.record.loose, early)
 }
 
 // checkWalk judges a walk as a whole, at its last page.

@@ -45,12 +45,12 @@ func (h *tale) judge(floor memory.Version) *check.Report {
 	return check.Judge(&h.History, check.Options{StoreFloor: floor})
 }
 
-// walkTale rewrites a and d after the first page. Last picks the second from a, a again, b, c and d again.
+// walkTale rewrites a and d after the first page. Last picks the second from a, a again, b, c, d again and a new e.
 func walkTale(last ...int) *tale {
 	h := new(tale)
 	a, b, c, d := h.put("a"), h.put("b"), h.put("c"), h.put("d")
 	h.page("", "1", 0, d, c)
-	all := []check.Row{a, h.put("a"), b, c, h.put("d")}
+	all := []check.Row{a, h.put("a"), b, c, h.put("d"), h.put("e")}
 	var rows []check.Row
 	for _, i := range last {
 		rows = append(rows, all[i])
@@ -83,6 +83,8 @@ func TestWalksAndRenewalsAreJudged(t *testing.T) {
 		"it is left out by version 2":        {walkTale(2), 2, ""},
 		"it stands in for one in its place":  {walkTale(1, 4), 3, "missing"},
 		"one that was not rewritten repeats": {walkTale(2, 3), 3, "repeats"},
+		"one that is new comes last":         {walkTale(2, 5), 3, "order"},
+		"one comes last in version 2":        {walkTale(2, 1), 2, "order"},
 		"renewed":                            {renewalTale(18_000*ms, 16_000*ms, true), 3, ""},
 		"renewed, and gone in time":          {renewalTale(18_000*ms, 18_000*ms, false), 3, ""},
 		"not renewed":                        {renewalTale(10_000*ms, 9000*ms, true), 3, "a read that renews"},

@@ -222,6 +222,7 @@ func (w *world) send(owner string, ops ...wire.Op) {
 			got.Results[0].Records[i].Score = score
 		}
 	}
+	w.checkForExport(req, resp)
 	if !reflect.DeepEqual(got, want) {
 		w.Fatalf("%.3000s", fmt.Sprintf("after %s\nrequest %+v\n got %v\nwant %v", wire.JSON(w.renames), req, got, want))
 	}

@@ -70,6 +70,24 @@ func (w *world) renew(name memory.Name) {
 	}
 }
 
+// checkForExport holds what a read tells an export to the model's records.
+func (w *world) checkForExport(req *wire.Request, resp *wire.Response) {
+	for i := 0; !req.Writes() && i < len(resp.Results); i++ {
+		for _, got := range records(resp.Results[i]) {
+			var want *memory.ForExport
+			if r, ok := w.records[w.key(got.Name)]; ok && req.Ops[i].WithEmbeddings && w.fence >= memory.StrictVersion {
+				p := w.pasts[writtenOf(r)]
+				if want = (&memory.ForExport{OwnDeadline: r.ExpiresAt, RenewedAt: p.renewedAt, ReadAt: w.now}); r.ExpiresAt != memory.UntilErased {
+					want.Renewal = p.ttl
+				}
+			}
+			if !reflect.DeepEqual(got.ForExport, want) {
+				w.Fatalf("revision %d is exported with %+v, want %+v", got.Revision, got.ForExport, want)
+			}
+		}
+	}
+}
+
 // A walker is part of the way through a list.
 type walker struct {
 	owner   string

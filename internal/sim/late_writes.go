@@ -89,12 +89,11 @@ func (w *world) awaitInStorm(atMost time.Duration, done func() bool) bool {
 func (w *world) stopBackups() {
 	for verb := wire.StopBackups; ; w.sleep(w.between(0, pollEvery)) {
 		switch b := w.askBackups(wire.Call{Verb: verb}); {
-		case b == nil:
-		case b.State == wire.NoTarget:
+		case b != nil && b.State == wire.NoTarget:
 			return
 		case w.now > w.calmAt+settleWithin/2:
 			w.fail("no progress: backups do not stop: %s", wire.JSON(b))
-		default:
+		case b != nil:
 			verb = wire.GetBackups
 		}
 	}

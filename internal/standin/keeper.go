@@ -2,6 +2,7 @@ package standin
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 
@@ -122,7 +123,11 @@ func (c *crew) erase(ctx context.Context, number, owner int, random *rand.Rand) 
 				if share == 0 {
 					return c.caller().EraseOwner(ctx, name, once)
 				}
-				return c.caller().EraseNamespace(ctx, name, oldLayout.namespace, once) // the new one does not outlast the rollback
+				result, err := c.caller().EraseNamespace(ctx, name, names.namespace, once)
+				if errors.Is(err, client.ErrConflict) && number%2 == 1 { // the rollback has given the new namespace two meanings
+					return c.caller().EraseNamespace(ctx, name, oldLayout.namespace, client.IdempotencyKey(fmt.Sprint("erase-old-", number)))
+				}
+				return result, err
 			}
 		} else {
 			id := l.Pick(random.Uint64())
