@@ -132,6 +132,8 @@ const (
 	// EvidenceRemoved means that some erase since the open migration began has
 	// no evidence. A rollback that is first asked for in that span must be refused.
 	EvidenceRemoved FaultKind = "evidence_removed"
+	// Restored means that a new cluster took the place of a lost one, from its backup.
+	Restored FaultKind = "restored"
 	// ProcessPaused excuses only the calls of the reader/writer named in Target.
 	ProcessPaused FaultKind = "process_paused"
 )

@@ -151,6 +151,7 @@ func (d *drill) shortenSome(ctx context.Context) error {
 
 func (d *drill) loseAndRestore(ctx context.Context) error {
 	defer d.ledger.beginFault(check.Crash, "all")()
+	defer d.ledger.beginFault(check.Restored, "")()
 	if err := kill(d.cluster.Processes()...); err != nil {
 		return err
 	}
