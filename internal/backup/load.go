@@ -39,6 +39,10 @@ type Loader struct {
 
 	part  *partReader
 	owner *history
+	// The owner's notes become items, of which there may be too many for one Load.
+	queued    []item
+	shortened map[memory.Hash]bool // by scope
+
 	tally wire.Tally
 	load  Load
 }
@@ -76,6 +80,9 @@ func (l *Loader) Step(b Bucket) (_ Load, err error) {
 
 func (l *Loader) advance() (err error) {
 	switch p := l.part; {
+	case len(l.queued) > 0:
+		l.add(l.queued[0])
+		l.queued = l.queued[1:]
 	case p == nil && len(l.parts) == 0:
 		l.load.Next = Checkpoint{Tally: l.tally, Done: true}
 	case p == nil:
@@ -141,6 +148,7 @@ func (l *Loader) nextItem(p *partReader) error {
 	case !l.wants(it.place):
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
+	case it.kind == importedItem && l.shortened[it.scope]: // which is newer
 	case it.isEvidence() || l.owner.prove(&it.record, &l.tally):
 		l.add(it)
 	}
@@ -159,9 +167,27 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	owner.epoch += uint64(len(l.owner.erases))
 	l.add(owner)
 	for _, note := range l.owner.erases {
-		l.add(item{kind: evidenceItem, place: owner.place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
+		l.queued = append(l.queued, item{kind: evidenceItem, place: owner.place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
 	}
+	l.queueShortened(p.notes[owner.place])
 	return nil
+}
+
+// queueShortened keeps out the lines that are older than a write which brought their
+// record's deadline forward. They may have been imported since the backup, and the
+// evidence of that is lost.
+func (l *Loader) queueShortened(notes []Note) {
+	l.shortened = map[memory.Hash]bool{}
+	for _, note := range slices.Backward(notes) {
+		if note.Deadline == 0 || l.shortened[note.Scope] {
+			continue
+		}
+		if len(l.shortened) == 0 {
+			l.queued = append(l.queued, item{kind: importsItem, place: note.Place, imports: erase.Imports{First: note.Time}})
+		}
+		l.shortened[note.Scope] = true
+		l.queued = append(l.queued, item{kind: importedItem, place: note.Place, scope: note.Scope, imported: erase.Imported{UpdatedAt: note.Time - 1}})
+	}
 }
 
 func (l *Loader) add(it item) { l.load.Items = codec.Append(l.load.Items, &it) }

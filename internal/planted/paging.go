@@ -10,6 +10,12 @@ var pagingBugs = []bug{
 		edits:   []edit{{"shard/scan.go", `s.owed(yield)`, ``}},
 	},
 	{
+		name: "rescan-skips-new-writes", promise: check.Linearizable,
+		mistake: "A slow page is found again without a look at what was written since its scan.",
+		edits:   []edit{{"shard/rescan.go", `s.rowsAbove(found.upTo)`, `s.rowsAbove(barrier.Newest)`}},
+		test:    test{"shard", "TestAWalkOfRescannedPagesShowsEveryRecord"},
+	},
+	{
 		name: "walk-trusts-a-second-rewrite", promise: check.Linearizable,
 		mistake: "A record that was rewritten twice between two pages is taken for one that was shown.",
 		edits:   []edit{{"shard/walk.go", ` && row.Previous() <= w.seen`, ``}},

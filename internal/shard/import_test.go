@@ -199,6 +199,24 @@ func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 	n.imports(n.foreign("a/new", 1), wire.LineSaved)
 }
 
+func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
+	k := newKept(t)
+	k.atVersion3().wait(time.Hour)
+	k.imports(k.foreign("a/again", 1), wire.LineSaved)
+	k.backUp()
+	shortened, lost := []wire.Op{k.foreign("a/new", 1), k.foreign("a/again", 2)}, k.foreign("a/lost", 1)
+	k.ok("ana", append(shortened, lost)...)
+	k.ok("ana", put("a/new", "0", ttl(time.Second)), put("a/again", "0", ttl(time.Second)))
+	k.wait(time.Hour)
+
+	n := k.restored()
+	for _, line := range shortened {
+		n.imports(line, wire.LineChanged)
+	}
+	n.imports(lost, wire.LineSaved)
+	n.imports(n.foreign("a/new", 2), wire.LineSaved) // written since
+}
+
 func TestAnImportUndoesNoLaterWrite(t *testing.T) {
 	inBothForms(t, func(b *bench, form func(wire.Op) wire.Op) {
 		older, newer, newest, other := b.foreign("a/1", 1), b.foreign("a/1", 2), b.foreign("a/1", 3), b.foreign("a/2", 4)
