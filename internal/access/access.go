@@ -5,8 +5,10 @@
 package access
 
 import (
+	"cmp"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -36,6 +38,7 @@ type Caller struct {
 	key      *key
 	almighty string // why it needs no key, if it does not
 	servant  bool   // a process of the cluster, acting for itself
+	keys     uint64 // the revision of the keys that it was identified by
 }
 
 var errNoKey = memory.Errorf(memory.Unauthenticated,
@@ -48,6 +51,12 @@ func forbidden(format string, args ...any) *memory.Error {
 // Identify returns who sent a frame. One that comes with a key, even an empty
 // one, is judged by that alone, so a gateway never lends a caller its own standing.
 func (r *Keyring) Identify(s Standing, credential *wire.Credential) (Caller, *memory.Error) {
+	caller, err := r.identify(s, credential)
+	caller.keys = r.Revision
+	return caller, err
+}
+
+func (r *Keyring) identify(s Standing, credential *wire.Credential) (Caller, *memory.Error) {
 	switch {
 	case s == Plain && r.Revision == 0:
 		return Caller{almighty: "anyone, before the first key"}, nil
@@ -130,6 +139,28 @@ func (c Caller) MayRequest(req *wire.Request) *memory.Error {
 		}
 	}
 	return nil
+}
+
+// A Permit shows that a caller's key allows a request.
+type Permit struct {
+	given bool
+	keys  uint64
+}
+
+// Permit holds a request to the caller's roles, owners and rate.
+func (c Caller) Permit(req *wire.Request, now time.Duration) (Permit, *memory.Error) {
+	if err := cmp.Or(c.MayRequest(req), c.Spend(len(req.Ops), now)); err != nil {
+		return Permit{}, err
+	}
+	return Permit{true, c.keys}, nil
+}
+
+// Keys returns the revision of the keys that gave the permit.
+func (p Permit) Keys() uint64 {
+	if !p.given {
+		panic("access: a request has no permit")
+	}
+	return p.keys
 }
 
 // Confined reports whether the caller may reach only some owners.

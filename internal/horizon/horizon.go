@@ -28,21 +28,36 @@ func (h *Horizon) slot(place memory.Hash) *atomic.Int64 {
 	return &h.lapses[binary.BigEndian.Uint16(place[len(place)-2:])]
 }
 
-// Grant notes a validity for a request that arrived at the given time, and
-// returns it. The reader counts it from its own send, which was earlier.
+// A Grant shows that a validity has been noted for a place.
+type Grant struct {
+	place    memory.Hash
+	validity time.Duration
+}
+
+// Place is zero if the reply may name any owner.
+func (g Grant) Place() memory.Hash { return g.place }
+
+// Validity is how long the reply may be handed on.
+func (g Grant) Validity() time.Duration { return g.validity }
+
+// WithoutRecords is the Grant for a reply that no erase need wait for.
+func WithoutRecords(place memory.Hash) Grant { return Grant{place, wire.MaxValidity} }
+
+// Grant notes a validity for a request that arrived at the given time.
+// The reader counts it from its own send, which was earlier.
 //
 // Grant must come before the read's snapshot: then an erase is either in that
 // snapshot or sees the note.
-func (h *Horizon) Grant(place memory.Hash, arrived, asked time.Duration) time.Duration {
-	return grant(h.slot(place), arrived, asked)
+func (h *Horizon) Grant(place memory.Hash, arrived, asked time.Duration) Grant {
+	return Grant{place, note(h.slot(place), arrived, asked)}
 }
 
 // GrantAll is Grant for a reply that may name any owner.
-func (h *Horizon) GrantAll(arrived, asked time.Duration) time.Duration {
-	return grant(&h.all, arrived, asked)
+func (h *Horizon) GrantAll(arrived, asked time.Duration) Grant {
+	return Grant{validity: note(&h.all, arrived, asked)}
 }
 
-func grant(slot *atomic.Int64, arrived, asked time.Duration) time.Duration {
+func note(slot *atomic.Int64, arrived, asked time.Duration) time.Duration {
 	granted := min(asked, wire.MaxValidity)
 	lapse := int64(arrived + granted + drift)
 	for {

@@ -16,7 +16,7 @@ func TestEraseWaitsForItsOwnersReplies(t *testing.T) {
 	busy, idle := memory.Hasher{}.Owner("busy"), memory.Hasher{}.Owner("idle")
 	const tookOver, now = time.Second, time.Minute
 
-	if granted := h.Grant(busy, now, time.Hour); granted != wire.MaxValidity {
+	if granted := h.Grant(busy, now, time.Hour).Validity(); granted != wire.MaxValidity {
 		t.Errorf("granted %v", granted)
 	}
 	h.Grant(busy, now+ms, 50*ms) // a later, shorter one must not cut the first short

@@ -13,27 +13,26 @@ import (
 type sender struct {
 	access.Caller
 	refusal *memory.Error // set if it is nobody
-	keys    uint64        // their revision
 }
 
 func (n *Node) identify(standing access.Standing, credential *wire.Credential) sender {
-	ring := n.keyring.Load()
-	caller, refusal := ring.Identify(standing, credential)
+	caller, refusal := n.keyring.Load().Identify(standing, credential)
 	if refusal != nil && n.view.Load() == nil {
 		refusal = errStarting
 	}
-	return sender{caller, refusal, ring.Revision}
+	return sender{caller, refusal}
 }
 
 // admit decodes a request, unless it is a stranger's, and holds it to its key.
-func (s *sender) admit(req *request, binary memory.Version) *memory.Error {
+func (s *sender) admit(req *request, binary memory.Version) (err *memory.Error) {
 	if s.refusal != nil {
 		return s.refusal
 	}
 	if err := req.decode(binary); err != nil {
 		return err
 	}
-	return cmp.Or(s.MayRequest(&req.Request), s.Spend(len(req.Ops), req.arrived))
+	req.Permit, err = s.Permit(req.wire(), req.Arrived)
+	return err
 }
 
 // callCost is how many operations a call that is JSON counts for. Each takes the loop.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,35 +24,11 @@ const validityPerByte = 20 * time.Nanosecond
 // runReads runs the reads of a batch that has been applied, and answers it.
 func (w *write) runReads(confirmAt time.Duration, outcome *shard.Outcome) {
 	n := w.shard.node
-	n.offLoop(w.request, func(p *pace) {
-		answer := func(resp *wire.Response, corrupt error) {
-			if err := cmp.Or(w.snapshot.Close(), corrupt); err != nil {
-				n.failRead(w.request, err, errUnknown)
-				return
-			}
+	n.reads.Complete(&w.Request, w.state, w.snapshot, outcome, func(resp *wire.Response, corrupt error) {
+		if corrupt != nil {
+			n.failRead(w.request, corrupt, errUnknown)
+		} else {
 			n.post(func(now time.Duration) { w.renewReads(confirmAt, now, resp) })
-		}
-		if outcome.Response.Err != nil {
-			answer(outcome.Response, nil)
-			return
-		}
-		var from kv.Reader = w.snapshot
-		if p != nil {
-			p.Reader, from = from, p
-		}
-		resp, corrupt := w.state.Complete(usualReplyBytes, from, &w.Request, outcome)
-		switch {
-		case p != nil && p.overrun:
-			w.length = huge
-			w.runReads(confirmAt, outcome)
-		case corrupt == nil && resp.Err == shard.ErrBulky:
-			// It waits however long the line is, since a refusal would lose its reads.
-			n.bulky.add(w.Owner, n.host.Elapsed(), func(in *line) {
-				answer(w.state.Complete(wire.MaxRecordsBytes, w.snapshot, &w.Request, outcome))
-				n.bulky.leave(in, n.host.Elapsed())
-			})
-		default:
-			answer(resp, corrupt)
 		}
 	})
 }
@@ -69,26 +44,26 @@ func (w *write) answerFresh(resp *wire.Response) {
 	}
 	now := n.host.Elapsed()
 	wanted := w.Validity + time.Duration(resp.RecordBytes())*validityPerByte
-	if left := w.arrived + resp.Validity - now; left >= min(wanted, wire.MaxValidity)-wire.BatchValidity/2 {
+	if left := w.Arrived + resp.Validity - now; left >= min(wanted, wire.MaxValidity)-wire.BatchValidity/2 {
 		w.answer(resp)
 		return
 	}
 	s.confirm(now, func(confirmed bool) {
 		present := n.clock.Present(n.host.Elapsed())
 		// In another term, another leader may have acknowledged a repeat.
-		if !confirmed || s.term != w.term || present == 0 || s.state.AdmitKeys(w.keys) != nil {
+		if !confirmed || s.term != w.term || present == 0 || s.state.AdmitKeys(w.Permit.Keys()) != nil {
 			w.answer(resp)
 			return
 		}
-		granted := n.horizon.Grant(resp.Place, now, wanted)
+		granted := n.reads.Horizon.Grant(resp.Place, now, wanted).Validity()
 		state, snapshot := s.state, n.store.Snapshot()
 		n.host.Go(func() {
-			holds, corrupt := state.StillHolds(snapshot, w.state, &w.Request, resp, present)
+			holds, corrupt := state.StillHolds(snapshot, w.state, w.wire(), resp, present)
 			if err := cmp.Or(snapshot.Close(), corrupt); err != nil {
 				n.failRead(w.request, err, errUnknown)
 				return
 			}
-			if taken := now - w.arrived; holds {
+			if taken := now - w.Arrived; holds {
 				resp.Validity = taken - taken/1000 + granted // the caller's clock may run slower
 			}
 			n.post(func(time.Duration) { w.answer(resp) })

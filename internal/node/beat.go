@@ -62,7 +62,7 @@ func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Dura
 	n.clock.Observe(from, back.Wall, back.SentAt, now)
 	for _, support := range back.Supports {
 		if g := n.group(support.Group); g != nil {
-			if g.replica.Supported(from, support, back.SentAt, now); len(g.reads) > 0 {
+			if g.replica.Supported(from, support, back.SentAt, now); len(g.waiting) > 0 {
 				g.touch()
 			}
 		}

@@ -28,7 +28,7 @@ type group struct {
 	term      uint64        // in which this node leads, or zero
 	tookOver  time.Duration // when it last began to
 	proposals []proposal    // of that term, in log order
-	reads     []waitingRead
+	waiting   []waitingRead
 	proposed  uint64
 
 	snapshots snapshots
@@ -65,7 +65,7 @@ type proposal struct {
 
 type waitingRead struct {
 	arrived time.Duration
-	done    func(confirmed bool)
+	done    func(_ replica.Leadership, confirmed bool)
 }
 
 func (n *Node) newGroup(id wire.GroupID, m machine) *group {
@@ -122,13 +122,13 @@ func (g *group) advance(now time.Duration) {
 		g.node.post(func(time.Duration) { g.touch() })
 	}
 	g.noteTerm(now)
-	waiting := g.reads
-	g.reads = nil
+	waiting := g.waiting
+	g.waiting = nil
 	for _, read := range waiting {
-		if confirmed := g.replica.ServesAt(read.arrived); confirmed || g.term == 0 {
-			read.done(confirmed)
+		if leads, confirmed := g.replica.LeadsAt(read.arrived); confirmed || g.term == 0 {
+			read.done(leads, confirmed)
 		} else {
-			g.reads = append(g.reads, read)
+			g.waiting = append(g.waiting, read)
 		}
 	}
 }
@@ -171,7 +171,11 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 // confirm calls done once a read that arrived at the given time may be served
 // here, or cannot be.
 func (g *group) confirm(arrived time.Duration, done func(confirmed bool)) {
-	g.reads = append(g.reads, waitingRead{arrived, done})
+	g.awaitLeadership(arrived, func(_ replica.Leadership, confirmed bool) { done(confirmed) })
+}
+
+func (g *group) awaitLeadership(arrived time.Duration, done func(_ replica.Leadership, confirmed bool)) {
+	g.waiting = append(g.waiting, waitingRead{arrived, done})
 	if g.replica.Leading() && !g.replica.ServesAt(arrived) {
 		g.node.peers.confirmAfter = max(g.node.peers.confirmAfter, arrived)
 	}

@@ -45,10 +45,7 @@ type gauges struct {
 func (s *shardGroup) count(req *request) {
 	m := &s.meter
 	if n := m.count.Add(1); n%sampleEvery == 0 {
-		s.mu.RLock()
-		state := s.state
-		s.mu.RUnlock()
-		m.points[n/sampleEvery%uint64(len(m.points))].Store(state.Place(req.Owner).Point())
+		m.points[n/sampleEvery%uint64(len(m.points))].Store(s.reads.State().Place(req.Owner).Point())
 	}
 }
 

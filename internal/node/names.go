@@ -13,17 +13,17 @@ import (
 // The answer is confirmed as a read is, so it rests on no names that had been
 // retired before the request arrived.
 func (s *shardGroup) takeErase(req *request, from access.Caller, now time.Duration) {
-	if !s.state.Founded() || !from.Confined() && s.state.CheckErases(s.node.store.Snapshot, &req.Request) == nil {
+	if !s.state.Founded() || !from.Confined() && s.state.CheckErases(s.node.store.Snapshot, req.wire()) == nil {
 		s.takeIfFenced(req, now)
 		return
 	}
-	s.confirm(req.arrived, func(confirmed bool) {
+	s.confirm(req.Arrived, func(confirmed bool) {
 		if !confirmed {
 			s.redirect(req, now)
 			return
 		}
 		s.node.post(func(now time.Duration) {
-			if refusal := cmp.Or(from.MayReach(s.state.CurrentOwner(req.Owner)), s.state.CheckErases(s.node.store.Snapshot, &req.Request)); refusal != nil {
+			if refusal := cmp.Or(from.MayReach(s.state.CurrentOwner(req.Owner)), s.state.CheckErases(s.node.store.Snapshot, req.wire())); refusal != nil {
 				req.refuse(refusal)
 			} else {
 				s.takeIfFenced(req, now)

@@ -17,11 +17,10 @@ import (
 
 	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/cache"
 	"github.com/lanternway/lethe/internal/clock"
-	"github.com/lanternway/lethe/internal/horizon"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/raftlog"
 	"github.com/lanternway/lethe/internal/replica"
 	"github.com/lanternway/lethe/internal/wire"
@@ -89,11 +88,8 @@ type Node struct {
 	cluster atomic.Uint64 // from the view's map; zero before the first
 	tick    atomic.Uint64 // lease time, as last heard
 	clock   clock.Agreement
-	horizon horizon.Horizon
-	cached  cache.Budget
+	reads   *read.Server
 	load    load
-	lanes   [huge + 1]*lanes // by length; short reads need none
-	bulky   *lanes
 	stopped atomic.Bool
 
 	identity identity
@@ -127,11 +123,9 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	var seed [32]byte
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
-	n.cached.Limit = cmp.Or(cfg.CacheBytes, 128<<20)
+	n.reads = read.NewServer(host, store, cmp.Or(cfg.CacheBytes, 128<<20), cfg.Cores)
 	// A write in the log takes several times its own size.
-	n.bulky = newLanes(n.host, int(n.cached.Limit/bulkyLaneBytes), bulkyPatience)
-	n.load.maxBytes = max(n.cached.Limit/4, 2*wire.MaxRequestBytes)
-	n.openLanes()
+	n.load.maxBytes = max(n.reads.Caches.Limit/4, 2*wire.MaxRequestBytes)
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1

@@ -24,7 +24,7 @@ func (s *shardGroup) answerReceipt(req *request, resp *wire.Response, now time.D
 		n.failRead(req, err, errStopped)
 		return
 	}
-	confirmAt := n.horizon.ClearAt(op.Row.Place, s.tookOver)
+	confirmAt := n.reads.Horizon.ClearAt(op.Row.Place, s.tookOver)
 	answer := func(unconfirmed *memory.Error) {
 		if unconfirmed != nil {
 			req.refuse(errEraseUnconfirmed)

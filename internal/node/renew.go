@@ -10,7 +10,7 @@ import (
 // renewRead answers a read once the records of its reply are renewed. It reads
 // again if one of them has expired first.
 func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
-	renewal := shard.NewRenewal(&req.Request, resp)
+	renewal := shard.NewRenewal(req.wire(), resp)
 	s.onLoop(req, func(now time.Duration) {
 		s.renew(req, renewal, now, func(refusal *wire.Response) {
 			switch {
@@ -28,7 +28,7 @@ func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
 // renewReads renews what the reads of an applied batch have found, and answers it.
 // Its writes stand whatever happens here, so a failure leaves its outcome open.
 func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
-	renewal := shard.NewRenewal(&w.Request, resp)
+	renewal := shard.NewRenewal(w.wire(), resp)
 	w.shard.renew(w.request, renewal, now, func(refusal *wire.Response) {
 		if refusal != nil {
 			w.answer(wire.Refusal(errUnknown))
@@ -57,7 +57,7 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 			s.node.post(func(now time.Duration) { s.renew(req, renewal, now, done) })
 		}
 	}
-	if e.Time, e.Keys = s.node.clock.Present(now), req.keys; e.Time == 0 {
+	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {
 		done(wire.Refusal(errNoClock))
 	} else if !s.propose(e, now, proposal{done: next}) {
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})

@@ -5,21 +5,19 @@ import (
 
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A request is one attempt at a wire.Request, from its arrival to its answer.
 type request struct {
-	wire.Request
+	read.Request
 	body     []byte
-	keys     uint64 // the revision of the API keys that let it in
-	arrived  time.Duration
-	present  memory.Time // the agreed time at arrival
+	shard    *shardGroup
 	reply    func([]byte)
 	observer Observer
 	needs    memory.Version // the first store version that can read it
-	length   length         // of a read, as far as is known
 	held     bool           // it counts toward the node's load
 }
 
@@ -29,13 +27,15 @@ var (
 )
 
 func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
-	req := &request{body: body, arrived: n.host.Elapsed(), keys: from.keys, reply: reply, observer: n.cfg.Observer}
-	req.present = n.clock.Present(req.arrived)
+	req := &request{body: body, reply: reply, observer: n.cfg.Observer}
+	req.Node, req.Arrived = req, n.host.Elapsed()
+	req.Present = n.clock.Present(req.Arrived)
 	if err := from.admit(req, n.cfg.StoreVersion); err != nil {
 		req.refuse(err)
 		return
 	}
-	switch s := (*n.shards.Load())[req.Shard]; {
+	req.shard = (*n.shards.Load())[req.Shard]
+	switch s := req.shard; {
 	case n.stopped.Load():
 		req.refuse(errStopped)
 	case req.Cluster != n.cluster.Load():
@@ -45,7 +45,7 @@ func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
 		req.refuse(errLeaseLapsed)
 	case s == nil:
 		req.refuse(errNoReplica)
-	case req.present == 0:
+	case req.Present == 0:
 		req.refuse(errNoClock)
 	case req.Erases():
 		s.count(req)
@@ -61,12 +61,14 @@ func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
 	}
 }
 
+func (req *request) wire() *wire.Request { return &req.Request.Request }
+
 // decode leaves a request without operations if they are of a later store version.
 func (req *request) decode(binary memory.Version) *memory.Error {
 	if len(req.body) > wire.MaxRequestBytes {
 		return memory.Errorf(memory.TooLarge, "the request has %d bytes; the limit is %d", len(req.body), wire.MaxRequestBytes)
 	}
-	if codec.Decode(req.body, &req.Request) != nil {
+	if codec.Decode(req.body, req.wire()) != nil {
 		if sender := req.Lease.Versions.Store; sender > binary {
 			req.Ops, req.needs = nil, sender
 			return nil
@@ -77,11 +79,11 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 		req.Validity = wire.DefaultValidity
 	}
 	req.Validity = min(req.Validity, wire.MaxValidity)
-	return shard.Check(&req.Request)
+	return shard.Check(req.wire())
 }
 
 func (req *request) answer(resp *wire.Response) {
-	resp.Now = req.present
+	resp.Now = req.Present
 	req.observe(resp.Err)
 	resp.Send(req.reply)
 }

@@ -3,13 +3,13 @@ package node
 import (
 	"cmp"
 	"maps"
-	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/cache"
 	"github.com/lanternway/lethe/internal/horizon"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -17,19 +17,13 @@ import (
 // A shardGroup is one shard on this node.
 type shardGroup struct {
 	*group
-	meter    meter
-	coldness coldness
+	meter meter
 
-	// mu makes a commit and its state one step, so that a read gets its rows and
-	// the shard's time and rules from one moment. Only the loop writes state.
-	mu    sync.RWMutex
-	state *shard.State
-	cache *cache.Cache
-	gaps  gaps
+	reads *read.Shard
+	state *shard.State // the loop's copy of what reads see
 	batch *cache.Batch // each entry's, in turn
 
-	taking    map[memory.Hash]int // by owner, the batches in the log that read and erase; changed under mu
-	answering map[batchID]bool    // the batches that read and write, from their proposal to their answer
+	answering map[batchID]bool // the batches that read and write, from their proposal to their answer
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these two has an entry in the log
@@ -49,8 +43,8 @@ type shardGroup struct {
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
-	s := &shardGroup{cache: cache.New(&n.cached), taking: map[memory.Hash]int{}, answering: map[batchID]bool{}}
-	s.batch = s.cache.NewBatch(s.mu.RLocker())
+	s := &shardGroup{answering: map[batchID]bool{}}
+	s.reads, s.batch = n.reads.NewShard()
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
 		return err
@@ -71,7 +65,7 @@ func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv
 	if outcome.Child != nil {
 		return applied{Outcome: outcome}, s.divide(b, next, outcome.Child)
 	}
-	err = s.commit(next, s.batch.Commit)
+	err = s.adopt(next, s.reads.Commit(next, s.batch.Commit))
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
 	}
@@ -89,21 +83,20 @@ func discard(b kv.Batch, err error) error {
 
 func (s *shardGroup) load(r kv.Reader) error {
 	next, err := shard.Load(r, s.id, s.node.cfg.StoreVersion)
-	return s.commit(next, func() error {
-		s.cache.Clear()
-		return err
-	})
+	return s.replace(next, func() error { return err })
 }
 
 // clear leaves the shard unfounded, for any read that was confirmed long ago.
 func (s *shardGroup) clear(b kv.Batch) error {
-	return s.commit(shard.Unfounded(s.id, s.node.cfg.StoreVersion), b.Commit)
+	return s.replace(shard.Unfounded(s.id, s.node.cfg.StoreVersion), b.Commit)
 }
 
-func (s *shardGroup) commit(next *shard.State, commit func() error) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	err := commit()
+// replace commits writes that have not gone through the shard's batch.
+func (s *shardGroup) replace(next *shard.State, commit func() error) error {
+	return s.adopt(next, s.reads.Replace(next, commit))
+}
+
+func (s *shardGroup) adopt(next *shard.State, err error) error {
 	if err == nil {
 		s.state = next
 	}

@@ -69,7 +69,7 @@ func (g *group) nextChunk(out *outgoing, now time.Duration) {
 
 // readPairs returns about one chunk's worth, and the spans that are left.
 func (n *Node) readPairs(r kv.Reader, spans []kv.Span) ([]byte, []kv.Span) {
-	chunkBytes := int(min(maxChunkBytes, n.cached.Limit/2))
+	chunkBytes := int(min(maxChunkBytes, n.reads.Caches.Limit/2))
 	c := codec.Encoder(nil)
 	for ; len(spans) > 0; spans = spans[1:] {
 		for key, value := range r.Scan(spans[0]) {

@@ -79,10 +79,7 @@ func (s *shardGroup) divide(b kv.Batch, parent, child *shard.State) error {
 		deleteAll(b, b, child.Spans(b)...)
 	}
 	s.meter.rounds = 0
-	if err := s.commit(parent, func() error {
-		s.cache.Clear()
-		return b.Commit()
-	}); err != nil {
+	if err := s.replace(parent, b.Commit); err != nil {
 		return err
 	}
 	n.cfg.Logger.Info("split", "group", s.id, "child", heir.Child, "at", heir.At, "born_here", born)

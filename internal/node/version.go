@@ -36,9 +36,7 @@ func (n *Node) heeds(mail *wire.Mail, letter wire.Letter) bool {
 
 // fenced reports, off the loop, whether the shard has switched a store version on.
 func (s *shardGroup) fenced(version memory.Version) bool {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.state.StoreFence() >= version
+	return s.reads.State().StoreFence() >= version
 }
 
 // takeIfFenced takes a request that an earlier store version could not read. It
@@ -51,8 +49,8 @@ func (s *shardGroup) takeIfFenced(req *request, now time.Duration) {
 		s.write(req, now) // which refuses it in a shard that has no fence yet
 		return
 	}
-	s.confirm(req.arrived, func(confirmed bool) {
-		switch refusal := s.state.RefuseUnfenced(&req.Request, req.needs); {
+	s.confirm(req.Arrived, func(confirmed bool) {
+		switch refusal := s.state.RefuseUnfenced(req.wire(), req.needs); {
 		case !confirmed:
 			s.redirect(req, now)
 		case refusal != nil:

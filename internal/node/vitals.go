@@ -87,9 +87,9 @@ func (req *request) observe(refusal *memory.Error) {
 	switch {
 	case req.observer == nil:
 	case req.Writes():
-		req.observer(WriteWork, req.arrived, refusal)
+		req.observer(WriteWork, req.Arrived, refusal)
 	default:
-		req.observer(ReadWork, req.arrived, refusal)
+		req.observer(ReadWork, req.Arrived, refusal)
 	}
 }
 

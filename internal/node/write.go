@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -12,69 +13,60 @@ import (
 // A write is a request on its way through the log.
 type write struct {
 	*request
-	shard *shardGroup
 	// The state just before its entry, if it also reads.
 	state    *shard.State
 	snapshot kv.Snapshot
 	term     uint64 // in which it was logged
 	batch    batchID
 	// The note that the backup target must have before it is answered, or zero.
-	stream wire.Stream
-	note   uint64
-	taking *memory.Hash // the owner's place, if it reads and erases
+	stream    wire.Stream
+	note      uint64
+	readErase *memory.Hash // the owner's place, if it reads and erases
 }
 
 // A batch that reads and erases is answered only when the owner's earlier replies
 // have lapsed, and its own reads must still be valid then. Otherwise it would be
 // repeated, and its reads would miss what it had erased. So it is logged only if
 // that wait, a commit and its own validity fit in the longest validity.
-const (
-	takingValidity  = wire.BatchValidity
-	commitAllowance = 150 * time.Millisecond
-)
+const commitAllowance = 150 * time.Millisecond
 
 var errRepliesOut = memory.Errorf(memory.Unavailable,
 	"other replies for this owner stay valid for too long for a batch to both read and erase; read first, and erase in a second request")
 
-// beginTaking reports whether the batch fits. It counts the owner's other such
+// beginReadErase reports whether the batch fits. It counts the owner's other such
 // batches that are in the log already, since each will add its validity to the
-// wait. Until endTaking, the owner's readers cannot make that wait much longer.
-func (w *write) beginTaking(now time.Duration) bool {
+// wait. Until endReadErase, the owner's readers cannot make that wait much longer.
+func (w *write) beginReadErase(now time.Duration) bool {
 	s, place := w.shard, w.shard.state.Place(w.Owner)
-	w.Validity = min(w.Validity, takingValidity)
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	wait := max(s.node.horizon.ClearAt(place, s.tookOver), now+commitAllowance) - w.arrived
-	if wait+time.Duration(s.taking[place]+1)*takingValidity > wire.MaxValidity {
-		return false
+	w.Validity = min(w.Validity, wire.BatchValidity)
+	fits := s.reads.BeginReadErase(place, func(others int) bool {
+		wait := max(s.node.reads.Horizon.ClearAt(place, s.tookOver), now+commitAllowance) - w.Arrived
+		return wait+time.Duration(others+1)*wire.BatchValidity <= wire.MaxValidity
+	})
+	if fits {
+		w.readErase = &place
 	}
-	w.taking = &place
-	s.taking[place]++
-	return true
+	return fits
 }
 
-func (w *write) endTaking() {
-	if s, place := w.shard, w.taking; place != nil {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		if s.taking[*place]--; s.taking[*place] == 0 {
-			delete(s.taking, *place)
-		}
+func (w *write) endReadErase() {
+	if w.readErase != nil {
+		w.shard.reads.EndReadErase(*w.readErase)
 	}
 }
 
 func (s *shardGroup) write(req *request, now time.Duration) {
-	w := &write{request: req, shard: s}
+	w := &write{request: req}
 	p := proposal{done: w.applied}
 	if req.Reads() {
 		// A shorter one could lapse on the way, and a repeat may lose reads.
-		req.Validity, req.length = max(req.Validity, takingValidity), req.likelyLength()
+		req.Validity = max(req.Validity, wire.BatchValidity)
 		w.batch = batchID{s.state.Place(req.Owner), req.ID}
 		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
 	}
 	s.noteTerm(now)
 	present := s.node.clock.Present(now)
-	entry := &wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.present), Keys: req.keys, Body: req.body}
+	entry := &wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.Present), Keys: req.Permit.Keys(), Body: req.body}
 	switch {
 	case !s.replica.Leading():
 		s.redirect(req, now)
@@ -87,15 +79,15 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errUnsettled)
 	case present == 0:
 		req.refuse(errNoClock)
-	case s.node.backedUp(req, now):
-		req.refuse(errNoLane)
+	case req.Reads() && !s.node.reads.HasRoomFor(&req.Request):
+		req.refuse(read.ErrNoLane)
 	case req.Reads() && s.answering[w.batch]:
 		req.refuse(errAnswering)
-	case s.state.NeedsTrial(&req.Request) && !s.try(req, entry):
-	case req.Reads() && req.Erases() && !w.beginTaking(now):
+	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
+	case req.Reads() && req.Erases() && !w.beginReadErase(now):
 		req.refuse(errRepliesOut)
 	case !s.propose(entry, now, p):
-		w.endTaking()
+		w.endReadErase()
 		s.redirect(req, now)
 	case req.Reads():
 		w.term, s.answering[w.batch] = s.term, true
@@ -122,7 +114,7 @@ func (w *write) answer(resp *wire.Response) {
 
 // applied answers a write whose entry a majority has synced.
 func (w *write) applied(result *applied) {
-	defer w.endTaking()
+	defer w.endReadErase()
 	if result == nil {
 		w.answer(wire.Refusal(errUnknown))
 		return
@@ -134,7 +126,7 @@ func (w *write) applied(result *applied) {
 	// reply that could hold them has lapsed.
 	var confirmAt time.Duration
 	if result.Hid {
-		confirmAt = n.horizon.ClearAt(resp.Place, w.shard.tookOver)
+		confirmAt = n.reads.Horizon.ClearAt(resp.Place, w.shard.tookOver)
 	}
 	if w.snapshot == nil {
 		w.answerAt(confirmAt, resp)
@@ -143,7 +135,7 @@ func (w *write) applied(result *applied) {
 
 	// The batch's own reads stay valid through that wait. Any later erase is
 	// applied after this note, on this same loop.
-	_, resp.Validity = w.shard.grant(w.request, w.Validity+max(confirmAt, n.host.Elapsed())-w.arrived)
+	resp.Validity = n.reads.Horizon.Grant(w.shard.state.Place(w.Owner), w.Arrived, w.Validity+max(confirmAt, n.host.Elapsed())-w.Arrived).Validity()
 	w.runReads(confirmAt, &result.Outcome)
 }
 

@@ -59,7 +59,7 @@ var batchBugs = []bug{
 	{
 		name: "costly-batch-logged-below-floor", promise: check.Available,
 		mistake: "Below store version 3, a leader logs a batch that will stall its replicas.",
-		edits:   []edit{{"node/write.go", `s.state.NeedsTrial(&req.Request) &&`, `false &&`}},
+		edits:   []edit{{"node/write.go", `s.state.NeedsTrial(req.wire()) &&`, `false &&`}},
 		test:    test{"node", "TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas"},
 	},
 }

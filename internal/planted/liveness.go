@@ -6,9 +6,9 @@ var livenessBugs = []bug{
 	{
 		name: "every-read-refused", promise: check.Available,
 		mistake: "A node keeps every promise by answering no read.",
-		edits: []edit{{"node/read.go",
-			`resp.Validity = validity`,
-			`resp = wire.Refusal(errUnfounded); resp.Validity = validity`}},
+		edits: []edit{{"node/read/read.go",
+			`resp.Validity = t.grant.Validity()`,
+			`resp = wire.Refusal(memory.Errorf(memory.Unavailable, "no"))`}},
 	},
 	{
 		name: "leader-keeps-old-match", promise: check.Available,

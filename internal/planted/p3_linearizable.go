@@ -104,7 +104,7 @@ var linearizableBugs = []bug{
 	{
 		name: "cache-outlives-snapshot", promise: check.Linearizable,
 		mistake: "The cache is kept when a snapshot replaces the state.",
-		edits: []edit{{"node/shard.go",
+		edits: []edit{{"node/read/shard.go",
 			`s.cache.Clear()`,
 			``}},
 		sign: diverged,

@@ -118,6 +118,26 @@ func (r *Replica) ServesAt(arrived time.Duration) bool {
 	return arrived < time.Duration(r.servesUntil.Load())
 }
 
+// A Leadership shows that ServesAt has reported true.
+type Leadership struct {
+	proven bool
+	at     time.Duration
+}
+
+// LeadsAt is ServesAt with its proof.
+func (r *Replica) LeadsAt(arrived time.Duration) (Leadership, bool) {
+	proven := r.ServesAt(arrived)
+	return Leadership{proven, arrived}, proven
+}
+
+// At returns the arrival that it holds for.
+func (l Leadership) At() time.Duration {
+	if !l.proven {
+		panic("replica: a read has no proof of leadership")
+	}
+	return l.at
+}
+
 func (r *Replica) publish() {
 	until := longAgo
 	if l := r.leader; l != nil && l.caughtUp {

@@ -57,7 +57,7 @@ func (r *reading) rehearse() *memory.Error {
 
 // Complete returns the response to a request whose writes have been applied, with
 // the Results of its reads. The State and the reader are from just before its entry.
-// Like ReadUpTo, it may refuse with ErrBulky.
+// Like Admission.Read, it may refuse with ErrBulky.
 func (s *State) Complete(most int, r kv.Reader, req *wire.Request, applied *Outcome) (*wire.Response, error) {
 	resp := *applied.Response
 	resp.Results = slices.Clone(resp.Results)

@@ -40,7 +40,7 @@ func (b *bench) listsWithin(namespace string, found, rows int) {
 	const rowBytes = 550
 	b.view(func(s kv.Reader) {
 		m := &meter{Reader: s}
-		resp, _, err := b.state.Read(m, b.request("ada", list(namespace, 20)), 0, nil)
+		resp, _, err := readFrom(b.state, m, b.request("ada", list(namespace, 20)), 0, nil)
 		if err != nil {
 			b.Fatal(err)
 		}

@@ -88,7 +88,7 @@ func FuzzStoredValue(f *testing.F) {
 			return
 		}
 		reads := b.request("ada", list("notes", 9), on(wire.Get, "notes/0"))
-		if b.view(func(s kv.Reader) { _, _, err = b.state.Read(s, reads, 0, nil) }); err != nil {
+		if b.view(func(s kv.Reader) { _, _, err = readFrom(b.state, s, reads, 0, nil) }); err != nil {
 			return
 		}
 		for _, e := range []*wire.Entry{

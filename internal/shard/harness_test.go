@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/codec"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/kv/memkv"
@@ -114,7 +115,7 @@ func (r *replica) read(state *shard.State, req *wire.Request, present memory.Tim
 	r.view(func(s kv.Reader) {
 		var needsTime bool
 		var err error
-		if resp, needsTime, err = state.Read(s, req, present, slow); err != nil || needsTime != (resp == nil) {
+		if resp, needsTime, err = readFrom(state, s, req, present, slow); err != nil || needsTime != (resp == nil) {
 			r.Fatalf("Read returned %v, %v, %v", resp, needsTime, err)
 		}
 	})
@@ -321,4 +322,16 @@ func records(result wire.Result) (all []memory.Record) {
 		panic(err)
 	}
 	return all
+}
+
+// readFrom reads as a caller of a cluster without keys.
+func readFrom(s *shard.State, r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
+	anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
+	permit, _ := anyone.Permit(req, 0)
+	admission, refusal := s.Admit(req, permit)
+	if refusal != nil {
+		return refusal, false, nil
+	}
+	found := admission.Read(wire.MaxRecordsBytes, r, present, slow)
+	return found.Response, found.NeedsTime, found.Corrupt
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/lanternway/lethe/internal/access"
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/memory"
@@ -11,45 +12,63 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Read runs the reads of a request that has passed Check, and leaves the
-// Results of its writes empty.
-//
-// If it meets a row that expired between the logged time and the present, it
-// returns needsTime and no response: the node must log a TimeEntry and ask again.
-// Slow, which may be nil, is asked after each scan. If it reports true, the
-// content would lapse before it arrived, so the Result is Ranked.
-//
-// An error means that the store is corrupt, and the replica must stop.
-func (s *State) Read(r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
-	return s.ReadUpTo(wire.MaxRecordsBytes, r, req, present, slow)
+// An Admission shows that a State lets a request in: past its fences, under keys that
+// are not outdated, and to a place in its range. It is the only way to a read.
+type Admission struct {
+	state *State
+	req   *wire.Request
+	place memory.Hash
 }
 
-// ErrBulky is ReadUpTo's refusal of a reply that Read might have given.
-var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there was room for")
-
-// ReadUpTo is Read that gives up once its records pass a number of bytes.
-func (s *State) ReadUpTo(most int, r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
+// Admit takes a request that has passed Check, or returns its refusal.
+func (s *State) Admit(req *wire.Request, permit access.Permit) (Admission, *wire.Response) {
+	if refusal := s.AdmitKeys(permit.Keys()); refusal != nil {
+		return Admission{}, wire.Refusal(refusal)
+	}
 	place, refusal := s.admit(req)
 	if refusal != nil {
-		return s.refusal(place, refusal), false, nil
+		return Admission{}, s.refusal(place, refusal)
 	}
+	return Admission{s, req, place}, nil
+}
+
+// Place is the one that the request is about.
+func (a Admission) Place() memory.Hash { return a.place }
+
+// Found is the outcome of a read. At most one field is set.
+type Found struct {
+	Response *wire.Response
+	// NeedsTime says that it met a row that expired between the logged time and the
+	// present. The node must log a TimeEntry, and read again.
+	NeedsTime bool
+	Corrupt   error // the replica must stop
+}
+
+// ErrBulky is the refusal of a reply whose records have passed the bytes allowed.
+var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there was room for")
+
+// Read runs the request's reads on the rows that go with the State, and leaves the
+// Results of its writes empty. Slow, which may be nil, is asked after each scan. If it
+// reports true, the content would lapse before it arrived, so the Result is Ranked.
+func (a Admission) Read(most int, r kv.Reader, present memory.Time, slow func() bool) Found {
+	s, place := a.state, a.place
 	v := barrier.Read(r, &s.rules.barrier, s.time, present)
 	o := v.Owner(place)
-	rd := reading{State: s, reader: r, view: v, owner: o, req: req, slow: slow, most: most}
+	rd := reading{State: s, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most}
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
-		return nil, false, rd.err()
+		return Found{Corrupt: rd.err()}
 	case v.NeedsTime():
-		return nil, true, nil
+		return Found{NeedsTime: true}
 	case refusal != nil:
-		return wire.Refusal(refusal), false, nil
+		return Found{Response: wire.Refusal(refusal)}
 	}
 	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results}
 	if rd.dead >= pileRows {
 		resp.Pile = wire.RowRef{Place: place, Revision: rd.firstDead}
 	}
-	return resp, false, nil
+	return Found{Response: resp}
 }
 
 // pileRows is how many dead rows in a read's way are worth an entry.

@@ -196,7 +196,7 @@ func TestDamageStopsTheReplica(t *testing.T) {
 		t.Fatal(err)
 	}
 	b.view(func(s kv.Reader) {
-		if resp, _, err := b.state.Read(s, b.request("ada", list("", 1)), 0, nil); err == nil {
+		if resp, _, err := readFrom(b.state, s, b.request("ada", list("", 1)), 0, nil); err == nil {
 			t.Errorf("a list passed over a row that it could not decode: %+v", resp)
 		}
 	})

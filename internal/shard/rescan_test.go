@@ -80,7 +80,7 @@ func TestASlowPageIsFoundAgainWithoutItsScan(t *testing.T) {
 	b.ok("ana", touch("notes/0"), put("notes/2", `{"n":1}`, forever))
 	b.view(func(r kv.Reader) {
 		counted := &scanCounter{Reader: r}
-		resp, _, err := b.state.Read(counted, b.request("ana", op), b.now, nil)
+		resp, _, err := readFrom(b.state, counted, b.request("ana", op), b.now, nil)
 		if err != nil || resp.Err != nil {
 			t.Fatal(err, resp)
 		}

@@ -1,9 +1,11 @@
-package node
+package read
 
 import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/replica"
 	"github.com/lanternway/lethe/internal/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -20,6 +22,8 @@ const (
 	// outgrow a small node; on their connection they wait for its reader.
 	coldReplyBytes = 256 << 10
 )
+
+var errDiskBusy = memory.Errorf(memory.Overloaded, "the node has too many reads waiting for its disk; try again shortly")
 
 // coldness is how many more of the latest short reads of the store have waited
 // than have not, up to coldSamples.
@@ -38,12 +42,12 @@ func (c *coldness) note(took time.Duration, resp *wire.Response) {
 func (c *coldness) cold() bool { return c.waited.Load() > coldSamples/2 }
 
 // serveCold serves a short read in a lane.
-func (s *shardGroup) serveCold(req *request) {
-	n, lanes := s.node, s.node.lanes[short]
-	if n.hold(req) && !lanes.queue(req.Owner, n.host.Elapsed(), func(in *line) {
-		s.serve(req, nil)
-		lanes.leave(in, n.host.Elapsed())
+func (s *Shard) serveCold(req *Request, leads replica.Leadership) {
+	host, lanes := s.server.host, s.server.lanes[short]
+	if req.hold() && !lanes.queue(req.Owner, host.Elapsed(), func(in *line) {
+		s.serve(req, leads, nil)
+		lanes.leave(in, host.Elapsed())
 	}) {
-		req.refuse(errOverloaded)
+		req.Node.Refuse(errDiskBusy)
 	}
 }

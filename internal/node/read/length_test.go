@@ -1,4 +1,4 @@
-package node
+package read
 
 import (
 	"iter"
@@ -32,10 +32,9 @@ func (m *treadmill) Scan(kv.Span) iter.Seq2[[]byte, []byte] {
 
 func TestAHugeReadMakesWayForLongOnes(t *testing.T) {
 	m := new(treadmill)
-	n := &Node{host: m, cfg: Config{Cores: 2}}
-	n.openLanes()
+	n := NewServer(m, nil, 0, 2)
 	scan := func(keys int, meanwhile func()) (ran, whole bool) {
-		n.offLoop(&request{length: long}, func(p *pace) {
+		n.offLoop(&Request{length: long}, func(p *pace) {
 			p.Reader, m.keys = m, keys
 			for range p.Scan(kv.Span{}) {
 				keys--

@@ -1,4 +1,4 @@
-package node
+package read
 
 import (
 	"sync"
@@ -36,7 +36,7 @@ type job struct {
 }
 
 // maxLine keeps one owner's burst from taking up all that a node may hold.
-const maxLine = maxHeldRequests / 16
+const maxLine = 1024
 
 func newLanes(host Host, width int, patience time.Duration) *lanes {
 	return &lanes{host: host, width: max(width, 1), patience: patience, lines: map[string]*line{}}

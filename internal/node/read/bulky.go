@@ -1,9 +1,10 @@
-package node
+package read
 
 import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,9 +23,9 @@ var (
 )
 
 // replyBytes is how large a reply may grow where its read now runs.
-func (n *Node) replyBytes(req *request, p *pace) int {
+func (s *Server) replyBytes(req *Request, p *pace) int {
 	most := usualReplyBytes
-	if req.length == huge || p != nil && p.lanes == n.bulky {
+	if req.length == huge || p != nil && p.lanes == s.bulky {
 		most = wire.MaxRecordsBytes
 	}
 	if req.MaxReplyBytes > 0 {
@@ -34,19 +35,19 @@ func (n *Node) replyBytes(req *request, p *pace) int {
 }
 
 // inBulkyLane runs f when it is the request's turn, or reports false.
-func (n *Node) inBulkyLane(req *request, f func(*pace)) (admitted bool) {
-	return n.bulky.queue(req.Owner, n.host.Elapsed(), func(in *line) {
-		p := &pace{node: n, lanes: n.bulky, line: in, began: n.host.Elapsed()}
+func (s *Server) inBulkyLane(req *Request, f func(*pace)) (admitted bool) {
+	return s.bulky.queue(req.Owner, s.host.Elapsed(), func(in *line) {
+		p := &pace{server: s, lanes: s.bulky, line: in, began: s.host.Elapsed()}
 		f(p)
-		p.lanes.leave(p.line, n.host.Elapsed())
+		p.lanes.leave(p.line, s.host.Elapsed())
 	})
 }
 
 // serveBulky goes on with a read whose reply has passed a number of bytes.
-func (s *shardGroup) serveBulky(req *request, passed int) {
+func (s *Shard) serveBulky(req *Request, leads replica.Leadership, passed int) {
 	if passed == req.MaxReplyBytes {
-		req.refuse(errPastAsked)
-	} else if req.length = long; s.node.hold(req) && !s.node.inBulkyLane(req, func(p *pace) { s.serve(req, p) }) {
-		req.refuse(errBulky)
+		req.Node.Refuse(errPastAsked)
+	} else if req.length = long; req.hold() && !s.server.inBulkyLane(req, func(p *pace) { s.serve(req, leads, p) }) {
+		req.Node.Refuse(errBulky)
 	}
 }

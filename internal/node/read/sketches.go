@@ -1,4 +1,4 @@
-package node
+package read
 
 import (
 	"github.com/lanternway/lethe/internal/barrier"
@@ -13,14 +13,14 @@ const maxSketchedHits = 100
 // lendSketches gives a plain search by embedding those of its namespace. It needs
 // the lock under which the snapshot is taken, and returns what to call if the read
 // went well.
-func (s *shardGroup) lendSketches(req *request, guide *barrier.Guide) (keep func()) {
-	op, cached := &req.Ops[0], &s.node.cached
+func (s *Shard) lendSketches(req *Request, guide *barrier.Guide) (keep func()) {
+	op, cached := &req.Ops[0], &s.server.Caches
 	if op.Kind != wire.Search || len(req.Ops) > 1 || op.Query != "" || op.Filter != nil || op.Only != nil ||
-		op.Offset+op.Limit > maxSketchedHits || !s.state.Founded() {
+		op.Offset+op.Limit > maxSketchedHits {
 		return func() {}
 	}
 	scope := cache.Scope{Owner: req.Owner, Namespace: op.Namespace, Names: s.state.Naming()}
-	book, room := cached.OpenSketches(scope, req.arrived)
+	book, room := cached.OpenSketches(scope, req.Arrived)
 	if room <= 0 {
 		return func() {}
 	}

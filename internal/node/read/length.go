@@ -1,10 +1,12 @@
-package node
+package read
 
 import (
 	"iter"
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A read has one of three lengths, and its length is found out by running it. A
@@ -20,6 +22,25 @@ const (
 	huge
 )
 
+func (req *Request) likelyLength() length {
+	const shortRecords = 100
+	records := 0
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		if op.Kind.Writes() {
+			continue
+		}
+		if records += max(op.Limit, 1); records > shortRecords ||
+			op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Offset > 0) {
+			return long
+		}
+	}
+	return short
+}
+
+// ErrNoLane refuses a read that would wait too long for its turn.
+var ErrNoLane = memory.Errorf(memory.Overloaded, "the node has too many searches and other long reads waiting; send fewer")
+
 // A read is huge once it has passed both of these. Time alone would not tell it
 // from a small one on a busy machine.
 const (
@@ -27,30 +48,30 @@ const (
 	hugeTime = 20 * time.Millisecond
 )
 
-func (n *Node) openLanes() {
+func (s *Server) openLanes(cores int) {
 	// A small node on a large machine has memory for the replies of fewer lanes.
-	cores := min(n.cfg.Cores, max(int(n.cached.Limit/(3*usualReplyBytes)), 4))
-	n.lanes[short] = newLanes(n.host, diskLanes, diskPatience)
-	n.lanes[long] = newLanes(n.host, cores-1-cores/4, 250*time.Millisecond)
-	n.lanes[huge] = newLanes(n.host, cores/4, 10*time.Second)
+	cores = min(cores, max(int(s.Caches.Limit/(3*usualReplyBytes)), 4))
+	s.lanes[short] = newLanes(s.host, diskLanes, diskPatience)
+	s.lanes[long] = newLanes(s.host, cores-1-cores/4, 250*time.Millisecond)
+	s.lanes[huge] = newLanes(s.host, cores/4, 10*time.Second)
 }
 
 // backedUp reports whether a request's reads would wait too long for a lane.
-func (n *Node) backedUp(req *request, now time.Duration) bool {
-	return req.length != short && n.lanes[req.length].backedUp(req.Owner, now)
+func (s *Server) backedUp(req *Request) bool {
+	return req.length != short && s.lanes[req.length].backedUp(req.Owner, s.host.Elapsed())
 }
 
 // offLoop runs a request's reads: long ones when it is their turn, and with a pace.
-func (n *Node) offLoop(req *request, f func(*pace)) {
+func (s *Server) offLoop(req *Request, f func(*pace)) {
 	if req.length == short {
-		n.host.Go(func() { f(nil) })
+		s.host.Go(func() { f(nil) })
 		return
 	}
-	lanes := n.lanes[req.length]
-	lanes.add(req.Owner, n.host.Elapsed(), func(in *line) {
-		p := &pace{node: n, lanes: lanes, line: in, began: n.host.Elapsed()}
+	lanes := s.lanes[req.length]
+	lanes.add(req.Owner, s.host.Elapsed(), func(in *line) {
+		p := &pace{server: s, lanes: lanes, line: in, began: s.host.Elapsed()}
 		f(p)
-		p.lanes.leave(p.line, n.host.Elapsed())
+		p.lanes.leave(p.line, s.host.Elapsed())
 	})
 }
 
@@ -59,7 +80,7 @@ func (n *Node) offLoop(req *request, f func(*pace)) {
 // it returned may be used.
 type pace struct {
 	kv.Reader
-	node    *Node
+	server  *Server
 	lanes   *lanes
 	line    *line
 	began   time.Duration
@@ -82,11 +103,11 @@ func (p *pace) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 }
 
 func (p *pace) review() {
-	wide := p.node.lanes[huge]
+	wide := p.server.lanes[huge]
 	if p.lanes == wide {
 		return
 	}
-	now := p.node.host.Elapsed()
+	now := p.server.host.Elapsed()
 	if now-p.began < hugeTime {
 		return
 	}

@@ -1,0 +1,206 @@
+// Package read serves a node's reads, from their arrival to their reply. This file
+// is that whole way. The others hold what it runs on: lanes for reads that take long,
+// and what one read leaves for the next.
+//
+// Four things must hold before a row is touched. Each is a value that only its own
+// package can make, and that the next step takes:
+//
+//	access.Permit       the caller's key allows the request
+//	replica.Leadership  this replica led the shard after the request arrived
+//	shard.Admission     the shard's fences and range let the request in
+//	horizon.Grant       an erase will wait until the reply has lapsed
+package read
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/access"
+	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/horizon"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/replica"
+	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Request is one attempt at a wire.Request that has reads.
+type Request struct {
+	wire.Request
+	Permit  access.Permit
+	Arrived time.Duration
+	Present memory.Time // the agreed time at arrival
+	Node    Node
+
+	length length // as far as is known
+	held   bool   // it has left the goroutine that it arrived on
+}
+
+// A Node is what one request needs of the rest of its node.
+type Node interface {
+	Refuse(*memory.Error)
+	// Hold counts a request that will be answered later, or refuses it.
+	Hold() bool
+	// AdvanceTime calls then once the shard's logged time has reached the request's
+	// present, or sends the request on to another leader.
+	AdvanceTime(then func())
+	// Finish answers with what was read.
+	Finish(*wire.Response)
+	// Fail stops the node, whose store is corrupt.
+	Fail(error)
+}
+
+// A scan that has taken longer than slowScan answers with a ranking, and its
+// content is fetched afresh.
+const slowScan = wire.MaxValidity / 3
+
+// Serve answers a request without writes. A short one runs on the caller's goroutine,
+// and sends no message.
+func (s *Shard) Serve(req *Request, leads replica.Leadership) {
+	if req.length = req.likelyLength(); req.length == short {
+		s.serve(req, leads, nil)
+	} else {
+		s.serveLater(req, leads)
+	}
+}
+
+// ServeLater is Serve for a caller that is on the node's loop.
+func (s *Shard) ServeLater(req *Request, leads replica.Leadership) {
+	req.length = req.likelyLength()
+	s.serveLater(req, leads)
+}
+
+func (s *Shard) serveLater(req *Request, leads replica.Leadership) {
+	if s.server.backedUp(req) {
+		req.Node.Refuse(ErrNoLane)
+	} else if req.hold() {
+		s.server.offLoop(req, func(p *pace) { s.serve(req, leads, p) })
+	}
+}
+
+func (req *Request) hold() bool {
+	req.held = req.Node.Hold()
+	return req.held
+}
+
+// serve makes one try at a read. A short one has no pace.
+func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
+	s.mu.RLock()
+	admission, refusal := s.state.Admit(&req.Request, req.Permit)
+	if refusal != nil {
+		s.mu.RUnlock()
+		req.Node.Finish(refusal)
+		return
+	}
+	t := try{req, admission, s.grant(req, leads, admission), p}
+	found, hit := s.readCache(&t)
+	switch {
+	case hit:
+		s.mu.RUnlock()
+	case !req.held && s.coldness.cold():
+		s.mu.RUnlock()
+		s.serveCold(req, leads)
+		return
+	default:
+		found = s.readStore(&t)
+	}
+
+	switch resp := found.Response; {
+	case found.Corrupt != nil:
+		req.Node.Fail(found.Corrupt)
+	case found.NeedsTime:
+		// Hiding an expired row is final only once the log says that it has expired.
+		req.Node.AdvanceTime(func() { s.serveLater(req, leads) })
+	case resp == nil:
+		req.length++
+		s.serveLater(req, leads)
+	case resp.Err == shard.ErrBulky:
+		s.serveBulky(req, leads, s.server.replyBytes(req, p))
+	default:
+		resp.Validity = t.grant.Validity()
+		req.Node.Finish(resp)
+	}
+}
+
+// A try is a read that may look at rows. It is made under the Shard's lock, and its
+// rows are taken under the same hold of it.
+type try struct {
+	*Request
+	admission shard.Admission
+	grant     horizon.Grant
+	pace      *pace
+}
+
+// grant notes a validity for the owners whose records the reply may hold.
+func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Admission) horizon.Grant {
+	h, place, asked := &s.server.Horizon, admission.Place(), req.Validity
+	switch req.Ops[0].Kind {
+	case wire.ListOwners:
+		return h.GrantAll(leads.At(), asked)
+	case wire.GetPurge: // its reply holds no record, and must not wait for itself
+		return horizon.WithoutRecords(place)
+	default:
+	}
+	if asked > wire.BatchValidity && s.readErases[place] > 0 {
+		asked = wire.BatchValidity
+	}
+	return h.Grant(place, leads.At(), asked)
+}
+
+// readCache tries a short read on the cache alone.
+func (s *Shard) readCache(t *try) (found shard.Found, hit bool) {
+	cached := s.cache.Reader(t.grant.Place())
+	if cached == nil || t.length != short {
+		return found, false
+	}
+	found = t.admission.Read(s.server.replyBytes(t.Request, nil), cached, t.Present, nil)
+	return found, found.Corrupt == nil && !cached.Missed
+}
+
+// readStore takes a snapshot, releases the read lock, and reads. A short read
+// leaves what it needed in the cache. One that proves longer than it was taken
+// for has no response.
+func (s *Shard) readStore(t *try) shard.Found {
+	host, place, req, p := s.server.host, t.grant.Place(), t.Request, t.pace
+	snapshot := s.snapshot(t)
+	recorder := s.cache.Record(snapshot, place)
+	guide := &barrier.Guide{Reader: recorder, Place: place, Known: s.gaps.of(place, req.Arrived)}
+	keepSketches := s.lendSketches(req, guide)
+	s.mu.RUnlock()
+
+	began := host.Elapsed()
+	if p != nil {
+		p.Reader, guide.Reader = snapshot, p
+	} else if guide.Known.Width() == 0 {
+		recorder.Prefetch(barrier.RowsAndNames(place))
+	}
+	found := t.admission.Read(s.server.replyBytes(req, p), guide, req.Present, func() bool { return host.Elapsed()-req.Arrived > slowScan })
+	if recorder.Overrun || p != nil && p.overrun {
+		return shard.Found{Corrupt: snapshot.Close()}
+	}
+	if err := cmp.Or(snapshot.Close(), found.Corrupt); err != nil {
+		return shard.Found{Corrupt: err}
+	}
+	if keepSketches(); foundGap(guide) {
+		now := host.Elapsed()
+		s.mu.Lock()
+		s.gaps.note(place, guide.Widest, now-began, now)
+		s.mu.Unlock()
+	}
+	if p == nil {
+		s.coldness.note(host.Elapsed()-began, found.Response)
+		s.mu.Lock()
+		s.cache.Fill(recorder)
+		s.mu.Unlock()
+	}
+	return found
+}
+
+// snapshot relies on a short read's needing nothing but its owner's keys.
+func (s *Shard) snapshot(t *try) kv.Snapshot {
+	if t.length == short {
+		return s.server.store.SnapshotOf(kv.Place(t.grant.Place()))
+	}
+	return s.server.store.Snapshot()
+}

@@ -1,0 +1,106 @@
+package read
+
+import (
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/internal/cache"
+	"github.com/lanternway/lethe/internal/horizon"
+	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/shard"
+)
+
+// A Host has a clock that counts pauses, and runs work off the node's loop.
+type Host interface {
+	Elapsed() time.Duration
+	Go(f func())
+}
+
+// A Server is what the reads of all of a node's shards share. It is safe for concurrent use.
+type Server struct {
+	Horizon horizon.Horizon
+	Caches  cache.Budget
+
+	host  Host
+	store kv.Store
+	lanes [huge + 1]*lanes // by length
+	bulky *lanes
+}
+
+// NewServer takes the bytes for the owners' caches, and the cores that long reads may use.
+func NewServer(host Host, store kv.Store, cacheBytes int64, cores int) *Server {
+	s := &Server{host: host, store: store, bulky: newLanes(host, int(cacheBytes/bulkyLaneBytes), bulkyPatience)}
+	s.Caches.Limit = cacheBytes
+	s.openLanes(cores)
+	return s
+}
+
+// A Shard is a replica's state as reads see it. The node's loop changes it.
+type Shard struct {
+	server   *Server
+	coldness coldness
+
+	// mu makes a commit and its state one step, so that a read gets its rows and
+	// the shard's time and rules from one moment.
+	mu         sync.RWMutex
+	state      *shard.State
+	cache      *cache.Cache
+	gaps       gaps
+	readErases map[memory.Hash]int // by owner, the batches in the log that read and erase
+}
+
+// NewShard returns a Shard that needs a Commit before it serves, and the batch
+// through which each entry must write, so that the cache follows.
+func (s *Server) NewShard() (*Shard, *cache.Batch) {
+	made := &Shard{server: s, cache: cache.New(&s.Caches), readErases: map[memory.Hash]int{}}
+	return made, made.cache.NewBatch(made.mu.RLocker())
+}
+
+// State returns the latest that was committed.
+func (s *Shard) State() *shard.State {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.state
+}
+
+// Commit shows reads the next state together with the writes that commit makes.
+func (s *Shard) Commit(next *shard.State, commit func() error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	err := commit()
+	if err == nil {
+		s.state = next
+	}
+	return err
+}
+
+// Replace is Commit for writes that the cache has not seen.
+func (s *Shard) Replace(next *shard.State, commit func() error) error {
+	return s.Commit(next, func() error {
+		s.cache.Clear()
+		return commit()
+	})
+}
+
+// BeginReadErase admits a batch that reads and erases, if fits agrees. That is told
+// how many such batches the owner has already, while no validity can be granted.
+// Until EndReadErase, the owner's readers get only short ones.
+func (s *Shard) BeginReadErase(place memory.Hash, fits func(others int) bool) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !fits(s.readErases[place]) {
+		return false
+	}
+	s.readErases[place]++
+	return true
+}
+
+// EndReadErase follows a BeginReadErase that has reported true.
+func (s *Shard) EndReadErase(place memory.Hash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.readErases[place]--; s.readErases[place] == 0 {
+		delete(s.readErases, place)
+	}
+}
