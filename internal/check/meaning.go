@@ -220,6 +220,38 @@ func (o *owner) checkMeanings(calls []*Call) {
 			o.count(EraseRefused)
 		}
 	}
+	for _, erase := range o.erases {
+		if v := o.missedBy(erase); v != nil {
+			o.violate(erase.end, []Promise{Gone}, "an erase of an empty namespace was acknowledged, though a rollback had taken a live record out of it").cite(v, erase)
+		}
+	}
+}
+
+// missedBy returns a version that lived through an erase which covered nothing, and
+// which a release that was rolled back means by the same name. Otherwise it returns nil.
+func (o *owner) missedBy(erase *write) *write {
+	ns, during := erase.op.Namespace, o.erasOf(erase.start, erase.end)
+	e := during.first
+	if erase.op.Kind != wire.EraseNamespace || erase.call.Err != "" || during.last != e || o.rulesDuring(erase.start, erase.end).old ||
+		o.lastLive(ns, e, erase.call.Version) != e || !o.withdrawnFromAny(ns, e) {
+		return nil
+	}
+	shownIn := func(r *record, e era) bool { return r != nil && anyFaceWithin(o.namesOf(r, e).live, ns) }
+	var missed *write
+	for _, r := range o.requests {
+		for _, w := range r.writes {
+			if w.op.Kind == wire.Put && w.start <= erase.end && slices.ContainsFunc(w.targets, func(t target) bool { return shownIn(t.record, e) }) {
+				return nil
+			}
+			if w.end < erase.start && w.lastSeen != nil && w.lastSeen.Start > erase.end && slices.ContainsFunc(o.active, func(m *migration) bool {
+				theirs := o.withdrawn(ns, e, m.Version)
+				return theirs > 0 && shownIn(w.record, theirs)
+			}) {
+				missed = w
+			}
+		}
+	}
+	return missed
 }
 
 // mayOverreach reports whether a call erases a namespace after a migration has ended,
