@@ -69,6 +69,22 @@ var controlBugs = []bug{
 		test: test{"node", "TestParentLeavesTheFloorOfAnOwnerThatItGaveAwayToTheChild"},
 	},
 	{
+		name: "successor-invited-too-early", promise: check.Available,
+		mistake: "A leader has its successor campaign before it has applied its own last entries.",
+		edits: []edit{{"replica/invitation.go",
+			`r.log.Applied() >= r.log.Last().Index ||`,
+			`true ||`}},
+		test: test{"replica", "TestTransferLetsTheLeaderApplyItsLogFirst"},
+	},
+	{
+		name: "pre-votes-back-off", promise: check.Available,
+		mistake: "A replica waits longer after each pre-vote that nobody was there to answer.",
+		edits: []edit{{"replica/election.go",
+			`now + campaignRetry + r.env.Jitter(campaignRetry)`,
+			`now + (campaignRetry+r.env.Jitter(campaignRetry))<<min(r.election.campaigns/3, 3)`}},
+		test: test{"replica", "TestALongOutageDoesNotDelayTheNextElection"},
+	},
+	{
 		name: "rival-losses-both-agreed", promise: check.Saved,
 		mistake: "A node accepts a declaration after it has promised a later one.",
 		edits: []edit{{"loss/vote.go",

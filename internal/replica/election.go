@@ -24,6 +24,8 @@ type election struct {
 	promisedUntil time.Duration
 	campaignAt    time.Duration
 	campaigns     int    // since it last heard from a leader
+	candidacies   int    // the campaigns that got past the pre-vote
+	stoodIn       uint64 // the term in which it last asked for votes
 	leaderApplied uint64 // as of the heartbeat that got the promise
 }
 
@@ -95,9 +97,6 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 			r.awaitElection(now)
 		}
 	case raftpb.MsgPreVoteResp:
-		if m.GetReject() && m.GetTerm() > r.Term() { // only its term was old, which is no reason to back off
-			r.election.campaignAt = min(r.election.campaignAt, now+campaignRetry)
-		}
 		// It has promised since it asked, and winning would make it vote for itself.
 		return now >= r.election.promisedUntil
 	case raftpb.MsgTimeoutNow:
@@ -111,8 +110,17 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 // awaitElection leaves time for an election to finish: more after each one that
 // did not, since the network or the disks may be slow.
 func (r *Replica) awaitElection(now time.Duration) {
-	wait := campaignRetry << min(r.election.campaigns/3, 3)
+	wait := campaignRetry << min(r.election.candidacies/3, 3)
 	r.election.campaignAt = max(r.election.campaignAt, now+wait+r.env.Jitter(wait))
+}
+
+// noteCandidacy sees a pre-vote turn into an election.
+func (r *Replica) noteCandidacy(m *raftpb.Message, now time.Duration) {
+	if m.GetType() == raftpb.MsgVote && m.GetTerm() > r.election.stoodIn {
+		r.election.stoodIn = m.GetTerm()
+		r.election.candidacies++
+		r.awaitElection(now)
+	}
 }
 
 func (r *Replica) tickFollower(now time.Duration) {
@@ -120,7 +128,9 @@ func (r *Replica) tickFollower(now time.Duration) {
 	if now < max(r.election.campaignAt, r.election.promisedUntil) || !r.canLead() {
 		return
 	}
-	r.awaitElection(now)
+	// A pre-vote disturbs nobody, and a late answer to one still counts. So only an
+	// election backs off, and a group that has waited long for a voter is quick once it is back.
+	r.election.campaignAt = now + campaignRetry + r.env.Jitter(campaignRetry)
 	r.election.campaigns++
 	for _, id := range r.Peers() {
 		r.showRoster(id)

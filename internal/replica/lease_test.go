@@ -155,6 +155,77 @@ func TestIdleGroupSendsNoRaftMessage(t *testing.T) {
 	g.wantServing(1)
 }
 
+// A writer whose entry is left to the successor must repeat it, and a batch then loses its reads.
+func TestTransferLetsTheLeaderApplyItsLogFirst(t *testing.T) {
+	g := newGroup(t)
+	old := g.members[1]
+	old.slowDisk = true
+	old.Propose([]byte("in flight"))
+	old.Leave(g.now)
+	g.settle()
+	if !old.Leading() {
+		t.Fatal("it was deposed with an entry unapplied")
+	}
+	old.finishSync()
+	g.settle()
+	if !g.members[2].Ready() && !g.members[3].Ready() {
+		t.Fatal("no successor took over right after its sync")
+	}
+}
+
+func TestTransferDoesNotWaitLongForTheLeadersDisk(t *testing.T) {
+	g := newGroup(t)
+	old := g.members[1]
+	old.slowDisk = true
+	old.Propose([]byte("in flight"))
+	old.Leave(g.now)
+	g.run(5 * replica.BeatEvery)
+	if old.Leading() || len(g.serving()) != 1 {
+		t.Fatalf("nodes %v serve", g.serving())
+	}
+}
+
+func TestALongOutageDoesNotDelayTheNextElection(t *testing.T) {
+	for outage := 20 * time.Second; outage < 25*time.Second; outage += time.Second / 2 {
+		g := newGroup(t)
+		g.isolate(1)
+		g.isolate(2)
+		g.run(outage)
+		g.heal()
+		g.isolate(1)
+		term := g.members[2].Term()
+		if g.run(7 * replica.BeatEvery); g.members[2].Term() == term {
+			t.Errorf("after an outage of %v, no election began", outage)
+		}
+		g.run(3 * time.Second) // votes may split
+		if serving := g.serving(); len(serving) != 1 {
+			t.Errorf("after an outage of %v, nodes %v serve", outage, serving)
+		}
+	}
+}
+
+// Each vote takes longer to arrive than a first election may last.
+func TestElectionsBackOffUntilSlowVotesCount(t *testing.T) {
+	g := newGroup(t)
+	due := map[time.Duration][]*raftpb.Message{}
+	g.intercept = func(m *raftpb.Message) bool {
+		if m.GetType() != raftpb.MsgVoteResp {
+			return false
+		}
+		due[g.now+time.Second] = append(due[g.now+time.Second], m)
+		return true
+	}
+	g.isolate(1)
+	for end := g.now + 20*time.Second; !g.members[2].Leading() && !g.members[3].Leading(); g.run(replica.BeatEvery) {
+		if g.now > end {
+			t.Fatal("nobody was elected")
+		}
+		for _, m := range due[g.now] {
+			g.members[m.GetTo()].receive(m)
+		}
+	}
+}
+
 func TestCandidateThatLearnsOfANewerTermDoesNotBackOff(t *testing.T) {
 	g := newGroup(t)
 	var asked *raftpb.Message
@@ -165,7 +236,7 @@ func TestCandidateThatLearnsOfANewerTermDoesNotBackOff(t *testing.T) {
 		return false
 	}
 	g.isolate(3)
-	g.run(30 * time.Second) // by now it waits for seconds between tries
+	g.run(30 * time.Second)
 	asked = nil
 	g.until("node 3 campaigns", func() bool { return asked != nil })
 	g.members[3].receive(&raftpb.Message{

@@ -74,6 +74,7 @@ type Replica struct {
 	raft       *raft.RawNode // nil until a rejoining replica has heard from every voter
 	rejoin     *rejoin       // nil once the log is known to be current
 	election   election
+	invitation invitation
 	leader     *leadership // nil unless Raft leads
 	leaving    bool
 	installing bool // a snapshot; Raft's work waits meanwhile
@@ -212,7 +213,9 @@ func (r *Replica) Advance(now time.Duration) error {
 			case raft.LocalApplyThread:
 				err = r.apply(m, now)
 			default:
-				r.send(m)
+				if r.noteCandidacy(m, now); !r.holdInvitation(m, now) {
+					r.send(m)
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("group %d: %w", r.Group, err)
@@ -223,6 +226,7 @@ func (r *Replica) Advance(now time.Duration) error {
 		}
 	}
 	r.probing = false
+	r.invite(now)
 	return r.vouchIfCaughtUp()
 }
 
