@@ -66,7 +66,7 @@ func (e *entries) anyBefore(end position) (found bool) {
 	tree := e.tree.Clone()
 	e.mu.Unlock()
 	tree.Ascend(func(ref entryRef) bool {
-		found = ref.at < end
+		found = ref.at <= end // a ref points past its key, so an empty entry can lie at the very end
 		return !found
 	})
 	return found

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/rekey"
@@ -442,7 +443,7 @@ func (w *world) compare() {
 		w.Fatal("the shards' spans are not the whole store")
 	}
 	for _, p := range spanned {
-		if strings.Contains(p.Key, marker) || p.Key[0] == kv.RequestSpace && strings.Contains(p.Value, marker) {
+		if strings.Contains(p.Key, marker) || p.Key[0] == layout.RequestSpace && strings.Contains(p.Value, marker) {
 			w.Fatalf("a name or content in %q: %q", p.Key, p.Value)
 		}
 	}
@@ -465,7 +466,7 @@ func (w *world) eraseEverything() {
 	w.wait(time.Minute)
 	for w.sweep(5) {
 	}
-	for _, p := range w.shards[0].dump(kv.Under(kv.In(kv.OwnerSpace))) {
+	for _, p := range w.shards[0].dump(kv.Under(kv.In(layout.OwnerSpace))) {
 		if part := p.Key[1+len(memory.Hash{})]; part != 'a' && part != 'e' && part != 'f' || strings.Contains(p.Value, marker) {
 			w.Fatalf("left on disk: %q: %q", p.Key, p.Value)
 		}
@@ -477,7 +478,7 @@ func (w *world) eraseEverything() {
 	for w.sweep(5) {
 	}
 	w.compare()
-	rest := slices.DeleteFunc(w.shards[0].dump(allKeys), func(p pair) bool { return p.Key[0] == kv.OwnerSpace })
+	rest := slices.DeleteFunc(w.shards[0].dump(allKeys), func(p pair) bool { return p.Key[0] == layout.OwnerSpace })
 	if len(rest) != 3*len(w.shards) || slices.ContainsFunc(rest, func(p pair) bool { return strings.Contains(p.Value, "ended") }) {
 		w.Fatalf("besides owners, the store holds %q", rest)
 	}
