@@ -47,8 +47,10 @@ func row(dir string) string {
 }
 
 func eachSourceFile(t *testing.T, visit func(path, pkg string, file *ast.File)) {
-	err := filepath.WalkDir(".", func(path string, _ fs.DirEntry, err error) error {
-		if path == "bench" || path == "sdk" || path == ".git" { // modules of their own; git tidies its files at any time
+	err := filepath.WalkDir(".", func(path string, d fs.DirEntry, err error) error {
+		// These are modules of their own, and git tidies its files at any time. In a linked
+		// worktree .git is a file, and to skip that would skip all that lies beside it.
+		if path == "bench" || path == "sdk" || path == ".git" && d.IsDir() {
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
