@@ -3,7 +3,6 @@ package barrier
 import (
 	"math"
 
-	"github.com/lanternway/lethe/internal/kv"
 	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 )
@@ -19,9 +18,4 @@ func (o *Owner) nameKey(name memory.Name) []byte { return layout.Name(o.place, o
 
 func (o *Owner) namespaceKey(ns memory.Namespace, revision uint64) []byte {
 	return layout.Namespace(o.place, o.Hasher.Namespace(o.place, ns), revision)
-}
-
-// RowsAndNames is the part of a place that lists and gets need, newest row first.
-func RowsAndNames(place memory.Hash) kv.Span {
-	return layout.RowsAndNames(place)
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternway/lethe/internal/barrier"
 	"github.com/lanternway/lethe/internal/horizon"
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/replica"
 	"github.com/lanternway/lethe/internal/shard"
@@ -173,7 +174,7 @@ func (s *Shard) readStore(t *try) shard.Found {
 	if p != nil {
 		p.Reader, guide.Reader = snapshot, p
 	} else if guide.Known.Width() == 0 {
-		recorder.Prefetch(barrier.RowsAndNames(place))
+		recorder.Prefetch(layout.RowsAndNames(place))
 	}
 	found := t.admission.Read(s.server.replyBytes(req, p), guide, req.Present, func() bool { return host.Elapsed()-req.Arrived > slowScan })
 	if recorder.Overrun || p != nil && p.overrun {
