@@ -32,6 +32,9 @@ its last step, and a second one then passed for another voter of the same group.
 Two operators who each reach the other's subject can still both pass, and old nodes offer nothing that could order them. So can a command that
 runs just after the fence, beside one that began before it. The simulator's second operator therefore reaches the first one's subject only where that is promised.
 
+**The older command.** New nodes at first still took it, each judging alone. On five real nodes it barred one voter between the rounds of a declaration of
+another, and the shard was gone. From the store fence on, where declarations trust the list, nodes refuse it.
+
 **What remains.** A declaration that died after one node had accepted it may be carried on to the list by a later one. That node is then counted as lost but not
 barred, which can only make a later declaration be refused. Repeating the first one, or draining that node, ends it.
 

@@ -49,6 +49,9 @@ func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, replicas []wir
 		return memory.Errorf(memory.Conflict, "node %d is not lost: it is the one that answers", id)
 	case call.Loss != nil:
 		return nil
+	case n.storeFence() >= memory.StrictVersion:
+		// From here on a declaration trusts the list, which this one would pass by.
+		return memory.Errorf(memory.BelowFloor, "this command is older than the cluster's store floor; declare the loss with the nodes' own lethe binary")
 	case n.member(id) == nil:
 		return memory.Errorf(memory.NotFound, "the cluster has no node %d", id)
 	default:

@@ -34,6 +34,12 @@ var confirmationBugs = []bug{
 		test:    test{"node", "TestAControlGroupThatLoggedTooLargeAnEntryRecovers"},
 	},
 	{
+		name: "loss-without-agreement", promise: check.Saved,
+		mistake: "A node bars another on the word of an older command, which passes by the list.",
+		edits:   []edit{{"node/loss.go", `case n.storeFence() >= memory.StrictVersion:`, `case false:`}},
+		test:    test{"server", "TestRefusedDeclareLostChangesNothing"},
+	},
+	{
 		name: "sources-epoch-ignored", promise: check.Gone,
 		mistake: "A put with if_sources_epoch brings back a record that went with its source.",
 		edits:   []edit{{"shard/revise.go", `if op.IfSourcesEpoch == nil ||`, `if true ||`}},

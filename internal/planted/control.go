@@ -42,7 +42,7 @@ var controlBugs = []bug{
 		edits: []edit{{"node/loss.go",
 			`n.knownMap(), replicas)`,
 			`new(wire.Map), replicas)`}},
-		test: test{"server", "TestRefusedDeclareLostChangesNothing"},
+		test: test{"node", "TestBelowTheFloorANodeJudgesALossForEveryGroup"},
 	},
 	{
 		name: "loss-forgets-the-lost", promise: check.Saved,

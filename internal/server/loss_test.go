@@ -27,24 +27,32 @@ func TestRefusedDeclareLostChangesNothing(t *testing.T) {
 	first.Kill()
 	second.Kill()
 
+	pool := transport.NewPool()
+	defer pool.Close()
+	// As the command of store version 2 would, which could pass by another declaration.
+	declareAlone := func(p, lost *dev.Process) []wire.NodeID {
+		answered := make(chan error, 1)
+		pool.Call(p.Address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{DeclareLost: lost.ID}), func(_ []byte, err error) { answered <- err })
+		r.must(<-answered)
+		state, err := p.State(ctx)
+		r.must(err)
+		return state.Lost
+	}
+	if lost := declareAlone(r.Nodes[replicas[0]-1], second); len(lost) > 0 {
+		t.Fatalf("a node bars %v, though the others have not agreed", lost)
+	}
+
 	declare := func(p *dev.Process) string {
 		return fmt.Sprint("node declare-lost ", p.ID, " --yes --peers ", r.Peers())
 	}
 	r.lethe(declare(first), false, "outcome_unknown", fmt.Sprintf("nodes [%d] may not", second.ID))
 	r.lethe(declare(second), false, "conflict", "majority", "Nothing was changed")
-	pool := transport.NewPool()
-	defer pool.Close()
 	for _, p := range r.Nodes {
 		if p == first || p == second {
 			continue
 		}
-		// As the command of store version 2 would.
-		answered := make(chan error, 1)
-		pool.Call(p.Address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{DeclareLost: second.ID}), func(_ []byte, err error) { answered <- err })
-		r.must(<-answered)
-		state, err := p.State(ctx)
-		if r.must(err); !slices.Equal(state.Lost, []wire.NodeID{first.ID}) {
-			t.Fatalf("%s takes %v for lost", p.Name, state.Lost)
+		if lost := declareAlone(p, second); !slices.Equal(lost, []wire.NodeID{first.ID}) {
+			t.Fatalf("%s takes %v for lost", p.Name, lost)
 		}
 	}
 

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/kv/memkv"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/raftlog"
+	"github.com/lanternway/lethe/internal/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -240,17 +241,24 @@ func (w *world) mayLose(m *machine) bool {
 }
 
 // declareLost starts the command. That of store version 2 tells every other node
-// by itself, each after a delay of its own.
+// by itself, each after a delay of its own, until one asks for the newer command.
 func (w *world) declareLost(lost *machine, delay func() time.Duration) {
 	if !w.oneIn(3) {
 		w.after(nil, delay(), func() { w.runDeclareLost(lost) })
 		return
 	}
+	tooOld := false
 	for _, m := range w.machines {
 		w.after(nil, delay(), func() {
-			for m != lost && !m.barred {
-				if reply := w.askNode(m, wire.NodeCall{DeclareLost: lost.id}); reply != nil && (reply.Err == nil || reply.Err.Code != memory.NotFound) {
-					break // unless it has yet to hear of that node
+			for m != lost && !m.barred && !tooOld {
+				call := wire.NodeCall{DeclareLost: lost.id}
+				err := w.operator.await(func(wake func()) *session.Call { return w.operator.AskNode(m.name, &call, new(wire.NodeReply), wake) }).Err()
+				if err == nil {
+					break
+				}
+				if err.Code == memory.BelowFloor && !tooOld {
+					tooOld = true
+					w.runDeclareLost(lost)
 				}
 				w.sleep(w.between(0, pollEvery))
 			}
