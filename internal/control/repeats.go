@@ -48,7 +48,7 @@ func (m *Machine) once(call *wire.Call) wire.Reply {
 	}
 	reply := m.administer(call)
 	m.calls = append(m.calls, remembered{call.ID, call.NotAfter, reply.Err, m.sharer(call.By)})
-	m.save(layout.ControlCalls.Key(uint64(call.ID)), m.calls[len(m.calls)-1])
+	m.save(layout.ControlCalls.Key(call.ID), m.calls[len(m.calls)-1])
 	return reply
 }
 
@@ -109,7 +109,7 @@ func (m *Machine) forgetCalls() {
 	m.calls = slices.DeleteFunc(m.calls, func(c remembered) bool {
 		over := c.NotAfter.Add(clockSlack) < m.time
 		if over {
-			m.batch.Delete(layout.ControlCalls.Key(uint64(c.ID)))
+			m.batch.Delete(layout.ControlCalls.Key(c.ID))
 		}
 		return over
 	})

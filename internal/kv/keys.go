@@ -5,20 +5,9 @@ import (
 	"encoding/binary"
 )
 
-// The first byte of a key says who owns it. No key holds a name or content.
-const (
-	NodeSpace    = 'a' // package node: identity, groups, the last view
-	ControlSpace = 'c' // package control
-	RequestSpace = 'i' // package shard: remembered results
-	LogSpace     = 'l' // package raftlog
-	OwnerSpace   = 'o' // packages erase and barrier: everything of one owner, under its place
-	PendingSpace = 'p' // owners whose erased rows are still to be deleted
-	ShardSpace   = 's' // package shard: time, fences, rules
-	ExpirySpace  = 'x' // package barrier: the expiry index
-)
-
 // A Key is built up from parts that sort as they compare. Its methods append,
-// so a Key that is shared must be extended only through a copy.
+// so a Key that is shared must be extended only through a copy. It is for
+// package layout and for tests: the core asks layout for whole keys.
 type Key []byte
 
 // In starts a key in a space.

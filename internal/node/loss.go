@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/kv/layout"
 	"github.com/lanternway/lethe/internal/loss"
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -11,15 +12,13 @@ import (
 
 // This file is a node's part in declaring another lost. Package loss has the whole.
 
-func lossVoteKey() kv.Key { return kv.In(kv.NodeSpace).Byte('L') }
-
 // answerLoss adds to a reply that has the node's groups.
 func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply) error {
 	if call.Loss == nil && call.DeclareLost == 0 {
 		return nil
 	}
 	var vote wire.LossVote
-	if err := n.read(func(r kv.Reader) error { return readJSON(r, lossVoteKey(), &vote) }); err != nil {
+	if err := n.read(func(r kv.Reader) error { return readJSON(r, layout.NodeLossVote.Key(), &vote) }); err != nil {
 		return err
 	}
 	if id := call.DeclareLost; id != 0 {
@@ -38,7 +37,7 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply) error {
 		return nil
 	}
 	n.afterSync(true, nil)
-	return n.save(lossVoteKey(), wire.JSON(vote))
+	return n.save(layout.NodeLossVote.Key(), wire.JSON(vote))
 }
 
 // checkLoss takes the word of the nodes that have agreed. The command of store
