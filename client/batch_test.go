@@ -21,7 +21,9 @@ func TestBatchesThatReadAndWrite(t *testing.T) {
 		u.put("other", "2")
 		take := []client.Operation{u.getRequest("job"), u.getRequest("other"), client.EraseKeyRequest{Key: "job"}}
 		first := must(u.Batch(u.ctx, u.owner, take, client.IdempotencyKey("take")))(t).Results
-		again := must(u.Batch(u.ctx, u.owner, take, client.IdempotencyKey("take")))(t).Results
+		repeat, err := u.Batch(u.ctx, u.owner, take, client.IdempotencyKey("take"))
+		refused(t, client.ErrOutcomeUnknown, err)
+		again := repeat.Results
 		refused(t, client.ErrNotRepeatable, again[0].Err)
 		same(t, string(again[1].Get.Memory.Value), "2")
 		same(t, again[2].Erase.Epoch, first[2].Erase.Epoch)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/session"
@@ -45,9 +46,10 @@ func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOp
 // Batch runs operations on one owner's records atomically. Its reads see the
 // state before its writes.
 //
-// If it both reads and writes, check the Err of each read. A repeat, such as the
-// client's own after a lost reply, writes nothing. It gives ErrNotRepeatable for the
-// reads that the writes may have changed, and runs the others again.
+// If it both reads and writes, a read can fail although the writes stand. Batch then
+// returns ErrOutcomeUnknown together with the Results, where that read has its own Err.
+// So does a repeat, such as the client's own after a lost reply: it writes nothing, and
+// has ErrNotRepeatable for the reads that the writes may have changed.
 func (c *Client) Batch(ctx context.Context, owner string, operations []Operation, options ...CallOption) (BatchResult, error) {
 	result, err := c.batch(ctx, owner, operations, options)
 	if errors.Is(err, ErrNeedsFloor) {
@@ -84,5 +86,9 @@ func (c *Client) batch(ctx context.Context, owner string, operations []Operation
 		}
 		return err
 	}}
-	return e.do(ctx, c, options)
+	result, err := e.do(ctx, c, options)
+	if i := slices.IndexFunc(result.Results, func(r OperationResult) bool { return r.Err != nil }); i >= 0 {
+		err = memory.Errorf(ErrOutcomeUnknown, "the batch's writes were applied, but operation %d failed: %v", i+1, result.Results[i].Err)
+	}
+	return result, err
 }

@@ -56,7 +56,7 @@ func (d direct) once(ctx context.Context, call *workload.Call, options []client.
 		batch, err := d.client.Batch(ctx, call.Owner, operations, options...)
 		var results []check.Result
 		for _, r := range batch.Results {
-			results = append(results, resultOf(r))
+			results, err = append(results, resultOf(r)), nil // a read that has failed has its own error
 		}
 		return results, &batch.Validity, err
 	}

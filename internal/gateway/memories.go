@@ -97,6 +97,9 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 			operations[i] = c.operation(body.Owner, op)
 		}
 		batch, err := c.client.Batch(ctx, body.Owner, operations, c.options()...)
+		if batch.Results != nil {
+			err = nil // a read that has failed says so in its own result
+		}
 		c.wrote = c.wrote || writes && err == nil
 		return batch, err
 	}, body.Operations...)
