@@ -38,15 +38,20 @@ func documented(t *testing.T) map[string]entry {
 	return table
 }
 
-// row returns the table's name for a directory. A subpackage goes with its parent.
-func row(dir string) string {
-	if inside, ok := strings.CutPrefix(dir, "internal/"); ok {
-		dir, _, _ = strings.Cut(inside, "/")
+// row returns the table's name for a directory. One that is not listed goes with its
+// parent, unless that is only a folder of packages.
+func row(table map[string]entry, dir string) string {
+	dir = strings.TrimPrefix(dir, "internal/")
+	for name := dir; name != "."; name = filepath.Dir(name) {
+		if _, listed := table[name]; listed {
+			return name
+		}
 	}
 	return dir
 }
 
 func eachSourceFile(t *testing.T, visit func(path, pkg string, file *ast.File)) {
+	table := documented(t)
 	err := filepath.WalkDir(".", func(path string, d fs.DirEntry, err error) error {
 		// These are modules of their own, and git tidies its files at any time. In a linked
 		// worktree .git is a file, and to skip that would skip all that lies beside it.
@@ -58,7 +63,7 @@ func eachSourceFile(t *testing.T, visit func(path, pkg string, file *ast.File)) 
 		}
 		file, err := parser.ParseFile(token.NewFileSet(), path, nil, 0)
 		if err == nil {
-			visit(path, row(filepath.Dir(path)), file)
+			visit(path, row(table, filepath.Dir(path)), file)
 		}
 		return err
 	})
@@ -83,11 +88,11 @@ func TestImportsPointUpTheTable(t *testing.T) {
 		}
 		for _, imported := range imports(file) {
 			dir, ours := strings.CutPrefix(imported, module)
-			switch other := row(dir); {
+			switch other := row(table, dir); {
 			case !ours || other == pkg:
-			case table[other].rank > table[pkg].rank, pkg == "cmd/lethe" && (other == "sim" || other == "planted"):
+			case table[other].rank > table[pkg].rank, pkg == "cmd/lethe" && (other == "verify/sim" || other == "verify/planted"):
 				t.Errorf("%s imports %s", path, dir)
-			case pkg == "check" && other != "memory" && other != "wire":
+			case pkg == "verify/check" && other != "base/memory" && other != "wire":
 				t.Errorf("%s imports %s, but the checker must share only words with the store", path, dir)
 			}
 		}

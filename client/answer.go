@@ -3,9 +3,9 @@ package client
 import (
 	"slices"
 
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternway/lethe/internal/certs"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/io/certs"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/arrival"
-	"github.com/lanternway/lethe/internal/certs"
-	"github.com/lanternway/lethe/internal/host"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/session"
-	"github.com/lanternway/lethe/internal/transport"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/loss"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/loss"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/dev"
-	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 )
 
 func TestMemories(t *testing.T) {

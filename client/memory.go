@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"time"
 
-	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/io/host"
 )
 
 // A Memory is a live record. Its strings and Value share one buffer with the

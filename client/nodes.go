@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/placement"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

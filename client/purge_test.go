@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/dev"
-	"github.com/lanternway/lethe/internal/dev/devtest"
-	"github.com/lanternway/lethe/internal/disk/disktest"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/disk/disktest"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"context"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/session"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

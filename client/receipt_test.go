@@ -3,7 +3,7 @@ package client
 import (
 	"testing"
 
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // Only the very string that an erase returned passes for its receipt.

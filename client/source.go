@@ -1,6 +1,6 @@
 package client
 
-import "github.com/lanternway/lethe/internal/memory"
+import "github.com/lanternway/lethe/internal/base/memory"
 
 // A Source names another record of the same owner.
 type Source struct {

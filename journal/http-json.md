@@ -7,7 +7,7 @@ label into a different name. For an erase, each of these confirms the removal of
 compacts and escapes a `RawMessage`, and a value must come back as sent.
 
 `encoding/json/v2` is strict, but needs `GOEXPERIMENT` in Go 1.26, would hold the user's value to the same strictness
-(repeated keys are legal JSON), and also reformats raw values. It was not tried. `internal/api` has the standard
+(repeated keys are legal JSON), and also reformats raw values. It was not tried. `internal/edge/api` has the standard
 library check the syntax, walks the text with gjson, and fills structs by their tags. A fuzz test holds the names it
 reads to those of `encoding/json`.
 
@@ -26,5 +26,5 @@ The gateway gives the grant when it has used less than half of it, and otherwise
 ## What went wrong
 
 `net/http` resends a POST that has an `Idempotency-Key` when a reused connection dies. If the gateway had been killed,
-the second dial failed, and `internal/remote` reported a write that may have applied as never sent. Writes now have no
+the second dial failed, and `internal/cli/remote` reported a write that may have applied as never sent. Writes now have no
 `GetBody`.

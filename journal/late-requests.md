@@ -13,7 +13,7 @@ The fault was that a write's time began when the gateway turned to it.
 | A read deadline of a second on every connection | It wakes every idle goroutine each second, and fights with the deadlines of `net/http`. |
 | **When the socket was last seen empty** | Chosen. It needs only `read` and `poll`, and a pause at any instruction makes a request seem older, never newer. |
 
-One goroutine polls all sockets once a second, so an idle connection stays young. `go test ./internal/arrival -bench Look` gave 1.1 ms
+One goroutine polls all sockets once a second, so an idle connection stays young. `go test ./internal/io/arrival -bench Look` gave 1.1 ms
 a round for 4,000 connections. The other options were argued, not measured.
 
 **Buffers.** The socket lies below TLS and the server's own buffer, so it cannot tell which bytes are whose. The server tells it when a

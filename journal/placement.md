@@ -14,7 +14,7 @@ than it takes. Nothing has to take peers away again.
 A move must narrow its gap by a margin, so each lowers the sum of squared loads and the plan converges. It looks at the 16
 lightest nodes and 16 at random, and at a dozen sources for each.
 
-**Measured** with `go test ./internal/placement -v -bench .`, on 400 shards whose sizes differ twofold and requests tenfold,
+**Measured** with `go test ./internal/control/placement -v -bench .`, on 400 shards whose sizes differ twofold and requests tenfold,
 in three zones. Reaching 60 nodes in one step takes at least 1,140 copies.
 
 | From 3 nodes to 60 | Most bytes, against the mean | Most reads | Most peers | Copies |

@@ -29,7 +29,7 @@ now live namespace `a` erases the records in `b`.
 The opposite, that fitting `to` always claims a name, revives: after `notes/{id}` → `episodic/note:{id}`
 and then `{id}` → `v2:{id}` everywhere, a record that began as (`notes`, `v2:y`) escapes an erase of `notes`.
 
-## How a name is resolved (`internal/rekey/chain.go`)
+## How a name is resolved (`internal/store/rekey/chain.go`)
 
 - Owners and rows are resolved apart: the owner through owner renames alone, then the row, with the name
   that this owner had at each step. No name can lead out of its owner's place.
@@ -52,7 +52,7 @@ A model that follows actual records forward, with patterns done by regular expre
 `Resolve`, `Aliases`, `Reach` and `Root` on 9,000 random chains of 3 to 12 migrations. Its one failure was
 the model's own: it judged an owner's claim by one row's liveness.
 
-`go test ./internal/rekey -bench History`, on a shared 2.8 GHz guest, with a 13-label name that *every*
+`go test ./internal/store/rekey -bench History`, on a shared 2.8 GHz guest, with a 13-label name that *every*
 migration rewrites:
 
 | Migrations | Resolve a live name | Resolve the oldest name | Aliases |
@@ -94,6 +94,6 @@ been given the same rule.
 | Version 2's policies | Converting them at the fence. Nothing says whether one was set before or after a reuse, so either guess destroys or uncaps records. | They keep their meaning until they are set again. |
 | Below floor 3 | Refusing every erase of a namespace that has lost a part, which would stop a working application. | The leader looks at the owner's rows, and refuses only if the two rules differ there. |
 
-`go test ./internal/shard -run '^$' -bench UnderAPolicy` lists 100 rows under a policy. One run on a busy machine gave
+`go test ./internal/store/shard -run '^$' -bench UnderAPolicy` lists 100 rows under a policy. One run on a busy machine gave
 0.15 ms after one re-key and 0.10 ms after 100, so the history is lost in the noise. On three real nodes, also busy, a text search of
 400 rows took 0.7 ms at first and 1.7 ms after 100 re-keys and 50 policies, at the median of one run; store version 2 had gone from 0.3 to 11 ms.

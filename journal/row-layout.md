@@ -16,7 +16,7 @@ inline limit are estimates, and have not been tuned.
 
 ## Measured
 
-`go test ./internal/shard -run '^$' -bench . -cpu 2`, on an otherwise idle AMD EPYC virtual machine: one replica on
+`go test ./internal/store/shard -run '^$' -bench . -cpu 2`, on an otherwise idle AMD EPYC virtual machine: one replica on
 Pebble without Raft or sync, 1,000 owners of 100 rows of 400 bytes, Zipf traffic. Three alternating runs.
 
 | | b789093 | bad8a7d |

@@ -16,7 +16,7 @@ The migration cannot simply go. An owner's place is the hash of their first name
 | Refuse patterns without a variable | Takes away renaming one user, and leaves what version 2 has stored. |
 | Scrub the migration when the owner is erased | An erase would need the control group, every shard and the backup target, and its receipt would wait for all of them. The scrubbed form would still have to resolve names, so it needs a seal anyway. |
 | Keep a hash of each name, and the first name's place | Finds the place, but a list under one name must show the other while the migration is open, and later patterns must match the text. |
-| **Keep a hash of each name, and the other name encrypted under it** | Chosen. Every question that `internal/rekey` answers begins with a name in hand, so matching compares hashes and the twin is a decryption. An erase has nothing to do. |
+| **Keep a hash of each name, and the other name encrypted under it** | Chosen. Every question that `internal/store/rekey` answers begins with a name in hand, so matching compares hashes and the twin is a decryption. An erase has nothing to do. |
 
 ## Details
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // cases each measure something on a loaded cluster, and note their figures.

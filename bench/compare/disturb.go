@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // steady measures standard turns at the shape's rate, with other work beside them.

@@ -10,8 +10,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"github.com/lanternway/lethe/internal/bench"
-	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // etcd serves linearizable reads from all members.

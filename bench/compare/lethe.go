@@ -7,9 +7,9 @@ import (
 	"strconv"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/bench"
-	"github.com/lanternway/lethe/internal/dev"
-	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/verify/bench"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

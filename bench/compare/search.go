@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/bench"
-	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // A searcher is a store with exact search by cosine similarity.

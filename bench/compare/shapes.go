@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // A shape is a way in which the standard turn reaches a store.

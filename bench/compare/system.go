@@ -7,8 +7,8 @@ import (
 	"time"
 	"unsafe"
 
-	"github.com/lanternway/lethe/internal/bench"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 const replicas = 3

@@ -8,7 +8,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // A trial is one run of one system in one shape: a new cluster, new data, and each case in turn.

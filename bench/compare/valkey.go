@@ -13,8 +13,8 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"github.com/lanternway/lethe/internal/bench"
-	"github.com/lanternway/lethe/internal/host"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // valkeyPrimaries is how many there are, each with two replicas. The client spreads the owners.

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/lanternway/lethe/internal/bench"
+	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
 // workerVariable holds an assignment, and makes this program a worker.

@@ -16,9 +16,9 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
-	"github.com/lanternway/lethe/internal/bucket"
-	"github.com/lanternway/lethe/internal/bucket/buckettest"
-	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/bucket"
+	"github.com/lanternway/lethe/internal/io/bucket/buckettest"
 )
 
 // TestDisasterWithS3 needs SeaweedFS's weed on the path, and starts it on loopback.

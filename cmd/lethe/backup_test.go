@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/bucket"
-	"github.com/lanternway/lethe/internal/dev"
-	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/bucket"
 )
 
 func TestDisasterWithADirectory(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/bucket"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/io/bucket"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/bench"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/remote"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/verify/bench"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

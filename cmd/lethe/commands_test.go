@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 )
 
 func TestMemoryCommands(t *testing.T) {

@@ -4,10 +4,10 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/embed"
-	"github.com/lanternway/lethe/internal/gateway"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/embed"
+	"github.com/lanternway/lethe/internal/edge/gateway"
 )
 
 // lifetimeFlag is a length of time, or "until-erased".

@@ -13,8 +13,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternway/lethe/internal/drill"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/verify/drill"
 )
 
 // DrillCmd is `lethe drill`.

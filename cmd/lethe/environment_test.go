@@ -7,7 +7,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
-	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 )
 
 func TestFlagsFromTheEnvironment(t *testing.T) {

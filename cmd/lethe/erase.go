@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // EraseCmd is `lethe erase`.

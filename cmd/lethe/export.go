@@ -6,9 +6,9 @@ import (
 	"io"
 	"os"
 
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/show"
-	"github.com/lanternway/lethe/internal/transfer"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/cli/transfer"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // ExportCmd is `lethe export`.

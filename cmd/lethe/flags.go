@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // labelsFlag is a namespace. It is nil if the flag was not given.

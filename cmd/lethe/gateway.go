@@ -9,11 +9,11 @@ import (
 	"os"
 	"runtime/debug"
 
-	"github.com/lanternway/lethe/internal/access"
-	"github.com/lanternway/lethe/internal/arrival"
-	"github.com/lanternway/lethe/internal/gateway"
-	"github.com/lanternway/lethe/internal/host"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/edge/gateway"
+	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/host"
 )
 
 // GatewayCmd is `lethe gateway`.

@@ -7,9 +7,9 @@ import (
 	"io"
 	"os"
 
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/show"
-	"github.com/lanternway/lethe/internal/transfer"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/cli/transfer"
 )
 
 // ImportCmd is `lethe import`.

@@ -7,9 +7,9 @@ import (
 	"os"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/remote"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

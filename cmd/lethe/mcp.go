@@ -4,11 +4,11 @@ import (
 	"context"
 	"os"
 
-	"github.com/lanternway/lethe/internal/arrival"
-	"github.com/lanternway/lethe/internal/host"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/remote"
-	"github.com/lanternway/lethe/internal/toolbox"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/edge/toolbox"
+	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/host"
 )
 
 // MCPCmd is `lethe mcp`.

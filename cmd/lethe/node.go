@@ -15,10 +15,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternway/lethe/internal/access"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/server"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -8,8 +8,8 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/lanternway/lethe/internal/certs"
-	"github.com/lanternway/lethe/internal/metrics"
+	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/io/metrics"
 )
 
 // serveMetrics serves for the rest of the process's life, if there is an address.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/server"
+	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

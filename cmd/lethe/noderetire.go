@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

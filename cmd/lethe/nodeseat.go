@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/join"
+	"github.com/lanternway/lethe/internal/io/join"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

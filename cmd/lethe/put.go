@@ -7,8 +7,8 @@ import (
 	"io"
 	"os"
 
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // PutCmd is `lethe put`.

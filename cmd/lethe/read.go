@@ -8,8 +8,8 @@ import (
 	"io"
 	"strings"
 
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // GetCmd is `lethe get`.

@@ -16,12 +16,12 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/certs"
-	"github.com/lanternway/lethe/internal/dev"
-	"github.com/lanternway/lethe/internal/dev/devtest"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/transport"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

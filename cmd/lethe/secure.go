@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/access"
-	"github.com/lanternway/lethe/internal/certs"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/io/certs"
 )
 
 // CertsCmd is `lethe certs`.

@@ -9,7 +9,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/lanternway/lethe/internal/standin"
+	"github.com/lanternway/lethe/internal/verify/standin"
 )
 
 // StandinCmd is `lethe standin`.

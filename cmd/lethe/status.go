@@ -3,8 +3,8 @@ package main
 import (
 	"context"
 
-	"github.com/lanternway/lethe/internal/api"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/cli/show"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // StatusCmd is `lethe status`.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/dev"
-	"github.com/lanternway/lethe/internal/dev/devtest"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 )
 
 // A terminal runs commands, with lethe on its path, against a cluster of its own.

@@ -6,10 +6,10 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"github.com/lanternway/lethe/internal/api"
+	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/floor"
-	"github.com/lanternway/lethe/internal/show"
+	"github.com/lanternway/lethe/internal/control/floor"
+	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

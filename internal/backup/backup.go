@@ -30,7 +30,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

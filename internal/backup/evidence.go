@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/control/floor"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -1,12 +1,12 @@
 package backup
 
 import (
-	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/erase"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
 )
 
 // An item is the unit of a chunk, and of a restore's log entry. Owners come in

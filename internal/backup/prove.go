@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/erase"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/migrate"
-	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

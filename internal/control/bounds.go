@@ -3,8 +3,8 @@ package control
 import (
 	"slices"
 
-	"github.com/lanternway/lethe/internal/lease"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/lease"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

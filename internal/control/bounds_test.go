@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/lease"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/control/lease"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -5,11 +5,11 @@ import (
 	"encoding/json"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/floor"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/control/floor"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/kv/memkv"
-	"github.com/lanternway/lethe/internal/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

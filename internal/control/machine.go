@@ -11,11 +11,11 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lanternway/lethe/internal/floor"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/lease"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/floor"
+	"github.com/lanternway/lethe/internal/control/lease"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -1,8 +1,8 @@
 package control
 
 import (
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/placement"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

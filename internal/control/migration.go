@@ -3,10 +3,10 @@ package control
 import (
 	"fmt"
 
-	"github.com/lanternway/lethe/internal/floor"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/rekey"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/floor"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

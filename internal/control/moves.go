@@ -3,7 +3,7 @@ package control
 import (
 	"slices"
 
-	"github.com/lanternway/lethe/internal/placement"
+	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternway/lethe/internal/lease"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/lease"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

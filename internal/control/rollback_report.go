@@ -4,7 +4,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/lanternway/lethe/internal/floor"
+	"github.com/lanternway/lethe/internal/control/floor"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

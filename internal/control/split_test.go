@@ -5,9 +5,9 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/floor"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/control/floor"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/access"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

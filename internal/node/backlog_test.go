@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/raftlog"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/release"
+	"github.com/lanternway/lethe/internal/control/release"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

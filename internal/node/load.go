@@ -4,7 +4,7 @@ import (
 	"hash/crc32"
 	"sync/atomic"
 
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // maxHeldRequests bounds those that a node has taken and not yet answered.

@@ -3,10 +3,10 @@ package node
 import (
 	"slices"
 
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/loss"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/loss"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/barrier"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/access"
+	"github.com/lanternway/lethe/internal/control/access"
 )
 
 // takeErase holds an erase to what its names mean, where the log would not: it knows

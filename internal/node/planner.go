@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/placement"
+	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/kv/memkv"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup/membucket"
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/erase"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

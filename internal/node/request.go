@@ -3,10 +3,10 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
-	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

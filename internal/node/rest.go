@@ -3,7 +3,7 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/replica"
+	"github.com/lanternway/lethe/internal/raft/replica"
 )
 
 // An idle node's cost is its wake-ups, so it has as few as will do.

@@ -5,12 +5,12 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lanternway/lethe/internal/cache"
-	"github.com/lanternway/lethe/internal/horizon"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
-	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/store/cache"
+	"github.com/lanternway/lethe/internal/store/horizon"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

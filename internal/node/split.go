@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/raftlog"
-	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
 // A Witness keeps a count that outlives the process but not the machine, and

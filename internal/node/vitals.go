@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

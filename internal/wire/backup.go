@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // The verbs of backups. Each fills in Reply.Backups, and all but the first carry

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/lanternway/lethe/internal/memory"
+import "github.com/lanternway/lethe/internal/base/memory"
 
 // A Command is one entry of the control group's log. Its parts apply in the
 // order of its fields.

@@ -10,7 +10,7 @@ import (
 	"errors"
 	"time"
 
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // Kind says what follows in a frame.

@@ -3,8 +3,8 @@ package wire
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A Line makes a Put a line of an import, which the shard saves or skips. Each

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/lanternway/lethe/internal/codec"
+import "github.com/lanternway/lethe/internal/base/codec"
 
 // A ShardLoad is a leader's measure of its shard. The control group's leader
 // keeps the latest in memory; it is never logged.

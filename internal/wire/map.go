@@ -5,7 +5,7 @@ import (
 	"math"
 	"sort"
 
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A Range is the places whose Point lies from First to Last, both included.

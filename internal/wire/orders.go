@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/lanternway/lethe/internal/memory"
+import "github.com/lanternway/lethe/internal/base/memory"
 
 // Orders are what the control group wants every shard to have in its log. A
 // shard's leader logs the difference and says so in a ShardReport. Orders only

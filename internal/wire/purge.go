@@ -1,8 +1,8 @@
 package wire
 
 import (
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A PurgeAsk is a leader's question to a node that holds its shard, or once did.

@@ -3,8 +3,8 @@ package wire
 import (
 	"encoding/json"
 
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // KindBytes is how much of a frame tells its kind, whether or not it has a key.

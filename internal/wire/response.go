@@ -5,8 +5,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/codec"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A Response answers one attempt at a Request.

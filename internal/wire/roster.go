@@ -3,7 +3,7 @@ package wire
 import (
 	"slices"
 
-	"github.com/lanternway/lethe/internal/codec"
+	"github.com/lanternway/lethe/internal/base/codec"
 )
 
 // A Roster is the membership of one group. It is never changed in place.

@@ -3,7 +3,7 @@ package wire
 import (
 	"strings"
 
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // The types in this file are also the JSON of the admin API. Their lists are

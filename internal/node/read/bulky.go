@@ -3,8 +3,8 @@ package read
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/replica"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

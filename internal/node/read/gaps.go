@@ -4,8 +4,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 )
 
 const (

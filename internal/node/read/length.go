@@ -4,8 +4,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/memory"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

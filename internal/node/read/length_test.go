@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/kv"
+	"github.com/lanternway/lethe/internal/base/kv"
 )
 
 // A treadmill is a host, and a store whose every key takes it 10 µs.

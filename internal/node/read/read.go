@@ -15,14 +15,14 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/access"
-	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/horizon"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/kv/layout"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/replica"
-	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/horizon"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

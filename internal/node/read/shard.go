@@ -4,11 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/cache"
-	"github.com/lanternway/lethe/internal/horizon"
-	"github.com/lanternway/lethe/internal/kv"
-	"github.com/lanternway/lethe/internal/memory"
-	"github.com/lanternway/lethe/internal/shard"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/cache"
+	"github.com/lanternway/lethe/internal/store/horizon"
+	"github.com/lanternway/lethe/internal/store/shard"
 )
 
 // A Host has a clock that counts pauses, and runs work off the node's loop.

@@ -1,8 +1,8 @@
 package read
 
 import (
-	"github.com/lanternway/lethe/internal/barrier"
-	"github.com/lanternway/lethe/internal/cache"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/cache"
 	"github.com/lanternway/lethe/internal/wire"
 )
 

@@ -76,7 +76,7 @@ def endpoint(tmp_path_factory):
 def endpoint_at_floor_2(tmp_path_factory):
     """Of a cluster that store version 2 founded. Its app floor is 2."""
     directory = tmp_path_factory.mktemp("lethe")
-    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/server/testdata/store-2.zip") as archive:
+    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-2.zip") as archive:
         archive.extractall(directory / "node-1")
     with dev(directory, "--nodes=1", "--shards=1") as cluster:
         yield cluster.endpoints[0]

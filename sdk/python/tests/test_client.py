@@ -144,7 +144,7 @@ def test_a_bad_endpoint(url):
 
 
 def test_each_code_has_its_error():
-    source = (Path(__file__).parents[3] / "internal/memory/error.go").read_text()
+    source = (Path(__file__).parents[3] / "internal/base/memory/error.go").read_text()
     ours = {kind.code for kind in LetheError.__subclasses__() if kind.__name__ in package.__all__}
     assert ours == set(re.findall(r'Code = "(\w+)"', source))
 

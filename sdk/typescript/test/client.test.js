@@ -104,7 +104,7 @@ test("bad input", async () => {
 });
 
 test("each code has its error", () => {
-  const source = readFileSync(new URL("../../../internal/memory/error.go", import.meta.url), "utf8");
+  const source = readFileSync(new URL("../../../internal/base/memory/error.go", import.meta.url), "utf8");
   const kinds = Object.values(exported).filter((kind) => kind.prototype instanceof exported.LetheError);
   assert.deepEqual(kinds.map((kind) => new kind().code).sort(), source.match(/(?<=Code = ")\w+/g).sort());
 });

@@ -41,7 +41,7 @@ export async function dev(after, ...flags) {
 /** Starts a cluster that store version 2 founded. Its app floor is 2. */
 export async function devAtFloor2(after) {
   const directory = await newDirectory();
-  const archive = fileURLToPath(new URL("../../../internal/server/testdata/store-2.zip", import.meta.url));
+  const archive = fileURLToPath(new URL("../../../internal/io/server/testdata/store-2.zip", import.meta.url));
   execFileSync("python3", ["-m", "zipfile", "--extract", archive, join(directory, "node-1")]);
   return devIn(directory, after, "--nodes=1", "--shards=1");
 }

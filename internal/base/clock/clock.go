@@ -1,0 +1,125 @@
+// Package clock agrees on the present among nodes whose clocks differ, so that
+// one wild clock neither revives nor destroys a record.
+//
+// A node never uses a wall clock directly. It keeps, for itself and each peer,
+// the wall time at which its own elapsed clock read zero, and takes the median.
+package clock
+
+import (
+	"cmp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// MaxError is how far a sound clock may be from true time, either way.
+	MaxError = 500 * time.Millisecond
+	// A sample is known only to within its round trip.
+	maxRoundTrip = 200 * time.Millisecond
+	// Samples of two sound clocks differ by no more than this.
+	maxSpread = 2*MaxError + maxRoundTrip
+
+	// A silent peer's clock still counts for this long: drift stays in the tens
+	// of milliseconds.
+	soundSampleLife = 10 * time.Minute
+	// A wild one must be forgotten soon, or it could side with the next.
+	wildSampleLife = time.Second
+
+	// So many clocks need not be a majority of the silent ones too. Most of a
+	// node's peers may lie in the one zone that is down.
+	enoughClocks = 3
+
+	// Elapsed clocks drift by at most one part in 1,000. The median passes on only
+	// part of each sample's lean, so that is several times as fast.
+	leanRatio = 200
+)
+
+type sample struct {
+	origin  memory.Time // that clock's reading when our elapsed clock read zero
+	takenAt time.Duration
+}
+
+// Agreement is one node's agreed present. Only Present is safe for concurrent use.
+type Agreement struct {
+	samples map[wire.NodeID]sample
+	origin  atomic.Int64 // zero while there is no agreement
+	last    memory.Time  // the latest origin that was agreed
+}
+
+// Observe notes a peer's clock, which it read between sentAt and now.
+func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time.Duration) {
+	if now-sentAt > maxRoundTrip {
+		return
+	}
+	if a.samples == nil {
+		a.samples = map[wire.NodeID]sample{}
+	}
+	// Of all that the round trip allows, take what is nearest the last agreement,
+	// so that a spell of lopsided trips adds little error. But lean toward the
+	// middle faster than the elapsed clock can drift, or drift would go unchecked.
+	earliest, latest := wall.Add(-now), wall.Add(-sentAt)
+	expected := a.last
+	if previous, ok := a.samples[peer]; ok && expected != 0 {
+		lean := (now - previous.takenAt) / leanRatio
+		expected = nearest((earliest+latest)/2, expected.Add(-lean), expected.Add(lean))
+	}
+	a.samples[peer] = sample{nearest(expected, earliest, latest), now}
+}
+
+// Update decides anew from the node's own clock, which it read between before
+// and now, and the samples of its peers.
+func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Time, before, now time.Duration) {
+	a.Observe(self, wall, before, now)
+	clocks := append(slices.Clone(peers), self)
+	origins := make([]memory.Time, 0, len(clocks))
+	for _, id := range clocks {
+		if s, ok := a.samples[id]; ok && now-s.takenAt <= a.life(s) {
+			origins = append(origins, s.origin)
+		} else {
+			delete(a.samples, id)
+		}
+	}
+	origin := agree(origins, max(len(origins)/2+1, min(len(clocks)/2+1, enoughClocks)), a.last)
+	a.origin.Store(int64(origin))
+	a.last = cmp.Or(origin, a.last)
+}
+
+func (a *Agreement) life(s sample) time.Duration {
+	if agreed := memory.Time(a.origin.Load()); agreed != 0 && s.origin.Sub(agreed).Abs() <= maxSpread {
+		return soundSampleLife
+	}
+	return wildSampleLife
+}
+
+// agree returns the median, or zero unless a majority lie close together.
+// The last agreement breaks a tie: of two clocks one may be wild, and their mean
+// would follow it halfway.
+func agree(origins []memory.Time, majority int, last memory.Time) memory.Time {
+	slices.Sort(origins)
+	for i := 0; i+majority <= len(origins); i++ {
+		if origins[i+majority-1].Sub(origins[i]) <= maxSpread {
+			return nearest(last, origins[(len(origins)-1)/2], origins[len(origins)/2])
+		}
+	}
+	return 0
+}
+
+// nearest returns the time from low to high that is nearest to last, or the
+// middle if there is no last.
+func nearest(last, low, high memory.Time) memory.Time {
+	return min(max(cmp.Or(last, (low+high)/2), low), high)
+}
+
+// Present returns the agreed time at a reading of the elapsed clock, or zero if
+// no majority agrees. The node must then neither stamp nor serve.
+func (a *Agreement) Present(now time.Duration) memory.Time {
+	origin := memory.Time(a.origin.Load())
+	if origin == 0 {
+		return 0
+	}
+	return origin.Add(now)
+}

@@ -1,0 +1,138 @@
+package clock_test
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/clock"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	epoch = memory.Time(1_800_000_000_000_000) // true time when the elapsed clock reads zero
+	ms    = time.Millisecond
+	year  = 365 * 24 * time.Hour
+)
+
+// errors says how far off each node's clock is. Node 1 is the one that decides.
+type errors map[wire.NodeID]time.Duration
+
+// look has node 1 sample the given clocks, and returns its error.
+func look(a *clock.Agreement, now time.Duration, clocks errors) (time.Duration, bool) {
+	for id, off := range clocks {
+		a.Observe(id, epoch.Add(now+off), now, now)
+	}
+	a.Update(1, []wire.NodeID{2, 3}, epoch.Add(now+clocks[1]), now, now)
+	present := a.Present(now)
+	return present.Sub(epoch.Add(now)), present != 0
+}
+
+func TestAgreement(t *testing.T) {
+	for name, tc := range map[string]struct {
+		clocks errors
+		want   time.Duration
+		agreed bool
+	}{
+		"sound clocks":            {errors{1: -500 * ms, 2: 100 * ms, 3: 500 * ms}, 100 * ms, true},
+		"its own is years ahead":  {errors{1: 30 * year, 2: -500 * ms, 3: 500 * ms}, 500 * ms, true},
+		"a peer is years behind":  {errors{1: 200 * ms, 2: -30 * year, 3: 500 * ms}, 200 * ms, true},
+		"one peer, in agreement":  {errors{1: -500 * ms, 2: 500 * ms}, 0, true},
+		"one peer, and who knows": {errors{1: 0, 2: time.Hour}, 0, false},
+		"alone":                   {errors{1: 0}, 0, false},
+		"all apart":               {errors{1: 0, 2: time.Hour, 3: -time.Hour}, 0, false},
+	} {
+		if got, agreed := look(new(clock.Agreement), time.Minute, tc.clocks); agreed != tc.agreed || agreed && got != tc.want {
+			t.Errorf("%s: off by %v, agreed %v; want %v, %v", name, got, agreed, tc.want, tc.agreed)
+		}
+	}
+}
+
+func TestSilentPeerOutvotesAClockThatGoesWild(t *testing.T) {
+	a := new(clock.Agreement)
+	look(a, 0, errors{1: 0, 2: 0, 3: 0})
+	if got, agreed := look(a, 5*time.Minute, errors{1: year, 2: 0}); !agreed || got != 0 {
+		t.Errorf("off by %v, agreed %v", got, agreed)
+	}
+	if _, agreed := look(a, time.Hour, errors{1: year, 2: 0}); agreed {
+		t.Error("an hour-old sample still counts")
+	}
+}
+
+func TestWildClocksAtDifferentTimesDoNotAgree(t *testing.T) {
+	a := new(clock.Agreement)
+	look(a, 0, errors{1: 0, 2: 0, 3: year})
+	if got, agreed := look(a, 10*time.Second, errors{1: 0, 2: year}); agreed {
+		t.Errorf("agreed on a time that is off by %v", got)
+	}
+}
+
+func TestThreeClocksDoWhileMostPeersAreSilent(t *testing.T) {
+	a, peers := new(clock.Agreement), []wire.NodeID{2, 3, 4, 5, 6, 7, 8, 9}
+	for i, tc := range []struct {
+		off    time.Duration
+		agreed bool
+	}{{0, false}, {year, false}, {0, true}, {year, true}, {2 * year, false}, {0, true}} {
+		a.Observe(peers[i], epoch.Add(tc.off), 0, 0)
+		a.Update(1, peers, epoch, 0, 0)
+		if present := a.Present(0); (present != 0) != tc.agreed || tc.agreed && present != epoch {
+			t.Errorf("with %d peers heard, the present is %v", i+1, present)
+		}
+	}
+}
+
+func TestSlowRoundTripIsNoSample(t *testing.T) {
+	a := new(clock.Agreement)
+	a.Observe(2, epoch, 0, time.Second)
+	if _, agreed := look(a, time.Second, errors{1: 0}); agreed {
+		t.Error("a sample that may be 500 ms stale counts")
+	}
+}
+
+func TestLastAgreementBreaksTheTieOfTwoClocks(t *testing.T) {
+	a := new(clock.Agreement)
+	look(a, 0, errors{1: 500 * ms, 2: 500 * ms})
+	look(a, time.Second, errors{1: 500 * ms, 2: year})
+	if got, agreed := look(a, 2*time.Second, errors{1: 500 * ms, 2: 1600 * ms}); !agreed || got != 500*ms {
+		t.Errorf("off by %v, agreed %v", got, agreed)
+	}
+}
+
+// Both peers are as slow as a sound clock may be, and their answers are held up
+// on the way back, which makes them look slower still.
+func TestLopsidedRoundTripAddsLittleError(t *testing.T) {
+	a, slow := new(clock.Agreement), errors{1: -500 * ms, 2: -500 * ms, 3: -500 * ms}
+	look(a, 0, slow)
+	const sentAt, now = time.Second, time.Second + 190*ms
+	a.Observe(2, epoch.Add(sentAt+slow[2]), sentAt, now)
+	a.Observe(3, epoch.Add(sentAt+slow[3]), sentAt, now)
+	if got, agreed := look(a, now, errors{1: slow[1]}); !agreed || (got+500*ms).Abs() > 10*ms {
+		t.Errorf("off by %v, agreed %v", got, agreed)
+	}
+}
+
+// Every round trip is slow enough to hide the drift of the elapsed clock, half of
+// the samples are lost, and the node's own clock may be no help.
+func TestDriftDoesNotHideInSlowRoundTrips(t *testing.T) {
+	const trip = 190 * ms
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, tc := range [][2]time.Duration{{1000, 0}, {-1000, 0}, {1000, year}, {1000, -year}, {-1000, year}, {-1000, -year}} {
+		drift, own := tc[0], tc[1]
+		for _, lopsided := range []time.Duration{0, trip / 2, -trip / 2} {
+			a := new(clock.Agreement)
+			truth := func(elapsed time.Duration) memory.Time { return epoch.Add(elapsed + elapsed/drift) }
+			for now := time.Second; now < 10*time.Minute; now += 100 * ms {
+				for _, peer := range []wire.NodeID{2, 3} {
+					if now == time.Second || random.IntN(2) == 0 {
+						a.Observe(peer, truth(now-trip/2+lopsided), now-trip, now)
+					}
+				}
+				a.Update(1, []wire.NodeID{2, 3}, truth(now).Add(own), now, now)
+				if off := a.Present(now).Sub(truth(now)); off.Abs() > lopsided.Abs()+5*ms {
+					t.Fatalf("drift 1/%d, trips lopsided by %v: off by %v after %v", drift, lopsided, off, now)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,54 @@
+// Package layout is the one place that knows the bytes of a stored key. Others
+// ask it for keys and spans, and hand it the keys of a scan to be taken apart.
+// docs/storage.md has the same table in prose.
+//
+// Numbers are big-endian, so keys sort as their parts compare. No key holds a
+// name or content. Snapshots and state hashes carry keys as they are, so a
+// change here needs a new store version.
+package layout
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The first byte of a key is its space.
+const (
+	NodeSpace    = 'a' // node.go: what a node knows of itself, and does not replicate
+	ControlSpace = 'c' // control.go: the control group's state
+	RequestSpace = 'i' // indexes.go: remembered outcomes of writes
+	LogSpace     = 'l' // log.go: the Raft logs
+	OwnerSpace   = 'o' // owner.go: everything of one owner, under its place
+	PendingSpace = 'p' // indexes.go: owners whose erased rows are still to be deleted
+	ShardSpace   = 's' // shard.go: each shard's own state
+	ExpirySpace  = 'x' // indexes.go: rows by the time at which they are due
+)
+
+const (
+	numberBytes = 8
+	hashBytes   = len(memory.Hash{})
+)
+
+// Everything spans the whole store.
+func Everything() kv.Span { return kv.Span{Start: []byte{0}, End: []byte{0xff}} }
+
+// Replicated spans the state and the logs of all groups.
+func Replicated() kv.Span { return kv.Span{Start: []byte{NodeSpace + 1}, End: []byte{0xff}} }
+
+// places spans the keys that are the prefix followed by a place in the range.
+func places(prefix kv.Key, r wire.Range) kv.Span {
+	prefix = slices.Clip(prefix)
+	return kv.Span{Start: prefix.Uint32(r.First), End: kv.Under(prefix.Uint32(r.Last)).End}
+}
+
+// hashAt returns the hash at an offset, padded with zeros if the key is too short.
+func hashAt(key []byte, offset int) (hash memory.Hash) {
+	copy(hash[:], key[offset:])
+	return hash
+}
+
+func lastNumber(key []byte) uint64 { return binary.BigEndian.Uint64(key[len(key)-numberBytes:]) }

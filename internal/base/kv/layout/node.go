@@ -1,0 +1,41 @@
+package layout
+
+import (
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node's key is NodeSpace and one of these parts.
+const (
+	NodeAPIKeys   NodePart = 'K' // the API keys of the last view
+	NodeLossVote  NodePart = 'L' // its vote on accepting a loss
+	nodeMapPart            = 'M' // the map of the last view; see Map
+	stagedPart             = 'c' // group, sequence number: a chunk of a snapshot on its way in
+	NodeIdentity  NodePart = 'i' // who it is, and of which cluster
+	acceptedPart           = 'm' // group: nothing. Its staged snapshot is being installed.
+	NodeLastPurge NodePart = 'p' // its last pass of purging
+	NodeSyncCount NodePart = 's' // the count of its syncs
+	NodeView      NodePart = 'v' // the rest of the last view
+)
+
+// A NodePart is a single key of the node.
+type NodePart byte
+
+// Key returns it.
+func (p NodePart) Key() []byte { return kv.In(NodeSpace).Byte(byte(p)) }
+
+// NodeMap is the node's copy of the map.
+func NodeMap() Map { return Map{NodeSpace, nodeMapPart} }
+
+func staged(id wire.GroupID) kv.Key { return kv.In(NodeSpace).Byte(stagedPart).Uint64(uint64(id)) }
+
+// StagedChunk is the key of one chunk of a snapshot that a group is receiving.
+func StagedChunk(id wire.GroupID, seq uint64) []byte { return staged(id).Uint64(seq) }
+
+// StagedChunks spans them in order.
+func StagedChunks(id wire.GroupID) kv.Span { return kv.Under(staged(id)) }
+
+// SnapshotAccepted marks a group whose staged chunks must be installed, also after a crash.
+func SnapshotAccepted(id wire.GroupID) []byte {
+	return kv.In(NodeSpace).Byte(acceptedPart).Uint64(uint64(id))
+}

@@ -1,0 +1,121 @@
+package show
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Status writes the whole cluster.
+func Status(w io.Writer, s *wire.Status) {
+	line(w, "%s", s.Release.Headline)
+	for _, f := range s.Release.Findings {
+		line(w, "  %-4s  %s", f.Signal, f.Fact)
+		line(w, "        %s", f.Advice)
+	}
+	fmt.Fprintln(w)
+	leads, holds := map[wire.NodeID]int{}, map[wire.NodeID]int{}
+	moving := 0
+	for _, shard := range s.Shards {
+		leads[shard.Leader]++
+		moving += min(len(shard.MovingTo), 1)
+		for _, node := range shard.Replicas {
+			holds[node]++
+		}
+	}
+	line(w, "Floors: app %d, store %d. %s, %d without a leader.", s.Floors.App, s.Floors.Store, Count(len(s.Shards), "shard", "shards"), leads[0])
+	if moving > 0 {
+		line(w, "%s moving.", Count(moving, "shard is", "shards are"))
+	}
+	for _, raise := range s.Raises {
+		Floor(w, &raise)
+	}
+	var nodes [][]any
+	for _, n := range s.Nodes {
+		nodes = append(nodes, []any{n.ID, n.Address, n.Zone, nodeState(n), n.StoreVersion, holds[n.ID], leads[n.ID], controlRole(n)})
+	}
+	section(w, "NODE\tADDRESS\tZONE\tSTATE\tSTORE VERSION\tSHARDS\tLEADS\tCONTROL", nodes)
+	section(w, "APP VERSION\tLEASES\tHELD BY", leasesByVersion(s.Leases))
+	if len(s.Migrations) > 0 {
+		fmt.Fprintln(w)
+		Migrations(w, s.Migrations)
+	}
+	if len(s.Policies) > 0 {
+		fmt.Fprintln(w)
+		Policies(w, s.Policies)
+	}
+}
+
+func nodeState(n wire.NodeStatus) string {
+	switch {
+	case n.Lost && n.Draining && n.Groups == 0:
+		return "removed"
+	case n.Lost:
+		return "lost"
+	case n.Up && n.Draining && n.Groups == 0:
+		return "drained"
+	case n.Up && n.Draining:
+		return "draining"
+	case n.Up:
+		return "up"
+	}
+	return "down"
+}
+
+func controlRole(n wire.NodeStatus) string {
+	switch {
+	case n.LeadsControl:
+		return "leader"
+	case n.Control:
+		return "voter"
+	}
+	return "-"
+}
+
+func leasesByVersion(leases []wire.Holder) (rows [][]any) {
+	const mostNamed = 3
+	holders := map[memory.Version][]string{}
+	for _, h := range leases {
+		holders[h.Versions.App] = append(holders[h.Versions.App], h.Label())
+	}
+	for _, version := range slices.Sorted(maps.Keys(holders)) {
+		names := holders[version]
+		if len(names) > mostNamed {
+			names = append(names[:mostNamed:mostNamed], "...")
+		}
+		rows = append(rows, []any{version, len(holders[version]), strings.Join(names, ", ")})
+	}
+	return rows
+}
+
+// Policy writes one policy, and what it waits for.
+func Policy(w io.Writer, p *wire.PolicyStatus) {
+	line(w, "The policy on %s is %s.", Namespace(p.Namespace.Labels()), p.State)
+	waitingFor(w, p.WaitingFor)
+}
+
+// Policies writes a table.
+func Policies(w io.Writer, policies []wire.PolicyStatus) {
+	if len(policies) == 0 {
+		line(w, "No policies.")
+		return
+	}
+	var rows [][]any
+	for _, p := range policies {
+		rows = append(rows, []any{Namespace(p.Namespace.Labels()), lifetime(p.MaxTTLSeconds), p.Version, p.State})
+	}
+	table(w, "POLICY ON\tMAX LIFETIME\tFROM FLOOR\tSTATE", rows)
+}
+
+func lifetime(s int64) string {
+	const day = 24 * 60 * 60
+	if s%day == 0 {
+		return fmt.Sprintf("%dd", s/day)
+	}
+	return seconds(float64(s))
+}

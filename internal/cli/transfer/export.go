@@ -1,0 +1,65 @@
+// Package transfer moves memories between a cluster and JSON Lines of put bodies.
+package transfer
+
+import (
+	"context"
+	"io"
+
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+// An Exporter writes each owner's memories oldest first, so that importing them
+// brings back the order of a list.
+type Exporter struct {
+	Gateway  *remote.Gateway
+	Out      io.Writer
+	Progress func(Exported) // called after each page; may be nil
+	Exported
+
+	cluster      string
+	pageSize     int
+	ownerCounted bool
+}
+
+// Exported counts what an Exporter has written.
+type Exported struct {
+	Memories int `json:"memories"`
+	Owners   int `json:"owners"`
+}
+
+// A page with large embeddings must be fetched and rewritten within one validity.
+const exportPageSize = 200
+
+// All exports every owner.
+func (e *Exporter) All(ctx context.Context) error {
+	for request := (api.ListOwners{}); ; {
+		page, err := remote.Call[api.Owners](ctx, e.Gateway, api.PathOwners, &request)
+		if err != nil {
+			return err
+		}
+		for _, owner := range page.Owners {
+			if err := e.Owner(ctx, owner); err != nil {
+				return err
+			}
+		}
+		if page.Cursor == nil {
+			return nil
+		}
+		request.Cursor = *page.Cursor
+	}
+}
+
+// Owner exports one owner. A memory that is rewritten meanwhile may appear more than
+// once, the newest last.
+func (e *Exporter) Owner(ctx context.Context, owner string) error {
+	if e.cluster == "" {
+		nodes, err := remote.Call[api.Nodes](ctx, e.Gateway, api.PathNodes, nil)
+		if err != nil {
+			return err
+		}
+		e.cluster = nodes.Cluster
+	}
+	e.pageSize, e.ownerCounted = exportPageSize, false
+	return e.walk(ctx, owner)
+}

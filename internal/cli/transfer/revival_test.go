@@ -1,0 +1,208 @@
+package transfer
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func (s *site) export() string {
+	s.t.Helper()
+	var file bytes.Buffer
+	s.must(nil, (&Exporter{Gateway: s.gateway, Out: &file}).All(devtest.Context(s.t)))
+	return file.String()
+}
+
+func (s *site) imports(file string, want Imported) {
+	s.t.Helper()
+	s.load(strings.NewReader(file), want)
+}
+
+// through returns the site as seen through a proxy, which may answer in place of the gateway.
+func (s *site) through(intercept func(http.ResponseWriter, *http.Request) (answered bool), amend func(*http.Response) error) *site {
+	target, err := url.Parse(s.cluster.Endpoint())
+	s.must(nil, err)
+	proxy := &httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(target) }, ModifyResponse: amend}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if intercept == nil || !intercept(w, r) {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	s.t.Cleanup(server.Close)
+	behind := *s
+	behind.gateway, err = remote.New(remote.Options{Endpoint: server.URL})
+	s.must(nil, err)
+	return &behind
+}
+
+// exportOfVersion2 was written by that version's binary. Its owner ana is at epoch 1.
+func exportOfVersion2(t *testing.T) string {
+	file, err := os.ReadFile("testdata/store-2.jsonl")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(file)
+}
+
+func inBothForms(t *testing.T, test func(to *site, file string)) {
+	t.Parallel()
+	t.Run("version 2", func(t *testing.T) { test(newSite(t), exportOfVersion2(t)) })
+	t.Run("version 3", func(t *testing.T) {
+		from := newSite(t)
+		from.imports(exportOfVersion2(t), Imported{Imported: 3})
+		from.must(from.EraseKey(t.Context(), client.EraseKeyRequest{Owner: "ana", Key: "gone"}))
+		test(newSite(t), from.export())
+	})
+}
+
+func TestAnEpochMeansNothingInAnotherCluster(t *testing.T) {
+	inBothForms(t, func(to *site, file string) {
+		ctx := devtest.Context(to.t)
+		to.must(to.EraseKey(ctx, client.EraseKeyRequest{Owner: "bo", Key: "other"}))
+		to.imports(file, Imported{Imported: 3})
+		to.imports(file, Imported{Unchanged: 3})
+		if fact := to.contents("ana")[0]; string(fact.Value) != `"Köln"` || len(fact.Ancestors) != 1 || fact.ExpiresAt.Year() != 2999 {
+			to.t.Errorf("ana's newest is %+v", fact)
+		}
+
+		to.must(to.EraseOwner(ctx, "ana"))
+		to.imports(file, Imported{Erased: 2, Unchanged: 1})
+		for line, err := range api.ReadLines(strings.NewReader(file)) {
+			to.must(nil, err)
+			if _, err := remote.Call[api.Written](ctx, to.gateway, api.PathPut, &line.Put); errors.Is(err, memory.StaleEpoch) != (line.Put.Owner == "ana") {
+				to.t.Errorf("line %d, as a put: %v", line.Number, err)
+			}
+		}
+		if keys := to.keys("ana"); keys != nil {
+			to.t.Errorf("ana has %q", keys)
+		}
+	})
+}
+
+func (s *site) renameOwners(from, to string) {
+	ctx := devtest.Context(s.t)
+	s.must(s.StartMigration(ctx, client.Migration{Name: "tenants", Version: 1, From: wire.Pattern{Owner: &from}, To: wire.Pattern{Owner: &to}}, client.MigrationOptions{}))
+	devtest.Eventually(s.t, func() error { _, err := s.CommitMigration(ctx, "tenants"); return err })
+	devtest.Eventually(s.t, func() error {
+		status, err := s.Migration(ctx, "tenants")
+		if err == nil && status.State != wire.Committed {
+			err = fmt.Errorf("it is %s", status.State)
+		}
+		return err
+	})
+}
+
+func TestAnErasedOwnersLinesStayOutOfTheNextHolderOfTheName(t *testing.T) {
+	inBothForms(t, func(s *site, file string) {
+		ctx := devtest.Context(s.t)
+		foreign := strings.ReplaceAll(file, `"ana"`, `"acme:ana"`)
+		s.imports(foreign, Imported{Imported: 3})
+		own := s.export()
+		s.must(s.EraseOwner(ctx, "acme:ana"))
+		s.must(s.Put(ctx, client.PutRequest{Owner: "ana", Namespace: []string{"turns"}, Key: "1", Value: []byte(`"hers"`), Lifetime: client.Lifetime{UntilErased: true}}))
+		s.renameOwners("ana", "acme:ana")
+
+		s.imports(own, Imported{Erased: 2, Unchanged: 1})
+		s.imports(foreign, Imported{Erased: 2, Unchanged: 1})
+		if all := s.contents("acme:ana"); len(all) != 1 || string(all[0].Value) != `"hers"` {
+			s.t.Errorf("the owner has %+v", all)
+		}
+	})
+}
+
+func TestAnImportKeepsADeadlineThatARestoreShortened(t *testing.T) {
+	t.Parallel()
+	lost, ctx, target := newSite(t), devtest.Context(t), t.TempDir()
+	lost.imports(exportOfVersion2(t), Imported{Imported: 3})
+	file := lost.export()
+	lost.must(lost.SetBackupTarget(ctx, client.BackupTarget{Location: target}))
+	devtest.Eventually(t, func() error {
+		status, err := lost.Backups(ctx)
+		if err == nil && (len(status.Kept) == 0 || !status.Kept[0].Complete) {
+			err = errors.New("there is no backup yet")
+		}
+		return err
+	})
+	touched, err := lost.Touch(ctx, client.TouchRequest{Owner: "bo", Key: "1", Lifetime: client.Lifetime{TTL: time.Hour}})
+	lost.must(nil, err)
+
+	s := newSite(t)
+	s.must(s.Restore(ctx, target, client.RestoreOptions{Rehearsal: true}))
+	devtest.Eventually(t, func() error {
+		found, err := s.Get(ctx, client.GetRequest{Owner: "bo", Key: "1"})
+		if err == nil && found.Memory == nil {
+			err = errors.New("it is not restored yet")
+		}
+		return err
+	})
+	s.imports(file, Imported{Unchanged: 3})
+	if got := s.contents("bo")[0].Expiry; got != touched.Expiry {
+		t.Errorf("it has %+v, want %+v", got, touched.Expiry)
+	}
+}
+
+func TestAnImportGoesByNoGatewaysClock(t *testing.T) {
+	t.Parallel()
+	s := newSite(t).through(nil, func(r *http.Response) error {
+		r.Header.Set("Date", time.Now().Add(48*time.Hour).UTC().Format(http.TimeFormat))
+		return nil
+	})
+	s.imports(fmt.Sprintf(`{"owner": "ana", "key": "1", "value": 1, "expires_at": %q}`, time.Now().Add(time.Hour).Format(time.RFC3339)), Imported{Imported: 1})
+}
+
+func TestAnEmptyImportFails(t *testing.T) {
+	t.Parallel()
+	im := Importer{Gateway: newSite(t).gateway}
+	if _, err := im.Run(devtest.Context(t), strings.NewReader("\uFEFF\r\n\n")); !errors.Is(err, ErrEmpty) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestBelowTheFloorOnlyLinesThatCannotBeWrongAreSaved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t).through(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == api.PathImport {
+			w.Header().Set("Content-Type", "application/json")
+			w.WriteHeader(http.StatusConflict)
+			_, _ = w.Write(api.Append(nil, api.Failure{Error: memory.Errorf(memory.NeedsFloor, "raise it")}))
+		}
+		return r.URL.Path == api.PathImport
+	}, nil)
+	expired := `{"owner": "cy", "key": "x", "value": 1, "expires_at": "2001-01-01T00:00:00Z"}`
+	s.imports(exportOfVersion2(t)+lines("cy", 2)+expired, Imported{Imported: 5, Expired: 1})
+	s.must(s.EraseOwner(t.Context(), "ana"))
+	refused := s.load(strings.NewReader(exportOfVersion2(t)), Imported{Refused: 3})
+	if refused[1] != memory.NeedsFloor || s.keys("ana") != nil || !slices.Equal(s.keys("cy"), []string{"1", "0"}) {
+		t.Errorf("refused %v; ana has %q", refused, s.keys("ana"))
+	}
+}
+
+func TestAnImportWaitsForTheIndexOfManyErases(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	s.imports(exportOfVersion2(t), Imported{Imported: 3})
+	for batch := range 100 {
+		erases := make([]client.Operation, client.MaxOperations)
+		for i := range erases {
+			erases[i] = client.EraseKeyRequest{Key: fmt.Sprint(100*client.MaxOperations - batch*client.MaxOperations - i)}
+		}
+		s.must(s.Batch(t.Context(), "bo", erases))
+	}
+	s.imports(exportOfVersion2(t), Imported{Erased: 1, Unchanged: 2})
+}

@@ -1,0 +1,201 @@
+// Package release decides whether a release can go on. The console, `lethe status`
+// and the metrics all show this one answer.
+package release
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var headlines = map[wire.Signal]string{
+	wire.Go:   "The release can go on.",
+	wire.Wait: "The release must wait.",
+	wire.Stop: "The release cannot go on.",
+}
+
+// Judge reads a status in which nodes that are up, and leaders, are filled in.
+func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
+	j := &judge{Status: s, findings: []wire.Finding{}}
+	if backups.Restore.Running() {
+		j.find(wire.Stop, "A restore is under way, and the cluster serves nothing.", "Follow it with `lethe backup status`.")
+	}
+	j.shards()
+	j.nodes()
+	for _, fleet := range memory.Fleets {
+		j.fleet(fleet)
+	}
+	if len(s.Migrations) > 0 {
+		j.migration(&s.Migrations[len(s.Migrations)-1]) // only the latest can be open
+	}
+	slices.SortStableFunc(j.findings, func(a, b wire.Finding) int {
+		return slices.Index(wire.Signals, a.Signal) - slices.Index(wire.Signals, b.Signal)
+	})
+	signal := wire.Go
+	if len(j.findings) > 0 {
+		signal = j.findings[0].Signal
+	}
+	return wire.Release{Signal: signal, Headline: headlines[signal], Findings: j.findings}
+}
+
+type judge struct {
+	*wire.Status
+	findings []wire.Finding
+}
+
+func (j *judge) find(signal wire.Signal, fact, advice string) {
+	j.findings = append(j.findings, wire.Finding{Signal: signal, Fact: fact, Advice: advice})
+}
+
+func (j *judge) shards() {
+	var leaderless []wire.GroupID
+	for _, shard := range j.Shards {
+		if shard.Leader == 0 {
+			leaderless = append(leaderless, shard.ID)
+		}
+	}
+	if len(leaderless) > 0 {
+		j.find(wire.Stop, about(leaderless, "Shard %s has no leader.", "%d shards have no leader: %s."),
+			"An election takes a few seconds. If this lasts, bring back most of each shard's nodes.")
+	}
+}
+
+func (j *judge) nodes() {
+	var down []wire.NodeID
+	for _, node := range j.Nodes {
+		if !node.Up && node.Groups > 0 {
+			down = append(down, node.ID)
+		}
+	}
+	if len(down) > 0 {
+		j.find(wire.Wait, about(down, "Node %s is down.", "%d nodes are down: %s."),
+			"Stop no other node until every replica is back, or has been rebuilt elsewhere.")
+	}
+}
+
+func (j *judge) fleet(fleet memory.Fleet) {
+	if i := slices.IndexFunc(j.Raises, func(f wire.FloorStatus) bool { return f.Fleet == fleet }); i >= 0 {
+		j.raise(&j.Raises[i])
+		return
+	}
+	versions, members, flag := j.versions(fleet), "leases", ""
+	if len(versions) == 0 {
+		return
+	}
+	if fleet == memory.StoreFleet {
+		members, flag = "nodes", " --fleet store"
+	}
+	oldest, newest := versions[0], versions[len(versions)-1]
+	switch older := slices.Index(versions, newest); {
+	case older > 0:
+		j.find(wire.Go, fmt.Sprintf("%d of %d %s are at %s version %d; the oldest is at %d.", len(versions)-older, len(versions), members, fleet, newest, oldest),
+			"Go on with the roll, in either direction.")
+	case newest > *j.Floors.Of(fleet):
+		j.find(wire.Go, fmt.Sprintf("All %s are at %s version %d, and the floor is %d.", members, fleet, newest, *j.Floors.Of(fleet)),
+			fmt.Sprintf("Once you will not go back: `lethe floor raise %d%s`.", newest, flag))
+	}
+}
+
+// versions returns the version of each of a fleet's members, in order.
+func (j *judge) versions(fleet memory.Fleet) (versions []memory.Version) {
+	if fleet == memory.AppFleet {
+		for _, lease := range j.Leases {
+			versions = append(versions, lease.Versions.App)
+		}
+	} else {
+		for _, node := range j.Nodes {
+			if !node.Lost && node.StoreVersion != 0 {
+				versions = append(versions, node.StoreVersion)
+			}
+		}
+	}
+	slices.Sort(versions)
+	return versions
+}
+
+func (j *judge) raise(f *wire.FloorStatus) {
+	rising := fmt.Sprintf("The %s floor is rising from %d to %d", f.Fleet, f.Floor, f.Target)
+	if len(f.Holdouts) == 0 {
+		j.find(wire.Wait, rising+".", waitsFor(f.WaitingFor))
+		return
+	}
+	var names []string
+	for _, h := range f.Holdouts {
+		names = append(names, h.Label())
+	}
+	advice := "Upgrade or stop each holdout, repeat the raise with `--evict`, or withdraw the raise."
+	if f.Evict {
+		advice = "Every holdout is evicted, and its lease will lapse."
+	}
+	j.find(wire.Wait, fmt.Sprintf("%s, held up by %s: %s.", rising, count(len(names), "process", "processes"), some(names)), advice)
+}
+
+func (j *judge) migration(m *wire.MigrationStatus) {
+	it, needed := fmt.Sprintf("Migration %q", m.Name), m.Version > j.Floors.App
+	switch {
+	case m.State == wire.Committed || m.State == wire.Counted:
+	case m.State == wire.Refused:
+		if needed {
+			j.find(wire.Stop, fmt.Sprintf("%s, for version %d, was refused: %s.", it, m.Version, count(int(m.Collisions), "row collides", "rows collide")),
+				"Erase or rewrite such rows, or change the patterns, and start it again.")
+		}
+	case m.State == wire.RolledBack:
+		if needed {
+			j.find(wire.Go, it+" was rolled back.", fmt.Sprintf("Start it again before you roll out a version %d that needs it.", m.Version))
+		}
+	case m.Gap != nil && m.State != wire.Committing:
+		j.find(wire.Stop, fmt.Sprintf("%s cannot be rolled back: shard %d lacks the evidence of an erase.", it, m.Gap.Shard),
+			"Both names still work. Find out what damaged that shard, then go forward.")
+	case m.Paused:
+		j.find(wire.Wait, it+" is paused.", "Resume it with `lethe migrate resume`.")
+	case m.State == wire.Moving:
+		j.find(wire.Go, it+" is moving rows, and both names work.", fmt.Sprintf("Version %d may run meanwhile.", m.Version))
+	case m.State == wire.Moved && needed:
+		j.find(wire.Go, it+" has moved its rows.", fmt.Sprintf("Raise the floor to %d and commit it, or roll it back.", m.Version))
+	case m.State == wire.Moved:
+		j.find(wire.Go, it+" has moved its rows.", "Retire the old names with `lethe migrate commit`.")
+	default:
+		j.find(wire.Wait, fmt.Sprintf("%s is %s.", it, strings.ReplaceAll(string(m.State), "_", " ")), waitsFor(m.WaitingFor))
+	}
+}
+
+func waitsFor(reasons []string) string {
+	if len(reasons) == 0 {
+		return "It goes on by itself."
+	}
+	return "It waits for " + reasons[0] + "."
+}
+
+func count(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprint(n, " ", many)
+}
+
+func about[T any](all []T, one, many string) string {
+	if len(all) == 1 {
+		return fmt.Sprintf(one, some(all))
+	}
+	return fmt.Sprintf(many, len(all), some(all))
+}
+
+// some names the first few of what may be thousands.
+func some[T any](all []T) string {
+	const most, longest = 3, 80
+	var names []string
+	for _, one := range all[:min(len(all), most)] {
+		name := []rune(fmt.Sprint(one))
+		if len(name) > longest {
+			name = append(name[:longest], '…')
+		}
+		names = append(names, string(name))
+	}
+	if len(all) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names, ", "), len(all)-most)
+	}
+	return strings.Join(names, ", ")
+}

@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+func (c *call) backups(ctx context.Context, _ *struct{}) (any, error) { return c.client.Backups(ctx) }
+
+func (c *call) setTarget(ctx context.Context, body *api.SetTarget) (any, error) {
+	return c.client.SetBackupTarget(ctx, client.BackupTarget(*body))
+}
+
+func (c *call) takeBackup(ctx context.Context, _ *struct{}) (any, error) {
+	return c.client.TakeBackup(ctx)
+}
+
+func (c *call) stopBackups(ctx context.Context, body *api.StopBackups) (any, error) {
+	return c.client.StopBackups(ctx, body.TargetLost)
+}
+
+func (c *call) restore(ctx context.Context, body *api.Restore) (any, error) {
+	return c.client.Restore(ctx, body.Location, client.RestoreOptions{Backup: orZero(body.Backup), Rehearsal: body.Rehearsal})
+}

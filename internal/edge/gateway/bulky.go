@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/ration"
+)
+
+// replySizes are what a read lets the node send, one after the other. Nothing in
+// a request tells how large its reply is, and thousands may be under way. So all but
+// the first need room before the node is asked.
+var replySizes = [...]int{2 * ration.SmallBytes, 1280 << 10, 6 << 20, maxPageBytes}
+
+var errNoRoomForReply = memory.Errorf(memory.Overloaded, "this gateway has too many large replies on their way; try again shortly, or ask for less at a time")
+
+// A replyRoom is what a call holds for its reply.
+type replyRoom struct {
+	step  int // in replySizes
+	bytes int
+	share *ration.Share
+}
+
+// inRoom runs a call, and again with more room for as long as its reply needs it.
+func (g *gateway) inRoom(w http.ResponseWriter, c *call, handle func() (any, error)) (any, error) {
+	for {
+		c.validity = nil
+		reply, err := handle()
+		if !errors.Is(err, client.ErrReplyTooLarge) || c.room.step+1 == len(replySizes) {
+			return reply, err
+		}
+		if c.room.step++; !g.makeRoom(w, &c.room, replySizes[c.room.step], true) {
+			return nil, errNoRoomForReply
+		}
+	}
+}
+
+// makeRoom reports whether a reply of that size may be held until its client has taken it.
+func (g *gateway) makeRoom(w http.ResponseWriter, room *replyRoom, size int, wait bool) bool {
+	if size <= max(room.bytes, ration.SmallBytes) {
+		return true
+	}
+	cutOff := func() {} // a tool takes its reply at once
+	if x, ok := w.(*exchange); ok {
+		cutOff = x.cutOff
+	}
+	patience := roomPatience
+	if !wait {
+		patience = 0
+	}
+	room.share.Release()
+	room.bytes, room.share = size, g.intake.replies.Take(int64(size), patience, cutOff)
+	return room.share != nil
+}

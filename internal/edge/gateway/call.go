@@ -1,0 +1,208 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/ration"
+)
+
+// A call is one request on its way to the cluster.
+type call struct {
+	headers
+	doors   *Doors
+	caller  access.Caller
+	client  *client.Client // at the caller's version
+	arrived time.Duration  // on host.Elapsed
+	place   ration.Hold
+	room    replyRoom
+
+	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
+	wrote    bool             // it has applied writes as well as read
+
+	embedded    bool // it holds embeddings that its caller did not send
+	mayBeResent bool // its caller retries a put without an id
+	renewal     renewal
+}
+
+// rely notes that the reply holds what a read returned.
+func (c *call) rely(v *client.Validity) {
+	if c.validity == nil || v.Remaining() < c.validity.Remaining() {
+		c.validity = v
+	}
+}
+
+func (c *call) options() []client.CallOption {
+	return []client.CallOption{
+		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
+		client.MaxReplyBytes(replySizes[c.room.step]),
+	}
+}
+
+// post makes a route of a function from a request's body to a reply's.
+func post[Body, Reply any](handle func(*call, context.Context, *Body) (Reply, error)) route {
+	return route{http.MethodPost: door(readBody[Body], handle)}
+}
+
+// door is the one way from a request to the cluster.
+func door[Body, Reply any](
+	read func(http.ResponseWriter, *http.Request, *bytes.Buffer, *Body) error,
+	handle func(*call, context.Context, *Body) (Reply, error),
+) handler {
+	return func(g *gateway, w http.ResponseWriter, r *http.Request) error {
+		caller, cluster, err := g.admit(r)
+		if err != nil {
+			return err
+		}
+		buffer := buffers.Get().(*bytes.Buffer)
+		defer recycle(buffer)
+
+		c, body := &call{doors: &g.Doors, caller: caller, arrived: host.Elapsed()}, new(Body)
+		if c.headers, err = g.readHeaders(r); err != nil {
+			return err
+		}
+		if err := read(w, r, buffer, body); err != nil {
+			return err
+		}
+		// The nodes judge the key again. This is so that what they would refuse takes no
+		// place, lease or embedding.
+		needs := g.needsOf(body)
+		if refusal := caller.MayRequest(&needs); refusal != nil {
+			return refusal
+		}
+		if c.place, err = g.takePlace(r, needs.Owner, buffer.Len()); err != nil {
+			return err
+		}
+		defer c.place.Release()
+		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), requestTimeout)
+		defer cancel()
+		c.client = cluster.As(c.version, c.process)
+		return g.explainFloor(r, g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
+	}
+}
+
+// itemAllowance keeps a LangGraph put, which is known only by its content, well inside
+// the minute in which the shard refuses a copy of what it has erased.
+const itemAllowance = 20 * time.Second
+
+// dated adds what a request says of its time to what its socket has told.
+func (c *call) dated(ctx context.Context, body any) context.Context {
+	_, item := body.(*api.PutItem)
+	if !item && c.notAfter.IsZero() {
+		return ctx
+	}
+	request, _ := arrival.From(ctx)
+	if item && c.idempotencyKey == "" {
+		request.Allowance = itemAllowance
+	}
+	if !c.notAfter.IsZero() {
+		request.NotAfter = max(memory.TimeOf(c.notAfter), 1)
+	}
+	return arrival.With(ctx, request)
+}
+
+// explainFloor tells a caller who declared no version, and so may not know that it has one, how to.
+func (g *gateway) explainFloor(r *http.Request, err error) error {
+	if !errors.Is(err, memory.BelowFloor) || g.Sidecar || r.Header.Get(api.HeaderVersion) != "" {
+		return err
+	}
+	return memory.Errorf(memory.BelowFloor, "%s. This request declared no version: send the header %s, or give the client its `version`",
+		refusalOf(err).Message, api.HeaderVersion)
+}
+
+var buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func recycle(buffer *bytes.Buffer) {
+	if buffer.Cap() <= 1<<20 {
+		buffer.Reset()
+		buffers.Put(buffer)
+	}
+}
+
+// readBody does not look at the content type, so that `curl -d` works.
+func readBody[Body any](w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, body *Body) error {
+	if err := readAll(w, r, buffer, api.MaxBodyBytes); err != nil {
+		return err
+	}
+	if buffer.Len() == 0 {
+		buffer.WriteString("{}")
+	}
+	if err := api.Decode(buffer.Bytes(), body); err != nil {
+		return err
+	}
+	return nil
+}
+
+const maxLapses = 4
+
+var errLapsed = memory.Errorf(memory.Unavailable, "each reply lapsed before this gateway could send it; ask for fewer memories")
+
+// noContent is the reply that is sent as a 204.
+type noContent struct{}
+
+// respond writes a reply only if it is still valid once it has been encoded.
+// Otherwise an erase may have been acknowledged meanwhile, and it reads again.
+func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
+	defer func() { c.room.share.Release() }()
+	for range maxLapses {
+		reply, err := g.inRoom(w, c, handle)
+		if err != nil {
+			return c.failure(err)
+		}
+		if _, empty := reply.(noContent); empty {
+			w.WriteHeader(http.StatusNoContent)
+			return nil
+		}
+		buffer.Reset()
+		encoded := api.Append(buffer.AvailableBuffer(), reply)
+		*buffer = *bytes.NewBuffer(encoded) // it may have outgrown the old one
+		if c.validity != nil {
+			if !g.makeRoom(w, &c.room, buffer.Len(), false) {
+				return c.failure(errNoRoomForReply)
+			}
+			taken, left := host.Elapsed()-c.arrived, c.validity.Remaining()
+			if left <= 0 {
+				g.metrics.lapses.Inc()
+				c.validFor = client.MaxValidity
+				continue
+			}
+			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
+		}
+		c.place.Release() // a slow reader keeps nobody out
+		c.room.share.Await(transferLimit)
+		writeJSON(w, http.StatusOK, buffer.Bytes())
+		return nil
+	}
+	return c.failure(errLapsed)
+}
+
+// validFor is the validity for a caller that counts from its own send, which
+// came before the request's arrival and so before the read's send. That makes
+// the grant itself safe to pass on. A slow request would use the grant up, so it
+// gets all the time from its arrival to the true end.
+func validFor(granted, taken, left time.Duration) time.Duration {
+	if taken < granted/2 {
+		return min(granted, taken+left)
+	}
+	return taken + left
+}
+
+// failure keeps a batch that has been applied from being reported as refused
+// when it is only the second go at its reads that failed.
+func (c *call) failure(err error) error {
+	if c.wrote {
+		return memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads lapsed and could not be repeated: %v", err)
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+// From request bodies to the client's requests.
+
+func (c *call) operation(owner string, op api.Operation) client.Operation {
+	switch {
+	case op.Get != nil:
+		return c.getRequest(op.Get)
+	case op.List != nil:
+		return c.listRequest(op.List)
+	case op.Search != nil:
+		return c.searchRequest(op.Search)
+	case op.Put != nil:
+		return c.putRequest(owner, op.Put)
+	case op.Touch != nil:
+		return touchRequest(op.Touch)
+	default:
+		return eraseKeyRequest(op.Erase)
+	}
+}
+
+func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
+	return client.PutRequest{
+		Owner: owner, Namespace: p.Namespace, Key: p.Key,
+		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
+		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
+		KeepSources: p.KeepSources, IfOwnerEpoch: p.IfOwnerEpoch, IfSourcesEpoch: p.IfSourcesEpoch,
+		DerivedFrom: sources[client.Source](p.DerivedFrom), Ancestors: sources[client.Source](p.Ancestors),
+	}
+}
+
+func sources[To, From client.Source | api.Source](from []From) (to []To) {
+	for _, source := range from {
+		to = append(to, To(source))
+	}
+	return to
+}
+
+func touchRequest(t *api.Touch) client.TouchRequest {
+	return client.TouchRequest{
+		Owner: t.Owner, Namespace: t.Namespace, Key: t.Key,
+		Lifetime: lifetime(t.Lifetime), IfRevision: t.IfRevision, IfEpoch: t.IfEpoch,
+	}
+}
+
+func lifetime(l api.Lifetime) client.Lifetime {
+	return client.Lifetime{TTL: l.TTL(), ExpiresAt: orZero(l.ExpiresAt), UntilErased: l.KeepUntilErased}
+}
+
+func (c *call) getRequest(g *api.Get) client.GetRequest {
+	return client.GetRequest{Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings, RefreshTTL: c.renewal.ask(g.RefreshTTL)}
+}
+
+func (c *call) listRequest(l *api.List) client.ListRequest {
+	return client.ListRequest{
+		Owner: l.Owner, Namespace: l.Namespace, Filter: l.Filter, Limit: orZero(l.Limit), WithEmbeddings: l.WithEmbeddings,
+		Cursor: l.Cursor, Offset: l.Offset, RefreshTTL: c.renewal.ask(l.RefreshTTL),
+	}
+}
+
+func (c *call) searchRequest(s *api.Search) client.SearchRequest {
+	return client.SearchRequest{
+		Owner: s.Owner, Namespace: s.Namespace, Filter: s.Filter, Limit: orZero(s.Limit), WithEmbeddings: s.WithEmbeddings,
+		Query: s.Query, Embedding: s.Embedding, Offset: s.Offset, RefreshTTL: c.renewal.ask(s.RefreshTTL),
+	}
+}
+
+func eraseKeyRequest(e *api.Erase) client.EraseKeyRequest {
+	return client.EraseKeyRequest{Owner: e.Owner, Namespace: e.Namespace, Key: *e.Key}
+}
+
+func orZero[T any](optional *T) (value T) {
+	if optional != nil {
+		value = *optional
+	}
+	return value
+}
+
+// From the client's results to reply bodies.
+
+func operationReply(r client.OperationResult) any {
+	switch {
+	case r.Err != nil:
+		return api.Failure{Error: refusalOf(r.Err)}
+	case r.Get != nil:
+		return found(r.Get)
+	case r.List != nil:
+		return page(r.List)
+	case r.Search != nil:
+		return hits(r.Search)
+	case r.Write != nil:
+		return written(r.Write)
+	default:
+		return api.Erased(*r.Erase)
+	}
+}
+
+func written(r *client.WriteResult) *api.Written {
+	return &api.Written{Revision: r.Revision, ExpiresAt: expiresAt(&r.Expiry), Epoch: r.Epoch}
+}
+
+func found(r *client.GetResult) *api.Found {
+	reply := &api.Found{Epoch: r.Epoch}
+	if r.Memory != nil {
+		reply.Memory = new(memoryOf(r.Memory))
+	}
+	return reply
+}
+
+func page(r *client.ListResult) *api.Page {
+	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch}
+	for i := range r.Memories {
+		reply.Memories[i] = memoryOf(&r.Memories[i])
+	}
+	return reply
+}
+
+func hits(r *client.SearchResult) *api.Hits {
+	reply := &api.Hits{Memories: make([]api.Memory, len(r.Memories)), Epoch: r.Epoch}
+	for i := range r.Memories {
+		reply.Memories[i] = memoryOf(&r.Memories[i])
+		reply.Memories[i].Score = &r.Memories[i].Score
+	}
+	return reply
+}
+
+func memoryOf(m *client.Memory) api.Memory {
+	reply := api.Memory{
+		Name:  api.Name{Owner: m.Owner, Namespace: m.Namespace, Key: m.Key},
+		Value: m.Value, Revision: m.Revision, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, ExpiresAt: expiresAt(&m.Expiry),
+		Ancestors: sources[api.Source](m.Ancestors), ForExport: forExport(m.ForExport),
+	}
+	if len(m.Embedding) > 0 {
+		reply.Embedding, reply.MoreEmbeddings = m.Embedding, m.MoreEmbeddings
+	}
+	if m.Unindexed {
+		reply.Index = new(false)
+	}
+	return reply
+}
+
+func expiresAt(e *client.Expiry) *time.Time {
+	if e.UntilErased {
+		return nil
+	}
+	return &e.ExpiresAt
+}
+
+func cursor(text string) *string {
+	if text == "" {
+		return nil
+	}
+	return &text
+}

@@ -1,0 +1,150 @@
+// Package gateway serves the HTTP interface, on top of the Go client. It keeps
+// no state but its leases, and caches nothing.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/embed"
+	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/ration"
+)
+
+// Options configure a gateway.
+type Options struct {
+	Nodes   []string
+	TLS     string      // its directory from `lethe certs`, if the nodes have TLS
+	HTTPS   *tls.Config // what it shows its callers; nil for plain HTTP
+	Process string      // its name in a drain; the client's default if empty
+	// Version, if set, is the highest app version at which a request runs.
+	Version memory.Version
+	// Sidecar makes Version that of a request which declares none.
+	Sidecar bool
+	// AllowHosts are further names by which a gateway without TLS may be called.
+	AllowHosts []string
+	// MemoryBytes sets how much clients may hold. Zero is 1 GiB.
+	MemoryBytes int64
+	Logger      *slog.Logger
+	Doors
+}
+
+// Doors configure what a gateway serves beside its own interface.
+type Doors struct {
+	Templates       Templates    // find the owner in a LangGraph namespace
+	DefaultLifetime api.Lifetime // of what is saved through a door without one; if zero, that is refused
+	MCPOwner        string       // if empty, each request names its own
+	MCPForgetAll    bool
+	Embedder        *embed.Endpoint // nil: text is not embedded
+}
+
+const (
+	requestTimeout = 90 * time.Second
+	connectTimeout = 5 * time.Second // that a request waits for a gateway which has just started
+	drainTimeout   = 15 * time.Second
+)
+
+type gateway struct {
+	Options
+	guard   guard
+	doorman doorman
+	metrics *metrics
+	intake  *intake
+	places  *ration.Places
+
+	connected chan struct{}
+	client    *client.Client // set before connected is closed
+}
+
+// Serve answers on the listener until ctx ends. Then it finishes the requests
+// under way and releases its leases. The nodes need not be up when it starts.
+func Serve(ctx context.Context, listener *arrival.Listener, options Options) error {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	g := &gateway{
+		Options:   options,
+		guard:     newGuard(options),
+		metrics:   newMetrics(),
+		intake:    newIntake(cmp.Or(options.MemoryBytes, 1<<30)),
+		places:    ration.NewPlaces(maxRequests),
+		connected: make(chan struct{}),
+	}
+	if g.doorman.ring.Store(new(access.Keyring)); options.TLS != "" {
+		g.doorman.standing = access.Stranger
+	}
+	server := g.intake.server(g)
+	server.ErrorLog = slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go ration.Patrol(ctx, g.intake.seats, g.intake.bodies, g.intake.replies)
+	failed := make(chan error, 1)
+	go func() {
+		failed <- server.Serve(g.secured(listener))
+		stop()
+	}()
+
+	err := g.connect(ctx)
+	if g.client != nil {
+		defer g.client.Close()
+		<-ctx.Done()
+	}
+	drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
+	defer cancel()
+	if server.Shutdown(drain) != nil {
+		server.Close()
+	}
+	if serving := <-failed; !errors.Is(serving, http.ErrServerClosed) {
+		return serving
+	}
+	return err
+}
+
+func (g *gateway) secured(listener net.Listener) net.Listener {
+	if g.HTTPS == nil {
+		return listener
+	}
+	return tls.NewListener(listener, g.HTTPS)
+}
+
+// connect tries until a node answers or ctx ends.
+func (g *gateway) connect(ctx context.Context) error {
+	for {
+		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, TLS: g.TLS, Version: g.Version, Process: g.Process})
+		switch {
+		case err == nil:
+			g.client = c
+			close(g.connected)
+			g.Logger.Info("connected to the cluster", "nodes", len(c.Members()))
+			return nil
+		case ctx.Err() != nil:
+			return nil
+		case !errors.Is(err, memory.Unavailable):
+			return err
+		}
+		g.Logger.Warn("no storage node has answered; still trying", "error", err)
+	}
+}
+
+func (g *gateway) cluster(ctx context.Context) (*client.Client, error) {
+	select {
+	case <-g.connected:
+		return g.client, nil
+	default:
+	}
+	select {
+	case <-g.connected:
+		return g.client, nil
+	case <-ctx.Done():
+	case <-time.After(connectTimeout):
+	}
+	return nil, memory.Errorf(memory.Unavailable, "this gateway has not reached a storage node yet; check that those in its --nodes are up")
+}

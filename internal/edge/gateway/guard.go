@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A guard keeps web pages away from a gateway that their visitor can reach. A
+// page may post to it from another origin, or point its own host name at the
+// gateway's address and so become the same origin.
+type guard struct {
+	origins *http.CrossOriginProtection
+	anyHost bool // a page has no key, and gets no certificate for its name
+	hosts   []string
+}
+
+func newGuard(options Options) guard {
+	machine, _ := os.Hostname() // without it, --allow-host will do
+	return guard{http.NewCrossOriginProtection(), options.TLS != "", append([]string{"localhost", machine}, options.AllowHosts...)}
+}
+
+func (g guard) check(r *http.Request) error {
+	if g.origins.Check(r) != nil {
+		return memory.Errorf(memory.Forbidden, "a browser may not call this gateway from another origin; call it from a server")
+	}
+	if g.anyHost {
+		return nil
+	}
+	name := (&url.URL{Host: r.Host}).Hostname()
+	if _, err := netip.ParseAddr(name); err == nil || name == "" ||
+		slices.ContainsFunc(g.hosts, func(host string) bool { return strings.EqualFold(host, name) }) {
+		return nil
+	}
+	return memory.Errorf(memory.Forbidden, "this gateway has no TLS and does not answer to the host %q; call it as localhost, or start it with --allow-host", name)
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"cmp"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+	"unicode/utf8"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+// headers are what a request says beside its body. Zero leaves a default.
+type headers struct {
+	version        memory.Version // at which it runs; never zero
+	process        string
+	validFor       time.Duration
+	idempotencyKey string
+	notAfter       time.Time
+}
+
+const maxHeaderText = 255
+
+func (g *gateway) readHeaders(r *http.Request) (headers, error) {
+	h := headers{version: 1}
+	if g.Sidecar {
+		h.version = g.Version
+	}
+	h.process, _, _ = net.SplitHostPort(r.RemoteAddr) // a holdout without a name can still be found
+
+	const wantText = "UTF-8 of 1 to 255 bytes"
+	err := cmp.Or(
+		header(r, api.HeaderVersion, "a whole number from 1, the caller's app version", func(text string) bool {
+			version, err := strconv.ParseUint(text, 10, 32)
+			h.version = memory.Version(version)
+			return err == nil && version > 0
+		}),
+		header(r, api.HeaderValidFor, "a whole number of milliseconds from 1", func(text string) bool {
+			ms, err := strconv.ParseUint(text, 10, 32)
+			h.validFor = min(time.Duration(ms)*time.Millisecond, client.MaxValidity)
+			return err == nil && ms > 0
+		}),
+		header(r, api.HeaderNotAfter, "an RFC 3339 time at most 10 minutes ahead", func(text string) bool {
+			return h.notAfter.UnmarshalText([]byte(text)) == nil && !h.notAfter.IsZero()
+		}),
+		header(r, api.HeaderProcess, wantText, textInto(&h.process)),
+		header(r, api.HeaderIdempotencyKey, wantText, textInto(&h.idempotencyKey)),
+	)
+	if g.Version != 0 {
+		h.version = min(h.version, g.Version)
+	}
+	return h, err
+}
+
+// header parses one header, if the request has it.
+func header(r *http.Request, name, want string, parse func(string) bool) error {
+	switch values := r.Header[name]; {
+	case len(values) > 1:
+		return memory.Errorf(memory.InvalidRequest, "the header %s is given %d times; give it once", name, len(values))
+	case len(values) == 1 && !parse(values[0]):
+		return memory.Errorf(memory.InvalidRequest, "the header %s must be %s, not %.40q", name, want, values[0])
+	}
+	return nil
+}
+
+func textInto(field *string) func(string) bool {
+	return func(text string) bool {
+		*field = text
+		return text != "" && len(text) <= maxHeaderText && utf8.ValidString(text)
+	}
+}

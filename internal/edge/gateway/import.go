@@ -1,0 +1,96 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+func (c *call) importLines(ctx context.Context, body *api.Import) (*api.Results[api.Judged], error) {
+	results, err := c.sendLines(ctx, body.Owner, body.Lines)
+	reply := &api.Results[api.Judged]{Results: make([]api.Judged, len(results))}
+	for i, result := range results {
+		reply.Results[i] = api.Judged{Verdict: result.Verdict, Revision: result.Revision}
+	}
+	return reply, err
+}
+
+func (c *call) sendLines(ctx context.Context, owner string, puts []api.Put) ([]client.LineResult, error) {
+	operations := make([]api.Operation, len(puts))
+	for i := range puts {
+		operations[i].Put = &puts[i]
+	}
+	if err := c.embed(ctx, operations...); err != nil {
+		return nil, err
+	}
+	lines := make([]client.Line, len(puts))
+	for i, p := range puts {
+		lines[i] = client.Line{
+			PutRequest: c.putRequest(owner, &p), Renewal: p.Renewal(),
+			CreatedAt: orZero(p.CreatedAt), UpdatedAt: orZero(p.UpdatedAt), RenewedAt: orZero(p.RenewedAt), ExportedAt: orZero(p.ExportedAt),
+		}
+		if p.Origin != nil {
+			lines[i].Origin = client.Origin{Record: p.Origin.Record, Revision: p.Origin.Revision}
+		}
+	}
+	return c.client.Import(ctx, owner, lines, c.options()...)
+}
+
+// putCopy is a put of a line of an export, which is judged as in an import.
+func (c *call) putCopy(ctx context.Context, owner string, p api.Put) (*api.Written, error) {
+	results, err := c.sendLines(ctx, owner, []api.Put{p})
+	switch {
+	case errors.Is(err, memory.NeedsFloor) && p.UpdatedAt == nil:
+		// Until the floor rises, a line of store version 2 means what it meant there.
+		// The gateway may be older than a restore, and so have another cluster's name.
+		if err := cmp.Or(c.client.Ping(ctx), c.embed(ctx, api.Operation{Put: &p})); err != nil {
+			return nil, err
+		}
+		if p.IfRevision == nil && p.Origin.Is(c.client.Lineage(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
+			p.IfRevision = &p.Origin.Revision
+		}
+		result, err := c.client.Put(ctx, c.putRequest(owner, &p), c.options()...)
+		return written(&result), err
+	case err != nil:
+		return nil, err
+	case skipped[results[0].Verdict] != nil:
+		return nil, skipped[results[0].Verdict]
+	}
+	return written(&results[0].WriteResult), nil
+}
+
+var skipped = map[client.Verdict]*memory.Error{
+	client.LineExpired: memory.Errorf(memory.InvalidRequest, "expires_at has passed, or a policy has ended the memory"),
+	client.LineErased:  memory.Errorf(memory.StaleEpoch, "the memory, or one of its ancestors, has been erased since this copy was made"),
+	client.LineChanged: memory.Errorf(memory.RevisionMismatch, "the memory has been rewritten, or has gone, since this copy was made"),
+}
+
+func hasCopies(batch *api.Batch) bool {
+	return slices.ContainsFunc(batch.Operations, func(op api.Operation) bool { return op.Put != nil && op.Put.Copies() })
+}
+
+// batchOfCopies takes a line alone, which is what the import of store version 2
+// falls back to. A batch could not skip one line and save the others.
+func (c *call) batchOfCopies(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
+	if len(body.Operations) > 1 {
+		return nil, memory.Errorf(memory.InvalidRequest, "a batch takes no lines of an export; send them to %s", api.PathImport)
+	}
+	result, err := c.putCopy(ctx, body.Owner, *body.Operations[0].Put)
+	return &api.Results[any]{Results: []any{result}}, err
+}
+
+func forExport(f *client.ForExport) *api.ForExport {
+	if f == nil {
+		return nil
+	}
+	converted := &api.ForExport{ExpiresAt: expiresAt(&f.Own), RenewalSeconds: f.Renewal.Seconds(), ReadAt: f.ReadAt}
+	if !f.RenewedAt.IsZero() {
+		converted.RenewedAt = &f.RenewedAt
+	}
+	return converted
+}

@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/store/search"
+)
+
+// LangGraph's store routes. Each is a translation onto the calls in memories.go.
+
+// tryTimeout ends each try at a write soon enough that all of a stock client's
+// retries fall into the minute in which the store knows a put by its content.
+const tryTimeout = 5 * time.Second
+
+var itemRoute = route{
+	http.MethodGet:    door(readItemQuery, (*call).getItem),
+	http.MethodPut:    door(readBody[api.PutItem], (*call).putItem),
+	http.MethodDelete: door(readBody[api.ItemName], (*call).deleteItem),
+}
+
+func (h home) name(key string) api.Name {
+	return api.Name{Owner: h.owner, Namespace: h.namespace, Key: key}
+}
+
+func (h home) item(m *api.Memory) api.Item {
+	return api.Item{
+		ItemName: api.ItemName{Namespace: h.outside(m.Namespace), Key: m.Key},
+		Value:    m.Value, CreatedAt: m.CreatedAt, UpdatedAt: m.UpdatedAt, Score: m.Score,
+	}
+}
+
+func (c *call) putItem(ctx context.Context, body *api.PutItem) (noContent, error) {
+	h, err := c.doors.Templates.homeOf(body.Namespace)
+	if err != nil {
+		return noContent{}, err
+	}
+	// An item has no place for its sources, so a caller that changes one cannot name them again.
+	put := &api.Put{Name: h.name(body.Key), Value: body.Value, Index: new(body.Indexed()), Lifetime: body.Lifetime(c.doors.DefaultLifetime), KeepSources: true}
+	if put.Lifetime == (api.Lifetime{}) {
+		return noContent{}, memory.Errorf(memory.ExpiryRequired, "every item needs a lifetime: give ttl, in minutes, or start the gateway with --default-ttl")
+	}
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	defer cancel()
+	c.mayBeResent = c.idempotencyKey == ""
+	_, err = c.put(ctx, put)
+	return noContent{}, err
+}
+
+func (c *call) deleteItem(ctx context.Context, body *api.ItemName) (noContent, error) {
+	h, err := c.doors.Templates.homeOf(body.Namespace)
+	if err != nil {
+		return noContent{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, tryTimeout)
+	defer cancel()
+	_, err = c.erase(ctx, &api.Erase{Owner: h.owner, Scope: api.KeyScope, Namespace: h.namespace, Key: &body.Key})
+	return noContent{}, err
+}
+
+func readItemQuery(_ http.ResponseWriter, r *http.Request, _ *bytes.Buffer, body *api.GetItem) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err == nil {
+		body.RefreshTTL, err = strconv.ParseBool(cmp.Or(query.Get("refresh_ttl"), "false"))
+	}
+	if err != nil || len(query["namespace"]) != 1 || len(query["key"]) != 1 {
+		return memory.Errorf(memory.InvalidRequest, "the query must be namespace=A.B&key=K, URL-encoded, and may add refresh_ttl=true")
+	}
+	body.Namespace, body.Key = strings.Split(query.Get("namespace"), "."), query.Get("key")
+	return nil
+}
+
+func (c *call) getItem(ctx context.Context, body *api.GetItem) (*api.Item, error) {
+	h, err := c.doors.Templates.homeOf(body.Namespace)
+	if err != nil {
+		return nil, err
+	}
+	found, err := c.get(ctx, &api.Get{Name: h.name(body.Key), RefreshTTL: body.RefreshTTL})
+	if err != nil || found.Memory == nil {
+		return nil, err
+	}
+	return new(h.item(found.Memory)), nil
+}
+
+func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Items, error) {
+	h, err := c.doors.Templates.homeOfPrefix(body.Prefix, false)
+	if err != nil {
+		return nil, err
+	}
+	selection := api.Selection{Owner: h.owner, Namespace: h.namespace, Filter: body.Filter, Limit: cmp.Or(body.Limit, new(10)), RefreshTTL: body.RefreshTTL}
+	var found []api.Memory
+	if body.Query == "" {
+		found, err = c.fullPage(ctx, api.List{Selection: selection, Offset: body.Offset})
+	} else {
+		var hits *api.Hits
+		if hits, err = c.search(ctx, &api.Search{Selection: selection, Query: body.Query, Offset: body.Offset}); err == nil {
+			found = hits.Memories
+		}
+	}
+	reply := new(api.Items)
+	for i := range found {
+		reply.Items = append(reply.Items, h.item(&found[i]))
+	}
+	return reply, err
+}
+
+// fullPage follows the cursor of a page that ended early. A caller that pages by
+// offset would take it for the last.
+func (c *call) fullPage(ctx context.Context, list api.List) (all []api.Memory, _ error) {
+	for limit, size := *list.Limit, 0; ; {
+		page, err := c.list(ctx, &list)
+		if err != nil {
+			return nil, err
+		}
+		fresh := slices.DeleteFunc(page.Memories, func(m api.Memory) bool { // a later page may repeat one that was rewritten
+			return slices.ContainsFunc(all, func(met api.Memory) bool { return met.Key == m.Key && slices.Equal(met.Namespace, m.Namespace) })
+		})
+		if all = append(all, fresh...); page.Cursor == nil || len(all) == limit {
+			return all, nil
+		}
+		for i := range fresh {
+			size += len(fresh[i].Value)
+		}
+		if size > maxPageBytes {
+			return nil, memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; lower the limit", maxPageBytes)
+		}
+		list.Cursor, list.Offset, list.Limit = *page.Cursor, 0, new(limit-len(all))
+	}
+}
+
+const maxPageBytes = 24 << 20
+
+func (c *call) itemNamespaces(ctx context.Context, body *api.ListItemNamespaces) (*api.ItemNamespaces, error) {
+	h, err := c.doors.Templates.homeOfPrefix(body.Prefix, true)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Contains(body.Suffix, h.owner) || slices.Contains(body.Suffix, ownerLabel) {
+		return c.namespacesEndingInOwner(ctx, h, body)
+	}
+	stored, err := c.namespaces(ctx, &api.ListNamespaces{
+		Owner: h.owner, Prefix: h.namespace, Suffix: body.Suffix, MaxDepth: body.MaxDepth, Limit: body.Limit, Offset: body.Offset,
+	})
+	reply := new(api.ItemNamespaces)
+	for _, namespace := range stored.Namespaces {
+		reply.Namespaces = append(reply.Namespaces, h.outside(namespace))
+	}
+	return reply, err
+}
+
+// namespacesEndingInOwner matches here a suffix that may reach back to the
+// owner's label, which the store does not hold.
+func (c *call) namespacesEndingInOwner(ctx context.Context, h home, body *api.ListItemNamespaces) (*api.ItemNamespaces, error) {
+	listing := search.NewNamespaces(search.NamespaceQuery{
+		Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: cmp.Or(orZero(body.Limit), 100), Offset: body.Offset,
+	})
+	for offset, next := 0, new(""); next != nil; offset += client.MaxLimit {
+		list := api.ListNamespaces{Owner: h.owner, Prefix: h.namespace, Limit: new(client.MaxLimit), Cursor: *next}
+		stored, err := c.namespaces(ctx, &list)
+		if errors.Is(err, memory.NeedsFloor) { // below store floor 3 there are only offsets, which an erase can shift
+			list.Cursor, list.Offset = "", offset
+			stored, err = c.namespaces(ctx, &list)
+		}
+		if err != nil {
+			return nil, err
+		}
+		for _, namespace := range stored.Namespaces {
+			listing.Offer(0, memory.NewNamespace(h.outside(namespace)...))
+		}
+		next = stored.Cursor
+	}
+	reply := new(api.ItemNamespaces)
+	for _, found := range listing.Page() {
+		reply.Namespaces = append(reply.Namespaces, found.Namespace.Labels())
+	}
+	return reply, nil
+}

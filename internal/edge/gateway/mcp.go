@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/modelcontextprotocol/go-sdk/mcp"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/toolbox"
+	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/host"
+)
+
+const (
+	pathMCP     = "/mcp"
+	headerOwner = "Lethe-Owner"
+
+	maxMCPBytes    = 2 << 20
+	maxMCPMessages = 16 // in a batch, which the SDK runs side by side
+)
+
+// The tools call the other routes, so this one cannot be in their literal.
+func init() { routes[pathMCP] = route{http.MethodPost: (*gateway).serveMCP} }
+
+// serveMCP keeps no session, so that any gateway can take any request, and no
+// events, which would be replies kept for replay.
+func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
+	caller, _, err := g.admit(r)
+	if err != nil {
+		return err
+	}
+	if err := readMessages(w, r); err != nil {
+		return err
+	}
+	tools := &toolbox.Toolbox{DefaultLifetime: g.DefaultLifetime, ForgetAll: g.MCPForgetAll, Store: g.storeFor(r)}
+	tools.IdempotencyKey = r.Header.Get(api.HeaderIdempotencyKey)
+	named := r.Header.Values(headerOwner)
+	switch tools.Owner = cmp.Or(g.MCPOwner, caller.Owner(), r.Header.Get(headerOwner)); {
+	case len(named) > 1 || len(named) == 1 && named[0] != tools.Owner:
+		return memory.Errorf(memory.Forbidden, "the header %s is repeated, or is not the owner of the key or of this gateway's --mcp-owner", headerOwner)
+	case tools.Owner == "":
+		// Clients show a tool's error, where they would hide that of an HTTP request.
+		tools.Store = func(context.Context, string, any, func([]byte) error) error {
+			return memory.Errorf(memory.InvalidRequest,
+				"no owner is set up: give the MCP client a key that is confined to one, or have it send the header %s, or start the gateway with --mcp-owner", headerOwner)
+		}
+	}
+	mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return tools.Server() }, &mcp.StreamableHTTPOptions{
+		Stateless: true, JSONResponse: true, PropagateRequestCancellation: true,
+		DisableLocalhostProtection: true, // the guard has seen to it, and knows --allow-host
+	}).ServeHTTP(w, r)
+	return nil
+}
+
+// readMessages holds a body to the limits before the SDK sees it.
+func readMessages(w http.ResponseWriter, r *http.Request) error {
+	var body bytes.Buffer
+	if err := readAll(w, r, &body, maxMCPBytes); err != nil {
+		return err
+	}
+	if err := memory.CheckNesting("the body", body.Bytes()); err != nil {
+		return err
+	}
+	switch messages := toolbox.CountMessages(body.Bytes()); {
+	case messages > maxMCPMessages:
+		return memory.Errorf(memory.TooLarge, "the batch has more than %d messages; send them one at a time", maxMCPMessages)
+	case messages > 1 && r.Header.Get(api.HeaderIdempotencyKey) != "":
+		return memory.Errorf(memory.InvalidRequest, "an %s stands for one message; send them one at a time", api.HeaderIdempotencyKey)
+	}
+	r.Body = io.NopCloser(&body)
+	return nil
+}
+
+// storeFor has the tools call this gateway's own routes, with the headers of the
+// request that they serve, and its time. They can do nothing that its sender could not.
+func (g *gateway) storeFor(outer *http.Request) toolbox.Store {
+	request, _ := arrival.From(outer.Context())
+	return func(ctx context.Context, path string, body any, prepare func([]byte) error) error {
+		r := outer.Clone(arrival.With(ctx, request))
+		r.URL.Path = path
+		for range maxLapses {
+			r.Body = io.NopCloser(bytes.NewReader(api.Append(nil, body)))
+			reply, sent := &heldReply{header: http.Header{}}, host.Elapsed()
+			if err := routes[path][http.MethodPost](g, reply, r); err != nil {
+				return err
+			}
+			if err := prepare(reply.Bytes()); err != nil {
+				return err
+			}
+			ms, err := strconv.Atoi(reply.header.Get(api.HeaderValidFor))
+			if lapses := err == nil; !lapses || host.Elapsed() < sent+time.Duration(ms)*time.Millisecond {
+				return nil
+			}
+			g.metrics.lapses.Inc()
+			r.Header.Set(api.HeaderValidFor, strconv.FormatInt(client.MaxValidity.Milliseconds(), 10))
+		}
+		return errLapsed
+	}
+}
+
+// A heldReply takes what a route writes, which is always a success.
+type heldReply struct {
+	bytes.Buffer
+	header http.Header
+}
+
+func (h *heldReply) Header() http.Header { return h.header }
+
+func (*heldReply) WriteHeader(int) {}

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
+	if body.Copies() {
+		return c.putCopy(ctx, body.Owner, *body)
+	}
+	if err := c.embed(ctx, api.Operation{Put: body}); err != nil {
+		return nil, err
+	}
+	result, err := c.client.Put(ctx, c.putRequest(body.Owner, body), c.options()...)
+	return written(&result), err
+}
+
+func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
+	result, err := c.client.Touch(ctx, touchRequest(body), c.options()...)
+	return written(&result), err
+}
+
+func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
+	result, err := renewing(ctx, c, func() (client.GetResult, error) { return c.client.Get(ctx, c.getRequest(body), c.options()...) })
+	c.rely(&result.Validity)
+	return found(&result), err
+}
+
+func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
+	result, err := renewing(ctx, c, func() (client.ListResult, error) { return c.client.List(ctx, c.listRequest(body), c.options()...) })
+	c.rely(&result.Validity)
+	return page(&result), err
+}
+
+func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) {
+	if err := c.embed(ctx, api.Operation{Search: body}); err != nil {
+		return nil, err
+	}
+	result, err := renewing(ctx, c, func() (client.SearchResult, error) {
+		return c.client.Search(ctx, c.searchRequest(body), c.options()...)
+	})
+	c.rely(&result.Validity)
+	return hits(&result), err
+}
+
+func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Namespaces, error) {
+	result, err := c.client.Namespaces(ctx, client.NamespacesRequest{
+		Owner: body.Owner, Prefix: body.Prefix, Suffix: body.Suffix,
+		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Cursor: body.Cursor, Offset: body.Offset,
+	}, c.options()...)
+	if err != nil {
+		return api.Namespaces{}, err // the call may go on, and must not rely on this
+	}
+	c.rely(&result.Validity)
+	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch}, nil
+}
+
+func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
+	result, err := c.client.Owners(ctx, client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor}, c.options()...)
+	c.rely(&result.Validity)
+	return api.Owners{Owners: result.Owners, Cursor: cursor(result.Cursor)}, err
+}
+
+func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
+	var result client.EraseResult
+	switch body.Scope {
+	case api.KeyScope:
+		result, err = c.client.EraseKey(ctx, eraseKeyRequest(body), c.options()...)
+	case api.NamespaceScope:
+		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, c.options()...)
+	case api.OwnerScope:
+		result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...)
+	}
+	return api.Erased(result), err
+}
+
+func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
+	if hasCopies(body) {
+		return c.batchOfCopies(ctx, body)
+	}
+	reads := slices.ContainsFunc(body.Operations, func(op api.Operation) bool { return !op.Writes() })
+	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)
+	if reads && writes && c.idempotencyKey == "" {
+		c.idempotencyKey = rand.Text() // reading again must not write again
+	}
+	if err := c.embed(ctx, body.Operations...); err != nil {
+		return nil, err
+	}
+	batch, err := renewing(ctx, c, func() (client.BatchResult, error) {
+		operations := make([]client.Operation, len(body.Operations))
+		for i, op := range body.Operations {
+			operations[i] = c.operation(body.Owner, op)
+		}
+		batch, err := c.client.Batch(ctx, body.Owner, operations, c.options()...)
+		if batch.Results != nil {
+			err = nil // a read that has failed says so in its own result
+		}
+		c.wrote = c.wrote || writes && err == nil
+		return batch, err
+	}, body.Operations...)
+	if err != nil {
+		return nil, err
+	}
+	if reads {
+		c.rely(&batch.Validity)
+	}
+	reply := &api.Results[any]{Results: make([]any, len(batch.Results))}
+	for i, result := range batch.Results {
+		reply.Results[i] = operationReply(result)
+	}
+	return reply, nil
+}

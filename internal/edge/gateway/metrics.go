@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	shared "github.com/lanternway/lethe/internal/io/metrics"
+)
+
+// metrics are labelled by route and error code, never by anything a caller wrote.
+type metrics struct {
+	handler  http.Handler
+	requests *prometheus.CounterVec
+	seconds  *prometheus.HistogramVec
+	lapses   prometheus.Counter
+}
+
+func newMetrics() *metrics {
+	registry, handler := shared.NewRegistry()
+	register := promauto.With(registry)
+	return &metrics{
+		handler: handler,
+		requests: register.NewCounterVec(prometheus.CounterOpts{
+			Name: "lethe_gateway_requests_total",
+			Help: `Requests answered, by path and by error code or "ok".`,
+		}, []string{"path", "code"}),
+		seconds: register.NewHistogramVec(prometheus.HistogramOpts{
+			Name:    "lethe_gateway_request_seconds",
+			Help:    "Time from a request's arrival to its answer.",
+			Buckets: prometheus.ExponentialBuckets(0.00025, 2, 17),
+		}, []string{"path"}),
+		lapses: register.NewCounter(prometheus.CounterOpts{
+			Name: "lethe_gateway_lapsed_replies_total",
+			Help: "Replies that were dropped because their validity ran out in the gateway.",
+		}),
+	}
+}
+
+func (m *metrics) observe(path, code string, taken time.Duration) {
+	m.requests.WithLabelValues(path, code).Inc()
+	m.seconds.WithLabelValues(path).Observe(taken.Seconds())
+}

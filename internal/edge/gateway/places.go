@@ -1,0 +1,26 @@
+package gateway
+
+import (
+	"cmp"
+	"net/http"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/ration"
+)
+
+const maxRequests = 4096 // waiting for the cluster at once
+
+var errNoPlace = memory.Errorf(memory.Overloaded,
+	"this gateway has as many requests under way as it takes for one owner, for one key or in all; send fewer at once, or try again shortly")
+
+// takePlace counts a request as several if its body is large, so that no owner has
+// all the room for bodies either. Those in hand come to at most half of the places.
+// A key's requests about nobody's memories count as one owner's.
+func (g *gateway) takePlace(r *http.Request, owner string, size int) (ration.Hold, error) {
+	count := 1 + int64(size)*(maxRequests/2)/g.intake.bodyBytes
+	hold, ok := g.places.Take(cmp.Or(owner, keyOf(r)), keyOf(r), count)
+	if !ok {
+		return hold, errNoPlace
+	}
+	return hold, nil
+}

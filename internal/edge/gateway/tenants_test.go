@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAConfinedKeyDoesNotFollowARetiredNameToAnotherTenant(t *testing.T) {
+	t.Parallel()
+	cluster, ctx := devtest.Start(t, dev.Config{Shards: 2}), devtest.Context(t)
+	anyone := devtest.Dial(t, cluster, client.Options{})
+	withKey := func(by *client.Client, spec client.KeySpec) *client.Client {
+		secret, _, err := by.CreateKey(ctx, spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return anyone.WithKey(secret)
+	}
+	all := []client.Role{client.ReadRole, client.WriteRole, client.EraseRole}
+	admin := withKey(anyone, client.KeySpec{Name: "root", Roles: append(all[:3:3], client.AdminRole)})
+	acme := withKey(admin, client.KeySpec{Name: "acme", Roles: all, OwnerPrefix: "acme:"})
+	globex := withKey(admin, client.KeySpec{Name: "globex", Roles: all, OwnerPrefix: "globex:"})
+
+	until := func(state wire.MigrationState, ask func() (*client.MigrationStatus, error)) {
+		devtest.Eventually(t, func() error {
+			if status, err := ask(); err != nil || status.State != state {
+				return fmt.Errorf("the migration is not %s: %+v, %w", state, status, err)
+			}
+			return nil
+		})
+	}
+	rename := client.Migration{Name: "sale", Version: 2, From: client.Pattern{Owner: new("acme:{id}")}, To: client.Pattern{Owner: new("globex:{id}")}}
+	until("moved", func() (*client.MigrationStatus, error) {
+		return admin.StartMigration(ctx, rename, client.MigrationOptions{})
+	})
+	until("rolled_back", func() (*client.MigrationStatus, error) { return admin.RollBackMigration(ctx, rename.Name, false) })
+
+	var users errgroup.Group
+	for i := range 20 {
+		users.Go(func() error {
+			owner, retired, notes := fmt.Sprint("acme:", i), fmt.Sprint("globex:", i), []string{"notes"}
+			put := client.PutRequest{Owner: owner, Namespace: notes, Key: "k", Value: json.RawMessage("1"), Lifetime: client.Lifetime{UntilErased: true}}
+			if _, err := acme.Put(ctx, put); err != nil {
+				return err
+			}
+			_, byOwner := globex.EraseOwner(ctx, retired)
+			_, byNamespace := globex.EraseNamespace(ctx, retired, notes)
+			if !errors.Is(byOwner, memory.Forbidden) || !errors.Is(byNamespace, memory.Forbidden) {
+				return fmt.Errorf("another tenant's erases got %w and %w", byOwner, byNamespace)
+			}
+			put.IfRevision = new(uint64(0))
+			if _, err := acme.Put(ctx, put); !errors.Is(err, memory.RevisionMismatch) {
+				return fmt.Errorf("the record is not in the way of a new one: %w", err)
+			}
+			if _, err := admin.EraseOwner(ctx, retired); err != nil {
+				return err
+			}
+			_, err := acme.Put(ctx, put)
+			return err
+		})
+	}
+	if err := users.Wait(); err != nil {
+		t.Error(err)
+	}
+}

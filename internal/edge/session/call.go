@@ -1,0 +1,310 @@
+package session
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A silent node may be dead, or busy with an erase or a long search. So no attempt
+// is ever timed out. After a little patience the call asks the other replicas too,
+// which costs them only a NotLeader while the first still leads, and it takes
+// whichever answer comes.
+const (
+	patience = 250 * time.Millisecond
+	// patiencePerByte allows for sending a large request at 10 MB/s.
+	patiencePerByte = 100 * time.Nanosecond
+	// firstResend is how long a node is left alone with an attempt before it gets
+	// another. It doubles with each that this node has left unanswered.
+	firstResend = time.Second
+
+	// Between rounds in which every node has refused. While an outage lasts, calls
+	// pile up, so an older call waits for up to an eighth of its age.
+	minBackoff   = 5 * time.Millisecond
+	youngBackoff = 100 * time.Millisecond
+	maxBackoff   = 750 * time.Millisecond
+
+	// A call looks at the clock several times a second. A longer gap is a pause of
+	// this process, which is no reason to give up on the cluster.
+	longestGap = time.Second
+)
+
+// A job is what sets one kind of call apart from another.
+type job interface {
+	// route returns the nodes that could answer. It returns nil if the call has
+	// ended, or must wait for a map or a lease.
+	route(c *Call) *group
+	frame(c *Call) []byte
+	// receive ends the call, or passes a refusal to Call.refused. It returns an
+	// error for a reply that makes no sense.
+	receive(c *Call, f flight, reply []byte) error
+}
+
+// A flight is an attempt that has not been answered.
+type flight struct {
+	attempt  int
+	group    *group
+	address  string
+	sent     time.Duration
+	resendAt time.Duration
+}
+
+// A Call is one request and all its attempts. Only one goroutine at a time may
+// use it. The wake function that it was started with must neither block nor call
+// the Session.
+type Call struct {
+	mailbox
+	session *Session
+	job     job
+	key     *wire.Credential
+	errand  bool
+	writes  bool // so the caller must be told if its outcome is in doubt
+	keyed   bool // an earlier request may have had its id
+	class   class
+	place   memory.Hash // the owner's, at the latest attempt
+	ticket  ticket
+
+	started, now time.Duration
+	polled       bool
+	budget       time.Duration // how much longer to keep trying
+	next         time.Duration // when to send another attempt
+	waiting      bool          // for a map or a lease
+	backoff      time.Duration
+	leisure      time.Duration // a backoff that would cost it nothing
+	resend       time.Duration // firstResend, or more for a scan
+
+	attempts int
+	disowned int // attempts whose key was refused
+	flights  []flight
+	tried    []string      // in this round
+	doubt    bool          // an attempt that is no longer in flight may have applied
+	obstacle *memory.Error // the latest reason for another attempt
+
+	done  bool
+	err   *memory.Error
+	reply Reply
+}
+
+func (s *Session) newCall(j job, wake func()) Call {
+	return Call{mailbox: mailbox{wake: wake}, session: s, job: j, key: s.config.Key, budget: s.config.Timeout, resend: firstResend}
+}
+
+// Poll takes the call as far as it can go, and reports whether it has ended. If
+// not, wake will be called when there is more to do. Polling early does no harm.
+//
+// When a read ends well, the last thing that Poll did was to find its results
+// still valid. Hand them on at once.
+func (c *Call) Poll() (done bool) {
+	s := c.session
+	for !c.done {
+		news := s.news.Load()
+		fresh := !c.polled
+		if c.readClock(); !fresh {
+			c.receiveAll()
+		}
+		if c.done {
+			break
+		}
+		switch {
+		case s.closed.Load() && !c.errand:
+			c.fail(memory.Errorf(memory.Unavailable, "the client has been closed"))
+		case c.budget <= 0:
+			c.giveUp()
+		case c.now >= c.next || c.waiting:
+			c.attempt()
+		}
+		if !c.done && s.sleep(c, min(c.next, c.now+c.budget), c.waiting, news) {
+			return false
+		}
+	}
+	return true
+}
+
+// Abort ends a call that is under way. Its error is OutcomeUnknown if it is a
+// write that may have been sent, and otherwise Unavailable.
+func (c *Call) Abort() {
+	if c.done {
+		return
+	}
+	c.readClock()
+	if c.receiveAll(); !c.done {
+		c.fail(memory.Errorf(memory.Unavailable, "the caller stopped waiting%s", c.lastObstacle()))
+	}
+}
+
+// Err returns why a call that has ended failed, or nil. The code is a public one.
+func (c *Call) Err() *memory.Error { return c.err }
+
+// Reply returns the answer to a call from Start that has ended well.
+func (c *Call) Reply() Reply { return c.reply }
+
+func (c *Call) readClock() {
+	now := c.session.host.Elapsed()
+	if !c.polled {
+		c.polled, c.started, c.now, c.next = true, now, now, now
+		c.dorm = &c.session.dorms[uint64(now)%dorms]
+	}
+	c.budget -= min(now-c.now, longestGap)
+	c.now = now
+}
+
+func (c *Call) attempt() {
+	if c.queued() {
+		c.next, c.waiting = c.now+patience, false
+		return
+	}
+	g := c.job.route(c)
+	if c.waiting = g == nil; c.waiting {
+		c.next = c.now + patience
+		return
+	}
+	address, ok := g.first(func(address string) bool {
+		return !slices.Contains(c.tried, address) &&
+			!slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address && c.now < f.resendAt })
+	})
+	if !ok {
+		c.session.suspectMap(unreachableMapGap)
+		c.rest()
+		return
+	}
+	if c.class != ungauged && c.attempts == 0 && !c.admit(address) {
+		return
+	}
+	resend := c.resend
+	for _, f := range c.flights {
+		if f.address == address {
+			resend *= 2
+		}
+	}
+
+	frame := c.job.frame(c)
+	if c.key != nil {
+		frame = wire.Keyed(c.key, frame)
+	}
+	c.attempts++
+	attempt := c.attempts
+	c.flights = append(c.flights, flight{attempt, g, address, c.now, c.now + resend})
+	c.tried = append(c.tried, address)
+	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
+	c.session.host.Send(address, frame, func(reply []byte, err error) {
+		c.session.deliver(c, arrival{attempt, reply, err})
+	})
+}
+
+// rest ends a round of attempts.
+func (c *Call) rest() {
+	limit := min(max(youngBackoff, (c.now-c.started)/8, c.leisure), maxBackoff)
+	c.backoff = min(max(2*c.backoff, minBackoff), limit)
+	if len(c.flights) > 0 {
+		c.backoff = max(limit, patience) // most likely the leader is at work on it
+	}
+	jitter := time.Duration(c.session.random() % uint64(c.backoff/2))
+	c.tried, c.next = c.tried[:0], c.now+c.backoff-jitter
+}
+
+// startOver sends a changed request at once, and forgets the attempts at the old one.
+func (c *Call) startOver() {
+	c.doubt = true
+	c.flights, c.tried, c.next = c.flights[:0], c.tried[:0], c.now
+}
+
+func (c *Call) receiveAll() {
+	for _, a := range c.collect() {
+		i := slices.IndexFunc(c.flights, func(f flight) bool { return f.attempt == a.attempt })
+		if i < 0 || c.done {
+			continue
+		}
+		f := c.flights[i]
+		c.flights = slices.Delete(c.flights, i, i+1)
+		if a.err == nil {
+			a.err = c.job.receive(c, f, a.reply)
+		}
+		if errors.Is(a.err, wire.ErrNotSent) && errors.Is(a.err, memory.TooLarge) {
+			c.fail(wire.ErrFrameTooLarge)
+		} else if a.err != nil {
+			c.doubt = c.doubt || !errors.Is(a.err, wire.ErrNotSent)
+			c.obstacle, c.next = memory.Errorf(memory.Unavailable, "node %s: %v", f.address, a.err), c.now
+		}
+	}
+}
+
+// refused acts on a refusal that speaks for one attempt alone.
+func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
+	switch err.Code {
+	case wire.NotLeader:
+		if f.group.hint(leader); leader != 0 && !slices.Contains(f.group.nodes, leader) {
+			c.session.suspectMap(misroutedMapGap) // the group has moved
+		}
+		c.next = c.now
+	case memory.OutcomeUnknown:
+		c.doubt, c.next = true, c.now
+	case memory.Unavailable:
+		c.next = c.now
+	case wire.Misrouted:
+		c.session.suspectMap(misroutedMapGap)
+		c.rest()
+	case memory.Unauthenticated: // one node may just not have heard of a new key
+		if c.next, c.disowned = c.now, c.disowned+1; c.disowned == 3 {
+			c.fail(err)
+		}
+	case wire.RateLimited:
+		c.fail(memory.Errorf(memory.Overloaded, "%s", err.Message))
+	case memory.Overloaded, wire.LeaseLapsed:
+		c.rest()
+	case memory.NeedsFloor:
+		// It takes a leader long enough for another attempt to have left. That one's
+		// answer will most likely lift the doubt.
+		if len(c.flights) > 0 && !c.doubt && c.now-c.started < firstResend {
+			c.rest()
+		} else {
+			c.fail(err)
+		}
+	default:
+		c.fail(err)
+	}
+	c.obstacle = err
+}
+
+func (c *Call) giveUp() {
+	code := memory.Unavailable
+	if c.obstacle != nil && c.obstacle.Code == memory.Overloaded {
+		code = memory.Overloaded
+	}
+	c.fail(memory.Errorf(code, "the cluster gave no answer in %s%s; check that a majority of its nodes are up, and try again",
+		(c.now - c.started).Round(100*time.Millisecond), c.lastObstacle()))
+}
+
+func (c *Call) lastObstacle() string {
+	if c.obstacle == nil {
+		return ""
+	}
+	return " (last: " + c.obstacle.Message + ")"
+}
+
+// inDoubt reports whether the call is a write that may have applied, or may yet.
+func (c *Call) inDoubt() bool { return c.writes && (c.doubt || len(c.flights) > 0) }
+
+// fail ends the call without the store's word on its outcome.
+func (c *Call) fail(err *memory.Error) {
+	switch {
+	case c.inDoubt():
+		err = memory.Errorf(memory.OutcomeUnknown, "this may have been applied: %s. To find out, read it back or repeat it under the same idempotency key", err.Message)
+	case c.keyed && mayFollowSuccess(err.Code):
+		err = memory.Errorf(err.Code, "%s. This request changed nothing, but an earlier one with its idempotency key may have", err.Message)
+	}
+	c.end(err)
+}
+
+// mayFollowSuccess reports whether a request can get the code although its id is
+// remembered, because the code comes before anyone has looked.
+func mayFollowSuccess(code memory.Code) bool {
+	return code == memory.Unavailable || code == memory.Overloaded || code == memory.BelowFloor
+}
+
+func (c *Call) end(err *memory.Error) {
+	c.ticket.release()
+	c.done, c.err = true, err
+}

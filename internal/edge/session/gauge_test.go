@@ -1,0 +1,177 @@
+package session
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A mill is a node that serves one read at a time, and its clients' gauges.
+type mill struct {
+	class      class
+	cost, link time.Duration
+	noisy      bool // one owner makes most calls, and its refusals are not counted
+	gauges     []gauges
+	now, free  time.Duration
+	queue      []milled
+}
+
+type milled struct {
+	ticket
+	sent, done time.Duration
+}
+
+func newMill(clients int) *mill {
+	return &mill{class: smallRead, cost: 100 * time.Microsecond, gauges: make([]gauges, clients)}
+}
+
+// offer sends a multiple of what the node can serve.
+func (m *mill) offer(load float64, length time.Duration) (served, refused int, slowest time.Duration) {
+	for i, end := 0, m.now+length; m.now < end; i, m.now = i+1, m.now+time.Duration(float64(m.cost)/load) {
+		for ; len(m.queue) > 0 && m.queue[0].done <= m.now; m.queue = m.queue[1:] {
+			call := m.queue[0]
+			call.observe(call.ahead, call.sent, call.done)
+			call.release()
+			served, slowest = served+1, max(slowest, call.done-call.sent)
+		}
+		place := memory.Hash{15: byte(i % 251)}
+		if m.noisy && i%8 != 0 {
+			place[15] = 255
+		}
+		if g := m.gauges[i%len(m.gauges)].admit("node", place, m.class, m.now); g.gauge != nil {
+			m.free = max(m.free, m.now) + m.cost
+			m.queue = append(m.queue, milled{g, m.now, m.free + m.link})
+		} else if place[15] != 255 {
+			refused++
+		}
+	}
+	return served, refused, slowest
+}
+
+func TestAFloodIsRefusedAndTheNodeStaysBusy(t *testing.T) {
+	for _, clients := range []int{1, 30} {
+		m := newMill(clients)
+		m.offer(0.5, time.Second)
+		if _, _, slowest := m.offer(3, 2*time.Second); slowest > wire.MaxValidity {
+			t.Errorf("%d clients: as the flood began a call took %v", clients, slowest)
+		}
+		if served, _, slowest := m.offer(3, 30*time.Second); served < 290_000 || slowest > wire.MaxValidity/3 {
+			t.Errorf("%d clients: %d of a possible 300,000 were served, the slowest in %v", clients, served, slowest)
+		}
+		m.offer(0.5, time.Second)
+		if _, refused, _ := m.offer(0.9, time.Second); refused > 0 {
+			t.Errorf("%d clients: %d were refused after the flood", clients, refused)
+		}
+	}
+}
+
+// Each of these has just a few calls under way, and hears from the node a few times a second.
+func TestAFleetOfModestClientsIsHeldBack(t *testing.T) {
+	m := newMill(2000)
+	m.offer(0.5, time.Second)
+	m.offer(3, 10*time.Second)
+	if served, _, slowest := m.offer(3, 20*time.Second); served < 195_000 || slowest > wire.MaxValidity*2/3 {
+		t.Errorf("%d of a possible 200,000 were served, the slowest in %v", served, slowest)
+	}
+	m.offer(0.5, 2*time.Second)
+	if _, refused, _ := m.offer(0.9, time.Second); refused > 0 {
+		t.Errorf("%d were refused after the flood", refused)
+	}
+}
+
+func TestLargeBatchesAreRefusedBeforeTheyTimeOut(t *testing.T) {
+	m := newMill(1)
+	m.class, m.cost = classify(slices.Repeat([]wire.Op{{Kind: wire.Put}}, 100)), 20*time.Millisecond
+	if served, _, slowest := m.offer(3, time.Minute); served < 2900 || slowest > DefaultTimeout/2 {
+		t.Errorf("%d of a possible 3,000 were served, the slowest in %v", served, slowest)
+	}
+}
+
+func TestASlowMomentCostsAModestClientNothing(t *testing.T) {
+	m := newMill(1)
+	m.cost = time.Millisecond
+	m.offer(0.02, time.Second)
+	m.link = 500 * time.Millisecond
+	if _, refused, _ := m.offer(0.02, 2*time.Second); refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+func TestABurstIsNoFlood(t *testing.T) {
+	m := newMill(1)
+	m.offer(0.5, time.Second)
+	_, inBurst, _ := m.offer(100, 5*time.Millisecond)
+	if _, after, _ := m.offer(0.5, 3*time.Second); inBurst+after > 0 {
+		t.Errorf("%d were refused in a burst of 5,000, and %d after it", inBurst, after)
+	}
+}
+
+func TestAStallOrASlowLinkIsNoFlood(t *testing.T) {
+	m := newMill(1)
+	m.offer(0.5, time.Second)
+	m.free = m.now + 1500*time.Millisecond
+	if _, refused, _ := m.offer(0.5, 5*time.Second); refused > 0 {
+		t.Errorf("%d were refused because of a stall", refused)
+	}
+	m.link = 200 * time.Millisecond
+	m.offer(0.5, 10*time.Second)
+	if _, refused, _ := m.offer(0.5, time.Second); refused > 0 {
+		t.Errorf("%d are still refused 10 s after the link got slow", refused)
+	}
+}
+
+func TestANoisyOwnerIsRefusedAlone(t *testing.T) {
+	m := newMill(1)
+	m.noisy = true
+	m.offer(3, 2*time.Second)
+	if served, refused, slowest := m.offer(3, 10*time.Second); refused > 0 || served < 95_000 || slowest > wire.MaxValidity/3 {
+		t.Errorf("%d of the others' calls were refused; %d of a possible 100,000 were served, the slowest in %v", refused, served, slowest)
+	}
+}
+
+func TestANodeThatIsAtWorkGetsNoMoreAttempts(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.attempts = nil
+	w.data = func(a attempt) outcome {
+		if a.Ops[0].Kind == wire.List {
+			return silence
+		}
+		return serve(a, "fresh")
+	}
+	lists := func() (n int) {
+		for _, a := range w.attempts {
+			if a.Ops[0].Kind == wire.List {
+				n++
+			}
+		}
+		return n
+	}
+	w.start(request(wire.List))
+	for i := range 14 {
+		if w.runFor(100 * ms); i == 8 {
+			equal(w, "attempts while it serves others", lists(), 1)
+		}
+		w.expect(request(wire.Get), "")
+	}
+	if lists() == 1 {
+		t.Error("a call that the node has lost was not sent again")
+	}
+}
+
+func TestALapsedReadIsNotRepeatedPastTheLimit(t *testing.T) {
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.data = func(a attempt) outcome { return serve(a, "fresh").delayed(2 * wire.DefaultValidity) }
+	first, second := w.start(request(wire.Get)), w.start(request(wire.Get))
+	w.runFor(ms)
+	g := w.session.gauges.of(w.last().address).of(smallRead)
+	g.limit.Store(1)
+	g.limitTo.Store(int64(w.now + limitLife))
+	w.expect(request(wire.Get), memory.Overloaded)
+	w.ends(first, memory.Overloaded)
+	w.ends(second, "")
+}

@@ -1,0 +1,149 @@
+package session
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The least time between two fetches of the map: when a node has said that it is
+// out of date, and when nodes are merely out of reach, as they would be if moved.
+const (
+	misroutedMapGap   = 25 * time.Millisecond
+	unreachableMapGap = time.Second
+)
+
+var (
+	errNoMap        = memory.Errorf(memory.Unavailable, "no node has sent the shard map")
+	errBadMap       = errors.New("its shard map does not cover every owner")
+	errOtherCluster = errors.New("it belongs to another cluster than the one first reached; open a new client")
+)
+
+// refresh is the state of the background fetch of the map.
+type refresh struct {
+	wanted bool
+	due    time.Duration
+	last   time.Duration // when the latest began
+	busy   bool
+}
+
+// Map returns the latest shard map. Its Version is zero until a node has answered.
+func (s *Session) Map() *wire.Map { return s.routes.Load().Map }
+
+// SetSeeds replaces the addresses that are asked for the map beside its members.
+func (s *Session) SetSeeds(seeds []string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if old := s.routes.Load(); old != nil {
+		s.routes.Store(newRoutes(old.Map, old.history, slices.Clone(seeds), old, s.random()))
+	} else {
+		s.routes.Store(newRoutes(&wire.Map{}, nil, slices.Clone(seeds), nil, s.random()))
+	}
+}
+
+// FetchMap returns a call that ends once some node has sent its map. Other calls
+// fetch the map by themselves when they need to.
+func (s *Session) FetchMap(wake func()) *Call { return new(s.newCall(mapJob{}, wake)) }
+
+// mappedRoutes returns the routes, or nil if the call must wait for the first map.
+func (c *Call) mappedRoutes() *routes {
+	routes := c.session.routes.Load()
+	if routes.Version == 0 {
+		c.session.suspectMap(misroutedMapGap)
+		c.obstacle = errNoMap
+		return nil
+	}
+	return routes
+}
+
+// suspectMap has the map fetched, once the gap has passed since the last time.
+func (s *Session) suspectMap(gap time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := &s.refresh; !r.busy && (!r.wanted || r.last+gap < r.due) {
+		r.wanted, r.due = true, r.last+gap
+		s.tickAt(r.due)
+	}
+}
+
+// tendMap starts a fetch if one is due, and returns when to look again.
+func (s *Session) tendMap(now time.Duration) time.Duration {
+	r := &s.refresh
+	switch {
+	case !r.wanted || s.closed.Load():
+		return never
+	case now < r.due:
+		return r.due
+	}
+	*r = refresh{busy: true, last: now}
+	s.run(s.FetchMap(nil), func(*memory.Error) { r.busy = false })
+	return never
+}
+
+type mapJob struct{}
+
+func (mapJob) route(c *Call) *group {
+	if c.session.closed.Load() {
+		c.end(errNoMap)
+		return nil
+	}
+	return c.session.routes.Load().anyNode
+}
+
+func (mapJob) frame(c *Call) []byte {
+	return wire.JSONFrame(wire.MapFrame, wire.MapRequest{Since: c.session.Map().Version})
+}
+
+func (mapJob) receive(c *Call, f flight, data []byte) error {
+	var reply wire.MapReply
+	switch err := json.Unmarshal(data, &reply); {
+	case err != nil:
+		return err
+	case reply.Err != nil:
+		c.refused(f, reply.Err, 0)
+		return nil
+	case reply.Delta == nil:
+		return errBadMap
+	}
+	// The time comes first: whoever finds a map may need it at once.
+	c.session.clock.observe(reply.Now, f.sent, c.now)
+	if err := c.session.install(&reply); err != nil {
+		return err
+	}
+	// Ask another node next time, in case this one is behind.
+	f.group.point((slices.Index(f.group.addresses, f.address) + 1) % len(f.group.addresses))
+	c.end(nil)
+	return nil
+}
+
+func (s *Session) install(reply *wire.MapReply) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	routes := s.routes.Load()
+	if routes.Version > 0 && reply.Delta.Hasher != routes.Hasher {
+		return errOtherCluster
+	}
+	m := routes.With(reply.Delta)
+	if len(m.Shards) == 0 || m.Shards[len(m.Shards)-1].Range.Last != wire.Everywhere.Last {
+		return errBadMap
+	}
+	if m != routes.Map {
+		history, err := rekey.NewHistory(m.OwnerRenames)
+		if err != nil {
+			return err
+		}
+		renamed := len(m.OwnerRenames) != len(routes.OwnerRenames)
+		if routes = newRoutes(m, history, routes.seeds, routes, s.random()); renamed {
+			routes.renamedAt = s.host.Elapsed()
+		}
+		s.routes.Store(routes)
+		s.announce()
+	}
+	routes.control.hint(reply.ControlLeader)
+	return nil
+}

@@ -1,0 +1,253 @@
+package session
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Request is an atomic list of operations on one owner's records.
+type Request struct {
+	Owner string
+	Ops   []wire.Op
+	Place memory.Hash // of ListOwners: where the page begins
+
+	// Version is the app version of the Caller that the request is made for. Zero
+	// is the process's own, whose lease is then kept until Close.
+	Version memory.Version
+	Caller  string
+
+	Validity       time.Duration // zero: short, unless replies have been slow
+	IdempotencyKey string
+	NotAfter       memory.Time // zero: wire.DefaultNotAfter from the first Poll
+	// ComputedEmbeddings leaves embeddings out of what a repeat must have in common with the first.
+	ComputedEmbeddings bool
+
+	// Decode, if set, turns a reply into the caller's own types, so that the
+	// validity is checked after that work. It runs again if the reply has lapsed.
+	Decode func(Reply) error
+
+	MaxReplyBytes int // of a request that only reads; 0 for no limit
+}
+
+// A Reply is a response that may be handed on. It has no Err, and one Result for
+// each Op, with Records in place of Ranked.
+type Reply struct {
+	*wire.Response
+	ValidUntil time.Duration // on Host.Elapsed; the end of time if the request only writes
+}
+
+// scanFactor is how many times longer than others a read that scans may take.
+const scanFactor = 6
+
+// overloadPatience is how long a read keeps trying a node that says it is overloaded.
+const overloadPatience = 250 * time.Millisecond
+
+var errMismatch = errors.New("the response does not fit the request")
+
+// A dataJob is a Request under way.
+type dataJob struct {
+	Request
+	call    Call
+	attempt wire.Request
+	ranking *ranking // while the content of a slow scan is being fetched
+	detour  *detour
+	scans   bool
+	renames int // of owners, that it has inquired about
+	relay   relay
+
+	// Room for what most calls need: one attempt at one operation.
+	flight   [1]flight
+	tried    [1]string
+	arrival  [1]arrival
+	response wire.Response
+	result   [1]wire.Result
+}
+
+// Start returns the call for a request. Nothing is sent before its first Poll.
+// The operations must not change until it has ended.
+func (s *Session) Start(r *Request, wake func()) *Call {
+	j := &dataJob{Request: *r, attempt: wire.Request{Owner: r.Owner, Ops: r.Ops, MaxReplyBytes: r.MaxReplyBytes}}
+	j.call = s.newCall(j, wake)
+	c := &j.call
+	c.flights, c.tried, c.arrivals = j.flight[:0], j.tried[:0], j.arrival[:0]
+	c.writes = j.attempt.Writes()
+	c.keyed = c.writes && r.IdempotencyKey != ""
+	c.class = classify(r.Ops)
+	if j.scans = c.class == ungauged && slices.ContainsFunc(r.Ops, scans); j.scans {
+		c.budget, c.resend = scanFactor*c.budget, scanFactor*c.resend
+	}
+	if err := checkSize(r); err != nil {
+		c.end(err)
+	}
+	return c
+}
+
+// scans reports whether the operation may have to look at all of an owner's rows.
+func scans(op wire.Op) bool {
+	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.List && len(op.Filter) > 0
+}
+
+// checkSize refuses what a node could not even read. All else is the node's to judge.
+func checkSize(r *Request) *memory.Error {
+	size := len(r.Owner)
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		size += len(op.Key) + len(op.Value) + len(op.Embedding) + len(op.Query) + len(op.Filter) + len(op.Cursor)
+		if err := cmp.Or(op.Namespace.Check(), op.Prefix.Check(), op.Suffix.Check()); err != nil {
+			return wire.InOp(err, i, len(r.Ops))
+		}
+	}
+	if size > wire.MaxRequestBytes {
+		return memory.Errorf(memory.TooLarge, "the request has over %d bytes; the limit is %d, and %d for one value", size, wire.MaxRequestBytes, memory.MaxValueBytes)
+	}
+	if r.Validity < 0 {
+		return memory.Errorf(memory.InvalidRequest, "the validity must be positive")
+	}
+	return wire.CheckOpCount(len(r.Ops))
+}
+
+func (j *dataJob) route(c *Call) *group {
+	routes := c.mappedRoutes()
+	if routes == nil {
+		return nil
+	}
+	token, ok := c.session.token(c, j.Version, j.Caller)
+	if !ok {
+		return nil
+	}
+	place := j.place(routes)
+	if place != c.place && c.inDoubt() {
+		// Ids are remembered by place, so the new one would take this for a first attempt.
+		// But an erase that is only waiting out earlier replies will yet be answered.
+		if !slices.ContainsFunc(c.flights, func(f flight) bool { return c.now < f.resendAt }) {
+			c.fail(memory.Errorf(memory.Unavailable, "a migration renamed the owner meanwhile"))
+		}
+		return nil
+	}
+	shard := j.detour.around(routes.shardOf(place), place)
+	c.place, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id
+	if !c.writes && j.attempt.Renews() {
+		var inTime bool
+		if j.attempt.NotAfter, inTime = j.relay.renewBy(c); !inTime {
+			c.fail(errLateRenewal)
+			return nil
+		}
+	}
+	if c.attempts == 0 {
+		j.attempt.Validity = j.firstValidity(c)
+		if c.writes {
+			j.identify(c, routes.Hasher)
+		}
+	}
+	if j.inquire(c, routes) {
+		return c.job.route(c)
+	}
+	return shard
+}
+
+func (j *dataJob) place(routes *routes) memory.Hash {
+	switch op := &j.Ops[0]; op.Kind {
+	case wire.ListOwners:
+		return j.Place
+	case wire.Locate, wire.GetPurge, wire.GetTraces:
+		return op.Row.Place
+	default:
+		return routes.placeOf(j.Owner)
+	}
+}
+
+// identify gives a write the id and not-after time that all its attempts share.
+func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
+	j.attempt.NotAfter = cmp.Or(j.NotAfter, j.relay.notAfter(c))
+	if !c.keyed {
+		c.session.host.Random(j.attempt.ID[:])
+		return
+	}
+	j.attempt.ID = hasher.Text("idempotency:" + j.IdempotencyKey)
+	ops := []byte("ops:")
+	for _, op := range j.Ops {
+		if j.ComputedEmbeddings {
+			op.Embedding = nil
+		}
+		ops = codec.Append(ops, &op)
+	}
+	digest := hasher.Text(string(ops))
+	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
+}
+
+func (j *dataJob) frame(*Call) []byte { return j.attempt.Frame() }
+
+func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
+	response := &j.response
+	if f.attempt == 1 {
+		response.Results = j.result[:0]
+	} else {
+		response = new(wire.Response) // a ranking may hold on to the first
+	}
+	if err := codec.Decode(reply, response); err != nil {
+		return err
+	}
+	c.session.clock.observe(response.Now, f.sent, c.now)
+	switch {
+	case response.Err != nil:
+		j.refused(c, f, response)
+		return nil
+	case len(response.Results) != len(j.Ops):
+		return errMismatch
+	}
+	if f.group.answeredBy(f.address); f.address == c.ticket.address {
+		if likely := c.ticket.observe(c.ticket.ahead, f.sent, c.now); likely > 0 && !c.writes {
+			c.session.link.observe(likely, c.now)
+		}
+	}
+	if j.attempt.Reads() && j.Ops[0].Kind != wire.GetPurge { // a receipt holds nothing that can lapse
+		return j.receiveContent(c, f, response)
+	}
+	written := Reply{response, never}
+	if err := j.decode(written); err != nil {
+		return err
+	}
+	c.succeed(written)
+	return nil
+}
+
+func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
+	switch err := response.Err; {
+	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
+		c.end(err)
+	case response.Heir != 0 && response.Heir != j.attempt.Shard:
+		j.followHeir(c, f, response.Heir)
+	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now-c.started > overloadPatience:
+		c.fail(err)
+	case err.Code == wire.Unconfirmed:
+		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", err.Message))
+	case err.Code == wire.TooLate && j.NotAfter != 0:
+		c.fail(memory.Errorf(memory.Conflict, "its not-after time, %s, has passed", j.NotAfter))
+	case err.Code == wire.TooLate:
+		c.fail(memory.Errorf(memory.Unavailable, "it did not reach the log within %s of its arrival; try again", wire.DefaultNotAfter))
+	default:
+		if err.Code == wire.LeaseLapsed {
+			c.session.doubtLease(j.attempt.Lease)
+		}
+		c.refused(f, err, response.Leader)
+	}
+}
+
+func (j *dataJob) decode(reply Reply) error {
+	if j.Decode == nil {
+		return nil
+	}
+	return j.Decode(reply)
+}
+
+func (c *Call) succeed(reply Reply) {
+	c.reply = reply
+	c.end(nil)
+}

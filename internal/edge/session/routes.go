@@ -1,0 +1,104 @@
+package session
+
+import (
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// routes is a shard map made ready for use. Only the hints in it ever change.
+type routes struct {
+	*wire.Map
+	cluster   uint64 // Map.Cluster, worked out once
+	history   *rekey.History
+	seeds     []string
+	renamedAt time.Duration // when the session heard of the latest rename of owners
+
+	shards  []*group // in the order of Map.Shards
+	control *group
+	anyNode *group // the seeds and the members
+}
+
+// A group is nodes of which one can answer, with a hint as to which.
+type group struct {
+	id        wire.GroupID
+	nodes     []wire.NodeID // empty where nodes are known only by address
+	addresses []string
+	leader    atomic.Int32 // an index
+}
+
+// newRoutes keeps the hints of the old routes. It searches for any node in a random
+// order, so that a fleet does not all ask the first, and because addresses that sort
+// together are often in one zone, and fail together.
+func newRoutes(m *wire.Map, history *rekey.History, seeds []string, old *routes, random uint64) *routes {
+	r := &routes{Map: m, cluster: m.Cluster(), history: history, seeds: seeds, control: newGroup(m, wire.ControlGroup, m.ControlGroup().Holders())}
+	for _, shard := range m.Shards {
+		r.shards = append(r.shards, newGroup(m, shard.ID, shard.Holders()))
+	}
+
+	addresses := slices.Clone(seeds)
+	for _, member := range m.Members {
+		if !member.Lost {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	slices.Sort(addresses)
+	addresses = slices.Compact(addresses)
+	rand.New(rand.NewPCG(random, 0)).Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
+	r.anyNode = &group{addresses: addresses}
+
+	if old != nil && old.Version > 0 {
+		r.renamedAt = old.renamedAt
+		r.control.follow(old.control)
+		for i, shard := range m.Shards {
+			r.shards[i].follow(old.shards[old.IndexAt(shard.Range.First)])
+		}
+	}
+	return r
+}
+
+func newGroup(m *wire.Map, id wire.GroupID, nodes []wire.NodeID) *group {
+	g := &group{id: id}
+	for _, node := range nodes {
+		if member := m.Member(node); member != nil && !member.Lost {
+			g.nodes, g.addresses = append(g.nodes, node), append(g.addresses, member.Address)
+		}
+	}
+	return g
+}
+
+func (r *routes) placeOf(owner string) memory.Hash { return r.Placer().Owner(r.history.Root(owner)) }
+
+func (r *routes) shardOf(place memory.Hash) *group { return r.shards[r.IndexAt(place.Point())] }
+
+// first returns the first usable address, starting from the likely leader.
+func (g *group) first(usable func(address string) bool) (string, bool) {
+	leader := int(g.leader.Load())
+	for i := range g.addresses {
+		if address := g.addresses[(leader+i)%len(g.addresses)]; usable(address) {
+			return address, true
+		}
+	}
+	return "", false
+}
+
+func (g *group) hint(leader wire.NodeID) { g.point(slices.Index(g.nodes, leader)) }
+
+func (g *group) answeredBy(address string) { g.point(slices.Index(g.addresses, address)) }
+
+func (g *group) follow(old *group) {
+	if len(old.nodes) > 0 {
+		g.hint(old.nodes[old.leader.Load()])
+	}
+}
+
+func (g *group) point(i int) {
+	if i >= 0 && int32(i) != g.leader.Load() {
+		g.leader.Store(int32(i))
+	}
+}

@@ -1,0 +1,184 @@
+// Package session is a reader/writer process without its I/O: it finds an
+// owner's leader, holds the leases, retries, says honestly what became of a
+// write, and reads again when a reply has lapsed.
+//
+// Each request is a Call, which its owner steps with Poll whenever it is woken:
+//
+//	call := s.Start(&request, wake)
+//	for !call.Poll() {
+//		// wait for wake
+//	}
+//	// call.Err(), call.Reply()
+//
+// So all of a call's work, from encoding to the last check of its validity, runs
+// on the owner's goroutine, and a simulator can pause it between any two steps.
+// Leases and the shard map are looked after by Tick.
+package session
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Host is a Session's clock, randomness and network. It must be safe for every
+// goroutine that uses the Session.
+type Host interface {
+	// Elapsed is monotonic and counts pauses.
+	Elapsed() time.Duration
+	Random(b []byte)
+	// Send delivers the frame at most once, without blocking, and calls done at
+	// most once. The error is wire.ErrNotSent only if the frame will never arrive.
+	Send(address string, frame []byte, done func(reply []byte, err error))
+	// Alarm asks for Tick after a delay, in place of any earlier request. It must
+	// not call the Session itself. A host that ticks every few milliseconds may
+	// ignore it.
+	Alarm(after time.Duration)
+}
+
+// DefaultTimeout is how long a call keeps trying.
+const DefaultTimeout = 10 * time.Second
+
+// Config says who a Session is.
+type Config struct {
+	Seeds    []string // addresses of nodes to ask for the map
+	Process  string
+	Key      *wire.Credential // nil: none is presented
+	Versions memory.Versions
+	Timeout  time.Duration // zero is DefaultTimeout
+}
+
+const (
+	never = time.Duration(math.MaxInt64)
+	// alarmSlack lets calls that are due at nearly the same time share a Tick.
+	alarmSlack = 2 * time.Millisecond
+)
+
+// A Session is safe for concurrent use, but Tick must not overlap itself.
+type Session struct {
+	config Config
+	host   Host
+
+	// What every call reads, and so takes no lock.
+	routes atomic.Pointer[routes]
+	clock  clusterClock
+	link   linkSpeed
+	gauges gauges
+	closed atomic.Bool
+	own    atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt
+	alarm  atomic.Int64               // when Tick is next asked for; changed under the lock
+	news   atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
+
+	dorms [dorms]dorm
+
+	mu       sync.Mutex
+	leases   []*lease
+	refresh  refresh
+	errands  []*errand // changed only by Tick
+	onClosed func()
+}
+
+// New returns a Session that has sent nothing yet.
+func New(config Config, host Host) *Session {
+	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
+	s := &Session{config: config, host: host}
+	s.alarm.Store(int64(never))
+	s.SetSeeds(config.Seeds)
+	return s
+}
+
+// Close fails the calls under way and releases the leases. It calls closed, which
+// must not call the Session, from the Tick that finds nothing left to do.
+func (s *Session) Close(closed func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed.Store(true)
+	s.onClosed = closed
+	s.news.Add(1)
+	s.wakeIf(func(*Call) bool { return true })
+	s.tickAt(0)
+}
+
+// An errand is a call that the Session makes for itself.
+type errand struct {
+	call *Call
+	then func(err *memory.Error) // runs under the lock
+}
+
+// run starts an errand. Only Tick calls it, and holds the lock.
+func (s *Session) run(call *Call, then func(err *memory.Error)) {
+	call.errand, call.wake = true, func() { s.tickAt(0) }
+	s.errands = append(s.errands, &errand{call, then})
+}
+
+// Tick wakes the calls whose time has come, and keeps the leases and the map fresh.
+func (s *Session) Tick() {
+	now := s.host.Elapsed()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.alarm.Store(0) // until the next one is worked out below, there is no need to ask
+	s.wakeIf(func(c *Call) bool { return c.due <= now })
+
+	for {
+		next := min(s.tendLeases(now), s.tendMap(now))
+		i := slices.IndexFunc(s.errands, func(e *errand) bool { return !e.call.asleep() })
+		if i < 0 {
+			s.setNextAlarm(now, next)
+			break
+		}
+		e := s.errands[i]
+		s.mu.Unlock()
+		done := e.call.Poll()
+		s.mu.Lock()
+		if done {
+			s.errands = slices.Delete(s.errands, i, i+1)
+			e.then(e.call.err)
+		}
+	}
+
+	if s.onClosed != nil && len(s.errands) == 0 {
+		s.onClosed()
+		s.onClosed = nil
+	}
+}
+
+func (s *Session) setNextAlarm(now, next time.Duration) {
+	s.alarm.Store(int64(never))
+	if next = min(next, s.firstDue()); next < never {
+		s.tickAt(max(next, now+alarmSlack))
+	}
+}
+
+func (s *Session) needTick(at time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.tickAt(at)
+}
+
+// tickAt makes sure of a Tick by the given time. Under steady load an earlier one
+// is nearly always due, so calls set no timers. The lock is held.
+func (s *Session) tickAt(at time.Duration) {
+	if at < time.Duration(s.alarm.Load()) {
+		s.alarm.Store(int64(at))
+		s.host.Alarm(max(at-s.host.Elapsed(), 0))
+	}
+}
+
+// announce wakes the calls that wait for a map or a lease. The lock is held.
+func (s *Session) announce() {
+	s.news.Add(1)
+	s.wakeIf(func(c *Call) bool { return c.parked })
+}
+
+func (s *Session) random() uint64 {
+	var b [8]byte
+	s.host.Random(b[:])
+	return binary.LittleEndian.Uint64(b[:])
+}

@@ -1,0 +1,119 @@
+package disk
+
+import (
+	"errors"
+	"iter"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+)
+
+// A batch is a list of writes. If it scans, or reads when it has grown long, it
+// also copies them into an indexed batch of Pebble's, which is never committed.
+//
+// It holds nothing open between calls, so it may be dropped without a commit.
+type batch struct {
+	store   *Store
+	writes  *writes
+	indexed *pebble.Batch
+	copied  int // writes
+}
+
+// maxSearched is the longest list that a get looks through.
+const maxSearched = 2048
+
+var spareLists = sync.Pool{New: func() any { return new(writes) }}
+
+// Batch implements kv.Store.
+func (s *Store) Batch() kv.Batch { return &batch{store: s, writes: spareLists.Get().(*writes)} }
+
+func (b *batch) index() *pebble.Batch {
+	if b.indexed == nil {
+		b.store.drain()
+		b.indexed = b.store.db.NewIndexedBatch()
+	}
+	for _, w := range b.writes.list[b.copied:] {
+		b.store.blow(b.writes.copyTo(b.indexed, w))
+	}
+	b.copied = len(b.writes.list)
+	return b.indexed
+}
+
+func (b *batch) Get(key []byte) []byte {
+	s := b.store
+	switch {
+	case s.Err() != nil:
+		return nil
+	case layout.IsEntry(key):
+		return s.entry(key)
+	case len(b.writes.list) > maxSearched:
+		return s.get(b.index(), key)
+	}
+	hash := hashOf(key)
+	if value, found := b.writes.lookup(hash, key); found {
+		return value
+	}
+	return s.getFiltered(hash, key)
+}
+
+// get returns a copy of what Pebble has under a key.
+func (s *Store) get(from pebble.Reader, key []byte) []byte {
+	value, pin, err := from.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if value = s.keep(value, err); err == nil {
+		s.blow(pin.Close())
+	}
+	return value
+}
+
+func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
+	return b.store.withEntries(span, func(yield func(key, value []byte) bool) {
+		if !isEmpty(span) && b.store.Err() == nil {
+			b.store.scan(b.index(), span)(yield)
+		}
+	})
+}
+
+// scan yields what Pebble has in a span.
+func (s *Store) scan(from pebble.Reader, span kv.Span) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		it, err := from.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+		if err == nil {
+			s.walk(it, span, yield)
+			err = it.Close()
+		}
+		s.blow(err)
+	}
+}
+
+func (b *batch) Set(key, value []byte) { b.writes.add(setKey, hashOf(key), key, value) }
+func (b *batch) Delete(key []byte)     { b.writes.add(deleteKey, hashOf(key), key, nil) }
+
+func (b *batch) DeleteSpan(span kv.Span) {
+	if !isEmpty(span) {
+		b.writes.add(deleteSpan, 0, span.Start, span.End)
+	}
+}
+
+func (b *batch) Reset() {
+	if b.writes.reset(); b.indexed != nil {
+		b.store.blow(b.indexed.Close())
+		b.indexed, b.copied = nil, 0
+	}
+}
+
+func (b *batch) Commit() error {
+	s := b.store
+	if s.Err() == nil && len(b.writes.list) > 0 {
+		s.commit(b.writes)
+	}
+	b.Reset()
+	spareLists.Put(b.writes)
+	b.writes = nil // it goes on to another batch
+	return s.Err()
+}

@@ -1,0 +1,127 @@
+// Package disk is a kv.Store on a commit log and Pebble.
+//
+// A commit is appended to the log, and a sync touches nothing else. Raft entries
+// stay there (entries.go). All other writes go on to Pebble in sorted bulk
+// (pending.go), and are replayed after a crash unless it has flushed them.
+//
+// The store is fail-stop. At the first failed write, sync or read it stops
+// changing the disk, which is then as a crash would have left it, and every
+// later call returns that failure.
+//
+// Keys that start with a zero byte are the store's own.
+package disk
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+)
+
+// Options tune a Store. The zero value is ready to use.
+type Options struct {
+	// CacheBytes bounds the memory for cached blocks and unflushed writes.
+	CacheBytes int64
+	Logger     *slog.Logger
+	// FS is the file system, if not the operating system's.
+	FS vfs.FS
+}
+
+const defaultCacheBytes = 512 << 20
+
+// A Store is an open directory.
+type Store struct {
+	*fuse
+	db      *pebble.DB
+	log     commitLog
+	entries entries
+	pending pending
+	filter  filter
+
+	drainer, syncer, shedder, reader worker
+	shedding                         sync.Mutex
+}
+
+var _ kv.Store = (*Store)(nil)
+
+// Open opens the store in dir, or makes an empty one. All that it finds there
+// is durable by the time it returns.
+func Open(dir string, opts Options) (*Store, error) {
+	s := &Store{fuse: newFuse(), entries: newEntries(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
+	o := s.pebbleOptions(opts)
+	s.log = commitLog{fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
+	o.FS = pebbleFS{o.FS, &s.log}
+	s.filter = newFilter(o.CacheSize / 32)
+	s.reader.work = s.readFamilies
+	s.drainer.work = s.drain
+	s.syncer.work = func() { s.blow(s.log.sync()) }
+	s.shedder.work = func() { s.blow(s.shedOldFiles()) }
+	err := s.await(func() (err error) {
+		if s.db, err = pebble.Open(dir, o); err != nil {
+			return err
+		}
+		if err = s.recover(); err != nil {
+			return errors.Join(err, s.db.Close(), s.log.close())
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.shedder.wake() // every start begins a file
+	return s, nil
+}
+
+func (s *Store) pebbleOptions(opts Options) *pebble.Options {
+	cacheBytes := cmp.Or(opts.CacheBytes, defaultCacheBytes)
+	logger := cmp.Or(opts.Logger, slog.Default())
+	o := &pebble.Options{
+		// Named, so that a newer Pebble never writes what an older binary cannot read.
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		FS:                 fusedFS{cmp.Or(opts.FS, vfs.Default), s.fuse},
+		Logger:             fusedLogger{logger, s.fuse},
+		EventListener: &pebble.EventListener{
+			BackgroundError: s.blow, // Pebble would retry for ever
+			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				logger.Warn("writes wait for the disk to catch up", "reason", info.Reason)
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
+		},
+		Comparer:     Comparer,
+		DisableWAL:   true,
+		CacheSize:    cacheBytes,
+		MemTableSize: uint64(min(max(cacheBytes/8, 256<<10), 64<<20)),
+		// A stalled commit stalls the node's heartbeats too, so stall late.
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+		// Every flush spans the whole key space, so each compaction of level 0
+		// rewrites all of the level below. Let several flushes share it.
+		L0CompactionThreshold: 8,
+	}
+	o.Experimental.SpanPolicyFunc = keepValuesInline
+	o.TargetFileSizes[0] = int64(o.MemTableSize / 4)
+	// The other levels inherit these. A block holds about one page of a list.
+	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
+	return o
+}
+
+// Sync implements kv.Store.
+func (s *Store) Sync() error { return s.await(s.log.sync) }
+
+// Close syncs and closes the store. No snapshot may be open, and no call under way.
+func (s *Store) Close() error {
+	return s.await(func() error {
+		s.reader.stop()
+		s.drainer.stop()
+		s.syncer.stop()
+		s.shedder.stop()
+		return errors.Join(s.log.sync(), s.db.Close(), s.log.close())
+	})
+}

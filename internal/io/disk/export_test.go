@@ -1,0 +1,17 @@
+package disk
+
+import (
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+)
+
+// Flush moves the store's writes from memory into tables.
+func Flush(s *Store) error {
+	s.drain()
+	return s.await(s.db.Flush)
+}
+
+// KnownAbsent reports whether a get of the key would be answered by the filter.
+func KnownAbsent(s *Store, key []byte) bool { return s.filter.lacks(layout.Family(key), hashOf(key)) }
+
+// ReadFamilies does the filter's background work.
+func ReadFamilies(s *Store) { s.readFamilies() }

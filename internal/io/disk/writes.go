@@ -1,0 +1,127 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"hash/maphash"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+)
+
+// writes is a list of changes. Its data is their form in the commit log: for
+// each, the kind, the lengths of the key and the value, and those two.
+type writes struct {
+	list []write
+	data []byte
+}
+
+type write struct {
+	hash               uint64 // of the key
+	start, keyEnd, end uint32
+	kind               kind
+}
+
+type kind uint8
+
+const (
+	setKey kind = 1 + iota
+	deleteKey
+	deleteSpan // from the key to the value
+)
+
+var keySeed = maphash.MakeSeed()
+
+func hashOf(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
+
+func (ws *writes) add(k kind, hash uint64, key, value []byte) {
+	ws.data = binary.AppendUvarint(binary.AppendUvarint(append(ws.data, byte(k)), uint64(len(key))), uint64(len(value)))
+	start := len(ws.data)
+	ws.data = append(append(ws.data, key...), value...)
+	ws.list = append(ws.list, write{hash, uint32(start), uint32(start + len(key)), uint32(len(ws.data)), k})
+}
+
+var errUnknownWrite = errors.New("it holds a write that this binary cannot read")
+
+// parse replaces the list with the one in data, which it keeps.
+func (ws *writes) parse(data []byte) error {
+	ws.list, ws.data = ws.list[:0], data
+	for at := 0; at < len(data); {
+		k := kind(data[at])
+		at++
+		var lengths [2]int
+		for i := range lengths {
+			length, n := binary.Uvarint(data[at:])
+			if n <= 0 || length > uint64(len(data)) {
+				return errUnknownWrite
+			}
+			lengths[i], at = int(length), at+n
+		}
+		keyEnd, end := at+lengths[0], at+lengths[0]+lengths[1]
+		if k < setKey || k > deleteSpan || end > len(data) {
+			return errUnknownWrite
+		}
+		ws.list = append(ws.list, write{hashOf(data[at:keyEnd]), uint32(at), uint32(keyEnd), uint32(end), k})
+		at = end
+	}
+	return nil
+}
+
+func (ws *writes) key(w write) []byte   { return ws.data[w.start:w.keyEnd] }
+func (ws *writes) value(w write) []byte { return ws.data[w.keyEnd:w.end] }
+func (ws *writes) span(w write) kv.Span { return kv.Span{Start: ws.key(w), End: ws.value(w)} }
+
+func (ws *writes) setsEntry(w write) bool { return w.kind == setKey && layout.IsEntry(ws.key(w)) }
+
+// changes reports whether a write sets or deletes the key.
+func (ws *writes) changes(w write, hash uint64, key []byte) bool {
+	if w.kind == deleteSpan {
+		return ws.span(w).Contains(key)
+	}
+	return w.hash == hash && bytes.Equal(ws.key(w), key)
+}
+
+// leaves returns a copy of what a write leaves under its keys.
+func (ws *writes) leaves(w write) []byte {
+	if w.kind != setKey {
+		return nil
+	}
+	return bytes.Clone(ws.value(w))
+}
+
+// lookup returns what the writes leave under a key, if any changes it.
+func (ws *writes) lookup(hash uint64, key []byte) (value []byte, found bool) {
+	for _, w := range slices.Backward(ws.list) {
+		if ws.changes(w, hash, key) {
+			return ws.leaves(w), true
+		}
+	}
+	return nil, false
+}
+
+func (ws *writes) copyTo(b *pebble.Batch, w write) error {
+	switch w.kind {
+	case deleteKey:
+		return b.Delete(ws.key(w), nil)
+	case deleteSpan:
+		return b.DeleteRange(ws.key(w), ws.value(w), nil)
+	default:
+		return b.Set(ws.key(w), ws.value(w), nil)
+	}
+}
+
+// maxSpareBytes is the largest buffer that is kept for its next use.
+const maxSpareBytes = 4 << 20
+
+func emptied(buffer []byte) []byte {
+	if cap(buffer) > maxSpareBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+func (ws *writes) reset() { ws.list, ws.data = ws.list[:0], emptied(ws.data) }

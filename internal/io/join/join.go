@@ -1,0 +1,171 @@
+// Package join gets a node that is no founder its id, and keeps that in the node's
+// directory. The file lies beside the store, so a node whose store is discarded
+// comes back as itself.
+package join
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/server"
+	"github.com/lanternway/lethe/internal/io/transport"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	// A new node waits firstTry for the cluster. One that has its id starts after
+	// laterTry whatever the answer, since the cluster may be waiting for it.
+	firstTry = 30 * time.Second
+	laterTry = time.Second
+)
+
+// Config is what the operator says of the node.
+type Config struct {
+	Dir     string
+	Cluster client.Options // some of its nodes, and this one's credentials
+	Listen  string
+	Address string // at which others reach it
+	Zone    string
+	ID      wire.NodeID // to take a member's place; otherwise zero
+	Logger  *slog.Logger
+}
+
+// A Seat is a node's place in a cluster.
+type Seat struct {
+	Ticket   uint64        `json:"ticket"` // alone until the control group has answered
+	ID       wire.NodeID   `json:"id,omitempty"`
+	Cluster  string        `json:"cluster,omitempty"`
+	Contacts []wire.Member `json:"contacts,omitempty"` // the members, as last heard of
+}
+
+func seatFile(dir string) string { return filepath.Join(dir, "member.json") }
+
+// Take returns the node's seat, and asks the cluster for one if the directory has
+// none. It goes on checking the address in the map until that succeeds or ctx ends.
+func Take(ctx context.Context, cfg Config) (*Seat, error) {
+	lock, err := host.LockDir(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	seat, err := load(cfg)
+	if err != nil {
+		return nil, err
+	}
+	// A node that could not start must not be made a member.
+	listener, err := transport.Listen(ctx, cfg.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("%w; free that address, or give another in --listen", err)
+	}
+	listener.Close()
+
+	if seat.Cluster == "" {
+		// The ticket is saved first, so that a crash does not cost the cluster an id.
+		if err := seat.save(cfg.Dir); err != nil {
+			return nil, err
+		}
+		if err := seat.announce(ctx, cfg, firstTry); err != nil {
+			return nil, fmt.Errorf("cannot join the cluster at %v: %w", cfg.Cluster.Nodes, err)
+		}
+		cfg.Logger.Info("joined the cluster", "node", seat.ID)
+	} else if err := seat.announce(ctx, cfg, laterTry); passing(err) {
+		go func(seat Seat) {
+			for ctx.Err() == nil && passing(seat.announce(ctx, cfg, firstTry)) {
+				time.Sleep(laterTry)
+			}
+		}(*seat)
+	} else if err != nil && !passing(err) {
+		return nil, err
+	}
+	return seat, seat.save(cfg.Dir)
+}
+
+func passing(err error) bool {
+	return errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOutcomeUnknown) ||
+		errors.Is(err, client.ErrOverloaded) || errors.Is(err, context.DeadlineExceeded)
+}
+
+func load(cfg Config) (*Seat, error) {
+	seat := &Seat{Ticket: rand.Uint64()>>11 | 1} // any reader of JSON keeps 53 bits
+	_, noStore := os.Stat(server.StoreDir(cfg.Dir))
+	switch data, err := os.ReadFile(seatFile(cfg.Dir)); {
+	case errors.Is(err, fs.ErrNotExist) && noStore == nil && cfg.ID == 0:
+		return nil, fmt.Errorf("%s holds the store of a node that did not join from it; add that node's --id, or give an empty --dir", cfg.Dir)
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return nil, err
+	case json.Unmarshal(data, seat) != nil:
+		return nil, fmt.Errorf("%s is damaged; remove it, and start the node with its --id", seatFile(cfg.Dir))
+	case cfg.ID != 0 && seat.ID != 0 && cfg.ID != seat.ID:
+		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", seat.ID, cfg.ID)
+	}
+	return seat, nil
+}
+
+func (s *Seat) save(dir string) error {
+	if err := server.WriteSynced(seatFile(dir)+".new", string(wire.JSON(s))); err != nil {
+		return err
+	}
+	return os.Rename(seatFile(dir)+".new", seatFile(dir))
+}
+
+// listed reports whether the map has the node where it is.
+func (s *Seat) listed(cfg Config) bool {
+	m := (&wire.Map{Members: s.Contacts}).Member(s.ID)
+	return m != nil && m.Address == cfg.Address && m.Zone == cmp.Or(cfg.Zone, m.Zone)
+}
+
+// announce learns who the members are, and tells the control group of this node
+// if it has to be told.
+func (s *Seat) announce(ctx context.Context, cfg Config, limit time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, limit+time.Second)
+	defer cancel()
+	cfg.Cluster.Timeout = limit
+	c, err := client.Dial(ctx, cfg.Cluster)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	if s.Cluster != "" && s.Cluster != c.ClusterID() {
+		return fmt.Errorf("%s belongs to another cluster than the one at %v; correct --join, or give an empty --dir", cfg.Dir, cfg.Cluster.Nodes)
+	}
+	s.Contacts = c.Members()
+	if s.listed(cfg) {
+		return nil
+	}
+	self := wire.Member{ID: cmp.Or(s.ID, cfg.ID), Address: cfg.Address, Zone: cfg.Zone, Ticket: s.Ticket}
+	if err := refuseTwin(ctx, c, self); err != nil {
+		return err
+	}
+	status, err := c.JoinNode(ctx, self)
+	if err == nil {
+		s.ID, s.Cluster = status.ID, c.ClusterID()
+	}
+	return err
+}
+
+// refuseTwin keeps a second process from taking the id of one that runs.
+func refuseTwin(ctx context.Context, c *client.Client, self wire.Member) error {
+	ctx, cancel := context.WithTimeout(ctx, laterTry/2)
+	defer cancel()
+	for _, member := range c.Members() {
+		if member.ID != self.ID || member.Address == self.Address {
+			continue
+		}
+		if state, err := c.Node(ctx, member.Address); err == nil && state.Node == self.ID {
+			return fmt.Errorf("node %d is running at %s; stop it first, or join from an empty directory without --id", self.ID, member.Address)
+		}
+	}
+	return nil
+}

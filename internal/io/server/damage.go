@@ -1,0 +1,97 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/node"
+)
+
+// StoreDir returns where in a node's directory its store is.
+func StoreDir(dir string) string { return filepath.Join(dir, "store") }
+
+// damageFile says why the store must not be used again. Without it a supervisor
+// would restart the node, which would serve until it met the damage once more.
+func damageFile(dir string) string { return filepath.Join(dir, "damaged") }
+
+// advise adds the way out to the error that stopped a node, and records damage.
+func advise(dir string, err error) error {
+	switch {
+	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, node.ErrDiverged):
+		return errors.Join(damaged(dir, err), WriteSynced(damageFile(dir), err.Error()))
+	case errors.Is(err, disk.ErrFull):
+		return fmt.Errorf("%w\nNothing that was acknowledged is lost. Make room for %s and start the node again", err, dir)
+	case errors.Is(err, disk.ErrFailed):
+		return fmt.Errorf("%w\nMend the cause and start the node again. If the disk is bad, start it on an empty directory: it rebuilds from its peers", err)
+	}
+	return err
+}
+
+func damaged(dir string, cause error) error {
+	return fmt.Errorf("%w\nThis store cannot be trusted. While the other nodes are up, run `lethe node discard --dir %s` "+
+		"and start the node again: it rebuilds from its peers", cause, dir)
+}
+
+func refuseDamaged(dir string) error {
+	cause, err := os.ReadFile(damageFile(dir))
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	}
+	return damaged(dir, fmt.Errorf("the node last stopped because %s", cause))
+}
+
+// Discard deletes a stopped node's store, so that the node rebuilds it from its
+// peers. Unless forced, it refuses a store that was not found damaged.
+func Discard(dir string, force bool) error {
+	_, noStore := os.Stat(StoreDir(dir))
+	_, noDamage := os.Stat(damageFile(dir))
+	if noStore != nil && noDamage != nil {
+		return fmt.Errorf("%s holds no store; give the node's --dir", dir)
+	}
+	lock, err := host.LockDir(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if noDamage != nil {
+		if !force {
+			return fmt.Errorf("the node has found no damage in %s; to delete its copy of the data anyway, add --force", dir)
+		}
+		// An interrupted discard must not leave half a store that looks sound.
+		if err := WriteSynced(damageFile(dir), "its store was being discarded"); err != nil {
+			return err
+		}
+	}
+	// The files are deleted, not set aside: no later erase would reach them.
+	if err := os.RemoveAll(StoreDir(dir)); err != nil {
+		return err
+	}
+	if err := syncFile(dir); err != nil {
+		return err
+	}
+	return os.Remove(damageFile(dir))
+}
+
+// WriteSynced writes a small file, and returns once it is durable.
+func WriteSynced(path, text string) error {
+	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
+		return err
+	}
+	return errors.Join(syncFile(path), syncFile(filepath.Dir(path)))
+}
+
+func syncFile(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}

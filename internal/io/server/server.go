@@ -1,0 +1,141 @@
+// Package server runs a storage node on a real disk, network and clock.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"github.com/lanternway/lethe/internal/io/bucket"
+	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/metrics"
+	"github.com/lanternway/lethe/internal/io/transport"
+	"github.com/lanternway/lethe/internal/io/witness"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// handOverLimit bounds a planned stop. A node with no one to hand over to waits
+// this long.
+const handOverLimit = 5 * time.Second
+
+// Config is a node and where it lives.
+type Config struct {
+	Node        node.Config
+	Dir         string
+	Listen      string
+	TLS         *certs.Bundle // nil for none
+	WitnessDir  string        // empty for the machine's memory file system
+	MemoryBytes int64
+	Metrics     *metrics.Node // may be nil
+	Faults      Faults
+}
+
+// Run serves until the node fails, or until ctx ends and it has handed its work
+// over. The process must then exit. Run leaves the store as a kill would, so
+// that there is one way to stop and one to recover, and both are always in use.
+func Run(ctx context.Context, cfg Config) error {
+	lock, err := host.LockDir(cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := refuseDamaged(cfg.Dir); err != nil {
+		return err
+	}
+	return advise(cfg.Dir, serve(ctx, cfg))
+}
+
+func serve(ctx context.Context, cfg Config) error {
+	listener, err := transport.Listen(ctx, cfg.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; free that address, or give another in --peers and --listen", err)
+	}
+	counter, err := openWitness(cfg)
+	if err != nil {
+		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)
+	}
+	shares := divide(cfg.MemoryBytes)
+	cfg.Node.OpenTarget = new(bucket.Cache).Open
+	cfg.Node.CacheBytes = shares.owners
+	cfg.Node.Cores = runtime.GOMAXPROCS(0)
+	if cfg.Metrics != nil {
+		cfg.Node.Observer = cfg.Metrics.Observe
+	}
+	debug.SetMemoryLimit(shares.heap)
+	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, Logger: cfg.Node.Logger})
+	if err != nil {
+		return err
+	}
+	m := newMachine(cfg.Faults)
+	m.peers.TLS = cfg.TLS.ToNodes()
+
+	// The node runs apart, because a failed disk may never let it return.
+	stopped := make(chan error, 1)
+	go func() {
+		n, err := node.Open(cfg.Node, m, store, counter)
+		if err != nil {
+			stopped <- err
+			return
+		}
+		if cfg.Metrics != nil {
+			cfg.Metrics.Watch(n.Vitals)
+		}
+		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Handler {
+			standing := certs.StandingOf(state)
+			return m.describing(func(frame []byte, reply func([]byte)) { n.HandleAs(standing, frame, reply) })
+		})
+		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
+		if err = m.loop(ctx, n); err == nil {
+			calls.Close() // writes the last replies
+		}
+		stopped <- err
+	}()
+	select {
+	case err = <-stopped:
+	case <-store.Failed():
+	case <-ctx.Done():
+		cfg.Node.Logger.Info("handing over before a planned stop")
+		select {
+		case err = <-stopped:
+		case <-time.After(handOverLimit):
+			cfg.Node.Logger.Warn("stopping although the hand-over is not complete", "waited", handOverLimit)
+		}
+	}
+	if failure := store.Err(); failure != nil {
+		return failure // the cause of whatever the node made of it
+	}
+	return err
+}
+
+func openWitness(cfg Config) (*witness.Witness, error) {
+	path, err := witness.Path(cfg.WitnessDir, cfg.Dir, cfg.Node.ID)
+	if err != nil {
+		return nil, err
+	}
+	return witness.Open(path)
+}
+
+// describing adds to a node's account of itself what only its machine knows.
+func (m *machine) describing(handle transport.Handler) transport.Handler {
+	return func(frame []byte, reply func([]byte)) {
+		if _, inner := wire.Unkeyed(frame); len(inner) == 0 || wire.Kind(inner[0]) != wire.NodeFrame {
+			handle(frame, reply)
+			return
+		}
+		handle(frame, func(answer []byte) {
+			var account wire.NodeReply
+			if json.Unmarshal(answer, &account) == nil && account.Node != 0 {
+				account.CPUSeconds, account.Wall = host.CPUSeconds(), m.Wall()
+				answer = wire.JSON(account)
+			}
+			reply(answer)
+		})
+	}
+}

@@ -1,0 +1,30 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// How long a server waits for a client, while it has room to.
+const (
+	greetingLimit = 10 * time.Second // for its first frame to begin
+	transferLimit = 30 * time.Second // for a frame to arrive whole, or replies to be taken
+	idleLimit     = 3 * idlePeriod   // a Pool has closed the connection by then
+)
+
+// rations are what all of a server's connections may hold together. Mail has its
+// own, so that no client is ever in the way of replication.
+type rations struct{ seats, calls, mail, replies *ration.Room }
+
+func newRations(memoryBytes int64) *rations {
+	return &rations{
+		seats:   ration.NewRoom(ration.Connections(memoryBytes)),
+		calls:   ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
+		mail:    ration.NewRoom(max(memoryBytes/16, wire.MaxMailBytes)),
+		replies: ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
+	}
+}
+
+func (r *rations) all() []*ration.Room { return []*ration.Room{r.seats, r.calls, r.mail, r.replies} }

@@ -1,0 +1,319 @@
+// Package raftlog keeps one group's Raft log and vote in the node's store.
+//
+// The log and the state share one store, whose commits become durable in order.
+// So after any crash the state is a prefix of the log, and a snapshot and the
+// log that it replaces change together.
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// maxBytes bounds the applied entries that a log keeps, whatever their number.
+const maxBytes = 32 << 20
+
+// Header is what a replica must remember besides its entries.
+type Header struct {
+	Term, Vote uint64
+	// Vouched is set while the disk is known to hold all that this replica has
+	// ever acknowledged, provided that it is as the last process left it.
+	Vouched bool
+	// Doubted is the highest index that any log had at one of its rejoins. What
+	// the replica did on applying an entry up to there may have been forgotten.
+	Doubted uint64
+	// Roster is the newest that the replica knows to be committed.
+	Roster wire.Roster
+}
+
+type slot struct {
+	term   uint64
+	end    int           // bytes in the log up to and including this entry
+	cached *raftpb.Entry // until it is applied
+}
+
+// A Log implements raft.Storage. Its writes go into the caller's batch; if that
+// fails to commit, the Log must not be used again.
+type Log struct {
+	Header  Header
+	base    wire.LogPosition // the entry before the first that is kept
+	store   kv.Store
+	group   wire.GroupID
+	slots   []slot
+	applied uint64
+}
+
+func (l *Log) codeHeader(c *codec.Coder) {
+	codec.Uint(c, &l.Header.Term)
+	codec.Uint(c, &l.Header.Vote)
+	codec.Bool(c, &l.Header.Vouched)
+	codec.Uint(c, &l.Header.Doubted)
+	l.Header.Roster.Code(c)
+	l.base.Code(c)
+}
+
+func (l *Log) codeApplied(c *codec.Coder) { codec.Uint(c, &l.applied) }
+
+// Open loads a group's log, which is empty and has the given roster if the store has none.
+func Open(store kv.Store, group wire.GroupID, roster wire.Roster) (*Log, error) {
+	l := &Log{store: store, group: group, Header: Header{Roster: roster}}
+	snapshot := store.Snapshot()
+	if err := errors.Join(l.load(snapshot), snapshot.Close()); err != nil {
+		return nil, fmt.Errorf("log of group %d: %w", group, err)
+	}
+	return l, nil
+}
+
+func (l *Log) load(r kv.Reader) error {
+	if header := r.Get(layout.LogHeader(l.group)); header != nil {
+		l.Header = Header{}
+		if err := codec.Decode(header, codec.Func(l.codeHeader)); err != nil {
+			return err
+		}
+	}
+	if applied := r.Get(layout.LogApplied(l.group)); applied != nil {
+		if err := codec.Decode(applied, codec.Func(l.codeApplied)); err != nil {
+			return err
+		}
+	}
+	err := l.each(0, math.MaxUint64, func(entry *raftpb.Entry) error {
+		if entry.GetIndex() != l.Last().Index+1 {
+			return fmt.Errorf("entry %d is missing", l.Last().Index+1)
+		}
+		l.push(entry, nil)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if l.applied < l.base.Index || l.applied > l.Last().Index {
+		return fmt.Errorf("the applied entry %d is not in it", l.applied)
+	}
+	return nil
+}
+
+// each decodes the stored entries from lo up to, but not including, hi.
+func (l *Log) each(lo, hi uint64, use func(*raftpb.Entry) error) error {
+	return l.store.ReadEntries(l.group, lo, hi, func(stored []byte) error {
+		entry := &raftpb.Entry{}
+		if err := proto.Unmarshal(stored, entry); err != nil {
+			return err
+		}
+		return use(entry)
+	})
+}
+
+func (l *Log) at(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
+
+func (l *Log) push(entry, cached *raftpb.Entry) {
+	end := len(entry.GetData())
+	if len(l.slots) > 0 {
+		end += l.slots[len(l.slots)-1].end
+	}
+	l.slots = append(l.slots, slot{entry.GetTerm(), end, cached})
+}
+
+// Position returns the entry at an index, with term zero if the log lacks it.
+func (l *Log) Position(index uint64) wire.LogPosition {
+	term, _ := l.Term(index)
+	return wire.LogPosition{Term: term, Index: index}
+}
+
+// Last returns the end of the log.
+func (l *Log) Last() wire.LogPosition { return l.Position(l.base.Index + uint64(len(l.slots))) }
+
+// Applied returns the index of the last entry that is in the state.
+func (l *Log) Applied() uint64 { return l.applied }
+
+// Len returns the number of entries kept.
+func (l *Log) Len() int { return len(l.slots) }
+
+// SaveHeader writes the Header.
+func (l *Log) SaveHeader(b kv.Batch) {
+	b.Set(layout.LogHeader(l.group), codec.Append(nil, codec.Func(l.codeHeader)))
+}
+
+// Append writes entries, and drops those that they replace.
+func (l *Log) Append(b kv.Batch, entries []*raftpb.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	first := entries[0].GetIndex()
+	l.drop(b, first+uint64(len(entries)), l.Last().Index)
+	l.slots = l.slots[:first-l.base.Index-1]
+	var value []byte
+	for _, entry := range entries {
+		var err error
+		if value, err = (proto.MarshalOptions{}).MarshalAppend(value[:0], entry); err != nil {
+			return err
+		}
+		b.AppendEntry(l.group, entry.GetIndex(), value)
+		l.push(entry, entry)
+	}
+	return nil
+}
+
+func (l *Log) drop(b kv.Batch, first, last uint64) {
+	if first <= last {
+		b.DropEntries(l.group, first, last+1)
+	}
+}
+
+// MarkApplied goes into the batch that holds the entry's effects.
+func (l *Log) MarkApplied(b kv.Batch, index uint64) {
+	if l.applied = index; index > l.base.Index {
+		l.at(index).cached = nil
+	}
+	b.Set(layout.LogApplied(l.group), codec.Append(nil, codec.Func(l.codeApplied)))
+}
+
+// Restart empties the log, in the batch that installs the state as of a position.
+func (l *Log) Restart(b kv.Batch, at wire.LogPosition) {
+	l.drop(b, l.base.Index+1, l.Last().Index)
+	l.base, l.slots = at, nil
+	l.SaveHeader(b)
+	l.MarkApplied(b, at.Index)
+}
+
+// Delete removes the log from the store. It must not be written to again.
+func (l *Log) Delete(b kv.Batch) {
+	l.drop(b, l.base.Index+1, l.Last().Index)
+	b.Delete(layout.LogHeader(l.group))
+	b.Delete(layout.LogApplied(l.group))
+}
+
+// DropFirst drops entry 1, which must be applied, so that Raft sends a snapshot
+// to any follower whose log is empty.
+func (l *Log) DropFirst() error {
+	if l.base.Index > 0 {
+		return nil
+	}
+	return l.cut(1)
+}
+
+// Trim cuts the applied entries to half of the limits once they pass them.
+// slack multiplies the limits.
+func (l *Log) Trim(maxEntries, slack int) error {
+	applied := l.slots[:l.applied-l.base.Index]
+	over := func(kept []slot, share int) bool {
+		return len(kept) > maxEntries*slack/share || len(kept) > 0 && kept[len(kept)-1].end-kept[0].end > maxBytes*slack/share
+	}
+	if !over(applied, 1) {
+		return nil
+	}
+	cut := 0
+	for over(applied[cut:], 2) {
+		cut++
+	}
+	return l.cut(cut)
+}
+
+// TrimThrough drops the entries up to an index that has been applied.
+func (l *Log) TrimThrough(index uint64) error {
+	if index <= l.base.Index {
+		return nil
+	}
+	return l.cut(int(index - l.base.Index))
+}
+
+func (l *Log) cut(count int) error {
+	b := l.store.Batch()
+	base := l.Position(l.base.Index + uint64(count))
+	l.drop(b, l.base.Index+1, base.Index)
+	l.base, l.slots = base, l.slots[count:]
+	l.SaveHeader(b)
+	return b.Commit()
+}
+
+// InitialState is for Raft. The commit index is not stored: what is applied was
+// committed, and the leader tells the rest.
+func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(l.Header.Term), Vote: new(l.Header.Vote), Commit: new(l.applied)}, l.ConfState(), nil
+}
+
+// ConfState returns the roster in Raft's form.
+func (l *Log) ConfState() *raftpb.ConfState {
+	state := &raftpb.ConfState{}
+	for _, id := range l.Header.Roster.Voters {
+		state.Voters = append(state.Voters, uint64(id))
+	}
+	if id := l.Header.Roster.Learner; id != 0 {
+		state.Learners = []uint64{uint64(id)}
+	}
+	return state
+}
+
+// FirstIndex is for Raft.
+func (l *Log) FirstIndex() (uint64, error) { return l.base.Index + 1, nil }
+
+// LastIndex is for Raft.
+func (l *Log) LastIndex() (uint64, error) { return l.base.Index + uint64(len(l.slots)), nil }
+
+// Term is for Raft.
+func (l *Log) Term(index uint64) (uint64, error) {
+	switch {
+	case index < l.base.Index:
+		return 0, raft.ErrCompacted
+	case index == l.base.Index:
+		return l.base.Term, nil
+	case index > l.base.Index+uint64(len(l.slots)):
+		return 0, raft.ErrUnavailable
+	}
+	return l.at(index).term, nil
+}
+
+// Snapshot is for Raft. It describes the applied state, which travels apart. Its
+// data is the roster.
+func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
+	at := l.Position(l.applied)
+	metadata := &raftpb.SnapshotMetadata{ConfState: l.ConfState(), Index: new(at.Index), Term: new(at.Term)}
+	return &raftpb.Snapshot{Metadata: metadata, Data: codec.Append(nil, &l.Header.Roster)}, nil
+}
+
+// Entries is for Raft.
+func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	if lo <= l.base.Index {
+		return nil, raft.ErrCompacted
+	}
+	end := lo + 1
+	for end < hi && uint64(l.at(end).end-l.at(lo).end) < maxSize {
+		end++
+	}
+	entries := make([]*raftpb.Entry, 0, end-lo)
+	for index := lo; index < end; index++ {
+		entry := l.at(index).cached
+		if entry == nil {
+			return l.read(lo, end)
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}
+
+// ErrUnreadable is the panic that unwinds Raft when the disk fails under it.
+var ErrUnreadable = errors.New("the Raft log is unreadable")
+
+func (l *Log) read(lo, hi uint64) (entries []*raftpb.Entry, err error) {
+	err = l.each(lo, hi, func(entry *raftpb.Entry) error {
+		entries = append(entries, entry)
+		return nil
+	})
+	if err == nil && uint64(len(entries)) != hi-lo {
+		err = errors.New("entries are missing")
+	}
+	if err != nil {
+		// Raft would panic on the error with no way to tell it from a bug.
+		panic(fmt.Errorf("%w in group %d: %w", ErrUnreadable, l.group, err))
+	}
+	return entries, nil
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Settled reports whether the replica leads a group that has no learner, and no
+// change of roster in its log that it has yet to apply.
+func (r *Replica) Settled() bool { return r.mayChange() && r.Learner == 0 }
+
+func (r *Replica) mayChange() bool { return r.Ready() && !r.leader.changing }
+
+// Pursue has a leader take the next step of a move, if the group is ready for it.
+func (r *Replica) Pursue(move *wire.Relocation, now time.Duration) {
+	if !r.mayChange() || r.Version >= wire.After(move.ID) {
+		return
+	}
+	next := step(r.Roster, move)
+	switch {
+	case !next.Votes(r.Self):
+		r.transfer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) })
+	case !next.Votes(r.Learner) || r.fit(r.leader.follower(r.Learner), now):
+		e := wire.JSONEntry(wire.RosterEntry, wire.RosterChange{From: r.Roster, To: next})
+		r.submit()
+		// Raft needs only to know that this is a change; reconfigure tells it which.
+		r.leader.changing = r.raft.ProposeConfChange(&raftpb.ConfChange{Context: codec.Append(nil, e)}) == nil
+	}
+}
+
+// step returns the next roster on the way. A newcomer votes before anyone leaves,
+// even a voter that seems dead: with only two, one more loss would be the end.
+func step(from wire.Roster, move *wire.Relocation) wire.Roster {
+	wanted := func(id wire.NodeID) bool { return slices.Contains(move.Voters, id) }
+	next := wire.Roster{Version: from.Version.Toward(move.ID), Voters: slices.Clone(from.Voters)}
+	missing := slices.IndexFunc(move.Voters, func(id wire.NodeID) bool { return !from.Votes(id) })
+	surplus := slices.IndexFunc(from.Voters, func(id wire.NodeID) bool { return !wanted(id) })
+	switch {
+	case from.Joining(from.Learner) && wanted(from.Learner):
+		next.Voters = append(next.Voters, from.Learner)
+	case from.Learner != 0: // it goes
+	case missing >= 0:
+		next.Learner, next.JoinedAt = move.Voters[missing], next.Version
+	case surplus >= 0:
+		next.Learner, next.Voters = from.Voters[surplus], slices.Delete(next.Voters, surplus, surplus+1)
+	}
+	if next.Learner == 0 && slices.Equal(slices.Sorted(slices.Values(next.Voters)), slices.Sorted(slices.Values(move.Voters))) {
+		next.Version, next.Voters = wire.After(move.ID), move.Voters
+	}
+	return next
+}
+
+func (r *Replica) applyChange(entry *raftpb.Entry, mark func(kv.Batch), now time.Duration) error {
+	change, plain, err := readChange(entry)
+	if err != nil {
+		return err
+	}
+	if err := r.adopt(change.To); err != nil {
+		return err
+	}
+	if r.leader != nil {
+		r.leader.changing, r.leader.changedAt = false, entry.GetIndex()
+		r.enlist(now)
+		r.publish()
+	}
+	if err := r.env.Apply(plain, mark); err != nil {
+		return err
+	}
+	// A newcomer starts from a snapshot, and never replays the group's past.
+	return r.log.DropFirst()
+}

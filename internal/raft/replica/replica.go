@@ -1,0 +1,326 @@
+// Package replica is one node's part in one Raft group.
+//
+// It wraps etcd's Raft with what that library leaves out: elections and leader
+// leases that run on real time (election.go, leader.go), and a safe return from
+// a disk that may be an old copy (rejoin.go), both through changes of membership
+// (roster.go, move.go). An idle group costs no timer and no message of its own,
+// because liveness rides on the nodes' heartbeats.
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// BeatEvery is how often a node sends its heartbeats and calls Tick.
+const BeatEvery = 100 * time.Millisecond
+
+// Env is the node as a replica sees it.
+type Env interface {
+	// Send sends a letter about this group.
+	Send(to wire.NodeID, topic wire.Topic, body codec.Codable)
+	// SendRaft sends a Raft message. A MsgSnap still lacks its data.
+	SendRaft(m *raftpb.Message)
+	// AfterSync calls f once all log writes so far are durable, in the order asked.
+	// wrote says that there are new ones. f may be nil.
+	AfterSync(wrote bool, f func())
+	// Apply adds a committed entry's effects to the batch and commits it.
+	// It calls mark on the batch last.
+	Apply(entry *raftpb.Entry, mark func(kv.Batch)) error
+	// Tired reports whether enough has been applied for one call of Advance.
+	Tired() bool
+	// Install replaces the state with that of the snapshot last stepped. It calls
+	// mark on the batch after which that is certain, and done when it is over.
+	Install(mark func(kv.Batch), done func()) error
+	// RosterChanged says that the replica has other peers.
+	RosterChanged()
+	// Lost reports whether a node has been declared lost.
+	Lost(id wire.NodeID) bool
+	// Jitter returns a random duration below limit.
+	Jitter(limit time.Duration) time.Duration
+}
+
+// Config describes a replica.
+type Config struct {
+	Self        wire.NodeID
+	Group       wire.GroupID
+	wire.Roster      // to begin with, unless the store has one; the replica keeps it current
+	DiskCurrent bool // the disk is known to be as the last process left it
+	QuorumReads bool // take no leader lease
+}
+
+// A Replica belongs to its node's loop. Only ServesAt is safe elsewhere.
+type Replica struct {
+	Config
+	Preferred wire.NodeID // as the leader
+
+	env   Env
+	store kv.Store
+	log   *raftlog.Log
+
+	raft       *raft.RawNode // nil until a rejoining replica has heard from every voter
+	rejoin     *rejoin       // nil once the log is known to be current
+	election   election
+	invitation invitation
+	leader     *leadership // nil unless Raft leads
+	leaving    bool
+	installing bool // a snapshot; Raft's work waits meanwhile
+	behind     bool // the last Advance left committed entries for the next
+	probing    bool // an empty append may be Raft's way to find where a follower's log ends
+
+	synced uint64 // the log's end at the latest sync
+
+	servesUntil atomic.Int64
+}
+
+// Open loads a replica from the store, or starts an empty one.
+func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, error) {
+	l, err := raftlog.Open(store, cfg.Group, cfg.Roster)
+	if err == nil {
+		err = l.DropUnsendable()
+	}
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{Config: cfg, Preferred: l.Header.Roster.Voters[0], env: env, store: store, log: l}
+	r.Roster = l.Header.Roster
+	r.forgetPromises(now)
+	if cfg.DiskCurrent && l.Header.Vouched {
+		return r, r.startRaft()
+	}
+	r.rejoin = &rejoin{round: uint64(env.Jitter(never))}
+	l.Header.Vouched = false
+	return r, r.saveHeader()
+}
+
+var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
+
+func (r *Replica) startRaft() (err error) {
+	r.raft, err = raft.NewRawNode(&raft.Config{
+		ID:                        uint64(r.Self),
+		Storage:                   r.log,
+		Applied:                   r.log.Applied(),
+		AsyncStorageWrites:        true,
+		PreVote:                   true,
+		DisableProposalForwarding: true,
+		// Only a leader with work to do ticks, so these pace its probes and end a
+		// transfer that hangs.
+		HeartbeatTick:    1,
+		ElectionTick:     int(promiseFor / BeatEvery),
+		MaxSizePerMsg:    1 << 20,
+		MaxInflightMsgs:  512,
+		MaxInflightBytes: 8 << 20,
+		// A small entry may be much work, and Advance can stop only between these steps.
+		MaxCommittedSizePerReady: 4 << 10,
+		Logger:                   quiet,
+	})
+	return err
+}
+
+func (r *Replica) saveHeader() error {
+	b := r.store.Batch()
+	r.log.SaveHeader(b)
+	r.env.AfterSync(true, nil)
+	return b.Commit()
+}
+
+// Log returns the replica's log.
+func (r *Replica) Log() *raftlog.Log { return r.log }
+
+// Close ends the replica's part in its group for good.
+func (r *Replica) Close() {
+	r.raft, r.rejoin, r.leader, r.election = nil, nil, nil, election{}
+	r.publish()
+}
+
+// Peers returns the other members.
+func (r *Replica) Peers() []wire.NodeID {
+	return slices.DeleteFunc(r.Members(), func(id wire.NodeID) bool { return id == r.Self })
+}
+
+// Term returns the replica's Raft term.
+func (r *Replica) Term() uint64 {
+	if r.raft == nil {
+		return r.log.Header.Term
+	}
+	return r.raft.BasicStatus().GetTerm()
+}
+
+// Tick runs the replica's timers.
+func (r *Replica) Tick(now time.Duration) error {
+	switch {
+	case r.leader != nil:
+		r.tickLeader(now)
+	case r.raft != nil:
+		r.tickFollower(now)
+	}
+	if r.rejoin != nil {
+		return r.tickRejoin(now)
+	}
+	return nil
+}
+
+// Step takes a peer's Raft message.
+func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
+	if r.raft == nil || r.installing || r.fromEarlierStint(m) || !r.admits(m, now) {
+		return
+	}
+	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
+	r.probing = r.probing || m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject()
+	_ = r.raft.Step(m) // refuses only what no member sends
+	r.noteRole(now)
+	if deposed {
+		// A returning replica asked for a new term. The followers' promises are
+		// to this node, so it alone can be elected at once.
+		r.election.campaignAt = now
+	}
+}
+
+// SnapshotSent tells Raft how sending a snapshot ended.
+func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
+	status := raft.SnapshotFailure
+	if delivered {
+		status = raft.SnapshotFinish
+	}
+	r.raft.ReportSnapshot(uint64(to), status)
+}
+
+// Advance does all that Raft has ready: it sends, writes the log and applies.
+// But a follower that is far behind catches up over many calls, or its node would
+// miss the heartbeats of the groups that it leads.
+func (r *Replica) Advance(now time.Duration) error {
+	r.behind = false
+	for r.submit(); r.raft != nil && !r.installing && r.raft.HasReady(); r.submit() {
+		r.noteRole(now)
+		for _, m := range r.raft.Ready().Messages {
+			var err error
+			switch m.GetTo() {
+			case raft.LocalAppendThread:
+				err = r.append(m)
+			case raft.LocalApplyThread:
+				err = r.apply(m, now)
+			default:
+				if r.noteCandidacy(m, now); !r.holdInvitation(m, now) {
+					r.send(m)
+				}
+			}
+			if err != nil {
+				return fmt.Errorf("group %d: %w", r.Group, err)
+			}
+		}
+		if r.behind = r.leader == nil && r.env.Tired(); r.behind {
+			return nil
+		}
+	}
+	r.probing = false
+	r.invite(now)
+	return r.vouchIfCaughtUp()
+}
+
+// Behind reports whether Advance has left work undone.
+func (r *Replica) Behind() bool { return r.behind }
+
+// send calls no entry committed before this replica has synced it. Two followers
+// are a majority for Raft, but one of them may since have come back on an old
+// disk, and it relies on finding in the leader's log all that it helped to commit.
+func (r *Replica) send(m *raftpb.Message) {
+	if m.GetCommit() > r.synced {
+		m.Commit = new(r.synced)
+	}
+	if !r.onlyAnnouncesCommit(m) {
+		r.env.SendRaft(m)
+	}
+}
+
+// onlyAnnouncesCommit picks the empty appends that Raft sends after each commit,
+// which would double the messages. Followers serve no reads, so they can learn of
+// it from the next append or probe.
+func (r *Replica) onlyAnnouncesCommit(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && !r.probing
+}
+
+func (r *Replica) append(m *raftpb.Message) error {
+	// The responses are the acknowledgements and votes, ours to ourselves included.
+	respond := func(wrote bool) {
+		last := r.log.Last().Index
+		r.env.AfterSync(wrote, func() {
+			r.synced = last
+			r.deliver(m.GetResponses())
+		})
+	}
+	voted := m.Term != nil && (m.GetTerm() != r.log.Header.Term || m.GetVote() != r.log.Header.Vote)
+	var err error
+	if voted {
+		r.log.Header.Term, r.log.Header.Vote = m.GetTerm(), m.GetVote()
+		err = r.saveHeader()
+	}
+	if snapshot := m.GetSnapshot(); snapshot != nil && err == nil {
+		at := wire.LogPosition{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
+		r.installing = true
+		err = r.env.Install(func(b kv.Batch) { r.log.Restart(b, at) }, func() {
+			r.installing = false
+			respond(true)
+		})
+	}
+	if err == nil {
+		err = r.adoptPremises(m.GetEntries())
+	}
+	if len(m.GetEntries()) > 0 && err == nil {
+		b := r.store.Batch()
+		err = errors.Join(r.log.Append(b, m.GetEntries()), b.Commit())
+	}
+	if !r.installing {
+		respond(len(m.GetEntries()) > 0)
+	}
+	return err
+}
+
+func (r *Replica) apply(m *raftpb.Message, now time.Duration) (err error) {
+	for _, entry := range m.GetEntries() {
+		switch mark := func(b kv.Batch) { r.log.MarkApplied(b, entry.GetIndex()) }; entry.GetType() {
+		case raftpb.EntryNormal:
+			err = r.env.Apply(entry, mark)
+		case raftpb.EntryConfChange:
+			err = r.applyChange(entry, mark, now)
+		default:
+			err = errors.New("it is of a kind that this binary does not know")
+		}
+		if err != nil {
+			return fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
+		}
+		if r.leader != nil && !r.leader.caughtUp && entry.GetTerm() == r.leader.term {
+			r.leader.caughtUp = true
+			r.publish()
+		}
+	}
+	r.deliver(m.GetResponses())
+	return nil
+}
+
+func (r *Replica) deliver(responses []*raftpb.Message) {
+	for _, m := range responses {
+		switch {
+		case r.raft == nil: // closed
+		case wire.NodeID(m.GetTo()) != r.Self:
+			r.markStint(m)
+			r.env.SendRaft(m)
+		case m.GetType() == raftpb.MsgPreVoteResp && r.election.campaigns == 0:
+			// It has promised while its own pre-vote waited for a sync.
+		default:
+			_ = r.raft.Step(m) // Raft takes its own responses
+		}
+	}
+}

@@ -1,7 +1,0 @@
-//go:build !amd64
-
-package search
-
-import "github.com/lanternway/lethe/internal/memory"
-
-func (*sums) startWide([]float64, memory.Vector) int { return 0 }

@@ -1,0 +1,52 @@
+package barrier
+
+import (
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A Carried is a record on its way to another cluster. It was alive when it left,
+// and its ExpiresAt is its own deadline, whatever the policies.
+type Carried struct {
+	memory.Record
+	Epoch   uint64
+	Lineage Lineage
+	Renewal Renewal
+}
+
+// Code is the binary form, without the Lineage and the Renewal.
+func (r *Carried) Code(c *codec.Coder) {
+	r.Record.Code(c)
+	codec.Uint(c, &r.Epoch)
+}
+
+func (r *Carried) row() Row {
+	return Row{
+		revision: r.Revision, name: r.Name, epoch: r.Epoch,
+		createdAt: r.CreatedAt, updatedAt: r.UpdatedAt, deadline: r.ExpiresAt, renewal: r.Renewal,
+	}
+}
+
+// OwnDeadline is the deadline that the record was written with.
+func (l Live) OwnDeadline() memory.Time { return l.row.deadline }
+
+// Carry returns all of the record. It is valid for as long as the row is.
+func (l Live) Carry() Carried {
+	record := l.Header()
+	record.Value, record.Embedding, record.ExpiresAt = l.Value(), l.Embedding(), l.OwnDeadline()
+	return Carried{record, l.Epoch(), l.Lineage(), l.row.renewal}
+}
+
+// Expired reports whether a record that lived under these rules until the given
+// time would have expired by then.
+func (r *Rules) Expired(record *Carried, at memory.Time) bool {
+	o, row := Owner{view: &View{Rules: r, Now: at}}, record.row()
+	_, fate := o.Judge(&row)
+	return fate != Alive
+}
+
+// Adopt stores a record as it was. No other row may have its name.
+func (v *View) Adopt(place memory.Hash, record *Carried) {
+	o, row := Owner{view: v, place: place}, record.row()
+	o.insert(&row, &record.Record, record.Lineage)
+}

@@ -1,0 +1,66 @@
+package barrier
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+const (
+	embeddingChunk = 1024
+	// Stepping over this many unwanted embeddings costs about as much as a seek.
+	stepsPerSeek = 4
+)
+
+// embeddings yields the revisions and embeddings of searchable records, in any
+// order. It scans where Live.Embedding would seek and copy, so an embedding is
+// valid only until the loop's next turn.
+func (o *Owner) embeddings(records iter.Seq[Live]) iter.Seq2[uint64, memory.Vector] {
+	return func(yield func(uint64, memory.Vector) bool) {
+		var revisions []uint64
+		for live := range records {
+			if live.Searchable() {
+				revisions = append(revisions, live.Revision())
+			}
+			if len(revisions) == embeddingChunk {
+				if !o.embeddingsOf(revisions, yield) {
+					return
+				}
+				revisions = revisions[:0]
+			}
+		}
+		o.embeddingsOf(revisions, yield)
+	}
+}
+
+func (o *Owner) embeddingsOf(wanted []uint64, yield func(uint64, memory.Vector) bool) (more bool) {
+	slices.Sort(wanted)
+	slices.Reverse(wanted)
+	for wanted = slices.Compact(wanted); len(wanted) > 0; {
+		before, steps := len(wanted), 0
+		span := kv.Span{Start: o.key(layout.EmbeddingPart, wanted[0]), End: o.key(layout.EmbeddingPart, wanted[len(wanted)-1]-1)}
+		for key, embedding := range o.reader.Scan(span) {
+			if layout.RevisionIn(key) != wanted[0] {
+				if steps++; steps == stepsPerSeek {
+					break
+				}
+				continue
+			}
+			o.budget.bytes += len(embedding)
+			if !yield(wanted[0], embedding) {
+				return false
+			}
+			if wanted, steps = wanted[1:], 0; len(wanted) == 0 {
+				break
+			}
+		}
+		if len(wanted) == before {
+			o.Corrupt(wanted[0], "has lost its embedding")
+			return false
+		}
+	}
+	return true
+}

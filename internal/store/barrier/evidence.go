@@ -1,0 +1,39 @@
+package barrier
+
+import (
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
+)
+
+// Erased reports whether any erase in a dossier, after the epoch at which a record
+// was written, covered it or one of its ancestors. The name must be live. The erases
+// may be of any era, and each counts as the store version that logged it meant it.
+func (r *Rules) Erased(d erase.Dossier, live memory.Name, lineage Lineage, written uint64) bool {
+	if d.Found == 0 {
+		return false
+	}
+	ancestors, _ := r.Names.Ancestors(live.Owner, lineage)
+	for _, name := range append(ancestors, live) {
+		if d.Covers(r.Hasher, r.Names.Aliases(name), written) {
+			return true
+		}
+		for era, ns := range r.Names.Shown(name) {
+			if d.CoversIn(r.Hasher, int(era), ns, written) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// Aimed reports whether a piece of evidence is that of an erase of a key, a namespace
+// or, with neither, the owner.
+func (o *Owner) Aimed(e erase.Evidence, ns memory.Namespace, key string) bool {
+	for era := rekey.Era(0); key == "" && era <= o.Names.Era(); era++ {
+		if e.Scope == erase.NamespaceScope(o.Hasher, o.place, ns, o.Names.Exactly(0, era)) {
+			return true
+		}
+	}
+	return e.Scope == erase.Scope(o.Hasher, o.place, ns, key)
+}

@@ -1,0 +1,98 @@
+package barrier
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+)
+
+// A Lineage is all that a record is derived from, at any remove. It is fixed when
+// the record is written and lies in its row, so nothing that later becomes of a
+// source can break the chain. The zero Lineage is that of a record without sources.
+type Lineage struct {
+	Depth     int
+	Ancestors []memory.Source // sorted, and by their origins, which no migration changes
+}
+
+// Code is the binary form.
+func (l *Lineage) Code(c *codec.Coder) {
+	codec.Int(c, &l.Depth)
+	memory.CodeSources(c, &l.Ancestors)
+}
+
+// Encode returns the form that lies in the row.
+func (l Lineage) Encode() []byte {
+	c := codec.Encoder(nil)
+	l.Code(&c)
+	return c.Buffer()
+}
+
+// Includes reports whether l has all of another's ancestors.
+func (l Lineage) Includes(other Lineage) bool {
+	return !slices.ContainsFunc(other.Ancestors, func(s memory.Source) bool { return !l.has(s) })
+}
+
+func (l Lineage) has(origin memory.Source) bool {
+	_, found := slices.BinarySearchFunc(l.Ancestors, origin, memory.Source.Compare)
+	return found
+}
+
+// Lineage is what the record is derived from.
+func (l Live) Lineage() Lineage { return l.owner.lineage(l.row) }
+
+// Ancestors returns a live name of each of the record's ancestors.
+func (l Live) Ancestors() []memory.Name {
+	names, _ := l.owner.Names.Ancestors(l.row.name.Owner, l.Lineage())
+	return names
+}
+
+// Ancestors returns a live name of each of a lineage's ancestors, and whether all
+// still have one. A migration's check sees to that for the rows that it meets.
+func (n *Names) Ancestors(owner string, lineage Lineage) (names []memory.Name, whole bool) {
+	whole = true
+	for _, origin := range lineage.Ancestors {
+		name, live := n.Current(owner, origin)
+		names, whole = append(names, name), whole && live
+	}
+	return names, whole
+}
+
+func (o *Owner) lineage(row *Row) (l Lineage) {
+	if row.flags&derived == 0 {
+		return l
+	}
+	c := codec.Decoder(row.lineage)
+	if l.Code(&c); c.Finish() != nil {
+		o.Corrupt(row.revision, "has a lineage that cannot be decoded")
+	}
+	return l
+}
+
+// The index of descendants leads from an ancestor to the rows that have it, and
+// from the zero Source to every derived row. Only sweeps use it.
+func (o *Owner) descendantKey(ancestor memory.Source, revision uint64) []byte {
+	hash := erase.Scope(o.Hasher, o.place, ancestor.Namespace, ancestor.Key)
+	return layout.Descendant(o.place, hash, revision)
+}
+
+func (o *Owner) setLineage(row *Row, l Lineage) {
+	if len(l.Ancestors) == 0 {
+		return
+	}
+	row.flags, row.lineage = row.flags|derived, l.Encode()
+	for _, ancestor := range append(slices.Clip(l.Ancestors), memory.Source{}) {
+		o.batch.Set(o.descendantKey(ancestor, row.revision), nil)
+	}
+}
+
+// dropLineage charges the batch for a long one.
+func (o *Owner) dropLineage(row *Row) {
+	ancestors := o.lineage(row).Ancestors
+	for _, ancestor := range append(ancestors, memory.Source{}) {
+		o.batch.Delete(o.descendantKey(ancestor, row.revision))
+	}
+	o.budget.rows += len(ancestors) / LooksPerRow
+}

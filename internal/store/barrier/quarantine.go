@@ -1,0 +1,39 @@
+package barrier
+
+import (
+	"iter"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+)
+
+// LeftOut counts the quarantined rows that went because their record died.
+type LeftOut struct{ Erased, Expired uint64 }
+
+// LeftOut returns the counts of this View's edits.
+func (v *View) LeftOut() LeftOut { return v.leftOut }
+
+// Quarantine keeps a copy of the row where no read looks. The copy holds its
+// own value, whatever the size, and shares the row's embedding.
+func (l Live) Quarantine() {
+	kept := *l.row
+	kept.flags, kept.inline = kept.flags&^valueApart, l.Value()
+	l.owner.batch.Set(l.owner.key(layout.QuarantinePart, kept.revision), kept.encode())
+}
+
+// Quarantined returns the quarantined row with this revision, or nil.
+func (o *Owner) Quarantined(revision uint64) *Row { return o.load(layout.QuarantinePart, revision) }
+
+// Quarantine yields the quarantined rows, from the given revision down.
+func (o *Owner) Quarantine(from uint64) iter.Seq[*Row] { return o.scan(layout.QuarantinePart, from, 0) }
+
+// Release deletes a quarantined row whose record has met the given fate.
+func (o *Owner) Release(kept *Row, fate Fate) {
+	o.batch.Delete(o.key(layout.QuarantinePart, kept.revision))
+	switch fate {
+	case Erased:
+		o.leftOut.Erased++
+	case Expired:
+		o.leftOut.Expired++
+	case Alive, Replaced:
+	}
+}

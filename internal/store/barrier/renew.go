@@ -1,0 +1,56 @@
+package barrier
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A Renewal is what a row keeps once its deadline is no longer just its last
+// write plus its TTL. Most rows have the zero Renewal.
+type Renewal struct {
+	At  memory.Time // of the latest, or zero
+	TTL time.Duration
+}
+
+// Code is the binary form.
+func (r *Renewal) Code(c *codec.Coder) {
+	codec.Int(c, &r.At)
+	codec.Int(c, &r.TTL)
+}
+
+// refreshedAt is when the row's lifetime last began. Policies count from there.
+func (r *Row) refreshedAt() memory.Time { return max(r.updatedAt, r.renewal.At) }
+
+// RenewedAt is when the record was last renewed, or zero.
+func (l Live) RenewedAt() memory.Time { return l.row.renewal.At }
+
+// TTL is the lifetime that a renewal gives the record: the one that it was written
+// with, or 292 years if that was longer. It is zero if it is kept until erased.
+func (l Live) TTL() time.Duration {
+	if l.row.deadline == memory.UntilErased {
+		return 0
+	}
+	return cmp.Or(l.row.renewal.TTL, l.row.deadline.Sub(l.row.updatedAt))
+}
+
+// Renew begins the record's lifetime again, and returns the deadline that policies
+// leave it. Its revision stays, and so does its place in every list.
+func (l Live) Renew() (expiresAt memory.Time) {
+	o, row := l.owner, *l.row
+	row.renewal = Renewal{o.Now, l.TTL()}
+	row.deadline = max(row.deadline, min(o.Now.Add(l.TTL()), memory.LastTime))
+	expiresAt = o.deadline(&row)
+	o.reschedule(&row, expiresAt)
+	if row.movedAt != 0 {
+		// A rollback judges the quarantined copy by its own deadline.
+		if kept := o.Quarantined(row.revision); kept != nil {
+			kept.renewal, kept.deadline = row.renewal, row.deadline
+			o.batch.Set(o.key(layout.QuarantinePart, kept.revision), kept.encode())
+		}
+	}
+	return expiresAt
+}

@@ -1,0 +1,151 @@
+package barrier
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// maxInlineBytes is the largest value that lies in its row. Larger ones would
+// slow the scans that pass over them.
+const maxInlineBytes = 2 << 10
+
+// A Row is a stored record, dead or alive. One from a scan is valid until the
+// loop's next turn.
+type Row struct {
+	revision  uint64 // from the key
+	flags     flags
+	name      memory.Name
+	epoch     uint64 // the owner's at the write; a move keeps it
+	createdAt memory.Time
+	updatedAt memory.Time
+	deadline  memory.Time
+	movedAt   memory.Time // zero if it has the name that it was written under
+	due       uint64      // its bucket in the expiry index, or zero
+	inline    []byte
+	lineage   []byte // of a derived row; few reads need it decoded
+
+	// From store version 3 on, and otherwise zero.
+	first, previous uint64 // revisions, if it has replaced a live record
+	renewal         Renewal
+}
+
+type flags uint8
+
+const (
+	valueApart flags = 1 << iota
+	hasEmbedding
+	unindexed
+	derived
+	rewritten
+	renewed
+	knownFlags = 1<<iota - 1
+)
+
+// Revision is the row's place in its owner's order of writes.
+func (r *Row) Revision() uint64 { return r.revision }
+
+// First is the revision that the record was created with. No write, renewal or
+// re-key changes it, so it tells a walk which record it has before it.
+func (r *Row) First() uint64 { return cmp.Or(r.first, r.revision) }
+
+// Previous is the revision that the row has replaced, or zero.
+func (r *Row) Previous() uint64 { return r.previous }
+
+func (r *Row) namedAt() memory.Time { return max(r.updatedAt, r.movedAt) }
+
+func (r *Row) storedIn(scope []memory.Namespace) bool {
+	return slices.ContainsFunc(scope, func(ns memory.Namespace) bool { return ns.Covers(r.name.Namespace) })
+}
+
+func (r *Row) code(c *codec.Coder) {
+	codec.Uint(c, &r.flags)
+	c.Require(r.flags&^knownFlags == 0)
+	r.name.Code(c)
+	codec.Uint(c, &r.epoch)
+	codec.Word(c, &r.createdAt)
+	codec.Word(c, &r.updatedAt)
+	codec.Word(c, &r.deadline)
+	codec.Int(c, &r.movedAt)
+	codec.Uint(c, &r.due)
+	codec.Bytes(c, &r.inline)
+	if r.flags&derived != 0 {
+		codec.Bytes(c, &r.lineage)
+	}
+	if r.flags&rewritten != 0 {
+		codec.Uint(c, &r.first)
+		codec.Uint(c, &r.previous)
+	} else {
+		r.first, r.previous = 0, 0 // a scan decodes into one Row again and again
+	}
+	if r.flags&renewed != 0 {
+		r.renewal.Code(c)
+	} else {
+		r.renewal = Renewal{}
+	}
+}
+
+func (r *Row) encode() []byte {
+	if r.first != 0 {
+		r.flags |= rewritten
+	}
+	if r.renewal != (Renewal{}) {
+		r.flags |= renewed
+	}
+	c := codec.Encoder(make([]byte, 0, 128+len(r.inline)+len(r.lineage)))
+	r.code(&c)
+	return c.Buffer()
+}
+
+// A Live is a row that the barrier has let through.
+type Live struct {
+	owner     *Owner
+	row       *Row
+	expiresAt memory.Time
+}
+
+// Name is the name that the row is stored under.
+func (l Live) Name() memory.Name { return l.row.name }
+
+// Revision is the record's revision.
+func (l Live) Revision() uint64 { return l.row.revision }
+
+// First is the revision that it was created with.
+func (l Live) First() uint64 { return l.row.First() }
+
+// Epoch is the owner's epoch when the record was written.
+func (l Live) Epoch() uint64 { return l.row.epoch }
+
+// Searchable reports whether the record has an embedding and may be found by it.
+func (l Live) Searchable() bool { return l.row.flags&(hasEmbedding|unindexed) == hasEmbedding }
+
+// Value is the value in the layout of the stored name.
+func (l Live) Value() []byte {
+	if l.row.flags&valueApart == 0 {
+		return l.row.inline
+	}
+	return l.owner.apart(layout.ValuePart, l.row.revision)
+}
+
+// Embedding is the record's embedding, or nil.
+func (l Live) Embedding() memory.Vector {
+	if l.row.flags&hasEmbedding == 0 {
+		return nil
+	}
+	return l.owner.apart(layout.EmbeddingPart, l.row.revision)
+}
+
+// Header is the record without its value and embedding.
+func (l Live) Header() memory.Record {
+	return memory.Record{
+		Name:      l.row.name,
+		Revision:  l.row.revision,
+		CreatedAt: l.row.createdAt,
+		UpdatedAt: l.row.updatedAt,
+		ExpiresAt: l.expiresAt,
+		Unindexed: l.row.flags&unindexed != 0,
+	}
+}

@@ -1,0 +1,19 @@
+package barrier
+
+import "github.com/lanternway/lethe/internal/base/memory"
+
+// ErasedSince reports whether the whole owner may have been erased after an epoch.
+func (o *Owner) ErasedSince(epoch uint64) bool {
+	return o.state.MinEpoch > epoch || o.restoredSince(epoch)
+}
+
+// SpreadSince reports whether an erase after an epoch may have taken a derived record.
+func (o *Owner) SpreadSince(epoch uint64) bool {
+	return o.state.SpreadSince(o.reader, o.place, epoch) || o.restoredSince(epoch)
+}
+
+// A restore brings back neither the minimum epoch nor the counts of derived
+// records, so any erase from before it may have been of either kind.
+func (o *Owner) restoredSince(epoch uint64) bool {
+	return o.state.ErasedBetween(o.reader, o.place, epoch, memory.Time(o.RevisionBase))
+}

@@ -1,0 +1,188 @@
+package barrier
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+)
+
+// A View is a shard's rows in one snapshot or batch, at one logged time.
+//
+// Like the store's, its errors are sticky: nothing read through it may be used
+// until Err has returned nil.
+type View struct {
+	*Rules
+	Now memory.Time // the logged time
+
+	reader    kv.Reader
+	present   memory.Time
+	needsTime bool
+	err       error
+
+	batch   kv.Batch // nil in a View that only reads
+	budget  budget
+	leftOut LeftOut
+}
+
+// Read returns a View for a read that arrives at the given present.
+func Read(r kv.Reader, rules *Rules, logged, present memory.Time) *View {
+	return &View{Rules: rules, Now: logged, reader: r, present: present}
+}
+
+// Edit returns a View for the entry that is applied at the given logged time.
+func Edit(b kv.Batch, rules *Rules, logged memory.Time) *View {
+	return &View{Rules: rules, Now: logged, reader: b, batch: b}
+}
+
+// NeedsTime reports whether the read has met a row that expired between the
+// logged time and the present. It must then be run again, at a later logged time.
+func (v *View) NeedsTime() bool { return v.needsTime }
+
+// Err reports stored data that this package cannot have written.
+func (v *View) Err() error { return v.err }
+
+func (v *View) fail(err error) {
+	if v.err == nil {
+		v.err = err
+	}
+}
+
+// An Owner is the part of a View that lies under one place. Its fields are private,
+// so that no row is judged by anything but the erase state that is stored beside it.
+type Owner struct {
+	*view
+	place memory.Hash
+	state erase.State
+}
+
+type view = View
+
+// View returns what the owner is a part of.
+func (o *Owner) View() *View { return o.view }
+
+// Place is where the owner's keys lie.
+func (o *Owner) Place() memory.Hash { return o.place }
+
+// Epoch counts the owner's erases.
+func (o *Owner) Epoch() uint64 { return o.state.Epoch }
+
+// LastRevision is that of the owner's latest write.
+func (o *Owner) LastRevision() uint64 { return o.state.Revision }
+
+// Unfinished reports whether erased rows are still to be deleted.
+func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
+
+// Owner reads the erase state of a place.
+func (v *View) Owner(place memory.Hash) *Owner {
+	state, err := erase.Load(v.reader, place)
+	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
+		slices.ContainsFunc(state.Spreads, func(s erase.Spread) bool { return !v.Names.knows(s.At) }) {
+		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
+	}
+	v.fail(err)
+	return &Owner{v, place, state}
+}
+
+// Owners yields the shard's owners, from the given place on.
+func (v *View) Owners(from memory.Hash) iter.Seq[*Owner] {
+	return func(yield func(*Owner) bool) {
+		span := layout.Owners(v.Range)
+		if from.Point() >= v.Range.First {
+			span.Start = layout.Owner(from).Start
+		}
+		for span.Contains(span.Start) {
+			place, ok := v.firstPlace(span)
+			if !ok || !yield(v.Owner(place)) {
+				return
+			}
+			span.Start = layout.Owner(place).End
+		}
+	}
+}
+
+func (v *View) firstPlace(span kv.Span) (memory.Hash, bool) {
+	for key := range v.reader.Scan(span) {
+		return layout.PlaceIn(key), true
+	}
+	return memory.Hash{}, false
+}
+
+// Evidence gathers the evidence of the erases since the open migration began.
+func (o *Owner) Evidence(migration uint64) erase.Dossier {
+	return o.state.Since(o.reader, o.place, migration)
+}
+
+// RecentErases gathers the evidence of the erases after an epoch, from a time on.
+func (o *Owner) RecentErases(after uint64, from memory.Time) erase.Dossier {
+	return o.state.Recent(o.reader, o.place, after, from)
+}
+
+// Named returns the row that is stored under a name, or nil.
+func (o *Owner) Named(name memory.Name) *Row {
+	stored := o.reader.Get(o.nameKey(name))
+	if stored == nil {
+		return nil
+	}
+	revision, _ := binary.Uvarint(stored)
+	row := o.indexed(revision)
+	if row != nil && row.name != name {
+		o.Corrupt(revision, "is indexed under another name")
+		return nil
+	}
+	return row
+}
+
+// Row returns the row with this revision, or nil.
+func (o *Owner) Row(revision uint64) *Row { return o.load(layout.RowPart, revision) }
+
+// indexed returns a row that an index points to.
+func (o *Owner) indexed(revision uint64) *Row {
+	row := o.Row(revision)
+	if row == nil {
+		o.Corrupt(revision, "is in an index but not stored")
+	}
+	return row
+}
+
+func (o *Owner) load(part layout.RevisionPart, revision uint64) *Row {
+	stored := o.reader.Get(o.key(part, revision))
+	if stored == nil {
+		return nil
+	}
+	if row := new(Row); o.decode(row, revision, stored) {
+		return row
+	}
+	return nil
+}
+
+func (o *Owner) decode(row *Row, revision uint64, stored []byte) bool {
+	o.budget.bytes += len(stored)
+	row.revision = revision
+	c := codec.Decoder(stored)
+	if row.code(&c); c.Finish() != nil {
+		o.Corrupt(revision, "cannot be decoded")
+		return false
+	}
+	return true
+}
+
+func (o *Owner) apart(part layout.RevisionPart, revision uint64) []byte {
+	stored := o.reader.Get(o.key(part, revision))
+	if stored == nil {
+		o.Corrupt(revision, "has lost its value or embedding")
+	}
+	o.budget.bytes += len(stored)
+	return stored
+}
+
+// Corrupt fails the View because of a row that cannot be as it is.
+func (o *Owner) Corrupt(revision uint64, problem string) {
+	o.fail(fmt.Errorf("revision %d of place %s %s", revision, o.place, problem))
+}

@@ -1,0 +1,130 @@
+package barrier
+
+import (
+	"cmp"
+	"encoding/binary"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+)
+
+// Save writes the owner's erase state, which Put and the erases change.
+func (o *Owner) Save() { o.state.Store(o.batch, o.place) }
+
+// Put stores a record under the next revision, together with its entry in the
+// expiry index. No row may have its name. The record's ExpiresAt is its own
+// deadline; Put returns the one that policies leave it. Replaced is the live row
+// that it takes over from, or nil. Store version 2 knows neither that nor a TTL.
+func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revision uint64, expiresAt memory.Time) {
+	o.state.Revision = max(o.state.Revision, o.RevisionBase) + 1
+	row := Row{
+		revision:  o.state.Revision,
+		name:      record.Name,
+		epoch:     o.state.Epoch,
+		createdAt: cmp.Or(record.CreatedAt, o.Now),
+		updatedAt: cmp.Or(record.UpdatedAt, o.Now),
+		deadline:  record.ExpiresAt,
+		renewal:   Renewal{record.RenewedAt, record.TTL},
+	}
+	if replaced != nil {
+		row.first, row.previous = replaced.First(), replaced.revision
+	}
+	if row.updatedAt < o.Now {
+		row.movedAt = o.Now // it is imported, and no earlier erase or ended policy has met it
+	}
+	return row.revision, o.insert(&row, record, lineage)
+}
+
+// insert stores a row with its record's content.
+func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expiresAt memory.Time) {
+	if record.Unindexed {
+		row.flags |= unindexed
+	}
+	if len(record.Embedding) > 0 {
+		row.flags |= hasEmbedding
+		o.batch.Set(o.key(layout.EmbeddingPart, row.revision), record.Embedding)
+	}
+	expiresAt = o.deadline(row)
+	o.schedule(row, expiresAt)
+	o.setValue(row, record.Value)
+	o.setLineage(row, lineage)
+	o.link(row)
+	return expiresAt
+}
+
+// Delete removes a row with all that belongs to it, its quarantined copy included.
+func (o *Owner) Delete(row *Row, why Fate) {
+	o.unlink(row)
+	o.unschedule(row)
+	o.batch.Delete(o.key(layout.RowPart, row.revision))
+	if row.flags&valueApart != 0 {
+		o.batch.Delete(o.key(layout.ValuePart, row.revision))
+	}
+	if row.flags&hasEmbedding != 0 {
+		o.batch.Delete(o.key(layout.EmbeddingPart, row.revision))
+	}
+	if row.flags&derived != 0 {
+		o.countToll(row)
+		o.dropLineage(row)
+	}
+	if row.movedAt != 0 {
+		if kept := o.Quarantined(row.revision); kept != nil {
+			o.Release(kept, why)
+		}
+	}
+}
+
+// Reap judges a row, and deletes it if it is dead.
+func (o *Owner) Reap(row *Row) (live Live, alive bool) {
+	live, fate := o.Judge(row)
+	if fate != Alive {
+		o.Delete(row, fate)
+	}
+	return live, fate == Alive
+}
+
+// Rename stores the record under another name and layout. It keeps its epoch,
+// revision, deadline and times.
+func (l Live) Rename(name memory.Name, value []byte) {
+	o, row := l.owner, *l.row
+	o.unlink(&row)
+	row.name, row.movedAt = name, o.Now
+	o.setValue(&row, value)
+	o.link(&row)
+}
+
+func (o *Owner) setValue(row *Row, value []byte) {
+	if len(value) > maxInlineBytes {
+		o.batch.Set(o.key(layout.ValuePart, row.revision), value)
+		row.flags, row.inline = row.flags|valueApart, nil
+		return
+	}
+	if row.flags&valueApart != 0 {
+		o.batch.Delete(o.key(layout.ValuePart, row.revision))
+	}
+	row.flags, row.inline = row.flags&^valueApart, value
+}
+
+// link writes the row and the indexes of its name.
+func (o *Owner) link(row *Row) {
+	o.batch.Set(o.key(layout.RowPart, row.revision), row.encode())
+	o.batch.Set(o.nameKey(row.name), binary.AppendUvarint(nil, row.revision))
+	for prefix := range row.name.Namespace.Prefixes() {
+		o.batch.Set(o.namespaceKey(prefix, row.revision), nil)
+	}
+}
+
+// unlink deletes the indexes of the row's name.
+func (o *Owner) unlink(row *Row) {
+	o.batch.Delete(o.nameKey(row.name))
+	for prefix := range row.name.Namespace.Prefixes() {
+		o.batch.Delete(o.namespaceKey(prefix, row.revision))
+	}
+}
+
+// RecordErase raises the epoch and leaves the evidence of an erase of this
+// scope. Migration counts the open migration, and is zero if none is open.
+func (o *Owner) RecordErase(scope memory.Hash, migration uint64) {
+	o.state.Record(o.batch, o.place, erase.Evidence{Time: o.Now, Scope: scope}, migration)
+}

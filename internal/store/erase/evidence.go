@@ -1,0 +1,106 @@
+package erase
+
+import (
+	"strconv"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// Evidence is what one erase leaves for good.
+type Evidence struct {
+	Time  memory.Time
+	Scope memory.Hash // zero if the erase gave a name that no record can have
+}
+
+// Scope hashes what an erase aims at. A namespace erase has no key, and an owner
+// erase no namespace either. The place stands for all of the owner's names.
+func Scope(hasher memory.Hasher, place memory.Hash, ns memory.Namespace, key string) memory.Hash {
+	return hasher.Name(memory.Name{Owner: string(place[:]), Namespace: ns, Key: key})
+}
+
+// NamespaceScope hashes what an erase of a namespace aims at.
+func NamespaceScope(hasher memory.Hasher, place memory.Hash, ns memory.Namespace, at Moment) memory.Hash {
+	if !at.Exact {
+		return Scope(hasher, place, ns, "")
+	}
+	return Scope(hasher, place, ns, EraKey(at.Era))
+}
+
+// EraKey takes the place of a key in the scope of an Exact erase. It is not UTF-8, so
+// no record has it.
+func EraKey(era int) string { return "\xff" + strconv.Itoa(era) }
+
+// Code is the binary form.
+func (e *Evidence) Code(c *codec.Coder) {
+	codec.Word(c, &e.Time)
+	codec.Fixed(c, e.Scope[:])
+}
+
+// Record raises the epoch and writes the evidence. Migration counts the open
+// migration, and is zero if none is open.
+func (s *State) Record(b kv.Batch, place memory.Hash, e Evidence, migration uint64) {
+	if migration > s.Migration {
+		s.Migration, s.MigrationEpoch = migration, s.Epoch
+	}
+	s.Epoch++
+	b.Set(layout.Evidence(place, s.Epoch), codec.Append(nil, &e))
+}
+
+// A Dossier is the evidence of one owner's erases since a migration began.
+type Dossier struct {
+	Found   uint64 // erases that have evidence
+	Missing uint64 // the first epoch that has none, or zero
+
+	place  memory.Hash
+	latest map[memory.Hash]uint64 // the last epoch at which each scope was erased
+}
+
+// Since gathers the evidence of the erases since the open migration began.
+// Evidence that cannot be read is missing.
+func (s *State) Since(r kv.Reader, place memory.Hash, migration uint64) (d Dossier) {
+	if s.Migration != migration {
+		return d
+	}
+	d.place, d.latest = place, map[memory.Hash]uint64{}
+	for epoch := s.Epoch; epoch > s.MigrationEpoch; epoch-- {
+		var e Evidence
+		if codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
+			d.Missing = epoch
+			continue
+		}
+		d.Found++
+		d.latest[e.Scope] = max(d.latest[e.Scope], epoch)
+	}
+	return d
+}
+
+// CoversIn reports whether an Exact erase reached a record that was in a namespace in
+// an era, and was written at this epoch.
+func (d Dossier) CoversIn(hasher memory.Hasher, era int, ns memory.Namespace, written uint64) bool {
+	for prefix := range ns.Prefixes() {
+		if d.latest[NamespaceScope(hasher, d.place, prefix, Moment{Exact: true, Era: era})] > written {
+			return true
+		}
+	}
+	return false
+}
+
+// Covers reports whether any other erase reached a record that has these names and
+// was written at this epoch.
+func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint64) bool {
+	erased := func(ns memory.Namespace, key string) bool { return d.latest[Scope(hasher, d.place, ns, key)] > written }
+	for _, name := range names {
+		if erased(name.Namespace, name.Key) {
+			return true
+		}
+		for prefix := range name.Namespace.Prefixes() {
+			if erased(prefix, "") {
+				return true
+			}
+		}
+	}
+	return erased(memory.Namespace{}, "")
+}

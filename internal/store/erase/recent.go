@@ -1,0 +1,27 @@
+package erase
+
+import (
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// Recent gathers the evidence of the erases that came after an epoch, and at or
+// after a time.
+func (s *State) Recent(r kv.Reader, place memory.Hash, after uint64, from memory.Time) Dossier {
+	d := Dossier{place: place, latest: map[memory.Hash]uint64{}}
+	for epoch := s.Epoch; epoch > after; epoch-- {
+		var e Evidence
+		if codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
+			d.Missing = epoch
+			continue
+		}
+		if e.Time < from {
+			break
+		}
+		d.Found++
+		d.latest[e.Scope] = max(d.latest[e.Scope], epoch)
+	}
+	return d
+}

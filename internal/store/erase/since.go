@@ -1,0 +1,27 @@
+package erase
+
+import (
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// ErasedBetween reports whether the first erase after an epoch came before a time,
+// or has no evidence to tell.
+func (s *State) ErasedBetween(r kv.Reader, place memory.Hash, epoch uint64, before memory.Time) bool {
+	var first Evidence
+	return s.Epoch > epoch && (codec.Decode(r.Get(layout.Evidence(place, epoch+1)), &first) != nil || first.Time < before)
+}
+
+// SpreadSince reports whether an erase after an epoch has taken a derived record
+// with it, or may yet.
+func (s *State) SpreadSince(r kv.Reader, place memory.Hash, epoch uint64) bool {
+	if s.Epoch <= epoch {
+		return false
+	}
+	for range r.Scan(kv.Span{Start: layout.CascadeCount(place, epoch+1), End: layout.CascadeCount(place, s.Epoch+1)}) {
+		return true
+	}
+	return len(s.Spreads) > 0 && s.Spreads[len(s.Spreads)-1].Epoch > epoch
+}

@@ -1,0 +1,126 @@
+// Package erase keeps an owner's epoch, the erases whose rows are still on
+// disk, and the evidence that every erase leaves.
+//
+// An erase writes one small record whatever the number of rows. Package barrier
+// hides the rows from then on, and deletes them later.
+package erase
+
+import (
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// State is an owner's counters and unfinished erases. It is never deleted, so
+// that no epoch or revision repeats.
+type State struct {
+	Epoch    uint64 // the number of erases so far
+	Revision uint64 // the last one given out
+
+	// The latest owner erase covers the rows written below MinEpoch, which are
+	// those up to ErasedRevision. Those up to Unswept may still be on disk.
+	MinEpoch       uint64
+	ErasedRevision uint64
+	Unswept        uint64
+
+	Pending []Pending // oldest first
+	Spreads []Spread  // likewise
+
+	// Migration is the last migration that was open during an erase, and
+	// MigrationEpoch the epoch at which the owner entered it.
+	Migration      uint64
+	MigrationEpoch uint64
+}
+
+// A Moment is a logged time and the name mapping that was in force at it.
+type Moment struct {
+	Time    memory.Time `json:"time"`
+	Renames int         `json:"renames"` // how many migrations had been active
+	Open    bool        `json:"open"`    // whether the last of them still was
+	// An Exact erase covers what a read of its namespace showed in a rekey.Era. Store
+	// version 2's covered whatever had had a name there.
+	Exact bool `json:"exact,omitzero"`
+	Era   int  `json:"era,omitzero"`
+}
+
+// A Pending is a namespace erase whose rows are not all deleted yet.
+type Pending struct {
+	Namespace memory.Namespace
+	At        Moment
+	Unswept   uint64 // its rows up to this revision may still be on disk
+}
+
+// Load reads an owner's state, which is zero if the owner is unknown.
+func Load(r kv.Reader, place memory.Hash) (s State, err error) {
+	stored := r.Get(layout.EraseState(place))
+	if stored == nil {
+		return s, nil
+	}
+	c := codec.Decoder(stored)
+	if s.Code(&c); c.Finish() != nil {
+		return State{}, fmt.Errorf("the erase state of place %s: %w", place, c.Finish())
+	}
+	return s, nil
+}
+
+// Store writes the state.
+func (s *State) Store(b kv.Batch, place memory.Hash) {
+	c := codec.Encoder(make([]byte, 0, 32))
+	s.Code(&c)
+	b.Set(layout.EraseState(place), c.Buffer())
+}
+
+// Unfinished reports whether erased rows may still be on disk.
+func (s *State) Unfinished() bool { return s.Unswept > 0 || len(s.Pending)+len(s.Spreads) > 0 }
+
+// CoverOwner hides every row written so far. The erase must have been recorded.
+func (s *State) CoverOwner() {
+	if s.Revision > s.ErasedRevision {
+		s.Unswept = s.Revision
+	}
+	s.MinEpoch, s.ErasedRevision = s.Epoch, s.Revision
+	if len(s.Spreads) == 0 { // or they would count rows that had gone before them
+		s.Pending = nil
+	}
+}
+
+// CoverNamespace hides every row that has a name in the namespace at this moment.
+func (s *State) CoverNamespace(ns memory.Namespace, at Moment) {
+	if s.Revision > s.ErasedRevision {
+		s.Pending = append(s.Pending, Pending{ns, at, s.Revision})
+	}
+}
+
+// Code is the binary form.
+func (s *State) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Epoch)
+	codec.Uint(c, &s.Revision)
+	codec.Uint(c, &s.MinEpoch)
+	codec.Uint(c, &s.ErasedRevision)
+	codec.Uint(c, &s.Unswept)
+	codec.Uint(c, &s.Migration)
+	codec.Uint(c, &s.MigrationEpoch)
+	codec.Each(c, &s.Pending, (*Pending).Code)
+	if codec.Tail(c, len(s.Spreads) > 0) {
+		codec.Each(c, &s.Spreads, (*Spread).Code)
+	}
+}
+
+// Code is the binary form.
+func (p *Pending) Code(c *codec.Coder) {
+	p.Namespace.Code(c)
+	p.At.Code(c)
+	codec.Uint(c, &p.Unswept)
+}
+
+// Code is the binary form.
+func (m *Moment) Code(c *codec.Coder) {
+	codec.Word(c, &m.Time)
+	codec.Int(c, &m.Renames)
+	if codec.Bools(c, &m.Open, &m.Exact); m.Exact {
+		codec.Int(c, &m.Era)
+	}
+}

@@ -1,0 +1,206 @@
+package rekey
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// An Era is a stretch in which the names of rows stand still. Era 0 comes before
+// the first migration of rows, and each adds two: while it is open, and after.
+type Era int
+
+func openEra(step int) Era { return Era(2*step + 1) }
+
+// Era returns the present one.
+func (h *History) Era() Era {
+	switch {
+	case !h.renamesRows():
+		return 0
+	case h.rows[len(h.rows)-1].Mapping == h.open:
+		return openEra(len(h.rows) - 1)
+	}
+	return Era(2 * len(h.rows))
+}
+
+// Shows reports whether a read of the namespace, in an era, would have shown the
+// record with a live name.
+func (h *History) Shows(era Era, ns memory.Namespace, live memory.Name) bool {
+	if !h.renamesRows() || int(era) == 2*len(h.rows) {
+		return ns.Covers(live.Namespace)
+	}
+	rows, step := h.rowsOf(live.Owner), int(era/2)
+	for i := len(h.rows) - 1; i >= step; i-- {
+		if side, twin, _ := rows.pair(i, live); side == New {
+			live = twin
+		}
+	}
+	if ns.Covers(live.Namespace) || era != openEra(step) {
+		return ns.Covers(live.Namespace)
+	}
+	_, twin, ok := rows.pair(step, live)
+	return ok && ns.Covers(twin.Namespace)
+}
+
+// Shown yields, for every era, the namespaces in which a read would have shown the
+// record with a live name.
+func (h *History) Shown(live memory.Name) iter.Seq2[Era, memory.Namespace] {
+	return func(yield func(Era, memory.Namespace) bool) {
+		if h.renamesRows() {
+			rows := h.rowsOf(live.Owner)
+			for i, s := range slices.Backward(h.rows) {
+				side, twin, ok := rows.pair(i, live)
+				if s.Mapping != h.open && !yield(openEra(i)+1, live.Namespace) ||
+					!yield(openEra(i), live.Namespace) || ok && !yield(openEra(i), twin.Namespace) {
+					return
+				}
+				if side == New {
+					live = twin
+				}
+			}
+		}
+		yield(0, live.Namespace)
+	}
+}
+
+// EverShown is Shown for a name that comes from a file, and so stands for every
+// record that has had it.
+func (h *History) EverShown(n memory.Name) iter.Seq2[Era, memory.Namespace] {
+	return func(yield func(Era, memory.Namespace) bool) {
+		for era := range h.Era() + 1 {
+			if !yield(era, n.Namespace) {
+				return
+			}
+		}
+		if !h.renamesRows() {
+			return
+		}
+		for _, held := range h.rowsOf(n.Owner).holders(n) {
+			for era, ns := range h.Shown(held.current) {
+				if ns != n.Namespace && !yield(era, ns) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// A Meaning is what an erase of a namespace is aimed at: the records that a read
+// of it showed in an era.
+type Meaning struct {
+	Era Era // the present, or the last in which a Retired namespace was live
+	// Retired says that no name in the namespace is live, as far as the caller knows.
+	Retired bool
+	// Mixed says that its own records have left, while others may have come.
+	Mixed bool
+	// Reused says that it was retired from different records at different times.
+	Reused bool
+	// Withdrawn are the eras that a live namespace means to releases whose migrations
+	// into it were rolled back.
+	Withdrawn []Era
+}
+
+// Namespace returns what one of a live owner's namespaces means to a caller at an
+// app version.
+func (h *History) Namespace(owner string, ns memory.Namespace, caller memory.Version) Meaning {
+	present := Meaning{Era: h.Era()}
+	if !h.renamesRows() {
+		return present
+	}
+	rows, anyKey := h.rowsOf(owner), memory.Name{Owner: owner, Namespace: ns, Key: anyText}
+	tenants, step, last := rows.tenants(anyKey, caller)
+	if len(tenants) == 0 {
+		return Meaning{Era: openEra(step), Retired: true, Reused: rows.ambiguous(last)}
+	}
+	here := func(n memory.Name) bool { return n.Namespace == ns && rows.live(n, len(h.rows)) }
+	elsewhere := func(held holder) bool { return !ns.Covers(held.current.Namespace) }
+	present.Mixed = !slices.ContainsFunc(tenants, here) && slices.ContainsFunc(rows.holders(anyKey), elsewhere)
+	for i, s := range h.rows {
+		if !s.rolledBack() || s.version == caller {
+			continue
+		}
+		if _, arrives := rows.newNameIn(i, anyKey); arrives {
+			if theirs, step, _ := rows.tenants(anyKey, s.version); len(theirs) == 0 && step == i {
+				present.Withdrawn = append(present.Withdrawn, openEra(i))
+			}
+		}
+	}
+	return present
+}
+
+// tenants returns the most general names that are in use in or below a namespace.
+// If there is none, it returns the step that retired the last, and that name.
+func (c chain) tenants(anyKey memory.Name, caller memory.Version) (tenants []memory.Name, step int, last memory.Name) {
+	ns, tenants := anyKey.Namespace, []memory.Name{anyKey}
+	for i, s := range c.steps {
+		var stay []memory.Name
+		keep := func(n memory.Name) {
+			if ns.Covers(n.Namespace) && !slices.Contains(stay, n) {
+				stay = append(stay, n)
+			}
+		}
+		arrival, arrives := c.newNameIn(i, anyKey)
+		if arrives {
+			tenants = append(tenants, arrival)
+		}
+		for _, n := range tenants {
+			switch side, twin, ok := c.pair(i, n); {
+			case side == Old && s.committed() && ok:
+				keep(twin)
+			case side != New || !s.rolledBack():
+				keep(n)
+			}
+		}
+		if arrives && s.rolledBack() && caller == s.version && arrival.Namespace == ns {
+			// Other keys may be in use here, but the release that was rolled back means its own.
+			if _, twin, _ := c.pair(i, arrival); !ns.Covers(twin.Namespace) {
+				stay = nil
+			}
+		}
+		if len(stay) == 0 && len(tenants) > 0 {
+			step, last = i, tenants[len(tenants)-1]
+		}
+		tenants = stay
+	}
+	return tenants, step, last
+}
+
+// newNameIn returns the most general name that step i brings into a namespace or below.
+func (c chain) newNameIn(i int, anyKey memory.Name) (memory.Name, bool) {
+	s := c.steps[i]
+	var b bindings
+	matched, overlaps := s.to.matchLabels(anyKey.Namespace, &b)
+	if !s.namespaces || !overlaps || s.to.owner != nil && !s.to.owner.match(c.asOf(i, anyKey).Owner, &b) {
+		return anyKey, false
+	}
+	for v := range variable(maxVariables) {
+		b.bind(v, anyText)
+	}
+	name := s.to.render(anyKey, &pattern{labels: s.to.labels[:matched]}, &b)
+	name.Owner = anyKey.Owner
+	side, _, _ := c.pair(i, name)
+	return name, side == New
+}
+
+// Strays reports whether a record outside a Meaning might have a retired name in
+// its namespace, by which store version 2 would reach it.
+func (h *History) Strays(ns memory.Namespace, m Meaning) bool {
+	if !h.renamesRows() {
+		return false
+	}
+	for i, s := range h.rows {
+		if m.Era != openEra(i) && s.takesOut(ns) {
+			return true
+		}
+	}
+	return false
+}
+
+// takesOut reports whether the step may retire a name in a namespace for one outside.
+func (s step) takesOut(ns memory.Namespace) bool {
+	var b bindings
+	retired, successor := s.sides()
+	_, overlaps := retired.matchLabels(ns, &b)
+	return s.namespaces && overlaps && !ns.Covers(successor.renderLabels(ns, retired, &b))
+}

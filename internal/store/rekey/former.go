@@ -1,0 +1,31 @@
+package rekey
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// FormerRoots returns the roots that an owner's name has led to in the past, and
+// no longer does. What was done under the name then lies at their places.
+func (h *History) FormerRoots(owner string) (roots []string) {
+	if !h.renamesOwners() {
+		return nil
+	}
+	note := func(n memory.Name, stage int) {
+		if root, live := h.owners.origin(n, stage); live && !slices.Contains(roots, root.Owner) {
+			roots = append(roots, root.Owner)
+		}
+	}
+	for i := range h.owners.steps {
+		side, twin, _ := h.owners.pair(i, wholeOwner(owner))
+		if side != Neither {
+			note(wholeOwner(owner), i)
+		}
+		if side == New {
+			note(twin, i)
+		}
+	}
+	current := h.Root(owner)
+	return slices.DeleteFunc(roots, func(root string) bool { return root == current })
+}

@@ -1,0 +1,178 @@
+package rekey
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A retired name may go back to its own records, and to no others. Most migrations
+// that break this rule show it in their patterns (Reuses). The rest take a few names
+// that merely look like their own, and only the rows can tell whether a record had
+// one of those (Takes). Store version 2 had no such rule, so a history may have
+// broken it already (Ambiguous).
+
+// Reuses returns the migration whose retired names m would give to other records.
+// The history must have none open, and m must not be sealed.
+func (h *History) Reuses(m *Mapping) (migration string, reuses bool) {
+	if h == nil {
+		return "", false
+	}
+	if m.owners {
+		return chain{steps: append(slices.Clip(h.owners.steps), step{Mapping: m})}.reuses(len(h.owners.steps), m.to.example().Owner)
+	}
+	// A pattern that selects owners has an example of its own.
+	owners := []string{m.to.example().Owner}
+	for _, s := range h.rows {
+		owners = append(owners, s.to.example().Owner)
+	}
+	slices.Sort(owners)
+	for _, owner := range slices.Compact(owners) {
+		owner, _ = h.ResolveOwner(owner)
+		rows := h.rowsOf(owner)
+		if rows.owners == nil {
+			rows.owners = []string{owner}
+		}
+		rows.steps = append(slices.Clip(rows.steps), step{Mapping: m, ownerStage: len(h.owners.steps)})
+		if migration, reuses = rows.reuses(len(h.rows), owner); reuses {
+			break
+		}
+	}
+	return migration, reuses
+}
+
+// reuses returns the earlier migration whose retired names step i plainly takes:
+// all of them, or some in a namespace that has been retired as a whole. Of the
+// owners that are sealed, it knows only the given one by name.
+func (c chain) reuses(i int, owner string) (migration string, _ bool) {
+	next := c.steps[i]
+	given, tried := next.to.example(), map[memory.Name]bool{}
+	for _, s := range slices.Backward(c.steps[:i]) {
+		pattern, _ := s.sides()
+		retired := pattern.example()
+		if pattern.excludes(&next.to) || tried[retired] {
+			continue
+		}
+		tried[retired] = s.namespaces
+		if pattern.sealed() && pattern.owner.seal.matches(owner) {
+			retired.Owner = owner
+		}
+		if c.takes(i, retired) {
+			return s.name, true
+		}
+		current, status := c.resolve(retired, i)
+		returning, _, _ := c.pair(i, current)
+		if !s.namespaces || !next.namespaces || status != Retired || retired.Namespace.Covers(current.Namespace) || returning == Old {
+			continue
+		}
+		for _, ns := range []memory.Namespace{retired.Namespace, given.Namespace} {
+			for _, key := range []string{retired.Key, given.Key} {
+				var b bindings
+				if n := (memory.Name{Owner: retired.Owner, Namespace: ns, Key: key}); pattern.match(c.asOf(i, n), &b) && c.takes(i, n) {
+					return s.name, true
+				}
+			}
+		}
+	}
+	return "", false
+}
+
+// takes reports whether step i gives a retired name to another line than its own.
+func (c chain) takes(i int, n memory.Name) bool {
+	side, twin, _ := c.pair(i, n)
+	if side != New {
+		return false
+	}
+	// Where keys have been changed, only some keys of a live namespace are live.
+	heir, status := c.resolve(twin, i)
+	if status == Gone || status == Retired && (c.steps[i].owners || heir.Namespace != twin.Namespace || twin.Namespace == n.Namespace) {
+		return false
+	}
+	current, status := c.resolve(n, i)
+	stays, _, _ := c.pair(i, current) // or the step's check finds no record there
+	return status == Retired && current != heir && stays != New
+}
+
+// Takes reports whether m would give another record a retired name of the one
+// with a live name. The history must have no migration open.
+func (h *History) Takes(m *Mapping, live memory.Name) bool {
+	var c chain
+	switch {
+	case m.owners && h.renamesOwners():
+		c, live = h.owners, wholeOwner(live.Owner)
+	case !m.owners && h.renamesRows():
+		c = h.rowsOf(live.Owner)
+	}
+	if !slices.ContainsFunc(c.steps, func(s step) bool { return s.mayLoseTo(m) }) {
+		return false
+	}
+	name := live
+	for i := range slices.Backward(c.steps) {
+		side, alias, paired := c.pair(i, name)
+		if !paired {
+			continue
+		}
+		if is, heir, ok := m.pair(alias); is == New && ok && heir != live && c.live(heir, len(c.steps)) && !c.claimedAfter(i, alias) {
+			return true
+		}
+		if side == New {
+			name = alias
+		}
+	}
+	return false
+}
+
+// AmbiguousOwner reports whether an owner's name is out of use, and has belonged
+// to an owner whom it does not reach.
+func (h *History) AmbiguousOwner(owner string) bool {
+	return h.renamesOwners() && h.owners.ambiguous(wholeOwner(owner))
+}
+
+// Ambiguous reports whether the name of a live owner's row is out of use, and has
+// belonged to a record that it does not reach.
+func (h *History) Ambiguous(n memory.Name) bool {
+	return h.renamesRows() && h.rowsOf(n.Owner).ambiguous(n)
+}
+
+func (c chain) ambiguous(n memory.Name) bool {
+	current, status := c.resolve(n, len(c.steps))
+	if status == Live {
+		return false
+	}
+	return slices.ContainsFunc(c.holders(n), func(held holder) bool {
+		switch {
+		case status == Retired && held.current == current:
+			return false
+		case held.lostAt < 0:
+			return true
+		}
+		_, plainly := c.reuses(held.lostAt, n.Owner)
+		return plainly
+	})
+}
+
+// A holder is a line that has had a name, and has not ended.
+type holder struct {
+	current memory.Name
+	lostAt  int // the step that gave the name to the next line, or -1
+}
+
+// holders returns those of a name, the latest first.
+func (c chain) holders(n memory.Name) (holders []holder) {
+	lostAt := -1
+	add := func(origin memory.Name) {
+		if current, live := c.follow(origin, 0, len(c.steps)); live {
+			holders = append(holders, holder{current, lostAt})
+		}
+	}
+	for i := range slices.Backward(c.steps) {
+		if side, twin, _ := c.pair(i, n); side == New {
+			if origin, live := c.origin(twin, i); live {
+				add(origin)
+				lostAt = i
+			}
+		}
+	}
+	add(n)
+	return holders
+}

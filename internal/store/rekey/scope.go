@@ -1,0 +1,111 @@
+package rekey
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// maxReach is the number of prefixes beyond which scanning all of an owner's
+// rows is the better plan.
+const maxReach = 32
+
+// Reach returns prefixes, none covering another, under which a row may be stored
+// while one of its live names lies in ns; withRetired counts retired names too.
+// They may hold other rows as well, and the root stands for anywhere.
+func (h *History) Reach(ns memory.Namespace, withRetired bool) []memory.Namespace {
+	reach := []memory.Namespace{ns}
+	if !h.renamesRows() {
+		return reach
+	}
+	steps := h.rows
+	if !withRetired {
+		if steps = steps[len(steps)-1:]; steps[0].Mapping != h.open {
+			return reach
+		}
+	}
+	for _, s := range steps {
+		if !s.namespaces {
+			continue
+		}
+		for _, prefix := range slices.Clone(reach) {
+			if !s.rolledBack() {
+				reach = withImage(reach, prefix, &s.from, &s.to)
+			}
+			if !s.committed() {
+				reach = withImage(reach, prefix, &s.to, &s.from)
+			}
+		}
+		if len(reach) > maxReach {
+			return []memory.Namespace{{}}
+		}
+	}
+	return reach
+}
+
+// withImage widens reach by what becomes of the names under a prefix when they
+// go from one pattern to the other.
+func withImage(reach []memory.Namespace, prefix memory.Namespace, source, target *pattern) []memory.Namespace {
+	var b bindings
+	if _, overlaps := source.matchLabels(prefix, &b); !overlaps {
+		return reach
+	}
+	image := target.renderLabels(prefix, source, &b)
+	if slices.ContainsFunc(reach, func(ns memory.Namespace) bool { return ns.Covers(image) }) {
+		return reach
+	}
+	return append(slices.DeleteFunc(reach, image.Covers), image)
+}
+
+// RetiredNamespace reports whether every key that a caller at this version can
+// expect directly in ns is retired and has moved out of ns, and if so where to.
+// When in doubt it reports false.
+func (h *History) RetiredNamespace(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
+	if !h.renamesRows() {
+		return ns, false
+	}
+	owner, status := h.ResolveOwner(owner)
+	rows := h.rowsOf(owner)
+	expected, vacated := rows.vacated(memory.Name{Owner: owner, Namespace: ns, Key: anyText}, caller)
+	if status == Gone || !vacated {
+		return ns, false
+	}
+	moved, status := rows.resolve(expected, len(h.rows))
+	labels := moved.Namespace.Labels()
+	if i := slices.IndexFunc(labels, func(label string) bool { return strings.Contains(label, anyText) }); i >= 0 {
+		labels = labels[:i] // the rest depends on the key
+	}
+	if current = memory.NewNamespace(labels...); status != Retired || ns.Covers(current) {
+		return ns, false
+	}
+	return current, true
+}
+
+// vacated reports whether a step has retired every key that the caller expects
+// in a namespace, and none since has brought any in. It returns the most general
+// such name.
+func (c chain) vacated(anyKey memory.Name, caller memory.Version) (expected memory.Name, _ bool) {
+	for i, s := range slices.Backward(c.steps) {
+		if !s.namespaces {
+			continue
+		}
+		var b bindings
+		inNew := s.to.matchScope(c.asOf(i, anyKey), &b)
+		if inNew && !s.rolledBack() {
+			break
+		}
+		if expected = anyKey; inNew && caller == s.version && s.to.key != nil {
+			// Other keys may be in use there, but the release that was rolled back
+			// looks for its own, and must not be told that there are none.
+			for v := range variable(maxVariables) {
+				b.bind(v, anyText)
+			}
+			expected.Key = s.to.key.render(&b)
+		}
+		if side, _, _ := c.pair(i, expected); side == Old && s.committed() || side == New && s.rolledBack() {
+			return expected, true
+		}
+	}
+	return anyKey, false
+}

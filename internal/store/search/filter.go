@@ -1,0 +1,229 @@
+// Package search selects and ranks records: filters on values, text, nearest
+// embeddings, and the listing of namespaces. It is shown only what has passed the
+// barrier, and keeps no more than its caller asked for.
+package search
+
+import (
+	"slices"
+	"strings"
+	"unsafe"
+
+	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+const (
+	maxConditions = 256
+	maxChoices    = 20_000 // in a list for $in or $nin
+	operators     = "$eq, $ne, $gt, $gte, $lt, $lte, $in and $nin"
+)
+
+// A Filter is conditions on the fields of a value, all of which must hold.
+//
+// Values of different JSON types are unequal and have no order, and a missing
+// field equals nothing, not even null. So $ne and $nin hold for both, and no
+// other operator does.
+type Filter struct {
+	dialect
+	conditions []condition
+}
+
+// A dialect is the filter language of a store version.
+type dialect struct {
+	// verbatim is versions 1 and 2: every dot leads into an object, a time is a
+	// string, a list has no members, and all but a field's own operators is a literal.
+	verbatim bool
+}
+
+// A condition holds if a field at its path passes the test or, when negated, if none does.
+type condition struct {
+	path    string
+	passes  test
+	negated bool
+}
+
+type test func(field gjson.Result) bool
+
+// ParseFilter compiles a filter. An absent, null or empty one gives nil, which
+// matches every value.
+func ParseFilter(text []byte) (*Filter, *memory.Error) { return dialect{}.parse(text) }
+
+// ParseLoggedFilter compiles the filter of a batch that was logged below store
+// version 3, where what it matches can decide whether the batch's writes apply.
+func ParseLoggedFilter(text []byte) (*Filter, *memory.Error) {
+	return dialect{verbatim: true}.parse(text)
+}
+
+func (d dialect) parse(text []byte) (*Filter, *memory.Error) {
+	if text == nil {
+		return nil, nil
+	}
+	if err := memory.CheckJSON("filter", text); err != nil {
+		return nil, err
+	}
+	fields := gjson.ParseBytes(text)
+	if fields.Type == gjson.Null {
+		return nil, nil
+	}
+	if !fields.IsObject() {
+		return nil, invalid(`filter must be an object such as {"kind": "fact", "score": {"$gte": 3}}`)
+	}
+	f := &Filter{dialect: d}
+	for key, wanted := range fields.ForEach {
+		field := stringOf(key)
+		switch {
+		case strings.HasPrefix(field, "$"):
+			return nil, invalid("filter has the operator %q in place of a field; each field takes a literal or %s, and all must hold", field, operators)
+		case hasHugeExponent(wanted):
+			return nil, invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
+		}
+		if err := f.add(field, wanted); err != nil {
+			return nil, err
+		}
+	}
+	if len(f.conditions) == 0 {
+		return nil, nil
+	}
+	return f, nil
+}
+
+func (f *Filter) add(path string, wanted gjson.Result) *memory.Error {
+	switch {
+	case hasOperator(wanted):
+		for operator, operand := range wanted.ForEach {
+			if err := f.addOperator(path, stringOf(operator), operand); err != nil {
+				return err
+			}
+		}
+		return nil
+	case f.verbatim:
+	case wanted.IsObject() && !isConnective(path, wanted) && anywhere(wanted, hasOperator):
+		// {"a": {"b": {"$gt": 1}}} is {"a.b": {"$gt": 1}}.
+		for key, inner := range wanted.ForEach {
+			if err := f.add(path+"."+stringOf(key), inner); err != nil {
+				return err
+			}
+		}
+		return nil
+	default:
+		if err := checkLiteral(path, wanted); err != nil {
+			return err
+		}
+	}
+	return f.addOperator(path, "$eq", wanted)
+}
+
+func hasOperator(wanted gjson.Result) bool {
+	if wanted.IsObject() {
+		for key := range wanted.ForEach {
+			if strings.HasPrefix(key.Str, "$") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (f *Filter) addOperator(path, operator string, operand gjson.Result) *memory.Error {
+	c := condition{path: path, negated: operator == "$ne" || operator == "$nin"}
+	switch operator {
+	case "$eq", "$ne":
+		c.passes = f.oneOf(operand)
+	case "$in", "$nin":
+		if !operand.IsArray() {
+			return invalid("filter on %q: %s takes a list", path, operator)
+		}
+		if operand.Get("#").Int() > maxChoices {
+			return memory.Errorf(memory.TooLarge, "filter on %q: %s has more than %d values", path, operator, maxChoices)
+		}
+		c.passes = f.orAMember(f.oneOf(operand.Array()...))
+	case "$gt", "$gte", "$lt", "$lte":
+		if operand.Type != gjson.Number && operand.Type != gjson.String {
+			return invalid("filter on %q: %s takes a number or a string", path, operator)
+		}
+		c.passes = f.beyond(operand, strings.HasPrefix(operator, "$gt"), strings.HasSuffix(operator, "e"))
+	default:
+		return invalid("filter on %q: unknown operator %q; the operators are %s", path, operator, operators)
+	}
+	if f.conditions = append(f.conditions, c); len(f.conditions) > maxConditions {
+		return memory.Errorf(memory.TooLarge, "filter has more than %d conditions; use $in for a list of values", maxConditions)
+	}
+	return nil
+}
+
+func invalid(format string, args ...any) *memory.Error {
+	return memory.Errorf(memory.InvalidRequest, format, args...)
+}
+
+func (d dialect) oneOf(literals ...gjson.Result) test {
+	var types [gjson.JSON + 1]bool
+	set := make(map[string]bool, len(literals))
+	for _, literal := range literals {
+		types[literal.Type], set[string(d.appendCanonical(nil, literal))] = true, true
+	}
+	return func(field gjson.Result) bool { return types[field.Type] && set[string(d.appendCanonical(nil, field))] }
+}
+
+// orAMember also lets a list pass by any one of its members.
+func (d dialect) orAMember(passes test) test {
+	if d.verbatim {
+		return passes
+	}
+	return func(field gjson.Result) bool {
+		return passes(field) || field.IsArray() && slices.ContainsFunc(field.Array(), passes)
+	}
+}
+
+// beyond tests for a field above or below a bound, which is a number or a string.
+func (d dialect) beyond(bound gjson.Result, above, orEqual bool) test {
+	compare := d.compareWith(bound)
+	return func(field gjson.Result) bool {
+		if field.Type != bound.Type {
+			return false
+		}
+		order := compare(field)
+		return order == 0 && orEqual || order != 0 && order > 0 == above
+	}
+}
+
+// Match reports whether a value, which is valid JSON, meets every condition.
+func (f *Filter) Match(value []byte) bool {
+	if f == nil {
+		return true
+	}
+	root := gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value)))
+	for _, c := range f.conditions {
+		if f.anyAt(root, c.path, c.passes) == c.negated {
+			return false
+		}
+	}
+	return true
+}
+
+// anyAt reports whether a field at a path passes a test. A dot in the path may
+// lead into an object or be part of a name. Of fields with one name the last
+// counts, as it does for the JSON parsers that callers use.
+func (d dialect) anyAt(object gjson.Result, path string, passes test) bool {
+	if !object.IsObject() {
+		return false
+	}
+	type step struct {
+		name  string
+		field gjson.Result
+	}
+	steps := make([]step, 0, 2)
+	for key, field := range object.ForEach {
+		name := stringOf(key)
+		if rest, ok := strings.CutPrefix(path, name); !ok || rest != "" && rest[0] != '.' || d.verbatim && strings.Contains(name, ".") {
+			continue
+		}
+		steps = append(slices.DeleteFunc(steps, func(s step) bool { return len(s.name) == len(name) }), step{name, field})
+	}
+	for _, s := range steps {
+		if s.name == path && passes(s.field) || s.name != path && d.anyAt(s.field, path[len(s.name)+1:], passes) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,136 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An Outcome is what the proposer of an entry needs to know.
+type Outcome struct {
+	// Response answers a WriteEntry, with the Results of its reads left empty, or a RenewEntry.
+	Response *wire.Response
+	// Hid says that the request, or the one that it repeats, erased something.
+	// Its answer must wait out the owner's reply horizon.
+	Hid bool
+	// Note is how far the journal must have reached the backup target before the
+	// request is answered.
+	Note uint64
+	// Rows is how many rows a MigrateEntry or SweepEntry worked on, or the like of a request's work.
+	Rows int
+	// Pile is where the pile of a SweepEntry goes on, if it does.
+	Pile wire.RowRef
+	// Trim is how far a node has confirmed that its log is gone. Every replica drops
+	// as much, or it might send those entries back after that node has lost its disk.
+	Trim uint64
+	// Child is the state of the shard that a SplitEntry has made.
+	Child *State
+
+	repeat bool // the request had been applied before
+	strict bool // the Response is a refusal that came with store version 3
+}
+
+// A step is one entry being applied. It changes its own copy of the state.
+type step struct {
+	*State
+	work  work // replaces the State's if it has changed
+	batch kv.Batch
+	index uint64
+	meter meter
+	trial bool // it is only being tried
+}
+
+// Apply applies the entry at this index of the log. The batch must be empty,
+// because a refused request resets it. After an error the replica must stop,
+// and the batch must not be committed.
+func (s *State) Apply(b kv.Batch, index uint64, e *wire.Entry) (*State, Outcome, error) {
+	st := step{State: s.At(e.Time), work: *s.work, batch: b, index: index}
+	outcome, err := st.apply(e)
+	if err != nil {
+		return nil, Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", s.id, index, err)
+	}
+	if !st.Founded() {
+		return s, outcome, nil
+	}
+	if err := st.noteUpgrade(s); err != nil {
+		return nil, Outcome{}, err
+	}
+	st.noteRules(s)
+	if st.work != *s.work {
+		st.State.work = new(st.work)
+	}
+	st.store(b, s)
+	return st.State, outcome, nil
+}
+
+func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
+	switch e.Kind {
+	case wire.WriteEntry:
+		if refusal := st.AdmitKeys(e.Keys); refusal != nil {
+			return Outcome{Response: wire.Refusal(refusal)}, nil
+		}
+		return st.write(e.Body)
+	case wire.RenewEntry:
+		err = order(e, st.Founded(), func(batch *renewBatch) error { return st.renew(batch, e.Keys, &outcome) })
+	case wire.TimeEntry:
+	case wire.FoundEntry:
+		err = order(e, !st.Founded(), st.found)
+	case wire.FenceEntry:
+		err = order(e, st.Founded(), st.fence)
+	case wire.KeysEntry:
+		err = order(e, st.Founded(), st.fenceKeys)
+	case wire.PolicyEntry:
+		err = order(e, st.Founded(), st.setPolicies)
+	case wire.MigrationEntry:
+		err = order(e, st.Founded(), st.beginPhase)
+	case wire.MigrateEntry:
+		err = order(e, st.Founded(), func(batch *migrateBatch) error { return st.migrate(batch, &outcome) })
+	case wire.SweepEntry:
+		err = order(e, st.Founded() && !st.Closed(), func(batch *sweepBatch) error { return st.sweep(batch, &outcome) })
+	case wire.SplitEntry:
+		err = order(e, st.Founded(), func(order *wire.Splitting) error { return st.split(order, &outcome) })
+	case wire.RosterEntry:
+		err = order(e, st.Founded(), st.noteHolders)
+	case wire.PurgeEntry:
+		err = order(e, st.Founded(), func(claim *wire.PurgeClaim) error { return st.confirmPurge(claim, &outcome) })
+	case wire.BackupEntry:
+		err = st.applyBackup(e.Body)
+	default:
+		err = fmt.Errorf("its kind, %d, is unknown to store version %d", e.Kind, st.binary)
+	}
+	return outcome, err
+}
+
+// order decodes the body of a JSON entry, and applies it if it is in season.
+func order[T any](e *wire.Entry, inSeason bool, apply func(*T) error) error {
+	var body T
+	if err := e.JSONBody(&body); err != nil || !inSeason {
+		return err
+	}
+	return apply(&body)
+}
+
+// edit returns the rows as this entry sees them. The caller ends with settle.
+func (st *step) edit() *barrier.View { return barrier.Edit(st.batch, &st.rules.barrier, st.time) }
+
+// settle takes in what was done to the rows.
+func (st *step) settle(v *barrier.View) error {
+	st.work.Migration.LeftOutErased += v.LeftOut().Erased
+	st.work.Migration.LeftOutExpired += v.LeftOut().Expired
+	return v.Err()
+}
+
+// amend changes a copy of the rules.
+func (st *step) amend(change func(*rules)) error {
+	var amended rules
+	if st.Founded() {
+		amended = *st.rules
+	}
+	change(&amended)
+	amended.sealOwners()
+	st.rules = &amended
+	return cmp.Or(st.checkBinary(), amended.compile(st.id))
+}

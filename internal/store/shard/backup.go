@@ -1,0 +1,201 @@
+package shard
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// copying is how far the shard has come with a backup or a restore.
+type copying struct {
+	wire.BackupProgress
+	Take memory.Time       `json:"take,omitzero"`
+	Plan *wire.RestorePlan `json:"plan,omitzero"`
+	From memory.Hash       `json:"from,omitzero"` // where loading goes on
+	Kept wire.Keeping      `json:"kept,omitzero"`
+}
+
+// job names the backup or the restore that has been ordered, or is zero.
+func (c *copying) job() memory.Time {
+	if c.Plan != nil {
+		return c.Plan.Time
+	}
+	return c.Take
+}
+
+var errRestoring = memory.Errorf(memory.Unavailable, "the cluster is being restored from a backup, and serves nothing until it is whole")
+
+// A backupChange is the body of a BackupEntry: an order, or what the leader has
+// done about one. That is ignored if the job or the range has changed since.
+type backupChange struct {
+	Order   *wire.BackupOrder `json:"order,omitzero"`
+	Shipped uint64            `json:"shipped,omitzero"`
+	Stream  uint64            `json:"stream,omitzero"` // of Shipped
+
+	Job     memory.Time        `json:"job,omitzero"`
+	Range   wire.Range         `json:"range,omitzero"`
+	Part    *wire.Part         `json:"part,omitzero"`
+	After   uint64             `json:"after,omitzero"` // the last note that Part reflects
+	Loaded  *backup.Checkpoint `json:"loaded,omitzero"`
+	Problem string             `json:"problem,omitzero"`
+
+	items []byte // of Loaded; they follow the JSON
+}
+
+func (c *backupChange) entry() *wire.Entry {
+	head, body := wire.JSON(c), codec.Encoder(nil)
+	codec.Bytes(&body, &head)
+	return &wire.Entry{Kind: wire.BackupEntry, Body: append(body.Buffer(), c.items...)}
+}
+
+func (st *step) applyBackup(body []byte) error {
+	var head []byte
+	var change backupChange
+	c := codec.Decoder(body)
+	codec.Bytes(&c, &head)
+	if err := json.Unmarshal(head, &change); err != nil || !st.Founded() {
+		return err
+	}
+	switch w := &st.work.Copying; {
+	case change.Order != nil:
+		return st.orderBackup(change.Order)
+	case change.Shipped != 0:
+		if change.Stream == st.work.Journal.Stream.ID {
+			st.shipped(change.Shipped)
+		}
+	case change.Job != w.job() || change.Range != st.rules.Range:
+	case change.Part != nil:
+		w.Part, w.Problem, st.work.Journal.Part = *change.Part, "", change.After
+	case change.Loaded != nil && w.Plan != nil:
+		w.From, w.Tally, w.Loaded, w.Problem = change.Loaded.Place, change.Loaded.Tally, change.Loaded.Done, ""
+		v := st.edit()
+		return errors.Join(backup.Store(st.batch, v, c.Buffer()), v.Err())
+	default:
+		w.Problem = change.Problem
+	}
+	return nil
+}
+
+func (st *step) orderBackup(order *wire.BackupOrder) error {
+	w, j := &st.work.Copying, &st.work.Journal
+	if order.Step <= w.Step {
+		return nil
+	}
+	if order.Stream != j.Stream {
+		j.Forget(st.batch, j.Last.Note)
+		*j = journal{Journal: backup.Journal{Stream: order.Stream, Last: backup.Position{Shard: st.id}}}
+	}
+	w.Step, w.Take, w.Kept, w.Problem = order.Step, order.Take, order.Kept, ""
+	w.Closed = order.Closed && (w.Closed || st.neverUsed())
+	if !w.Closed {
+		w.Plan = nil
+	} else if w.Plan == nil && order.Restore != nil {
+		return st.beginRestore(order.Restore)
+	}
+	return nil
+}
+
+func (st *step) neverUsed() bool {
+	for range st.batch.Scan(layout.Owners(st.rules.Range)) {
+		return false
+	}
+	return true
+}
+
+// beginRestore takes on the lost cluster's rules. The writes that it made after
+// the backup are unknown, so revisions go on from the time in microseconds, which
+// no owner's count of writes can have reached.
+func (st *step) beginRestore(plan *wire.RestorePlan) error {
+	st.work.Copying.Plan, st.time = plan, max(st.time, plan.Time+1)
+	err := st.amend(func(r *rules) {
+		r.Hasher, r.RevisionBase, r.Renames = plan.Places, uint64(st.time), plan.Renames
+		r.PolicyRevision, r.Policies = plan.Policies.Revision, barrier.PoliciesOf(plan.Policies)
+		if len(plan.Renames) > 0 {
+			order := plan.Order(len(plan.Renames) - 1)
+			r.Migration = &order.Migration
+			st.work.Migration = migrate.Run{Progress: wire.Progress{Seq: order.Seq, Step: order.Step, Done: true}, Phase: order.Phase}
+		}
+	})
+	return errors.Join(err, st.fence(&plan.Fences))
+}
+
+// Shipped returns the entry which says that the target has the journal up to a note.
+func (s *State) Shipped(note uint64) *wire.Entry {
+	return (&backupChange{Shipped: note, Stream: s.work.Journal.Stream.ID}).entry()
+}
+
+// Closed reports whether the shard serves nothing because of a restore.
+func (s *State) Closed() bool { return s.work.Copying.Closed }
+
+// A Job is the shard's share of a backup or a restore. Its leader runs it off the
+// loop, one step at a time, and logs each step's entry before it takes the next.
+type Job struct {
+	Location string
+
+	stamp   backupChange
+	problem string
+	writer  *backup.Writer
+	after   uint64
+	loader  *backup.Loader
+}
+
+// HasJob reports whether a backup or a restore waits for the shard.
+func (s *State) HasJob() bool {
+	w := &s.work.Copying
+	return w.Plan != nil && !w.Loaded || w.Take != 0 && w.Take != w.Part.Backup
+}
+
+// NewJob returns the job that HasJob has reported. A backup reads the snapshot
+// that goes with the State until its last step. The nonce is random.
+func (s *State) NewJob(r kv.Reader, nonce uint64) *Job {
+	w, j := &s.work.Copying, &s.work.Journal
+	job := &Job{stamp: backupChange{Job: w.job(), Range: s.rules.Range}, problem: w.Problem}
+	if w.Plan != nil {
+		job.Location = w.Plan.Target.Location
+		job.loader = backup.NewLoader(w.Plan, s.rules.Range, backup.Checkpoint{Place: w.From, Tally: w.Tally})
+		return job
+	}
+	job.Location, job.after = j.Stream.Location, j.Last.Note
+	job.writer = backup.NewWriter(w.Take, r, &s.rules.barrier, s.rules.ordered(), s.time, &j.Journal, nonce)
+	return job
+}
+
+// Wants reports whether the job's entries would still count.
+func (s *State) Wants(job *Job) bool {
+	return s.HasJob() && job.stamp.Job == s.work.Copying.job() && job.stamp.Range == s.rules.Range
+}
+
+// Step returns the entry to log, if there is one, and whether the job is done.
+func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
+	change := job.stamp
+	if job.loader != nil {
+		load, err := job.loader.Step(b)
+		change.Loaded, change.items = &load.Next, load.Items
+		return change.entry(), load.Next.Done, err
+	}
+	done, err := job.writer.Step(b)
+	if !done {
+		return nil, false, err
+	}
+	change.Part, change.After = &job.writer.Part, job.after
+	return change.entry(), true, err
+}
+
+// Failed returns the entry that tells the operator why the job has failed, or nil
+// if that is no news. A part is named by the logged time, so if an earlier try has
+// taken its name, the entry is needed to move that on.
+func (job *Job) Failed(err error) *wire.Entry {
+	change := job.stamp
+	if change.Problem = err.Error(); change.Problem == job.problem && !errors.Is(err, backup.ErrChanged) {
+		return nil
+	}
+	return change.entry()
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The reads of a request that also writes run after its entry, off the log, on the
+// state from just before it. The writes stand by then, so a read fails alone.
+
+var errNotRepeatable = memory.Errorf(memory.NotRepeatable,
+	"the batch had been applied before, and its writes may have changed what this read first saw; read again to see what is there now")
+
+// checkReads refuses a request with writes if its reads are sure to fail.
+func (st *step) checkReads(o *barrier.Owner, req *wire.Request) *memory.Error {
+	if !req.Reads() {
+		return nil
+	}
+	r := reading{State: st.State, view: o.View(), owner: o, req: req, most: wire.MaxRecordsBytes, rehearsal: true}
+	for i := range req.Ops {
+		if err := r.checkNames(&req.Ops[i]); err != nil {
+			return wire.InOp(err, i, len(req.Ops))
+		}
+	}
+	if st.strict() {
+		return nil
+	}
+	return r.rehearse()
+}
+
+// rehearse returns the refusal that the reads would get, as entries did before
+// store version 3. It runs them only if they could be refused for what they find,
+// and ranks no search.
+func (r *reading) rehearse() *memory.Error {
+	records := 0
+	for i := range r.req.Ops {
+		switch op := &r.req.Ops[i]; op.Kind {
+		case wire.Get, wire.List:
+			records += max(1, len(op.Only))
+		case wire.ListNamespaces:
+			records += 1 + op.Limit*2*memory.MaxNameBytes/maxRecordBytes
+		default:
+		}
+	}
+	retired := func(op wire.Op) bool { return r.retiredScope(&op) != nil }
+	if records <= spareRecords && !slices.ContainsFunc(r.req.Ops, retired) {
+		return nil
+	}
+	_, err := r.run()
+	return err
+}
+
+// Complete returns the response to a request whose writes have been applied, with
+// the Results of its reads. The State and the reader are from just before its entry.
+// Like Admission.Read, it may refuse with ErrBulky.
+func (s *State) Complete(most int, r kv.Reader, req *wire.Request, applied *Outcome) (*wire.Response, error) {
+	resp := *applied.Response
+	resp.Results = slices.Clone(resp.Results)
+	v := barrier.Read(r, &s.rules.barrier, s.time, 0)
+	rd := reading{State: s, reader: r, view: v, owner: v.Owner(resp.Place), req: req, most: most}
+	resp.Epoch = rd.owner.Epoch()
+	var first footprint
+	if applied.repeat {
+		first = rd.footprint(resp.Results)
+	}
+	var failure *memory.Error
+	for i := range req.Ops {
+		op, result := &req.Ops[i], &resp.Results[i]
+		if op.Kind.Writes() {
+			continue
+		}
+		err := rd.readAfter(&first, op, result)
+		if err == ErrBulky {
+			return wire.Refusal(err), rd.err()
+		} else if err != nil {
+			*result, failure = wire.Result{Err: err}, cmp.Or(failure, wire.InOp(err, i, len(req.Ops)))
+		}
+	}
+	if failure != nil && req.Lease.Versions.Store < memory.StrictVersion { // which cannot decode a Result's Err
+		resp.Results, resp.Err = nil, memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", failure.Message)
+	}
+	return &resp, rd.err()
+}
+
+// readAfter runs a read unless the writes of an earlier attempt may have changed it.
+func (r *reading) readAfter(first *footprint, op *wire.Op, result *wire.Result) *memory.Error {
+	if err := cmp.Or(r.checkNames(op), r.checkRoom()); err != nil {
+		return err
+	}
+	if first.covers(op) {
+		return errNotRepeatable
+	}
+	return cmp.Or(r.read(op, result), r.checkRoom())
+}
+
+// StillHolds reports whether a response that was completed on an earlier State may
+// be handed on as if it had been read now: none of its records has since expired,
+// or been erased by another request. The reader goes with this State.
+func (s *State) StillHolds(r kv.Reader, earlier *State, req *wire.Request, resp *wire.Response, present memory.Time) (bool, error) {
+	if place, refusal := s.admit(req); refusal != nil || place != resp.Place || s.rules.PolicyRevision != earlier.rules.PolicyRevision ||
+		len(s.rules.Renames) != len(earlier.rules.Renames) || s.work.Migration.Names() != earlier.work.Migration.Names() {
+		return false, nil
+	}
+	v := barrier.Read(r, &s.rules.barrier, s.time, present)
+	o, ownEpoch := v.Owner(resp.Place), resp.Epoch
+	for i := range resp.Results {
+		ownEpoch = max(ownEpoch, resp.Results[i].Epoch)
+	}
+	since := o.RecentErases(ownEpoch, 0)
+	unerased := func(op *wire.Op, record *memory.Record) bool {
+		if row := o.Row(record.Revision); row != nil {
+			_, fate := o.Judge(row)
+			return fate == barrier.Alive
+		}
+		// Only a get shows the ancestors that a row had.
+		if op.Kind != wire.Get || len(record.Ancestors) > 0 || since.Missing != 0 {
+			return false
+		}
+		return !o.Erased(since, record.Name, barrier.Lineage{}, ownEpoch)
+	}
+	holds := true
+	for i := range resp.Results {
+		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
+			holds = holds && record.ExpiresAt > max(s.time, present) && (o.Epoch() == ownEpoch || unerased(&req.Ops[i], &record))
+		})
+	}
+	return holds, v.Err()
+}

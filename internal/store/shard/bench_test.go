@@ -1,0 +1,110 @@
+package shard_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const benchOwners, benchRecords = 1000, 100
+
+// onDisk returns a shard on Pebble, with 400-byte values.
+func onDisk(b *testing.B) (_ *bench, owners []string) {
+	store := must(disk.Open(b.TempDir(), disk.Options{}))
+	b.Cleanup(func() { store.Close() })
+	s := newBenchOn(b, store)
+	for i := range benchOwners {
+		owners = append(owners, fmt.Sprint("user-", i))
+		s.fill(owners[i], "notes", benchRecords, ttl(24*time.Hour))
+	}
+	return s, owners
+}
+
+// BenchmarkRequest times one replica's part in a request, without its log.
+func BenchmarkRequest(b *testing.B) {
+	s, owners := onDisk(b)
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, benchOwners-1)
+	value := `"` + strings.Repeat("x", 398) + `"`
+	for _, c := range []struct {
+		name    string
+		op      wire.Op
+		records int
+	}{
+		{"list20", list("notes", 20), 20},
+		{"get", on(wire.Get, "notes/7"), 1},
+		{"put", put("working/k", value, ttl(24*time.Hour)), 0},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if c.op.Kind == wire.Put {
+					c.op.Key = fmt.Sprint(s.ids)
+				}
+				resp := s.send(s.request(owners[zipf.Uint64()], c.op))
+				if resp.Err != nil || resp.Results[0].Records.Len() != c.records {
+					b.Fatalf("%+v", resp)
+				}
+			}
+		})
+	}
+}
+
+// BenchmarkMigration times one replica's part in a re-key and its rollback.
+func BenchmarkMigration(b *testing.B) {
+	spent := map[wire.Phase]time.Duration{}
+	for b.Loop() {
+		s, _ := onDisk(b)
+		for _, phase := range []wire.Phase{wire.Check, wire.Move, wire.Audit, wire.Restore} {
+			start := time.Now()
+			s.run(notesToEpisodic, phase)
+			spent[phase] += time.Since(start)
+		}
+		if restored := s.state.Report().Migration.Restored; restored != benchOwners*benchRecords {
+			b.Fatalf("restored %d rows", restored)
+		}
+	}
+	for phase, d := range spent {
+		b.ReportMetric(float64(b.N*benchOwners*benchRecords)/d.Seconds(), string(phase)+"-rows/s")
+	}
+}
+
+// BenchmarkDerived times one replica's part in a put with sources, in the erase of a
+// source with many descendants, and in sweeping those.
+func BenchmarkDerived(b *testing.B) {
+	s, owners := onDisk(b)
+	s.raiseStoreFence()
+	for _, count := range []int{0, 1, 20, 100} {
+		b.Run(fmt.Sprint("put/sources=", count), func(b *testing.B) {
+			op := deriving("facts/k")
+			for i := range count {
+				op.Sources = append(op.Sources, source(fmt.Sprint("notes/", i)))
+			}
+			for b.Loop() {
+				op.Key = fmt.Sprint(s.ids)
+				s.ok(owners[s.ids%benchOwners], op)
+			}
+		})
+	}
+	for _, count := range []int{10, 100_000} {
+		b.Run(fmt.Sprint("erase/descendants=", count), func(b *testing.B) {
+			var erasing, sweeping time.Duration
+			for b.Loop() {
+				owner := fmt.Sprint("fan-", s.ids)
+				s.ok(owner, deriving("source"))
+				s.fan(owner, "facts", count, "source")
+				start := time.Now()
+				s.ok(owner, on(wire.EraseKey, "source"))
+				erased := time.Now()
+				s.sweep()
+				erasing, sweeping = erasing+erased.Sub(start), sweeping+time.Since(erased)
+			}
+			b.ReportMetric(float64(erasing.Nanoseconds())/float64(b.N), "ns/op")
+			b.ReportMetric(float64(sweeping.Microseconds())/float64(b.N), "sweep-µs/op")
+		})
+	}
+}

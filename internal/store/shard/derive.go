@@ -1,0 +1,129 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// maxTraced bounds the names that one log entry looks at and indexes.
+const maxTraced = 8 * memory.MaxAncestors
+
+// trace works out the lineage of a put. Its sources must be live, so a summary
+// cannot be saved after the erase of what it sums up. Its refusals are
+// remembered, so only those of checkName may hold a name.
+func (w *writing) trace(op *wire.Op) (lineage barrier.Lineage, _ *memory.Error) {
+	if !op.Derives() {
+		return lineage, nil
+	}
+	self := w.names().Origin(nameOf(w.req, op))
+	for i, source := range slices.Concat(op.Sources, op.Ancestors) {
+		name := source.Of(w.req.Owner)
+		if err := w.checkName(name); err != nil {
+			return lineage, err
+		}
+		origin, inherited := w.names().Origin(name), barrier.Lineage{}
+		if i < len(op.Sources) {
+			live, alive := w.live(name)
+			if !alive {
+				return lineage, memory.Errorf(memory.NotFound,
+					"source %d of derived_from is not a live record, and may have been erased; read again and redo the work", i+1)
+			}
+			inherited = live.Lineage()
+		}
+		if err := w.spend(1 + len(inherited.Ancestors)); err != nil {
+			return lineage, err
+		}
+		if origin != self { // a record that is revised gets no deeper for it
+			inherited.Depth++
+		}
+		lineage.Depth = max(lineage.Depth, inherited.Depth)
+		lineage.Ancestors = append(append(lineage.Ancestors, origin), inherited.Ancestors...)
+	}
+	// An erase reaches the record itself anyway.
+	slices.SortFunc(lineage.Ancestors, memory.Source.Compare)
+	lineage.Ancestors = slices.DeleteFunc(slices.Compact(lineage.Ancestors), func(s memory.Source) bool { return s == self })
+	return lineage, checkLineage(lineage)
+}
+
+func (w *writing) spend(names int) *memory.Error {
+	if w.traced += names; w.traced > maxTraced {
+		return memory.Errorf(memory.TooLarge,
+			"the request's sources and their ancestors come to more than %d, counting repeats; name fewer, or send the batch in parts", maxTraced)
+	}
+	return nil
+}
+
+func (w *writing) live(name memory.Name) (barrier.Live, bool) {
+	if row := find(w.owner, name); row != nil {
+		live, fate := w.owner.Judge(row)
+		return live, fate == barrier.Alive
+	}
+	return barrier.Live{}, false
+}
+
+func checkLineage(lineage barrier.Lineage) *memory.Error {
+	const remedy = "derive it from fewer or earlier records"
+	switch {
+	case lineage.Depth > memory.MaxDepth:
+		return memory.Errorf(memory.TooLarge, "the record would be derived through more than %d generations; %s", memory.MaxDepth, remedy)
+	case len(lineage.Ancestors) > memory.MaxAncestors:
+		return memory.Errorf(memory.TooLarge, "the record would have more than %d ancestors; %s", memory.MaxAncestors, remedy)
+	case len(lineage.Encode()) > memory.MaxAncestorBytes:
+		return memory.Errorf(memory.TooLarge, "the names of the record's ancestors would take more than %d bytes; %s", memory.MaxAncestorBytes, remedy)
+	}
+	return nil
+}
+
+// checkMovable holds a write to what the migration's check verifies of ancestors.
+func (w *writing) checkMovable(lineage barrier.Lineage) *memory.Error {
+	if run := &w.work.Migration; run.Closed() || run.Open() {
+		ancestors, _ := w.names().Ancestors(w.req.Owner, lineage)
+		if problem := cmp.Or(migrate.Strands(w.rules.mapping, ancestors), w.taken(ancestors...)); problem != "" {
+			return w.errUnmovable(problem)
+		}
+	}
+	return nil
+}
+
+// ancestorsAs names a record's ancestors in the layout that the record is shown
+// in or, if the open migration leaves it alone, in that of the caller's version.
+func (r *reading) ancestorsAs(h hit) (sources []memory.Source) {
+	open := r.view.Names.Open()
+	wantsNew := open != nil && !open.RenamesOwners() &&
+		(open.Side(h.name) == rekey.New || open.Side(h.name) == rekey.Neither && r.req.Lease.Versions.App >= r.rules.Migration.Version)
+	for _, name := range h.Ancestors() {
+		if wantsNew {
+			if other, ok := open.Twin(name); ok {
+				name = other
+			}
+		}
+		sources = append(sources, name.Source())
+	}
+	return sources
+}
+
+// eraseDerived follows an erase of a key's origin or of a namespace, and reports
+// whether that may have taken any record with it.
+func (w *writing) eraseDerived(scope memory.Source, at erase.Moment) (took bool) {
+	if w.StoreFence() < memory.DerivedVersion {
+		return false
+	}
+	w.owner.EraseDerived(scope, at)
+	toll, final := w.owner.Toll(w.owner.Epoch())
+	return toll > 0 || !final
+}
+
+// reportToll adds to a receipt.
+func (r *reading) reportToll(op *wire.Op, report *wire.Purge) {
+	if r.StoreFence() >= memory.DerivedVersion {
+		toll, final := r.owner.Toll(op.Row.Revision)
+		report.Derived, report.Uncounted = toll, !final
+	}
+}

@@ -1,0 +1,47 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// erase applies an erase of any scope that has passed checkErase. It reaches records
+// by their retired names too.
+func (w *writing) erase(op *wire.Op) {
+	o, name := w.owner, nameOf(w.req, op)
+	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
+		o.RecordErase(memory.Hash{}, w.openMigration())
+		w.noteErase(memory.Hash{}, false)
+		return
+	}
+	record := func(scope memory.Hash) memory.Hash {
+		o.RecordErase(scope, w.openMigration())
+		return scope
+	}
+	switch op.Kind {
+	case wire.EraseOwner:
+		w.noteErase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
+		o.EraseOwner()
+	case wire.EraseNamespace:
+		at := w.aim(name.Namespace)
+		scope := record(erase.NamespaceScope(o.Hasher, o.Place(), name.Namespace, at))
+		o.EraseNamespace(name.Namespace, at)
+		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}, at))
+	default:
+		record(erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key))
+		reached, spread := memory.Hash{}, false
+		if current, status := w.names().Resolve(name); status != rekey.Gone {
+			reached = erase.Scope(o.Hasher, o.Place(), current.Namespace, current.Key)
+			if row := find(o, current); row != nil {
+				if _, alive := o.Reap(row); alive {
+					o.Delete(row, barrier.Erased)
+				}
+			}
+			spread = w.eraseDerived(w.names().Origin(current), w.names().Moment(w.time))
+		}
+		w.noteErase(reached, spread)
+	}
+}

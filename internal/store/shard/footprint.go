@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A footprint is where the writes of a batch may show. A repeat cannot say what a
+// read there first saw, since no content is remembered. The zero footprint is empty.
+type footprint struct {
+	names      map[memory.Source]bool
+	namespaces map[memory.Namespace]bool // that hold those names, at any depth
+	everywhere bool
+}
+
+// maxKin bounds the names that one write is followed to.
+const maxKin = 64
+
+// footprint works from the remembered results of the request's writes.
+func (r *reading) footprint(results []wire.Result) footprint {
+	f := footprint{names: map[memory.Source]bool{}, namespaces: map[memory.Namespace]bool{}}
+	var mappings []*rekey.Mapping
+	for _, rename := range r.rules.Renames {
+		mapping, _ := rekey.Compile(rename.Migration) // as it did when it was logged
+		mappings = append(mappings, mapping)
+	}
+	for i := range r.req.Ops {
+		op := &r.req.Ops[i]
+		if !op.Kind.Writes() {
+			continue
+		}
+		names := r.kin(nameOf(r.req, op), mappings)
+		f.everywhere = f.everywhere || len(names) > maxKin
+		for _, name := range names {
+			f.names[name.Source()], f.namespaces[memory.Namespace{}] = true, true
+			for prefix := range name.Namespace.Prefixes() {
+				f.namespaces[prefix] = true
+			}
+		}
+		if op.Kind.Erases() {
+			toll, final := r.owner.Toll(results[i].Epoch) // derived records may have been anywhere
+			f.everywhere = f.everywhere || toll > 0 || !final
+		}
+	}
+	return f
+}
+
+// kin returns every name that a record may have had since it was written under this
+// one. When that was is not remembered, so each migration may have come since.
+func (r *reading) kin(name memory.Name, mappings []*rekey.Mapping) []memory.Name {
+	current, _ := r.names().Resolve(name)
+	names := slices.Compact([]memory.Name{name, current})
+	for _, mapping := range mappings {
+		for _, known := range names {
+			if other, ok := mapping.Twin(known); ok && len(names) <= maxKin && !slices.Contains(names, other) {
+				names = append(names, other)
+			}
+		}
+	}
+	return names
+}
+
+// covers reports whether the writes may have changed a read, whatever it finds now.
+func (f *footprint) covers(op *wire.Op) bool {
+	switch {
+	case op.Only != nil: // it asks only whether records that were read before still live
+		return false
+	case op.Kind == wire.Get:
+		return f.everywhere || f.names[memory.Source{Namespace: op.Namespace, Key: op.Key}]
+	}
+	return f.everywhere || f.namespaces[op.Namespace]
+}

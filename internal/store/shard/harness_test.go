@@ -1,0 +1,337 @@
+package shard_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var (
+	dawn    = memory.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	hasher  = memory.Hasher{Key: memory.Hash{1, 2, 3}}
+	forever = memory.Lifetime{Deadline: memory.UntilErased}
+	allKeys = kv.Span{Start: []byte{1}, End: []byte{0xff}}
+)
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// A replica is one shard on a store, driven as a node would drive it.
+type replica struct {
+	testing.TB
+	store kv.Store
+	id    wire.GroupID
+	state *shard.State
+	index uint64
+	echo  *replica     // gets every entry too
+	log   []wire.Entry // kept unless nil
+}
+
+func newReplica(t testing.TB, store kv.Store, id wire.GroupID, r wire.Range) *replica {
+	rep := &replica{TB: t, store: store, id: id}
+	rep.reload()
+	rep.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: r, Hasher: hasher, Fences: memory.Versions{App: 1, Store: 1}}))
+	return rep
+}
+
+func (r *replica) view(read func(kv.Reader)) {
+	snapshot := r.store.Snapshot()
+	read(snapshot)
+	if err := snapshot.Close(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *replica) reload() {
+	r.view(func(s kv.Reader) { r.state = must(shard.Load(s, r.id, memory.StoreVersion)) })
+}
+
+func (r *replica) try(at memory.Time, e *wire.Entry) (shard.Outcome, error) {
+	e.Time = at
+	r.index++
+	b := r.store.Batch()
+	next, outcome, err := r.state.Apply(b, r.index, e)
+	if err != nil {
+		return outcome, err
+	}
+	r.state = next
+	return outcome, b.Commit()
+}
+
+func (r *replica) apply(at memory.Time, e *wire.Entry) shard.Outcome {
+	outcome, err := r.try(at, e)
+	if err != nil {
+		r.Fatal(err)
+	}
+	if r.log != nil {
+		r.log = append(r.log, *e)
+	}
+	if r.echo != nil {
+		r.echo.apply(at, e)
+	}
+	return outcome
+}
+
+// do answers a request that arrives at the given present.
+func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (resp *wire.Response, hid bool) {
+	if err := shard.Check(req); err != nil {
+		return wire.Refusal(err), false
+	}
+	if !req.Writes() {
+		if resp = r.read(r.state, req, present, slow); resp == nil {
+			r.apply(present, &wire.Entry{Kind: wire.TimeEntry})
+			resp = r.read(r.state, req, present, slow)
+		}
+		return resp, false
+	}
+	before, snapshot := r.state.At(present), r.store.Snapshot()
+	outcome := r.apply(present, writeEntry(req))
+	if resp = outcome.Response; resp.Err == nil && req.Reads() {
+		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, req, &outcome))
+	}
+	if err := snapshot.Close(); err != nil {
+		r.Fatal(err)
+	}
+	return resp, outcome.Hid
+}
+
+// read returns nil if the logged time must advance first.
+func (r *replica) read(state *shard.State, req *wire.Request, present memory.Time, slow func() bool) (resp *wire.Response) {
+	r.view(func(s kv.Reader) {
+		var needsTime bool
+		var err error
+		if resp, needsTime, err = readFrom(state, s, req, present, slow); err != nil || needsTime != (resp == nil) {
+			r.Fatalf("Read returned %v, %v, %v", resp, needsTime, err)
+		}
+	})
+	return resp
+}
+
+func writeEntry(req *wire.Request) *wire.Entry {
+	return &wire.Entry{Kind: wire.WriteEntry, Body: codec.Append(nil, req)}
+}
+
+func (r *replica) nextSweep(present memory.Time) (e *wire.Entry) {
+	r.view(func(s kv.Reader) { e = r.state.NextSweep(s, present) })
+	return e
+}
+
+type pair struct{ Key, Value string }
+
+func (r *replica) dump(spans ...kv.Span) (pairs []pair) {
+	r.view(func(s kv.Reader) {
+		if spans == nil {
+			spans = r.state.Spans(s)
+		}
+		for _, span := range spans {
+			for key, value := range s.Scan(span) {
+				pairs = append(pairs, pair{string(key), string(value)})
+			}
+		}
+	})
+	return pairs
+}
+
+// A bench is a lone shard with a clock, for tests that tell a story.
+type bench struct {
+	*replica
+	now          memory.Time
+	version      memory.Version
+	storeVersion memory.Version // of its requests, if not 1
+	ids          uint64
+	orders       wire.Orders
+}
+
+func newBench(t testing.TB) *bench { return newBenchOn(t, memkv.New()) }
+
+func newBenchOn(t testing.TB, store kv.Store) *bench {
+	return &bench{replica: newReplica(t, store, 1, wire.Everywhere), now: dawn, version: 1}
+}
+
+func (b *bench) tick() memory.Time { return b.wait(time.Millisecond) }
+
+func (b *bench) wait(d time.Duration) memory.Time {
+	b.now = b.now.Add(d)
+	return b.now
+}
+
+func (b *bench) request(owner string, ops ...wire.Op) *wire.Request {
+	req := &wire.Request{Owner: owner, Ops: ops, NotAfter: b.now.Add(wire.DefaultNotAfter)}
+	req.Lease.Versions = memory.Versions{App: b.version, Store: max(b.storeVersion, 1)}
+	b.ids++
+	binary.BigEndian.PutUint64(req.ID[:], b.ids*0x9e3779b97f4a7c15)
+	return req
+}
+
+func (b *bench) send(req *wire.Request) *wire.Response {
+	resp, _ := b.do(b.tick(), req, nil)
+	return resp
+}
+
+// ok runs operations that must succeed, and returns the last one's Result.
+func (b *bench) ok(owner string, ops ...wire.Op) wire.Result {
+	b.Helper()
+	resp := b.send(b.request(owner, ops...))
+	if resp.Err != nil {
+		b.Fatal(resp.Err)
+	}
+	return resp.Results[len(ops)-1]
+}
+
+func (b *bench) refused(code memory.Code, req *wire.Request) *wire.Response {
+	b.Helper()
+	resp := b.send(req)
+	if resp.Err == nil || resp.Err.Code != code {
+		b.Fatalf("got %v, want %s", resp.Err, code)
+	}
+	return resp
+}
+
+// holds checks the names in a list of all of an owner's records.
+func (b *bench) holds(owner string, paths ...string) {
+	b.Helper()
+	var got []string
+	for _, record := range records(b.ok(owner, list("", wire.MaxLimit))) {
+		got = append(got, strings.Join(append(record.Namespace.Labels(), record.Key), "/"))
+	}
+	if !slices.Equal(got, paths) {
+		b.Fatalf("%s holds %q, want %q", owner, got, paths)
+	}
+}
+
+// fill puts count records into a namespace.
+func (b *bench) fill(owner, namespace string, count int, lifetime memory.Lifetime) {
+	for first := 0; first < count; first += wire.MaxOps {
+		var ops []wire.Op
+		for i := first; i < min(count, first+wire.MaxOps); i++ {
+			ops = append(ops, put(fmt.Sprint(namespace, "/", i), `{"text":"`+strings.Repeat("x", 389)+`"}`, lifetime))
+		}
+		b.ok(owner, ops...)
+	}
+}
+
+func (b *bench) sweep() {
+	for e := b.nextSweep(b.tick()); e != nil; e = b.nextSweep(b.tick()) {
+		b.apply(b.now, e)
+	}
+}
+
+// obey logs what is missing of the orders, and reports whether anything was.
+func (b *bench) obey() (news bool) {
+	for e := b.state.NextOrder(&b.orders); e != nil; e = b.state.NextOrder(&b.orders) {
+		b.apply(b.tick(), e)
+		news = true
+	}
+	return news
+}
+
+func (b *bench) setPolicies(policies ...wire.Policy) {
+	b.orders.Policies = wire.Policies{Revision: b.orders.Policies.Revision + 1, Active: policies}
+	b.obey()
+}
+
+func nextOrder(last *wire.MigrationOrder, m wire.Migration, phase wire.Phase) *wire.MigrationOrder {
+	next := wire.MigrationOrder{Migration: m, Phase: phase, Step: 1}
+	if last != nil {
+		next.Seq, next.Step = last.Seq, last.Step+1
+	}
+	if phase == wire.Check {
+		next.Seq++
+	}
+	return &next
+}
+
+func (b *bench) begin(m wire.Migration, phase wire.Phase) (accepted bool) {
+	b.orders.Migration = nextOrder(b.orders.Migration, m, phase)
+	return b.obey()
+}
+
+// run takes a migration through whole phases.
+func (b *bench) run(m wire.Migration, phases ...wire.Phase) wire.Progress {
+	b.Helper()
+	for _, phase := range phases {
+		if !b.begin(m, phase) {
+			b.Fatalf("the shard did not accept phase %s", phase)
+		}
+		b.finish()
+	}
+	return b.state.Report().Migration
+}
+
+func (b *bench) finish() {
+	for e := b.state.NextMigrate(500); e != nil; e = b.state.NextMigrate(500) {
+		b.apply(b.tick(), e)
+	}
+}
+
+var notesToEpisodic = wire.Migration{
+	Name:    "episodic",
+	Version: 2,
+	From:    wire.Pattern{Namespace: &[]string{"notes"}, Key: new("{id}")},
+	To:      wire.Pattern{Namespace: &[]string{"episodic", "v2"}, Key: new("note:{id}")},
+	Fields:  map[string]string{"text": "content"},
+}
+
+func renaming(from, to string) wire.Migration {
+	return wire.Migration{Name: to, Version: 1, From: wire.Pattern{Namespace: &[]string{from}}, To: wire.Pattern{Namespace: &[]string{to}}}
+}
+
+func ns(path string) memory.Namespace {
+	return memory.NewNamespace(strings.FieldsFunc(path, func(r rune) bool { return r == '/' })...)
+}
+
+// on returns an operation on a path of labels and a key.
+func on(kind wire.OpKind, path string) wire.Op {
+	i := strings.LastIndexByte(path, '/')
+	return wire.Op{Kind: kind, Namespace: ns(path[:i+1]), Key: path[i+1:]}
+}
+
+func put(path, value string, lifetime memory.Lifetime) wire.Op {
+	op := on(wire.Put, path)
+	op.Value, op.Lifetime = []byte(value), lifetime
+	return op
+}
+
+func list(namespace string, limit int) wire.Op {
+	return wire.Op{Kind: wire.List, Namespace: ns(namespace), Limit: limit}
+}
+
+func eraseNamespace(namespace string) wire.Op {
+	return wire.Op{Kind: wire.EraseNamespace, Namespace: ns(namespace)}
+}
+
+func ttl(d time.Duration) memory.Lifetime { return memory.Lifetime{TTL: d} }
+
+func records(result wire.Result) (all []memory.Record) {
+	if err := result.Records.Each(func(r memory.Record) { all = append(all, r) }); err != nil {
+		panic(err)
+	}
+	return all
+}
+
+// readFrom reads as a caller of a cluster without keys.
+func readFrom(s *shard.State, r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
+	anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
+	permit, _ := anyone.Permit(req, 0)
+	admission, refusal := s.Admit(req, permit)
+	if refusal != nil {
+		return refusal, false, nil
+	}
+	found := admission.Read(wire.MaxRecordsBytes, r, present, slow)
+	return found.Response, found.NeedsTime, found.Corrupt
+}

@@ -1,0 +1,211 @@
+package shard
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A line of an import is judged as it applies, by this shard's records, evidence
+// and time. One that this cluster exported is never saved anew: its record is
+// still here, or has died. One from elsewhere is saved once, unless an erase here
+// came after it.
+
+// clockError is more than two clusters' clocks may differ by. A line from further
+// in the future is refused, so no clock can date a line after an erase that
+// followed its import.
+const clockError = 2 * time.Second
+
+// An importing is the lines of one request.
+type importing struct {
+	*writing
+	past    rekey.Past
+	imports erase.Imports
+
+	lastErases map[memory.Source]memory.Time // those looked up so far
+	looks      int
+}
+
+// beginImport readies a request that has lines. Its refusals are not remembered,
+// and what it has written stays, so that the next attempt gets further.
+func (w *writing) beginImport() (*memory.Error, error) {
+	if !w.req.Imports() {
+		return nil, nil
+	}
+	past, err := rekey.NewPast(w.rules.Renames)
+	if err != nil {
+		return nil, err
+	}
+	place := w.owner.Place()
+	im := &importing{writing: w, past: past, lastErases: map[memory.Source]memory.Time{}}
+	load(w.batch, w.owner, layout.Imports(place), &im.imports)
+	w.importing = im
+
+	formers := len(w.names().FormerRoots(w.req.Owner))
+	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Copies() && op.Line.FormerPlaces < formers }) {
+		return memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again"), nil
+	}
+	if left := im.index().CatchUp(w.owner.Epoch(), indexedPerEntry, w.time); left > 0 {
+		return memory.Errorf(memory.Unavailable, "%d of the owner's erases are still to be indexed for its import; try again", left), nil
+	}
+	return nil, nil
+}
+
+// line saves or skips one line.
+func (im *importing) line(op *wire.Op, result *wire.Result) *memory.Error {
+	if err := cmp.Or(im.checkName(nameOf(im.req, op)), im.checkClock(op.Line)); err != nil {
+		return err
+	}
+	c := candidate{Op: *op}
+	c.Line, c.Lifetime = new(*op.Line), memory.Lifetime{Deadline: op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, im.time))}
+	verdict := im.judge(&c)
+	if im.looks > maxLooks {
+		return memory.Errorf(memory.TooLarge, "the lines and their ancestors have had more than %d names and namespaces; send fewer lines at once", maxLooks)
+	}
+	if result.Report = []byte(verdict); verdict != wire.LineSaved {
+		result.Revision, result.ExpiresAt = c.found.Revision, c.found.ExpiresAt
+		return nil
+	}
+	if err := im.put(&c.Op, result); err != nil {
+		return err
+	}
+	if op.Line.Copies() && !c.ours {
+		im.noteImport(op, result.Revision, c.edited)
+	}
+	return nil
+}
+
+func (im *importing) checkClock(line *wire.Line) *memory.Error {
+	if max(line.UpdatedAt, line.RenewedAt, line.ExportedAt) > im.time.Add(clockError) {
+		return memory.Errorf(memory.InvalidRequest,
+			"the line was written or exported in the future, since this cluster's time is %s; check the clocks of both clusters", im.time)
+	}
+	return nil
+}
+
+// A candidate is a line as it would be saved, and what the shard knows of it.
+type candidate struct {
+	wire.Op
+	names    []memory.Name
+	ours     bool            // this cluster exported it
+	imported *erase.Imported // the last line that was saved under any of its names
+	edited   bool            // it changes the very record that it was copied from or to
+	found    memory.Record   // if it leaves that unchanged
+}
+
+func (im *importing) judge(c *candidate) wire.Verdict {
+	name := nameOf(im.req, &c.Op)
+	switch {
+	case c.Lifetime.Deadline <= im.time:
+		return wire.LineExpired
+	case !c.Line.Copies() && c.IfEpoch != nil && im.epoch > *c.IfEpoch:
+		return wire.LineErased
+	case !c.Line.Copies():
+		return wire.LineSaved
+	}
+	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch = nil, nil, nil // they count another cluster's erases, or another owner's
+	c.names = im.namesOf(name)
+	cluster := wire.ClusterID(im.rules.Hasher)
+	c.ours = slices.ContainsFunc(c.names, func(n memory.Name) bool { return wire.RecordID(cluster, n) == c.Line.Record })
+	c.imported = im.lastImport(c.names)
+
+	live, alive := im.live(name)
+	switch {
+	case alive && im.isSameWrite(c, live):
+		return im.judgeEdit(c, live)
+	case im.isErased(c):
+		return wire.LineErased
+	case c.ours, c.wasSaved(), c.Line.Former.Imported >= earliestWrite(c.Line), alive && !c.supersedes(live):
+		return wire.LineChanged
+	}
+	record := memory.Record{Name: name, ExpiresAt: c.Lifetime.Deadline}
+	if im.date(&c.Op, &record); im.owner.DeadlineOf(&record) <= im.time {
+		return wire.LineExpired
+	}
+	return wire.LineSaved
+}
+
+// isSameWrite reports whether a live record is the one that a line was copied from or to.
+func (im *importing) isSameWrite(c *candidate, live barrier.Live) bool {
+	line, sameTime := c.Line, live.Header().UpdatedAt == c.Line.UpdatedAt
+	switch last := c.imported; {
+	case c.ours: // revisions count by place, so without a time the line may be a former holder's
+		return live.Revision() == line.Revision && (sameTime || line.UpdatedAt == 0 && line.Revision > line.Former.Revision)
+	case last != nil:
+		return live.Revision() == last.SavedAs && line.ExportedAt >= last.ExportedAt &&
+			line.Record == last.Record && line.Revision == last.Revision && line.UpdatedAt == last.UpdatedAt
+	default:
+		return sameTime
+	}
+}
+
+// judgeEdit lets a line that was edited in the file change its record. The record
+// keeps its deadline where that may be newer than the line's: a renewal or a
+// restore can have moved it, and a line without times may have a policy's.
+func (im *importing) judgeEdit(c *candidate, live barrier.Live) wire.Verdict {
+	old := live.Header()
+	if c.Line.UpdatedAt == 0 || live.Revision() <= im.rules.RevisionBase || live.RenewedAt() > c.Line.RenewedAt {
+		c.Lifetime.Deadline, c.Line.RenewedAt, c.Line.Renewal = live.OwnDeadline(), live.RenewedAt(), live.TTL()
+	}
+	c.Line.UpdatedAt = old.UpdatedAt
+	c.edited = c.imported == nil || c.Line.ExportedAt == c.imported.ExportedAt
+	if c.Lifetime.Deadline == live.OwnDeadline() && c.Unindexed == old.Unindexed && bytes.Equal(c.Embedding, live.Embedding()) &&
+		bytes.Equal(memory.OnOneLine(c.Value), memory.OnOneLine(valueAs(im.owner, live, c.names[0]))) {
+		c.found = old
+		return wire.LineUnchanged
+	}
+	return wire.LineSaved
+}
+
+// wasSaved reports whether this line, or a later one of its record, has been saved here.
+func (c *candidate) wasSaved() bool {
+	switch last := c.imported; {
+	case last == nil:
+		return false
+	case c.hasSameSource():
+		return c.Line.Revision <= last.Revision && (last.UpdatedAt == 0 || c.Line.UpdatedAt <= last.UpdatedAt)
+	default:
+		return c.Line.UpdatedAt <= last.UpdatedAt
+	}
+}
+
+func (c *candidate) hasSameSource() bool {
+	return c.imported != nil && c.Line.Record != memory.Hash{} && c.Line.Record == c.imported.Record
+}
+
+// supersedes reports whether a line that has not been saved before is newer than a live record.
+func (c *candidate) supersedes(live barrier.Live) bool {
+	return c.hasSameSource() && live.Revision() == c.imported.SavedAs || c.Line.UpdatedAt > live.Header().UpdatedAt
+}
+
+// date gives a record the times of its line, so that no policy counts anew, and a
+// renewal gives what it gave before.
+func (w *writing) date(op *wire.Op, record *memory.Record) {
+	if line := op.Line; line != nil {
+		record.UpdatedAt = min(cmp.Or(line.UpdatedAt, w.time), w.time)
+		record.CreatedAt = min(cmp.Or(record.CreatedAt, line.CreatedAt, record.UpdatedAt), record.UpdatedAt)
+		record.RenewedAt, record.TTL = min(line.RenewedAt, w.time), line.Renewal
+	}
+}
+
+func (im *importing) noteImport(op *wire.Op, savedAs uint64, edited bool) {
+	line, place := op.Line, im.owner.Place()
+	imported := erase.Imported{Record: line.Record, Revision: line.Revision, UpdatedAt: line.UpdatedAt, ExportedAt: line.ExportedAt}
+	if !edited { // or the file that it was edited from could undo the edit
+		imported.SavedAs = savedAs
+	}
+	im.batch.Set(layout.Imported(place, im.scope(op.Namespace, op.Key)), codec.Append(nil, &imported))
+	if im.imports.Last != im.time {
+		im.imports = erase.Imports{First: cmp.Or(im.imports.First, im.time), Last: im.time}
+		im.batch.Set(layout.Imports(place), codec.Append(nil, &im.imports))
+	}
+}

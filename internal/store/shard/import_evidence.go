@@ -1,0 +1,142 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The bounds on one entry of an import, however many erases its owner has had.
+const (
+	indexedPerEntry = 4096
+	maxLooks        = 1 << 15
+)
+
+// isErased reports whether an erase here keeps a line out.
+func (im *importing) isErased(c *candidate) bool {
+	line := c.Line
+	if former := line.Former; former.Erased >= im.coveredFrom(line, former.Imported != 0, 0) {
+		return true
+	}
+	from := im.coveredFrom(line, c.ours || im.imports.First != 0, im.imports.First)
+	if c.ours {
+		from = max(line.UpdatedAt, 1)
+	}
+	erased := func(name memory.Name) bool { return im.lastErase(name) >= from }
+	covered := func(names []memory.Name) bool {
+		return slices.ContainsFunc(names, erased) || im.lastExactErase(names[0]) >= from
+	}
+	return im.epoch > 0 && (covered(c.names) || slices.ContainsFunc(c.Ancestors, func(s memory.Source) bool {
+		return im.looks > maxLooks || covered(im.namesOf(s.Of(im.req.Owner)))
+	}))
+}
+
+// coveredFrom returns the time of the earliest erase that covers a line from
+// elsewhere. Any erase since the export does. So does any since the line was
+// written, from the owner's first import on: it may have met an earlier copy.
+func (im *importing) coveredFrom(line *wire.Line, hasImports bool, firstImport memory.Time) memory.Time {
+	written := earliestWrite(line)
+	switch {
+	case written <= im.importsKnownFrom():
+		return written
+	case hasImports:
+		return min(max(written, firstImport), cmp.Or(line.ExportedAt, line.UpdatedAt, memory.UntilErased))
+	}
+	return cmp.Or(line.ExportedAt, line.UpdatedAt, memory.UntilErased)
+}
+
+// earliestWrite is when a line was written at the earliest, on this cluster's clock. It is not zero.
+func earliestWrite(line *wire.Line) memory.Time { return max(line.UpdatedAt.Add(-clockError), 1) }
+
+// importsKnownFrom is the time before which imports may have left no evidence:
+// that of the upgrade to store version 3, or of a restore.
+func (s *State) importsKnownFrom() memory.Time {
+	return max(s.rules.StrictSince, memory.Time(s.rules.RevisionBase))
+}
+
+func (st *step) noteUpgrade(before *State) error {
+	if !before.Founded() || before.strict() || !st.strict() {
+		return nil
+	}
+	return st.amend(func(r *rules) { r.StrictSince = st.time })
+}
+
+// namesOf returns every name under which evidence may speak of a record.
+func (im *importing) namesOf(name memory.Name) []memory.Name {
+	names := im.past.Names(name)
+	im.looks += len(names) * (1 + len(im.past)/8)
+	return names
+}
+
+// lastErase returns when a name, a namespace above it or its owner was last erased, or zero.
+func (im *importing) lastErase(name memory.Name) memory.Time {
+	last := max(im.lastEraseOf(name.Source()), im.lastEraseOf(memory.Source{}))
+	for prefix := range name.Namespace.Prefixes() {
+		last = max(last, im.lastEraseOf(memory.Source{Namespace: prefix}))
+	}
+	return last
+}
+
+// lastExactErase is lastErase for the namespaces that store version 3 has erased, each
+// of which covered only what it showed in one era.
+func (im *importing) lastExactErase(name memory.Name) (last memory.Time) {
+	for era, ns := range im.names().EverShown(name) {
+		for prefix := range ns.Prefixes() {
+			last = max(last, im.lastEraseOf(memory.Source{Namespace: prefix, Key: erase.EraKey(int(era))}))
+		}
+	}
+	return last
+}
+
+func (im *importing) lastEraseOf(scope memory.Source) memory.Time {
+	at, known := im.lastErases[scope]
+	if !known {
+		at = im.index().Last(im.scope(scope.Namespace, scope.Key))
+		im.lastErases[scope], im.looks = at, im.looks+1
+	}
+	return at
+}
+
+// lastImport returns the evidence of the newest line that was saved under any of the names, or nil.
+func (im *importing) lastImport(names []memory.Name) (last *erase.Imported) {
+	for _, name := range names {
+		found := new(erase.Imported)
+		if im.imports.First != 0 && load(im.batch, im.owner, layout.Imported(im.owner.Place(), im.scope(name.Namespace, name.Key)), found) &&
+			(last == nil || found.UpdatedAt > last.UpdatedAt) {
+			last = found
+		}
+	}
+	return last
+}
+
+func (im *importing) scope(ns memory.Namespace, key string) memory.Hash {
+	return erase.Scope(im.rules.Hasher, im.owner.Place(), ns, key)
+}
+
+func (im *importing) index() erase.Index {
+	return erase.Index{Batch: im.batch, Hasher: im.rules.Hasher, Place: im.owner.Place()}
+}
+
+// reportTraces answers for a place that the name of an import's owner once led to.
+func (r *reading) reportTraces(result *wire.Result) {
+	var imports erase.Imports
+	load(r.reader, r.owner, layout.Imports(r.owner.Place()), &imports)
+	traces := wire.Traces{Erased: erase.TimeOf(r.reader, r.owner.Place(), r.owner.Epoch(), r.time), Imported: imports.Last}
+	traces.Revision = r.owner.LastRevision()
+	result.Report = codec.Append(nil, &traces)
+}
+
+func load(r kv.Reader, o *barrier.Owner, key []byte, into interface{ Code(*codec.Coder) }) (found bool) {
+	stored := r.Get(key)
+	if stored != nil && codec.Decode(stored, into) != nil {
+		o.Corrupt(0, "has evidence of an import that cannot be decoded")
+	}
+	return stored != nil
+}

@@ -1,0 +1,115 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A name means one thing. An erase of a live name covers what a read of it shows, and
+// one of a retired name what a read showed when it was last live. An erase whose name
+// could mean more than that is refused. These refusals are remembered, so they hold no name.
+//
+// Store version 2 refused none, and an erase of a namespace covered every record that
+// had ever had a name in it or below.
+
+var (
+	errReused = memory.Errorf(memory.Conflict, "migrations have retired this name, and it has belonged to different records "+
+		"at different times; nothing was erased. Erase what you mean by its current name")
+	errPartlyRetired = memory.Errorf(memory.Conflict, "a migration has retired the namespace for some records, and others are "+
+		"stored in it; nothing was erased. Erase those by key, or the ones that have moved by their current namespace")
+	errWithdrawn = memory.Errorf(memory.Conflict, "the namespace is empty, but a rollback has taken records out of it that live on "+
+		"under their earlier names; nothing was erased. Erase those by key, or by their current namespace")
+	errOverreach = memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase would also destroy records that a migration has taken "+
+		"out of the namespace; nothing was erased. Erase by key or by narrower namespaces, or run `lethe floor raise --fleet store %[1]d`", memory.StrictVersion)
+)
+
+// meaning returns what one of the namespaces of a request's owner stands for.
+func (s *State) meaning(req *wire.Request, ns memory.Namespace) rekey.Meaning {
+	owner, _ := s.names().ResolveOwner(req.Owner)
+	return s.names().Namespace(owner, ns, req.Lease.Versions.App)
+}
+
+// checkMeaning refuses an erase by a name that could mean two things.
+func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
+	owner, status := s.names().ResolveOwner(req.Owner)
+	switch {
+	case s.names().AmbiguousOwner(req.Owner):
+		return errReused
+	case status == rekey.Gone || op.Kind == wire.EraseOwner:
+		return nil
+	case op.Kind == wire.EraseKey:
+		if s.names().Ambiguous(memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}) {
+			return errReused
+		}
+		return nil
+	}
+	m := s.meaning(req, op.Namespace)
+	if !m.Retired && !m.Mixed && m.Withdrawn == nil {
+		return nil
+	}
+	switch shows, sure := o.Holds(op.Namespace, s.names().Era()); {
+	case m.Reused, m.Mixed && !shows && sure:
+		return errReused
+	case m.Retired && (shows || !sure):
+		return errPartlyRetired
+	case !shows && slices.ContainsFunc(m.Withdrawn, func(era rekey.Era) bool { return o.MayHold(op.Namespace, era) }):
+		return errWithdrawn
+	}
+	return nil
+}
+
+// checkErase is checkMeaning and checkOwnerLabel as the log applies them.
+func (w *writing) checkErase(op *wire.Op) *memory.Error {
+	if !w.strict() {
+		return nil
+	}
+	return cmp.Or(w.checkMeaning(w.owner, w.req, op), w.checkOwnerLabel(w.owner, w.req, op))
+}
+
+// CheckErases refuses, before it is logged, a request with an erase that the shard's
+// store version could only get wrong. It reads the store only after a migration, or for
+// a namespace that has the owner's name in it.
+func (s *State) CheckErases(snapshot func() kv.Snapshot, req *wire.Request) (refusal *memory.Error) {
+	if s.strict() || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !spellsOwner(req) || !s.rules.Range.Contains(s.Place(req.Owner)) {
+		return nil
+	}
+	r := snapshot()
+	defer r.Close() // what cannot be read stops the replica when the entry applies
+	o := barrier.Read(r, &s.rules.barrier, s.time, s.time).Owner(s.Place(req.Owner))
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		if !op.Kind.Erases() {
+			continue
+		}
+		if refusal = cmp.Or(s.checkMeaning(o, req, op), s.checkOwnerLabel(o, req, op)); refusal == nil && op.Kind == wire.EraseNamespace {
+			if m := s.meaning(req, op.Namespace); s.names().Strays(op.Namespace, m) && o.Overreaches(op.Namespace, m.Era) {
+				refusal = errOverreach
+			}
+		}
+		if refusal != nil {
+			return wire.InOp(refusal, i, len(req.Ops))
+		}
+	}
+	return nil
+}
+
+// aim returns the moment by which an erase of a namespace chooses its records.
+func (w *writing) aim(ns memory.Namespace) erase.Moment {
+	if !w.strict() {
+		return w.names().Moment(w.time)
+	}
+	return w.names().Exactly(w.time, w.meaning(w.req, ns).Era)
+}
+
+// CurrentOwner returns a live name of the owner that a name reaches, or else that name.
+func (s *State) CurrentOwner(owner string) string {
+	current, _ := s.names().ResolveOwner(owner)
+	return current
+}

@@ -1,0 +1,84 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A migrateBatch is the body of a MigrateEntry. One that does not start where
+// the step stands is a repeat, and does nothing.
+type migrateBatch struct {
+	Step uint64         `json:"step"`
+	From barrier.Cursor `json:"from"`
+	Rows int            `json:"rows"`
+}
+
+// NextMigrate returns the entry for the next batch of the migration's current
+// step, of at most this many rows, or nil if the step is done.
+func (s *State) NextMigrate(rows int) *wire.Entry {
+	run := &s.work.Migration
+	if !run.Running() {
+		return nil
+	}
+	return wire.JSONEntry(wire.MigrateEntry, migrateBatch{run.Step, run.Cursor, max(rows, 1)})
+}
+
+func (st *step) beginPhase(order *wire.MigrationOrder) error {
+	run := &st.work.Migration
+	if !run.Accepts(order) {
+		return nil
+	}
+	if order.Seq != run.Seq {
+		run.Begin(order)
+		return st.amend(func(r *rules) { r.Migration = &order.Migration })
+	}
+	before := run.Names()
+	run.Begin(order)
+	return st.switchNames(before)
+}
+
+func (st *step) migrate(batch *migrateBatch, outcome *Outcome) error {
+	run := &st.work.Migration
+	if !run.Running() || batch.Step != run.Step || batch.From != run.Cursor {
+		return nil
+	}
+	before, v := run.Names(), st.edit()
+	v.Allow(batch.Rows)
+	run.Batch(v, st.rules.mapping, st.strict())
+	outcome.Rows = v.Worked()
+	if err := st.settle(v); err != nil {
+		return err
+	}
+	return st.switchNames(before)
+}
+
+// switchNames brings the history up to date if the migration has just
+// activated its new names, or retired one side.
+func (st *step) switchNames(before wire.RenameState) error {
+	names := st.work.Migration.Names()
+	if names == before {
+		return nil
+	}
+	return st.amend(func(r *rules) {
+		earlier := r.Renames
+		if before != "" {
+			earlier = earlier[:len(earlier)-1]
+		}
+		if names != wire.NewNames && len(r.Policies) > 0 {
+			// Records gain or lose names, so a policy may come to cover other
+			// rows than it has so far.
+			st.endPolicies(r, func(barrier.Policy) bool { return true })
+		}
+		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names})
+	})
+}
+
+// openMigration counts the migration whose names are both live, or is zero.
+func (s *State) openMigration() uint64 {
+	if !s.work.Migration.Open() {
+		return 0
+	}
+	return s.work.Migration.Seq
+}

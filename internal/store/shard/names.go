@@ -1,0 +1,137 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// While a migration is open a record has two names, and is stored under one of
+// them. This file takes requests to the stored name, and rows back to the name
+// that was asked for.
+
+func nameOf(req *wire.Request, op *wire.Op) memory.Name {
+	return memory.Name{Owner: req.Owner, Namespace: op.Namespace, Key: op.Key}
+}
+
+// checkName refuses a name that is out of use.
+func (s *State) checkName(name memory.Name) *memory.Error {
+	switch current, status := s.names().Resolve(name); status {
+	case rekey.Retired:
+		return memory.Errorf(memory.NameRetired, "a migration has retired this name; use %s", current)
+	case rekey.Gone:
+		return memory.Errorf(memory.NameRetired, "a migration has retired this name, and it has no successor; choose another")
+	default:
+		return nil
+	}
+}
+
+// checkOwner refuses an owner's name that is out of use.
+func (s *State) checkOwner(owner string) *memory.Error {
+	switch current, status := s.names().ResolveOwner(owner); status {
+	case rekey.Retired:
+		return memory.Errorf(memory.NameRetired, "a migration has retired this owner's name; use %q", current)
+	case rekey.Gone:
+		return memory.Errorf(memory.NameRetired, "a migration has retired this owner's name, and it has no successor; choose another")
+	default:
+		return nil
+	}
+}
+
+// twin returns a record's other live name, if it has one.
+func twin(names *barrier.Names, name memory.Name) (memory.Name, bool) {
+	if open := names.Open(); open != nil {
+		return open.Twin(name)
+	}
+	return name, false
+}
+
+// find returns the row of a live name, dead or alive, or nil.
+func find(o *barrier.Owner, name memory.Name) *barrier.Row {
+	row := o.Named(name)
+	if row == nil {
+		if other, ok := twin(o.Names, name); ok {
+			return o.Named(other)
+		}
+	}
+	return row
+}
+
+// valueAs returns a record's value in the layout of one of its live names.
+func valueAs(o *barrier.Owner, live barrier.Live, name memory.Name) []byte {
+	return valueIn(new([]byte), o, live, name)
+}
+
+// valueIn is valueAs with a buffer for the result, which its next use overwrites.
+func valueIn(buffer *[]byte, o *barrier.Owner, live barrier.Live, name memory.Name) []byte {
+	if name == live.Name() {
+		return live.Value()
+	}
+	open := o.Names.Open()
+	value, ok := open.ValueIn(buffer, live.Value(), open.Side(name))
+	if !ok {
+		o.Corrupt(live.Revision(), "has a value that does not fit the open migration")
+	}
+	return value
+}
+
+// layOut gives a record the name and value that it is to be stored under. It
+// refuses one that a migration could not move.
+func (s *State) layOut(record *memory.Record) *memory.Error {
+	run := &s.work.Migration
+	if !run.Closed() && !run.Open() {
+		return nil
+	}
+	if problem := s.taken(record.Name); problem != "" {
+		return s.errUnmovable(problem)
+	}
+	side := s.rules.mapping.Side(record.Name)
+	if side == rekey.Neither {
+		return nil
+	}
+	name, value, problem := migrate.Translate(s.rules.mapping, record.Name, record.Value)
+	if problem != "" {
+		return s.errUnmovable(problem)
+	}
+	if run.Open() && side != run.Toward() {
+		record.Name, record.Value = name, value
+	}
+	return nil
+}
+
+// taken is migrate.Takes for a migration that is being prepared. Once that is active
+// the names are its own, and no record that is written can have had them.
+func (s *State) taken(live ...memory.Name) (problem string) {
+	if !s.strict() || !s.work.Migration.Closed() {
+		return ""
+	}
+	return migrate.Takes(s.rules.mapping, s.names(), live...)
+}
+
+func (s *State) errUnmovable(problem string) *memory.Error {
+	return memory.Errorf(memory.Conflict,
+		"migration %q covers this record, and %s; change it, or wait until the migration ends", s.rules.Migration.Name, problem)
+}
+
+// shownAs picks which of a record's live names a scan shows: the one that fits
+// what was asked for or, if both do, the one of the caller's version.
+func (r *reading) shownAs(stored memory.Name, fits func(memory.Name) bool) (memory.Name, bool) {
+	open := r.view.Names.Open()
+	if open == nil {
+		return stored, fits(stored)
+	}
+	other, ok := r.twins.Of(open, stored)
+	switch {
+	case !ok || !fits(other):
+		return stored, fits(stored)
+	case !fits(stored):
+		return other, true
+	}
+	wantsNew := r.req.Lease.Versions.App >= r.rules.Migration.Version
+	if wantsNew == (r.rules.mapping.Side(stored) == rekey.New) {
+		return stored, true
+	}
+	return other, true
+}

@@ -1,0 +1,72 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// NextOrder returns an entry for the first order that the log lacks, or nil.
+func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
+	switch {
+	case !s.Founded():
+		return nil
+	case orders.Keys > s.rules.Keys:
+		return wire.JSONEntry(wire.KeysEntry, orders.Keys)
+	case orders.Backup.Step > s.work.Copying.Step: // first, since a restore brings the other rules with it
+		return (&backupChange{Order: &orders.Backup}).entry()
+	case orders.Fences.App > s.rules.Fences.App.Version, orders.Fences.Store > s.rules.Fences.Store.Version:
+		return wire.JSONEntry(wire.FenceEntry, orders.Fences)
+	case orders.Policies.Revision > s.rules.PolicyRevision:
+		return wire.JSONEntry(wire.PolicyEntry, orders.Policies)
+	case orders.Migration != nil && s.work.Migration.Accepts(orders.Migration):
+		return wire.JSONEntry(wire.MigrationEntry, orders.Migration)
+	}
+	return nil
+}
+
+func (st *step) found(founding *wire.Founding) error {
+	st.work.Swept = st.time
+	if err := st.amend(func(r *rules) {
+		r.Range, r.Hasher, r.Holders = founding.Range, founding.Hasher, r.Holders.With(founding.Replicas, st.time)
+	}); err != nil {
+		return err
+	}
+	return st.fence(&founding.Fences)
+}
+
+func (st *step) fence(versions *memory.Versions) error {
+	return st.amend(func(r *rules) {
+		for _, fleet := range memory.Fleets {
+			if fence, version := r.Fences.Of(fleet), *versions.Of(fleet); version > fence.Version {
+				*fence = wire.Fence{Version: version, Index: st.index}
+			}
+		}
+	})
+}
+
+func (st *step) setPolicies(policies *wire.Policies) error {
+	if policies.Revision <= st.rules.PolicyRevision {
+		return nil
+	}
+	active := barrier.PoliciesOf(*policies)
+	return st.amend(func(r *rules) {
+		st.endPolicies(r, func(p barrier.Policy) bool { return !slices.Contains(active, p) })
+		r.PolicyRevision, r.Policies = policies.Revision, active
+	})
+}
+
+// endPolicies keeps what the chosen policies have hidden so far hidden, and
+// starts a review of every row. The review deletes those rows, and files the
+// others under the deadlines that they have from now on.
+func (st *step) endPolicies(r *rules, ends func(barrier.Policy) bool) {
+	now := r.barrier.Names.Moment(st.time)
+	for _, p := range r.Policies {
+		if ends(p) {
+			r.Ended = append(slices.Clip(r.Ended), barrier.EndedPolicy{Policy: p, At: now})
+		}
+	}
+	st.work.Reviewing, st.work.Review = true, barrier.Cursor{}
+}

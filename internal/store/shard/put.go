@@ -1,0 +1,80 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// put applies a Put or a Touch. Its refusals are remembered, so only those of
+// checkName may hold a name.
+func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
+	o := w.owner
+	record := memory.Record{
+		Name:      nameOf(w.req, op),
+		Value:     op.Value,
+		Embedding: op.Embedding,
+		Unindexed: op.Unindexed,
+		ExpiresAt: op.Lifetime.DeadlineAt(w.time),
+	}
+	if err := cmp.Or(op.Lifetime.Check(), w.checkName(record.Name)); err != nil {
+		return err
+	}
+	if record.ExpiresAt <= w.time {
+		return memory.Errorf(memory.InvalidRequest, "expires_at has passed; give a time after %s", w.time)
+	}
+	if op.IfEpoch != nil && w.epoch > *op.IfEpoch {
+		return memory.Errorf(memory.StaleEpoch,
+			"the owner is at epoch %d, so something was erased after epoch %d; read again and redo the work", w.epoch, *op.IfEpoch)
+	}
+	if err := w.checkEpochs(op); err != nil {
+		return err
+	}
+
+	lineage, err := w.trace(w.keepingSources(op))
+	if err != nil {
+		return err
+	}
+
+	var revision uint64
+	var replaced *barrier.Row
+	if row := find(o, record.Name); row != nil {
+		if live, alive := o.Reap(row); alive {
+			old := live.Header()
+			revision, record.CreatedAt = old.Revision, old.CreatedAt
+			if op.Kind == wire.Touch {
+				record.Value, record.Embedding, record.Unindexed = valueAs(o, live, record.Name), live.Embedding(), old.Unindexed
+				lineage = live.Lineage()
+				if err := w.spend(len(lineage.Ancestors)); err != nil {
+					return err
+				}
+			}
+			w.noteDeadline(live, record.ExpiresAt)
+			w.noteLineage(live, lineage)
+			if o.Delete(row, barrier.Replaced); w.StoreFence() >= memory.StrictVersion {
+				replaced = row
+			}
+		}
+	}
+	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
+		return err
+	}
+	w.date(op, &record)
+	result.Revision, result.ExpiresAt = o.Put(&record, lineage, replaced)
+	return nil
+}
+
+// checkRevision is given zero if there is no live record.
+func checkRevision(op *wire.Op, revision uint64) *memory.Error {
+	switch {
+	case op.Kind == wire.Touch && revision == 0:
+		return memory.Errorf(memory.NotFound, "there is no live record to touch; put it again")
+	case op.IfRevision == nil || *op.IfRevision == revision:
+		return nil
+	case revision == 0:
+		return memory.Errorf(memory.RevisionMismatch, "if_revision is %d, but there is no live record; read it again", *op.IfRevision)
+	}
+	return memory.Errorf(memory.RevisionMismatch, "if_revision is %d, but the record is at revision %d; read it again", *op.IfRevision, revision)
+}

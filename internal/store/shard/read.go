@@ -1,0 +1,220 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An Admission shows that a State lets a request in: past its fences, under keys that
+// are not outdated, and to a place in its range. It is the only way to a read.
+type Admission struct {
+	state *State
+	req   *wire.Request
+	place memory.Hash
+}
+
+// Admit takes a request that has passed Check, or returns its refusal.
+func (s *State) Admit(req *wire.Request, permit access.Permit) (Admission, *wire.Response) {
+	if refusal := s.AdmitKeys(permit.Keys()); refusal != nil {
+		return Admission{}, wire.Refusal(refusal)
+	}
+	place, refusal := s.admit(req)
+	if refusal != nil {
+		return Admission{}, s.refusal(place, refusal)
+	}
+	return Admission{s, req, place}, nil
+}
+
+// Place is the one that the request is about.
+func (a Admission) Place() memory.Hash { return a.place }
+
+// Found is the outcome of a read. At most one field is set.
+type Found struct {
+	Response *wire.Response
+	// NeedsTime says that it met a row that expired between the logged time and the
+	// present. The node must log a TimeEntry, and read again.
+	NeedsTime bool
+	Corrupt   error // the replica must stop
+}
+
+// ErrBulky is the refusal of a reply whose records have passed the bytes allowed.
+var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there was room for")
+
+// Read runs the request's reads on the rows that go with the State, and leaves the
+// Results of its writes empty. Slow, which may be nil, is asked after each scan. If it
+// reports true, the content would lapse before it arrived, so the Result is Ranked.
+func (a Admission) Read(most int, r kv.Reader, present memory.Time, slow func() bool) Found {
+	s, place := a.state, a.place
+	v := barrier.Read(r, &s.rules.barrier, s.time, present)
+	o := v.Owner(place)
+	rd := reading{State: s, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most}
+	results, refusal := rd.run()
+	switch {
+	case rd.err() != nil:
+		return Found{Corrupt: rd.err()}
+	case v.NeedsTime():
+		return Found{NeedsTime: true}
+	case refusal != nil:
+		return Found{Response: wire.Refusal(refusal)}
+	}
+	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results}
+	if rd.dead >= pileRows {
+		resp.Pile = wire.RowRef{Place: place, Revision: rd.firstDead}
+	}
+	return Found{Response: resp}
+}
+
+// pileRows is how many dead rows in a read's way are worth an entry.
+const pileRows = 64
+
+// A reading is the reads of one request.
+type reading struct {
+	*State
+	reader kv.Reader // for what is no row
+	view   *barrier.View
+	owner  *barrier.Owner
+	req    *wire.Request
+	slow   func() bool
+	bytes  int // of the records so far
+	most   int
+
+	// While a migration is open.
+	twins  rekey.Twins
+	mapped []byte // the latest value that was put into its other layout
+
+	rehearsal bool
+	corrupt   error
+
+	dead      int    // rows stepped over
+	firstDead uint64 // the newest revision among them
+}
+
+// A response may hold wire.MaxRecordsBytes. Lists end their pages at pageBytes,
+// which leaves room for spareRecords more of any size.
+const (
+	maxRecordBytes = memory.MaxValueBytes + memory.MaxEmbeddingsBytes + 4*memory.MaxNameBytes
+	pageBytes      = 4 << 20
+	spareRecords   = (wire.MaxRecordsBytes - pageBytes) / maxRecordBytes
+)
+
+func (r *reading) run() ([]wire.Result, *memory.Error) {
+	results := make([]wire.Result, len(r.req.Ops))
+	for i := range r.req.Ops {
+		if err := r.read(&r.req.Ops[i], &results[i]); err != nil {
+			return nil, wire.InOp(err, i, len(results))
+		}
+		if err := r.checkRoom(); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+func (r *reading) full() bool { return r.bytes > r.most }
+
+func (r *reading) checkRoom() *memory.Error {
+	switch {
+	case !r.full():
+		return nil
+	case r.most < wire.MaxRecordsBytes:
+		return ErrBulky
+	}
+	return memory.Errorf(memory.TooLarge, "the reply would hold more than %d bytes; ask for fewer records", wire.MaxRecordsBytes)
+}
+
+func (r *reading) err() error {
+	if err := cmp.Or(r.view.Err(), r.corrupt); err != nil {
+		return fmt.Errorf("this replica of shard %d is corrupt and must be rebuilt: %w", r.id, err)
+	}
+	return nil
+}
+
+func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
+	if err := r.checkNames(op); err != nil {
+		return err
+	}
+	switch op.Kind {
+	case wire.Get:
+		name := nameOf(r.req, op)
+		if live, ok := r.visible(find(r.owner, name)); ok {
+			r.add(op, result, hit{Live: live, name: name})
+		}
+	case wire.Locate:
+		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {
+			r.add(op, result, hit{Live: live, name: live.Name()})
+		}
+	case wire.List, wire.Search, wire.ListNamespaces:
+		return r.scan(op, result)
+	case wire.ListOwners:
+		return r.listOwners(op, result)
+	case wire.GetPurge:
+		return r.reportPurge(op, result)
+	case wire.Recall:
+		r.reportRemembered(op, result)
+	case wire.GetTraces:
+		r.reportTraces(result)
+	default:
+	}
+	return nil
+}
+
+func (r *reading) checkNames(op *wire.Op) *memory.Error {
+	switch op.Kind {
+	case wire.Get:
+		return r.checkName(nameOf(r.req, op))
+	case wire.List, wire.Search, wire.ListNamespaces:
+		return r.checkOwner(r.req.Owner)
+	default:
+		return nil
+	}
+}
+
+// visible takes a row, which may be nil, through the barrier.
+func (r *reading) visible(row *barrier.Row) (barrier.Live, bool) {
+	if row == nil {
+		return barrier.Live{}, false
+	}
+	live, fate := r.owner.Judge(row)
+	if fate != barrier.Alive {
+		r.dead, r.firstDead = r.dead+1, max(r.firstDead, row.Revision())
+	}
+	return live, fate == barrier.Alive
+}
+
+// A hit is a live record and the name that it is shown under.
+type hit struct {
+	barrier.Live
+	name  memory.Name
+	value []byte // in that name's layout, if a filter has needed it already
+	score float64
+}
+
+func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
+	record := h.Header()
+	record.Name, record.Value, record.Score = h.name, h.value, h.score
+	if h.value == nil {
+		record.Value = valueIn(&r.mapped, r.owner, h.Live, h.name)
+	}
+	if op.WithEmbeddings {
+		if record.Embedding = h.Embedding(); r.strict() {
+			record.ForExport = h.ForExport()
+		}
+	}
+	if op.WithEmbeddings || op.Kind == wire.Get {
+		record.Ancestors = r.ancestorsAs(h)
+	}
+	r.append(result, &record)
+}
+
+func (r *reading) append(result *wire.Result, record *memory.Record) {
+	before := result.Records.Size()
+	result.Records.Add(record)
+	r.bytes += result.Records.Size() - before
+}

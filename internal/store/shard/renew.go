@@ -1,0 +1,116 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A read that renews is served like any other, and its reply is held back until
+// the log has renewed the records in it. The entries name them by revision, so no
+// scan runs while one applies, and none holds a name. Applying one twice does no harm.
+
+// A renewBatch is the body of a RenewEntry.
+type renewBatch struct {
+	Versions  memory.Versions `json:"versions"` // the reader's
+	NotAfter  memory.Time     `json:"not_after"`
+	Place     memory.Hash     `json:"place"`
+	Revisions []uint64        `json:"revisions"`
+}
+
+const renewRows = 256
+
+func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
+	if st.binary < memory.StrictVersion {
+		return fmt.Errorf("it is of version %d, and was logged before that fence", memory.StrictVersion)
+	}
+	req := &wire.Request{Lease: wire.Token{Versions: batch.Versions}, Ops: []wire.Op{{Kind: wire.Locate, Row: wire.RowRef{Place: batch.Place}}}}
+	_, refusal := st.admit(req)
+	if refusal = cmp.Or(refusal, st.AdmitKeys(keys)); refusal == nil && st.time > batch.NotAfter {
+		refusal = memory.Errorf(memory.Unavailable, "the read took too long to renew its records")
+	}
+	if refusal != nil {
+		outcome.Response = st.refusal(batch.Place, refusal)
+		return nil
+	}
+	v := st.edit()
+	o := v.Owner(batch.Place)
+	outcome.Response = &wire.Response{Results: make([]wire.Result, len(batch.Revisions))}
+	for i, revision := range batch.Revisions {
+		if row := o.Row(revision); row != nil {
+			if live, alive := o.Reap(row); alive {
+				outcome.Response.Results[i].ExpiresAt = live.Renew()
+			}
+		}
+	}
+	return st.settle(v)
+}
+
+// A Renewal takes one reply through the entries that renew its records.
+type Renewal struct {
+	req     *wire.Request
+	resp    *wire.Response
+	waiting []uint64
+	shown   map[uint64]memory.Time // each revision's deadline
+
+	// Outrun says that a record of the reply expired before it could be renewed.
+	Outrun bool
+}
+
+// NewRenewal finds the records that a request has asked to renew. One that has no
+// deadline needs no entry.
+func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
+	r := &Renewal{req: req, resp: resp, shown: map[uint64]memory.Time{}}
+	for i := range resp.Results {
+		if !req.Ops[i].Renew {
+			continue
+		}
+		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
+			if _, met := r.shown[record.Revision]; !met && record.ExpiresAt != memory.UntilErased {
+				r.shown[record.Revision], r.waiting = record.ExpiresAt, append(r.waiting, record.Revision)
+			}
+		})
+	}
+	return r
+}
+
+// Next returns the next entry to log, or nil once all are renewed.
+func (r *Renewal) Next() *wire.Entry {
+	if len(r.waiting) == 0 {
+		return nil
+	}
+	return wire.JSONEntry(wire.RenewEntry, renewBatch{r.req.Lease.Versions, r.req.NotAfter, r.resp.Place, r.waiting[:min(len(r.waiting), renewRows)]})
+}
+
+// Applied takes in the results of that entry, and the logged time after it. A
+// record that was replaced or erased meanwhile needed no renewal.
+func (r *Renewal) Applied(results []wire.Result, now memory.Time) {
+	for i, result := range results {
+		if revision := r.waiting[i]; result.ExpiresAt != 0 {
+			r.shown[revision] = result.ExpiresAt
+		} else if r.shown[revision] <= now {
+			r.Outrun = true
+		}
+	}
+	r.waiting = slices.Delete(r.waiting, 0, len(results))
+}
+
+// Response returns the reply with its records' new deadlines.
+func (r *Renewal) Response() *wire.Response {
+	for i := range r.resp.Results {
+		if result := &r.resp.Results[i]; r.req.Ops[i].Renew && len(r.shown) > 0 {
+			var renewed wire.Records
+			_ = result.Records.Each(func(record memory.Record) { // just encoded
+				if deadline, ok := r.shown[record.Revision]; ok {
+					record.ExpiresAt = deadline
+				}
+				renewed.Add(&record)
+			})
+			result.Records = renewed
+		}
+	}
+	return r.resp
+}

@@ -1,0 +1,56 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Some callers resend a put without an id, so that it arrives as a new request,
+// perhaps after an erase of what its first copy wrote. Such a put is known by its
+// content: it is remembered, with its epoch, under a keyed hash of its name and
+// value, just as a request is under its id.
+
+// resendWindow is longer than those callers go on trying.
+const resendWindow = time.Minute
+
+func contentID(o *barrier.Owner, op *wire.Op) *wire.Request {
+	name := erase.Scope(o.Hasher, o.Place(), op.Namespace, op.Key)
+	return &wire.Request{ID: o.Hasher.Text("content:" + string(name[:]) + string(op.Value)), Fingerprint: 1}
+}
+
+// checkResent refuses a put whose like was applied and has just been erased.
+func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error, error) {
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		if !op.MayBeResent {
+			continue
+		}
+		first, err := st.recall(o.Place(), contentID(o, op))
+		if err != nil {
+			return nil, err
+		}
+		if first == nil {
+			continue
+		}
+		written := first.response.Epoch
+		since := o.RecentErases(written, st.time.Add(-resendWindow))
+		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) {
+			return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
+				"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
+		}
+	}
+	return nil, nil
+}
+
+// rememberContent follows a request that has been applied.
+func (st *step) rememberContent(o *barrier.Owner, req *wire.Request, results []wire.Result) {
+	for i := range req.Ops {
+		if op := &req.Ops[i]; op.MayBeResent {
+			st.remember(contentID(o, op), &wire.Response{Place: o.Place(), Epoch: results[i].Epoch})
+		}
+	}
+}

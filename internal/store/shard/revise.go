@@ -1,0 +1,37 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// checkEpochs holds a put to the conditions that only some erases fail. Unlike
+// IfEpoch, they count the erases that came earlier in its own batch.
+func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
+	if op.IfOwnerEpoch != nil && w.owner.ErasedSince(*op.IfOwnerEpoch) {
+		return memory.Errorf(memory.StaleEpoch, "the owner was erased after epoch %d; drop what was read before that", *op.IfOwnerEpoch)
+	}
+	if op.IfSourcesEpoch == nil || !w.owner.SpreadSince(*op.IfSourcesEpoch) {
+		return nil
+	}
+	if _, alive := w.live(nameOf(w.req, op)); !alive {
+		return memory.Errorf(memory.StaleEpoch,
+			"the record is gone, and may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
+	}
+	return nil
+}
+
+// keepingSources returns the put as it is traced: a record that names itself as a
+// source keeps its ancestors.
+func (w *writing) keepingSources(op *wire.Op) *wire.Op {
+	if !op.KeepSources {
+		return op
+	}
+	name := nameOf(w.req, op)
+	if live, alive := w.live(name); !alive || len(live.Lineage().Ancestors) == 0 {
+		return op
+	}
+	return &wire.Op{Namespace: op.Namespace, Key: op.Key, Sources: append(slices.Clip(op.Sources), name.Source()), Ancestors: op.Ancestors}
+}

@@ -1,0 +1,84 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func (b *bench) fenceStore(version memory.Version) *bench {
+	b.storeVersion, b.orders.Fences.Store = version, version
+	b.obey()
+	return b
+}
+
+func summaryAfter(epoch uint64) wire.Op {
+	op := put("summary", `{}`, forever)
+	op.IfOwnerEpoch = &epoch
+	return op
+}
+
+// changed puts a copy of a record that was read before any erase.
+func changed(path string) wire.Op {
+	op := put(path, `{"changed": true}`, forever)
+	op.KeepSources, op.IfSourcesEpoch = true, new(uint64(0))
+	return op
+}
+
+func TestOnlyAnOwnerEraseFailsIfOwnerEpoch(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.refused(memory.NeedsFloor, b.request("ana", summaryAfter(0)))
+
+	b.fenceStore(memory.StrictVersion)
+	b.ok("ana", on(wire.EraseKey, "turns/1"))
+	b.ok("ana", eraseNamespace("scratch"))
+	b.ok("ana", summaryAfter(0))
+	erased := b.ok("ana", wire.Op{Kind: wire.EraseOwner}).Epoch
+	b.ok("ana", on(wire.EraseKey, "turns/2"))
+	b.refused(memory.StaleEpoch, b.request("ana", summaryAfter(erased-1)))
+	b.holds("ana")
+	b.ok("ana", summaryAfter(erased))
+}
+
+func TestARestoreDoesNotHideAnEraseFromAnEpochCondition(t *testing.T) {
+	k := newKept(t)
+	k.fenceStore(memory.StrictVersion)
+	k.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
+	k.backUp()
+	k.ok("ana", on(wire.EraseKey, "turns/1"))
+	erased := k.ok("ana", wire.Op{Kind: wire.EraseOwner}).Epoch
+
+	n := k.restored()
+	n.fenceStore(memory.StrictVersion)
+	n.refused(memory.StaleEpoch, n.request("ana", summaryAfter(erased-1)))
+	n.refused(memory.StaleEpoch, n.request("ana", changed("facts/a")))
+	n.ok("ana", on(wire.EraseKey, "turns/2"))
+	n.ok("ana", summaryAfter(erased))
+}
+
+func TestAChangedRecordKeepsItsSources(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.ok("ana", put("turns/1", `{}`, ttl(time.Minute)), put("turns/2", `{}`, forever), put("plain", `{}`, forever))
+	b.ok("ana", deriving("facts/a", source("turns/1")), deriving("facts/b", source("turns/2")))
+	b.wait(2 * time.Minute)
+	for range memory.MaxDepth + 1 {
+		b.ok("ana", changed("facts/a"))
+	}
+	b.ok("ana", on(wire.EraseKey, "plain"))
+	b.ok("ana", changed("plain")) // it went by an erase that took no derived record
+
+	b.ok("ana", on(wire.EraseKey, "turns/1"))
+	b.refused(memory.StaleEpoch, b.request("ana", changed("facts/a")))
+	b.ok("ana", changed("facts/b"))
+	b.holds("ana", "facts/b", "plain", "turns/2")
+}
+
+func TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.ok("ana", put("turns/1", `{}`, forever), put("other/1", `{}`, forever), deriving("facts/a", source("turns/1")))
+	b.fan("ana", "newer", 2000, "other/1")
+	b.ok("ana", eraseNamespace("turns"))
+	b.refused(memory.StaleEpoch, b.request("ana", changed("facts/a")))
+}

@@ -1,0 +1,216 @@
+package shard
+
+import (
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/search"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A selection is the live records that a scanning read is about.
+type selection struct {
+	*reading
+	op     *wire.Op
+	scope  memory.Namespace
+	filter *search.Filter
+	walk   walk
+	leads  []hit // that a ranking has fetched one by one
+}
+
+// scan runs a List, Search or ListNamespaces.
+func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
+	s := selection{reading: r, op: op, scope: op.Namespace, walk: walk{next: barrier.Newest}}
+	parse := search.ParseFilter
+	if r.rehearsal {
+		parse = search.ParseLoggedFilter
+	}
+	if s.filter, err = parse(op.Filter); err != nil {
+		return err
+	}
+	switch op.Kind {
+	case wire.List:
+		err = s.list(result)
+	case wire.Search:
+		return s.search(result)
+	default:
+		err = s.namespaces(result)
+	}
+	if err == nil && result.Records.Len() == 0 && result.Ranked == nil {
+		if retired := r.retiredScope(op); retired != nil && s.empty() {
+			return retired
+		}
+	}
+	return err
+}
+
+// retiredScope is the refusal for a page that is empty because its
+// namespace is retired. One that finds records, in namespaces below, gets none.
+func (r *reading) retiredScope(op *wire.Op) *memory.Error {
+	scope, later := op.Namespace, op.Cursor != nil || op.Offset > 0
+	switch {
+	case op.Only != nil:
+		return nil
+	case later && r.StoreFence() < memory.StrictVersion && r.req.Writes():
+		return nil // as replicas of store version 2 apply such a batch
+	case later && op.Kind == wire.ListNamespaces:
+		scope = op.Prefix
+	case op.Kind != wire.List && op.Kind != wire.Search:
+		return nil
+	}
+	if current, retired := r.names().RetiredNamespace(r.req.Owner, scope, r.req.Lease.Versions.App); retired {
+		return errRetiredScope(current)
+	}
+	return nil
+}
+
+func errRetiredScope(current memory.Namespace) *memory.Error {
+	return memory.Errorf(memory.NameRetired, "a migration has retired this namespace; use %s", current)
+}
+
+// tooSlow reports whether the Result should name its records, not hold them.
+func (s *selection) tooSlow() bool { return s.op.Only == nil && s.slow != nil && s.slow() }
+
+// hits yields what is left of the selection's walk, or the records of the Op's Only.
+func (s *selection) hits() iter.Seq[hit] {
+	return func(yield func(hit) bool) {
+		for _, revision := range s.op.Only {
+			if h, ok := s.match(s.owner.Row(revision)); ok && !yield(h) {
+				return
+			}
+		}
+		if s.op.Only != nil {
+			return
+		}
+		unscanned := s.walk.next
+		if found := s.walk.found; found != nil {
+			for row := range s.rowsAgain(0, s.walk.next) {
+				if h, ok := s.match(row); ok && !yield(h) {
+					return
+				}
+			}
+			unscanned = min(unscanned, found.next)
+		}
+		for row := range s.owner.Rows(s.names().Reach(s.scope, false), unscanned) {
+			if h, ok := s.match(row); ok && !yield(h) {
+				return
+			}
+		}
+		s.owed(yield)
+	}
+}
+
+// match takes a row through the barrier, the scope and the filter.
+func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
+	if h.Live, ok = s.visible(row); !ok {
+		return h, false
+	}
+	h.name, ok = s.shownAs(h.Name(), func(n memory.Name) bool { return n.Owner == s.req.Owner && s.scope.Covers(n.Namespace) })
+	if !ok || s.filter == nil {
+		return h, ok
+	}
+	h.value = valueAs(s.owner, h.Live, h.name)
+	return h, s.filter.Match(h.value)
+}
+
+func (s *selection) list(result *wire.Result) *memory.Error {
+	if err := s.beginPage(); err != nil {
+		return err
+	}
+	skip, after, beyond := s.op.Offset, s.walk, stop{}
+	after.found = nil
+	for h := range s.hits() {
+		if skip > 0 {
+			skip--
+			continue
+		}
+		if count := result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
+			result.Cursor, beyond = after.cursor(), stop{h.First(), h.Revision()}
+			break
+		}
+		s.add(s.op, result, h)
+		after.pass(h)
+	}
+	if result.Records.Len() > 0 && s.tooSlow() {
+		_ = result.Records.Each(func(record memory.Record) { result.Ranked = append(result.Ranked, record.Revision) }) // just encoded
+		if result.Records = (wire.Records{}); !s.walk.plain && s.op.Offset == 0 {
+			result.Report = s.rescanCursor(result.Ranked, beyond)
+		}
+	}
+	return nil
+}
+
+// pageFull ends a page of large records early, unless the page is fixed already.
+func (s *selection) pageFull() bool { return s.bytes >= pageBytes && s.op.Only == nil || s.full() }
+
+func (s *selection) namespaces(result *wire.Result) *memory.Error {
+	op := s.op
+	labels := op.Prefix.Labels()
+	if wild := slices.Index(labels, "*"); wild >= 0 {
+		labels = labels[:wild]
+	}
+	if literal := memory.NewNamespace(labels...); s.scope.Covers(literal) {
+		s.scope = literal
+	}
+	query := search.NamespaceQuery{Prefix: op.Prefix, Suffix: op.Suffix, MaxDepth: op.MaxDepth, Offset: op.Offset, Limit: op.Limit}
+	if len(op.Cursor) > 0 {
+		last, err := parseNamespaceCursor(op.Cursor)
+		if err != nil {
+			return err
+		}
+		query.After = &last
+	}
+	listing := search.NewNamespaces(query)
+	for h := range s.hits() {
+		listing.Offer(h.Revision(), h.name.Namespace)
+	}
+	slow := s.tooSlow()
+	for _, found := range listing.Page() {
+		if slow {
+			result.Ranked = append(result.Ranked, found.ID)
+		} else {
+			s.append(result, &memory.Record{Name: memory.Name{Namespace: found.Namespace}})
+		}
+	}
+	return nil
+}
+
+// listOwners lists owners by place. A slow page ends early, with a cursor.
+func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
+	if err := checkCursor(op); err != nil {
+		return err
+	}
+	var from memory.Hash
+	copy(from[:], op.Cursor)
+	skip, started := op.Offset, false
+	for o := range r.view.Owners(from) {
+		if result.Records.Len() == op.Limit || started && skip == 0 && r.slow != nil && r.slow() {
+			place := o.Place()
+			result.Cursor = place[:]
+			return nil
+		}
+		started = true
+		for row := range o.Rows(barrier.Anywhere, barrier.Newest) {
+			live, fate := o.Judge(row)
+			if fate != barrier.Alive {
+				continue
+			}
+			if skip > 0 {
+				skip--
+			} else {
+				name, _ := r.shownAs(live.Name(), func(memory.Name) bool { return true })
+				r.append(result, &memory.Record{Name: memory.Name{Owner: name.Owner}})
+			}
+			break
+		}
+	}
+	// Only the shard knows where it ends: the caller's map may not show a split yet.
+	if last := r.rules.Range.Last; last < wire.Everywhere.Last {
+		result.Cursor = make([]byte, len(from))
+		binary.BigEndian.PutUint32(result.Cursor, last+1)
+	}
+	return nil
+}

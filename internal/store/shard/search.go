@@ -1,0 +1,114 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/search"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// fusedDepth is how much of each ranking is fused. It is the same for every
+// page, so that pages agree, and covers the last that can be asked for.
+const fusedDepth = wire.MaxOffset + wire.MaxLimit
+
+func (s *selection) search(result *wire.Result) *memory.Error {
+	if retired := s.retiredScope(s.op); retired != nil && s.empty() {
+		return retired
+	}
+	if s.rehearsal {
+		return nil
+	}
+	best, slow := s.rank(), s.tooSlow()
+	if len(best) == 0 && s.op.Embedding != nil && s.op.Only == nil {
+		return s.checkDimensions()
+	}
+	for _, found := range best[min(s.op.Offset, len(best)):] {
+		if slow {
+			result.Ranked, result.Scores = append(result.Ranked, found.ID), append(result.Scores, found.Score)
+		} else if h, ok := s.fetch(found.ID); ok && !s.full() {
+			h.score = found.Score
+			s.add(s.op, result, h)
+		}
+	}
+	return nil
+}
+
+// checkDimensions refuses a search that found nothing because its embedding and
+// the records' come from different models.
+func (s *selection) checkDimensions() *memory.Error {
+	for h := range s.hits() {
+		if !h.Searchable() {
+			continue
+		}
+		for stored := range h.Embedding().Parts() {
+			return memory.Errorf(memory.InvalidRequest, "the embedding has %d dimensions, but no memory in this search has one of that size: "+
+				"the newest has %d; search with the model that they were saved with", s.op.Embedding.Dimensions(), stored.Dimensions())
+		}
+	}
+	return nil
+}
+
+// maxLeads bounds the rows that are kept to spare a second fetch. The best come early.
+const maxLeads = 32
+
+func (s *selection) fetch(revision uint64) (hit, bool) {
+	if i := slices.IndexFunc(s.leads, func(h hit) bool { return h.Revision() == revision }); i >= 0 {
+		return s.leads[i], true
+	}
+	return s.match(s.owner.Row(revision))
+}
+
+func (s *selection) empty() bool {
+	for range s.hits() {
+		return false
+	}
+	return true
+}
+
+func (s *selection) rank() []search.Hit {
+	keep := s.op.Offset + s.op.Limit
+	switch {
+	case s.op.Query == "":
+		return s.byEmbedding(keep)
+	case s.op.Only != nil:
+		// These scores depend on the records that were not asked for. The session has them.
+		hits := make([]search.Hit, min(len(s.op.Only), keep))
+		for i := range hits {
+			hits[i].ID = s.op.Only[i]
+		}
+		return hits
+	case s.op.Embedding == nil:
+		return s.byText(keep)
+	}
+	return search.Fuse(s.byText(fusedDepth), s.byEmbedding(fusedDepth), keep)
+}
+
+func (s *selection) byEmbedding(keep int) []search.Hit {
+	return s.owner.Nearest(barrier.Selection{
+		All: func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) },
+		One: func(revision uint64) (barrier.Live, bool) {
+			h, ok := s.match(s.owner.Row(revision))
+			if ok && len(s.leads) < maxLeads {
+				s.leads = append(s.leads, h)
+			}
+			return h.Live, ok
+		},
+	}, s.op.Embedding, keep)
+}
+
+// Naming is the same in two states only if each name and namespace means the same
+// records in both.
+func (s *State) Naming() any { return s.names() }
+
+// byText takes each value in its stored layout: another differs only in the names of fields.
+func (s *selection) byText(keep int) []search.Hit {
+	return search.Text(s.op.Query, func(yield func(uint64, []byte) bool) {
+		for h := range s.hits() {
+			if !h.Header().Unindexed && !yield(h.Revision(), h.Value()) {
+				return
+			}
+		}
+	}, keep)
+}

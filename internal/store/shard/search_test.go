@@ -1,0 +1,100 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestSearchRanksOnlyTheEmbeddingsThatItSelects(t *testing.T) {
+	b := newBench(t)
+	const count = 2500
+	var ops []wire.Op
+	for i := range count {
+		namespace := "dense"
+		if i%500 == 7 {
+			namespace = "sparse"
+		}
+		op := put(fmt.Sprint(namespace, "/", i), "{}", forever)
+		if i%10 != 1 {
+			op.Embedding = memory.VectorOf([]float32{count, float32(i)}) // the oldest is the nearest
+		}
+		if ops = append(ops, op); len(ops) == 50 {
+			b.ok("ada", ops...)
+			ops = nil
+		}
+	}
+	for _, c := range []struct {
+		namespace string
+		only      []uint64
+		want      []string
+	}{
+		{"dense", nil, []string{"0", "2", "3", "4", "5", "6", "8"}},
+		{"sparse", nil, []string{"7", "507", "1007", "1507", "2007"}},
+		{"dense", []uint64{5, 900, 5, 8, 1}, []string{"0", "4", "899"}},
+	} {
+		op := wire.Op{Kind: wire.Search, Namespace: ns(c.namespace), Embedding: memory.VectorOf([]float32{1, 0}), Limit: 7, Only: c.only}
+		var got []string
+		for _, r := range records(b.ok("ada", op)) {
+			got = append(got, r.Key)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("in %s, of %v: found %v, want %v", c.namespace, c.only, got, c.want)
+		}
+	}
+}
+
+func TestDeadRecordsSwayNoScore(t *testing.T) {
+	b := newBench(t)
+	for _, owner := range []string{"ada", "bob"} {
+		b.ok(owner, put("n/1", `"green tea"`, forever), put("n/2", `"tea with milk and cake"`, forever), put("n/3", `"coffee"`, forever))
+	}
+	hidden := put("n/hidden", `"tea"`, forever)
+	hidden.Unindexed = true
+	b.ok("bob", hidden, put("n/brief", `"tea tea"`, ttl(time.Second)), put("n/gone/1", `"cake"`, forever), put("other/1", `"tea"`, forever))
+	b.ok("bob", eraseNamespace("n/gone"))
+	b.wait(2 * time.Second)
+	scores := func(owner string) (all []string) {
+		for _, r := range records(b.ok(owner, wire.Op{Kind: wire.Search, Namespace: ns("n"), Query: "tea cakes", Limit: 10})) {
+			all = append(all, fmt.Sprint(r.Key, " ", r.Score))
+		}
+		return all
+	}
+	if got, want := scores("bob"), scores("ada"); len(want) != 2 || !slices.Equal(got, want) {
+		t.Errorf("beside dead rows the hits are %q, and without them %q", got, want)
+	}
+}
+
+func TestSearchAmongEmbeddingsOfAnotherSizeIsRefused(t *testing.T) {
+	b := newBench(t)
+	save := func(path string, floats ...float32) {
+		op := put(path, `"tea"`, forever)
+		op.Embedding = memory.VectorOf(floats)
+		b.ok("ada", op)
+	}
+	save("old/1", 1, 2, 3)
+	save("mixed/1", 1, 2)
+	save("mixed/2", 1, 2, 3)
+	save("erased/1", 1, 2, 3)
+	b.ok("ada", eraseNamespace("erased"))
+	b.ok("ada", put("old/plain", "1", forever), put("plain/1", "1", forever))
+	search := func(namespace, query string) wire.Op {
+		return wire.Op{Kind: wire.Search, Namespace: ns(namespace), Query: query, Embedding: memory.VectorOf([]float32{1, 0}), Limit: 5}
+	}
+	for _, query := range []string{"", "coffee"} {
+		refusal := b.refused(memory.InvalidRequest, b.request("ada", search("old", query))).Err
+		if !strings.Contains(refusal.Message, "has 2 dimensions") || !strings.Contains(refusal.Message, "has 3") {
+			t.Errorf("the refusal lacks a size: %v", refusal)
+		}
+	}
+	for namespace, want := range map[string]int{"mixed": 1, "plain": 0, "erased": 0} {
+		if got := len(records(b.ok("ada", search(namespace, "")))); got != want {
+			t.Errorf("found %d in %s, want %d", got, namespace, want)
+		}
+	}
+}

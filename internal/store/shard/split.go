@@ -1,0 +1,81 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A split moves no row. All that belongs to an owner lies under its place, its
+// request ids and expiry entries too, so it changes hands with the range. All
+// that belongs to the shard as a whole is copied.
+
+// An Heir is the child of a shard's latest split.
+type Heir struct {
+	wire.Splitting
+	Range wire.Range `json:"range"`
+	Index uint64     `json:"index"` // of the SplitEntry
+}
+
+// Entry is where the parent's log split. The child's log goes on from there, so
+// that the indexes in proofs keep their order.
+func (h *Heir) Entry() wire.LogPosition { return wire.LogPosition{Term: h.Term, Index: h.Index} }
+
+// Heir returns the child of the latest split, or nil. A shard is not ordered to
+// split again until the map has that child.
+func (s *State) Heir() *Heir {
+	if !s.Founded() {
+		return nil
+	}
+	return s.rules.Heir
+}
+
+// Range returns the places of a founded shard.
+func (s *State) Range() wire.Range { return s.rules.Range }
+
+// split ignores a repeat, whose point is no longer in the range.
+func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
+	kept, given, ok := st.rules.Range.Cut(order.At)
+	if !ok {
+		return nil
+	}
+	child := step{State: new(*st.State), work: st.work, batch: st.batch, index: st.index}
+	child.id = order.Child
+	if err := child.amend(func(r *rules) { r.Range, r.Heir = given, nil }); err != nil {
+		return err
+	}
+	// A pass goes on from the same cursor in both, each within its range, so every
+	// row is still visited once. What has been counted stays with the parent.
+	child.work.Migration.Counts = wire.Counts{}
+	child.work.Copying.Tally = wire.Tally{}
+	child.State.work = &child.work
+
+	for key, value := range st.batch.Scan(layout.Shard(st.id)) {
+		st.batch.Set(layout.ForShard(child.id, key), value)
+	}
+	st.splitJournal(&child, kept)
+	child.store(st.batch, Unfounded(child.id, child.binary))
+	outcome.Child = child.State
+	return st.amend(func(r *rules) { r.Range, r.Heir = kept, &Heir{*order, given, st.index} })
+}
+
+// GaveAway returns the refusal for an owner that a split has taken, or nil.
+func (s *State) GaveAway(owner string) *wire.Response {
+	if s.Heir() == nil {
+		return nil
+	}
+	if place := s.Place(owner); !s.rules.Range.Contains(place) {
+		return s.refusal(place, s.errElsewhere())
+	}
+	return nil
+}
+
+// refusal names the shard that has taken over the place, since the map may be
+// slow to, or the control group down.
+func (s *State) refusal(place memory.Hash, err *memory.Error) *wire.Response {
+	resp := wire.Refusal(err)
+	if heir := s.Heir(); heir != nil && err.Code == wire.Misrouted && heir.Range.Contains(place) {
+		resp.Heir = heir.Child
+	}
+	return resp
+}

@@ -1,0 +1,185 @@
+// Package shard is the state machine of one range of owners: it applies log
+// entries, answers reads, and says which entries its leader should log next.
+//
+// An entry's effect depends on the log alone, so the replicas of a shard hold
+// the same bytes. Rows are reached only through package barrier.
+package shard
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/purge"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// State is what a shard knows apart from its rows. It is immutable, and goes
+// with the snapshot of the store that was taken after the same entry.
+//
+// It is stored in three keys, by how often they change: the time with every
+// entry, the work with batches, and the rules with orders.
+type State struct {
+	id     wire.GroupID
+	binary memory.Version
+	time   memory.Time
+	// latestNotAfter is the latest of any remembered request whose id is random.
+	latestNotAfter memory.Time
+	work           *work
+	rules          *rules // nil until the shard is founded
+}
+
+// rules are the orders that the shard has logged.
+type rules struct {
+	Range          wire.Range                  `json:"range"`
+	Hasher         memory.Hasher               `json:"hasher"`
+	Fences         memory.PerFleet[wire.Fence] `json:"fences"`
+	Keys           uint64                      `json:"keys,omitempty"` // the revision of the API keys
+	PolicyRevision uint64                      `json:"policy_revision"`
+	Policies       []barrier.Policy            `json:"policies,omitempty"`
+	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
+	Renames        []wire.Rename               `json:"renames,omitempty"`
+	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
+	Holders        purge.Ledger                `json:"holders"`
+	Heir           *Heir                       `json:"heir,omitempty"`
+	RevisionBase   uint64                      `json:"revision_base,omitempty"`
+	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
+
+	// Compiled from the above.
+	barrier barrier.Rules
+	mapping *rekey.Mapping
+}
+
+// work is how far the shard has come with what it does in batches.
+type work struct {
+	Migration  migrate.Run          `json:"migration"`
+	Expiry     barrier.ExpiryCursor `json:"expiry"`
+	Erased     bool                 `json:"erased"`    // erased rows may be on disk
+	Reviewing  bool                 `json:"reviewing"` // rows are being held against changed policies
+	Review     barrier.Cursor       `json:"review"`
+	Windows    windows              `json:"request_windows"`
+	Journal    journal              `json:"journal,omitzero"`
+	Copying    copying              `json:"copying,omitzero"`
+	Swept      memory.Time          `json:"swept"`       // when a sweep last left nothing to do
+	FirstErase memory.Time          `json:"first_erase"` // since all were last purged
+	LastErase  memory.Time          `json:"last_erase"`
+}
+
+// Unfounded returns the state of a shard that has nothing in the store.
+func Unfounded(id wire.GroupID, binaryVersion memory.Version) *State {
+	return &State{id: id, binary: binaryVersion, work: new(work)}
+}
+
+// Load reads a shard's state, for a binary of the given store version.
+func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, error) {
+	s := Unfounded(id, binaryVersion)
+	storedRules := r.Get(layout.ShardRules(id))
+	if storedRules == nil {
+		return s, nil
+	}
+	s.rules = new(rules)
+	err := json.Unmarshal(storedRules, s.rules)
+	if fenced := s.checkBinary(); fenced != nil {
+		return nil, fenced
+	}
+	err = errors.Join(err, json.Unmarshal(r.Get(layout.ShardWork(id)), s.work), s.rules.compile(id))
+	storedTime := r.Get(layout.ShardTime(id))
+	if len(storedTime) != 16 {
+		err = errors.Join(err, errors.New("it has no logged time"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("the state of shard %d is corrupt: %w", id, err)
+	}
+	s.time = memory.Time(binary.BigEndian.Uint64(storedTime))
+	s.latestNotAfter = memory.Time(binary.BigEndian.Uint64(storedTime[8:]))
+	return s, nil
+}
+
+// store writes what has changed since before.
+func (s *State) store(b kv.Batch, before *State) {
+	times := binary.BigEndian.AppendUint64(make([]byte, 0, 16), uint64(s.time))
+	b.Set(layout.ShardTime(s.id), binary.BigEndian.AppendUint64(times, uint64(s.latestNotAfter)))
+	if s.work != before.work || !before.Founded() {
+		b.Set(layout.ShardWork(s.id), wire.JSON(s.work))
+	}
+	if s.rules != before.rules {
+		b.Set(layout.ShardRules(s.id), wire.JSON(s.rules))
+	}
+}
+
+func (r *rules) compile(id wire.GroupID) error {
+	names, err := barrier.NewNames(r.Renames)
+	if err != nil {
+		return err
+	}
+	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, RevisionBase: r.RevisionBase}.WithPolicies(r.Policies, r.Ended)
+	if r.Migration != nil {
+		var invalid *memory.Error
+		if r.mapping, invalid = rekey.Compile(*r.Migration); invalid != nil {
+			return fmt.Errorf("the latest migration: %w", invalid.Code)
+		}
+	}
+	return nil
+}
+
+func (s *State) checkBinary() error {
+	if fence := s.rules.Fences.Store.Version; fence > s.binary {
+		return fmt.Errorf("shard %d needs store version %d, and this binary has %d; upgrade it", s.id, fence, s.binary)
+	}
+	return nil
+}
+
+// Founded reports whether the shard has applied its FoundEntry.
+func (s *State) Founded() bool { return s.rules != nil }
+
+// Time is the logged time.
+func (s *State) Time() memory.Time { return s.time }
+
+// At returns the state with the logged time that an entry stamped t would get.
+// No two entries get the same, so a time tells what came before an entry.
+func (s *State) At(t memory.Time) *State {
+	next := *s
+	next.time = max(s.time+1, t)
+	return &next
+}
+
+// Place returns where an owner's rows lie, or zero before the shard is founded.
+func (s *State) Place(owner string) memory.Hash {
+	if !s.Founded() {
+		return memory.Hash{}
+	}
+	return s.rules.Hasher.Owner(s.names().Root(owner))
+}
+
+func (s *State) names() *barrier.Names { return s.rules.barrier.Names }
+
+// Report says what the shard's log holds, except for the Index.
+func (s *State) Report() wire.ShardReport {
+	report := wire.ShardReport{Shard: s.id, Migration: s.work.Migration.Progress, Backup: s.work.Copying.BackupProgress}
+	if s.Founded() {
+		report.Range, report.Fences, report.Policies = s.rules.Range, s.rules.Fences, s.rules.PolicyRevision
+		report.Keys = s.rules.Keys
+		report.Holders, report.Unpurged = s.rules.Holders.Nodes(), s.unpurged()
+	}
+	s.work.Journal.holdBack(&report)
+	return report
+}
+
+// Spans returns where all of the shard's replicated state lies, in key order.
+func (s *State) Spans(r kv.Reader) []kv.Span {
+	if !s.Founded() {
+		return []kv.Span{layout.Shard(s.id)}
+	}
+	spans := append(s.work.Windows.spans(s.rules.Range),
+		layout.Owners(s.rules.Range),
+		layout.PendingOwners(s.rules.Range),
+		layout.Shard(s.id))
+	return append(spans, s.rules.barrier.ExpirySpans(r)...)
+}

@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A sweepBatch is the body of a SweepEntry. Each replica
+// finds the same rows from its own cursors, and judges them at the entry's time.
+type sweepBatch struct {
+	Rows int `json:"rows"` // for each kind of sweeping, so that none starves another
+	// Pile, if set, replaces all kinds with one owner's rows from there down.
+	Pile *wire.RowRef `json:"pile,omitempty"`
+}
+
+const sweepRows = 128
+
+// NextSweep returns the entry for the next batch of housekeeping, or nil if
+// there is none. Finding that out costs one seek.
+func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
+	if !s.Founded() || s.Closed() { // a restore may file rows that are due already
+		return nil
+	}
+	w, now := s.work, max(s.time, present)
+	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
+		return Sweep()
+	}
+	return nil
+}
+
+// Sweep returns the entry for a batch of housekeeping, whether or not there is any.
+func Sweep() *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows}) }
+
+// SweepPile returns the entry that deletes the dead rows at the top of a pile.
+func SweepPile(pile wire.RowRef) *wire.Entry {
+	return wire.JSONEntry(wire.SweepEntry, sweepBatch{sweepRows, &pile})
+}
+
+func (st *step) sweepPile(batch *sweepBatch, outcome *Outcome) error {
+	if !st.rules.Range.Contains(batch.Pile.Place) {
+		return nil
+	}
+	v, found := st.edit(), false
+	o := v.Owner(batch.Pile.Place)
+	v.Allow(batch.Rows)
+	next := o.Visit(o.All(batch.Pile.Revision), func(row *barrier.Row) {
+		_, alive := o.Reap(row)
+		found = found || !alive
+	})
+	if outcome.Rows = v.Worked(); found {
+		outcome.Pile = wire.RowRef{Place: o.Place(), Revision: next}
+	}
+	return st.settle(v)
+}
+
+func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
+	if batch.Pile != nil {
+		return st.sweepPile(batch, outcome)
+	}
+	w, v := &st.work, st.edit()
+	w.Windows.forget(st.batch, st.rules.Range, st.time)
+
+	v.Allow(batch.Rows)
+	noneExpired := v.SweepExpired(&w.Expiry)
+	if w.Erased {
+		v.Allow(batch.Rows)
+		w.Erased = !v.SweepErased()
+	}
+	if w.Reviewing {
+		v.Allow(batch.Rows)
+		w.Reviewing = !v.Pass(&w.Review, func(o *barrier.Owner, from uint64) uint64 { return o.Visit(o.All(from), o.Review) })
+	}
+	if noneExpired && !w.Erased && !w.Reviewing {
+		w.Swept = st.time
+	}
+	outcome.Rows = v.Worked()
+	if err := st.settle(v); err != nil || w.Reviewing || len(st.rules.Ended) == 0 {
+		return err
+	}
+	return st.amend(func(r *rules) { r.Ended = nil })
+}

@@ -1,0 +1,133 @@
+package shard
+
+import (
+	"iter"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A node applies entries on the loop that all its shards share. A request's size
+// does not bound that work: a touch copies a value that it does not carry, and an
+// overwrite unlinks the ancestors of the row that it replaces. So the work is
+// counted as it is done, and a request that passes these bounds is undone.
+const (
+	maxWorkKeys  = 128 << 10 // that one request reads, writes or deletes
+	maxWorkBytes = 64 << 20
+
+	// Every row that is judged is held against each of its owner's erases that wait for
+	// the sweeper. So for each backlogPerKey of those, a key counts once more. And once
+	// there are maxBacklog, no request may add to them.
+	backlogPerKey = 64
+	maxBacklog    = 512
+
+	keysPerRow = 16 // about what a sweep or a migration spends on a row
+)
+
+var (
+	errTooMuchWork = memory.Errorf(memory.TooLarge, "applying the request would read or write more than %d stored keys or %d MiB; "+
+		"send the batch in parts, and its scans apart from its writes", maxWorkKeys, maxWorkBytes>>20)
+	errBacklog = memory.Errorf(memory.Overloaded, "the records of this owner's earlier erases are still being deleted; try again shortly")
+)
+
+// A meter is a batch that counts its work. Past the bounds it finds nothing and
+// writes nothing, as after a read error, so whatever is running soon ends.
+type meter struct {
+	kv.Batch
+	keys, bytes int
+	backlog     int // the owner's, before the request
+	bounded     bool
+}
+
+func (m *meter) overrun() bool {
+	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes)
+}
+
+func (m *meter) spend(key, value []byte) (within bool) {
+	m.keys, m.bytes = m.keys+1, m.bytes+len(key)+len(value)
+	return !m.overrun()
+}
+
+// Get implements kv.Batch.
+func (m *meter) Get(key []byte) []byte {
+	if m.overrun() {
+		return nil
+	}
+	value := m.Batch.Get(key)
+	m.spend(key, value)
+	return value
+}
+
+// Scan implements kv.Batch.
+func (m *meter) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		if !m.spend(span.Start, nil) {
+			return
+		}
+		for key, value := range m.Batch.Scan(span) {
+			if !m.spend(key, value) || !yield(key, value) {
+				return
+			}
+		}
+	}
+}
+
+// Set implements kv.Batch.
+func (m *meter) Set(key, value []byte) {
+	if m.spend(key, value) {
+		m.Batch.Set(key, value)
+	}
+}
+
+// Delete implements kv.Batch.
+func (m *meter) Delete(key []byte) {
+	if m.spend(key, nil) {
+		m.Batch.Delete(key)
+	}
+}
+
+// strict reports whether a request applies by the rules of store version 3.
+func (s *State) strict() bool { return s.StoreFence() >= memory.StrictVersion }
+
+func isLoneErase(req *wire.Request) bool { return len(req.Ops) == 1 && req.Erases() }
+
+// startMeter counts the rest of the step's work. A lone erase needs no meter to
+// bound it, since it leaves all but its first rows to the sweeper.
+func (st *step) startMeter(req *wire.Request) {
+	st.meter = meter{Batch: st.batch, bounded: st.trial || st.strict() && !isLoneErase(req)}
+	st.batch = &st.meter
+}
+
+// checkWork lifts the meter's bounds, and refuses a request that has passed them,
+// or has added to a long backlog. The refusal is not remembered.
+func (st *step) checkWork(req *wire.Request, o *barrier.Owner) *memory.Error {
+	overrun, backlog := st.meter.overrun(), st.meter.backlog
+	st.meter.bounded = false
+	switch {
+	case overrun && (isLoneErase(req) || backlog >= backlogPerKey),
+		(st.strict() || st.trial) && backlog >= maxBacklog && o.Backlog() > backlog:
+		return errBacklog
+	case overrun:
+		return errTooMuchWork
+	}
+	return nil
+}
+
+// NeedsTrial reports whether the leader must Try a request before it logs it.
+// Below store version 3, replicas apply whatever is logged, at any cost.
+func (s *State) NeedsTrial(req *wire.Request) bool {
+	return !s.strict() && (len(req.Ops) > 1 || req.Erases() || req.Ops[0].MayBeResent || len(s.formerPlaces(req.Owner)) > 0)
+}
+
+// Try applies a WriteEntry to a batch that the caller then resets, and returns the
+// refusal that only store version 3 would give it, or nil.
+func (s *State) Try(b kv.Batch, e *wire.Entry) (*wire.Response, error) {
+	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
+	outcome, err := st.write(e.Body)
+	if err != nil || !outcome.strict {
+		return nil, err
+	}
+	return outcome.Response, nil
+}

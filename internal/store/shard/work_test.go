@@ -1,0 +1,171 @@
+package shard_test
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var megabyte = `"` + strings.Repeat("x", memory.MaxValueBytes-2) + `"`
+
+// A countingStore counts what its batches read and write, which is what holds a node's loop.
+type countingStore struct {
+	kv.Store
+	keys, bytes int
+}
+
+type countingBatch struct {
+	kv.Batch
+	store *countingStore
+}
+
+func (s *countingStore) Batch() kv.Batch { return countingBatch{s.Store.Batch(), s} }
+
+func (b countingBatch) count(key, value []byte) []byte {
+	b.store.keys, b.store.bytes = b.store.keys+1, b.store.bytes+len(key)+len(value)
+	return value
+}
+
+func (b countingBatch) Get(key []byte) []byte { return b.count(key, b.Batch.Get(key)) }
+func (b countingBatch) Set(key, value []byte) { b.Batch.Set(key, b.count(key, value)) }
+
+func (b countingBatch) Delete(key []byte) {
+	b.count(key, nil)
+	b.Batch.Delete(key)
+}
+
+func (b countingBatch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		for key, value := range b.Batch.Scan(span) {
+			if !yield(key, b.count(key, value)) {
+				return
+			}
+		}
+	}
+}
+
+// lead answers a write as a leader does, which may try it first.
+func (b *bench) lead(req *wire.Request) *wire.Response {
+	if b.state.NeedsTrial(req) {
+		batch, e := b.store.Batch(), writeEntry(req)
+		e.Time = b.tick()
+		refusal := must(b.state.Try(batch, e))
+		batch.Reset()
+		if must(0, batch.Commit()); refusal != nil {
+			return refusal
+		}
+	}
+	return b.send(req)
+}
+
+// costs runs a write that must get a code, or none, within so many keys and the bound on bytes.
+func (b *bench) costs(keys int, want memory.Code, ops ...wire.Op) {
+	b.Helper()
+	store := b.store.(*countingStore)
+	store.keys, store.bytes = 0, 0
+	var got memory.Code
+	if err := b.lead(b.request("ada", ops...)).Err; err != nil {
+		got = err.Code
+	}
+	if got != want || store.keys > keys || store.bytes > 66<<20 {
+		b.Fatalf("got %q after %d keys and %d bytes, want %q within %d keys", got, store.keys, store.bytes, want, keys)
+	}
+}
+
+const workKeys = 132_000
+
+func eachFence(t *testing.T, test func(b *bench, strict bool)) {
+	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
+		t.Run(fmt.Sprint("version ", fence), func(t *testing.T) {
+			t.Parallel()
+			test(newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(fence), fence == memory.StrictVersion)
+		})
+	}
+}
+
+func TestNoScanHoldsUpTheLog(t *testing.T) {
+	eachFence(t, func(b *bench, strict bool) {
+		b.fill("ada", "notes", 1000, forever)
+		scan := list("", 1)
+		scan.Filter = []byte(`{"n":-1}`)
+		scans := func(count int) []wire.Op {
+			return append(slices.Repeat([]wire.Op{scan}, count), put("k", `1`, forever))
+		}
+		if strict {
+			b.costs(20, "", scans(200)...)
+			return
+		}
+		b.costs(workKeys, "", scans(20)...)
+		b.costs(workKeys, memory.TooLarge, scans(999)...)
+	})
+}
+
+func TestTouchesOfLargeValuesAreBounded(t *testing.T) {
+	eachFence(t, func(b *bench, _ bool) {
+		revision := b.ok("ada", put("big", megabyte, forever)).Revision
+		touch := on(wire.Touch, "big")
+		touch.Lifetime = forever
+		b.costs(workKeys, memory.TooLarge, slices.Repeat([]wire.Op{touch}, 100)...)
+		touch.IfRevision = &revision // so the refused batch has left nothing
+		b.costs(workKeys, "", touch)
+	})
+}
+
+func TestOverwritesOfLongLineagesAreBounded(t *testing.T) {
+	eachFence(t, func(b *bench, _ bool) {
+		var ancestors []memory.Source
+		for i := range memory.MaxAncestors {
+			ancestors = append(ancestors, source(fmt.Sprint("turns/", i)))
+		}
+		var overwrites []wire.Op
+		for i := range 140 {
+			op := put(fmt.Sprint("facts/", i), `1`, forever)
+			overwrites, op.Ancestors = append(overwrites, op), ancestors
+			b.ok("ada", op)
+		}
+		b.costs(workKeys, memory.TooLarge, overwrites...)
+		b.costs(2*workKeys, "", overwrites[:70]...)
+	})
+}
+
+func TestTheLargestPlainBatchIsWithinTheBounds(t *testing.T) {
+	eachFence(t, func(b *bench, _ bool) {
+		var puts []wire.Op
+		for i := range wire.MaxOps {
+			puts = append(puts, put(fmt.Sprint(strings.Repeat("label/", memory.MaxLabels), i), `"`+strings.Repeat("x", 8000)+`"`, forever))
+		}
+		b.costs(2*workKeys, "", puts...)
+		b.costs(2*workKeys, "", puts...)
+	})
+}
+
+func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
+	b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
+	b.fill("ada", "notes", 28_000, forever)
+	for range 64 {
+		b.costs(10_000, "", eraseNamespace("notes"))
+	}
+	b.holds("ada")
+}
+
+func TestABacklogOfErasesIsBounded(t *testing.T) {
+	b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
+	b.ok("ada", put("turn", `1`, forever), put("lone", `1`, forever))
+	b.fan("ada", "facts", 4000, "turn")
+	b.costs(workKeys, "", slices.Repeat([]wire.Op{on(wire.EraseKey, "turn")}, 600)...)
+
+	b.costs(workKeys, memory.Overloaded, on(wire.EraseKey, "turn"), on(wire.EraseKey, "turn"), on(wire.EraseKey, "turn"))
+	b.costs(workKeys/9, memory.Overloaded, slices.Repeat([]wire.Op{put("a/b/c/d/e/f/k", `1`, forever)}, wire.MaxOps)...)
+	b.costs(100, "", put("k", `1`, forever))
+	b.costs(100, "", on(wire.EraseKey, "lone"))
+	b.costs(100, "", wire.Op{Kind: wire.EraseOwner})
+	b.sweep()
+	b.costs(workKeys, "", slices.Repeat([]wire.Op{put("a/b/c/d/e/f/k", `1`, forever)}, wire.MaxOps)...)
+}

@@ -1,0 +1,134 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// write applies a request once, however often it is logged.
+func (st *step) write(body []byte) (Outcome, error) {
+	req := new(wire.Request)
+	if err := codec.Decode(body, req); err != nil {
+		return Outcome{}, fmt.Errorf("its request: %w", err)
+	}
+	if needs := req.Needs(); needs > st.binary {
+		return Outcome{}, fmt.Errorf("its request is of version %d, and was logged before that fence", needs)
+	}
+	place, refusal := st.admit(req)
+	if refusal != nil {
+		return Outcome{Response: st.refusal(place, refusal)}, nil
+	}
+	switch m, err := st.recall(place, req); {
+	case err != nil:
+		return Outcome{}, err
+	case m != nil:
+		return st.repeat(req, place, m)
+	}
+	if outcome, err := st.checkFormerPlaces(req); err != nil || outcome.Response != nil {
+		return outcome, err
+	}
+	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(req.Needs())); refusal != nil {
+		return Outcome{Response: wire.Refusal(refusal)}, nil
+	}
+
+	st.startMeter(req)
+	v := st.edit()
+	o := v.Owner(place)
+	st.meter.backlog = o.Backlog()
+	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
+	resent, err := st.checkResent(o, req)
+	if err != nil {
+		return Outcome{}, err
+	}
+	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
+	if refusal, err := w.beginImport(); refusal != nil || err != nil {
+		return Outcome{Response: wire.Refusal(refusal)}, cmp.Or(err, v.Err())
+	}
+	if response.Err = cmp.Or(resent, st.checkReads(o, req)); response.Err == nil {
+		response.Results, response.Err = w.run()
+	}
+	rows := st.meter.keys / keysPerRow
+	if refusal := st.checkWork(req, o); refusal != nil {
+		st.meter.Reset()
+		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
+	}
+	if response.Err != nil {
+		st.batch.Reset()
+		st.remember(req, response)
+		return Outcome{Response: response, Rows: rows}, v.Err()
+	}
+	o.Save()
+	st.work.Erased = st.work.Erased || o.Unfinished()
+	if req.Erases() {
+		st.noteErase()
+	}
+	st.remember(req, response)
+	st.rememberContent(o, req, response.Results)
+	return Outcome{Response: response, Hid: req.Erases(), Note: st.record(w.notes), Rows: rows}, st.settle(v)
+}
+
+// repeat answers a request whose id is remembered.
+func (st *step) repeat(req *wire.Request, place memory.Hash, m *memo) (Outcome, error) {
+	applied := m.response.Err == nil
+	if m.fingerprint != req.Fingerprint || applied && len(m.response.Results) != len(req.Ops) {
+		conflict := memory.Errorf(memory.Conflict, "this idempotency key was used for a different request; use a new one")
+		return Outcome{Response: wire.Refusal(conflict)}, nil
+	}
+	outcome := Outcome{Response: &m.response, Hid: applied && req.Erases(), repeat: true}
+	if applied {
+		outcome.Note = st.work.Journal.noteBehind(req)
+	}
+	if applied && st.trial {
+		// An older binary rehearses the reads of a repeat too.
+		st.startMeter(req)
+		if _ = st.checkReads(st.edit().Owner(place), req); st.meter.overrun() {
+			return inDoubt("the batch's writes were applied, but its reads have become too long to repeat"), nil
+		}
+	}
+	return outcome, nil
+}
+
+// A writing is the writes of one request.
+type writing struct {
+	*step
+	owner  *barrier.Owner
+	req    *wire.Request
+	epoch  uint64 // the owner's, before the request
+	notes  []backup.Note
+	traced int // sources and ancestors so far
+
+	importing *importing // nil unless it has lines
+}
+
+func (w *writing) run() ([]wire.Result, *memory.Error) {
+	results := make([]wire.Result, len(w.req.Ops))
+	for i := range w.req.Ops {
+		op, result := &w.req.Ops[i], &results[i]
+		switch {
+		case op.Kind.Erases():
+			if err := w.checkErase(op); err != nil {
+				return nil, wire.InOp(err, i, len(results))
+			}
+			w.erase(op)
+			result.ExpiresAt = w.time
+		case op.Line != nil:
+			if err := w.importing.line(op, result); err != nil {
+				return nil, wire.InOp(err, i, len(results))
+			}
+		case op.Kind.Writes():
+			if err := w.put(op, result); err != nil {
+				return nil, wire.InOp(err, i, len(results))
+			}
+		default:
+			continue
+		}
+		result.Epoch = w.owner.Epoch()
+	}
+	return results, nil
+}

@@ -1,0 +1,63 @@
+package bench
+
+import (
+	"fmt"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/verify/ledger"
+)
+
+// A judge has a ledger for each collection. It is safe for concurrent use.
+type judge struct {
+	data    *data
+	faults  *faults
+	ledgers []lockedLedger
+}
+
+type lockedLedger struct {
+	sync.Mutex
+	ledger.Ledger
+}
+
+func newJudge(d *data, f *faults, callersRank bool) *judge {
+	j := &judge{d, f, make([]lockedLedger, d.Owners*len(d.namespaces))}
+	for i := range j.ledgers {
+		j.ledgers[i].Ledger = ledger.Ledger{Lifetime: d.lifetime, CallersRank: callersRank}
+	}
+	return j
+}
+
+func (j *judge) with(c collection, use func(*ledger.Ledger)) {
+	l := &j.ledgers[c]
+	l.Lock()
+	defer l.Unlock()
+	use(&l.Ledger)
+}
+
+func (j *judge) observe(c collection, call *ledger.Call) {
+	j.with(c, func(l *ledger.Ledger) {
+		if wrong := l.Judge(call); wrong != nil {
+			scope := j.data.scope(c)
+			j.faults.noteWrong(fmt.Sprintf("owner %s, namespace %v: %s", scope.Owner, scope.Namespace, wrong.What))
+		}
+	})
+}
+
+// erasing sends the erase that begin has entered into a ledger.
+func (j *judge) erasing(c collection, begin func(*ledger.Ledger, ledger.Moment) func(ledger.Moment), send func() error) error {
+	var acknowledge func(ledger.Moment)
+	j.with(c, func(l *ledger.Ledger) { acknowledge = begin(l, j.data.now()) })
+	if err := send(); err != nil {
+		return fmt.Errorf("erasing: %w", err)
+	}
+	j.with(c, func(*ledger.Ledger) { acknowledge(j.data.now()) })
+	return nil
+}
+
+// erased counts the records that erases have covered.
+func (j *judge) erased() (count int) {
+	for c := range j.ledgers {
+		j.with(collection(c), func(l *ledger.Ledger) { count += l.Erased() })
+	}
+	return count
+}

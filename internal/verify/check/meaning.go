@@ -1,0 +1,262 @@
+package check
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// From store version 3 on, a namespace covers what a read of it shows or, once it is
+// retired, what one showed last. Before, it covered every name that a record had had.
+
+// The hard cases that only a history with store version 3's names can have.
+const (
+	EraseSparesMoved Case = "erases that spared a record which had left the namespace"
+	EraseRefused     Case = "erases refused for what their name might mean"
+)
+
+// NameCases lists them.
+var NameCases = []Case{EraseSparesMoved, EraseRefused}
+
+// rules says which of the two can have been in force.
+type rules struct{ old, strict bool }
+
+func (j *judge) rulesDuring(start, end Time) rules {
+	return rules{start <= j.storeFloors.raised(memory.StrictVersion), end >= j.storeFloors.asked(memory.StrictVersion)}
+}
+
+// verdict says whether a record may be covered, and whether it must be.
+func (in rules) verdict(old, strict bool) (maybe, surely bool) {
+	return in.old && old || in.strict && strict, (old || !in.old) && (strict || !in.strict)
+}
+
+// probeText stands for any text in a name that is tried out.
+const probeText = "\x00probe"
+
+// probe returns a row's name that fits the pattern.
+func (p *pattern) probe() memory.Name {
+	fill := func(t *template) string {
+		variables := map[string]string{}
+		if t != nil {
+			for _, name := range t.names {
+				variables[name] = probeText
+			}
+		}
+		return t.fill(probeText, variables)
+	}
+	var labels []string
+	for _, label := range p.labels {
+		labels = append(labels, fill(label))
+	}
+	return memory.Name{Namespace: memory.NewNamespace(labels...), Key: fill(p.key)}
+}
+
+// isLive reports whether some name in or below a namespace is live in an era.
+func (o *owner) isLive(ns memory.Namespace, e era) bool {
+	places, keys := []memory.Namespace{ns}, []string{probeText}
+	for _, m := range o.active {
+		brought := m.to.probe()
+		if keys = append(keys, brought.Key); ns.Covers(brought.Namespace) {
+			places = append(places, brought.Namespace)
+		}
+	}
+	return slices.ContainsFunc(places, func(place memory.Namespace) bool {
+		return slices.ContainsFunc(keys, func(key string) bool {
+			return o.rowMeaning(memory.Name{Namespace: place, Key: key}, e).standing == live
+		})
+	})
+}
+
+// withdrawn returns the era of a release's own migration into a namespace, if that has
+// been rolled back and nothing has moved there since. Otherwise it returns zero.
+func (o *owner) withdrawn(ns memory.Namespace, e era, version memory.Version) era {
+	for ; e > 0; e = e.before() {
+		m := o.migrationOf(e)
+		twin, side := o.twin(memory.Name{Namespace: ns, Key: m.to.probe().Key}, e)
+		switch {
+		case side != newSide || twin.Namespace == ns:
+		case e.isOpen() || m.outcome == wire.Committed:
+			return 0
+		case m.Version == version && !ns.Covers(twin.Namespace):
+			return e - 1
+		}
+	}
+	return 0
+}
+
+// withdrawnFromAny reports whether some release means other records by a namespace.
+func (o *owner) withdrawnFromAny(ns memory.Namespace, e era) bool {
+	return slices.ContainsFunc(o.active, func(m *migration) bool { return o.withdrawn(ns, e, m.Version) > 0 })
+}
+
+// lastLive returns the era whose records an erase of a namespace is aimed at.
+func (o *owner) lastLive(ns memory.Namespace, e era, version memory.Version) era {
+	if own := o.withdrawn(ns, e, version); own > 0 {
+		return own
+	}
+	for !o.isLive(ns, e) {
+		e--
+	}
+	return e
+}
+
+func anyFaceWithin(faces []face, ns memory.Namespace) bool {
+	return slices.ContainsFunc(faces, func(f face) bool { return ns.Covers(f.Namespace) })
+}
+
+// An aim is what the erases of one scope mean, during some eras.
+type aim struct {
+	scope
+	eras
+	rules
+	version memory.Version // the caller's
+}
+
+// reach returns a test of whether the erases may cover a record, and whether they must.
+func (o *owner) reach(a aim) func(*record) (maybe, surely bool) {
+	var shown []era
+	byNamespace := a.key == "" && !a.namespace.IsRoot()
+	for e := a.first; byNamespace && e <= a.last; e++ {
+		shown = append(shown, o.lastLive(a.namespace, e, a.version))
+	}
+	return func(r *record) (some, all bool) {
+		all = true
+		for e := a.first; e <= a.last; e++ {
+			maybe := o.reaches(a.scope, r, e)
+			surely := maybe
+			if byNamespace {
+				strict := len(o.namesOf(r, e).live) > 0 && anyFaceWithin(o.namesOf(r, shown[e-a.first]).live, a.namespace)
+				if maybe && !strict && !a.old {
+					o.count(EraseSparesMoved)
+				}
+				maybe, surely = a.verdict(maybe, strict)
+			}
+			some, all = some || maybe, all && surely
+		}
+		return some, all
+	}
+}
+
+// wasUndone reports whether an era is that of a migration which was rolled back.
+func (j *judge) wasUndone(e era) bool {
+	return e.isOpen() && j.migrationOf(e).outcome != wire.Committed
+}
+
+// follows reports whether a policy that was set in one era covers a record in another:
+// the record has been in its namespace since, or when that was last live.
+func (o *owner) follows(ns memory.Namespace, r *record, set, e era) bool {
+	for set = min(set, e); o.wasUndone(set) || !o.isLive(ns, set); {
+		set--
+	}
+	for at := set; at <= e; at++ {
+		if (at == e || !o.wasUndone(at)) && anyFaceWithin(o.namesOf(r, at).live, ns) {
+			return true
+		}
+	}
+	return false
+}
+
+// caps reports whether a policy may cover a record in an era, and whether it must.
+func (o *owner) caps(p *policy, r *record, e era) (maybe, surely bool) {
+	old, set := anyWithin(o.namesOf(r, e).lasting, p.Namespace), o.erasOf(p.named.earliest, p.named.latest)
+	in := o.rulesDuring(p.named.earliest, p.ended.latest)
+	if in.old {
+		set.last = e // it may have been set again since
+	}
+	maybe, _ = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.first, e))
+	_, surely = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.last, e))
+	return maybe, surely
+}
+
+// reused returns the first migration that gave retired names of the owner's rows to
+// other records, or nil.
+func (o *owner) reused(among func(*migration) bool) *migration {
+	for i, m := range o.active {
+		e := openEra(i)
+		takes := func(earlier *migration) bool {
+			name := earlier.from.probe()
+			if earlier.outcome != wire.Committed {
+				name = earlier.to.probe()
+			}
+			twin, side := o.twin(name, e)
+			if side != newSide {
+				return false
+			}
+			had, gets := o.rowMeaning(name, e.before()), o.rowMeaning(twin, e.before())
+			_, displaced := o.twin(had.current, e)
+			return had.standing == retired && gets.standing == live && had.origin != gets.origin && displaced != newSide
+		}
+		if among(m) && slices.ContainsFunc(o.active[:i], takes) {
+			return m
+		}
+	}
+	return nil
+}
+
+// checkMeanings demands that no name was given a second meaning from store version 3
+// on, and excuses the erases that were refused because a name had one.
+func (o *owner) checkMeanings(calls []*Call) {
+	strict := func(m *migration) bool { return m.wasActive && !o.rulesDuring(m.began.earliest, Never).old }
+	if m := o.reused(strict); m != nil {
+		o.violate(m.began.latest, []Promise{Gone}, "migration %q gave retired names to other records", m.Name)
+	}
+	reused := o.reused(func(*migration) bool { return true }) != nil
+	for _, call := range calls {
+		during := o.erasOf(call.Start, call.End)
+		doubtful := func(op Op) bool {
+			for e := during.first; e <= during.last; e++ {
+				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
+				if op.Kind.Erases() && (standing > retired || standing == retired && reused) ||
+					op.Kind == wire.EraseNamespace && o.withdrawnFromAny(op.Namespace, e) {
+					return true
+				}
+			}
+			return false
+		}
+		if call.Err == memory.Conflict && slices.ContainsFunc(call.Ops, doubtful) {
+			o.excused[call] = true
+			o.count(EraseRefused)
+		}
+	}
+	for _, erase := range o.erases {
+		if v := o.missedBy(erase); v != nil {
+			o.violate(erase.end, []Promise{Gone}, "an erase of an empty namespace was acknowledged, though a rollback had taken a live record out of it").cite(v, erase)
+		}
+	}
+}
+
+// missedBy returns a version that lived through an erase which covered nothing, and
+// which a release that was rolled back means by the same name. Otherwise it returns nil.
+func (o *owner) missedBy(erase *write) *write {
+	ns, during := erase.op.Namespace, o.erasOf(erase.start, erase.end)
+	e := during.first
+	if erase.op.Kind != wire.EraseNamespace || erase.call.Err != "" || during.last != e || o.rulesDuring(erase.start, erase.end).old ||
+		o.lastLive(ns, e, erase.call.Version) != e || !o.withdrawnFromAny(ns, e) {
+		return nil
+	}
+	shownIn := func(r *record, e era) bool { return r != nil && anyFaceWithin(o.namesOf(r, e).live, ns) }
+	var missed *write
+	for _, r := range o.requests {
+		for _, w := range r.writes {
+			if w.op.Kind == wire.Put && w.start <= erase.end && slices.ContainsFunc(w.targets, func(t target) bool { return shownIn(t.record, e) }) {
+				return nil
+			}
+			if w.end < erase.start && w.lastSeen != nil && w.lastSeen.Start > erase.end && slices.ContainsFunc(o.active, func(m *migration) bool {
+				theirs := o.withdrawn(ns, e, m.Version)
+				return theirs > 0 && shownIn(w.record, theirs)
+			}) {
+				missed = w
+			}
+		}
+	}
+	return missed
+}
+
+// mayOverreach reports whether a call erases a namespace after a migration has ended,
+// and perhaps by the old rule.
+func (j *judge) mayOverreach(call *Call) bool {
+	return slices.ContainsFunc(call.Ops, func(op Op) bool { return op.Kind == wire.EraseNamespace }) &&
+		j.erasOf(call.Start, call.End).last > 1 && j.rulesDuring(call.Start, call.End).old
+}

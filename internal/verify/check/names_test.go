@@ -1,0 +1,72 @@
+package check_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func pattern(key string, labels ...string) wire.Pattern {
+	return wire.Pattern{Namespace: &labels, Key: &key}
+}
+
+// release returns the steps of a migration that is seen to move, and then to end.
+func release(name string, from, to wire.Pattern, end wire.MigrationState) []check.Step {
+	m := wire.Migration{Name: name, Version: 1, From: from, To: to}
+	verb := wire.CommitMigration
+	if end == wire.RolledBack {
+		verb, m.Version = wire.RollBackMigration, 9
+	}
+	report := &wire.RollbackReport{AppFence: 1, Shards: []wire.ShardRollback{{Range: wire.Everywhere}}}
+	return []check.Step{
+		{Call: wire.Call{Verb: wire.StartMigration, Name: name}, Reply: wire.Reply{Migration: &wire.MigrationStatus{Migration: m, State: wire.Moved}}},
+		{Call: wire.Call{Verb: verb, Name: name}, Reply: wire.Reply{Migration: &wire.MigrationStatus{Migration: m, State: end, Report: report}}},
+	}
+}
+
+func callOn(kind wire.OpKind, start, end check.Time, result check.Result, labels ...string) check.Call {
+	op := check.Op{Kind: kind, Namespace: memory.NewNamespace(labels...), Key: "k"}
+	if kind == wire.Put {
+		op.Value, op.Deadline = "1", check.Never
+	}
+	return check.Call{Version: 1, Owner: "o", Start: start, End: end, Ops: []check.Op{op}, Results: []check.Result{result}}
+}
+
+func TestErasesByRetiredNames(t *testing.T) {
+	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
+	erased := check.Result{Epoch: 1}
+	kept := func(labels ...string) check.Result {
+		name := memory.Name{Owner: "o", Namespace: memory.NewNamespace(labels...), Key: "k"}
+		return check.Result{Epoch: 1, Rows: []check.Row{check.RowOf(name, []byte("1"), 1, memory.Time(check.Never))}}
+	}
+
+	// The record once had the name a/b k. Its keys are then renamed, and it leaves and returns.
+	roundTrip := script(slices.Concat(
+		release("below", pattern("{id}", "a"), pattern("{id}", "a", "b"), wire.RolledBack),
+		release("keys", pattern("{id}", "a"), pattern("x:{id}", "a"), wire.Committed),
+		release("away", pattern("x:{id}", "a"), pattern("{id}", "c"), wire.Committed),
+		release("back", pattern("{id}", "c"), pattern("{id}", "a"), wire.Committed),
+	)...)
+	erase := callOn(wire.EraseKey, 9000*ms, 9001*ms, erased, "a", "b")
+	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, erased, "a")}}, "", "")
+	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, kept("a"), "a")}}, check.Gone, "erased")
+
+	// The last migration claims the name a k, for a record that cannot exist.
+	claimed := script(slices.Concat(
+		release("first", pattern("{id}", "a"), pattern("{id}", "b"), wire.Committed),
+		release("second", pattern("{id}", "c"), pattern("{id}", "d"), wire.Committed),
+		release("claim", pattern("{id}", "c"), pattern("{id}", "a"), wire.RolledBack),
+	)...)
+	get := callOn(wire.Get, 9100*ms, 9101*ms, kept("b"), "b")
+	eraseInBatch := func(end check.Time) check.Call {
+		batch, other := callOn(wire.EraseKey, 4500*ms, end, erased, "a"), put.Ops[0]
+		other.Namespace, other.Value = memory.NewNamespace("other"), "2"
+		batch.Ops, batch.Results = append(batch.Ops, other), append(batch.Results, check.Result{Epoch: 1, Revision: 2, ExpiresAt: check.Never})
+		return batch
+	}
+	expect(t, check.History{Steps: claimed, Calls: []check.Call{put, eraseInBatch(5500 * ms), get}}, "", "")
+	expect(t, check.History{Steps: claimed, Calls: []check.Call{put, eraseInBatch(4600 * ms), get}}, check.Gone, "erased")
+}

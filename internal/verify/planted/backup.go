@@ -1,0 +1,159 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var (
+	undone  = sign{"a restore undid a confirmation", "restore: the acknowledged"}
+	unruled = sign{"a restore fell behind the rules", "restore: it has the rules"}
+	revived = sign{"a restore revived a record", " revives revision"}
+	lateRow = sign{"a deleted backup got an object", "receipts say that its backup is gone"}
+)
+
+var backupBugs = []bug{
+	{
+		name: "restore-skips-evidence", promise: check.Gone,
+		mistake: "A restore loads a backup's rows without holding them against the evidence.",
+		edits: []edit{{"backup/prove.go",
+			`case h.erased(record, c):`,
+			`case false:`}},
+		test: test{"verify/drill", "TestDisaster"},
+	},
+	{
+		name: "erase-confirmed-before-its-evidence", promise: check.Gone,
+		mistake: "An erase is acknowledged while its evidence is on the way to the backup target.",
+		edits: []edit{{"node/write.go",
+			`if note := w.note; note != 0 {`,
+			`if note := w.note; false {`}},
+		sign: undone,
+	},
+	{
+		name: "repeat-confirmed-before-its-evidence", promise: check.Gone,
+		mistake: "The repeat of an erase does not wait for the evidence of the first attempt.",
+		edits: []edit{{"store/shard/write.go",
+			`outcome.Note = st.work.Journal.noteBehind(req)`,
+			``}},
+		sign: undone,
+	},
+	{
+		name: "child-ships-before-its-parent", promise: check.Gone,
+		mistake: "A split's child confirms an erase before a restore could learn of the split.",
+		edits: []edit{{"backup/journal.go",
+			`if s.Shipped == 0 && s.Parent.Shard != 0 {`,
+			`if false {`}},
+		test: test{"store/shard", "TestEvidenceFollowsASplit"},
+	},
+	{
+		name: "rules-confirmed-before-their-evidence", promise: check.Fenced,
+		mistake: "A floor, a policy or a commit is confirmed before the backup target has it.",
+		edits: []edit{{"store/shard/journal.go",
+			`if held := j.Held; held != nil {`,
+			`if held := j.Held; false {`}},
+		sign: unruled,
+	},
+	{
+		name: "shortened-deadline-leaves-no-evidence", promise: check.Gone,
+		mistake: "A restore gives a record back the lifetime that it had in the backup.",
+		edits: []edit{{"store/shard/put.go",
+			`w.noteDeadline(live, record.ExpiresAt)`,
+			``}},
+		sign: revived,
+	},
+	{
+		name: "restore-checks-one-name", promise: check.Gone,
+		mistake: "A restore misses an erase by another name than the row has in the backup.",
+		edits: []edit{{"backup/prove.go",
+			`c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch)`,
+			`c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch) && (len(record.Lineage.Ancestors) > 0 || c.erases.Covers(c.rules.Hasher, []memory.Name{record.Name}, record.Epoch) ||
+				c.erases.CoversIn(c.rules.Hasher, int(c.rules.Names.Era()), record.Namespace, record.Epoch))`}},
+		sign: revived,
+	},
+	{
+		name: "restore-ignores-a-lost-tail", promise: check.Gone,
+		mistake: "Evidence without a hole counts as complete, though its end is missing.",
+		edits: []edit{{"backup/evidence.go",
+			`if have < end {`,
+			`if false {`}},
+		test: test{"store/shard", "TestAnyLossAtTheTargetIsRefusedByName"},
+	},
+	{
+		name: "restore-repeats-revisions", promise: check.Linearizable,
+		mistake: "A restored owner counts on from the backup, and gives out lost revisions again.",
+		edits: []edit{{"store/shard/backup.go",
+			`plan.Places, uint64(st.time), plan.Renames`,
+			`plan.Places, 0, plan.Renames`}},
+		test: test{"store/shard", "TestRestoreLowersNoCounter"},
+	},
+	{
+		name: "claim-stops-no-shard", promise: check.Gone,
+		mistake: "Survivors go on confirming erases after a restore has claimed their target.",
+		edits: []edit{{"backup/lineage.go",
+			`case len(l.Claims) > 0:`,
+			`case false:`}},
+		sign: sign{"a restore undid a survivor's confirmation", "beside survivors"},
+	},
+	{
+		name: "claim-read-before-the-evidence-is-written", promise: check.Gone,
+		mistake: "A shard reads the claim, and only then writes its evidence.",
+		edits: []edit{
+			{"backup/journal.go", "	l, err := readLineage(b)\n", ""},
+			{"backup/journal.go", "	// A child's journal exists,", "	l, err := readLineage(b)\n	// A child's journal exists,"},
+		},
+		test: test{"store/shard", "TestARestoreHasEveryEraseThatSurvivorsConfirm"},
+	},
+	{
+		name: "late-claim-is-taken", promise: check.Available,
+		mistake: "A former leader's claim lands after its restore was refused, and stays.",
+		edits: []edit{{"backup/lineage.go",
+			`case l.isFormer(stream), slices.Contains(l.Streams, stream):`,
+			`case slices.Contains(l.Streams, stream):`}},
+		test: test{"store/shard", "TestAClaimThatIsGivenBackNeverComesAgain"},
+	},
+	{
+		name: "survivors-notes-count", promise: check.Saved,
+		mistake: "Notes that survivors ship after a restore are held against the restored cluster's records.",
+		edits: []edit{{"backup/plan.go",
+			`if claim != 0 && s.last.cut == nil {`,
+			`if false {`}},
+		test: test{"store/shard", "TestWhatSurvivorsShipAfterTheClaimDoesNotCount"},
+	},
+	{
+		name: "late-write-reaches-a-deleted-backup", promise: check.Gone,
+		mistake: "A leader checks that its backup is still wanted, and then writes whatever has happened since.",
+		edits: []edit{{"backup/fence.go",
+			`return b.Swap(name, placeholder, object)`,
+			`return b.Put(name, object)`}},
+		sign: lateRow,
+	},
+	{
+		name: "backup-sealed-while-it-is-deleted", promise: check.Saved,
+		mistake: "A former leader writes a manifest after the new one has deleted it.",
+		edits: []edit{{"backup/fence.go",
+			`case f.backup <= mark, l.isFormer(f.stream):`,
+			`case mark < 0, l.isFormer(f.stream):`}},
+		test: test{"store/shard", "TestABackupIsNotSealedWhileItIsDeleted"},
+	},
+	{
+		name: "late-stop-deletes-later-backups", promise: check.Saved,
+		mistake: "A leader that was paused in a stop deletes the backups of the target's next use.",
+		edits: []edit{{"backup/errand.go",
+			`		err = checkOwner(b, stream)`,
+			``}},
+		test: test{"store/shard", "TestAPausedStopSparesTheNextUseOfTheTarget"},
+	},
+	{
+		name: "refused-restore-keeps-its-claim", promise: check.Available,
+		mistake: "A restore is refused while its claim still keeps the old cluster from confirming erases.",
+		edits: []edit{{"control/restore.go",
+			`if r := b.Restore; r.Claiming {`,
+			`if r := b.Restore; false {`}},
+		test: test{"control", "TestARestoreIsRefusedOnlyOnceItsClaimIsGivenBack"},
+	},
+	{
+		name: "versioned-bucket-accepted", promise: check.Gone,
+		mistake: "A bucket that keeps what is deleted passes as a target.",
+		edits: []edit{{"io/bucket/s3_check.go",
+			`case config.Enabled():`,
+			`case false:`}},
+		test: test{"io/bucket", "TestAStoreThatCouldKeepErasedBytesIsRefused"},
+	},
+}

@@ -1,0 +1,65 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var batchBugs = []bug{
+	{
+		name: "repeat-reads-own-writes", promise: check.Linearizable,
+		mistake: "The repeat of a batch answers its reads from after its writes.",
+		edits:   []edit{{"store/shard/batch.go", `if applied.repeat {`, `if false {`}},
+	},
+	{
+		name: "repeat-overlooks-derived", promise: check.Linearizable,
+		mistake: "A repeat says that there was no record where its own erase took a derived one.",
+		edits:   []edit{{"store/shard/footprint.go", `toll > 0 || !final`, `toll > 0 && !final`}},
+		test:    test{"store/shard", "TestARepeatRefusesTheReadOfWhatWentWithItsSource"},
+	},
+	{
+		name: "batch-renewed-past-an-erase", promise: check.Gone,
+		mistake: "A slow batch's reply gets a new validity although its records have been erased.",
+		edits:   []edit{{"store/shard/batch.go", `o.Epoch() == ownEpoch ||`, `o.Epoch() >= ownEpoch ||`}},
+		test:    test{"store/shard", "TestWhenABatchsReplyStillHolds"},
+	},
+	{
+		name: "repeat-overtakes-batch", promise: check.Gone,
+		mistake: "A repeat is acknowledged while the first attempt may still hand on what it erased.",
+		edits:   []edit{{"node/write.go", `req.Reads() && s.answering[w.batch]`, `false`}},
+		test:    test{"node", "TestNoRepeatOvertakesABatchThatIsBeingAnswered"},
+	},
+	{
+		name: "key-forgotten-by-rename", promise: check.Linearizable,
+		mistake: "A client does not ask whether an owner's former place remembers an idempotency key.",
+		edits:   []edit{{"edge/session/inquiry.go", `if !c.keyed ||`, `if true ||`}},
+		test:    test{"edge/session", "TestAKeyedWriteAsksItsOwnersFormerPlace"},
+	},
+	{
+		name: "shard-forgets-former-place", promise: check.Linearizable,
+		mistake: "A shard applies a request again that it remembers at the owner's former place.",
+		edits:   []edit{{"store/shard/retry.go", `err != nil || m != nil {`, `err != nil && m != nil {`}},
+		test:    test{"store/shard", "TestAKeyDoesNotApplyAgainUnderARenamedOwner"},
+	},
+	{
+		name: "batch-scans-as-it-applies", promise: check.Available,
+		mistake: "Every replica runs a batch's scans while it applies the entry.",
+		edits:   []edit{{"store/shard/batch.go", `if st.strict() {`, `if false {`}},
+		test:    test{"store/shard", "TestNoScanHoldsUpTheLog"},
+	},
+	{
+		name: "request-work-unbounded", promise: check.Available,
+		mistake: "A small request may make every replica copy gigabytes.",
+		edits:   []edit{{"store/shard/work.go", ` || m.bytes > maxWorkBytes`, ``}},
+		test:    test{"store/shard", "TestTouchesOfLargeValuesAreBounded"},
+	},
+	{
+		name: "erase-sweeps-without-bound", promise: check.Available,
+		mistake: "An erase behind many others deletes all of its rows in its own entry.",
+		edits:   []edit{{"store/barrier/erased.go", `doublings = min(doublings, maxDoublings)`, ``}},
+		test:    test{"store/shard", "TestErasesThatOutrunTheSweeperAreBounded"},
+	},
+	{
+		name: "costly-batch-logged-below-floor", promise: check.Available,
+		mistake: "Below store version 3, a leader logs a batch that will stall its replicas.",
+		edits:   []edit{{"node/write.go", `s.state.NeedsTrial(req.wire()) &&`, `false &&`}},
+		test:    test{"node", "TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas"},
+	},
+}

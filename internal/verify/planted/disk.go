@@ -1,0 +1,55 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+// The simulator's store is in memory, so tests of package disk catch these.
+var diskBugs = []bug{
+	{
+		name: "sync-only-writes", promise: check.Saved,
+		mistake: "A sync writes the commit log and does not wait for the disk.",
+		edits: []edit{{"io/disk/log.go",
+			`if err := l.tail.SyncData(); err != nil {`,
+			`if err := error(nil); err != nil {`}},
+		test: test{"io/disk", "TestPowerLossKeepsWholeBatchesInOrder"},
+	},
+	{
+		name: "flush-overtakes-log", promise: check.Saved,
+		mistake: "A table holds the state after Raft entries that were never synced.",
+		edits: []edit{{"io/disk/disk.go",
+			`o.FS = pebbleFS{o.FS, &s.log}`,
+			``}},
+		test: test{"io/disk", "TestFlushDoesNotOvertakeTheLog"},
+	},
+	{
+		name: "log-removed-before-flush", promise: check.Saved,
+		mistake: "A file of the commit log is deleted while Pebble has its writes only in memory.",
+		edits: []edit{{"io/disk/recover.go",
+			`OnlyReadGuaranteedDurable: true`,
+			``}},
+		test: test{"io/disk", "TestPowerLossKeepsEntriesWithTheirState"},
+	},
+	{
+		name: "shed-drops-entries", promise: check.Saved,
+		mistake: "A quiet group's entries go with the file that they were written to.",
+		edits: []edit{{"io/disk/shed.go",
+			`if s.entries.anyBefore(end) {`,
+			`if false {`}},
+		test: test{"io/disk", "TestShedLogLeavesNoOldFile"},
+	},
+	{
+		name: "filter-misses-commits", promise: check.Linearizable,
+		mistake: "A name that was written after its family was read into the filter passes for absent.",
+		edits: []edit{{"io/disk/pending.go",
+			`s.filter.follow(ws)`,
+			``}},
+		test: test{"io/disk", "TestFilterHidesNoKey"},
+	},
+	{
+		name: "filter-trusted-early", promise: check.Linearizable,
+		mistake: "The filter answers for a family that it has yet to read.",
+		edits: []edit{{"io/disk/filter.go",
+			`fam != nil && fam.complete &&`,
+			`fam != nil && fam.followed &&`}},
+		test: test{"io/disk", "TestFilterHidesNoKey"},
+	},
+}

@@ -1,0 +1,124 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/verify/sim"
+)
+
+// hangsAfter ends a mutant that spins. That is no catch.
+const hangsAfter = 45 * time.Minute
+
+// hunt says what catches a bug. It fails if nothing does, if the bug does not
+// build, or if its catcher also fails without it.
+func hunt(ctx context.Context, root string, b *bug, seeds Seeds) (catcher string, err error) {
+	ctx, cancel := context.WithTimeout(ctx, hangsAfter)
+	defer cancel()
+	dir, err := os.MkdirTemp("", "lethe-planted-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	overlay, err := b.overlay(root, dir)
+	if err != nil {
+		return "", err
+	}
+	if b.test.name != "" {
+		return "test " + b.test.pkg + "." + b.test.name, b.test.catches(ctx, root, overlay)
+	}
+
+	// The mutant is this very program, with the bug in the store that it simulates.
+	mutant := filepath.Join(dir, "mutant")
+	if _, err := output(ctx, root, "go", "build", overlay, "-buildvcs=false", "-ldflags=-s -w", "-o", mutant, "./internal/verify/planted"); err != nil {
+		return "", fmt.Errorf("it does not build: %w", err)
+	}
+	out, err := output(ctx, root, mutant, "search", b.name, fmt.Sprint("--from=", seeds.From), fmt.Sprint("--count=", seeds.Count))
+	if err != nil {
+		return "", err
+	}
+	var found catch
+	if err := json.Unmarshal(out, &found); err != nil {
+		return "", err
+	}
+	if err := sim.Run(found.Seed, sim.Options{}).Err; err != nil {
+		return "", fmt.Errorf("seed %d also fails without the bug: %s", found.Seed, headline(err))
+	}
+	return fmt.Sprintf("seed %-5d %s", found.Seed, found.By), nil
+}
+
+func (t test) catches(ctx context.Context, root, overlay string) error {
+	args := []string{"./internal/" + t.pkg, "-vet=off", "-count=1", "-timeout=5m", "-run=^" + t.name + "$"}
+	if out, err := output(ctx, root, "go", append([]string{"test"}, args...)...); err != nil {
+		return fmt.Errorf("%s also fails without the bug: %w\n%s", t.name, err, out)
+	}
+	// In the environment, the bug also reaches the binaries that the test builds.
+	flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " " + overlay
+	out, err := output(ctx, root, "env", append([]string{flags, "go", "test"}, args...)...)
+	switch {
+	case err == nil:
+		return fmt.Errorf("it survived %s", t.name)
+	case !bytes.Contains(out, []byte("--- FAIL: "+t.name)):
+		return fmt.Errorf("%s did not run: %w\n%s", t.name, err, out)
+	}
+	return nil
+}
+
+// output returns what a command prints, and its complaints as the error.
+func output(ctx context.Context, dir, name string, args ...string) ([]byte, error) {
+	var complaints bytes.Buffer
+	cmd := exec.CommandContext(ctx, name, args...)
+	cmd.Dir, cmd.Stderr = dir, &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		err = fmt.Errorf("%.1000s (%w)", bytes.TrimSpace(complaints.Bytes()), err)
+	}
+	return out, err
+}
+
+func headline(err error) string {
+	first, _, _ := strings.Cut(err.Error(), "\n")
+	return fmt.Sprintf("%.200s", first)
+}
+
+// A catch is a run in which a bug showed.
+type catch struct {
+	Seed uint64
+	By   string
+}
+
+// searchCmd is what a mutant runs.
+type searchCmd struct {
+	Name string `arg:""`
+	Seeds
+}
+
+func (c *searchCmd) Run(ctx context.Context) error {
+	b, err := named(c.Name)
+	if err != nil {
+		return err
+	}
+	otherwise := ""
+	for result := range sim.Sweep(sim.Seeds(c.From, c.Count), max(runtime.GOMAXPROCS(0)/4, 2)) {
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case result.Err == nil:
+		case result.Report.Broken[b.promise] > 0:
+			return json.NewEncoder(os.Stdout).Encode(catch{result.Seed, "checker: " + string(b.promise) + " " + b.promise.Title()})
+		case b.sign.message != "" && strings.Contains(result.Err.Error(), b.sign.message):
+			return json.NewEncoder(os.Stdout).Encode(catch{result.Seed, "simulator: " + b.sign.name})
+		default:
+			otherwise = fmt.Sprintf(", though seed %d failed in another way: %s", result.Seed, headline(result.Err))
+		}
+	}
+	return fmt.Errorf("it survived %d seeds%s", c.Count, otherwise)
+}

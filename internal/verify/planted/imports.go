@@ -1,0 +1,39 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var importBugs = []bug{
+	{
+		name: "import-ignores-erases", promise: check.Gone,
+		mistake: "A line is held against no evidence, so the rest of a file comes in after its owner's erase.",
+		edits:   []edit{{"store/shard/import.go", `case im.isErased(c):`, `case false:`}},
+	},
+	{
+		name: "import-trusts-the-files-epoch", promise: check.Saved,
+		mistake: "A line is skipped because its owner has had more erases here than where it was exported.",
+		edits:   []edit{{"store/shard/import.go", `case !c.Line.Copies() && c.IfEpoch != nil`, `case c.IfEpoch != nil`}},
+	},
+	{
+		name: "import-saves-a-line-twice", promise: check.Gone,
+		mistake: "A line is saved again after its record has expired, which leaves no evidence.",
+		edits:   []edit{{"store/shard/import.go", `c.wasSaved(), `, ``}},
+	},
+	{
+		name: "import-forgets-other-names", promise: check.Gone,
+		mistake: "A line is held only against the erases of the name that it has.",
+		edits:   []edit{{"store/shard/import_evidence.go", `names := im.past.Names(name)`, `names := []memory.Name{name}`}},
+		test:    test{"store/shard", "TestALineMeetsTheErasesOfEveryNameOfItsRecord"},
+	},
+	{
+		name: "import-forgets-former-owners", promise: check.Gone,
+		mistake: "A line goes to the owner who now has its name, although the one who had it was erased.",
+		edits:   []edit{{"store/shard/import_evidence.go", `result.Report = codec.Append(nil, &traces)`, "traces = wire.Traces{}\nresult.Report = codec.Append(nil, &traces)"}},
+		test:    test{"store/shard", "TestAFormerHoldersEraseKeepsItsLinesOut"},
+	},
+	{
+		name: "export-keeps-a-policys-deadline", promise: check.Saved,
+		mistake: "A line has the deadline that a policy gave its record, and keeps it when the policy has gone.",
+		edits:   []edit{{"store/barrier/import.go", `OwnDeadline: l.OwnDeadline()`, `OwnDeadline: l.expiresAt`}},
+		test:    test{"store/shard", "TestAPolicyNeitherSticksToALineNorCountsAnew"},
+	},
+}

@@ -1,0 +1,60 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var langGraphBugs = []bug{
+	{
+		name: "erase-misses-the-owner-label", promise: check.Gone,
+		mistake: "An erase of memories/ana gets a receipt, although ana's records lie under memories/{owner}.",
+		edits:   []edit{{"store/shard/ownerlabel.go", `label == req.Owner &&`, `label == "" &&`}},
+		test:    test{"store/shard", "TestAnEraseThatSpellsOutTheOwnerLabelIsRefused"},
+	},
+	{
+		name: "policy-misses-the-owner-label", promise: check.Gone,
+		mistake: "A policy on memories/ana covers none of ana's records under memories/{owner}.",
+		edits:   []edit{{"store/barrier/policy.go", ` || p.coversBySpelling(row)`, ``}},
+		test:    test{"store/shard", "TestAPolicyThatSpellsOutTheOwnerLabelCoversThatOwner"},
+	},
+	{
+		name: "one-owners-policy-covers-all", promise: check.Saved,
+		mistake: "A policy on memories/ana covers every owner's memories/{owner}.",
+		edits:   []edit{{"store/barrier/ownerlabel.go", `slices.Contains(s.owners, row.name.Owner)`, `!slices.Contains(s.owners, "")`}},
+		test:    test{"store/shard", "TestAPolicyThatSpellsOutTheOwnerLabelCoversThatOwner"},
+	},
+	{
+		name: "run-saves-to-an-erased-owner", promise: check.Gone,
+		mistake: "if_owner_epoch misses an owner erase that came right after the read.",
+		edits:   []edit{{"store/barrier/since.go", `o.state.MinEpoch > epoch`, `o.state.MinEpoch > epoch+1`}},
+		test:    test{"store/shard", "TestOnlyAnOwnerEraseFailsIfOwnerEpoch"},
+	},
+	{
+		name: "delete-fails-another-runs-put", promise: check.Linearizable,
+		mistake: "if_owner_epoch counts key erases too.",
+		edits:   []edit{{"store/barrier/since.go", `o.state.MinEpoch > epoch`, `o.state.Epoch > epoch`}},
+		test:    test{"store/shard", "TestOnlyAnOwnerEraseFailsIfOwnerEpoch"},
+	},
+	{
+		name: "restore-forgets-the-owner-erase", promise: check.Gone,
+		mistake: "if_owner_epoch trusts the minimum epoch, which a restore does not bring back.",
+		edits:   []edit{{"store/barrier/since.go", `memory.Time(o.RevisionBase)`, `memory.Time(0)`}},
+		test:    test{"store/shard", "TestARestoreDoesNotHideAnEraseFromAnEpochCondition"},
+	},
+	{
+		name: "change-strips-sources", promise: check.Gone,
+		mistake: "A put with keep_sources drops the ancestors of the record that it replaces.",
+		edits:   []edit{{"store/shard/revise.go", `if !op.KeepSources {`, `if true {`}},
+		test:    test{"store/shard", "TestAChangedRecordKeepsItsSources"},
+	},
+	{
+		name: "change-revives-an-unswept-descendant", promise: check.Gone,
+		mistake: "if_sources_epoch sees only the derived records that have been deleted already.",
+		edits:   []edit{{"store/erase/since.go", `return len(s.Spreads) > 0 &&`, `return false &&`}},
+		test:    test{"store/shard", "TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord"},
+	},
+	{
+		name: "old-floor-drops-the-owner-epoch", promise: check.Gone,
+		mistake: "Below store floor 3 a put is sent again without its condition.",
+		edits:   []edit{{"../client/revise.go", `earlier(r.IfEpoch, r.IfOwnerEpoch)`, `earlier(r.IfEpoch, nil)`}},
+		test:    test{"io/server", "TestRevisingPutsWorkBelowStoreFloor3"},
+	},
+}

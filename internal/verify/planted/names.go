@@ -1,0 +1,58 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var nameBugs = []bug{
+	{
+		name: "live-name-follows-records", promise: check.Saved,
+		mistake: "An erase of a live namespace also covers the records that have left it.",
+		edits:   []edit{{"store/barrier/rules.go", `if at.Exact {`, `if false {`}},
+	},
+	{
+		name: "retired-namespace-stays-put", promise: check.Gone,
+		mistake: "An erase of a retired namespace covers only what is stored there now.",
+		edits:   []edit{{"store/shard/meaning.go", `Exactly(w.time, w.meaning(w.req, ns).Era)`, `Exactly(w.time, w.names().Era())`}},
+	},
+	{
+		name: "evidence-forgets-the-era", promise: check.ProvenRollback,
+		mistake: "An erase leaves evidence that a rollback reads by store version 2's rule.",
+		edits:   []edit{{"store/erase/evidence.go", `if !at.Exact {`, `if true {`}},
+		test:    test{"store/shard", "TestALiveNamespaceCoversWhatAReadOfItShows"},
+	},
+	{
+		name: "retired-name-reused", promise: check.Gone,
+		mistake: "A migration may give a retired name to other records.",
+		edits: []edit{
+			{"control/names.go", `Reuses(mapping); reuses {`, `Reuses(mapping); reuses && false {`},
+			{"store/migrate/forward.go", `return names.Takes(m, name)`, `return false`},
+		},
+	},
+	{
+		name: "ambiguous-erase-acknowledged", promise: check.Gone,
+		mistake: "An erase by a name that store version 2 reused picks one of its meanings.",
+		edits:   []edit{{"store/shard/meaning.go", `w.checkMeaning(w.owner, w.req, op), `, ``}},
+		test:    test{"store/shard", "TestANameThatVersion2ReusedIsLiveOrRefused"},
+	},
+	{
+		name: "withdrawn-namespace-erased-in-vain", promise: check.Gone,
+		mistake: "An erase of a namespace that a rollback has emptied is acknowledged, and covers nothing.",
+		edits:   []edit{{"store/shard/meaning.go", ` && m.Withdrawn == nil {`, ` {`}},
+		test:    test{"store/shard", "TestAnEmptyNamespaceThatARollbackLeftIsNotErasedInVain"},
+	},
+	{
+		name: "policy-follows-backwards", promise: check.Saved,
+		mistake: "A policy covers records that had left its namespace before it was set.",
+		edits:   []edit{{"control/names.go", `Commits: m.commits()}`, `Commits: 0}`}},
+	},
+	{
+		name: "policy-stays-behind", promise: check.Gone,
+		mistake: "A policy loses the records that a migration takes out of its namespace.",
+		edits:   []edit{{"store/rekey/cover.go", `(i >= commits || retires(`, `(i < commits && retires(`}},
+	},
+	{
+		name: "confined-key-follows-a-name", promise: check.Saved,
+		mistake: "A confined key's erase follows a retired name to another tenant.",
+		edits:   []edit{{"node/names.go", `from.MayReach(s.state.CurrentOwner(req.Owner))`, `from.MayReach(req.Owner)`}},
+		test:    test{"node", "TestAConfinedKeyErasesNoOtherTenant"},
+	},
+}

@@ -1,0 +1,144 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var linearizableBugs = []bug{
+	// Who may answer a read.
+	{
+		name: "follower-serves", promise: check.Linearizable,
+		mistake: "Any replica answers reads.",
+		edits: []edit{{"raft/replica/leader.go",
+			`return arrived < time.Duration(r.servesUntil.Load())`,
+			`return true`}},
+	},
+	{
+		name: "lease-never-ends", promise: check.Linearizable,
+		mistake: "A leader that is paused or cut off serves until it hears of another.",
+		edits: []edit{{"raft/replica/leader.go",
+			`leaseFor = promiseFor * 9 / 10`,
+			`leaseFor = time.Hour`}},
+		sign: twoLeaders,
+	},
+	{
+		name: "lease-from-answer", promise: check.Linearizable,
+		mistake: "A lease runs from the answer to a heartbeat, not from its send.",
+		edits: []edit{{"raft/replica/leader.go",
+			`f.promisedAt = max(f.promisedAt, sentAt)`,
+			`f.promisedAt = now`}},
+		sign: twoLeaders,
+	},
+	{
+		name: "late-answer-confirms", promise: check.Linearizable,
+		mistake: "The answer to an earlier heartbeat confirms a later read.",
+		edits: []edit{{"raft/replica/leader.go",
+			`now, max(f.confirmedAt, sentAt)`,
+			`now, now`}},
+		sign: twoLeaders,
+	},
+	{
+		name: "serves-before-own-entry", promise: check.Linearizable,
+		mistake: "A new leader serves before it has applied an entry of its own term.",
+		edits: []edit{{"raft/replica/leader.go",
+			`l != nil && l.caughtUp {`,
+			`l != nil {`}},
+	},
+
+	// The promises that a lease rests on.
+	{
+		name: "vote-despite-promise", promise: check.Linearizable,
+		mistake: "A follower votes for another while its promise runs.",
+		edits: []edit{{"raft/replica/election.go",
+			`promisedElsewhere := now < r.election.promisedUntil &&`,
+			`promisedElsewhere := false &&`}},
+		sign: twoLeaders,
+	},
+	{
+		name: "restart-forgets-promise", promise: check.Linearizable,
+		mistake: "A follower that restarts votes at once.",
+		edits: []edit{{"raft/replica/replica.go",
+			`r.forgetPromises(now)`,
+			``}},
+		sign: twoLeaders,
+	},
+	{
+		name: "transfer-keeps-lease", promise: check.Linearizable,
+		mistake: "A leader keeps its lease while it hands over.",
+		edits: []edit{{"raft/replica/leader.go",
+			`if !l.gaveUpLease && !r.QuorumReads {`,
+			`if !r.QuorumReads {`}},
+		sign: twoLeaders,
+	},
+	{
+		name: "late-pre-vote-counts", promise: check.Linearizable,
+		mistake: "A follower that has promised since it asked for pre-votes goes on to campaign.",
+		edits: []edit{{"raft/replica/election.go",
+			`return now >= r.election.promisedUntil`,
+			`return true`}},
+		sign: twoLeaders,
+	},
+	{
+		name: "own-late-pre-vote-counts", promise: check.Linearizable,
+		mistake: "A follower that has promised goes on to campaign once its own pre-vote is synced.",
+		edits: []edit{{"raft/replica/replica.go",
+			`case m.GetType() == raftpb.MsgPreVoteResp && r.election.campaigns == 0:`,
+			`case false:`}},
+		test: test{"raft/replica", "TestOwnLatePreVoteDoesNotBreakAPromise"},
+	},
+
+	// The cache.
+	{
+		name: "commit-skips-cache", promise: check.Linearizable,
+		mistake: "A commit updates an owner's cached erase state, but not its rows.",
+		edits: []edit{{"store/cache/batch.go",
+			`isState(key) || c.owners[place] != nil {`,
+			`isState(key) {`}},
+	},
+	{
+		name: "stale-fill", promise: check.Linearizable,
+		mistake: "A read fills the cache from a snapshot that a commit has overtaken.",
+		edits: []edit{{"store/cache/read.go",
+			`if r.commits != *c.commitsTo(r.place) {`,
+			`if false {`}},
+		sign: stopped,
+	},
+	{
+		name: "cache-outlives-snapshot", promise: check.Linearizable,
+		mistake: "The cache is kept when a snapshot replaces the state.",
+		edits: []edit{{"node/read/shard.go",
+			`s.cache.Clear()`,
+			``}},
+		sign: diverged,
+	},
+
+	// Retries.
+	{
+		name: "retry-applies-twice", promise: check.Linearizable,
+		mistake: "A shard does not remember the ids of the writes that it has applied.",
+		edits: []edit{{"store/shard/retry.go",
+			`st.batch.Set(now.key(response.Place, req.ID), c.Buffer())`,
+			``}},
+	},
+	{
+		name: "doubt-reported-as-refusal", promise: check.Linearizable,
+		mistake: "A client says that a write failed, though it may have applied.",
+		edits: []edit{{"edge/session/call.go",
+			`return c.writes && (c.doubt || len(c.flights) > 0)`,
+			`return false`}},
+	},
+
+	// One snapshot for each request.
+	{
+		name: "refused-batch-half-applied", promise: check.Linearizable,
+		mistake: "A batch that is refused keeps the writes that came before the refusal.",
+		edits: []edit{{"store/shard/write.go",
+			`st.batch.Reset()`,
+			`o.Save()`}},
+	},
+	{
+		name: "write-skips-other-name", promise: check.Linearizable,
+		mistake: "During a re-key, a put does not replace the row under its other name.",
+		edits: []edit{{"store/shard/put.go",
+			`if row := find(o, record.Name); row != nil {`,
+			`if row := o.Named(record.Name); row != nil {`}},
+	},
+}

@@ -1,0 +1,31 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var recallBugs = []bug{
+	{
+		name: "dead-rows-sway-scores", promise: check.Gone,
+		mistake: "A search by text leaves dead rows out of its hits, but not out of its statistics.",
+		edits: []edit{
+			{"store/barrier/barrier.go",
+				`// Judge returns`,
+				"func (o *Owner) Unjudged(row *Row) Live { return Live{o, row, row.deadline} }\n// Judge returns"},
+			{"store/shard/search.go",
+				"for h := range s.hits() {\n\t\t\tif !h.Header()",
+				"for row := range s.owner.Rows(s.names().Reach(s.scope, false), s.from) {\nh := s.owner.Unjudged(row); if !h.Header()"},
+		},
+		test: test{"store/shard", "TestDeadRecordsSwayNoScore"},
+	},
+	{
+		name: "resent-put-undoes-erase", promise: check.Gone,
+		mistake: "A put that is sent again without an id is taken for a new one.",
+		edits:   []edit{{"store/shard/write.go", `st.rememberContent(o, req, response.Results)`, ``}},
+		test:    test{"store/shard", "TestAResentPutIsRefusedForAMinuteAfterAnErase"},
+	},
+	{
+		name: "resent-put-forgets-other-name", promise: check.Gone,
+		mistake: "During a re-key, a put that is sent again is held only to the erases of the name that it gives.",
+		edits:   []edit{{"store/shard/resent.go", `o.Erased(since, nameOf(req, op), barrier.Lineage{}, written)`, `since.Covers(o.Hasher, []memory.Name{nameOf(req, op)}, written)`}},
+		test:    test{"store/shard", "TestAResentPutIsRefusedAfterAnEraseOfItsOtherName"},
+	},
+}

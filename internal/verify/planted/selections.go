@@ -1,0 +1,24 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var selectionBugs = []bug{
+	{
+		name: "foreign-filter-is-literal", promise: check.Linearizable,
+		mistake: "A filter in another store's language is taken for a literal, and matches nothing.",
+		edits:   []edit{{"store/search/filter.go", `checkLiteral(path, wanted); err != nil`, `checkLiteral(path, wanted); false`}},
+		test:    test{"store/search", "TestFilterErrorsNameTheCause"},
+	},
+	{
+		name: "times-compare-as-bytes", promise: check.Linearizable,
+		mistake: "A filter orders times in different zones by their text.",
+		edits:   []edit{{"store/search/compare.go", `if isTime {`, `if isTime && false {`}},
+		test:    test{"store/search", "TestFilter"},
+	},
+	{
+		name: "other-dimension-is-empty", promise: check.Linearizable,
+		mistake: "A search with another model's embedding finds nothing, and does not say why.",
+		edits:   []edit{{"store/shard/search.go", `return s.checkDimensions()`, `return nil`}},
+		test:    test{"store/shard", "TestSearchAmongEmbeddingsOfAnotherSizeIsRefused"},
+	},
+}

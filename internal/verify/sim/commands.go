@@ -1,0 +1,145 @@
+package sim
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/loss"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Operators also give commands that must be refused, and some commands die halfway.
+
+const (
+	commandRefused  Case = "commands refused without a trace"
+	lossResumed     Case = "declarations of a loss that were resumed"
+	lossRefused     Case = "declarations of a second loss that were refused"
+	nodeAnswerLimit      = time.Second
+)
+
+var commandCases = []Case{commandRefused, lossResumed, lossRefused}
+
+// giveWrongCommands follows each with a question that would show its effect.
+func (w *world) giveWrongCommands() {
+	oversize := &wire.Migration{Name: "refused", Version: 1 << 20, From: wire.Pattern{Key: new("{k}")}, To: wire.Pattern{Key: new("refused:{k}")}}
+	oversize.Fields = map[string]string{strings.Repeat("<", 20_000): "b"}
+	type command struct {
+		wrong, question wire.Call
+		unchanged       func(*wire.Reply) bool
+	}
+	notFound := func(r *wire.Reply) bool { return r.Err != nil }
+	commands := []command{
+		{wire.Call{Verb: wire.StartMigration, Migration: oversize}, wire.Call{Verb: wire.GetMigration, Name: "refused"}, notFound},
+		{wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: 99}}, wire.Call{Verb: wire.GetNode, Node: &wire.Member{ID: 99}}, notFound},
+		{
+			wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: "0123456789abcdef", KeySpec: wire.KeySpec{Name: "no admin", Roles: []wire.Role{wire.ReadRole}}}},
+			wire.Call{Verb: wire.ListKeys},
+			func(r *wire.Reply) bool { return len(r.Keys) == 0 },
+		},
+	}
+	for w.sleep(w.between(0, stormFor)); w.now < w.calmAt; w.sleep(w.between(0, stormFor)) {
+		c := pick(w.dice, commands...)
+		switch reply := w.tryCall(c.wrong); {
+		case reply.Err == nil:
+			w.fail("%s was not refused", c.wrong.Verb)
+		case !c.unchanged(w.tryCall(c.question)):
+			w.fail("%s changed something, though it got: %w", c.wrong.Verb, reply.Err)
+		case reply.Err.Code != memory.Unavailable && reply.Err.Code != memory.OutcomeUnknown:
+			w.count(commandRefused)
+		}
+	}
+}
+
+// runDeclareLost repeats the command until every survivor knows. During the storm
+// it is often cut off, and another operator then tries to lose one node more.
+func (w *world) runDeclareLost(lost *machine) {
+	for tries, rivalled := 0, false; ; tries++ {
+		steps := -1
+		if w.now < w.calmAt && tries < 2 && w.oneIn(2) {
+			steps = 1 + w.IntN(3)
+		}
+		told := false
+		err := w.declare(lost, func(_ *machine, call wire.NodeCall) bool {
+			told = told || call.DeclareLost != 0
+			return steps != 0 || w.oneIn(3)
+		}, func() { steps -= min(max(steps, 0), 1) })
+		switch {
+		case told && err != nil && !errors.Is(err, memory.OutcomeUnknown):
+			w.fail("declare-lost told nodes to bar %s, and was refused: %w", lost.name, err)
+		case told && !rivalled:
+			rivalled = true
+			w.after(nil, 0, func() { w.declareOneMore(lost, err == nil) })
+		}
+		if err == nil {
+			if tries > 0 {
+				w.count(lossResumed)
+			}
+			return
+		}
+		w.sleep(w.between(0, pollEvery))
+	}
+}
+
+// declareOneMore aims at a node that a group cannot spare beside the lost one. If
+// that were barred anywhere, it would stop without cause.
+func (w *world) declareOneMore(lost *machine, finished bool) {
+	// Older nodes keep no list, so only its silence shows that a node is being declared lost.
+	var unreachable *machine
+	if w.StoreFloor < memory.StrictVersion && !finished {
+		unreachable = lost
+	}
+	for group := range w.operator.Map().Groups {
+		unmoved := func() bool { return len(w.rosters[group.ID]) == 0 }
+		if group.Parent != 0 || len(group.Replicas) != 3 || !slices.Contains(group.Replicas, lost.id) || !unmoved() {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(group.Replicas), func(id wire.NodeID) bool { return id == lost.id })
+		victim := w.machines[pick(w.dice, others...)-1]
+		err := w.declare(victim, func(to *machine, call wire.NodeCall) bool {
+			changes := call.DeclareLost != 0 || len(call.Loss.Nodes) > 0
+			if changes && unmoved() {
+				w.fail("declare-lost would end the majority of group %d, which has lost %s, with %s", group.ID, lost.name, victim.name)
+			}
+			return !changes && to != unreachable // the lost node has been replaced meanwhile, but two are outside the fault model
+		}, func() {})
+		if errors.Is(err, memory.Conflict) {
+			w.count(lossRefused)
+		}
+		return
+	}
+}
+
+// declare runs the command once, as an operator who cannot reach its subject.
+func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) bool, afterStep func()) error {
+	var members []wire.Member
+	for _, m := range w.machines {
+		if m.joined {
+			members = append(members, wire.Member{ID: m.id, Address: m.name})
+		}
+	}
+	d, err := loss.Survey(members, subject.id, func(nodes []wire.Member, call wire.NodeCall) []loss.Answer {
+		defer afterStep()
+		answers, waiting := make([]loss.Answer, len(nodes)), 0
+		for i, node := range nodes {
+			if answers[i] = (loss.Answer{Node: node, Err: memory.Unavailable}); node.ID != subject.id && reaches(w.machines[node.ID-1], call) {
+				waiting++
+				w.after(nil, 0, func() {
+					answers[i].Reply = w.askNode(w.machines[node.ID-1], call)
+					waiting--
+				})
+			}
+		}
+		for deadline := w.now + nodeAnswerLimit; waiting > 0 && w.now < deadline; {
+			w.sleep(10 * time.Millisecond)
+		}
+		return slices.Clone(answers)
+	})
+	if err == nil {
+		_, err = d.Carry()
+	}
+	w.tracef("operator", "declare-lost %s: %v", subject.name, err)
+	return err
+}

@@ -1,0 +1,235 @@
+package sim
+
+import (
+	"errors"
+	"log/slog"
+	"strings"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A machine is what outlives a node's process.
+type machine struct {
+	id      wire.NodeID
+	name    string // also its address
+	site    site
+	disk    *memkv.Store
+	image   *memkv.Store // the disk at some earlier time
+	witness witness
+	binary  memory.Version
+	ledIn   map[wire.GroupID]uint64 // the last term in which it led each group
+
+	joined, emptied, mayBeRemoved, barred bool
+	seatedBy                              uint64 // the latest map by which it has made a replica
+	deleted                               []wire.GroupID
+
+	skew      time.Duration // of its wall clock
+	slowSyncs time.Duration // added to each, at most
+	held      int           // faults that keep it down
+	server    *server       // nil while it is down
+}
+
+type witness struct {
+	count uint64
+	ok    bool
+}
+
+func (w *witness) Load() (uint64, bool) { return w.count, w.ok }
+
+func (w *witness) Store(count uint64) { w.count, w.ok = count, true }
+
+// A server is one incarnation of a node, and that node's Host.
+type server struct {
+	process
+	*machine
+	world     *world
+	stopwatch stopwatch
+	node      *node.Node // nil while it opens
+	posted    []func()
+	looping   bool
+	onHangUp  []func()
+	snapshots []*openSnapshot
+}
+
+// loopStallRarity is how many times less often the loop stalls than a read.
+const loopStallRarity = 100
+
+// boot starts the node, unless it runs or is being kept down.
+func (w *world) boot(m *machine) {
+	if m.server != nil || m.held > 0 {
+		return
+	}
+	w.beforeBoot(m)
+	s := &server{machine: m, world: w, stopwatch: w.newStopwatch()}
+	m.server = s
+	w.tracef(m.name, "starts at store version %d", m.binary)
+	w.after(&s.process, w.between(time.Millisecond, 50*time.Millisecond), func() {
+		founders, contacts := w.seat(m)
+		n, err := node.Open(node.Config{
+			Founders: founders, Contacts: contacts, Address: m.name, ReplaceAfter: w.ReplaceAfter,
+			ID: m.id, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: m.binary,
+			QuorumReads: w.QuorumReads, LogEntries: w.LogEntries, CacheBytes: w.CacheBytes, ShardBytes: w.ShardBytes,
+			DigestEvery: 4 * time.Second, PurgeWithin: w.PurgeWithin, Logger: slog.New(logWatcher{w, m}), OpenTarget: w.openTarget,
+		}, s, slowDisk{m.disk, s}, &m.witness)
+		if err != nil {
+			s.stopped(err)
+			return
+		}
+		s.node = n
+		s.tick()
+	})
+}
+
+// kill ends the node's process at once. Writes that were not synced may be lost
+// even while the machine lives, since a store buffers them.
+func (w *world) kill(m *machine, hangUp bool) {
+	if s := m.server; s != nil {
+		s.dead, m.server = true, nil
+		w.tracef(m.name, "dies")
+		for _, f := range s.onHangUp {
+			if hangUp {
+				f()
+			}
+		}
+	}
+	if w.oneIn(2) {
+		m.disk = m.disk.Copy()
+	} else {
+		w.dropUnsynced(m)
+	}
+}
+
+func (w *world) dropUnsynced(m *machine) {
+	keep := pick(w.dice, 0, w.IntN(m.disk.Unsynced()+1))
+	if keep < m.disk.Unsynced() {
+		w.count(writesDropped)
+	}
+	m.disk = m.disk.PowerLoss(keep)
+}
+
+// stopped handles a node that has stopped itself, which it may do only for a
+// cause that the run has given it.
+func (s *server) stopped(err error) {
+	w, m := s.world, s.machine
+	w.tracef(m.name, "stops: %v", err)
+	switch {
+	case errors.Is(err, errDisk):
+		w.count(stoppedByDisk)
+	case errors.Is(err, node.ErrDeclaredLost) && w.lost == m:
+		w.count(stoppedAsLost)
+		m.held++
+	case errors.Is(err, node.ErrDeclaredLost) && m.mayBeRemoved:
+		m.barred = true
+		m.held++
+	case m.binary < memory.StoreVersion && w.storeRaiseAsked && strings.Contains(err.Error(), "store version"):
+		w.count(stoppedBelowFloor)
+		m.binary = memory.StoreVersion
+	default:
+		w.fail("%s stopped: %w", m.name, err)
+	}
+	w.kill(m, true)
+	w.after(nil, w.between(0, time.Second), func() { w.boot(m) })
+}
+
+func (s *server) tick() {
+	s.Post(s.node.Tick)
+	s.world.after(&s.process, node.TickEvery, s.tick)
+}
+
+func (s *server) receive(frame []byte, reply func([]byte)) {
+	w := s.world
+	switch {
+	case s.dead:
+	case s.node == nil || s.pausedUntil > w.now:
+		w.after(&s.process, w.between(time.Microsecond, time.Millisecond), func() { s.receive(frame, reply) })
+	default:
+		w.current.process, w.current.stallOdds = &s.process, w.Stall
+		s.node.Handle(frame, reply)
+	}
+}
+
+func (s *server) loop() {
+	s.world.current.stallOdds = s.world.Stall * loopStallRarity
+	for len(s.posted) > 0 {
+		burst := s.posted
+		s.posted = nil
+		for _, f := range burst {
+			f()
+		}
+		if err := s.node.Flush(); err != nil {
+			s.stopped(err)
+			return
+		}
+	}
+	s.looping = false
+}
+
+// stall may hold the current task where it stands, and the whole process with it.
+// A node holds no lock while it reads its clock or as a goroutine starts.
+func (s *server) stall() {
+	w := s.world
+	if !w.stormy || !w.oneIn(w.current.stallOdds) {
+		return
+	}
+	d := w.withinStorm(pick(w.dice, w.anyScale(time.Millisecond, time.Second), w.between(0, 3*time.Second)))
+	if w.current.stallOdds == w.Stall {
+		w.count(readStalled)
+	}
+	if w.oneIn(20) {
+		s.pausedUntil = w.now + d
+	}
+	w.tracef(s.name, "stalls for %v", d)
+	w.sleep(d)
+}
+
+func (s *server) Elapsed() time.Duration {
+	s.stall()
+	now := s.stopwatch.read(s.world.now)
+	s.stall()
+	return now
+}
+
+func (s *server) Wall() memory.Time { return memory.Time(s.world.time()).Add(s.skew) }
+
+func (s *server) Random(b []byte) { s.world.fill(b) }
+
+func (s *server) Send(to wire.NodeID, _ string, frame []byte) {
+	s.world.sendMail(s.machine, s.world.machines[to-1], frame)
+}
+
+func (s *server) Post(f func()) {
+	if s.posted = append(s.posted, f); !s.looping {
+		s.looping = true
+		s.world.after(&s.process, s.world.between(time.Microsecond, 100*time.Microsecond), s.loop)
+	}
+}
+
+func (s *server) Go(f func()) {
+	w := s.world
+	w.after(&s.process, w.between(time.Microsecond, 200*time.Microsecond), func() {
+		w.current.stallOdds = w.Stall
+		s.stall()
+		f()
+	})
+}
+
+// A slowDisk takes time to sync. The moment that counts may be the first or the
+// last: a sync need not cover what is written while it runs, nor be over early.
+type slowDisk struct {
+	*memkv.Store
+	server *server
+}
+
+func (d slowDisk) Sync() error {
+	w := d.server.world
+	took := w.between(w.SyncTime/2, w.SyncTime+d.server.slowSyncs)
+	before := pick(w.dice, 0, took)
+	w.sleep(before)
+	err := d.Store.Sync()
+	w.sleep(took - before)
+	return err
+}

@@ -1,0 +1,220 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	purgeSearched   Case = "confirmed purges whose disks were searched"
+	formerConfirmed Case = "purges confirmed by a former replica"
+	purgeHeldUp     Case = "purges that waited for an open snapshot"
+	receiptForged   Case = "forged receipts that got no answer"
+	repeatPurged    Case = "repeats logged after an erase that a later pass took"
+)
+
+// auditPurges saves a record outside the workload and erases it. It searches each
+// disk that the receipt confirms, and all of them once that says purged.
+func (w *world) auditPurges() {
+	w.auditing = true
+	for w.now < w.calmAt {
+		owner, oldDisks := w.newName("audited")+".", w.oldDisks
+		w.audited, w.repeats = []byte(owner), map[string]bool{}
+		put := wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}}
+		if w.audit(owner, put) == nil {
+			continue
+		}
+		w.sleep(w.between(0, w.PurgeWithin))
+		erased := w.audit(owner, pick(w.dice, wire.Op{Kind: wire.EraseOwner}, wire.Op{Kind: wire.EraseKey, Key: "k"}))
+		for purged := false; erased != nil && !purged && (w.now < w.calmAt+recoverWithin || w.allCanConfirm()); w.sleep(3 * pollEvery) {
+			at := erased.Results[0].ExpiresAt
+			var report wire.Purge
+			if resp := w.audit("", wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place, Revision: erased.Results[0].Epoch}, ErasedAt: at}); resp != nil && codec.Decode(resp.Results[0].Report, &report) != nil {
+				w.fail("a receipt cannot be decoded")
+			}
+			if w.oldDisks != oldDisks {
+				break // a copy of a disk is beyond any purge
+			}
+			w.searchDisks(owner, at, &report)
+			if report.At != 0 {
+				w.forgeReceipt(owner, erased)
+			}
+			purged, w.receipt = report.At != 0, report
+		}
+	}
+	w.awaitLaterPass()
+	w.auditing = false
+}
+
+// forgeReceipt changes one thing in the receipt of an owner's only erase.
+func (w *world) forgeReceipt(owner string, erased *wire.Response) {
+	if w.MixedBinaries {
+		return // older nodes take any
+	}
+	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: erased.Place, Revision: erased.Results[0].Epoch}, ErasedAt: erased.Results[0].ExpiresAt}
+	switch w.IntN(4) {
+	case 0:
+		owner, op.Row.Place[len(op.Row.Place)-1] = "", op.Row.Place[len(op.Row.Place)-1]+1
+	case 1:
+		owner, op.Row.Revision = "", op.Row.Revision+1
+	case 2:
+		owner, op.ErasedAt = "", op.ErasedAt-1
+	default:
+		op.Key = "another"
+	}
+	if w.audit(owner, op) != nil {
+		w.fail("a forged receipt was answered: %+v", op)
+	}
+	w.count(receiptForged)
+}
+
+// awaitLaterPass wants the repeats that a search has excused to leave too.
+func (w *world) awaitLaterPass() {
+	deadline := w.now + recoverWithin + w.PurgeWithin
+	for _, owner := range slices.Compact(w.lingering) {
+		w.count(repeatPurged)
+		for _, m := range w.machines {
+			for m != w.lost && !m.barred && m.holds(owner) {
+				if w.now > deadline {
+					w.fail("%s still holds a repeat for %s, a whole period later", m.name, owner)
+				}
+				w.sleep(pollEvery)
+			}
+		}
+	}
+}
+
+func (m *machine) holds(text string) bool {
+	for _, value := range m.disk.Copy().Snapshot().Scan(layout.Everything()) {
+		if bytes.Contains(value, []byte(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+// allCanConfirm reports whether every receipt must say purged in the end. One that
+// waits for a lost node needs an operator's word.
+func (w *world) allCanConfirm() bool {
+	return w.lost == nil && !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.mayBeRemoved })
+}
+
+func (w *world) awaitReceipt() {
+	for w.auditing {
+		w.awaits = fmt.Sprintf("a receipt to say purged: %+v", w.receipt)
+		w.sleep(pollEvery)
+	}
+}
+
+type openSnapshot struct {
+	kv.Snapshot
+	server *server
+}
+
+func (d slowDisk) Snapshot() kv.Snapshot {
+	s := &openSnapshot{d.Store.Snapshot(), d.server}
+	d.server.snapshots = append(d.server.snapshots, s)
+	return s
+}
+
+func (s *openSnapshot) Close() error {
+	s.server.snapshots = slices.DeleteFunc(s.server.snapshots, func(other *openSnapshot) bool { return other == s })
+	return s.Snapshot.Close()
+}
+
+// Purge waits for open snapshots as a real store does, so a backup or a transfer
+// that never lets go of one holds up a receipt.
+func (d slowDisk) Purge(spread time.Duration) error {
+	w, open := d.server.world, slices.Clone(d.server.snapshots)
+	if len(open) > 0 {
+		w.count(purgeHeldUp)
+	}
+	for _, s := range open {
+		for slices.Contains(d.server.snapshots, s) {
+			w.sleep(20 * time.Millisecond)
+		}
+	}
+	return d.Store.Purge(spread)
+}
+
+// audit makes a call that the checker does not see, and returns nil if it fails.
+func (w *world) audit(owner string, op wire.Op) *wire.Response {
+	c := w.newClient("auditor", w.fleet.version)
+	defer c.Close(func() { c.dead = true })
+	call := c.await(func(wake func()) *session.Call {
+		return c.Start(&session.Request{Owner: owner, Ops: []wire.Op{op}}, wake)
+	})
+	if call.Err() != nil {
+		w.sleep(pollEvery)
+		return nil
+	}
+	return call.Reply().Response
+}
+
+func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Purge) {
+	for _, m := range w.machines {
+		confirmed := report.At != 0
+		for _, replica := range report.Replicas {
+			if replica.Node == m.id && replica.At != 0 && replica.Former {
+				w.count(formerConfirmed)
+			}
+			confirmed = confirmed || replica.Node == m.id && replica.At != 0
+		}
+		if !confirmed {
+			continue
+		}
+		w.count(purgeSearched)
+		for _, disk := range []kv.Store{m.disk.Copy(), m.disk.PowerLoss(0)} {
+			for key, value := range disk.Snapshot().Scan(layout.Everything()) {
+				switch {
+				case !bytes.Contains(value, []byte(owner)):
+				case loggedAfter(key, value, erasedAt) || w.repeats[string(value)]:
+					w.lingering = append(w.lingering, owner)
+				default:
+					w.fail("%s still holds %s under %q, though its purge is confirmed: %+v", m.name, owner, key, report)
+				}
+			}
+		}
+	}
+}
+
+// loggedAfter picks the repeats that came after the erase. They are later writes
+// like any other, and go with a later pass.
+func loggedAfter(key, value []byte, erasedAt memory.Time) bool {
+	raw, e := &raftpb.Entry{}, &wire.Entry{}
+	return layout.IsEntry(key) && proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && e.Time > erasedAt
+}
+
+// noteRepeats finds those that loggedAfter misses, because a clock that went back
+// stamped them. It needs to see them behind the erase, in the log of their sender.
+func (w *world) noteRepeats(from *machine, mail []byte) {
+	if w.audited == nil || !bytes.Contains(mail, w.audited) {
+		return
+	}
+	disk := from.disk.Copy().Snapshot()
+	defer disk.Close()
+	erasedIn := map[wire.GroupID]bool{}
+	for key, value := range disk.Scan(layout.Logs()) {
+		if !layout.IsEntry(key) || !bytes.Contains(value, w.audited) {
+			continue
+		}
+		raw, e, req, group := &raftpb.Entry{}, &wire.Entry{}, &wire.Request{}, layout.EntryGroup(key)
+		if erasedIn[group] {
+			w.repeats[string(value)] = true
+		} else if proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && codec.Decode(e.Body, req) == nil && req.Erases() {
+			erasedIn[group] = true
+		}
+	}
+}

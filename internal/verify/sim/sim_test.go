@@ -1,0 +1,70 @@
+package sim_test
+
+import (
+	"io"
+	"iter"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/verify/sim"
+)
+
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(800)
+	os.Exit(m.Run())
+}
+
+func sweep(t *testing.T, seeds iter.Seq[uint64]) (total sim.Tally) {
+	for result := range sim.Sweep(seeds, runtime.GOMAXPROCS(0)) {
+		if total.Add(&result.Tally); result.Err != nil {
+			t.Errorf("go run ./internal/verify/sim/cmd/lethesim replay %d\n%v", result.Seed, result.Err)
+		}
+	}
+	return total
+}
+
+// TestSlice also fails if its seeds have missed a hard case.
+func TestSlice(t *testing.T) {
+	total := sweep(t, sim.Seeds(1, 120))
+	if err := total.Err(); err != nil && !t.Failed() {
+		t.Errorf("%v\n%s", err, &total)
+	}
+}
+
+func TestSeedsThatOnceFailed(t *testing.T) {
+	text, err := os.ReadFile("testdata/failed-seeds.txt")
+	if err != nil {
+		t.Fatal(err)
+	}
+	var seeds []uint64
+	for line := range strings.Lines(string(text)) {
+		line, _, _ = strings.Cut(line, "#")
+		for field := range strings.FieldsSeq(line) {
+			seed, err := strconv.ParseUint(field, 10, 64)
+			if err != nil {
+				t.Fatal(err)
+			}
+			seeds = append(seeds, seed)
+		}
+	}
+	sweep(t, slices.Values(seeds))
+}
+
+func TestSameSeedSameRun(t *testing.T) {
+	seeds := map[uint64]uint64{}
+	for first := range sim.Sweep(sim.Seeds(1, 6), runtime.GOMAXPROCS(0)) {
+		again := sim.Run(first.Seed, sim.Options{Trace: io.Discard, Frames: first.Seed == 1})
+		if again.Fingerprint != first.Fingerprint || again.String() != first.String() {
+			t.Errorf("seed %d ran differently the second time", first.Seed)
+		}
+		if other, ok := seeds[first.Fingerprint]; ok {
+			t.Errorf("seeds %d and %d have one fingerprint", first.Seed, other)
+		}
+		seeds[first.Fingerprint] = first.Seed
+	}
+}

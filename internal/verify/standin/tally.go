@@ -1,0 +1,60 @@
+package standin
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/lanternway/lethe/internal/verify/ledger"
+)
+
+// readGoal is the p99 that reads are meant to keep within.
+const readGoal = 10 * time.Millisecond
+
+// A tally has the calls that were due in one stretch of a run.
+type tally struct {
+	failed        int64
+	failure       string // the last
+	slowestStart  time.Duration
+	reads, writes *hdrhistogram.Histogram // microseconds, of failed calls too
+}
+
+// An exportedTally is a tally as JSON.
+type exportedTally struct {
+	Failed        int64
+	Failure       string
+	SlowestStart  time.Duration
+	Reads, Writes *hdrhistogram.Snapshot
+}
+
+func newTally() *tally {
+	histogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 2) }
+	return &tally{reads: histogram(), writes: histogram()}
+}
+
+func (t *tally) add(o *observation) {
+	if o.First {
+		t.slowestStart = max(t.slowestStart, o.Latency)
+		return
+	}
+	if o.Code != "" {
+		t.failed, t.failure = t.failed+1, o.Message
+	}
+	histogram := t.reads
+	if o.Operation == ledger.Put {
+		histogram = t.writes
+	}
+	_ = histogram.RecordValue(min(max(o.Latency, 0), time.Hour).Microseconds()) // it is in range
+}
+
+func (t *tally) export() exportedTally {
+	return exportedTally{t.failed, t.failure, t.slowestStart, t.reads.Export(), t.writes.Export()}
+}
+
+func (t *tally) merge(other exportedTally) {
+	t.failed, t.failure = t.failed+other.Failed, cmp.Or(other.Failure, t.failure)
+	t.slowestStart = max(t.slowestStart, other.SlowestStart)
+	t.reads.Merge(hdrhistogram.Import(other.Reads))
+	t.writes.Merge(hdrhistogram.Import(other.Writes))
+}
