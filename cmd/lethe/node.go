@@ -111,13 +111,13 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	case r.DigestEvery < 0:
 		return errors.New("--digest-every must be positive")
 	}
-	founder, _ := r.Peers.member(r.ID) // takeSeat says what is wrong with these
+	founder, _ := r.Peers.member(r.ID) // membership says what is wrong with these
 	bundle, err := r.Secure.load(access.Node, cmp.Or(r.Listen, founder.Address))
 	if err := cmp.Or(err, r.Secure.mayExpose(r.ProfileListen, "give --profile-listen a loopback address")); err != nil {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	self, contacts, err := r.takeSeat(ctx, logger)
+	self, contacts, err := r.membership(ctx, logger)
 	if err != nil {
 		return err
 	}

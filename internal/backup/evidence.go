@@ -20,7 +20,7 @@ var ErrGap = errors.New("the evidence has a gap")
 // notes, which the restored cluster has never seen, and whose epochs it uses again.
 type cut map[wire.GroupID]uint64
 
-func cutName(heir uint64) string { return streamPrefix(heir) + "cut" }
+func cutName(successor uint64) string { return streamPrefix(successor) + "cut" }
 
 // journals reads the evidence of one stream.
 type journals struct {
@@ -31,9 +31,9 @@ type journals struct {
 }
 
 // openJournals takes the stream that was or is being restored from this one, or zero.
-func openJournals(b Bucket, stream, heir uint64) (j *journals, err error) {
-	if j = (&journals{bucket: b, stream: stream, reached: cut{}}); heir != 0 {
-		j.cut, err = getOrZero[cut](b, cutName(heir))
+func openJournals(b Bucket, stream, successor uint64) (j *journals, err error) {
+	if j = (&journals{bucket: b, stream: stream, reached: cut{}}); successor != 0 {
+		j.cut, err = getOrZero[cut](b, cutName(successor))
 	}
 	return j, err
 }

@@ -41,7 +41,7 @@ func markDeleted(b Bucket, stream uint64, upTo memory.Time) error {
 	})
 }
 
-// deletedUpTo returns, for each stream, the time up to which it or an heir has begun
+// deletedUpTo returns, for each stream, the time up to which it or a successor has begun
 // to delete its backups.
 func deletedUpTo(b Bucket) (map[uint64]memory.Time, error) {
 	l, err := readLineage(b)

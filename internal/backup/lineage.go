@@ -9,7 +9,7 @@ import (
 
 // A lineage says who may use a target. It is changed only by Swap. A stream moves
 // from Claims to Streams to Former and never back, so no value comes twice, and an
-// errand that runs late finds that its turn is over.
+// task that runs late finds that its turn is over.
 type lineage struct {
 	Former  []uint64 // have given the target up, or their claim to it
 	Streams []uint64 // oldest first; each was restored from the one before

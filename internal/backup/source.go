@@ -62,9 +62,9 @@ func openSource(b Bucket, backup memory.Time, claim uint64) (s *source, err erro
 	if claim != 0 && !slices.Contains(l.Claims, claim) {
 		return nil, errClaimOver
 	}
-	heirs := slices.Concat(l.Streams[at+1:], []uint64{claim})
+	successors := slices.Concat(l.Streams[at+1:], []uint64{claim})
 	for i, stream := range l.Streams[at:] {
-		if s.last, err = openJournals(b, stream, heirs[i]); err != nil {
+		if s.last, err = openJournals(b, stream, successors[i]); err != nil {
 			return nil, err
 		}
 		if i == 0 {

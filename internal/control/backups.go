@@ -14,7 +14,7 @@ import (
 )
 
 // backups is the target, and what is at it. Shards do their share by the order.
-// The rest is errands, which the leader does and then logs the results of.
+// The rest is tasks, which the leader does and then logs the results of.
 type backups struct {
 	Order  wire.BackupOrder `json:"order"`
 	State  wire.TargetState `json:"state"` // empty for none
@@ -24,7 +24,7 @@ type backups struct {
 	Kept  []wire.Backup `json:"kept"`
 	Prune memory.Time   `json:"prune"` // the backups up to this one are being deleted
 
-	Problem string `json:"problem"` // of the last errand
+	Problem string `json:"problem"` // of the last task
 	Silence string `json:"silence"` // of the last pulse
 
 	Restore *restore `json:"restore"`
@@ -182,82 +182,82 @@ func (m *Machine) parts() (parts []wire.Part) {
 	return slices.Compact(parts)
 }
 
-// Errand returns the work at the target that the state waits for, or nil.
-func (m *Machine) Errand() *wire.Errand {
+// Task returns the work at the target that the state waits for, or nil.
+func (m *Machine) Task() *wire.Task {
 	b := &m.backups
-	e := &wire.Errand{Target: b.Target, Stream: b.Stream}
+	e := &wire.Task{Target: b.Target, Stream: b.Stream}
 	switch {
 	case m.restoring():
-		return m.restoreErrand()
+		return m.restoreTask()
 	case b.State == "":
 		return nil
 	case b.State == wire.TargetSetting:
-		e.Kind = wire.OwnErrand
+		e.Kind = wire.OwnTask
 	case b.State == wire.TargetStopping:
 		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
 			return nil
 		}
-		e.Kind, e.Unused = wire.VacateErrand, b.Order.Stream.ID == 0
+		e.Kind, e.Unused = wire.VacateTask, b.Order.Stream.ID == 0
 		if old := m.oldNodes(memory.StrictVersion); len(old) > 0 && !e.Unused {
 			e.Obstacle = fmt.Errorf("node %d runs store version %d, which could still write to a deleted backup; upgrade it", old[0].Node, old[0].Versions.Store)
 		}
 	case b.Prune != 0:
-		e.Kind, e.Backup = wire.PruneErrand, b.Prune
+		e.Kind, e.Backup = wire.PruneTask, b.Prune
 	case b.Order.Take != 0 && floor.Everywhere(m.shards, b.hasPart):
-		e.Kind, e.Backup, e.Parts, e.Places = wire.SealErrand, b.Order.Take, m.parts(), m.cluster.Placer()
+		e.Kind, e.Backup, e.Parts, e.Places = wire.SealTask, b.Order.Take, m.parts(), m.cluster.Placer()
 	default:
 		return nil
 	}
 	return e
 }
 
-// Pulse returns the errand to repeat for as long as there is a target, or nil.
-func (m *Machine) Pulse() *wire.Errand {
+// Pulse returns the task to repeat for as long as there is a target, or nil.
+func (m *Machine) Pulse() *wire.Task {
 	if b := &m.backups; b.State == wire.TargetActive {
-		return &wire.Errand{Kind: wire.PulseErrand, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting)}
+		return &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting)}
 	}
 	return nil
 }
 
-// ErrandNews reports whether a result would change the state.
-func (m *Machine) ErrandNews(r *wire.ErrandResult) bool {
-	b, wanted := &m.backups, m.Errand
-	if r.Errand.Kind == wire.PulseErrand {
+// TaskNews reports whether a result would change the state.
+func (m *Machine) TaskNews(r *wire.TaskResult) bool {
+	b, wanted := &m.backups, m.Task
+	if r.Task.Kind == wire.PulseTask {
 		wanted = m.Pulse
 	}
-	if e := wanted(); e == nil || e.Kind != r.Errand.Kind || e.Stream != r.Errand.Stream || e.Backup != r.Errand.Backup {
+	if e := wanted(); e == nil || e.Kind != r.Task.Kind || e.Stream != r.Task.Stream || e.Backup != r.Task.Backup {
 		return false
 	}
-	if r.Errand.Kind == wire.PulseErrand {
+	if r.Task.Kind == wire.PulseTask {
 		return r.Problem != b.Silence
 	}
 	return r.Problem == "" || r.Problem != b.Problem
 }
 
-func (m *Machine) errandDone(r *wire.ErrandResult) {
-	if !m.ErrandNews(r) {
+func (m *Machine) taskDone(r *wire.TaskResult) {
+	if !m.TaskNews(r) {
 		return
 	}
 	defer m.saveBackups()
 	b := &m.backups
-	if r.Errand.Kind == wire.PulseErrand {
+	if r.Task.Kind == wire.PulseTask {
 		b.Silence = r.Problem
 		return
 	}
 	switch b.Problem = r.Problem; {
 	case m.restoring():
-		m.restoreErrandDone(r)
+		m.restoreTaskDone(r)
 	case r.Problem != "" && b.State == wire.TargetSetting:
 		// The claim may have been written all the same, so the next try keeps its stream.
 		b.State, b.Target = "", wire.Target{}
-		b.Problem = fmt.Sprintf("%s cannot be the backup target: %s", r.Errand.Target.Location, r.Problem)
+		b.Problem = fmt.Sprintf("%s cannot be the backup target: %s", r.Task.Target.Location, r.Problem)
 	case r.Problem != "":
-	case r.Errand.Kind == wire.OwnErrand:
+	case r.Task.Kind == wire.OwnTask:
 		b.State = wire.TargetActive
 		b.order(func(o *wire.BackupOrder) { o.Stream = wire.Stream{Location: b.Target.Location, ID: b.Stream} })
-	case r.Errand.Kind == wire.VacateErrand:
+	case r.Task.Kind == wire.VacateTask:
 		b.dropTarget()
-	case r.Errand.Kind == wire.PruneErrand:
+	case r.Task.Kind == wire.PruneTask:
 		b.Kept, b.Prune = slices.DeleteFunc(b.Kept, func(kept wire.Backup) bool { return kept.Time <= b.Prune }), 0
 	default:
 		last := &b.Kept[len(b.Kept)-1]

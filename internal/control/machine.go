@@ -76,8 +76,8 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 	for _, order := range cmd.Moves {
 		m.orderMove(order)
 	}
-	for i := range cmd.Errands {
-		m.errandDone(&cmd.Errands[i])
+	for i := range cmd.Tasks {
+		m.taskDone(&cmd.Tasks[i])
 	}
 	m.advance()
 	for i := range cmd.Calls {

@@ -24,7 +24,7 @@ func (m *Machine) changeGroup(id wire.GroupID, edit func(*wire.Shard)) {
 	m.changeMap(func(next *wire.Map) {
 		group.Changed = next.Version
 		if edit(&group); id == wire.ControlGroup {
-			next.Control, next.Seats = group.Replicas, wire.ControlSeats{Move: group.Move, Moved: group.Moved, Changed: group.Changed}
+			next.Control, next.ControlChanges = group.Replicas, wire.ControlChanges{Move: group.Move, Moved: group.Moved, Changed: group.Changed}
 		} else {
 			next.Shards = slices.Clone(next.Shards)
 			next.Shards[m.shardAt[id]] = group
@@ -35,7 +35,7 @@ func (m *Machine) changeGroup(id wire.GroupID, edit func(*wire.Shard)) {
 // orderMove ignores an order that was planned from an older state of the group, or
 // that comes during a split.
 func (m *Machine) orderMove(order wire.MoveOrder) {
-	if group := m.group(order.Group); group == nil || group.Split != nil || group.Changed != order.Changed || !m.maySeat(group, order.Voters) {
+	if group := m.group(order.Group); group == nil || group.Split != nil || group.Changed != order.Changed || !m.mayHold(group, order.Voters) {
 		return
 	}
 	m.changeGroup(order.Group, func(group *wire.Shard) {
@@ -50,9 +50,9 @@ func (m *Machine) orderMove(order wire.MoveOrder) {
 	})
 }
 
-// maySeat reports whether the voters are enough distinct members, and none that
+// mayHold reports whether the voters are enough distinct members, and none that
 // is new to the group is on its way out of the cluster.
-func (m *Machine) maySeat(group *wire.Shard, voters []wire.NodeID) bool {
+func (m *Machine) mayHold(group *wire.Shard, voters []wire.NodeID) bool {
 	for i, id := range voters {
 		member := m.cluster.Member(id)
 		if member == nil || slices.Contains(voters[:i], id) || (member.Lost || member.Draining) && !group.Holds(id) {

@@ -76,8 +76,8 @@ func (q *Queue) Full() bool { return q.bytes >= commandBytes }
 // Fill moves the oldest reports and calls into a command that will follow the
 // machine's state, and returns whom to answer for each of its calls.
 func (q *Queue) Fill(cmd *wire.Command, m *Machine) (replies []func(wire.Reply)) {
-	for i, result := range cmd.Errands {
-		cmd.Errands[i].Problem = result.Problem[:min(len(result.Problem), maxProblemBytes)]
+	for i, result := range cmd.Tasks {
+		cmd.Tasks[i].Problem = result.Problem[:min(len(result.Problem), maxProblemBytes)]
 	}
 	for size := 0; len(q.reports) > 0 && size < commandBytes; q.reports = q.reports[1:] {
 		cmd.Reports, size = append(cmd.Reports, q.reports[0]), size+len(wire.JSON(q.reports[0]))

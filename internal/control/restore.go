@@ -99,40 +99,40 @@ func (b *backups) refuseRestore(why string) {
 	b.order(func(o *wire.BackupOrder) { o.Closed = false })
 }
 
-// restoreErrand takes the target over only once every shard's journal has begun
+// restoreTask takes the target over only once every shard's journal has begun
 // there. From then on a restore of any older backup needs those journals too.
-func (m *Machine) restoreErrand() *wire.Errand {
+func (m *Machine) restoreTask() *wire.Task {
 	switch b, r := &m.backups, m.backups.Restore; {
 	case r.State == wire.RestoreChecking:
-		e := &wire.Errand{Kind: wire.PlanErrand, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
+		e := &wire.Task{Kind: wire.PlanTask, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
 		switch {
 		case r.Rehearsal:
 		case m.floors.Store.Version < memory.StrictVersion:
 			e.Obstacle = errCannotClaim
 		case r.Refusing != "":
-			e.Kind = wire.ReleaseErrand
+			e.Kind = wire.ReleaseTask
 		case !r.Claiming:
-			e.Kind, e.Since = wire.ListenErrand, r.StartedAt
+			e.Kind, e.Since = wire.ListenTask, r.StartedAt
 		}
 		return e
 	case r.State == wire.RestoreLoading && floor.Everywhere(m.shards, b.loaded):
-		return &wire.Errand{Kind: wire.OwnErrand, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After, Waiting: slices.Clone(m.policies.Waiting)}
+		return &wire.Task{Kind: wire.OwnTask, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After, Waiting: slices.Clone(m.policies.Waiting)}
 	}
 	return nil
 }
 
-func (m *Machine) restoreErrandDone(result *wire.ErrandResult) {
+func (m *Machine) restoreTaskDone(result *wire.TaskResult) {
 	b, plan := &m.backups, result.Plan
 	switch {
-	case result.Errand.Kind == wire.OwnErrand && result.Problem == "":
-		b.State, b.Target, b.Stream = wire.TargetActive, result.Errand.Target, result.Errand.Stream
+	case result.Task.Kind == wire.OwnTask && result.Problem == "":
+		b.State, b.Target, b.Stream = wire.TargetActive, result.Task.Target, result.Task.Stream
 		m.open()
-	case result.Errand.Kind == wire.ListenErrand && result.Problem == "":
+	case result.Task.Kind == wire.ListenTask && result.Problem == "":
 		b.Restore.Claiming = true
-	case result.Errand.Kind == wire.ReleaseErrand && result.Problem == "":
+	case result.Task.Kind == wire.ReleaseTask && result.Problem == "":
 		b.Restore.Claiming = false
 		b.refuseRestore(b.Restore.Refusing)
-	case result.Errand.Kind == wire.OwnErrand, result.Errand.Kind == wire.ReleaseErrand:
+	case result.Task.Kind == wire.OwnTask, result.Task.Kind == wire.ReleaseTask:
 	case plan == nil:
 		b.refuseRestore(result.Problem)
 	case len(m.oldNodes(plan.Fences.Store)) > 0:

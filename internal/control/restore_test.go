@@ -29,11 +29,11 @@ func (c *cluster) obeyBackups() {
 	c.report(s)
 }
 
-func (c *cluster) endErrand(kind wire.ErrandKind, result wire.ErrandResult) {
+func (c *cluster) endTask(kind wire.TaskKind, result wire.TaskResult) {
 	c.t.Helper()
-	result.Errand = *c.Errand()
-	want(c.t, "the errand", result.Errand.Kind, kind)
-	c.apply(wire.Command{Errands: []wire.ErrandResult{result}})
+	result.Task = *c.Task()
+	want(c.t, "the task", result.Task.Kind, kind)
+	c.apply(wire.Command{Tasks: []wire.TaskResult{result}})
 	c.Machine = load(c.t, c.store) // as a new leader would
 }
 
@@ -41,13 +41,13 @@ func (c *cluster) backups() *wire.Backups { return c.ok(wire.Call{Verb: wire.Get
 
 func TestARestoreIsRefusedOnlyOnceItsClaimIsGivenBack(t *testing.T) {
 	tooNew := &wire.RestorePlan{Rules: wire.Rules{Fences: memory.Versions{Store: newest}}}
-	for _, planned := range []wire.ErrandResult{{Problem: "a gap"}, {Plan: tooNew}} {
+	for _, planned := range []wire.TaskResult{{Problem: "a gap"}, {Plan: tooNew}} {
 		c := withBackups(t, memory.StrictVersion, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
-		c.endErrand(wire.ListenErrand, wire.ErrandResult{})
-		c.endErrand(wire.PlanErrand, planned)
-		c.endErrand(wire.ReleaseErrand, wire.ErrandResult{Problem: "the target is down"})
+		c.endTask(wire.ListenTask, wire.TaskResult{})
+		c.endTask(wire.PlanTask, planned)
+		c.endTask(wire.ReleaseTask, wire.TaskResult{Problem: "the target is down"})
 		want(t, "with the claim", c.backups().Restore.State, wire.RestoreChecking)
-		c.endErrand(wire.ReleaseErrand, wire.ErrandResult{})
+		c.endTask(wire.ReleaseTask, wire.TaskResult{})
 		want(t, "without it", c.backups().Restore.State, wire.RestoreRefused)
 	}
 }
@@ -55,8 +55,8 @@ func TestARestoreIsRefusedOnlyOnceItsClaimIsGivenBack(t *testing.T) {
 func TestBelowItsStoreFloorOnlyARehearsalIsPlanned(t *testing.T) {
 	for _, rehearsal := range []bool{false, true} {
 		c := withBackups(t, memory.DerivedVersion, wire.Call{Verb: wire.RestoreBackup, Backup: &wire.BackupCall{Target: atTarget.Target, Rehearsal: rehearsal}})
-		want(t, "it may succeed", c.Errand().Obstacle == nil, rehearsal)
-		c.endErrand(wire.PlanErrand, wire.ErrandResult{Problem: "refused"})
+		want(t, "it may succeed", c.Task().Obstacle == nil, rehearsal)
+		c.endTask(wire.PlanTask, wire.TaskResult{Problem: "refused"})
 		want(t, "the state", c.backups().Restore.State, wire.RestoreRefused)
 	}
 }
@@ -64,13 +64,13 @@ func TestBelowItsStoreFloorOnlyARehearsalIsPlanned(t *testing.T) {
 func TestAStopWaitsForOldBinariesAndListsNoBackupAsComplete(t *testing.T) {
 	for _, version := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
 		c := withBackups(t, version, wire.Call{Verb: wire.SetTarget, Backup: atTarget})
-		c.endErrand(wire.OwnErrand, wire.ErrandResult{})
+		c.endTask(wire.OwnTask, wire.TaskResult{})
 		c.obeyBackups()
-		c.endErrand(wire.SealErrand, wire.ErrandResult{})
+		c.endTask(wire.SealTask, wire.TaskResult{})
 		want(t, "complete", c.backups().Kept[0].Complete, true)
 		c.ok(wire.Call{Verb: wire.StopBackups})
 		c.obeyBackups()
 		want(t, "complete in a stop", c.backups().Kept[0].Complete, false)
-		want(t, "the stop may end", c.Errand().Obstacle == nil, version == memory.StrictVersion)
+		want(t, "the stop may end", c.Task().Obstacle == nil, version == memory.StrictVersion)
 	}
 }

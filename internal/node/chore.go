@@ -6,16 +6,16 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A rota has the shards that a node leads take turns at some work, one batch at
+// A roundRobin has the shards that a node leads take turns at some work, one batch at
 // a time, so that the work is as light with a hundred shards as with one.
-type rota struct {
+type roundRobin struct {
 	busy   bool
 	nextAt time.Duration
 	turn   int
 }
 
 // next offers the turn to each shard until one starts a batch.
-func (r *rota) next(n *Node, now time.Duration, start func(*shardGroup) bool) {
+func (r *roundRobin) next(n *Node, now time.Duration, start func(*shardGroup) bool) {
 	if r.busy || now < r.nextAt {
 		return
 	}

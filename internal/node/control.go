@@ -28,7 +28,7 @@ type controlGroup struct {
 	splitAt  time.Duration
 	planner  planner
 
-	errands, pulses runner
+	tasks, pulses runner
 
 	// What only the leader knows, from check-ins.
 	heardAt map[wire.NodeID]time.Duration
@@ -79,7 +79,7 @@ func (c *controlGroup) lead(now time.Duration) {
 	if c.state.View() == nil {
 		c.next.Found, c.urgent = c.node.genesis(), true
 	}
-	c.runErrands(now)
+	c.runTasks(now)
 	if now >= c.tickAt {
 		c.next.Tick, c.urgent = true, true
 		c.tickAt = max(c.tickAt, now-wire.TickPeriod/2) + wire.TickPeriod

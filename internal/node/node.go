@@ -99,8 +99,8 @@ type Node struct {
 	deltas   deltas
 	rest     rest
 	gauges   gauges
-	mover    rota
-	sweeper  rota
+	mover    roundRobin
+	sweeper  roundRobin
 	purger   purger
 	copying  int           // shards that it is backing up or restoring
 	copyAt   time.Duration // when the next step of a copy to a newcomer is due
@@ -163,7 +163,7 @@ func (n *Node) Tick() {
 		for _, g := range n.groups {
 			g.tick(now)
 		}
-		n.vacateSeats(now)
+		n.dropReplicas(now)
 		n.beatAll(now)
 		n.measureIfDue(now)
 		n.checkInIfDue(now)

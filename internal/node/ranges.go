@@ -45,8 +45,8 @@ func (n *Node) claimed(places wire.Range, except wire.GroupID) bool {
 func (g *group) labelChunks(chunk *wire.Chunk) {
 	if s, ok := g.machine.(*shardGroup); ok {
 		chunk.Range, _ = s.claim()
-		if heir := s.state.Heir(); heir != nil {
-			chunk.Split = heir.Entry()
+		if splitChild := s.state.SplitChild(); splitChild != nil {
+			chunk.Split = splitChild.Entry()
 		}
 	}
 }
@@ -87,7 +87,7 @@ func (n *Node) awaitsBirth(info *wire.Shard) bool {
 // followRanges opens the replicas that waited for another to give up their places.
 func (n *Node) followRanges() {
 	if view := n.view.Load(); view != nil && n.err == nil {
-		n.stop(n.takeSeats(view))
+		n.stop(n.openReplicas(view))
 		n.meetPeers()
 	}
 }

@@ -59,8 +59,8 @@ func (req *request) AdvanceTime(then func()) {
 // Finish implements read.Node.
 func (req *request) Finish(resp *wire.Response) {
 	s := req.shard
-	if pile := resp.Pile; pile.Revision != 0 {
-		s.node.post(func(time.Duration) { s.notePile(pile) })
+	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
+		s.node.post(func(time.Duration) { s.noteDeadRun(deadRun) })
 	}
 	switch {
 	case resp.Err == nil && req.Renews():

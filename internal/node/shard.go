@@ -36,10 +36,10 @@ type shardGroup struct {
 	copying bool
 	copyAt  time.Duration
 
-	sweepAt   time.Duration
-	cleanAt   time.Duration // when it last found nothing to sweep
-	pile      wire.RowRef   // of dead rows in the way of reads, or zero
-	sweptPile bool          // with its last batch
+	sweepAt      time.Duration
+	cleanAt      time.Duration // when it last found nothing to sweep
+	deadRun      wire.RowRef   // of dead rows in the way of reads, or zero
+	sweptDeadRun bool          // with its last batch
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {

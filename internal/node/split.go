@@ -25,7 +25,7 @@ func (c *controlGroup) orderSplits(now time.Duration) {
 // preventReplay has the leader of a shard that has split send snapshots to empty
 // replicas; see wouldReplay. It cannot wait until it is ready, which may need them.
 func (g *group) preventReplay() {
-	if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() && s.state.Heir() != nil {
+	if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() && s.state.SplitChild() != nil {
 		g.node.stop(g.replica.Log().DropFirst())
 	}
 }
@@ -70,11 +70,11 @@ func (s *shardGroup) takeChild(id wire.GroupID, now time.Duration) {
 // divide commits the batch of a split. The child starts here with the rows that
 // lie here, unless it has no use for them; then they are deleted.
 func (s *shardGroup) divide(b kv.Batch, parent, child *shard.State) error {
-	n, heir := s.node, parent.Heir()
+	n, splitChild := s.node, parent.SplitChild()
 	// A replica of the child that is open already is empty, and waits for a snapshot.
-	born := n.group(heir.Child) == nil && n.wants(heir)
+	born := n.group(splitChild.Child) == nil && n.wants(splitChild)
 	if born {
-		s.replica.Bear(b, heir.Child, heir.Roster, heir.Entry())
+		s.replica.Bear(b, splitChild.Child, splitChild.Roster, splitChild.Entry())
 	} else {
 		deleteAll(b, b, child.Spans(b)...)
 	}
@@ -82,40 +82,40 @@ func (s *shardGroup) divide(b kv.Batch, parent, child *shard.State) error {
 	if err := s.replace(parent, b.Commit); err != nil {
 		return err
 	}
-	n.cfg.Logger.Info("split", "group", s.id, "child", heir.Child, "at", heir.At, "born_here", born)
+	n.cfg.Logger.Info("split", "group", s.id, "child", splitChild.Child, "at", splitChild.At, "born_here", born)
 	if born {
 		// Its header is as new as this batch, whatever the rest of the disk is.
-		if err := n.openShard(heir.Child, heir.Roster, true); err != nil {
+		if err := n.openShard(splitChild.Child, splitChild.Roster, true); err != nil {
 			return err
 		}
-		n.group(heir.Child).replica.Inherit(heir.Leader, n.host.Elapsed())
+		n.group(splitChild.Child).replica.Inherit(splitChild.Leader, n.host.Elapsed())
 	}
 	n.followRanges()
 	return nil
 }
 
 // wants reports whether the child of a split belongs on this node.
-func (n *Node) wants(heir *shard.Heir) bool {
-	info := n.view.Load().Map.ShardAt(heir.At)
-	return heir.Roster.Votes(n.cfg.ID) && (info.ID != heir.Child || info.Holds(n.cfg.ID))
+func (n *Node) wants(splitChild *shard.SplitChild) bool {
+	info := n.view.Load().Map.ShardAt(splitChild.At)
+	return splitChild.Roster.Votes(n.cfg.ID) && (info.ID != splitChild.Child || info.Holds(n.cfg.ID))
 }
 
-// unmappedHeir returns the child of the shard's latest split, if the map lacks it
+// unmappedChild returns the child of the shard's latest split, if the map lacks it
 // and it belongs on this node but is not open.
-func (s *shardGroup) unmappedHeir() *shard.Heir {
-	n, heir := s.node, s.state.Heir()
-	if heir == nil || n.group(heir.Child) != nil || !n.wants(heir) || n.view.Load().Map.ShardAt(heir.At).ID == heir.Child {
+func (s *shardGroup) unmappedChild() *shard.SplitChild {
+	n, splitChild := s.node, s.state.SplitChild()
+	if splitChild == nil || n.group(splitChild.Child) != nil || !n.wants(splitChild) || n.view.Load().Map.ShardAt(splitChild.At).ID == splitChild.Child {
 		return nil
 	}
-	return heir
+	return splitChild
 }
 
-// openHeirs opens, empty, the children that this node has missed by a snapshot and
+// openChildren opens, empty, the children that this node has missed by a snapshot and
 // that the map lacks. A child may need this vote before it can report.
-func (n *Node) openHeirs() error {
+func (n *Node) openChildren() error {
 	for _, g := range slices.Clone(n.groups) {
-		if s, ok := g.machine.(*shardGroup); ok && s.unmappedHeir() != nil {
-			if err := n.openShard(s.state.Heir().Child, s.state.Heir().Roster, false); err != nil {
+		if s, ok := g.machine.(*shardGroup); ok && s.unmappedChild() != nil {
+			if err := n.openShard(s.state.SplitChild().Child, s.state.SplitChild().Roster, false); err != nil {
 				return err
 			}
 		}
@@ -148,8 +148,8 @@ func (g *group) noteUnborn() (openMissed func()) {
 				open(info.ID, info.Roster())
 			}
 		}
-		if heir := s.unmappedHeir(); heir != nil && heir.At <= held.Last {
-			open(heir.Child, heir.Roster)
+		if splitChild := s.unmappedChild(); splitChild != nil && splitChild.At <= held.Last {
+			open(splitChild.Child, splitChild.Roster)
 		}
 	}
 }

@@ -113,9 +113,9 @@ func TestChildServesWhileTheControlGroupIsDown(t *testing.T) {
 		return split && letter.Topic == wire.RaftTopic && letter.Group == wire.ControlGroup
 	}
 	c.orderSplit()
-	c.until("the parent names its heir", func() bool {
+	c.until("the parent names its child", func() bool {
 		var resp wire.Response
-		return codec.Decode(leader.exchange(c.request(get("k"))), &resp) == nil && resp.Heir == child
+		return codec.Decode(leader.exchange(c.request(get("k"))), &resp) == nil && resp.SplitChild == child
 	})
 	c.target = child
 	c.expect("k", 1)

@@ -19,21 +19,21 @@ func (n *Node) sweepRows(now time.Duration) {
 		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()
 			n.sweeper.nextAt = finished + min(finished-now, time.Second)
-			if s.sweptPile {
-				s.pile = wire.RowRef{}
+			if s.sweptDeadRun {
+				s.deadRun = wire.RowRef{}
 				if result != nil {
-					s.pile = result.Pile
+					s.deadRun = result.DeadRun
 				}
 			}
 		})
 	})
 }
 
-// nextSweep takes turns between a pile that a read has met, whose own turn may be
+// nextSweep takes turns between a run of dead rows that a read has met, whose own turn may be
 // minutes away, and the rows that are due.
 func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
-	hasPile := s.pile.Revision != 0
-	if now >= s.sweepAt && (s.sweptPile || !hasPile) {
+	hasDeadRun := s.deadRun.Revision != 0
+	if now >= s.sweepAt && (s.sweptDeadRun || !hasDeadRun) {
 		s.node.stop(s.node.read(func(r kv.Reader) error {
 			e = s.state.NextSweep(r, s.node.clock.Present(now))
 			return nil
@@ -44,15 +44,15 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 			s.cleanAt, s.sweepAt = now, now+sweepEvery
 		}
 	}
-	if s.sweptPile = e == nil && hasPile; s.sweptPile {
-		return shard.SweepPile(s.pile)
+	if s.sweptDeadRun = e == nil && hasDeadRun; s.sweptDeadRun {
+		return shard.SweepDeadRun(s.deadRun)
 	}
 	return e
 }
 
-// notePile keeps to one pile at a time. Reads will meet the others again.
-func (s *shardGroup) notePile(pile wire.RowRef) {
-	if s.pile.Revision == 0 {
-		s.pile = pile
+// noteDeadRun keeps to one run of dead rows at a time. Reads will meet the others again.
+func (s *shardGroup) noteDeadRun(deadRun wire.RowRef) {
+	if s.deadRun.Revision == 0 {
+		s.deadRun = deadRun
 	}
 }

@@ -89,7 +89,7 @@ func (n *Node) useView(view *wire.View) error {
 			}
 		}
 	}
-	err := n.takeSeats(view)
+	err := n.openReplicas(view)
 	n.meetPeers()
 	return err
 }

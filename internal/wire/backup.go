@@ -145,9 +145,9 @@ func (t *Tally) Add(more Tally) {
 	*t = Tally{t.Restored + more.Restored, t.Erased + more.Erased, t.Expired + more.Expired, t.Unfit + more.Unfit}
 }
 
-// An Errand is work at the target, which falls to the control group's leader.
-type Errand struct {
-	Kind   ErrandKind  `json:"kind"`
+// A Task is work at the target, which falls to the control group's leader.
+type Task struct {
+	Kind   TaskKind    `json:"kind"`
 	Target Target      `json:"target"`
 	Stream uint64      `json:"stream,omitempty"`
 	After  uint64      `json:"after,omitempty"` // Own: the stream that must be the last, or zero for an unused target
@@ -163,24 +163,24 @@ type Errand struct {
 	Obstacle  error `json:"-"` // Plan and Vacate: why it must not succeed
 }
 
-// ErrandKind says what an Errand does.
-type ErrandKind string
+// TaskKind says what a Task does.
+type TaskKind string
 
-// The kinds of errand.
+// The kinds of task.
 const (
-	OwnErrand     ErrandKind = "claim"   // makes a stream the target's last
-	PulseErrand   ErrandKind = "pulse"   // shows that the cluster lives, and that the target works
-	SealErrand    ErrandKind = "seal"    // completes a backup
-	PruneErrand   ErrandKind = "prune"   // deletes old backups, and the evidence that only they need
-	VacateErrand  ErrandKind = "vacate"  // deletes everything
-	PlanErrand    ErrandKind = "plan"    // claims the target, and then checks that a backup can be restored
-	ListenErrand  ErrandKind = "listen"  // checks that the target's cluster is silent
-	ReleaseErrand ErrandKind = "release" // gives a claim back
+	OwnTask     TaskKind = "claim"   // makes a stream the target's last
+	PulseTask   TaskKind = "pulse"   // shows that the cluster lives, and that the target works
+	SealTask    TaskKind = "seal"    // completes a backup
+	PruneTask   TaskKind = "prune"   // deletes old backups, and the evidence that only they need
+	VacateTask  TaskKind = "vacate"  // deletes everything
+	PlanTask    TaskKind = "plan"    // claims the target, and then checks that a backup can be restored
+	ListenTask  TaskKind = "listen"  // checks that the target's cluster is silent
+	ReleaseTask TaskKind = "release" // gives a claim back
 )
 
-// An ErrandResult is how an errand went.
-type ErrandResult struct {
-	Errand  Errand       `json:"errand"`
+// A TaskResult is how a task went.
+type TaskResult struct {
+	Task    Task         `json:"errand"`
 	Problem string       `json:"problem,omitempty"`
 	Plan    *RestorePlan `json:"plan,omitempty"`
 	Kept    []Backup     `json:"kept,omitempty"` // with a Plan: the backups at the target

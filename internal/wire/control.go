@@ -5,12 +5,12 @@ import "github.com/lanternway/lethe/internal/base/memory"
 // A Command is one entry of the control group's log. Its parts apply in the
 // order of its fields.
 type Command struct {
-	Found   *Genesis       `json:"found,omitempty"` // ignored once the cluster is founded
-	Reports []NodeReport   `json:"reports,omitempty"`
-	Moves   []MoveOrder    `json:"moves,omitempty"`
-	Errands []ErrandResult `json:"errands,omitempty"`
-	Calls   []Call         `json:"calls,omitempty"`
-	Tick    bool           `json:"tick,omitempty"` // advances lease time by one
+	Found   *Genesis     `json:"found,omitempty"` // ignored once the cluster is founded
+	Reports []NodeReport `json:"reports,omitempty"`
+	Moves   []MoveOrder  `json:"moves,omitempty"`
+	Tasks   []TaskResult `json:"errands,omitempty"`
+	Calls   []Call       `json:"calls,omitempty"`
+	Tick    bool         `json:"tick,omitempty"` // advances lease time by one
 }
 
 // Genesis is what a cluster is founded with.

@@ -49,12 +49,12 @@ type Shard struct {
 
 // A Map is what a client needs to find an owner. It is never changed in place.
 type Map struct {
-	Version uint64        `json:"version"` // 0 until the cluster is founded
-	Hasher  memory.Hasher `json:"hasher"`
-	Control []NodeID      `json:"control"`
-	Seats   ControlSeats  `json:"control_seats,omitzero"`
-	Members []Member      `json:"members"` // by id
-	Shards  []Shard       `json:"shards"`  // by range
+	Version        uint64         `json:"version"` // 0 until the cluster is founded
+	Hasher         memory.Hasher  `json:"hasher"`
+	Control        []NodeID       `json:"control"`
+	ControlChanges ControlChanges `json:"control_seats,omitzero"`
+	Members        []Member       `json:"members"` // by id
+	Shards         []Shard        `json:"shards"`  // by range
 	// OwnerRenames are the migrations of whole owners that have ever been
 	// active, oldest first. An owner's place is found through them.
 	OwnerRenames []Rename `json:"owner_renames,omitempty"`

@@ -15,18 +15,18 @@ type Response struct {
 	Err *memory.Error
 	// Settled marks the remembered outcome of a write, good or bad. It holds for
 	// every attempt with that id; any other refusal speaks for this attempt alone.
-	Settled bool
-	Leader  NodeID      // a hint, with NotLeader
-	Heir    GroupID     // with Misrouted: the shard on the same nodes that a split has given the place to
-	Now     memory.Time // the agreed present, or zero; sessions take NotAfter from it
+	Settled    bool
+	Leader     NodeID      // a hint, with NotLeader
+	SplitChild GroupID     // with Misrouted: the shard on the same nodes that a split has given the place to
+	Now        memory.Time // the agreed present, or zero; sessions take NotAfter from it
 	// Validity is how long after this attempt's send the results may be handed on.
 	Validity time.Duration
 	Place    memory.Hash // the owner's
 	Epoch    uint64      // the owner's, in the state that the reads saw
 	Results  []Result    // one for each Op
 
-	// Pile is where a read began to step over many dead rows. It is for the node, and is not sent.
-	Pile RowRef
+	// DeadRun is where a read began to step over many dead rows. It is for the node, and is not sent.
+	DeadRun RowRef
 }
 
 // UsedBeforeRename explains the OutcomeUnknown of a request that a former place of its owner remembers.
@@ -49,7 +49,7 @@ func (r *Response) Code(c *codec.Coder) {
 	}
 	codec.Bool(c, &r.Settled)
 	codec.Uint(c, &r.Leader)
-	codec.Uint(c, &r.Heir)
+	codec.Uint(c, &r.SplitChild)
 	codec.Word(c, &r.Now)
 	codec.Int(c, &r.Validity)
 	codec.Fixed(c, r.Place[:])

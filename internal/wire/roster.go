@@ -117,9 +117,9 @@ func (s *Shard) Holders() []NodeID {
 	return holders
 }
 
-// ControlSeats is what the map holds of the control group, besides its voters.
+// ControlChanges is what the map holds of the control group, besides its voters.
 // The fields are those of a Shard.
-type ControlSeats struct {
+type ControlChanges struct {
 	Move    *Relocation `json:"move,omitempty"`
 	Moved   MoveID      `json:"moved,omitempty"`
 	Changed uint64      `json:"changed,omitempty"`
@@ -127,7 +127,7 @@ type ControlSeats struct {
 
 // ControlGroup describes the control group as if it were a shard.
 func (m *Map) ControlGroup() *Shard {
-	return &Shard{ID: ControlGroup, Replicas: m.Control, Move: m.Seats.Move, Moved: m.Seats.Moved, Changed: m.Seats.Changed}
+	return &Shard{ID: ControlGroup, Replicas: m.Control, Move: m.ControlChanges.Move, Moved: m.ControlChanges.Moved, Changed: m.ControlChanges.Changed}
 }
 
 // Groups yields the control group and then the shards.

@@ -85,7 +85,7 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	server.ErrorLog = slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go ration.Patrol(ctx, g.intake.seats, g.intake.bodies, g.intake.replies)
+	go ration.Patrol(ctx, g.intake.connections, g.intake.bodies, g.intake.replies)
 	failed := make(chan error, 1)
 	go func() {
 		failed <- server.Serve(g.secured(listener))

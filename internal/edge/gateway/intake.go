@@ -39,25 +39,25 @@ var errNoRoomForBody = memory.Errorf(memory.Overloaded, "this gateway has too ma
 
 // An intake bounds what clients hold of a gateway while it waits for them.
 type intake struct {
-	seats, bodies, replies *ration.Room
-	bodyBytes              int64    // the size of bodies
-	visitors               sync.Map // net.Conn to *visitor
+	connections, bodies, replies *ration.Room
+	bodyBytes                    int64    // the size of bodies
+	visitors                     sync.Map // net.Conn to *visitor
 }
 
 func newIntake(memoryBytes int64) *intake {
 	// A body or a reply is copied several times on its way.
 	bodyBytes := max(memoryBytes/16, api.MaxBodyBytes)
 	return &intake{
-		seats: ration.NewRoom(ration.Connections(memoryBytes)), bodies: ration.NewRoom(bodyBytes), replies: ration.NewRoom(memoryBytes / 16),
+		connections: ration.NewRoom(ration.Connections(memoryBytes)), bodies: ration.NewRoom(bodyBytes), replies: ration.NewRoom(memoryBytes / 16),
 		bodyBytes: bodyBytes,
 	}
 }
 
 // A visitor is one connection.
 type visitor struct {
-	socket *arrival.Conn
-	seat   *ration.Share
-	cutOff func()
+	socket     *arrival.Conn
+	connection *ration.Share
+	cutOff     func()
 }
 
 type visitorKey struct{}
@@ -70,7 +70,7 @@ func (in *intake) server(handler http.Handler) *http.Server {
 		Protocols: &protocols,
 		Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 			x := &exchange{ResponseWriter: w, intake: in, visitor: r.Context().Value(visitorKey{}).(*visitor)}
-			x.seat.Serve()
+			x.connection.Serve()
 			defer x.end()
 			handler.ServeHTTP(x, r.WithContext(arrival.With(r.Context(), x.socket.Request(workAllowance))))
 		}),
@@ -89,10 +89,10 @@ func (in *intake) welcome(ctx context.Context, conn net.Conn) context.Context {
 		socket = secured.NetConn() // TLS would wait to say goodbye
 	}
 	v := &visitor{socket: socket.(*arrival.Conn), cutOff: func() { _ = socket.Close() }}
-	if v.seat = in.seats.Take(1, 0, v.cutOff); v.seat == nil {
+	if v.connection = in.connections.Take(1, 0, v.cutOff); v.connection == nil {
 		v.cutOff()
 	}
-	v.seat.Await(headerLimit)
+	v.connection.Await(headerLimit)
 	in.visitors.Store(conn, v)
 	return context.WithValue(ctx, visitorKey{}, v)
 }
@@ -105,10 +105,10 @@ func (in *intake) follow(conn net.Conn, state http.ConnState) {
 	case http.StateIdle:
 		v, _ := in.visitors.Load(conn)
 		v.(*visitor).socket.Serving(false)
-		v.(*visitor).seat.Await(idleLimit + headerLimit)
+		v.(*visitor).connection.Await(idleLimit + headerLimit)
 	case http.StateClosed:
 		v, _ := in.visitors.LoadAndDelete(conn)
-		v.(*visitor).seat.Release()
+		v.(*visitor).connection.Release()
 	default:
 	}
 }
@@ -134,7 +134,7 @@ func (x *exchange) Write(data []byte) (int, error) {
 	if !x.answered {
 		x.WriteHeader(http.StatusOK)
 	}
-	x.seat.Await(transferLimit)
+	x.connection.Await(transferLimit)
 	x.body.Await(transferLimit)
 	return x.ResponseWriter.Write(data)
 }
@@ -144,7 +144,7 @@ func (x *exchange) Unwrap() http.ResponseWriter { return x.ResponseWriter }
 
 func (x *exchange) end() {
 	x.body.Release()
-	x.seat.Await(transferLimit) // the server has yet to flush, and to skip what was not read
+	x.connection.Await(transferLimit) // the server has yet to flush, and to skip what was not read
 }
 
 // readAll reads a body of up to limit bytes.
@@ -167,8 +167,8 @@ func readAll(w http.ResponseWriter, r *http.Request, buffer *bytes.Buffer, limit
 // receive takes room for a large body only once its beginning has come, so that a
 // header alone claims nothing. Length is negative if the client has not told it.
 func (x *exchange) receive(body io.Reader, length int64, buffer *bytes.Buffer, limit int64) error {
-	x.seat.Await(transferLimit)
-	defer x.seat.Serve()
+	x.connection.Await(transferLimit)
+	defer x.connection.Serve()
 	if length > limit {
 		return skip(body, &http.MaxBytesError{Limit: limit})
 	}

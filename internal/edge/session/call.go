@@ -60,7 +60,7 @@ type Call struct {
 	session *Session
 	job     job
 	key     *wire.Credential
-	errand  bool
+	ownCall bool
 	writes  bool // so the caller must be told if its outcome is in doubt
 	keyed   bool // an earlier request may have had its id
 	class   class
@@ -109,7 +109,7 @@ func (c *Call) Poll() (done bool) {
 			break
 		}
 		switch {
-		case s.closed.Load() && !c.errand:
+		case s.closed.Load() && !c.ownCall:
 			c.fail(memory.Errorf(memory.Unavailable, "the client has been closed"))
 		case c.budget <= 0:
 			c.giveUp()
@@ -145,7 +145,7 @@ func (c *Call) readClock() {
 	now := c.session.host.Elapsed()
 	if !c.polled {
 		c.polled, c.started, c.now, c.next = true, now, now, now
-		c.dorm = &c.session.dorms[uint64(now)%dorms]
+		c.stripe = &c.session.stripes[uint64(now)%stripes]
 	}
 	c.budget -= min(now-c.now, longestGap)
 	c.now = now

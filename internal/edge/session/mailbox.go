@@ -6,22 +6,22 @@ import (
 	"time"
 )
 
-// A dorm is where some of the calls sleep. With one lock for all, a busy process's
+// A stripe is where some of the calls sleep. With one lock for all, a busy process's
 // goroutines would queue for it, and the replies behind them.
-type dorm struct {
+type stripe struct {
 	sync.Mutex // taken after the Session's, if both are
 	sleepers   []*Call
 	_          [96]byte // keeps the next out of this one's cache line
 }
 
-const dorms = 31
+const stripes = 31
 
-// A mailbox is the part of a Call that others reach. Its dorm's lock guards it.
+// A mailbox is the part of a Call that others reach. Its stripe's lock guards it.
 type mailbox struct {
-	dorm     *dorm // from the first Poll on
+	stripe   *stripe // from the first Poll on
 	wake     func()
 	arrivals []arrival
-	slot     int           // one more than its index in the dorm; zero while awake
+	slot     int           // one more than its index in the stripe; zero while awake
 	due      time.Duration // when to wake it, at the latest
 	parked   bool          // Session.announce wakes it too
 }
@@ -34,21 +34,21 @@ type arrival struct {
 }
 
 func (m *mailbox) asleep() bool {
-	if m.dorm == nil {
+	if m.stripe == nil {
 		return false
 	}
-	m.dorm.Lock()
-	defer m.dorm.Unlock()
+	m.stripe.Lock()
+	defer m.stripe.Unlock()
 	return m.slot != 0
 }
 
 func (s *Session) deliver(c *Call, a arrival) {
-	c.dorm.Lock()
+	c.stripe.Lock()
 	c.arrivals = append(c.arrivals, a)
 	asleep := c.slot != 0
-	c.dorm.unlist(c)
-	c.dorm.Unlock()
-	if c.errand {
+	c.stripe.unlist(c)
+	c.stripe.Unlock()
+	if c.ownCall {
 		s.needTick(0)
 	} else if asleep {
 		c.wake() // outside the lock, since it may cost a system call
@@ -57,9 +57,9 @@ func (s *Session) deliver(c *Call, a arrival) {
 
 // collect takes what has arrived for a call, which is awake from then on.
 func (c *Call) collect() []arrival {
-	c.dorm.Lock()
-	defer c.dorm.Unlock()
-	c.dorm.unlist(c)
+	c.stripe.Lock()
+	defer c.stripe.Unlock()
+	c.stripe.unlist(c)
 	arrivals := c.arrivals
 	c.arrivals = nil
 	return arrivals
@@ -68,7 +68,7 @@ func (c *Call) collect() []arrival {
 // sleep has the call woken by an arrival, or when it is due. It reports false if
 // there is more to do already, as when news has come since the count given.
 func (s *Session) sleep(c *Call, due time.Duration, parked bool, news uint64) bool {
-	d := c.dorm
+	d := c.stripe
 	d.Lock()
 	if len(c.arrivals) > 0 || s.news.Load() != news {
 		d.Unlock()
@@ -86,8 +86,8 @@ func (s *Session) sleep(c *Call, due time.Duration, parked bool, news uint64) bo
 
 // wakeIf needs the Session's lock.
 func (s *Session) wakeIf(should func(*Call) bool) {
-	for i := range s.dorms {
-		d := &s.dorms[i]
+	for i := range s.stripes {
+		d := &s.stripes[i]
 		d.Lock()
 		// Backwards, because unlist fills each hole from the end.
 		for _, c := range slices.Backward(d.sleepers) {
@@ -109,7 +109,7 @@ func (s *Session) firstDue() time.Duration {
 	return first
 }
 
-func (d *dorm) unlist(c *Call) {
+func (d *stripe) unlist(c *Call) {
 	if c.slot == 0 {
 		return
 	}

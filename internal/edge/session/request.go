@@ -222,8 +222,8 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 	switch err := response.Err; {
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
-	case response.Heir != 0 && response.Heir != j.attempt.Shard:
-		j.followHeir(c, f, response.Heir)
+	case response.SplitChild != 0 && response.SplitChild != j.attempt.Shard:
+		j.followSplit(c, f, response.SplitChild)
 	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now-c.started > overloadPatience:
 		c.fail(err)
 	case err.Code == wire.Unconfirmed:

@@ -76,12 +76,12 @@ type Session struct {
 	alarm  atomic.Int64               // when Tick is next asked for; changed under the lock
 	news   atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
 
-	dorms [dorms]dorm
+	stripes [stripes]stripe
 
 	mu       sync.Mutex
 	leases   []*lease
 	refresh  refresh
-	errands  []*errand // changed only by Tick
+	ownCalls []*ownCall // changed only by Tick
 	onClosed func()
 }
 
@@ -106,16 +106,16 @@ func (s *Session) Close(closed func()) {
 	s.tickAt(0)
 }
 
-// An errand is a call that the Session makes for itself.
-type errand struct {
+// An ownCall is a call that the Session makes for itself.
+type ownCall struct {
 	call *Call
 	then func(err *memory.Error) // runs under the lock
 }
 
-// run starts an errand. Only Tick calls it, and holds the lock.
+// run starts a call of its own. Only Tick calls it, and holds the lock.
 func (s *Session) run(call *Call, then func(err *memory.Error)) {
-	call.errand, call.wake = true, func() { s.tickAt(0) }
-	s.errands = append(s.errands, &errand{call, then})
+	call.ownCall, call.wake = true, func() { s.tickAt(0) }
+	s.ownCalls = append(s.ownCalls, &ownCall{call, then})
 }
 
 // Tick wakes the calls whose time has come, and keeps the leases and the map fresh.
@@ -128,22 +128,22 @@ func (s *Session) Tick() {
 
 	for {
 		next := min(s.tendLeases(now), s.tendMap(now))
-		i := slices.IndexFunc(s.errands, func(e *errand) bool { return !e.call.asleep() })
+		i := slices.IndexFunc(s.ownCalls, func(e *ownCall) bool { return !e.call.asleep() })
 		if i < 0 {
 			s.setNextAlarm(now, next)
 			break
 		}
-		e := s.errands[i]
+		e := s.ownCalls[i]
 		s.mu.Unlock()
 		done := e.call.Poll()
 		s.mu.Lock()
 		if done {
-			s.errands = slices.Delete(s.errands, i, i+1)
+			s.ownCalls = slices.Delete(s.ownCalls, i, i+1)
 			e.then(e.call.err)
 		}
 	}
 
-	if s.onClosed != nil && len(s.errands) == 0 {
+	if s.onClosed != nil && len(s.ownCalls) == 0 {
 		s.onClosed()
 		s.onClosed = nil
 	}

@@ -41,25 +41,25 @@ type Config struct {
 	Logger  *slog.Logger
 }
 
-// A Seat is a node's place in a cluster.
-type Seat struct {
+// A Membership is a node's place in a cluster.
+type Membership struct {
 	Ticket   uint64        `json:"ticket"` // alone until the control group has answered
 	ID       wire.NodeID   `json:"id,omitempty"`
 	Cluster  string        `json:"cluster,omitempty"`
 	Contacts []wire.Member `json:"contacts,omitempty"` // the members, as last heard of
 }
 
-func seatFile(dir string) string { return filepath.Join(dir, "member.json") }
+func membershipFile(dir string) string { return filepath.Join(dir, "member.json") }
 
-// Take returns the node's seat, and asks the cluster for one if the directory has
+// Take returns the node's membership, and asks the cluster for one if the directory has
 // none. It goes on checking the address in the map until that succeeds or ctx ends.
-func Take(ctx context.Context, cfg Config) (*Seat, error) {
+func Take(ctx context.Context, cfg Config) (*Membership, error) {
 	lock, err := host.LockDir(cfg.Dir)
 	if err != nil {
 		return nil, err
 	}
 	defer lock.Close()
-	seat, err := load(cfg)
+	membership, err := load(cfg)
 	if err != nil {
 		return nil, err
 	}
@@ -70,25 +70,25 @@ func Take(ctx context.Context, cfg Config) (*Seat, error) {
 	}
 	listener.Close()
 
-	if seat.Cluster == "" {
+	if membership.Cluster == "" {
 		// The ticket is saved first, so that a crash does not cost the cluster an id.
-		if err := seat.save(cfg.Dir); err != nil {
+		if err := membership.save(cfg.Dir); err != nil {
 			return nil, err
 		}
-		if err := seat.announce(ctx, cfg, firstTry); err != nil {
+		if err := membership.announce(ctx, cfg, firstTry); err != nil {
 			return nil, fmt.Errorf("cannot join the cluster at %v: %w", cfg.Cluster.Nodes, err)
 		}
-		cfg.Logger.Info("joined the cluster", "node", seat.ID)
-	} else if err := seat.announce(ctx, cfg, laterTry); passing(err) {
-		go func(seat Seat) {
-			for ctx.Err() == nil && passing(seat.announce(ctx, cfg, firstTry)) {
+		cfg.Logger.Info("joined the cluster", "node", membership.ID)
+	} else if err := membership.announce(ctx, cfg, laterTry); passing(err) {
+		go func(membership Membership) {
+			for ctx.Err() == nil && passing(membership.announce(ctx, cfg, firstTry)) {
 				time.Sleep(laterTry)
 			}
-		}(*seat)
+		}(*membership)
 	} else if err != nil && !passing(err) {
 		return nil, err
 	}
-	return seat, seat.save(cfg.Dir)
+	return membership, membership.save(cfg.Dir)
 }
 
 func passing(err error) bool {
@@ -96,39 +96,39 @@ func passing(err error) bool {
 		errors.Is(err, client.ErrOverloaded) || errors.Is(err, context.DeadlineExceeded)
 }
 
-func load(cfg Config) (*Seat, error) {
-	seat := &Seat{Ticket: rand.Uint64()>>11 | 1} // any reader of JSON keeps 53 bits
+func load(cfg Config) (*Membership, error) {
+	membership := &Membership{Ticket: rand.Uint64()>>11 | 1} // any reader of JSON keeps 53 bits
 	_, noStore := os.Stat(server.StoreDir(cfg.Dir))
-	switch data, err := os.ReadFile(seatFile(cfg.Dir)); {
+	switch data, err := os.ReadFile(membershipFile(cfg.Dir)); {
 	case errors.Is(err, fs.ErrNotExist) && noStore == nil && cfg.ID == 0:
 		return nil, fmt.Errorf("%s holds the store of a node that did not join from it; add that node's --id, or give an empty --dir", cfg.Dir)
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return nil, err
-	case json.Unmarshal(data, seat) != nil:
-		return nil, fmt.Errorf("%s is damaged; remove it, and start the node with its --id", seatFile(cfg.Dir))
-	case cfg.ID != 0 && seat.ID != 0 && cfg.ID != seat.ID:
-		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", seat.ID, cfg.ID)
+	case json.Unmarshal(data, membership) != nil:
+		return nil, fmt.Errorf("%s is damaged; remove it, and start the node with its --id", membershipFile(cfg.Dir))
+	case cfg.ID != 0 && membership.ID != 0 && cfg.ID != membership.ID:
+		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", membership.ID, cfg.ID)
 	}
-	return seat, nil
+	return membership, nil
 }
 
-func (s *Seat) save(dir string) error {
-	if err := server.WriteSynced(seatFile(dir)+".new", string(wire.JSON(s))); err != nil {
+func (s *Membership) save(dir string) error {
+	if err := server.WriteSynced(membershipFile(dir)+".new", string(wire.JSON(s))); err != nil {
 		return err
 	}
-	return os.Rename(seatFile(dir)+".new", seatFile(dir))
+	return os.Rename(membershipFile(dir)+".new", membershipFile(dir))
 }
 
 // listed reports whether the map has the node where it is.
-func (s *Seat) listed(cfg Config) bool {
+func (s *Membership) listed(cfg Config) bool {
 	m := (&wire.Map{Members: s.Contacts}).Member(s.ID)
 	return m != nil && m.Address == cfg.Address && m.Zone == cmp.Or(cfg.Zone, m.Zone)
 }
 
 // announce learns who the members are, and tells the control group of this node
 // if it has to be told.
-func (s *Seat) announce(ctx context.Context, cfg Config, limit time.Duration) error {
+func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, limit+time.Second)
 	defer cancel()
 	cfg.Cluster.Timeout = limit

@@ -32,10 +32,10 @@ type answerer struct {
 	hangUp func() // after the replies already given
 	cutOff func() // at once
 
-	seat    *ration.Share
-	rations *rations
-	turn    turn
-	mayMail bool
+	connection *ration.Share
+	rations    *rations
+	turn       turn
+	mayMail    bool
 	// corked is set while the reader handles a burst of calls. It flushes their
 	// replies itself, in one write and without waking the writer.
 	corked atomic.Bool
@@ -50,11 +50,11 @@ func (a *answerer) read(handle Handler) {
 		}
 		a.turn.end()
 		// Blocking here is what slows a caller that does not read its replies.
-		a.seat.Await(transferLimit)
+		a.connection.Await(transferLimit)
 		if a.corked.Store(false); a.out.flush(a.socket) != nil {
 			return
 		}
-		a.seat.Await(idleLimit)
+		a.connection.Await(idleLimit)
 	}
 }
 
@@ -65,7 +65,7 @@ func (a *answerer) take(frames *frameReader, handle Handler) error {
 		return err
 	}
 	if size > frames.Buffered() {
-		a.seat.Await(transferLimit)
+		a.connection.Await(transferLimit)
 	}
 	var share *ration.Share
 	if size > ration.SmallBytes {
@@ -81,7 +81,7 @@ func (a *answerer) take(frames *frameReader, handle Handler) error {
 		return err
 	}
 	if share.Serve(); !a.corked.Swap(true) {
-		a.seat.Serve()
+		a.connection.Serve()
 	}
 	if !a.isMail(call) {
 		a.turn.count()

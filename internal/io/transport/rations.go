@@ -16,15 +16,17 @@ const (
 
 // rations are what all of a server's connections may hold together. Mail has its
 // own, so that no client is ever in the way of replication.
-type rations struct{ seats, calls, mail, replies *ration.Room }
+type rations struct{ connections, calls, mail, replies *ration.Room }
 
 func newRations(memoryBytes int64) *rations {
 	return &rations{
-		seats:   ration.NewRoom(ration.Connections(memoryBytes)),
-		calls:   ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
-		mail:    ration.NewRoom(max(memoryBytes/16, wire.MaxMailBytes)),
-		replies: ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
+		connections: ration.NewRoom(ration.Connections(memoryBytes)),
+		calls:       ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
+		mail:        ration.NewRoom(max(memoryBytes/16, wire.MaxMailBytes)),
+		replies:     ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
 	}
 }
 
-func (r *rations) all() []*ration.Room { return []*ration.Room{r.seats, r.calls, r.mail, r.replies} }
+func (r *rations) all() []*ration.Room {
+	return []*ration.Room{r.connections, r.calls, r.mail, r.replies}
+}

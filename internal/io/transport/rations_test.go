@@ -44,7 +44,7 @@ func TestASilentClientIsHungUpOnBeforeAnIdleOne(t *testing.T) {
 			case <-ended:
 				waiting = false
 			case <-time.After(50 * time.Millisecond):
-				server.rations.seats.Expire(host.Elapsed() + transferLimit + time.Second)
+				server.rations.connections.Expire(host.Elapsed() + transferLimit + time.Second)
 			}
 		}
 	}

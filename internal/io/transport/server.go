@@ -79,13 +79,13 @@ func (s *Server) accept(ctx context.Context) {
 func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	raw := socket // TLS would wait to say goodbye
 	cutOff := func() { _ = raw.Close() }
-	seat := s.rations.seats.Take(1, 0, cutOff)
-	if seat == nil {
+	connection := s.rations.connections.Take(1, 0, cutOff)
+	if connection == nil {
 		cutOff()
 		return
 	}
-	defer seat.Release()
-	seat.Await(greetingLimit)
+	defer connection.Release()
+	connection.Await(greetingLimit)
 
 	var state *tls.ConnectionState
 	if s.tls != nil {
@@ -98,7 +98,7 @@ func (s *Server) serve(ctx context.Context, socket net.Conn) {
 	ctx, hangUp := context.WithCancel(ctx)
 	a := &answerer{
 		socket: socket, out: newOutbox(), hangUp: hangUp, cutOff: cutOff,
-		seat: seat, rations: s.rations, turn: turn{turns: s.turns}, mayMail: state == nil || len(state.VerifiedChains) > 0,
+		connection: connection, rations: s.rations, turn: turn{turns: s.turns}, mayMail: state == nil || len(state.VerifiedChains) > 0,
 	}
 	s.running.Go(func() {
 		defer hangUp()

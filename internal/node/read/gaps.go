@@ -35,7 +35,7 @@ func (gs gaps) of(place memory.Hash, now time.Duration) barrier.Gap {
 }
 
 // foundGap reports whether a read has crossed enough that it did not know of.
-func foundGap(g *barrier.Guide) bool { return g.Widest.Width() >= g.Known.Width()+minGapWidth }
+func foundGap(g *barrier.HintedReader) bool { return g.Widest.Width() >= g.Known.Width()+minGapWidth }
 
 func (gs *gaps) note(place memory.Hash, found barrier.Gap, took, now time.Duration) {
 	if *gs == nil {

@@ -166,27 +166,27 @@ func (s *Shard) readStore(t *try) shard.Found {
 	host, place, req, p := s.server.host, t.grant.Place(), t.Request, t.pace
 	snapshot := s.snapshot(t)
 	recorder := s.cache.Record(snapshot, place)
-	guide := &barrier.Guide{Reader: recorder, Place: place, Known: s.gaps.of(place, req.Arrived)}
-	keepSketches := s.lendSketches(req, guide)
+	hinted := &barrier.HintedReader{Reader: recorder, Place: place, Known: s.gaps.of(place, req.Arrived)}
+	keepSketches := s.lendSketches(req, hinted)
 	s.mu.RUnlock()
 
 	began := host.Elapsed()
 	if p != nil {
-		p.Reader, guide.Reader = snapshot, p
-	} else if guide.Known.Width() == 0 {
+		p.Reader, hinted.Reader = snapshot, p
+	} else if hinted.Known.Width() == 0 {
 		recorder.Prefetch(layout.RowsAndNames(place))
 	}
-	found := t.admission.Read(s.server.replyBytes(req, p), guide, req.Present, func() bool { return host.Elapsed()-req.Arrived > slowScan })
+	found := t.admission.Read(s.server.replyBytes(req, p), hinted, req.Present, func() bool { return host.Elapsed()-req.Arrived > slowScan })
 	if recorder.Overrun || p != nil && p.overrun {
 		return shard.Found{Corrupt: snapshot.Close()}
 	}
 	if err := cmp.Or(snapshot.Close(), found.Corrupt); err != nil {
 		return shard.Found{Corrupt: err}
 	}
-	if keepSketches(); foundGap(guide) {
+	if keepSketches(); foundGap(hinted) {
 		now := host.Elapsed()
 		s.mu.Lock()
-		s.gaps.note(place, guide.Widest, now-began, now)
+		s.gaps.note(place, hinted.Widest, now-began, now)
 		s.mu.Unlock()
 	}
 	if p == nil {

@@ -13,7 +13,7 @@ const maxSketchedHits = 100
 // lendSketches gives a plain search by embedding those of its namespace. It needs
 // the lock under which the snapshot is taken, and returns what to call if the read
 // went well.
-func (s *Shard) lendSketches(req *Request, guide *barrier.Guide) (keep func()) {
+func (s *Shard) lendSketches(req *Request, hinted *barrier.HintedReader) (keep func()) {
 	op, cached := &req.Ops[0], &s.server.Caches
 	if op.Kind != wire.Search || len(req.Ops) > 1 || op.Query != "" || op.Filter != nil || op.Only != nil ||
 		op.Offset+op.Limit > maxSketchedHits {
@@ -24,6 +24,6 @@ func (s *Shard) lendSketches(req *Request, guide *barrier.Guide) (keep func()) {
 	if room <= 0 {
 		return func() {}
 	}
-	guide.Sketches = &barrier.Sketches{Sketchbook: book, Room: room}
-	return func() { cached.KeepSketches(scope, guide.Sketches.Sketchbook) }
+	hinted.Sketches = &barrier.Sketches{Sketchbook: book, Room: room}
+	return func() { cached.KeepSketches(scope, hinted.Sketches.Sketchbook) }
 }

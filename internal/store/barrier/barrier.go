@@ -63,15 +63,15 @@ func (o *Owner) covers(pending *erase.Pending, row *Row) bool {
 
 // erasedWithSource returns the first erase since the row was written that covered
 // one of its ancestors, or nil. The row names them all, so none need still exist.
-func (o *Owner) erasedWithSource(row *Row) *erase.Spread {
-	if row.flags&derived == 0 || len(o.state.Spreads) == 0 {
+func (o *Owner) erasedWithSource(row *Row) *erase.Cascade {
+	if row.flags&derived == 0 || len(o.state.Cascades) == 0 {
 		return nil
 	}
 	lineage := o.lineage(row)
-	for i := range o.state.Spreads {
-		spread := &o.state.Spreads[i]
-		if row.epoch < spread.Epoch && row.movedAt < spread.At.Time && o.Names.hasAncestorIn(spread.At, spread.Scope, row, lineage) {
-			return spread
+	for i := range o.state.Cascades {
+		cascade := &o.state.Cascades[i]
+		if row.epoch < cascade.Epoch && row.movedAt < cascade.At.Time && o.Names.hasAncestorIn(cascade.At, cascade.Scope, row, lineage) {
+			return cascade
 		}
 	}
 	return nil

@@ -70,8 +70,8 @@ func (v *View) SweepErased() (done bool) {
 func (o *Owner) sweepErased() {
 	state := &o.state
 	state.Unswept = o.Visit(o.scan(layout.RowPart, state.Unswept, 0), o.reap)
-	for len(state.Spreads) > 0 && !o.spent() && o.sweepSpread(&state.Spreads[0]) {
-		state.Spreads = state.Spreads[1:]
+	for len(state.Cascades) > 0 && !o.spent() && o.sweepCascade(&state.Cascades[0]) {
+		state.Cascades = state.Cascades[1:]
 	}
 	for len(state.Pending) > 0 && !o.spent() && o.sweepPending(&state.Pending[0]) {
 		state.Pending = state.Pending[1:]

@@ -16,10 +16,10 @@ type Gap struct{ Top, Above uint64 }
 // Width is the number of revisions.
 func (g Gap) Width() uint64 { return g.Top - g.Above }
 
-// A Guide is a reader that takes one owner's scans over a gap with a seek.
+// A HintedReader takes one owner's scans over a gap with a seek.
 // Stepping through is slow even after a sweep, since the store keeps a mark for
 // each deleted key until it compacts.
-type Guide struct {
+type HintedReader struct {
 	kv.Reader
 	Place memory.Hash
 	// Known is skipped. It must have been found in this state or an earlier one.
@@ -30,16 +30,16 @@ type Guide struct {
 	Sketches *Sketches
 }
 
-// worthJudging yields the rows above a revision, less any that a Guide can spare
+// worthJudging yields the rows above a revision, less any that a HintedReader can spare
 // the caller.
 func (o *Owner) worthJudging(from, above uint64) iter.Seq[*Row] {
-	if g, ok := o.reader.(*Guide); ok && g.Place == o.place {
+	if g, ok := o.reader.(*HintedReader); ok && g.Place == o.place {
 		return g.rows(o, from, above)
 	}
 	return o.scan(layout.RowPart, from, above)
 }
 
-func (g *Guide) rows(o *Owner, from, above uint64) iter.Seq[*Row] {
+func (g *HintedReader) rows(o *Owner, from, above uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		top := min(from, o.state.Revision) // of the gap that the scan is in
 		for _, part := range [][2]uint64{{from, max(above, g.Known.Top)}, {min(from, g.Known.Above), above}} {
@@ -57,7 +57,7 @@ func (g *Guide) rows(o *Owner, from, above uint64) iter.Seq[*Row] {
 	}
 }
 
-func (g *Guide) passed(top, above uint64) {
+func (g *HintedReader) passed(top, above uint64) {
 	if top > above+g.Widest.Width() {
 		g.Widest = Gap{top, above}
 	}

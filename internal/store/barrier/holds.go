@@ -42,7 +42,7 @@ func (o *Owner) Overreaches(ns memory.Namespace, era rekey.Era) bool {
 	}
 	for _, rows := range []iter.Seq[*Row]{
 		o.Rows(o.Names.Reach(ns, true), Newest),
-		o.descendants(&erase.Spread{Unswept: Newest, Above: o.state.ErasedRevision}),
+		o.descendants(&erase.Cascade{Unswept: Newest, Above: o.state.ErasedRevision}),
 	} {
 		if found, sure := o.probe(rows, maxProbedStrays, stray); found || !sure {
 			return true

@@ -23,7 +23,7 @@ const (
 
 // Rows yields the rows that are stored under any of the namespaces in scope,
 // of which none covers another, newest first from the given revision down. It
-// stops where the last owner erase begins, so that pile costs nothing, swept or not.
+// stops where the last owner erase begins, so what it covers costs nothing, swept or not.
 func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
 	return func(yield func(*Row) bool) {
 		credit, sparseBelow := patience, uint64(0)

@@ -7,9 +7,9 @@ func (o *Owner) ErasedSince(epoch uint64) bool {
 	return o.state.MinEpoch > epoch || o.restoredSince(epoch)
 }
 
-// SpreadSince reports whether an erase after an epoch may have taken a derived record.
-func (o *Owner) SpreadSince(epoch uint64) bool {
-	return o.state.SpreadSince(o.reader, o.place, epoch) || o.restoredSince(epoch)
+// CascadeSince reports whether an erase after an epoch may have taken a derived record.
+func (o *Owner) CascadeSince(epoch uint64) bool {
+	return o.state.CascadeSince(o.reader, o.place, epoch) || o.restoredSince(epoch)
 }
 
 // A restore brings back neither the minimum epoch nor the counts of derived

@@ -83,7 +83,7 @@ func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
 func (v *View) Owner(place memory.Hash) *Owner {
 	state, err := erase.Load(v.reader, place)
 	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
-		slices.ContainsFunc(state.Spreads, func(s erase.Spread) bool { return !v.Names.knows(s.At) }) {
+		slices.ContainsFunc(state.Cascades, func(s erase.Cascade) bool { return !v.Names.knows(s.At) }) {
 		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
 	}
 	v.fail(err)

@@ -65,7 +65,7 @@ func (o *Owner) Delete(row *Row, why Fate) {
 		o.batch.Delete(o.key(layout.EmbeddingPart, row.revision))
 	}
 	if row.flags&derived != 0 {
-		o.countToll(row)
+		o.countDerived(row)
 		o.dropLineage(row)
 	}
 	if row.movedAt != 0 {

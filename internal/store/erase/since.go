@@ -14,14 +14,14 @@ func (s *State) ErasedBetween(r kv.Reader, place memory.Hash, epoch uint64, befo
 	return s.Epoch > epoch && (codec.Decode(r.Get(layout.Evidence(place, epoch+1)), &first) != nil || first.Time < before)
 }
 
-// SpreadSince reports whether an erase after an epoch has taken a derived record
+// CascadeSince reports whether an erase after an epoch has taken a derived record
 // with it, or may yet.
-func (s *State) SpreadSince(r kv.Reader, place memory.Hash, epoch uint64) bool {
+func (s *State) CascadeSince(r kv.Reader, place memory.Hash, epoch uint64) bool {
 	if s.Epoch <= epoch {
 		return false
 	}
 	for range r.Scan(kv.Span{Start: layout.CascadeCount(place, epoch+1), End: layout.CascadeCount(place, s.Epoch+1)}) {
 		return true
 	}
-	return len(s.Spreads) > 0 && s.Spreads[len(s.Spreads)-1].Epoch > epoch
+	return len(s.Cascades) > 0 && s.Cascades[len(s.Cascades)-1].Epoch > epoch
 }

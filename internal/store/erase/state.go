@@ -26,8 +26,8 @@ type State struct {
 	ErasedRevision uint64
 	Unswept        uint64
 
-	Pending []Pending // oldest first
-	Spreads []Spread  // likewise
+	Pending  []Pending // oldest first
+	Cascades []Cascade // likewise
 
 	// Migration is the last migration that was open during an erase, and
 	// MigrationEpoch the epoch at which the owner entered it.
@@ -74,7 +74,7 @@ func (s *State) Store(b kv.Batch, place memory.Hash) {
 }
 
 // Unfinished reports whether erased rows may still be on disk.
-func (s *State) Unfinished() bool { return s.Unswept > 0 || len(s.Pending)+len(s.Spreads) > 0 }
+func (s *State) Unfinished() bool { return s.Unswept > 0 || len(s.Pending)+len(s.Cascades) > 0 }
 
 // CoverOwner hides every row written so far. The erase must have been recorded.
 func (s *State) CoverOwner() {
@@ -82,7 +82,7 @@ func (s *State) CoverOwner() {
 		s.Unswept = s.Revision
 	}
 	s.MinEpoch, s.ErasedRevision = s.Epoch, s.Revision
-	if len(s.Spreads) == 0 { // or they would count rows that had gone before them
+	if len(s.Cascades) == 0 { // or they would count rows that had gone before them
 		s.Pending = nil
 	}
 }
@@ -104,8 +104,8 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Migration)
 	codec.Uint(c, &s.MigrationEpoch)
 	codec.Each(c, &s.Pending, (*Pending).Code)
-	if codec.Tail(c, len(s.Spreads) > 0) {
-		codec.Each(c, &s.Spreads, (*Spread).Code)
+	if codec.Tail(c, len(s.Cascades) > 0) {
+		codec.Each(c, &s.Cascades, (*Cascade).Code)
 	}
 }
 

@@ -84,13 +84,13 @@ func (c chain) takes(i int, n memory.Name) bool {
 		return false
 	}
 	// Where keys have been changed, only some keys of a live namespace are live.
-	heir, status := c.resolve(twin, i)
-	if status == Gone || status == Retired && (c.steps[i].owners || heir.Namespace != twin.Namespace || twin.Namespace == n.Namespace) {
+	successor, status := c.resolve(twin, i)
+	if status == Gone || status == Retired && (c.steps[i].owners || successor.Namespace != twin.Namespace || twin.Namespace == n.Namespace) {
 		return false
 	}
 	current, status := c.resolve(n, i)
 	stays, _, _ := c.pair(i, current) // or the step's check finds no record there
-	return status == Retired && current != heir && stays != New
+	return status == Retired && current != successor && stays != New
 }
 
 // Takes reports whether m would give another record a retired name of the one
@@ -112,7 +112,7 @@ func (h *History) Takes(m *Mapping, live memory.Name) bool {
 		if !paired {
 			continue
 		}
-		if is, heir, ok := m.pair(alias); is == New && ok && heir != live && c.live(heir, len(c.steps)) && !c.claimedAfter(i, alias) {
+		if is, successor, ok := m.pair(alias); is == New && ok && successor != live && c.live(successor, len(c.steps)) && !c.claimedAfter(i, alias) {
 			return true
 		}
 		if side == New {

@@ -21,8 +21,8 @@ type Outcome struct {
 	Note uint64
 	// Rows is how many rows a MigrateEntry or SweepEntry worked on, or the like of a request's work.
 	Rows int
-	// Pile is where the pile of a SweepEntry goes on, if it does.
-	Pile wire.RowRef
+	// DeadRun is where the run of dead rows of a SweepEntry goes on, if it does.
+	DeadRun wire.RowRef
 	// Trim is how far a node has confirmed that its log is gone. Every replica drops
 	// as much, or it might send those entries back after that node has lost its disk.
 	Trim uint64

@@ -77,18 +77,18 @@ func (k *kept) confirms(b backup.Bucket) (ok bool) {
 }
 
 func (k *kept) claim(stream uint64) *wire.RestorePlan {
-	return k.errand(wire.Errand{Kind: wire.PlanErrand, Stream: stream}).Plan
+	return k.task(wire.Task{Kind: wire.PlanTask, Stream: stream}).Plan
 }
 
 func (k *kept) release(stream uint64) {
-	k.errand(wire.Errand{Kind: wire.ReleaseErrand, Stream: stream})
+	k.task(wire.Task{Kind: wire.ReleaseTask, Stream: stream})
 }
 
 func TestAPausedWriterAddsNothingToADeletedBackup(t *testing.T) {
-	for _, deletion := range []wire.ErrandKind{wire.VacateErrand, wire.PruneErrand} {
+	for _, deletion := range []wire.TaskKind{wire.VacateTask, wire.PruneTask} {
 		pauseAnywhere(t, func(k *kept, p *pausing) {
 			at := k.beginBackup()
-			p.meanwhile = func() { k.errand(wire.Errand{Kind: deletion, Stream: 1, Backup: at}) }
+			p.meanwhile = func() { k.task(wire.Task{Kind: deletion, Stream: 1, Backup: at}) }
 			k.view(func(r kv.Reader) { _, _, _ = k.state.NewJob(r, 1).Step(p) })
 			if left := k.leftInBackups(); p.calls < 0 && len(left) > 0 {
 				t.Errorf("after a %s the target holds %q", deletion, left)
@@ -120,16 +120,16 @@ func TestAFormerLeaderReplacesNoChunk(t *testing.T) {
 }
 
 func TestABackupIsNotSealedWhileItIsDeleted(t *testing.T) {
-	for _, paused := range []wire.ErrandKind{wire.SealErrand, wire.PruneErrand} {
+	for _, paused := range []wire.TaskKind{wire.SealTask, wire.PruneTask} {
 		pauseAnywhere(t, func(k *kept, p *pausing) {
 			at := k.beginBackup()
 			must(0, k.work(math.MaxInt))
 			k.ship()
-			run := func(b backup.Bucket, kind wire.ErrandKind) {
-				_, _ = k.tryErrand(b, wire.Errand{Kind: kind, Stream: 1, Backup: at, Parts: []wire.Part{k.state.Report().Backup.Part}})
+			run := func(b backup.Bucket, kind wire.TaskKind) {
+				_, _ = k.tryTask(b, wire.Task{Kind: kind, Stream: 1, Backup: at, Parts: []wire.Part{k.state.Report().Backup.Part}})
 			}
 			p.meanwhile = func() {
-				run(k.target, map[wire.ErrandKind]wire.ErrandKind{wire.SealErrand: wire.PruneErrand, wire.PruneErrand: wire.SealErrand}[paused])
+				run(k.target, map[wire.TaskKind]wire.TaskKind{wire.SealTask: wire.PruneTask, wire.PruneTask: wire.SealTask}[paused])
 			}
 			if run(p, paused); p.calls < 0 && len(k.leftInBackups()) > 0 {
 				t.Errorf("a paused %s leaves %q", paused, k.leftInBackups())
@@ -143,9 +143,9 @@ func TestAnotherLeaderFinishesASeal(t *testing.T) {
 		at := k.beginBackup()
 		must(0, k.work(math.MaxInt))
 		k.ship()
-		seal := wire.Errand{Kind: wire.SealErrand, Stream: 1, Backup: at, Places: hasher, Parts: []wire.Part{k.state.Report().Backup.Part}}
-		p.meanwhile = func() { k.errand(seal) }
-		_, _ = k.tryErrand(p, seal)
+		seal := wire.Task{Kind: wire.SealTask, Stream: 1, Backup: at, Places: hasher, Parts: []wire.Part{k.state.Report().Backup.Part}}
+		p.meanwhile = func() { k.task(seal) }
+		_, _ = k.tryTask(p, seal)
 		k.restored().holds("ana", "a/3", "a/2", "a/1")
 	})
 }
@@ -153,13 +153,13 @@ func TestAnotherLeaderFinishesASeal(t *testing.T) {
 func TestAPausedStopSparesTheNextUseOfTheTarget(t *testing.T) {
 	pauseAnywhere(t, func(k *kept, p *pausing) {
 		k.backUp()
-		stop := wire.Errand{Kind: wire.VacateErrand, Stream: 1}
+		stop := wire.Task{Kind: wire.VacateTask, Stream: 1}
 		p.meanwhile = func() {
-			k.errand(stop)
+			k.task(stop)
 			k.useTarget(3, 0)
 			k.backUp()
 		}
-		if _, _ = k.tryErrand(p, stop); p.calls < 0 {
+		if _, _ = k.tryTask(p, stop); p.calls < 0 {
 			k.ok("ana", on(wire.EraseKey, "a/1"))
 			k.restored().holds("ana", "a/3", "a/2")
 		}
@@ -175,7 +175,7 @@ func TestAStopFailsUnlessItHasDeletedTheBackups(t *testing.T) {
 		k := newKept(t)
 		k.backUp()
 		happens(k)
-		if _, err := k.tryErrand(k.target, wire.Errand{Kind: wire.VacateErrand, Stream: 1}); err == nil || !strings.Contains(err.Error(), "--target-lost") {
+		if _, err := k.tryTask(k.target, wire.Task{Kind: wire.VacateTask, Stream: 1}); err == nil || !strings.Contains(err.Error(), "--target-lost") {
 			t.Errorf("after %s: %v", what, err)
 		}
 	}
@@ -190,7 +190,7 @@ func TestARestoreHasEveryEraseThatSurvivorsConfirm(t *testing.T) {
 			confirmed = k.confirms(k.target)
 		}
 		p.meanwhile = erase
-		plan := must(k.tryErrand(p, wire.Errand{Kind: wire.PlanErrand, Stream: 3})).Plan
+		plan := must(k.tryTask(p, wire.Task{Kind: wire.PlanTask, Stream: 3})).Plan
 		if p.calls >= 0 {
 			erase()
 		}
@@ -225,7 +225,7 @@ func TestAClaimThatIsGivenBackNeverComesAgain(t *testing.T) {
 	pauseAnywhere(t, func(k *kept, p *pausing) {
 		k.backUp()
 		p.meanwhile = func() { k.release(3) }
-		if _, _ = k.tryErrand(p, wire.Errand{Kind: wire.PlanErrand, Stream: 3}); p.calls >= 0 {
+		if _, _ = k.tryTask(p, wire.Task{Kind: wire.PlanTask, Stream: 3}); p.calls >= 0 {
 			k.release(3)
 		}
 		if k.ok("ana", on(wire.EraseKey, "a/1")); !k.confirms(k.target) {
@@ -243,7 +243,7 @@ func TestOfTwoRestoresOnlyOneTakesTheTarget(t *testing.T) {
 		k.release(7)
 		opened := 0
 		open := func(b backup.Bucket, stream uint64) {
-			if _, err := k.tryErrand(b, wire.Errand{Kind: wire.OwnErrand, Stream: stream, After: 1}); err == nil {
+			if _, err := k.tryTask(b, wire.Task{Kind: wire.OwnTask, Stream: stream, After: 1}); err == nil {
 				opened++
 			}
 		}
@@ -258,7 +258,7 @@ func TestARehearsalChangesNothing(t *testing.T) {
 	k := newKept(t)
 	k.backUp()
 	before := maps.Clone(k.target)
-	k.errand(wire.Errand{Kind: wire.PlanErrand, Stream: 3, Rehearsal: true})
+	k.task(wire.Task{Kind: wire.PlanTask, Stream: 3, Rehearsal: true})
 	if !maps.EqualFunc(before, k.target, bytes.Equal) {
 		t.Error("the target has changed")
 	}
@@ -281,7 +281,7 @@ func TestAClaimStopsStoreVersion2Too(t *testing.T) {
 	if k.release(3); last() != 1 {
 		t.Error("it does not confirm after the claim is given back")
 	}
-	if k.errand(wire.Errand{Kind: wire.VacateErrand, Stream: 1}); last() != 0 {
+	if k.task(wire.Task{Kind: wire.VacateTask, Stream: 1}); last() != 0 {
 		t.Error("it takes a target that was given up for a used one")
 	}
 }

@@ -34,15 +34,15 @@ func newKept(t *testing.T) *kept {
 
 func (k *kept) useTarget(stream, after uint64) {
 	if after != 0 {
-		k.errand(wire.Errand{Kind: wire.PlanErrand, Stream: stream})
+		k.task(wire.Task{Kind: wire.PlanTask, Stream: stream})
 	}
-	k.errand(wire.Errand{Kind: wire.OwnErrand, Stream: stream, After: after})
+	k.task(wire.Task{Kind: wire.OwnTask, Stream: stream, After: after})
 	k.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = stream })
 }
 
-func (k *kept) errand(e wire.Errand) wire.ErrandResult { return must(k.tryErrand(k.target, e)) }
+func (k *kept) task(e wire.Task) wire.TaskResult { return must(k.tryTask(k.target, e)) }
 
-func (k *kept) tryErrand(b backup.Bucket, e wire.Errand) (wire.ErrandResult, error) {
+func (k *kept) tryTask(b backup.Bucket, e wire.Task) (wire.TaskResult, error) {
 	return backup.Run(b, &e, k.now, rand.Uint64())
 }
 
@@ -87,8 +87,8 @@ func (k *kept) backUp() memory.Time {
 	k.orderBackup(func(o *wire.BackupOrder) { o.Take = at })
 	must(0, k.work(math.MaxInt))
 	k.ship()
-	k.errand(wire.Errand{
-		Kind: wire.SealErrand, Stream: k.orders.Backup.Stream.ID, Backup: at, Places: hasher, Parts: []wire.Part{k.state.Report().Backup.Part},
+	k.task(wire.Task{
+		Kind: wire.SealTask, Stream: k.orders.Backup.Stream.ID, Backup: at, Places: hasher, Parts: []wire.Part{k.state.Report().Backup.Part},
 	})
 	return at
 }
@@ -310,7 +310,7 @@ func TestRetentionTakesErasedBytesOutOfTheTarget(t *testing.T) {
 	if !holdsSecret() {
 		t.Fatal("the search cannot find what a backup holds")
 	}
-	k.errand(wire.Errand{Kind: wire.PruneErrand, Stream: 1, Backup: first})
+	k.task(wire.Task{Kind: wire.PruneTask, Stream: 1, Backup: first})
 	if names := must(k.target.List("evidence/0000000000000001/1/notes/")); holdsSecret() || len(names) != 1 {
 		t.Errorf("the target still holds %q", slices.Sorted(maps.Keys(k.target)))
 	}

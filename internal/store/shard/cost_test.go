@@ -105,7 +105,7 @@ func TestPastErasesDoNotSlowAListEvenWithoutASweeper(t *testing.T) {
 }
 
 // redis/redis#5015: with every key dead but unswept, the search for a live one never ended.
-func TestAPileOfDeadRows(t *testing.T) {
+func TestARunOfDeadRows(t *testing.T) {
 	b := newBench(t)
 	b.fill("ada", "erased", 2000, forever)
 	b.ok("ada", wire.Op{Kind: wire.EraseOwner})

@@ -116,14 +116,14 @@ func (w *writing) eraseDerived(scope memory.Source, at erase.Moment) (took bool)
 		return false
 	}
 	w.owner.EraseDerived(scope, at)
-	toll, final := w.owner.Toll(w.owner.Epoch())
-	return toll > 0 || !final
+	derivedCount, final := w.owner.DerivedCount(w.owner.Epoch())
+	return derivedCount > 0 || !final
 }
 
-// reportToll adds to a receipt.
-func (r *reading) reportToll(op *wire.Op, report *wire.Purge) {
+// reportDerivedCount adds to a receipt.
+func (r *reading) reportDerivedCount(op *wire.Op, report *wire.Purge) {
 	if r.StoreFence() >= memory.DerivedVersion {
-		toll, final := r.owner.Toll(op.Row.Revision)
-		report.Derived, report.Uncounted = toll, !final
+		derivedCount, final := r.owner.DerivedCount(op.Row.Revision)
+		report.Derived, report.Uncounted = derivedCount, !final
 	}
 }

@@ -12,7 +12,7 @@ import (
 )
 
 func TestDerivedRowsMatchModel(t *testing.T) {
-	matchModel(t, *seeds/2, memory.DerivedVersion, "ancestor", "toll", "toll counted later", "collision", "commit", "rollback", "split", "not_found")
+	matchModel(t, *seeds/2, memory.DerivedVersion, "ancestor", "derivedCount", "derivedCount counted later", "collision", "commit", "rollback", "split", "not_found")
 }
 
 // The model keeps a record's ancestors by their names, and renames them with the records.
@@ -65,7 +65,7 @@ func (m *model) trace(op wire.Op, name memory.Name) (ancestors []memory.Source, 
 }
 
 // eraseWhere deletes the records whose name fits, and returns how many more went with them.
-func (m *model) eraseWhere(fits func(memory.Name) bool) (toll int) {
+func (m *model) eraseWhere(fits func(memory.Name) bool) (derivedCount int) {
 	m.delete(func(r memory.Record) bool { return fits(r.Name) })
 	before := len(m.records)
 	m.delete(func(r memory.Record) bool { return hasAncestor(r, fits) })
@@ -118,23 +118,23 @@ func (w *world) fanOut() {
 	}
 }
 
-// compareTolls checks the counts that are final. With forget it gives up on the
+// compareDerivedCounts checks the counts that are final. With forget it gives up on the
 // others, since a change of policy blurs which of their records had expired.
-func (w *world) compareTolls(forget bool) {
-	for _, e := range slices.Collect(maps.Keys(w.tolls)) {
+func (w *world) compareDerivedCounts(forget bool) {
+	for _, e := range slices.Collect(maps.Keys(w.derivedCounts)) {
 		place := hasher.Owner(e.root)
 		w.bench.now = w.now
-		report := toll(w.shards[w.indexOf(place)], &w.bench, place, e.epoch)
+		report := derivedCount(w.shards[w.indexOf(place)], &w.bench, place, e.epoch)
 		switch {
 		case report.Uncounted && forget:
-			delete(w.tolls, e)
+			delete(w.derivedCounts, e)
 		case report.Uncounted:
-			w.seen["toll counted later"]++
-		case report.Derived != uint64(w.tolls[e]):
-			w.Fatalf("the erase of epoch %d counts %d derived records, want %d", e.epoch, report.Derived, w.tolls[e])
+			w.seen["derivedCount counted later"]++
+		case report.Derived != uint64(w.derivedCounts[e]):
+			w.Fatalf("the erase of epoch %d counts %d derived records, want %d", e.epoch, report.Derived, w.derivedCounts[e])
 		default:
-			w.seen["toll"] += w.tolls[e]
-			delete(w.tolls, e)
+			w.seen["derivedCount"] += w.derivedCounts[e]
+			delete(w.derivedCounts, e)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func askReceipt(r *replica, b *bench, place memory.Hash, epoch uint64) *wire.Res
 	return resp
 }
 
-func toll(r *replica, b *bench, place memory.Hash, epoch uint64) (report wire.Purge) {
+func derivedCount(r *replica, b *bench, place memory.Hash, epoch uint64) (report wire.Purge) {
 	must(0, codec.Decode(askReceipt(r, b, place, epoch).Results[0].Report, &report))
 	return report
 }
@@ -89,7 +89,7 @@ func TestAnEraseReachesThroughSourcesThatAreGoneOrRenamed(t *testing.T) {
 
 			epoch := b.ok("ada", op).Epoch
 			b.holds("ada", "facts/a", "facts/b")
-			if report := toll(b.replica, b, hasher.Owner("ada"), epoch); report.Derived != 1 || report.Uncounted {
+			if report := derivedCount(b.replica, b, hasher.Owner("ada"), epoch); report.Derived != 1 || report.Uncounted {
 				t.Errorf("the receipt says %+v", report)
 			}
 		})
@@ -108,13 +108,13 @@ func TestAWideEraseIsOneSmallEntryAndHidesAtOnce(t *testing.T) {
 	}
 	b.holds("ada", "later", "turns/1", "turns/2")
 	b.refused(memory.NotFound, b.request("ada", deriving("summary", source("facts/2999"))))
-	if report := toll(b.replica, b, hasher.Owner("ada"), epoch); !report.Uncounted {
+	if report := derivedCount(b.replica, b, hasher.Owner("ada"), epoch); !report.Uncounted {
 		t.Errorf("before the sweep the receipt says %+v", report)
 	}
 
 	b.ok("ada", wire.Op{Kind: wire.EraseOwner})
 	b.sweep()
-	if report := toll(b.replica, b, hasher.Owner("ada"), epoch); report.Derived != records || report.Uncounted {
+	if report := derivedCount(b.replica, b, hasher.Owner("ada"), epoch); report.Derived != records || report.Uncounted {
 		t.Errorf("after the sweep the receipt says %+v", report)
 	}
 }
@@ -135,7 +135,7 @@ func TestABatchOfErasesDeletesABoundedNumberOfRows(t *testing.T) {
 	}
 	b.holds("ada")
 	b.sweep()
-	if report := toll(b.replica, b, place, sources); report.Derived != each || report.Uncounted {
+	if report := derivedCount(b.replica, b, place, sources); report.Derived != each || report.Uncounted {
 		t.Errorf("the last receipt says %+v", report)
 	}
 }

@@ -32,7 +32,7 @@ func (w *writing) erase(op *wire.Op) {
 		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}, at))
 	default:
 		record(erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key))
-		reached, spread := memory.Hash{}, false
+		reached, cascade := memory.Hash{}, false
 		if current, status := w.names().Resolve(name); status != rekey.Gone {
 			reached = erase.Scope(o.Hasher, o.Place(), current.Namespace, current.Key)
 			if row := find(o, current); row != nil {
@@ -40,8 +40,8 @@ func (w *writing) erase(op *wire.Op) {
 					o.Delete(row, barrier.Erased)
 				}
 			}
-			spread = w.eraseDerived(w.names().Origin(current), w.names().Moment(w.time))
+			cascade = w.eraseDerived(w.names().Origin(current), w.names().Moment(w.time))
 		}
-		w.noteErase(reached, spread)
+		w.noteErase(reached, cascade)
 	}
 }

@@ -41,8 +41,8 @@ func (r *reading) footprint(results []wire.Result) footprint {
 			}
 		}
 		if op.Kind.Erases() {
-			toll, final := r.owner.Toll(results[i].Epoch) // derived records may have been anywhere
-			f.everywhere = f.everywhere || toll > 0 || !final
+			derivedCount, final := r.owner.DerivedCount(results[i].Epoch) // derived records may have been anywhere
+			f.everywhere = f.everywhere || derivedCount > 0 || !final
 		}
 	}
 	return f

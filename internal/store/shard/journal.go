@@ -73,18 +73,18 @@ func (st *step) noteRules(before *State) {
 // both halves, and the child's first note waits for those, so that one stands in
 // for all of them.
 func (st *step) splitJournal(child *step, kept wire.Range) {
-	j, heir := &st.work.Journal, &child.work.Journal
+	j, splitChild := &st.work.Journal, &child.work.Journal
 	if !j.On() {
 		return
 	}
 	j.Append(st.batch, backup.Note{Time: st.time, Era: &backup.Era{Range: kept, Rules: st.rules.ordered(), Child: child.id}})
-	heir.Last.Shard = child.id
-	heir.Forget(st.batch, heir.Last.Note)
-	heir.Journal = backup.Journal{Stream: j.Stream, Last: backup.Position{Shard: child.id}, Parent: j.Last}
-	heir.Era, heir.Shortened, heir.Part = 1, 1, 1
-	if heir.Held != nil {
-		heir.Held = new(*heir.Held)
-		heir.Held.Migration.Counts = wire.Counts{}
+	splitChild.Last.Shard = child.id
+	splitChild.Forget(st.batch, splitChild.Last.Note)
+	splitChild.Journal = backup.Journal{Stream: j.Stream, Last: backup.Position{Shard: child.id}, Parent: j.Last}
+	splitChild.Era, splitChild.Shortened, splitChild.Part = 1, 1, 1
+	if splitChild.Held != nil {
+		splitChild.Held = new(*splitChild.Held)
+		splitChild.Held.Migration.Counts = wire.Counts{}
 	}
 	child.noteEra(0)
 }
@@ -98,9 +98,9 @@ func (st *step) shipped(upTo uint64) {
 
 // noteErase is given the live name that the erase reached, so that a restore
 // need not resolve a retired one.
-func (w *writing) noteErase(scope memory.Hash, spread bool) {
+func (w *writing) noteErase(scope memory.Hash, cascade bool) {
 	if w.work.Journal.On() {
-		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Scope: scope, Epoch: w.owner.Epoch(), Derived: spread})
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Scope: scope, Epoch: w.owner.Epoch(), Derived: cascade})
 	}
 }
 

@@ -17,16 +17,16 @@ import (
 // has no barrier, epochs on rows, indexes, quarantine or batches. What names
 // mean it takes from package rekey, which is held to a model of its own.
 type model struct {
-	now      memory.Time
-	records  map[memory.Name]memory.Record // in the new layout while a migration is open
-	counters map[string]counters           // by root
-	policies []wire.Policy
-	bindings []wire.Binding
-	renames  []wire.Rename
-	history  *rekey.History
-	closed   *rekey.Mapping  // the migration being prepared
-	tolls    map[erasure]int // how many derived records went with each
-	pasts    map[written]past
+	now           memory.Time
+	records       map[memory.Name]memory.Record // in the new layout while a migration is open
+	counters      map[string]counters           // by root
+	policies      []wire.Policy
+	bindings      []wire.Binding
+	renames       []wire.Rename
+	history       *rekey.History
+	closed        *rekey.Mapping  // the migration being prepared
+	derivedCounts map[erasure]int // how many derived records went with each
+	pasts         map[written]past
 
 	fence      memory.Version
 	asVersion2 bool // the request is logged below store version 3
@@ -174,7 +174,7 @@ func (m *model) do(req *wire.Request) answer {
 	m.asVersion2 = req.Writes() && m.fence < memory.StrictVersion
 	c, before := m.counters[root], maps.Clone(m.records)
 	a := answer{Epoch: c.epoch, Results: make([]result, len(req.Ops))}
-	tolls := map[erasure]int{}
+	derivedCounts := map[erasure]int{}
 	for _, writes := range []bool{false, true} {
 		for i, op := range req.Ops {
 			name := memory.Name{Owner: req.Owner, Namespace: op.Namespace, Key: op.Key}
@@ -184,7 +184,7 @@ func (m *model) do(req *wire.Request) answer {
 				a.Code = memory.Conflict
 			case op.Kind.Erases():
 				c.epoch++
-				tolls[erasure{root, c.epoch}] = m.erase(op.Kind, name, req.Lease.Versions.App)
+				derivedCounts[erasure{root, c.epoch}] = m.erase(op.Kind, name, req.Lease.Versions.App)
 				a.Results[i] = result{Epoch: c.epoch, ExpiresAt: m.now}
 			case writes:
 				c.revision++
@@ -204,14 +204,14 @@ func (m *model) do(req *wire.Request) answer {
 		}
 	}
 	m.counters[root] = c
-	maps.Copy(m.tolls, tolls)
+	maps.Copy(m.derivedCounts, derivedCounts)
 	if req.Lease.Versions.Store < memory.StrictVersion && slices.ContainsFunc(a.Results, func(r result) bool { return r.Failed != "" }) {
 		return answer{Code: memory.OutcomeUnknown}
 	}
 	return a
 }
 
-func (m *model) erase(kind wire.OpKind, name memory.Name, version memory.Version) (toll int) {
+func (m *model) erase(kind wire.OpKind, name memory.Name, version memory.Version) (derivedCount int) {
 	if kind == wire.EraseKey {
 		if current, status := m.history.Resolve(name); status != rekey.Gone {
 			return m.eraseWhere(func(n memory.Name) bool { return n == m.key(current) })

@@ -78,7 +78,7 @@ type sent struct {
 
 func newWorld(t *testing.T, seed uint64, store memory.Version, seen map[string]int) *world {
 	w := &world{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, store: store, seen: seen}
-	w.model = model{now: dawn, fence: store, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, tolls: map[erasure]int{}, pasts: map[written]past{}}
+	w.model = model{now: dawn, fence: store, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, derivedCounts: map[erasure]int{}, pasts: map[written]past{}}
 	shared := memkv.New()
 	for i, r := range []wire.Range{{First: 0, Last: math.MaxInt32}, {First: math.MaxInt32 + 1, Last: math.MaxUint32}} {
 		s := newReplica(t, shared, wire.GroupID(i+1), r)
@@ -284,7 +284,7 @@ func (w *world) obey() {
 }
 
 func (w *world) changePolicies(policies []wire.Policy) {
-	w.compareTolls(true)
+	w.compareDerivedCounts(true)
 	w.orders.Policies = wire.Policies{Revision: w.orders.Policies.Revision + 1, Active: policies, Bindings: w.bind(policies)}
 	w.obey()
 	w.model.policies, w.bindings = policies, w.orders.Policies.Bindings
@@ -292,7 +292,7 @@ func (w *world) changePolicies(policies []wire.Policy) {
 }
 
 func (w *world) order(m wire.Migration, phase wire.Phase, dryRun bool) {
-	w.compareTolls(len(w.model.policies) > 0)
+	w.compareDerivedCounts(len(w.model.policies) > 0)
 	w.orders.Migration = nextOrder(w.orders.Migration, m, phase)
 	w.orders.Migration.DryRun = dryRun
 	w.obey()
@@ -449,7 +449,7 @@ func (w *world) compare() {
 	}
 }
 
-// eraseEverything expects the sweeper to leave only counters, evidence, tolls and rules.
+// eraseEverything expects the sweeper to leave only counters, evidence, counts and rules.
 func (w *world) eraseEverything() {
 	for len(w.records) > 0 {
 		r := pick(w.dice, w.sorted())
@@ -471,8 +471,8 @@ func (w *world) eraseEverything() {
 			w.Fatalf("left on disk: %q: %q", p.Key, p.Value)
 		}
 	}
-	if w.compareTolls(false); len(w.tolls) > 0 {
-		w.Fatalf("after the last sweep, %d erases are still counting", len(w.tolls))
+	if w.compareDerivedCounts(false); len(w.derivedCounts) > 0 {
+		w.Fatalf("after the last sweep, %d erases are still counting", len(w.derivedCounts))
 	}
 	w.wait(25 * time.Hour)
 	for w.sweep(5) {

@@ -65,14 +65,14 @@ func (a Admission) Read(most int, r kv.Reader, present memory.Time, slow func() 
 		return Found{Response: wire.Refusal(refusal)}
 	}
 	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results}
-	if rd.dead >= pileRows {
-		resp.Pile = wire.RowRef{Place: place, Revision: rd.firstDead}
+	if rd.dead >= deadRunRows {
+		resp.DeadRun = wire.RowRef{Place: place, Revision: rd.firstDead}
 	}
 	return Found{Response: resp}
 }
 
-// pileRows is how many dead rows in a read's way are worth an entry.
-const pileRows = 64
+// deadRunRows is how many dead rows in a read's way are worth an entry.
+const deadRunRows = 64
 
 // A reading is the reads of one request.
 type reading struct {

@@ -13,7 +13,7 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 	if op.IfOwnerEpoch != nil && w.owner.ErasedSince(*op.IfOwnerEpoch) {
 		return memory.Errorf(memory.StaleEpoch, "the owner was erased after epoch %d; drop what was read before that", *op.IfOwnerEpoch)
 	}
-	if op.IfSourcesEpoch == nil || !w.owner.SpreadSince(*op.IfSourcesEpoch) {
+	if op.IfSourcesEpoch == nil || !w.owner.CascadeSince(*op.IfSourcesEpoch) {
 		return nil
 	}
 	if _, alive := w.live(nameOf(w.req, op)); !alive {

@@ -10,8 +10,8 @@ import (
 // request ids and expiry entries too, so it changes hands with the range. All
 // that belongs to the shard as a whole is copied.
 
-// An Heir is the child of a shard's latest split.
-type Heir struct {
+// A SplitChild is the child of a shard's latest split.
+type SplitChild struct {
 	wire.Splitting
 	Range wire.Range `json:"range"`
 	Index uint64     `json:"index"` // of the SplitEntry
@@ -19,15 +19,15 @@ type Heir struct {
 
 // Entry is where the parent's log split. The child's log goes on from there, so
 // that the indexes in proofs keep their order.
-func (h *Heir) Entry() wire.LogPosition { return wire.LogPosition{Term: h.Term, Index: h.Index} }
+func (h *SplitChild) Entry() wire.LogPosition { return wire.LogPosition{Term: h.Term, Index: h.Index} }
 
-// Heir returns the child of the latest split, or nil. A shard is not ordered to
+// SplitChild returns the child of the latest split, or nil. A shard is not ordered to
 // split again until the map has that child.
-func (s *State) Heir() *Heir {
+func (s *State) SplitChild() *SplitChild {
 	if !s.Founded() {
 		return nil
 	}
-	return s.rules.Heir
+	return s.rules.SplitChild
 }
 
 // Range returns the places of a founded shard.
@@ -41,7 +41,7 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	}
 	child := step{State: new(*st.State), work: st.work, batch: st.batch, index: st.index}
 	child.id = order.Child
-	if err := child.amend(func(r *rules) { r.Range, r.Heir = given, nil }); err != nil {
+	if err := child.amend(func(r *rules) { r.Range, r.SplitChild = given, nil }); err != nil {
 		return err
 	}
 	// A pass goes on from the same cursor in both, each within its range, so every
@@ -56,12 +56,12 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	st.splitJournal(&child, kept)
 	child.store(st.batch, Unfounded(child.id, child.binary))
 	outcome.Child = child.State
-	return st.amend(func(r *rules) { r.Range, r.Heir = kept, &Heir{*order, given, st.index} })
+	return st.amend(func(r *rules) { r.Range, r.SplitChild = kept, &SplitChild{*order, given, st.index} })
 }
 
 // GaveAway returns the refusal for an owner that a split has taken, or nil.
 func (s *State) GaveAway(owner string) *wire.Response {
-	if s.Heir() == nil {
+	if s.SplitChild() == nil {
 		return nil
 	}
 	if place := s.Place(owner); !s.rules.Range.Contains(place) {
@@ -74,8 +74,8 @@ func (s *State) GaveAway(owner string) *wire.Response {
 // slow to, or the control group down.
 func (s *State) refusal(place memory.Hash, err *memory.Error) *wire.Response {
 	resp := wire.Refusal(err)
-	if heir := s.Heir(); heir != nil && err.Code == wire.Misrouted && heir.Range.Contains(place) {
-		resp.Heir = heir.Child
+	if splitChild := s.SplitChild(); splitChild != nil && err.Code == wire.Misrouted && splitChild.Range.Contains(place) {
+		resp.SplitChild = splitChild.Child
 	}
 	return resp
 }

@@ -47,8 +47,8 @@ func TestRetryAcrossASplitAppliesOnce(t *testing.T) {
 	b.ok("ann", wire.Op{Kind: wire.EraseOwner})
 	child := b.splitAt("ann")
 
-	if heir := b.refused(wire.Misrouted, write).Heir; heir != child.id {
-		t.Fatalf("the parent names shard %d", heir)
+	if splitChild := b.refused(wire.Misrouted, write).SplitChild; splitChild != child.id {
+		t.Fatalf("the parent names shard %d", splitChild)
 	}
 	if again := child.send(write).Results[0]; again.Revision != first.Revision {
 		t.Fatalf("the repeat got revision %d, and the first attempt %d", again.Revision, first.Revision)

@@ -48,7 +48,7 @@ type rules struct {
 	Renames        []wire.Rename               `json:"renames,omitempty"`
 	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
 	Holders        purge.Ledger                `json:"holders"`
-	Heir           *Heir                       `json:"heir,omitempty"`
+	SplitChild     *SplitChild                 `json:"heir,omitempty"`
 	RevisionBase   uint64                      `json:"revision_base,omitempty"`
 	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
 

@@ -11,8 +11,8 @@ import (
 // finds the same rows from its own cursors, and judges them at the entry's time.
 type sweepBatch struct {
 	Rows int `json:"rows"` // for each kind of sweeping, so that none starves another
-	// Pile, if set, replaces all kinds with one owner's rows from there down.
-	Pile *wire.RowRef `json:"pile,omitempty"`
+	// DeadRun, if set, replaces all kinds with one owner's rows from there down.
+	DeadRun *wire.RowRef `json:"pile,omitempty"`
 }
 
 const sweepRows = 128
@@ -33,31 +33,31 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
 // Sweep returns the entry for a batch of housekeeping, whether or not there is any.
 func Sweep() *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows}) }
 
-// SweepPile returns the entry that deletes the dead rows at the top of a pile.
-func SweepPile(pile wire.RowRef) *wire.Entry {
-	return wire.JSONEntry(wire.SweepEntry, sweepBatch{sweepRows, &pile})
+// SweepDeadRun returns the entry that deletes the dead rows at the top of a run of them.
+func SweepDeadRun(deadRun wire.RowRef) *wire.Entry {
+	return wire.JSONEntry(wire.SweepEntry, sweepBatch{sweepRows, &deadRun})
 }
 
-func (st *step) sweepPile(batch *sweepBatch, outcome *Outcome) error {
-	if !st.rules.Range.Contains(batch.Pile.Place) {
+func (st *step) sweepDeadRun(batch *sweepBatch, outcome *Outcome) error {
+	if !st.rules.Range.Contains(batch.DeadRun.Place) {
 		return nil
 	}
 	v, found := st.edit(), false
-	o := v.Owner(batch.Pile.Place)
+	o := v.Owner(batch.DeadRun.Place)
 	v.Allow(batch.Rows)
-	next := o.Visit(o.All(batch.Pile.Revision), func(row *barrier.Row) {
+	next := o.Visit(o.All(batch.DeadRun.Revision), func(row *barrier.Row) {
 		_, alive := o.Reap(row)
 		found = found || !alive
 	})
 	if outcome.Rows = v.Worked(); found {
-		outcome.Pile = wire.RowRef{Place: o.Place(), Revision: next}
+		outcome.DeadRun = wire.RowRef{Place: o.Place(), Revision: next}
 	}
 	return st.settle(v)
 }
 
 func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
-	if batch.Pile != nil {
-		return st.sweepPile(batch, outcome)
+	if batch.DeadRun != nil {
+		return st.sweepDeadRun(batch, outcome)
 	}
 	w, v := &st.work, st.edit()
 	w.Windows.forget(st.batch, st.rules.Range, st.time)

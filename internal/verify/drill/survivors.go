@@ -139,18 +139,18 @@ func (s *survivors) rehearse(ctx context.Context) error {
 }
 
 func (s *survivors) restore(ctx context.Context) error {
-	_, heir, err := s.found(ctx, "heir", 1)
+	_, successor, err := s.found(ctx, "successor", 1)
 	if err != nil {
 		return err
 	}
 	// That there is no such backup shows only once the target has been claimed.
-	if _, err := refuseRestore(ctx, heir, s.target, client.RestoreOptions{Backup: time.Unix(1, 0)}, "manifest is missing"); err != nil {
+	if _, err := refuseRestore(ctx, successor, s.target, client.RestoreOptions{Backup: time.Unix(1, 0)}, "manifest is missing"); err != nil {
 		return err
 	}
 	if err := s.confirming(ctx, "after a refused restore"); err != nil {
 		return err
 	}
-	if _, err := mustRestore(ctx, heir, s.target, client.RestoreOptions{}); err != nil {
+	if _, err := mustRestore(ctx, successor, s.target, client.RestoreOptions{}); err != nil {
 		return err
 	}
 	if _, err := s.old.EraseKey(ctx, client.EraseKeyRequest{Owner: survivor, Key: "late"}); err == nil {
@@ -158,7 +158,7 @@ func (s *survivors) restore(ctx context.Context) error {
 	}
 	acked, back := s.acked.Load(), 0
 	for i := range acked {
-		got, err := heir.Get(ctx, client.GetRequest{Owner: survivor, Key: fmt.Sprint(i)})
+		got, err := successor.Get(ctx, client.GetRequest{Owner: survivor, Key: fmt.Sprint(i)})
 		switch {
 		case err != nil:
 			return err

@@ -135,7 +135,7 @@ var backupBugs = []bug{
 	{
 		name: "late-stop-deletes-later-backups", promise: check.Saved,
 		mistake: "A leader that was paused in a stop deletes the backups of the target's next use.",
-		edits: []edit{{"backup/errand.go",
+		edits: []edit{{"backup/task.go",
 			`		err = checkOwner(b, stream)`,
 			``}},
 		test: test{"store/shard", "TestAPausedStopSparesTheNextUseOfTheTarget"},

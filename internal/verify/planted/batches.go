@@ -11,7 +11,7 @@ var batchBugs = []bug{
 	{
 		name: "repeat-overlooks-derived", promise: check.Linearizable,
 		mistake: "A repeat says that there was no record where its own erase took a derived one.",
-		edits:   []edit{{"store/shard/footprint.go", `toll > 0 || !final`, `toll > 0 && !final`}},
+		edits:   []edit{{"store/shard/footprint.go", `derivedCount > 0 || !final`, `derivedCount > 0 && !final`}},
 		test:    test{"store/shard", "TestARepeatRefusesTheReadOfWhatWentWithItsSource"},
 	},
 	{

@@ -24,7 +24,7 @@ var derivedBugs = []bug{
 		edits:   []edit{{"store/shard/erase.go", `w.eraseDerived(w.names().Origin(current),`, `w.eraseDerived(name.Source(),`}},
 	},
 	{
-		name: "namespace-erase-does-not-spread", promise: check.Gone,
+		name: "namespace-erase-does-not-cascade", promise: check.Gone,
 		mistake: "Only the erase of a key reaches derived records.",
 		edits:   []edit{{"store/shard/erase.go", `w.eraseDerived(memory.Source{Namespace: name.Namespace}, at)`, `false`}},
 	},
@@ -33,7 +33,7 @@ var derivedBugs = []bug{
 		mistake: "The barrier does not know the rule, so derived rows stay visible until they are swept.",
 		edits: []edit{
 			{"store/barrier/barrier.go", `|| o.erasedWithSource(row) != nil`, ``},
-			{"store/barrier/spread.go", `if _, alive := o.Reap(row); alive {`, "if o.erasedWithSource(row) != nil { o.Delete(row, Erased) } else {"},
+			{"store/barrier/cascade.go", `if _, alive := o.Reap(row); alive {`, "if o.erasedWithSource(row) != nil { o.Delete(row, Erased) } else {"},
 		},
 		test: test{"store/shard", "TestAWideEraseIsOneSmallEntryAndHidesAtOnce"},
 	},

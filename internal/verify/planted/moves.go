@@ -46,7 +46,7 @@ var moveBugs = []bug{
 	{
 		name: "absent-node-knows-nothing", promise: check.Saved,
 		mistake: "A node that has deleted its replica answers like an empty one, so former voters can elect each other.",
-		edits: []edit{{"node/seats.go",
+		edits: []edit{{"node/replicas.go",
 			`Round: ask.Round, Roster: info.Roster()}`,
 			`Round: ask.Round}`}},
 		test: test{"node", "TestFormerVotersElectNobody"},
@@ -62,7 +62,7 @@ var moveBugs = []bug{
 	{
 		name: "moved-replica-keeps-rows", promise: check.Gone,
 		mistake: "A replica that has moved away loses its log and keeps its rows, which no erase reaches.",
-		edits: []edit{{"node/seats.go",
+		edits: []edit{{"node/replicas.go",
 			`g.deleteState(b)`,
 			`error(nil)`}},
 		sign: sign{"a node that holds nothing has keys", "to delete the key"},

@@ -55,7 +55,7 @@ var goneBugs = []bug{
 		edits: []edit{{"store/barrier/write.go",
 			`o.schedule(row, expiresAt)`,
 			``}},
-		test: test{"store/shard", "TestAPileOfDeadRows"},
+		test: test{"store/shard", "TestARunOfDeadRows"},
 	},
 	{
 		name: "expiry-waits-for-log", promise: check.Gone,

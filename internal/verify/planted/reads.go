@@ -10,7 +10,7 @@ var readBugs = []bug{
 		edits: []edit{{"store/barrier/gap.go",
 			`top = row.revision - 1`,
 			``}},
-		test: test{"node", "TestPileIsCrossedOnce"},
+		test: test{"node", "TestDeadRunIsCrossedOnce"},
 	},
 	{
 		name: "gap-covers-the-future", promise: check.Linearizable,

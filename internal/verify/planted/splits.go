@@ -14,8 +14,8 @@ var splitBugs = []bug{
 		name: "child-forgets-fences", promise: check.Fenced,
 		mistake: "The child of a split starts without fences, and gets them only with the next orders.",
 		edits: []edit{{"store/shard/split.go",
-			`r.Range, r.Heir = given, nil`,
-			`r.Range, r.Heir, r.Fences = given, nil, memory.PerFleet[wire.Fence]{}`}},
+			`r.Range, r.SplitChild = given, nil`,
+			`r.Range, r.SplitChild, r.Fences = given, nil, memory.PerFleet[wire.Fence]{}`}},
 		test: test{"store/shard", "TestChildKeepsFencesAndLoggedTime"},
 	},
 	{
@@ -29,7 +29,7 @@ var splitBugs = []bug{
 		mistake: "A shard that has split goes on reading its child's rows.",
 		edits: []edit{{"store/shard/admit.go",
 			`if !s.rules.Range.Contains(place) {`,
-			`if heir := s.Heir(); !s.rules.Range.Contains(place) && (req.Writes() || heir == nil || !heir.Range.Contains(place)) {`}},
+			`if splitChild := s.SplitChild(); !s.rules.Range.Contains(place) && (req.Writes() || splitChild == nil || !splitChild.Range.Contains(place)) {`}},
 		sign: sign{"a parent served its child's places", "in its parent"},
 	},
 	{
@@ -60,7 +60,7 @@ var splitBugs = []bug{
 		mistake: "An empty replica of a shard that has split replays its log from the first entry, over its child's rows.",
 		edits: []edit{
 			{"node/ranges.go", `return ok && founding != `, `return false && ok && founding != `},
-			{"node/split.go", `g.replica.Leading() && s.state.Heir() != nil {`, `s == nil {`},
+			{"node/split.go", `g.replica.Leading() && s.state.SplitChild() != nil {`, `s == nil {`},
 		},
 		test: test{"node", "TestEmptyParentDoesNotReplayOverItsChild"},
 	},

@@ -189,7 +189,7 @@ func (w *world) awaitCatchUp(m *machine) {
 
 // caughtUp reports whether a node has all its replicas, and none is rejoining.
 func (w *world) caughtUp(reply *wire.NodeReply) bool {
-	if reply == nil || reply.Map == nil || reply.Map.Version < max(w.operator.Map().Version, w.machines[reply.Node-1].seatedBy) {
+	if reply == nil || reply.Map == nil || reply.Map.Version < max(w.operator.Map().Version, w.machines[reply.Node-1].placedBy) {
 		return false
 	}
 	for shard := range reply.Map.Groups {

@@ -24,7 +24,7 @@ type machine struct {
 	ledIn   map[wire.GroupID]uint64 // the last term in which it led each group
 
 	joined, emptied, mayBeRemoved, barred bool
-	seatedBy                              uint64 // the latest map by which it has made a replica
+	placedBy                              uint64 // the latest map by which it has made a replica
 	deleted                               []wire.GroupID
 
 	skew      time.Duration // of its wall clock
@@ -68,7 +68,7 @@ func (w *world) boot(m *machine) {
 	m.server = s
 	w.tracef(m.name, "starts at store version %d", m.binary)
 	w.after(&s.process, w.between(time.Millisecond, 50*time.Millisecond), func() {
-		founders, contacts := w.seat(m)
+		founders, contacts := w.membership(m)
 		n, err := node.Open(node.Config{
 			Founders: founders, Contacts: contacts, Address: m.name, ReplaceAfter: w.ReplaceAfter,
 			ID: m.id, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: m.binary,

@@ -68,9 +68,9 @@ func (w *world) joinNodes() {
 
 func (m *machine) zone() string { return fmt.Sprint("zone", (m.id-1)%3) }
 
-// seat tells a node where it belongs: among the founders, or whom to ask. A founder
+// membership tells a node where it belongs: among the founders, or whom to ask. A founder
 // that has lost its disk is started like a later node if the others may be gone.
-func (w *world) seat(m *machine) (founders, contacts []wire.Member) {
+func (w *world) membership(m *machine) (founders, contacts []wire.Member) {
 	if int(m.id) <= len(w.founders) && (!m.emptied || w.DrainEvery == 0) {
 		return w.founders, nil
 	}
@@ -108,7 +108,7 @@ func (w *world) rosterLogged(m *machine, attrs []slog.Attr) {
 	known := w.rosters[group]
 	w.spring(rosterChanged, m, w.anyMachine())
 	if i := slices.IndexFunc(known, func(r wire.Roster) bool { return r.Version == roster.Version }); i >= 0 {
-		if !sameSeats(known[i], roster) {
+		if !sameMembers(known[i], roster) {
 			w.fail("group %d has two rosters: %v and %v", group, known[i], roster)
 		}
 		return
@@ -130,19 +130,19 @@ func (w *world) rosterLogged(m *machine, attrs []slog.Attr) {
 	}
 }
 
-func sameSeats(a, b wire.Roster) bool {
+func sameMembers(a, b wire.Roster) bool {
 	return a.Learner == b.Learner && slices.Equal(slices.Sorted(slices.Values(a.Voters)), slices.Sorted(slices.Values(b.Voters)))
 }
 
-// seatLogged follows the replicas that a node makes and deletes.
-func (w *world) seatLogged(m *machine, made bool, attrs []slog.Attr) {
+// replicaLogged follows the replicas that a node makes and deletes.
+func (w *world) replicaLogged(m *machine, made bool, attrs []slog.Attr) {
 	group := attrs[0].Value.Any().(wire.GroupID)
 	if !made {
 		w.count(replicaDeleted)
 		m.deleted = append(m.deleted, group)
 		return
 	}
-	if m.seatedBy = max(m.seatedBy, attrs[1].Value.Uint64()); slices.Contains(m.deleted, group) {
+	if m.placedBy = max(m.placedBy, attrs[1].Value.Uint64()); slices.Contains(m.deleted, group) {
 		w.count(replicaReturned)
 	}
 }

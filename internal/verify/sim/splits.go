@@ -15,7 +15,7 @@ const (
 	shardSplit      Case = "shards split"
 	splitInRekey    Case = "shards split during a re-key"
 	splitReplayed   Case = "splits applied again by a node that had forgotten"
-	heirFollowed    Case = "calls sent on to a child that the map lacked"
+	splitFollowed   Case = "calls sent on to a child that the map lacked"
 	parentProbed    Case = "parents that refused a read just after their child's election"
 	splitApplied    turn = "a split is applied"
 	mostSplitOrders      = 6

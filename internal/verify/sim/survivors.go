@@ -14,7 +14,7 @@ import (
 
 // Silence proves nothing, so the simulator restores from the target while the whole
 // cluster runs on. It plays the other cluster's control group: it runs the real
-// errands over the faulty target, and in the end refuses the restore.
+// tasks over the faulty target, and in the end refuses the restore.
 
 const (
 	restoredBesideSurvivors Case = "restores loaded beside a running cluster"
@@ -24,24 +24,24 @@ const (
 	claimedTarget           Case = "claimed_target"
 )
 
-func (w *world) runErrand(b backup.Bucket, e wire.Errand) (wire.ErrandResult, error) {
+func (w *world) runTask(b backup.Bucket, e wire.Task) (wire.TaskResult, error) {
 	return backup.Run(b, &e, memory.Time(w.time()).Add(wire.ClockSlack), w.Uint64())
 }
 
 // restoreBeside wants every erase that is acknowledged while the claim stands to be
 // in the restore. That erases are acknowledged again afterwards, the checker sees.
 func (w *world) restoreBeside() {
-	plan := wire.Errand{Kind: wire.PlanErrand, Stream: w.Uint64() | 1}
+	plan := wire.Task{Kind: wire.PlanTask, Stream: w.Uint64() | 1}
 	w.during(claimedTarget, func() bool {
 		if w.oneIn(2) { // a deposed leader's attempt, which may come after the refusal
-			w.after(nil, w.spell(), func() { _, _ = w.runErrand(target{w}, plan) })
+			w.after(nil, w.spell(), func() { _, _ = w.runTask(target{w}, plan) })
 		}
-		if result, err := w.runErrand(target{w}, plan); err == nil {
+		if result, err := w.runTask(target{w}, plan); err == nil {
 			w.sleep(w.withinStorm(w.between(0, 4*time.Second)))
 			w.loadBeside(result.Plan)
 		}
 		for {
-			if _, err := w.runErrand(target{w}, wire.Errand{Kind: wire.ReleaseErrand, Stream: plan.Stream}); err == nil {
+			if _, err := w.runTask(target{w}, wire.Task{Kind: wire.ReleaseTask, Stream: plan.Stream}); err == nil {
 				w.count(claimGivenBack)
 				return true
 			}
@@ -82,7 +82,7 @@ func (t watched) Swap(name string, _, _ []byte) error { return t.refuse(name) }
 func (t watched) Delete(names ...string) error        { return t.refuse(names...) }
 
 func (w *world) rehearse() {
-	if _, err := w.runErrand(watched{target{w}}, wire.Errand{Kind: wire.PlanErrand, Stream: w.Uint64() | 1, Rehearsal: true}); err == nil {
+	if _, err := w.runTask(watched{target{w}}, wire.Task{Kind: wire.PlanTask, Stream: w.Uint64() | 1, Rehearsal: true}); err == nil {
 		w.count(rehearsed)
 	}
 }

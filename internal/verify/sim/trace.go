@@ -118,7 +118,7 @@ func (l logWatcher) Handle(_ context.Context, r slog.Record) error {
 	case r.Message == "has a new roster":
 		w.rosterLogged(l.machine, attrs)
 	case r.Message == "making a replica", r.Message == "deleting a replica that has moved away":
-		w.seatLogged(l.machine, r.Message == "making a replica", attrs)
+		w.replicaLogged(l.machine, r.Message == "making a replica", attrs)
 	case r.Message == "split":
 		w.split(l.machine, attrs)
 	case r.Message == "installing a snapshot":

@@ -63,8 +63,8 @@ func (w *world) springOnReply(from *machine, kind wire.Kind, reply []byte) {
 	var resp wire.Response
 	switch {
 	case kind != wire.DataFrame || len(w.traps)+len(w.births) == 0 || codec.Decode(reply, &resp) != nil:
-	case resp.Heir != 0:
-		w.count(heirFollowed)
+	case resp.SplitChild != 0:
+		w.count(splitFollowed)
 	case resp.Settled && resp.Err == nil:
 		w.spring(writeAcknowledged, from)
 	}

@@ -14,8 +14,8 @@ import (
 // A node has a replica of each group that the map lists it for, and of each whose
 // roster has it. It deletes one only when neither does.
 
-// takeSeats opens the replicas that a view puts here, and tells each what it says.
-func (n *Node) takeSeats(view *wire.View) error {
+// openReplicas opens the replicas that a view puts here, and tells each what it says.
+func (n *Node) openReplicas(view *wire.View) error {
 	for info := range view.Map.Groups {
 		if n.group(info.ID) == nil && info.Holds(n.cfg.ID) && !n.awaitsBirth(info) {
 			n.cfg.Logger.Info("making a replica", "group", info.ID, "map", view.Map.Version)
@@ -31,7 +31,7 @@ func (n *Node) takeSeats(view *wire.View) error {
 			}
 		}
 	}
-	return n.openHeirs()
+	return n.openChildren()
 }
 
 // openStored opens the replicas on the disk, even those that the map has yet to
@@ -82,8 +82,8 @@ func (g *group) move() *wire.Relocation {
 	return g.listed.Move
 }
 
-// vacateSeats deletes one replica that has moved away, if there is one.
-func (n *Node) vacateSeats(now time.Duration) {
+// dropReplicas deletes one replica that has moved away, if there is one.
+func (n *Node) dropReplicas(now time.Duration) {
 	if i := slices.IndexFunc(n.groups, (*group).movedAway); i >= 0 && n.err == nil {
 		n.stop(n.groups[i].destroy(now))
 		n.followRanges()

@@ -21,9 +21,9 @@ func (d *detour) around(shard *group, place memory.Hash) *group {
 	return shard
 }
 
-// followHeir sends the call on at once, and has the map fetched at leisure.
-func (j *dataJob) followHeir(c *Call, f flight, heir wire.GroupID) {
-	d := &detour{place: c.place, from: f.group.id, to: &group{id: heir, nodes: f.group.nodes, addresses: f.group.addresses}}
+// followSplit sends the call on at once, and has the map fetched at leisure.
+func (j *dataJob) followSplit(c *Call, f flight, splitChild wire.GroupID) {
+	d := &detour{place: c.place, from: f.group.id, to: &group{id: splitChild, nodes: f.group.nodes, addresses: f.group.addresses}}
 	if j.detour != nil && j.detour.to == f.group {
 		d.from = j.detour.from
 	}

@@ -13,7 +13,7 @@ func TestCallFollowsASplitThatNoMapShows(t *testing.T) {
 	w.data = func(a attempt) outcome {
 		switch {
 		case a.Shard == 1 && a.address == "n1":
-			return outcome{reply: &wire.Response{Err: memory.Errorf(wire.Misrouted, "scripted"), Heir: 2}}
+			return outcome{reply: &wire.Response{Err: memory.Errorf(wire.Misrouted, "scripted"), SplitChild: 2}}
 		case a.Shard == 1:
 			return redirect(1)
 		case a.address != "n3":

@@ -9,9 +9,9 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// A Spread is an erase of a key or a namespace, as it reaches the rows that were
+// A Cascade is an erase of a key or a namespace, as it reaches the rows that were
 // derived from what it covers. It lasts until those are deleted.
-type Spread struct {
+type Cascade struct {
 	Epoch uint64        // that the erase made
 	Scope memory.Source // a key's origin or, without a key, the namespace
 	At    Moment
@@ -21,7 +21,7 @@ type Spread struct {
 }
 
 // Code is the binary form.
-func (s *Spread) Code(c *codec.Coder) {
+func (s *Cascade) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Epoch)
 	s.Scope.Code(c)
 	s.At.Code(c)
@@ -32,16 +32,16 @@ func (s *Spread) Code(c *codec.Coder) {
 // CoverDerived hides every row so far that has an ancestor in the scope. The erase
 // must have been recorded.
 func (s *State) CoverDerived(scope memory.Source, at Moment) {
-	s.Spreads = append(s.Spreads, Spread{s.Epoch, scope, at, s.Revision, s.ErasedRevision})
+	s.Cascades = append(s.Cascades, Cascade{s.Epoch, scope, at, s.Revision, s.ErasedRevision})
 }
 
-// Toll returns how many derived records have been deleted for the erase that made an epoch.
-func Toll(r kv.Reader, place memory.Hash, epoch uint64) uint64 {
-	toll, _ := binary.Uvarint(r.Get(layout.CascadeCount(place, epoch)))
-	return toll
+// DerivedCount returns how many derived records have been deleted for the erase that made an epoch.
+func DerivedCount(r kv.Reader, place memory.Hash, epoch uint64) uint64 {
+	derivedCount, _ := binary.Uvarint(r.Get(layout.CascadeCount(place, epoch)))
+	return derivedCount
 }
 
-// AddToToll counts one more.
-func AddToToll(b kv.Batch, place memory.Hash, epoch uint64) {
-	b.Set(layout.CascadeCount(place, epoch), binary.AppendUvarint(nil, Toll(b, place, epoch)+1))
+// CountDerived counts one more.
+func CountDerived(b kv.Batch, place memory.Hash, epoch uint64) {
+	b.Set(layout.CascadeCount(place, epoch), binary.AppendUvarint(nil, DerivedCount(b, place, epoch)+1))
 }

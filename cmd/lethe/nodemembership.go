@@ -34,8 +34,8 @@ func (f repairFlags) check() error {
 	return nil
 }
 
-// takeSeat returns this node, and for one that has joined also the other members.
-func (r *NodeRunCmd) takeSeat(ctx context.Context, logger *slog.Logger) (self wire.Member, contacts []wire.Member, err error) {
+// membership returns this node, and for one that has joined also the other members.
+func (r *NodeRunCmd) membership(ctx context.Context, logger *slog.Logger) (self wire.Member, contacts []wire.Member, err error) {
 	flags := r.Joining
 	if len(flags.Join) == 0 {
 		self, err = r.founder()
@@ -50,7 +50,7 @@ func (r *NodeRunCmd) takeSeat(ctx context.Context, logger *slog.Logger) (self wi
 	case host == "" || port == 0 || net.ParseIP(host).IsUnspecified():
 		return self, nil, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
 	}
-	seat, err := join.Take(ctx, join.Config{
+	membership, err := join.Take(ctx, join.Config{
 		Dir: r.Dir, Cluster: client.Options{Nodes: flags.Join, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
 		Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger,
 	})
@@ -60,8 +60,8 @@ func (r *NodeRunCmd) takeSeat(ctx context.Context, logger *slog.Logger) (self wi
 	if err != nil {
 		return self, nil, err
 	}
-	self.ID = seat.ID
-	return self, seat.Contacts, nil
+	self.ID = membership.ID
+	return self, membership.Contacts, nil
 }
 
 func (r *NodeRunCmd) founder() (wire.Member, error) {

@@ -12,42 +12,42 @@ import (
 // targetRetry is the rest after a failure at the backup target.
 const targetRetry = 500 * time.Millisecond
 
-// A runner does one errand at a time for the control group's leader.
+// A runner does one task at a time for the control group's leader.
 type runner struct {
 	busy   bool
-	last   wire.ErrandKind
+	last   wire.TaskKind
 	nextAt time.Duration // for another of that kind
 }
 
-// runErrands does the control group's work at the backup target. The pulse has a
-// runner of its own, since other errands can take long.
-func (c *controlGroup) runErrands(now time.Duration) {
-	c.run(&c.errands, c.state.Errand, 2*targetRetry, now)
+// runTasks does the control group's work at the backup target. The pulse has a
+// runner of its own, since other tasks can take long.
+func (c *controlGroup) runTasks(now time.Duration) {
+	c.run(&c.tasks, c.state.Task, 2*targetRetry, now)
 	c.run(&c.pulses, c.state.Pulse, backup.PulseEvery, now)
 }
 
-func (c *controlGroup) run(r *runner, next func() *wire.Errand, every, now time.Duration) {
+func (c *controlGroup) run(r *runner, next func() *wire.Task, every, now time.Duration) {
 	if r.busy {
 		return
 	}
-	errand, present := next(), c.node.clock.Present(now)
-	if errand == nil || present == 0 || errand.Kind == r.last && now < r.nextAt {
+	task, present := next(), c.node.clock.Present(now)
+	if task == nil || present == 0 || task.Kind == r.last && now < r.nextAt {
 		return
 	}
-	r.busy, r.last = true, errand.Kind
-	var result wire.ErrandResult
+	r.busy, r.last = true, task.Kind
+	var result wire.TaskResult
 	nonce := c.node.nonce()
-	c.node.atTarget(errand.Target.Location, func(b backup.Bucket) (err error) {
-		result, err = backup.Run(b, errand, present, nonce)
+	c.node.atTarget(task.Target.Location, func(b backup.Bucket) (err error) {
+		result, err = backup.Run(b, task, present, nonce)
 		return err
 	}, func(err error, now time.Duration) {
-		r.busy, r.nextAt, result.Errand = false, now+every, *errand
+		r.busy, r.nextAt, result.Task = false, now+every, *task
 		if err != nil {
 			result.Problem = err.Error()
 		}
-		if !errors.Is(err, backup.ErrTooSoon) && c.replica.Leading() && c.state.ErrandNews(&result) {
+		if !errors.Is(err, backup.ErrTooSoon) && c.replica.Leading() && c.state.TaskNews(&result) {
 			result.Plan = c.state.SealPlan(result.Plan)
-			c.next.Errands, c.urgent = append(c.next.Errands, result), true
+			c.next.Tasks, c.urgent = append(c.next.Tasks, result), true
 			c.submit(now)
 		}
 	})

@@ -26,23 +26,23 @@ type pulse struct {
 	Waiting []wire.Policy `json:"waiting"`
 }
 
-// ErrTooSoon means that an errand has not failed, and should be run again.
+// ErrTooSoon means that a task has not failed, and should be run again.
 var ErrTooSoon = errors.New("the cluster that uses the target may still be running")
 
-// Run does an errand at the given present. All are safe to repeat, and to finish
+// Run does a task at the given present. All are safe to repeat, and to finish
 // at any later time. The nonce is random.
-func Run(b Bucket, e *wire.Errand, present memory.Time, nonce uint64) (result wire.ErrandResult, err error) {
+func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire.TaskResult, err error) {
 	switch e.Kind {
-	case wire.ListenErrand:
+	case wire.ListenTask:
 		return result, listen(b, e, present)
-	case wire.PlanErrand:
+	case wire.PlanTask:
 		result.Plan, result.Kept, err = planRestore(b, e, present)
 		return result, err
-	case wire.ReleaseErrand:
+	case wire.ReleaseTask:
 		return result, release(b, e.Stream)
-	case wire.OwnErrand:
+	case wire.OwnTask:
 		return result, own(b, e, present)
-	case wire.VacateErrand:
+	case wire.VacateTask:
 		return result, vacate(b, e)
 	default:
 	}
@@ -50,16 +50,16 @@ func Run(b Bucket, e *wire.Errand, present memory.Time, nonce uint64) (result wi
 		return result, err
 	}
 	switch e.Kind {
-	case wire.SealErrand:
+	case wire.SealTask:
 		return result, seal(b, e, nonce)
-	case wire.PruneErrand:
+	case wire.PruneTask:
 		return result, prune(b, e.Stream, e.Backup)
 	default:
 		return result, putJSON(b, pulseName, pulse{present, e.Target, e.Waiting})
 	}
 }
 
-func own(b Bucket, e *wire.Errand, present memory.Time) error {
+func own(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
@@ -73,7 +73,7 @@ func own(b Bucket, e *wire.Errand, present memory.Time) error {
 
 // listen takes no claim, so a restore that it refuses has none to give back. An old
 // pulse tells nothing: the target may have only just come back.
-func listen(b Bucket, e *wire.Errand, present memory.Time) error {
+func listen(b Bucket, e *wire.Task, present memory.Time) error {
 	last, err := getOne[pulse](b, pulseName)
 	switch {
 	case err != nil && !unusable(err):
@@ -93,7 +93,7 @@ func listen(b Bucket, e *wire.Errand, present memory.Time) error {
 	return b.Check()
 }
 
-func planRestore(b Bucket, e *wire.Errand, present memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
+func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
 	if e.Obstacle != nil {
 		return nil, nil, e.Obstacle
 	}
@@ -140,7 +140,7 @@ func release(b Bucket, stream uint64) error {
 }
 
 // seal also shows that this node finds what the others wrote.
-func seal(b Bucket, e *wire.Errand, nonce uint64) error {
+func seal(b Bucket, e *wire.Task, nonce uint64) error {
 	if err := checkCover(e.Parts); err != nil {
 		return err
 	}
@@ -228,7 +228,7 @@ func deleteStreams(b Bucket, streams []uint64) error {
 
 // vacate deletes the backups too: with no more evidence to come, they could never
 // be restored. The lineage stays, to turn away what its former streams have on the way.
-func vacate(b Bucket, e *wire.Errand) error {
+func vacate(b Bucket, e *wire.Task) error {
 	l, err := readLineage(b)
 	switch {
 	case err != nil:

@@ -13,7 +13,7 @@ import (
 )
 
 // The rows expire just after a sweep's turn, so the next is 4 s away.
-func TestPileOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
+func TestRunOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.do(put("kept", time.Hour))
 	const turn = memory.Time(4_000_000)
@@ -29,7 +29,7 @@ func TestPileOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
 
 	list, answered := wire.Op{Kind: wire.List, Limit: 20}, false
 	if leader.node.Handle(leader.request(list), func([]byte) { answered = true }); answered {
-		t.Error("the list stepped over the pile on its connection's goroutine")
+		t.Error("the list stepped over the run of dead rows on its connection's goroutine")
 	}
 	if result := c.do(list); result.Records.Len() != 2 || !answered {
 		t.Errorf("a list finds %d records, want 2", result.Records.Len())
@@ -46,7 +46,7 @@ func TestPileOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
 	}
 }
 
-func TestPileIsCrossedOnce(t *testing.T) {
+func TestDeadRunIsCrossedOnce(t *testing.T) {
 	c := newCluster(t, 1)
 	leader := c.awaitLead()
 	for i := range 1500 {
@@ -58,7 +58,7 @@ func TestPileIsCrossedOnce(t *testing.T) {
 	c.now += time.Minute
 	c.do(put("newest", time.Hour))
 
-	// The second list is sent before the sweeper can know of the pile.
+	// The second list is sent before the sweeper can know of the run of dead rows.
 	list, counts := wire.Op{Kind: wire.List, Limit: 20}, []int{}
 	count := func(frame []byte) {
 		var resp wire.Response

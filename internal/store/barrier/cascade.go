@@ -1,0 +1,96 @@
+package barrier
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+)
+
+// maxOwnCascade bounds the derived rows that one entry deletes, however many erases it has.
+const maxOwnCascade = 1024
+
+// EraseDerived hides the rows that have an ancestor in a scope: the origin of a
+// key or, without a key, a namespace. RecordErase comes first.
+//
+// It deletes the first of them itself, and more if the sweeper is behind. As a rule
+// those are all, and then reads have nothing more to check.
+func (o *Owner) EraseDerived(scope memory.Source, at erase.Moment) {
+	waiting, rows := len(o.state.Cascades), firstOwnSweep
+	if waiting >= freePending {
+		rows = maxOwnCascade
+	}
+	o.state.CoverDerived(scope, at)
+	if o.Allow(min(rows, maxOwnCascade-o.Worked())); o.sweepCascade(&o.state.Cascades[waiting]) {
+		o.state.Cascades = o.state.Cascades[:waiting]
+	}
+	o.enlist()
+}
+
+func (o *Owner) sweepCascade(cascade *erase.Cascade) (done bool) {
+	cascade.Unswept = o.Visit(o.descendants(cascade), func(row *Row) {
+		// To judge every derived row would cost as much again for each other cascade.
+		if cascade.At.Exact && !o.Names.hasAncestorIn(cascade.At, cascade.Scope, row, o.lineage(row)) {
+			o.Skip()
+			return
+		}
+		if _, alive := o.Reap(row); alive {
+			o.Skip()
+		}
+	})
+	return cascade.Unswept == 0
+}
+
+// descendants yields the rows that a cascade may cover and has yet to look at.
+func (o *Owner) descendants(cascade *erase.Cascade) iter.Seq[*Row] {
+	var ancestor memory.Source
+	if cascade.Scope.Key != "" {
+		ancestor = cascade.Scope
+	}
+	return func(yield func(*Row) bool) {
+		if cascade.Unswept <= cascade.Above {
+			return
+		}
+		for key := range o.reader.Scan(kv.Span{Start: o.descendantKey(ancestor, cascade.Unswept), End: o.descendantKey(ancestor, cascade.Above)}) {
+			if row := o.indexed(layout.RevisionIn(key)); row == nil || !yield(row) {
+				return
+			}
+		}
+	}
+}
+
+// hasAncestorIn reports whether a derived row's lineage meets a cascade's scope.
+func (n *Names) hasAncestorIn(at erase.Moment, scope memory.Source, row *Row, lineage Lineage) bool {
+	if scope.Key != "" {
+		return lineage.has(scope)
+	}
+	return slices.ContainsFunc(lineage.Ancestors, func(origin memory.Source) bool {
+		name, _ := n.at(at).Current(row.name.Owner, origin)
+		return n.covers(at, scope.Namespace, name)
+	})
+}
+
+// countDerived counts a derived row that is being deleted, for the erase that it went
+// with: if it was alive until then, and that erase did not cover it by its own name.
+func (o *Owner) countDerived(row *Row) {
+	cascade := o.erasedWithSource(row)
+	if cascade == nil || row.revision <= cascade.Above || o.deadline(row) <= cascade.At.Time {
+		return
+	}
+	byName := func(p erase.Pending) bool { return p.At.Time <= cascade.At.Time && o.covers(&p, row) }
+	byPolicy := func(p endedPolicy) bool { return p.deadline(row) <= cascade.At.Time && p.hid(row) }
+	ownName := erase.Pending{Namespace: cascade.Scope.Namespace, At: cascade.At}
+	if cascade.Scope.Key == "" && byName(ownName) || slices.ContainsFunc(o.state.Pending, byName) || slices.ContainsFunc(o.ended, byPolicy) {
+		return
+	}
+	erase.CountDerived(o.batch, o.place, cascade.Epoch)
+}
+
+// DerivedCount returns how many derived records went with the erase that made an epoch,
+// and whether they have all been counted.
+func (o *Owner) DerivedCount(epoch uint64) (derivedCount uint64, final bool) {
+	return erase.DerivedCount(o.reader, o.place, epoch), !slices.ContainsFunc(o.state.Cascades, func(s erase.Cascade) bool { return s.Epoch == epoch })
+}
