@@ -13,7 +13,7 @@ import (
 
 // Elapsed returns the time since some fixed point. It never goes back, and unlike
 // Go's monotonic clock it keeps counting while the machine is suspended.
-func Elapsed() time.Duration { return read(elapsedClock) }
+func Elapsed() time.Duration { return elapsed.now() }
 
 // Wall returns this machine's idea of the present, which may be wrong.
 func Wall() memory.Time { return memory.TimeOf(time.Now()) }
