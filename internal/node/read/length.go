@@ -22,8 +22,11 @@ const (
 	huge
 )
 
+// shortRecords leave room for all the reads of a turn in one batch, which would
+// spend more on the way to a lane than in it.
+const shortRecords = 256
+
 func (req *Request) likelyLength() length {
-	const shortRecords = 100
 	records := 0
 	for i := range req.Ops {
 		op := &req.Ops[i]

@@ -2,10 +2,12 @@ package read
 
 import (
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A treadmill is a host, and a store whose every key takes it 10 µs.
@@ -60,5 +62,16 @@ func TestAHugeReadMakesWayForLongOnes(t *testing.T) {
 	})
 	if !whole || n.lanes[long].running+n.lanes[huge].running != 0 {
 		t.Error("a huge read with a free lane was cut short, or kept its lane")
+	}
+}
+
+func TestATurnsReadsInOneBatchAreShort(t *testing.T) {
+	lists, gets := slices.Repeat([]wire.Op{{Kind: wire.List, Limit: 20}}, 6), slices.Repeat([]wire.Op{{Kind: wire.Get}}, 3)
+	req := Request{Request: wire.Request{Ops: slices.Concat(lists, gets)}}
+	if req.likelyLength() != short {
+		t.Error("six lists of 20 and three gets take a lane")
+	}
+	if req.Ops[0].Limit = wire.MaxLimit; req.likelyLength() != long {
+		t.Error("the longest list takes no lane")
 	}
 }
