@@ -31,29 +31,31 @@ var (
 // Handle takes a frame from a client or a peer, and keeps it. It calls reply at
 // most once, from any goroutine, and never for a peer's frame. Reply must not
 // keep its argument.
-func (n *Node) Handle(frame []byte, reply func(frame []byte)) { n.HandleAs(access.Plain, frame, reply) }
+func (n *Node) Handle(frame []byte, reply func(frame []byte)) {
+	n.HandleAs(access.Plain, frame, wire.ReplyFunc(reply))
+}
 
-// HandleAs is Handle for a connection that may have TLS.
-func (n *Node) HandleAs(standing access.Standing, frame []byte, reply func(frame []byte)) {
+// HandleAs is Handle for a connection that may have TLS, and may share its goroutine.
+func (n *Node) HandleAs(standing access.Standing, frame []byte, exchange wire.Exchange) {
 	credential, frame := wire.Unkeyed(frame)
 	if len(frame) == 0 {
 		return
 	}
 	switch body := frame[1:]; wire.Kind(frame[0]) {
 	case wire.DataFrame:
-		n.handleRequest(n.identify(standing, credential), body, reply)
+		n.handleRequest(n.identify(standing, credential), body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
 			n.post(func(now time.Duration) { n.receive(mail, now) })
 		}
 	case wire.MapFrame:
-		handleJSON(n, n.identify(standing, credential), body, reply, n.answerMap)
+		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerMap)
 	case wire.ControlFrame:
-		handleJSON(n, n.identify(standing, credential), body, reply, n.answerCall)
+		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerCall)
 	case wire.NodeFrame:
-		handleJSON(n, n.identify(standing, credential), body, reply, n.answerNodeCall)
+		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerNodeCall)
 	default:
-		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "unknown kind of frame %d", frame[0])))
+		exchange.Later()(jsonRefusal(memory.Errorf(memory.InvalidRequest, "unknown kind of frame %d", frame[0])))
 	}
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -15,7 +16,8 @@ type request struct {
 	read.Request
 	body     []byte
 	shard    *shardGroup
-	reply    func([]byte)
+	exchange wire.Exchange // until it is held
+	reply    func([]byte)  // from then on
 	observer Observer
 	needs    memory.Version // the first store version that can read it
 	held     bool           // it counts toward the node's load
@@ -26,10 +28,27 @@ var (
 	errNoReplica   = memory.Errorf(wire.Misrouted, "the node has no replica of this shard")
 )
 
-func (n *Node) handleRequest(from sender, body []byte, reply func([]byte)) {
-	req := &request{body: body, reply: reply, observer: n.cfg.Observer}
+// spareRequests were answered where they arrived, so nothing refers to them.
+var spareRequests = sync.Pool{New: func() any { return new(request) }}
+
+func (n *Node) handleRequest(from sender, body []byte, exchange wire.Exchange) {
+	req := spareRequests.Get().(*request)
+	req.body, req.exchange, req.observer = body, exchange, n.cfg.Observer
 	req.Node, req.Arrived = req, n.host.Elapsed()
 	req.Present = n.clock.Present(req.Arrived)
+	if n.route(from, req); req.exchange != nil && cap(req.Ops) <= spareOps {
+		ops := req.Ops
+		clear(ops)
+		*req = request{}
+		req.Ops = ops[:0]
+		spareRequests.Put(req)
+	}
+}
+
+// spareOps is the most room for operations that a spare request keeps.
+const spareOps = 16
+
+func (n *Node) route(from sender, req *request) {
 	if err := from.admit(req, n.cfg.StoreVersion); err != nil {
 		req.refuse(err)
 		return
@@ -85,7 +104,11 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 func (req *request) answer(resp *wire.Response) {
 	resp.Now = req.Present
 	req.observe(resp.Err)
-	resp.Send(req.reply)
+	if req.exchange != nil {
+		req.exchange.Respond(resp)
+	} else {
+		resp.Send(req.reply)
+	}
 }
 
 func (req *request) refuse(err *memory.Error) { req.answer(wire.Refusal(err)) }
@@ -93,7 +116,9 @@ func (req *request) refuse(err *memory.Error) { req.answer(wire.Refusal(err)) }
 // hold counts a request that will be answered later, or refuses it.
 func (n *Node) hold(req *request) bool {
 	if !req.held {
-		if req.reply, req.held = n.load.admitFor(req.Owner, len(req.body), req.reply); !req.held {
+		reply := req.exchange.Later()
+		req.exchange = nil
+		if req.reply, req.held = n.load.admitFor(req.Owner, len(req.body), reply); !req.held {
 			req.refuse(errOverloaded)
 		}
 	}

@@ -65,14 +65,30 @@ var buffers = sync.Pool{New: func() any { return new(buffer) }}
 // Send lends the response's binary form to send, and uses the response up.
 func (r *Response) Send(send func(frame []byte)) {
 	frame := buffers.Get().(*buffer)
-	send(codec.Append(slices.Grow(frame[:0], 64*len(r.Results)+r.RecordBytes()), r))
+	send(r.AppendTo(slices.Grow(frame[:0], r.Size())))
 	buffers.Put(frame)
+}
+
+// AppendTo appends the response's binary form to buf, and uses the response up.
+func (r *Response) AppendTo(buf []byte) []byte {
+	buf = codec.Append(buf, r)
 	for i := range r.Results {
 		if records := &r.Results[i].Records; cap(records.packed) == len(buffer{}) {
 			buffers.Put((*buffer)(records.packed[:len(buffer{})]))
 			*records = Records{}
 		}
 	}
+	return buf
+}
+
+// Size is about that of the binary form.
+func (r *Response) Size() int {
+	size := 128
+	for i := range r.Results {
+		result := &r.Results[i]
+		size += 32 + result.Records.Size() + len(result.Cursor) + len(result.Report) + 8*(len(result.Ranked)+len(result.Scores))
+	}
+	return size
 }
 
 // RecordBytes is the size of the records in all results.

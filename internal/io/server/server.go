@@ -89,7 +89,7 @@ func serve(ctx context.Context, cfg Config) error {
 		}
 		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Handler {
 			standing := certs.StandingOf(state)
-			return m.describing(func(frame []byte, reply func([]byte)) { n.HandleAs(standing, frame, reply) })
+			return m.describing(func(frame []byte, reply func([]byte)) { n.HandleAs(standing, frame, wire.ReplyFunc(reply)) })
 		})
 		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
 		if err = m.loop(ctx, n); err == nil {

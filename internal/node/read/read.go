@@ -43,6 +43,8 @@ type Node interface {
 	Refuse(*memory.Error)
 	// Hold counts a request that will be answered later, or refuses it.
 	Hold() bool
+	// StepAside comes before a read that may wait for the disk, with no lock held.
+	StepAside()
 	// AdvanceTime calls then once the shard's logged time has reached the request's
 	// present, or sends the request on to another leader.
 	AdvanceTime(then func())
@@ -170,6 +172,7 @@ func (s *Shard) readStore(t *try) shard.Found {
 	keepSketches := s.lendSketches(req, hinted)
 	s.mu.RUnlock()
 
+	req.Node.StepAside()
 	began := host.Elapsed()
 	if p != nil {
 		p.Reader, hinted.Reader = snapshot, p

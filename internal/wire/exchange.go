@@ -1,0 +1,26 @@
+package wire
+
+// An Exchange is the way back to the sender of the frame that is being handled. It may
+// be used only by the handler's goroutine, and until the handler returns. The frame gets
+// at most one reply, by Respond or by Later.
+type Exchange interface {
+	// Respond replies now, and uses the response up.
+	Respond(*Response)
+	// Later returns a function that replies at any time and from any goroutine. That
+	// copies its argument, and never blocks.
+	Later() (reply func(frame []byte))
+	// StepAside comes before work that may wait for the disk, so that other senders do not.
+	StepAside()
+}
+
+// A ReplyFunc is an Exchange whose sender has a goroutine to itself.
+type ReplyFunc func(frame []byte)
+
+// Respond implements Exchange.
+func (f ReplyFunc) Respond(r *Response) { r.Send(f) }
+
+// Later implements Exchange.
+func (f ReplyFunc) Later() func(frame []byte) { return f }
+
+// StepAside implements Exchange.
+func (ReplyFunc) StepAside() {}
