@@ -46,7 +46,7 @@ func TestRenewalsWithLongNamesLeaveTheControlGroupWorking(t *testing.T) {
 // Store version 2 could log a command that no frame carries. After a power loss
 // no replica may vote for a shorter log than that one.
 func TestAControlGroupThatLoggedTooLargeAnEntryRecovers(t *testing.T) {
-	for _, size := range []int{wire.MaxFrameBytes + 1, wire.MaxFrameBytes, wire.MaxFrameBytes - 20} {
+	for _, size := range []int{wire.MaxMailBytes + 1, wire.MaxFrameBytes + 1, wire.MaxFrameBytes, wire.MaxFrameBytes - 20} {
 		t.Run(strconv.Itoa(size), func(t *testing.T) { testRecoveryFromAnEntryOf(t, size) })
 	}
 }

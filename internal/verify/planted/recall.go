@@ -12,7 +12,7 @@ var recallBugs = []bug{
 				"func (o *Owner) Unjudged(row *Row) Live { return Live{o, row, row.deadline} }\n// Judge returns"},
 			{"store/shard/search.go",
 				"for h := range s.hits() {\n\t\t\tif !h.Header()",
-				"for row := range s.owner.Rows(s.names().Reach(s.scope, false), s.from) {\nh := s.owner.Unjudged(row); if !h.Header()"},
+				"for row := range s.owner.Rows(s.names().Reach(s.scope, false), s.walk.next) {\nh := s.owner.Unjudged(row); if !h.Header()"},
 		},
 		test: test{"store/shard", "TestDeadRecordsSwayNoScore"},
 	},
