@@ -23,6 +23,7 @@ const closeTimeout = 2 * time.Second
 type link struct {
 	session *session.Session
 	pool    *transport.Pool
+	waiters sync.Pool // of the pool's
 	alarm   *time.Timer
 	slots   slots
 	gateway *gateway // nil unless the nodes were found through one
@@ -61,7 +62,7 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 	}
 
 	l.pool, l.alarm = transport.NewPool(), time.NewTimer(0)
-	l.pool.TLS = bundle.ToNodes()
+	l.pool.TLS, l.waiters.New = bundle.ToNodes(), func() any { return l.pool.NewWaiter() }
 	l.session = session.New(session.Config{
 		Key:      key,
 		Seeds:    options.Nodes,
@@ -111,28 +112,11 @@ func (l *link) close() {
 	})
 }
 
-// A waiter is what a goroutine sleeps on during a call. A wake left over from an
-// earlier call costs only a needless Poll, so waiters can be reused.
-type waiter struct {
-	woken chan struct{}
-	wake  func()
-}
-
-var waiters = sync.Pool{New: func() any {
-	woken := make(chan struct{}, 1)
-	return &waiter{woken, func() {
-		select {
-		case woken <- struct{}{}:
-		default:
-		}
-	}}
-}}
-
 // await runs a call on this goroutine until it, or the context, ends.
 func (l *link) await(ctx context.Context, start func(wake func()) *session.Call) error {
-	w := waiters.Get().(*waiter)
-	defer waiters.Put(w)
-	call := start(w.wake)
+	w := l.waiters.Get().(*transport.Waiter)
+	defer l.waiters.Put(w)
+	call := start(w.Wake).Through(w)
 	if call.Changes() {
 		if request, ok := arrival.From(ctx); ok {
 			call.Relayed(request.Start(), request.NotAfter)
@@ -140,12 +124,10 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 	}
 	for ctx.Err() == nil {
 		if call.Poll() {
+			w.Leave()
 			return l.outcome(call)
 		}
-		select {
-		case <-w.woken:
-		case <-ctx.Done():
-		}
+		w.Wait(ctx)
 	}
 	if call.Abort(); call.Err() == nil {
 		return nil

@@ -58,6 +58,7 @@ type flight struct {
 type Call struct {
 	mailbox
 	session *Session
+	sender  Sender
 	job     job
 	key     *wire.Credential
 	ownCall bool
@@ -89,7 +90,13 @@ type Call struct {
 }
 
 func (s *Session) newCall(j job, wake func()) Call {
-	return Call{mailbox: mailbox{wake: wake}, session: s, job: j, key: s.config.Key, budget: s.config.Timeout, resend: firstResend}
+	return Call{mailbox: mailbox{wake: wake}, session: s, sender: s.host, job: j, key: s.config.Key, budget: s.config.Timeout, resend: firstResend}
+}
+
+// Through has the call's attempts sent by another than the Host. It must come before the first Poll.
+func (c *Call) Through(sender Sender) *Call {
+	c.sender = sender
+	return c
 }
 
 // Poll takes the call as far as it can go, and reports whether it has ended. If
@@ -189,7 +196,7 @@ func (c *Call) attempt() {
 	c.flights = append(c.flights, flight{attempt, g, address, c.now, c.now + resend})
 	c.tried = append(c.tried, address)
 	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
-	c.session.host.Send(address, frame, func(reply []byte, err error) {
+	c.sender.Send(address, frame, func(reply []byte, err error) {
 		c.session.deliver(c, arrival{attempt, reply, err})
 	})
 }

@@ -34,13 +34,18 @@ type Host interface {
 	// Elapsed is monotonic and counts pauses.
 	Elapsed() time.Duration
 	Random(b []byte)
-	// Send delivers the frame at most once, without blocking, and calls done at
-	// most once. The error is wire.ErrNotSent only if the frame will never arrive.
-	Send(address string, frame []byte, done func(reply []byte, err error))
+	Sender
 	// Alarm asks for Tick after a delay, in place of any earlier request. It must
 	// not call the Session itself. A host that ticks every few milliseconds may
 	// ignore it.
 	Alarm(after time.Duration)
+}
+
+// A Sender is a way to the nodes.
+type Sender interface {
+	// Send delivers the frame at most once, without blocking, and calls done at
+	// most once. The error is wire.ErrNotSent only if the frame will never arrive.
+	Send(address string, frame []byte, done func(reply []byte, err error))
 }
 
 // DefaultTimeout is how long a call keeps trying.

@@ -8,123 +8,168 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
-// maxPendingCalls bounds the calls that wait on one connection.
-const maxPendingCalls = 1 << 16
+const (
+	// maxPendingCalls bounds the calls that wait on one connection.
+	maxPendingCalls = 1 << 16
+	// A connection that no one has read for so long is checked before it is used.
+	checkAfter = 100 * time.Microsecond
+)
 
 var (
 	errIdle       = errors.New("the connection was idle")
+	errStale      = errors.New("the connection had been closed")
 	errUnanswered = errors.New("the call was never answered")
 )
 
 // A conn is one outgoing connection. It takes frames from before it is dialled.
+//
+// One goroutine at a time writes it, and one reads it. A sender takes either role if
+// it is free, and passes what it cannot finish to the connection's own goroutines.
 type conn struct {
-	out      *outbox
-	gatherer *gatherer
-	dialled  bool // belongs to the goroutine in run
+	company                *company
+	end                    context.CancelCauseFunc
+	wakeWriter, wakeReader chan struct{} // pass a role on
 
-	mu       sync.Mutex
-	pending  map[uint64]func([]byte, error)
-	lastCall uint64
-	failure  error // once it has ended
-	used     bool  // since the last look for idleness
+	// Set by the dial, which has both roles until then.
+	socket  *eagerSocket
+	stream  net.Conn    // the socket, or TLS on it
+	replies replyParser // belongs to the reader
+
+	mu               sync.Mutex
+	writing, reading bool          // the role is taken
+	unreadSince      time.Duration // while no one reads
+	mailed           bool          // so it is always read, to notice its end before a frame is lost
+	queued           *[]byte       // from buffers, or nil
+	pending          map[uint64]func([]byte, error)
+	lastCall         uint64
+	written          uint64 // no call above it has left
+	failure          error  // once it has ended
+	used             bool   // since the last look for idleness
 }
 
-func newConn(g *gatherer) *conn {
-	return &conn{out: newOutbox(), gatherer: g, pending: map[uint64]func([]byte, error){}}
+func newConn(company *company, end context.CancelCauseFunc) *conn {
+	return &conn{
+		company: company, end: end, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
+		writing: true, reading: true, pending: map[uint64]func([]byte, error){},
+	}
 }
 
-// send queues a call, or a one-way frame if done is nil.
-func (c *conn) send(frame []byte, done func([]byte, error)) error {
+// send sends a call, or a one-way frame if done is nil. The waiter may be nil.
+func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if c.failure != nil {
-		return c.failure
+	if err := c.queue(frame, done); err != nil {
+		c.mu.Unlock()
+		return err
+	}
+	write, read, overlaps := !c.writing, !c.reading, len(c.pending) > 1
+	c.writing, c.reading = true, true
+	c.mu.Unlock()
+
+	if read && !w.adopt(c) {
+		c.wakeReader <- struct{}{}
+	}
+	if write {
+		c.flush(done != nil && (overlaps || c.company.likely()))
+	}
+	return nil
+}
+
+// queue needs the lock.
+func (c *conn) queue(frame []byte, done func([]byte, error)) error {
+	if c.failure == nil && !c.reading && host.Elapsed()-c.unreadSince > checkAfter && !c.socket.silent() {
+		c.failure = errStale
+		c.end(errStale)
 	}
 	call := uint64(oneWay)
 	if done != nil {
-		if len(c.pending) >= maxPendingCalls {
-			return errQueueFull
-		}
-		c.lastCall++
-		call = c.lastCall
+		call = c.lastCall + 1
 	}
-	first, err := c.out.add(call, frame, nil)
-	if err != nil {
-		return err
+	switch {
+	case c.failure != nil:
+		return c.failure
+	case len(frame) > frameLimit(call):
+		return wire.ErrFrameTooLarge
+	case c.queuedBytes()+len(frame) > maxQueuedBytes, done != nil && len(c.pending) >= maxPendingCalls:
+		return errQueueFull
+	case done != nil:
+		c.lastCall, c.pending[call] = call, done
+	default:
+		c.mailed = true
 	}
-	if done != nil {
-		c.pending[call] = done
-		c.gatherer.calls.Add(1)
+	if c.used = true; c.queued == nil {
+		c.queued = buffers.Get().(*[]byte)
 	}
-	if c.used = true; first {
-		c.gatherer.schedule(c.out)
-	}
+	*c.queued = appendFrame(*c.queued, call, frame)
 	return nil
+}
+
+func (c *conn) queuedBytes() int {
+	if c.queued == nil {
+		return 0
+	}
+	return len(*c.queued)
 }
 
 // run dials and serves the connection, and returns why it ended.
 func (c *conn) run(ctx context.Context, address string, config *tls.Config, idlePeriod time.Duration) error {
 	socket, err := dial(ctx, address)
-	if err == nil {
-		socket, err = secure(ctx, socket, config)
-	}
 	if err != nil {
 		return err
 	}
-	c.dialled = true
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.read(socket) })
-	group.Go(func() error { return c.out.write(socket, ctx.Done()) })
-	group.Go(func() error { return c.watch(ctx, idlePeriod) })
-	<-ctx.Done()
-	_ = socket.Close()
-	return group.Wait()
+	if c.stream, err = secure(ctx, socket, config); err != nil {
+		return err
+	}
+	c.socket, socket.eager = socket, true
+	c.wakeWriter <- struct{}{}
+	c.wakeReader <- struct{}{}
+	var roles sync.WaitGroup
+	roles.Go(func() { c.standBy(ctx, c.wakeWriter, c.writeAll) })
+	roles.Go(func() { c.standBy(ctx, c.wakeReader, c.readAll) })
+	c.watch(ctx, idlePeriod)
+	_ = c.stream.Close()
+	roles.Wait()
+	return context.Cause(ctx)
 }
 
-func (c *conn) read(socket net.Conn) error {
-	frames := newFrameReader(socket)
+// standBy plays a role whenever it is passed on.
+func (c *conn) standBy(ctx context.Context, wake <-chan struct{}, play func() error) {
 	for {
-		call, reply, err := frames.next()
-		if err != nil {
-			return err
+		select {
+		case <-ctx.Done():
+			return
+		case <-wake:
 		}
-		c.mu.Lock()
-		done := c.pending[call]
-		delete(c.pending, call)
-		c.mu.Unlock()
-		if done != nil {
-			c.gatherer.calls.Add(-1)
-			done(reply, nil)
+		if err := play(); err != nil {
+			c.end(err)
 		}
 	}
 }
 
 // watch gives up on calls that a whole period has not answered, and ends a
-// connection that a whole period has not used.
-func (c *conn) watch(ctx context.Context, period time.Duration) error {
+// connection that a whole period has not used. It returns once that has ended.
+func (c *conn) watch(ctx context.Context, period time.Duration) {
 	ticker := time.NewTicker(period)
 	defer ticker.Stop()
 	for old := uint64(0); ; {
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-ticker.C:
 		}
 		c.mu.Lock()
-		unanswered, idle := c.takeUpTo(old), !c.used
-		old, c.used = c.lastCall, false
-		if idle {
-			c.out.close() // under the lock, so that no call slips in and is left in doubt
+		if !c.used {
+			c.failure = errIdle // under the lock, so that no call slips in and is left in doubt
+			c.end(errIdle)
 		}
+		unanswered := c.takeUpTo(old)
+		old, c.used = c.lastCall, false
 		c.mu.Unlock()
 		for _, done := range unanswered {
 			done(nil, errUnanswered)
-		}
-		if idle {
-			return errIdle
 		}
 	}
 }
@@ -132,9 +177,8 @@ func (c *conn) watch(ctx context.Context, period time.Duration) error {
 // fail ends the calls that are pending, and refuses later ones.
 func (c *conn) fail(cause error) {
 	c.mu.Lock()
-	c.failure = cause
-	written := c.out.close()
-	pending := c.takeUpTo(c.lastCall)
+	c.failure, c.queued = cause, nil
+	written, pending := c.written, c.takeUpTo(c.lastCall)
 	c.mu.Unlock()
 	for call, done := range pending {
 		if call > written {
@@ -153,6 +197,5 @@ func (c *conn) takeUpTo(last uint64) map[uint64]func([]byte, error) {
 			delete(c.pending, call)
 		}
 	}
-	c.gatherer.calls.Add(-int64(len(taken)))
 	return taken
 }

@@ -56,6 +56,13 @@ func (r *frameReader) header() (call uint64, size int, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
+	if call, size, err = parseHeader(header); err == nil {
+		_, _ = r.Discard(headerBytes) // Peek has shown that they are there
+	}
+	return call, size, err
+}
+
+func parseHeader(header []byte) (call uint64, size int, err error) {
 	size, call = int(binary.BigEndian.Uint32(header)), binary.BigEndian.Uint64(header[4:])
 	if size > frameLimit(call) {
 		if string(header[:4]) == "HTTP" {
@@ -63,7 +70,6 @@ func (r *frameReader) header() (call uint64, size int, err error) {
 		}
 		return 0, 0, fmt.Errorf("a frame claims %d bytes; the other end does not speak Lethe's protocol", size)
 	}
-	_, _ = r.Discard(headerBytes) // Peek has shown that they are there
 	return call, size, nil
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net"
 	"sync"
@@ -29,7 +30,7 @@ type Pool struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
-	gatherer   *gatherer
+	company    company
 
 	mu       sync.RWMutex
 	conns    map[string]*conn     // nil once closed
@@ -39,24 +40,28 @@ type Pool struct {
 // NewPool returns a Pool with no connections.
 func NewPool() *Pool {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, gatherer: newGatherer(), conns: map[string]*conn{}, failedAt: map[string]time.Time{}}
+	return &Pool{idlePeriod: idlePeriod, ctx: ctx, cancel: cancel, conns: map[string]*conn{}, failedAt: map[string]time.Time{}}
 }
 
 // Call sends a copy of the frame, and calls done once with the reply or an error.
 // If the error is wire.ErrNotSent the frame never left; otherwise it may have
 // arrived. done may run before Call returns, and must not block.
 func (p *Pool) Call(address string, frame []byte, done func(reply []byte, err error)) {
-	if err := p.send(address, frame, done); err != nil {
+	p.call(address, frame, done, nil)
+}
+
+func (p *Pool) call(address string, frame []byte, done func([]byte, error), w *Waiter) {
+	if err := p.send(address, frame, done, w); err != nil {
 		done(nil, notSent(err))
 	}
 }
 
-// Send sends a copy of a frame that gets no reply. It drops the frame if the
-// address cannot be reached or too much is queued for it. Package link makes none
-// that is too large.
-func (p *Pool) Send(address string, frame []byte) { _ = p.send(address, frame, nil) }
+// Send sends a copy of a frame that gets no reply. If the socket has room, the frame
+// has left when Send returns. It drops the frame if the address cannot be reached or
+// too much is queued for it. Package link makes none that is too large.
+func (p *Pool) Send(address string, frame []byte) { _ = p.send(address, frame, nil, nil) }
 
-func (p *Pool) send(address string, frame []byte, done func([]byte, error)) error {
+func (p *Pool) send(address string, frame []byte, done func([]byte, error), w *Waiter) error {
 	p.mu.RLock()
 	c := p.conns[address]
 	p.mu.RUnlock()
@@ -65,7 +70,12 @@ func (p *Pool) send(address string, frame []byte, done func([]byte, error)) erro
 			return net.ErrClosed
 		}
 	}
-	return c.send(frame, done)
+	err := c.send(frame, done, w)
+	if errors.Is(err, errStale) { // a connection that has just been opened is never stale
+		p.forget(address, c)
+		return p.send(address, frame, done, w)
+	}
+	return err
 }
 
 func (p *Pool) open(address string) *conn {
@@ -74,11 +84,13 @@ func (p *Pool) open(address string) *conn {
 	if c := p.conns[address]; c != nil || p.conns == nil {
 		return c
 	}
-	c := newConn(p.gatherer)
+	ctx, end := context.WithCancelCause(p.ctx)
+	c := newConn(&p.company, end)
 	p.conns[address] = c
 	p.running.Go(func() {
-		err := c.run(p.ctx, address, p.TLS, p.idlePeriod)
-		if !c.dialled && p.failedAgain(address) {
+		defer end(nil)
+		err := c.run(ctx, address, p.TLS, p.idlePeriod)
+		if c.socket == nil && p.failedAgain(address) {
 			c.fail(err)
 			select {
 			case <-time.After(redialAfter):
@@ -86,12 +98,18 @@ func (p *Pool) open(address string) *conn {
 			}
 		}
 		// Forget it first, so that a caller who tries again gets a new one.
-		p.mu.Lock()
-		delete(p.conns, address)
-		p.mu.Unlock()
+		p.forget(address, c)
 		c.fail(err)
 	})
 	return c
+}
+
+func (p *Pool) forget(address string, c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.conns[address] == c {
+		delete(p.conns, address)
+	}
 }
 
 // failedAgain notes a failed dial, and reports whether another has just failed.

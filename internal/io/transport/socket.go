@@ -24,10 +24,13 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return config.Listen(ctx, "tcp", address)
 }
 
-func dial(ctx context.Context, address string) (net.Conn, error) {
+func dial(ctx context.Context, address string) (*eagerSocket, error) {
 	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitRetransmission}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
-	return quiet(socket), err
+	if err != nil {
+		return nil, err
+	}
+	return newEagerSocket(socket.(*net.TCPConn))
 }
 
 func limitRetransmission(_, _ string, socket syscall.RawConn) error {
