@@ -31,3 +31,16 @@ A node's claim is kept only in memory. One on disk could come back with an old c
 - The simulator found two logs that nobody was waiting for. A write that was proposed just behind a split stayed in the
   parent's log, so a leader now holds back such writes. And a node that had confirmed, and then lost its disk, was refilled from the log of
   a peer that had not purged yet; so each confirmation now trims every replica's log that far.
+
+## A node that had nothing, and was then filled
+
+A former replica is cleared for good when it says that the shard was absent at a pass which began 3 s after it left. In the simulator a learner's empty replica
+counted as absent. It got its snapshot just after that pass, and was dropped by the next entry. That entry had no time of its own, and the shard had logged
+nothing for 5 s, so the node seemed to have left before the pass. The receipt showed it as confirmed while it held the rows.
+
+| Option | Verdict |
+|---|---|
+| Stamp the steps of a move | Done, since it also guards against an answer that was long on its way, and against nodes of store version 2. Alone it trusts that no snapshot is 3 s late. |
+| Let any empty replica deny every absence | One stuck move would hold up the receipts of other shards. |
+| Deny it if the shard, or one that it split from, had an empty or new replica since the pass began | Done. |
+| Deny it until the node's map has the move that the leader's roster has reached | Done, from store floor 3, since older nodes cannot read the longer question. Otherwise a late map and a deposed leader could still fill a node that was cleared. |

@@ -39,6 +39,7 @@ type cluster struct {
 
 	logEntries  int                                                 // from each node's next start
 	digestEvery time.Duration                                       // likewise; a second if zero
+	purgeWithin time.Duration                                       // likewise
 	target      wire.GroupID                                        // the shard that requests go to
 	bucket      backup.Bucket                                       // the backup target
 	loses       func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
@@ -78,6 +79,7 @@ func (m *member) start() {
 	cfg := node.Config{
 		ID: m.id, Founders: m.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, LogEntries: m.logEntries, DigestEvery: cmp.Or(m.digestEvery, time.Second),
 	}
+	cfg.PurgeWithin = m.purgeWithin
 	cfg.OpenTarget = func(string) (backup.Bucket, error) { return m.bucket, nil }
 	if int(m.id) > len(m.founders) {
 		cfg.Founders, cfg.Contacts, cfg.Address = nil, m.founders, fmt.Sprint("node", m.id)

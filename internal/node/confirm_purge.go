@@ -1,8 +1,10 @@
 package node
 
 import (
+	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -13,14 +15,18 @@ func (s *shardGroup) askAboutPurges(now time.Duration) {
 		return
 	}
 	s.askAboutPurgesAt = now + min(n.cfg.PurgeWithin/100, 5*time.Second)
+	ask := &wire.PurgeAsk{Range: s.state.Range()}
+	if s.state.StoreFence() >= memory.StrictVersion {
+		ask.Roster = s.replica.Version
+	}
 	for _, id := range s.state.OwedPurges() {
 		switch member := n.view.Load().Map.Member(id); {
 		case id == n.cfg.ID:
-			s.confirmPurge(id, n.purger.done.claim(s.state.Range()), now)
+			s.confirmPurge(id, n.purgeClaim(s.id, ask), now)
 		case member != nil && member.Destroyed:
 			s.confirmPurge(id, &wire.PurgeClaim{Destroyed: true}, now)
 		default:
-			s.Send(id, wire.PurgeAskTopic, &wire.PurgeAsk{Range: s.state.Range()})
+			s.Send(id, wire.PurgeAskTopic, ask)
 		}
 	}
 }
@@ -28,10 +34,45 @@ func (s *shardGroup) askAboutPurges(now time.Duration) {
 // answerPurgeAsk also hurries a node that has given up all its shards. Its pass is
 // cheap, and it may be about to be removed.
 func (n *Node) answerPurgeAsk(to wire.NodeID, id wire.GroupID, ask *wire.PurgeAsk) {
-	n.send(to, wire.PurgeClaimTopic, id, n.purger.done.claim(ask.Range))
+	n.send(to, wire.PurgeClaimTopic, id, n.purgeClaim(id, ask))
 	if p := &n.purger; len(*n.shards.Load()) == 0 && p.dueAt != 0 {
 		p.dueAt = 1
 	}
+}
+
+// purgeClaim says that a shard is absent only if none of its rows can have come
+// since the pass began, or can still come. That word clears the node for good.
+func (n *Node) purgeClaim(id wire.GroupID, ask *wire.PurgeAsk) *wire.PurgeClaim {
+	claim := n.purger.done.claim(ask.Range)
+	if claim.Absent != 0 && (n.mayYetHold(id, ask.Roster) || n.purger.done.missed(id, n.knownMap())) {
+		claim.Absent = 0
+	}
+	return claim
+}
+
+// mayYetHold reports whether a move that the group has made, up to a roster, could
+// still have this node open a replica. A deposed leader might then fill it.
+func (n *Node) mayYetHold(id wire.GroupID, roster wire.RosterVersion) bool {
+	info := n.knownMap().Group(id)
+	if info == nil || info.Holds(n.cfg.ID) {
+		return true
+	}
+	newest := info.Moved
+	if info.Move != nil {
+		newest = info.Move.ID
+	}
+	return wire.After(newest) < roster
+}
+
+// missed reports whether a replica of the shard, or of one that it split from, may
+// have been filled since the pass began.
+func (p *pass) missed(id wire.GroupID, shards *wire.Map) bool {
+	for info := shards.Group(id); info != nil && info.ID != wire.ControlGroup; info = shards.Group(info.Parent) {
+		if slices.Contains(p.unknown, info.ID) {
+			return true
+		}
+	}
+	return false
 }
 
 // purgeClaimed takes an answer, which may come from a node that is no replica any more.

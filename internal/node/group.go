@@ -106,7 +106,7 @@ func (g *group) tick(now time.Duration) {
 	if g.replica.Ready() {
 		g.machine.lead(now)
 		if move := g.move(); move != nil {
-			g.replica.Pursue(move, now)
+			g.replica.Pursue(move, g.node.clock.Present(now), now)
 		}
 		g.proposeDigestIfDue(now)
 	}

@@ -7,14 +7,18 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func (c *cluster) join() {
-	m := &member{cluster: c, id: wire.NodeID(len(c.members) + 1), binary: 1, disk: memkv.New()}
+func (c *cluster) join() { c.joinAs(1) }
+
+func (c *cluster) joinAs(binary memory.Version) *member {
+	m := &member{cluster: c, id: wire.NodeID(len(c.members) + 1), binary: binary, disk: memkv.New()}
 	c.members = append(c.members, m)
-	c.call(wire.Call{Verb: wire.JoinNode, Node: &wire.Member{Address: fmt.Sprint("node", m.id), Ticket: uint64(m.id)}, Version: 1})
+	c.call(wire.Call{Verb: wire.JoinNode, Node: &wire.Member{Address: fmt.Sprint("node", m.id), Ticket: uint64(m.id)}, Version: binary})
 	m.start()
+	return m
 }
 
 func (m *member) groups() []wire.GroupState {

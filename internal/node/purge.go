@@ -38,6 +38,7 @@ type purger struct {
 type pass struct {
 	began   memory.Time
 	marks   []mark
+	unknown []wire.GroupID // the replicas that were empty then or came later, and so may hold anything now
 	trims   []trim
 	trimAt  time.Duration
 	trimmed bool
@@ -121,12 +122,23 @@ func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
 		p.trimAt = now + min(followersNeed, n.purgeShare(waitsUpTo))
 		if places, ok := s.claim(); ok {
 			p.marks = append(p.marks, mark{places, s.state.Swept(), g.replica.Log().Applied()})
+		} else {
+			p.unknown = append(p.unknown, s.id)
 		}
 		if in := g.snapshots.incoming; in != nil {
 			p.marks = append(p.marks, mark{places: in.places}) // staged, and of unknown age
 		}
 	}
 	return p
+}
+
+// noteNewReplica keeps the passes that began before it from speaking for a replica.
+func (p *purger) noteNewReplica(id wire.GroupID) {
+	for _, earlier := range []*pass{p.running, p.done} {
+		if earlier != nil {
+			earlier.unknown = append(earlier.unknown, id)
+		}
+	}
 }
 
 func (n *Node) finishPass(p *pass) {

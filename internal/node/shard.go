@@ -51,6 +51,7 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	}
 	shards := maps.Clone(*n.shards.Load())
 	shards[id] = s
+	n.purger.noteNewReplica(id)
 	n.shards.Store(&shards)
 	return nil
 }

@@ -6,12 +6,18 @@ import (
 )
 
 // A PurgeAsk is a leader's question to a node that holds its shard, or once did.
-type PurgeAsk struct{ Range Range }
+type PurgeAsk struct {
+	Range  Range
+	Roster RosterVersion // the leader's, from store version 3 on
+}
 
 // Code is the binary form.
 func (a *PurgeAsk) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Range.First)
 	codec.Uint(c, &a.Range.Last)
+	if codec.Tail(c, a.Roster > 0) {
+		codec.Uint(c, &a.Roster)
+	}
 }
 
 // A PurgeClaim says what a node's last purge has taken out of its files, of the

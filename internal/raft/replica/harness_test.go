@@ -92,7 +92,7 @@ func (g *group) run(d time.Duration) {
 			if !m.paused {
 				g.must(m.Tick(g.now))
 				if m.beat(); g.move != nil {
-					m.Pursue(g.move, g.now)
+					m.Pursue(g.move, 0, g.now)
 				}
 			}
 		}

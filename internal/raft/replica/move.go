@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -18,7 +19,8 @@ func (r *Replica) Settled() bool { return r.mayChange() && r.Learner == 0 }
 func (r *Replica) mayChange() bool { return r.Ready() && !r.leader.changing }
 
 // Pursue has a leader take the next step of a move, if the group is ready for it.
-func (r *Replica) Pursue(move *wire.Relocation, now time.Duration) {
+// The step is stamped with the present, which dates a replica's leaving.
+func (r *Replica) Pursue(move *wire.Relocation, present memory.Time, now time.Duration) {
 	if !r.mayChange() || r.Version >= wire.After(move.ID) {
 		return
 	}
@@ -28,6 +30,7 @@ func (r *Replica) Pursue(move *wire.Relocation, now time.Duration) {
 		r.transfer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) })
 	case !next.Votes(r.Learner) || r.fit(r.leader.follower(r.Learner), now):
 		e := wire.JSONEntry(wire.RosterEntry, wire.RosterChange{From: r.Roster, To: next})
+		e.Time = present
 		r.submit()
 		// Raft needs only to know that this is a change; reconfigure tells it which.
 		r.leader.changing = r.raft.ProposeConfChange(&raftpb.ConfChange{Context: codec.Append(nil, e)}) == nil

@@ -30,6 +30,24 @@ var purgeBugs = []bug{
 		sign: bytesLeft,
 	},
 	{
+		name: "empty-replica-counts-as-absent", promise: check.Gone,
+		mistake: "A node says that it has nothing of a shard, whose replica was empty at its last pass.",
+		edits:   []edit{{"node/confirm_purge.go", `if slices.Contains(p.unknown,`, `if false && slices.Contains(p.unknown,`}},
+		test:    test{"node", "TestAPassDoesNotSpeakForAReplicaThatWasFilledLater"},
+	},
+	{
+		name: "absent-by-an-old-map", promise: check.Gone,
+		mistake: "A node says that it has nothing of a shard, before it has heard of the move that would give it one.",
+		edits:   []edit{{"node/confirm_purge.go", `wire.After(newest) < roster`, `wire.After(newest) < 0`}},
+		test:    test{"node", "TestANodeThatHasNotHeardOfAMoveIsNotCleared"},
+	},
+	{
+		name: "move-not-stamped", promise: check.Gone,
+		mistake: "A replica's leaving is dated by the shard's last entry, however old that is.",
+		edits:   []edit{{"raft/replica/move.go", `e.Time = present`, ``}},
+		test:    test{"node", "TestTheStepsOfAMoveAreStamped"},
+	},
+	{
 		name: "purge-only-flushes", promise: check.Gone,
 		mistake: "A purge writes the deletions out, and leaves the tables that they hide.",
 		edits: []edit{{"io/disk/purge.go",
