@@ -30,10 +30,13 @@ its last step, and a second one then passed for another voter of the same group.
 | Count every silent node as lost | Chosen. A dead node is silent to every operator, so no list is needed. It refuses only while a group of the subject has no majority up, which the declaration would not mend. |
 
 Two operators who each reach the other's subject can still both pass, and old nodes offer nothing that could order them. So can a command that
-runs just after the fence, beside one that began before it. The simulator's second operator therefore reaches the first one's subject only where that is promised.
+runs just after the fence, beside one that began before it. The simulator's second operator therefore reaches the first one's subject unless a node of store version 2 has been asked by either.
 
 **The older command.** New nodes at first still took it, each judging alone. On five real nodes it barred one voter between the rounds of a declaration of
-another, and the shard was gone. From the store fence on, where declarations trust the list, nodes refuse it.
+another, and the shard was gone. They then refused it from the store fence on, where declarations trust the list. But each went by the fence that it had heard of.
+In the simulator a node that had just joined knew of none, and barred a voter. A declaration that did not hear from that node then passed for a second one.
+Any node can be the last to hear of the fence, so every binary of store version 3 now refuses the older command. The price is that an operator needs the newer
+binary as soon as one node runs it.
 
 **What remains.** A declaration that died after one node had accepted it may be carried on to the list by a later one. That node is then counted as lost but not
 barred, which can only make a later declaration be refused. Repeating the first one, or draining that node, ends it.

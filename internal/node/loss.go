@@ -41,16 +41,16 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply) error {
 }
 
 // checkLoss takes the word of the nodes that have agreed. The command of store
-// version 2 asks each node alone, so each judges for every group that it knows of.
+// version 2 asks each node alone, and only a node that runs as that version obeys it.
 func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, replicas []wire.GroupState) *memory.Error {
 	switch id := call.DeclareLost; {
 	case id == n.cfg.ID:
 		return memory.Errorf(memory.Conflict, "node %d is not lost: it is the one that answers", id)
 	case call.Loss != nil:
 		return nil
-	case n.storeFence() >= memory.StrictVersion:
-		// From here on a declaration trusts the list, which this one would pass by.
-		return memory.Errorf(memory.BelowFloor, "this command is older than the cluster's store floor; declare the loss with the nodes' own lethe binary")
+	case n.cfg.StoreVersion >= memory.StrictVersion:
+		// It would pass by the list. Other nodes may trust that already, since this one can be the last to hear of a fence.
+		return memory.Errorf(memory.BelowFloor, "this command is older than the node, and asks for no agreement; declare the loss with the newest lethe binary that the nodes run")
 	case n.member(id) == nil:
 		return memory.Errorf(memory.NotFound, "the cluster has no node %d", id)
 	default:

@@ -27,3 +27,14 @@ func TestBelowTheFloorANodeJudgesALossForEveryGroup(t *testing.T) {
 		}
 	}
 }
+
+// Its word alone would bar a node that is on no list, so a second declaration could pass.
+func TestANodeThatHasNotHeardOfTheFenceRefusesTheOlderCommand(t *testing.T) {
+	c := newCluster(t, 3, 3, 3)
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool { return letter.Topic == wire.BriefingTopic }
+	newcomer := c.joinAs(3)
+	reply := ask[wire.NodeReply](newcomer, wire.NodeFrame, wire.NodeCall{DeclareLost: 3})
+	if reply.Err == nil || reply.Err.Code != memory.BelowFloor || len(reply.Lost) > 0 {
+		t.Errorf("it answers %v, and takes %v for lost", reply.Err, reply.Lost)
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -65,7 +66,7 @@ func (w *world) runDeclareLost(lost *machine) {
 		err := w.declare(lost, func(_ *machine, call wire.NodeCall) bool {
 			told = told || call.DeclareLost != 0
 			return steps != 0 || w.oneIn(3)
-		}, func() { steps -= min(max(steps, 0), 1) })
+		}, func([]loss.Answer) { steps -= min(max(steps, 0), 1) })
 		switch {
 		case told && err != nil && !errors.Is(err, memory.OutcomeUnknown):
 			w.fail("declare-lost told nodes to bar %s, and was refused: %w", lost.name, err)
@@ -86,11 +87,8 @@ func (w *world) runDeclareLost(lost *machine) {
 // declareOneMore aims at a node that a group cannot spare beside the lost one. If
 // that were barred anywhere, it would stop without cause.
 func (w *world) declareOneMore(lost *machine, finished bool) {
-	// Older nodes keep no list, so only its silence shows that a node is being declared lost.
-	var unreachable *machine
-	if w.StoreFloor < memory.StrictVersion && !finished {
-		unreachable = lost
-	}
+	// Once a node that keeps no list has had a say, only its silence shows that a node is being declared lost.
+	unheard := func(m *machine) bool { return m == lost && !finished && w.listless }
 	for group := range w.operator.Map().Groups {
 		unmoved := func() bool { return len(w.rosters[group.ID]) == 0 }
 		if group.Parent != 0 || len(group.Replicas) != 3 || !slices.Contains(group.Replicas, lost.id) || !unmoved() {
@@ -98,13 +96,19 @@ func (w *world) declareOneMore(lost *machine, finished bool) {
 		}
 		others := slices.DeleteFunc(slices.Clone(group.Replicas), func(id wire.NodeID) bool { return id == lost.id })
 		victim := w.machines[pick(w.dice, others...)-1]
-		err := w.declare(victim, func(to *machine, call wire.NodeCall) bool {
+		err := w.declare(victim, func(_ *machine, call wire.NodeCall) bool {
 			changes := call.DeclareLost != 0 || len(call.Loss.Nodes) > 0
 			if changes && unmoved() {
 				w.fail("declare-lost would end the majority of group %d, which has lost %s, with %s", group.ID, lost.name, victim.name)
 			}
-			return !changes && to != unreachable // the lost node has been replaced meanwhile, but two are outside the fault model
-		}, func() {})
+			return !changes // the lost node has been replaced meanwhile, but two are outside the fault model
+		}, func(answers []loss.Answer) {
+			for i, a := range answers {
+				if unheard(w.machines[a.Node.ID-1]) {
+					answers[i].Reply = nil
+				}
+			}
+		})
 		if errors.Is(err, memory.Conflict) {
 			w.count(lossRefused)
 		}
@@ -113,7 +117,7 @@ func (w *world) declareOneMore(lost *machine, finished bool) {
 }
 
 // declare runs the command once, as an operator who cannot reach its subject.
-func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) bool, afterStep func()) error {
+func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) bool, afterStep func([]loss.Answer)) error {
 	var members []wire.Member
 	for _, m := range w.machines {
 		if m.joined {
@@ -121,13 +125,12 @@ func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) 
 		}
 	}
 	d, err := loss.Survey(members, subject.id, func(nodes []wire.Member, call wire.NodeCall) []loss.Answer {
-		defer afterStep()
 		answers, waiting := make([]loss.Answer, len(nodes)), 0
 		for i, node := range nodes {
 			if answers[i] = (loss.Answer{Node: node, Err: memory.Unavailable}); node.ID != subject.id && reaches(w.machines[node.ID-1], call) {
 				waiting++
 				w.after(nil, 0, func() {
-					answers[i].Reply = w.askNode(w.machines[node.ID-1], call)
+					answers[i].Reply, _ = w.askAboutLoss(w.machines[node.ID-1], call)
 					waiting--
 				})
 			}
@@ -135,11 +138,31 @@ func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) 
 		for deadline := w.now + nodeAnswerLimit; waiting > 0 && w.now < deadline; {
 			w.sleep(10 * time.Millisecond)
 		}
-		return slices.Clone(answers)
+		heard := slices.Clone(answers)
+		afterStep(heard)
+		return heard
 	})
 	if err == nil {
 		_, err = d.Carry()
 	}
 	w.tracef("operator", "declare-lost %s: %v", subject.name, err)
 	return err
+}
+
+// askAboutLoss notes whether a node that keeps no list may have taken the call. Any
+// other must refuse the older command, and no node may call the newer one too old.
+func (w *world) askAboutLoss(m *machine, call wire.NodeCall) (*wire.NodeReply, *memory.Error) {
+	keepsList := func() bool { return m.server == nil || m.server.version >= memory.StrictVersion }
+	before, reply := m.server, new(wire.NodeReply)
+	w.listless = w.listless || !keepsList()
+	err := w.operator.await(func(wake func()) *session.Call { return w.operator.AskNode(m.name, &call, reply, wake) }).Err()
+	w.listless = w.listless || !keepsList()
+	tooOld := call.Loss == nil && keepsList()
+	if before != nil && before == m.server && (err == nil && tooOld || err != nil && err.Code == memory.BelowFloor && !tooOld) {
+		w.fail("%s, at store version %d, answered %+v with: %v", m.name, before.version, call, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return reply, nil
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/wire"
@@ -251,8 +250,7 @@ func (w *world) declareLost(lost *machine, delay func() time.Duration) {
 	for _, m := range w.machines {
 		w.after(nil, delay(), func() {
 			for m != lost && !m.barred && !tooOld {
-				call := wire.NodeCall{DeclareLost: lost.id}
-				err := w.operator.await(func(wake func()) *session.Call { return w.operator.AskNode(m.name, &call, new(wire.NodeReply), wake) }).Err()
+				_, err := w.askAboutLoss(m, wire.NodeCall{DeclareLost: lost.id})
 				if err == nil {
 					break
 				}

@@ -47,6 +47,7 @@ type server struct {
 	process
 	*machine
 	world     *world
+	version   memory.Version // the machine's binary when it started
 	stopwatch stopwatch
 	node      *node.Node // nil while it opens
 	posted    []func()
@@ -64,14 +65,14 @@ func (w *world) boot(m *machine) {
 		return
 	}
 	w.beforeBoot(m)
-	s := &server{machine: m, world: w, stopwatch: w.newStopwatch()}
+	s := &server{machine: m, world: w, version: m.binary, stopwatch: w.newStopwatch()}
 	m.server = s
 	w.tracef(m.name, "starts at store version %d", m.binary)
 	w.after(&s.process, w.between(time.Millisecond, 50*time.Millisecond), func() {
 		founders, contacts := w.membership(m)
 		n, err := node.Open(node.Config{
 			Founders: founders, Contacts: contacts, Address: m.name, ReplaceAfter: w.ReplaceAfter,
-			ID: m.id, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: m.binary,
+			ID: m.id, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: s.version,
 			QuorumReads: w.QuorumReads, LogEntries: w.LogEntries, CacheBytes: w.CacheBytes, ShardBytes: w.ShardBytes,
 			DigestEvery: 4 * time.Second, PurgeWithin: w.PurgeWithin, Logger: slog.New(logWatcher{w, m}), OpenTarget: w.openTarget,
 		}, s, slowDisk{m.disk, s}, &m.witness)

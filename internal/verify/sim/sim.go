@@ -70,6 +70,7 @@ type world struct {
 	calmAt     time.Duration
 	forgetful  *machine // has an old or empty disk, and has not caught up
 	lost       *machine
+	listless   bool // a node of a store version that keeps no list of losses has been asked about one
 	undeclared bool // the lost node is dead, and no one has said so
 	boots      int
 	oldDisks   int // put in so far
