@@ -88,7 +88,7 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	go ration.Patrol(ctx, g.intake.connections, g.intake.bodies, g.intake.replies)
 	failed := make(chan error, 1)
 	go func() {
-		failed <- server.Serve(g.secured(listener))
+		failed <- server.Serve(g.secured(lingeringListener{listener}))
 		stop()
 	}()
 
@@ -102,7 +102,8 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	if server.Shutdown(drain) != nil {
 		server.Close()
 	}
-	if serving := <-failed; !errors.Is(serving, http.ErrServerClosed) {
+	serving := <-failed
+	if g.intake.finish(drain); !errors.Is(serving, http.ErrServerClosed) {
 		return serving
 	}
 	return err

@@ -40,8 +40,9 @@ var errNoRoomForBody = memory.Errorf(memory.Overloaded, "this gateway has too ma
 // An intake bounds what clients hold of a gateway while it waits for them.
 type intake struct {
 	connections, bodies, replies *ration.Room
-	bodyBytes                    int64    // the size of bodies
-	visitors                     sync.Map // net.Conn to *visitor
+	bodyBytes                    int64          // the size of bodies
+	visitors                     sync.Map       // net.Conn to *visitor
+	open                         sync.WaitGroup // counts the visitors
 }
 
 func newIntake(memoryBytes int64) *intake {
@@ -55,7 +56,8 @@ func newIntake(memoryBytes int64) *intake {
 
 // A visitor is one connection.
 type visitor struct {
-	socket     *arrival.Conn
+	socket     *lingeringConn
+	busy       bool // with a request
 	connection *ration.Share
 	cutOff     func()
 }
@@ -88,7 +90,9 @@ func (in *intake) welcome(ctx context.Context, conn net.Conn) context.Context {
 	if secured, ok := conn.(*tls.Conn); ok {
 		socket = secured.NetConn() // TLS would wait to say goodbye
 	}
-	v := &visitor{socket: socket.(*arrival.Conn), cutOff: func() { _ = socket.Close() }}
+	v := &visitor{socket: socket.(*lingeringConn)}
+	v.cutOff = func() { _ = v.socket.Conn.Close() }
+	in.open.Add(1)
 	if v.connection = in.connections.Take(1, 0, v.cutOff); v.connection == nil {
 		v.cutOff()
 	}
@@ -98,18 +102,38 @@ func (in *intake) welcome(ctx context.Context, conn net.Conn) context.Context {
 }
 
 func (in *intake) follow(conn net.Conn, state http.ConnState) {
-	switch state {
+	stored, _ := in.visitors.Load(conn)
+	switch v := stored.(*visitor); state {
 	case http.StateActive:
-		v, _ := in.visitors.Load(conn)
-		v.(*visitor).socket.Serving(true)
+		v.busy = true
+		v.socket.Serving(true)
 	case http.StateIdle:
-		v, _ := in.visitors.Load(conn)
-		v.(*visitor).socket.Serving(false)
-		v.(*visitor).connection.Await(idleLimit + headerLimit)
+		v.busy = false
+		v.socket.Serving(false)
+		v.connection.Await(idleLimit + headerLimit)
 	case http.StateClosed:
-		v, _ := in.visitors.LoadAndDelete(conn)
-		v.(*visitor).connection.Release()
+		v.connection.Await(transferLimit)
+		v.socket.linger(!v.busy)
+		v.connection.Release()
+		in.visitors.Delete(conn)
+		in.open.Done()
 	default:
+	}
+}
+
+// finish waits for the last connections to end, and cuts them off once ctx has.
+func (in *intake) finish(ctx context.Context) {
+	ended := make(chan struct{})
+	go func() {
+		in.open.Wait()
+		close(ended)
+	}()
+	select {
+	case <-ended:
+	case <-ctx.Done():
+		for _, v := range in.visitors.Range {
+			v.(*visitor).cutOff()
+		}
 	}
 }
 

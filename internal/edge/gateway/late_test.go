@@ -140,6 +140,27 @@ func asMCP(headers ...string) []string {
 	return append(headers, "Content-Type: application/json", "Accept: application/json, text/event-stream", headerOwner+": ana")
 }
 
+// certified returns a gateway's TLS, and that of a client who trusts it.
+func certified() (serving, trust *tls.Config) {
+	authority := httptest.NewTLSServer(nil)
+	defer authority.Close()
+	return &tls.Config{Certificates: authority.TLS.Certificates},
+		&tls.Config{RootCAs: authority.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
+}
+
+// overBothSchemes runs a test with and without TLS, whose own buffers hide what has arrived.
+func overBothSchemes(t *testing.T, test func(t *testing.T, options Options, dial func(*caller) line)) {
+	serving, trust := certified()
+	t.Run("http", func(t *testing.T) {
+		t.Parallel()
+		test(t, Options{}, func(c *caller) line { return c.dial(nil) })
+	})
+	t.Run("https", func(t *testing.T) {
+		t.Parallel()
+		test(t, Options{HTTPS: serving}, func(c *caller) line { return c.dial(trust) })
+	})
+}
+
 func TestARequestThatWaitedInAPausedGatewayIsRefused(t *testing.T) {
 	t.Parallel()
 	const pause = 25 * time.Minute // after which the shard has forgotten every id
@@ -149,11 +170,9 @@ func TestARequestThatWaitedInAPausedGatewayIsRefused(t *testing.T) {
 	options.DefaultLifetime.KeepUntilErased = true
 	other, clock := serve(t, options), newSlowClock(pause)
 	plain := serveOn(t, clock.read, options)
-	authority := httptest.NewTLSServer(nil)
-	defer authority.Close()
-	options.HTTPS = &tls.Config{Certificates: authority.TLS.Certificates}
+	serving, trust := certified()
+	options.HTTPS = serving
 	secured := serveOn(t, clock.read, options)
-	trust := &tls.Config{RootCAs: authority.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs, ServerName: "example.com"}
 
 	const policy = `{"namespace": ["turns"], "max_ttl_seconds": 1, "version": 1}`
 	stamp := api.HeaderNotAfter + ": " + time.Now().Add(time.Minute).Format(time.RFC3339)
@@ -246,14 +265,19 @@ func heldModel(t *testing.T) (_ *embed.Endpoint, asked, letGo chan struct{}) {
 
 func TestAPauseCountsAfterARequestHasBeenRead(t *testing.T) {
 	t.Parallel()
+	overBothSchemes(t, testAPauseCounts)
+}
+
+func testAPauseCounts(t *testing.T, options Options, dial func(*caller) line) {
 	model, asked, letGo := heldModel(t)
 	clock := newSlowClock(time.Minute)
-	c := serveOn(t, clock.read, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Embedder: model}})
+	options.Nodes, options.Embedder = devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), model
+	c := serveOn(t, clock.read, options)
 	put := raw(http.MethodPost, api.PathPut, `{"owner": "ana", "key": "k", "value": 1, "ttl_seconds": 600}`)
 
-	embedding := c.dial(nil).warm().send(raw(http.MethodPost, api.PathPut, putOf("embedded")))
-	halfSent := c.dial(nil).warm().send(put[:len(put)-5])
-	pipelined := c.dial(nil).warm().send(raw(http.MethodPost, api.PathSearch, `{"owner": "ana", "query": "tea"}`), put)
+	embedding := dial(c).warm().send(raw(http.MethodPost, api.PathPut, putOf("embedded")))
+	halfSent := dial(c).warm().send(put[:len(put)-5])
+	pipelined := dial(c).warm().send(raw(http.MethodPost, api.PathSearch, `{"owner": "ana", "query": "tea"}`), put)
 	<-asked
 	<-asked
 	clock.pause()()
@@ -266,7 +290,7 @@ func TestAPauseCountsAfterARequestHasBeenRead(t *testing.T) {
 	if rest, _ := io.ReadAll(pipelined.replies); len(rest) > 0 {
 		t.Errorf("a connection went on after a request that was a minute old: %s", rest)
 	}
-	c.ok(api.PathList, `{"owner": "ana"}`).has(t, "memories", `[]`)
+	dial(c).send(raw(http.MethodPost, api.PathList, `{"owner": "ana"}`)).reply().has(t, "memories", `[]`)
 }
 
 func TestTimeSpentOnARequestDoesNotCountAgainstIt(t *testing.T) {

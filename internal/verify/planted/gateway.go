@@ -92,4 +92,10 @@ var gatewayBugs = []bug{
 			`if true {`}},
 		test: test{"edge/gateway", "TestOneCallersVersionsLockNobodyOut"},
 	},
+	{
+		name: "close-resets-the-connection", promise: check.Available,
+		mistake: "A gateway closes a socket with requests unread, which drops the answers that it has given.",
+		edits:   []edit{{"edge/gateway/intake.go", `v.socket.linger(!v.busy)`, `v.cutOff()`}},
+		test:    test{"edge/gateway", "TestClosingAPipelinedConnectionLosesNoAnswer"},
+	},
 }
