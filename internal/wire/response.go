@@ -158,39 +158,3 @@ func (r *Result) Code(c *codec.Coder) {
 	codec.Int(c, &r.ExpiresAt)
 	codec.Uint(c, &r.Epoch)
 }
-
-// Records is a list of records in binary form. A node appends to it straight
-// from its rows, and a client decodes straight into its own types.
-type Records struct {
-	count  int
-	packed []byte
-}
-
-// Add appends a copy of the record.
-func (rs *Records) Add(record *memory.Record) {
-	if rs.packed == nil {
-		rs.packed = buffers.Get().(*buffer)[:0]
-	}
-	c := codec.Encoder(rs.packed)
-	record.Code(&c)
-	rs.count, rs.packed = rs.count+1, c.Buffer()
-}
-
-// Len returns the number of records.
-func (rs *Records) Len() int { return rs.count }
-
-// Size returns the number of bytes.
-func (rs *Records) Size() int { return len(rs.packed) }
-
-// Each calls visit for each record in order.
-func (rs *Records) Each(visit func(memory.Record)) error {
-	c := codec.Decoder(rs.packed)
-	for range rs.count {
-		var record memory.Record
-		if record.Code(&c); c.Failed() {
-			break
-		}
-		visit(record)
-	}
-	return c.Finish()
-}

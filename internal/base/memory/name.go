@@ -86,6 +86,9 @@ func (ns Namespace) Prefixes() iter.Seq[Namespace] {
 // Covers reports whether other is ns or lies below it.
 func (ns Namespace) Covers(other Namespace) bool { return strings.HasPrefix(other.packed, ns.packed) }
 
+// Size is the number of bytes that the labels take in memory.
+func (ns Namespace) Size() int { return len(ns.packed) }
+
 // IsRoot reports whether ns has no labels.
 func (ns Namespace) IsRoot() bool { return ns.packed == "" }
 

@@ -16,11 +16,11 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/cache"
 	"github.com/lanternway/lethe/internal/store/horizon"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -96,14 +96,17 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 		req.Node.Finish(refusal)
 		return
 	}
-	t := try{req, admission, s.grant(req, leads, admission), p}
-	found, hit := s.readCache(&t)
+	t := try{Request: req, admission: admission, grant: s.grant(req, leads, admission), pace: p}
+	found, hit := s.readHead(&t)
 	switch {
 	case hit:
 		s.mu.RUnlock()
 	case !req.held && s.coldness.cold():
 		s.mu.RUnlock()
 		s.serveCold(req, leads)
+		return
+	case req.held && req.length == short && s.awaitLoad(req, leads, admission.Place()):
+		s.mu.RUnlock()
 		return
 	default:
 		found = s.readStore(&t)
@@ -133,6 +136,7 @@ type try struct {
 	admission shard.Admission
 	grant     horizon.Grant
 	pace      *pace
+	misses    int // the Ops of a short read that the cache could not answer
 }
 
 // grant notes a validity for the owners whose records the reply may hold.
@@ -151,52 +155,50 @@ func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Ad
 	return h.Grant(place, leads.At(), asked)
 }
 
-// readCache tries a short read on the cache alone.
-func (s *Shard) readCache(t *try) (found shard.Found, hit bool) {
-	cached := s.cache.Reader(t.grant.Place())
-	if cached == nil || t.length != short {
-		return found, false
-	}
-	found = t.admission.Read(s.server.replyBytes(t.Request, nil), cached, t.Present, nil)
-	return found, found.Corrupt == nil && !cached.Missed
-}
-
 // readStore takes a snapshot, releases the read lock, and reads. A short read
 // leaves what it needed in the cache. One that proves longer than it was taken
 // for has no response.
-func (s *Shard) readStore(t *try) shard.Found {
+func (s *Shard) readStore(t *try) (found shard.Found) {
 	host, place, req, p := s.server.host, t.grant.Place(), t.Request, t.pace
 	snapshot := s.snapshot(t)
-	recorder := s.cache.Record(snapshot, place)
-	hinted := &barrier.HintedReader{Reader: recorder, Place: place, Known: s.gaps.of(place, req.Arrived)}
+	hinted := &barrier.HintedReader{Place: place, Known: s.gaps.of(place, req.Arrived)}
 	keepSketches := s.lendSketches(req, hinted)
+	var fill *cache.Fill
+	if p == nil {
+		fill = s.cache.Begin(place, t.misses)
+	}
 	s.mu.RUnlock()
 
 	req.Node.StepAside()
-	began := host.Elapsed()
+	began, most := host.Elapsed(), s.server.replyBytes(req, p)
+	slow := func() bool { return host.Elapsed()-req.Arrived > slowScan }
+	bounded := shortReader{Reader: snapshot}
 	if p != nil {
 		p.Reader, hinted.Reader = snapshot, p
-	} else if hinted.Known.Width() == 0 {
-		recorder.Prefetch(layout.RowsAndNames(place))
+		found = t.admission.Read(most, hinted, req.Present, slow)
+	} else if head, err := fill.Open(snapshot); err != nil {
+		found.Corrupt = err
+	} else {
+		hinted.Reader = &bounded
+		found = t.admission.ReadHead(most, head, hinted, req.Present, slow)
 	}
-	found := t.admission.Read(s.server.replyBytes(req, p), hinted, req.Present, func() bool { return host.Elapsed()-req.Arrived > slowScan })
-	if recorder.Overrun || p != nil && p.overrun {
-		return shard.Found{Corrupt: snapshot.Close()}
+	if bounded.overrun() || p != nil && p.overrun {
+		found = shard.Found{}
 	}
 	if err := cmp.Or(snapshot.Close(), found.Corrupt); err != nil {
-		return shard.Found{Corrupt: err}
+		found = shard.Found{Corrupt: err}
 	}
-	if keepSketches(); foundGap(hinted) {
-		now := host.Elapsed()
-		s.mu.Lock()
-		s.gaps.note(place, hinted.Widest, now-began, now)
-		s.mu.Unlock()
+	now, good := host.Elapsed(), found.Response != nil || found.NeedsTime
+	if good {
+		if keepSketches(); foundGap(hinted) {
+			s.mu.Lock()
+			s.gaps.note(place, hinted.Widest, now-began, now)
+			s.mu.Unlock()
+		}
 	}
 	if p == nil {
-		s.coldness.note(host.Elapsed()-began, found.Response)
-		s.mu.Lock()
-		s.cache.Fill(recorder)
-		s.mu.Unlock()
+		s.coldness.note(now-began, found.Response)
+		s.endFill(place, fill, good)
 	}
 	return found
 }

@@ -27,6 +27,7 @@ type Row struct {
 	due       uint64      // its bucket in the expiry index, or zero
 	inline    []byte
 	lineage   []byte // of a derived row; few reads need it decoded
+	encoded   []byte // of a row in a Head: its header and inline value, as they are sent
 
 	// From store version 3 on, and otherwise zero.
 	first, previous uint64 // revisions, if it has replaced a live record
@@ -139,13 +140,23 @@ func (l Live) Embedding() memory.Vector {
 }
 
 // Header is the record without its value and embedding.
-func (l Live) Header() memory.Record {
+func (l Live) Header() memory.Record { return l.row.header(l.expiresAt) }
+
+func (r *Row) header(expiresAt memory.Time) memory.Record {
 	return memory.Record{
-		Name:      l.row.name,
-		Revision:  l.row.revision,
-		CreatedAt: l.row.createdAt,
-		UpdatedAt: l.row.updatedAt,
-		ExpiresAt: l.expiresAt,
-		Unindexed: l.row.flags&unindexed != 0,
+		Name:      r.name,
+		Revision:  r.revision,
+		CreatedAt: r.createdAt,
+		UpdatedAt: r.updatedAt,
+		ExpiresAt: expiresAt,
+		Unindexed: r.flags&unindexed != 0,
 	}
+}
+
+// Encoded is the binary form of the Header with its Value, if that is at hand, or nil.
+func (l Live) Encoded() []byte {
+	if l.row.flags&valueApart != 0 || l.expiresAt != l.row.deadline {
+		return nil
+	}
+	return l.row.encoded
 }

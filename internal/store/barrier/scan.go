@@ -21,26 +21,21 @@ const (
 	indexChunk   = 32
 )
 
-// Rows yields the rows that are stored under any of the namespaces in scope,
-// of which none covers another, newest first from the given revision down. It
-// stops where the last owner erase begins, so what it covers costs nothing, swept or not.
-func (o *Owner) Rows(scope []memory.Namespace, from uint64) iter.Seq[*Row] {
-	return func(yield func(*Row) bool) {
-		credit, sparseBelow := patience, uint64(0)
-		for row := range o.worthJudging(from, o.state.ErasedRevision) {
-			if row.storedIn(scope) {
-				if !yield(row) {
-					return
-				}
-				credit += missesPerHit
-			} else if credit--; credit == 0 {
-				sparseBelow = row.revision
-				break
+func (keys) rows(o *Owner, scope []memory.Namespace, from uint64, yield func(*Row) bool) {
+	credit, sparseBelow := patience, uint64(0)
+	for row := range o.worthJudging(from, o.state.ErasedRevision) {
+		if row.storedIn(scope) {
+			if !yield(row) {
+				return
 			}
+			credit += missesPerHit
+		} else if credit--; credit == 0 {
+			sparseBelow = row.revision
+			break
 		}
-		if sparseBelow > 0 {
-			o.byIndex(scope, sparseBelow-1, yield)
-		}
+	}
+	if sparseBelow > 0 {
+		o.byIndex(scope, sparseBelow-1, yield)
 	}
 }
 

@@ -1,7 +1,6 @@
 package barrier
 
 import (
-	"encoding/binary"
 	"fmt"
 	"iter"
 	"slices"
@@ -21,9 +20,11 @@ type View struct {
 	*Rules
 	Now memory.Time // the logged time
 
-	reader    kv.Reader
+	reader    kv.Reader // nil in a View that has only a Head
 	present   memory.Time
 	needsTime bool
+	missed    bool
+	steps     int // over the rows of a Head
 	err       error
 
 	batch   kv.Batch // nil in a View that only reads
@@ -58,8 +59,9 @@ func (v *View) fail(err error) {
 // so that no row is judged by anything but the erase state that is stored beside it.
 type Owner struct {
 	*view
-	place memory.Hash
-	state erase.State
+	place  memory.Hash
+	state  erase.State
+	source source
 }
 
 type view = View
@@ -80,14 +82,18 @@ func (o *Owner) LastRevision() uint64 { return o.state.Revision }
 func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
 
 // Owner reads the erase state of a place.
-func (v *View) Owner(place memory.Hash) *Owner {
-	state, err := erase.Load(v.reader, place)
+func (v *View) Owner(place memory.Hash) *Owner { return v.owner(place, keys{}) }
+
+func (v *View) owner(place memory.Hash, from source) *Owner {
+	o := &Owner{view: v, place: place, source: from}
+	state, err := from.eraseState(o)
 	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
 		slices.ContainsFunc(state.Cascades, func(s erase.Cascade) bool { return !v.Names.knows(s.At) }) {
 		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
 	}
 	v.fail(err)
-	return &Owner{v, place, state}
+	o.state = state
+	return o
 }
 
 // Owners yields the shard's owners, from the given place on.
@@ -124,27 +130,9 @@ func (o *Owner) RecentErases(after uint64, from memory.Time) erase.Dossier {
 	return o.state.Recent(o.reader, o.place, after, from)
 }
 
-// Named returns the row that is stored under a name, or nil.
-func (o *Owner) Named(name memory.Name) *Row {
-	stored := o.reader.Get(o.nameKey(name))
-	if stored == nil {
-		return nil
-	}
-	revision, _ := binary.Uvarint(stored)
-	row := o.indexed(revision)
-	if row != nil && row.name != name {
-		o.Corrupt(revision, "is indexed under another name")
-		return nil
-	}
-	return row
-}
-
-// Row returns the row with this revision, or nil.
-func (o *Owner) Row(revision uint64) *Row { return o.load(layout.RowPart, revision) }
-
 // indexed returns a row that an index points to.
 func (o *Owner) indexed(revision uint64) *Row {
-	row := o.Row(revision)
+	row := o.load(layout.RowPart, revision)
 	if row == nil {
 		o.Corrupt(revision, "is in an index but not stored")
 	}
@@ -171,15 +159,6 @@ func (o *Owner) decode(row *Row, revision uint64, stored []byte) bool {
 		return false
 	}
 	return true
-}
-
-func (o *Owner) apart(part layout.RevisionPart, revision uint64) []byte {
-	stored := o.reader.Get(o.key(part, revision))
-	if stored == nil {
-		o.Corrupt(revision, "has lost its value or embedding")
-	}
-	o.budget.bytes += len(stored)
-	return stored
 }
 
 // Corrupt fails the View because of a row that cannot be as it is.

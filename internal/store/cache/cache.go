@@ -1,15 +1,17 @@
-// Package cache keeps the stored keys that reads of an owner have lately needed.
+// Package cache keeps the heads of the owners that are being read, within a budget.
 //
-// It lies below the barrier and knows nothing of rows: it holds keys and values
-// exactly as the store has them, dead ones too, and every commit writes through
-// it. A read that it serves runs the same code as one from a snapshot.
+// It lies below the barrier: a head holds rows as the store has them, dead ones too,
+// and every commit writes through it. This package decides which owners have one, and
+// when a head is loaded. It cannot look into one.
 package cache
 
 import (
+	"sync"
 	"sync/atomic"
+	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 )
 
 // A Budget bounds the bytes in all the caches of a node.
@@ -25,52 +27,63 @@ type Budget struct {
 // Used returns the bytes in the caches.
 func (b *Budget) Used() int64 { return b.used.Load() }
 
+// headRoom is how large one head may grow.
+func (b *Budget) headRoom() int { return int(min(max(b.Limit/16, 2<<10), 4<<20)) }
+
 // A Cache serves one shard. Its caller guards it with a read-write lock, and
 // holds that lock across each commit: the methods say which side they need.
 type Cache struct {
 	budget *Budget
 	bytes  int64
 	owners map[memory.Hash]*owner
-	queue  []*owner // for eviction, oldest first
 
-	// commits counts the commits to the places that share a slot, so that a Fill
-	// from a snapshot that is out of date can be told.
-	commits [256]uint32
+	// For eviction, oldest first. All owners are in the clock.
+	clock, trials []*owner
+	trialBytes    int64
+	failedBytes   int64 // of all the heads that have failed their trial
+
+	fillsMu           sync.Mutex // among the holders of the read lock
+	fills             map[memory.Hash][]*Fill
+	loadsInBackground bool
 }
 
 // New returns an empty cache.
-func New(budget *Budget) *Cache { return &Cache{budget: budget, owners: map[memory.Hash]*owner{}} }
-
-// placeOf returns the place of an owner's key. A bound that ends with the place has none.
-func placeOf(key []byte) (memory.Hash, bool) {
-	place, ok := layout.PlaceOf(key)
-	return place, ok && len(layout.AfterPlace(key)) > 0
+func New(budget *Budget) *Cache {
+	return &Cache{budget: budget, owners: map[memory.Hash]*owner{}, fills: map[memory.Hash][]*Fill{}}
 }
 
-func (c *Cache) commitsTo(place memory.Hash) *uint32 { return &c.commits[place[len(place)-1]] }
+// Head returns the head of a place, or nil. The caller holds the read lock for as
+// long as it uses the head or its rows.
+func (c *Cache) Head(place memory.Hash, now time.Duration) *barrier.Head {
+	o := c.owners[place]
+	if o == nil || o.head == nil {
+		return nil
+	}
+	o.visit(now)
+	return o.head
+}
 
-// change edits what is kept of a place, and evicts whatever no longer fits.
+// change edits what is kept of a place, and evicts whatever no longer fits. The edit
+// of a new owner must give it its state.
 func (c *Cache) change(place memory.Hash, edit func(*owner)) {
 	o := c.owners[place]
 	if o == nil {
-		o = &owner{place: place}
-		c.owners[place], c.queue = o, append(c.queue, o)
+		o = &owner{place: place, loadAt: firstLoadAt}
+		c.owners[place], c.clock = o, append(c.clock, o)
 		c.grow(ownerBytes)
 	}
 	before := o.bytes()
-	edit(o)
-	c.grow(o.bytes() - before)
-
-	b := c.budget
-	for limit := b.Limit - b.lent.Load(); b.Used() > limit && c.bytes*b.sharers.Load() > limit; {
-		oldest := c.queue[0]
-		if c.queue[0], c.queue = nil, c.queue[1:]; oldest.used.Swap(false) {
-			c.queue = append(c.queue, oldest)
-		} else {
-			delete(c.owners, oldest.place)
-			c.grow(-oldest.bytes())
-		}
+	if o.onTrial {
+		c.trialBytes -= before
 	}
+	if edit(o); o.head != nil && !o.head.Usable() {
+		o.head = nil
+	}
+	if o.onTrial {
+		c.trialBytes += o.bytes()
+	}
+	c.grow(o.bytes() - before)
+	c.evict()
 }
 
 func (c *Cache) grow(bytes int64) {
@@ -89,8 +102,10 @@ func (c *Cache) grow(bytes int64) {
 // Clear forgets everything. It needs the write lock.
 func (c *Cache) Clear() {
 	c.grow(-c.bytes)
-	c.owners, c.queue = map[memory.Hash]*owner{}, nil
-	for i := range c.commits {
-		c.commits[i]++
+	c.owners, c.clock, c.trials, c.trialBytes = map[memory.Hash]*owner{}, nil, nil, 0
+	for _, fills := range c.fills {
+		for _, f := range fills {
+			f.void = true
+		}
 	}
 }

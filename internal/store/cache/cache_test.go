@@ -1,179 +1,109 @@
 package cache_test
 
+// Package shard's tests hold the reads of heads to those of the keys.
+
 import (
 	"bytes"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/cache"
+	"github.com/lanternway/lethe/internal/store/erase"
 )
 
-// A rig draws writes and reads on a few places, and holds the cache to the store.
-type rig struct {
-	*rand.Rand
-	t      *testing.T
-	store  *memkv.Store
-	budget *cache.Budget
-	cache  *cache.Cache
-	late   []*cache.Recorder // fills that have yet to land
-	hits   int
-}
-
-func (r *rig) place() memory.Hash { return memory.Hash{0: byte(r.IntN(3)), 15: byte(r.IntN(2))} }
-
-func (r *rig) key(place memory.Hash) kv.Key {
-	key := kv.In(layout.OwnerSpace).Bytes(place[:])
-	if r.IntN(8) == 0 {
-		return key.Byte('a')
-	}
-	return key.Byte("bi"[r.IntN(2)]).Byte(byte(r.IntN(12)))
-}
-
-func (r *rig) write(b *cache.Batch) {
-	b.Begin(r.store.Batch())
-	for range r.IntN(6) {
-		switch key := r.key(r.place()); r.IntN(40) {
-		case 0:
-			b.Reset()
-		case 1:
-			b.DeleteSpan(kv.Under(key))
-		case 2, 3, 4, 5, 6, 7, 8, 9:
-			b.Delete(key)
-		default:
-			if got, want := b.Get(key), b.Batch.Get(key); describe(got) != describe(want) {
-				r.t.Fatalf("a batch reads %s, and the store has %s", describe(got), describe(want))
-			}
-			b.Set(key, bytes.Repeat([]byte{byte(r.Uint32())}, []int{0, 1, 9000}[r.IntN(3)]))
-		}
-	}
-	if err := b.Commit(); err != nil {
-		r.t.Fatal(err)
-	}
-}
-
-func describe(value []byte) string {
-	return fmt.Sprintf("(%v %d %.1x)", value != nil, len(value), value)
-}
-
-func (r *rig) read() {
-	place := r.place()
-	point, limit := r.key(place), r.IntN(8)
-	span := kv.Under(kv.In(layout.OwnerSpace).Bytes(place[:]).Byte('b'))
-	if r.IntN(4) == 0 {
-		span.Start = append(span.Start, byte(r.IntN(12)))
-	}
-	query := func(from kv.Reader) (found string) {
-		left := limit
-		for key, value := range from.Scan(span) {
-			if found += fmt.Sprintf("%x%s", key, describe(value)); left == 0 {
-				break
-			}
-			left--
-		}
-		return found + describe(from.Get(point))
-	}
-
-	snapshot := r.store.Snapshot()
+func open(t *testing.T, store *memkv.Store, f *cache.Fill) *cache.Fill {
+	snapshot := store.Snapshot()
 	defer snapshot.Close()
-	want := query(snapshot)
-	if cached := r.cache.Reader(place); cached != nil {
-		if got := query(cached); !cached.Missed {
-			if r.hits++; got != want {
-				r.t.Fatalf("the cache has %s, and the store %s", got, want)
-			}
-			return
-		}
+	if _, err := f.Open(snapshot); err != nil {
+		t.Fatal(err)
 	}
-	recorder := r.cache.Record(snapshot, place)
-	recorder.Prefetch(kv.Span{Start: span.Start[:18], End: kv.In(layout.OwnerSpace).Bytes(place[:]).Byte('n')})
-	if got := query(recorder); got != want {
-		r.t.Fatalf("a recorder reads %s, and the store has %s", got, want)
-	}
-	r.late = append(r.late, recorder)
+	return f
 }
 
-func TestCacheAgreesWithTheStore(t *testing.T) {
+func TestABatchReadsTheStoresEraseStates(t *testing.T) {
 	for seed := range uint64(40) {
-		budget := &cache.Budget{Limit: []int64{100 << 10, 10 << 20}[seed%2]}
-		r := &rig{Rand: rand.New(rand.NewPCG(seed, 1)), t: t, store: memkv.New(), budget: budget, cache: cache.New(budget)}
-		batch := r.cache.NewBatch(new(sync.Mutex))
-		for range 3000 {
-			switch step := r.IntN(10); {
-			case step == 0:
-				r.write(batch)
-			case step < 7 && len(r.late) > 0:
-				r.cache.Fill(r.late[0])
-				r.late = r.late[1:]
-			default:
-				r.read()
+		random, store := rand.New(rand.NewPCG(seed, 1)), memkv.New()
+		budget := &cache.Budget{Limit: []int64{2 << 10, 10 << 20}[seed%2]}
+		c := cache.New(budget)
+		b, late := c.NewBatch(new(sync.Mutex)), []*cache.Fill(nil)
+		for range 1000 {
+			b.Begin(store.Batch())
+			for range random.IntN(6) {
+				place := memory.Hash{0: byte(random.IntN(6))}
+				key := layout.EraseState(place)
+				if got, want := b.Get(key), b.Batch.Get(key); !bytes.Equal(got, want) || (got == nil) != (want == nil) {
+					t.Fatalf("seed %d: a batch reads %x, and the store has %x", seed, got, want)
+				}
+				switch n := random.IntN(40); {
+				case n == 0:
+					b.Reset()
+				case n == 1:
+					b.DeleteSpan(layout.Owner(place))
+				case n < 5:
+					b.Delete(key)
+				case n < 15:
+					late = append(late, open(t, store, c.Begin(place, 1)))
+				default:
+					(&erase.State{Revision: random.Uint64()}).Store(b, place)
+				}
+			}
+			if err := b.Commit(); err != nil {
+				t.Fatal(err)
+			}
+			for ; len(late) > 0 && random.IntN(2) == 0; late = late[1:] {
+				c.End(late[0], true, 0)
 			}
 			if budget.Used() > budget.Limit {
 				t.Fatalf("seed %d: %d bytes are cached, of %d allowed", seed, budget.Used(), budget.Limit)
 			}
 		}
-		if r.cache.Clear(); budget.Used() != 0 || r.hits < 50 {
-			t.Fatalf("seed %d: %d hits, and %d bytes left after Clear", seed, r.hits, budget.Used())
+		if c.Clear(); budget.Used() != 0 {
+			t.Fatalf("seed %d: %d bytes are left after Clear", seed, budget.Used())
 		}
 	}
 }
 
-func TestAnOwnerThatOutgrowsItsRunStaysCached(t *testing.T) {
-	store, budget := memkv.New(), &cache.Budget{Limit: 1 << 30}
-	c := cache.New(budget)
+func TestOwnersOfOneTurnDoNotPushOutThoseOfMany(t *testing.T) {
+	store, c := memkv.New(), cache.New(&cache.Budget{Limit: 100 << 10}) // about 100 empty heads
+	turn := func(place memory.Hash, now time.Duration) (hit bool) {
+		if hit = c.Head(place, now) != nil; !hit {
+			c.End(open(t, store, c.Begin(place, 1)), true, now)
+		}
+		for range 8 {
+			c.Head(place, now)
+		}
+		return hit
+	}
+	for i := range 20_000 {
+		now := time.Duration(i) * time.Millisecond
+		if i > 1000 {
+			turn(memory.Hash{1, byte(i), byte(i >> 8)}, now)
+		}
+		// Between two turns of one of these come more strangers than would fit.
+		if every := 1 + 2*min(i/1000, 1); i%every == 0 && !turn(memory.Hash{2, byte(i / every % 50)}, now) && i > 50 {
+			t.Fatalf("a regular owner missed at turn %d", i)
+		}
+	}
+}
+
+func TestReadsWaitForTheOneThatLoads(t *testing.T) {
+	store, c := memkv.New(), cache.New(&cache.Budget{Limit: 1 << 20})
 	var place memory.Hash
-	key := func(part byte, n uint32) kv.Key {
-		return kv.In(layout.OwnerSpace).Bytes(place[:]).Byte(part).Uint32(^n)
+	first := open(t, store, c.Begin(place, 1))
+	if c.Await(place, func() {}) {
+		t.Fatal("a lone read loads its owner")
 	}
-	for range 5 { // enough misses to have it loaded whole
-		snapshot := store.Snapshot()
-		recorder := c.Record(snapshot, place)
-		recorder.Prefetch(kv.Span{Start: key('b', 1<<20), End: key('n', 0)})
-		snapshot.Close()
-		c.Fill(recorder)
+	second := open(t, store, c.Begin(place, 1))
+	if !c.Await(place, func() {}) || c.Await(memory.Hash{1}, func() {}) {
+		t.Fatal("a read must wait for the load of its own owner, and for no other")
 	}
-
-	batch, want := c.NewBatch(new(sync.Mutex)), map[string][]byte{}
-	write := func(key, value []byte) {
-		if batch.Begin(store.Batch()); value == nil {
-			batch.Delete(key)
-		} else {
-			batch.Set(key, value)
-		}
-		if err := batch.Commit(); err != nil {
-			t.Fatal(err)
-		}
-		want[string(key)] = value
-	}
-	for n := range uint32(600) {
-		write(key('b', n), fmt.Appendf(nil, "%500d", n))
-		write(key('i', n), fmt.Append(nil, n))
-	}
-	for n := range uint32(50) {
-		write(key('b', 3*n), []byte("changed"))
-		write(key('b', 3*n+1), nil)
-	}
-	for key, value := range want {
-		r := c.Reader(place)
-		if got := r.Get([]byte(key)); !bytes.Equal(got, value) || r.Missed {
-			t.Fatalf("key %x: got %q, want %q; missed: %v", key, got, value, r.Missed)
-		}
-	}
-
-	for n := range uint32(20_000) {
-		write(key('b', 600+n), make([]byte, 1000))
-	}
-	if budget.Used() > 5<<20 {
-		t.Fatalf("writes alone gave one owner %d bytes", budget.Used())
-	}
-	for key, value := range want {
-		if r := c.Reader(place); !bytes.Equal(r.Get([]byte(key)), value) && !r.Missed {
-			t.Fatalf("key %x was let go, and now passes for absent", key)
-		}
+	c.Clear()
+	if len(c.End(first, true, 0).Waiting) != 0 || len(c.End(second, false, 0).Waiting) != 1 || c.Await(place, func() {}) {
+		t.Fatal("the end of a load, good or bad, must hand back the reads that waited")
 	}
 }

@@ -2,153 +2,80 @@ package cache
 
 import (
 	"bytes"
-	"slices"
 	"sync/atomic"
+	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 )
 
-// What the bookkeeping weighs, beside keys and values.
-const (
-	ownerBytes = 320
-	pairBytes  = 80
-)
+// ownerBytes is what the bookkeeping weighs.
+const ownerBytes = 224
 
-// minRoom lets the run of a new owner grow to a page or two.
-const minRoom = 32 << 10
-
-// maxSpillBytes bounds the single keys that writes add to an owner.
-const maxSpillBytes = 4 << 20
-
-// An owner is what is known of one place. Values are never changed in place, so
-// a reader may keep them.
+// An owner is what is known of one place.
 type owner struct {
 	place memory.Hash
-	used  atomic.Bool // since eviction last looked
+	// The stored erase state, which every write reads first. It is all that a follower
+	// keeps. It is never changed in place, and is nil if the store has none.
+	state []byte
+	head  *barrier.Head // nil until the owner is read
 
-	// Single keys. A nil value means that the store has none.
-	state      []byte
-	knowsState bool
-	points     map[string][]byte // by the rest of the key
-	pointBytes int64
+	// Eviction passes over an owner once for each of its visits.
+	visits    atomic.Int32
+	visitedAt atomic.Int64
+	unread    atomic.Int32 // commits since the last read
+	onTrial   bool
+	failedAt  int64 // the cache's failedBytes when it last did
 
-	// One span of which every key is known: the newest rows, as a rule.
-	span kv.Span
-	run  []pair
-	// Writes may grow the run's bytes up to room. Then its end is given up.
-	runBytes, room int64
-	// The span as it was when the owner was loaded whole. What the run has no room
-	// for there is kept as single keys, or a busy owner's gets would all miss once.
-	loaded kv.Span
-	// complete says that no key there has been let go, so any other is absent. During
-	// a migration most gets and puts look for a name that is.
-	complete bool
-
-	fills int // how often a read has missed
+	misses int // since it was last loaded whole
+	loadAt int // misses
 }
 
-type pair struct{ key, value []byte }
+const (
+	// The reads of one turn say no more about the next than one read does.
+	visitLength = 20 * time.Millisecond
+	maxVisits   = 7
+	// A head is dropped after this many commits without a read, as on a former leader.
+	maxUnread = 128
+)
 
-// newPair copies a key and its value into one allocation.
-func newPair(key, value []byte) pair {
-	both := slices.Concat(key, value)
-	return pair{both[:len(key):len(key)], both[len(key):]}
+func (o *owner) bytes() int64 {
+	size := ownerBytes + len(o.state)
+	if o.head != nil {
+		size += o.head.Bytes()
+	}
+	return int64(size)
 }
 
-func (p pair) bytes() int64 { return int64(pairBytes + len(p.key) + len(p.value)) }
-
-// isState picks the erase state. Every request reads it and every write sets it,
-// so it is kept on followers too.
-func isState(key []byte) bool { return layout.IsEraseState(key) }
-
-func (o *owner) search(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(o.run, key, func(p pair, key []byte) int { return bytes.Compare(p.key, key) })
-}
-
-func (o *owner) get(key []byte) (value []byte, known bool) {
-	switch {
-	case isState(key):
-		return o.state, o.knowsState
-	case o.span.Contains(key):
-		if i, found := o.search(key); found {
-			return o.run[i].value, true
-		}
-		return nil, true
+// visit needs only the read lock. It seldom writes, and may lose a count to another's.
+func (o *owner) visit(now time.Duration) {
+	if o.unread.Load() != 0 {
+		o.unread.Store(0)
 	}
-	value, known = o.points[string(layout.AfterPlace(key))]
-	return value, known || o.complete && o.loaded.Contains(key)
-}
-
-// learn keeps a single key's value.
-func (o *owner) learn(key, value []byte) {
-	if isState(key) {
-		o.pointBytes += int64(len(value) - len(o.state))
-		o.state, o.knowsState = value, true
-		return
-	}
-	if o.forget(key); o.points == nil {
-		o.points = map[string][]byte{}
-	}
-	o.points[string(layout.AfterPlace(key))] = value
-	o.pointBytes += pair{key, value}.bytes()
-}
-
-func (o *owner) forget(key []byte) (wasKnown bool) {
-	value, known := o.points[string(layout.AfterPlace(key))]
-	if known {
-		delete(o.points, string(layout.AfterPlace(key)))
-		o.pointBytes -= pair{key, value}.bytes()
-	}
-	return known
-}
-
-// learnRun replaces the known span.
-func (o *owner) learnRun(span kv.Span, run []pair) {
-	o.span, o.run, o.runBytes, o.complete = span, run, 0, false
-	for _, p := range run {
-		o.runBytes += p.bytes()
-	}
-	o.room = max(o.room, 2*o.runBytes, minRoom)
-}
-
-func (o *owner) bytes() int64 { return ownerBytes + o.pointBytes + o.runBytes }
-
-// write follows a commit. A nil value is a delete. It copies what it keeps.
-func (o *owner) write(key, value []byte) {
-	if isState(key) || (o.forget(key) || o.spills(key, value)) && value != nil {
-		o.learn(key, bytes.Clone(value))
-	}
-	if !o.span.Contains(key) {
-		return
-	}
-	i, found := o.search(key)
-	if found {
-		o.runBytes -= o.run[i].bytes()
-		o.run = slices.Delete(o.run, i, i+1)
-	}
-	if value != nil {
-		o.run = slices.Insert(o.run, i, newPair(key, value))
-		o.runBytes += o.run[i].bytes()
-	}
-	for o.runBytes > o.room {
-		last := o.run[len(o.run)-1]
-		o.runBytes -= last.bytes()
-		o.span.End = bytes.Clone(last.key)
-		o.run = slices.Delete(o.run, len(o.run)-1, len(o.run))
-		if o.spills(last.key, last.value) {
-			o.learn(last.key, last.value)
-		}
+	if now-time.Duration(o.visitedAt.Load()) > visitLength {
+		o.visitedAt.Store(int64(now))
+		o.visits.Store(min(o.visits.Load()+1, maxVisits))
 	}
 }
 
-// spills decides whether to keep a key that the run may have no place for.
-func (o *owner) spills(key, value []byte) bool {
-	if !o.loaded.Contains(key) || o.span.Contains(key) {
-		return false
+// follow applies one write of a commit. A nil value is a delete.
+func (o *owner) follow(key, value []byte) {
+	if layout.IsEraseState(key) {
+		o.state = bytes.Clone(value)
 	}
-	fits := o.pointBytes+int64(len(value)) <= maxSpillBytes
-	o.complete = o.complete && fits
-	return fits
+	if o.head != nil {
+		o.head.Follow(key, value)
+	}
 }
+
+// committed ends a commit's writes to the owner.
+func (o *owner) committed() {
+	if o.head == nil {
+		o.visits.Store(1)
+	} else if o.unread.Add(1) > maxUnread {
+		o.dropHead()
+	}
+}
+
+func (o *owner) dropHead() { o.head, o.misses, o.loadAt = nil, 0, firstLoadAt }

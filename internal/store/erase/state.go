@@ -54,8 +54,12 @@ type Pending struct {
 }
 
 // Load reads an owner's state, which is zero if the owner is unknown.
-func Load(r kv.Reader, place memory.Hash) (s State, err error) {
-	stored := r.Get(layout.EraseState(place))
+func Load(r kv.Reader, place memory.Hash) (State, error) {
+	return Decode(place, r.Get(layout.EraseState(place)))
+}
+
+// Decode is Load for a caller that has the stored value. The State points into it.
+func Decode(place memory.Hash, stored []byte) (s State, err error) {
 	if stored == nil {
 		return s, nil
 	}

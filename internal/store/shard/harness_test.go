@@ -40,6 +40,7 @@ type replica struct {
 	index uint64
 	echo  *replica     // gets every entry too
 	log   []wire.Entry // kept unless nil
+	heads *heads       // likewise
 }
 
 func newReplica(t testing.TB, store kv.Store, id wire.GroupID, r wire.Range) *replica {
@@ -65,6 +66,10 @@ func (r *replica) try(at memory.Time, e *wire.Entry) (shard.Outcome, error) {
 	e.Time = at
 	r.index++
 	b := r.store.Batch()
+	if r.heads != nil {
+		r.heads.batch.Begin(b)
+		b = r.heads.batch
+	}
 	next, outcome, err := r.state.Apply(b, r.index, e)
 	if err != nil {
 		return outcome, err
@@ -83,6 +88,9 @@ func (r *replica) apply(at memory.Time, e *wire.Entry) shard.Outcome {
 	}
 	if r.echo != nil {
 		r.echo.apply(at, e)
+	}
+	if r.heads != nil && r.heads.afterApply != nil {
+		r.heads.afterApply()
 	}
 	return outcome
 }

@@ -83,6 +83,7 @@ func newWorld(t *testing.T, seed uint64, store memory.Version, seen map[string]i
 	for i, r := range []wire.Range{{First: 0, Last: math.MaxInt32}, {First: math.MaxInt32 + 1, Last: math.MaxUint32}} {
 		s := newReplica(t, shared, wire.GroupID(i+1), r)
 		s.echo = newReplica(t, memkv.New(), s.id, r)
+		w.shadow(s, seed)
 		w.shards = append(w.shards, s)
 	}
 	if w.bench.storeVersion = store; store > 1 {
@@ -114,6 +115,7 @@ func (w *world) split() {
 	i := w.indexOf(place)
 	if child := w.shards[i].split(w.tick(), wire.GroupID(len(w.shards)+1), place.Point()+uint32(w.IntN(2))); child != nil {
 		w.shards = slices.Insert(w.shards, i+1, child)
+		w.shadow(child, uint64(child.id))
 		if w.seen["split"]++; child.state.NextMigrate(1) != nil {
 			w.seen["split in a pass"]++
 		}

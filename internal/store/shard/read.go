@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -18,6 +19,7 @@ type Admission struct {
 	state *State
 	req   *wire.Request
 	place memory.Hash
+	begun *Partial
 }
 
 // Admit takes a request that has passed Check, or returns its refusal.
@@ -29,7 +31,7 @@ func (s *State) Admit(req *wire.Request, permit access.Permit) (Admission, *wire
 	if refusal != nil {
 		return Admission{}, s.refusal(place, refusal)
 	}
-	return Admission{s, req, place}, nil
+	return Admission{state: s, req: req, place: place}, nil
 }
 
 // Place is the one that the request is about.
@@ -41,7 +43,8 @@ type Found struct {
 	// NeedsTime says that it met a row that expired between the logged time and the
 	// present. The node must log a TimeEntry, and read again.
 	NeedsTime bool
-	Corrupt   error // the replica must stop
+	Partial   *Partial // a Head alone was not enough
+	Corrupt   error    // the replica must stop
 }
 
 // ErrBulky is the refusal of a reply whose records have passed the bytes allowed.
@@ -51,16 +54,21 @@ var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there 
 // Results of its writes empty. Slow, which may be nil, is asked after each scan. If it
 // reports true, the content would lapse before it arrived, so the Result is Ranked.
 func (a Admission) Read(most int, r kv.Reader, present memory.Time, slow func() bool) Found {
-	s, place := a.state, a.place
-	v := barrier.Read(r, &s.rules.barrier, s.time, present)
-	o := v.Owner(place)
-	rd := reading{State: s, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most}
+	v := barrier.Read(r, &a.state.rules.barrier, a.state.time, present)
+	return a.read(most, r, v.Owner(a.place), slow)
+}
+
+func (a Admission) read(most int, r kv.Reader, o *barrier.Owner, slow func() bool) Found {
+	place, v := a.place, o.View()
+	rd := reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most, begun: a.begun}
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
 		return Found{Corrupt: rd.err()}
 	case v.NeedsTime():
 		return Found{NeedsTime: true}
+	case rd.missed != nil:
+		return Found{Partial: &Partial{results, rd.missed, rd.bytes}}
 	case refusal != nil:
 		return Found{Response: wire.Refusal(refusal)}
 	}
@@ -89,6 +97,9 @@ type reading struct {
 	twins  rekey.Twins
 	mapped []byte // the latest value that was put into its other layout
 
+	begun  *Partial // by an earlier reading
+	missed []int    // the Ops for which a Head was not enough
+
 	rehearsal bool
 	corrupt   error
 
@@ -105,9 +116,24 @@ const (
 )
 
 func (r *reading) run() ([]wire.Result, *memory.Error) {
-	results := make([]wire.Result, len(r.req.Ops))
+	var results []wire.Result
+	if r.begun != nil {
+		results, r.bytes = r.begun.results, r.begun.bytes
+	} else {
+		results = make([]wire.Result, len(r.req.Ops))
+	}
 	for i := range r.req.Ops {
-		if err := r.read(&r.req.Ops[i], &results[i]); err != nil {
+		if r.begun != nil && !slices.Contains(r.begun.missed, i) {
+			continue
+		}
+		before := r.bytes
+		err := r.read(&r.req.Ops[i], &results[i])
+		// Of two refusals the first counts, so none is final after a miss.
+		if r.view.Missed() || r.missed != nil && (err != nil || r.full()) {
+			results[i], r.bytes, r.missed = wire.Result{}, before, append(r.missed, i)
+			continue
+		}
+		if err != nil {
 			return nil, wire.InOp(err, i, len(results))
 		}
 		if err := r.checkRoom(); err != nil {
@@ -197,8 +223,17 @@ type hit struct {
 }
 
 func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
+	var ancestors []memory.Source
+	if op.WithEmbeddings || op.Kind == wire.Get {
+		ancestors = r.ancestorsAs(h)
+	}
+	if encoded := h.Encoded(); encoded != nil && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name() {
+		result.Records.AddEncoded(encoded)
+		r.bytes += len(encoded)
+		return
+	}
 	record := h.Header()
-	record.Name, record.Value, record.Score = h.name, h.value, h.score
+	record.Name, record.Value, record.Score, record.Ancestors = h.name, h.value, h.score, ancestors
 	if h.value == nil {
 		record.Value = valueIn(&r.mapped, r.owner, h.Live, h.name)
 	}
@@ -206,9 +241,6 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
 		if record.Embedding = h.Embedding(); r.strict() {
 			record.ForExport = h.ForExport()
 		}
-	}
-	if op.WithEmbeddings || op.Kind == wire.Get {
-		record.Ancestors = r.ancestorsAs(h)
 	}
 	r.append(result, &record)
 }

@@ -89,16 +89,16 @@ var linearizableBugs = []bug{
 	{
 		name: "commit-skips-cache", promise: check.Linearizable,
 		mistake: "A commit updates an owner's cached erase state, but not its rows.",
-		edits: []edit{{"store/cache/batch.go",
-			`isState(key) || c.owners[place] != nil {`,
-			`isState(key) {`}},
+		edits: []edit{{"store/barrier/head_write.go",
+			`h.followRow(layout.RevisionIn(key), value)`,
+			``}},
 	},
 	{
 		name: "stale-fill", promise: check.Linearizable,
 		mistake: "A read fills the cache from a snapshot that a commit has overtaken.",
-		edits: []edit{{"store/cache/read.go",
-			`if r.commits != *c.commitsTo(r.place) {`,
-			`if false {`}},
+		edits: []edit{{"store/cache/batch.go",
+			`f.note(key, value)`,
+			`_, _ = f, value`}},
 		sign: stopped,
 	},
 	{
