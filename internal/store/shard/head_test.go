@@ -202,6 +202,23 @@ func TestABusyOwnerStaysCachedAndSmall(t *testing.T) {
 	}
 }
 
+func TestARowThatWasLetGoIsStillFound(t *testing.T) {
+	b := newBench(t)
+	b.fill("ana", "facts", 1000, forever)
+	h := b.keepHeads(1, 1<<30, map[string]int{})
+	get := b.request("ana", on(wire.Get, "facts/new"))
+	h.check(get)
+	h.endFills(1)
+	if _, hit := h.check(get); !hit {
+		t.Fatal("the head has not learnt that the name is absent")
+	}
+	b.ok("ana", put("facts/new", `1`, forever))
+	b.fill("ana", "facts", 300, forever)
+	if resp, hit := h.check(get); hit || resp.Results[0].Records.Len() != 1 {
+		t.Fatalf("got %+v; hit is %v", resp, hit)
+	}
+}
+
 func TestMissesLoadALargeOwnerWhole(t *testing.T) {
 	b := newBench(t)
 	b.fill("ana", "facts", 3000, forever)

@@ -47,7 +47,7 @@ var bugs = slices.Concat(
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, pagingBugs, langGraphBugs,
 	controlBugs, batchBugs, confirmationBugs, callingBugs,
-	gatewayBugs, nameBugs, sealBugs, importBugs,
+	gatewayBugs, nameBugs, sealBugs, importBugs, headBugs,
 )
 
 func named(name string) (*bug, error) {
