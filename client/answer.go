@@ -1,8 +1,6 @@
 package client
 
 import (
-	"slices"
-
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/session"
@@ -62,6 +60,14 @@ func (a answer) erase() (EraseResult, error) {
 	return EraseResult{r.sealed(a.hasher), a.Epoch}, nil
 }
 
+func (c *Client) batchResult(ops []wire.Op, reply session.Reply) (result BatchResult, err error) {
+	result = BatchResult{make([]OperationResult, len(ops)), validityOf(reply)}
+	for i := 0; i < len(ops) && err == nil; i++ {
+		result.Results[i], err = c.answerTo(reply, i).inBatch(ops[i].Kind)
+	}
+	return result, err
+}
+
 func (a answer) inBatch(kind wire.OpKind) (result OperationResult, err error) {
 	if a.Err != nil {
 		return OperationResult{Err: a.Err}, nil
@@ -84,35 +90,54 @@ func (a answer) inBatch(kind wire.OpKind) (result OperationResult, err error) {
 func pointer[T any](v T, err error) (*T, error) { return &v, err }
 
 func (a answer) memories() ([]Memory, error) {
-	memories := make([]Memory, 0, a.Records.Len())
-	labels := []string{} // of all the records, so that a page takes one allocation for them
-	err := a.Records.Each(func(r memory.Record) {
-		first := len(labels)
-		for label := range r.Namespace.All() {
-			labels = append(labels, label)
+	memories := make([]Memory, a.Records.Len())
+	var labels labelRoom
+	var r memory.Record
+	reader := a.Records.Reader()
+	for i := 0; reader.Next(&r); i++ {
+		// Field by field, since most of a Memory stays zero.
+		m := &memories[i]
+		m.Owner, m.Namespace, m.Key = r.Owner, labels.of(r.Namespace, len(memories)-i), r.Key
+		m.Value, m.Revision, m.Unindexed, m.Score = r.Value, r.Revision, r.Unindexed, r.Score
+		m.CreatedAt, m.UpdatedAt, m.Expiry = r.CreatedAt.UTC(), r.UpdatedAt.UTC(), expiryOf(r.ExpiresAt)
+		if r.Ancestors != nil || r.ForExport != nil || r.Embedding != nil {
+			m.Ancestors, m.ForExport = unpackSources(r.Ancestors), forExport(r.ForExport)
+			m.unpack(r.Embedding)
 		}
-		if len(memories) == 0 {
-			labels = slices.Grow(labels, len(labels)*(cap(memories)-1))
-		}
-		memories = append(memories, Memory{
-			Owner:     r.Owner,
-			Namespace: slices.Clip(labels[first:]),
-			Key:       r.Key,
-			Value:     r.Value,
-			Revision:  r.Revision,
-			CreatedAt: r.CreatedAt.UTC(),
-			UpdatedAt: r.UpdatedAt.UTC(),
-			Expiry:    expiryOf(r.ExpiresAt),
-			Unindexed: r.Unindexed,
-			Ancestors: unpackSources(r.Ancestors),
-			Score:     r.Score,
-			ForExport: forExport(r.ForExport),
-		})
-		if len(r.Embedding) > 0 {
-			memories[len(memories)-1].unpack(r.Embedding)
-		}
-	})
-	return memories, err
+	}
+	return memories, reader.Finish()
+}
+
+// A labelRoom gives each record of a page its own labels, mostly from one allocation.
+type labelRoom struct {
+	free      []string
+	namespace memory.Namespace // the latest
+	labels    []string
+}
+
+// of returns a namespace's labels, and never nil. So many records are left, with this one.
+func (l *labelRoom) of(namespace memory.Namespace, left int) []string {
+	if l.labels != nil && namespace == l.namespace {
+		return append(l.take(len(l.labels), left), l.labels...)
+	}
+	count := 0
+	for range namespace.All() {
+		count++
+	}
+	labels := l.take(count, left)
+	for label := range namespace.All() {
+		labels = append(labels, label)
+	}
+	l.namespace, l.labels = namespace, labels
+	return labels
+}
+
+func (l *labelRoom) take(count, left int) (room []string) {
+	if l.free == nil || len(l.free) < count {
+		l.free = make([]string, count*left)
+	}
+	room, l.free = l.free[:0:count], l.free[count:]
+	return room
 }
 
 func expiryOf(deadline memory.Time) Expiry {

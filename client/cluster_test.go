@@ -20,13 +20,13 @@ var anHour = client.Lifetime{TTL: time.Hour}
 // A user is one owner's view of a client, in one test.
 type user struct {
 	*client.Client
-	t     *testing.T
+	t     testing.TB
 	ctx   context.Context
 	owner string
 }
 
 // newUser has the test's name for its owner, so that tests can share a cluster.
-func newUser(t *testing.T, cluster *dev.Cluster, options client.Options) user {
+func newUser(t testing.TB, cluster *dev.Cluster, options client.Options) user {
 	options.Timeout = devtest.Patience
 	return user{devtest.Dial(t, cluster, options), t, devtest.Context(t), t.Name()}
 }
@@ -71,8 +71,8 @@ func (u user) has() string {
 	return paths(must(u.List(u.ctx, client.ListRequest{Owner: u.owner, Limit: client.MaxLimit}))(u.t).Memories)
 }
 
-func must[T any](v T, err error) func(*testing.T) T {
-	return func(t *testing.T) T {
+func must[T any](v T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
 		t.Helper()
 		if err != nil {
 			t.Fatal(err)

@@ -92,17 +92,20 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
 		}
 	}
-	var e exchange[[]LineResult]
-	e.request = session.Request{Owner: owner, Ops: ops, Decode: func(reply session.Reply) error {
-		e.result = make([]LineResult, len(ops))
-		for i, r := range reply.Results {
-			if e.result[i] = (LineResult{Verdict(r.Report), WriteResult{Epoch: r.Epoch}}); r.Revision != 0 {
-				e.result[i].Revision, e.result[i].Expiry = r.Revision, expiryOf(r.ExpiresAt)
-			}
+	e := newExchange[[]LineResult](c, owner, len(ops))
+	copy(e.request.Ops, ops)
+	e.decodeAll = lineResults
+	return e.do(ctx, options)
+}
+
+func lineResults(_ *Client, _ []wire.Op, reply session.Reply) ([]LineResult, error) {
+	results := make([]LineResult, len(reply.Results))
+	for i, r := range reply.Results {
+		if results[i] = (LineResult{Verdict(r.Report), WriteResult{Epoch: r.Epoch}}); r.Revision != 0 {
+			results[i].Revision, results[i].Expiry = r.Revision, expiryOf(r.ExpiresAt)
 		}
-		return nil
-	}}
-	return e.do(ctx, c, options)
+	}
+	return results, nil
 }
 
 // formerTraces asks about the erases and imports of the owners who had this name before.

@@ -122,6 +122,7 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 			call.Relayed(request.Start(), request.NotAfter)
 		}
 	}
+	defer call.Release()
 	for ctx.Err() == nil {
 		if call.Poll() {
 			w.Leave()

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,29 +16,6 @@ type operation struct {
 	wire.Op
 	owner string
 	err   *Error
-}
-
-// An exchange is a request and its result, in one allocation.
-type exchange[T any] struct {
-	request session.Request
-	only    [1]wire.Op // room for the request's Ops
-	result  T          // set by the request's Decode
-}
-
-// do runs the request, and returns what was made of a reply that is still valid.
-func (e *exchange[T]) do(ctx context.Context, c *Client, options []CallOption) (T, error) {
-	e.request.Version, e.request.Caller = c.version, c.caller
-	for _, option := range options {
-		option(&e.request)
-	}
-	if err := c.link.slots.take(); err != nil {
-		return e.result, err
-	}
-	defer c.link.slots.release()
-	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake).As(c.key) }); err != nil {
-		return *new(T), err // the result may hold what has lapsed
-	}
-	return e.result, nil
 }
 
 // refusal sheds a call before any work goes into it. A write with options goes the
@@ -65,12 +41,9 @@ func one[T any](ctx context.Context, c *Client, op operation, options []CallOpti
 	if err := c.link.refusal(&op, options); err != nil {
 		return *new(T), err
 	}
-	e := &exchange[T]{only: [1]wire.Op{op.Op}}
-	e.request = session.Request{Owner: op.owner, Ops: e.only[:], Decode: func(reply session.Reply) (err error) {
-		e.result, err = decode(c.answerTo(reply, 0))
-		return err
-	}}
-	return e.do(ctx, c, options)
+	e := newExchange[T](c, op.owner, 1)
+	e.request.Ops[0], e.decodeOnly = op.Op, decode
+	return e.do(ctx, options)
 }
 
 func (r GetRequest) operation() operation {

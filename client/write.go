@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -63,10 +62,12 @@ func (c *Client) Batch(ctx context.Context, owner string, operations []Operation
 	return result, err
 }
 
+var errNilOperation = memory.Errorf(ErrInvalidRequest, "it is nil")
+
 func (c *Client) batch(ctx context.Context, owner string, operations []Operation, options []CallOption) (BatchResult, error) {
-	ops := make([]wire.Op, len(operations))
+	e := newExchange[BatchResult](c, owner, len(operations))
 	for i, o := range operations {
-		op := operation{err: memory.Errorf(ErrInvalidRequest, "it is nil")}
+		op := operation{err: errNilOperation}
 		if o != nil {
 			op = o.operation()
 		}
@@ -76,17 +77,10 @@ func (c *Client) batch(ctx context.Context, owner string, operations []Operation
 		if op.err != nil {
 			return BatchResult{}, memory.Errorf(op.err.Code, "operation %d: %s", i+1, op.err.Message)
 		}
-		ops[i] = op.Op
+		e.request.Ops[i] = op.Op
 	}
-	var e exchange[BatchResult]
-	e.request = session.Request{Owner: owner, Ops: ops, Decode: func(reply session.Reply) (err error) {
-		e.result = BatchResult{make([]OperationResult, len(ops)), validityOf(reply)}
-		for i := 0; i < len(ops) && err == nil; i++ {
-			e.result.Results[i], err = c.answerTo(reply, i).inBatch(ops[i].Kind)
-		}
-		return err
-	}}
-	result, err := e.do(ctx, c, options)
+	e.decodeAll = (*Client).batchResult
+	result, err := e.do(ctx, options)
 	if i := slices.IndexFunc(result.Results, func(r OperationResult) bool { return r.Err != nil }); i >= 0 {
 		err = memory.Errorf(ErrOutcomeUnknown, "the batch's writes were applied, but operation %d failed: %v", i+1, result.Results[i].Err)
 	}

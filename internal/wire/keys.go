@@ -61,7 +61,12 @@ func (c *Credential) Digest() memory.Hash {
 
 // Keyed wraps a frame. The key stays outside the frame's body, which may be logged.
 func Keyed(c *Credential, frame []byte) []byte {
-	return append(append(append(make([]byte, 0, 1+len(c)+len(frame)), byte(KeyedFrame)), c[:]...), frame...)
+	return append(AppendKey(make([]byte, 0, 1+len(c)+len(frame)), c), frame...)
+}
+
+// AppendKey appends what Keyed puts before a frame.
+func AppendKey(buf []byte, c *Credential) []byte {
+	return append(append(buf, byte(KeyedFrame)), c[:]...)
 }
 
 // Unkeyed undoes Keyed. The key is nil if the frame is not wrapped.

@@ -112,12 +112,17 @@ func (r *Request) Code(c *codec.Coder) {
 }
 
 // Frame returns the request as a frame.
-func (r *Request) Frame() []byte {
+func (r *Request) Frame() []byte { return r.AppendFrame(nil, new(codec.Coder)) }
+
+// AppendFrame appends the frame. It overwrites the Coder, and so need not allocate one.
+func (r *Request) AppendFrame(buf []byte, c *codec.Coder) []byte {
 	size := 128 // a guess, which saves growing the buffer around each value
 	for i := range r.Ops {
 		size += 32 + len(r.Ops[i].Value) + len(r.Ops[i].Embedding)
 	}
-	return codec.Append(append(make([]byte, 0, size), byte(DataFrame)), r)
+	*c = codec.Encoder(append(slices.Grow(buf, size), byte(DataFrame)))
+	r.Code(c)
+	return c.Buffer()
 }
 
 // OpKind says what an Op does.

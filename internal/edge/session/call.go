@@ -37,7 +37,7 @@ type job interface {
 	// route returns the nodes that could answer. It returns nil if the call has
 	// ended, or must wait for a map or a lease.
 	route(c *Call) *group
-	frame(c *Call) []byte
+	appendFrame(buf []byte, c *Call) []byte
 	// receive ends the call, or passes a refusal to Call.refused. It returns an
 	// error for a reply that makes no sense.
 	receive(c *Call, f flight, reply []byte) error
@@ -78,6 +78,7 @@ type Call struct {
 	resend       time.Duration // firstResend, or more for a scan
 
 	attempts int
+	first    firstAttempt
 	disowned int // attempts whose key was refused
 	flights  []flight
 	tried    []string      // in this round
@@ -89,8 +90,14 @@ type Call struct {
 	reply Reply
 }
 
-func (s *Session) newCall(j job, wake func()) Call {
-	return Call{mailbox: mailbox{wake: wake}, session: s, sender: s.host, job: j, key: s.config.Key, budget: s.config.Timeout, resend: firstResend}
+func (s *Session) newCall(j job, wake func()) (c Call) {
+	c.prepare(s, j, wake)
+	return c
+}
+
+func (c *Call) prepare(s *Session, j job, wake func()) {
+	c.session, c.sender, c.job, c.wake = s, s.host, j, wake
+	c.key, c.budget, c.resend = s.config.Key, s.config.Timeout, firstResend
 }
 
 // Through has the call's attempts sent by another than the Host. It must come before the first Poll.
@@ -152,7 +159,9 @@ func (c *Call) readClock() {
 	now := c.session.host.Elapsed()
 	if !c.polled {
 		c.polled, c.started, c.now, c.next = true, now, now, now
-		c.stripe = &c.session.stripes[uint64(now)%stripes]
+		if c.stripe == nil {
+			c.stripe = &c.session.stripes[uint64(now)%stripes]
+		}
 	}
 	c.budget -= min(now-c.now, longestGap)
 	c.now = now
@@ -187,18 +196,35 @@ func (c *Call) attempt() {
 		}
 	}
 
-	frame := c.job.frame(c)
-	if c.key != nil {
-		frame = wire.Keyed(c.key, frame)
-	}
 	c.attempts++
-	attempt := c.attempts
-	c.flights = append(c.flights, flight{attempt, g, address, c.now, c.now + resend})
+	frame, done := c.nextAttempt()
+	c.flights = append(c.flights, flight{c.attempts, g, address, c.now, c.now + resend})
 	c.tried = append(c.tried, address)
 	c.next = c.now + patience + time.Duration(len(frame))*patiencePerByte
-	c.sender.Send(address, frame, func(reply []byte, err error) {
-		c.session.deliver(c, arrival{attempt, reply, err})
-	})
+	c.sender.Send(address, frame, done)
+}
+
+// nextAttempt returns its frame, and what takes in its outcome.
+func (c *Call) nextAttempt() (frame []byte, done func([]byte, error)) {
+	if c.attempts > 1 {
+		return c.appendFrame(nil), c.deliverer(c.attempts)
+	}
+	if c.first.done == nil {
+		c.first.done = c.deliverer(1)
+	}
+	c.first.frame = c.appendFrame(c.first.frame[:0])
+	return c.first.frame, c.first.done
+}
+
+func (c *Call) appendFrame(buf []byte) []byte {
+	if c.key != nil {
+		buf = wire.AppendKey(buf, c.key)
+	}
+	return c.job.appendFrame(buf, c)
+}
+
+func (c *Call) deliverer(attempt int) func([]byte, error) {
+	return func(reply []byte, err error) { c.session.deliver(c, arrival{attempt, reply, err}) }
 }
 
 // rest ends a round of attempts.

@@ -29,15 +29,15 @@ func (j *controlJob) route(c *Call) *group {
 	return nil
 }
 
-func (j *controlJob) frame(c *Call) []byte {
-	if c.attempts == 0 && j.call.Verb.Administers() {
+func (j *controlJob) appendFrame(buf []byte, c *Call) []byte {
+	if c.attempts == 1 && j.call.Verb.Administers() {
 		// Its time is up before the call gives up, so that it cannot overtake the next.
 		j.call.ID, j.call.NotAfter = c.session.random()|1, c.session.clock.at(c.now).Add(min(c.budget*4/5, wire.DefaultNotAfter))
 		if j.relay.relayed {
 			j.call.NotAfter = min(j.call.NotAfter, j.relay.notAfter(c))
 		}
 	}
-	return wire.JSONFrame(wire.ControlFrame, &j.call)
+	return append(buf, wire.JSONFrame(wire.ControlFrame, &j.call)...)
 }
 
 func (j *controlJob) receive(c *Call, f flight, data []byte) error {
@@ -89,7 +89,7 @@ func (j *nodeJob) route(c *Call) *group {
 	return j.node
 }
 
-func (j *nodeJob) frame(*Call) []byte { return j.call }
+func (j *nodeJob) appendFrame(buf []byte, _ *Call) []byte { return append(buf, j.call...) }
 
 func (j *nodeJob) receive(c *Call, _ flight, data []byte) error {
 	if err := json.Unmarshal(data, j.reply); err != nil {

@@ -54,7 +54,9 @@ func (q *inquiry) route(c *Call) *group {
 	return shard
 }
 
-func (q *inquiry) frame(*Call) []byte { return q.question.Frame() }
+func (q *inquiry) appendFrame(buf []byte, _ *Call) []byte {
+	return q.question.AppendFrame(buf, &q.write.coder)
+}
 
 func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 	var response wire.Response

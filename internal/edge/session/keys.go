@@ -27,8 +27,8 @@ type keysJob struct {
 	keys  **wire.Keys
 }
 
-func (j *keysJob) frame(c *Call) []byte {
-	return wire.JSONFrame(wire.MapFrame, wire.MapRequest{Since: c.session.Map().Version, KeysSince: &j.since})
+func (j *keysJob) appendFrame(buf []byte, c *Call) []byte {
+	return append(buf, wire.JSONFrame(wire.MapFrame, wire.MapRequest{Since: c.session.Map().Version, KeysSince: &j.since})...)
 }
 
 func (j *keysJob) receive(c *Call, f flight, data []byte) error {

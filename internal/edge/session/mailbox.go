@@ -45,13 +45,13 @@ func (m *mailbox) asleep() bool {
 func (s *Session) deliver(c *Call, a arrival) {
 	c.stripe.Lock()
 	c.arrivals = append(c.arrivals, a)
-	asleep := c.slot != 0
+	asleep, own, wake := c.slot != 0, c.ownCall, c.wake // it may be reused once the lock is free
 	c.stripe.unlist(c)
 	c.stripe.Unlock()
-	if c.ownCall {
+	if own {
 		s.needTick(0)
 	} else if asleep {
-		c.wake() // outside the lock, since it may cost a system call
+		wake() // outside the lock, since it may cost a system call
 	}
 }
 

@@ -95,8 +95,8 @@ func (mapJob) route(c *Call) *group {
 	return c.session.routes.Load().anyNode
 }
 
-func (mapJob) frame(c *Call) []byte {
-	return wire.JSONFrame(wire.MapFrame, wire.MapRequest{Since: c.session.Map().Version})
+func (mapJob) appendFrame(buf []byte, c *Call) []byte {
+	return append(buf, wire.JSONFrame(wire.MapFrame, wire.MapRequest{Since: c.session.Map().Version})...)
 }
 
 func (mapJob) receive(c *Call, f flight, data []byte) error {

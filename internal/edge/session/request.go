@@ -67,14 +67,15 @@ type dataJob struct {
 	tried    [1]string
 	arrival  [1]arrival
 	response wire.Response
-	result   [1]wire.Result
+	results  []wire.Result
+	coder    codec.Coder // it would escape from the stack
 }
 
 // Start returns the call for a request. Nothing is sent before its first Poll.
 // The operations must not change until it has ended.
 func (s *Session) Start(r *Request, wake func()) *Call {
-	j := &dataJob{Request: *r, attempt: wire.Request{Owner: r.Owner, Ops: r.Ops, MaxReplyBytes: r.MaxReplyBytes}}
-	j.call = s.newCall(j, wake)
+	j := s.newJob(wake)
+	j.Request, j.attempt.Owner, j.attempt.Ops, j.attempt.MaxReplyBytes = *r, r.Owner, r.Ops, r.MaxReplyBytes
 	c := &j.call
 	c.flights, c.tried, c.arrivals = j.flight[:0], j.tried[:0], j.arrival[:0]
 	c.writes = j.attempt.Writes()
@@ -182,16 +183,21 @@ func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
 }
 
-func (j *dataJob) frame(*Call) []byte { return j.attempt.Frame() }
+func (j *dataJob) appendFrame(buf []byte, _ *Call) []byte {
+	return j.attempt.AppendFrame(buf, &j.coder)
+}
 
 func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	response := &j.response
 	if f.attempt == 1 {
-		response.Results = j.result[:0]
+		j.results = slices.Grow(j.results, len(j.Ops))
+		response.Results = j.results
 	} else {
 		response = new(wire.Response) // a ranking may hold on to the first
 	}
-	if err := codec.Decode(reply, response); err != nil {
+	j.coder = codec.Decoder(reply)
+	response.Code(&j.coder)
+	if err := j.coder.Finish(); err != nil {
 		return err
 	}
 	c.session.clock.observe(response.Now, f.sent, c.now)

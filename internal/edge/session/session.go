@@ -45,6 +45,7 @@ type Host interface {
 type Sender interface {
 	// Send delivers the frame at most once, without blocking, and calls done at
 	// most once. The error is wire.ErrNotSent only if the frame will never arrive.
+	// The frame may change once it has been answered.
 	Send(address string, frame []byte, done func(reply []byte, err error))
 }
 
@@ -81,7 +82,8 @@ type Session struct {
 	alarm  atomic.Int64               // when Tick is next asked for; changed under the lock
 	news   atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
 
-	stripes [stripes]stripe
+	stripes  [stripes]stripe
+	released sync.Pool // of *dataJob
 
 	mu       sync.Mutex
 	leases   []*lease

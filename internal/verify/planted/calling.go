@@ -11,4 +11,22 @@ var callingBugs = []bug{
 			`if ok && t.lead.Load() != 0 {`}},
 		test: test{"io/host", "TestElapsedFollowsTheKernelThroughSuspendsAndSteps"},
 	},
+	{
+		name: "call-reused-too-soon", promise: check.Linearizable,
+		mistake: "A client reuses a call that has an attempt under way, so another call gets its reply.",
+		edits:   []edit{{"edge/session/reuse.go", ` || c.attempts != 1`, ``}},
+		test:    test{"edge/session", "TestALateReplyNeverReachesTheNextCall"},
+	},
+	{
+		name: "reader-leaves-calls-unread", promise: check.Available,
+		mistake: "A caller that has been reading a connection leaves, and no one reads the other calls' replies.",
+		edits:   []edit{{"io/transport/receive.go", `len(c.pending) > 0 || c.mailed`, `c.mailed || c.lastCall == 1 && len(c.pending) > 0`}},
+		test:    test{"io/transport", "TestAReaderThatStopsWaitingLeavesNoCallUnread"},
+	},
+	{
+		name: "closed-connection-used", promise: check.Available,
+		mistake: "A call goes to a connection that closed while no one was reading it, and is left in doubt.",
+		edits:   []edit{{"io/transport/conn.go", `&& !c.socket.silent() {`, `&& false {`}},
+		test:    test{"io/transport", "TestAConnectionThatClosedUnreadCostsNoCall"},
+	},
 }

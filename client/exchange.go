@@ -1,0 +1,81 @@
+package client
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// keptOps is the most operations that an exchange keeps room for.
+const keptOps = 32
+
+// An exchange is a request and its result. It is reused, so that a call allocates
+// little but what it returns.
+type exchange[T any] struct {
+	pool    *sync.Pool
+	client  *Client
+	request session.Request
+	// One of these makes the result.
+	decodeOnly func(answer) (T, error)
+	decodeAll  func(*Client, []wire.Op, session.Reply) (T, error)
+	result     T
+}
+
+// exchanges holds a *sync.Pool for each type of result.
+var exchanges sync.Map
+
+// newExchange returns one with so many operations, for the caller to fill in.
+func newExchange[T any](c *Client, owner string, ops int) *exchange[T] {
+	found, ok := exchanges.Load((*T)(nil))
+	if !ok {
+		found, _ = exchanges.LoadOrStore((*T)(nil), new(sync.Pool))
+	}
+	pool := found.(*sync.Pool)
+	e, _ := pool.Get().(*exchange[T])
+	if e == nil {
+		e = &exchange[T]{pool: pool}
+		e.request.Decode = e.decode
+	}
+	r := &e.request
+	e.client, r.Version, r.Caller, r.Owner, r.Ops = c, c.version, c.caller, owner, slices.Grow(r.Ops, ops)[:ops]
+	return e
+}
+
+func (e *exchange[T]) decode(reply session.Reply) (err error) {
+	if e.decodeOnly != nil {
+		e.result, err = e.decodeOnly(e.client.answerTo(reply, 0))
+	} else {
+		e.result, err = e.decodeAll(e.client, e.request.Ops, reply)
+	}
+	return err
+}
+
+// do runs the request, and returns what was made of a reply that is still valid. It
+// uses the exchange up.
+func (e *exchange[T]) do(ctx context.Context, options []CallOption) (T, error) {
+	defer e.release()
+	c := e.client
+	for _, option := range options {
+		option(&e.request)
+	}
+	if err := c.link.slots.take(); err != nil {
+		return e.result, err
+	}
+	defer c.link.slots.release()
+	if err := c.link.await(ctx, func(wake func()) *session.Call { return c.link.session.Start(&e.request, wake).As(c.key) }); err != nil {
+		return *new(T), err // the result may hold what has lapsed
+	}
+	return e.result, nil
+}
+
+func (e *exchange[T]) release() {
+	if pool, ops, decode := e.pool, e.request.Ops, e.request.Decode; cap(ops) <= keptOps {
+		clear(ops)
+		*e = exchange[T]{}
+		e.pool, e.request.Ops, e.request.Decode = pool, ops[:0], decode
+		pool.Put(e)
+	}
+}
