@@ -56,6 +56,9 @@ func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{fuse: newFuse(), entries: newEntries(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
 	o := s.pebbleOptions(opts)
 	s.log = commitLog{fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
+	if opts.FS == nil {
+		s.log.direct = newDirectWriter(s.fuse)
+	}
 	o.FS = pebbleFS{o.FS, &s.log}
 	s.filter = newFilter(o.CacheSize / 32)
 	s.reader.work = s.readFamilies
@@ -64,7 +67,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	s.shedder.work = func() { s.blow(s.shedOldFiles()) }
 	err := s.await(func() (err error) {
 		if s.db, err = pebble.Open(dir, o); err != nil {
-			return err
+			return errors.Join(err, s.log.close())
 		}
 		if err = s.recover(); err != nil {
 			return errors.Join(err, s.db.Close(), s.log.close())

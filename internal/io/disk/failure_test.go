@@ -22,7 +22,7 @@ import (
 func faulty(fs vfs.FS, inject errorfs.InjectorFunc) vfs.FS { return errorfs.Wrap(fs, inject) }
 
 func TestDiskErrorsStopTheStore(t *testing.T) {
-	writes := []errorfs.OpKind{errorfs.OpFileWrite}
+	writes := []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileWriteAt}
 	syncs := []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpFileSyncTo}
 	creates := []errorfs.OpKind{errorfs.OpCreate, errorfs.OpReuseForWrite}
 	for name, tc := range map[string]struct {
@@ -93,7 +93,7 @@ func TestOpenOnAFullDisk(t *testing.T) {
 		mem := filled(t, 100)
 		var writes atomic.Int32
 		store, err := disk.Open(dir, small(faulty(mem, func(op errorfs.Op) error {
-			if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpCreate) && writes.Add(1) == n {
+			if (op.Kind == errorfs.OpFileWrite || op.Kind == errorfs.OpFileWriteAt || op.Kind == errorfs.OpCreate) && writes.Add(1) == n {
 				return syscall.ENOSPC
 			}
 			return nil

@@ -58,6 +58,10 @@ func (f fusedFile) Write(p []byte) (int, error) {
 	return guarded(f.fuse, func() (int, error) { return f.File.Write(p) }), nil
 }
 
+func (f fusedFile) WriteAt(p []byte, offset int64) (int, error) {
+	return guarded(f.fuse, func() (int, error) { return f.File.WriteAt(p, offset) }), nil
+}
+
 func (f fusedFile) SyncTo(length int64) (fullSync bool, err error) {
 	return guarded(f.fuse, func() (bool, error) { return f.File.SyncTo(length) }), nil
 }

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -15,21 +15,22 @@ import (
 type position uint64
 
 // A commitLog is every commit, in files that are named after their first
-// position. Each sync appends one frame. No file is written twice or used again.
+// position. Each sync appends one frame. No file is used again.
 type commitLog struct {
 	fs        vfs.FS
 	dir       string
 	fileBytes position
-	grown     func() // called when a new file has begun
+	grown     func()        // called when a new file has begun
+	direct    *directWriter // or nil
 
 	mu    sync.Mutex
 	frame []byte // the next, which begins at next
 	next  position
 
 	syncing sync.Mutex
-	tail    vfs.File
-	tailAt  position
+	tail    *tail
 	spare   []byte
+	written atomic.Uint64 // the files have every position before this
 
 	listing sync.RWMutex
 	files   []logFile // oldest first; the last is the tail
@@ -73,27 +74,28 @@ func (l *commitLog) syncAndCut(size position) error {
 
 	if l.spare = emptied(frame); len(frame) > 0 {
 		seal(frame, at)
-		if _, err := l.tail.Write(frame); err != nil {
+		if err := l.tail.write(frame); err != nil {
 			return err
 		}
-		if err := l.tail.SyncData(); err != nil {
-			return err
-		}
+		l.written.Store(uint64(end))
 	}
-	if l.tail == nil || end-l.tailAt < size { // Pebble also flushes during recovery
+	if l.tail == nil || end-l.tail.start < size { // Pebble also flushes during recovery
 		return nil
 	}
 	defer l.grown()
-	return cmp.Or(l.tail.Close(), l.begin(end))
+	return cmp.Or(l.tail.close(), l.begin(end))
 }
 
 // begin makes a new tail. If a file has its name, that is replaced in one step.
-func (l *commitLog) begin(start position) (err error) {
+func (l *commitLog) begin(start position) error {
 	draft := l.fs.PathJoin(l.dir, draftName)
-	if l.tail, err = l.fs.Create(draft, vfs.WriteCategoryUnspecified); err != nil {
+	file, err := l.fs.Create(draft, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
-	l.tailAt = start
+	l.tail = &tail{file: file, start: start, ahead: min(int64(l.fileBytes/16), maxZerosAhead), direct: l.direct}
+	l.written.Store(uint64(start))
+	defer l.direct.openFile(l.path(start))
 	return cmp.Or(l.fs.Rename(draft, l.path(start)), syncDir(l.fs, l.dir), l.list(start))
 }
 
@@ -126,14 +128,11 @@ var errRemoved = errors.New("that part of the commit log has been removed")
 
 // read fills data from a position.
 func (l *commitLog) read(data []byte, at position) error {
-	err := l.readWritten(data, at)
-	if errors.Is(err, io.EOF) { // it may still be in memory
-		err = cmp.Or(l.sync(), l.readWritten(data, at))
+	if uint64(at)+uint64(len(data)) > l.written.Load() { // it is still in memory
+		if err := l.sync(); err != nil {
+			return err
+		}
 	}
-	return err
-}
-
-func (l *commitLog) readWritten(data []byte, at position) error {
 	l.listing.RLock()
 	defer l.listing.RUnlock()
 	for _, f := range slices.Backward(l.files) {
@@ -168,7 +167,7 @@ func (l *commitLog) close() (err error) {
 		err = errors.Join(err, f.reader.Close())
 	}
 	if l.tail != nil {
-		err = errors.Join(err, l.tail.Close())
+		err = errors.Join(err, l.tail.close())
 	}
-	return err
+	return errors.Join(err, l.direct.close())
 }

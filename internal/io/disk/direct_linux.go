@@ -1,0 +1,157 @@
+package disk
+
+import (
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// A directWriter writes over blocks of a file and syncs them, in one request to
+// the kernel's asynchronous I/O, and waits for the end in Go's network poller.
+//
+// No thread blocks. One that did would have the scheduler's monitor poll until it
+// returned, which costs more than the sync. A nil directWriter declines every write.
+type directWriter struct {
+	fuse    *fuse
+	context uintptr
+	ended   *os.File // an eventfd
+	poller  syscall.RawConn
+	blocks  []byte // mapped, and so aligned
+	request request
+
+	path string
+	fd   int // or -1
+}
+
+// A request is the kernel's struct iocb, on a little-endian machine.
+type request struct {
+	_, _, _, writeFlags uint32
+	opcode, _           uint16
+	fd                  uint32
+	buffer, length      uint64
+	offset, _           int64
+	flags, eventFD      uint32
+}
+
+const (
+	opcodeWrite = 1 // IOCB_CMD_PWRITE
+	flagEventFD = 1 // IOCB_FLAG_RESFD
+)
+
+// newDirectWriter returns nil where the kernel offers no asynchronous I/O.
+func newDirectWriter(f *fuse) *directWriter {
+	events, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil
+	}
+	w := &directWriter{fuse: f, ended: os.NewFile(uintptr(events), "eventfd"), fd: -1}
+	if w.poller, err = w.ended.SyscallConn(); err == nil {
+		w.blocks, err = unix.Mmap(-1, 0, shortFrameBytes+blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	}
+	if err == nil {
+		_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0)
+	}
+	if w.context == 0 {
+		_ = w.close()
+		return nil
+	}
+	w.request = request{
+		opcode: opcodeWrite, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT,
+		buffer: uint64(uintptr(unsafe.Pointer(&w.blocks[0]))), flags: flagEventFD, eventFD: uint32(events),
+	}
+	return w
+}
+
+// openFile aims the writes at a file, if its file system takes direct ones.
+func (w *directWriter) openFile(path string) {
+	if w != nil {
+		w.path = path
+		w.fd, _ = unix.Open(path, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	}
+}
+
+// write makes two pieces durable at the start of a block, with zeros up to the end
+// of one. It reports false if the kernel declines. At a failure it halts.
+func (w *directWriter) write(at int64, first, second []byte) bool {
+	if w == nil || w.fd < 0 {
+		return false
+	}
+	w.fuse.halt(nil)
+	filled := len(append(append(w.blocks[:0], first...), second...))
+	length := wholeBlocks(int64(filled))
+	clear(w.blocks[filled:length])
+	w.request.fd, w.request.offset, w.request.length = uint32(w.fd), at, uint64(length)
+
+	written, err := w.perform()
+	switch {
+	case errors.Is(err, unix.EAGAIN): // it would have had to wait, or the blocks are cached
+		return false
+	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EOPNOTSUPP):
+		w.fuse.halt(w.closeFile())
+		return false
+	case err == nil && written < length:
+		err = errors.Join(io.ErrShortWrite, unix.EIO)
+	}
+	if err != nil {
+		w.fuse.halt(&fs.PathError{Op: "write", Path: w.path, Err: err})
+	}
+	return true
+}
+
+func (w *directWriter) perform() (written int64, err error) {
+	list := &w.request
+	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&list))); errno != 0 {
+		return 0, errno
+	}
+	var event struct{ _, _, result, _ int64 }
+	var errno syscall.Errno
+	// The poller is edge-triggered, so the eventfd's count need not be read.
+	err = w.poller.Read(func(uintptr) bool {
+		var count uintptr
+		var noWait unix.Timespec
+		count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
+		return count != 0 && errno != unix.EINTR
+	})
+	switch {
+	case err != nil || errno != 0:
+		// The write may still be under way, so nothing may take this for a refusal.
+		w.fuse.halt(os.NewSyscallError("io_getevents", errors.Join(err, errno)))
+	case event.result < 0:
+		return 0, syscall.Errno(-event.result)
+	}
+	return event.result, nil
+}
+
+// dropCached has the kernel forget the file's pages, which would make it decline.
+func (w *directWriter) dropCached() {
+	if w != nil && w.fd >= 0 {
+		_ = unix.Fadvise(w.fd, 0, 0, unix.FADV_DONTNEED) // only advice
+	}
+}
+
+func (w *directWriter) closeFile() error {
+	if w == nil || w.fd < 0 {
+		return nil
+	}
+	fd := w.fd
+	w.fd = -1
+	return unix.Close(fd)
+}
+
+func (w *directWriter) close() (err error) {
+	if w == nil {
+		return nil
+	}
+	if w.context != 0 {
+		_, _, _ = unix.Syscall(unix.SYS_IO_DESTROY, w.context, 0, 0) // fails only for an unknown context
+	}
+	if w.blocks != nil {
+		err = unix.Munmap(w.blocks)
+	}
+	return errors.Join(err, w.ended.Close())
+}

@@ -1,0 +1,69 @@
+package disk
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	// A sync that lengthens a file must also write where its blocks lie. So a short
+	// frame that lengthens the tail puts zeros behind itself, for the next to write over.
+	shortFrameBytes = 32 << 10
+	maxZerosAhead   = 512 << 10
+
+	blockBytes = 4 << 10
+)
+
+// A tail is the file of the commit log that is being written. It is frames, and then zeros.
+type tail struct {
+	file   vfs.File
+	start  position
+	framed int64 // bytes
+	size   int64
+	ahead  int64 // the zeros that it writes at a time
+
+	direct *directWriter // or nil
+	block  []byte        // the frames' bytes since the last multiple of blockBytes
+}
+
+// write returns once the frame is durable.
+func (t *tail) write(frame []byte) error {
+	at, short := t.framed, len(frame) <= shortFrameBytes
+	t.framed += int64(len(frame))
+	done := short && t.framed <= t.size && t.direct.write(at-int64(len(t.block)), t.block, frame)
+	t.keepBlock(frame)
+	if done {
+		return nil
+	}
+	if _, err := t.file.WriteAt(frame, at); err != nil {
+		return err
+	}
+	if t.framed > t.size {
+		if t.size = t.framed; short {
+			t.size = wholeBlocks(t.framed + t.ahead)
+			if _, err := t.file.WriteAt(make([]byte, t.size-t.framed), t.framed); err != nil {
+				return err
+			}
+		}
+	}
+	if err := t.file.SyncData(); err != nil {
+		return err
+	}
+	if short {
+		t.direct.dropCached()
+	}
+	return nil
+}
+
+func (t *tail) keepBlock(frame []byte) {
+	if kept := int(t.framed % blockBytes); kept <= len(frame) {
+		t.block = append(t.block[:0], frame[len(frame)-kept:]...)
+	} else {
+		t.block = append(t.block, frame...)
+	}
+}
+
+func (t *tail) close() error { return cmp.Or(t.direct.closeFile(), t.file.Close()) }
+
+func wholeBlocks(bytes int64) int64 { return (bytes + blockBytes - 1) &^ (blockBytes - 1) }

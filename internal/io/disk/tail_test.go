@@ -1,0 +1,68 @@
+package disk_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/io/disk"
+)
+
+// On a real file system short frames are written past the kernel's cache, long
+// ones through it, and entries are read through it.
+func TestEveryWayOfWritingTheLogAgrees(t *testing.T) {
+	random, dir := rand.New(rand.NewPCG(1, 1)), t.TempDir()
+	var entries [][]byte
+	expect := func(store *disk.Store, from int) {
+		t.Helper()
+		next := from
+		must(t, store.ReadEntries(1, uint64(from), uint64(len(entries)), func(entry []byte) error {
+			if !bytes.Equal(entry, entries[next]) {
+				t.Fatalf("entry %d has changed", next)
+			}
+			next++
+			return nil
+		}))
+		if next != len(entries) {
+			t.Fatalf("%d of %d entries are there", next, len(entries))
+		}
+	}
+	for range 3 {
+		store, err := disk.Open(dir, disk.Options{CacheBytes: 32 << 20})
+		must(t, err)
+		expect(store, 0)
+		for range 400 {
+			size := 1 + random.IntN([]int{100, 100, 5000, 5000, 50_000}[random.IntN(5)])
+			entries = append(entries, bytes.Repeat([]byte{byte(1 + random.IntN(255))}, size))
+			b := store.Batch()
+			b.AppendEntry(1, uint64(len(entries)-1), entries[len(entries)-1])
+			if must(t, b.Commit()); random.IntN(8) != 0 {
+				must(t, store.Sync())
+			}
+			if random.IntN(8) == 0 {
+				expect(store, max(0, len(entries)-8))
+			}
+		}
+		expect(store, 0)
+		must(t, store.Close())
+	}
+}
+
+func TestShortFramesDoNotLengthenTheLog(t *testing.T) {
+	dir := t.TempDir()
+	store, err := disk.Open(dir, disk.Options{})
+	must(t, err)
+	sizes := map[int64]bool{}
+	for n := 1; n <= 100; n++ {
+		must(t, commit(store, n))
+		must(t, store.Sync())
+		info, err := os.Stat(filepath.Join(dir, "commits-0000000000000000.log"))
+		must(t, err)
+		sizes[info.Size()] = true
+	}
+	if must(t, store.Close()); len(sizes) != 1 {
+		t.Fatalf("the file had %d sizes", len(sizes))
+	}
+}
