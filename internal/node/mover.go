@@ -47,7 +47,8 @@ func (n *Node) batchMoved(result *applied, rate int, began time.Duration) {
 		return
 	}
 	m, now := &n.mover, n.host.Elapsed()
-	// Ticks are coarse, so a batch that began late lets the next begin early.
+	// A batch that began late lets the next begin early.
 	onSchedule := max(m.nextAt, began-TickEvery) + time.Duration(result.Rows)*time.Second/time.Duration(rate)
 	m.nextAt = max(onSchedule, now+min(2*(now-began), time.Second))
+	n.timers.wake(m.nextAt)
 }

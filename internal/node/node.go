@@ -26,7 +26,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// TickEvery is how often the host calls Tick.
+// TickEvery is how often a host must call Tick if it does not go by NextTick.
 const TickEvery = 25 * time.Millisecond
 
 // Config describes a node.
@@ -51,6 +51,7 @@ type Config struct {
 	Cores        int           // that the node may use; they bound its long reads
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
+	RoundsFrom   int           // overlapping writes between two beats that start rounds; 0 is 16
 	Logger       *slog.Logger
 	Observer     Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
@@ -94,6 +95,7 @@ type Node struct {
 
 	identity identity
 	syncer   syncer
+	rounds   rounds
 	peers    peers
 	checkIn  checkIn
 	deltas   deltas
@@ -119,6 +121,7 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
+	cfg.RoundsFrom = cmp.Or(cfg.RoundsFrom, 16)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	var seed [32]byte
 	host.Random(seed[:])
@@ -160,6 +163,7 @@ func (n *Node) Tick() {
 		}
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.updateClock()
+		n.rounds.review(n.cfg.RoundsFrom, now)
 		for _, g := range n.groups {
 			g.tick(now)
 		}
@@ -175,6 +179,7 @@ func (n *Node) Tick() {
 // and starts a sync. An error means that the node has stopped for good.
 func (n *Node) Flush() error {
 	n.run(func(now time.Duration) {
+		n.rounds.beginIfDue(now)
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)
@@ -192,15 +197,16 @@ func (n *Node) Flush() error {
 	return n.err
 }
 
-// Busy reports whether enough writes are in flight for the host to gain by
-// gathering events before the next Flush. One caller alone never makes it so.
-func (n *Node) Busy() bool {
-	const several = 4
-	proposals := 0
-	for _, g := range n.groups {
-		proposals += len(g.proposals)
+// NextTick is when the host must next call Tick. It may change at any Flush.
+func (n *Node) NextTick() time.Duration {
+	at := n.beatAt + TickEvery/2
+	if len(n.timers) > 0 {
+		at = min(at, n.timers[0].at)
 	}
-	return proposals >= several
+	if n.rounds.on {
+		at = min(at, n.rounds.nextAt)
+	}
+	return at
 }
 
 // HandOver prepares a planned stop by giving leadership away. It reports true

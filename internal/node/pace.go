@@ -21,7 +21,7 @@ func (n *Node) copyStep(paced bool, step func(now time.Duration)) {
 			return
 		}
 		step(began)
-		// An idle node's timers are a tick apart, so a step that began late lets the next begin early.
+		// A step that began late lets the next begin early.
 		took := n.host.Elapsed() - began
 		n.copyAt = max(n.copyAt, began-TickEvery) + min(copyShare*took, resendAfter/2)
 	}

@@ -72,8 +72,9 @@ func (n *Node) route(from sender, req *request) {
 	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
-		s.count(req)
-		s.onLoop(req, func(now time.Duration) { s.write(req, now) })
+		if s.count(req); n.hold(req) {
+			n.inRound(func(now time.Duration) { s.write(req, now) })
+		}
 	default:
 		s.count(req)
 		s.read(req)

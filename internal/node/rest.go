@@ -36,14 +36,6 @@ func (n *Node) noteRest(now time.Duration) {
 	r.resting = now-r.stirredAt >= restAfter
 }
 
-// TickPeriod is how often the host must call Tick for now. It may change at any Flush.
-func (n *Node) TickPeriod() time.Duration {
-	if n.rest.resting && len(n.timers) == 0 {
-		return replica.BeatEvery
-	}
-	return TickEvery
-}
-
 // beatPeriod is how long a peer may go without a heartbeat. One that was lost or
 // is late is followed by the next at once.
 func (n *Node) beatPeriod(p *peer, claims bool, now time.Duration) time.Duration {

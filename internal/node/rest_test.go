@@ -18,8 +18,13 @@ func TestAnIdleLeaderBeatsSeldomAndKeepsItsLease(t *testing.T) {
 	c.do(put("a", time.Hour))
 	c.wait(10 * time.Second)
 	leader, term := c.leader(), c.leader().shard().Term
-	if leader.node.TickPeriod() == node.TickEvery {
-		t.Error("an idle node asks for every tick")
+	wakes := map[time.Duration]bool{}
+	for range time.Second / node.TickEvery {
+		c.wait(node.TickEvery)
+		wakes[leader.node.NextTick()] = true
+	}
+	if len(wakes) > 11 {
+		t.Errorf("an idle node asks for %d ticks in a second", len(wakes))
 	}
 
 	beats, lose := 0, false
@@ -38,9 +43,10 @@ func TestAnIdleLeaderBeatsSeldomAndKeepsItsLease(t *testing.T) {
 		t.Error("the leader changed although every fourth heartbeat arrived")
 	}
 
-	c.loses = nil
+	lose = false
 	c.expect("a", 1)
-	if c.wait(200 * time.Millisecond); leader.node.TickPeriod() != node.TickEvery {
-		t.Error("a node that has just served a read still rests")
+	beats = 0
+	if c.wait(time.Second); beats < 2*8 {
+		t.Errorf("a node that has just served a read still rests: %d heartbeats in 1 s", beats)
 	}
 }

@@ -19,6 +19,7 @@ func (n *Node) sweepRows(now time.Duration) {
 		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()
 			n.sweeper.nextAt = finished + min(finished-now, time.Second)
+			n.timers.wake(n.sweeper.nextAt)
 			if s.sweptDeadRun {
 				s.deadRun = wire.RowRef{}
 				if result != nil {

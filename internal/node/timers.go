@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// timers holds work for later, soonest first. It fires within a tick of its time.
+// timers holds work for later, soonest first.
 type timers []timer
 
 type timer struct {
@@ -18,6 +18,9 @@ func (ts *timers) add(at time.Duration, f func(now time.Duration)) {
 	i := sort.Search(len(*ts), func(i int) bool { return (*ts)[i].at > at })
 	*ts = slices.Insert(*ts, i, timer{at, f})
 }
+
+// wake has the loop run at a given time.
+func (ts *timers) wake(at time.Duration) { ts.add(at, func(time.Duration) {}) }
 
 func (ts *timers) fire(now time.Duration) {
 	for len(*ts) > 0 && (*ts)[0].at <= now {

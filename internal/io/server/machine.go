@@ -12,10 +12,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// linger is how long a busy node lets work gather. A round of its loop costs
-// about the same in wake-ups, system calls and syncs, whatever it carries.
-const linger = 2 * time.Millisecond
-
 // A machine is the real node.Host.
 type machine struct {
 	peers *transport.Pool
@@ -71,28 +67,28 @@ func (m *machine) runPosted(spare []func()) []func() {
 
 // loop drives the node until it fails or, once ctx has ended, has handed over.
 func (m *machine) loop(ctx context.Context, n *node.Node) error {
-	period := node.TickEvery
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	var spare []func()
-	for {
-		select {
-		case <-m.wake:
-			spare = m.runPosted(spare)
-		case <-ticker.C:
-			m.skew.refresh()
-			n.Tick()
-		}
+	var armedFor time.Duration
+	tick := func() {
+		armedFor = 0
+		m.skew.refresh()
+		n.Tick()
+	}
+	alarm, err := newAlarm(func() { m.Post(tick) })
+	if err != nil {
+		return err
+	}
+	defer alarm.stop()
+	defer context.AfterFunc(ctx, func() { m.Post(tick) })()
+	for spare := []func(){}; ; {
+		<-m.wake
+		spare = m.runPosted(spare)
 		left := ctx.Err() != nil && n.HandOver()
 		if err := n.Flush(); err != nil || left {
 			return err
 		}
-		if wanted := n.TickPeriod(); wanted != period {
-			period = wanted
-			ticker.Reset(period)
-		}
-		if n.Busy() {
-			time.Sleep(linger)
+		if at := n.NextTick(); at != armedFor {
+			armedFor = at
+			alarm.set(at - host.Elapsed())
 		}
 	}
 }

@@ -52,6 +52,7 @@ type server struct {
 	node      *node.Node // nil while it opens
 	posted    []func()
 	looping   bool
+	armedFor  time.Duration // on its stopwatch
 	onHangUp  []func()
 	snapshots []*openSnapshot
 }
@@ -74,6 +75,7 @@ func (w *world) boot(m *machine) {
 			Founders: founders, Contacts: contacts, Address: m.name, ReplaceAfter: w.ReplaceAfter,
 			ID: m.id, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: s.version,
 			QuorumReads: w.QuorumReads, LogEntries: w.LogEntries, CacheBytes: w.CacheBytes, ShardBytes: w.ShardBytes,
+			RoundsFrom:  int(m.id % 2), // so that this light load goes by rounds on some nodes
 			DigestEvery: 4 * time.Second, PurgeWithin: w.PurgeWithin, Logger: slog.New(logWatcher{w, m}), OpenTarget: w.openTarget,
 		}, s, slowDisk{m.disk, s}, &m.witness)
 		if err != nil {
@@ -137,8 +139,21 @@ func (s *server) stopped(err error) {
 }
 
 func (s *server) tick() {
+	s.armedFor = 0
 	s.Post(s.node.Tick)
-	s.world.after(&s.process, node.TickEvery, s.tick)
+}
+
+// arm sets the alarm for the next tick, in place of any other.
+func (s *server) arm(at time.Duration) {
+	if at == s.armedFor {
+		return
+	}
+	s.armedFor = at
+	s.world.after(&s.process, max(at-s.stopwatch.read(s.world.now), time.Microsecond), func() {
+		if s.armedFor == at {
+			s.tick()
+		}
+	})
 }
 
 func (s *server) receive(frame []byte, reply func([]byte)) {
@@ -167,6 +182,7 @@ func (s *server) loop() {
 		}
 	}
 	s.looping = false
+	s.arm(s.node.NextTick())
 }
 
 // stall may hold the current task where it stands, and the whole process with it.
