@@ -87,9 +87,9 @@ func serve(ctx context.Context, cfg Config) error {
 		if cfg.Metrics != nil {
 			cfg.Metrics.Watch(n.Vitals)
 		}
-		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Handler {
+		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
 			standing := certs.StandingOf(state)
-			return m.describing(func(frame []byte, reply func([]byte)) { n.HandleAs(standing, frame, wire.ReplyFunc(reply)) })
+			return m.describing(func(frame []byte, sender wire.Exchange) { n.HandleAs(standing, frame, sender) })
 		})
 		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
 		if err = m.loop(ctx, n); err == nil {
@@ -123,19 +123,20 @@ func openWitness(cfg Config) (*witness.Witness, error) {
 }
 
 // describing adds to a node's account of itself what only its machine knows.
-func (m *machine) describing(handle transport.Handler) transport.Handler {
-	return func(frame []byte, reply func([]byte)) {
+func (m *machine) describing(handle transport.Receiver) transport.Receiver {
+	return func(frame []byte, sender wire.Exchange) {
 		if _, inner := wire.Unkeyed(frame); len(inner) == 0 || wire.Kind(inner[0]) != wire.NodeFrame {
-			handle(frame, reply)
+			handle(frame, sender)
 			return
 		}
-		handle(frame, func(answer []byte) {
+		reply := sender.Later()
+		handle(frame, wire.ReplyFunc(func(answer []byte) {
 			var account wire.NodeReply
 			if json.Unmarshal(answer, &account) == nil && account.Node != 0 {
 				account.CPUSeconds, account.Wall = host.CPUSeconds(), m.Wall()
 				answer = wire.JSON(account)
 			}
 			reply(answer)
-		})
+		}))
 	}
 }

@@ -1,8 +1,8 @@
 package transport
 
 import (
-	"net"
-	"sync/atomic"
+	"errors"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// flushBytes of replies are written at once, even if more calls are waiting.
-	flushBytes = 128 << 10
 	// A frame that waits for room holds up those behind it. A call can be made
 	// again; mail waits until any sender who has stalled can be put out.
 	callPatience = 250 * time.Millisecond
@@ -25,72 +23,114 @@ var (
 	errReplyTooLarge  = memory.Errorf(memory.TooLarge, "the reply is larger than a frame, which holds %d bytes; ask for less at a time", wire.MaxFrameBytes)
 )
 
-// An answerer is one incoming connection.
+// An answerer is one incoming connection. It is served a turn at a time, by one of the
+// loop's workers or by a goroutine of its own, and is the wire.Exchange of its frames.
 type answerer struct {
-	socket net.Conn
-	out    *outbox
-	hangUp func() // after the replies already given
-	cutOff func() // at once
+	socket *inbound
+	frames *frameReader
+	out    replyQueue
+	handle Receiver
+	cutOff func() // ends the connection at once
+	hungUp sync.Once
+	ended  func() // is called once it is closed
 
 	connection *ration.Share
 	rations    *rations
-	turn       turn
 	mayMail    bool
-	// corked is set while the reader handles a burst of calls. It flushes their
-	// replies itself, in one write and without waking the writer.
-	corked atomic.Bool
+
+	// A turn has either a worker or, while it handles calls, one of the turns.
+	worker *worker
+	turn   turn
+
+	// The frame that is being handled.
+	call  uint64
+	frame []byte
 }
 
-func (a *answerer) read(handle Handler) {
-	defer a.turn.end()
-	frames := newFrameReader(a.socket)
-	for a.take(frames, handle) == nil {
-		if frames.hasNext() && a.out.size() < flushBytes {
-			continue
+// An outcome is how a turn has left its connection.
+type outcome uint8
+
+const (
+	drained outcome = iota // until more arrives
+	unfinished
+	broken
+)
+
+// takeTurn handles the frames that have arrived, or the first of them, and writes
+// their replies. It waits only for the rest of a frame, or for the client to read.
+func (a *answerer) takeTurn(w *worker) outcome {
+	a.worker = w
+	a.out.cork()
+	left, served := unfinished, false
+	for range callsPerTurn {
+		a.socket.waits = false
+		call, size, err := a.frames.header()
+		if errors.Is(err, errWouldWait) {
+			left = drained
+			break
 		}
-		a.turn.end()
-		// Blocking here is what slows a caller that does not read its replies.
-		a.connection.Await(transferLimit)
-		if a.corked.Store(false); a.out.flush(a.socket) != nil {
-			return
+		if a.socket.waits, served = true, true; err != nil || a.take(call, size) != nil {
+			a.turn.end()
+			return broken
 		}
+		if a.out.full() {
+			break
+		}
+	}
+	a.turn.end()
+	if waited := a.flush(); served || waited {
 		a.connection.Await(idleLimit)
 	}
+	return left
 }
 
-// take reads one frame and has it handled.
-func (a *answerer) take(frames *frameReader, handle Handler) error {
-	call, size, err := frames.header()
-	if err != nil {
-		return err
+func (a *answerer) flush() (waited bool) {
+	a.out.flush(func() {
+		waited = true
+		a.beforeWait()
+		a.connection.Await(transferLimit)
+	})
+	return waited
+}
+
+// beforeWait sees to it that no other connection waits with this one.
+func (a *answerer) beforeWait() {
+	a.turn.end()
+	if a.worker != nil {
+		a.worker.dismiss()
+		a.worker = nil
 	}
-	if size > frames.Buffered() {
+}
+
+// take reads the rest of a frame, and has it handled.
+func (a *answerer) take(call uint64, size int) error {
+	if size > a.frames.Buffered() {
+		a.turn.end()
+		a.flush()
 		a.connection.Await(transferLimit)
 	}
 	var share *ration.Share
 	if size > ration.SmallBytes {
-		a.turn.end()
+		a.beforeWait()
 		if share = a.makeRoom(call, size); share == nil {
-			return a.refuse(frames, call, size)
+			return a.refuse(call, size)
 		}
 		defer share.Release()
 		share.Await(transferLimit)
 	}
-	frame, err := frames.body(size)
+	frame, err := a.frames.body(size)
 	if err != nil {
 		return err
 	}
-	if share.Serve(); !a.corked.Swap(true) {
-		a.connection.Serve()
+	share.Serve()
+	a.connection.Serve()
+	if a.worker == nil && !a.isMail(call) {
+		a.turn.begin()
 	}
-	if !a.isMail(call) {
-		a.turn.count()
-	}
-	if call == oneWay {
-		handle(frame, func([]byte) {})
-	} else {
-		handle(frame, func(reply []byte) { a.reply(call, frame, reply) })
-	}
+	a.out.cork()
+	a.call, a.frame = call, frame
+	a.handle(frame, a)
+	a.frame = nil
 	return nil
 }
 
@@ -104,35 +144,88 @@ func (a *answerer) makeRoom(call uint64, size int) *ration.Share {
 }
 
 // refuse passes over a frame, so that the connection's other calls go on.
-func (a *answerer) refuse(frames *frameReader, call uint64, size int) error {
-	start, err := frames.Peek(wire.KindBytes)
+func (a *answerer) refuse(call uint64, size int) error {
+	start, err := a.frames.Peek(wire.KindBytes)
 	if err != nil {
 		return err
 	}
-	if call != oneWay {
-		a.reply(call, nil, wire.RefusalFrame(start, errNoRoom))
-	}
-	_, err = frames.Discard(size)
+	refusal := wire.RefusalFrame(start, errNoRoom)
+	a.reply(call, false, nil, len(refusal), copying(refusal))
+	_, err = a.frames.Discard(size)
 	return err
 }
 
-func (a *answerer) reply(call uint64, request, frame []byte) {
-	var share *ration.Share
-	if len(frame) > wire.MaxFrameBytes {
-		frame = withheld(request, errReplyTooLarge)
+// Respond implements wire.Exchange. It encodes straight into the connection's buffer.
+func (a *answerer) Respond(resp *wire.Response) {
+	a.reply(a.call, false, a.frame, resp.Size(), resp.AppendTo)
+}
+
+// Later implements wire.Exchange.
+func (a *answerer) Later() func([]byte) {
+	call, request := a.call, a.frame
+	if call != oneWay {
+		a.out.owe()
 	}
-	if len(frame) > ration.SmallBytes {
-		if share = a.rations.replies.Take(int64(len(frame)), 0, a.cutOff); share == nil {
-			frame = withheld(request, errNoRoomForReply)
+	return func(frame []byte) { a.reply(call, true, request, len(frame), copying(frame)) }
+}
+
+// StepAside implements wire.Exchange.
+func (a *answerer) StepAside() {
+	if a.worker != nil {
+		a.beforeWait()
+		a.turn.begin()
+	}
+}
+
+func (a *answerer) reply(call uint64, late bool, request []byte, size int, encode func([]byte) []byte) {
+	if call == oneWay {
+		return
+	}
+	var err error
+	share, why := a.roomForReply(size)
+	if why == nil {
+		err = a.out.add(call, late, size, share, encode)
+	} else {
+		refusal := withheld(request, why)
+		err = a.out.add(call, late, len(refusal), nil, copying(refusal))
+	}
+	if err != nil {
+		share.Release()
+		a.hangUp() // the only way left to tell the caller that no reply will come
+	}
+}
+
+func copying(frame []byte) func([]byte) []byte {
+	return func(buf []byte) []byte { return append(buf, frame...) }
+}
+
+func (a *answerer) roomForReply(size int) (share *ration.Share, refusal *memory.Error) {
+	if size > wire.MaxFrameBytes {
+		return nil, errReplyTooLarge
+	}
+	if size > ration.SmallBytes {
+		if share = a.rations.replies.Take(int64(size), 0, a.cutOff); share == nil {
+			return nil, errNoRoomForReply
 		}
 		share.Await(transferLimit)
 	}
-	if _, err := a.out.add(call, frame, share); err != nil {
-		share.Release()
-		a.hangUp() // the only way left to tell the caller that no reply will come
-	} else if !a.corked.Load() {
-		a.out.flushSoon()
-	}
+	return share, nil
+}
+
+// hangUp ends the connection after the replies already given.
+func (a *answerer) hangUp() {
+	a.hungUp.Do(func() {
+		a.socket.stopReading()
+		time.AfterFunc(farewell, a.cutOff)
+	})
+}
+
+// close follows the last turn.
+func (a *answerer) close() {
+	a.hangUp()
+	a.out.close()
+	a.socket.close()
+	a.ended()
 }
 
 // withheld stands in for a reply that cannot be sent.

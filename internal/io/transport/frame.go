@@ -42,15 +42,6 @@ func newFrameReader(r io.Reader) *frameReader {
 	return &frameReader{bufio.NewReaderSize(r, minReadBuffer), r}
 }
 
-// next returns the next frame, which is the caller's to keep.
-func (r *frameReader) next() (call uint64, frame []byte, err error) {
-	call, size, err := r.header()
-	if err == nil {
-		frame, err = r.body(size)
-	}
-	return call, frame, err
-}
-
 func (r *frameReader) header() (call uint64, size int, err error) {
 	header, err := r.Peek(headerBytes)
 	if err != nil {
@@ -73,6 +64,7 @@ func parseHeader(header []byte) (call uint64, size int, err error) {
 	return call, size, nil
 }
 
+// body returns the frame that follows a header. It is the caller's to keep.
 func (r *frameReader) body(size int) (frame []byte, err error) {
 	// Appending what has arrived spares clearing the memory first.
 	arrived, _ := r.Peek(min(size, r.Buffered()))
@@ -90,15 +82,6 @@ func (r *frameReader) body(size int) (frame []byte, err error) {
 		}
 	}
 	return frame, nil
-}
-
-// hasNext reports whether next would return a frame without waiting.
-func (r *frameReader) hasNext() bool {
-	if r.Buffered() < headerBytes {
-		return false
-	}
-	header, _ := r.Peek(headerBytes)
-	return r.Buffered()-headerBytes >= int(binary.BigEndian.Uint32(header))
 }
 
 // frameLimit returns the most bytes of a call's frame. Mail belongs to no call.

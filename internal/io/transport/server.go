@@ -3,12 +3,15 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"encoding/binary"
 	"errors"
+	"io"
 	"net"
 	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 const (
@@ -20,36 +23,41 @@ const (
 	acceptPause = 50 * time.Millisecond
 )
 
-// A Handler takes a frame, which is its to keep. It may call reply once, then or
-// later and from any goroutine; reply copies its argument and never blocks.
+// A Receiver takes a frame, which is its to keep.
 //
-// It runs on the goroutine that reads the connection, so it sees that
-// connection's frames in order, and holds them up for as long as it takes. Only a
-// few for each core run at once, apart from those of peers' mail.
+// It sees a connection's frames in order, on the goroutine that has read them. For a
+// call that goroutine serves other connections too, so it must be quick, or
+// step aside. A peer's mail has a goroutine to itself, and may take its time.
+type Receiver func(frame []byte, sender wire.Exchange)
+
+// A Handler is a Receiver that always replies through Later.
 type Handler func(frame []byte, reply func(frame []byte))
 
 // A Server is the answering side.
 type Server struct {
 	listener net.Listener
 	tls      *tls.Config
-	greet    func(*tls.ConnectionState) Handler
+	greet    func(*tls.ConnectionState) Receiver
 	rations  *rations
 	turns    turns
+	loop     *loop // nil if the system has none
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 }
 
 // Serve answers the listener's connections in the background until Close.
 func Serve(listener net.Listener, handle Handler) *Server {
-	return ServeTLS(listener, nil, defaultMemoryBytes, func(*tls.ConnectionState) Handler { return handle })
+	return ServeTLS(listener, nil, defaultMemoryBytes, func(*tls.ConnectionState) Receiver {
+		return func(frame []byte, sender wire.Exchange) { handle(frame, sender.Later()) }
+	})
 }
 
 // ServeTLS is Serve with a handler for each connection. If config is nil there is
 // no TLS, and greet gets nil. What clients may hold is in proportion to the
 // process's memory.
-func ServeTLS(listener net.Listener, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Handler) *Server {
+func ServeTLS(listener net.Listener, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Receiver) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), turns: newTurns(), cancel: cancel}
+	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), turns: newTurns(), loop: newLoop(), cancel: cancel}
 	s.running.Go(func() { ration.Patrol(ctx, s.rations.all()...) })
 	s.running.Go(func() { s.accept(ctx) })
 	return s
@@ -61,6 +69,7 @@ func (s *Server) Close() {
 	s.cancel()
 	_ = s.listener.Close()
 	s.running.Wait()
+	s.loop.close()
 }
 
 func (s *Server) accept(ctx context.Context) {
@@ -71,47 +80,60 @@ func (s *Server) accept(ctx context.Context) {
 		case err != nil:
 			time.Sleep(acceptPause)
 		default:
-			s.running.Go(func() { s.serve(ctx, quiet(socket)) })
+			s.running.Go(func() { s.serve(ctx, newInbound(socket)) })
 		}
 	}
 }
 
-func (s *Server) serve(ctx context.Context, socket net.Conn) {
-	raw := socket // TLS would wait to say goodbye
-	cutOff := func() { _ = raw.Close() }
-	connection := s.rations.connections.Take(1, 0, cutOff)
-	if connection == nil {
-		cutOff()
+// serve is a connection's goroutine. It ends at the first frame, if that is a call and
+// the loop can take the connection over.
+func (s *Server) serve(ctx context.Context, socket *inbound) {
+	a := s.open(ctx, socket)
+	if a == nil {
 		return
 	}
-	defer connection.Release()
-	connection.Await(greetingLimit)
+	for first, left := true, drained; left != broken; first = false {
+		if left == drained {
+			socket.waits = true
+			header, err := a.frames.Peek(headerBytes)
+			if err != nil {
+				break
+			}
+			if first && !a.isMail(binary.BigEndian.Uint64(header[4:])) && s.loop.adopt(a) {
+				return
+			}
+		}
+		left = a.takeTurn(nil)
+	}
+	a.close()
+}
+
+// open returns nil, and closes the socket, if there is no room for it or TLS fails.
+func (s *Server) open(ctx context.Context, socket *inbound) *answerer {
+	a := &answerer{socket: socket, out: replyQueue{socket: socket}, cutOff: socket.cutOff, rations: s.rations, turn: turn{turns: s.turns}}
+	if a.connection = s.rations.connections.Take(1, 0, a.cutOff); a.connection == nil {
+		socket.close()
+		return nil
+	}
+	a.connection.Await(greetingLimit)
 
 	var state *tls.ConnectionState
+	var stream io.Reader = socket
 	if s.tls != nil {
-		secured := acceptTLS(ctx, socket, s.tls)
-		if secured == nil {
-			return
+		if socket.tls = acceptTLS(ctx, socket, s.tls); socket.tls == nil {
+			a.connection.Release()
+			return nil
 		}
-		socket, state = secured, new(secured.ConnectionState())
+		stream, state = socket.tls, new(socket.tls.ConnectionState())
 	}
-	ctx, hangUp := context.WithCancel(ctx)
-	a := &answerer{
-		socket: socket, out: newOutbox(), hangUp: hangUp, cutOff: cutOff,
-		connection: connection, rations: s.rations, turn: turn{turns: s.turns}, mayMail: state == nil || len(state.VerifiedChains) > 0,
-	}
-	s.running.Go(func() {
-		defer hangUp()
-		_ = a.out.write(socket, ctx.Done())
-	})
-	context.AfterFunc(ctx, func() {
-		_ = socket.SetReadDeadline(time.Now())
-		_ = socket.SetWriteDeadline(time.Now().Add(farewell))
-	})
+	a.frames, a.handle, a.mayMail = newFrameReader(stream), s.greet(state), state == nil || len(state.VerifiedChains) > 0
 
-	a.read(s.greet(state))
-	hangUp()
-	_ = a.out.flush(socket)
-	a.out.close()
-	_ = socket.Close()
+	s.running.Add(1)
+	forget := context.AfterFunc(ctx, a.hangUp)
+	a.ended = func() {
+		forget()
+		a.connection.Release()
+		s.running.Done()
+	}
+	return a
 }

@@ -5,10 +5,11 @@ import "runtime"
 // Go's scheduler has no priorities. If every connection with calls waiting were
 // runnable, each step of a Raft round would queue behind them all, and a flooded node
 // would lose its leases and elections. So connections take turns at handling calls,
-// and wait for those outside the scheduler's queues. Peers' mail needs no turn.
+// and wait for those outside the scheduler's queues: in the loop or, while they have a
+// goroutine of their own, here. Peers' mail needs no turn.
 const (
 	turnsPerCore = 4 // more than one, since a handler may wait for a lock or the disk
-	callsPerTurn = 16
+	callsPerTurn = 64
 )
 
 // turns holds a token for each turn that is being taken.
@@ -19,26 +20,23 @@ func newTurns() turns { return make(turns, turnsPerCore*runtime.GOMAXPROCS(0)) }
 // A turn is one connection's. It must end before the connection waits for its socket.
 type turn struct {
 	turns turns
-	calls int // handled in it; zero between turns
+	held  bool
 }
 
-// count comes before each call, and waits for a new turn if one is needed.
-func (t *turn) count() {
-	if t.calls == callsPerTurn {
-		t.end()
-	}
-	if t.calls++; t.calls > 1 {
+// begin comes before each call, and waits for a new turn if one is needed.
+func (t *turn) begin() {
+	if t.held {
 		return
 	}
 	t.turns <- struct{}{}
-	if len(t.turns) > cap(t.turns)/turnsPerCore {
+	if t.held = true; len(t.turns) > cap(t.turns)/turnsPerCore {
 		runtime.Gosched() // every core is taken, so other work goes first
 	}
 }
 
 func (t *turn) end() {
-	if t.calls > 0 {
-		t.calls = 0
+	if t.held {
+		t.held = false
 		<-t.turns
 	}
 }

@@ -32,7 +32,7 @@ var controlBugs = []bug{
 		name: "oversize-reply-dropped", promise: check.Available,
 		mistake: "A reply that fits no frame ends the connection without a word.",
 		edits: []edit{{"io/transport/answer.go",
-			`len(frame) > wire.MaxFrameBytes {`,
+			`size > wire.MaxFrameBytes {`,
 			`false {`}},
 		test: test{"io/transport", "TestWhatFitsNoFrameIsAnErrorToItsCaller"},
 	},

@@ -19,4 +19,12 @@ var limitBugs = []bug{
 			`since < before`}},
 		test: test{"io/ration", "TestAFullRoomPutsOutThoseWhoKeepItWaiting"},
 	},
+	{
+		name: "disk-read-on-the-loop", promise: check.Available,
+		mistake: "A read that waits for the disk keeps the goroutine that serves all connections.",
+		edits: []edit{{"io/transport/answer.go",
+			`a.worker.dismiss()`,
+			``}},
+		test: test{"io/transport", "TestAHandlerThatStepsAsideLeavesTheLoopAtOnce"},
+	},
 }
