@@ -10,15 +10,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// Where a poller sleeps.
-const (
-	inGo = iota
-	inSystemCall
-	inRawSystemCall
-
-	sleeps = inGo
-)
-
 // A poller is an epoll set, for one goroutine at a time to poll. It sleeps in Go's own
 // poller, as one file. A system call that slept would keep the scheduler's monitor thread awake.
 type poller struct {
@@ -37,12 +28,12 @@ func newPoller() (*poller, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.SetNonblock(fd, sleeps == inGo) // which has NewFile add it to Go's poller
+	err = unix.SetNonblock(fd, true) // which has NewFile add it to Go's poller
 	p := &poller{fd: fd, file: os.NewFile(uintptr(fd), "epoll")}
-	p.look = func(uintptr) bool { return p.collect(0) }
+	p.look = func(uintptr) bool { return p.collect() }
 	p.raw, _ = p.file.SyscallConn() // it fails only for no file
 	// A deadline can be set only on a file that Go's poller has taken.
-	if err = errors.Join(err, p.file.SetReadDeadline(time.Time{})); err != nil && sleeps == inGo {
+	if err = errors.Join(err, p.file.SetReadDeadline(time.Time{})); err != nil {
 		return nil, errors.Join(err, p.file.Close())
 	}
 	return p, nil
@@ -57,29 +48,22 @@ func (p *poller) remove(fd int) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd
 
 // poll returns the events since the last poll, which are good until the next.
 func (p *poller) poll(wait bool) (events []unix.EpollEvent, slept bool) {
-	switch p.ready, p.looks = 0, 0; {
-	case !wait:
-		p.collect(0)
-	case sleeps == inGo:
+	if p.ready, p.looks = 0, 0; wait {
 		_ = p.raw.Read(p.look) // it fails only once closed
-	case sleeps == inRawSystemCall && p.collect(8):
-	default:
-		n, _ := unix.EpollWait(p.fd, p.events[:], 1000)
-		p.ready = max(n, 0)
+	} else {
+		p.collect()
 	}
-	return p.events[:p.ready], p.looks > 1 || wait && sleeps != inGo
+	return p.events[:p.ready], p.looks > 1
 }
 
-func (p *poller) collect(milliseconds uintptr) (found bool) {
-	for p.looks++; ; {
-		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), milliseconds, 0, 0)
-		if errno == 0 {
-			p.ready = int(n)
-		}
-		if errno != unix.EINTR {
-			return p.ready > 0
-		}
+func (p *poller) collect() (found bool) {
+	p.looks++
+	// It does not wait, so it is never interrupted.
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), 0, 0, 0)
+	if errno == 0 {
+		p.ready = int(n)
 	}
+	return p.ready > 0
 }
 
 func (p *poller) close() { _ = p.file.Close() }
