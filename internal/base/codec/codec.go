@@ -88,6 +88,16 @@ func (c *Coder) take(n uint64) []byte {
 	return rest[:n:n]
 }
 
+// takeSized takes a length and as many bytes. Most are short.
+func (c *Coder) takeSized() []byte {
+	if rest := c.buf[c.read:]; len(rest) > 0 && rest[0] < 0x80 && int(rest[0]) < len(rest) {
+		end := 1 + int(rest[0])
+		c.read += end
+		return rest[1:end:end]
+	}
+	return c.take(c.takeUint())
+}
+
 func (c *Coder) putUint(x uint64) {
 	for ; x >= 0x80; x >>= 7 {
 		c.buf = append(c.buf, byte(x)|0x80)
@@ -198,7 +208,7 @@ func Bytes[T ~[]byte](c *Coder, v *T) {
 	if !c.decoding {
 		c.putUint(uint64(len(*v)))
 		c.buf = append(c.buf, *v...)
-	} else if *v = c.take(c.takeUint()); len(*v) == 0 {
+	} else if *v = c.takeSized(); len(*v) == 0 {
 		*v = nil
 	}
 }
@@ -210,7 +220,7 @@ func String[T ~string](c *Coder, v *T) {
 		c.buf = append(c.buf, *v...)
 		return
 	}
-	b := c.take(c.takeUint())
+	b := c.takeSized()
 	*v = T(unsafe.String(unsafe.SliceData(b), len(b)))
 }
 

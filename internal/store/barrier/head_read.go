@@ -17,8 +17,28 @@ import (
 // wait for it.
 const maxHeadSteps = 1024
 
-// OwnerIn is Owner for the place of a Head.
-func (v *View) OwnerIn(h *Head) *Owner { return v.owner(h.place, h) }
+// A HeadView is all the memory that the barrier needs for one read of a Head. It may
+// be used again, once nothing that it gave out is.
+type HeadView struct {
+	view  View
+	owner Owner
+	row   Row
+}
+
+// Open is Read and View.Owner for a Head. The reader may be nil.
+func (v *HeadView) Open(h *Head, r kv.Reader, rules *Rules, logged, present memory.Time) *Owner {
+	v.view = *Read(r, rules, logged, present)
+	v.owner = Owner{view: &v.view, place: h.place, source: h, spare: &v.row}
+	v.owner.loadState()
+	return &v.owner
+}
+
+func (o *Owner) takeRow() (row *Row) {
+	if row, o.spare = o.spare, nil; row == nil {
+		row = new(Row)
+	}
+	return row
+}
 
 // Missed reports whether a Head has lacked something since the last call. Nothing that
 // was read in between may be used then.
@@ -76,7 +96,9 @@ func (h *Head) heldRows(o *Owner, scope []memory.Namespace, from, above uint64, 
 			left = append(left, rows)
 		}
 	}
-	for row := new(Row); ; {
+	row := o.takeRow()
+	defer func() { o.spare = row }()
+	for {
 		newest, revision := -1, above
 		for i, rows := range left {
 			if len(rows) > 0 && h.held[rows[len(rows)-1]].revision > revision {
@@ -99,7 +121,7 @@ func (h *Head) heldRows(o *Owner, scope []memory.Namespace, from, above uint64, 
 
 func (h *Head) named(o *Owner, name memory.Name) *Row {
 	if at, ok := h.names[nameHash(name)]; ok {
-		row := new(Row)
+		row := o.takeRow()
 		if h.open(at, row); row.name == name {
 			return row
 		}
@@ -126,7 +148,7 @@ func (h *Head) named(o *Owner, name memory.Name) *Row {
 
 func (h *Head) row(o *Owner, revision uint64) *Row {
 	if at, held := h.find(revision); held {
-		row := new(Row)
+		row := o.takeRow()
 		h.open(at, row)
 		return row
 	}

@@ -62,6 +62,7 @@ type Owner struct {
 	place  memory.Hash
 	state  erase.State
 	source source
+	spare  *Row // that no one is using, or nil
 }
 
 type view = View
@@ -82,18 +83,21 @@ func (o *Owner) LastRevision() uint64 { return o.state.Revision }
 func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
 
 // Owner reads the erase state of a place.
-func (v *View) Owner(place memory.Hash) *Owner { return v.owner(place, keys{}) }
+func (v *View) Owner(place memory.Hash) *Owner {
+	o := &Owner{view: v, place: place, source: keys{}}
+	o.loadState()
+	return o
+}
 
-func (v *View) owner(place memory.Hash, from source) *Owner {
-	o := &Owner{view: v, place: place, source: from}
-	state, err := from.eraseState(o)
+func (o *Owner) loadState() {
+	v, place := o.view, o.place
+	state, err := o.source.eraseState(o)
 	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
 		slices.ContainsFunc(state.Cascades, func(s erase.Cascade) bool { return !v.Names.knows(s.At) }) {
 		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
 	}
 	v.fail(err)
 	o.state = state
-	return o
 }
 
 // Owners yields the shard's owners, from the given place on.

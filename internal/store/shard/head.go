@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync"
+
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -10,9 +12,20 @@ import (
 // ReadHead is Read for a request of gets and lists, on the Head of its place. Without a
 // reader it may find only a Partial. With one, the Head learns what it lacked.
 func (a Admission) ReadHead(most int, head *barrier.Head, r kv.Reader, present memory.Time, slow func() bool) Found {
-	v := barrier.Read(r, &a.state.rules.barrier, a.state.time, present)
-	return a.read(most, r, v.OwnerIn(head), slow)
+	m := headReadings.Get().(*headReading)
+	found := a.read(&m.reading, most, r, m.view.Open(head, r, &a.state.rules.barrier, a.state.time, present), slow)
+	*m = headReading{}
+	headReadings.Put(m)
+	return found
 }
+
+// A headReading is what a read needs only while it runs.
+type headReading struct {
+	reading reading
+	view    barrier.HeadView
+}
+
+var headReadings = sync.Pool{New: func() any { return new(headReading) }}
 
 // A Partial is the Results that a Head had. It spares a batch the reading of all its Ops
 // from the store because of one.

@@ -55,12 +55,12 @@ var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there 
 // reports true, the content would lapse before it arrived, so the Result is Ranked.
 func (a Admission) Read(most int, r kv.Reader, present memory.Time, slow func() bool) Found {
 	v := barrier.Read(r, &a.state.rules.barrier, a.state.time, present)
-	return a.read(most, r, v.Owner(a.place), slow)
+	return a.read(new(reading), most, r, v.Owner(a.place), slow)
 }
 
-func (a Admission) read(most int, r kv.Reader, o *barrier.Owner, slow func() bool) Found {
+func (a Admission) read(rd *reading, most int, r kv.Reader, o *barrier.Owner, slow func() bool) Found {
 	place, v := a.place, o.View()
-	rd := reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most, begun: a.begun}
+	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most, begun: a.begun}
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
@@ -99,6 +99,8 @@ type reading struct {
 
 	begun  *Partial // by an earlier reading
 	missed []int    // the Ops for which a Head was not enough
+
+	selection selection // of the Op in hand, if that scans
 
 	rehearsal bool
 	corrupt   error
@@ -170,11 +172,11 @@ func (r *reading) read(op *wire.Op, result *wire.Result) *memory.Error {
 	case wire.Get:
 		name := nameOf(r.req, op)
 		if live, ok := r.visible(find(r.owner, name)); ok {
-			r.add(op, result, hit{Live: live, name: name})
+			r.add(op, result, &hit{Live: live, name: name})
 		}
 	case wire.Locate:
 		if live, ok := r.visible(r.owner.Row(op.Row.Revision)); ok {
-			r.add(op, result, hit{Live: live, name: live.Name()})
+			r.add(op, result, &hit{Live: live, name: live.Name()})
 		}
 	case wire.List, wire.Search, wire.ListNamespaces:
 		return r.scan(op, result)
@@ -222,10 +224,10 @@ type hit struct {
 	score float64
 }
 
-func (r *reading) add(op *wire.Op, result *wire.Result, h hit) {
+func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	var ancestors []memory.Source
 	if op.WithEmbeddings || op.Kind == wire.Get {
-		ancestors = r.ancestorsAs(h)
+		ancestors = r.ancestorsAs(*h)
 	}
 	if encoded := h.Encoded(); encoded != nil && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name() {
 		result.Records.AddEncoded(encoded)

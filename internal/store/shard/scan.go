@@ -19,11 +19,14 @@ type selection struct {
 	filter *search.Filter
 	walk   walk
 	leads  []hit // that a ranking has fetched one by one
+	ended  bool  // the caller of hits wants no more
+	page   page
 }
 
 // scan runs a List, Search or ListNamespaces.
 func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
-	s := selection{reading: r, op: op, scope: op.Namespace, walk: walk{next: barrier.Newest}}
+	s := &r.selection
+	*s = selection{reading: r, op: op, scope: op.Namespace, walk: walk{next: barrier.Newest}}
 	parse := search.ParseFilter
 	if r.rehearsal {
 		parse = search.ParseLoggedFilter
@@ -85,21 +88,24 @@ func (s *selection) hits() iter.Seq[hit] {
 		if s.op.Only != nil {
 			return
 		}
+		// No range loops: each would allocate, and every list comes this way.
+		s.ended = false
+		offer := func(row *barrier.Row) bool {
+			h, ok := s.match(row)
+			s.ended = ok && !yield(h)
+			return !s.ended
+		}
 		unscanned := s.walk.next
 		if found := s.walk.found; found != nil {
-			for row := range s.rowsAgain(0, s.walk.next) {
-				if h, ok := s.match(row); ok && !yield(h) {
-					return
-				}
-			}
+			s.rowsAgain(0, s.walk.next)(offer)
 			unscanned = min(unscanned, found.next)
 		}
-		for row := range s.owner.Rows(s.names().Reach(s.scope, false), unscanned) {
-			if h, ok := s.match(row); ok && !yield(h) {
-				return
-			}
+		if !s.ended {
+			s.owner.Rows(s.names().Reach(s.scope, false), unscanned)(offer)
 		}
-		s.owed(yield)
+		if !s.ended {
+			s.owed(yield)
+		}
 	}
 }
 
@@ -108,7 +114,11 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 	if h.Live, ok = s.visible(row); !ok {
 		return h, false
 	}
-	h.name, ok = s.shownAs(h.Name(), func(n memory.Name) bool { return n.Owner == s.req.Owner && s.scope.Covers(n.Namespace) })
+	if h.name = h.Name(); s.view.Names.Open() == nil {
+		ok = s.fits(h.name)
+	} else {
+		h.name, ok = s.shownAs(h.name, s.fits)
+	}
 	if !ok || s.filter == nil {
 		return h, ok
 	}
@@ -116,31 +126,47 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 	return h, s.filter.Match(h.value)
 }
 
+func (s *selection) fits(n memory.Name) bool {
+	return n.Owner == s.req.Owner && s.scope.Covers(n.Namespace)
+}
+
 func (s *selection) list(result *wire.Result) *memory.Error {
 	if err := s.beginPage(); err != nil {
 		return err
 	}
-	skip, after, beyond := s.op.Offset, s.walk, stop{}
-	after.found = nil
-	for h := range s.hits() {
-		if skip > 0 {
-			skip--
-			continue
-		}
-		if count := result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
-			result.Cursor, beyond = after.cursor(), stop{h.First(), h.Revision()}
-			break
-		}
-		s.add(s.op, result, h)
-		after.pass(h)
-	}
+	s.page = page{result: result, skip: s.op.Offset, after: s.walk}
+	s.page.after.found = nil
+	s.hits()(s.addToPage)
 	if result.Records.Len() > 0 && s.tooSlow() {
 		_ = result.Records.Each(func(record memory.Record) { result.Ranked = append(result.Ranked, record.Revision) }) // just encoded
 		if result.Records = (wire.Records{}); !s.walk.plain && s.op.Offset == 0 {
-			result.Report = s.rescanCursor(result.Ranked, beyond)
+			result.Report = s.rescanCursor(result.Ranked, s.page.beyond)
 		}
 	}
 	return nil
+}
+
+// A page is a list's Result in the making.
+type page struct {
+	result *wire.Result
+	skip   int
+	after  walk // where its last record leaves the walk
+	beyond stop // the hit that did not fit
+}
+
+func (s *selection) addToPage(h hit) (more bool) {
+	p := &s.page
+	if p.skip > 0 {
+		p.skip--
+		return true
+	}
+	if count := p.result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
+		p.result.Cursor, p.beyond = p.after.cursor(), stop{h.First(), h.Revision()}
+		return false
+	}
+	s.add(s.op, p.result, &h)
+	p.after.pass(h.Live)
+	return true
 }
 
 // pageFull ends a page of large records early, unless the page is fixed already.

@@ -29,7 +29,7 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 			result.Ranked, result.Scores = append(result.Ranked, found.ID), append(result.Scores, found.Score)
 		} else if h, ok := s.fetch(found.ID); ok && !s.full() {
 			h.score = found.Score
-			s.add(s.op, result, h)
+			s.add(s.op, result, &h)
 		}
 	}
 	return nil

@@ -55,7 +55,7 @@ func (w *walk) cursor() []byte {
 	if w.plain {
 		return binary.BigEndian.AppendUint64(nil, w.next)
 	}
-	return codec.Append(nil, w)
+	return codec.Append(make([]byte, 0, 32), w)
 }
 
 var errBadCursor = memory.Errorf(memory.InvalidRequest, "cursor is not one that this kind of list returned; start again without it")
@@ -181,7 +181,7 @@ func (s *selection) byFirst(rows iter.Seq[*barrier.Row], above, upTo uint64, yie
 
 // pass moves the walk beyond a record. It goes no further, to the next hit: a row
 // in between may be one by the time the walk goes on.
-func (w *walk) pass(h hit) {
+func (w *walk) pass(h barrier.Live) {
 	if w.plain || h.Revision() <= w.top {
 		w.next = h.Revision() - 1
 	} else {
