@@ -20,12 +20,12 @@ type shape struct {
 }
 
 var shapes = []shape{
-	{name: "fleet", processes: 48, reads: bench.InSequence, rate: 4000, owners: 2000},
-	{name: "concurrent", processes: 16, reads: bench.AtOnce, rate: 4000, owners: 2000},
-	{name: "single", processes: 1, reads: bench.AtOnce, rate: 4000, owners: 2000},
-	{name: "light", processes: 20, reads: bench.InSequence, rate: 333, owners: 2000},
-	{name: "cold", processes: 16, reads: bench.AtOnce, rate: 500, owners: 15_000, uniform: 0.5, memoryMB: 192},
-	{name: "batch", processes: 48, reads: bench.InBatch, rate: 4000, owners: 2000},
+	{name: "fleet", processes: 48, reads: bench.InSequence, rate: 1000, owners: 500},
+	{name: "concurrent", processes: 16, reads: bench.AtOnce, rate: 1000, owners: 500},
+	{name: "single", processes: 1, reads: bench.AtOnce, rate: 1000, owners: 500},
+	{name: "light", processes: 20, reads: bench.InSequence, rate: 333, owners: 500},
+	{name: "cold", processes: 16, reads: bench.AtOnce, rate: 333, owners: 15_000, uniform: 0.5, memoryMB: 192},
+	{name: "batch", processes: 48, reads: bench.InBatch, rate: 1000, owners: 500},
 }
 
 // workingRecords is how many of the turns' records are alive at any time. It stands

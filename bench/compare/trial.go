@@ -93,14 +93,13 @@ func (t *trial) loadPast(ctx context.Context) error {
 	if err := t.settle(ctx); err != nil {
 		return err
 	}
-	if t.servers.shrink != nil {
-		if err := t.servers.shrink(); err != nil {
-			return err
-		}
-	}
 	// Each batch is one owner's, and most owners have few records in the past.
 	allowed := 3*time.Second + time.Duration((1.5*workingRecords+50*float64(t.shape.owners))/t.loadRate*float64(time.Second))
-	return t.bench.LoadPast(ctx, allowed)
+	if err := t.bench.LoadPast(ctx, allowed); err != nil || t.servers.shrink == nil {
+		return err
+	}
+	t.servers.settle(ctx)
+	return t.servers.shrink()
 }
 
 func (t *trial) settle(ctx context.Context) error {

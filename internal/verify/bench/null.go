@@ -36,7 +36,7 @@ func (n *null) Read(_ context.Context, r *Read) error {
 	c := n.collection(owner, n.namespaceAt[r.Namespace[0]])
 	for i := range max(min(r.Limit, n.sizes[owner]), 1) {
 		value := n.values.Append(buffer.([]byte)[i*n.ValueBytes:][:0], int(c), ledger.ID(i))
-		r.Found = append(r.Found, Record{Name: n.name(c, ledger.ID(i)), Value: value})
+		r.Found = append(r.Found, Record{Name: n.name(c, ledger.ID(i)), Value: value, Revision: 1})
 	}
 	return err
 }

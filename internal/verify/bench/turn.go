@@ -113,10 +113,9 @@ func (t *turn) finishRead(r *read, due ledger.Moment, err error) {
 
 func (t *turn) put(due ledger.Moment) (ended ledger.Moment) {
 	into := t.collection(t.owner, 0)
-	call := ledger.Call{Operation: ledger.Put, ID: t.nextID(), Shown: t.saved[:]}
-	record := t.record(into, call.ID)
-	call.Sent = t.now()
-	revision, err := t.store.Put(t.ctx, record)
+	// A peer's put takes its rank with its id, so it counts as sent before that.
+	call := ledger.Call{Operation: ledger.Put, Sent: t.now(), ID: t.nextID(), Shown: t.saved[:]}
+	revision, err := t.store.Put(t.ctx, t.record(into, call.ID))
 	call.Ended, t.saved[0] = t.now(), ledger.Sighting{ID: call.ID, Revision: revision}
 	t.finish(into, &call, due, err)
 	return call.Ended
