@@ -86,3 +86,22 @@ func TestALetterThatFitsNoFrameIsRefusedAndALargeOneTravelsAlone(t *testing.T) {
 		t.Fatalf("got %d frames, and %v", len(e.sent), err)
 	}
 }
+
+// A log keeps an entry that fills a client's frame, and a Raft message adds to it.
+func TestMailCarriesAnEntryThatFillsAFrame(t *testing.T) {
+	e := newEnd(t, 1, 2, 10)
+	if err := e.Send(wire.Letter{Body: make([]byte, wire.MaxFrameBytes+1<<10)}); err != nil || len(e.sent) != 1 {
+		t.Fatalf("got %d frames, and %v", len(e.sent), err)
+	}
+}
+
+func TestNoMailIsLargerThanItsReceiverTakes(t *testing.T) {
+	body := make([]byte, wire.MaxMailBytes)
+	for short := range 100 {
+		e := newEnd(t, 1, 2, 10)
+		err := e.Send(wire.Letter{Body: body[short:]})
+		if e.Flush(); (err == nil) != (len(e.sent) == 1) || err == nil && len(e.sent[0]) > wire.MaxMailBytes {
+			t.Fatalf("a letter %d bytes short of the limit gave %d frames, and %v", short, len(e.sent), err)
+		}
+	}
+}

@@ -51,12 +51,20 @@ func (o *owner) excuseRepeats(calls []*Call) {
 	for _, attempts := range byID {
 		for _, call := range attempts {
 			old := call.StoreVersion != 0 && call.StoreVersion < memory.StrictVersion || o.mayMeetOldBinary(call)
-			if (call.lostReads() || old && call.Err == memory.OutcomeUnknown) &&
-				slices.ContainsFunc(attempts, func(other *Call) bool { return other != call && other.Start <= call.End }) {
+			if (call.lostReads() || old && call.Err == memory.OutcomeUnknown) && slices.ContainsFunc(attempts, call.mayRepeat) {
 				o.excused[call] = true
 			}
 		}
 	}
+}
+
+// mayRepeat reports whether another attempt can have applied the call's batch. One that
+// was refused cannot, and two that got no reads cannot each be the other's excuse.
+func (c *Call) mayRepeat(other *Call) bool {
+	if other.Err == memory.OutcomeUnknown || other.lostReads() {
+		return other.Start < c.Start
+	}
+	return other.Err == "" && other.Start <= c.End
 }
 
 func (j *judge) mayMeetOldBinary(call *Call) bool {
