@@ -51,3 +51,14 @@ Erasing both spellings would destroy records that a read of the name does not sh
 
 A **policy** names no owner, and may come before any record, so nothing can tell that it should be refused. It is translated: it also
 covers the rows whose `{owner}` label stands for that very name.
+
+## Two names of one owner
+
+A run goes by the owner's name, so one that reads under the old name of a renamed owner can save under the new one after an erase. No HTTP reply
+shows that two names are one owner: a memory carries the name that was asked for, and equal epochs or revisions prove nothing.
+
+| Option | Why not |
+|---|---|
+| Send the first name's epoch with a put to any unread owner | Epochs of different owners are unrelated, so right puts would be refused. |
+| Before such a put, check every owner that the run has read | It is not atomic with the put, and would refuse a save to a shared space because one member was erased. |
+| Put the owner's place in each reply, and read once before a put to an unread name | It would work. It adds a field to every read's reply in the HTTP interface and all three clients, for a run that itself uses both names. Not done; the manual states the limit. |
