@@ -20,10 +20,14 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// disaster plays two scenes side by side, since both mostly wait.
+// disaster plays three scenes side by side, since all mostly wait.
 func (d *drill) disaster(ctx context.Context) error {
 	var beside errgroup.Group
-	var erases uint64
+	var erases, reached, forbidden uint64
+	beside.Go(func() (err error) {
+		reached, forbidden, err = d.eraseAsTenants(ctx)
+		return err
+	})
 	beside.Go(func() (err error) {
 		erases, err = d.restoreBesideSurvivors(ctx)
 		return err
@@ -33,6 +37,8 @@ func (d *drill) disaster(ctx context.Context) error {
 	}
 	d.say("Meanwhile another cluster lost three of five nodes, and the other two acknowledged %s through a rehearsal, "+
 		"a refused restore and a restore. None came back.", count(erases, "erase"))
+	d.say("On a third, two tenants' keys erased by live and retired names through three renames: %s reached their own users, and %d were forbidden.",
+		count(reached, "erase"), forbidden)
 	return nil
 }
 

@@ -28,6 +28,12 @@ var nameBugs = []bug{
 		},
 	},
 	{
+		name: "retired-owner-given-away", promise: check.Gone,
+		mistake: "A migration may give an owner's retired name to a stranger, though that owner has memories.",
+		edits:   []edit{{"store/rekey/reuse.go", `case m.owners && h.renamesOwners():`, `case false:`}},
+		sign:    sign{"a retired name went to a stranger", "would give a retired name to a stranger"},
+	},
+	{
 		name: "ambiguous-erase-acknowledged", promise: check.Gone,
 		mistake: "An erase by a name that store version 2 reused picks one of its meanings.",
 		edits:   []edit{{"store/shard/meaning.go", `w.checkMeaning(w.owner, w.req, op), `, ``}},

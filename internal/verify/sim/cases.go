@@ -45,7 +45,7 @@ func required() []Case {
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
 		lateCopySent,
 		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
-		reuseRefused,
+		reuseRefused, strangerRefused, strangerCollided,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
 	cases = append(cases, commandCases...)

@@ -25,6 +25,7 @@ func (w *world) operate() {
 			w.raiseStoreFloor()
 		default:
 			w.release()
+			w.renameStranger()
 		}
 		w.linger()
 	}

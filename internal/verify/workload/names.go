@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"math/rand/v2"
+	"slices"
 	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -55,4 +57,36 @@ func (r *Releases) aliases(original memory.Name, version memory.Version) aliases
 		}
 	}
 	return all
+}
+
+// DrawTakeover returns a rename of an unused owner to a retired name, if there is one. It must be
+// refused, so it is not among the releases. No re-key may be open.
+//
+// A name that a pattern has retired is protected by its owner's memories. So that owner
+// is one outside the workload, first called original, and the caller must give it a memory as heir.
+func (w *World) DrawTakeover(r *Releases, rng *rand.Rand, name, original string, version memory.Version) (_ wire.Migration, heir string, ok bool) {
+	var retired []string
+	outsider := r.aliases(memory.Name{Owner: original}, version)
+	for _, a := range outsider.others {
+		if a.Owner != outsider.usual.Owner {
+			retired = append(retired, a.Owner)
+		}
+	}
+	for owner := range w.HotOwners {
+		names := r.aliases(w.record(owner, 0).Name, version)
+		for _, a := range names.others {
+			lost := func(k Rekey) bool {
+				return k.Literal && k.Active && (k.State == wire.Committed && k.From.Owner == a.Owner || k.State == wire.RolledBack && k.To.Owner == a.Owner)
+			}
+			if a.Owner != names.usual.Owner && slices.ContainsFunc(r.Rekeys, lost) {
+				retired = append(retired, a.Owner)
+			}
+		}
+	}
+	if len(retired) == 0 {
+		return wire.Migration{}, "", false
+	}
+	k := Rekey{Name: name, Version: version, Literal: true}
+	k.From.Owner, k.To.Owner = r.ownerPrefix()+"stranger", retired[rng.IntN(len(retired))]
+	return k.migration(), outsider.usual.Owner, true
 }

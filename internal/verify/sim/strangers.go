@@ -1,0 +1,38 @@
+package sim
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	strangerRefused  Case = "renames of a stranger to a retired name, refused at once"
+	strangerCollided Case = "renames of a stranger to a retired name, refused for a collision"
+)
+
+// renameStranger tries to give away a name that an erase may still be aimed at.
+// No migration is open. A leader of store version 2 would allow it.
+func (w *world) renameStranger() {
+	if w.StoreFloor < memory.StrictVersion && w.cases[storeFloorRaised] == 0 {
+		return
+	}
+	spec, heir, ok := w.records.DrawTakeover(w.releases, w.Rand, w.newName("takeover"), "audited-heir", w.fleet.version+1)
+	if !ok || w.audit(heir, wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: 24 * time.Hour}}) == nil {
+		return
+	}
+	reply := w.ask(wire.Call{Verb: wire.StartMigration, Migration: &spec})
+	for reply.Err == nil && reply.Migration.State == wire.Preparing {
+		w.sleep(w.between(0, pollEvery))
+		reply = w.must(wire.Call{Verb: wire.GetMigration, Name: spec.Name})
+	}
+	switch {
+	case reply.Err != nil && reply.Err.Code == memory.Conflict:
+		w.count(strangerRefused)
+	case reply.Err == nil && reply.Migration.State == wire.Refused:
+		w.count(strangerCollided)
+	default:
+		w.fail("%s would give a retired name to a stranger, and got %s", wire.JSON(spec), wire.JSON(reply))
+	}
+}
