@@ -68,7 +68,14 @@ func (w *world) takeBack(old, next memory.Version, rekey string) bool {
 		w.count(raiseWithdrawn)
 	}
 	w.roll(old)
-	return rekey == "" || w.finishRekey(wire.RollBackMigration, rekey)
+	if rekey == "" {
+		return true
+	}
+	ended := w.finishRekey(wire.RollBackMigration, rekey)
+	if ended {
+		w.eraseWithdrawn()
+	}
+	return ended
 }
 
 // startRekey returns the name of the migration that it has started, or nothing if that

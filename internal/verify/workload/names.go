@@ -90,3 +90,14 @@ func (w *World) DrawTakeover(r *Releases, rng *rand.Rand, name, original string,
 	k.From.Owner, k.To.Owner = r.ownerPrefix()+"stranger", retired[rng.IntN(len(retired))]
 	return k.migration(), outsider.usual.Owner, true
 }
+
+// EraseWithdrawn returns an erase of the namespace that the last re-key was rolled back
+// from, or nil. It is for a re-key that changed keys too, which leaves that name in doubt.
+func (p *Process) EraseWithdrawn(r *Releases) *Call {
+	k := r.Rekeys[len(r.Rekeys)-1]
+	if k.State != wire.RolledBack || !k.Active || k.From.Key == k.To.Key || k.From.Namespace == k.To.Namespace {
+		return nil
+	}
+	name := r.aliases(p.world.record(p.rng.IntN(p.world.HotOwners), 0).Name, p.Version).usual
+	return single(name, wire.Op{Kind: wire.EraseNamespace, Namespace: k.To.Namespace})
+}

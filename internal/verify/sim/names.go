@@ -36,3 +36,12 @@ func (w *world) renameStranger() {
 		w.fail("%s would give a retired name to a stranger, and got %s", wire.JSON(spec), wire.JSON(reply))
 	}
 }
+
+// eraseWithdrawn aims at a name that a rollback has just left with two meanings.
+func (w *world) eraseWithdrawn() {
+	a := w.newApp(w.fleet.version, nil)
+	defer a.leave()
+	if call := a.EraseWithdrawn(w.releases); call != nil {
+		w.perform(a, call)
+	}
+}
