@@ -33,6 +33,11 @@ func (l *link) refusal(op *operation, options []CallOption) *Error {
 	return nil
 }
 
+// send runs a request. Its caller, which does not hold the operation, needs little stack.
+func send[R Operation, T any](ctx context.Context, c *Client, r R, options []CallOption, decode func(answer) (T, error)) (T, error) {
+	return one(ctx, c, r.operation(), options, decode)
+}
+
 // one runs a single operation.
 func one[T any](ctx context.Context, c *Client, op operation, options []CallOption, decode func(answer) (T, error)) (T, error) {
 	if op.err != nil {
