@@ -24,6 +24,7 @@ type controlGroup struct {
 	queue    control.Queue
 	urgent   bool // more is waiting than some renewals, which can wait for a tick
 	inFlight bool
+	leadOwed bool // a round of lead was put off for the command in flight
 	tickAt   time.Duration
 	splitAt  time.Duration
 	planner  planner
@@ -73,7 +74,7 @@ func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{layout.Cont
 func (c *controlGroup) lead(now time.Duration) {
 	c.orderSplits(now)
 	c.planMoves(now)
-	if c.inFlight {
+	if c.leadOwed = c.inFlight; c.leadOwed {
 		return
 	}
 	if c.state.View() == nil {
@@ -114,12 +115,22 @@ func (c *controlGroup) submit(now time.Duration) {
 			}
 		}
 		c.inFlight = false
-		c.node.timers.add(now, c.submit)
+		c.node.timers.add(now, c.submitNext)
 	}})
 	if !c.inFlight {
 		for _, reply := range append(replies, c.queue.Drain()...) {
 			c.redirect(now, reply)
 		}
+	}
+}
+
+// submitNext follows a command. Callers can keep one in flight for ever, and lease
+// time and the backup target's tasks must not wait for a gap.
+func (c *controlGroup) submitNext(now time.Duration) {
+	if c.leadOwed && c.replica.Ready() {
+		c.lead(now)
+	} else {
+		c.submit(now)
 	}
 }
 

@@ -21,6 +21,12 @@ var controlBugs = []bug{
 		test: test{"control", "TestOneKeyGetsAtMostHalfOfTheLeases"},
 	},
 	{
+		name: "lease-time-waits-for-a-gap", promise: check.Available,
+		mistake: "Lease time advances only when no command of the control group is in flight.",
+		edits:   []edit{{"node/control.go", `c.leadOwed && c.replica.Ready()`, `false`}},
+		test:    test{"node", "TestLeasesLapseWhileRefusedCallersKeepAsking"},
+	},
+	{
 		name: "unsendable-entry-kept", promise: check.Available,
 		mistake: "A replica keeps an entry that it can send to nobody.",
 		edits: []edit{{"raft/raftlog/unsendable.go",
