@@ -100,6 +100,9 @@ func (g *group) touch() {
 
 func (g *group) tick(now time.Duration) {
 	g.touch()
+	if s, ok := g.machine.(*shardGroup); ok {
+		g.replica.Answering = len(s.answering) > 0
+	}
 	g.node.stop(g.replica.Tick(now))
 	g.preventReplay()
 	g.tickSnapshots(now)

@@ -21,6 +21,8 @@ const (
 	outOfTouchAfter = promiseFor
 	// The preferred leader gets its group back once it has been well for settleFor.
 	settleFor = 3 * time.Second
+	// It waits up to answersFor more for a moment when the leader is not Answering.
+	answersFor = 10 * time.Second
 )
 
 // leadership is one term as its leader.
@@ -210,7 +212,11 @@ func (r *Replica) tickLeader(now time.Duration) {
 	if r.leaving {
 		r.handOver(now)
 	} else if r.Preferred != r.Self {
-		r.transfer(now, func(f *follower) bool { return f.id == r.Preferred && now-f.wellSince >= settleFor })
+		wait := settleFor
+		if r.Answering {
+			wait += answersFor
+		}
+		r.transfer(now, func(f *follower) bool { return f.id == r.Preferred && now-f.wellSince >= wait })
 	}
 }
 

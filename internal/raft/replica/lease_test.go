@@ -247,3 +247,13 @@ func TestCandidateThatLearnsOfANewerTermDoesNotBackOff(t *testing.T) {
 		t.Fatal("it did not ask again in the new term")
 	}
 }
+
+func TestHandingBackWaitsAWhileForAnswers(t *testing.T) {
+	g := newGroup(t)
+	g.members[1].Preferred, g.members[2].Preferred, g.members[3].Preferred = 2, 2, 2
+	g.members[1].Answering = true
+	g.run(8 * time.Second)
+	g.wantServing(1)
+	g.run(8 * time.Second)
+	g.wantServing(2)
+}

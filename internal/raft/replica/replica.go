@@ -66,6 +66,7 @@ type Config struct {
 type Replica struct {
 	Config
 	Preferred wire.NodeID // as the leader
+	Answering bool        // some request that a change of leader would spoil
 
 	env   Env
 	store kv.Store
