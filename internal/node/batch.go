@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -20,6 +21,22 @@ var errAnswering = memory.Errorf(memory.Unavailable, "an earlier attempt at this
 
 // validityPerByte allows for passing a large reply on, through a gateway, at 50 MB/s.
 const validityPerByte = 20 * time.Nanosecond
+
+// leastValidity is short, so that the owner's next erase is quick, if a caller whose
+// reply lapses can still show that its records live. It cannot for one that the batch
+// itself has erased or replaced.
+func leastValidity(batch *wire.Request) time.Duration {
+	for i := range batch.Ops {
+		op := &batch.Ops[i]
+		getsIt := func(other wire.Op) bool {
+			return other.Kind == wire.Get && other.Key == op.Key && other.Namespace == op.Namespace
+		}
+		if op.Kind.Erases() || op.Kind.Writes() && slices.ContainsFunc(batch.Ops, getsIt) {
+			return wire.BatchValidity
+		}
+	}
+	return wire.DefaultValidity
+}
 
 // runReads runs the reads of a batch that has been applied, and answers it.
 func (w *write) runReads(confirmAt time.Duration, outcome *shard.Outcome) {
@@ -44,7 +61,7 @@ func (w *write) answerFresh(resp *wire.Response) {
 	}
 	now := n.host.Elapsed()
 	wanted := w.Validity + time.Duration(resp.RecordBytes())*validityPerByte
-	if left := w.Arrived + resp.Validity - now; left >= min(wanted, wire.MaxValidity)-wire.BatchValidity/2 {
+	if left := w.Arrived + resp.Validity - now; left >= min(wanted, wire.MaxValidity)-min(w.Validity, wire.BatchValidity)/2 {
 		w.answer(resp)
 		return
 	}

@@ -59,8 +59,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	w := &write{request: req}
 	p := proposal{done: w.applied}
 	if req.Reads() {
-		// A shorter one could lapse on the way, and a repeat may lose reads.
-		req.Validity = max(req.Validity, wire.BatchValidity)
+		req.Validity = max(req.Validity, leastValidity(req.wire()))
 		w.batch = batchID{s.state.Place(req.Owner), req.ID}
 		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
 	}

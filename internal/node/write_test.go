@@ -46,3 +46,24 @@ func TestReaderCannotOutlastABatchThatTakes(t *testing.T) {
 		t.Errorf("a later read is granted only %s", later.Validity)
 	}
 }
+
+func TestABatchWithAPutDelaysTheNextEraseNoMoreThanARead(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	c.do(put("old", time.Hour))
+	leader := c.awaitLead()
+	c.wait(2 * wire.MaxValidity)
+	batch := func(ops ...wire.Op) *wire.Response {
+		resp := leader.submit(c.request(ops...))
+		c.until("the batch is answered", func() bool { return len(resp.Results) > 0 })
+		return resp
+	}
+
+	turn, answered := batch(wire.Op{Kind: wire.List, Limit: 20}, get("old"), put("new", time.Hour)), c.now
+	c.do(wire.Op{Kind: wire.EraseKey, Key: "old"})
+	if waited := c.now - answered; turn.Validity < wire.DefaultValidity || waited < wire.DefaultValidity || waited > 2*wire.DefaultValidity {
+		t.Errorf("the batch was valid for %s, and the erase waited %s", turn.Validity, waited)
+	}
+	if swap := batch(get("new"), put("new", time.Hour)); swap.Validity < wire.BatchValidity {
+		t.Errorf("a batch that could not be repeated is valid for only %s", swap.Validity)
+	}
+}

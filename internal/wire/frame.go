@@ -52,8 +52,8 @@ const (
 
 	DefaultValidity = 50 * time.Millisecond
 	MaxValidity     = 750 * time.Millisecond
-	// BatchValidity is for reads beside writes. It is generous, because a repeat can
-	// no longer show the state before the writes. But it leaves room below
+	// BatchValidity is for reads beside writes that remove what they read. It is generous, because
+	// a repeat can no longer show the state before the writes. But it leaves room below
 	// MaxValidity for the next batch's erase to wait it out.
 	BatchValidity = MaxValidity / 3
 

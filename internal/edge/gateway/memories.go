@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -79,6 +81,10 @@ func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	return api.Erased(result), err
 }
 
+// httpBatchValidity is longer than a read's. An HTTP caller whose reply lapses can only
+// repeat the batch, and then loses the reads that its writes may have changed.
+const httpBatchValidity = 125 * time.Millisecond
+
 func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
 	if hasCopies(body) {
 		return c.batchOfCopies(ctx, body)
@@ -87,6 +93,9 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)
 	if reads && writes && c.idempotencyKey == "" {
 		c.idempotencyKey = rand.Text() // reading again must not write again
+	}
+	if reads && writes {
+		c.validFor = cmp.Or(c.validFor, httpBatchValidity)
 	}
 	if err := c.embed(ctx, body.Operations...); err != nil {
 		return nil, err

@@ -16,8 +16,12 @@ var errLapsed = memory.Errorf(memory.Unavailable, "replies took longer than they
 // now, and a repeat loses the reads that it may have changed. So it first tries, as
 // for a long scan, to show that the records which it has got still live.
 func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) error {
-	if !j.scans && !c.writes && !j.attempt.Renews() {
-		c.session.link.observe(c.now-f.sent, c.now)
+	if !j.scans && !j.attempt.Renews() {
+		took := c.now - f.sent
+		if c.writes { // the node adds its own time to a batch's validity
+			took -= max(response.Validity-j.attempt.Validity, 0)
+		}
+		c.session.link.observe(took, c.now)
 	}
 	if j.ranking != nil {
 		if response = j.ranking.refreshed(response); response == nil {
@@ -81,7 +85,7 @@ func (j *dataJob) firstValidity(c *Call) time.Duration {
 		return 0
 	case j.Validity > 0:
 		return min(j.Validity, wire.MaxValidity)
-	case c.writes || j.attempt.Renews():
+	case j.attempt.Renews():
 		return max(wire.BatchValidity, c.session.link.validity(c.now))
 	}
 	return c.session.link.validity(c.now)
