@@ -134,6 +134,15 @@ func (m *member) Post(f func()) {
 	})
 }
 
+func (m *member) Run(f func()) { m.Post(f) }
+
+func (m *member) Await(work, then func()) {
+	m.Go(func() {
+		work()
+		m.Post(then)
+	})
+}
+
 func (m *member) Go(f func()) {
 	disk := m.disk // each incarnation has its own
 	m.queue = append(m.queue, func() {

@@ -90,10 +90,8 @@ func (n *Node) syncIfNeeded() {
 	}
 	s.running, s.needed = true, false
 	s.current, s.next = s.next, nil
-	n.host.Go(func() {
-		err := n.store.Sync()
-		n.post(func(time.Duration) { n.synced(err) })
-	})
+	var err error
+	n.host.Await(func() { err = n.store.Sync() }, func() { n.run(func(time.Duration) { n.synced(err) }) })
 }
 
 func (n *Node) synced(err error) {

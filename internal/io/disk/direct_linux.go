@@ -1,7 +1,9 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -17,7 +19,6 @@ import (
 // No thread blocks. One that did would have the scheduler's monitor poll until it
 // returned, which costs more than the sync. A nil directWriter declines every write.
 type directWriter struct {
-	fuse    *fuse
 	context uintptr
 	ended   *os.File // an eventfd
 	poller  syscall.RawConn
@@ -44,12 +45,12 @@ const (
 )
 
 // newDirectWriter returns nil where the kernel offers no asynchronous I/O.
-func newDirectWriter(f *fuse) *directWriter {
+func newDirectWriter() *directWriter {
 	events, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil
 	}
-	w := &directWriter{fuse: f, ended: os.NewFile(uintptr(events), "eventfd"), fd: -1}
+	w := &directWriter{ended: os.NewFile(uintptr(events), "eventfd"), fd: -1}
 	if w.poller, err = w.ended.SyscallConn(); err == nil {
 		w.blocks, err = unix.Mmap(-1, 0, shortFrameBytes+blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	}
@@ -76,12 +77,11 @@ func (w *directWriter) openFile(path string) {
 }
 
 // write makes two pieces durable at the start of a block, with zeros up to the end
-// of one. It reports false if the kernel declines. At a failure it halts.
-func (w *directWriter) write(at int64, first, second []byte) bool {
+// of one. The kernel may decline to take it.
+func (w *directWriter) write(at int64, first, second []byte) (taken bool, _ error) {
 	if w == nil || w.fd < 0 {
-		return false
+		return false, nil
 	}
-	w.fuse.halt(nil)
 	filled := len(append(append(w.blocks[:0], first...), second...))
 	length := wholeBlocks(int64(filled))
 	clear(w.blocks[filled:length])
@@ -90,17 +90,17 @@ func (w *directWriter) write(at int64, first, second []byte) bool {
 	written, err := w.perform()
 	switch {
 	case errors.Is(err, unix.EAGAIN): // it would have had to wait, or the blocks are cached
-		return false
+		return false, nil
 	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EOPNOTSUPP):
-		w.fuse.halt(w.closeFile())
-		return false
+		_ = w.closeFile() // nothing waits to be written through it
+		return false, nil
 	case err == nil && written < length:
 		err = errors.Join(io.ErrShortWrite, unix.EIO)
 	}
 	if err != nil {
-		w.fuse.halt(&fs.PathError{Op: "write", Path: w.path, Err: err})
+		return true, &fs.PathError{Op: "write", Path: w.path, Err: err}
 	}
-	return true
+	return true, nil
 }
 
 func (w *directWriter) perform() (written int64, err error) {
@@ -120,7 +120,7 @@ func (w *directWriter) perform() (written int64, err error) {
 	switch {
 	case err != nil || errno != 0:
 		// The write may still be under way, so nothing may take this for a refusal.
-		w.fuse.halt(os.NewSyscallError("io_getevents", errors.Join(err, errno)))
+		return 0, fmt.Errorf("its end is unknown (%s): %w", cmp.Or(err, error(errno)).Error(), unix.EIO)
 	case event.result < 0:
 		return 0, syscall.Errno(-event.result)
 	}

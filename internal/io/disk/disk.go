@@ -55,9 +55,9 @@ var _ kv.Store = (*Store)(nil)
 func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{fuse: newFuse(), entries: newEntries(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
 	o := s.pebbleOptions(opts)
-	s.log = commitLog{fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
+	s.log = commitLog{fuse: s.fuse, fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
 	if opts.FS == nil {
-		s.log.direct = newDirectWriter(s.fuse)
+		s.log.direct = newDirectWriter()
 	}
 	o.FS = pebbleFS{o.FS, &s.log}
 	s.filter = newFilter(o.CacheSize / 32)
@@ -116,7 +116,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 }
 
 // Sync implements kv.Store.
-func (s *Store) Sync() error { return s.await(s.log.sync) }
+func (s *Store) Sync() error { return s.log.sync() }
 
 // Close syncs and closes the store. No snapshot may be open, and no call under way.
 func (s *Store) Close() error {

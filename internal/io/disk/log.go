@@ -17,6 +17,7 @@ type position uint64
 // A commitLog is every commit, in files that are named after their first
 // position. Each sync appends one frame. No file is used again.
 type commitLog struct {
+	fuse      *fuse
 	fs        vfs.FS
 	dir       string
 	fileBytes position
@@ -59,13 +60,17 @@ func (l *commitLog) append(data []byte) (at position, unsynced int) {
 	return at, len(l.frame)
 }
 
-// sync returns once all that was appended before is durable.
+// sync returns once all that was appended before is durable, or the store has failed.
+// It never halts.
 func (l *commitLog) sync() error { return l.syncAndCut(l.fileBytes) }
 
 // syncAndCut also begins a new file, if the tail has reached the given size.
 func (l *commitLog) syncAndCut(size position) error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
+	if err := l.fuse.Err(); err != nil {
+		return err
+	}
 	l.mu.Lock()
 	frame, at := l.frame, l.next
 	end := at + position(len(frame))
@@ -83,7 +88,7 @@ func (l *commitLog) syncAndCut(size position) error {
 		return nil
 	}
 	defer l.grown()
-	return cmp.Or(l.tail.close(), l.begin(end))
+	return l.fuse.await(func() error { return cmp.Or(l.tail.close(), l.begin(end)) })
 }
 
 // begin makes a new tail. If a file has its name, that is replaced in one step.
@@ -93,7 +98,7 @@ func (l *commitLog) begin(start position) error {
 	if err != nil {
 		return err
 	}
-	l.tail = &tail{file: file, start: start, ahead: min(int64(l.fileBytes/16), maxZerosAhead), direct: l.direct}
+	l.tail = &tail{fuse: l.fuse, file: file, start: start, ahead: min(int64(l.fileBytes/16), maxZerosAhead), direct: l.direct}
 	l.written.Store(uint64(start))
 	defer l.direct.openFile(l.path(start))
 	return cmp.Or(l.fs.Rename(draft, l.path(start)), syncDir(l.fs, l.dir), l.list(start))

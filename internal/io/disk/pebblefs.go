@@ -17,9 +17,7 @@ type pebbleFS struct {
 // Create syncs the commit log first. A crash must not leave a commit's keys in a
 // table, and lose its Raft entries with the log.
 func (fs pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := fs.log.sync(); err != nil {
-		return nil, err
-	}
+	fs.log.fuse.halt(fs.log.sync())
 	f, err := fs.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return f, err

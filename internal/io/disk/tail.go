@@ -17,6 +17,7 @@ const (
 
 // A tail is the file of the commit log that is being written. It is frames, and then zeros.
 type tail struct {
+	fuse   *fuse
 	file   vfs.File
 	start  position
 	framed int64 // bytes
@@ -27,33 +28,29 @@ type tail struct {
 	block  []byte        // the frames' bytes since the last multiple of blockBytes
 }
 
-// write returns once the frame is durable.
+// write returns once the frame is durable, or the store has failed.
 func (t *tail) write(frame []byte) error {
 	at, short := t.framed, len(frame) <= shortFrameBytes
 	t.framed += int64(len(frame))
-	done := short && t.framed <= t.size && t.direct.write(at-int64(len(t.block)), t.block, frame)
-	t.keepBlock(frame)
-	if done {
-		return nil
-	}
-	if _, err := t.file.WriteAt(frame, at); err != nil {
-		return err
-	}
-	if t.framed > t.size {
-		if t.size = t.framed; short {
-			t.size = wholeBlocks(t.framed + t.ahead)
-			if _, err := t.file.WriteAt(make([]byte, t.size-t.framed), t.framed); err != nil {
-				return err
-			}
+	defer t.keepBlock(frame)
+	if short && t.framed <= t.size {
+		if taken, err := t.direct.write(at-int64(len(t.block)), t.block, frame); taken {
+			t.fuse.blow(err)
+			return t.fuse.Err()
 		}
 	}
-	if err := t.file.SyncData(); err != nil {
+	var zeros int64
+	if t.framed > t.size && short {
+		zeros = wholeBlocks(t.framed+t.ahead) - t.framed
+	}
+	t.size = max(t.size, t.framed+zeros)
+	return t.fuse.await(func() error {
+		_, err := t.file.WriteAt(append(frame, make([]byte, zeros)...), at)
+		if err = cmp.Or(err, t.file.SyncData()); err == nil && short {
+			t.direct.dropCached()
+		}
 		return err
-	}
-	if short {
-		t.direct.dropCached()
-	}
-	return nil
+	})
 }
 
 func (t *tail) keepBlock(frame []byte) {

@@ -8,8 +8,8 @@ var diskBugs = []bug{
 		name: "sync-only-writes", promise: check.Saved,
 		mistake: "A sync writes the commit log and does not wait for the disk.",
 		edits: []edit{{"io/disk/tail.go",
-			`if err := t.file.SyncData(); err != nil {`,
-			`if err := error(nil); err != nil {`}},
+			`cmp.Or(err, t.file.SyncData())`,
+			`cmp.Or(err, nil)`}},
 		test: test{"io/disk", "TestPowerLossKeepsWholeBatchesInOrder"},
 	},
 	{

@@ -225,6 +225,15 @@ func (s *server) Post(f func()) {
 	}
 }
 
+func (s *server) Run(f func()) { s.Post(f) }
+
+func (s *server) Await(work, then func()) {
+	s.Go(func() {
+		work()
+		s.Post(then)
+	})
+}
+
 func (s *server) Go(f func()) {
 	w := s.world
 	w.after(&s.process, w.between(time.Microsecond, 200*time.Microsecond), func() {
