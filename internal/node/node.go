@@ -204,6 +204,9 @@ func (n *Node) Flush() error {
 // NextTick is when the host must next call Tick. It may change at any Flush.
 func (n *Node) NextTick() time.Duration {
 	at := n.beatAt + TickEvery/2
+	if later := at - replica.BeatEvery + calmTickEvery; n.calmUntil(later) {
+		at = later
+	}
 	if len(n.timers) > 0 {
 		at = min(at, n.timers[0].at)
 	}

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // An idle node's cost is its wake-ups, so it has as few as will do.
@@ -14,6 +16,8 @@ const (
 	restingBeatEvery = 3 * replica.BeatEvery
 	// A heartbeat without claims only samples a clock.
 	clockBeatEvery = 5 * replica.BeatEvery
+	// While nothing else is due, heartbeats, check-ins and lease time share one tick and one mail.
+	calmTickEvery = wire.TickPeriod
 )
 
 type rest struct {
@@ -34,6 +38,13 @@ func (n *Node) noteRest(now time.Duration) {
 		r.work, r.stirredAt = work, now
 	}
 	r.resting = now-r.stirredAt >= restAfter
+}
+
+// calmUntil reports whether the node can do without a tick before a given time.
+func (n *Node) calmUntil(at time.Duration) bool {
+	return n.rest.resting && n.checkIn.leader != 0 && n.clock.Present(at) != 0 &&
+		!slices.ContainsFunc(n.peers.neighbours, func(id wire.NodeID) bool { return n.peer(id).beatPending }) &&
+		!slices.ContainsFunc(n.groups, func(g *group) bool { return !g.replica.CalmUntil(at) || g.move() != nil })
 }
 
 // beatPeriod is how long a peer may go without a heartbeat. One that was lost or

@@ -50,3 +50,25 @@ func TestAnIdleLeaderBeatsSeldomAndKeepsItsLease(t *testing.T) {
 		t.Errorf("a node that has just served a read still rests: %d heartbeats in 1 s", beats)
 	}
 }
+
+func TestAnIdleClusterTicksFourTimesASecondAndCampaignsOnTime(t *testing.T) {
+	c := newRoomyCluster(t)
+	leader, ticks := c.leader(), 0
+	run := func(length time.Duration) {
+		for end := c.now + length; c.now < end; c.now += time.Millisecond {
+			ticks += c.tickThoseDue()
+		}
+	}
+	if run(5 * time.Second); ticks > 3*21 || c.leader() != leader {
+		t.Errorf("three idle nodes took %d ticks in 5 s", ticks)
+	}
+	leader.kill()
+	campaigned := false
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		campaigned = campaigned || letter.Topic == wire.RaftTopic && letter.Group == c.target
+		return false
+	}
+	if run(1500 * time.Millisecond); !campaigned { // the promise, the spread and two ticks
+		t.Error("no follower has campaigned")
+	}
+}

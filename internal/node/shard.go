@@ -57,6 +57,7 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 }
 
 func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+	s.node.rest.resting = false
 	s.batch.Begin(b)
 	next, outcome, err := s.state.Apply(s.batch, index, e)
 	if err != nil {

@@ -80,6 +80,14 @@ func (r *Replica) Leader(now time.Duration) wire.NodeID {
 	return 0
 }
 
+// CalmUntil reports whether Tick would find nothing to do before a given time.
+func (r *Replica) CalmUntil(at time.Duration) bool {
+	if l := r.leader; l != nil {
+		return r.Ready() && !l.mustProbe && l.successor == 0 && r.Preferred == r.Self
+	}
+	return r.rejoin == nil && !r.installing && at < r.election.promisedUntil
+}
+
 // admits keeps from Raft the messages that could elect the wrong node.
 func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 	switch m.GetType() {

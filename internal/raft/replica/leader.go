@@ -182,7 +182,9 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	if f == nil {
 		return
 	}
-	if support.Term != l.term || support.Commit < r.log.Last().Index {
+	// The control group logs a tick all the time, and each brings the last one's commit.
+	keepsUp := r.Group == wire.ControlGroup && support.Commit > f.commit
+	if support.Term != l.term || support.Commit < r.log.Last().Index && !keepsUp {
 		l.mustProbe = true
 	}
 	if support.Term != l.term {
