@@ -109,6 +109,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		L0CompactionThreshold: 8,
 	}
 	o.Experimental.SpanPolicyFunc = keepValuesInline
+	o.Experimental.CompactionScheduler = newScheduler()
 	o.TargetFileSizes[0] = int64(o.MemTableSize / 4)
 	// The other levels inherit these. A block holds about one page of a list.
 	o.Levels[0] = pebble.LevelOptions{BlockSize: 8 << 10, IndexBlockSize: 128 << 10, FilterPolicy: bloom.FilterPolicy(10)}
