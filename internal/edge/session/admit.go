@@ -165,22 +165,23 @@ func (s *Session) Refusal(owner string, op *wire.Op) *memory.Error {
 }
 
 func classify(ops []wire.Op) class {
-	const smallRecords = 100
-	weight, writes := 0, false
+	const smallWeight = 100 // of a request that writes
+	records, weight, writes := 0, 0, false
 	for i := range ops {
 		op := &ops[i]
-		if op.Limit > smallRecords || scans(*op) || op.Kind.Erases() {
+		if op.Limit > wire.ShortRecords || scans(*op) || op.Kind.Erases() {
 			return ungauged
 		}
-		weight, writes = weight+max(op.Limit, 10), writes || op.Kind.Writes() || op.Renew
+		records, weight = records+max(op.Limit, 1), weight+max(op.Limit, 10)
+		writes = writes || op.Kind.Writes() || op.Renew
 	}
-	switch small := weight <= smallRecords; {
-	case small && writes:
+	switch {
+	case writes && weight <= smallWeight:
 		return smallWrite
-	case small:
-		return smallRead
 	case writes:
 		return largeWrite
+	case records <= wire.ShortRecords:
+		return smallRead
 	}
 	return ungauged
 }

@@ -175,3 +175,23 @@ func TestALapsedReadIsNotRepeatedPastTheLimit(t *testing.T) {
 	w.ends(first, memory.Overloaded)
 	w.ends(second, "")
 }
+
+// A node bounds only its long reads.
+func TestEveryReadThatANodeTakesForShortIsGauged(t *testing.T) {
+	lists, gets := slices.Repeat([]wire.Op{{Kind: wire.List, Limit: 20}}, 6), slices.Repeat([]wire.Op{{Kind: wire.Get}}, 3)
+	for name, c := range map[string]struct {
+		ops  []wire.Op
+		want class
+	}{
+		"a turn's reads":         {slices.Concat(lists, gets), smallRead},
+		"many gets":              {slices.Repeat(gets[:1], wire.ShortRecords), smallRead},
+		"the longest short list": {[]wire.Op{{Kind: wire.List, Limit: wire.ShortRecords}}, smallRead},
+		"a long list":            {[]wire.Op{{Kind: wire.List, Limit: wire.ShortRecords + 1}}, ungauged},
+		"a whole turn":           {slices.Concat(lists, gets, []wire.Op{{Kind: wire.Put}}), largeWrite},
+		"ten puts":               {slices.Repeat([]wire.Op{{Kind: wire.Put}}, 10), smallWrite},
+	} {
+		if got := classify(c.ops); got != c.want {
+			t.Errorf("%s has class %d, want %d", name, got, c.want)
+		}
+	}
+}

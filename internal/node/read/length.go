@@ -22,10 +22,6 @@ const (
 	huge
 )
 
-// shortRecords leave room for all the reads of a turn in one batch, which would
-// spend more on the way to a lane than in it.
-const shortRecords = 256
-
 func (req *Request) likelyLength() length {
 	records := 0
 	for i := range req.Ops {
@@ -33,7 +29,7 @@ func (req *Request) likelyLength() length {
 		if op.Kind.Writes() {
 			continue
 		}
-		if records += max(op.Limit, 1); records > shortRecords ||
+		if records += max(op.Limit, 1); records > wire.ShortRecords ||
 			op.Kind != wire.Get && (op.Kind != wire.List || op.Filter != nil || op.Offset > 0) {
 			return long
 		}
