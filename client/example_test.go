@@ -35,13 +35,18 @@ func Example() {
 		return
 	}
 
-	newest, err := lethe.List(ctx, client.ListRequest{Owner: "ada", Namespace: []string{"working"}})
+	recalled, err := lethe.Batch(ctx, "ada", []client.Operation{
+		client.ListRequest{Namespace: []string{"working"}},
+		client.ListRequest{Namespace: []string{"facts"}},
+	})
 	if err != nil {
 		log.Print(err)
 		return
 	}
-	for _, m := range newest.Memories {
-		fmt.Printf("%s: %s\n", m.Key, m.Value)
+	for _, result := range recalled.Results {
+		for _, m := range result.List.Memories {
+			fmt.Printf("%s: %s\n", m.Key, m.Value)
+		}
 	}
 
 	erased, err := lethe.EraseOwner(ctx, "ada")
@@ -66,8 +71,25 @@ func ExampleClient_Put_ifEpoch() {
 	}
 }
 
-// Move a record atomically.
+// Recall all that a turn needs with one request, from one snapshot.
 func ExampleClient_Batch() {
+	recalled, err := lethe.Batch(ctx, "ada", []client.Operation{
+		client.ListRequest{Namespace: []string{"working"}},
+		client.ListRequest{Namespace: []string{"facts"}, Limit: 50},
+		client.GetRequest{Namespace: []string{"prefs"}, Key: "language"},
+	})
+	if err != nil {
+		log.Fatal(err)
+	}
+	working, facts := recalled.Results[0].List.Memories, recalled.Results[1].List.Memories
+	fmt.Println(len(working), "working memories and", len(facts), "facts")
+	if language := recalled.Results[2].Get.Memory; language != nil {
+		fmt.Printf("answer in %s\n", language.Value)
+	}
+}
+
+// Move a record atomically.
+func ExampleClient_Batch_move() {
 	_, err := lethe.Batch(ctx, "ada", []client.Operation{
 		client.PutRequest{
 			Namespace: []string{"facts"}, Key: "trip", Value: json.RawMessage(`"Lisbon"`),

@@ -123,9 +123,9 @@ func (l *link) await(ctx context.Context, start func(wake func()) *session.Call)
 		}
 	}
 	defer call.Release()
+	defer w.Leave()
 	for ctx.Err() == nil {
 		if call.Poll() {
-			w.Leave()
 			return l.outcome(call)
 		}
 		w.Wait(ctx)

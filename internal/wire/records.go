@@ -39,13 +39,10 @@ func (rs *Records) Size() int { return len(rs.packed) }
 
 // Each calls visit for each record in order.
 func (rs *Records) Each(visit func(memory.Record)) error {
-	c := codec.Decoder(rs.packed)
-	for range rs.count {
-		var record memory.Record
-		if record.Code(&c); c.Failed() {
-			break
-		}
+	var record memory.Record
+	reader := rs.Reader()
+	for reader.Next(&record) {
 		visit(record)
 	}
-	return c.Finish()
+	return reader.Finish()
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -106,8 +107,15 @@ func TestAReaderThatStopsWaitingLeavesNoCallUnread(t *testing.T) {
 }
 
 func TestReadersChangeInTheMiddleOfFrames(t *testing.T) {
-	_, address := serve(t, echo)
-	pool := newPool(t)
+	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
+		s, pool := start(echoing), newPool(t)
+		pool.TLS = s.tls
+		callAndGiveUp(t, pool, s.address)
+	})
+}
+
+// callAndGiveUp makes calls of many sizes, and abandons half of them at any moment.
+func callAndGiveUp(t *testing.T, pool *Pool, address string) {
 	var callers sync.WaitGroup
 	for caller := range 4 {
 		callers.Go(func() {
@@ -177,8 +185,17 @@ func TestCallsIssuedTogetherShareAWrite(t *testing.T) {
 }
 
 func TestMailLeavesAtOnceAndWaitsInOrderForRoom(t *testing.T) {
-	listener := listen(t, "127.0.0.1:0")
-	pool, address := newPool(t), listener.Addr().String()
+	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
+		s, listener, pool := start(echoing), listen(t, "127.0.0.1:0"), newPool(t)
+		if pool.TLS = s.tls; s.tls != nil {
+			listener = tls.NewListener(listener, s.server.tls)
+		}
+		mailASlowReader(t, pool, listener)
+	})
+}
+
+func mailASlowReader(t *testing.T, pool *Pool, listener net.Listener) {
+	address := listener.Addr().String()
 	var want []byte
 	send := func(frame []byte) {
 		pool.Send(address, frame)
@@ -190,6 +207,10 @@ func TestMailLeavesAtOnceAndWaitsInOrderForRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer socket.Close()
+	if _, err := io.ReadFull(socket, make([]byte, len(want))); err != nil {
+		t.Fatal(err)
+	}
+	want = nil
 	c := settled(pool, address)
 	if send([]byte("x")); c.writing {
 		t.Error("the frame was left for another goroutine to write")
