@@ -27,8 +27,11 @@ type site struct {
 	gateway *remote.Gateway
 }
 
-func newSite(t *testing.T) *site {
-	cluster := devtest.Start(t, dev.Config{Gateways: 1})
+func newSite(t *testing.T) *site { return newSiteWith(t, dev.Config{}) }
+
+func newSiteWith(t *testing.T, cfg dev.Config) *site {
+	cfg.Gateways = 1
+	cluster := devtest.Start(t, cfg)
 	gateway, err := remote.New(remote.Options{Endpoint: cluster.Endpoint()})
 	if err != nil {
 		t.Fatal(err)
