@@ -187,6 +187,9 @@ func writeDirectory(t *testing.T, binary string) {
 	d.move(toEpisodic)
 	d.raise(memory.AppFleet, 2)
 	d.await(wire.Committed, func() (*wire.MigrationStatus, error) { return d.CommitMigration(ctx, toEpisodic.Name) })
+	if version >= memory.StrictVersion {
+		d.writeVersion3()
+	}
 	erased, err := d.EraseNamespace(ctx, diarist, []string{"drafts"})
 	d.ok(erased, err)
 	devtest.Eventually(t, func() error {
@@ -202,6 +205,7 @@ func writeDirectory(t *testing.T, binary string) {
 	if version >= memory.StrictVersion { // a row that has replaced another, and a renewed one with its quarantined copy
 		d.ok(d.Put(ctx, note("turns/last")))
 		d.ok(d.Get(ctx, renewLasting))
+		d.eraseAtVersion3()
 	}
 	d.ok(nil, errors.Join(d.Close(), d.cluster.Close()))
 
@@ -239,6 +243,10 @@ func (d diary) readDirectory(version memory.Version) {
 	}
 	if _, err := d.Get(ctx, renewLasting); version < memory.StrictVersion != errors.Is(err, client.ErrNeedsFloor) {
 		d.Fatalf("a read that renews got %v", err)
+	}
+
+	if version >= memory.StrictVersion {
+		d.readVersion3()
 	}
 
 	d.raise(memory.StoreFleet, memory.StoreVersion)
