@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
 )
 
@@ -58,6 +59,10 @@ func (v Validity) Remaining() time.Duration { return v.until - host.Elapsed() }
 // Lapsed reports whether the results may since have been erased.
 func (v Validity) Lapsed() bool { return v.Remaining() <= 0 }
 
+// An OwnerID says whose epoch a read has returned. It is the same under all the
+// names that re-keys give an owner, outlasts their erase, and holds no name.
+type OwnerID = memory.Hash
+
 // A GetRequest reads one record.
 type GetRequest struct {
 	Owner         string
@@ -75,6 +80,7 @@ type GetResult struct {
 	Memory   *Memory // nil if there is none
 	Epoch    uint64  // the owner's; see PutRequest.IfEpoch
 	Validity Validity
+	OwnerID  OwnerID
 }
 
 // A ListRequest reads an owner's records, last written first.
@@ -95,6 +101,7 @@ type ListResult struct {
 	Cursor   string   // empty at the end; a page may be short without being the last
 	Epoch    uint64
 	Validity Validity
+	OwnerID  OwnerID
 }
 
 // A SearchRequest ranks an owner's records by their words, by the cosine
@@ -116,6 +123,7 @@ type SearchResult struct {
 	Memories []Memory // never nil
 	Epoch    uint64
 	Validity Validity
+	OwnerID  OwnerID
 }
 
 // A NamespacesRequest lists the namespaces in which an owner has a live record.
@@ -134,6 +142,7 @@ type NamespacesResult struct {
 	Cursor     string     // empty at the end; the last page may be empty
 	Epoch      uint64
 	Validity   Validity
+	OwnerID    OwnerID
 }
 
 // An OwnersRequest lists the owners that have a live record, in no useful order.

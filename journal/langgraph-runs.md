@@ -54,11 +54,18 @@ covers the rows whose `{owner}` label stands for that very name.
 
 ## Two names of one owner
 
-A run goes by the owner's name, so one that reads under the old name of a renamed owner can save under the new one after an erase. No HTTP reply
-shows that two names are one owner: a memory carries the name that was asked for, and equal epochs or revisions prove nothing.
+A run went by the owner's name, so one that read under the old name of a renamed owner could save under the new one after an erase. No HTTP reply
+showed that two names are one owner: a memory carries the name that was asked for, and equal epochs or revisions prove nothing.
 
-| Option | Why not |
+| Option | |
 |---|---|
+| State it as a limit | The first choice. It left a summary of an erased user in the store. |
 | Send the first name's epoch with a put to any unread owner | Epochs of different owners are unrelated, so right puts would be refused. |
 | Before such a put, check every owner that the run has read | It is not atomic with the put, and would refuse a save to a shared space because one member was erased. |
-| Put the owner's place in each reply, and read once before a put to an unread name | It would work. It adds a field to every read's reply in the HTTP interface and all three clients, for a run that itself uses both names. Not done; the manual states the limit. |
+| Put the owner's place in each read's reply, and ask once for each unread name | A rename can start in mid-run, and give a name that the run has already seen to another owner whom it has read. |
+| **The same, but ask before each batch of puts, if the run has read any other owner** | Chosen. A run with one owner pays nothing. |
+| Send every place and epoch with the put, for the shard to choose from | One request fewer, and atomic, but it is a new logged form, which does nothing below store floor 3. |
+
+The place is in the nodes' replies at every store version, and in receipts, so nothing new is stored or revealed. The question is a get of
+the put's own name, which is refused only where the put would be. It is not atomic with the put: a rename that both starts and takes
+effect between the two goes unseen.

@@ -3,6 +3,8 @@ package api
 import (
 	"encoding/json"
 	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A Memory is a live record.
@@ -30,21 +32,24 @@ type Written struct {
 
 // Found answers a Get.
 type Found struct {
-	Memory *Memory `json:"memory"`
-	Epoch  uint64  `json:"epoch"`
+	Memory  *Memory     `json:"memory"`
+	Epoch   uint64      `json:"epoch"`
+	OwnerID memory.Hash `json:"owner_id,omitzero"`
 }
 
 // A Page answers a List.
 type Page struct {
-	Memories []Memory `json:"memories"`
-	Cursor   *string  `json:"cursor"` // nil at the end
-	Epoch    uint64   `json:"epoch"`
+	Memories []Memory    `json:"memories"`
+	Cursor   *string     `json:"cursor"` // nil at the end
+	Epoch    uint64      `json:"epoch"`
+	OwnerID  memory.Hash `json:"owner_id,omitzero"`
 }
 
 // Hits answers a Search.
 type Hits struct {
-	Memories []Memory `json:"memories"`
-	Epoch    uint64   `json:"epoch"`
+	Memories []Memory    `json:"memories"`
+	Epoch    uint64      `json:"epoch"`
+	OwnerID  memory.Hash `json:"owner_id,omitzero"`
 }
 
 // Erased answers an Erase.
@@ -61,9 +66,10 @@ type Results[T any] struct {
 
 // Namespaces answers ListNamespaces.
 type Namespaces struct {
-	Namespaces [][]string `json:"namespaces"`
-	Cursor     *string    `json:"cursor"` // nil at the end
-	Epoch      uint64     `json:"epoch"`
+	Namespaces [][]string  `json:"namespaces"`
+	Cursor     *string     `json:"cursor"` // nil at the end
+	Epoch      uint64      `json:"epoch"`
+	OwnerID    memory.Hash `json:"owner_id,omitzero"`
 }
 
 // Owners answers ListOwners. A page may be short, or empty, before the end.

@@ -107,7 +107,7 @@ func written(r *client.WriteResult) *api.Written {
 }
 
 func found(r *client.GetResult) *api.Found {
-	reply := &api.Found{Epoch: r.Epoch}
+	reply := &api.Found{Epoch: r.Epoch, OwnerID: r.OwnerID}
 	if r.Memory != nil {
 		reply.Memory = new(memoryOf(r.Memory))
 	}
@@ -115,7 +115,7 @@ func found(r *client.GetResult) *api.Found {
 }
 
 func page(r *client.ListResult) *api.Page {
-	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch}
+	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID}
 	for i := range r.Memories {
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 	}
@@ -123,7 +123,7 @@ func page(r *client.ListResult) *api.Page {
 }
 
 func hits(r *client.SearchResult) *api.Hits {
-	reply := &api.Hits{Memories: make([]api.Memory, len(r.Memories)), Epoch: r.Epoch}
+	reply := &api.Hits{Memories: make([]api.Memory, len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID}
 	for i := range r.Memories {
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 		reply.Memories[i].Score = &r.Memories[i].Score

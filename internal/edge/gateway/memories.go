@@ -59,7 +59,7 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 		return api.Namespaces{}, err // the call may go on, and must not rely on this
 	}
 	c.rely(&result.Validity)
-	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch}, nil
+	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID}, nil
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {

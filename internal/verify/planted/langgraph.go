@@ -57,4 +57,10 @@ var langGraphBugs = []bug{
 		edits:   []edit{{"../client/revise.go", `earlier(r.IfEpoch, r.IfOwnerEpoch)`, `earlier(r.IfEpoch, nil)`}},
 		test:    test{"io/server", "TestRevisingPutsWorkBelowStoreFloor3"},
 	},
+	{
+		name: "a-read-names-no-owner", promise: check.Gone,
+		mistake: "A search's reply lacks the owner's id, so a run that searched under one name can save under another after an erase.",
+		edits:   []edit{{"edge/gateway/convert.go", `len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID}`, `len(r.Memories)), Epoch: r.Epoch}`}},
+		test:    test{"edge/gateway", "TestEveryReadGivesOneIDForAllOfAnOwnersNames"},
+	},
 }

@@ -72,14 +72,26 @@ def endpoint(tmp_path_factory):
         yield cluster.endpoints[0]
 
 
-@pytest.fixture(scope="session")
-def endpoint_at_floor_2(tmp_path_factory):
-    """Of a cluster that store version 2 founded. Its app floor is 2."""
-    directory = tmp_path_factory.mktemp("lethe")
+def dev_at_floor_2(directory):
+    """Starts a cluster that store version 2 founded. Its app floor is 2."""
     with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-2.zip") as archive:
         archive.extractall(directory / "node-1")
-    with dev(directory, "--nodes=1", "--shards=1") as cluster:
+    return dev(directory, "--nodes=1", "--shards=1")
+
+
+@pytest.fixture(scope="session")
+def endpoint_at_floor_2(tmp_path_factory):
+    with dev_at_floor_2(tmp_path_factory.mktemp("lethe")) as cluster:
         yield cluster.endpoints[0]
+
+
+def migrate(endpoint, *args):
+    subprocess.run(["lethe", "migrate", *args, "--wait", f"--endpoint={endpoint}"], check=True)
+
+
+def rename(endpoint, name, old, new):
+    patterns = f"--from={json.dumps({'owner': old})}", f"--to={json.dumps({'owner': new})}"
+    migrate(endpoint, "start", name, "--version=4", *patterns)
 
 
 @pytest.fixture

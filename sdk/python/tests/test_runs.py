@@ -10,6 +10,7 @@ from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
+from conftest import rename
 from langchain_core.callbacks import CallbackManager
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.config import get_store
@@ -213,8 +214,11 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, so
     assert keys(store, home) == ["a", "b"]
 
 
-def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster):
+@pytest.mark.parametrize("saves_to", ["ana", "bea"], ids=["one name", "two names"])
+def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster, saves_to):
     """A user is erased and comes back, again and again, beside runs that read, delete and save."""
+    if saves_to != "ana":
+        rename(own_cluster.endpoints[0], "one", "ana", saves_to)
     store = LetheStore(Lethe(own_cluster.endpoints, timeout=60), owner="{owner}", ttl={"default_ttl": 10})
     victims = {10: own_cluster.pids("gateway")[0], 20: own_cluster.pids("node")[0]}
     erases = SimpleNamespace(begun=0, ended=0)
@@ -224,7 +228,7 @@ def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster
         profile = store.get(("ana",), "profile")
         store.delete(("ana",), "scratch")
         if profile:
-            store.put(("ana",), uuid.uuid4().hex, profile.value)
+            store.put((saves_to,), uuid.uuid4().hex, profile.value)
             saves.release()
 
     def work():

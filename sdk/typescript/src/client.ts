@@ -93,10 +93,7 @@ export class Lethe {
 
   /** Reads the namespaces that hold a live memory, sorted. */
   namespaces(request: t.Owned & t.ListNamespaces, options?: t.CallOptions): Promise<t.Namespaces> {
-    return this.#call("/v1/namespaces/list", request, wire.asIs<t.Namespaces>, options, {
-      reads: true,
-      scans: true,
-    });
+    return this.#call("/v1/namespaces/list", request, wire.namespaces, options, { reads: true, scans: true });
   }
 
   /** Reads one page of the owners that have a live memory. */

@@ -132,6 +132,8 @@ export interface Memory<V = unknown> {
 
 export interface Read {
   epoch: number;
+  /** The same under all of the owner's names. A gateway of store version 2 gives none. */
+  ownerId?: string;
   validity: Validity;
 }
 

@@ -2,7 +2,7 @@
 
 import type { Validity } from "./clock.js";
 import { InvalidRequestError } from "./errors.js";
-import type { Erased, Found, Memory, Name, Page, Receipt, Written } from "./types.js";
+import type { Erased, Found, Memory, Name, Namespaces, Page, Read, Receipt, Written } from "./types.js";
 
 export type Json = Record<string, unknown>;
 export type Decode<T> = (body: Json, validity: Validity) => T;
@@ -53,13 +53,23 @@ function memory<V>(body: Json): Memory<V> {
   return result;
 }
 
+function read(body: Json, validity: Validity): Read {
+  return { epoch: body.epoch as number, ownerId: body.owner_id as string | undefined, validity };
+}
+
+const cursorOf = (body: Json) => (body.cursor as string | undefined) ?? null;
+
 export function found<V>(body: Json, validity: Validity): Found<V> {
-  return { memory: body.memory === null ? null : memory(body.memory as Json), epoch: body.epoch as number, validity };
+  return { memory: body.memory === null ? null : memory(body.memory as Json), ...read(body, validity) };
 }
 
 export function page<V>(body: Json, validity: Validity): Page<V> {
   const memories = (body.memories as Json[]).map(memory<V>);
-  return { memories, cursor: (body.cursor as string | undefined) ?? null, epoch: body.epoch as number, validity };
+  return { memories, cursor: cursorOf(body), ...read(body, validity) };
+}
+
+export function namespaces(body: Json, validity: Validity): Namespaces {
+  return { namespaces: body.namespaces as string[][], cursor: cursorOf(body), ...read(body, validity) };
 }
 
 /** Fails on another server's 200, which must not pass for an acknowledgement. */

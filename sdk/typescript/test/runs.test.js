@@ -1,8 +1,10 @@
 // A graph's run beside erases, at store floors 2 and 3.
 
-import { dev, devAtFloor2, keys, newOwner } from "./harness.js"; // first, since it turns tracing off
+import { dev, devAtFloor2, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
 import { after, test } from "node:test";
+import { promisify } from "node:util";
 import {
   Annotation,
   MemorySaver,
@@ -25,13 +27,26 @@ function chain(nodes, options) {
     .compile(options);
 }
 
-for (const [floor, { endpoint }] of Object.entries({ 2: await devAtFloor2(after), 3: await dev(after) })) {
+const migrate = (endpoint, ...args) =>
+  promisify(execFile)("lethe", ["migrate", ...args, "--wait", `--endpoint=${endpoint}`]);
+
+function rename(endpoint, from, to) {
+  const pattern = (owner) => JSON.stringify({ owner });
+  return migrate(endpoint, "start", "owners", "--version=4", `--from=${pattern(from)}`, `--to=${pattern(to)}`);
+}
+
+const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
+
+const clusters = { 2: await devAtFloor2(after), 3: await dev(after) };
+await migrate(clusters[2].endpoint, "rollback", "dialogue"); // one migration is open at a time
+for (const { endpoint } of Object.values(clusters)) await rename(endpoint, "old-{id}", "new-{id}");
+
+for (const [floor, { endpoint }] of Object.entries(clusters)) {
   const lethe = new Lethe({ endpoint, version: 2 });
-  const open = () => new LetheStore({ client: lethe, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
+  const open = () => storeOn(lethe);
   const store = open();
 
-  async function newUser() {
-    const owner = newOwner();
+  async function newUser(owner = newOwner()) {
     const home = ["memories", owner];
     for (const key of "ab") await store.put(home, key, { text: key });
     return {
@@ -125,4 +140,65 @@ for (const [floor, { endpoint }] of Object.entries({ 2: await devAtFloor2(after)
     await chain([node], { store }).invoke({});
     await holds("a", "b");
   });
+
+  const underTwoNames = {
+    "it lists": (first) => [first.read, first.erase],
+    "it searches": (first) => [(given) => given.search(first.home, { query: "a" }), first.erase],
+    "it gets nothing": (first) => [(given) => given.get(first.home, "absent"), first.erase],
+    "it lists namespaces": (first) => [() => store.listNamespaces({ prefix: first.home }), first.erase],
+    "it reads again under the other": (first, second) => [first.read, first.erase, second.read],
+  };
+  for (const [name, shape] of Object.entries(underTwoNames)) {
+    test(`floor ${floor}: a run cannot save under another name of an erased owner: ${name}`, async () => {
+      for (const [from, to] of [
+        ["old-", "new-"],
+        ["new-", "old-"],
+      ]) {
+        const id = newOwner();
+        const [first, second] = [await newUser(from + id), await newUser(to + id)];
+        await assert.rejects(chain([...shape(first, second), second.save], { store }).invoke({}), StaleEpochError);
+        await second.holds();
+        await chain([first.read, second.save], { store }).invoke({});
+        await first.holds("summary");
+      }
+    });
+  }
+
+  test(`floor ${floor}: under two names too, deletes and other owners fail no put`, async () => {
+    const id = newOwner();
+    const [first, second, stranger] = [await newUser("old-" + id), await newUser("new-" + id), await newUser()];
+    const deletes = [(given) => given.delete(second.home, "absent"), () => open().delete(first.home, "a")];
+    await chain([first.read, ...deletes, second.save], { store }).invoke({});
+    await first.holds("b", "summary");
+    await chain([first.read, first.erase, stranger.erase, stranger.save], { store }).invoke({});
+    await stranger.holds("summary");
+  });
 }
+
+test("a run is held to a rename that starts during it", async (t) => {
+  const { endpoint } = await dev((cleanUp) => t.after(cleanUp));
+  const lethe = new Lethe({ endpoint });
+  const [store, ana, bea] = [storeOn(lethe), ["memories", "ana"], ["memories", "bea"]];
+  await store.put(ana, "a", {});
+  await lethe.eraseOwner({ owner: "bea" }); // so that this name's epoch would let the put through
+  const nodes = [
+    (given) => Promise.all([given.search(ana), given.search(bea)]),
+    () => rename(endpoint, "ana", "bea"),
+    () => lethe.eraseOwner({ owner: "ana" }),
+    (given) => given.put(bea, "summary", {}),
+  ];
+  await assert.rejects(chain(nodes, { store }).invoke({}), StaleEpochError);
+  assert.deepEqual(await store.search(bea), []);
+});
+
+test("only a run that has read another owner pays a read", async (t) => {
+  const { url, seen } = await proxy(t, clusters[3].endpoint);
+  const [store, home, shared] = [storeOn(url), ["memories", newOwner()], ["memories", newOwner()]];
+  async function requests(...homes) {
+    const before = seen.length;
+    const reads = homes.map((each) => (given) => given.search(each));
+    await chain([...reads, (given) => given.put(home, "a", {})], { store }).invoke({});
+    return seen.length - before - homes.length;
+  }
+  assert.deepEqual([await requests(), await requests(home), await requests(shared)], [1, 1, 2]);
+});

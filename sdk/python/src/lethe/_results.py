@@ -40,6 +40,8 @@ class Found:
     memory: Memory | None
     epoch: int
     validity: Validity = field(repr=False)
+    owner_id: str | None = None
+    """The same under all of the owner's names. None from a gateway of store version 2."""
 
     def __bool__(self) -> bool:
         return self.memory is not None
@@ -54,6 +56,7 @@ class Page:
     """Where a list goes on; None at its end, and after a search."""
     epoch: int
     validity: Validity = field(repr=False)
+    owner_id: str | None = None
 
     def __iter__(self) -> Iterator[Memory]:
         return iter(self.memories)
@@ -71,6 +74,7 @@ class Namespaces:
     validity: Validity = field(repr=False)
     cursor: str | None = None
     """Where the listing goes on; None at its end."""
+    owner_id: str | None = None
 
 
 @dataclass(slots=True)
@@ -139,15 +143,19 @@ def memory(body: Json) -> Memory:
 
 
 def found(body: Json, validity: Validity) -> Found:
-    return Found(body["memory"] and memory(body["memory"]), body["epoch"], validity)
+    return Found(body["memory"] and memory(body["memory"]), body["epoch"], validity, body.get("owner_id"))
 
 
 def page(body: Json, validity: Validity) -> Page:
-    return Page([memory(each) for each in body["memories"]], body.get("cursor"), body["epoch"], validity)
+    return Page(
+        [memory(each) for each in body["memories"]], body.get("cursor"), body["epoch"], validity, body.get("owner_id")
+    )
 
 
 def namespaces(body: Json, validity: Validity) -> Namespaces:
-    return Namespaces([tuple(each) for each in body["namespaces"]], body["epoch"], validity, body.get("cursor"))
+    return Namespaces(
+        [tuple(each) for each in body["namespaces"]], body["epoch"], validity, body.get("cursor"), body.get("owner_id")
+    )
 
 
 def owners(body: Json, validity: Validity) -> Owners:

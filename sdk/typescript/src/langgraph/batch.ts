@@ -111,10 +111,18 @@ export class Batch {
 
   /** Sends the reads that failed beside the writes again, without those. */
   async #sendTo(owner: string, operations: t.Operation[]): Promise<unknown[]> {
+    await this.#identify(owner, operations);
     const results = await this.#sendSplit(owner, operations);
     const failed = operations.filter((_, i) => results[i] instanceof LetheError);
     const again = failed.length > 0 ? await this.#sendSplit(owner, failed) : [];
     return results.map((result) => (result instanceof LetheError ? again.shift() : result));
+  }
+
+  /** Finds out whether a put goes to an owner whom the run has read under another name. */
+  async #identify(owner: string, operations: t.Operation[]): Promise<void> {
+    const put = operations.find((op) => "put" in op)?.put;
+    if (put && this.run.hasReadOthers(owner))
+      this.run.identify(owner, await this.settings.client.get({ owner, namespace: put.namespace, key: put.key }));
   }
 
   /** Splits what is too much for one batch. */
@@ -152,8 +160,9 @@ export class Batch {
     }
   }
 
-  #get(owner: string, { memory, epoch, validity }: t.Found): Answer {
-    this.run.read(owner, epoch, memory ? [memory] : []);
+  #get(owner: string, found: t.Found): Answer {
+    const { memory, validity } = found;
+    this.run.read(owner, found, memory ? [memory] : []);
     return memory ? { result: this.#item(memory), validities: [validity] } : { result: null, validities: [] };
   }
 
@@ -181,7 +190,7 @@ export class Batch {
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
       for (let page = firsts[i]!, count = skipped; ;) {
-        this.run.read(owner, page.epoch, page.memories);
+        this.run.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
           names.add(name);
@@ -228,9 +237,9 @@ export class Batch {
         const limit = exact ? Math.min(end - offset, MAX_LIMIT) : MAX_LIMIT;
         const request = { owner, prefix: stored, limit, offset, ...(exact && { suffix, maxDepth: op.maxDepth }) };
         const page = await this.#namespacesFrom(cursor, request);
-        const { namespaces, epoch, validity } = page;
+        const { namespaces, validity } = page;
         cursor = page.cursor;
-        this.run.read(owner, epoch, []);
+        this.run.read(owner, page, []);
         for (const namespace of namespaces) {
           const shown = templates.shown({ owner, namespace });
           const labels = shown.slice(0, op.maxDepth);

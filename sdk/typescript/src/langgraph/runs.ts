@@ -44,19 +44,33 @@ interface Reading {
 const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
 
 export class Run {
+  /** By name. A renamed owner's names share one. */
   readonly #owners = new Map<string, Reading>();
+  readonly #byId = new Map<string | undefined, Reading>();
 
-  read(owner: string, epoch: number, memories: readonly t.Memory[]): void {
-    let reading = this.#owners.get(owner);
-    // An earlier read may have been slower.
-    if (!reading || epoch < reading.first) {
-      reading = { deletes: new Set(), items: new Map(), ...reading, first: epoch, epoch, revision: 0 };
-      this.#owners.set(owner, reading);
-    }
+  read(owner: string, { epoch, ownerId }: t.Read, memories: readonly t.Memory[]): void {
+    const start = { first: epoch, epoch, revision: 0 };
+    const known = this.#byId.get(ownerId) ?? this.#owners.get(owner);
+    const reading: Reading = known ?? { ...start, deletes: new Set(), items: new Map() };
+    this.#owners.set(owner, reading);
+    if (ownerId) this.#byId.set(ownerId, reading);
+    if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
     for (const memory of memories) {
       reading.items.set(nameOf(memory), epoch);
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, memory.revision);
     }
+  }
+
+  /** If so, a re-key may have given this name to one of them, also since the run last used it. */
+  hasReadOthers(owner: string): boolean {
+    const own = this.#owners.get(owner);
+    return [...this.#byId.values()].some((reading) => reading !== own);
+  }
+
+  /** Notes whom a name stands for. It does not count as a read of them. */
+  identify(owner: string, { ownerId }: t.Read): void {
+    const reading = this.#byId.get(ownerId);
+    if (reading) this.#owners.set(owner, reading);
   }
 
   /** Makes a put depend on what the run has read. */

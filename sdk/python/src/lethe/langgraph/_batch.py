@@ -18,8 +18,8 @@ from .._errors import (
     StaleEpochError,
     TooLargeError,
 )
-from .._operations import Get, List, Operation, Search
-from .._results import Memory, Page
+from .._operations import Get, List, Operation, Put, Search
+from .._results import Found, Memory, Namespaces, Page
 from .._session import Plan, Session, lapse_error
 from ._runs import Run
 from ._templates import OWNER, Labels, Scope, Templates
@@ -46,7 +46,7 @@ class Batch:
     scan_owners: int
     run: Run
     valid_for: float | None = None
-    _seen: list[tuple[str, int, Sequence[Memory]]] = field(default_factory=list)  # in this round, by owner and epoch
+    _seen: list[tuple[str, Found | Page | Namespaces, Sequence[Memory]]] = field(default_factory=list)  # this round
 
     def plan(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
         """Reads again, without the writes, until all that it returns is valid at one moment."""
@@ -78,7 +78,7 @@ class Batch:
         for i, op in enumerate(ops):
             if isinstance(op, GetOp):
                 found = next(replies)
-                self._seen.append((steps[i][0][0], found.epoch, [found.memory] if found else []))
+                self._seen.append((steps[i][0][0], found, [found.memory] if found else []))
                 if found:
                     answers[i] = _Answer(Item(**self._fields(found.memory)), [found.validity])
             elif isinstance(op, SearchOp):
@@ -98,12 +98,20 @@ class Batch:
 
     def _send_to(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Sends the reads that failed beside the writes again, without those."""
+        yield from self._identify(owner, ops)
         results = yield from self._send_split(owner, ops)
         if failed := [i for i, result in enumerate(results) if isinstance(result, LetheError)]:
             again = yield from self._send_split(owner, [ops[i] for i in failed])
             for i, result in zip(failed, again, strict=True):
                 results[i] = result
         return results
+
+    def _identify(self, owner: str, ops: list[Operation]) -> Plan[None]:
+        """Finds out whether a put goes to an owner whom the run has read under another name."""
+        put = next((op for op in ops if isinstance(op, Put)), None)
+        if put and self.run.has_read_others(owner):
+            found = yield from _calls.get(self.session, owner, put.namespace, put.key)
+            self.run.identify(owner, found.owner_id)
 
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Splits what is too much for one batch."""
@@ -166,7 +174,7 @@ class Batch:
             assert isinstance(read, List | Search)
             names, skipped = set(), read.offset  # a memory that is rewritten between two pages may be on both
             while True:
-                self._seen.append((owner, page.epoch, page.memories))
+                self._seen.append((owner, page, page.memories))
                 for memory in page:
                     names.add(name := (owner, memory.namespace, memory.key))
                     hits.setdefault(name, (memory, page.validity))
@@ -214,7 +222,7 @@ class Batch:
                     page = yield from read(cursor=cursor, offset=0 if cursor else offset)
                 except NeedsFloorError:  # below store floor 3 there are only offsets, which an expiry can shift
                     page = yield from read(offset=offset)
-                self._seen.append((owner, page.epoch, ()))
+                self._seen.append((owner, page, ()))
                 for namespace in page.namespaces:
                     shown = self.templates.shown(owner, namespace)
                     if exact or _ends_with(shown, suffix):

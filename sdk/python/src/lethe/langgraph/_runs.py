@@ -12,7 +12,7 @@ from langchain_core.tracers.context import register_configure_hook
 
 from .._client import Lethe
 from .._operations import EraseKey, Operation, Put
-from .._results import Memory, Page
+from .._results import Found, Memory, Namespaces, Page
 from ._templates import Labels
 
 
@@ -31,18 +31,35 @@ class Run:
     """Its nodes may use it from several threads."""
 
     def __init__(self) -> None:
-        self._owners: dict[str, _Reading] = {}
+        self._owners: dict[str, _Reading] = {}  # by name; a renamed owner's names share one
+        self._by_id: dict[str | None, _Reading] = {}
         self._lock = threading.Lock()
 
-    def read(self, owner: str, epoch: int, memories: Iterable[Memory]) -> None:
+    def read(self, owner: str, reply: Found | Page | Namespaces, memories: Iterable[Memory]) -> None:
+        epoch = reply.epoch
         with self._lock:
-            reading = self._owners.setdefault(owner, _Reading(epoch, epoch))
+            reading = self._by_id.get(reply.owner_id) or self._owners.get(owner) or _Reading(epoch, epoch)
+            self._owners[owner] = reading
+            if reply.owner_id:
+                self._by_id[reply.owner_id] = reading
             if epoch < reading.first:  # an earlier read was slower
                 reading.first, reading.epoch, reading.revision = epoch, epoch, 0
             for memory in memories:
                 reading.items[memory.namespace, memory.key] = epoch
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
+
+    def has_read_others(self, owner: str) -> bool:
+        """If so, a re-key may have given this name to one of them, also since the run last used it."""
+        with self._lock:
+            own = self._owners.get(owner)
+            return any(reading is not own for reading in self._by_id.values())
+
+    def identify(self, owner: str, owner_id: str | None) -> None:
+        """Notes whom a name stands for. It does not count as a read of them."""
+        with self._lock:
+            if reading := self._by_id.get(owner_id):
+                self._owners[owner] = reading
 
     def guard(self, owner: str, op: Operation) -> Operation:
         """Makes a put depend on what the run has read."""
