@@ -1,10 +1,15 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestReadsLeaveTheirConnectionWhileTheDiskIsSlow(t *testing.T) {
@@ -32,6 +37,44 @@ func TestReadsLeaveTheirConnectionWhileTheDiskIsSlow(t *testing.T) {
 	c.expect("kept", 1)
 	if c.drag = 0; !read(20) {
 		t.Error("reads still take a lane after the disk has recovered")
+	}
+}
+
+// A pausedExchange does other things while its read is about to go to the disk.
+type pausedExchange struct {
+	wire.ReplyFunc
+	meanwhile func()
+}
+
+func (e pausedExchange) StepAside() { e.meanwhile() }
+
+func TestAReadWaitsForItsOwnersLoadAndSeesLaterWrites(t *testing.T) {
+	c := newCluster(t, 1)
+	leader, owner := c.awaitLead(), c.owner
+	c.do(put("early", time.Hour))
+	var waiter *wire.Response
+	meanwhile := func() {
+		c.do(put("late", time.Hour))
+		c.drag = 200 * time.Microsecond
+		for i := range 20 { // which sends later misses to the lanes
+			c.owner = fmt.Sprint("other", i)
+			leader.try(get("any"))
+		}
+		c.owner = owner
+		leader.node.Handle(leader.request(get("late")), func(reply []byte) {
+			waiter = new(wire.Response)
+			if err := codec.Decode(bytes.Clone(reply), waiter); err != nil {
+				t.Error(err)
+			}
+		})
+		if c.until("the lanes are idle", func() bool { return true }); waiter != nil {
+			t.Error("a read went to the disk beside the load of its owner")
+		}
+	}
+	leader.node.HandleAs(access.Plain, leader.request(get("early"), get("none")), pausedExchange{func([]byte) {}, meanwhile})
+	c.until("the read that waited is answered", func() bool { return waiter != nil })
+	if waiter.Err != nil || waiter.Results[0].Records.Len() != 1 {
+		t.Fatalf("the read that waited got %+v", waiter)
 	}
 }
 

@@ -11,8 +11,8 @@ import (
 const (
 	minGapWidth = 256
 	maxGaps     = 1024
-	// A gap is crossed again now and then, since the cache can hold only a scan
-	// that skipped nothing. This bounds the share of time that goes into it.
+	// A gap is crossed again now and then, so that what is still stored in it is noticed
+	// and swept. This bounds the share of time that goes into it.
 	gapLifePerCrossing = 1000
 	shortestGapLife    = 50 * time.Millisecond
 	longestGapLife     = 5 * time.Minute
@@ -34,8 +34,22 @@ func (gs gaps) of(place memory.Hash, now time.Duration) barrier.Gap {
 	return barrier.Gap{}
 }
 
-// foundGap reports whether a read has crossed enough that it did not know of.
-func foundGap(g *barrier.HintedReader) bool { return g.Widest.Width() >= g.Known.Width()+minGapWidth }
+// hint returns a reader, yet without its store, that skips the owner's gap. It needs the read lock.
+func (s *Shard) hint(t *try) *barrier.HintedReader {
+	place := t.grant.Place()
+	return &barrier.HintedReader{Place: place, Known: s.gaps.of(place, t.Arrived)}
+}
+
+// noteGap remembers what a read has crossed, if that is enough beyond what it knew of.
+func (s *Shard) noteGap(g *barrier.HintedReader, began time.Duration) {
+	if g.Widest.Width() < g.Known.Width()+minGapWidth {
+		return
+	}
+	now := s.server.host.Elapsed()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.gaps.note(g.Place, g.Widest, now-began, now)
+}
 
 func (gs *gaps) note(place memory.Hash, found barrier.Gap, took, now time.Duration) {
 	if *gs == nil {

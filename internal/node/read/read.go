@@ -19,8 +19,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/raft/replica"
-	"github.com/lanternway/lethe/internal/store/barrier"
-	"github.com/lanternway/lethe/internal/store/cache"
 	"github.com/lanternway/lethe/internal/store/horizon"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -101,15 +99,17 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 	switch {
 	case hit:
 		s.mu.RUnlock()
+	case p != nil:
+		found = s.readLong(&t)
 	case !req.held && s.coldness.cold():
 		s.mu.RUnlock()
 		s.serveCold(req, leads)
 		return
-	case req.held && req.length == short && s.awaitLoad(req, leads, admission.Place()):
+	case req.held && s.awaitLoad(req, leads, admission.Place()):
 		s.mu.RUnlock()
 		return
 	default:
-		found = s.readStore(&t)
+		found = s.readShort(&t)
 	}
 
 	switch resp := found.Response; {
@@ -155,58 +155,59 @@ func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Ad
 	return h.Grant(place, leads.At(), asked)
 }
 
-// readStore takes a snapshot, releases the read lock, and reads. A short read
-// leaves what it needed in the cache. One that proves longer than it was taken
-// for has no response.
-func (s *Shard) readStore(t *try) (found shard.Found) {
-	host, place, req, p := s.server.host, t.grant.Place(), t.Request, t.pace
-	snapshot := s.snapshot(t)
-	hinted := &barrier.HintedReader{Place: place, Known: s.gaps.of(place, req.Arrived)}
-	keepSketches := s.lendSketches(req, hinted)
-	var fill *cache.Fill
-	if p == nil {
-		fill = s.cache.Begin(place, t.misses)
-	}
+// readLong takes a snapshot, releases the read lock, and reads from the keys. A read
+// that proves longer than it was taken for has no response.
+func (s *Shard) readLong(t *try) shard.Found {
+	p, snapshot, hinted := t.pace, s.server.store.Snapshot(), s.hint(t)
+	keepSketches := s.lendSketches(t.Request, hinted)
 	s.mu.RUnlock()
 
-	req.Node.StepAside()
-	began, most := host.Elapsed(), s.server.replyBytes(req, p)
-	slow := func() bool { return host.Elapsed()-req.Arrived > slowScan }
-	bounded := shortReader{Reader: snapshot}
-	if p != nil {
-		p.Reader, hinted.Reader = snapshot, p
-		found = t.admission.Read(most, hinted, req.Present, slow)
-	} else if head, err := fill.Open(snapshot); err != nil {
-		found.Corrupt = err
-	} else {
-		hinted.Reader = &bounded
-		found = t.admission.ReadHead(most, head, hinted, req.Present, slow)
-	}
-	if bounded.overrun() || p != nil && p.overrun {
-		found = shard.Found{}
-	}
-	if err := cmp.Or(snapshot.Close(), found.Corrupt); err != nil {
-		found = shard.Found{Corrupt: err}
-	}
-	now, good := host.Elapsed(), found.Response != nil || found.NeedsTime
+	began := s.server.host.Elapsed()
+	p.Reader, hinted.Reader = snapshot, p
+	found := t.admission.Read(s.server.replyBytes(t.Request, p), hinted, t.Present, s.slow(t))
+	found, good := settle(found, p.overrun, snapshot)
 	if good {
-		if keepSketches(); foundGap(hinted) {
-			s.mu.Lock()
-			s.gaps.note(place, hinted.Widest, now-began, now)
-			s.mu.Unlock()
-		}
-	}
-	if p == nil {
-		s.coldness.note(now-began, found.Response)
-		s.endFill(place, fill, good)
+		keepSketches()
+		s.noteGap(hinted, began)
 	}
 	return found
 }
 
-// snapshot relies on a short read's needing nothing but its owner's keys.
-func (s *Shard) snapshot(t *try) kv.Snapshot {
-	if t.length == short {
-		return s.server.store.SnapshotOf(kv.Place(t.grant.Place()))
+// readShort is readLong for a short read, which needs nothing but its owner's keys. It
+// leaves what it needed in the owner's head.
+func (s *Shard) readShort(t *try) (found shard.Found) {
+	host, place := s.server.host, t.grant.Place()
+	snapshot, hinted, fill := s.server.store.SnapshotOf(kv.Place(place)), s.hint(t), s.cache.Begin(place, t.misses)
+	s.mu.RUnlock()
+
+	t.Node.StepAside()
+	began, bounded := host.Elapsed(), &shortReader{Reader: snapshot}
+	hinted.Reader = bounded
+	head, err := fill.Open(snapshot)
+	if found.Corrupt = err; err == nil {
+		found = t.admission.ReadHead(s.server.replyBytes(t.Request, nil), head, hinted, t.Present, s.slow(t))
 	}
-	return s.server.store.Snapshot()
+	found, good := settle(found, bounded.overrun(), snapshot)
+	if good {
+		s.noteGap(hinted, began)
+		s.coldness.note(host.Elapsed()-began, found.Response)
+	}
+	s.endFill(place, fill, good)
+	return found
+}
+
+func (s *Shard) slow(t *try) func() bool {
+	arrived := t.Arrived
+	return func() bool { return s.server.host.Elapsed()-arrived > slowScan }
+}
+
+// settle closes a read's snapshot, and reports whether what it read may be used.
+func settle(found shard.Found, overrun bool, snapshot kv.Snapshot) (_ shard.Found, good bool) {
+	if overrun {
+		return shard.Found{Corrupt: snapshot.Close()}, false
+	}
+	if err := cmp.Or(snapshot.Close(), found.Corrupt); err != nil {
+		return shard.Found{Corrupt: err}, false
+	}
+	return found, true
 }

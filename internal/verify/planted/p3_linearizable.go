@@ -99,7 +99,6 @@ var linearizableBugs = []bug{
 		edits: []edit{{"store/cache/batch.go",
 			`f.note(key, value)`,
 			`_, _ = f, value`}},
-		sign: stopped,
 	},
 	{
 		name: "cache-outlives-snapshot", promise: check.Linearizable,
