@@ -13,6 +13,8 @@ show only large effects.
 
 ## The cache holds keys, not rows
 
+[Heads](heads.md) have since replaced this cache.
+
 | Option | Why not |
 |---|---|
 | Encoded replies, above the barrier | Fastest, but every rule that hides a row would need a second form, as an invalidation. |
