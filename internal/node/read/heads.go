@@ -53,9 +53,11 @@ func (s *Shard) endFill(place memory.Hash, fill *cache.Fill, good bool) {
 func (s *Shard) load(place memory.Hash, rows int) {
 	s.mu.RLock()
 	snapshot, fill := s.server.store.SnapshotOf(kv.Place(place)), s.cache.BeginLoad(place, rows)
+	// No commit would follow the head of a place that has left the shard meanwhile.
+	ours := s.state.Founded() && s.state.Range().Contains(place)
 	s.mu.RUnlock()
 	_, err := fill.Open(snapshot)
-	s.endFill(place, fill, cmp.Or(snapshot.Close(), err) == nil)
+	s.endFill(place, fill, cmp.Or(snapshot.Close(), err) == nil && ours)
 }
 
 // maxScanned is how many keys a read may step over and still be short.

@@ -129,6 +129,7 @@ func (h *Head) keep(row *Row) (at uint32) {
 		kept = append(kept, row.lineage...)
 	}
 	if len(kept) > cap(page)-len(page) {
+		clear(page[len(page):cap(page)]) // the part that did fit
 		page = slices.Grow([]byte(nil), max(len(kept), min(h.bytes/3, maxPageBytes)))
 		h.pages, h.bytes = append(h.pages, nil), h.bytes+cap(page)
 		copy(page[:len(kept)], kept)
