@@ -52,7 +52,7 @@ eight vCPUs of a 32-vCPU virtual machine (AMD EPYC) that other work shared.
 **A list misses the goal of 3 µs.** What is left is spread out: two copies of 9 KB, the first touch of each row, and about 100 ns a row for
 opening, judging and matching it. A reply could point into the head and save one copy, but then no row could be wiped or moved while a reply waits.
 
-FIGURES
+
 
 ## The next step: heads and pages on disk
 
