@@ -174,9 +174,9 @@ func TestAnEmptyImportFails(t *testing.T) {
 	}
 }
 
-func TestBelowTheFloorOnlyLinesThatCannotBeWrongAreSaved(t *testing.T) {
-	t.Parallel()
-	s := newSite(t).through(func(w http.ResponseWriter, r *http.Request) bool {
+// belowFloor returns the site as an importer sees it below store floor 3.
+func (s *site) belowFloor() *site {
+	return s.through(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path == api.PathImport {
 			w.Header().Set("Content-Type", "application/json")
 			w.WriteHeader(http.StatusConflict)
@@ -184,6 +184,11 @@ func TestBelowTheFloorOnlyLinesThatCannotBeWrongAreSaved(t *testing.T) {
 		}
 		return r.URL.Path == api.PathImport
 	}, nil)
+}
+
+func TestBelowTheFloorOnlyLinesThatCannotBeWrongAreSaved(t *testing.T) {
+	t.Parallel()
+	s := newSite(t).belowFloor()
 	expired := `{"owner": "cy", "key": "x", "value": 1, "expires_at": "2001-01-01T00:00:00Z"}`
 	s.imports(exportOfVersion2(t)+lines("cy", 2)+expired, Imported{Imported: 5, Expired: 1})
 	s.must(s.EraseOwner(t.Context(), "ana"))
