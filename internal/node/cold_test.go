@@ -40,13 +40,18 @@ func TestReadsLeaveTheirConnectionWhileTheDiskIsSlow(t *testing.T) {
 	}
 }
 
-// A pausedExchange does other things while its read is about to go to the disk.
+// A pausedExchange does other things while its read is about to go to the disk. That
+// read next looks at the clock when it has its snapshot, and holds no lock.
 type pausedExchange struct {
 	wire.ReplyFunc
+	cluster   *cluster
 	meanwhile func()
 }
 
-func (e pausedExchange) StepAside() { e.meanwhile() }
+func (e pausedExchange) StepAside() bool {
+	e.cluster.pause = e.meanwhile
+	return true
+}
 
 func TestAReadWaitsForItsOwnersLoadAndSeesLaterWrites(t *testing.T) {
 	c := newCluster(t, 1)
@@ -71,11 +76,28 @@ func TestAReadWaitsForItsOwnersLoadAndSeesLaterWrites(t *testing.T) {
 			t.Error("a read went to the disk beside the load of its owner")
 		}
 	}
-	leader.node.HandleAs(access.Plain, leader.request(get("early"), get("none")), pausedExchange{func([]byte) {}, meanwhile})
+	leader.node.HandleAs(access.Plain, leader.request(get("early"), get("none")), pausedExchange{func([]byte) {}, c, meanwhile})
 	c.until("the read that waited is answered", func() bool { return waiter != nil })
 	if waiter.Err != nil || waiter.Results[0].Records.Len() != 1 {
 		t.Fatalf("the read that waited got %+v", waiter)
 	}
+}
+
+// A crowded exchange is one whose goroutine must not wait.
+type crowded struct{ wire.ReplyFunc }
+
+func (crowded) StepAside() bool { return false }
+
+func TestAReadThatMayNotWaitForTheDiskTakesALane(t *testing.T) {
+	c := newCluster(t, 1)
+	leader := c.awaitLead()
+	c.do(put("kept", time.Hour))
+	c.owner = "not cached"
+	answered := false
+	if leader.node.HandleAs(access.Plain, leader.request(get("kept")), crowded{func([]byte) { answered = true }}); answered {
+		t.Error("the store was read on a goroutine that others need")
+	}
+	c.until("the read is answered", func() bool { return answered })
 }
 
 func TestLargeRepliesStayOnTheirConnection(t *testing.T) {

@@ -40,11 +40,7 @@ func (req *request) Refuse(err *memory.Error) { req.refuse(err) }
 func (req *request) Hold() bool { return req.shard.node.hold(req) }
 
 // StepAside implements read.Node.
-func (req *request) StepAside() {
-	if req.exchange != nil {
-		req.exchange.StepAside()
-	}
-}
+func (req *request) StepAside() bool { return req.exchange == nil || req.exchange.StepAside() }
 
 // Fail implements read.Node.
 func (req *request) Fail(err error) { req.shard.node.failRead(req, err, errStopped) }

@@ -15,6 +15,7 @@ import (
 type request struct {
 	read.Request
 	body     []byte
+	decoder  codec.Coder // of the body; here it needs no allocation
 	shard    *shardGroup
 	exchange wire.Exchange // until it is held
 	reply    func([]byte)  // from then on
@@ -68,7 +69,8 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(errNoClock)
 	case req.Erases():
 		s.count(req)
-		s.onLoop(req, func(now time.Duration) { s.takeErase(req, from.Caller, now) })
+		caller := from.Caller // a copy, or every request's sender would be allocated
+		s.onLoop(req, func(now time.Duration) { s.takeErase(req, caller, now) })
 	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
@@ -88,7 +90,8 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 	if len(req.body) > wire.MaxRequestBytes {
 		return memory.Errorf(memory.TooLarge, "the request has %d bytes; the limit is %d", len(req.body), wire.MaxRequestBytes)
 	}
-	if codec.Decode(req.body, req.wire()) != nil {
+	req.decoder = codec.Decoder(req.body)
+	if req.Code(&req.decoder); req.decoder.Finish() != nil {
 		if sender := req.Lease.Versions.Store; sender > binary {
 			req.Ops, req.needs = nil, sender
 			return nil

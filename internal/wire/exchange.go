@@ -10,7 +10,8 @@ type Exchange interface {
 	// copies its argument, and never blocks.
 	Later() (reply func(frame []byte))
 	// StepAside comes before work that may wait for the disk, so that other senders do not.
-	StepAside()
+	// It never blocks, and reports false if too many are at such work already.
+	StepAside() bool
 }
 
 // A ReplyFunc is an Exchange whose sender has a goroutine to itself.
@@ -23,4 +24,4 @@ func (f ReplyFunc) Respond(r *Response) { r.Send(f) }
 func (f ReplyFunc) Later() func(frame []byte) { return f }
 
 // StepAside implements Exchange.
-func (ReplyFunc) StepAside() {}
+func (ReplyFunc) StepAside() bool { return true }

@@ -96,6 +96,10 @@ func (a *answerer) flush() (waited bool) {
 // beforeWait sees to it that no other connection waits with this one.
 func (a *answerer) beforeWait() {
 	a.turn.end()
+	a.leaveLoop()
+}
+
+func (a *answerer) leaveLoop() {
 	if a.worker != nil {
 		a.worker.dismiss()
 		a.worker = nil
@@ -170,11 +174,11 @@ func (a *answerer) Later() func([]byte) {
 }
 
 // StepAside implements wire.Exchange.
-func (a *answerer) StepAside() {
-	if a.worker != nil {
-		a.beforeWait()
-		a.turn.begin()
+func (a *answerer) StepAside() bool {
+	if a.worker != nil && a.turn.tryBegin() {
+		a.leaveLoop()
 	}
+	return a.worker == nil
 }
 
 func (a *answerer) reply(call uint64, late bool, request []byte, size int, encode func([]byte) []byte) {

@@ -11,8 +11,8 @@ import (
 const (
 	// Another worker joins when connections have waited for helpAfter.
 	helpAfter = 200 * time.Microsecond
-	// A worker whose turn has lasted a whole stallAfter is replaced.
-	stallAfter = 25 * time.Millisecond
+	// A worker whose turn has lasted a whole stallAfter is replaced. Each look wakes two threads.
+	stallAfter = 100 * time.Millisecond
 	// A worker that never sleeps lets other goroutines run this often.
 	yieldEvery = time.Millisecond
 )

@@ -49,3 +49,31 @@ func TestAHandlerThatStepsAsideLeavesTheLoopAtOnce(t *testing.T) {
 		}).connect().echo([]byte("disk"))
 	})
 }
+
+func TestOnlyAFewHandlersMayWaitForTheDisk(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
+		allowed, proceed := make(chan bool), make(chan struct{})
+		s := start(func(frame []byte, sender wire.Exchange) {
+			if string(frame) == "disk" {
+				mayWait := sender.StepAside()
+				if allowed <- mayWait; mayWait {
+					<-proceed
+				}
+			}
+			echoing(frame, sender)
+		})
+		defer close(proceed)
+		callers := make([]*speaker, cap(s.server.turns)+1)
+		for i := range callers {
+			callers[i] = s.connect()
+		}
+		for i, c := range callers {
+			if c.send(2, []byte("disk")); <-allowed != (i < cap(s.server.turns)) {
+				t.Fatalf("handler %d of %d was wrongly told whether it may wait", i+1, len(callers))
+			}
+		}
+		last := callers[len(callers)-1]
+		last.expect(2, []byte("disk"))
+		last.echo([]byte("meanwhile"))
+	})
+}

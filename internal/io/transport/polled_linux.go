@@ -7,7 +7,6 @@ import (
 	"os"
 	"sync/atomic"
 	"syscall"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -104,24 +103,27 @@ func (p *polledPort) serveAlone(left outcome) {
 	p.answerer.close()
 }
 
+// rawBytes keeps a system call short, since the garbage collector cannot stop a thread
+// that has not told the scheduler of it.
+const rawBytes = 256 << 10
+
 func (p *polledPort) read(buf []byte, wait bool) (int, error) {
+	buf = buf[:min(len(buf), rawBytes)]
 	for !p.stopped.Load() {
 		if p.drained && !wait {
 			return 0, errWouldWait
 		}
-		buf = buf[:min(len(buf), rawBytes)]
-		n, errno := p.transfer(unix.SYS_RECVFROM, buf)
-		switch p.drained = errno == unix.EAGAIN || n < len(buf) && !p.ending.Load(); {
-		case errno == unix.EAGAIN && wait:
+		n, err := readNow(uintptr(p.fd), buf)
+		empty := err != nil && wouldBlock(err)
+		switch p.drained = empty || n < len(buf) && !p.ending.Load(); {
+		case empty && wait:
 			p.answerer.beforeWait()
 			<-p.readable
-		case errno == unix.EAGAIN:
-		case errno != 0:
-			return 0, os.NewSyscallError("read", errno)
-		case n == 0:
+		case empty:
+		case err == nil && n == 0:
 			return 0, io.EOF
 		default:
-			return n, nil
+			return n, os.NewSyscallError("read", err)
 		}
 	}
 	return 0, net.ErrClosed
@@ -129,32 +131,18 @@ func (p *polledPort) read(buf []byte, wait bool) (int, error) {
 
 func (p *polledPort) write(buf []byte, wait bool) (written int, err error) {
 	for written < len(buf) {
-		n, errno := p.transfer(unix.SYS_SENDTO, buf[written:min(len(buf), written+rawBytes)])
+		n, err := writeNow(uintptr(p.fd), buf[written:min(len(buf), written+rawBytes)])
 		switch written += n; {
-		case errno == unix.EAGAIN && wait:
+		case err == nil:
+		case !wouldBlock(err):
+			return written, os.NewSyscallError("write", err)
+		case wait:
 			<-p.writable
-		case errno == unix.EAGAIN:
+		default:
 			return written, errWouldWait
-		case errno != 0:
-			return written, os.NewSyscallError("write", errno)
 		}
 	}
 	return written, nil
-}
-
-// rawBytes keeps a system call short, since the garbage collector cannot stop a thread
-// that has not told the scheduler of it. Telling it would wake its monitor thread.
-const rawBytes = 256 << 10
-
-func (p *polledPort) transfer(trap uintptr, buf []byte) (int, syscall.Errno) {
-	for {
-		n, _, errno := unix.RawSyscall6(trap, uintptr(p.fd), uintptr(unsafe.Pointer(unsafe.SliceData(buf))), uintptr(len(buf)), unix.MSG_NOSIGNAL, 0, 0)
-		if errno == 0 {
-			return int(n), 0
-		} else if errno != unix.EINTR {
-			return 0, errno
-		}
-	}
 }
 
 // A shutdown is an event, so whoever has the port, or a worker, then finds it stopped.

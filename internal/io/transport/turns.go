@@ -34,6 +34,16 @@ func (t *turn) begin() {
 	}
 }
 
+// tryBegin is begin, unless that would wait.
+func (t *turn) tryBegin() bool {
+	select {
+	case t.turns <- struct{}{}:
+		t.held = true
+	default:
+	}
+	return t.held
+}
+
 func (t *turn) end() {
 	if t.held {
 		t.held = false

@@ -41,8 +41,8 @@ type Node interface {
 	Refuse(*memory.Error)
 	// Hold counts a request that will be answered later, or refuses it.
 	Hold() bool
-	// StepAside comes before a read that may wait for the disk, with no lock held.
-	StepAside()
+	// StepAside reports whether the read may wait for the disk on this goroutine.
+	StepAside() bool
 	// AdvanceTime calls then once the shard's logged time has reached the request's
 	// present, or sends the request on to another leader.
 	AdvanceTime(then func())
@@ -101,7 +101,7 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 		s.mu.RUnlock()
 	case p != nil:
 		found = s.readLong(&t)
-	case !req.held && s.coldness.cold():
+	case !req.held && (s.coldness.cold() || !req.Node.StepAside()):
 		s.mu.RUnlock()
 		s.serveCold(req, leads)
 		return
@@ -180,7 +180,6 @@ func (s *Shard) readShort(t *try) (found shard.Found) {
 	snapshot, hinted, fill := s.server.store.SnapshotOf(kv.Place(place)), s.hint(t), s.cache.Begin(place, t.misses)
 	s.mu.RUnlock()
 
-	t.Node.StepAside()
 	began, bounded := host.Elapsed(), &shortReader{Reader: snapshot}
 	hinted.Reader = bounded
 	head, err := fill.Open(snapshot)
