@@ -11,8 +11,12 @@ import (
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
-// flushBytes of replies are written at once, even if more calls are waiting.
-const flushBytes = 128 << 10
+const (
+	// flushBytes of replies are written at once, even if more calls are waiting.
+	flushBytes = 128 << 10
+	// fewReplies cost less to write one by one than to hand to another goroutine.
+	fewReplies = 3
+)
 
 // A replyQueue gathers a connection's replies, so that one system call writes all that
 // are ready. It has no goroutine of its own: whoever has the last of them writes.
@@ -77,11 +81,11 @@ func (q *replyQueue) add(call uint64, late bool, size int, share *ration.Share, 
 	if late {
 		q.owed--
 	}
-	writes, alone := !q.corked && q.writing.TryLock(), q.owed == 0 && share == nil
+	writes, cheap := !q.corked && q.writing.TryLock(), q.owed < fewReplies && share == nil
 	q.mu.Unlock()
 
-	// A lone reply wakes no thread. If others are owed, they may be about to follow.
-	if writes && (!alone || !q.push(false)) {
+	// If many more are owed, they may be about to follow, and can share a write.
+	if writes && (!cheap || !q.push(false)) {
 		go func() {
 			runtime.Gosched()
 			q.drain()

@@ -9,7 +9,7 @@ import "runtime"
 // goroutine of their own, here. Peers' mail needs no turn.
 const (
 	turnsPerCore = 4 // more than one, since a handler may wait for a lock or the disk
-	callsPerTurn = 64
+	callsPerTurn = 16
 )
 
 // turns holds a token for each turn that is being taken.
