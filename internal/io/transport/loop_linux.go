@@ -4,13 +4,14 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
 const (
-	// Another worker joins when connections have waited for helpAfter.
-	helpAfter = 200 * time.Microsecond
+	// Another worker joins when a connection would wait longer than this for its turn.
+	longestWait = 200 * time.Microsecond
 	// A worker whose turn has lasted a whole stallAfter is replaced. Each look wakes two threads.
 	stallAfter = 100 * time.Millisecond
 	// A worker that never sleeps lets other goroutines run this often.
@@ -24,6 +25,9 @@ const (
 // for anything else is dismissed: it stays with its connection, and a new one goes on.
 type loop struct {
 	poller *poller
+	// A few goroutines await hire here. A new one would have to grow its stack.
+	spare  chan *worker
+	spares atomic.Int32
 	width  int // the most workers; a core is left for peers' mail and the node
 
 	mu       sync.Mutex
@@ -31,7 +35,7 @@ type loop struct {
 	ready    []*polledPort         // from first on, they await a turn
 	first    int
 	again    []*polledPort // have had a turn, and get another after the next poll
-	polledAt time.Time
+	turnTime time.Duration // a moving average
 	workers  []*worker
 	polling  *worker
 	stalled  int // workers that were replaced, and are still in their turn
@@ -54,7 +58,7 @@ func newLoop() *loop {
 	if err != nil {
 		return nil
 	}
-	l := &loop{poller: p, width: max(runtime.GOMAXPROCS(0)-1, 1), ports: map[int32]*polledPort{}}
+	l := &loop{poller: p, spare: make(chan *worker), width: max(runtime.GOMAXPROCS(0)-1, 1), ports: map[int32]*polledPort{}}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.watch, l.watching = time.AfterFunc(stallAfter, l.replaceStalled), true
@@ -86,13 +90,28 @@ func (l *loop) close() {
 	l.mu.Unlock()
 	if !closed {
 		l.poller.close()
+		close(l.spare)
 	}
 }
 
 func (l *loop) hire() {
 	w := &worker{loop: l, yieldedAt: time.Now()}
 	l.workers = append(l.workers, w)
-	go w.run()
+	select {
+	case l.spare <- w:
+	default:
+		go l.work(w)
+	}
+}
+
+func (l *loop) work(w *worker) {
+	for w != nil {
+		w.run()
+		if w = nil; int(l.spares.Add(1)) <= l.width {
+			w = <-l.spare
+		}
+		l.spares.Add(-1)
+	}
 }
 
 func (w *worker) run() {
@@ -100,19 +119,21 @@ func (w *worker) run() {
 	l.mu.Lock()
 	for p := w.next(); p != nil; p = w.next() {
 		l.mu.Unlock()
+		began := time.Now()
 		left := p.takeTurn(w)
+		took := time.Since(began)
 		l.mu.Lock()
-		switch {
-		case w.dismissed:
+		if w.dismissed {
 			if w.stalled {
 				l.stalled--
 			}
 			l.mu.Unlock()
 			p.serveAlone(left)
 			return
-		case left == broken:
+		}
+		if l.turnTime += (min(took, 4*longestWait) - l.turnTime) / 16; left == broken {
 			go p.answerer.close()
-		case !p.rest(left):
+		} else if !p.rest(left) {
 			l.again = append(l.again, p)
 		}
 	}
@@ -130,13 +151,13 @@ func (w *worker) next() *polledPort {
 		case l.polling == nil:
 			w.poll()
 		}
-		l.ready, l.polledAt = append(l.ready, l.again...), time.Now()
+		l.ready = append(l.ready, l.again...)
 		clear(l.again)
 		l.again = l.again[:0]
 	}
 	p := l.ready[l.first]
 	l.ready[l.first] = nil
-	if l.first++; l.first > 1 && l.backlog() > 0 && len(l.workers) < l.width && time.Since(l.polledAt) > helpAfter {
+	if l.first++; len(l.workers) < l.width && l.turnTime*time.Duration(l.backlog()) > longestWait*time.Duration(len(l.workers)) {
 		l.hire()
 	}
 	if w.turns++; !l.watching {
