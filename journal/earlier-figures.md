@@ -1,0 +1,188 @@
+# Figures of earlier commits
+
+These come from before [the ruler had shapes](ruler.md): one process, hundreds of calls under way, data in memory and runs of a few
+seconds. Their commands are those of the commits named, and they cannot be compared with today's figures.
+
+## Figures
+
+Unless stated, all come from [`bench/compare`](../docs/performance.md#comparing) at commit `b076146`, built with `CGO_ENABLED=0`, on a 32-vCPU virtual machine
+(AMD EPYC) that ran nothing else, on loopback and one disk. Three replicas share 6 cores, and the driver has 10 others.
+Owners have 200 records of 400 B, and Lethe has its default flags. Each case ran once in each of three rounds. All runs are
+shown in order, and ratios are of medians. No answer was wrong. Only ratios within one table count.
+
+Cases marked † ran two at a time, each on 16 cores of its own. They shared the disk, which may have lengthened their tails.
+The machine's host had other tenants, and kept its cores waiting for 85, 3 and 20 core-seconds in the three rounds of nine minutes.
+
+### The standard turn
+
+`compare --systems lethe,lethe-tls,valkey-zset,valkey-sharded,postgres --case turn,writes,puts --owners 5000 --duration 4s`
+
+| System | Turns per CPU-s, p99 within 10 ms | Turns/s, p99 within 10 ms | Turns per CPU-s at peak | Turns/s at peak |
+|---|---|---|---|---|
+| Lethe | 1,286, 1,141, **1,190** | 4,445, 4,804, 6,009 | 1,362, 1,408, 1,299 | 8,919, 9,629, 10,055 |
+| Lethe with TLS and a key | **1,047**, 1,255, 1,044 | 4,882, 4,848, 4,480 | 1,169, 1,287, 1,180 | 8,159, 9,728, 7,481 |
+| Valkey, sorted sets | 3,016, **2,859**, 2,712 | 7,217, 6,792, 5,836 | 4,073, 3,684, 3,440 | 9,042, 9,720, 9,742 |
+| Valkey, three primaries | 2,974, **2,822**, 2,655 | 19,302, 17,274, 16,022 | 3,303, 3,117, 3,090 | 21,505, 21,688, 22,952 |
+| PostgreSQL | 517, 552, **526** | 5,448, 6,085, 5,616 | 544, 583, 562 | 6,058, 6,766, 6,246 |
+| Lethe / best peer | 0.42 | 0.28 | 0.37 | 0.44 |
+| Lethe at the earlier commit `6724033` | **984**, 874, 1,168 | 4,845, 5,225, 6,919 | 983, 1,121, 1,307 | 6,940, 8,745, 9,920 |
+
+TLS and keys cost about an eighth of the turns per CPU-second, though the ranges of the first column overlap. The peers ran without TLS.
+A busy client gathers its calls to save CPU, so Lethe's median read took 2.4 ms, against 0.3 to 0.9 ms for the peers and
+1.1 to 1.3 ms at `6724033`. Its rate within 10 ms is below PostgreSQL's, and no higher than at that commit.
+
+`compare --systems lethe-http,etcd,mongodb --owners 500 --duration 3s`†
+
+| System | Turns per CPU-s, p99 within 10 ms | Turns/s, p99 within 10 ms | Turns per CPU-s at peak | Turns/s at peak |
+|---|---|---|---|---|
+| Lethe through a gateway | 141, 207, 220 | 874, 1,695, 1,757 | 225, 245, 257 | 2,188, 2,828, 2,932 |
+| etcd | At no rate tried | At no rate tried | 354, 253, 277 | 2,771, 1,993, 2,223 |
+| MongoDB | 153, 160, 123 | 1,183, 1,270, 878 | 192, 173, 165 | 1,694, 1,415, 1,467 |
+
+The plot is of `--case curve --owners 500 --duration 2s`†, a line for each run. A time limit cut two of PostgreSQL's runs short.
+One point of Valkey's, at 785 ms, lies on the edge.
+
+![Read p99 against load](latency.svg)
+
+### Writes
+
+From the same clusters as the standard turn, in thousands of calls at peak:
+
+| System | Puts only, a second | Per CPU-s | One read to two writes, a second | Per CPU-s |
+|---|---|---|---|---|
+| Lethe | 36.4, 36.7, 35.4 | 5.8, 5.8, 5.7 | 48.7, 42.4, 42.7 | 7.5, 6.6, 6.6 |
+| Valkey, sorted sets | 43.8, 45.4, 40.0 | 22.5, 23.7, 21.2 | 65.8, 63.0, 68.7 | 26.4, 26.6, 28.0 |
+| Valkey, three primaries | 112.5, 104.3, 96.8 | 22.2, 21.7, 19.3 | 117.2, 120.3, 108.5 | 23.8, 24.3, 20.3 |
+| PostgreSQL | 20.7, 21.8, 23.0 | 3.5, 3.4, 3.6 | 28.3, 25.9, 27.0 | 4.1, 3.8, 3.9 |
+| Lethe / best peer | 0.35 | 0.26 | 0.36 | 0.25 |
+
+### Search by embedding†
+
+`compare --systems lethe,postgres --case search --owners 100 --duration 2s`. Each search returns the exact best 10
+of one of 24 owners, and is checked against scores worked out beforehand. [Search](../docs/search.md#cost) has the figures for text.
+
+| Vectors × dimensions | Lethe, per CPU-s | pgvector, per CPU-s | Ratio | Lethe, thousands a second | pgvector | Ratio |
+|---|---|---|---|---|---|---|
+| 300 × 384 | 3,518, 4,235, 3,320 | 1,561, 1,679, 2,281 | 2.1 | 23.1, 28.2, 22.1 | 12.3, 13.4, 19.2 | 1.7 |
+| 300 × 1,536 | 2,364, 2,469, 2,099 | 1,216, 1,043, 1,163 | 2.0 | 15.2, 16.4, 13.6 | 9.3, 8.2, 9.1 | 1.7 |
+| 3,000 × 384 | 1,712, 1,772, 1,628 | 342, 336, 338 | 5.1 | 10.9, 11.4, 10.4 | 2.2, 2.2, 2.1 | 5.0 |
+| 3,000 × 1,536 | 597, 760, 687 | 169, 201, 205 | 3.4 | 3.5, 4.9, 4.3 | 1.1, 1.2, 1.3 | 3.5 |
+
+Do not rely on the ratios for 300 vectors. In [other runs](long-reads.md#sketches) pgvector did about 2,800 and 1,300 per
+CPU-second there, and the ratios were 1.2 and 1.7.
+
+### Against the goals
+
+From `change` to `big-owner`, a case runs beside standard turns at half the peak rate, 3,700 to 5,800 a second. Measurements
+last 4 s, and the expiry a minute. `change`, `erase` and `overload` ran in that order on a cluster with `--owners 1000`. Those marked † had 500.
+
+| Case | Goal | Measured | Met |
+|---|---|---|---|
+| `turn`: turns per CPU-s | Twice the best peer | 0.42 | No |
+| `turn`: rate with p99 within 10 ms | Twice the best peer | 0.28 | No |
+| `puts`, `writes` | Ahead of the best peer | 0.35 and 0.36 of its rate | No |
+| `search`† | Twice pgvector | 3.4 and 5.1 with 3,000 vectors. With 300, 2.0 and 2.1 per CPU-s, and 1.7 of its rate. | Only with 3,000 |
+| Through a gateway† | Ahead of etcd and MongoDB | 1.35 of MongoDB, but behind it in one run. At peak, 0.88 of etcd per CPU-s. | In part |
+| `change`: the floor rises, rows are re-keyed at the default pace, 100 erases a second | 80% of the quiet figure, p99 within 10 ms | 75, 70, 66%. Read p99 7.1, 17.6, 11.3 ms; quiet 7.1, 7.7, 6.2. | No |
+| `erase`: 100 a second, of the busiest owners | p99 within 100 ms | 76.5, 77.2, 77.4 ms. For 750 ms after a change of leader, [erases wait](tails.md#erases-wait-after-a-change-of-leader). | Yes |
+| `history`†: 100,000 overwrites; 10,000 past erases | List p99 within twice a plain owner's | 6.1, 5.5, 12.2 ms; 7.6, 6.4, 8.6 ms. Plain: 7.4, 5.8, 10.4. | Yes |
+| `history`†: an owner whose newest 10,000 rows have just expired, listed 500 times a second | The same | 24.4, 8.6, 9.8 ms. Others' read p99 29.1, 9.2, 11.2 ms; beside a plain owner 8.6, 9.5, 12.5. | In two runs of three |
+| `expiry`†: a million rows of other owners expire in a minute | List p99 within twice the quiet one | 565, 37.8, 20.7 ms; quiet 173, 8.5, 6.4 | No |
+| `big-owner`†: a million rows | Costs as for 200 rows; others do not notice | List p99 5.7, 7.6, 6.9 ms against 64.5, 11.7, 6.6. Erase 1.5, 1.6, 1.6 ms against 5.2, 1.8, 2.0. Others' read p99 7.6, 9.1, 9.1 ms before the erase, and 7.4, 10.6, 9.2 after. | Yes |
+| `overload`: three times the peak, from 50,000 callers of one client | Quick refusals, 80% of the peak served, memory bounded | 68, 64, 80% served, and the rest `overloaded`. Read p50 148, 321, 69 ms, refusals included. The largest node grew by 9 MiB at most. | In one run of three |
+| `overload`† through 64 clients (`--systems lethe-crowd`) | The same | 110, 94, 111% served, but only 28, 18, 19% of calls refused, and read p50 2.7, 3.7, 2.7 s. The largest node grew by 80, 64, 122 MiB. | Refusals are not quick |
+| `cold`: data ten times a node's memory limit | Ahead of PostgreSQL | Not repeated. [Disk and memory](../docs/disk.md#measured) has an earlier commit's figures and profile. | No, then |
+
+**Not measured at this commit:** writes to etcd and MongoDB, Valkey with a key per record, and overload with the
+nodes on two cores, which [the journal](overload.md) has.
+
+### Against the baseline
+
+The [baseline](baseline.md) and a later commit took turns on such a machine, each with its own client and a new cluster.
+The loop is closed, so these figures do not count as the number that matters. Every call was answered, and none wrongly.
+
+```sh
+taskset -c 0-5 lethe dev &
+taskset -c 6-15 lethe bench --owners 2000 --records 200 --concurrency 256 --duration 6s
+```
+
+| Commit | Turns per CPU-s | Turns/s | List p99, ms | Put p50, ms |
+|---|---|---|---|---|
+| `4b87c0c`, the baseline | 546, 556, 584 | 3,878, 4,019, 4,139 | 23.6, 23.3, 20.1 | 11.5, 10.8, 10.2 |
+| `d6f474a` | 1,062, 1,147, 1,176 | 6,104, 6,584, 6,637 | 6.9, 6.4, 6.3 | 16.8, 15.5, 15.4 |
+
+### Why the misses
+
+Each profile is of one run, on a machine that other work kept busy. `compare --profiles DIR` takes them. System calls are counted across the other shares.
+
+| Miss | Commit | Where the CPU goes |
+|---|---|---|
+| The turn, in the client | `bb41ab7` | The client and its checks are 33 to 39% of the total above: about 290 µs a turn, where all of Valkey's turn takes 350. The Go scheduler takes 17% of the client, allocation 14% and system calls 14%. [What was tried](speed.md). |
+| The turn, in a node | `bb41ab7` | Reads 40%, of which 15 are misses of the cache; applying writes 17%; system calls 16% |
+| Puts | `bb41ab7` | Flushes and compaction 31%, applying 30%, system calls 11%. [The cost of each step](raft-log.md). |
+| `change` | `bb41ab7` | Applying rises from 17 to 24% of a node, and lists from 10 to 19%. A connection's short reads run one after another, so [dearer reads become a queue](tails.md). |
+| `overload` | `bb41ab7` | The driver uses 65% of all the CPU. Copying its 50,000 goroutines' stacks takes 18% of that, and scanning them 12%. Latency counts the driver's own backlog. The run with 64 clients was not profiled. |
+| `expiry` | Before `bb41ab7` ([journal](tails.md#a-mass-expiry)) | Compaction 37% of a node, sweeping 10%, reads 15% |
+| The gateway | Before `bb41ab7` ([journal](tails.md#the-gateway)) | A turn is ten HTTP exchanges: system calls 39% of the gateway, the scheduler 16%, encoding 6% |
+| Search of 300 vectors | Not profiled | A search still makes [some 30 point reads](long-reads.md#sketches) of Pebble |
+
+## Losing a node
+
+The figures here and in the next section are of the earlier commit `954c509`, and were not repeated. They come from
+three nodes with 4 vCPUs each and a load machine with 4 or 8. All are virtual machines (AMD EPYC) on shared hosts, on a tunnelled network with round trips of about
+2 ms, whose speed varies from run to run. Binaries were built with `CGO_ENABLED=0`.
+
+The closed loop peaked at 4,634 turns a second, with `--concurrency 256` (2,811 with 1,024,
+and 3,688 with 4,096). Under 70% of that, each node in turn was stopped for 9 s. A second, light client shows
+how long owners waited, since the first one's latency includes its own backlog.
+
+```sh
+lethe bench --owners 2000 --records 100 --rate 3250 --duration 30s &
+lethe bench --owners 200 --records 20 --rate 100 --duration 25s --skew 0
+```
+
+| Nodes 1, 2, 3 | Light client's longest call | Heavy client's longest wait | Its calls left unsent | Failed or wrong |
+|---|---|---|---|---|
+| SIGKILL | 1.44, 1.30, 1.35 s | 1.6, 5.4, 5.7 s | 0, 1%, 0 | 0 |
+| Cut off, then a power loss | 1.45, 1.52, 1.42 s | 1.5, 6.4, 13.0 s | 0, 0, 26% | 0 |
+| Planned restart | 0.37, 0.13, 0.12 s | 0.4, 3.9, 3.4 s | 0 | 0 |
+
+So no owner goes unserved for 3 s. But the heavy client takes in 196 MB a second, over one connection to each
+node, and with two nodes it often got only 90 to 160. It then fell behind until the third was back, while the
+light client's median read stayed near 3 ms.
+
+## Re-keys, floors and rebuilds
+
+At commit `954c509`, on the machines above. No answer was wrong, and no call failed.
+
+**Five million rows, unthrottled**, with 10,000 erases, by the command under [Rehearsing a rollback](../docs/performance.md#rehearsing-a-rollback).
+Afterwards all 5,162,805 live records were read back, and none of the 109,383 erased. A node's memory peaked at 940 MiB.
+
+| | Rows | Time | Rows a second per node | Read p99 | Put p99 |
+|---|---|---|---|---|---|
+| Before | | | | 5.6 ms | 8.3 ms |
+| Re-key | 5,012,659 | 263 s | 6,366 | 16.9 ms | 118 ms |
+| Rollback | 5,063,164 | 260 s | 6,498 | 11.9 ms | 125 ms |
+
+**At the default pace**, three runs in a row on one cluster. Each run's passes also look at the rows of the runs before, at
+an eighth of the price of moving them.
+
+```sh
+lethe bench --owners 1500 --records 200 --rate 1000 --warmup 10s --duration 30s --rekey --erases 600
+```
+
+| Runs 1, 2, 3 | Rows a second per node | Read p99, times quiet |
+|---|---|---|
+| Re-key | 1,605, 1,298, 1,054 | 1.09, **4.98**, 1.20 |
+| Rollback | 1,793, 1,625, 1,437 | 1.08, 0.99, 1.20 |
+| Re-key, at commit `6ca4e49` | 1,678, 1,282, 1,049 | **1.53**, 1.31, 1.38 |
+| The same with 500 owners and all processes on one 8-vCPU machine | 1,692, 1,708, 1,494 | **1.60, 2.04, 1.59** |
+
+The aim is 460 rows a second with read p99 within 1.5 times the quiet one. The rate is met; the latency is not
+reliably. Quiet read p99 was 4 to 11 ms on separate machines, and 1.4 to 3.8 ms on one. The run with 4.98 had stalls of a quarter
+of a second in its quiet part too.
+
+**A floor** with no old lease alive rose in 1.06 s, five times out of five, timed around `lethe floor raise N --wait`.
+
+**An empty disk** in that store of 5.2 million rows (2.9 GB) was refilled in about 2 minutes, under 500 turns a second. That
+node's memory peaked at 865 MiB. Read p99 was 9 ms and put p99 114 ms, and the longest call took 0.29 s.
