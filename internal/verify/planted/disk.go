@@ -13,6 +13,14 @@ var diskBugs = []bug{
 		test: test{"io/disk", "TestPowerLossKeepsWholeBatchesInOrder"},
 	},
 	{
+		name: "direct-write-drops-its-neighbours", promise: check.Saved,
+		mistake: "A frame that is written straight to the disk wipes out the earlier ones in its block.",
+		edits: []edit{{"io/disk/tail.go",
+			`t.block, frame); taken`,
+			`make([]byte, len(t.block)), frame); taken`}},
+		test: test{"io/disk", "TestEveryWayOfWritingTheLogAgrees"},
+	},
+	{
 		name: "flush-overtakes-log", promise: check.Saved,
 		mistake: "A table holds the state after Raft entries that were never synced.",
 		edits: []edit{{"io/disk/disk.go",
