@@ -10,7 +10,7 @@ import (
 // round. It stops if that slows their rate, as it does for a few callers who each
 // wait for their last write.
 const (
-	roundEvery = 3 * time.Millisecond
+	roundEvery = 4 * time.Millisecond
 	// After each try that slowed the writes, the next waits twice as long.
 	minRoundsPause, maxRoundsPause = 200 * time.Millisecond, 10 * time.Second
 )

@@ -9,7 +9,7 @@ import (
 const (
 	// A sync that lengthens a file must also write where its blocks lie. So a short
 	// frame that lengthens the tail puts zeros behind itself, for the next to write over.
-	shortFrameBytes = 32 << 10
+	shortFrameBytes = 64 << 10
 	maxZerosAhead   = 512 << 10
 
 	blockBytes = 4 << 10

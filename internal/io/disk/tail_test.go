@@ -34,7 +34,7 @@ func TestEveryWayOfWritingTheLogAgrees(t *testing.T) {
 		must(t, err)
 		expect(store, 0)
 		for range 400 {
-			size := 1 + random.IntN([]int{100, 100, 5000, 5000, 50_000}[random.IntN(5)])
+			size := 1 + random.IntN([]int{100, 100, 5000, 5000, 100_000}[random.IntN(5)])
 			entries = append(entries, bytes.Repeat([]byte{byte(1 + random.IntN(255))}, size))
 			b := store.Batch()
 			b.AppendEntry(1, uint64(len(entries)-1), entries[len(entries)-1])
