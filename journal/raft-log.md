@@ -49,7 +49,7 @@ CPU for one write and `fdatasync`, on ext4, in µs. One run each.
 | `O_DIRECT`, appended | 123 | 161 |
 | `O_DIRECT`, over an old file | 44 | 126 |
 
-Writing over old files is the cheapest, but leaves erased bytes in their tails, so files are appended to and deleted.
+Writing over old files is the cheapest, but leaves erased bytes in their tails, so files are never used again. They now get [zeros ahead of their frames](commits.md).
 
 A quiet group keeps its entries for ever, and would pin every file. Writing them to the log's head again would make a
 restart read several times all live entries. They go into Pebble instead, which bounds the log at about 16 files.
