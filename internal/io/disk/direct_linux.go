@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"syscall"
@@ -89,15 +88,12 @@ func (w *directWriter) write(at int64, first, second []byte) (taken bool, _ erro
 
 	written, err := w.perform()
 	switch {
-	case errors.Is(err, unix.EAGAIN): // it would have had to wait, or the blocks are cached
+	case errors.Is(err, unix.EAGAIN), err == nil && written < length: // it would have had to wait, or the blocks are cached
 		return false, nil
-	case errors.Is(err, unix.EINVAL), errors.Is(err, unix.EOPNOTSUPP):
+	case errors.Is(err, unix.EINVAL), errors.Is(err, errors.ErrUnsupported), errors.Is(err, unix.EPERM):
 		_ = w.closeFile() // nothing waits to be written through it
 		return false, nil
-	case err == nil && written < length:
-		err = errors.Join(io.ErrShortWrite, unix.EIO)
-	}
-	if err != nil {
+	case err != nil:
 		return true, &fs.PathError{Op: "write", Path: w.path, Err: err}
 	}
 	return true, nil
