@@ -69,6 +69,8 @@ Each system's runs are in order. A zero is a run whose read p99 was over 10 ms. 
 | `light` | PostgreSQL | 244 | 1,707 | 2,399 | 0.25, 0.74 | 1.65, 3.01 | 4.24, 6.52 | 4,483 |
 | `light` | Null | 3,370 | 297 | 0 | 0.01, 1.10 | 0.01, 0.06 | 0.38, 1.74 |  |
 
+At these rates a client may not reach its first collection in a run, so it pays page faults that a long-lived process would not.
+
 **Missing:** `cold`, `batch`, and a run ten times as long on a quiet machine. On a busy one, eleven measurements of 15 s in a row in `concurrent` showed no drift in
 Lethe (445, 473, 511, 477, 457, 510, 418, 432, 478, 536, 433 turns per CPU-second). Valkey gave 696, 675, 664, 616, 583, 602, 649, 628, 661, 635 and 622, five of them with read p99 over 10 ms.
 

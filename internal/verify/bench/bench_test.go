@@ -212,6 +212,7 @@ func TestWrongStoreIsCaught(t *testing.T) {
 		"another namespace":  {onPage(func(p []Record) { p[0].Namespace = nil }), lists, "nobody wrote"},
 		"a respelled key":    {onPage(func(p []Record) { p[0].Key = "+" + p[0].Key }), lists, "nobody wrote"},
 		"a changed revision": {flaws{get: func(r *Record) { r.Revision += 1 << 40 }}, gets, "has revisions"},
+		"no revision":        {onPage(func(p []Record) { p[19].Revision = 0 }), lists, "nobody wrote"},
 		"a put dropped":      {flaws{put: func(func() uint64) (uint64, error) { return uint64(time.Now().UnixNano()), nil }}, gets, "a read lacks"},
 		"a refusal applied":  {flaws{put: func(apply func() uint64) (uint64, error) { apply(); return 0, errRefused }}, lists, "was refused"},
 		"revisions repeat":   {flaws{put: func(func() uint64) (uint64, error) { return 1 << 40, nil }}, "", "share revision"},
@@ -242,8 +243,9 @@ func TestOpenLoop(t *testing.T) {
 		t.Errorf("a quiet store: %+v", r)
 	}
 
-	// A stall holds up only four turns in the store, but a tenth of them all are due during it.
-	cfg.Concurrency = 4
+	// A stall holds up only one turn in the store, too few for p99, but a tenth of them all are due during it.
+	cfg.Concurrency = 1
+	quiet := r.Turns
 	var began sync.Once
 	var stall time.Time
 	r = runFake(t, cfg, flaws{gate: func() error {
@@ -253,12 +255,20 @@ func TestOpenLoop(t *testing.T) {
 		}
 		return nil
 	}})
-	if r.Answered != 1 || r.Read.P99 < 100 || r.Read.Max < 150 || !slices.Equal(r.Unmet, []string{"read p99 within 10 ms"}) {
+	if r.Answered != 1 || r.Turns != quiet || r.Read.P99 < 150 || !slices.Equal(r.Unmet, []string{"read p99 within 10 ms"}) {
 		t.Errorf("a stalled store: %+v", r)
 	}
 
 	cfg.Rate = 10_000
-	if r = runFake(t, cfg, flaws{}); r.Put.Calls/1000 != 20 && r.Put.Calls/1000 != 19 || r.List.Calls != 6*r.Put.Calls || r.Get.Calls != 3*r.Put.Calls || r.Answered > 0.2 {
+	var due int64 // the same seed has as many turns due at a store that takes no time
+	synctest.Test(t, func(t *testing.T) {
+		r, err := Run(t.Context(), Null(cfg.Data), cfg, io.Discard)
+		if err != nil || r.Answered != 1 || math.Abs(float64(r.Turn.Calls)-20_000) > 500 {
+			t.Fatalf("a null store: %v: %+v", err, r)
+		}
+		due = r.Turn.Calls
+	})
+	if r = runFake(t, cfg, flaws{}); r.Put.Calls != due || r.List.Calls != 6*due || r.Get.Calls != 3*due || r.Answered > 0.1 {
 		t.Errorf("an overloaded store: %+v", r)
 	}
 }

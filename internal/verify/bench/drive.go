@@ -78,8 +78,9 @@ func (p *phase) newRandom(worker int) *rand.Rand {
 // under way a turn begins late, and its latency includes the wait.
 func (p *phase) openLoop(due ledger.Moment, running func(ledger.Moment) bool, turns *sync.WaitGroup) {
 	random, slots, giveUpAt := p.newRandom(0), make(chan struct{}, p.Concurrency), due+p.Duration+lateLimit
+	arrivals := p.newRandom(1) // apart from the draws, whose number depends on the store's answers
 	for {
-		if due += time.Duration(random.ExpFloat64() / p.Rate * float64(time.Second)); !running(due) {
+		if due += time.Duration(arrivals.ExpFloat64() / p.Rate * float64(time.Second)); !running(due) {
 			return
 		}
 		now := p.now()
