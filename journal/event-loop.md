@@ -38,7 +38,8 @@ alternating in slices of a second. The figures are the node's CPU in µs a read.
 | 27,000 reads/s, nine at a time | 18, 15, 15 | 15, 15, 16 | 265 to 302 | 551 to 714 |
 | Peak, one at a time, thousands a second | 170, 150, 134 | 108, 80, 72 | | |
 | Peak, nine at a time | 374, 413, 434 | 304, 300, 273 | | |
-| Memory for 10,000 idle connections | 79 MiB | 9 MiB | | |
+
+Ten thousand idle connections added 141 MiB to a fresh node at `ffd0965`, and add 20 now.
 
 So the loop wins where many connections each bring one call, which is how a fleet calls, and is level elsewhere. It loses at the peak of
 nothing but reads, partly because it leaves a core to peers' mail: Go looks at its own sockets only every 10 ms while all cores are taken.
@@ -67,7 +68,7 @@ and would have been a second way through the limits.
 ## TLS
 
 `crypto/tls` survives a read that fails with a temporary error, and keeps the part of a record that it has. It does not survive a short write.
-So its records are collected below it and written afterwards, which also makes one system call of a large reply. In one run of `concurrent`
+Its records are therefore collected below it and written afterwards, which also makes one system call of a large reply. In one run of `concurrent`
 each, TLS with a key gave 983 turns per CPU-second against 997. Encrypting was 4% of a node.
 
 ## What is left
