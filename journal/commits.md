@@ -18,6 +18,15 @@ Thread switches do not depend on that. The runs alternated. The later build also
 
 A lone put is now eight events: its arrival, the end of a sync on each node, two appends and two acknowledgements. That is four mails and three syncs.
 
+One run of `compare --shape light --case turn,puts --owners 100` there, which also has the gains of reads, **misses both goals**:
+
+| | `790021d` | `d454d61` | Valkey | Goal |
+|---|---|---|---|---|
+| Cores for each node, in `light` | 0.46 | 0.25 | 0.13 | 0.15 |
+| Puts per CPU-second at peak | 4,381 | 5,719 | 19,555 | 0.7 of Valkey's |
+
+At peak, Pebble's flushes and compactions are 24% of a node, its memtable 9%, applying 21% and the commit's indexes 9%. Those follow from the keys that a put writes.
+
 ## The sync (`4c6044c`)
 
 CPU of one process for a sync of 1.5 KB every 2 ms, in µs, less its timer. Two or three runs each.
@@ -61,7 +70,7 @@ rate of writes falls by a third. With rounds of 3 ms, closed loops of 1, 4 and 3
 
 Heartbeats, check-ins and lease time now share one tick every 250 ms, and the control group's followers get no probe that only tells them a commit.
 That barely showed, at 110 to 103 switches a second, until `strace` found a timer of Pebble's compaction scheduler that fires ten times a second. Without it
-there are 49. The nodes then used 0.51, 0.54 and 0.70% of a core on the busy machine.
+there are 49. In three runs on the busy machine the nodes then used 0.51 to 0.76% of a core, against 1.0 to 1.4% before. The goal is 0.5.
 
 ## A batch's validity
 
