@@ -38,15 +38,33 @@ func leastValidity(batch *wire.Request) time.Duration {
 	return wire.DefaultValidity
 }
 
+// showsReplaced reports whether a batch's reads hold a record that it has written over.
+// Of a list or search, only the results can tell.
+func showsReplaced(batch *wire.Request, resp *wire.Response) (shows bool) {
+	written := map[memory.Name]bool{}
+	for i := range batch.Ops {
+		if op := &batch.Ops[i]; op.Kind.Writes() {
+			written[memory.Name{Owner: batch.Owner, Namespace: op.Namespace, Key: op.Key}] = true
+		}
+	}
+	for i := range resp.Results {
+		_ = resp.Results[i].Records.Each(func(record memory.Record) { shows = shows || written[record.Name] }) // just encoded
+	}
+	return shows
+}
+
 // runReads runs the reads of a batch that has been applied, and answers it.
 func (w *write) runReads(confirmAt time.Duration, outcome *shard.Outcome) {
 	n := w.shard.node
 	n.reads.Complete(&w.Request, w.state, w.snapshot, outcome, func(resp *wire.Response, corrupt error) {
 		if corrupt != nil {
 			n.failRead(w.request, corrupt, errUnknown)
-		} else {
-			n.post(func(now time.Duration) { w.renewReads(confirmAt, now, resp) })
+			return
 		}
+		if w.Validity < wire.BatchValidity && showsReplaced(w.wire(), resp) {
+			w.Validity = wire.BatchValidity // answerFresh extends the reply's to this
+		}
+		n.post(func(now time.Duration) { w.renewReads(confirmAt, now, resp) })
 	})
 }
 

@@ -66,4 +66,7 @@ func TestABatchWithAPutDelaysTheNextEraseNoMoreThanARead(t *testing.T) {
 	if swap := batch(get("new"), put("new", time.Hour)); swap.Validity < wire.BatchValidity {
 		t.Errorf("a batch that could not be repeated is valid for only %s", swap.Validity)
 	}
+	if page := batch(wire.Op{Kind: wire.List, Limit: 20}, put("new", time.Hour)); page.Validity < wire.BatchValidity {
+		t.Errorf("a batch that replaced a record of its own page is valid for only %s", page.Validity)
+	}
 }

@@ -29,4 +29,10 @@ var callingBugs = []bug{
 		edits:   []edit{{"io/transport/conn.go", `&& !c.socket.silent() {`, `&& false {`}},
 		test:    test{"io/transport", "TestAConnectionThatClosedUnreadCostsNoCall"},
 	},
+	{
+		name: "replaced-page-lapses-early", promise: check.Available,
+		mistake: "A batch that lists a record and replaces it gets a short validity, although a repeat would lose its page.",
+		edits:   []edit{{"node/batch.go", `&& showsReplaced(w.wire(), resp) {`, `&& false {`}},
+		test:    test{"node", "TestABatchWithAPutDelaysTheNextEraseNoMoreThanARead"},
+	},
 }
