@@ -52,7 +52,25 @@ eight vCPUs of a 32-vCPU virtual machine (AMD EPYC) that other work shared.
 **A list misses the goal of 3 µs.** What is left is spread out: two copies of 9 KB, the first touch of each row, and about 100 ns a row for
 opening, judging and matching it. A reply could point into the head and save one copy, but then no row could be wiped or moved while a reply waits.
 
+## On a cluster
 
+`574ed5a` and the same with `86f2966` and `b47e25c` took turns in `compare`, for 4 to 10 s each. Three nodes had three cores and 1,500 turns a second,
+which nearly saturated the old binary, so its tails overstate the gain. `cold` had five cores, 4,000 owners and 500 turns a second.
+
+| Shape | Servers' µs a turn, before | After | Read p99, ms, before | After |
+|---|---|---|---|---|
+| `fleet`, 2,000 owners | 2,026, 1,918, 1,972 | 1,497, 1,542, 1,620 | 283, 58, 34 | 2.2, 2.1, 2.7 |
+| `fleet`, 300 owners | 2,103, 1,877, 1,898 | 1,461, 1,481, 1,415 | 90, 12, 15 | 3.0, 3.1, 1.5 |
+| `batch`, 300 owners | 1,753 | 1,554 | 284 | 7.1 |
+| `single`, 300 owners | 2,075 | 1,362 | 159 | 5.4 |
+| `cold` | 4,760, 6,297 | 4,975, 5,138 | 24, 12 | 16, 10 |
+
+In two profiles of `fleet`, serving reads fell from 55 and 58% of a node's CPU to 10 and 22%. A hit there costs about twice what it does in the
+benchmark above, or more, mostly for the first touch of each row. `cold` took 8.5 and 8.2 disk reads a turn before, and 8.6 and 7.3 after: heads
+neither slow it nor cure it.
+
+With 128 callers loading the data, the load was often refused as `overloaded`: in `cold` with both binaries, and at 300 owners in two runs of four with
+the new one and in none with the old. The loads that ended took about as long with either. The `fleet` and `cold` rows had 12 callers load, and none of those failed.
 
 ## The next step: heads and pages on disk
 
