@@ -21,6 +21,18 @@ var diskBugs = []bug{
 		test: test{"io/disk", "TestEveryWayOfWritingTheLogAgrees"},
 	},
 	{
+		name: "direct-write-not-synced", promise: check.Saved,
+		mistake: "A frame that is written straight to the disk may still be in the disk's cache when it is acknowledged.",
+		edits:   []edit{{"io/disk/direct_linux.go", `unix.RWF_DSYNC | `, ``}},
+		test:    test{"io/disk", "TestADirectWriteAsksTheKernelToSync"},
+	},
+	{
+		name: "declined-write-passes-for-done", promise: check.Saved,
+		mistake: "A frame that the kernel has declined to write directly is acknowledged all the same.",
+		edits:   []edit{{"io/disk/direct_linux.go", "be written through it\n\t\treturn false,", "be written through it\n\t\treturn true,"}},
+		test:    test{"io/disk", "TestAFrameThatTheKernelDeclinesIsSyncedTheOrdinaryWay"},
+	},
+	{
 		name: "flush-overtakes-log", promise: check.Saved,
 		mistake: "A table holds the state after Raft entries that were never synced.",
 		edits: []edit{{"io/disk/disk.go",
