@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/verify/ledger"
 )
@@ -62,6 +63,9 @@ func (b *Bench) load(ctx context.Context, c collection, ids []ledger.ID) error {
 		}
 		call := ledger.Call{Operation: ledger.Put, Sent: b.data.now(), Shown: make([]ledger.Sighting, 1)}
 		revisions, err := b.store.Load(ctx, batch)
+		for memory.CodeOf(err) == memory.Overloaded && host.Sleep(ctx, 50*time.Millisecond) == nil { // so nothing was written
+			revisions, err = b.store.Load(ctx, batch)
+		}
 		if call.Ended = b.data.now(); err != nil {
 			return err
 		}
