@@ -32,6 +32,9 @@ simulator runs too, and there is one timer for each client rather than for each 
   rows were those of the scan's snapshot, but the epoch and a batch's other reads were the follow-up's. A reply
   could show an erase and miss a put before it, and `if_epoch` would have accepted work from before the erase. Now
   the reply is the first snapshot as a whole, and the follow-up only shows that its records still live.
+- *A lapsed list keeps its first records.* A renewal moves a deadline under the same revision, so the simulator saw a live
+  record handed on five seconds after the deadline that it showed. To read again would lose a batch's reads. The records now
+  come from the follow-up, as a get's did already, and a search keeps its first scores.
 
 ## Repeats of a batch that reads and writes
 

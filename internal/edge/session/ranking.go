@@ -17,8 +17,9 @@ const noRevision = 0
 // take as long, so a quick follow-up asks for just the records that were found.
 //
 // The answer is still the ranking's snapshot as a whole: its epoch, its cursors,
-// and the absence of all else. The follow-up adds only the content that was left
-// out, and a fresh validity, by showing that every record still lives.
+// and the absence of all else. The follow-up shows that every record still lives,
+// which earns a fresh validity. The records handed on are the follow-up's, since a
+// renewal or a policy may have moved a deadline under the same revision.
 type ranking struct {
 	*wire.Response
 	followUp []wire.Op
@@ -63,8 +64,8 @@ func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
 			result.Records, result.Ranked, result.Scores, result.Report = scored(fetched.Records, result.Scores), nil, nil, nil
 		case result.Records.Len() > 0 && !slices.Equal(identities(*result), identities(fetched)):
 			return nil
-		case result.Records.Len() > 0 && r.followUp[i].Kind == wire.Get:
-			result.Records = fetched.Records // the same revision, with its deadline as it is now
+		case result.Records.Len() > 0:
+			result.Records = scored(fetched.Records, scoresOf(&r.followUp[i], result.Records))
 		}
 	}
 	return &answer
@@ -95,6 +96,14 @@ func scored(fetched wire.Records, scores []float64) (records wire.Records) {
 		return fetched // to fail when the caller decodes them
 	}
 	return records
+}
+
+// scoresOf returns the scores of a search's records, and nil for any other read.
+func scoresOf(op *wire.Op, records wire.Records) (scores []float64) {
+	if op.Kind == wire.Search {
+		_ = records.Each(func(r memory.Record) { scores = append(scores, r.Score) }) // as in identities
+	}
+	return scores
 }
 
 type identity struct {

@@ -2,7 +2,9 @@ package session
 
 import (
 	"testing"
+	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -18,4 +20,37 @@ func TestASlowPageEndsBesideAWriterOfItsRecords(t *testing.T) {
 		return answer(a, wire.Result{Ranked: []uint64{1}, Report: []byte("found")})
 	}
 	equal(w, "value", valueOf(w.expect(request(wire.List), "")), "rewritten")
+}
+
+// A renewal or a policy moves a record's deadline, and leaves its revision alone.
+func TestALapsedReplyShowsTheDeadlinesOfItsFollowUp(t *testing.T) {
+	const passed, renewed memory.Time = 1, 2
+	for name, test := range map[string]struct {
+		kinds []wire.OpKind
+		score float64
+	}{
+		"a search":         {[]wire.OpKind{wire.Search}, 7},
+		"a batch's get":    {[]wire.OpKind{wire.Get, wire.Put}, 0},
+		"a batch's list":   {[]wire.OpKind{wire.List, wire.Put}, 0},
+		"a batch's search": {[]wire.OpKind{wire.Search, wire.Put}, 7},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorld(t)
+			w.data = func(a attempt) outcome {
+				record := memory.Record{Revision: 5, ExpiresAt: renewed}
+				if len(w.attempts) == 1 {
+					a.Validity, record.ExpiresAt, record.Score = time.Nanosecond, passed, test.score
+				}
+				results := make([]wire.Result, len(a.Ops))
+				results[0].Records.Add(&record)
+				return answer(a, results...)
+			}
+			var got memory.Record
+			if err := w.expect(request(test.kinds...), "").Reply().Results[0].Records.Each(func(r memory.Record) { got = r }); err != nil {
+				t.Fatal(err)
+			}
+			equal(w, "deadline", got.ExpiresAt, renewed)
+			equal(w, "score", got.Score, test.score)
+		})
+	}
 }

@@ -21,6 +21,12 @@ var batchBugs = []bug{
 		test:    test{"store/shard", "TestWhenABatchsReplyStillHolds"},
 	},
 	{
+		name: "follow-up-keeps-old-deadlines", promise: check.Gone,
+		mistake: "A lapsed list gets a new validity, but shows the deadlines that its records had before a renewal.",
+		edits:   []edit{{"edge/session/ranking.go", `case result.Records.Len() > 0:`, `case result.Records.Len() > 0 && r.followUp[i].Kind == wire.Get:`}},
+		test:    test{"edge/session", "TestALapsedReplyShowsTheDeadlinesOfItsFollowUp"},
+	},
+	{
 		name: "repeat-overtakes-batch", promise: check.Gone,
 		mistake: "A repeat is acknowledged while the first attempt may still hand on what it erased.",
 		edits:   []edit{{"node/write.go", `req.Reads() && s.answering[w.batch]`, `false`}},
