@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -9,8 +10,9 @@ import (
 )
 
 // An id is remembered at the owner's place, and a rename gives its new name another
-// place. So a write with an idempotency key first asks the name's former places. Their
-// answers are final, since every shard closed the name before the map had the rename.
+// place. So a write with an idempotency key first asks the name's former places, and
+// so does one that was sent to such a place and never answered. Their answers are
+// final, since every shard closed the name before the map had the rename.
 
 // inquireFor is how long after it has heard of a rename a session asks. By then no
 // place remembers an id from before it.
@@ -21,22 +23,45 @@ type inquiry struct {
 	write    *dataJob
 	places   []memory.Hash // yet to answer
 	question wire.Request
+	sent     bool // the write's own attempts may have applied
 }
 
-// inquire begins an inquiry if the write needs one, and reports whether it did.
+var errRenamedMeanwhile = memory.Errorf(memory.Unavailable, "a migration renamed the owner meanwhile")
+
+// inquire begins an inquiry if a keyed write needs one, and reports whether it did.
 func (j *dataJob) inquire(c *Call, routes *routes) bool {
 	if !c.keyed || j.renames == len(routes.OwnerRenames) || c.inDoubt() || c.now-routes.renamedAt > inquireFor {
 		return false
 	}
-	j.renames = len(routes.OwnerRenames)
-	var places []memory.Hash
-	for _, root := range routes.history.FormerRoots(j.Owner) {
-		places = append(places, routes.Placer().Owner(root))
-	}
+	places := j.formerPlaces(routes)
 	if len(places) > 0 {
 		c.job, c.writes = &inquiry{write: j, places: places}, false
 	}
 	return len(places) > 0
+}
+
+// followRename takes a write that is in doubt at one place to another, which would
+// take it for a first attempt. It stays in doubt, since one shard may hold both.
+func (j *dataJob) followRename(c *Call, routes *routes, place memory.Hash) *group {
+	if slices.ContainsFunc(c.flights, func(f flight) bool { return c.now < f.resendAt }) {
+		return nil // an erase that is only waiting out earlier replies will yet be answered
+	}
+	places := j.formerPlaces(routes)
+	if !slices.Contains(places, c.place) {
+		c.fail(errRenamedMeanwhile)
+		return nil
+	}
+	c.startOver()
+	c.job, c.place = &inquiry{write: j, places: places, sent: true}, place
+	return c.job.route(c)
+}
+
+func (j *dataJob) formerPlaces(routes *routes) (places []memory.Hash) {
+	j.renames = len(routes.OwnerRenames)
+	for _, root := range routes.history.FormerRoots(j.Owner) {
+		places = append(places, routes.Placer().Owner(root))
+	}
+	return places
 }
 
 func (q *inquiry) route(c *Call) *group {
@@ -65,6 +90,10 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 	}
 	switch err := response.Err; {
 	case err != nil && err.Code == memory.NeedsFloor: // a leader of store version 2 cannot say
+		if q.sent {
+			c.fail(errRenamedMeanwhile)
+			return nil
+		}
 	case err != nil:
 		if err.Code == wire.LeaseLapsed {
 			c.session.doubtLease(q.question.Lease)
@@ -73,12 +102,15 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 		return nil
 	case len(response.Results) != 1:
 		return errMismatch
+	case response.Results[0].Revision != 0 && q.sent:
+		c.fail(errRenamedMeanwhile)
+		return nil
 	case response.Results[0].Revision != 0:
 		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", wire.UsedBeforeRename))
 		return nil
 	}
 	c.startOver()
-	if q.places, c.doubt = q.places[1:], false; len(q.places) == 0 {
+	if q.places, c.doubt = q.places[1:], q.sent; len(q.places) == 0 {
 		c.job, c.writes = q.write, true
 	}
 	return nil

@@ -125,12 +125,7 @@ func (j *dataJob) route(c *Call) *group {
 	}
 	place := j.place(routes)
 	if place != c.place && c.inDoubt() {
-		// Ids are remembered by place, so the new one would take this for a first attempt.
-		// But an erase that is only waiting out earlier replies will yet be answered.
-		if !slices.ContainsFunc(c.flights, func(f flight) bool { return c.now < f.resendAt }) {
-			c.fail(memory.Errorf(memory.Unavailable, "a migration renamed the owner meanwhile"))
-		}
-		return nil
+		return j.followRename(c, routes, place)
 	}
 	shard := j.detour.around(routes.shardOf(place), place)
 	c.place, j.attempt.Lease, j.attempt.Cluster, j.attempt.Shard = place, token, routes.cluster, shard.id

@@ -125,23 +125,46 @@ var tenants = []wire.Rename{{State: wire.BothNames, Migration: wire.Migration{
 	Name: "tenants", Version: 2, From: wire.Pattern{Owner: new("{id}")}, To: wire.Pattern{Owner: new("acme:{id}")},
 }}}
 
-func TestAWriteInDoubtDoesNotFollowItsOwnerToAnotherPlace(t *testing.T) {
-	for want, first := range map[memory.Code]outcome{"": refusedDial, memory.OutcomeUnknown: brokenConn} {
-		w := newWorld(t)
-		w.expect(request(wire.Get), "")
-		w.shardMap.Version, w.shardMap.OwnerRenames = 2, tenants
-		w.data = func(a attempt) outcome {
-			switch {
-			case len(w.attempts) == 2:
-				return first
-			case w.session.Map().Version < 2:
-				return refusal(wire.Misrouted)
+func TestAWriteInDoubtFollowsItsOwnerOnlyIfTheFormerPlaceNeverHadIt(t *testing.T) {
+	always := func(o outcome) func(attempt) outcome { return func(attempt) outcome { return o } }
+	forgotten := func(a attempt) outcome { return answer(a, wire.Result{}) }
+	remembered := func(a attempt) outcome { return answer(a, wire.Result{Revision: 1}) }
+	served := func(a attempt) outcome { return serve(a, "") }
+	for name, test := range map[string]struct {
+		first         outcome
+		recall, write func(attempt) outcome
+		want          memory.Code
+		writes        int // at the new place
+	}{
+		"it was never sent":        {refusedDial, remembered, served, "", 1},
+		"the place never had it":   {brokenConn, forgotten, served, "", 1},
+		"the place remembers it":   {brokenConn, remembered, served, memory.OutcomeUnknown, 0},
+		"the place is silent":      {brokenConn, always(silence), served, memory.OutcomeUnknown, 0},
+		"it runs an old binary":    {brokenConn, always(refusal(memory.NeedsFloor)), served, memory.OutcomeUnknown, 0},
+		"the new place refuses it": {brokenConn, forgotten, always(refusal(wire.TooLate)), memory.OutcomeUnknown, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, writes := newWorld(t), 0
+			w.expect(request(wire.Get), "")
+			w.shardMap.Version, w.shardMap.OwnerRenames = 2, tenants
+			w.data = func(a attempt) outcome {
+				switch {
+				case len(w.attempts) == 2:
+					return test.first
+				case w.session.Map().Version < 2:
+					return refusal(wire.Misrouted)
+				case !a.Writes():
+					return test.recall(a)
+				}
+				writes++
+				equal(w, "the id", a.ID, w.attempts[1].ID)
+				return test.write(a)
 			}
-			return serve(a, "")
-		}
-		r := request(wire.Put)
-		r.Owner = "acme:ada"
-		w.expect(r, want)
+			r := request(wire.Put)
+			r.Owner = "acme:ada"
+			w.expect(r, test.want)
+			equal(w, "writes", writes, test.writes)
+		})
 	}
 }
 

@@ -28,4 +28,10 @@ var recallBugs = []bug{
 		edits:   []edit{{"store/shard/resent.go", `o.Erased(since, nameOf(req, op), barrier.Lineage{}, written)`, `since.Covers(o.Hasher, []memory.Name{nameOf(req, op)}, written)`}},
 		test:    test{"store/shard", "TestAResentPutIsRefusedAfterAnEraseOfItsOtherName"},
 	},
+	{
+		name: "doubt-follows-rename", promise: check.Linearizable,
+		mistake: "A client sends an unanswered write to its owner's new place, although the former place remembers it.",
+		edits:   []edit{{"edge/session/inquiry.go", `case response.Results[0].Revision != 0 && q.sent:`, "case q.sent:\ncase false:"}},
+		test:    test{"edge/session", "TestAWriteInDoubtFollowsItsOwnerOnlyIfTheFormerPlaceNeverHadIt"},
+	},
 }
