@@ -28,6 +28,9 @@ A node's claim is kept only in memory. One on disk could come back with an old c
   repeats until no file has come or gone.
 - A delayed repeat of a put can be logged after the erase. Leaving it out would need a lookup before every proposal, and
   a refused write has the same content anyway, so it is a stated limit.
+- The simulator must tell such a repeat from an entry that a purge missed. Its stamp does not always say, since a new leader's clock may be
+  behind, and the erase is not in a log that began with a snapshot (seed 2008123). So an entry also counts as later if its first sender had
+  applied the erase and not yet the entry. Trimming further would only have narrowed the gap: a retry can come after any pass.
 - The simulator found two logs that nobody was waiting for. A write that was proposed just behind a split stayed in the
   parent's log, so a leader now holds back such writes. And a node that had confirmed, and then lost its disk, was refilled from the log of
   a peer that had not purged yet; so each confirmation now trims every replica's log that far.

@@ -31,7 +31,7 @@ func (w *world) auditPurges() {
 	w.auditing = true
 	for w.now < w.calmAt {
 		owner, oldDisks := w.newName("audited")+".", w.oldDisks
-		w.audited, w.repeats = []byte(owner), map[string]bool{}
+		w.audited, w.repeats = []byte(owner), repeats{}
 		put := wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}}
 		if w.audit(owner, put) == nil {
 			continue
@@ -47,7 +47,7 @@ func (w *world) auditPurges() {
 			if w.oldDisks != oldDisks {
 				break // a copy of a disk is beyond any purge
 			}
-			w.searchDisks(owner, at, &report)
+			w.searchDisks(owner, erased, &report)
 			if report.At != 0 {
 				w.forgeReceipt(owner, erased)
 			}
@@ -163,7 +163,8 @@ func (w *world) audit(owner string, op wire.Op) *wire.Response {
 	return call.Reply().Response
 }
 
-func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Purge) {
+func (w *world) searchDisks(owner string, erased *wire.Response, report *wire.Purge) {
+	erasedAt, evidence := erased.Results[0].ExpiresAt, layout.Evidence(erased.Place, erased.Results[0].Epoch)
 	for _, m := range w.machines {
 		confirmed := report.At != 0
 		for _, replica := range report.Replicas {
@@ -180,7 +181,7 @@ func (w *world) searchDisks(owner string, erasedAt memory.Time, report *wire.Pur
 			for key, value := range disk.Snapshot().Scan(layout.Everything()) {
 				switch {
 				case !bytes.Contains(value, []byte(owner)):
-				case loggedAfter(key, value, erasedAt) || w.repeats[string(value)]:
+				case loggedAfter(key, value, erasedAt) || w.repeats.cameAfter(value, evidence):
 					w.lingering = append(w.lingering, owner)
 				default:
 					w.fail("%s still holds %s under %q, though its purge is confirmed: %+v", m.name, owner, key, report)
@@ -197,24 +198,8 @@ func loggedAfter(key, value []byte, erasedAt memory.Time) bool {
 	return layout.IsEntry(key) && proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && e.Time > erasedAt
 }
 
-// noteRepeats finds those that loggedAfter misses, because a clock that went back
-// stamped them. It needs to see them behind the erase, in the log of their sender.
 func (w *world) noteRepeats(from *machine, mail []byte) {
-	if w.audited == nil || !bytes.Contains(mail, w.audited) {
-		return
-	}
-	disk := from.disk.Copy().Snapshot()
-	defer disk.Close()
-	erasedIn := map[wire.GroupID]bool{}
-	for key, value := range disk.Scan(layout.Logs()) {
-		if !layout.IsEntry(key) || !bytes.Contains(value, w.audited) {
-			continue
-		}
-		raw, e, req, group := &raftpb.Entry{}, &wire.Entry{}, &wire.Request{}, layout.EntryGroup(key)
-		if erasedIn[group] {
-			w.repeats[string(value)] = true
-		} else if proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && codec.Decode(e.Body, req) == nil && req.Erases() {
-			erasedIn[group] = true
-		}
+	if w.audited != nil && bytes.Contains(mail, w.audited) {
+		w.repeats.note(from.disk.Copy().Snapshot(), w.audited)
 	}
 }

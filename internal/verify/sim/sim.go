@@ -79,9 +79,9 @@ type world struct {
 
 	lingering []string // audited owners whose repeats outlasted their purge
 	auditing  bool
-	audited   []byte          // the owner of the auditor's latest record
-	repeats   map[string]bool // log entries about it that follow its erase
-	receipt   wire.Purge      // the auditor's latest
+	audited   []byte     // the owner of the auditor's latest record
+	repeats   repeats    // log entries about it that follow its erase
+	receipt   wire.Purge // the auditor's latest
 
 	records         *workload.World
 	releases        *workload.Releases
