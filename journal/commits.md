@@ -78,6 +78,14 @@ A batch with a put had 250 ms, which its owner's next erase waited out. A Go ses
 itself removed one. So only a batch that erases, or gets a key that it writes, keeps 250 ms. A list that shows a record which the same batch replaces has 50 ms,
 and is `not_repeatable` if that lapses. An HTTP caller can only repeat the batch, so it gets 125 ms.
 
+That exposed an older gap, in six simulated runs. A batch that erases or shortens a deadline waits for the backup target, and its validity did not allow for
+that. If a record that it had read was erased or expired in the wait, no renewal was possible, and the repeat lost its reads. The waits were 56 to 357 ms.
+
+- **Going back to 250 ms** would have covered three of the six.
+- **Granting the longest validity** would leave none for a batch that reads and erases behind it.
+- **Holding later erases until the batch is answered** would cover any wait, but a record may still expire, and receipts and handovers would have to know of the hold.
+- **Granting 500 ms, only when evidence is owed,** won. It costs the owner's next erase up to that long. A target that is slower still can cost a batch its reads.
+
 ## Not kept
 
 - **Sending an append to one follower at once, and to the other in bulk.** It would save three of the eight events. But a put would wait for one given follower, not

@@ -22,6 +22,11 @@ var errAnswering = memory.Errorf(memory.Unavailable, "an earlier attempt at this
 // validityPerByte allows for passing a large reply on, through a gateway, at 50 MB/s.
 const validityPerByte = 20 * time.Nanosecond
 
+// evidenceValidity is for a batch whose answer waits for the backup target. It is granted
+// beforehand, since no renewal can follow once a record that the batch read is erased or
+// expires. It is the most that leaves room for a batch that reads and erases behind it.
+const evidenceValidity = wire.MaxValidity - wire.BatchValidity
+
 // leastValidity is short, so that the owner's next erase is quick, if a caller whose
 // reply lapses can still show that its records live. It cannot for one that the batch
 // itself has erased or replaced.

@@ -134,7 +134,11 @@ func (w *write) applied(result *applied) {
 
 	// The batch's own reads stay valid through that wait. Any later erase is
 	// applied after this note, on this same loop.
-	resp.Validity = n.reads.Horizon.Grant(w.shard.state.Place(w.Owner), w.Arrived, w.Validity+max(confirmAt, n.host.Elapsed())-w.Arrived).Validity()
+	validity := w.Validity + max(confirmAt, n.host.Elapsed()) - w.Arrived
+	if w.note > w.shard.journal().Shipped {
+		validity = max(validity, evidenceValidity)
+	}
+	resp.Validity = n.reads.Horizon.Grant(w.shard.state.Place(w.Owner), w.Arrived, validity).Validity()
 	w.runReads(confirmAt, &result.Outcome)
 }
 

@@ -35,4 +35,10 @@ var callingBugs = []bug{
 		edits:   []edit{{"node/batch.go", `&& showsReplaced(w.wire(), resp) {`, `&& false {`}},
 		test:    test{"node", "TestABatchWithAPutDelaysTheNextEraseNoMoreThanARead"},
 	},
+	{
+		name: "batch-lapses-at-the-target", promise: check.Available,
+		mistake: "A batch's validity does not allow for the backup target, so an erase during that wait costs it its reads.",
+		edits:   []edit{{"node/write.go", `if w.note > w.shard.journal().Shipped {`, `if false {`}},
+		test:    test{"node", "TestABatchStaysValidWhileItWaitsForTheTarget"},
+	},
 }
