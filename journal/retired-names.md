@@ -97,3 +97,13 @@ been given the same rule.
 `go test ./internal/store/shard -run '^$' -bench UnderAPolicy` lists 100 rows under a policy. One run on a busy machine gave
 0.15 ms after one re-key and 0.10 ms after 100, so the history is lost in the noise. On three real nodes, also busy, a text search of
 400 rows took 0.7 ms at first and 1.7 ms after 100 re-keys and 50 policies, at the median of one run; store version 2 had gone from 0.3 to 11 ms.
+
+## Names that no record can have
+
+Two fresh seeds of the simulator, 2022967 and 2037117, returned records after an acknowledged erase of their retired namespace. The first
+guess was the new caches; the traces showed that neither erase had covered anything. To tell whether a namespace is live, the store took
+every name that a migration's pattern brings there as in use. But after `{id}` to `v2:{id}`, a move of `a` to `b` brings only `v2:` keys,
+and once those leave, `b` is retired. The shard's model had missed it because it asks the same function what a namespace means.
+
+Dropping such a name altogether would retire `b` while its `v2:` keys are there. So the store looks at what was in use where the name comes
+from, and takes that through the migration. It remembers each answer, since moves to and fro would otherwise double the work at every step.

@@ -58,7 +58,7 @@ func retires(steps []step, i int, ns memory.Namespace) bool {
 	}
 	c := chain{steps: slices.Clone(steps)}
 	c.steps[len(steps)-1].state = wire.NewNames // a shard may hear of the policy before the commit
-	tenants, step, _ := c.tenants(memory.Name{Owner: steps[i].from.example().Owner, Namespace: ns, Key: anyText}, 0)
+	tenants, step, _ := newCensus(c).tenants(memory.Name{Owner: steps[i].from.example().Owner, Namespace: ns, Key: anyText}, 0)
 	return len(tenants) == 0 && step == i
 }
 

@@ -108,7 +108,7 @@ func (h *History) Namespace(owner string, ns memory.Namespace, caller memory.Ver
 	if !h.renamesRows() {
 		return present
 	}
-	rows, anyKey := h.rowsOf(owner), memory.Name{Owner: owner, Namespace: ns, Key: anyText}
+	rows, anyKey := newCensus(h.rowsOf(owner)), memory.Name{Owner: owner, Namespace: ns, Key: anyText}
 	tenants, step, last := rows.tenants(anyKey, caller)
 	if len(tenants) == 0 {
 		return Meaning{Era: openEra(step), Retired: true, Reused: rows.ambiguous(last)}
@@ -127,43 +127,6 @@ func (h *History) Namespace(owner string, ns memory.Namespace, caller memory.Ver
 		}
 	}
 	return present
-}
-
-// tenants returns the most general names that are in use in or below a namespace.
-// If there is none, it returns the step that retired the last, and that name.
-func (c chain) tenants(anyKey memory.Name, caller memory.Version) (tenants []memory.Name, step int, last memory.Name) {
-	ns, tenants := anyKey.Namespace, []memory.Name{anyKey}
-	for i, s := range c.steps {
-		var stay []memory.Name
-		keep := func(n memory.Name) {
-			if ns.Covers(n.Namespace) && !slices.Contains(stay, n) {
-				stay = append(stay, n)
-			}
-		}
-		arrival, arrives := c.newNameIn(i, anyKey)
-		if arrives {
-			tenants = append(tenants, arrival)
-		}
-		for _, n := range tenants {
-			switch side, twin, ok := c.pair(i, n); {
-			case side == Old && s.committed() && ok:
-				keep(twin)
-			case side != New || !s.rolledBack():
-				keep(n)
-			}
-		}
-		if arrives && s.rolledBack() && caller == s.version && arrival.Namespace == ns {
-			// Other keys may be in use here, but the release that was rolled back means its own.
-			if _, twin, _ := c.pair(i, arrival); !ns.Covers(twin.Namespace) {
-				stay = nil
-			}
-		}
-		if len(stay) == 0 && len(tenants) > 0 {
-			step, last = i, tenants[len(tenants)-1]
-		}
-		tenants = stay
-	}
-	return tenants, step, last
 }
 
 // newNameIn returns the most general name that step i brings into a namespace or below.

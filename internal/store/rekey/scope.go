@@ -2,7 +2,6 @@ package rekey
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -72,11 +71,7 @@ func (h *History) RetiredNamespace(owner string, ns memory.Namespace, caller mem
 		return ns, false
 	}
 	moved, status := rows.resolve(expected, len(h.rows))
-	labels := moved.Namespace.Labels()
-	if i := slices.IndexFunc(labels, func(label string) bool { return strings.Contains(label, anyText) }); i >= 0 {
-		labels = labels[:i] // the rest depends on the key
-	}
-	if current = memory.NewNamespace(labels...); status != Retired || ns.Covers(current) {
+	if current = knownPart(moved.Namespace); status != Retired || ns.Covers(current) {
 		return ns, false
 	}
 	return current, true

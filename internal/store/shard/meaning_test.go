@@ -78,6 +78,60 @@ func TestALiveNamespaceCoversWhatAReadOfItShows(t *testing.T) {
 	}
 }
 
+// A migration's pattern also fits names that were retired before it. Their new forms
+// are no record's, so they do not bring a namespace into use.
+func TestNamesThatNoRecordCanHaveKeepNoNamespaceLive(t *testing.T) {
+	keyed := func(m wire.Migration, from, to string) wire.Migration {
+		m.From.Key, m.To.Key = &from, &to
+		return m
+	}
+	newKeys := keyed(wire.Migration{Name: "keys"}, "{id}", "v2:{id}")
+	thereAndBack := func(b *bench) {
+		b.rolledBack(moving("turns", "turns/old"))
+		b.committed(moving("turns", "chat"))
+		b.rolledBack(moving("chat", "turns"))
+	}
+	for name, story := range map[string]struct {
+		history      func(*bench)
+		erased, goes string
+	}{
+		"a retired namespace below": {thereAndBack, "turns/old", "chat/1"},
+		"retired keys": {func(b *bench) {
+			b.committed(newKeys)
+			b.committed(moving("a", "b"))
+			b.committed(keyed(moving("b", "c"), "v2:{id}", "v3:{id}"))
+		}, "b", "c/v3:1"},
+		"retired keys, two moves ago": {func(b *bench) {
+			b.committed(keyed(moving("a", "a"), "{id}", "v2:{id}"))
+			b.committed(moving("a", "b"))
+			b.committed(moving("b", "c"))
+			b.committed(keyed(moving("c", "d"), "v2:{id}", "v3:{id}"))
+		}, "c", "d/v3:1"},
+	} {
+		for _, version := range []memory.Version{2, 3} { // that of the migrations, and another
+			t.Run(fmt.Sprint(name, " at ", version), func(t *testing.T) {
+				b := newBench(t).fenceStore(memory.StrictVersion)
+				story.history(b)
+				b.version = version
+				b.keep("ana", story.goes, "other/v2:1")
+				b.ok("ana", eraseNamespace(story.erased))
+				b.holds("ana", "other/v2:1")
+				b.sweep()
+				b.holds("ana", "other/v2:1")
+			})
+		}
+	}
+}
+
+func TestANamespaceThatOnlySomeNamesReachIsLive(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.committed(moving("a", "a/v2"))
+	b.committed(moving("a", "b"))
+	b.keep("ana", "b/v2/1", "other/1")
+	b.ok("ana", eraseNamespace("b"))
+	b.holds("ana", "other/1")
+}
+
 func TestARolledBackReleaseErasesItsOwnNamespaceOrIsRefused(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.rolledBack(notesToEpisodic)

@@ -14,6 +14,12 @@ var nameBugs = []bug{
 		edits:   []edit{{"store/shard/meaning.go", `Exactly(w.time, w.meaning(w.req, ns).Era)`, `Exactly(w.time, w.names().Era())`}},
 	},
 	{
+		name: "dead-names-keep-a-namespace-live", promise: check.Gone,
+		mistake: "The new form of a retired name counts as in use, so an erase of its namespace covers nothing.",
+		edits:   []edit{{"store/rekey/census.go", `if c.live(source, i) {`, `if true {`}},
+		test:    test{"store/shard", "TestNamesThatNoRecordCanHaveKeepNoNamespaceLive"},
+	},
+	{
 		name: "evidence-forgets-the-era", promise: check.ProvenRollback,
 		mistake: "An erase leaves evidence that a rollback reads by store version 2's rule.",
 		edits:   []edit{{"store/erase/evidence.go", `if !at.Exact {`, `if true {`}},

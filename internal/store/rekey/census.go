@@ -1,0 +1,101 @@
+package rekey
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A census finds the names that are in use in a namespace. It remembers what each
+// step brings, or a history of moves to and fro would take exponential time.
+type census struct {
+	chain
+	brought map[arrivalAt][]memory.Name
+}
+
+type arrivalAt struct {
+	step int
+	ns   memory.Namespace
+	name memory.Name
+}
+
+// noRelease is a version at which no migration was rolled back.
+const noRelease = ^memory.Version(0)
+
+func newCensus(c chain) census { return census{c, map[arrivalAt][]memory.Name{}} }
+
+// tenants returns the most general names that are in use in or below a namespace.
+// If there is none, it returns the step that retired the last, and that name.
+func (c census) tenants(anyKey memory.Name, caller memory.Version) (tenants []memory.Name, step int, last memory.Name) {
+	ns, tenants := anyKey.Namespace, []memory.Name{anyKey}
+	for i, s := range c.steps {
+		var stay []memory.Name
+		keep := func(n memory.Name) {
+			if ns.Covers(n.Namespace) && !slices.Contains(stay, n) {
+				stay = append(stay, n)
+			}
+		}
+		earlier := len(tenants)
+		arrival, arrives := c.newNameIn(i, anyKey)
+		if arrives {
+			tenants = append(tenants, c.arrivals(i, ns, arrival)...)
+		}
+		for j, n := range tenants {
+			switch side, twin, ok := c.pair(i, n); {
+			case side == Old && s.committed() && ok:
+				keep(twin)
+			case side == New && arrives && j < earlier: // its line ends, and the arrivals take over
+			case side != New || !s.rolledBack():
+				keep(n)
+			}
+		}
+		if arrives && s.rolledBack() && caller == s.version && arrival.Namespace == ns {
+			// Other keys may be in use here, but the release that was rolled back means its own.
+			if _, twin, _ := c.pair(i, arrival); !ns.Covers(twin.Namespace) {
+				stay = nil
+			}
+		}
+		if len(stay) == 0 && len(tenants) > 0 {
+			step, last = i, tenants[len(tenants)-1]
+		}
+		tenants = stay
+	}
+	return tenants, step, last
+}
+
+// arrivals returns the most general live names that step i brings into a namespace,
+// given the most general that fits its pattern. If that is the new form of a retired
+// name, they are the new forms of whatever is still in use where it comes from.
+func (c census) arrivals(i int, ns memory.Namespace, general memory.Name) (names []memory.Name) {
+	at := arrivalAt{i, ns, general}
+	if names, known := c.brought[at]; known {
+		return names
+	}
+	defer func() { c.brought[at] = names }()
+	_, source, _ := c.pair(i, general)
+	if c.live(source, i) {
+		return []memory.Name{general}
+	}
+	before := c
+	before.steps = c.steps[:i]
+	around := memory.Name{Owner: source.Owner, Namespace: knownPart(source.Namespace), Key: anyText}
+	for _, from := range []memory.Name{source, around} {
+		tenants, _, _ := before.tenants(from, noRelease)
+		for _, n := range tenants {
+			if side, twin, ok := c.pair(i, n); side == Old && ok && ns.Covers(twin.Namespace) && !slices.Contains(names, twin) {
+				names = append(names, twin)
+			}
+		}
+	}
+	return names
+}
+
+// knownPart cuts a namespace off at the first label that stands for any text.
+func knownPart(ns memory.Namespace) memory.Namespace {
+	labels := ns.Labels()
+	if i := slices.IndexFunc(labels, func(label string) bool { return strings.Contains(label, anyText) }); i >= 0 {
+		labels = labels[:i]
+	}
+	return memory.NewNamespace(labels...)
+}
