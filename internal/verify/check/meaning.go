@@ -77,6 +77,7 @@ func (o *owner) withdrawn(ns memory.Namespace, e era, version memory.Version) er
 		twin, side := o.twin(memory.Name{Namespace: ns, Key: m.to.probe().Key}, e)
 		switch {
 		case side != newSide || twin.Namespace == ns:
+		case !o.isLive(ns, e.before()+1): // it brought only the new forms of retired names
 		case e.isOpen() || m.outcome == wire.Committed:
 			return 0
 		case m.Version == version && !ns.Covers(twin.Namespace):

@@ -70,3 +70,25 @@ func TestErasesByRetiredNames(t *testing.T) {
 	expect(t, check.History{Steps: claimed, Calls: []check.Call{put, eraseInBatch(5500 * ms), get}}, "", "")
 	expect(t, check.History{Steps: claimed, Calls: []check.Call{put, eraseInBatch(4600 * ms), get}}, check.Gone, "erased")
 }
+
+func TestARollbackThatBroughtNoLiveNameLeavesANamespaceItsRecords(t *testing.T) {
+	steps := script(slices.Concat(
+		release("below", pattern("{id}", "a"), pattern("{id}", "a", "b"), wire.RolledBack),
+		release("away", pattern("{id}", "a"), pattern("{id}", "c"), wire.Committed),
+		release("back", pattern("{id}", "c"), pattern("{id}", "a"), wire.RolledBack),
+	)...)
+	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
+	erase := callOn(wire.EraseNamespace, 9000*ms, 9001*ms, check.Result{Epoch: 1}, "a", "b")
+	erase.Ops[0].Key, erase.Version = "", 9
+	row := check.RowOf(memory.Name{Owner: "o", Namespace: memory.NewNamespace("c"), Key: "k"}, []byte("1"), 1, memory.Time(check.Never))
+	reading := func(rows ...check.Row) *check.Report {
+		get := callOn(wire.Get, 9100*ms, 9101*ms, check.Result{Epoch: 1, Rows: rows}, "c")
+		return check.Judge(&check.History{Steps: steps, Calls: []check.Call{put, erase, get}}, check.Options{StoreFloor: memory.StrictVersion})
+	}
+	if err := reading().Wrong(); err != nil {
+		t.Errorf("a false alarm: %v", err)
+	}
+	if reading(row).Broken[check.Gone] == 0 {
+		t.Error("a record may outlive the erase of its retired namespace")
+	}
+}
