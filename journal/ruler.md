@@ -74,6 +74,90 @@ At these rates a client may not reach its first collection in a run, so it pays 
 **Missing:** `cold`, `batch`, and a run ten times as long on a quiet machine. On a busy one, eleven measurements of 15 s in a row in `concurrent` showed no drift in
 Lethe (445, 473, 511, 477, 457, 510, 418, 432, 478, 536, 433 turns per CPU-second). Valkey gave 696, 675, 664, 616, 583, 602, 649, 628, 661, 635 and 622, five of them with read p99 over 10 ms.
 
+## After the new path of a call
+
+Commits `44a5fb1` and `cf00df9` took turns three times on a quiet machine, each with its own `compare`, as [Performance](../docs/performance.md#figures) describes.
+Each system's runs are in order. † marks a read p99 over 10 ms. With that run as zero, Valkey's median in `concurrent` would be 591, and Lethe's ratio 0.88 instead of 0.70.
+
+| Median | `44a5fb1` | `cf00df9` | Ratio | Outside the old runs' range? |
+|---|---|---|---|---|
+| `fleet`, turns per CPU-s | 306 | 336 | 1.10 | No |
+| `concurrent` | 488 | 518 | 1.06 | No |
+| `single` | 481 | 579 | 1.20 | Yes |
+| `light` | 302 | 327 | 1.08 | Yes, but 3% of it is the kernel worker that is not counted |
+| `batch` | 482 | 554 | 1.15 | Yes |
+| Highest turns/s within 10 ms | 10,619 (9,185; 11,304; 10,619) | 11,106 | 1.05 | No |
+| Puts only, per CPU-s | 4,934 (4,934; 4,402; 5,407) | 4,410 | **0.89** | No, but lower in each of the three pairs |
+| Puts only, a second | 33,557 (33,557; 29,754; 37,463) | 30,415 | **0.91** | No, but lower in each of the three pairs |
+
+The same old commit scored 11 to 24% more here than at the start, so figures from different sittings must not be compared. The gain is nearly all the servers'.
+The median turn got slower in `batch` (2.84 to 3.48 ms) and `concurrent` (2.57 to 2.78 ms).
+
+| Shape | System | Turns per CPU-s | Clients, µs a turn | Servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms | Turn p50, p99, ms |
+|---|---|---|---|---|---|---|---|
+| `fleet` | Lethe | 328 | 1,108 | 1,939 | 0.25, 1.18 | 1.27, 8.61 | 4.06, 13.01 |
+| `fleet` | Lethe | 336 | 1,090 | 1,883 | 0.24, 1.20 | 1.43, 7.98 | 4.28, 11.78 |
+| `fleet` | Lethe | 396 | 995 | 1,529 | 0.22, 0.99 | 1.11, 7.66 | 3.56, 11.11 |
+| `fleet` | Lethe with TLS | 344 | 1,120 | 1,789 | 0.27, 1.29 | 2.31, 8.79 | 5.31, 13.66 |
+| `fleet` | Lethe with TLS | 341 | 1,171 | 1,758 | 0.28, 1.18 | 1.52, 8.10 | 4.66, 11.87 |
+| `fleet` | Lethe with TLS | 348 | 1,105 | 1,766 | 0.26, 1.15 | 1.78, 8.46 | 4.75, 12.76 |
+| `fleet` | Valkey | 415 | 1,727 | 682 | 0.23, 2.25 | 7.17, 19.04 | 10.46, 53.05 |
+| `fleet` | Valkey | 437 | 1,631 | 657 | 0.22, 1.78 | 7.11, 13.86 | 10.12, 46.40 |
+| `fleet` | Valkey | 429 | 1,652 | 682 | 0.22, 1.84 | 7.14, 12.81 | 10.23, 16.23 |
+| `fleet` | PostgreSQL | 297 | 1,705 | 1,666 | 0.27, 0.76 | 3.41, 17.74 | 6.05, 20.77 |
+| `fleet` | PostgreSQL | 311 | 1,634 | 1,584 | 0.26, 0.72 | 3.26, 6.62 | 5.80, 10.20 |
+| `fleet` | PostgreSQL | 313 | 1,648 | 1,546 | 0.26, 0.73 | 3.48, 94.97 | 6.03, 97.41 |
+| `fleet` | Lethe at `44a5fb1` | 264 | 1,415 | 2,377 | 0.31, 1.46 | 1.46, 9.61 | 4.96, 17.10 |
+| `fleet` | Lethe at `44a5fb1` | 306 | 1,115 | 2,152 | 0.26, 1.37 | 1.52, 12.26 | 4.51, 16.61 |
+| `fleet` | Lethe at `44a5fb1` | 346 | 1,011 | 1,882 | 0.22, 1.12 | 1.54, 7.79 | 4.17, 11.60 |
+| `concurrent` | Lethe | 583 | 592 | 1,124 | 0.70, 2.46 | 1.83, 8.93 | 2.78, 10.16 |
+| `concurrent` | Lethe | 518 | 592 | 1,337 | 0.69, 2.73 | 1.87, 9.43 | 2.81, 10.77 |
+| `concurrent` | Lethe | 513 | 613 | 1,336 | 0.72, 2.45 | 1.59, 8.46 | 2.56, 9.64 |
+| `concurrent` | Valkey | 591 | 1,173 | 520 | 1.01, 4.02 | 8.55, 16.34 | 10.07, 18.46 |
+| `concurrent` | Valkey | 765† | 877 | 431 | 0.66, 31.98 | 8.81, 61.50 | 10.17, 78.97 |
+| `concurrent` | Valkey | 745 | 893 | 449 | 0.62, 5.68 | 8.49, 18.13 | 9.59, 19.79 |
+| `concurrent` | Valkey, three primaries | 557 | 1,028 | 766 | 0.68, 9.85 | 9.07, 26.85 | 10.46, 30.94 |
+| `concurrent` | Valkey, three primaries | 585† | 986 | 723 | 0.65, 11.18 | 8.93, 27.84 | 10.21, 33.34 |
+| `concurrent` | Valkey, three primaries | 582 | 987 | 732 | 0.66, 9.97 | 8.91, 30.43 | 10.21, 39.26 |
+| `concurrent` | PostgreSQL | 352 | 1,327 | 1,513 | 0.99, 2.56 | 3.30, 18.77 | 4.83, 21.30 |
+| `concurrent` | PostgreSQL | 327 | 1,431 | 1,631 | 1.09, 2.91 | 3.58, 102.00 | 5.24, 104.00 |
+| `concurrent` | PostgreSQL | 347 | 1,349 | 1,530 | 1.00, 2.60 | 3.23, 7.91 | 4.79, 9.70 |
+| `concurrent` | Lethe at `44a5fb1` | 444 | 819 | 1,431 | 0.95, 3.82 | 2.60, 13.92 | 3.84, 16.22 |
+| `concurrent` | Lethe at `44a5fb1` | 488 | 606 | 1,441 | 0.70, 2.22 | 1.32, 7.90 | 2.23, 9.02 |
+| `concurrent` | Lethe at `44a5fb1` | 526 | 575 | 1,326 | 0.66, 2.21 | 1.66, 17.97 | 2.57, 18.83 |
+| `single` | Lethe | 579 | 612 | 1,115 | 0.61, 2.25 | 1.42, 8.05 | 2.26, 9.03 |
+| `single` | Lethe | 547 | 623 | 1,204 | 0.64, 2.55 | 1.84, 9.75 | 2.75, 11.10 |
+| `single` | Lethe | 639 | 543 | 1,021 | 0.54, 1.90 | 1.41, 7.15 | 2.22, 8.33 |
+| `single` | Valkey | 1,139 | 567 | 311 | 0.47, 1.74 | 6.69, 11.03 | 7.19, 11.70 |
+| `single` | Valkey | 1,135 | 585 | 296 | 0.47, 1.65 | 6.44, 10.92 | 6.96, 11.71 |
+| `single` | Valkey | 1,217 | 538 | 283 | 0.44, 1.76 | 6.56, 10.94 | 7.06, 11.65 |
+| `single` | PostgreSQL | 386 | 1,073 | 1,521 | 0.49, 1.10 | 3.28, 5.13 | 3.94, 6.33 |
+| `single` | PostgreSQL | 391 | 1,087 | 1,468 | 0.49, 1.05 | 3.34, 61.50 | 4.01, 62.02 |
+| `single` | PostgreSQL | 405 | 1,054 | 1,413 | 0.47, 0.98 | 3.14, 5.04 | 3.78, 5.97 |
+| `single` | Lethe at `44a5fb1` | 459 | 631 | 1,548 | 0.65, 3.06 | 2.11, 10.38 | 3.02, 12.27 |
+| `single` | Lethe at `44a5fb1` | 481 | 663 | 1,415 | 0.66, 2.42 | 1.71, 9.13 | 2.60, 10.19 |
+| `single` | Lethe at `44a5fb1` | 489 | 564 | 1,481 | 0.56, 2.36 | 1.21, 8.44 | 1.93, 9.32 |
+| `light` | Lethe | 327 | 1,070 | 1,988 | 0.20, 0.84 | 0.95, 3.15 | 3.10, 6.53 |
+| `light` | Lethe | 307 | 1,145 | 2,108 | 0.21, 0.90 | 1.04, 4.00 | 3.36, 7.45 |
+| `light` | Lethe | 343 | 1,039 | 1,877 | 0.19, 0.83 | 0.93, 3.58 | 2.98, 7.72 |
+| `light` | Valkey | 342 | 1,835 | 1,091 | 0.20, 1.62 | 7.13, 17.61 | 9.72, 21.25 |
+| `light` | Valkey | 335 | 1,889 | 1,095 | 0.21, 1.52 | 7.06, 16.50 | 9.69, 20.29 |
+| `light` | Valkey | 357 | 1,758 | 1,047 | 0.19, 1.27 | 6.89, 15.13 | 9.20, 18.13 |
+| `light` | Lethe at `44a5fb1` | 304 | 1,040 | 2,251 | 0.19, 0.81 | 1.00, 12.52 | 3.11, 15.74 |
+| `light` | Lethe at `44a5fb1` | 276 | 1,141 | 2,485 | 0.21, 0.96 | 1.14, 4.13 | 3.48, 8.24 |
+| `light` | Lethe at `44a5fb1` | 302 | 1,064 | 2,242 | 0.20, 0.84 | 1.14, 14.15 | 3.43, 16.20 |
+| `batch` | Lethe | 519 | 612 | 1,313 | 0.68, 3.31 | 2.66, 10.72 | 3.48, 12.26 |
+| `batch` | Lethe | 574 | 634 | 1,107 | 0.72, 3.08 | 3.77, 11.41 | 4.60, 12.65 |
+| `batch` | Lethe | 554 | 558 | 1,247 | 0.60, 2.75 | 2.00, 12.10 | 2.77, 13.02 |
+| `batch` | Valkey | 687 | 983 | 473 | 0.55, 2.79 | 8.48, 15.57 | 9.25, 16.53 |
+| `batch` | Valkey | 702 | 965 | 460 | 0.55, 6.50 | 8.58, 17.41 | 9.44, 24.34 |
+| `batch` | Valkey | 684 | 984 | 479 | 0.56, 3.11 | 8.51, 16.09 | 9.33, 17.97 |
+| `batch` | Lethe at `44a5fb1` | 423 | 709 | 1,654 | 0.79, 3.06 | 1.93, 8.78 | 2.98, 10.38 |
+| `batch` | Lethe at `44a5fb1` | 482 | 559 | 1,518 | 0.61, 2.62 | 2.03, 11.01 | 2.84, 11.94 |
+| `batch` | Lethe at `44a5fb1` | 512 | 504 | 1,448 | 0.54, 1.91 | 1.15, 6.47 | 1.76, 7.20 |
+
+**Missing:** `cold`, PostgreSQL in `light` and `batch`, three primaries outside `concurrent`, and the baseline `4b87c0c`.
+
 ## The first ruler: giving the peers their best
 
 **Problem.** A ratio is only as honest as the peer's set-up, and the first ones were poor. Figures are turns per
