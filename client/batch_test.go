@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -39,12 +40,20 @@ func TestBatchesThatReadAndWrite(t *testing.T) {
 			}
 			must(u.Batch(u.ctx, u.owner, puts))(t)
 		}
+		scan := client.ListRequest{Filter: json.RawMessage(`{"n":-1}`), Limit: 1}
+		ops := append(
+			[]client.Operation{u.getRequest("job"), u.getRequest("state"), client.EraseKeyRequest{Key: "job"}, u.putRequest("state", "3")},
+			slices.Repeat([]client.Operation{scan}, 996)...)
 		u.put("job", "1")
 		u.put("state", "2")
-		scan := client.ListRequest{Filter: json.RawMessage(`{"n":-1}`), Limit: 1}
-		results := must(u.Batch(u.ctx, u.owner, append(
-			[]client.Operation{u.getRequest("job"), u.getRequest("state"), client.EraseKeyRequest{Key: "job"}, u.putRequest("state", "3")},
-			slices.Repeat([]client.Operation{scan}, 996)...)))(t).Results
+		reply, err := u.Batch(u.ctx, u.owner, ops)
+		if errors.Is(err, client.ErrOutcomeUnknown) {
+			// A new cluster spreads its leaders, and a handover costs a batch its reads. A lapse would recur.
+			u.put("job", "1")
+			u.put("state", "2")
+			reply, err = u.Batch(u.ctx, u.owner, ops)
+		}
+		results := must(reply, err)(t).Results
 		for _, result := range results {
 			must(0, result.Err)(t)
 		}

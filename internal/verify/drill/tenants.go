@@ -146,17 +146,24 @@ func (t *tenants) tryErase(ctx context.Context, prefix, name string, user int) e
 			return err
 		}
 	}
-	var err error
-	switch (user + t.stages) % 3 {
-	case 0:
-		_, err = key.EraseOwner(ctx, owner)
-	case 1:
-		_, err = key.EraseNamespace(ctx, owner, notes)
-	default:
-		_, err = key.EraseKey(ctx, client.EraseKeyRequest{Owner: owner, Namespace: notes, Key: "k"})
+	erase := func() (err error) {
+		switch (user + t.stages) % 3 {
+		case 0:
+			_, err = key.EraseOwner(ctx, owner)
+		case 1:
+			_, err = key.EraseNamespace(ctx, owner, notes)
+		default:
+			_, err = key.EraseKey(ctx, client.EraseKeyRequest{Owner: owner, Namespace: notes, Key: "k"})
+		}
+		return err
 	}
 	mayUse := func(name string) bool { return strings.HasPrefix(name, prefix) }
 	allowed := mayUse(name) && slices.ContainsFunc(t.live, mayUse)
+	err := erase()
+	if !allowed && errors.Is(err, memory.OutcomeUnknown) {
+		// A refusal cannot speak for an attempt that went to the killed node. The reads below do.
+		err = erase()
+	}
 	switch {
 	case allowed && err == nil:
 		t.reached.Add(1)
