@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -32,7 +31,8 @@ func TestBatchesThatReadAndWrite(t *testing.T) {
 
 	// These scans outlast any validity, and the client's patience with one attempt.
 	t.Run("slow reads", func(t *testing.T) {
-		u := newUser(t, cluster, client.Options{})
+		// One node, since a new cluster spreads its leaders, and a handover costs a batch its reads.
+		u := newUser(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{})
 		for batch := range 10 {
 			var puts []client.Operation
 			for i := range 1000 {
@@ -40,20 +40,12 @@ func TestBatchesThatReadAndWrite(t *testing.T) {
 			}
 			must(u.Batch(u.ctx, u.owner, puts))(t)
 		}
-		scan := client.ListRequest{Filter: json.RawMessage(`{"n":-1}`), Limit: 1}
-		ops := append(
-			[]client.Operation{u.getRequest("job"), u.getRequest("state"), client.EraseKeyRequest{Key: "job"}, u.putRequest("state", "3")},
-			slices.Repeat([]client.Operation{scan}, 996)...)
 		u.put("job", "1")
 		u.put("state", "2")
-		reply, err := u.Batch(u.ctx, u.owner, ops)
-		if errors.Is(err, client.ErrOutcomeUnknown) {
-			// A new cluster spreads its leaders, and a handover costs a batch its reads. A lapse would recur.
-			u.put("job", "1")
-			u.put("state", "2")
-			reply, err = u.Batch(u.ctx, u.owner, ops)
-		}
-		results := must(reply, err)(t).Results
+		scan := client.ListRequest{Filter: json.RawMessage(`{"n":-1}`), Limit: 1}
+		results := must(u.Batch(u.ctx, u.owner, append(
+			[]client.Operation{u.getRequest("job"), u.getRequest("state"), client.EraseKeyRequest{Key: "job"}, u.putRequest("state", "3")},
+			slices.Repeat([]client.Operation{scan}, 996)...)))(t).Results
 		for _, result := range results {
 			must(0, result.Err)(t)
 		}
