@@ -33,6 +33,9 @@ func (r *Replica) adopt(next wire.Roster) error {
 	}
 	if r.raft != nil {
 		r.reconfigure(next)
+	} else if j := r.rejoin; j != nil && slices.ContainsFunc(r.Peers(), func(id wire.NodeID) bool { return !next.Has(id) }) {
+		// The one that left may have led in the term of the answers so far. Newer ones have the term that removed it.
+		j.round, j.answers = j.round+1, nil
 	}
 	r.Roster, r.log.Header.Roster = next, next
 	r.env.RosterChanged()
