@@ -114,16 +114,16 @@ func (c *Client) formerTraces(ctx context.Context, known *wire.Map, owner string
 	if err != nil {
 		return sum, 0, err
 	}
-	roots := names.FormerRoots(owner)
-	for _, root := range roots {
-		op := operation{owner: owner, Op: wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: known.Placer().Owner(root)}}}
+	places := names.FormerPlaces(known.Placer(), owner)
+	for _, place := range places {
+		op := operation{owner: owner, Op: wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: place}}}
 		traces, err := one(ctx, c, op, nil, answer.traces)
 		if err != nil {
 			return sum, 0, err
 		}
 		sum.Erased, sum.Imported, sum.Revision = max(sum.Erased, traces.Erased), max(sum.Imported, traces.Imported), max(sum.Revision, traces.Revision)
 	}
-	return sum, len(roots), nil
+	return sum, len(places), nil
 }
 
 func (a answer) traces() (traces wire.Traces, err error) {

@@ -51,6 +51,10 @@ func readJSON(r kv.Reader, key []byte, into any) error {
 	return nil
 }
 
+func (n *Node) loadJSON(key []byte, into any) error {
+	return n.read(func(r kv.Reader) error { return readJSON(r, key, into) })
+}
+
 func (n *Node) save(key []byte, value []byte) error {
 	b := n.store.Batch()
 	b.Set(key, value)

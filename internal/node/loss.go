@@ -3,7 +3,6 @@ package node
 import (
 	"slices"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
@@ -18,7 +17,7 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply) error {
 		return nil
 	}
 	var vote wire.LossVote
-	if err := n.read(func(r kv.Reader) error { return readJSON(r, layout.NodeLossVote.Key(), &vote) }); err != nil {
+	if err := n.loadJSON(layout.NodeLossVote.Key(), &vote); err != nil {
 		return err
 	}
 	if id := call.DeclareLost; id != 0 {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -98,7 +97,7 @@ func (n *Node) allShards(holds func(*shardGroup) bool) bool {
 // resumePurges keeps to the schedule across restarts. An empty store starts one.
 func (n *Node) resumePurges(present memory.Time) error {
 	last := present
-	if err := n.read(func(r kv.Reader) error { return readJSON(r, layout.NodeLastPurge.Key(), &last) }); err != nil {
+	if err := n.loadJSON(layout.NodeLastPurge.Key(), &last); err != nil {
 		return err
 	}
 	return n.schedulePass(min(last, present))

@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -49,7 +48,7 @@ func (n *Node) Vitals(done func(*Vitals)) {
 	n.post(func(now time.Duration) {
 		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
 		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
-		n.stop(n.read(func(r kv.Reader) error { return readJSON(r, layout.NodeLastPurge.Key(), &v.LastPurge) }))
+		n.stop(n.loadJSON(layout.NodeLastPurge.Key(), &v.LastPurge))
 		for _, g := range n.groups {
 			v.add(g, now)
 		}

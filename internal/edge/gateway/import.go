@@ -88,9 +88,5 @@ func forExport(f *client.ForExport) *api.ForExport {
 	if f == nil {
 		return nil
 	}
-	converted := &api.ForExport{ExpiresAt: expiresAt(&f.Own), RenewalSeconds: f.Renewal.Seconds(), ReadAt: f.ReadAt}
-	if !f.RenewedAt.IsZero() {
-		converted.RenewedAt = &f.RenewedAt
-	}
-	return converted
+	return &api.ForExport{ExpiresAt: expiresAt(&f.Own), RenewalSeconds: f.Renewal.Seconds(), RenewedAt: timeOrNull(f.RenewedAt), ReadAt: f.ReadAt}
 }

@@ -56,12 +56,9 @@ func (j *dataJob) followRename(c *Call, routes *routes, place memory.Hash) *grou
 	return c.job.route(c)
 }
 
-func (j *dataJob) formerPlaces(routes *routes) (places []memory.Hash) {
+func (j *dataJob) formerPlaces(routes *routes) []memory.Hash {
 	j.renames = len(routes.OwnerRenames)
-	for _, root := range routes.history.FormerRoots(j.Owner) {
-		places = append(places, routes.Placer().Owner(root))
-	}
-	return places
+	return routes.history.FormerPlaces(routes.Placer(), j.Owner)
 }
 
 func (q *inquiry) route(c *Call) *group {

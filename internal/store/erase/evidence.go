@@ -66,8 +66,8 @@ func (s *State) Since(r kv.Reader, place memory.Hash, migration uint64) (d Dossi
 	}
 	d.place, d.latest = place, map[memory.Hash]uint64{}
 	for epoch := s.Epoch; epoch > s.MigrationEpoch; epoch-- {
-		var e Evidence
-		if codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
+		e, ok := evidenceOf(r, place, epoch)
+		if !ok {
 			d.Missing = epoch
 			continue
 		}
@@ -103,4 +103,10 @@ func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint6
 		}
 	}
 	return erased(memory.Namespace{}, "")
+}
+
+// evidenceOf returns that of the erase which made an epoch, unless it is missing or cannot be read.
+func evidenceOf(r kv.Reader, place memory.Hash, epoch uint64) (e Evidence, ok bool) {
+	err := codec.Decode(r.Get(layout.Evidence(place, epoch)), &e)
+	return e, err == nil
 }

@@ -3,7 +3,6 @@ package erase
 import (
 	"encoding/binary"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -26,8 +25,8 @@ func (x Index) CatchUp(epoch, most uint64, now memory.Time) (left uint64) {
 	}
 	whole := Scope(x.Hasher, x.Place, memory.Namespace{}, "")
 	for last := min(epoch, done+most); done < last; done++ {
-		var e Evidence
-		if codec.Decode(x.Batch.Get(layout.Evidence(x.Place, done+1)), &e) != nil {
+		e, ok := evidenceOf(x.Batch, x.Place, done+1)
+		if !ok {
 			e = Evidence{Time: now, Scope: whole}
 		}
 		if e.Scope != whole || e.Time > x.Last(whole) {
@@ -47,9 +46,11 @@ func (x Index) Last(scope memory.Hash) memory.Time {
 // TimeOf returns when an owner was raised to an epoch, or zero for epoch 0. If
 // the evidence cannot be read, it may have been just now.
 func TimeOf(r kv.Reader, place memory.Hash, epoch uint64, now memory.Time) memory.Time {
-	var e Evidence
-	if epoch > 0 && codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
-		return now
+	if epoch == 0 {
+		return 0
 	}
-	return e.Time
+	if e, ok := evidenceOf(r, place, epoch); ok {
+		return e.Time
+	}
+	return now
 }

@@ -1,9 +1,7 @@
 package erase
 
 import (
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
@@ -12,8 +10,8 @@ import (
 func (s *State) Recent(r kv.Reader, place memory.Hash, after uint64, from memory.Time) Dossier {
 	d := Dossier{place: place, latest: map[memory.Hash]uint64{}}
 	for epoch := s.Epoch; epoch > after; epoch-- {
-		var e Evidence
-		if codec.Decode(r.Get(layout.Evidence(place, epoch)), &e) != nil {
+		e, ok := evidenceOf(r, place, epoch)
+		if !ok {
 			d.Missing = epoch
 			continue
 		}

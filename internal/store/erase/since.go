@@ -1,7 +1,6 @@
 package erase
 
 import (
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -10,8 +9,11 @@ import (
 // ErasedBetween reports whether the first erase after an epoch came before a time,
 // or has no evidence to tell.
 func (s *State) ErasedBetween(r kv.Reader, place memory.Hash, epoch uint64, before memory.Time) bool {
-	var first Evidence
-	return s.Epoch > epoch && (codec.Decode(r.Get(layout.Evidence(place, epoch+1)), &first) != nil || first.Time < before)
+	if s.Epoch <= epoch {
+		return false
+	}
+	first, ok := evidenceOf(r, place, epoch+1)
+	return !ok || first.Time < before
 }
 
 // CascadeSince reports whether an erase after an epoch has taken a derived record

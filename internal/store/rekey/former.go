@@ -29,3 +29,11 @@ func (h *History) FormerRoots(owner string) (roots []string) {
 	current := h.Root(owner)
 	return slices.DeleteFunc(roots, func(root string) bool { return root == current })
 }
+
+// FormerPlaces returns the places of the FormerRoots.
+func (h *History) FormerPlaces(placer memory.Hasher, owner string) (places []memory.Hash) {
+	for _, root := range h.FormerRoots(owner) {
+		places = append(places, placer.Owner(root))
+	}
+	return places
+}

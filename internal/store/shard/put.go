@@ -53,7 +53,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			}
 			w.noteDeadline(live, record.ExpiresAt)
 			w.noteLineage(live, lineage)
-			if o.Delete(row, barrier.Replaced); w.StoreFence() >= memory.StrictVersion {
+			if o.Delete(row, barrier.Replaced); w.strict() {
 				replaced = row
 			}
 		}

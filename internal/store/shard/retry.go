@@ -103,11 +103,8 @@ func (r *reading) reportRemembered(op *wire.Op, result *wire.Result) {
 }
 
 // formerPlaces are where an owner's name led before migrations.
-func (s *State) formerPlaces(owner string) (places []memory.Hash) {
-	for _, root := range s.names().FormerRoots(owner) {
-		places = append(places, s.rules.Hasher.Owner(root))
-	}
-	return places
+func (s *State) formerPlaces(owner string) []memory.Hash {
+	return s.names().FormerPlaces(s.rules.Hasher, owner)
 }
 
 // checkFormerPlaces refuses a request that is remembered where the owner's name led

@@ -57,7 +57,7 @@ func (r *reading) retiredScope(op *wire.Op) *memory.Error {
 	switch {
 	case op.Only != nil:
 		return nil
-	case later && r.StoreFence() < memory.StrictVersion && r.req.Writes():
+	case later && !r.strict() && r.req.Writes():
 		return nil // as replicas of store version 2 apply such a batch
 	case later && op.Kind == wire.ListNamespaces:
 		scope = op.Prefix

@@ -74,7 +74,7 @@ func parseWalk(cursor []byte) (w walk, _ *memory.Error) {
 func (s *selection) beginPage() (err *memory.Error) {
 	w, last := &s.walk, max(s.owner.LastRevision(), s.rules.RevisionBase)
 	if len(s.op.Cursor) == 0 {
-		*w = walk{top: last, next: barrier.Newest, plain: s.StoreFence() < memory.StrictVersion}
+		*w = walk{top: last, next: barrier.Newest, plain: !s.strict()}
 	} else if *w, err = parseWalk(s.op.Cursor); err != nil || w.plain {
 		return err
 	} else if w.next == barrier.Newest {

@@ -17,7 +17,8 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err := codec.Decode(body, req); err != nil {
 		return Outcome{}, fmt.Errorf("its request: %w", err)
 	}
-	if needs := req.Needs(); needs > st.binary {
+	needs := req.Needs()
+	if needs > st.binary {
 		return Outcome{}, fmt.Errorf("its request is of version %d, and was logged before that fence", needs)
 	}
 	place, refusal := st.admit(req)
@@ -33,7 +34,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if outcome, err := st.checkFormerPlaces(req); err != nil || outcome.Response != nil {
 		return outcome, err
 	}
-	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(req.Needs())); refusal != nil {
+	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(needs)); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
 
