@@ -68,9 +68,6 @@ func (t *trial) setUp(ctx context.Context, seed uint64) error {
 		return err
 	}
 	t.loadRate, to.Processes = float64(t.bench.Loaded())/time.Since(began).Seconds(), t.shape.processes
-	if err := t.hire(to); err != nil {
-		return err
-	}
 	if t.bench.Loaded() > 0 {
 		if err := t.loadPast(ctx); err != nil {
 			return err
@@ -83,6 +80,9 @@ func (t *trial) setUp(ctx context.Context, seed uint64) error {
 		}
 	}
 	if err := t.servers.limitMemory(ctx); err != nil {
+		return err
+	}
+	if err := t.hire(to); err != nil { // last, since an idle process gives its heap back
 		return err
 	}
 	_, err = t.measure(ctx, steady)

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 	"runtime/pprof"
 	"syscall"
 	"time"
@@ -23,13 +24,14 @@ type assignment struct {
 	System string
 	target
 	Profile string
+	Phase   float64 // how far its heap is to be between two collections, from 0 to 1
 }
 
 // hire starts the shape's processes. Every system's get the same cores and settings.
 func (t *trial) hire(to target) error {
 	self, err := os.Executable()
 	for i := 0; i < t.shape.processes && err == nil; i++ {
-		a := assignment{System: t.system.kind, target: to}
+		a := assignment{System: t.system.kind, target: to, Phase: (float64(i) + 0.5) / float64(t.shape.processes)}
 		if i == 0 && t.Profiles != "" {
 			a.Profile = t.profilePath("client")
 		}
@@ -91,18 +93,58 @@ func work(text string) error {
 	ctx := context.Background()
 	dial := func(data bench.Data) (bench.Store, error) {
 		a.data = data
+		defer ageHeap(a.Phase)
 		return systems[a.System].dial(ctx, a.target, new(servers))
 	}
 	return bench.Work(ctx, dial, sleep, os.Stdin, os.Stdout)
 }
 
-// newExactSleep returns a sleep on a timer of the kernel's, for one goroutine.
+// garbage makes an allocation escape.
+var garbage []byte
+
+// ageHeap gives the process the heap of one that has run for long, in which no page
+// is new. Workers stop at different points on the way to their next collection, so
+// that a measurement has its share of collections however short it is.
+func ageHeap(phase float64) {
+	litter := func() {
+		garbage = make([]byte, 32<<10)
+		for page := 0; page < len(garbage); page += os.Getpagesize() {
+			garbage[page] = 1
+		}
+	}
+	// The collections are not forced, or the runtime would give back the pages.
+	sample := []metrics.Sample{{Name: "/gc/cycles/total:gc-cycles"}}
+	collections := func() uint64 {
+		metrics.Read(sample)
+		return sample[0].Value.Uint64()
+	}
+	var pieces float64 // between two collections
+	for range 3 {
+		pieces = 0
+		for before := collections(); collections() == before; pieces++ {
+			litter()
+		}
+	}
+	for range int(phase * pieces) {
+		litter()
+	}
+}
+
+// newExactSleep returns a sleep on a timer of the kernel's, for one goroutine. It
+// makes one system call, of a kind that wakes none of the runtime's other threads.
 func newExactSleep() (func(time.Duration), error) {
 	fd, err := unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_NONBLOCK)
-	timer, expirations := os.NewFile(uintptr(fd), "timer"), make([]byte, 8)
+	if err != nil {
+		return nil, err
+	}
+	timer, err := os.NewFile(uintptr(fd), "timer").SyscallConn()
+	var due time.Time
+	over := func(fd uintptr) bool { // setting the timer also clears it, so it need not be read
+		left := time.Until(due)
+		return left <= 0 || unix.TimerfdSettime(int(fd), 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(left))}, nil) != nil
+	}
 	return func(d time.Duration) {
-		if unix.TimerfdSettime(fd, 0, &unix.ItimerSpec{Value: unix.NsecToTimespec(int64(d))}, nil) == nil {
-			_, _ = timer.Read(expirations) // only its return matters
-		}
+		due = time.Now().Add(d)
+		_ = timer.Read(over) // only its return matters
 	}, err
 }

@@ -22,6 +22,7 @@ type Bench struct {
 	judge    *judge
 	driver   *driver // makes the turns unless there are workers
 	workers  []*worker
+	unread   []bulletin // of theirs
 	progress io.Writer
 	faults   faults
 	loaded   atomic.Int64
@@ -45,12 +46,19 @@ func New(ctx context.Context, store Store, cfg Config, progress io.Writer) (*Ben
 	b := &Bench{Config: cfg, store: store, data: newData(cfg.Data, time.Now()), progress: progress}
 	b.judge = newJudge(b.data, &b.faults, cfg.CallersRank)
 	b.driver = &driver{data: b.data, store: store, sleep: time.Sleep, observe: b.judge.observe, faults: &b.faults}
-	if _, empty := store.(*null); empty {
-		b.judge = nil
-	} else if err := b.eachOwner(ctx, "loading", b.loadOwner); err != nil {
+	if b.unjudged() {
+		return b, nil
+	}
+	if err := b.eachOwner(ctx, "loading", b.loadOwner); err != nil {
 		return nil, fmt.Errorf("loading: %w", err)
 	}
 	return b, nil
+}
+
+// unjudged reports whether the store makes up its answers.
+func (b *Bench) unjudged() bool {
+	_, null := b.store.(*null)
+	return null
 }
 
 // Measure warms up and measures. Its report has the faults since the last one.
@@ -61,12 +69,15 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 	if _, err := b.stretch(ctx, "warming up", b.Warmup); err != nil {
 		return nil, err
 	}
+	b.judgeWorkers()
 	before, wrongBefore := b.store.CPUSeconds(ctx), b.faults.wrongSoFar()
 	measured, err := b.stretch(ctx, "measuring", b.Duration)
 	if err != nil {
 		return nil, err
 	}
-	cpu, wrong := cpuBetween(before, b.store.CPUSeconds(ctx), measured.CPUSeconds), b.faults.wrongSoFar()-wrongBefore
+	cpu := cpuBetween(before, b.store.CPUSeconds(ctx), measured.CPUSeconds)
+	b.judgeWorkers()
+	wrong := b.faults.wrongSoFar() - wrongBefore
 	rollback, err := b.rekey(ctx)
 	if err != nil {
 		return nil, err
@@ -100,6 +111,7 @@ func (b *Bench) stretch(ctx context.Context, title string, length time.Duration)
 	if len(b.workers) > 0 {
 		return b.measureWorkers(load)
 	}
+	b.driver.older = b.judge.older(0, 1)
 	return b.driver.measure(ctx, load), ctx.Err()
 }
 

@@ -114,7 +114,7 @@ func (d *data) record(c collection, id ledger.ID) Record {
 	if id >= firstPutID {
 		deadline = d.putAt(id) + d.Lifetime
 	}
-	return Record{Name: d.name(c, id), Value: d.values.Of(int(c), id), ExpiresAt: memory.TimeOf(d.origin.Add(deadline))}
+	return Record{Name: d.name(c, id), Value: d.value(c, id), ExpiresAt: memory.TimeOf(d.origin.Add(deadline))}
 }
 
 // note makes records what a call has shown, and marks it if one is not as it was put.
@@ -125,7 +125,7 @@ func (d *data) note(call *ledger.Call, c collection, records []Record) {
 		r := &records[i]
 		id, err := strconv.ParseUint(r.Key, 10, 64)
 		named := err == nil && (r.Key[0] != '0' || r.Key == "0") && r.Owner == scope.Owner && slices.Equal(r.Namespace, scope.Namespace)
-		call.Garbled = call.Garbled || !named || r.Revision == 0 || !d.values.Is(r.Value, int(c), ledger.ID(id))
+		call.Garbled = call.Garbled || !named || r.Revision == 0 || !d.isValue(r.Value, c, ledger.ID(id))
 		call.Shown = append(call.Shown, ledger.Sighting{ID: ledger.ID(id), Revision: r.Revision})
 	}
 }

@@ -26,6 +26,7 @@ type driver struct {
 	phases int
 	lastID atomic.Uint64
 	newest []atomic.Uint64 // by owner: the latest of its turns' records that this process has met
+	older  [][]ledger.ID   // by owner: some of its turns' records that were alive as the phase began
 }
 
 // A phase is one stretch of turns.

@@ -17,6 +17,7 @@ type judge struct {
 type lockedLedger struct {
 	sync.Mutex
 	ledger.Ledger
+	puts []ledger.ID // of turns, roughly oldest first
 }
 
 func newJudge(d *data, f *faults, callersRank bool) *judge {
@@ -36,11 +37,32 @@ func (j *judge) with(c collection, use func(*ledger.Ledger)) {
 
 func (j *judge) observe(c collection, call *ledger.Call) {
 	j.with(c, func(l *ledger.Ledger) {
+		if call.Operation == ledger.Put && call.Code == "" && call.Shown[0].ID >= firstPutID {
+			j.ledgers[c].puts = append(j.ledgers[c].puts, call.Shown[0].ID)
+		}
 		if wrong := l.Judge(call); wrong != nil {
 			scope := j.data.scope(c)
 			j.faults.noteWrong(fmt.Sprintf("owner %s, namespace %v: %s", scope.Owner, scope.Namespace, wrong.What))
 		}
 	})
+}
+
+// older deals out each owner's live records of turns among some processes, and
+// returns one's share. It has at least one record of each owner that has any.
+func (j *judge) older(process, processes int) [][]ledger.ID {
+	shares, oldest := make([][]ledger.ID, j.data.Owners), j.data.putID(j.data.now()-j.data.Lifetime, 0)
+	for owner := range shares {
+		l := &j.ledgers[j.data.collection(owner, 0)]
+		l.Lock()
+		for len(l.puts) > 0 && l.puts[0] < oldest {
+			l.puts = l.puts[1:]
+		}
+		for i := process % max(len(l.puts), 1); i < len(l.puts); i += processes {
+			shares[owner] = append(shares[owner], l.puts[i])
+		}
+		l.Unlock()
+	}
+	return shares
 }
 
 // erasing sends the erase that begin has entered into a ledger.

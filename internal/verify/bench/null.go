@@ -1,7 +1,10 @@
 package bench
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
+	"hash/crc32"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,7 +16,9 @@ import (
 type null struct {
 	*data
 	namespaceAt map[string]int
-	buffers     sync.Map // by *Read, which the driver reuses
+	pages       sync.Map // of values, by *Read, which the driver reuses
+	template    []byte   // all values differ from it only in their checksums
+	textSum     uint32
 }
 
 // Null returns a store that keeps nothing and makes up its answers, so that a run
@@ -23,20 +28,26 @@ func Null(d Data) Store {
 	for i, label := range d.Lasting {
 		n.namespaceAt[label] = i + 1
 	}
+	n.template = n.value(0, 0)
+	text, _ := n.split(n.template)
+	n.textSum = crc32.Checksum(text, castagnoli)
 	return n
 }
 
 func (n *null) Read(_ context.Context, r *Read) error {
 	owner, err := strconv.Atoi(r.Owner[strings.LastIndexByte(r.Owner, '-')+1:])
-	buffer, known := n.buffers.Load(r)
+	page, known := n.pages.Load(r)
 	if !known {
-		buffer = make([]byte, max(r.Limit, 1)*n.ValueBytes)
-		n.buffers.Store(r, buffer)
+		page = bytes.Repeat(n.template, max(r.Limit, 1))
+		n.pages.Store(r, page)
 	}
-	c := n.collection(owner, n.namespaceAt[r.Namespace[0]])
+	c, name := n.collection(owner, n.namespaceAt[r.Namespace[0]]), r.Name
 	for i := range max(min(r.Limit, n.sizes[owner]), 1) {
-		value := n.values.Append(buffer.([]byte)[i*n.ValueBytes:][:0], int(c), ledger.ID(i))
-		r.Found = append(r.Found, Record{Name: n.name(c, ledger.ID(i)), Value: value, Revision: 1})
+		value := page.([]byte)[i*n.ValueBytes:][:n.ValueBytes]
+		_, checksum := n.split(value)
+		binary.LittleEndian.PutUint64(checksum, n.checksum(n.textSum, c, ledger.ID(i)))
+		name.Key = strconv.Itoa(i)
+		r.Found = append(r.Found, Record{Name: name, Value: value, Revision: 1})
 	}
 	return err
 }

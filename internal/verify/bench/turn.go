@@ -24,29 +24,34 @@ type read struct {
 	call ledger.Call
 }
 
-// drawTurn lists the owner's namespaces in rotation. One get in three asks for the
-// newest record that this process knows of, which a stale store would lack, and
-// the others for any that was loaded.
+// drawTurn lists the owner's namespaces in rotation.
 func (p *phase) drawTurn(random *rand.Rand) *turn {
 	t := p.turns.Get().(*turn)
 	t.owner = p.drawOwner(random)
 	for i := range t.reads {
 		r := &t.reads[i]
-		r.call, r.Limit = ledger.Call{Operation: ledger.Get, Shown: r.call.Shown[:0]}, 0
-		switch newest := p.newest[t.owner].Load(); {
-		case i < p.Lists:
+		if r.call, r.Limit = (ledger.Call{Operation: ledger.Get, Shown: r.call.Shown[:0]}), 0; i < p.Lists {
 			r.from, r.call.Operation, r.Limit = p.collection(t.owner, i%len(p.namespaces)), ledger.List, p.ListLimit
 			r.Name = p.scope(r.from)
-			continue
-		case newest != 0 && random.IntN(3) == 0:
-			r.from, r.call.ID = p.collection(t.owner, 0), ledger.ID(newest)
-		default:
-			r.from = p.collection(t.owner, p.lasting+random.IntN(len(p.namespaces)-p.lasting))
-			r.call.ID = ledger.ID(random.IntN(p.sizes[t.owner] + 1)) // or the one that the load erased
+		} else {
+			r.from, r.call.ID = p.drawRecord(random, t.owner)
+			r.Name = p.name(r.from, r.call.ID)
 		}
-		r.Name = p.name(r.from, r.call.ID)
 	}
 	return t
+}
+
+// drawRecord has three equal choices: the newest record that this process knows of,
+// which a stale store would lack, an older one that a turn put, and one that was loaded.
+func (p *phase) drawRecord(random *rand.Rand, owner int) (collection, ledger.ID) {
+	switch choice, newest := random.IntN(3), p.newest[owner].Load(); {
+	case choice == 0 && newest != 0:
+		return p.collection(owner, 0), ledger.ID(newest)
+	case choice == 1 && len(p.older[owner]) > 0:
+		return p.collection(owner, 0), p.older[owner][random.IntN(len(p.older[owner]))]
+	}
+	namespace := p.lasting + random.IntN(len(p.namespaces)-p.lasting)
+	return p.collection(owner, namespace), ledger.ID(random.IntN(p.sizes[owner] + 1)) // or the one that the load erased
 }
 
 // take makes the turn's calls. A call's latency counts from when the turn was due,

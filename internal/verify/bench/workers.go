@@ -1,12 +1,12 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,16 +20,21 @@ import (
 // owner, and checks the names and values that it is shown. It sends the rest of
 // each call here, where it is judged against the calls of all.
 
-const (
-	sendEvery  = 250 * time.Millisecond
-	judgeAfter = 4 * sendEvery // by when the earlier calls of other workers have come
-)
+// bulletinBytes of calls are sent at a time. It fits in a pipe, and sending by the
+// clock would wake idle workers at the store's expense.
+const bulletinBytes = 32 << 10
 
-// A briefing is a worker's first message. Loads follow.
+// A briefing is a worker's first message. Orders follow.
 type briefing struct {
 	Data
 	Origin  time.Time // on the wall clock, which is all that processes share
 	Process int
+}
+
+// An order is a worker's share of a load.
+type order struct {
+	Load
+	Older [][]ledger.ID
 }
 
 // A bulletin is a worker's calls since the last. The one that ends a load has its outcome.
@@ -68,65 +73,61 @@ func (b *Bench) AddWorker(to io.Writer, from io.Reader) error {
 func (b *Bench) measureWorkers(load Load) (outcome, error) {
 	load.Rate /= float64(len(b.workers))
 	load.Concurrency = (load.Concurrency + len(b.workers) - 1) / len(b.workers)
-	var mu sync.Mutex
-	var arrived [][]byte
+	orders, news := make([]order, len(b.workers)), make([][]bulletin, len(b.workers))
+	for i := range orders {
+		orders[i] = order{load, b.judge.older(i, len(b.workers))}
+	}
 	var workers errgroup.Group
-	total := outcome{Tally: newTally()}
 	for i, w := range b.workers {
-		workers.Go(func() error {
-			for err := w.orders.Encode(load); ; {
-				var news bulletin
-				if err = cmp.Or(err, w.bulletins.Decode(&news)); err != nil {
-					return fmt.Errorf("worker %d has gone: %w", i, err)
-				}
-				mu.Lock()
-				arrived = append(arrived, news.Calls)
-				if o := news.Outcome; o != nil {
-					total.Tally.merge(o.Tally)
-					total.Took, total.CPUSeconds = max(total.Took, o.Took), total.CPUSeconds+o.CPUSeconds
-					b.faults.add(news.Failures...)
-				}
-				if mu.Unlock(); news.Outcome != nil {
-					return nil
-				}
+		workers.Go(func() (err error) {
+			if news[i], err = w.carryOut(orders[i]); err != nil {
+				return fmt.Errorf("worker %d has gone: %w", i, err)
 			}
+			return nil
 		})
 	}
-	ended := make(chan error)
-	go func() { ended <- workers.Wait() }()
-	var waiting []observation
-	var err error
-	for by := ledger.LongAgo; by != ledger.Never; {
-		select {
-		case <-time.After(sendEvery):
-			by = b.data.now() - judgeAfter
-		case err = <-ended:
-			by = ledger.Never
-		}
-		mu.Lock()
-		calls := arrived
-		arrived = nil
-		mu.Unlock()
-		waiting = b.judgeDue(waiting, calls, by)
+	total := outcome{Tally: newTally()}
+	if err := workers.Wait(); err != nil {
+		return total, err
 	}
-	return total, err
+	all := slices.Concat(news...)
+	for _, news := range all {
+		if o := news.Outcome; o != nil {
+			total.Tally.merge(o.Tally)
+			total.Took, total.CPUSeconds = max(total.Took, o.Took), total.CPUSeconds+o.CPUSeconds
+			b.faults.add(news.Failures...)
+		}
+	}
+	b.unread = append(b.unread, all...)
+	return total, nil
 }
 
-func (b *Bench) judgeDue(waiting []observation, arrived [][]byte, by ledger.Moment) []observation {
-	if b.judge == nil {
-		return nil
+func (w *worker) carryOut(o order) (news []bulletin, err error) {
+	for err = w.orders.Encode(o); err == nil && (len(news) == 0 || news[len(news)-1].Outcome == nil); {
+		news = append(news, bulletin{})
+		err = w.bulletins.Decode(&news[len(news)-1])
 	}
-	for _, calls := range arrived {
-		for c := codec.Decoder(calls); len(c.Buffer()) > 0; {
-			waiting = append(waiting, observation{})
-			waiting[len(waiting)-1].code(&c)
+	return news, err
+}
+
+// judgeWorkers judges the calls that workers have sent. It waits until the clocks
+// have been read, since servers go on working meanwhile.
+func (b *Bench) judgeWorkers() {
+	news := b.unread
+	if b.unread = nil; b.unjudged() {
+		return
+	}
+	var calls []observation
+	for _, bulletin := range news {
+		for c := codec.Decoder(bulletin.Calls); len(c.Buffer()) > 0; {
+			calls = append(calls, observation{})
+			calls[len(calls)-1].code(&c)
 		}
 	}
-	due, rest := ledger.Due(waiting, by)
-	for _, o := range due {
+	inOrder, _ := ledger.Due(calls, ledger.Never)
+	for _, o := range inOrder {
 		b.judge.observe(o.in, &o.Call)
 	}
-	return rest
 }
 
 // Work is a worker process. It makes turns as the Bench asks, until its input ends.
@@ -144,25 +145,29 @@ func Work(ctx context.Context, dial func(Data) (Store, error), sleep func(time.D
 	var mu sync.Mutex
 	var unsent codec.Coder
 	var spare []byte
+	full := make(chan struct{}, 1)
 	d := &driver{data: newData(brief.Data, brief.Origin), store: store, process: brief.Process, sleep: sleep}
 	d.observe = func(c collection, call *ledger.Call) {
 		mu.Lock()
 		defer mu.Unlock()
 		(&observation{*call, c}).code(&unsent)
+		if len(unsent.Buffer()) >= bulletinBytes && len(full) == 0 {
+			full <- struct{}{}
+		}
 	}
 	for {
-		var load Load
-		if err := orders.Decode(&load); errors.Is(err, io.EOF) {
+		var next order
+		if err := orders.Decode(&next); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return err
 		}
 		done := make(chan outcome)
-		d.faults = new(faults)
-		go func() { done <- d.measure(ctx, load) }()
+		d.faults, d.older = new(faults), next.Older
+		go func() { done <- d.measure(ctx, next.Load) }()
 		for news := (bulletin{}); news.Outcome == nil; {
 			select {
-			case <-time.After(sendEvery):
+			case <-full:
 			case o := <-done:
 				news.Outcome, news.Failures = &o, d.faults.failures
 			}

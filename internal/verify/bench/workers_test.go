@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"io"
 	"math"
 	"slices"
@@ -83,5 +84,30 @@ func TestOwnersSizesAreLognormal(t *testing.T) {
 	sizes := slices.Sorted(slices.Values(d.sizes))
 	if median, p99 := sizes[1000], sizes[1980]; median < 95 || median > 105 || p99 < 2700 || p99 > 3500 || sizes[1997] != 50_000 || sizes[1996] == 50_000 {
 		t.Errorf("median %d, p99 %d, the largest %d", median, p99, sizes[1995:])
+	}
+}
+
+func TestWorkersGetTheOlderRecordsOfTurns(t *testing.T) {
+	spoilsOld := flaws{get: func(r *Record) {
+		if time.Until(r.ExpiresAt.UTC()) < time.Second { // never the newest, and never one that lasts
+			r.Value = nil
+		}
+	}}
+	if r, _ := runSteady(t, spoilsOld, shared); r.Wrong < 20 {
+		t.Errorf("%d gets found a record in the last third of its life", r.Wrong)
+	}
+}
+
+func TestEveryByteOfAValueIsChecked(t *testing.T) {
+	d := newData(standard().Data, time.Now())
+	value := d.value(3, 7)
+	if !json.Valid(value) || !d.isValue(value, 3, 7) || d.isValue(value, 4, 7) || d.isValue(value, 3, 8) || d.isValue(value[1:], 3, 7) {
+		t.Fatalf("%s is not known as the value of just one record", value)
+	}
+	for bit := range 8 * len(value) {
+		changed := slices.Clone(value)
+		if changed[bit/8] ^= 1 << (bit % 8); d.isValue(changed, 3, 7) {
+			t.Errorf("%s passes", changed)
+		}
 	}
 }
