@@ -49,6 +49,9 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	back := &wire.BeatBack{SentAt: beat.SentAt, Wall: n.host.Wall()}
 	for _, claim := range beat.Claims {
 		if g := n.group(claim.Group); g != nil {
+			if claim.Applied > g.replica.Log().Applied() {
+				g.touch()
+			}
 			if support, ok := g.replica.Support(from, claim, now); ok {
 				back.Supports = append(back.Supports, support)
 			}

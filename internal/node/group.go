@@ -82,6 +82,9 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 		return err
 	}
 	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: diskCurrent, QuorumReads: n.cfg.QuorumReads}
+	if g.id != wire.ControlGroup { // whose entries mostly ride on heartbeats
+		cfg.Thrift = &n.thrift
+	}
 	if g.replica, err = replica.Open(cfg, g, n.store, n.startedAt); err != nil {
 		return err
 	}

@@ -101,6 +101,8 @@ type Node struct {
 	syncer   syncer
 	rounds   rounds
 	peers    peers
+	thrift   replica.Thrift
+	lateAt   time.Duration // when a follower that writes wait for will be late
 	checkIn  checkIn
 	deltas   deltas
 	rest     rest
@@ -194,6 +196,7 @@ func (n *Node) Flush() error {
 			n.sweepRows(now)
 		}
 		if n.err == nil {
+			n.lateAt = n.thrift.Release(now)
 			n.flushMail(now)
 			n.syncIfNeeded()
 		}
@@ -210,6 +213,8 @@ func (n *Node) NextTick() time.Duration {
 	if len(n.timers) > 0 {
 		at = min(at, n.timers[0].at)
 	}
+	// Setting an alarm is a system call, so many writes share one time.
+	at = min(at, (n.lateAt + time.Millisecond - 1).Truncate(time.Millisecond))
 	if n.rounds.on {
 		at = min(at, n.rounds.nextAt)
 	}

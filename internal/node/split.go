@@ -65,6 +65,7 @@ func (s *shardGroup) takeChild(id wire.GroupID, now time.Duration) {
 			child.touch()
 		}
 	})
+	s.replica.Hurry()
 }
 
 // divide commits the batch of a split. The child starts here with the rows that

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -52,6 +53,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 	if r.raft == nil {
 		return wire.Support{}, false
 	}
+	r.learnCommit(from, claim)
 	status := r.raft.BasicStatus()
 	support := wire.Support{
 		Group: r.Group, ClaimTerm: claim.Term, Term: status.GetTerm(), Commit: status.GetCommit(),
@@ -63,6 +65,26 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 		r.election.leaderApplied = claim.Applied
 	}
 	return support, true
+}
+
+// claimContext marks the Raft heartbeat that stands for a claim. Nobody waits for its answer.
+var claimContext = []byte("claim")
+
+func answersClaim(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgHeartbeatResp && bytes.Equal(m.GetContext(), claimContext)
+}
+
+// learnCommit commits what the leader has applied, as far as the two logs are sure to
+// agree: up to an entry of the leader's own term. So no message need say only that.
+func (r *Replica) learnCommit(from wire.NodeID, claim wire.Claim) {
+	status, at := r.raft.BasicStatus(), r.log.Position(min(claim.Applied, r.log.Last().Index))
+	if r.installing || status.Lead != uint64(from) || status.GetTerm() != claim.Term || at.Term != claim.Term || at.Index <= status.GetCommit() {
+		return
+	}
+	_ = r.raft.Step(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(from)), To: new(uint64(r.Self)), Term: new(claim.Term),
+		Commit: new(at.Index), Context: claimContext,
+	})
 }
 
 func (r *Replica) canLead() bool { return r.rejoin == nil && !r.leaving && !r.installing }

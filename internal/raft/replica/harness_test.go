@@ -30,6 +30,7 @@ type group struct {
 	lost      wire.NodeID
 	deaf      wire.NodeID // to its peers' rosters
 	committed map[uint64]string
+	thrifty   bool
 }
 
 type member struct {
@@ -37,6 +38,7 @@ type member struct {
 	group  *group
 	disk   *memkv.Store
 	paused bool
+	lateAt time.Duration // by its Thrift, if it has one
 	// While its disk is slow, what waits for a sync gathers in unsynced.
 	slowDisk bool
 	unsynced []func()
@@ -45,8 +47,10 @@ type member struct {
 var voters = []wire.NodeID{1, 2, 3}
 
 // newGroup returns a group that node 1 leads.
-func newGroup(t *testing.T) *group {
-	g := &group{t: t, random: rand.New(rand.NewPCG(1, 1)), cut: map[[2]wire.NodeID]bool{}, committed: map[uint64]string{}}
+func newGroup(t *testing.T) *group { return startGroup(t, false) }
+
+func startGroup(t *testing.T, thrifty bool) *group {
+	g := &group{t: t, thrifty: thrifty, random: rand.New(rand.NewPCG(1, 1)), cut: map[[2]wire.NodeID]bool{}, committed: map[uint64]string{}}
 	for _, id := range voters {
 		g.start(id, memkv.New(), false)
 	}
@@ -64,7 +68,11 @@ func (g *group) must(err error) {
 func (g *group) start(id wire.NodeID, disk *memkv.Store, current bool) {
 	m := &member{group: g, disk: disk}
 	var err error
-	m.Replica, err = replica.Open(replica.Config{Self: id, Roster: wire.Roster{Voters: voters}, DiskCurrent: current}, m, disk, g.now)
+	cfg := replica.Config{Self: id, Roster: wire.Roster{Voters: voters}, DiskCurrent: current}
+	if g.thrifty {
+		cfg.Thrift = new(replica.Thrift)
+	}
+	m.Replica, err = replica.Open(cfg, m, disk, g.now)
 	g.must(err)
 	g.members[id] = m
 }
@@ -104,7 +112,9 @@ func (g *group) settle() {
 	for busy := true; busy; {
 		for _, m := range g.running() {
 			if !m.paused {
-				g.must(m.Advance(g.now))
+				if g.must(m.Advance(g.now)); m.Thrift != nil {
+					m.lateAt = m.Thrift.Release(g.now)
+				}
 			}
 		}
 		if serving := g.serving(); len(serving) > 1 {
@@ -147,7 +157,7 @@ func (g *group) wantConverged() {
 	if serving := g.serving(); len(serving) != 1 || !g.write(serving[0], "last") {
 		g.t.Fatalf("nodes %v serve, and no write gets through", serving)
 	}
-	g.run(2 * replica.BeatEvery) // followers hear of a commit with the next probe
+	g.run(2 * replica.BeatEvery) // followers hear of a commit with the next heartbeat
 	for _, m := range g.running() {
 		if rejoining, _ := m.Rejoining(); rejoining || g.committed[m.Log().Applied()] != "last" {
 			g.t.Fatalf("node %d is at entry %d, rejoining %v", m.Self, m.Log().Applied(), rejoining)

@@ -38,6 +38,6 @@ func (r *Replica) invite(now time.Duration) {
 		r.invitation.message = nil // the transfer is over
 	case r.log.Applied() >= r.log.Last().Index || now >= r.invitation.due:
 		r.invitation.message = nil
-		r.send(m)
+		r.send(m, now)
 	}
 }

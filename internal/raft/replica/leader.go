@@ -40,6 +40,7 @@ type leadership struct {
 	gaveUpLease bool
 	successor   wire.NodeID // while a transfer runs
 	mustProbe   bool        // some follower lags
+	hurried     bool        // see Hurry
 }
 
 type follower struct {
@@ -50,6 +51,7 @@ type follower struct {
 	confirmedAt time.Duration // it was in this term at some time after this
 	promisedAt  time.Duration // and promised at some time after this
 	wellSince   time.Duration // it has been able to lead since then; never if it is not
+	feed
 }
 
 const (
@@ -84,6 +86,8 @@ func (r *Replica) enlist(now time.Duration) {
 		f := follower{id: id, heardAt: now, confirmedAt: longAgo, promisedAt: longAgo, wellSince: never}
 		if known := r.leader.follower(id); known != nil {
 			f = *known
+		} else if r.Thrift != nil {
+			f.peer = r.Thrift.peer(id)
 		}
 		f.votes = r.Votes(id)
 		followers = append(followers, f)
@@ -182,8 +186,8 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	if f == nil {
 		return
 	}
-	// The control group logs a tick all the time, and each brings the last one's commit.
-	keepsUp := r.Group == wire.ControlGroup && support.Commit > f.commit
+	// Each append and heartbeat brings a later commit, unless one was lost.
+	keepsUp := support.Commit > f.commit
 	if support.Term != l.term || support.Commit < r.log.Last().Index && !keepsUp {
 		l.mustProbe = true
 	}
@@ -205,6 +209,7 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 
 func (r *Replica) tickLeader(now time.Duration) {
 	l := r.leader
+	r.sendAllHeld(now)
 	l.inTouch = now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter
 	if l.mustProbe || l.successor != 0 {
 		l.mustProbe = false

@@ -211,6 +211,9 @@ func (g *group) leaveAndReturn(kind raftpb.MessageType) (late *raftpb.Message) {
 		return false
 	}
 	g.write(1, "first")
+	g.sever(1, 3) // Raft sends its own heartbeats only to a follower that has missed something
+	g.write(1, "missed")
+	g.heal()
 	g.run(time.Second)
 	g.order(1, 2, 4)
 	g.finish()

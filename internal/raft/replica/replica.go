@@ -57,9 +57,10 @@ type Env interface {
 type Config struct {
 	Self        wire.NodeID
 	Group       wire.GroupID
-	wire.Roster      // to begin with, unless the store has one; the replica keeps it current
-	DiskCurrent bool // the disk is known to be as the last process left it
-	QuorumReads bool // take no leader lease
+	wire.Roster         // to begin with, unless the store has one; the replica keeps it current
+	DiskCurrent bool    // the disk is known to be as the last process left it
+	QuorumReads bool    // take no leader lease
+	Thrift      *Thrift // the node's; without one, every append leaves at once
 }
 
 // A Replica belongs to its node's loop. Only ServesAt is safe elsewhere.
@@ -81,6 +82,7 @@ type Replica struct {
 	installing bool // a snapshot; Raft's work waits meanwhile
 	behind     bool // the last Advance left committed entries for the next
 	probing    bool // an empty append may be Raft's way to find where a follower's log ends
+	holding    bool // Thrift has it on its list
 
 	synced uint64 // the log's end at the latest sync
 
@@ -181,6 +183,9 @@ func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
 	}
 	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
 	r.probing = r.probing || m.GetType() == raftpb.MsgHeartbeatResp || m.GetReject()
+	if m.GetType() == raftpb.MsgAppResp {
+		r.acknowledged(m, now)
+	}
 	_ = r.raft.Step(m) // refuses only what no member sends
 	r.noteRole(now)
 	if deposed {
@@ -215,7 +220,7 @@ func (r *Replica) Advance(now time.Duration) error {
 				err = r.apply(m, now)
 			default:
 				if r.noteCandidacy(m, now); !r.holdInvitation(m, now) {
-					r.send(m)
+					r.send(m, now)
 				}
 			}
 			if err != nil {
@@ -237,18 +242,18 @@ func (r *Replica) Behind() bool { return r.behind }
 // send calls no entry committed before this replica has synced it. Two followers
 // are a majority for Raft, but one of them may since have come back on an old
 // disk, and it relies on finding in the leader's log all that it helped to commit.
-func (r *Replica) send(m *raftpb.Message) {
+func (r *Replica) send(m *raftpb.Message, now time.Duration) {
 	if m.GetCommit() > r.synced {
 		m.Commit = new(r.synced)
 	}
-	if !r.onlyAnnouncesCommit(m) {
+	if !r.onlyAnnouncesCommit(m) && !answersClaim(m) && !r.hold(m, now) {
 		r.env.SendRaft(m)
 	}
 }
 
 // onlyAnnouncesCommit picks the empty appends that Raft sends after each commit,
 // which would double the messages. Followers serve no reads, so they can learn of
-// it from the next append or probe.
+// it from the next append or heartbeat.
 func (r *Replica) onlyAnnouncesCommit(m *raftpb.Message) bool {
 	return m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && !r.probing
 }
