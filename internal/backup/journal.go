@@ -65,7 +65,11 @@ func (j *Journal) Append(b kv.Batch, note Note) {
 
 // Forget deletes the notes up to one that the target has.
 func (j *Journal) Forget(b kv.Batch, upTo uint64) {
-	for j.Shipped < min(upTo, j.Last.Note) {
+	if upTo = min(upTo, j.Last.Note); upTo > j.Shipped+maxShipment { // after an outage
+		b.DeleteSpan(kv.Span{Start: j.key(j.Shipped + 1), End: j.key(upTo + 1)})
+		j.Shipped = upTo
+	}
+	for j.Shipped < upTo {
 		j.Shipped++
 		b.Delete(j.key(j.Shipped))
 	}
@@ -78,7 +82,8 @@ type Shipment struct {
 	Unserved bool // the shard confirms nothing yet, and its stream need not own the target
 }
 
-const maxShipment = 10_000
+// maxShipment bounds the notes that are read or deleted one by one, on the node's loop.
+const maxShipment = 1024
 
 // Unshipped returns the next notes for the target.
 func (j *Journal) Unshipped(r kv.Reader) *Shipment {

@@ -1,11 +1,8 @@
 package barrier
 
 import (
-	"iter"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
 )
@@ -34,32 +31,14 @@ func (o *Owner) sweepCascade(cascade *erase.Cascade) (done bool) {
 	cascade.Unswept = o.Visit(o.descendants(cascade), func(row *Row) {
 		// To judge every derived row would cost as much again for each other cascade.
 		if cascade.At.Exact && !o.Names.hasAncestorIn(cascade.At, cascade.Scope, row, o.lineage(row)) {
-			o.Skip()
+			o.passOver(row)
 			return
 		}
 		if _, alive := o.Reap(row); alive {
-			o.Skip()
+			o.passOver(row)
 		}
 	})
 	return cascade.Unswept == 0
-}
-
-// descendants yields the rows that a cascade may cover and has yet to look at.
-func (o *Owner) descendants(cascade *erase.Cascade) iter.Seq[*Row] {
-	var ancestor memory.Source
-	if cascade.Scope.Key != "" {
-		ancestor = cascade.Scope
-	}
-	return func(yield func(*Row) bool) {
-		if cascade.Unswept <= cascade.Above {
-			return
-		}
-		for key := range o.reader.Scan(kv.Span{Start: o.descendantKey(ancestor, cascade.Unswept), End: o.descendantKey(ancestor, cascade.Above)}) {
-			if row := o.indexed(layout.RevisionIn(key)); row == nil || !yield(row) {
-				return
-			}
-		}
-	}
 }
 
 // hasAncestorIn reports whether a derived row's lineage meets a cascade's scope.

@@ -42,6 +42,18 @@ func (o *Owner) EraseNamespace(ns memory.Namespace, at erase.Moment) {
 	o.enlist()
 }
 
+// ErasedUpTo returns a revision up to which a read of the namespace can find only erased
+// rows, or zero. It spares a scan the work of judging them one by one.
+func (o *Owner) ErasedUpTo(ns memory.Namespace) (revision uint64) {
+	for i := range o.state.Pending {
+		// Once the names change, older rows may come into the namespace.
+		if p := &o.state.Pending[i]; p.Unswept > revision && p.Namespace.Covers(ns) && o.Names.standAsAt(p.At) {
+			revision = p.Unswept
+		}
+	}
+	return revision
+}
+
 // enlist leaves the owner's place for the sweeper.
 func (o *Owner) enlist() {
 	if o.state.Unfinished() {

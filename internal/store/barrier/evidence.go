@@ -27,6 +27,36 @@ func (r *Rules) Erased(d erase.Dossier, live memory.Name, lineage Lineage, writt
 	return false
 }
 
+// Gather returns the evidence of the erases since the open migration began. Many take
+// more than one batch: it then reports false, and the next batch goes on from there
+// unless told to begin afresh. Store version 2 reads them all in every batch.
+func (o *Owner) Gather(migration uint64, afresh bool) (_ erase.Dossier, done bool) {
+	audit := o.audit(migration)
+	if audit == nil {
+		return o.Evidence(migration), true
+	}
+	if afresh {
+		audit.Restart()
+	}
+	o.budget.rows += audit.Advance(o.budget.allowed - o.budget.rows)
+	return audit.Dossier(o.chargeLookup), audit.Done()
+}
+
+// KeepUpAudit follows an erase during a rollback. It takes a Gather that has begun a
+// step further than the erase set it back, so that no stream of erases can outrun it.
+func (o *Owner) KeepUpAudit(migration uint64) {
+	if audit := o.audit(migration); audit != nil && audit.Begun() {
+		audit.Advance(2)
+	}
+}
+
+func (o *Owner) audit(migration uint64) *erase.Audit {
+	if !o.Strict {
+		return nil
+	}
+	return o.state.Audit(o.batch, o.place, migration)
+}
+
 // Aimed reports whether a piece of evidence is that of an erase of a key, a namespace
 // or, with neither, the owner.
 func (o *Owner) Aimed(e erase.Evidence, ns memory.Namespace, key string) bool {

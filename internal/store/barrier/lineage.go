@@ -4,9 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/erase"
 )
 
 // A Lineage is all that a record is derived from, at any remove. It is fixed when
@@ -71,28 +69,24 @@ func (o *Owner) lineage(row *Row) (l Lineage) {
 	return l
 }
 
-// The index of descendants leads from an ancestor to the rows that have it, and
-// from the zero Source to every derived row. Only sweeps use it.
-func (o *Owner) descendantKey(ancestor memory.Source, revision uint64) []byte {
-	hash := erase.Scope(o.Hasher, o.place, ancestor.Namespace, ancestor.Key)
-	return layout.Descendant(o.place, hash, revision)
-}
-
 func (o *Owner) setLineage(row *Row, l Lineage) {
 	if len(l.Ancestors) == 0 {
 		return
 	}
 	row.flags, row.lineage = row.flags|derived, l.Encode()
-	for _, ancestor := range append(slices.Clip(l.Ancestors), memory.Source{}) {
-		o.batch.Set(o.descendantKey(ancestor, row.revision), nil)
+	for _, list := range o.listsOf(l) {
+		o.batch.Set(o.descendantKey(list, row.revision), nil)
 	}
 }
 
 // dropLineage charges the batch for a long one.
 func (o *Owner) dropLineage(row *Row) {
-	ancestors := o.lineage(row).Ancestors
-	for _, ancestor := range append(ancestors, memory.Source{}) {
-		o.batch.Delete(o.descendantKey(ancestor, row.revision))
+	lists := o.listsOf(o.lineage(row))
+	if o.Strict {
+		lists = append(lists, unsorted)
 	}
-	o.budget.rows += len(ancestors) / LooksPerRow
+	for _, list := range lists {
+		o.batch.Delete(o.descendantKey(list, row.revision))
+	}
+	o.budget.rows += (len(lists) - 1) / LooksPerRow
 }

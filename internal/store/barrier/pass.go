@@ -12,7 +12,7 @@ const maxBatchBytes = 1 << 20
 
 // A budget bounds the work of one log entry. It counts only what all replicas
 // see alike, so they all stop at the same row.
-type budget struct{ allowed, rows, bytes, skipped int }
+type budget struct{ allowed, rows, bytes, skipped, lookups int }
 
 // Allow starts a batch of at most this many rows.
 func (v *View) Allow(rows int) {
@@ -29,6 +29,15 @@ const LooksPerRow = 8
 func (v *View) Skip() {
 	if v.budget.skipped++; v.budget.skipped%LooksPerRow != 0 {
 		v.budget.rows--
+	}
+}
+
+// lookupsPerRow is how many keys can be looked up for the cost of moving a row.
+const lookupsPerRow = 8
+
+func (v *View) chargeLookup() {
+	if v.budget.lookups++; v.budget.lookups%lookupsPerRow == 0 {
+		v.budget.rows++
 	}
 }
 

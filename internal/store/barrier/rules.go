@@ -20,6 +20,8 @@ type Rules struct {
 	Names  *Names
 	// RevisionBase is below every revision that is given out. A restore raises it.
 	RevisionBase uint64
+	// Strict says that entries apply by the rules of store version 3.
+	Strict bool
 
 	policies []compiledPolicy
 	ended    []endedPolicy
@@ -54,6 +56,11 @@ func (n *Names) Exactly(t memory.Time, era rekey.Era) erase.Moment {
 	at := n.Moment(t)
 	at.Exact, at.Era = true, int(era)
 	return at
+}
+
+// standAsAt reports whether each namespace still means what it did to an erase.
+func (n *Names) standAsAt(at erase.Moment) bool {
+	return at == n.Moment(at.Time) || at == n.Exactly(at.Time, n.Era())
 }
 
 // knows reports whether the mapping has ever been the one that at marks.

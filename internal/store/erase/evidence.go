@@ -56,6 +56,31 @@ type Dossier struct {
 
 	place  memory.Hash
 	latest map[memory.Hash]uint64 // the last epoch at which each scope was erased
+	index  *index                 // if set, latest has only what has been asked of it
+}
+
+// An index tells when a scope was last erased, unless that has been lost.
+type index struct {
+	last    func(scope memory.Hash) (epoch uint64, known bool)
+	damaged bool
+}
+
+// Indexed returns the dossier of a number of erases that are looked up as needed.
+func Indexed(place memory.Hash, found uint64, last func(scope memory.Hash) (epoch uint64, known bool)) Dossier {
+	return Dossier{Found: found, place: place, latest: map[memory.Hash]uint64{}, index: &index{last: last}}
+}
+
+// Whole reports whether the answers so far have lacked no evidence.
+func (d Dossier) Whole() bool { return d.Missing == 0 && (d.index == nil || !d.index.damaged) }
+
+// last returns the epoch at which a scope was last erased, or zero.
+func (d Dossier) last(scope memory.Hash) uint64 {
+	epoch, known := d.latest[scope]
+	if !known && d.index != nil {
+		epoch, known = d.index.last(scope)
+		d.latest[scope], d.index.damaged = epoch, d.index.damaged || !known
+	}
+	return epoch
 }
 
 // Since gathers the evidence of the erases since the open migration began.
@@ -81,7 +106,7 @@ func (s *State) Since(r kv.Reader, place memory.Hash, migration uint64) (d Dossi
 // an era, and was written at this epoch.
 func (d Dossier) CoversIn(hasher memory.Hasher, era int, ns memory.Namespace, written uint64) bool {
 	for prefix := range ns.Prefixes() {
-		if d.latest[NamespaceScope(hasher, d.place, prefix, Moment{Exact: true, Era: era})] > written {
+		if d.last(NamespaceScope(hasher, d.place, prefix, Moment{Exact: true, Era: era})) > written {
 			return true
 		}
 	}
@@ -91,7 +116,7 @@ func (d Dossier) CoversIn(hasher memory.Hasher, era int, ns memory.Namespace, wr
 // Covers reports whether any other erase reached a record that has these names and
 // was written at this epoch.
 func (d Dossier) Covers(hasher memory.Hasher, names []memory.Name, written uint64) bool {
-	erased := func(ns memory.Namespace, key string) bool { return d.latest[Scope(hasher, d.place, ns, key)] > written }
+	erased := func(ns memory.Namespace, key string) bool { return d.last(Scope(hasher, d.place, ns, key)) > written }
 	for _, name := range names {
 		if erased(name.Namespace, name.Key) {
 			return true

@@ -13,8 +13,11 @@ import (
 // the entry that restores it. It does not trust that the erases did their work.
 
 // audit looks for an epoch without evidence.
-func (p pass) audit(o *barrier.Owner, _ uint64) uint64 {
-	evidence := o.Evidence(p.Seq)
+func (p pass) audit(o *barrier.Owner, from uint64) uint64 {
+	evidence, done := o.Gather(p.Seq, from == barrier.Newest)
+	if !done {
+		return 1 // anything but the owner's start
+	}
 	p.EpochsAudited += evidence.Found
 	if evidence.Missing != 0 && p.Gap == nil {
 		p.Gap = &wire.Gap{Shard: o.Shard, Place: o.Place(), Epoch: evidence.Missing}
@@ -25,7 +28,10 @@ func (p pass) audit(o *barrier.Owner, _ uint64) uint64 {
 // restore starts from the rows in use, never from the quarantine, so a
 // quarantined row comes back only as the newest revision of a record that lives.
 func (p pass) restore(o *barrier.Owner, from uint64) uint64 {
-	evidence := o.Evidence(p.Seq)
+	evidence, done := o.Gather(p.Seq, false)
+	if !done {
+		return from
+	}
 	next := o.Visit(o.All(from), func(row *barrier.Row) {
 		switch live, fate := prove(o, evidence, row); {
 		case fate != barrier.Alive:
@@ -53,7 +59,7 @@ func (p pass) restoreRow(o *barrier.Owner, evidence erase.Dossier, live barrier.
 	if kept := o.Quarantined(live.Revision()); kept != nil {
 		o.Release(kept, barrier.Alive)
 		old, fate := prove(o, evidence, kept)
-		if twin, _ := p.mapping.Twin(live.Name()); fate == barrier.Alive && old.Name() == twin && evidence.Missing == 0 {
+		if twin, _ := p.mapping.Twin(live.Name()); fate == barrier.Alive && old.Name() == twin && evidence.Whole() {
 			live.Rename(old.Name(), old.Value())
 			return
 		}

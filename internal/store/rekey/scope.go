@@ -43,6 +43,31 @@ func (h *History) Reach(ns memory.Namespace, withRetired bool) []memory.Namespac
 	return reach
 }
 
+// maxOrigins is the number of prefixes beyond which Origins gives up.
+const maxOrigins = 256
+
+// Origins returns prefixes, none covering another, under which lies the Origin of every
+// record that a namespace has ever shown. They may hold others as well, and the root
+// stands for anywhere.
+func (h *History) Origins(ns memory.Namespace) []memory.Namespace {
+	origins := []memory.Namespace{ns}
+	if !h.renamesRows() {
+		return origins
+	}
+	for _, s := range slices.Backward(h.rows) {
+		if !s.namespaces {
+			continue
+		}
+		for _, prefix := range slices.Clone(origins) {
+			origins = withImage(origins, prefix, &s.to, &s.from)
+		}
+		if len(origins) > maxOrigins {
+			return []memory.Namespace{{}}
+		}
+	}
+	return origins
+}
+
 // withImage widens reach by what becomes of the names under a prefix when they
 // go from one pattern to the other.
 func withImage(reach []memory.Namespace, prefix memory.Namespace, source, target *pattern) []memory.Namespace {

@@ -12,14 +12,17 @@ import (
 // by their retired names too.
 func (w *writing) erase(op *wire.Op) {
 	o, name := w.owner, nameOf(w.req, op)
-	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
-		o.RecordErase(memory.Hash{}, w.openMigration())
-		w.noteErase(memory.Hash{}, false)
-		return
-	}
 	record := func(scope memory.Hash) memory.Hash {
 		o.RecordErase(scope, w.openMigration())
+		w.rememberErase(o, scope)
+		if run := &w.work.Migration; run.Open() && run.Phase != wire.Move {
+			o.KeepUpAudit(run.Seq)
+		}
 		return scope
+	}
+	if _, status := w.names().ResolveOwner(name.Owner); status == rekey.Gone {
+		w.noteErase(record(memory.Hash{}), false)
+		return
 	}
 	switch op.Kind {
 	case wire.EraseOwner:

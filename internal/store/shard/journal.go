@@ -78,8 +78,6 @@ func (st *step) splitJournal(child *step, kept wire.Range) {
 		return
 	}
 	j.Append(st.batch, backup.Note{Time: st.time, Era: &backup.Era{Range: kept, Rules: st.rules.ordered(), Child: child.id}})
-	splitChild.Last.Shard = child.id
-	splitChild.Forget(st.batch, splitChild.Last.Note)
 	splitChild.Journal = backup.Journal{Stream: j.Stream, Last: backup.Position{Shard: child.id}, Parent: j.Last}
 	splitChild.Era, splitChild.Shortened, splitChild.Part = 1, 1, 1
 	if splitChild.Held != nil {

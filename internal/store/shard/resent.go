@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -37,13 +38,45 @@ func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error,
 			continue
 		}
 		written := first.response.Epoch
-		since := o.RecentErases(written, st.time.Add(-resendWindow))
+		since := st.recentErases(o, written)
 		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) {
 			return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
 				"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
 		}
 	}
 	return nil, nil
+}
+
+// recentErases returns the evidence of those after an epoch that a resent put may have
+// missed. There may be any number, so from store version 3 on they are found by scope.
+func (st *step) recentErases(o *barrier.Owner, after uint64) erase.Dossier {
+	from := st.time.Add(-resendWindow)
+	if !st.strict() || st.rules.StrictSince >= from {
+		return o.RecentErases(after, from)
+	}
+	return erase.Indexed(o.Place(), o.Epoch()-after, func(scope memory.Hash) (epoch uint64, known bool) {
+		for _, w := range st.work.Windows {
+			var m memo
+			if w != 0 && codec.Decode(st.batch.Get(w.key(o.Place(), erasedID(o, scope).ID)), &m) == nil {
+				epoch = m.response.Epoch
+			}
+		}
+		if erase.TimeOf(st.batch, o.Place(), epoch, st.time) < from {
+			return 0, true
+		}
+		return epoch, true
+	})
+}
+
+func erasedID(o *barrier.Owner, scope memory.Hash) *wire.Request {
+	return &wire.Request{ID: o.Hasher.Text("erased:" + string(scope[:])), Fingerprint: 1}
+}
+
+// rememberErase follows the erase that made the owner's epoch.
+func (st *step) rememberErase(o *barrier.Owner, scope memory.Hash) {
+	if st.strict() {
+		st.remember(erasedID(o, scope), &wire.Response{Place: o.Place(), Epoch: o.Epoch()})
+	}
 }
 
 // rememberContent follows a request that has been applied.

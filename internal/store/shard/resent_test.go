@@ -15,9 +15,9 @@ func resendable(path string) wire.Op {
 }
 
 func TestAResentPutIsRefusedForAMinuteAfterAnErase(t *testing.T) {
-	for offset := time.Duration(0); offset < 15*time.Minute; offset += 40 * time.Second {
-		b := newBench(t)
-		b.wait(offset)
+	for i := range 46 {
+		b := newBench(t).fenceStore(memory.DerivedVersion + memory.Version(i%2))
+		b.wait(time.Duration(i/2) * 40 * time.Second)
 		b.ok("ada", on(wire.EraseKey, "k")) // before the put, so of no account
 		b.ok("ada", resendable("k"))
 		b.ok("ada", resendable("k"))
@@ -33,9 +33,11 @@ func TestAResentPutIsRefusedForAMinuteAfterAnErase(t *testing.T) {
 }
 
 func TestAResentPutIsRefusedAfterAnEraseOfItsOtherName(t *testing.T) {
-	b := newBench(t)
-	b.run(renaming("old", "new"), wire.Check, wire.Move)
-	b.ok("ada", resendable("old/k"))
-	b.ok("ada", eraseNamespace("new"))
-	b.refused(memory.RecentlyErased, b.request("ada", resendable("old/k")))
+	eachFence(t, func(b *bench, _ bool) {
+		b.wait(time.Hour)
+		b.run(renaming("old", "new"), wire.Check, wire.Move)
+		b.ok("ada", resendable("old/k"))
+		b.ok("ada", eraseNamespace("new"))
+		b.refused(memory.RecentlyErased, b.request("ada", resendable("old/k")))
+	})
 }

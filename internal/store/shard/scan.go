@@ -90,7 +90,11 @@ func (s *selection) hits() iter.Seq[hit] {
 		}
 		// No range loops: each would allocate, and every list comes this way.
 		s.ended = false
+		erased := s.owner.ErasedUpTo(s.scope)
 		offer := func(row *barrier.Row) bool {
+			if row.Revision() <= erased {
+				return false
+			}
 			h, ok := s.match(row)
 			s.ended = ok && !yield(h)
 			return !s.ended

@@ -8,7 +8,7 @@ import (
 
 // A split moves no row. All that belongs to an owner lies under its place, its
 // request ids and expiry entries too, so it changes hands with the range. All
-// that belongs to the shard as a whole is copied.
+// that belongs to the shard as a whole is copied, but for its journal.
 
 // A SplitChild is the child of a shard's latest split.
 type SplitChild struct {
@@ -50,7 +50,7 @@ func (st *step) split(order *wire.Splitting, outcome *Outcome) error {
 	child.work.Copying.Tally = wire.Tally{}
 	child.State.work = &child.work
 
-	for key, value := range st.batch.Scan(layout.Shard(st.id)) {
+	for key, value := range st.batch.Scan(layout.ShardWithoutJournal(st.id)) {
 		st.batch.Set(layout.ForShard(child.id, key), value)
 	}
 	st.splitJournal(&child, kept)

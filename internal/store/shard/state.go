@@ -120,6 +120,7 @@ func (r *rules) compile(id wire.GroupID) error {
 		return err
 	}
 	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, RevisionBase: r.RevisionBase}.WithPolicies(r.Policies, r.Ended)
+	r.barrier.Strict = r.Fences.Store.Version >= memory.StrictVersion
 	if r.Migration != nil {
 		var invalid *memory.Error
 		if r.mapping, invalid = rekey.Compile(*r.Migration); invalid != nil {

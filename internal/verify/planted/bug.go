@@ -48,6 +48,7 @@ var bugs = slices.Concat(
 	selectionBugs, pagingBugs, langGraphBugs,
 	controlBugs, batchBugs, confirmationBugs, callingBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, headBugs,
+	growthBugs,
 )
 
 func named(name string) (*bug, error) {

@@ -119,7 +119,9 @@ func TestKeysThatVersion3Added(t *testing.T) {
 		owner + "x\x00":     layout.ErasesIndexed(place),
 		owner + "y" + scope: layout.Imported(place, hash),
 		owner + "y\x00":     layout.Imports(place),
-		"aL":                layout.NodeLossVote.Key(),
+		owner + "g\x01\x02\x03\x04\x05\x06\x07\x08":         layout.Audit(place, number),
+		owner + "g\x01\x02\x03\x04\x05\x06\x07\x08" + scope: layout.Audited(place, number, hash),
+		"aL": layout.NodeLossVote.Key(),
 	} {
 		if string(got) != want {
 			t.Errorf("got %q, want %q", got, want)

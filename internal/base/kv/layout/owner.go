@@ -14,6 +14,7 @@ const (
 	RowPart        RevisionPart = 'b' // revision: the row
 	evidencePart                = 'e' // epoch: the evidence of one erase
 	cascadePart                 = 'f' // epoch: how many derived records went with that erase
+	auditPart                   = 'g' // epoch, hash of a scope: its last erase since, as a rollback's audit has found it
 	namePart                    = 'i' // hash of the stored name: its revision
 	namespacePart               = 'n' // hash of a prefix of the stored namespace, revision: nothing
 	QuarantinePart RevisionPart = 'q' // revision: the row as it was before it moved

@@ -56,6 +56,11 @@ func DueIn(key []byte) uint64 { return lastNumber(key) }
 // Shard spans a shard's own keys, without those of its owners.
 func Shard(id wire.GroupID) kv.Span { return kv.Under(shard(id)) }
 
+// ShardWithoutJournal spans those but for its notes, which sort first.
+func ShardWithoutJournal(id wire.GroupID) kv.Span {
+	return kv.Span{Start: shard(id).Byte(journalPart + 1), End: Shard(id).End}
+}
+
 // Shards spans the own keys of all shards.
 func Shards() kv.Span { return kv.Under(kv.In(ShardSpace)) }
 

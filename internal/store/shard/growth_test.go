@@ -1,0 +1,201 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// These tests do one job beside little and beside much else, and count its work.
+
+// staysFlat fails if a job costs over a quarter more at ten times the size.
+func staysFlat(t *testing.T, small int, cost func(b *bench, size int) int) {
+	t.Helper()
+	few, many := cost(newCountingBench(t), small), cost(newCountingBench(t), 10*small)
+	if few == 0 || many > few+few/4 {
+		t.Errorf("it costs %d at size %d, and %d at size %d", few, small, many, 10*small)
+	}
+}
+
+func newCountingBench(t *testing.T) *bench {
+	return newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
+}
+
+// keysOf counts the keys that the entries of a job read and write.
+func (b *bench) keysOf(job func()) int {
+	store := b.store.(*countingStore)
+	before := store.keys
+	job()
+	return store.keys - before
+}
+
+// bytesOf counts those that a read gets from the store.
+func (b *bench) bytesOf(op wire.Op) (result wire.Result, bytes int) {
+	b.view(func(s kv.Reader) {
+		m := &meter{Reader: s}
+		resp, _, err := readFrom(b.state, m, b.request("ada", op), 0, nil)
+		if err != nil || resp.Err != nil {
+			b.Fatal(err, resp.Err)
+		}
+		result, bytes = resp.Results[0], m.bytes
+	})
+	return result, bytes
+}
+
+// eraseAbsent erases so many keys that no record has.
+func (b *bench) eraseAbsent(count int) {
+	for chunk := range slices.Chunk(make([]wire.Op, count), wire.MaxOps) {
+		for i := range chunk {
+			count--
+			chunk[i] = on(wire.EraseKey, fmt.Sprint("absent/", b.index, "-", count))
+		}
+		b.ok("ada", chunk...)
+	}
+}
+
+func TestNoEntryOfARollbackGrowsWithTheErasesBeforeIt(t *testing.T) {
+	staysFlat(t, 1000, func(b *bench, erases int) (most int) {
+		b.fill("ada", "notes", 1000, forever)
+		b.run(notesToEpisodic, wire.Check, wire.Move)
+		b.eraseAbsent(erases)
+		for _, phase := range []wire.Phase{wire.Audit, wire.Restore} {
+			b.begin(notesToEpisodic, phase)
+			for e := b.state.NextMigrate(64); e != nil; e = b.state.NextMigrate(64) {
+				most = max(most, b.keysOf(func() { b.apply(b.tick(), e) }))
+			}
+		}
+		if got := b.state.Report().Migration; got.Restored != 1000 || got.MappedBack != 0 || got.EpochsAudited != uint64(erases) {
+			t.Errorf("after %d erases the rollback counts %+v", erases, got.Counts)
+		}
+		return most
+	})
+}
+
+func TestErasesCannotOutrunARollback(t *testing.T) {
+	b := newCountingBench(t)
+	b.fill("ada", "notes", 100, forever)
+	b.run(notesToEpisodic, wire.Check, wire.Move)
+	for _, phase := range []wire.Phase{wire.Audit, wire.Restore} {
+		b.begin(notesToEpisodic, phase)
+		for entries := 0; b.state.NextMigrate(16) != nil; entries++ {
+			if entries == 30 {
+				t.Fatalf("phase %s does not end", phase)
+			}
+			b.eraseAbsent(100)
+			b.apply(b.tick(), b.state.NextMigrate(16))
+		}
+	}
+}
+
+// fillThreads gives each thread a turn, and a fact that is derived from it.
+func (b *bench) fillThreads(count int) {
+	for i := range count {
+		turn := fmt.Sprint("threads/", i, "/turn")
+		b.ok("ada", put(turn, `1`, forever), deriving(fmt.Sprint("facts/", i), source(turn)))
+	}
+}
+
+// eraseThread checks that its fact, and no other, goes with it.
+func (b *bench) eraseThread(parent string, i int) (keys int) {
+	b.Helper()
+	var epoch uint64
+	keys = b.keysOf(func() {
+		epoch = b.ok("ada", eraseNamespace(fmt.Sprint(parent, "/", i))).Epoch
+		b.sweep()
+	})
+	if report := derivedCount(b.replica, b, hasher.Owner("ada"), epoch); report.Derived != 1 || report.Uncounted {
+		b.Fatalf("the receipt says %+v", report)
+	}
+	if len(records(b.ok("ada", on(wire.Get, fmt.Sprint("facts/", i))))) > 0 {
+		b.Fatalf("fact %d has outlived its thread", i)
+	}
+	return keys
+}
+
+func TestAnEraseOfANamespaceLooksOnlyAtItsOwnDescendants(t *testing.T) {
+	staysFlat(t, 200, func(b *bench, threads int) int {
+		b.fillThreads(threads)
+		keys := b.eraseThread("threads", 1)
+		b.run(renaming("threads", "chats"), wire.Check, wire.Move)
+		keys += b.eraseThread("chats", 2) + b.eraseThread("threads", 3)
+		b.run(renaming("threads", "chats"), wire.Commit)
+		b.run(renaming("chats", "talks"), wire.Check, wire.Move, wire.Commit)
+		return keys + b.eraseThread("talks", 4) + b.eraseThread("chats", 5)
+	})
+}
+
+func TestOnlyTheFirstEraseLooksAtAllThatVersion2Derived(t *testing.T) {
+	staysFlat(t, 200, func(_ *bench, threads int) int {
+		b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.DerivedVersion)
+		b.fillThreads(threads)
+		b.ok("ada", eraseNamespace("threads/0")) // which is still being swept when the rows are sorted
+		b.fenceStore(memory.StrictVersion)
+		b.eraseThread("threads", 1)
+		if len(records(b.ok("ada", on(wire.Get, "facts/0")))) > 0 {
+			t.Error("the erase of version 2 has lost its fact")
+		}
+		return b.eraseThread("threads", 2)
+	})
+}
+
+func TestAnErasedNamespaceIsListedWithoutALookAtItsRows(t *testing.T) {
+	staysFlat(t, 1000, func(b *bench, rows int) int {
+		b.fill("ada", "chat/old", rows, forever)
+		b.ok("ada", eraseNamespace("chat"))
+		b.fill("ada", "chat/old", 3, forever)
+		page, bytes := b.bytesOf(list("chat/old", 20))
+		if page.Records.Len() != 3 {
+			t.Errorf("the list has %d records", page.Records.Len())
+		}
+		return bytes
+	})
+}
+
+func TestOlderRowsShowInANamespaceThatWasErasedBeforeTheyMovedThere(t *testing.T) {
+	b := newCountingBench(t)
+	b.ok("ada", put("old/k", `1`, forever))
+	b.ok("ada", eraseNamespace("new"))
+	b.run(renaming("old", "new"), wire.Check, wire.Move)
+	if got := b.ok("ada", list("new", 20)); got.Records.Len() != 1 {
+		t.Errorf("the list has %d records", got.Records.Len())
+	}
+}
+
+func TestAResentPutCostsTheSameAfterAnyNumberOfErases(t *testing.T) {
+	staysFlat(t, 200, func(b *bench, erases int) int {
+		b.wait(time.Hour)
+		b.ok("ada", resendable("kept"), resendable("erased"))
+		b.ok("ada", on(wire.EraseKey, "erased"))
+		b.eraseAbsent(erases)
+		return b.keysOf(func() {
+			b.ok("ada", resendable("kept"))
+			b.refused(memory.RecentlyErased, b.request("ada", resendable("erased")))
+		})
+	})
+}
+
+func TestNotesThatTheTargetLacksBurdenNoEntry(t *testing.T) {
+	order := func(b *bench, stream uint64) {
+		b.orders.Backup = wire.BackupOrder{Step: stream, Stream: wire.Stream{ID: stream}}
+		b.obey()
+	}
+	staysFlat(t, 2000, func(b *bench, notes int) int {
+		order(b, 1)
+		b.eraseAbsent(notes)
+		keys := b.keysOf(func() {
+			b.splitAt("bob")
+			order(b, 2)
+		})
+		if kept := b.dump(kv.Span{Start: layout.JournalNote(b.id, 0), End: layout.JournalNote(b.id, 1<<40)}); len(kept) != 1 {
+			t.Errorf("the new journal has %d notes", len(kept))
+		}
+		return keys
+	})
+}

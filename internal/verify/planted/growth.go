@@ -1,0 +1,72 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var growthBugs = []bug{
+	{
+		name: "rollback-rereads-all-evidence", promise: check.Available,
+		mistake: "Each batch of a rollback reads the evidence of all its owner's erases.",
+		edits:   []edit{{"store/erase/audit.go", `const fewErases = 8`, `const fewErases = 1 << 40`}},
+		test:    test{"store/shard", "TestNoEntryOfARollbackGrowsWithTheErasesBeforeIt"},
+	},
+	{
+		name: "erases-outrun-rollback", promise: check.Available,
+		mistake: "A rollback never catches up with an owner that goes on erasing.",
+		edits:   []edit{{"store/barrier/evidence.go", `audit.Advance(2)`, ``}},
+		test:    test{"store/shard", "TestErasesCannotOutrunARollback"},
+	},
+	{
+		name: "audit-trusts-its-own-keys", promise: check.ProvenRollback,
+		mistake: "A key that the audit has lost is taken to mean that its scope was never erased.",
+		edits:   []edit{{"store/erase/audit.go", `return 0, ok && f.adjoins(scope)`, `return 0, true`}},
+		test:    test{"store/shard", "TestALostKeyOfTheAuditIsNotTakenForNoErase"},
+	},
+	{
+		name: "audit-trusts-the-last-audit", promise: check.ProvenRollback,
+		mistake: "A second audit skips the evidence that the first one saw.",
+		edits:   []edit{{"store/barrier/evidence.go", `audit.Restart()`, ``}},
+		test:    test{"store/shard", "TestEachAuditLooksAtAllTheEvidenceAgain"},
+	},
+	{
+		name: "cascade-scans-every-derived-row", promise: check.Available,
+		mistake: "Each erase of a namespace looks at all of its owner's derived rows.",
+		edits:   []edit{{"store/barrier/descendants.go", `if origin.IsRoot() ||`, `if true ||`}},
+		test:    test{"store/shard", "TestAnEraseOfANamespaceLooksOnlyAtItsOwnDescendants"},
+	},
+	{
+		name: "cascade-forgets-earlier-namespaces", promise: check.Gone,
+		mistake: "An erase looks for descendants only under its namespace's present name.",
+		edits:   []edit{{"store/rekey/scope.go", `origins = withImage(origins, prefix, &s.to, &s.from)`, `_ = prefix`}},
+		test:    test{"store/shard", "TestAnEraseOfANamespaceLooksOnlyAtItsOwnDescendants"},
+	},
+	{
+		name: "cascade-forgets-version-2", promise: check.Gone,
+		mistake: "An erase of a namespace misses the rows that were derived before the upgrade.",
+		edits:   []edit{{"store/barrier/descendants.go", `lists = append(lists, memory.Source{Namespace: origin})`, `lists = []memory.Source{{Namespace: origin}}`}},
+		test:    test{"store/shard", "TestOnlyTheFirstEraseLooksAtAllThatVersion2Derived"},
+	},
+	{
+		name: "erased-namespace-is-scanned", promise: check.Available,
+		mistake: "A list of an erased namespace judges each of its rows.",
+		edits:   []edit{{"store/barrier/erased.go", `revision = p.Unswept`, ``}},
+		test:    test{"store/shard", "TestAnErasedNamespaceIsListedWithoutALookAtItsRows"},
+	},
+	{
+		name: "erase-hides-later-arrivals", promise: check.Saved,
+		mistake: "A list skips the rows that a re-key has brought into a namespace since its erase.",
+		edits:   []edit{{"store/barrier/erased.go", ` && o.Names.standAsAt(p.At)`, ``}},
+		test:    test{"store/shard", "TestOlderRowsShowInANamespaceThatWasErasedBeforeTheyMovedThere"},
+	},
+	{
+		name: "resent-put-reads-every-erase", promise: check.Available,
+		mistake: "A put that may be resent reads the evidence of every erase of the last minute.",
+		edits:   []edit{{"store/shard/resent.go", `if !st.strict() ||`, `if true ||`}},
+		test:    test{"store/shard", "TestAResentPutCostsTheSameAfterAnyNumberOfErases"},
+	},
+	{
+		name: "split-copies-journal", promise: check.Available,
+		mistake: "A split copies every note that the backup target lacks.",
+		edits:   []edit{{"store/shard/split.go", `layout.ShardWithoutJournal(st.id)`, `layout.Shard(st.id)`}},
+		test:    test{"store/shard", "TestNotesThatTheTargetLacksBurdenNoEntry"},
+	},
+}
