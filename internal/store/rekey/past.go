@@ -9,23 +9,14 @@ import (
 
 // A Past answers for a name that comes from a file. Nobody knows when the name
 // was current, so it stands for every record that has ever had it.
-type Past []pastStep
+type Past []step
 
-type pastStep struct {
-	*Mapping
-	state wire.RenameState
-}
-
-// NewPast compiles renames, oldest first.
-func NewPast(renames []wire.Rename) (past Past, _ error) {
-	for _, rename := range renames {
-		mapping, err := Compile(rename.Migration)
-		if err != nil {
-			return nil, err
-		}
-		past = append(past, pastStep{mapping, rename.State})
+// Past returns the migrations, oldest first.
+func (h *History) Past() Past {
+	if h == nil {
+		return nil
 	}
-	return past, nil
+	return h.all
 }
 
 // Names returns n, and every other name of each record that has had it.

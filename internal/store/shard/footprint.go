@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,17 +21,12 @@ const maxKin = 64
 // footprint works from the remembered results of the request's writes.
 func (r *reading) footprint(results []wire.Result) footprint {
 	f := footprint{names: map[memory.Source]bool{}, namespaces: map[memory.Namespace]bool{}}
-	var mappings []*rekey.Mapping
-	for _, rename := range r.rules.Renames {
-		mapping, _ := rekey.Compile(rename.Migration) // as it did when it was logged
-		mappings = append(mappings, mapping)
-	}
 	for i := range r.req.Ops {
 		op := &r.req.Ops[i]
 		if !op.Kind.Writes() {
 			continue
 		}
-		names := r.kin(nameOf(r.req, op), mappings)
+		names := r.kin(nameOf(r.req, op))
 		f.everywhere = f.everywhere || len(names) > maxKin
 		for _, name := range names {
 			f.names[name.Source()], f.namespaces[memory.Namespace{}] = true, true
@@ -50,12 +44,12 @@ func (r *reading) footprint(results []wire.Result) footprint {
 
 // kin returns every name that a record may have had since it was written under this
 // one. When that was is not remembered, so each migration may have come since.
-func (r *reading) kin(name memory.Name, mappings []*rekey.Mapping) []memory.Name {
+func (r *reading) kin(name memory.Name) []memory.Name {
 	current, _ := r.names().Resolve(name)
 	names := slices.Compact([]memory.Name{name, current})
-	for _, mapping := range mappings {
+	for _, migration := range r.names().Past() {
 		for _, known := range names {
-			if other, ok := mapping.Twin(known); ok && len(names) <= maxKin && !slices.Contains(names, other) {
+			if other, ok := migration.Twin(known); ok && len(names) <= maxKin && !slices.Contains(names, other) {
 				names = append(names, other)
 			}
 		}

@@ -37,27 +37,23 @@ type importing struct {
 
 // beginImport readies a request that has lines. Its refusals are not remembered,
 // and what it has written stays, so that the next attempt gets further.
-func (w *writing) beginImport() (*memory.Error, error) {
+func (w *writing) beginImport() *memory.Error {
 	if !w.req.Imports() {
-		return nil, nil
-	}
-	past, err := rekey.NewPast(w.rules.Renames)
-	if err != nil {
-		return nil, err
+		return nil
 	}
 	place := w.owner.Place()
-	im := &importing{writing: w, past: past, lastErases: map[memory.Source]memory.Time{}}
+	im := &importing{writing: w, past: w.names().Past(), lastErases: map[memory.Source]memory.Time{}}
 	load(w.batch, w.owner, layout.Imports(place), &im.imports)
 	w.importing = im
 
 	formers := len(w.names().FormerRoots(w.req.Owner))
 	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Copies() && op.Line.FormerPlaces < formers }) {
-		return memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again"), nil
+		return memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again")
 	}
 	if left := im.index().CatchUp(w.owner.Epoch(), indexedPerEntry, w.time); left > 0 {
-		return memory.Errorf(memory.Unavailable, "%d of the owner's erases are still to be indexed for its import; try again", left), nil
+		return memory.Errorf(memory.Unavailable, "%d of the owner's erases are still to be indexed for its import; try again", left)
 	}
-	return nil, nil
+	return nil
 }
 
 // line saves or skips one line.

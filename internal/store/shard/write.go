@@ -48,8 +48,8 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{}, err
 	}
 	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
-	if refusal, err := w.beginImport(); refusal != nil || err != nil {
-		return Outcome{Response: wire.Refusal(refusal)}, cmp.Or(err, v.Err())
+	if refusal := w.beginImport(); refusal != nil {
+		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
 	if response.Err = cmp.Or(resent, st.checkReads(o, req)); response.Err == nil {
 		response.Results, response.Err = w.run()
