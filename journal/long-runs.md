@@ -40,6 +40,7 @@ joins, drains, splits, backups and purges, and the node's loop was read for work
 | A restore loses or revives a row | 3 seeds in 2,700 | An erase or a write raced the read that backups were held against | The simulator: one more read, once no write can land |
 | A group stands still, and names no one | 2 seeds in 3,200 | After a power loss its voters wanted a log as good as that of a node that then died | The store: they say whom they wait for |
 | A move never ends | 1 seed in 4,200 | The newcomer died before it acknowledged its snapshot, and the shard was idle | The store: the leader probes |
+| A restore loses a row | 2 seeds in 50,000 | Only a renewal after the backup had kept it alive, under a policy that was then deleted | The simulator: it follows the operator's policies, under every name that the row has had |
 | A confirmed purge leaves bytes | 1 seed | A repeat of the erase was stamped before it, by a clock that had gone back | The simulator: it goes by the log's order |
 
 The next runs, of 100,000 seeds each, and the whole test suite on a loaded machine, found eight faults in the store.

@@ -52,10 +52,10 @@ type keeping struct {
 // A sighting is a record that the last read returned.
 type sighting struct {
 	check.Row
-	place     memory.Hash
-	renewedAt memory.Time
-	// writtenUntil is the deadline that it would have, had no read renewed it.
-	writtenUntil memory.Time
+	place                memory.Hash
+	name                 memory.Name
+	writtenAt, renewedAt memory.Time
+	lifetime             time.Duration // its own, or zero for none
 }
 
 func (w *world) keepBackups() {
@@ -180,9 +180,9 @@ func (w *world) unconfirmed(err *memory.Error) {
 
 func (w *world) sighted(page *wire.Response) {
 	_ = page.Results[0].Records.Each(func(r memory.Record) { // the session has decoded them
-		s := sighting{Row: check.RowOf(r.Name, r.Value, r.Revision, r.ExpiresAt), place: page.Place}
+		s := sighting{Row: check.RowOf(r.Name, r.Value, r.Revision, r.ExpiresAt), place: page.Place, name: r.Name, writtenAt: r.UpdatedAt}
 		if r.ForExport != nil {
-			s.renewedAt, s.writtenUntil = r.ForExport.RenewedAt, r.UpdatedAt.Add(r.ExpiresAt.Sub(max(r.ForExport.RenewedAt, r.UpdatedAt)))
+			s.renewedAt, s.lifetime = r.ForExport.RenewedAt, r.ForExport.Renewal
 		}
 		w.lastRead = append(w.lastRead, s)
 	})
@@ -224,7 +224,7 @@ func (w *world) compareBackups() {
 		if r == nil {
 			return
 		}
-		if err := r.compare(w.lastRead); err != nil {
+		if err := r.compare(w.lastRead, policyTerms(w.history.Steps)); err != nil {
 			w.fail("restore: backup %s %w", b.Time, err)
 		}
 		if w.count(backupCompared); r.tally.Erased > 0 {
@@ -236,7 +236,7 @@ func (w *world) compareBackups() {
 	}
 }
 
-func (r *restored) compare(lastRead []sighting) (err error) {
+func (r *restored) compare(lastRead []sighting, terms []policyTerm) (err error) {
 	rows := map[uint64]check.Row{}
 	r.read(func(reader kv.Reader) {
 		for o := range barrier.Read(reader, &r.rules, 0, 0).Owners(memory.Hash{}) {
@@ -255,8 +255,8 @@ func (r *restored) compare(lastRead []sighting) (err error) {
 	})
 	for _, s := range lastRead {
 		got, found := rows[s.Name]
-		if !found && s.renewedAt > r.plan.Backup.Add(-wire.ClockSlack) && s.writtenUntil <= r.plan.Time {
-			continue // the backup may have an earlier deadline
+		if !found && r.livesByLostRenewal(s, terms) {
+			continue
 		}
 		if s.ExpiresAt > check.Time(r.plan.Time) && s.Revision <= r.owner(s.place).Revision && (got.Revision != s.Revision || got.Value != s.Value) {
 			err = fmt.Errorf("loses or changes revision %d at %s", s.Revision, s.place)
