@@ -28,6 +28,14 @@ A deadline or a policy kills a record without evidence. A high-water mark for ea
 the rest of a file of which a part had been imported. So each name that an import saves keeps one small key, with no name in it.
 Backups hold those keys. The target is not told of each, so a restore forgets the imports since its backup, with their records.
 
+A policy may have hidden a record that the restore lost, and have been deleted since. Its line then came in again.
+
+| Option | |
+|---|---|
+| Tell the target of each line | A note for every record, and imports would wait for the target. |
+| Tell it of each owner who has an import | It misses a lost write of this cluster that is brought back from an export, without its `origin`. |
+| **Keep each policy's term between the backup and the restore** | Chosen. The eras at the target have it already. As with erases, a line that was never here can be kept out, if it is older than the restore. |
+
 A line with neither `origin` nor `updated_at` stays a new write. Treating it as old would have barred an erased owner from
 every hand-written file for ever.
 

@@ -117,9 +117,8 @@ func (l *Loader) openPart(part wire.Part) error {
 	p := &partReader{Part: part, chunks: idx.Chunks, notes: map[memory.Hash][]Note{}}
 	p.chunk = sort.Search(len(p.chunks), func(i int) bool { return !l.before(p.chunks[i]) })
 
-	first := Note{Time: part.Time, Era: &Era{Range: part.Range, Rules: idx.Rules}}
 	last := Note{Time: l.plan.Time, Era: &Era{Range: wire.Everywhere, Rules: l.plan.Rules}}
-	for _, note := range slices.Concat([]Note{first}, notes, []Note{last}) {
+	for _, note := range append(withFirstEra(part, idx.Rules, notes), last) {
 		if note.Era != nil {
 			e, err := compile(*note.Era, note.Time, l.plan.Places)
 			if err != nil {

@@ -56,6 +56,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64) (*wire.RestorePlan, []w
 		}
 		plan.Time = max(plan.Time, part.Time)
 		takeFurthest(&plan.Rules, idx.Rules)
+		addTerms(plan, part, idx.Rules, notes)
 		for _, note := range notes {
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)

@@ -89,6 +89,7 @@ type Rules struct {
 	Fences   memory.Versions `json:"fences"`
 	Policies Policies        `json:"policies"`
 	Renames  []Rename        `json:"renames,omitempty"`
+	Terms    PolicyTerms     `json:"policy_terms,omitempty"` // only in a plan, and in a backup of a restored cluster
 }
 
 // A RestorePlan is a backup whose evidence is complete, and the rules that its

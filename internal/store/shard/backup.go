@@ -21,6 +21,15 @@ type copying struct {
 	Plan *wire.RestorePlan `json:"plan,omitzero"`
 	From memory.Hash       `json:"from,omitzero"` // where loading goes on
 	Kept wire.Keeping      `json:"kept,omitzero"`
+	// Terms outlast the restores that brought them. The pointer keeps work comparable.
+	Terms *wire.PolicyTerms `json:"policy_terms,omitzero"`
+}
+
+func (c *copying) terms() wire.PolicyTerms {
+	if c.Terms == nil {
+		return nil
+	}
+	return *c.Terms
 }
 
 // job names the backup or the restore that has been ordered, or is zero.
@@ -115,6 +124,9 @@ func (st *step) neverUsed() bool {
 // no owner's count of writes can have reached.
 func (st *step) beginRestore(plan *wire.RestorePlan) error {
 	st.work.Copying.Plan, st.time = plan, max(st.time, plan.Time+1)
+	if len(plan.Terms) > 0 && max(st.StoreFence(), plan.Fences.Store) >= memory.StrictVersion {
+		st.work.Copying.Terms = new(plan.Terms.EndedBy(plan.Time))
+	}
 	err := st.amend(func(r *rules) {
 		r.Hasher, r.RevisionBase, r.Renames = plan.Places, uint64(st.time), plan.Renames
 		r.PolicyRevision, r.Policies = plan.Policies.Revision, barrier.PoliciesOf(plan.Policies)
@@ -164,7 +176,9 @@ func (s *State) NewJob(r kv.Reader, nonce uint64) *Job {
 		return job
 	}
 	job.Location, job.after = j.Stream.Location, j.Last.Note
-	job.writer = backup.NewWriter(w.Take, r, &s.rules.barrier, s.rules.ordered(), s.time, &j.Journal, nonce)
+	ordered := s.rules.ordered()
+	ordered.Terms = w.terms()
+	job.writer = backup.NewWriter(w.Take, r, &s.rules.barrier, ordered, s.time, &j.Journal, nonce)
 	return job
 }
 

@@ -124,7 +124,7 @@ func (im *importing) judge(c *candidate) wire.Verdict {
 		return wire.LineChanged
 	}
 	record := memory.Record{Name: name, ExpiresAt: c.Lifetime.Deadline}
-	if im.date(&c.Op, &record); im.owner.DeadlineOf(&record) <= im.time {
+	if im.date(&c.Op, &record); im.owner.DeadlineOf(&record) <= im.time || im.mayHaveBeenHidden(c) {
 		return wire.LineExpired
 	}
 	return wire.LineSaved

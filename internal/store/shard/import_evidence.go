@@ -61,6 +61,37 @@ func (s *State) importsKnownFrom() memory.Time {
 	return max(s.rules.StrictSince, memory.Time(s.rules.RevisionBase))
 }
 
+// mayHaveBeenHidden reports whether a policy had run out for a line in the time that a
+// restore has lost. Nothing tells whether its record was here then.
+func (im *importing) mayHaveBeenHidden(c *candidate) bool {
+	var scopes []memory.Hash
+	return slices.ContainsFunc(im.work.Copying.terms(), func(term wire.PolicyTerm) bool {
+		if !term.Outlasted(max(c.Line.UpdatedAt, c.Line.RenewedAt)) {
+			return false
+		}
+		if scopes == nil {
+			scopes = im.policyScopes(c.names)
+		}
+		return slices.Contains(scopes, term.Scope)
+	})
+}
+
+// policyScopes returns those of every policy that covers any of the names.
+func (im *importing) policyScopes(names []memory.Name) (scopes []memory.Hash) {
+	for _, name := range names {
+		spelled := name.Namespace.Labels()
+		if at := slices.Index(spelled, memory.OwnerLabel); at >= 0 {
+			spelled[at] = name.Owner
+		}
+		for _, ns := range slices.Compact([]memory.Namespace{name.Namespace, memory.NewNamespace(spelled...)}) {
+			for prefix := range ns.Prefixes() {
+				scopes = append(scopes, wire.PolicyScope(im.rules.Hasher, prefix))
+			}
+		}
+	}
+	return scopes
+}
+
 func (st *step) noteUpgrade(before *State) error {
 	if !before.Founded() || before.strict() || !st.strict() {
 		return nil

@@ -185,10 +185,10 @@ func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 	for batch := range slices.Chunk(lines, wire.MaxOps) {
 		k.ok("ana", batch...)
 	}
-	k.backUp()
 	k.setPolicies(wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 1})
 	k.wait(time.Minute)
 	k.setPolicies()
+	k.backUp() // which knows nothing of the policy
 
 	n := k.restored()
 	n.storeVersion = memory.StrictVersion
@@ -215,6 +215,42 @@ func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
 	}
 	n.imports(lost, wire.LineSaved)
 	n.imports(n.foreign("a/new", 2), wire.LineSaved) // written since
+}
+
+func TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy(t *testing.T) {
+	for name, form := range map[string]func(wire.Op) wire.Op{"version 3": func(op wire.Op) wire.Op { return op }, "version 2": ofVersion2} {
+		t.Run(name, func(t *testing.T) {
+			k := newKept(t)
+			k.atVersion3().wait(time.Hour)
+			k.backUp()
+			hidden := []wire.Op{form(k.foreign("a/b/1", 1)), form(k.foreign("memories/{owner}/1", 2)), form(k.foreign("lasting/1", 3))}
+			spared := []wire.Op{form(k.foreign("b/1", 4)), form(k.foreign("slow/1", 5))}
+			k.ok("ana", append(hidden, spared...)...)
+			lasting := wire.Policy{Namespace: ns("lasting"), MaxTTLSeconds: 3600}
+			k.bindPolicy("memories/ana", 600, 0)
+			k.wait(20 * time.Minute)
+			k.setPolicies(lasting, wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 600}, wire.Policy{Namespace: ns("slow"), MaxTTLSeconds: 3600})
+			k.wait(20 * time.Minute)
+			young := k.foreign("a/young", 6)
+			k.setPolicies(lasting)
+			k.wait(time.Hour)
+			k.holds("ana", "slow/1", "b/1")
+
+			n := k.restored()
+			n.orders.Policies.Revision = k.orders.Policies.Revision
+			n.setPolicies()
+			n.useTarget(2, 1)
+			n.backUp()
+			for _, restored := range []*kept{n.restored(), n} {
+				for _, line := range hidden {
+					restored.imports(line, wire.LineExpired)
+				}
+				for _, line := range append(spared, young) {
+					restored.imports(line, wire.LineSaved)
+				}
+			}
+		})
+	}
 }
 
 func TestAnImportUndoesNoLaterWrite(t *testing.T) {

@@ -31,6 +31,12 @@ var importBugs = []bug{
 		test:    test{"store/shard", "TestAFormerHoldersEraseKeepsItsLinesOut"},
 	},
 	{
+		name: "restore-forgets-an-ended-policy", promise: check.Gone,
+		mistake: "After a restore, a line comes in again that a policy had hidden before it was deleted.",
+		edits:   []edit{{"store/shard/import.go", ` || im.mayHaveBeenHidden(c)`, ``}},
+		test:    test{"store/shard", "TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy"},
+	},
+	{
 		name: "export-keeps-a-policys-deadline", promise: check.Saved,
 		mistake: "A line has the deadline that a policy gave its record, and keeps it when the policy has gone.",
 		edits:   []edit{{"store/barrier/import.go", `OwnDeadline: l.OwnDeadline()`, `OwnDeadline: l.expiresAt`}},
