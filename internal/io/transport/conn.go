@@ -8,16 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-const (
-	// maxPendingCalls bounds the calls that wait on one connection.
-	maxPendingCalls = 1 << 16
-	// A connection that no one has read for so long is checked before it is used.
-	checkAfter = 100 * time.Microsecond
-)
+// maxPendingCalls bounds the calls that wait on one connection.
+const maxPendingCalls = 1 << 16
 
 var (
 	errIdle       = errors.New("the connection was idle")
@@ -40,10 +35,9 @@ type conn struct {
 	replies replyParser // belongs to the reader
 
 	mu               sync.Mutex
-	writing, reading bool          // the role is taken
-	unreadSince      time.Duration // while no one reads
-	mailed           bool          // so it is always read, to notice its end before a frame is lost
-	queued           *[]byte       // from buffers, or nil
+	writing, reading bool    // the role is taken
+	mailed           bool    // so it is always read, to notice its end before a frame is lost
+	queued           *[]byte // from buffers, or nil
 	pending          map[uint64]func([]byte, error)
 	lastCall         uint64
 	written          uint64 // no call above it has left
@@ -61,7 +55,7 @@ func newConn(company *company, end context.CancelCauseFunc) *conn {
 // send sends a call, or a one-way frame if done is nil. The waiter may be nil.
 func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 	c.mu.Lock()
-	if err := c.queue(frame, done); err != nil {
+	if err := c.queue(frame, done, done != nil && (w == nil || !w.Harmless)); err != nil {
 		c.mu.Unlock()
 		return err
 	}
@@ -78,11 +72,13 @@ func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 	return nil
 }
 
-// queue needs the lock.
-func (c *conn) queue(frame []byte, done func([]byte, error)) error {
-	if c.failure == nil && !c.reading && host.Elapsed()-c.unreadSince > checkAfter && !c.socket.silent() {
-		c.failure = errStale
-		c.end(errStale)
+// queue needs the lock. A call that is sent after the connection's end is left in doubt.
+// So a check asks the kernel: there may be no reader, or one that has yet to run.
+func (c *conn) queue(frame []byte, done func([]byte, error), check bool) error {
+	if check && c.failure == nil && c.socket != nil && c.socket.ended() {
+		if c.failure = errStale; !c.reading { // a reader first takes the replies before the end
+			c.end(errStale)
+		}
 	}
 	call := uint64(oneWay)
 	if done != nil {
@@ -123,7 +119,9 @@ func (c *conn) run(ctx context.Context, address string, config *tls.Config, idle
 	if c.stream, err = secure(ctx, socket, config); err != nil {
 		return err
 	}
+	c.mu.Lock()
 	c.socket, socket.eager = socket, true
+	c.mu.Unlock()
 	c.wakeWriter <- struct{}{}
 	c.wakeReader <- struct{}{}
 	var roles sync.WaitGroup

@@ -18,26 +18,26 @@ type eagerSocket struct {
 
 	mu      sync.Mutex
 	backlog []byte
-	// One system call's arguments and results, kept here so that it allocates nothing.
-	try   func(fd uintptr)
-	call  func(fd uintptr, buf []byte) (int, error)
-	buf   []byte
-	moved int
-	err   error
-	probe [1]byte
+	// A system call's arguments and results, kept here so that it allocates nothing.
+	write, poll func(fd uintptr)
+	buf         []byte
+	moved       int
+	err         error
+	hungUp      bool
 }
 
 func newEagerSocket(tcp *net.TCPConn) (*eagerSocket, error) {
 	raw, err := tcp.SyscallConn()
 	s := &eagerSocket{Conn: quiet(tcp), raw: raw}
-	s.try = func(fd uintptr) { s.moved, s.err = s.call(fd, s.buf) }
+	s.write = func(fd uintptr) { s.moved, s.err = writeNow(fd, s.buf) }
+	s.poll = func(fd uintptr) { s.hungUp = hungUp(fd) }
 	return s, err
 }
 
-// once makes one system call, and needs the lock.
-func (s *eagerSocket) once(call func(uintptr, []byte) (int, error), buf []byte) (moved int, err error) {
-	s.call, s.buf, s.moved = call, buf, 0
-	err = s.raw.Control(s.try)
+// writeOnce makes one system call, and needs the lock.
+func (s *eagerSocket) writeOnce(buf []byte) (moved int, err error) {
+	s.buf, s.moved = buf, 0
+	err = s.raw.Control(s.write)
 	s.buf = nil
 	return max(s.moved, 0), cmp.Or(err, s.err)
 }
@@ -50,7 +50,7 @@ func (s *eagerSocket) Write(buf []byte) (int, error) {
 	defer s.mu.Unlock()
 	rest := buf
 	if len(s.backlog) == 0 && len(buf) > 0 {
-		moved, err := s.once(writeNow, buf)
+		moved, err := s.writeOnce(buf)
 		if err != nil && !wouldBlock(err) {
 			return 0, os.NewSyscallError("write", err)
 		}
@@ -83,13 +83,11 @@ func (s *eagerSocket) drain() error {
 	return nil
 }
 
-// silent reports whether nothing has arrived, not even the stream's end. If
-// something has, the socket is of no more use.
-func (s *eagerSocket) silent() bool {
+// ended asks the kernel whether either end has closed. It takes nothing from the reader.
+func (s *eagerSocket) ended() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	_, err := s.once(readNow, s.probe[:])
-	return wouldBlock(err)
+	return s.raw.Control(s.poll) != nil || s.hungUp
 }
 
 func wouldBlock(err error) bool {

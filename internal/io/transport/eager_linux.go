@@ -3,6 +3,8 @@ package transport
 import (
 	"syscall"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // These cannot block, so the scheduler is not told of them. They are socket calls,
@@ -17,4 +19,17 @@ func moveNow(trap, fd uintptr, buf []byte) (int, error) {
 		return 0, errno
 	}
 	return int(moved), nil
+}
+
+const pollHungUp = unix.POLLRDHUP
+
+// hungUp reports whether the stream has ended, even if bytes before its end are unread.
+func hungUp(fd uintptr) bool {
+	for {
+		socket, noWait := unix.PollFd{Fd: int32(fd), Events: pollHungUp}, unix.Timespec{}
+		_, _, errno := syscall.RawSyscall6(unix.SYS_PPOLL, uintptr(unsafe.Pointer(&socket)), 1, uintptr(unsafe.Pointer(&noWait)), 0, 0, 0)
+		if errno != syscall.EINTR {
+			return socket.Revents != 0
+		}
+	}
 }

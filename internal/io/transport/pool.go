@@ -71,7 +71,7 @@ func (p *Pool) send(address string, frame []byte, done func([]byte, error), w *W
 		}
 	}
 	err := c.send(frame, done, w)
-	if errors.Is(err, errStale) { // a connection that has just been opened is never stale
+	if errors.Is(err, errStale) { // a connection that is still being dialled is never stale
 		p.forget(address, c)
 		return p.send(address, frame, done, w)
 	}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/lanternway/lethe/internal/io/host"
 )
 
 // A replyBuffer is borrowed for one read, so that a quiet connection holds none.
@@ -29,8 +27,8 @@ func (c *conn) readAll() error {
 func (c *conn) stopReading() (stopped bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.reading = len(c.pending) > 0 || c.mailed; !c.reading {
-		c.unreadSince = host.Elapsed()
+	if c.reading = len(c.pending) > 0 || c.mailed; !c.reading && c.failure != nil {
+		c.end(c.failure)
 	}
 	return !c.reading
 }

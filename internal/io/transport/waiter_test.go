@@ -13,6 +13,8 @@ import (
 	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // await makes a call as the client does. It gives up once ctx has ended.
@@ -139,17 +141,44 @@ func callAndGiveUp(t *testing.T, pool *Pool, address string) {
 }
 
 func TestAConnectionThatClosedUnreadCostsNoCall(t *testing.T) {
-	server, address := serve(t, echo)
-	pool := newPool(t)
-	mustEcho(t, pool, address, []byte("dial"))
-	for c := settled(pool, address); c.socket.silent(); runtime.Gosched() {
-		server.Close()
+	for _, reader := range []string{"none", "yet to run"} {
+		t.Run(reader, func(t *testing.T) {
+			server, address := serve(t, echo)
+			pool := newPool(t)
+			mustEcho(t, pool, address, []byte("dial"))
+			c, slow, last := settled(pool, address), pool.NewWaiter(), make(chan result, 1)
+			if reader != "none" {
+				slow.Send(address, []byte("last"), func(reply []byte, err error) { last <- result{reply, err} })
+				for !polls(c, unix.POLLIN) {
+					runtime.Gosched()
+				}
+			}
+			for server.Close(); !polls(c, pollHungUp); {
+				runtime.Gosched()
+			}
+			t.Cleanup(Serve(listen(t, address), echo).Close)
+			next := call(pool, address, []byte("x"))
+			slow.Leave()
+			if r := <-next; r.err != nil {
+				t.Fatalf("the call went to the old connection: %v", r.err)
+			}
+			if reader != "none" {
+				if r := <-last; string(r.reply) != "last" {
+					t.Fatalf("a reply that came before the end was lost: %v", r.err)
+				}
+			}
+		})
 	}
-	time.Sleep(2 * checkAfter)
-	t.Cleanup(Serve(listen(t, address), echo).Close)
-	if r := await(t.Context(), pool.NewWaiter(), address, []byte("x")); r.err != nil {
-		t.Fatalf("the call went to the old connection: %v", r.err)
-	}
+}
+
+// polls reports whether the kernel has an event for the connection.
+func polls(c *conn, event int16) (has bool) {
+	_ = c.socket.raw.Control(func(fd uintptr) {
+		fds := []unix.PollFd{{Fd: int32(fd), Events: unix.POLLIN | event}}
+		_, _ = unix.Poll(fds, 0)
+		has = fds[0].Revents&event != 0
+	})
+	return has
 }
 
 // A countingStream counts writes.

@@ -26,7 +26,13 @@ var callingBugs = []bug{
 	{
 		name: "closed-connection-used", promise: check.Available,
 		mistake: "A call goes to a connection that closed while no one was reading it, and is left in doubt.",
-		edits:   []edit{{"io/transport/conn.go", `&& !c.socket.silent() {`, `&& false {`}},
+		edits:   []edit{{"io/transport/conn.go", `&& c.socket.ended() {`, `&& false {`}},
+		test:    test{"io/transport", "TestAConnectionThatClosedUnreadCostsNoCall"},
+	},
+	{
+		name: "late-reader-trusted", promise: check.Available,
+		mistake: "A connection counts as open because it has a reader, although that has yet to run.",
+		edits:   []edit{{"io/transport/conn.go", `if check && c.failure == nil`, `if check && !c.reading && c.failure == nil`}},
 		test:    test{"io/transport", "TestAConnectionThatClosedUnreadCostsNoCall"},
 	},
 	{
