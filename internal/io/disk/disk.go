@@ -53,7 +53,7 @@ var _ kv.Store = (*Store)(nil)
 // Open opens the store in dir, or makes an empty one. All that it finds there
 // is durable by the time it returns.
 func Open(dir string, opts Options) (*Store, error) {
-	s := &Store{fuse: newFuse(), entries: newEntries(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
+	s := &Store{fuse: newFuse(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
 	o := s.pebbleOptions(opts)
 	s.log = commitLog{fuse: s.fuse, fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
 	if opts.FS == nil {

@@ -6,82 +6,15 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync"
-
-	"github.com/google/btree"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
-// entries finds the Raft entries that lie in the commit log. They hide any with
-// the same keys in Pebble, which gets only those that outlive their file.
-type entries struct {
-	mu   sync.Mutex
-	tree *btree.BTreeG[entryRef]
-}
-
-type entryRef struct {
-	key            [layout.EntryKeyBytes]byte
-	size, checksum uint32
-	at             position
-}
-
-func newEntries() entries {
-	return entries{tree: btree.NewG(16, func(a, b entryRef) bool { return string(a.key[:]) < string(b.key[:]) })}
-}
-
-// refTo returns a ref that sorts no later than any entry at or after the key.
-func refTo(key []byte) (ref entryRef) {
-	copy(ref.key[:], key)
-	return ref
-}
-
 var logSpace = layout.Logs()
 
 func mayHoldEntries(span kv.Span) bool {
 	return bytes.Compare(span.Start, logSpace.End) < 0 && bytes.Compare(logSpace.Start, span.End) < 0 && !isEmpty(span)
-}
-
-// follow takes in the writes that lie at a position of the log.
-func (e *entries) follow(ws *writes, at position) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for _, w := range ws.list {
-		switch {
-		case w.kind == deleteSpan:
-			for _, ref := range e.within(ws.span(w)) {
-				e.tree.Delete(ref)
-			}
-		case ws.setsEntry(w):
-			ref := refTo(ws.key(w))
-			ref.at, ref.size = at+position(w.keyEnd), w.end-w.keyEnd
-			ref.checksum = checksum(ws.value(w), ref.at)
-			e.tree.ReplaceOrInsert(ref)
-		case layout.IsEntry(ws.key(w)):
-			e.tree.Delete(refTo(ws.key(w)))
-		}
-	}
-}
-
-// within needs the lock.
-func (e *entries) within(span kv.Span) (refs []entryRef) {
-	if !mayHoldEntries(span) {
-		return nil
-	}
-	e.tree.AscendGreaterOrEqual(refTo(span.Start), func(ref entryRef) bool {
-		if span.Contains(ref.key[:]) {
-			refs = append(refs, ref)
-		}
-		return bytes.Compare(ref.key[:], span.End) < 0
-	})
-	return refs
-}
-
-func (e *entries) find(key []byte) (entryRef, bool) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	return e.tree.Get(refTo(key))
 }
 
 // entry returns a Raft entry as last committed, or nil.
@@ -126,9 +59,7 @@ func (s *Store) withEntries(span kv.Span, scan pairs) pairs {
 			return
 		}
 		// The refs come first: an entry loses its ref only once Pebble has it.
-		s.entries.mu.Lock()
 		refs := s.entries.within(span)
-		s.entries.mu.Unlock()
 		s.drain()
 		shed := only(true, s.scan(s.db, kv.Span{
 			Start: slices.MaxFunc([][]byte{span.Start, logSpace.Start}, bytes.Compare),

@@ -61,17 +61,6 @@ func (s *Store) empty(f logFile, end position) error {
 	return s.Err()
 }
 
-func (e *entries) anyBefore(end position) (found bool) {
-	e.mu.Lock()
-	tree := e.tree.Clone()
-	e.mu.Unlock()
-	tree.Ascend(func(ref entryRef) bool {
-		found = ref.at <= end // a ref points past its key, so an empty entry can lie at the very end
-		return !found
-	})
-	return found
-}
-
 // moveEntries moves the live entries of one frame. Should one be deleted
 // meanwhile, that write reaches Pebble after this one.
 func (s *Store) moveEntries(ws *writes, at position) {
@@ -94,15 +83,4 @@ func (s *Store) moveEntries(ws *writes, at position) {
 	}
 	s.hand(b)
 	s.entries.forget(moved)
-}
-
-// forget drops the refs, except where an entry has been replaced since.
-func (e *entries) forget(refs []entryRef) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	for _, ref := range refs {
-		if current, _ := e.tree.Get(ref); current == ref {
-			e.tree.Delete(ref)
-		}
-	}
 }
