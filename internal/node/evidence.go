@@ -39,9 +39,20 @@ type awaitedNote struct {
 	done   func(unconfirmed *memory.Error)
 }
 
-// settled reports whether the target has the note, or has been given up since.
-func (a *awaitedNote) settled(j backup.Journal) bool {
-	return a.stream != j.Stream || a.note <= j.Shipped
+var errStateGone = memory.Errorf(memory.OutcomeUnknown, "the replica was deleted or replaced before the backup target had the evidence")
+
+// settle ends a wait if the target has the note or has been given up since, or if
+// this replica can no longer tell.
+func (s *shardGroup) settle(a *awaitedNote) (ended bool) {
+	switch j := s.journal(); {
+	case !s.state.Founded(): // and so has no journal, whether or not the shard has
+		a.done(errStateGone)
+	case a.stream != j.Stream || a.note <= j.Shipped:
+		a.done(nil)
+	default:
+		return false
+	}
+	return true
 }
 
 // journal returns the shard's, with all that this node knows to be shipped.
@@ -59,8 +70,7 @@ func (s *shardGroup) journal() backup.Journal {
 func (s *shardGroup) awaitNote(stream wire.Stream, note uint64, done func(unconfirmed *memory.Error)) {
 	sh, now := &s.shipper, s.node.host.Elapsed()
 	awaited, giveUpAt := &awaitedNote{stream, note, done}, now+evidencePatience
-	if awaited.settled(s.journal()) {
-		done(nil)
+	if s.settle(awaited) {
 		return
 	}
 	if sh.failure != nil {
@@ -89,7 +99,7 @@ func (sh *shipper) unconfirmed() *memory.Error {
 // ship logs what has been shipped, and ships what has not.
 func (s *shardGroup) ship(now time.Duration) {
 	n, sh, j := s.node, &s.shipper, s.journal()
-	s.confirmNotes()
+	s.settleNotes()
 	if !sh.logging && j.Shipped > s.state.Journal().Shipped {
 		s.chore(s.state.Shipped(j.Shipped), now, &sh.logging, func(*applied) {})
 	}
@@ -136,17 +146,15 @@ func (s *shardGroup) shipmentEnded(shipment *backup.Shipment, err error, now tim
 		return
 	}
 	sh.shipped, sh.owedSince = max(sh.shipped, shipment.Last.Note), 0
-	s.confirmNotes()
+	s.settleNotes()
 }
 
-func (s *shardGroup) confirmNotes() {
-	sh, j := &s.shipper, s.journal()
+func (s *shardGroup) settleNotes() {
+	sh := &s.shipper
 	waiting := sh.waiting
 	sh.waiting = nil
 	for _, awaited := range waiting {
-		if awaited.settled(j) {
-			awaited.done(nil)
-		} else {
+		if !s.settle(awaited) {
 			sh.waiting = append(sh.waiting, awaited)
 		}
 	}

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup/membucket"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,6 +20,7 @@ type failingTarget struct {
 	down          bool
 	longest, last uint64 // of the runs that it refused, and of those that it took
 	meanwhile     func() // runs once, during the next put
+	tidying       func() // likewise, during the next delete
 }
 
 func (f *failingTarget) Put(name string, data []byte) error {
@@ -34,15 +38,28 @@ func (f *failingTarget) Put(name string, data []byte) error {
 	return f.Bucket.Put(name, data)
 }
 
+func (f *failingTarget) Delete(names ...string) error {
+	if tidying := f.tidying; tidying != nil {
+		f.tidying = nil
+		tidying()
+	}
+	return f.Bucket.Delete(names...)
+}
+
 func newClusterWithTarget(t *testing.T) (*cluster, *failingTarget) {
-	c, target := newCluster(t, 1), &failingTarget{Bucket: membucket.Bucket{}}
+	c := newCluster(t, 1)
+	return c, c.setTarget()
+}
+
+func (c *cluster) setTarget() *failingTarget {
+	target := &failingTarget{Bucket: membucket.Bucket{}}
 	c.bucket = target
 	c.until("the target is set", func() bool {
 		set := &wire.BackupCall{Target: wire.Target{Location: "/backups", EverySeconds: 3600, RetentionSeconds: 86400}}
 		return c.call(wire.Call{Verb: wire.SetTarget, Backup: set}).Backups.State == wire.TargetActive
 	})
 	c.until("the shard has begun its journal", func() bool { return target.last > 0 })
-	return c, target
+	return target
 }
 
 func TestAnOutageOfTheTargetCostsNoMoreAsItsBacklogGrows(t *testing.T) {
@@ -90,5 +107,51 @@ func TestABatchStaysValidWhileItWaitsForTheTarget(t *testing.T) {
 	c.until("the next batch is answered", func() bool { return len(quick.Results) > 0 })
 	if quick.Validity >= wire.BatchValidity {
 		t.Errorf("a batch that needs no evidence is valid for %s", quick.Validity)
+	}
+}
+
+// The erase waits behind an earlier shipment, which ends only after the state has gone.
+func TestAReplicaThatLosesItsStateConfirmsNoErase(t *testing.T) {
+	for name, loseState := range map[string]func(*cluster, *member){
+		"it moves away": func(c *cluster, m *member) {
+			c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: m.id}})
+			c.until("it has deleted its replica", func() bool { return m.shard().Group == 0 })
+		},
+		"it takes a snapshot": func(c *cluster, m *member) {
+			c.loses = func(from, to wire.NodeID, _ wire.Letter) bool { return from == m.id || to == m.id }
+			for range 10 * c.logEntries {
+				c.until("another node serves", func() bool {
+					return slices.ContainsFunc(c.members[1:], func(other *member) bool {
+						_, served := other.try(put("other", time.Hour))
+						return served
+					})
+				})
+			}
+			c.wait(100 * time.Millisecond)
+			c.loses = nil
+			c.until("it has taken one", func() bool { return m.shard().Snapshots > 0 })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 1, 1)
+			target := c.setTarget()
+			c.join()
+			c.do(put("k", time.Hour))
+			leader := c.awaitLead()
+			c.wait(2 * wire.MaxValidity)
+
+			var erase *wire.Response
+			target.tidying = func() {
+				target.down = true
+				erase = leader.submit(c.request(wire.Op{Kind: wire.EraseKey, Key: "k"}))
+				c.wait(node.TickEvery)
+				loseState(c, leader)
+			}
+			c.do(wire.Op{Kind: wire.EraseKey, Key: "earlier"})
+			c.until("the erase is answered", func() bool { return erase.Err != nil || len(erase.Results) > 0 })
+			if erase.Err == nil || erase.Err.Code != memory.OutcomeUnknown {
+				t.Errorf("the erase got %v; its caller should ask the next leader", erase.Err)
+			}
+		})
 	}
 }

@@ -15,7 +15,7 @@ var errEraseUnconfirmed = memory.Errorf(memory.Unavailable,
 // and a receipt can be guessed before it is issued. So it waits as a repeat would.
 func (s *shardGroup) answerReceipt(req *request, resp *wire.Response, now time.Duration) {
 	n, op := s.node, &req.Ops[0]
-	if s.noteTerm(now); !s.replica.Leading() {
+	if s.noteTerm(now); !s.replica.Ready() {
 		s.redirect(req, now)
 		return
 	}

@@ -90,6 +90,7 @@ func (s *shardGroup) load(r kv.Reader) error {
 
 // clear leaves the shard unfounded, for any read that was confirmed long ago.
 func (s *shardGroup) clear(b kv.Batch) error {
+	defer s.settleNotes()
 	return s.replace(shard.Unfounded(s.id, s.node.cfg.StoreVersion), b.Commit)
 }
 

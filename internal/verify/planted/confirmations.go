@@ -16,6 +16,12 @@ var confirmationBugs = []bug{
 		test:    test{"node", "TestAGuessedReceiptWaitsForTheBackupTarget"},
 	},
 	{
+		name: "deleted-replica-confirms", promise: check.Gone,
+		mistake: "A replica whose state is gone takes its lack of a journal for the end of backups, and acknowledges the erases that wait.",
+		edits:   []edit{{"node/evidence.go", `case !s.state.Founded():`, `case false:`}},
+		test:    test{"node", "TestAReplicaThatLosesItsStateConfirmsNoErase"},
+	},
+	{
 		name: "late-read-renews", promise: check.Gone,
 		mistake: "A read renews however long it has waited in a gateway.",
 		edits:   []edit{{"edge/session/relay.go", `last = min(last, r.notAfter(c))`, `last = max(last, r.notAfter(c))`}},
