@@ -98,7 +98,12 @@ func (j *judge) callsByOwner() map[string][]*Call {
 		}
 		// Until its rename is active, an owner's new name is a stranger's, who has nothing.
 		if during.first < during.last && call.sawNothing() && name != j.firstOwner(call.Owner, during.first) {
-			continue
+			if !call.renews() {
+				continue
+			}
+			// Its reply proves nothing, but any of its attempts may have renewed.
+			call = new(*call)
+			call.Results, call.Err = nil, memory.Unavailable
 		}
 		owners[name] = append(owners[name], call)
 	}

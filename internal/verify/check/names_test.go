@@ -3,6 +3,7 @@ package check_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/check"
@@ -90,5 +91,29 @@ func TestARollbackThatBroughtNoLiveNameLeavesANamespaceItsRecords(t *testing.T) 
 	}
 	if reading(row).Broken[check.Gone] == 0 {
 		t.Error("a record may outlive the erase of its retired namespace")
+	}
+}
+
+func TestAnUnansweredReadByAnOwnersNewNameMayRenew(t *testing.T) {
+	const ttl = 60_000 * ms
+	steps := script(release("owners", wire.Pattern{Owner: new("{owner}")}, wire.Pattern{Owner: new("new:{owner}")}, wire.RolledBack)...)
+	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: ttl}, "a")
+	put.Ops[0].Deadline, put.Ops[0].TTL = 0, time.Minute
+	for name, test := range map[string]struct {
+		renew     bool
+		renewedAt check.Time
+		words     string
+	}{
+		"it renews":           {true, 5000 * ms, ""},
+		"it only reads":       {false, 5000 * ms, "expires_at"},
+		"long after it ended": {true, 12_000 * ms, "expires_at"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			read := callOn(wire.Get, 900*ms, 6000*ms, check.Result{}, "a")
+			read.Owner, read.Ops[0].Renew, read.Results, read.Err = "new:o", test.renew, nil, memory.Unavailable
+			row := check.RowOf(memory.Name{Owner: "o", Namespace: memory.NewNamespace("a"), Key: "k"}, []byte("1"), 1, memory.Time(test.renewedAt+ttl))
+			get := callOn(wire.Get, 13_000*ms, 13_001*ms, check.Result{Rows: []check.Row{row}}, "a")
+			expect(t, check.History{Steps: steps, Calls: []check.Call{put, read, get}}, check.Saved, test.words)
+		})
 	}
 }
