@@ -82,8 +82,9 @@ type Session struct {
 	alarm  atomic.Int64               // when Tick is next asked for; changed under the lock
 	news   atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
 
-	stripes  [stripes]stripe
-	released sync.Pool // of *dataJob
+	stripes [stripes]stripe
+	// The runtime keeps a pool alive for one more collection, and so whatever it lies within.
+	released *sync.Pool // of *dataJob
 
 	mu       sync.Mutex
 	leases   []*lease
@@ -95,7 +96,7 @@ type Session struct {
 // New returns a Session that has sent nothing yet.
 func New(config Config, host Host) *Session {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	s := &Session{config: config, host: host}
+	s := &Session{config: config, host: host, released: new(sync.Pool)}
 	s.alarm.Store(int64(never))
 	s.SetSeeds(config.Seeds)
 	return s

@@ -32,6 +32,7 @@ func (c *runCmd) Run() error {
 	if c.Workers < 1 {
 		c.Workers = runtime.GOMAXPROCS(0)
 	}
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), 2*int64(sim.HeapLimit(c.Workers))))
 	var total sim.Tally
 	var failed []uint64
 	done, began, shown := 0, time.Now(), time.Now()
