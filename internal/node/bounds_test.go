@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"errors"
 	"strconv"
 	"strings"
 	"testing"
@@ -68,7 +67,8 @@ func testRecoveryFromAnEntryOf(t *testing.T, size int) {
 	}
 	data := naming(2*size - len(naming(size)))
 	b, last := leader.disk.Batch(), log.Last()
-	if err := errors.Join(log.Append(b, []*raftpb.Entry{{Term: &last.Term, Index: new(last.Index + 1), Data: data}}), b.Commit()); err != nil {
+	log.Append(b, []*raftpb.Entry{{Term: &last.Term, Index: new(last.Index + 1), Data: data}})
+	if err := b.Commit(); err != nil {
 		t.Fatal(err)
 	}
 	for _, m := range c.members {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -221,7 +220,7 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 		g.startDigest(raw.GetIndex())
 	}
 	if waiting.done != nil {
-		waiting.done(&result)
+		waiting.done(new(result))
 	}
 	return nil
 }
@@ -240,9 +239,7 @@ func (g *group) SendRaft(m *raftpb.Message) {
 		g.sendSnapshot(m)
 		return
 	}
-	body, err := proto.Marshal(m)
-	g.node.stop(err)
-	g.node.sendLetter(wire.NodeID(m.GetTo()), wire.Letter{Topic: wire.RaftTopic, Group: g.id, Body: body})
+	g.node.sendRaft(g.id, m)
 }
 
 // AfterSync implements replica.Env.

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/raft/link"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -18,11 +18,15 @@ type peers struct {
 	incarnation uint64
 	byID        map[wire.NodeID]*peer
 	withMail    []*peer
+	bodies      []byte        // of the Raft messages in that mail
 	neighbours  []wire.NodeID // those that share a group with this node, sorted
 	clocks      []wire.NodeID // those of them that vote where it does, and so have a say in the time
 	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
 	confirmAfter time.Duration
 }
+
+// maxBodiesBytes is the largest buffer of messages that is added to, or kept.
+const maxBodiesBytes = 2 << 20
 
 type peer struct {
 	*link.Link
@@ -74,6 +78,18 @@ func (n *Node) send(to wire.NodeID, topic wire.Topic, group wire.GroupID, body c
 	n.sendLetter(to, wire.Letter{Topic: topic, Group: group, Body: codec.Append(nil, body)})
 }
 
+func (n *Node) sendRaft(group wire.GroupID, m *raftpb.Message) {
+	if len(n.peers.bodies) > maxBodiesBytes {
+		n.peers.bodies = nil
+	}
+	start := len(n.peers.bodies)
+	bodies, err := raftlog.AppendMessage(n.peers.bodies, m)
+	if n.stop(err); err == nil {
+		n.peers.bodies = bodies
+		n.sendLetter(wire.NodeID(m.GetTo()), wire.Letter{Topic: wire.RaftTopic, Group: group, Body: bodies[start:]})
+	}
+}
+
 func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
 	if n.isLost(to) && letter.Topic != wire.BarredTopic {
 		return
@@ -93,7 +109,10 @@ func (n *Node) flushMail(now time.Duration) {
 		p.Flush()
 		p.hasMail = false
 	}
-	n.peers.withMail = n.peers.withMail[:0]
+	n.peers.withMail, n.peers.bodies = n.peers.withMail[:0], n.peers.bodies[:0]
+	if cap(n.peers.bodies) > maxBodiesBytes {
+		n.peers.bodies = nil
+	}
 }
 
 // receive takes a peer's mail. What cannot be decoded is dropped, like lost mail.
@@ -143,7 +162,7 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	g.touch()
 	switch letter.Topic {
 	case wire.RaftTopic:
-		if m := (&raftpb.Message{}); proto.Unmarshal(letter.Body, m) == nil && m.GetType() != raftpb.MsgSnap && !g.wouldReplay(m) {
+		if m, err := raftlog.ParseMessage(letter.Body); err == nil && m.GetType() != raftpb.MsgSnap && !g.wouldReplay(m) {
 			g.replica.Step(m, now)
 		}
 	case wire.AskTopic:

@@ -23,9 +23,7 @@ func FuzzStoredValue(f *testing.F) {
 	b := store.Batch()
 	l.SaveHeader(b)
 	for index := uint64(1); index <= 2; index++ {
-		if err := l.Append(b, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: []byte("x")}}); err != nil {
-			f.Fatal(err)
-		}
+		l.Append(b, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index), Data: []byte("x")}})
 	}
 	if l.MarkApplied(b, 1); b.Commit() != nil {
 		f.Fatal("the commit failed")

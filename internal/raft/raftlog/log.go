@@ -51,7 +51,12 @@ type Log struct {
 	group   wire.GroupID
 	slots   []slot
 	applied uint64
+
+	appliedKey, scratch []byte
 }
+
+// maxScratchBytes is the largest buffer that a log keeps between appends.
+const maxScratchBytes = 8 << 10
 
 func (l *Log) codeHeader(c *codec.Coder) {
 	codec.Uint(c, &l.Header.Term)
@@ -144,23 +149,21 @@ func (l *Log) SaveHeader(b kv.Batch) {
 }
 
 // Append writes entries, and drops those that they replace.
-func (l *Log) Append(b kv.Batch, entries []*raftpb.Entry) error {
+func (l *Log) Append(b kv.Batch, entries []*raftpb.Entry) {
 	if len(entries) == 0 {
-		return nil
+		return
 	}
 	first := entries[0].GetIndex()
 	l.drop(b, first+uint64(len(entries)), l.Last().Index)
 	l.slots = l.slots[:first-l.base.Index-1]
-	var value []byte
 	for _, entry := range entries {
-		var err error
-		if value, err = (proto.MarshalOptions{}).MarshalAppend(value[:0], entry); err != nil {
-			return err
-		}
-		b.AppendEntry(l.group, entry.GetIndex(), value)
+		l.scratch = append(appendEntryHead(l.scratch[:0], entry), entry.GetData()...)
+		b.AppendEntry(l.group, entry.GetIndex(), l.scratch)
 		l.push(entry, entry)
 	}
-	return nil
+	if cap(l.scratch) > maxScratchBytes {
+		l.scratch = nil
+	}
 }
 
 func (l *Log) drop(b kv.Batch, first, last uint64) {
@@ -174,7 +177,13 @@ func (l *Log) MarkApplied(b kv.Batch, index uint64) {
 	if l.applied = index; index > l.base.Index {
 		l.at(index).cached = nil
 	}
-	b.Set(layout.LogApplied(l.group), codec.Append(nil, codec.Func(l.codeApplied)))
+	if l.appliedKey == nil {
+		l.appliedKey = layout.LogApplied(l.group)
+	}
+	c := codec.Encoder(l.scratch[:0])
+	l.codeApplied(&c)
+	l.scratch = c.Buffer()
+	b.Set(l.appliedKey, l.scratch)
 }
 
 // Restart empties the log, in the batch that installs the state as of a position.

@@ -43,7 +43,7 @@ func TestLogMatchesAModel(t *testing.T) {
 				for i := range rapid.Uint64Range(1, 6).Draw(t, "count") {
 					model = append(model, &raftpb.Entry{Term: new(term), Index: new(from + i), Data: []byte{byte(term), byte(i)}})
 				}
-				write(func(b kv.Batch) { must(l.Append(b, model[from:])) })
+				write(func(b kv.Batch) { l.Append(b, model[from:]) })
 			},
 			"apply": func(t *rapid.T) {
 				for upTo := rapid.Uint64Range(l.Applied(), last()).Draw(t, "to"); l.Applied() < upTo; {

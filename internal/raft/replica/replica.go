@@ -286,17 +286,20 @@ func (r *Replica) append(m *raftpb.Message) error {
 	}
 	if len(m.GetEntries()) > 0 && err == nil {
 		b := r.store.Batch()
-		err = errors.Join(r.log.Append(b, m.GetEntries()), b.Commit())
+		r.log.Append(b, m.GetEntries())
+		err = b.Commit()
 	}
-	if !r.installing {
+	if !r.installing && len(m.GetResponses()) > 0 { // it has none if only the commit index is new
 		respond(len(m.GetEntries()) > 0)
 	}
 	return err
 }
 
 func (r *Replica) apply(m *raftpb.Message, now time.Duration) (err error) {
-	for _, entry := range m.GetEntries() {
-		switch mark := func(b kv.Batch) { r.log.MarkApplied(b, entry.GetIndex()) }; entry.GetType() {
+	var entry *raftpb.Entry
+	mark := func(b kv.Batch) { r.log.MarkApplied(b, entry.GetIndex()) }
+	for _, entry = range m.GetEntries() {
+		switch entry.GetType() {
 		case raftpb.EntryNormal:
 			err = r.env.Apply(entry, mark)
 		case raftpb.EntryConfChange:
