@@ -30,16 +30,20 @@ func (r *Rules) Erased(d erase.Dossier, live memory.Name, lineage Lineage, writt
 // Gather returns the evidence of the erases since the open migration began. Many take
 // more than one batch: it then reports false, and the next batch goes on from there
 // unless told to begin afresh. Store version 2 reads them all in every batch.
-func (o *Owner) Gather(migration uint64, afresh bool) (_ erase.Dossier, done bool) {
-	audit := o.audit(migration)
-	if audit == nil {
-		return o.Evidence(migration), true
+func (o *Owner) Gather(migration uint64, afresh bool) (d erase.Dossier, done bool) {
+	if audit := o.audit(migration); audit == nil {
+		d, done = o.Evidence(migration), true
+	} else {
+		if afresh {
+			audit.Restart()
+		}
+		o.budget.rows += audit.Advance(o.budget.allowed - o.budget.rows)
+		d, done = audit.Dossier(), audit.Done()
 	}
-	if afresh {
-		audit.Restart()
+	if o.Strict {
+		d.OnQuestion = o.chargeQuestion
 	}
-	o.budget.rows += audit.Advance(o.budget.allowed - o.budget.rows)
-	return audit.Dossier(o.chargeLookup), audit.Done()
+	return d, done
 }
 
 // KeepUpAudit follows an erase during a rollback. It takes a Gather that has begun a

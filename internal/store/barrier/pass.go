@@ -12,7 +12,7 @@ const maxBatchBytes = 1 << 20
 
 // A budget bounds the work of one log entry. It counts only what all replicas
 // see alike, so they all stop at the same row.
-type budget struct{ allowed, rows, bytes, skipped, lookups int }
+type budget struct{ allowed, rows, bytes, skipped, questions int }
 
 // Allow starts a batch of at most this many rows.
 func (v *View) Allow(rows int) {
@@ -32,13 +32,18 @@ func (v *View) Skip() {
 	}
 }
 
-// lookupsPerRow is how many keys can be looked up for the cost of moving a row.
-const lookupsPerRow = 8
+// A row's proof asks the evidence about every name that it and its ancestors have had.
+const (
+	questionsPerRow    = 64 // that cost as much as moving one
+	questionsPerLookup = 8
+)
 
-func (v *View) chargeLookup() {
-	if v.budget.lookups++; v.budget.lookups%lookupsPerRow == 0 {
-		v.budget.rows++
+func (v *View) chargeQuestion(lookedUp bool) {
+	if v.budget.questions++; lookedUp {
+		v.budget.questions += questionsPerLookup
 	}
+	v.budget.rows += v.budget.questions / questionsPerRow
+	v.budget.questions %= questionsPerRow
 }
 
 func (v *View) spent() bool {

@@ -82,10 +82,9 @@ func (a *Audit) Advance(most int) (looked int) {
 	return looked
 }
 
-// Dossier returns what an audit that is Done has found. It calls charge for each lookup.
-func (a *Audit) Dossier(charge func()) Dossier {
+// Dossier returns what an audit that is Done has found.
+func (a *Audit) Dossier() Dossier {
 	d := Indexed(a.place, a.found, func(scope memory.Hash) (epoch uint64, known bool) {
-		charge()
 		next, f, ok := a.seek(scope)
 		if ok && next == scope {
 			return f.epoch, true

@@ -57,6 +57,9 @@ type Dossier struct {
 	place  memory.Hash
 	latest map[memory.Hash]uint64 // the last epoch at which each scope was erased
 	index  *index                 // if set, latest has only what has been asked of it
+
+	// OnQuestion, if set, is told of each scope that the dossier is asked about.
+	OnQuestion func(lookedUp bool)
 }
 
 // An index tells when a scope was last erased, unless that has been lost.
@@ -76,7 +79,11 @@ func (d Dossier) Whole() bool { return d.Missing == 0 && (d.index == nil || !d.i
 // last returns the epoch at which a scope was last erased, or zero.
 func (d Dossier) last(scope memory.Hash) uint64 {
 	epoch, known := d.latest[scope]
-	if !known && d.index != nil {
+	lookUp := !known && d.index != nil
+	if d.OnQuestion != nil {
+		d.OnQuestion(lookUp)
+	}
+	if lookUp {
 		epoch, known = d.index.last(scope)
 		d.latest[scope], d.index.damaged = epoch, d.index.damaged || !known
 	}

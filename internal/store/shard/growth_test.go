@@ -94,6 +94,48 @@ func TestErasesCannotOutrunARollback(t *testing.T) {
 	}
 }
 
+// rekeyOften takes the namespace v0 through so many re-keys, and returns its name.
+func (b *bench) rekeyOften(count int) string {
+	for i := range count {
+		b.run(renaming(fmt.Sprint("v", i), fmt.Sprint("v", i+1)), wire.Check, wire.Move, wire.Commit)
+	}
+	return fmt.Sprint("v", count)
+}
+
+// allocations stand in for the names that a job works out, which no store sees.
+func allocations(job func()) int { return int(testing.AllocsPerRun(3, job)) }
+
+func TestAPolicyCostsAReadTheSameAfterAnyNumberOfReKeys(t *testing.T) {
+	staysFlat(t, 10, func(b *bench, rekeys int) int {
+		b.fill("ada", "v0", 200, forever)
+		b.bindPolicy("v0", 3600, 0)
+		op := list(b.rekeyOften(rekeys), 200)
+		b.sweep()
+		var page wire.Result
+		cost := allocations(func() { page = b.ok("ada", op) })
+		if got := records(page); len(got) != 200 || got[0].ExpiresAt == memory.UntilErased {
+			t.Errorf("the policy has not followed its %d records", len(got))
+		}
+		return cost
+	})
+}
+
+func TestAnEntryOfARollbackProvesABoundedNumberOfNames(t *testing.T) {
+	for _, rekeys := range []int{10, 100} {
+		b := newCountingBench(t)
+		b.fill("ada", "v0", 200, forever)
+		last := renaming(b.rekeyOften(rekeys), "last")
+		b.run(last, wire.Check, wire.Move)
+		b.eraseAbsent(1)
+		b.run(last, wire.Audit)
+		b.begin(last, wire.Restore)
+		b.apply(b.tick(), b.state.NextMigrate(128))
+		if names := rekeys * int(b.state.Report().Migration.Restored); names == 0 || names > 1000 {
+			t.Errorf("after %d re-keys, one entry proved %d names", rekeys, names)
+		}
+	}
+}
+
 // fillThreads gives each thread a turn, and a fact that is derived from it.
 func (b *bench) fillThreads(count int) {
 	for i := range count {

@@ -10,6 +10,18 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestNoEntryOfARollbackGrowsWithTheErasesBeforeIt"},
 	},
 	{
+		name: "rollback-proves-names-for-free", promise: check.Available,
+		mistake: "A batch of a rollback takes as many rows after a hundred re-keys as after none.",
+		edits:   []edit{{"store/barrier/evidence.go", `d.OnQuestion = o.chargeQuestion`, ``}},
+		test:    test{"store/shard", "TestAnEntryOfARollbackProvesABoundedNumberOfNames"},
+	},
+	{
+		name: "policy-retraces-every-re-key", promise: check.Available,
+		mistake: "A policy takes each row's name back through all past migrations.",
+		edits:   []edit{{"store/rekey/cover.go", `case t.step != nil || !exactFrom || !exactTo:`, `case true || !exactFrom || !exactTo:`}},
+		test:    test{"store/shard", "TestAPolicyCostsAReadTheSameAfterAnyNumberOfReKeys"},
+	},
+	{
 		name: "erases-outrun-rollback", promise: check.Available,
 		mistake: "A rollback never catches up with an owner that goes on erasing.",
 		edits:   []edit{{"store/barrier/evidence.go", `audit.Advance(2)`, ``}},
