@@ -18,7 +18,11 @@ type ForExport struct {
 	Renewal   time.Duration // the lifetime that a renewal gives
 	RenewedAt time.Time     // zero if it has had no renewal
 	ReadAt    time.Time     // on the cluster's clock
+	Trail     Trail         // for the Origin of its Line
 }
+
+// A Trail says which clusters a copy has been through. Hand it on unchanged.
+type Trail = memory.Trail
 
 // A Line is a put that may be a copy of an earlier write. Leave out what is not
 // known: without Origin and UpdatedAt it is a new write.
@@ -33,6 +37,7 @@ type Line struct {
 type Origin struct {
 	Record   [16]byte
 	Revision uint64
+	Trail    Trail
 }
 
 // A Verdict is what became of a Line.
@@ -88,7 +93,7 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 		}
 		ops[i] = op.Op
 		ops[i].Line = &wire.Line{
-			Record: line.Origin.Record, Revision: line.Origin.Revision, Renewal: line.Renewal, Former: former, FormerPlaces: places,
+			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: places,
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
 		}
 	}
@@ -135,7 +140,7 @@ func forExport(f *memory.ForExport) *ForExport {
 	if f == nil {
 		return nil
 	}
-	converted := &ForExport{Own: expiryOf(f.OwnDeadline), Renewal: f.Renewal, ReadAt: f.ReadAt.UTC()}
+	converted := &ForExport{Own: expiryOf(f.OwnDeadline), Renewal: f.Renewal, ReadAt: f.ReadAt.UTC(), Trail: f.Trail}
 	if f.RenewedAt != 0 {
 		converted.RenewedAt = f.RenewedAt.UTC()
 	}

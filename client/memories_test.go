@@ -54,8 +54,9 @@ func putAndGet(t *testing.T, u user) {
 	same(t, found, &client.Memory{
 		Owner: u.owner, Namespace: put.Namespace, Key: "k", Value: put.Value, Revision: written.Revision,
 		CreatedAt: at, UpdatedAt: at, Expiry: written.Expiry, Unindexed: true, Embedding: put.Embedding,
-		ForExport: &client.ForExport{Own: written.Expiry, Renewal: time.Hour, ReadAt: found.ForExport.ReadAt},
+		ForExport: &client.ForExport{Own: written.Expiry, Renewal: time.Hour, ReadAt: found.ForExport.ReadAt, Trail: found.ForExport.Trail},
 	})
+	same(t, fmt.Sprint(found.ForExport.Trail.Clusters), "["+u.Lineage()+"]")
 	same(t, u.get("notes/é/k").Embedding, nil)
 
 	large := `"` + strings.Repeat("x", 1<<20-2) + `"`

@@ -39,6 +39,20 @@ A policy may have hidden a record that the restore lost, and have been deleted s
 A line with neither `origin` nor `updated_at` stays a new write. Treating it as old would have barred an erased owner from
 every hand-written file for ever.
 
+## The way back
+
+A record went from A to B, was erased in A, and came back with B's export. To A the line was from elsewhere, for an owner
+who had had no import, so only an erase since B's export counted.
+
+| Option | |
+|---|---|
+| Note each export in A | An export is a read, and any read with embeddings can be made into one. |
+| Let B export A's `origin` in place of its own | B would no longer know its own lines. It misses what B has rewritten or derived. |
+| Say only that the owner has had imports | A third cluster would count its erases of another owner of that name. |
+| **B hands on the first origin of each unchanged copy, and the clusters that the owner has had lines from** | Chosen. A treats the first like its own line, which covers deadlines and policies too. If it is among the second, every erase since the line's write counts. |
+
+A cluster that is not known, as for a line of version 2, counts as any, and so do more than 15. What B writes after the erase is a new write.
+
 ## Bounded work
 
 Evidence lies by epoch, so finding a scope means reading all of it. An index that every erase maintains would have cost

@@ -13,6 +13,7 @@ import (
 type Line struct {
 	Record   memory.Hash // the RecordID in the cluster that exported it
 	Revision uint64      // its revision there
+	memory.Trail
 
 	CreatedAt, UpdatedAt, RenewedAt, ExportedAt memory.Time
 	Renewal                                     time.Duration // the lifetime that a renewal gives
@@ -30,6 +31,7 @@ func (l *Line) Copies() bool { return l.Record != memory.Hash{} || l.UpdatedAt !
 func (l *Line) Code(c *codec.Coder) {
 	codec.Fixed(c, l.Record[:])
 	codec.Uint(c, &l.Revision)
+	l.Trail.Code(c)
 	codec.Int(c, &l.CreatedAt)
 	codec.Int(c, &l.UpdatedAt)
 	codec.Int(c, &l.RenewedAt)
@@ -46,6 +48,8 @@ func (l *Line) check() *memory.Error {
 		return memory.Errorf(memory.InvalidRequest, "a line's times must be after 1970, and renewal_seconds positive")
 	case l.UpdatedAt == 0 && max(l.CreatedAt, l.RenewedAt, l.ExportedAt) != 0:
 		return memory.Errorf(memory.InvalidRequest, "a line with created_at, renewed_at or exported_at needs updated_at too")
+	case len(l.Clusters) > memory.MaxTrailClusters:
+		return memory.Errorf(memory.InvalidRequest, "origin has %d clusters; the limit is %d", len(l.Clusters), memory.MaxTrailClusters)
 	case l.CreatedAt > l.UpdatedAt:
 		return memory.Errorf(memory.InvalidRequest, "created_at is later than updated_at")
 	}
@@ -66,7 +70,10 @@ func (t *Traces) Code(c *codec.Coder) {
 }
 
 // ClusterID names a cluster, and all that are restored from it.
-func ClusterID(placer memory.Hasher) string { return placer.Text("cluster id").String() }
+func ClusterID(placer memory.Hasher) string { return ClusterHash(placer).String() }
+
+// ClusterHash is the ClusterID as a Trail has it.
+func ClusterHash(placer memory.Hasher) memory.Hash { return placer.Text("cluster id") }
 
 // RecordID stands for one name in one cluster.
 func RecordID(cluster string, name memory.Name) memory.Hash {

@@ -13,6 +13,7 @@ type ForExport struct {
 	Renewal     time.Duration // the lifetime that a renewal gives
 	RenewedAt   Time          // zero if it has had no renewal
 	ReadAt      Time
+	Trail       Trail
 }
 
 // Code is the binary form.
@@ -21,6 +22,41 @@ func (f *ForExport) Code(c *codec.Coder) {
 	codec.Int(c, &f.Renewal)
 	codec.Int(c, &f.RenewedAt)
 	codec.Word(c, &f.ReadAt)
+	f.Trail.Code(c)
+}
+
+// A Trail says where a copy has been, so that a cluster knows its own records when
+// they come back through others.
+type Trail struct {
+	// First stands for the record in the cluster where it was last written, if that is another.
+	First Hash `json:"first,omitzero"`
+	// Clusters are the one that exports it, and then those that its owner has had records from.
+	Clusters []Hash `json:"clusters,omitzero"`
+}
+
+// MaxTrailClusters bounds a Trail's Clusters.
+const MaxTrailClusters = 16
+
+// AnyCluster stands for those that are not known, or too many to list.
+var AnyCluster Hash
+
+// Code is the binary form.
+func (t *Trail) Code(c *codec.Coder) {
+	codec.Fixed(c, t.First[:])
+	CodeClusters(c, &t.Clusters)
+}
+
+// CodeClusters codes a list as CodeSources does, and for the same reason.
+func CodeClusters(c *codec.Coder, clusters *[]Hash) {
+	count := uint64(len(*clusters))
+	codec.Uint(c, &count)
+	c.Require(count <= MaxTrailClusters)
+	for i := uint64(0); i < count && !c.Failed(); i++ {
+		if c.Decoding() {
+			*clusters = append(*clusters, Hash{})
+		}
+		codec.Fixed(c, (*clusters)[i][:])
+	}
 }
 
 // OnOneLine returns JSON with spaces for its line breaks. Those lie only between

@@ -95,6 +95,42 @@ func TestAnEpochMeansNothingInAnotherCluster(t *testing.T) {
 	})
 }
 
+func TestWhatComesBackThroughOtherClustersRevivesNothing(t *testing.T) {
+	t.Parallel()
+	a, b, c, ctx := newSite(t), newSite(t), newSite(t), devtest.Context(t)
+	put := func(s *site, owner, key string, lifetime client.Lifetime, sources ...client.Source) {
+		s.must(s.Put(ctx, client.PutRequest{Owner: owner, Key: key, Value: []byte(`1`), Lifetime: lifetime, DerivedFrom: sources}))
+	}
+	forever := client.Lifetime{UntilErased: true}
+	put(a, "ana", "copied", forever)
+	put(a, "ana", "rewritten", forever)
+	put(a, "bo", "shortened", forever)
+	put(a, "bo", "kept", forever)
+	b.imports(a.export(), Imported{Imported: 4})
+	put(b, "ana", "rewritten", forever)
+	put(b, "ana", "derived", forever, client.Source{Key: "copied"})
+	put(b, "bo", "new", forever)
+	put(b, "cy", "never in a", forever)
+	c.must(c.EraseOwner(ctx, "ana")) // another ana
+	c.imports(b.export(), Imported{Imported: 7})
+
+	a.must(a.EraseKey(ctx, client.EraseKeyRequest{Owner: "ana", Key: "copied"}))
+	a.must(a.EraseKey(ctx, client.EraseKeyRequest{Owner: "ana", Key: "rewritten"}))
+	a.must(a.EraseOwner(ctx, "cy"))
+	put(a, "bo", "shortened", client.Lifetime{TTL: time.Millisecond})
+	devtest.Eventually(t, func() error {
+		if keys := a.keys("bo"); len(keys) > 1 {
+			return fmt.Errorf("bo has %q", keys)
+		}
+		return nil
+	})
+	a.imports(c.export(), Imported{Erased: 3, Changed: 1, Unchanged: 1, Imported: 2})
+	a.imports(b.export(), Imported{Erased: 3, Changed: 3, Unchanged: 1}) // two have come by way of c
+	if keys := a.keys("ana"); keys != nil {
+		t.Errorf("ana has %q", keys)
+	}
+}
+
 func (s *site) renameOwners(from, to string) {
 	ctx := devtest.Context(s.t)
 	s.must(s.StartMigration(ctx, client.Migration{Name: "tenants", Version: 1, From: wire.Pattern{Owner: &from}, To: wire.Pattern{Owner: &to}}, client.MigrationOptions{}))

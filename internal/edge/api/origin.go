@@ -45,6 +45,7 @@ func (p *Provenance) Renewal() time.Duration {
 type Origin struct {
 	Record   memory.Hash `json:"record"` // of the cluster and the name
 	Revision uint64      `json:"revision"`
+	memory.Trail
 }
 
 // Is reports whether the origin is that of this name in this cluster.
@@ -60,6 +61,7 @@ type ForExport struct {
 	RenewalSeconds float64    `json:"renewal_seconds,omitzero"`
 	RenewedAt      *time.Time `json:"renewed_at,omitzero"`
 	ReadAt         time.Time  `json:"read_at"`
+	memory.Trail
 }
 
 // LineOf returns the line of a memory that was listed with its embeddings, at an
@@ -67,12 +69,13 @@ type ForExport struct {
 func LineOf(cluster string, m *Memory, epoch uint64) *Put {
 	line := &Put{
 		Name: m.Name, Value: m.Value, Index: m.Index, Embedding: m.Embedding, MoreEmbeddings: m.MoreEmbeddings, Ancestors: m.Ancestors,
-		Provenance: Provenance{Origin: &Origin{recordID(cluster, m.Name), m.Revision}},
+		Provenance: Provenance{Origin: &Origin{Record: recordID(cluster, m.Name), Revision: m.Revision}},
 	}
 	if own := m.ForExport; own == nil { // below store floor 3, where older binaries must read the file
 		line.ExpiresAt, line.IfEpoch = m.ExpiresAt, &epoch
 	} else {
 		line.ExpiresAt, line.CreatedAt, line.UpdatedAt, line.RenewedAt, line.ExportedAt = own.ExpiresAt, &m.CreatedAt, &m.UpdatedAt, own.RenewedAt, &own.ReadAt
+		line.Origin.Trail = own.Trail
 		if own.RenewalSeconds > 0 && own.ExpiresAt != nil && own.RenewalSeconds != own.ExpiresAt.Sub(m.UpdatedAt).Seconds() {
 			line.RenewalSeconds = &own.RenewalSeconds
 		}

@@ -35,7 +35,7 @@ func (c *call) sendLines(ctx context.Context, owner string, puts []api.Put) ([]c
 			CreatedAt: orZero(p.CreatedAt), UpdatedAt: orZero(p.UpdatedAt), RenewedAt: orZero(p.RenewedAt), ExportedAt: orZero(p.ExportedAt),
 		}
 		if p.Origin != nil {
-			lines[i].Origin = client.Origin{Record: p.Origin.Record, Revision: p.Origin.Revision}
+			lines[i].Origin = client.Origin{Record: p.Origin.Record, Revision: p.Origin.Revision, Trail: p.Origin.Trail}
 		}
 	}
 	return c.client.Import(ctx, owner, lines, c.options()...)
@@ -88,5 +88,5 @@ func forExport(f *client.ForExport) *api.ForExport {
 	if f == nil {
 		return nil
 	}
-	return &api.ForExport{ExpiresAt: expiresAt(&f.Own), RenewalSeconds: f.Renewal.Seconds(), RenewedAt: timeOrNull(f.RenewedAt), ReadAt: f.ReadAt}
+	return &api.ForExport{ExpiresAt: expiresAt(&f.Own), RenewalSeconds: f.Renewal.Seconds(), RenewedAt: timeOrNull(f.RenewedAt), ReadAt: f.ReadAt, Trail: f.Trail}
 }

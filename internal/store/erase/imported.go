@@ -17,6 +17,10 @@ type Imported struct {
 	Revision              uint64
 	UpdatedAt, ExportedAt memory.Time
 	SavedAs               uint64 // the revision that it got here, or zero once it has been edited
+
+	// For the Trail of its record, as long as that has the time which it got here.
+	First memory.Hash
+	Dated memory.Time
 }
 
 // Code is the binary form.
@@ -26,6 +30,8 @@ func (i *Imported) Code(c *codec.Coder) {
 	codec.Int(c, &i.UpdatedAt)
 	codec.Int(c, &i.ExportedAt)
 	codec.Uint(c, &i.SavedAs)
+	codec.Fixed(c, i.First[:])
+	codec.Int(c, &i.Dated)
 }
 
 // AllImported yields the evidence of an owner's imports, from a scope on. What cannot
@@ -42,11 +48,16 @@ func AllImported(r kv.Reader, place, from memory.Hash) iter.Seq2[memory.Hash, Im
 	}
 }
 
-// Imports are the first and last times at which an owner got a line from elsewhere.
-type Imports struct{ First, Last memory.Time }
+// Imports are the first and last times at which an owner got a line from elsewhere,
+// and the clusters that those had been through.
+type Imports struct {
+	First, Last memory.Time
+	From        []memory.Hash
+}
 
 // Code is the binary form.
 func (i *Imports) Code(c *codec.Coder) {
 	codec.Word(c, &i.First)
 	codec.Word(c, &i.Last)
+	memory.CodeClusters(c, &i.From)
 }

@@ -17,8 +17,8 @@ import (
 
 // A line of an import is judged as it applies, by this shard's records, evidence
 // and time. One that this cluster exported is never saved anew: its record is
-// still here, or has died. One from elsewhere is saved once, unless an erase here
-// came after it.
+// still here, or has died. Nor is one that comes back through another. One from
+// elsewhere is saved once, unless an erase here came after it.
 
 // clockError is more than two clusters' clocks may differ by. A line from further
 // in the future is refused, so no clock can date a line after an erase that
@@ -41,9 +41,7 @@ func (w *writing) beginImport() *memory.Error {
 	if !w.req.Imports() {
 		return nil
 	}
-	place := w.owner.Place()
-	im := &importing{writing: w, past: w.names().Past(), lastErases: map[memory.Source]memory.Time{}}
-	load(w.batch, w.owner, layout.Imports(place), &im.imports)
+	im := &importing{writing: w, past: w.names().Past(), imports: importsOf(w.batch, w.owner), lastErases: map[memory.Source]memory.Time{}}
 	w.importing = im
 
 	formers := len(w.names().FormerRoots(w.req.Owner))
@@ -75,7 +73,7 @@ func (im *importing) line(op *wire.Op, result *wire.Result) *memory.Error {
 		return err
 	}
 	if op.Line.Copies() && !c.ours {
-		im.noteImport(op, result.Revision, c.edited)
+		im.noteImport(op, &c, result.Revision)
 	}
 	return nil
 }
@@ -93,6 +91,7 @@ type candidate struct {
 	wire.Op
 	names    []memory.Name
 	ours     bool            // this cluster exported it
+	returned bool            // this cluster wrote it, and another exported it
 	imported *erase.Imported // the last line that was saved under any of its names
 	edited   bool            // it changes the very record that it was copied from or to
 	found    memory.Record   // if it leaves that unchanged
@@ -111,7 +110,10 @@ func (im *importing) judge(c *candidate) wire.Verdict {
 	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch = nil, nil, nil // they count another cluster's erases, or another owner's
 	c.names = im.namesOf(name)
 	cluster := wire.ClusterID(im.rules.Hasher)
-	c.ours = slices.ContainsFunc(c.names, func(n memory.Name) bool { return wire.RecordID(cluster, n) == c.Line.Record })
+	for _, n := range c.names {
+		id := wire.RecordID(cluster, n)
+		c.ours, c.returned = c.ours || id == c.Line.Record, c.returned || id == c.Line.First
+	}
 	c.imported = im.lastImport(c.names)
 
 	live, alive := im.live(name)
@@ -120,7 +122,7 @@ func (im *importing) judge(c *candidate) wire.Verdict {
 		return im.judgeEdit(c, live)
 	case im.isErased(c):
 		return wire.LineErased
-	case c.ours, c.wasSaved(), c.Line.Former.Imported >= earliestWrite(c.Line), alive && !c.supersedes(live):
+	case c.ours, c.returned, c.wasSaved(), c.Line.Former.Imported >= earliestWrite(c.Line), alive && !c.supersedes(live):
 		return wire.LineChanged
 	}
 	record := memory.Record{Name: name, ExpiresAt: c.Lifetime.Deadline}
@@ -187,21 +189,26 @@ func (c *candidate) supersedes(live barrier.Live) bool {
 // renewal gives what it gave before.
 func (w *writing) date(op *wire.Op, record *memory.Record) {
 	if line := op.Line; line != nil {
-		record.UpdatedAt = min(cmp.Or(line.UpdatedAt, w.time), w.time)
+		record.UpdatedAt = w.dateOf(line)
 		record.CreatedAt = min(cmp.Or(record.CreatedAt, line.CreatedAt, record.UpdatedAt), record.UpdatedAt)
 		record.RenewedAt, record.TTL = min(line.RenewedAt, w.time), line.Renewal
 	}
 }
 
-func (im *importing) noteImport(op *wire.Op, savedAs uint64, edited bool) {
+func (w *writing) dateOf(line *wire.Line) memory.Time {
+	return min(cmp.Or(line.UpdatedAt, w.time), w.time)
+}
+
+func (im *importing) noteImport(op *wire.Op, c *candidate, savedAs uint64) {
 	line, place := op.Line, im.owner.Place()
 	imported := erase.Imported{Record: line.Record, Revision: line.Revision, UpdatedAt: line.UpdatedAt, ExportedAt: line.ExportedAt}
-	if !edited { // or the file that it was edited from could undo the edit
+	imported.First, imported.Dated = firstRecord(line), im.dateOf(c.Line)
+	if !c.edited { // or the file that it was edited from could undo the edit
 		imported.SavedAs = savedAs
 	}
 	im.batch.Set(layout.Imported(place, im.scope(op.Namespace, op.Key)), codec.Append(nil, &imported))
-	if im.imports.Last != im.time {
-		im.imports = erase.Imports{First: cmp.Or(im.imports.First, im.time), Last: im.time}
+	if im.noteClusters(line) || im.imports.Last != im.time {
+		im.imports.First, im.imports.Last = cmp.Or(im.imports.First, im.time), im.time
 		im.batch.Set(layout.Imports(place), codec.Append(nil, &im.imports))
 	}
 }

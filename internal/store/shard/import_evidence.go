@@ -41,10 +41,11 @@ func (im *importing) isErased(c *candidate) bool {
 // coveredFrom returns the time of the earliest erase that covers a line from
 // elsewhere. Any erase since the export does. So does any since the line was
 // written, from the owner's first import on: it may have met an earlier copy.
+// If the owner's records have been here before, it may have met the original.
 func (im *importing) coveredFrom(line *wire.Line, hasImports bool, firstImport memory.Time) memory.Time {
 	written := earliestWrite(line)
 	switch {
-	case written <= im.importsKnownFrom():
+	case written <= im.importsKnownFrom(), im.hasBeenHere(line):
 		return written
 	case hasImports:
 		return min(max(written, firstImport), cmp.Or(line.ExportedAt, line.UpdatedAt, memory.UntilErased))
@@ -137,10 +138,11 @@ func (im *importing) lastEraseOf(scope memory.Source) memory.Time {
 
 // lastImport returns the evidence of the newest line that was saved under any of the names, or nil.
 func (im *importing) lastImport(names []memory.Name) (last *erase.Imported) {
+	if im.imports.First == 0 {
+		return nil
+	}
 	for _, name := range names {
-		found := new(erase.Imported)
-		if im.imports.First != 0 && load(im.batch, im.owner, layout.Imported(im.owner.Place(), im.scope(name.Namespace, name.Key)), found) &&
-			(last == nil || found.UpdatedAt > last.UpdatedAt) {
+		if found := importedAs(im.batch, im.owner, im.scope(name.Namespace, name.Key)); found != nil && (last == nil || found.UpdatedAt > last.UpdatedAt) {
 			last = found
 		}
 	}
@@ -157,11 +159,22 @@ func (im *importing) index() erase.Index {
 
 // reportTraces answers for a place that the name of an import's owner once led to.
 func (r *reading) reportTraces(result *wire.Result) {
-	var imports erase.Imports
-	load(r.reader, r.owner, layout.Imports(r.owner.Place()), &imports)
-	traces := wire.Traces{Erased: erase.TimeOf(r.reader, r.owner.Place(), r.owner.Epoch(), r.time), Imported: imports.Last}
+	traces := wire.Traces{Erased: erase.TimeOf(r.reader, r.owner.Place(), r.owner.Epoch(), r.time), Imported: importsOf(r.reader, r.owner).Last}
 	traces.Revision = r.owner.LastRevision()
 	result.Report = codec.Append(nil, &traces)
+}
+
+func importsOf(r kv.Reader, o *barrier.Owner) (imports erase.Imports) {
+	load(r, o, layout.Imports(o.Place()), &imports)
+	return imports
+}
+
+// importedAs returns nil if no line has been saved under the scope's name.
+func importedAs(r kv.Reader, o *barrier.Owner, scope memory.Hash) *erase.Imported {
+	if found := new(erase.Imported); load(r, o, layout.Imported(o.Place(), scope), found) {
+		return found
+	}
+	return nil
 }
 
 func load(r kv.Reader, o *barrier.Owner, key []byte, into interface{ Code(*codec.Coder) }) (found bool) {

@@ -242,6 +242,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	if op.WithEmbeddings {
 		if record.Embedding = h.Embedding(); r.strict() {
 			record.ForExport = h.ForExport()
+			record.ForExport.Trail = r.trailOf(h)
 		}
 	}
 	r.append(result, &record)

@@ -80,6 +80,7 @@ func (w *world) checkForExport(req *wire.Request, resp *wire.Response) {
 				if want = (&memory.ForExport{OwnDeadline: r.ExpiresAt, RenewedAt: p.renewedAt, ReadAt: w.now}); r.ExpiresAt != memory.UntilErased {
 					want.Renewal = p.ttl
 				}
+				want.Trail.Clusters = []memory.Hash{wire.ClusterHash(hasher)}
 			}
 			if !reflect.DeepEqual(got.ForExport, want) {
 				w.Fatalf("revision %d is exported with %+v, want %+v", got.Revision, got.ForExport, want)

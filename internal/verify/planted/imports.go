@@ -37,6 +37,18 @@ var importBugs = []bug{
 		test:    test{"store/shard", "TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy"},
 	},
 	{
+		name: "import-misses-its-own-record", promise: check.Gone,
+		mistake: "A record that has expired here is saved again from the export of a cluster that it was copied to.",
+		edits:   []edit{{"store/shard/import.go", `c.returned, c.wasSaved()`, `c.wasSaved()`}},
+		test:    test{"cli/transfer", "TestWhatComesBackThroughOtherClustersRevivesNothing"},
+	},
+	{
+		name: "import-misses-its-own-owner", promise: check.Gone,
+		mistake: "An erase here does not cover what another cluster has made of this one's records.",
+		edits:   []edit{{"store/shard/import_evidence.go", `, im.hasBeenHere(line):`, `:`}},
+		test:    test{"cli/transfer", "TestWhatComesBackThroughOtherClustersRevivesNothing"},
+	},
+	{
 		name: "export-keeps-a-policys-deadline", promise: check.Saved,
 		mistake: "A line has the deadline that a policy gave its record, and keeps it when the policy has gone.",
 		edits:   []edit{{"store/barrier/import.go", `OwnDeadline: l.OwnDeadline()`, `OwnDeadline: l.expiresAt`}},
