@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -81,6 +82,37 @@ func TestOldDiskBesideALeaderThatHasNotSynced(t *testing.T) {
 	g.isolate(3)
 	g.start(1, synced, true)
 	g.run(3 * time.Second)
+	g.heal()
+	g.wantConverged()
+}
+
+// Node 2 is emptied, and all but the leader answer it in the leader's term. They then
+// remove the leader, whose heartbeat still counts on what node 2 has forgotten.
+func TestAnswersFromBeforeALeaderLeftDoNotCount(t *testing.T) {
+	g := newGroup(t)
+	g.order(1, 2, 3, 4, 5)
+	g.finish()
+	g.wantConverged()
+	deposed := g.members[1]
+	heartbeat := &raftpb.Message{
+		Type: raftpb.MsgHeartbeat.Enum(), From: new(uint64(1)), To: new(uint64(2)), Term: new(deposed.Term()), Commit: new(deposed.Log().Applied()),
+	}
+
+	g.isolate(1)
+	g.start(2, memkv.New(), false)
+	g.run(3 * replica.BeatEvery)
+	if _, waitsFor := g.members[2].Rejoining(); !slices.Equal(waitsFor, []wire.NodeID{1}) || g.members[3].Term() != deposed.Term() {
+		t.Fatalf("node 2 waits for %v, and node 3 is in term %d", waitsFor, g.members[3].Term())
+	}
+
+	g.isolate(2)
+	g.order(3, 2, 4, 5)
+	g.until("node 1 is removed", func() bool { return !g.members[3].Has(1) })
+	g.must(g.members[2].Adopt(g.members[3].Roster))
+	g.run(replica.BeatEvery)
+	g.members[2].receive(heartbeat)
+
+	g.members[1] = nil
 	g.heal()
 	g.wantConverged()
 }
