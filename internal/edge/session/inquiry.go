@@ -85,12 +85,9 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 	if err := codec.Decode(reply, &response); err != nil {
 		return err
 	}
+	cannotSay := response.Err != nil && response.Err.Code == memory.NeedsFloor // a leader of store version 2
 	switch err := response.Err; {
-	case err != nil && err.Code == memory.NeedsFloor: // a leader of store version 2 cannot say
-		if q.sent {
-			c.fail(errRenamedMeanwhile)
-			return nil
-		}
+	case cannotSay:
 	case err != nil:
 		if err.Code == wire.LeaseLapsed {
 			c.session.doubtLease(q.question.Lease)
@@ -99,10 +96,12 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 		return nil
 	case len(response.Results) != 1:
 		return errMismatch
-	case response.Results[0].Revision != 0 && q.sent:
+	}
+	switch remembered := !cannotSay && response.Results[0].Revision != 0; {
+	case q.sent && (remembered || cannotSay):
 		c.fail(errRenamedMeanwhile)
 		return nil
-	case response.Results[0].Revision != 0:
+	case remembered:
 		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", wire.UsedBeforeRename))
 		return nil
 	}

@@ -31,7 +31,7 @@ var recallBugs = []bug{
 	{
 		name: "doubt-follows-rename", promise: check.Linearizable,
 		mistake: "A client sends an unanswered write to its owner's new place, although the former place remembers it.",
-		edits:   []edit{{"edge/session/inquiry.go", `case response.Results[0].Revision != 0 && q.sent:`, "case q.sent:\ncase false:"}},
+		edits:   []edit{{"edge/session/inquiry.go", `case q.sent && (remembered || cannotSay):`, "case q.sent && !cannotSay:\ncase q.sent:"}},
 		test:    test{"edge/session", "TestAWriteInDoubtFollowsItsOwnerOnlyIfTheFormerPlaceNeverHadIt"},
 	},
 }
