@@ -62,7 +62,8 @@ func (t test) catches(ctx context.Context, root, overlay string) error {
 	}
 	// In the environment, the bug also reaches the binaries that the test builds.
 	flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " " + overlay
-	out, err := output(ctx, root, "env", append([]string{flags, "go", "test"}, args...)...)
+	// Property tests would leave a file with the failure, and replay it from then on.
+	out, err := output(ctx, root, "env", append([]string{flags, "RAPID_NOFAILFILE=true", "go", "test"}, args...)...)
 	switch {
 	case err == nil:
 		return fmt.Errorf("it survived %s", t.name)
