@@ -26,4 +26,12 @@ var livenessBugs = []bug{
 			`l != nil && false {`}},
 		sign: stuck,
 	},
+	{
+		name: "answers-outlast-the-leader", promise: check.Available,
+		mistake: "A returning replica goes by answers in the term of a leader that has since been removed, and takes its heartbeat.",
+		edits: []edit{{"raft/replica/roster.go",
+			`j.round, j.answers = j.round+1, nil`,
+			`_ = j`}},
+		test: test{"raft/replica", "TestAnswersFromBeforeALeaderLeftDoNotCount"},
+	},
 }

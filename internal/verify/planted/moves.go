@@ -12,14 +12,6 @@ var moveBugs = []bug{
 		test: test{"raft/replica", "TestOldDiskAsksTheNewRoster"},
 	},
 	{
-		name: "answers-outlast-the-leader", promise: check.Available,
-		mistake: "A returning replica goes by answers in the term of a leader that has since been removed, and takes its heartbeat.",
-		edits: []edit{{"raft/replica/roster.go",
-			`j.round, j.answers = j.round+1, nil`,
-			`_ = j`}},
-		test: test{"raft/replica", "TestAnswersFromBeforeALeaderLeftDoNotCount"},
-	},
-	{
 		name: "newcomer-ignores-its-promotion", promise: check.Saved,
 		mistake: "An empty newcomer makes do with a majority's answers, though the leader has logged its promotion.",
 		edits: []edit{{"raft/replica/rejoin.go",
