@@ -24,7 +24,7 @@ type link struct {
 	session *session.Session
 	pool    *transport.Pool
 	waiters sync.Pool // of the pool's
-	alarm   *time.Timer
+	alarm   *host.Alarm
 	slots   slots
 	gateway *gateway // nil unless the nodes were found through one
 
@@ -61,7 +61,10 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 		}
 	}
 
-	l.pool, l.alarm = transport.NewPool(), time.NewTimer(0)
+	if l.alarm, err = host.NewAlarm(); err != nil {
+		return nil, memory.Errorf(ErrUnavailable, "%v", err)
+	}
+	l.pool = transport.NewPool()
 	l.pool.TLS, l.waiters.New = bundle.ToNodes(), func() any { return l.pool.NewWaiter() }
 	l.session = session.New(session.Config{
 		Key:      key,
@@ -71,7 +74,7 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 		Timeout:  options.Timeout,
 	}, l)
 	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
-	l.running.Go(func() { l.tick(ctx) })
+	l.running.Go(func() { l.alarm.Run(ctx, l.session.Tick) })
 	if l.gateway != nil {
 		l.running.Go(func() { l.gateway.follow(ctx, l.session) })
 	}
@@ -82,20 +85,9 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 
 func (l *link) Elapsed() time.Duration    { return host.Elapsed() }
 func (l *link) Random(b []byte)           { host.Random(b) }
-func (l *link) Alarm(after time.Duration) { l.alarm.Reset(after) }
+func (l *link) Alarm(after time.Duration) { l.alarm.Set(after) }
 func (l *link) Send(address string, frame []byte, done func([]byte, error)) {
 	l.pool.Call(address, frame, done)
-}
-
-func (l *link) tick(ctx context.Context) {
-	for {
-		select {
-		case <-l.alarm.C:
-			l.session.Tick()
-		case <-ctx.Done():
-			return
-		}
-	}
 }
 
 func (l *link) close() {

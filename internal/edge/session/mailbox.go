@@ -77,10 +77,7 @@ func (s *Session) sleep(c *Call, due time.Duration, parked bool, news uint64) bo
 	d.sleepers = append(d.sleepers, c)
 	c.slot, c.due, c.parked = len(d.sleepers), due, parked
 	d.Unlock()
-	// A Tick clears the alarm before it looks for the next sleeper that is due.
-	if due < time.Duration(s.alarm.Load()) {
-		s.needTick(due)
-	}
+	s.wakeBy(due, c.now)
 	return true
 }
 

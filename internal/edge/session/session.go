@@ -61,11 +61,7 @@ type Config struct {
 	Timeout  time.Duration // zero is DefaultTimeout
 }
 
-const (
-	never = time.Duration(math.MaxInt64)
-	// alarmSlack lets calls that are due at nearly the same time share a Tick.
-	alarmSlack = 2 * time.Millisecond
-)
+const never = time.Duration(math.MaxInt64)
 
 // A Session is safe for concurrent use, but Tick must not overlap itself.
 type Session struct {
@@ -73,20 +69,22 @@ type Session struct {
 	host   Host
 
 	// What every call reads, and so takes no lock.
-	routes atomic.Pointer[routes]
-	clock  clusterClock
-	link   linkSpeed
-	gauges gauges
-	closed atomic.Bool
-	own    atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt
-	alarm  atomic.Int64               // when Tick is next asked for; changed under the lock
-	news   atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
+	routes   atomic.Pointer[routes]
+	clock    clusterClock
+	link     linkSpeed
+	gauges   gauges
+	closed   atomic.Bool
+	own      atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt
+	alarm    atomic.Int64               // when Tick is next asked for; changed under the lock
+	reviewAt atomic.Int64               // when a call next looks whether that can be put off
+	news     atomic.Uint64              // counts new maps and lease outcomes, which parked calls wait for
 
 	stripes [stripes]stripe
 	// The runtime keeps a pool alive for one more collection, and so whatever it lies within.
 	released *sync.Pool // of *dataJob
 
 	mu       sync.Mutex
+	chores   time.Duration // when the leases, the map or its own calls next need a Tick
 	leases   []*lease
 	refresh  refresh
 	ownCalls []*ownCall // changed only by Tick
@@ -96,7 +94,7 @@ type Session struct {
 // New returns a Session that has sent nothing yet.
 func New(config Config, host Host) *Session {
 	config.Timeout = cmp.Or(config.Timeout, DefaultTimeout)
-	s := &Session{config: config, host: host, released: new(sync.Pool)}
+	s := &Session{config: config, host: host, chores: never, released: new(sync.Pool)}
 	s.alarm.Store(int64(never))
 	s.SetSeeds(config.Seeds)
 	return s
@@ -154,28 +152,6 @@ func (s *Session) Tick() {
 	if s.onClosed != nil && len(s.ownCalls) == 0 {
 		s.onClosed()
 		s.onClosed = nil
-	}
-}
-
-func (s *Session) setNextAlarm(now, next time.Duration) {
-	s.alarm.Store(int64(never))
-	if next = min(next, s.firstDue()); next < never {
-		s.tickAt(max(next, now+alarmSlack))
-	}
-}
-
-func (s *Session) needTick(at time.Duration) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.tickAt(at)
-}
-
-// tickAt makes sure of a Tick by the given time. Under steady load an earlier one
-// is nearly always due, so calls set no timers. The lock is held.
-func (s *Session) tickAt(at time.Duration) {
-	if at < time.Duration(s.alarm.Load()) {
-		s.alarm.Store(int64(at))
-		s.host.Alarm(max(at-s.host.Elapsed(), 0))
 	}
 }
 
