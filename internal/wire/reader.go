@@ -7,22 +7,34 @@ import (
 
 // A RecordReader decodes Records one by one, into a Record of its caller's.
 type RecordReader struct {
-	coder codec.Coder
-	left  int
+	rest   []byte
+	left   int
+	failed bool
 }
 
 // Reader returns a reader at the first record.
-func (rs *Records) Reader() RecordReader { return RecordReader{codec.Decoder(rs.packed), rs.count} }
+func (rs *Records) Reader() RecordReader { return RecordReader{rest: rs.packed, left: rs.count} }
 
 // Next overwrites the record with the next, and reports whether there was one.
 func (r *RecordReader) Next(record *memory.Record) bool {
-	if r.left == 0 {
+	if r.left == 0 || r.failed {
 		return false
 	}
-	r.left, record.Ancestors, record.ForExport = r.left-1, nil, nil // Code sets the rest
-	record.Code(&r.coder)
-	return !r.coder.Failed()
+	r.left, record.Ancestors, record.ForExport = r.left-1, nil, nil // decoding sets the rest
+	if size := record.DecodePlain(r.rest); size > 0 {
+		r.rest = r.rest[size:]
+		return true
+	}
+	coder := codec.Decoder(r.rest)
+	record.Code(&coder)
+	r.rest, r.failed = coder.Buffer(), coder.Failed()
+	return !r.failed
 }
 
 // Finish reports whether the records were well formed, once Next has returned false.
-func (r *RecordReader) Finish() error { return r.coder.Finish() }
+func (r *RecordReader) Finish() error {
+	if r.failed || len(r.rest) > 0 {
+		return codec.ErrMalformed
+	}
+	return nil
+}
