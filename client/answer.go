@@ -118,7 +118,11 @@ type labelRoom struct {
 // of returns a namespace's labels, and never nil. So many records are left, with this one.
 func (l *labelRoom) of(namespace memory.Namespace, left int) []string {
 	if l.labels != nil && namespace == l.namespace {
-		return append(l.take(len(l.labels), left), l.labels...)
+		labels := l.take(len(l.labels), left)
+		for _, label := range l.labels { // quicker than a copy, for so few
+			labels = append(labels, label)
+		}
+		return labels
 	}
 	count := 0
 	for range namespace.All() {

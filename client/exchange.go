@@ -24,16 +24,28 @@ type exchange[T any] struct {
 	result     T
 }
 
-// exchanges holds a *sync.Pool for each type of result.
-var exchanges sync.Map
+// Each kind of result that a turn has gets a pool of its own. The others share one.
+var gets, lists, searches, writes, batches, others sync.Pool
+
+func poolOf[T any]() *sync.Pool {
+	switch any((*T)(nil)).(type) {
+	case *GetResult:
+		return &gets
+	case *ListResult:
+		return &lists
+	case *SearchResult:
+		return &searches
+	case *WriteResult:
+		return &writes
+	case *BatchResult:
+		return &batches
+	}
+	return &others
+}
 
 // newExchange returns one with so many operations, for the caller to fill in.
 func newExchange[T any](c *Client, owner string, ops int) *exchange[T] {
-	found, ok := exchanges.Load((*T)(nil))
-	if !ok {
-		found, _ = exchanges.LoadOrStore((*T)(nil), new(sync.Pool))
-	}
-	pool := found.(*sync.Pool)
+	pool := poolOf[T]()
 	e, _ := pool.Get().(*exchange[T])
 	if e == nil {
 		e = &exchange[T]{pool: pool}

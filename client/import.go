@@ -84,14 +84,13 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 	}
 	ops := make([]wire.Op, len(lines))
 	for i, line := range lines {
-		op := line.operation()
-		if op.owner != "" && op.owner != owner {
-			op.err = memory.Errorf(ErrInvalidRequest, "its owner is not the import's; send one import for each owner")
+		its, err := line.fill(&ops[i])
+		if its != "" && its != owner {
+			err = memory.Errorf(ErrInvalidRequest, "its owner is not the import's; send one import for each owner")
 		}
-		if op.err != nil {
-			return nil, wire.InOp(op.err, i, len(lines))
+		if err != nil {
+			return nil, wire.InOp(err, i, len(lines))
 		}
-		ops[i] = op.Op
 		ops[i].Line = &wire.Line{
 			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: places,
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Memory is a live record. Its strings and Value share one buffer with the
@@ -231,7 +232,10 @@ type EraseResult struct {
 
 // An Operation is part of a batch: a GetRequest, ListRequest, SearchRequest,
 // PutRequest, TouchRequest or EraseKeyRequest. Its Owner is empty or the batch's.
-type Operation interface{ operation() operation }
+type Operation interface {
+	// fill puts it into a zero Op. The node checks that; err is only for what an Op cannot express.
+	fill(op *wire.Op) (owner string, err *Error)
+}
 
 // An OperationResult answers an Operation. Exactly one field is set.
 type OperationResult struct {

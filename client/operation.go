@@ -10,108 +10,89 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// An operation is a request in the wire's terms. The node checks it; err is only
-// for what those terms cannot express.
+// An operation is a request that is in the wire's terms already.
 type operation struct {
 	wire.Op
 	owner string
 	err   *Error
 }
 
+func (o operation) fill(op *wire.Op) (string, *Error) {
+	*op = o.Op
+	return o.owner, o.err
+}
+
 // refusal sheds a call before any work goes into it. A write with options goes the
 // long way, since its error must speak of its idempotency key.
-func (l *link) refusal(op *operation, options []CallOption) *Error {
+func (l *link) refusal(owner string, op *wire.Op, options []CallOption) *Error {
 	if op.Kind.Writes() && len(options) > 0 {
 		return nil
 	}
 	if l.slots.taken.Load() >= maxCalls {
 		return new(errNoSlot)
 	}
-	if err := l.session.Refusal(op.owner, &op.Op); err != nil {
+	if err := l.session.Refusal(owner, op); err != nil {
 		return new(*err)
 	}
 	return nil
 }
 
-// send runs a request. Its caller, which does not hold the operation, needs little stack.
-func send[R Operation, T any](ctx context.Context, c *Client, r R, options []CallOption, decode func(answer) (T, error)) (T, error) {
-	return one(ctx, c, r.operation(), options, decode)
-}
-
 // one runs a single operation.
-func one[T any](ctx context.Context, c *Client, op operation, options []CallOption, decode func(answer) (T, error)) (T, error) {
-	if op.err != nil {
-		return *new(T), op.err
+func one[R Operation, T any](ctx context.Context, c *Client, r R, options []CallOption, decode func(answer) (T, error)) (T, error) {
+	e := newExchange[T](c, "", 1)
+	op := &e.request.Ops[0]
+	owner, err := r.fill(op)
+	if err == nil {
+		err = c.link.refusal(owner, op, options)
 	}
-	if err := c.link.refusal(&op, options); err != nil {
+	if err != nil {
+		e.release()
 		return *new(T), err
 	}
-	e := newExchange[T](c, op.owner, 1)
-	e.request.Ops[0], e.decodeOnly = op.Op, decode
+	e.request.Owner, e.decodeOnly = owner, decode
 	return e.do(ctx, options)
 }
 
-func (r GetRequest) operation() operation {
-	return operation{owner: r.Owner, Op: wire.Op{
-		Kind:           wire.Get,
-		Namespace:      memory.NewNamespace(r.Namespace...),
-		Key:            r.Key,
-		WithEmbeddings: r.WithEmbedding,
-		Renew:          r.RefreshTTL,
-	}}
+func (r GetRequest) fill(op *wire.Op) (string, *Error) {
+	op.Kind, op.Namespace, op.Key = wire.Get, memory.NewNamespace(r.Namespace...), r.Key
+	op.WithEmbeddings, op.Renew = r.WithEmbedding, r.RefreshTTL
+	return r.Owner, nil
 }
 
-func (r ListRequest) operation() operation {
-	cursor, err := decodeCursor(r.Cursor)
-	return operation{owner: r.Owner, err: err, Op: wire.Op{
-		Kind:           wire.List,
-		Namespace:      memory.NewNamespace(r.Namespace...),
-		Filter:         r.Filter,
-		Limit:          cmp.Or(r.Limit, 20),
-		Cursor:         cursor,
-		Offset:         r.Offset,
-		WithEmbeddings: r.WithEmbeddings,
-		Renew:          r.RefreshTTL,
-	}}
+func (r ListRequest) fill(op *wire.Op) (_ string, err *Error) {
+	op.Kind, op.Namespace, op.Filter = wire.List, memory.NewNamespace(r.Namespace...), r.Filter
+	op.Limit, op.Offset = cmp.Or(r.Limit, 20), r.Offset
+	op.WithEmbeddings, op.Renew = r.WithEmbeddings, r.RefreshTTL
+	op.Cursor, err = decodeCursor(r.Cursor)
+	return r.Owner, err
 }
 
-func (r SearchRequest) operation() operation {
-	return operation{owner: r.Owner, Op: wire.Op{
-		Kind:           wire.Search,
-		Namespace:      memory.NewNamespace(r.Namespace...),
-		Embedding:      memory.VectorOf(r.Embedding),
-		Query:          r.Query,
-		Filter:         r.Filter,
-		Limit:          cmp.Or(r.Limit, 10),
-		Offset:         r.Offset,
-		WithEmbeddings: r.WithEmbeddings,
-		Renew:          r.RefreshTTL,
-	}}
+func (r SearchRequest) fill(op *wire.Op) (string, *Error) {
+	op.Kind, op.Namespace, op.Filter = wire.Search, memory.NewNamespace(r.Namespace...), r.Filter
+	op.Embedding, op.Query = memory.VectorOf(r.Embedding), r.Query
+	op.Limit, op.Offset = cmp.Or(r.Limit, 10), r.Offset
+	op.WithEmbeddings, op.Renew = r.WithEmbeddings, r.RefreshTTL
+	return r.Owner, nil
 }
 
-func (r PutRequest) operation() operation {
-	op := TouchRequest{r.Owner, r.Namespace, r.Key, r.Lifetime, r.IfRevision, r.IfEpoch}.operation()
+func (r PutRequest) fill(op *wire.Op) (string, *Error) {
+	owner, err := TouchRequest{r.Owner, r.Namespace, r.Key, r.Lifetime, r.IfRevision, r.IfEpoch}.fill(op)
 	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings), r.Unindexed
 	op.MayBeResent, op.Sources, op.Ancestors = r.MayBeResent, packSources(r.DerivedFrom), packSources(r.Ancestors)
 	op.KeepSources, op.IfOwnerEpoch, op.IfSourcesEpoch = r.KeepSources, r.IfOwnerEpoch, r.IfSourcesEpoch
-	op.err = cmp.Or(op.err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)))
-	return op
+	return owner, cmp.Or(err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)))
 }
 
-func (r TouchRequest) operation() operation {
-	lifetime, err := r.Lifetime.convert()
-	return operation{owner: r.Owner, err: err, Op: wire.Op{
-		Kind:       wire.Touch,
-		Namespace:  memory.NewNamespace(r.Namespace...),
-		Key:        r.Key,
-		Lifetime:   lifetime,
-		IfRevision: r.IfRevision,
-		IfEpoch:    r.IfEpoch,
-	}}
+func (r TouchRequest) fill(op *wire.Op) (_ string, err *Error) {
+	op.Kind, op.Namespace, op.Key = wire.Touch, memory.NewNamespace(r.Namespace...), r.Key
+	op.IfRevision, op.IfEpoch = r.IfRevision, r.IfEpoch
+	op.Lifetime, err = r.Lifetime.convert()
+	return r.Owner, err
 }
 
-func (r EraseKeyRequest) operation() operation {
-	return operation{owner: r.Owner, Op: wire.Op{Kind: wire.EraseKey, Namespace: memory.NewNamespace(r.Namespace...), Key: r.Key}}
+func (r EraseKeyRequest) fill(op *wire.Op) (string, *Error) {
+	op.Kind, op.Namespace, op.Key = wire.EraseKey, memory.NewNamespace(r.Namespace...), r.Key
+	return r.Owner, nil
 }
 
 func (l Lifetime) convert() (memory.Lifetime, *Error) {

@@ -13,19 +13,19 @@ import (
 // Get reads one record. It is no error if there is none.
 func (c *Client) Get(ctx context.Context, r GetRequest, options ...CallOption) (GetResult, error) {
 	reserveStack()
-	return send(ctx, c, r, options, answer.get)
+	return one(ctx, c, r, options, answer.get)
 }
 
 // List reads one page of records, last written first. See All for every page.
 func (c *Client) List(ctx context.Context, r ListRequest, options ...CallOption) (ListResult, error) {
 	reserveStack()
-	return send(ctx, c, r, options, answer.list)
+	return one(ctx, c, r, options, answer.list)
 }
 
 // Search reads the records that best match a text, an embedding or both. It is exact.
 func (c *Client) Search(ctx context.Context, r SearchRequest, options ...CallOption) (SearchResult, error) {
 	reserveStack()
-	return send(ctx, c, r, options, answer.search)
+	return one(ctx, c, r, options, answer.search)
 }
 
 // Namespaces lists the namespaces that hold a live record.

@@ -11,7 +11,8 @@ import (
 
 // Put saves a record. It returns once a majority of replicas have synced it.
 func (c *Client) Put(ctx context.Context, r PutRequest, options ...CallOption) (WriteResult, error) {
-	result, err := one(ctx, c, r.operation(), options, answer.write)
+	reserveStack()
+	result, err := one(ctx, c, r, options, answer.write)
 	if r.revises() && errors.Is(err, ErrNeedsFloor) {
 		if r, err = c.inOlderTerms(ctx, r.Owner, r, options); err == nil {
 			return c.Put(ctx, r, options...)
@@ -22,13 +23,13 @@ func (c *Client) Put(ctx context.Context, r PutRequest, options ...CallOption) (
 
 // Touch gives a record a new lifetime. A dead record gets ErrNotFound.
 func (c *Client) Touch(ctx context.Context, r TouchRequest, options ...CallOption) (WriteResult, error) {
-	return one(ctx, c, r.operation(), options, answer.write)
+	return one(ctx, c, r, options, answer.write)
 }
 
 // EraseKey erases one record. Like every erase, it raises the owner's epoch even
 // if nothing was there, and waits until earlier reads of that owner have lapsed.
 func (c *Client) EraseKey(ctx context.Context, r EraseKeyRequest, options ...CallOption) (EraseResult, error) {
-	return one(ctx, c, r.operation(), options, answer.erase)
+	return one(ctx, c, r, options, answer.erase)
 }
 
 // EraseNamespace erases an owner's records in a namespace and below it.
@@ -50,6 +51,7 @@ func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOp
 // So does a repeat, such as the client's own after a lost reply: it writes nothing, and
 // has ErrNotRepeatable for the reads that the writes may have changed.
 func (c *Client) Batch(ctx context.Context, owner string, operations []Operation, options ...CallOption) (BatchResult, error) {
+	reserveStack()
 	result, err := c.batch(ctx, owner, operations, options)
 	if errors.Is(err, ErrNeedsFloor) {
 		switch older, err := c.batchInOlderTerms(ctx, owner, operations, options); {
@@ -67,17 +69,16 @@ var errNilOperation = memory.Errorf(ErrInvalidRequest, "it is nil")
 func (c *Client) batch(ctx context.Context, owner string, operations []Operation, options []CallOption) (BatchResult, error) {
 	e := newExchange[BatchResult](c, owner, len(operations))
 	for i, o := range operations {
-		op := operation{err: errNilOperation}
+		its, err := "", errNilOperation
 		if o != nil {
-			op = o.operation()
+			its, err = o.fill(&e.request.Ops[i])
 		}
-		if op.owner != "" && op.owner != owner {
-			op.err = memory.Errorf(ErrInvalidRequest, "its owner is not the batch's; send one batch for each owner")
+		if its != "" && its != owner {
+			err = memory.Errorf(ErrInvalidRequest, "its owner is not the batch's; send one batch for each owner")
 		}
-		if op.err != nil {
-			return BatchResult{}, memory.Errorf(op.err.Code, "operation %d: %s", i+1, op.err.Message)
+		if err != nil {
+			return BatchResult{}, memory.Errorf(err.Code, "operation %d: %s", i+1, err.Message)
 		}
-		e.request.Ops[i] = op.Op
 	}
 	e.decodeAll = (*Client).batchResult
 	result, err := e.do(ctx, options)

@@ -38,17 +38,17 @@ type Request struct {
 
 // Writes reports whether the request must go through the log.
 func (r *Request) Writes() bool {
-	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Kind.Writes() })
+	return r.has(func(op *Op) bool { return op.Kind.Writes() })
 }
 
 // Reads reports whether the response may hold content, and so can lapse.
 func (r *Request) Reads() bool {
-	return slices.ContainsFunc(r.Ops, func(op Op) bool { return !op.Kind.Writes() })
+	return r.has(func(op *Op) bool { return !op.Kind.Writes() })
 }
 
 // Erases reports whether the answer must wait out the owner's earlier replies.
 func (r *Request) Erases() bool {
-	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Kind.Erases() })
+	return r.has(func(op *Op) bool { return op.Kind.Erases() })
 }
 
 // RenewWithin keeps an attempt that was long delayed from renewing anything. By
@@ -57,8 +57,13 @@ const RenewWithin = 2 * time.Second
 
 // Renews reports whether the reply must wait until its records are renewed.
 func (r *Request) Renews() bool {
+	return r.has(func(op *Op) bool { return op.Renew })
+}
+
+// has copies no Op, as slices.ContainsFunc would. They are large.
+func (r *Request) has(is func(*Op) bool) bool {
 	for i := range r.Ops {
-		if r.Ops[i].Renew {
+		if is(&r.Ops[i]) {
 			return true
 		}
 	}
@@ -67,7 +72,7 @@ func (r *Request) Renews() bool {
 
 // Imports reports whether the request has lines of an import.
 func (r *Request) Imports() bool {
-	return slices.ContainsFunc(r.Ops, func(op Op) bool { return op.Line != nil })
+	return r.has(func(op *Op) bool { return op.Line != nil })
 }
 
 // Needs returns the first store version that can read the request.

@@ -162,10 +162,14 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 // identify gives a write the id and not-after time that all its attempts share.
 func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 	j.attempt.NotAfter = cmp.Or(j.NotAfter, j.relay.notAfter(c))
-	if !c.keyed {
+	if c.keyed {
+		j.identifyByKey(hasher)
+	} else {
 		c.session.host.Random(j.attempt.ID[:])
-		return
 	}
+}
+
+func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 	j.attempt.ID = hasher.Text("idempotency:" + j.IdempotencyKey)
 	ops := []byte("ops:")
 	for _, op := range j.Ops {
