@@ -24,7 +24,7 @@ type link struct {
 	session *session.Session
 	pool    *transport.Pool
 	waiters sync.Pool // of the pool's
-	alarm   *host.Alarm
+	alarm   host.Alarm
 	slots   slots
 	gateway *gateway // nil unless the nodes were found through one
 
@@ -61,10 +61,7 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 		}
 	}
 
-	if l.alarm, err = host.NewAlarm(); err != nil {
-		return nil, memory.Errorf(ErrUnavailable, "%v", err)
-	}
-	l.pool = transport.NewPool()
+	l.pool, l.alarm = transport.NewPool(), host.NewAlarm()
 	l.pool.TLS, l.waiters.New = bundle.ToNodes(), func() any { return l.pool.NewWaiter() }
 	l.session = session.New(session.Config{
 		Key:      key,

@@ -10,26 +10,27 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// An Alarm is a timer of the kernel's. One of Go's also wakes the scheduler's monitor
-// thread at its time, even if it has been put off since.
-type Alarm struct {
+type kernelAlarm struct {
 	file *os.File
 	raw  syscall.RawConn
 }
 
-// NewAlarm returns an Alarm that is not set. Run must follow.
-func NewAlarm() (*Alarm, error) {
+func newKernelAlarm() (Alarm, bool) {
 	fd, err := unix.TimerfdCreate(elapsedClock, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
 	if err != nil {
-		return nil, os.NewSyscallError("timerfd_create", err)
+		return nil, false
 	}
-	a := &Alarm{file: os.NewFile(uintptr(fd), "alarm")}
-	a.raw, _ = a.file.SyscallConn() // it fails only for no file
-	return a, nil
+	file := os.NewFile(uintptr(fd), "alarm")
+	// A deadline can be set only on a file that Go's poller has taken.
+	if file.SetReadDeadline(time.Time{}) != nil {
+		_ = file.Close()
+		return nil, false
+	}
+	raw, _ := file.SyscallConn() // it fails only for no file
+	return kernelAlarm{file, raw}, true
 }
 
-// Set replaces the time at which it goes off. It does nothing once Run has ended.
-func (a *Alarm) Set(after time.Duration) {
+func (a kernelAlarm) Set(after time.Duration) {
 	when := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(after), 1))} // zero would be never
 	_ = a.raw.Control(func(fd uintptr) {
 		// It fails only for a wrong argument.
@@ -37,8 +38,7 @@ func (a *Alarm) Set(after time.Duration) {
 	})
 }
 
-// Run calls ring at once, and whenever the alarm goes off, until ctx ends.
-func (a *Alarm) Run(ctx context.Context, ring func()) {
+func (a kernelAlarm) Run(ctx context.Context, ring func()) {
 	defer a.file.Close()
 	defer context.AfterFunc(ctx, func() { _ = a.file.SetReadDeadline(time.Unix(0, 1)) })()
 	// Read waits for each new expiry. Set clears the last, which therefore need not be read.

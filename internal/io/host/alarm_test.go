@@ -7,10 +7,11 @@ import (
 )
 
 func TestAnAlarmRingsForEachSettingAndNeverEarly(t *testing.T) {
-	alarm, err := NewAlarm()
-	if err != nil {
-		t.Fatal(err)
-	}
+	t.Run("default", func(t *testing.T) { ringOften(t, NewAlarm()) })
+	t.Run("Go's", func(t *testing.T) { ringOften(t, newGoAlarm()) })
+}
+
+func ringOften(t *testing.T, alarm Alarm) {
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 	defer stop()
 	const settings = 200

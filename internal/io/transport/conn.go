@@ -6,7 +6,6 @@ import (
 	"errors"
 	"net"
 	"sync"
-	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -42,13 +41,14 @@ type conn struct {
 	lastCall         uint64
 	written          uint64 // no call above it has left
 	failure          error  // once it has ended
-	used             bool   // since the last look for idleness
+	used             bool   // since the last sweep
+	swept            uint64 // lastCall at that sweep
 }
 
 func newConn(company *company, end context.CancelCauseFunc) *conn {
 	return &conn{
 		company: company, end: end, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
-		writing: true, reading: true, pending: map[uint64]func([]byte, error){},
+		writing: true, reading: true, used: true, pending: map[uint64]func([]byte, error){},
 	}
 }
 
@@ -111,7 +111,7 @@ func (c *conn) queuedBytes() int {
 }
 
 // run dials and serves the connection, and returns why it ended.
-func (c *conn) run(ctx context.Context, address string, config *tls.Config, idlePeriod time.Duration) error {
+func (c *conn) run(ctx context.Context, address string, config *tls.Config) error {
 	socket, err := dial(ctx, address)
 	if err != nil {
 		return err
@@ -127,7 +127,7 @@ func (c *conn) run(ctx context.Context, address string, config *tls.Config, idle
 	var roles sync.WaitGroup
 	roles.Go(func() { c.standBy(ctx, c.wakeWriter, c.writeAll) })
 	roles.Go(func() { c.standBy(ctx, c.wakeReader, c.readAll) })
-	c.watch(ctx, idlePeriod)
+	<-ctx.Done()
 	_ = c.stream.Close()
 	roles.Wait()
 	return context.Cause(ctx)
@@ -147,28 +147,19 @@ func (c *conn) standBy(ctx context.Context, wake <-chan struct{}, play func() er
 	}
 }
 
-// watch gives up on calls that a whole period has not answered, and ends a
-// connection that a whole period has not used. It returns once that has ended.
-func (c *conn) watch(ctx context.Context, period time.Duration) {
-	ticker := time.NewTicker(period)
-	defer ticker.Stop()
-	for old := uint64(0); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		c.mu.Lock()
-		if !c.used {
-			c.failure = errIdle // under the lock, so that no call slips in and is left in doubt
-			c.end(errIdle)
-		}
-		unanswered := c.takeUpTo(old)
-		old, c.used = c.lastCall, false
-		c.mu.Unlock()
-		for _, done := range unanswered {
-			done(nil, errUnanswered)
-		}
+// sweep gives up on the calls that were pending at the last sweep, and ends the
+// connection if nothing has used it since.
+func (c *conn) sweep() {
+	c.mu.Lock()
+	if !c.used {
+		c.failure = errIdle // under the lock, so that no call slips in and is left in doubt
+		c.end(errIdle)
+	}
+	unanswered := c.takeUpTo(c.swept)
+	c.swept, c.used = c.lastCall, false
+	c.mu.Unlock()
+	for _, done := range unanswered {
+		done(nil, errUnanswered)
 	}
 }
 

@@ -5,10 +5,13 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -30,6 +33,7 @@ type Pool struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
+	sweeping   sync.Once
 	company    company
 
 	mu       sync.RWMutex
@@ -84,12 +88,13 @@ func (p *Pool) open(address string) *conn {
 	if c := p.conns[address]; c != nil || p.conns == nil {
 		return c
 	}
+	p.sweeping.Do(func() { p.running.Go(p.sweep) })
 	ctx, end := context.WithCancelCause(p.ctx)
 	c := newConn(&p.company, end)
 	p.conns[address] = c
 	p.running.Go(func() {
 		defer end(nil)
-		err := c.run(ctx, address, p.TLS, p.idlePeriod)
+		err := c.run(ctx, address, p.TLS)
 		if c.socket == nil && p.failedAgain(address) {
 			c.fail(err)
 			select {
@@ -102,6 +107,20 @@ func (p *Pool) open(address string) *conn {
 		c.fail(err)
 	})
 	return c
+}
+
+// sweep runs until Close.
+func (p *Pool) sweep() {
+	alarm := host.NewAlarm()
+	alarm.Run(p.ctx, func() {
+		p.mu.RLock()
+		conns := slices.Collect(maps.Values(p.conns))
+		p.mu.RUnlock()
+		for _, c := range conns {
+			c.sweep()
+		}
+		alarm.Set(p.idlePeriod)
+	})
 }
 
 func (p *Pool) forget(address string, c *conn) {

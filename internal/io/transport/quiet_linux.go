@@ -1,13 +1,11 @@
 package transport
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"syscall"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // A quietSocket reads and writes without telling Go's scheduler of the system
@@ -21,10 +19,10 @@ type quietSocket struct {
 
 // A transfer is the state of one direction, kept so that a call allocates nothing.
 type transfer struct {
-	trap  uintptr
+	move  func(fd uintptr, buf []byte) (int, error)
 	buf   []byte
 	moved int
-	errno syscall.Errno
+	err   error
 	try   func(fd uintptr) (done bool)
 }
 
@@ -38,17 +36,15 @@ func quiet(socket net.Conn) net.Conn {
 	if err != nil {
 		return socket
 	}
-	q := &quietSocket{Conn: socket, raw: raw, read: transfer{trap: unix.SYS_READ}, write: transfer{trap: unix.SYS_WRITE}}
+	q := &quietSocket{Conn: socket, raw: raw, read: transfer{move: readNow}, write: transfer{move: writeNow}}
 	q.read.try, q.write.try = q.read.once, q.write.once
 	return q
 }
 
 func (t *transfer) once(fd uintptr) (done bool) {
 	for {
-		moved, _, errno := unix.RawSyscall(t.trap, fd, uintptr(unsafe.Pointer(&t.buf[0])), uintptr(len(t.buf)))
-		if errno != unix.EINTR {
-			t.moved, t.errno = int(moved), errno
-			return errno != unix.EAGAIN
+		if t.moved, t.err = t.move(fd, t.buf); !errors.Is(t.err, syscall.EINTR) {
+			return !errors.Is(t.err, syscall.EAGAIN)
 		}
 	}
 }
@@ -63,8 +59,8 @@ func (t *transfer) run(name string, buf []byte, whenReady func(func(uintptr) boo
 	switch {
 	case err != nil:
 		return 0, err
-	case t.errno != 0:
-		return 0, os.NewSyscallError(name, t.errno)
+	case t.err != nil:
+		return 0, os.NewSyscallError(name, t.err)
 	}
 	return t.moved, nil
 }
