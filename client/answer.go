@@ -118,11 +118,7 @@ type labelRoom struct {
 // of returns a namespace's labels, and never nil. So many records are left, with this one.
 func (l *labelRoom) of(namespace memory.Namespace, left int) []string {
 	if l.labels != nil && namespace == l.namespace {
-		labels := l.take(len(l.labels), left)
-		for _, label := range l.labels { // quicker than a copy, for so few
-			labels = append(labels, label)
-		}
-		return labels
+		return append(l.take(len(l.labels), left), l.labels...)
 	}
 	count := 0
 	for range namespace.All() {

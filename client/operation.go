@@ -53,6 +53,8 @@ func one[R Operation, T any](ctx context.Context, c *Client, r R, options []Call
 	return e.do(ctx, options)
 }
 
+var _ = []Operation{GetRequest{}, ListRequest{}, SearchRequest{}, PutRequest{}, TouchRequest{}, EraseKeyRequest{}}
+
 func (r GetRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Namespace, op.Key = wire.Get, memory.NewNamespace(r.Namespace...), r.Key
 	op.WithEmbeddings, op.Renew = r.WithEmbedding, r.RefreshTTL
