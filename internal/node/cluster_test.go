@@ -139,12 +139,10 @@ func (m *member) Post(f func()) {
 	})
 }
 
-func (m *member) Run(f func()) { m.Post(f) }
-
-func (m *member) Await(work, then func()) {
+func (m *member) Sync(then func(error)) {
 	m.Go(func() {
-		work()
-		m.Post(then)
+		err := m.disk.Sync()
+		m.Post(func() { then(err) })
 	})
 }
 

@@ -46,7 +46,7 @@ func (n *Node) HandleAs(standing access.Standing, frame []byte, exchange wire.Ex
 		n.handleRequest(n.identify(standing, credential), body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
-			n.host.Run(func() { n.run(func(now time.Duration) { n.receive(mail, now) }) })
+			n.post(func(now time.Duration) { n.receive(mail, now) })
 		}
 	case wire.MapFrame:
 		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerMap)

@@ -69,10 +69,8 @@ type Host interface {
 	Send(to wire.NodeID, address string, frame []byte)
 	// Post runs f on the loop, in order. It never blocks.
 	Post(f func())
-	// Run is Post for a caller that can spare its goroutine. The loop may run on it.
-	Run(f func())
-	// Await runs work off the loop, and then posts then. Only the loop calls it, for one work at a time.
-	Await(work, then func())
+	// Sync syncs the node's store off the loop, and then posts then. Only the loop calls it, for one sync at a time.
+	Sync(then func(error))
 	// Go runs f off the loop.
 	Go(f func())
 }

@@ -90,8 +90,7 @@ func (n *Node) syncIfNeeded() {
 	}
 	s.running, s.needed = true, false
 	s.current, s.next = s.next, nil
-	var err error
-	n.host.Await(func() { err = n.store.Sync() }, func() { n.run(func(time.Duration) { n.synced(err) }) })
+	n.host.Sync(func(err error) { n.run(func(time.Duration) { n.synced(err) }) })
 }
 
 func (n *Node) synced(err error) {

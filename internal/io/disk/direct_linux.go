@@ -1,28 +1,28 @@
 package disk
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// A directWriter writes over blocks of a file and syncs them, in one request to
-// the kernel's asynchronous I/O, and waits for the end in Go's network poller.
-//
-// No thread blocks. One that did would have the scheduler's monitor poll until it
-// returned, which costs more than the sync. A nil directWriter declines every write.
+// A directWriter writes over blocks of a file and syncs them, in one request to the
+// kernel's asynchronous I/O, so that no thread need wait. One that did would have the
+// scheduler's monitor poll until it returned, which costs more than the sync.
+// A nil directWriter declines every write.
 type directWriter struct {
 	context uintptr
-	ended   *os.File // an eventfd
-	poller  syscall.RawConn
+	ended   int    // an eventfd
 	blocks  []byte // mapped, and so aligned
 	request request
+
+	underWay bool
+	written  int64
+	err      error
 
 	path string
 	fd   int // or -1
@@ -49,10 +49,8 @@ func newDirectWriter() *directWriter {
 	if err != nil {
 		return nil
 	}
-	w := &directWriter{ended: os.NewFile(uintptr(events), "eventfd"), fd: -1}
-	if w.poller, err = w.ended.SyscallConn(); err == nil {
-		w.blocks, err = unix.Mmap(-1, 0, shortFrameBytes+blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	}
+	w := &directWriter{ended: events, fd: -1}
+	w.blocks, err = unix.Mmap(-1, 0, shortFrameBytes+blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err == nil {
 		_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0)
 	}
@@ -75,20 +73,61 @@ func (w *directWriter) openFile(path string) {
 	}
 }
 
-// write makes two pieces durable at the start of a block, with zeros up to the end
-// of one. The kernel may decline to take it.
-func (w *directWriter) write(at int64, first, second []byte) (taken bool, _ error) {
-	if w == nil || w.fd < 0 {
-		return false, nil
+func (w *directWriter) isOpen() bool { return w != nil && w.fd >= 0 }
+
+func (w *directWriter) signal() (fd int, ok bool) {
+	if w == nil {
+		return 0, false
 	}
+	return w.ended, true
+}
+
+// start begins to make two pieces durable at the start of a block, with zeros up to the end of one.
+func (w *directWriter) start(at int64, first, second []byte) (underWay bool) {
 	filled := len(append(append(w.blocks[:0], first...), second...))
 	length := wholeBlocks(int64(filled))
 	clear(w.blocks[filled:length])
 	w.request.fd, w.request.offset, w.request.length = uint32(w.fd), at, uint64(length)
 
-	written, err := w.perform()
-	switch {
-	case errors.Is(err, unix.EAGAIN), err == nil && written < length: // it would have had to wait, or the blocks are cached
+	list := &w.request
+	w.written, w.err, w.underWay = 0, nil, true
+	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&list))); errno != 0 {
+		w.err, w.underWay = errno, false
+	}
+	return w.underWay
+}
+
+// hasEnded reports whether the write that was started has. If told to wait, it does until then.
+func (w *directWriter) hasEnded(wait bool) bool {
+	for w.underWay {
+		var event struct{ _, _, result, _ int64 }
+		var count uintptr
+		var errno syscall.Errno
+		if wait {
+			count, _, errno = unix.Syscall6(unix.SYS_IO_GETEVENTS, w.context, 1, 1, uintptr(unsafe.Pointer(&event)), 0, 0)
+		} else {
+			count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&unix.Timespec{})), 0)
+		}
+		switch {
+		case errno == unix.EINTR:
+			continue
+		case errno != 0:
+			// The write may still be under way, so nothing may take this for a refusal.
+			w.err = fmt.Errorf("its end is unknown (%s): %w", errno.Error(), unix.EIO)
+		case count == 0:
+			return false
+		case event.result < 0:
+			w.err = syscall.Errno(-event.result)
+		}
+		w.written, w.underWay = event.result, false
+	}
+	return true
+}
+
+// outcome follows the end of a write. The kernel may have declined to take it.
+func (w *directWriter) outcome() (taken bool, _ error) {
+	switch err := w.err; {
+	case errors.Is(err, unix.EAGAIN), err == nil && w.written < int64(w.request.length): // it would have had to wait, or the blocks are cached
 		return false, nil
 	case errors.Is(err, unix.EINVAL), errors.Is(err, errors.ErrUnsupported), errors.Is(err, unix.EPERM):
 		_ = w.closeFile() // nothing waits to be written through it
@@ -99,39 +138,15 @@ func (w *directWriter) write(at int64, first, second []byte) (taken bool, _ erro
 	return true, nil
 }
 
-func (w *directWriter) perform() (written int64, err error) {
-	list := &w.request
-	if _, _, errno := unix.RawSyscall(unix.SYS_IO_SUBMIT, w.context, 1, uintptr(unsafe.Pointer(&list))); errno != 0 {
-		return 0, errno
-	}
-	var event struct{ _, _, result, _ int64 }
-	var errno syscall.Errno
-	// The poller is edge-triggered, so the eventfd's count need not be read.
-	err = w.poller.Read(func(uintptr) bool {
-		var count uintptr
-		var noWait unix.Timespec
-		count, _, errno = unix.RawSyscall6(unix.SYS_IO_GETEVENTS, w.context, 0, 1, uintptr(unsafe.Pointer(&event)), uintptr(unsafe.Pointer(&noWait)), 0)
-		return count != 0 && errno != unix.EINTR
-	})
-	switch {
-	case err != nil || errno != 0:
-		// The write may still be under way, so nothing may take this for a refusal.
-		return 0, fmt.Errorf("its end is unknown (%s): %w", cmp.Or(err, error(errno)).Error(), unix.EIO)
-	case event.result < 0:
-		return 0, syscall.Errno(-event.result)
-	}
-	return event.result, nil
-}
-
 // dropCached has the kernel forget the file's pages, which would make it decline.
 func (w *directWriter) dropCached() {
-	if w != nil && w.fd >= 0 {
+	if w.isOpen() {
 		_ = unix.Fadvise(w.fd, 0, 0, unix.FADV_DONTNEED) // only advice
 	}
 }
 
 func (w *directWriter) closeFile() error {
-	if w == nil || w.fd < 0 {
+	if !w.isOpen() {
 		return nil
 	}
 	fd := w.fd
@@ -149,5 +164,5 @@ func (w *directWriter) close() (err error) {
 	if w.blocks != nil {
 		err = unix.Munmap(w.blocks)
 	}
-	return errors.Join(err, w.ended.Close())
+	return errors.Join(err, unix.Close(w.ended))
 }

@@ -57,8 +57,8 @@ func TestADirectWriteAsksTheKernelToSync(t *testing.T) {
 		t.Error("a direct write ends before it is durable")
 	}
 	r.direct.request.writeFlags |= 1 << 30
-	if _, err := r.direct.perform(); !errors.Is(err, errors.ErrUnsupported) {
-		t.Errorf("with an unknown flag: got %v, want a refusal", err)
+	if r.submit([]byte{1}); !r.direct.hasEnded(true) || !errors.Is(r.direct.err, errors.ErrUnsupported) {
+		t.Errorf("with an unknown flag: got %v, want a refusal", r.direct.err)
 	}
 }
 

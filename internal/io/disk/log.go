@@ -31,6 +31,7 @@ type commitLog struct {
 	syncing sync.Mutex
 	tail    *tail
 	spare   []byte
+	started startedSync
 	written atomic.Uint64 // the files have every position before this
 
 	listing sync.RWMutex
@@ -68,16 +69,15 @@ func (l *commitLog) sync() error { return l.syncAndCut(l.fileBytes) }
 func (l *commitLog) syncAndCut(size position) error {
 	l.syncing.Lock()
 	defer l.syncing.Unlock()
+	l.finishStarted()
 	if err := l.fuse.Err(); err != nil {
 		return err
 	}
 	l.mu.Lock()
-	frame, at := l.frame, l.next
-	end := at + position(len(frame))
-	l.frame, l.next = l.spare, end
+	frame, at, end := l.takeFrame()
 	l.mu.Unlock()
 
-	if l.spare = emptied(frame); len(frame) > 0 {
+	if len(frame) > 0 {
 		seal(frame, at)
 		if err := l.tail.write(frame); err != nil {
 			return err
@@ -89,6 +89,13 @@ func (l *commitLog) syncAndCut(size position) error {
 	}
 	defer l.grown()
 	return l.fuse.await(func() error { return cmp.Or(l.tail.close(), l.begin(end)) })
+}
+
+// takeFrame needs both locks. The frame is good until the next is taken.
+func (l *commitLog) takeFrame() (frame []byte, at, end position) {
+	frame, at = l.frame, l.next
+	l.frame, l.next, l.spare = l.spare, at+position(len(frame)), emptied(frame)
+	return frame, at, l.next
 }
 
 // begin makes a new tail. If a file has its name, that is replaced in one step.

@@ -30,15 +30,39 @@ type tail struct {
 
 // write returns once the frame is durable, or the store has failed.
 func (t *tail) write(frame []byte) error {
+	if !t.takesDirectly(len(frame)) {
+		return t.writeThrough(frame)
+	}
+	t.submit(frame)
+	return t.finish(frame)
+}
+
+func (t *tail) takesDirectly(size int) bool {
+	return size <= shortFrameBytes && t.framed+int64(size) <= t.size && t.direct.isOpen()
+}
+
+// submit begins a direct write, and does not wait. Finish must follow, whatever it reports.
+func (t *tail) submit(frame []byte) (underWay bool) {
+	return t.direct.start(t.framed-int64(len(t.block)), t.block, frame)
+}
+
+func (t *tail) finish(frame []byte) error {
+	t.direct.hasEnded(true)
+	taken, err := t.direct.outcome()
+	if !taken {
+		return t.writeThrough(frame)
+	}
+	t.framed += int64(len(frame))
+	t.keepBlock(frame)
+	t.fuse.blow(err)
+	return t.fuse.Err()
+}
+
+// writeThrough goes through the kernel's cache.
+func (t *tail) writeThrough(frame []byte) error {
 	at, short := t.framed, len(frame) <= shortFrameBytes
 	t.framed += int64(len(frame))
 	defer t.keepBlock(frame)
-	if short && t.framed <= t.size {
-		if taken, err := t.direct.write(at-int64(len(t.block)), t.block, frame); taken {
-			t.fuse.blow(err)
-			return t.fuse.Err()
-		}
-	}
 	var zeros int64
 	if t.framed > t.size && short {
 		zeros = wholeBlocks(t.framed+t.ahead) - t.framed

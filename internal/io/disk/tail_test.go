@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/io/disk"
@@ -38,15 +39,31 @@ func TestEveryWayOfWritingTheLogAgrees(t *testing.T) {
 			entries = append(entries, bytes.Repeat([]byte{byte(1 + random.IntN(255))}, size))
 			b := store.Batch()
 			b.AppendEntry(1, uint64(len(entries)-1), entries[len(entries)-1])
-			if must(t, b.Commit()); random.IntN(8) != 0 {
+			must(t, b.Commit())
+			finish := func() {}
+			if way := random.IntN(8); way > 3 {
+				finish = startSync(t, store)
+			} else if way > 0 {
 				must(t, store.Sync())
 			}
 			if random.IntN(8) == 0 {
 				expect(store, max(0, len(entries)-8))
 			}
+			finish()
 		}
 		expect(store, 0)
 		must(t, store.Close())
+	}
+}
+
+func startSync(t *testing.T, store *disk.Store) (finish func()) {
+	done := make(chan error, 1)
+	store.StartSync(func(err error) { done <- err })
+	return func() {
+		for ; len(done) == 0; runtime.Gosched() {
+			store.PollSync()
+		}
+		must(t, <-done)
 	}
 }
 

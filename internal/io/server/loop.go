@@ -5,71 +5,66 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/node"
 )
 
-// turns is a node's loop. It has no goroutine of its own, since each hand-over wakes a
-// thread. Whoever brings it work while it is idle holds it for a turn, or has a worker do that.
+// alarmMargin is more than host.Elapsed may lag by, so that an alarm finds its tick due.
+const alarmMargin = 10 * time.Microsecond
+
+// turns runs a node as one task of an event loop. A turn takes all that the loop's pass
+// over its sockets has posted, and the end of a sync, and flushes once.
 type turns struct {
-	jobs    chan job // room for a turn and a wait, which is all that there can be
+	task    *loop.Task
+	store   *disk.Store
 	stopped chan struct{}
 
 	mu     sync.Mutex
 	posted []func()
-	held   bool // also before the start and after the end
+	awake  bool // a turn will take what is posted; also before the start and after the end
 
-	// Of whoever holds it.
-	node     *node.Node
-	leaving  context.Context
-	spare    []func()
-	awaited  job
-	alarm    *alarm
-	armedFor time.Duration
-	err      error
+	// Of the turn.
+	node       *node.Node
+	leaving    context.Context
+	beforeTick func()
+	spare      []func()
+	alarm      *loop.Alarm
+	tickAt     time.Duration
+	err        error
 }
 
-// A job is for a worker: the work, if there is any, and then a turn.
-type job struct{ work, then func() }
-
-func newTurns() *turns {
-	return &turns{jobs: make(chan job, 2), stopped: make(chan struct{}), held: true}
-}
-
-// enqueue reports whether the caller now holds the loop.
-func (t *turns) enqueue(f func()) bool {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	idle := !t.held
-	t.posted, t.held = append(t.posted, f), true
-	return idle
+func newTurns(l *loop.Loop, store *disk.Store) *turns {
+	t := &turns{store: store, stopped: make(chan struct{}), awake: true}
+	t.task = l.NewTask(loop.Own, t.turn)
+	return t
 }
 
 func (t *turns) Post(f func()) {
-	if t.enqueue(f) {
-		t.jobs <- job{}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.posted = append(t.posted, f); !t.awake {
+		t.awake = true
+		t.task.Wake()
 	}
 }
 
-// Run takes one turn at most, so that the caller gets back to its socket.
-func (t *turns) Run(f func()) {
-	if !t.enqueue(f) {
-		return
-	}
-	awaited, more := t.turn()
-	if awaited.work != nil {
-		t.jobs <- awaited
-	}
-	if more {
-		t.jobs <- job{}
-	}
+func (t *turns) Sync(then func(error)) {
+	t.store.StartSync(func(err error) { t.Post(func() { then(err) }) })
 }
 
-func (t *turns) Await(work, then func()) { t.awaited = job{work, then} }
+func (t *turns) turn(*loop.Worker) (more bool) {
+	select {
+	case <-t.stopped:
+		return false
+	default:
+	}
+	t.mu.Lock()
+	t.awake = true
+	t.mu.Unlock()
+	t.store.PollSync()
 
-// turn runs all that has been posted, and flushes once. It lets go of the loop
-// unless more has been posted meanwhile.
-func (t *turns) turn() (awaited job, more bool) {
 	t.mu.Lock()
 	burst := t.posted
 	t.posted = t.spare
@@ -79,65 +74,43 @@ func (t *turns) turn() (awaited job, more bool) {
 	}
 	clear(burst)
 	t.spare = burst[:0]
+	if host.Elapsed() >= t.tickAt {
+		t.tickAt = 0
+		t.beforeTick()
+		t.node.Tick()
+	}
 
 	left := t.leaving.Err() != nil && t.node.HandOver()
 	if t.err = t.node.Flush(); t.err != nil || left {
 		close(t.stopped)
-		return job{}, false
+		return false
 	}
-	if at := t.node.NextTick(); at != t.armedFor {
-		t.armedFor = at
-		t.alarm.set(at - host.Elapsed())
+	if at := t.node.NextTick(); at != t.tickAt {
+		t.tickAt = at
+		t.alarm.Set(at - host.Elapsed() + alarmMargin)
 	}
-	awaited, t.awaited = t.awaited, job{}
 
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.held = len(t.posted) > 0
-	return awaited, t.held
-}
-
-func (t *turns) work() {
-	for {
-		select {
-		case j := <-t.jobs:
-			t.pursue(j)
-		case <-t.stopped:
-			return
-		}
-	}
-}
-
-// pursue does a job and those that follow from it. While it waits, the other worker takes the turns.
-func (t *turns) pursue(j job) {
-	for more := true; more || j.work != nil; {
-		if j.work != nil {
-			if j.work(); !t.enqueue(j.then) {
-				return
-			}
-		}
-		if j, more = t.turn(); more && j.work != nil {
-			t.jobs <- job{}
-		}
-	}
+	t.awake = len(t.posted) > 0
+	return t.awake
 }
 
 // drive runs the node until it fails or, once ctx has ended, has handed over.
 func (t *turns) drive(ctx context.Context, n *node.Node, beforeTick func()) (err error) {
-	tick := func() {
-		t.armedFor = 0
-		beforeTick()
-		n.Tick()
-	}
-	t.node, t.leaving = n, ctx
-	if t.alarm, err = newAlarm(func() { t.Run(tick) }); err != nil {
+	t.node, t.leaving, t.beforeTick = n, ctx, beforeTick
+	if t.alarm, err = t.task.NewAlarm(); err != nil {
 		return err
 	}
-	defer t.alarm.stop()
-	defer context.AfterFunc(ctx, func() { t.Run(tick) })()
-	t.jobs <- job{}
-	go t.work()
-	go t.work()
+	defer t.alarm.Close()
+	if fd, ok := t.store.SyncSignal(); ok {
+		if err := t.task.Watch(fd, nil); err != nil {
+			return err
+		}
+		defer t.task.Forget(fd)
+	}
+	defer context.AfterFunc(ctx, t.task.Wake)()
+	t.task.Wake()
 	<-t.stopped
 	return t.err
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
@@ -19,8 +21,8 @@ type machine struct {
 	skew  clockSkew
 }
 
-func newMachine(faults Faults) *machine {
-	m := &machine{turns: newTurns(), peers: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
+func newMachine(l *loop.Loop, store *disk.Store, faults Faults) *machine {
+	m := &machine{turns: newTurns(l, store), peers: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
 	m.skew.refresh()
 	return m
 }

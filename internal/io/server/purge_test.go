@@ -18,6 +18,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/bucket"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/disk/disktest"
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
@@ -61,7 +62,10 @@ func TestPurgeWaitsForTheSnapshotOfABackup(t *testing.T) {
 	address := listener.Addr().String()
 	store, err := disk.Open(dir, disk.Options{CacheBytes: 8 << 20})
 	must(err)
-	m := newMachine(Faults{})
+	events, err := loop.New(2)
+	must(err)
+	defer events.Close()
+	m := newMachine(events, store, Faults{})
 	n, err := node.Open(node.Config{
 		ID: 1, Founders: []wire.Member{{ID: 1, Address: address}}, Address: address, Shards: 1, LeasePeriod: 10 * time.Second,
 		StoreVersion: memory.StoreVersion, PurgeWithin: time.Second, Logger: slog.New(slog.DiscardHandler),

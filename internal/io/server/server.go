@@ -8,12 +8,14 @@ import (
 	"fmt"
 	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/io/bucket"
 	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/metrics"
 	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/io/witness"
@@ -64,7 +66,7 @@ func serve(ctx context.Context, cfg Config) error {
 	shares := divide(cfg.MemoryBytes)
 	cfg.Node.OpenTarget = new(bucket.Cache).Open
 	cfg.Node.CacheBytes = shares.owners
-	cfg.Node.Cores = runtime.GOMAXPROCS(0)
+	cfg.Node.Cores = cores()
 	if cfg.Metrics != nil {
 		cfg.Node.Observer = cfg.Metrics.Observe
 	}
@@ -73,7 +75,11 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	m := newMachine(cfg.Faults)
+	events, err := loop.New(cfg.Node.Cores)
+	if err != nil {
+		return err
+	}
+	m := newMachine(events, store, cfg.Faults)
 	m.peers.TLS = cfg.TLS.ToNodes()
 
 	// The node runs apart, because a failed disk may never let it return.
@@ -87,7 +93,7 @@ func serve(ctx context.Context, cfg Config) error {
 		if cfg.Metrics != nil {
 			cfg.Metrics.Watch(n.Vitals)
 		}
-		calls := transport.ServeTLS(listener, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
+		calls := transport.ServeTLS(listener, events, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
 			standing := certs.StandingOf(state)
 			return m.describing(func(frame []byte, sender wire.Exchange) { n.HandleAs(standing, frame, sender) })
 		})
@@ -113,6 +119,10 @@ func serve(ctx context.Context, cfg Config) error {
 	}
 	return err
 }
+
+// cores returns how many the node may use. It gives the scheduler one processor more,
+// for the event loop to keep while it sleeps.
+var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) })
 
 func openWitness(cfg Config) (*witness.Witness, error) {
 	path, err := witness.Path(cfg.WitnessDir, cfg.Dir, cfg.Node.ID)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -39,7 +40,7 @@ type answerer struct {
 	mayMail    bool
 
 	// A turn has either a worker or, while it handles calls, one of the turns.
-	worker *worker
+	worker *loop.Worker
 	turn   turn
 
 	// The frame that is being handled.
@@ -58,7 +59,7 @@ const (
 
 // takeTurn handles the frames that have arrived, or the first of them, and writes
 // their replies. It waits only for the rest of a frame, or for the client to read.
-func (a *answerer) takeTurn(w *worker) outcome {
+func (a *answerer) takeTurn(w *loop.Worker) outcome {
 	a.worker = w
 	a.out.cork()
 	left, served := unfinished, false
@@ -101,7 +102,7 @@ func (a *answerer) beforeWait() {
 
 func (a *answerer) leaveLoop() {
 	if a.worker != nil {
-		a.worker.dismiss()
+		a.worker.Leave()
 		a.worker = nil
 	}
 }

@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -37,12 +38,21 @@ func withAndWithoutTLS(t *testing.T, test func(t *testing.T, start func(Receiver
 		t.Run(name, func(t *testing.T) {
 			test(t, func(receive Receiver) *stand {
 				listener := listen(t, "127.0.0.1:0")
-				server := ServeTLS(listener, ends[0], defaultMemoryBytes, func(*tls.ConnectionState) Receiver { return receive })
+				server := ServeTLS(listener, newLoop(t), ends[0], defaultMemoryBytes, func(*tls.ConnectionState) Receiver { return receive })
 				t.Cleanup(server.Close)
 				return &stand{t, server, listener.Addr().String(), ends[1]}
 			})
 		})
 	}
+}
+
+func newLoop(t *testing.T) *loop.Loop {
+	l, err := loop.New(runtime.GOMAXPROCS(0))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(l.Close)
+	return l
 }
 
 type speaker struct {
@@ -82,7 +92,6 @@ func (s *stand) connect() *speaker {
 	}
 	c.frames = newFrameReader(c.Conn)
 	c.echo([]byte("hello"))
-	settle(s.server)
 	return c
 }
 
@@ -130,7 +139,6 @@ func TestAHandlerThatWaitsHoldsUpNoOtherConnection(t *testing.T) {
 			proceed <- struct{}{}
 			slow.expect(2, []byte(frame))
 			slow.expect(3, []byte("behind"))
-			settle(s.server)
 		}
 	})
 }

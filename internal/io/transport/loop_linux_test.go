@@ -7,18 +7,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// settle waits until no connection has a turn.
-func settle(s *Server) {
-	for busy := true; busy; runtime.Gosched() {
-		s.loop.mu.Lock()
-		busy = false
-		for _, p := range s.loop.ports {
-			busy = busy || p.busy
-		}
-		s.loop.mu.Unlock()
-	}
-}
-
 func TestAnIdleCallerHasNoGoroutine(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
 		const callers = 200
@@ -38,10 +26,7 @@ func TestAHandlerThatStepsAsideLeavesTheLoopAtOnce(t *testing.T) {
 		start(func(frame []byte, sender wire.Exchange) {
 			if string(frame) == "disk" {
 				w := sender.(*answerer).worker
-				sender.StepAside()
-				w.loop.mu.Lock()
-				defer w.loop.mu.Unlock()
-				if !w.dismissed || len(w.loop.workers) == 0 {
+				if sender.StepAside(); !w.Left() {
 					t.Error("the loop waits for a handler that has stepped aside")
 				}
 			}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
@@ -22,11 +23,12 @@ const (
 // are ready. It has no goroutine of its own: whoever has the last of them writes.
 type replyQueue struct {
 	socket *inbound
+	task   *loop.Task // the connection's, or nil
 
 	mu     sync.Mutex
 	queued replyBatch
 	owed   int  // replies that were promised for later
-	corked bool // the reader is handling calls, and will flush
+	corked bool // the reader has a turn, or is about to, and will flush
 	closed bool
 
 	// writing is held, by one goroutine after another, until all is written.
@@ -81,6 +83,8 @@ func (q *replyQueue) add(call uint64, late bool, size int, share *ration.Share, 
 	if late {
 		q.owed--
 	}
+	// A worker that is awake writes, in the connection's next turn, all that its pass has brought.
+	q.corked = q.corked || q.task != nil && q.task.WakeIfCheap()
 	writes, cheap := !q.corked && q.writing.TryLock(), q.owed < fewReplies && share == nil
 	q.mu.Unlock()
 

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -25,9 +26,8 @@ const (
 
 // A Receiver takes a frame, which is its to keep.
 //
-// It sees a connection's frames in order, on the goroutine that has read them. For a
-// call that goroutine serves other connections too, so it must be quick, or
-// step aside. A peer's mail has a goroutine to itself, and may take its time.
+// It sees a connection's frames in order, on the goroutine that has read them. That
+// serves other connections too, so it must be quick, or step aside.
 type Receiver func(frame []byte, sender wire.Exchange)
 
 // A Handler is a Receiver that always replies through Later.
@@ -40,24 +40,26 @@ type Server struct {
 	greet    func(*tls.ConnectionState) Receiver
 	rations  *rations
 	turns    turns
-	loop     *loop // nil if the system has none
+	loop     *loop.Loop // may be nil
 	cancel   context.CancelFunc
 	running  sync.WaitGroup
 }
 
-// Serve answers the listener's connections in the background until Close.
+// Serve answers the listener's connections in the background until Close, each on a goroutine.
 func Serve(listener net.Listener, handle Handler) *Server {
-	return ServeTLS(listener, nil, defaultMemoryBytes, func(*tls.ConnectionState) Receiver {
-		return func(frame []byte, sender wire.Exchange) { handle(frame, sender.Later()) }
-	})
+	return ServeTLS(listener, nil, nil, defaultMemoryBytes, handle.greet)
 }
 
-// ServeTLS is Serve with a handler for each connection. If config is nil there is
-// no TLS, and greet gets nil. What clients may hold is in proportion to the
-// process's memory.
-func ServeTLS(listener net.Listener, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Receiver) *Server {
+func (h Handler) greet(*tls.ConnectionState) Receiver {
+	return func(frame []byte, sender wire.Exchange) { h(frame, sender.Later()) }
+}
+
+// ServeTLS is Serve on a loop, which must outlast it, with a handler for each connection.
+// If config is nil there is no TLS, and greet gets nil. What clients may hold is in
+// proportion to the process's memory.
+func ServeTLS(listener net.Listener, l *loop.Loop, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Receiver) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), turns: newTurns(), loop: newLoop(), cancel: cancel}
+	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), turns: newTurns(), loop: l, cancel: cancel}
 	s.running.Go(func() { ration.Patrol(ctx, s.rations.all()...) })
 	s.running.Go(func() { s.accept(ctx) })
 	return s
@@ -69,7 +71,6 @@ func (s *Server) Close() {
 	s.cancel()
 	_ = s.listener.Close()
 	s.running.Wait()
-	s.loop.close()
 }
 
 func (s *Server) accept(ctx context.Context) {
@@ -85,8 +86,8 @@ func (s *Server) accept(ctx context.Context) {
 	}
 }
 
-// serve is a connection's goroutine. It ends at the first frame, if that is a call and
-// the loop can take the connection over.
+// serve is a connection's goroutine. It ends at the first frame, if the loop can take
+// the connection over.
 func (s *Server) serve(ctx context.Context, socket *inbound) {
 	a := s.open(ctx, socket)
 	if a == nil {
@@ -99,7 +100,11 @@ func (s *Server) serve(ctx context.Context, socket *inbound) {
 			if err != nil {
 				break
 			}
-			if first && !a.isMail(binary.BigEndian.Uint64(header[4:])) && s.loop.adopt(a) {
+			line := loop.Calls
+			if a.isMail(binary.BigEndian.Uint64(header[4:])) {
+				line = loop.Own
+			}
+			if first && adopt(s.loop, line, a) {
 				return
 			}
 		}

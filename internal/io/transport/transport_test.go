@@ -26,7 +26,7 @@ func listen(t *testing.T, address string) net.Listener {
 func serve(t *testing.T, handle Handler) (*Server, string) {
 	t.Helper()
 	listener := listen(t, "127.0.0.1:0")
-	server := Serve(listener, handle)
+	server := ServeTLS(listener, newLoop(t), nil, defaultMemoryBytes, handle.greet)
 	t.Cleanup(server.Close)
 	return server, listener.Addr().String()
 }

@@ -16,8 +16,8 @@ var diskBugs = []bug{
 		name: "direct-write-drops-its-neighbours", promise: check.Saved,
 		mistake: "A frame that is written straight to the disk wipes out the earlier ones in its block.",
 		edits: []edit{{"io/disk/tail.go",
-			`t.block, frame); taken`,
-			`make([]byte, len(t.block)), frame); taken`}},
+			`, t.block, frame)`,
+			`, make([]byte, len(t.block)), frame)`}},
 		test: test{"io/disk", "TestEveryWayOfWritingTheLogAgrees"},
 	},
 	{

@@ -23,7 +23,7 @@ var limitBugs = []bug{
 		name: "disk-read-on-the-loop", promise: check.Available,
 		mistake: "A read that waits for the disk keeps the goroutine that serves all connections.",
 		edits: []edit{{"io/transport/answer.go",
-			`a.worker.dismiss()`,
+			`a.worker.Leave()`,
 			``}},
 		test: test{"io/transport", "TestAHandlerThatStepsAsideLeavesTheLoopAtOnce"},
 	},

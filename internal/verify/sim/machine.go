@@ -225,12 +225,11 @@ func (s *server) Post(f func()) {
 	}
 }
 
-func (s *server) Run(f func()) { s.Post(f) }
-
-func (s *server) Await(work, then func()) {
+func (s *server) Sync(then func(error)) {
+	disk := slowDisk{s.machine.disk, s}
 	s.Go(func() {
-		work()
-		s.Post(then)
+		err := disk.Sync()
+		s.Post(func() { then(err) })
 	})
 }
 

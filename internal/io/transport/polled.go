@@ -9,32 +9,39 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
-)
 
-const (
-	endEvents  = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-	readEvents = unix.EPOLLIN | endEvents
+	"github.com/lanternway/lethe/internal/io/loop"
 )
 
 // A polledPort is a socket that a loop watches, and Go's poller does not. An event says
 // that more has arrived, so a read that does not fill its buffer needs no second one.
 type polledPort struct {
-	loop     *loop
 	answerer *answerer
+	task     *loop.Task
 	fd       int
 
 	readable, writable chan struct{} // hold a token after an event
+	arrived            atomic.Bool   // the socket may have something to read
 	ending             atomic.Bool   // the stream's end has arrived, and no event will say so again
 	stopped            atomic.Bool
-	drained            bool // as far as this turn knows
-
-	// The loop's lock guards these.
-	busy    bool // it has a turn, or awaits one
-	arrived bool // more has, since then
+	adopted            atomic.Bool // from then on it takes turns, until it is broken
 }
 
-func newPolledPort(l *loop, a *answerer) *polledPort {
-	return &polledPort{loop: l, answerer: a, busy: true, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
+// adopt has a loop take a connection over, if it can.
+func adopt(l *loop.Loop, line loop.Line, a *answerer) bool {
+	if l == nil {
+		return false
+	}
+	p := &polledPort{answerer: a, readable: make(chan struct{}, 1), writable: make(chan struct{}, 1)}
+	p.task = l.NewTask(line, p.takeTurn)
+	if a.socket.moveTo(func(socket syscall.RawConn) (port, error) { return p, p.open(socket) }) != nil {
+		return false
+	}
+	a.out.task = p.task
+	p.arrived.Store(true)
+	p.adopted.Store(true)
+	p.task.Wake()
+	return true
 }
 
 // open takes a descriptor of its own for the socket.
@@ -43,33 +50,23 @@ func (p *polledPort) open(socket syscall.RawConn) (err error) {
 	if err = cmp.Or(failure, err); err != nil {
 		return err
 	}
-	p.loop.mu.Lock()
-	p.loop.ports[int32(p.fd)] = p
-	p.loop.mu.Unlock()
-	if err = p.loop.poller.add(p.fd); err != nil {
-		p.close()
+	if err = p.task.Watch(p.fd, p.note); err != nil {
+		_ = unix.Close(p.fd)
 	}
 	return err
 }
 
-// note takes an event, under the loop's lock, and reports whether the port now awaits a turn.
-func (p *polledPort) note(events uint32) bool {
-	if events&endEvents != 0 {
+func (p *polledPort) note(events loop.Events) {
+	if events&loop.Ended != 0 {
 		p.ending.Store(true)
 	}
-	if events&(unix.EPOLLOUT|endEvents) != 0 {
+	if events&loop.Writable != 0 {
 		signal(p.writable)
 	}
-	if events&readEvents == 0 {
-		return false
-	}
-	if p.busy {
-		p.arrived = true
+	if events&loop.Readable != 0 {
+		p.arrived.Store(true)
 		signal(p.readable)
-		return false
 	}
-	p.busy = true
-	return true
 }
 
 func signal(token chan struct{}) {
@@ -79,28 +76,16 @@ func signal(token chan struct{}) {
 	}
 }
 
-// rest follows a turn, under the loop's lock. It reports false if another is due.
-func (p *polledPort) rest(left outcome) bool {
-	p.busy, p.arrived = p.arrived || left == unfinished, false
-	return !p.busy
-}
-
-func (p *polledPort) takeTurn(w *worker) outcome {
-	p.drained = false
-	return p.answerer.takeTurn(w)
-}
-
-// serveAlone takes turns on a goroutine that is no worker, until the port can rest.
-func (p *polledPort) serveAlone(left outcome) {
-	for ; left != broken; left = p.takeTurn(nil) {
-		p.loop.mu.Lock()
-		rests := p.rest(left)
-		p.loop.mu.Unlock()
-		if rests {
-			return
-		}
+func (p *polledPort) takeTurn(w *loop.Worker) (more bool) {
+	if !p.adopted.Load() {
+		return false
 	}
-	p.answerer.close()
+	left := p.answerer.takeTurn(w)
+	if left == broken {
+		p.adopted.Store(false)
+		go p.answerer.close()
+	}
+	return left == unfinished
 }
 
 // rawBytes keeps a system call short, since the garbage collector cannot stop a thread
@@ -110,12 +95,14 @@ const rawBytes = 256 << 10
 func (p *polledPort) read(buf []byte, wait bool) (int, error) {
 	buf = buf[:min(len(buf), rawBytes)]
 	for !p.stopped.Load() {
-		if p.drained && !wait {
+		if !p.arrived.Swap(false) && !wait {
 			return 0, errWouldWait
 		}
 		n, err := readNow(uintptr(p.fd), buf)
-		empty := err != nil && wouldBlock(err)
-		switch p.drained = empty || n < len(buf) && !p.ending.Load(); {
+		if n == len(buf) || p.ending.Load() {
+			p.arrived.Store(true)
+		}
+		switch empty := err != nil && wouldBlock(err); {
 		case empty && wait:
 			p.answerer.beforeWait()
 			<-p.readable
@@ -145,7 +132,7 @@ func (p *polledPort) write(buf []byte, wait bool) (written int, err error) {
 	return written, nil
 }
 
-// A shutdown is an event, so whoever has the port, or a worker, then finds it stopped.
+// A shutdown is an event, so the port gets a turn, or its wait ends, and it is found stopped.
 func (p *polledPort) stopReading() { p.shutdown(unix.SHUT_RD) }
 func (p *polledPort) cutOff()      { p.shutdown(unix.SHUT_RDWR) }
 
@@ -155,9 +142,6 @@ func (p *polledPort) shutdown(how int) {
 }
 
 func (p *polledPort) close() {
-	p.loop.mu.Lock()
-	delete(p.loop.ports, int32(p.fd))
-	p.loop.mu.Unlock()
-	p.loop.poller.remove(p.fd)
+	p.task.Forget(p.fd)
 	_ = unix.Close(p.fd)
 }

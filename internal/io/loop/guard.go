@@ -1,0 +1,69 @@
+package loop
+
+import (
+	"slices"
+	"time"
+)
+
+// A turn may wait without saying so, for a lock or the disk, or just be long. Its worker
+// is then replaced. A timer that ends before the kernel's next tick costs eight times
+// as much to set, so the limit is short only for a while after a turn has met it.
+const (
+	usualLimit = 5 * time.Millisecond
+	shortLimit = time.Millisecond
+	waryFor    = 250 * time.Millisecond
+
+	// No call has a turn while so many for each worker are under way, so most have stalled.
+	callsPerWorker = 4
+)
+
+// A guard has a timer that runs while any worker is awake, and that each turn puts off.
+// So it wakes no thread unless a turn stalls.
+type guard struct {
+	timer     *watchdog
+	setAt     time.Duration // zero while it is stopped
+	waryUntil time.Duration
+}
+
+func (g *guard) limit(now time.Duration) time.Duration {
+	if now < g.waryUntil {
+		return shortLimit
+	}
+	return usualLimit
+}
+
+// postpone comes before each turn.
+func (g *guard) postpone(now time.Duration) {
+	if g.setAt == 0 || now-g.setAt > shortLimit/2 {
+		g.setAt = now
+		g.timer.set(g.limit(now) + shortLimit/2)
+	}
+}
+
+// review stops the timer if the only worker is about to sleep, or does.
+func (g *guard) review(l *Loop) {
+	if g.setAt != 0 && !l.attended() && !l.closed {
+		g.setAt = 0
+		g.timer.stop()
+	}
+}
+
+func (l *Loop) replaceStalled() (open bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.closed {
+		return false
+	}
+	g, now := &l.guard, l.now()
+	limit := g.limit(now)
+	for _, w := range slices.Clone(l.workers) {
+		if w.began != 0 && now-w.began >= limit {
+			g.waryUntil = now + waryFor
+			l.replace(w)
+		}
+	}
+	if g.setAt = 0; l.attended() {
+		g.postpone(now)
+	}
+	return true
+}

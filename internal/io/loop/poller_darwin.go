@@ -1,0 +1,30 @@
+package loop
+
+import (
+	"errors"
+	"time"
+)
+
+// A poller watches no descriptors here, so each connection keeps its goroutine.
+type poller struct{ roused chan struct{} }
+
+func newPoller() (*poller, error) { return &poller{make(chan struct{}, 1)}, nil }
+
+func (*poller) add(int, bool) error         { return errors.ErrUnsupported }
+func (*poller) mute(int, bool)              {}
+func (*poller) remove(int)                  {}
+func (*poller) deliver(func(int32, Events)) {}
+func (*poller) close() error                { return nil }
+
+func (p *poller) poll(sleep bool, _ time.Duration) {
+	if sleep {
+		<-p.roused
+	}
+}
+
+func (p *poller) rouse() {
+	select {
+	case p.roused <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,131 @@
+package loop
+
+import "time"
+
+const (
+	// slice is how long one line is served while the other waits, and how often a busy loop polls.
+	slice = 200 * time.Microsecond
+	// Another worker joins when a call would wait longer than longestWait behind other
+	// calls, or longer than longTurn behind one task.
+	longestWait = 200 * time.Microsecond
+	longTurn    = 500 * time.Microsecond
+)
+
+// A Worker is a goroutine that takes turns for a loop, whose lock guards it.
+type Worker struct {
+	loop    *Loop
+	began   time.Duration // its turn, or zero between turns
+	removed bool
+	calling bool // it counts toward the loop's
+}
+
+// Leave comes before a turn waits for anything. Another worker goes on with the other tasks.
+func (w *Worker) Leave() {
+	w.loop.mu.Lock()
+	defer w.loop.mu.Unlock()
+	w.endCall()
+	w.loop.replace(w)
+}
+
+func (w *Worker) endCall() {
+	if w.calling {
+		w.calling = false
+		w.loop.calling--
+	}
+}
+
+// Left reports whether the loop goes on without the worker.
+func (w *Worker) Left() bool {
+	w.loop.mu.Lock()
+	defer w.loop.mu.Unlock()
+	return w.removed
+}
+
+func (w *Worker) work() {
+	l := w.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for now := l.now(); !w.removed; {
+		switch due := now >= l.sliceEnd; {
+		case l.closed, l.waiting() == 0 && l.polling != nil:
+			l.remove(w)
+			l.guard.review(l)
+		case l.waiting() == 0, due && l.polling == nil:
+			now = w.poll(now)
+		case due:
+			l.beginSlice(1-l.serving, now)
+		default:
+			now = w.takeTurn(l.next(), now)
+		}
+	}
+	if l.waiting() > 0 {
+		l.attend()
+	}
+}
+
+func (l *Loop) beginSlice(line Line, now time.Duration) { l.serving, l.sliceEnd = line, now+slice }
+
+func (l *Loop) next() *Task {
+	if l.waitingIn(l.serving) == 0 {
+		l.serving = 1 - l.serving
+	}
+	t := l.lines[l.serving].pop()
+	calls := l.waitingIn(Calls)
+	behind := l.callTime*time.Duration(calls) > longestWait*time.Duration(len(l.workers))
+	switch needed := behind || t.turnTime > longTurn && (calls > 0 || len(l.workers) == 1); {
+	case needed && l.sleeping && calls > 0:
+		l.rouse()
+	case needed && len(l.workers) < l.width:
+		l.hire()
+	}
+	return t
+}
+
+// takeTurn lets go of the lock meanwhile, and returns the time after it.
+func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
+	l := w.loop
+	t.queued, t.running, w.began = false, true, began
+	if w.calling = t.line == Calls; w.calling {
+		l.calling++
+	}
+	l.guard.postpone(began)
+	l.mu.Unlock()
+	more := t.turn(w)
+	now = l.now()
+	l.mu.Lock()
+
+	if w.endCall(); t.line == Own {
+		t.turnTime += (min(now-began, 8*longTurn) - t.turnTime) / 4
+	} else if !w.removed {
+		l.callTime += (min(now-began, 4*longestWait) - l.callTime) / 16
+	}
+	if w.began, t.running = 0, false; more || t.woken {
+		t.woken = false
+		t.wake()
+	}
+	return now
+}
+
+// poll wakes the tasks whose descriptors have events. If none awaits a turn, it sleeps until one does.
+func (w *Worker) poll(now time.Duration) time.Duration {
+	l := w.loop
+	idle := l.waiting() == 0
+	l.polling, l.sleeping = w, idle
+	l.guard.review(l)
+	l.mu.Unlock()
+	l.poller.poll(idle, now)
+	now = l.now()
+	l.mu.Lock()
+	l.polling, l.sleeping = nil, false
+	if l.closed {
+		_ = l.poller.close()
+		return now
+	}
+	l.poller.deliver(l.deliver)
+	if idle {
+		l.beginSlice(Calls, now)
+	} else {
+		l.beginSlice(1-l.serving, now)
+	}
+	return now
+}

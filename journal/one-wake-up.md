@@ -1,0 +1,1 @@
+# One wake-up for each event
