@@ -17,6 +17,7 @@ var cases = map[string]func(context.Context, *trial) error{
 	"puts":   peakOf(mix{puts: 1}),
 	"writes": peakOf(mix{lists: 2, gets: 1, puts: 6}),
 	"search": search,
+	"idle":   idle,
 
 	"change":    letheOnly(change),
 	"erase":     letheOnly(eraseWhileRead),
@@ -24,6 +25,8 @@ var cases = map[string]func(context.Context, *trial) error{
 	"expiry":    letheOnly(expiry),
 	"big-owner": letheOnly(bigOwner),
 	"overload":  letheOnly(overload),
+	"restart":   letheOnly(restart),
+	"memory":    letheOnly(peakMemory),
 	"text":      letheOnly(text),
 }
 
@@ -40,7 +43,6 @@ func letheOnly(run func(context.Context, *trial, *lethe) error) func(context.Con
 // turn measures the number that matters, at the shape's rate. It is zero for a run
 // that misses a condition, such as read p99 within 10 ms.
 func turn(ctx context.Context, t *trial) error {
-	readsBefore := t.servers.diskReads()
 	r, err := t.steady(ctx, t.Duration)
 	if err != nil {
 		return err
@@ -54,13 +56,15 @@ func turn(ctx context.Context, t *trial) error {
 	t.note("clients' µs a turn", 1e6*r.CPU.Bench/r.Turns)
 	t.note("servers' µs a turn", 1e6*(r.CPU.Total-r.CPU.Bench)/r.Turns)
 	for i, calls := range []bench.Calls{r.Read, r.Put, r.Turn} {
-		name := []string{"read", "put", "turn"}[i]
-		t.note(name+" p50, ms", calls.P50)
-		t.note(name+" p99, ms", calls.P99)
+		if name := []string{"read", "put", "turn"}[i]; calls.Calls > 0 {
+			t.note(name+" p50, ms", calls.P50)
+			t.note(name+" p99, ms", calls.P99)
+		}
 	}
-	if t.shape.memoryMB > 0 {
-		t.note("disk reads a turn", (t.servers.diskReads()-readsBefore)/r.Turns)
+	if t.shape.mix == (mix{puts: 1}) {
+		t.note("µs a put on each replica", 1e6*(r.CPU.Total-r.CPU.Bench)/r.Turns/replicas)
 	}
+	t.noteUsage(r)
 	return nil
 }
 

@@ -15,13 +15,13 @@ import (
 	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
-// steady measures standard turns at the shape's rate, with other work beside them.
+// steady measures the shape's turns at its rate, with other work beside them.
 func (t *trial) steady(ctx context.Context, length time.Duration, beside ...func() error) (*bench.Report, error) {
 	var group errgroup.Group
 	for _, work := range beside {
 		group.Go(work)
 	}
-	r, err := t.measure(ctx, t.openLoop(standardTurn, t.shape.rate, length))
+	r, err := t.measure(ctx, t.openLoop(t.shape.mix, t.shape.rate, length))
 	return r, errors.Join(err, group.Wait())
 }
 
@@ -156,13 +156,13 @@ func overload(ctx context.Context, t *trial, _ *lethe) error {
 	}
 	flood := t.closedLoop(standardTurn, 5000, t.Duration)
 	flood.Rate = 3 * t.peakRate
-	before := t.servers.largestMiB()
+	before := t.servers.residentMiB("VmRSS")
 	most := before
 	watching, stop := context.WithCancel(ctx)
 	var watcher sync.WaitGroup
 	watcher.Go(func() {
 		for sleep(watching, 100*time.Millisecond) {
-			most = max(most, t.servers.largestMiB())
+			most = max(most, t.servers.residentMiB("VmRSS"))
 		}
 	})
 	r, err := t.measure(ctx, flood)

@@ -4,7 +4,10 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
@@ -31,11 +34,7 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 	cluster, err := dev.New(dev.Config{
 		Binary: s.command[0], Dir: s.dir, Nodes: replicas, Gateways: c.gateways, Secure: c.secure,
 		NodeArgs: func(id wire.NodeID) []string {
-			args := []string{"--profile-listen", loopback + ":" + ports[id-1]}
-			if s.memoryMB > 0 {
-				args = append(args, "--memory-mb", "8192") // for a quick load, after which they shrink
-			}
-			return append(args, s.command[1:]...)
+			return append([]string{"--profile-listen", loopback + ":" + ports[id-1]}, s.command[1:]...)
 		},
 	})
 	if err != nil {
@@ -58,9 +57,7 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 	for _, p := range cluster.Processes() {
 		s.pids[p.Name] = p.Pid()
 	}
-	if s.memoryMB > 0 {
-		s.shrink = func() error { return shrinkNodes(ctx, cluster, s) }
-	}
+	s.nodes = cluster
 	if to = (target{Addresses: cluster.Addresses(), TLS: cluster.Certs("ca.crt")}); c.gateways > 0 {
 		to.Endpoint = cluster.Endpoint()
 	}
@@ -70,17 +67,33 @@ func (c letheCluster) start(ctx context.Context, s *servers) (to target, _ error
 	return to, err
 }
 
-// shrinkNodes restarts the nodes with three quarters of their memory. The rest is
-// for the kernel, whose cache all files go through.
-func shrinkNodes(ctx context.Context, cluster *dev.Cluster, s *servers) error {
-	for _, p := range cluster.Nodes {
+// nodeMB returns the nodes' --memory-mb. Under a limit it is three quarters of that,
+// from their first restart on. The rest is for the kernel, and its cache of files.
+func (s *servers) nodeMB() int {
+	if s.memoryMB > 0 {
+		return s.memoryMB * 3 / 4
+	}
+	mb := 1024 // the default
+	if given := regexp.MustCompile(`--memory-mb[ =](\d+)`).FindStringSubmatch(strings.Join(s.command, " ")); given != nil {
+		mb, _ = strconv.Atoi(given[1])
+	}
+	return mb
+}
+
+// restartNodes kills all nodes at once, and returns when they serve again.
+func (s *servers) restartNodes(ctx context.Context) error {
+	for _, p := range s.nodes.Nodes {
 		p.Kill()
-		if err := p.Start("--memory-mb", strconv.Itoa(s.memoryMB*3/4)); err != nil {
+	}
+	for _, p := range s.nodes.Nodes {
+		if err := p.Start("--memory-mb", strconv.Itoa(s.nodeMB())); err != nil {
 			return err
 		}
 		s.pids[p.Name] = p.Pid()
 	}
-	return cluster.Ready(ctx)
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Minute)
+	defer cancel()
+	return s.nodes.Ready(ctx)
 }
 
 // lethe is Lethe through its Go client.

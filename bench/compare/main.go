@@ -20,15 +20,16 @@ import (
 )
 
 type options struct {
-	Shape   []string `default:"fleet,concurrent,single,light,cold" help:"Of those, and batch."`
+	Shape   []string `default:"fleet,concurrent,single,light,cold" help:"Of those, batch and churn."`
 	Systems []string `default:"lethe,valkey,valkey-sharded,postgres,null" help:"Of: ${systems}."`
 	Lethe   []string `default:"lethe" sep:"none" placeholder:"'BINARY [FLAG...]'" help:"A lethe binary, with more flags for its nodes. May be repeated; ratios are of the last."`
 	Case    []string `default:"turn,rate" help:"Run in this order on each cluster. Of: ${cases}."`
-	Repeats int      `default:"3" help:"Runs of each system, each on a new cluster with new data."`
+	Repeats int      `placeholder:"N" help:"Runs of each system, each on a new cluster with new data (default: 3, but 1 of cold and churn)."`
 
 	Duration time.Duration `default:"15s" help:"The length of a measurement."`
 	Rate     float64       `placeholder:"N" help:"Turns a second, in place of the shape's."`
 	Owners   int           `placeholder:"N" help:"Owners, in place of the shape's."`
+	Working  int           `placeholder:"N" help:"The turns' records that are alive at any time, in place of the shape's."`
 	MemoryMB int           `name:"memory-mb" placeholder:"N" help:"Each replica's memory, the kernel's cache included, in place of the shape's."`
 
 	ServerCores string `default:"0-5" help:"The cores that all servers share."`
@@ -109,13 +110,13 @@ func (o *options) run(ctx context.Context) (failures error) {
 }
 
 func (o *options) runShape(ctx context.Context, shape shape, chosen []system, all *results) (failures error) {
-	for run := range o.Repeats {
+	for run := range shape.repeats {
 		seed := rand.Uint64N(1 << 48)
 		for _, s := range chosen {
 			if ctx.Err() != nil || s.inMemory && shape.memoryMB > 0 || s.kind == "null" && run > 0 {
 				continue
 			}
-			fmt.Printf("\n%s: %s, run %d of %d\n", shape.name, s.name, run+1, o.Repeats)
+			fmt.Printf("\n%s: %s, run %d of %d\n", shape.name, s.name, run+1, shape.repeats)
 			t := &trial{options: o, shape: shape, system: s, results: all}
 			if err := t.run(ctx, seed); err != nil {
 				fmt.Println("  failed:", err)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -71,25 +70,4 @@ func (s *servers) removeGroups() {
 			time.Sleep(20 * time.Millisecond)
 		}
 	}
-}
-
-// fileBytes passes over the files that a server deletes meanwhile.
-func (s *servers) fileBytes() (bytes int64) {
-	_ = filepath.Walk(s.dir, func(_ string, info fs.FileInfo, err error) error {
-		if err == nil {
-			bytes += info.Size()
-		}
-		return nil
-	})
-	return bytes
-}
-
-// diskReads counts the reads of the device that holds the servers' files.
-func (s *servers) diskReads() (reads float64) {
-	var dir unix.Stat_t
-	if unix.Stat(s.dir, &dir) == nil {
-		stat, _ := os.ReadFile(fmt.Sprintf("/sys/dev/block/%d:%d/stat", unix.Major(dir.Dev), unix.Minor(dir.Dev)))
-		_, _ = fmt.Sscan(string(stat), &reads) // zero on a file system without a device
-	}
-	return reads
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"math/rand/v2"
@@ -73,6 +74,9 @@ func (o oddOwner) write(ctx context.Context, n, batch int, key func(int) string,
 			puts[i] = o.put(key(b*batch+i), lifetime)
 		}
 		_, err := o.Batch(ctx, o.name, puts)
+		for errors.Is(err, client.ErrOverloaded) && sleep(ctx, 50*time.Millisecond) {
+			_, err = o.Batch(ctx, o.name, puts)
+		}
 		return err
 	})
 }
@@ -213,27 +217,56 @@ func bigOwner(ctx context.Context, t *trial, l *lethe) error {
 	return nil
 }
 
-// expiry measures the minute in which a million rows of other owners expire.
+// expiry measures the minute in which a million rows of other owners expire. Nothing
+// has read them, and they were written in the order in which they go.
 func expiry(ctx context.Context, t *trial, l *lethe) error {
-	const owners, rows = 10_000, 100
+	const owners, rows, sample = 10_000, 100, 10
 	quiet, err := t.steady(ctx, t.Duration)
 	if err != nil {
 		return err
 	}
-	start := time.Now().Add(5*time.Second + time.Duration(1.25*owners*rows/t.loadRate)*time.Second)
-	err = inParallel(owners, func(i int) error {
-		deadline := start.Add(time.Duration(i) * time.Minute / owners)
-		return oddOwner{l.Client, fmt.Sprint("expiring-", i)}.write(ctx, rows, rows, strconv.Itoa, client.Lifetime{ExpiresAt: deadline})
+	write := func(prefix string, owners int, lifetime func(i int) client.Lifetime) error {
+		return inParallel(owners, func(i int) error {
+			return oddOwner{l.Client, fmt.Sprint(prefix, i)}.write(ctx, rows, rows, strconv.Itoa, lifetime(i))
+		})
+	}
+	began := time.Now()
+	if err := write("lasting-", owners/sample, func(int) client.Lifetime { return day }); err != nil { // to learn how long the others will take
+		return err
+	}
+	start := time.Now().Add(time.Since(began)*sample*3/2 + 3*warmup)
+	err = write("expiring-", owners, func(i int) client.Lifetime {
+		return client.Lifetime{ExpiresAt: start.Add(time.Duration(i) * time.Minute / owners)}
 	})
 	if err != nil {
 		return err
 	}
-	sleep(ctx, time.Until(start))
+	if time.Until(start) < warmup {
+		return errors.New("the rows took too long to write")
+	}
+	if _, err := t.steady(ctx, time.Until(start)); err != nil { // in which the nodes get over those writes
+		return err
+	}
 	busy, err := t.steady(ctx, time.Minute)
 	if err != nil {
 		return err
 	}
-	t.note("quiet list p99, ms", quiet.List.P99)
+	err = inParallel(owners/100, func(i int) error {
+		page, err := l.Client.List(ctx, client.ListRequest{Owner: fmt.Sprint("expiring-", 90*i)})
+		if len(page.Memories) > 0 {
+			return fmt.Errorf("owner expiring-%d still shows key %s", 90*i, page.Memories[0].Key)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
 	t.note("list p99, ms", busy.List.P99)
+	t.note("quiet list p99, ms", quiet.List.P99)
+	t.note("put p50, ms", busy.Put.P50)
+	t.note("quiet put p50, ms", quiet.Put.P50)
+	t.note("put p99, ms", busy.Put.P99)
+	t.note("quiet put p99, ms", quiet.Put.P99)
+	t.note("share of the quiet turns per CPU-s", busy.TurnsPerCPUSecond/quiet.TurnsPerCPUSecond)
 	return nil
 }

@@ -89,13 +89,19 @@ func (p *postgres) maintain(ctx context.Context, measured time.Duration) error {
 			run(sql)
 		}
 	}
-	vacuum := `vacuum (truncate false) memories`
-	run(vacuum)          // of what the load left
+	sweep, vacuum := `delete from memories where expires_at < now() and expires_at < 'infinity'`, `vacuum (truncate false) memories`
+	for _, sql := range []string{sweep, vacuum, "checkpoint"} { // of what the load left
+		run(sql)
+	}
 	if p.ShortOfMemory { // nobody would read a large table's whole index from disk for so few dead rows
 		vacuum = `vacuum (truncate false, index_cleanup off) memories`
 	}
-	go run(`select pg_backup_start('', false); select pg_backup_stop(false)`)
-	go every(time.Second, `delete from memories where expires_at < now() and expires_at < 'infinity'`)
+	go func() {
+		if sleep(ctx, warmup) {
+			run(`select pg_backup_start('', false); select pg_backup_stop(false)`)
+		}
+	}()
+	go every(time.Second, sweep)
 	go every(measured, vacuum)
 	return nil
 }
@@ -122,7 +128,7 @@ func dialPostgres(ctx context.Context, to target, s *servers) (_ bench.Store, er
 		return err
 	})
 	readers, writers := max(32/to.Processes, 2), max(64/to.Processes, 2)
-	if to.ShortOfMemory {
+	if to.ShortOfMemory && to.Processes > 1 { // one alone is loading
 		writers = 1
 	}
 	if p.readers, err = newPool(ctx, to, s, readers, ""); err == nil {

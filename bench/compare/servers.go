@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternway/lethe/internal/cli/dev"
 )
 
 // servers are the processes of one cluster.
@@ -32,7 +34,7 @@ type servers struct {
 	pids     map[string]int
 	groups   []string
 	profiler string       // the address for profiles of one Lethe node
-	shrink   func() error // if set, it makes loaded servers fit their memory
+	nodes    *dev.Cluster // if they are Lethe's
 	cleanups []func()
 }
 
@@ -151,7 +153,7 @@ func (s *servers) totalCPUSeconds() (total float64) {
 }
 
 func cpuSeconds(pid int) float64 {
-	const ticksPerSecond, schedulerClock = 100, 2
+	const schedulerClock = 2
 	var own unix.Timespec
 	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
 	if err != nil || unix.ClockGettime(int32(^pid<<3|schedulerClock), &own) != nil {
@@ -161,40 +163,26 @@ func cpuSeconds(pid int) float64 {
 	endedUser, _ := strconv.ParseFloat(fields[13], 64)
 	endedSystem, _ := strconv.ParseFloat(fields[14], 64)
 	seconds := float64(own.Nano())/1e9 + (endedUser+endedSystem)/ticksPerSecond
-	children, err := os.ReadFile(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid))
-	if err != nil {
+	if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%[1]d/children", pid)); err != nil { // this kernel would hide them
 		return math.NaN()
 	}
-	for child := range strings.FieldsSeq(string(children)) {
-		pid, _ := strconv.Atoi(child)
-		if used := cpuSeconds(pid); !math.IsNaN(used) { // or it has just ended
+	for _, child := range children(pid) {
+		if used := cpuSeconds(child); !math.IsNaN(used) { // or it has just ended
 			seconds += used
 		}
 	}
 	return seconds
 }
 
-// settle waits, for up to 15 s, until the servers have done what a load left them.
+// settle waits, for up to a minute, until the servers have done what a load left them.
 func (s *servers) settle(ctx context.Context) {
 	const step, idleCores = 250 * time.Millisecond, 0.3
-	for range 15 * time.Second / step {
+	for range time.Minute / step {
 		if before := s.totalCPUSeconds(); !sleep(ctx, step) || s.totalCPUSeconds()-before < idleCores*step.Seconds() {
 			break
 		}
 	}
 	unix.Sync()
-}
-
-// largestMiB returns the resident memory of the largest server.
-func (s *servers) largestMiB() (largest float64) {
-	for _, pid := range s.pids {
-		var size, resident int
-		statm, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
-		if _, err := fmt.Sscan(string(statm), &size, &resident); err == nil {
-			largest = max(largest, float64(resident*os.Getpagesize())/(1<<20))
-		}
-	}
-	return largest
 }
 
 func freePorts(n int) (ports []string, err error) {

@@ -7,33 +7,38 @@ import (
 	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
-// A shape is a way in which the standard turn reaches a store.
+// A shape is a way in which turns reach a store.
 type shape struct {
 	name      string
 	processes int
+	mix       mix
 	reads     bench.Sending
 	rate      float64 // turns a second, for every system
+	repeats   int
 
-	owners   int
-	uniform  float64 // the share of turns whose owner is not drawn by Zipf's law
-	memoryMB int     // of each replica, the kernel's cache included; 0 is no limit
+	owners  int
+	uniform float64 // the share of turns whose owner is not drawn by Zipf's law
+	// working is how many of the turns' records are alive at any time. It stands for
+	// a day's, and is enough for each to leave the write buffers before it expires.
+	working  int
+	memoryMB int // of each replica, the kernel's cache included; 0 is no limit
 }
 
+// shapes give only what differs from the usual.
 var shapes = []shape{
-	{name: "fleet", processes: 48, reads: bench.InSequence, rate: 1000, owners: 500},
-	{name: "concurrent", processes: 16, reads: bench.AtOnce, rate: 1000, owners: 500},
-	{name: "single", processes: 1, reads: bench.AtOnce, rate: 1000, owners: 500},
-	{name: "light", processes: 20, reads: bench.InSequence, rate: 333, owners: 500},
-	{name: "cold", processes: 16, reads: bench.AtOnce, rate: 333, owners: 15_000, uniform: 0.5, memoryMB: 192},
-	{name: "batch", processes: 48, reads: bench.InBatch, rate: 1000, owners: 500},
+	{name: "fleet", processes: 48, reads: bench.InSequence},
+	{name: "concurrent"},
+	{name: "single", processes: 1},
+	{name: "light", processes: 20, reads: bench.InSequence, rate: 333},
+	{name: "cold", rate: 333, owners: 15_000, uniform: 0.5, working: 300_000, memoryMB: 192, repeats: 1},
+	{name: "batch", processes: 48, reads: bench.InBatch},
+	{name: "churn", mix: mix{puts: 1}, rate: 15_000, working: 1_200_000, repeats: 1},
 }
 
-// workingRecords is how many of the turns' records are alive at any time. It stands
-// for a day's, and is enough for each to go through several write-backs first.
-const workingRecords = 300_000
+var usual = shape{processes: 16, mix: standardTurn, reads: bench.AtOnce, rate: 1000, repeats: 3, owners: 500, working: 600_000}
 
 func (s *shape) lifetime() time.Duration {
-	return time.Duration(workingRecords / s.rate * float64(time.Second))
+	return time.Duration(float64(s.working) / s.rate * float64(time.Second))
 }
 
 // data has Lanternway's sizes: 100 lasting records at the median, and 3,000 at p99.
@@ -45,8 +50,11 @@ func (s *shape) data(seed uint64) bench.Data {
 	}
 }
 
-// adjusted applies the flags that override a shape.
+// adjusted completes a shape, and applies the flags that override it.
 func (o *options) adjusted(s shape) shape {
-	s.rate, s.owners, s.memoryMB = cmp.Or(o.Rate, s.rate), cmp.Or(o.Owners, s.owners), cmp.Or(o.MemoryMB, s.memoryMB)
+	s.processes, s.mix, s.reads = cmp.Or(s.processes, usual.processes), cmp.Or(s.mix, usual.mix), cmp.Or(s.reads, usual.reads)
+	s.rate, s.repeats = cmp.Or(o.Rate, s.rate, usual.rate), cmp.Or(o.Repeats, s.repeats, usual.repeats)
+	s.owners, s.working = cmp.Or(o.Owners, s.owners, usual.owners), cmp.Or(o.Working, s.working, usual.working)
+	s.memoryMB = cmp.Or(o.MemoryMB, s.memoryMB)
 	return s
 }

@@ -80,11 +80,11 @@ func text(ctx context.Context, t *trial, l *lethe) error {
 				return repeat(ctx, size.every, t.Duration, took, func(int) error { return c.find(ctx, o, rand.IntN(size.rows)) })
 			}
 		}
-		t.note(o.name+", node before, MiB", t.servers.largestMiB())
+		t.note(o.name+", node before, MiB", t.servers.residentMiB("VmRSS"))
 		if err := searches(&alone)(); err != nil {
 			return err
 		}
-		t.note(o.name+", node after, MiB", t.servers.largestMiB())
+		t.note(o.name+", node after, MiB", t.servers.residentMiB("VmRSS"))
 		quiet, err := t.steady(ctx, t.Duration)
 		if err != nil {
 			return err

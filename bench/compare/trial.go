@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"runtime"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/verify/bench"
@@ -23,8 +24,8 @@ type trial struct {
 	bench   *bench.Bench
 	current string // the case
 
-	loadRate float64 // records a second
-	peakRate float64 // standard turns a second; 0 until measured
+	before, after usage   // the last measurement
+	peakRate      float64 // standard turns a second; 0 until measured
 }
 
 // warmup fills caches, opens connections, and lets the first records expire.
@@ -40,66 +41,105 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 		measured: t.Duration, rate: t.shape.rate,
 	}
 	defer t.servers.close()
-	if err := t.setUp(ctx, seed); err != nil {
+	if err := t.runCases(ctx, seed); err != nil {
 		return fmt.Errorf("%w%s", err, t.servers.lastWords())
-	}
-	for _, t.current = range t.Case {
-		fmt.Printf("  %s\n", t.current)
-		if err := cases[t.current](ctx, t); err != nil {
-			return fmt.Errorf("%s: %w%s", t.current, err, t.servers.lastWords())
-		}
 	}
 	return nil
 }
 
-// setUp leaves the system in a steady state at the shape's rate.
-func (t *trial) setUp(ctx context.Context, seed uint64) error {
-	to, err := t.system.start(ctx, t.servers)
-	if err != nil {
-		return err
+func (t *trial) runCase(ctx context.Context, name string) error {
+	fmt.Printf("  %s\n", name)
+	t.current = name
+	defer func() { t.current = "" }()
+	if err := cases[name](ctx, t); err != nil {
+		return fmt.Errorf("%s: %w", name, err)
+	}
+	return nil
+}
+
+func (t *trial) runCases(ctx context.Context, seed uint64) error {
+	to, err := t.load(ctx, seed)
+	busy := slices.DeleteFunc(slices.Clone(t.Case), func(name string) bool { return name == "idle" })
+	if err == nil && len(busy) < len(t.Case) {
+		err = t.runCase(ctx, "idle")
+	}
+	if err == nil && len(busy) > 0 {
+		err = t.reachSteadyState(ctx, to)
+	}
+	for i := 0; i < len(busy) && err == nil; i++ {
+		err = t.runCase(ctx, busy[i])
+	}
+	return err
+}
+
+// load starts the system, and gives it the lasting records. Memory is not yet limited,
+// or that would take many times as long.
+func (t *trial) load(ctx context.Context, seed uint64) (to target, err error) {
+	if to, err = t.system.start(ctx, t.servers); err != nil {
+		return to, err
 	}
 	to.Processes, to.data = 1, t.shape.data(seed)
 	to.ShortOfMemory = t.shape.memoryMB > 0
 	if t.store, err = t.system.dial(ctx, to, t.servers); err != nil {
-		return err
+		return to, err
 	}
-	began, steady := time.Now(), t.openLoop(standardTurn, t.shape.rate, warmup)
-	if t.bench, err = bench.New(ctx, t.store, bench.Config{Data: to.data, Load: steady, CallersRank: !t.system.ours}, io.Discard); err != nil {
-		return err
+	defer t.stage("loaded the lasting records")()
+	config := bench.Config{Data: to.data, Load: t.openLoop(t.shape.mix, t.shape.rate, warmup), CallersRank: !t.system.ours}
+	if t.bench, err = bench.New(ctx, t.store, config, io.Discard); err != nil {
+		return to, err
 	}
-	t.loadRate, to.Processes = float64(t.bench.Loaded())/time.Since(began).Seconds(), t.shape.processes
-	if t.bench.Loaded() > 0 {
-		if err := t.loadPast(ctx); err != nil {
-			return err
+	t.bench.OnStart, t.bench.OnEnd = func() { t.before = t.servers.usage() }, func() { t.after = t.servers.usage() }
+	if err := t.settle(ctx); err != nil || !to.ShortOfMemory || t.servers.nodes == nil {
+		return to, err
+	}
+	return to, t.servers.restartNodes(ctx)
+}
+
+// stage prints how long a step took, unless it loaded nothing.
+func (t *trial) stage(what string) (done func()) {
+	began := time.Now()
+	return func() {
+		if t.bench != nil && t.bench.Loaded() > 0 {
+			fmt.Printf("  %s in %.1f s: %d so far, in %.0f MiB a replica\n", what, time.Since(began).Seconds(), t.bench.Loaded(), t.servers.fileBytes()/replicas/(1<<20))
 		}
-		fmt.Printf("  loaded %d records in %.1f s; a replica's files have %d MiB\n", t.bench.Loaded(), time.Since(began).Seconds(), t.servers.fileBytes()/replicas>>20)
 	}
-	if store, ok := t.store.(maintainer); ok {
-		if err := store.maintain(ctx, t.Duration); err != nil {
-			return err
-		}
+}
+
+// reachSteadyState leaves the system as if it had long been taking the shape's turns.
+// Nothing empties its write buffers after the past has filled them.
+func (t *trial) reachSteadyState(ctx context.Context, to target) error {
+	if err := t.loadPast(ctx); err != nil {
+		return err
 	}
 	if err := t.servers.limitMemory(ctx); err != nil {
 		return err
 	}
+	to.Processes = t.shape.processes
 	if err := t.hire(to); err != nil { // last, since an idle process gives its heap back
 		return err
 	}
-	_, err = t.measure(ctx, steady)
+	if to.ShortOfMemory { // the caches still hold the end of the load
+		if _, err := t.measure(ctx, t.closedLoop(t.shape.mix, t.shape.processes, 2*warmup)); err != nil {
+			return err
+		}
+	}
+	_, err := t.steady(ctx, warmup)
 	return err
 }
 
 func (t *trial) loadPast(ctx context.Context) error {
-	if err := t.settle(ctx); err != nil {
+	if t.system.kind == "null" {
+		return nil
+	}
+	defer t.stage("loaded the past")()
+	if err := t.bench.LoadPast(ctx, warmup); err != nil {
 		return err
 	}
-	// Each batch is one owner's, and most owners have few records in the past.
-	allowed := 3*time.Second + time.Duration((1.5*workingRecords+50*float64(t.shape.owners))/t.loadRate*float64(time.Second))
-	if err := t.bench.LoadPast(ctx, allowed); err != nil || t.servers.shrink == nil {
-		return err
+	t.servers.settle(ctx) // or the measurement would pay for a backlog that only the load's speed made
+	if store, ok := t.store.(maintainer); ok {
+		return store.maintain(ctx, t.Duration)
 	}
-	t.servers.settle(ctx)
-	return t.servers.shrink()
+	return nil
 }
 
 func (t *trial) settle(ctx context.Context) error {

@@ -16,6 +16,8 @@ import (
 type Bench struct {
 	// Config's Load and Warmup may be changed between measurements.
 	Config
+	// OnStart and OnEnd, if set, are called at the two ends of the measured time.
+	OnStart, OnEnd func()
 
 	store    Store
 	data     *data
@@ -70,12 +72,18 @@ func (b *Bench) Measure(ctx context.Context) (*Report, error) {
 		return nil, err
 	}
 	b.judgeWorkers()
+	if b.OnStart != nil {
+		b.OnStart()
+	}
 	before, wrongBefore := b.store.CPUSeconds(ctx), b.faults.wrongSoFar()
 	measured, err := b.stretch(ctx, "measuring", b.Duration)
 	if err != nil {
 		return nil, err
 	}
 	cpu := cpuBetween(before, b.store.CPUSeconds(ctx), measured.CPUSeconds)
+	if b.OnEnd != nil {
+		b.OnEnd()
+	}
 	b.judgeWorkers()
 	wrong := b.faults.wrongSoFar() - wrongBefore
 	rollback, err := b.rekey(ctx)

@@ -21,7 +21,7 @@ func runSteady(t *testing.T, flaws flaws, reach func(worker int, f *fake) Store)
 		cfg.Lasting, cfg.Lifetime, cfg.Rate, cfg.Duration = []string{"facts"}, 3*time.Second, 50, 10*time.Second
 		b, err := New(t.Context(), store, cfg, io.Discard)
 		if err == nil {
-			err = b.LoadPast(t.Context(), time.Second)
+			err = b.LoadPast(t.Context(), 990*time.Millisecond)
 		}
 		stored = b.Loaded()
 		var workers sync.WaitGroup
@@ -51,7 +51,7 @@ func shared(_ int, f *fake) Store { return f }
 
 func TestWorkersShareTheLoad(t *testing.T) {
 	r, loaded := runSteady(t, flaws{}, shared)
-	if len(r.Unmet) > 0 || math.Abs(r.Turns-500) > 60 || r.Turn.Calls != int64(r.Turns) || r.Turn.P50 < 20 || loaded != 5*31+150 {
+	if len(r.Unmet) > 0 || math.Abs(r.Turns-500) > 60 || r.Turn.Calls != int64(r.Turns) || r.Turn.P50 < 20 || loaded != 5*31+100 {
 		t.Errorf("after loading %d: %+v", loaded, r)
 	}
 }
