@@ -100,8 +100,7 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 		}
 		switch it.kind {
 		case ownerItem:
-			state := erase.State{Epoch: it.epoch, Revision: it.revision}
-			state.Store(b, it.place)
+			v.AdoptOwner(it.place, it.epoch, it.revision)
 		case evidenceItem:
 			b.Set(layout.Evidence(it.place, it.epoch), codec.Append(nil, &it.evidence))
 		case importsItem:

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -37,7 +38,7 @@ type Writer struct {
 
 // NewWriter returns the Writer of a snapshot that has these rules, and has
 // reached this logged time and the end of this journal. The nonce is random.
-func NewWriter(backup memory.Time, r kv.Reader, compiled *barrier.Rules, rules wire.Rules, logged memory.Time, j *Journal, nonce uint64) *Writer {
+func NewWriter(backup memory.Time, r packed.Reader, compiled *barrier.Rules, rules wire.Rules, logged memory.Time, j *Journal, nonce uint64) *Writer {
 	return &Writer{
 		fence:  fence{j.Stream.ID, backup, nonce},
 		Part:   wire.Part{Backup: backup, Shard: compiled.Shard, Time: logged, Range: compiled.Range},

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -22,7 +22,7 @@ type copyJob struct {
 	*shard.Job
 	shard    *shardGroup
 	term     uint64
-	snapshot kv.Snapshot // nil in a restore
+	snapshot packed.Snapshot // nil in a restore
 }
 
 // startCopying starts the shard's job, if it has one and the node has room.

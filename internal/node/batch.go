@@ -96,7 +96,7 @@ func (w *write) answerFresh(resp *wire.Response) {
 			return
 		}
 		granted := n.reads.Horizon.Grant(resp.Place, now, wanted).Validity()
-		state, snapshot := s.state, n.store.Snapshot()
+		state, snapshot := s.state, n.store.SnapshotOf(resp.Place)
 		n.host.Go(func() {
 			holds, corrupt := state.StillHolds(snapshot, w.state, w.wire(), resp, present)
 			if err := cmp.Or(snapshot.Close(), corrupt); err != nil {

@@ -28,7 +28,6 @@ type cluster struct {
 	testing.TB
 	now      time.Duration
 	drag     time.Duration // passes whenever a node reads its clock
-	pause    func()        // runs once, when a node next reads its clock
 	queue    []func()
 	random   *rand.ChaCha8
 	founders []wire.Member
@@ -102,10 +101,6 @@ func (m *member) stop(err error) {
 }
 
 func (m *member) Elapsed() time.Duration {
-	if pause := m.pause; pause != nil {
-		m.pause = nil
-		pause()
-	}
 	m.now += m.drag
 	return m.now
 }

@@ -1,13 +1,11 @@
 package node_test
 
 import (
-	"bytes"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -40,49 +38,6 @@ func TestReadsLeaveTheirConnectionWhileTheDiskIsSlow(t *testing.T) {
 	}
 }
 
-// A pausedExchange does other things while its read is about to go to the disk. That
-// read next looks at the clock when it has its snapshot, and holds no lock.
-type pausedExchange struct {
-	wire.ReplyFunc
-	cluster   *cluster
-	meanwhile func()
-}
-
-func (e pausedExchange) StepAside() bool {
-	e.cluster.pause = e.meanwhile
-	return true
-}
-
-func TestAReadWaitsForItsOwnersLoadAndSeesLaterWrites(t *testing.T) {
-	c := newCluster(t, 1)
-	leader, owner := c.awaitLead(), c.owner
-	c.do(put("early", time.Hour))
-	var waiter *wire.Response
-	meanwhile := func() {
-		c.do(put("late", time.Hour))
-		c.drag = 200 * time.Microsecond
-		for i := range 20 { // which sends later misses to the lanes
-			c.owner = fmt.Sprint("other", i)
-			leader.try(get("any"))
-		}
-		c.owner = owner
-		leader.node.Handle(leader.request(get("late")), func(reply []byte) {
-			waiter = new(wire.Response)
-			if err := codec.Decode(bytes.Clone(reply), waiter); err != nil {
-				t.Error(err)
-			}
-		})
-		if c.until("the lanes are idle", func() bool { return true }); waiter != nil {
-			t.Error("a read went to the disk beside the load of its owner")
-		}
-	}
-	leader.node.HandleAs(access.Plain, leader.request(get("early"), get("none")), pausedExchange{func([]byte) {}, c, meanwhile})
-	c.until("the read that waited is answered", func() bool { return waiter != nil })
-	if waiter.Err != nil || waiter.Results[0].Records.Len() != 1 {
-		t.Fatalf("the read that waited got %+v", waiter)
-	}
-}
-
 // A crowded exchange is one whose goroutine must not wait.
 type crowded struct{ wire.ReplyFunc }
 
@@ -98,6 +53,21 @@ func TestAReadThatMayNotWaitForTheDiskTakesALane(t *testing.T) {
 		t.Error("the store was read on a goroutine that others need")
 	}
 	c.until("the read is answered", func() bool { return answered })
+}
+
+func TestTheReadsOfAColdOwnerShareALane(t *testing.T) {
+	c := newCluster(t, 1)
+	leader := c.awaitLead()
+	c.do(put("kept", time.Hour))
+	c.owner = "not cached"
+	answered, before := 0, len(c.queue)
+	for range 9 {
+		leader.node.HandleAs(access.Plain, leader.request(get("kept")), crowded{func([]byte) { answered++ }})
+	}
+	if started := len(c.queue) - before; started != 1 {
+		t.Errorf("nine reads started %d goroutines", started)
+	}
+	c.until("the reads are answered", func() bool { return answered == 9 })
 }
 
 func TestLargeRepliesStayOnTheirConnection(t *testing.T) {

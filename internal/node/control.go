@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/release"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -50,7 +51,7 @@ func (n *Node) openControl(roster wire.Roster) error {
 	return nil
 }
 
-func (c *controlGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+func (c *controlGroup) apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
 	replies, err := c.state.Apply(b, index, e)
 	if err != nil {
 		return applied{}, discard(b, err)
@@ -68,6 +69,8 @@ func (c *controlGroup) load(r kv.Reader) (err error) {
 }
 
 func (c *controlGroup) clear(b kv.Batch) error { return b.Commit() }
+
+func (c *controlGroup) snapshot() kv.Snapshot { return c.node.keys.Snapshot() }
 
 func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{layout.Control()} }
 

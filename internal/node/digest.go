@@ -37,7 +37,7 @@ func (g *group) proposeDigestIfDue(now time.Duration) {
 
 func (g *group) startDigest(index uint64) {
 	n := g.node
-	state := n.store.Snapshot()
+	state := g.machine.snapshot()
 	spans := g.machine.spans(state)
 	n.host.Go(func() {
 		hash := sha256.New()

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -37,13 +38,15 @@ type group struct {
 // A machine is a group's state: a shard's or the control group's.
 type machine interface {
 	// apply adds an entry's effects to the batch, marks it and commits it.
-	apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error)
+	apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error)
 	// load reads the state from the store.
 	load(r kv.Reader) error
 	// clear commits a batch that deletes the whole state. Nothing is applied
 	// before the next load.
 	clear(b kv.Batch) error
 	spans(r kv.Reader) []kv.Span
+	// snapshot returns the state as of now, in the form that all replicas share.
+	snapshot() kv.Snapshot
 	// lead starts the work that falls to a ready leader. It runs on every beat.
 	lead(now time.Duration)
 }
@@ -84,7 +87,7 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	if g.id != wire.ControlGroup { // whose entries mostly ride on heartbeats
 		cfg.Thrift = &n.thrift
 	}
-	if g.replica, err = replica.Open(cfg, g, n.store, n.startedAt); err != nil {
+	if g.replica, err = replica.Open(cfg, g, n.keys, n.startedAt); err != nil {
 		return err
 	}
 	i, _ := n.groupIndex(g.id)

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -105,7 +106,7 @@ func (n *Node) dropStaged(id wire.GroupID) error {
 // deleteAll spares the store range deletions, which slow its reads for a while,
 // for spans that are short. But a shard with long lifetimes has tens of thousands
 // of those, so it also bounds what it reads on the loop.
-func deleteAll(b kv.Batch, r kv.Reader, spans ...kv.Span) {
+func deleteAll(b packed.Batch, r kv.Reader, spans ...kv.Span) {
 	const few, mostReads = 64, 4096
 	reads := 0
 	deleteKeys := func(span kv.Span) (all bool) {
@@ -120,13 +121,15 @@ func deleteAll(b kv.Batch, r kv.Reader, spans ...kv.Span) {
 		return true
 	}
 	for _, span := range spans {
-		if reads >= mostReads || !deleteKeys(span) {
+		if places, ofRows := layout.RangeOfRows(span); ofRows {
+			b.DropRows(places)
+		} else if reads >= mostReads || !deleteKeys(span) {
 			b.DeleteSpan(span)
 		}
 	}
 }
 
-func (g *group) deleteState(b kv.Batch) error {
+func (g *group) deleteState(b packed.Batch) error {
 	return g.node.read(func(r kv.Reader) error {
 		deleteAll(b, r, g.machine.spans(r)...)
 		return nil
@@ -186,7 +189,7 @@ func (n *Node) unpackChunk(id wire.GroupID, left *kv.Span) (finished bool, err e
 		var key, value []byte
 		codec.Bytes(&c, &key)
 		codec.Bytes(&c, &value)
-		b.Set(key, value)
+		packed.SetLogical(b, key, value)
 	}
 	if err := c.Finish(); err != nil {
 		return false, discard(b, err)
@@ -203,6 +206,7 @@ func (n *Node) recoverInstall(id wire.GroupID) error {
 	})
 	for left := layout.StagedChunks(id); err == nil && !finished; {
 		finished, err = n.unpackChunk(id, &left)
+		n.awaitRoom()
 	}
 	if err != nil {
 		return err

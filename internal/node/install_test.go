@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/store/packed"
 )
 
 // A watchedStore tells of each scan of a snapshot, and of each key that it yields.
@@ -35,6 +36,14 @@ func (w watchedSnapshot) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+func openPacked(t *testing.T, keys kv.Store) *packed.Store {
+	store, err := packed.Open(keys, packed.Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return store
+}
+
 func TestDeletingManyShortSpansReadsLittle(t *testing.T) {
 	const buckets, rows = 5000, 5
 	store := &watchedStore{Store: memkv.New()}
@@ -51,9 +60,9 @@ func TestDeletingManyShortSpansReadsLittle(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	b = store.Batch()
-	deleteAll(b, store.Snapshot(), spans...)
-	if err := b.Commit(); err != nil || store.keys > buckets {
+	deleting := openPacked(t, store).Batch()
+	deleteAll(deleting, store.Snapshot(), spans...)
+	if err := deleting.Commit(); err != nil || store.keys > buckets {
 		t.Errorf("it read %d keys: %v", store.keys, err)
 	}
 	left := 0
@@ -69,7 +78,7 @@ func TestDeletingManyShortSpansReadsLittle(t *testing.T) {
 func TestUnpackingScansNoDeletedChunk(t *testing.T) {
 	const chunks = 5
 	store := &watchedStore{Store: memkv.New()}
-	n, b := &Node{store: store}, store.Batch()
+	n, b := &Node{keys: store, store: openPacked(t, store)}, store.Batch()
 	for seq := range uint64(chunks) {
 		c, key := codec.Encoder(nil), []byte(kv.In(layout.OwnerSpace).Uint64(seq))
 		codec.Bytes(&c, &key)

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -117,7 +116,7 @@ func (m *meter) cut(r wire.Range) uint32 {
 // weigh returns the bytes in a range and, if they are too many, where to cut it.
 func (n *Node) weigh(r wire.Range) (bytes uint64, cut uint32) {
 	upTo := func(last uint32) uint64 {
-		return n.store.Size(layout.Owners(wire.Range{First: r.First, Last: last}))
+		return n.store.Size(wire.Range{First: r.First, Last: last})
 	}
 	if bytes = upTo(r.Last); bytes > n.cfg.ShardBytes {
 		cut = halve(r, bytes, func(point uint32) uint64 { return upTo(point - 1) })

@@ -23,6 +23,7 @@ import (
 	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -46,7 +47,8 @@ type Config struct {
 	QuorumReads  bool          // confirm every read with a quorum, not a leader lease
 	LogEntries   int           // applied entries that a group keeps; 0 is 20,000
 	DigestEvery  time.Duration // how often replicas compare their state; 0 is an hour
-	CacheBytes   int64         // for the owners' caches; 0 is 128 MiB
+	CacheBytes   int64         // for the owners' tails and caches; 0 is 128 MiB
+	PageBytes    int           // of packed rows; 0 is 16 KiB
 	ShardBytes   uint64        // above which a shard splits; 0 is 512 MiB
 	Cores        int           // that the node may use; they bound its long reads
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
@@ -80,7 +82,8 @@ type Host interface {
 type Node struct {
 	cfg       Config
 	host      Host
-	store     kv.Store
+	keys      kv.Store // for all but the shards' state
+	store     *packed.Store
 	random    *rand.Rand
 	startedAt time.Duration
 
@@ -108,6 +111,7 @@ type Node struct {
 	mover    roundRobin
 	sweeper  roundRobin
 	purger   purger
+	writer   writer
 	copying  int           // shards that it is backing up or restoring
 	copyAt   time.Duration // when the next step of a copy to a newcomer is due
 	timers   timers
@@ -119,7 +123,7 @@ type Node struct {
 }
 
 // Open loads a node from its store, which may be empty or an old copy.
-func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error) {
+func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) {
 	cfg.LogEntries = cmp.Or(cfg.LogEntries, 20_000)
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
 	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
@@ -127,12 +131,17 @@ func Open(cfg Config, host Host, store kv.Store, witness Witness) (*Node, error)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
 	cfg.RoundsFrom = cmp.Or(cfg.RoundsFrom, 16)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
+	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
+	store, err := packed.Open(keys, packed.Options{MemoryBytes: cfg.CacheBytes, PageBytes: cfg.PageBytes})
+	if err != nil {
+		return nil, err
+	}
 	var seed [32]byte
 	host.Random(seed[:])
-	n := &Node{cfg: cfg, host: host, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
-	n.reads = read.NewServer(host, store, cmp.Or(cfg.CacheBytes, 128<<20), cfg.Cores)
+	n := &Node{cfg: cfg, host: host, keys: keys, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
+	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	// A write in the log takes several times its own size.
-	n.load.maxBytes = max(n.reads.Caches.Limit/4, 2*wire.MaxRequestBytes)
+	n.load.maxBytes = max(cfg.CacheBytes/4, 2*wire.MaxRequestBytes)
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
@@ -187,6 +196,7 @@ func (n *Node) Flush() error {
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)
+				n.awaitRoom()
 			}
 			n.dirty = n.dirty[:0]
 			n.timers.fire(now)
@@ -194,6 +204,8 @@ func (n *Node) Flush() error {
 			n.sweepRows(now)
 		}
 		if n.err == nil {
+			n.awaitRoom()
+			n.writeBack(now)
 			n.lateAt = n.thrift.Release(now)
 			n.flushMail(now)
 			n.syncIfNeeded()
@@ -262,9 +274,9 @@ func (n *Node) stop(err error) {
 	}
 }
 
-// read runs f on a snapshot, on the loop.
+// read runs f on a snapshot of the keys, on the loop.
 func (n *Node) read(f func(kv.Reader) error) error {
-	snapshot := n.store.Snapshot()
+	snapshot := n.keys.Snapshot()
 	err := f(snapshot)
 	return cmp.Or(snapshot.Close(), err)
 }

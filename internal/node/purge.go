@@ -13,7 +13,8 @@ import (
 //
 //  1. It notes how far each replica has swept, and where its log is.
 //  2. It gives followers time to get that far, and trims the logs to there.
-//  3. The store rewrites whatever could hide a deleted key.
+//  3. It writes all tails back, and packs anew the owners that have dead rows.
+//  4. The store rewrites whatever could hide a deleted key.
 //
 // The node can then claim the noted times. Config.PurgeWithin is shared out so
 // that a row which just misses one pass is gone in time after the next.
@@ -70,7 +71,7 @@ func (n *Node) tickPurge(now time.Duration) {
 		}
 	case p.running != nil && !p.running.trimmed && now >= p.running.trimAt:
 		if p.waited(now, n.purgeShare(waitsUpTo), n.allShards(func(s *shardGroup) bool { return s.logSlack(now) == 1 })) {
-			n.finishPass(p.running)
+			n.finishPass(p.running, now)
 		}
 	}
 }
@@ -140,15 +141,19 @@ func (p *purger) noteNewReplica(id wire.GroupID) {
 	}
 }
 
-func (n *Node) finishPass(p *pass) {
+func (n *Node) finishPass(p *pass, now time.Duration) {
 	for _, t := range p.trims {
 		if n.group(t.group.id) == t.group {
 			n.stop(t.group.replica.Log().TrimThrough(t.applied))
 		}
 	}
 	p.trims, p.trimmed = nil, true
+	n.scrub(now, func() { n.rewriteFiles(p) })
+}
+
+func (n *Node) rewriteFiles(p *pass) {
 	n.host.Go(func() {
-		err := n.store.Purge(n.purgeShare(spreadsOver))
+		err := n.keys.Purge(n.purgeShare(spreadsOver))
 		n.post(func(time.Duration) {
 			if n.stop(err); n.err == nil {
 				n.cfg.Logger.Info("purged", "through", p.through())

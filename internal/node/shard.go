@@ -8,8 +8,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
-	"github.com/lanternway/lethe/internal/store/cache"
 	"github.com/lanternway/lethe/internal/store/horizon"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -21,7 +21,6 @@ type shardGroup struct {
 
 	reads *read.Shard
 	state *shard.State // the loop's copy of what reads see
-	batch *cache.Batch // each entry's, in turn
 
 	answering map[batchID]bool // the batches that read and write, from their proposal to their answer
 
@@ -44,7 +43,7 @@ type shardGroup struct {
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
 	s := &shardGroup{answering: map[batchID]bool{}}
-	s.reads, s.batch = n.reads.NewShard()
+	s.reads = n.reads.NewShard()
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
 		return err
@@ -56,10 +55,9 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	return nil
 }
 
-func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+func (s *shardGroup) apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
 	s.node.rest.resting = false
-	s.batch.Begin(b)
-	next, outcome, err := s.state.Apply(s.batch, index, e)
+	next, outcome, err := s.state.Apply(b, index, e)
 	if err != nil {
 		return applied{}, discard(b, err)
 	}
@@ -67,7 +65,7 @@ func (s *shardGroup) apply(b kv.Batch, index uint64, e *wire.Entry, mark func(kv
 	if outcome.Child != nil {
 		return applied{Outcome: outcome}, s.divide(b, next, outcome.Child)
 	}
-	err = s.adopt(next, s.reads.Commit(next, s.batch.Commit))
+	err = s.adopt(next, b.Commit)
 	if e.Kind == wire.FenceEntry || e.Kind == wire.PolicyEntry || e.Kind == wire.KeysEntry {
 		s.rulesChangedAt = s.node.host.Elapsed()
 	}
@@ -85,25 +83,26 @@ func discard(b kv.Batch, err error) error {
 
 func (s *shardGroup) load(r kv.Reader) error {
 	next, err := shard.Load(r, s.id, s.node.cfg.StoreVersion)
-	return s.replace(next, func() error { return err })
+	return s.adopt(next, func() error { return err })
 }
 
 // clear leaves the shard unfounded, for any read that was confirmed long ago.
 func (s *shardGroup) clear(b kv.Batch) error {
 	defer s.settleNotes()
-	return s.replace(shard.Unfounded(s.id, s.node.cfg.StoreVersion), b.Commit)
+	return s.adopt(shard.Unfounded(s.id, s.node.cfg.StoreVersion), b.Commit)
 }
 
-// replace commits writes that have not gone through the shard's batch.
-func (s *shardGroup) replace(next *shard.State, commit func() error) error {
-	return s.adopt(next, s.reads.Replace(next, commit))
-}
-
-func (s *shardGroup) adopt(next *shard.State, err error) error {
+// adopt takes on the next state, together with the writes that commit makes.
+func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
+	err := s.reads.Commit(next, commit)
 	if err == nil {
 		s.state = next
 	}
 	return err
+}
+
+func (s *shardGroup) snapshot() kv.Snapshot {
+	return packed.Logical(s.node.store.Snapshot(), s.state.Time())
 }
 
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }

@@ -45,7 +45,7 @@ func (g *group) sendSnapshot(m *raftpb.Message) {
 	g.endSnapshots(func(out *outgoing) bool { return out.to == to })
 	// More may have been applied since Raft asked.
 	m.Snapshot, _ = g.replica.Log().Snapshot()
-	out := &outgoing{to: to, message: m, state: g.node.store.Snapshot(), began: now, takenAt: now}
+	out := &outgoing{to: to, message: m, state: g.machine.snapshot(), began: now, takenAt: now}
 	out.left, out.chunk.Transfer = g.machine.spans(out.state), g.node.random.Uint64()
 	out.chunk.Index = m.GetSnapshot().GetMetadata().GetIndex()
 	g.labelChunks(&out.chunk)
@@ -69,7 +69,7 @@ func (g *group) nextChunk(out *outgoing, now time.Duration) {
 
 // readPairs returns about one chunk's worth, and the spans that are left.
 func (n *Node) readPairs(r kv.Reader, spans []kv.Span) ([]byte, []kv.Span) {
-	chunkBytes := int(min(maxChunkBytes, n.reads.Caches.Limit/2))
+	chunkBytes := int(min(maxChunkBytes, n.cfg.CacheBytes/2))
 	c := codec.Encoder(nil)
 	for ; len(spans) > 0; spans = spans[1:] {
 		for key, value := range r.Scan(spans[0]) {

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -70,7 +70,7 @@ func (s *shardGroup) takeChild(id wire.GroupID, now time.Duration) {
 
 // divide commits the batch of a split. The child starts here with the rows that
 // lie here, unless it has no use for them; then they are deleted.
-func (s *shardGroup) divide(b kv.Batch, parent, child *shard.State) error {
+func (s *shardGroup) divide(b packed.Batch, parent, child *shard.State) error {
 	n, splitChild := s.node, parent.SplitChild()
 	// A replica of the child that is open already is empty, and waits for a snapshot.
 	born := n.group(splitChild.Child) == nil && n.wants(splitChild)
@@ -80,7 +80,7 @@ func (s *shardGroup) divide(b kv.Batch, parent, child *shard.State) error {
 		deleteAll(b, b, child.Spans(b)...)
 	}
 	s.meter.rounds = 0
-	if err := s.replace(parent, b.Commit); err != nil {
+	if err := s.adopt(parent, b.Commit); err != nil {
 		return err
 	}
 	n.cfg.Logger.Info("split", "group", s.id, "child", splitChild.Child, "at", splitChild.At, "born_here", born)

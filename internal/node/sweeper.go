@@ -14,7 +14,7 @@ const sweepEvery = 400 * time.Millisecond
 // sweepRows deletes dead rows in batches. It rests for as long as each batch
 // took, so a mass expiry gives way to other traffic.
 func (n *Node) sweepRows(now time.Duration) {
-	n.reads.Caches.TidySketches(now)
+	n.reads.TidySketches(now)
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
 		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()

@@ -53,7 +53,7 @@ func (n *Node) openSyncer(witness Witness) error {
 // startSyncer runs once every replica has noted whether it must rejoin.
 func (n *Node) startSyncer() error {
 	n.cfg.Logger.Info("node opened", "disk_known_current", n.syncer.diskCurrent, "groups", len(n.groups))
-	if err := cmp.Or(n.saveSyncCount(), n.store.Sync()); err != nil {
+	if err := cmp.Or(n.saveSyncCount(), n.keys.Sync()); err != nil {
 		return err
 	}
 	n.syncer.witness.Store(n.syncer.count)

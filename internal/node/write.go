@@ -3,9 +3,9 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node/read"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -15,7 +15,7 @@ type write struct {
 	*request
 	// The state just before its entry, if it also reads.
 	state    *shard.State
-	snapshot kv.Snapshot
+	snapshot packed.Snapshot
 	term     uint64 // in which it was logged
 	batch    batchID
 	// The note that the backup target must have before it is answered, or zero.
@@ -61,7 +61,9 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	if req.Reads() {
 		req.Validity = max(req.Validity, leastValidity(req.wire()))
 		w.batch = batchID{s.state.Place(req.Owner), req.ID}
-		p.before = func(e *wire.Entry) { w.state, w.snapshot = s.state.At(e.Time), s.node.store.Snapshot() }
+		p.before = func(e *wire.Entry) {
+			w.state, w.snapshot = s.state.At(e.Time), s.node.store.SnapshotOf(s.state.Place(req.Owner))
+		}
 	}
 	s.noteTerm(now)
 	present := s.node.clock.Present(now)

@@ -89,6 +89,9 @@ func (ns Namespace) Covers(other Namespace) bool { return strings.HasPrefix(othe
 // Size is the number of bytes that the labels take in memory.
 func (ns Namespace) Size() int { return len(ns.packed) }
 
+// AppendTo appends the labels, each after its length.
+func (ns Namespace) AppendTo(dst []byte) []byte { return append(dst, ns.packed...) }
+
 // IsRoot reports whether ns has no labels.
 func (ns Namespace) IsRoot() bool { return ns.packed == "" }
 

@@ -3,7 +3,7 @@ package read
 import (
 	"cmp"
 
-	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -16,16 +16,16 @@ func (s *Server) HasRoomFor(req *Request) bool {
 
 // Complete runs the reads of a request whose writes have been applied, off the loop.
 // The state and the snapshot, which it closes, are from just before its entry.
-func (s *Server) Complete(req *Request, state *shard.State, snapshot kv.Snapshot, outcome *shard.Outcome, done func(_ *wire.Response, corrupt error)) {
+func (s *Server) Complete(req *Request, state *shard.State, snapshot packed.Snapshot, outcome *shard.Outcome, done func(_ *wire.Response, corrupt error)) {
 	answer := func(resp *wire.Response, corrupt error) { done(resp, cmp.Or(snapshot.Close(), corrupt)) }
 	s.offLoop(req, func(p *pace) {
 		if outcome.Response.Err != nil {
 			answer(outcome.Response, nil)
 			return
 		}
-		var from kv.Reader = snapshot
+		var from packed.Reader = snapshot
 		if p != nil {
-			p.Reader, from = from, p
+			from = p.reader(from)
 		}
 		resp, corrupt := state.Complete(usualReplyBytes, from, &req.Request, outcome)
 		switch {

@@ -1,6 +1,7 @@
 package read
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -41,13 +42,67 @@ func (c *coldness) note(took time.Duration, resp *wire.Response) {
 
 func (c *coldness) cold() bool { return c.waited.Load() > coldSamples/2 }
 
+// loads has the owners for whom a read is at the disk, and the reads that wait for that one.
+// The reads of a turn need the same few values, so they take one lane and one trip.
+type loads struct {
+	mu      sync.Mutex
+	waiting map[memory.Hash][]func(admitted bool)
+}
+
+// maxFollowers is about two turns' reads. More would keep a busy owner to one lane.
+const maxFollowers = 16
+
+// join has a read run after the one under way for its owner, or reports that it is first.
+// If it does neither, the read is on its own.
+func (l *loads) join(place memory.Hash, serve func(admitted bool)) (joined, first bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	followers, loading := l.waiting[place]
+	switch {
+	case !loading:
+		l.waiting[place] = nil
+	case len(followers) < maxFollowers:
+		l.waiting[place], joined = append(followers, serve), true
+	}
+	return joined, !loading
+}
+
+func (l *loads) end(place memory.Hash) (followers []func(admitted bool)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	followers = l.waiting[place]
+	delete(l.waiting, place)
+	return followers
+}
+
 // serveCold serves a short read in a lane.
-func (s *Shard) serveCold(req *Request, leads replica.Leadership) {
+func (s *Shard) serveCold(req *Request, leads replica.Leadership, place memory.Hash) {
+	if !req.hold() {
+		return
+	}
+	serve := func(admitted bool) {
+		if admitted {
+			s.serve(req, leads, nil)
+		} else {
+			req.Node.Refuse(errDiskBusy)
+		}
+	}
+	joined, first := s.loads.join(place, serve)
+	if joined {
+		return
+	}
+	serveAll := func(admitted bool) {
+		if serve(admitted); first {
+			for _, follow := range s.loads.end(place) {
+				follow(admitted)
+			}
+		}
+	}
 	host, lanes := s.server.host, s.server.lanes[short]
-	if req.hold() && !lanes.queue(req.Owner, host.Elapsed(), func(in *line) {
-		s.serve(req, leads, nil)
+	if !lanes.queue(req.Owner, host.Elapsed(), func(in *line) {
+		serveAll(true)
 		lanes.leave(in, host.Elapsed())
 	}) {
-		req.Node.Refuse(errDiskBusy)
+		serveAll(false)
 	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	minGapWidth = 256
-	maxGaps     = 1024
+	minGapCost = 256
+	maxGaps    = 1024
 	// A gap is crossed again now and then, so that what is still stored in it is noticed
 	// and swept. This bounds the share of time that goes into it.
 	gapLifePerCrossing = 1000
@@ -42,13 +42,13 @@ func (s *Shard) hint(t *try) *barrier.HintedReader {
 
 // noteGap remembers what a read has crossed, if that is enough beyond what it knew of.
 func (s *Shard) noteGap(g *barrier.HintedReader, began time.Duration) {
-	if g.Widest.Width() < g.Known.Width()+minGapWidth {
+	if g.Costliest.Cost < g.Known.Cost+minGapCost {
 		return
 	}
 	now := s.server.host.Elapsed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.gaps.note(g.Place, g.Widest, now-began, now)
+	s.gaps.note(g.Place, g.Costliest, now-began, now)
 }
 
 func (gs *gaps) note(place memory.Hash, found barrier.Gap, took, now time.Duration) {

@@ -1,11 +1,10 @@
 package read
 
 import (
-	"iter"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -47,9 +46,9 @@ const (
 	hugeTime = 20 * time.Millisecond
 )
 
-func (s *Server) openLanes(cores int) {
+func (s *Server) openLanes(cores int, cacheBytes int64) {
 	// A small node on a large machine has memory for the replies of fewer lanes.
-	cores = min(cores, max(int(s.Caches.Limit/(3*usualReplyBytes)), 4))
+	cores = min(cores, max(int(cacheBytes/(3*usualReplyBytes)), 4))
 	s.lanes[short] = newLanes(s.host, diskLanes, diskPatience)
 	s.lanes[long] = newLanes(s.host, cores-1-cores/4, 250*time.Millisecond)
 	s.lanes[huge] = newLanes(s.host, cores/4, 10*time.Second)
@@ -74,11 +73,10 @@ func (s *Server) offLoop(req *Request, f func(*pace)) {
 	})
 }
 
-// A pace is the reader of a read in a lane. When the read proves huge it changes
+// A pace watches a read in a lane. When the read proves huge it changes
 // lanes. If none is free it has overrun: it cuts the scans short, and nothing that
 // it returned may be used.
 type pace struct {
-	kv.Reader
 	server  *Server
 	lanes   *lanes
 	line    *line
@@ -87,18 +85,14 @@ type pace struct {
 	overrun bool
 }
 
-// Scan implements kv.Reader.
-func (p *pace) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		for key, value := range p.Reader.Scan(span) {
-			if p.keys++; p.keys >= hugeKeys && p.keys%256 == 0 {
-				p.review()
-			}
-			if p.overrun || !yield(key, value) {
-				return
-			}
-		}
+// reader returns one that keeps to the pace.
+func (p *pace) reader(r packed.Reader) packed.Reader { return &countedReader{r, p.step} }
+
+func (p *pace) step() (more bool) {
+	if p.keys++; p.keys >= hugeKeys && p.keys%256 == 0 {
+		p.review()
 	}
+	return !p.overrun
 }
 
 func (p *pace) review() {

@@ -7,13 +7,14 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A treadmill is a host, and a store whose every key takes it 10 µs.
 type treadmill struct {
 	Host
-	kv.Reader
+	packed.Reader
 	now  time.Duration
 	keys int
 	job  func()
@@ -37,8 +38,8 @@ func TestAHugeReadMakesWayForLongOnes(t *testing.T) {
 	n := NewServer(m, nil, 0, 2)
 	scan := func(keys int, meanwhile func()) (ran, whole bool) {
 		n.offLoop(&Request{length: long}, func(p *pace) {
-			p.Reader, m.keys = m, keys
-			for range p.Scan(kv.Span{}) {
+			m.keys = keys
+			for range p.reader(m).Scan(kv.Span{}) {
 				keys--
 			}
 			if ran, whole = true, keys == 0; whole == p.overrun {

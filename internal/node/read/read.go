@@ -15,11 +15,11 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/horizon"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -95,7 +95,7 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 		return
 	}
 	t := try{Request: req, admission: admission, grant: s.grant(req, leads, admission), pace: p}
-	found, hit := s.readHead(&t)
+	found, hit := s.readCached(&t)
 	switch {
 	case hit:
 		s.mu.RUnlock()
@@ -103,10 +103,7 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 		found = s.readLong(&t)
 	case !req.held && (s.coldness.cold() || !req.Node.StepAside()):
 		s.mu.RUnlock()
-		s.serveCold(req, leads)
-		return
-	case req.held && s.awaitLoad(req, leads, admission.Place()):
-		s.mu.RUnlock()
+		s.serveCold(req, leads, admission.Place())
 		return
 	default:
 		found = s.readShort(&t)
@@ -136,7 +133,6 @@ type try struct {
 	admission shard.Admission
 	grant     horizon.Grant
 	pace      *pace
-	misses    int // the Ops of a short read that the cache could not answer
 }
 
 // grant notes a validity for the owners whose records the reply may hold.
@@ -155,15 +151,15 @@ func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Ad
 	return h.Grant(place, leads.At(), asked)
 }
 
-// readLong takes a snapshot, releases the read lock, and reads from the keys. A read
+// readLong takes a snapshot, releases the read lock, and reads. A read
 // that proves longer than it was taken for has no response.
 func (s *Shard) readLong(t *try) shard.Found {
-	p, snapshot, hinted := t.pace, s.server.store.Snapshot(), s.hint(t)
+	p, snapshot, hinted := t.pace, s.snapshot(t), s.hint(t)
 	keepSketches := s.lendSketches(t.Request, hinted)
 	s.mu.RUnlock()
 
 	began := s.server.host.Elapsed()
-	p.Reader, hinted.Reader = snapshot, p
+	hinted.Reader = p.reader(snapshot)
 	found := t.admission.Read(s.server.replyBytes(t.Request, p), hinted, t.Present, s.slow(t))
 	found, good := settle(found, p.overrun, snapshot)
 	if good {
@@ -173,26 +169,30 @@ func (s *Shard) readLong(t *try) shard.Found {
 	return found
 }
 
-// readShort is readLong for a short read, which needs nothing but its owner's keys. It
-// leaves what it needed in the owner's head.
-func (s *Shard) readShort(t *try) (found shard.Found) {
-	host, place := s.server.host, t.grant.Place()
-	snapshot, hinted, fill := s.server.store.SnapshotOf(kv.Place(place)), s.hint(t), s.cache.Begin(place, t.misses)
+// readShort is readLong for a short read. What it needed stays in the cache.
+func (s *Shard) readShort(t *try) shard.Found {
+	host, snapshot, hinted := s.server.host, s.snapshot(t), s.hint(t)
 	s.mu.RUnlock()
 
-	began, bounded := host.Elapsed(), &shortReader{Reader: snapshot}
-	hinted.Reader = bounded
-	head, err := fill.Open(snapshot)
-	if found.Corrupt = err; err == nil {
-		found = t.admission.ReadHead(s.server.replyBytes(t.Request, nil), head, hinted, t.Present, s.slow(t))
-	}
-	found, good := settle(found, bounded.overrun(), snapshot)
+	began, scanned := host.Elapsed(), 0
+	hinted.Reader = &countedReader{snapshot, func() bool { scanned++; return scanned <= maxScanned }}
+	found := t.admission.Read(s.server.replyBytes(t.Request, nil), hinted, t.Present, s.slow(t))
+	found, good := settle(found, scanned > maxScanned, snapshot)
 	if good {
 		s.noteGap(hinted, began)
 		s.coldness.note(host.Elapsed()-began, found.Response)
 	}
-	s.endFill(place, fill, good)
 	return found
+}
+
+// snapshot is of the read's owner, if it needs nothing else.
+func (s *Shard) snapshot(t *try) packed.Snapshot {
+	switch t.Ops[0].Kind {
+	case wire.ListOwners, wire.GetPurge, wire.Recall, wire.GetTraces:
+		return s.server.store.Snapshot()
+	default:
+		return s.server.store.SnapshotOf(t.grant.Place())
+	}
 }
 
 func (s *Shard) slow(t *try) func() bool {
@@ -201,7 +201,7 @@ func (s *Shard) slow(t *try) func() bool {
 }
 
 // settle closes a read's snapshot, and reports whether what it read may be used.
-func settle(found shard.Found, overrun bool, snapshot kv.Snapshot) (_ shard.Found, good bool) {
+func settle(found shard.Found, overrun bool, snapshot packed.Snapshot) (_ shard.Found, good bool) {
 	if overrun {
 		return shard.Found{Corrupt: snapshot.Close()}, false
 	}

@@ -4,10 +4,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/cache"
 	"github.com/lanternway/lethe/internal/store/horizon"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 )
 
@@ -20,19 +19,19 @@ type Host interface {
 // A Server is what the reads of all of a node's shards share. It is safe for concurrent use.
 type Server struct {
 	Horizon horizon.Horizon
-	Caches  cache.Budget
 
 	host  Host
-	store kv.Store
+	store *packed.Store
 	lanes [huge + 1]*lanes // by length
 	bulky *lanes
+	shelf shelf
 }
 
 // NewServer takes the bytes for the owners' caches, and the cores that long reads may use.
-func NewServer(host Host, store kv.Store, cacheBytes int64, cores int) *Server {
+func NewServer(host Host, store *packed.Store, cacheBytes int64, cores int) *Server {
 	s := &Server{host: host, store: store, bulky: newLanes(host, int(cacheBytes/bulkyLaneBytes), bulkyPatience)}
-	s.Caches.Limit = cacheBytes
-	s.openLanes(cores)
+	s.shelf.store, s.shelf.limit = store, cacheBytes
+	s.openLanes(cores, cacheBytes)
 	return s
 }
 
@@ -40,21 +39,19 @@ func NewServer(host Host, store kv.Store, cacheBytes int64, cores int) *Server {
 type Shard struct {
 	server   *Server
 	coldness coldness
+	loads    loads
 
 	// mu makes a commit and its state one step, so that a read gets its rows and
 	// the shard's time and rules from one moment.
 	mu         sync.RWMutex
 	state      *shard.State
-	cache      *cache.Cache
 	gaps       gaps
 	readErases map[memory.Hash]int // by owner, the batches in the log that read and erase
 }
 
-// NewShard returns a Shard that needs a Commit before it serves, and the batch
-// through which each entry must write, so that the cache follows.
-func (s *Server) NewShard() (*Shard, *cache.Batch) {
-	made := &Shard{server: s, cache: cache.New(&s.Caches), readErases: map[memory.Hash]int{}}
-	return made, made.cache.NewBatch(made.mu.RLocker())
+// NewShard returns a Shard that needs a Commit before it serves.
+func (s *Server) NewShard() *Shard {
+	return &Shard{server: s, loads: loads{waiting: map[memory.Hash][]func(bool){}}, readErases: map[memory.Hash]int{}}
 }
 
 // State returns the latest that was committed.
@@ -73,14 +70,6 @@ func (s *Shard) Commit(next *shard.State, commit func() error) error {
 		s.state = next
 	}
 	return err
-}
-
-// Replace is Commit for writes that the cache has not seen.
-func (s *Shard) Replace(next *shard.State, commit func() error) error {
-	return s.Commit(next, func() error {
-		s.cache.Clear()
-		return commit()
-	})
 }
 
 // BeginReadErase admits a batch that reads and erases, if fits agrees. That is told

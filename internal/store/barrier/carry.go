@@ -45,8 +45,18 @@ func (r *Rules) Expired(record *Carried, at memory.Time) bool {
 	return fate != Alive
 }
 
-// Adopt stores a record as it was. No other row may have its name.
+// AdoptOwner stores an owner's counters as they were.
+func (v *View) AdoptOwner(place memory.Hash, epoch, revision uint64) {
+	o := v.Owner(place)
+	if v.Strict {
+		o.state.BeginPacking()
+	}
+	o.state.Epoch, o.state.Revision = epoch, revision
+	o.Save()
+}
+
+// Adopt stores a record as it was. AdoptOwner comes first, and no other row may have its name.
 func (v *View) Adopt(place memory.Hash, record *Carried) {
-	o, row := Owner{view: v, place: place}, record.row()
+	o, row := v.Owner(place), record.row()
 	o.insert(&row, &record.Record, record.Lineage)
 }

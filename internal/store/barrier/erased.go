@@ -81,7 +81,7 @@ func (v *View) SweepErased() (done bool) {
 
 func (o *Owner) sweepErased() {
 	state := &o.state
-	state.Unswept = o.Visit(o.scan(layout.RowPart, state.Unswept, 0), o.reap)
+	state.Unswept = o.Visit(o.All(state.Unswept), o.reap)
 	for len(state.Cascades) > 0 && !o.spent() && o.sweepCascade(&state.Cascades[0]) {
 		state.Cascades = state.Cascades[1:]
 	}

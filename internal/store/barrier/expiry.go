@@ -56,8 +56,16 @@ func (r *Rules) ExpirySpans(reader kv.Reader) (spans []kv.Span) {
 	return spans
 }
 
+// bucket returns where a row with a deadline belongs in the index, or zero for nowhere.
+func (o *Owner) bucket(row *Row, deadline memory.Time) uint64 {
+	if !o.isKeyed(row.revision) && row.lapses() && deadline == row.deadline {
+		return 0
+	}
+	return dueAt(row.refreshedAt(), deadline)
+}
+
 func (o *Owner) schedule(row *Row, deadline memory.Time) {
-	if row.due = dueAt(row.refreshedAt(), deadline); row.due != 0 {
+	if row.due = o.bucket(row, deadline); row.due != 0 {
 		o.batch.Set(layout.Expiry(row.due, o.place, row.revision), nil)
 		o.batch.Set(layout.Calendar(o.Shard, row.due), nil)
 	}
@@ -72,7 +80,7 @@ func (o *Owner) unschedule(row *Row) {
 // Review deletes a dead row, and files a live one under the deadline that the
 // policies now leave it.
 func (o *Owner) Review(row *Row) {
-	if live, alive := o.Reap(row); alive && dueAt(row.refreshedAt(), live.expiresAt) != row.due {
+	if live, alive := o.Reap(row); alive && o.bucket(row, live.expiresAt) != row.due {
 		o.reschedule(row, live.expiresAt)
 	}
 }
@@ -81,7 +89,7 @@ func (o *Owner) Review(row *Row) {
 func (o *Owner) reschedule(row *Row, deadline memory.Time) {
 	o.unschedule(row)
 	o.schedule(row, deadline)
-	o.batch.Set(o.key(layout.RowPart, row.revision), row.encode())
+	o.store(row)
 }
 
 // An ExpiryCursor is where the sweep of the expiry index goes on. Nothing is

@@ -3,62 +3,110 @@ package barrier
 import (
 	"iter"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 )
 
-// A Gap is the revisions of one owner, from Top down to just above Above, that
-// hold no live row. They never will: death is final, and no revision is given
-// out twice.
-type Gap struct{ Top, Above uint64 }
+// A Gap is the revisions of one owner, from Top down to just above Above, that hold no
+// live row under a namespace. They never will while the names stay as they are: death is
+// final, and no revision is given out twice.
+type Gap struct {
+	Top, Above uint64
+	Cost       uint64 // of crossing it, in rows
+	under      memory.Namespace
+	names      *Names
+}
 
-// Width is the number of revisions.
-func (g Gap) Width() uint64 { return g.Top - g.Above }
+func (g *Gap) spares(o *Owner, scope []memory.Namespace) bool {
+	return g.under.IsRoot() || g.names == o.Names && len(scope) == 1 && g.under.Covers(scope[0])
+}
 
 // A HintedReader takes one owner's scans over a gap with a seek.
-// Stepping through is slow even after a sweep, since the store keeps a mark for
-// each deleted key until it compacts.
 type HintedReader struct {
-	kv.Reader
+	packed.Reader
 	Place memory.Hash
 	// Known is skipped. It must have been found in this state or an earlier one.
 	Known Gap
-	// Widest is the widest gap that the scans have passed.
-	Widest Gap
+	// Costliest is the costliest gap that the scans have passed.
+	Costliest Gap
 	// Sketches, if set, are for the read's one search.
 	Sketches *Sketches
 }
 
-// worthJudging yields the rows above a revision, less any that a HintedReader can spare
-// the caller.
-func (o *Owner) worthJudging(from, above uint64) iter.Seq[*Row] {
+func (o *Owner) hints() *HintedReader {
 	if g, ok := o.reader.(*HintedReader); ok && g.Place == o.place {
-		return g.rows(o, from, above)
+		return g
 	}
-	return o.scan(layout.RowPart, from, above)
+	return nil
 }
 
-func (g *HintedReader) rows(o *Owner, from, above uint64) iter.Seq[*Row] {
-	return func(yield func(*Row) bool) {
-		top := min(from, o.state.Revision) // of the gap that the scan is in
-		for _, part := range [][2]uint64{{from, max(above, g.Known.Top)}, {min(from, g.Known.Above), above}} {
-			for row := range o.scan(layout.RowPart, part[0], part[1]) {
-				if _, fate := o.Judge(row); fate == Alive {
-					g.passed(top, row.revision)
-					top = row.revision - 1
-				}
-				if !yield(row) {
-					return
-				}
+// A crossing is one scan with hints.
+type crossing struct {
+	*HintedReader
+	owner *Owner
+	scope []memory.Namespace
+	scan  func(from, above uint64, yield func(*Row) bool) (more bool)
+	// A deleted key is as slow to cross as a dead row, until the store compacts it away.
+	countsDeleted bool
+}
+
+func (g *HintedReader) packedRows(o *Owner, scope []memory.Namespace, from, above uint64, yield func(*Row) bool) (more bool) {
+	scan := func(from, above uint64, yield func(*Row) bool) bool { return o.packedRows(scope, from, above, yield) }
+	return (&crossing{g, o, scope, scan, false}).run(from, above, yield)
+}
+
+// keyedWorthJudging yields the keyed rows above a revision, less any that hints can spare the caller.
+func (o *Owner) keyedWorthJudging(from, above uint64) iter.Seq[*Row] {
+	if o.hints() == nil {
+		return o.scan(layout.RowPart, from, above)
+	}
+	scan := func(from, above uint64, yield func(*Row) bool) bool {
+		for row := range o.scan(layout.RowPart, from, above) {
+			if !yield(row) {
+				return false
 			}
 		}
-		g.passed(top, above)
+		return true
 	}
+	return func(yield func(*Row) bool) { (&crossing{o.hints(), o, Anywhere, scan, true}).run(from, above, yield) }
 }
 
-func (g *HintedReader) passed(top, above uint64) {
-	if top > above+g.Widest.Width() {
-		g.Widest = Gap{top, above}
+func (c *crossing) run(from, above uint64, yield func(*Row) bool) (more bool) {
+	var known Gap
+	if c.Known.spares(c.owner, c.scope) {
+		known = c.Known
+	}
+	in := Gap{Top: min(from, c.owner.state.Revision)}
+	judge := func(row *Row) bool {
+		if _, fate := c.owner.Judge(row); fate == Alive {
+			c.passed(in, row.revision)
+			in = Gap{Top: row.revision - 1}
+		} else {
+			in.Cost++
+		}
+		return yield(row)
+	}
+	if !c.scan(from, max(above, known.Top), judge) {
+		return false
+	}
+	if in.Cost += known.Cost; !c.scan(min(from, known.Above), above, judge) {
+		return false
+	}
+	c.passed(in, above)
+	return true
+}
+
+func (c *crossing) passed(gap Gap, above uint64) {
+	if gap.Above = above; gap.Top <= above || len(c.scope) != 1 {
+		return
+	}
+	if c.countsDeleted {
+		gap.Cost = gap.Top - above
+	}
+	// While a migration is open, live rows move from one namespace to another.
+	if gap.Cost > c.Costliest.Cost && (c.scope[0].IsRoot() || c.owner.Names.Open() == nil) {
+		gap.under, gap.names = c.scope[0].Clone(), c.owner.Names
+		c.Costliest = gap
 	}
 }

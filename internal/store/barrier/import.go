@@ -12,6 +12,3 @@ func (o *Owner) DeadlineOf(record *memory.Record) memory.Time {
 func (l Live) ForExport() *memory.ForExport {
 	return &memory.ForExport{OwnDeadline: l.OwnDeadline(), Renewal: l.TTL(), RenewedAt: l.RenewedAt(), ReadAt: max(l.owner.Now, l.owner.present)}
 }
-
-// ReachesKeys reports whether the read has the owner's keys. If not, it is run again with them.
-func (o *Owner) ReachesKeys() bool { return o.reachesKeys() }

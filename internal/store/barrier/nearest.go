@@ -35,8 +35,8 @@ const (
 // Nearest ranks the searchable records of a selection.
 func (o *Owner) Nearest(records Selection, query memory.Vector, keep int) []search.Hit {
 	nearest := search.NewNearest(query, keep)
-	g, ok := o.reader.(*HintedReader)
-	if !ok || g.Place != o.place || g.Sketches == nil {
+	g := o.hints()
+	if g == nil || g.Sketches == nil {
 		for revision, embedding := range o.embeddings(records.All) {
 			nearest.Offer(revision, embedding)
 		}

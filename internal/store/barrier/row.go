@@ -11,7 +11,10 @@ import (
 
 // maxInlineBytes is the largest value that lies in its row. Larger ones would
 // slow the scans that pass over them.
-const maxInlineBytes = 2 << 10
+const (
+	maxInlineBytes      = 8 << 10
+	maxKeyedInlineBytes = 2 << 10
+)
 
 // A Row is a stored record, dead or alive. One from a scan is valid until the
 // loop's next turn.
@@ -27,7 +30,7 @@ type Row struct {
 	due       uint64      // its bucket in the expiry index, or zero
 	inline    []byte
 	lineage   []byte // of a derived row; few reads need it decoded
-	encoded   []byte // of a row in a Head: its header and inline value, as they are sent
+	encoded   []byte // of a packed row: its header and inline value, as they are sent
 
 	// From store version 3 on, and otherwise zero.
 	first, previous uint64 // revisions, if it has replaced a live record
@@ -62,6 +65,7 @@ func (r *Row) storedIn(scope []memory.Namespace) bool {
 	return slices.ContainsFunc(scope, func(ns memory.Namespace) bool { return ns.Covers(r.name.Namespace) })
 }
 
+// code is the form of a keyed or quarantined row.
 func (r *Row) code(c *codec.Coder) {
 	codec.Uint(c, &r.flags)
 	c.Require(r.flags&^knownFlags == 0)
@@ -73,6 +77,10 @@ func (r *Row) code(c *codec.Coder) {
 	codec.Int(c, &r.movedAt)
 	codec.Uint(c, &r.due)
 	codec.Bytes(c, &r.inline)
+	r.codeOptional(c)
+}
+
+func (r *Row) codeOptional(c *codec.Coder) {
 	if r.flags&derived != 0 {
 		codec.Bytes(c, &r.lineage)
 	}
@@ -89,13 +97,18 @@ func (r *Row) code(c *codec.Coder) {
 	}
 }
 
-func (r *Row) encode() []byte {
+// flag announces the optional fields.
+func (r *Row) flag() {
 	if r.first != 0 {
 		r.flags |= rewritten
 	}
 	if r.renewal != (Renewal{}) {
 		r.flags |= renewed
 	}
+}
+
+func (r *Row) encode() []byte {
+	r.flag()
 	c := codec.Encoder(make([]byte, 0, 128+len(r.inline)+len(r.lineage)))
 	r.code(&c)
 	return c.Buffer()

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
 )
 
 // A View is a shard's rows in one snapshot or batch, at one logged time.
@@ -20,25 +20,23 @@ type View struct {
 	*Rules
 	Now memory.Time // the logged time
 
-	reader    kv.Reader // nil in a View that has only a Head
+	reader    packed.Reader
 	present   memory.Time
 	needsTime bool
-	missed    bool
-	steps     int // over the rows of a Head
 	err       error
 
-	batch   kv.Batch // nil in a View that only reads
+	batch   packed.Batch // nil in a View that only reads
 	budget  budget
 	leftOut LeftOut
 }
 
 // Read returns a View for a read that arrives at the given present.
-func Read(r kv.Reader, rules *Rules, logged, present memory.Time) *View {
+func Read(r packed.Reader, rules *Rules, logged, present memory.Time) *View {
 	return &View{Rules: rules, Now: logged, reader: r, present: present}
 }
 
 // Edit returns a View for the entry that is applied at the given logged time.
-func Edit(b kv.Batch, rules *Rules, logged memory.Time) *View {
+func Edit(b packed.Batch, rules *Rules, logged memory.Time) *View {
 	return &View{Rules: rules, Now: logged, reader: b, batch: b}
 }
 
@@ -59,10 +57,8 @@ func (v *View) fail(err error) {
 // so that no row is judged by anything but the erase state that is stored beside it.
 type Owner struct {
 	*view
-	place  memory.Hash
-	state  erase.State
-	source source
-	spare  *Row // that no one is using, or nil
+	place memory.Hash
+	state erase.State
 }
 
 type view = View
@@ -84,20 +80,13 @@ func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
 
 // Owner reads the erase state of a place.
 func (v *View) Owner(place memory.Hash) *Owner {
-	o := &Owner{view: v, place: place, source: keys{}}
-	o.loadState()
-	return o
-}
-
-func (o *Owner) loadState() {
-	v, place := o.view, o.place
-	state, err := o.source.eraseState(o)
+	state, err := erase.Load(v.reader, place)
 	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
 		slices.ContainsFunc(state.Cascades, func(s erase.Cascade) bool { return !v.Names.knows(s.At) }) {
 		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
 	}
 	v.fail(err)
-	o.state = state
+	return &Owner{view: v, place: place, state: state}
 }
 
 // Owners yields the shard's owners, from the given place on.
@@ -107,21 +96,12 @@ func (v *View) Owners(from memory.Hash) iter.Seq[*Owner] {
 		if from.Point() >= v.Range.First {
 			span.Start = layout.Owner(from).Start
 		}
-		for span.Contains(span.Start) {
-			place, ok := v.firstPlace(span)
-			if !ok || !yield(v.Owner(place)) {
+		for place := range packed.Places(v.reader, span) {
+			if !yield(v.Owner(place)) {
 				return
 			}
-			span.Start = layout.Owner(place).End
 		}
 	}
-}
-
-func (v *View) firstPlace(span kv.Span) (memory.Hash, bool) {
-	for key := range v.reader.Scan(span) {
-		return layout.PlaceIn(key), true
-	}
-	return memory.Hash{}, false
 }
 
 // Evidence gathers the evidence of the erases since the open migration began.
@@ -132,15 +112,6 @@ func (o *Owner) Evidence(migration uint64) erase.Dossier {
 // RecentErases gathers the evidence of the erases after an epoch, from a time on.
 func (o *Owner) RecentErases(after uint64, from memory.Time) erase.Dossier {
 	return o.state.Recent(o.reader, o.place, after, from)
-}
-
-// indexed returns a row that an index points to.
-func (o *Owner) indexed(revision uint64) *Row {
-	row := o.load(layout.RowPart, revision)
-	if row == nil {
-		o.Corrupt(revision, "is in an index but not stored")
-	}
-	return row
 }
 
 func (o *Owner) load(part layout.RevisionPart, revision uint64) *Row {

@@ -2,7 +2,6 @@ package barrier
 
 import (
 	"cmp"
-	"encoding/binary"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -17,6 +16,9 @@ func (o *Owner) Save() { o.state.Store(o.batch, o.place) }
 // deadline; Put returns the one that policies leave it. Replaced is the live row
 // that it takes over from, or nil. Store version 2 knows neither that nor a TTL.
 func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revision uint64, expiresAt memory.Time) {
+	if o.Strict {
+		o.state.BeginPacking()
+	}
 	o.state.Revision = max(o.state.Revision, o.RevisionBase) + 1
 	row := Row{
 		revision:  o.state.Revision,
@@ -46,18 +48,17 @@ func (o *Owner) insert(row *Row, record *memory.Record, lineage Lineage) (expire
 		o.batch.Set(o.key(layout.EmbeddingPart, row.revision), record.Embedding)
 	}
 	expiresAt = o.deadline(row)
-	o.schedule(row, expiresAt)
 	o.setValue(row, record.Value)
 	o.setLineage(row, lineage)
+	o.schedule(row, expiresAt)
+	o.store(row)
 	o.link(row)
 	return expiresAt
 }
 
 // Delete removes a row with all that belongs to it, its quarantined copy included.
 func (o *Owner) Delete(row *Row, why Fate) {
-	o.unlink(row)
-	o.unschedule(row)
-	o.batch.Delete(o.key(layout.RowPart, row.revision))
+	o.remove(row)
 	if row.flags&valueApart != 0 {
 		o.batch.Delete(o.key(layout.ValuePart, row.revision))
 	}
@@ -90,12 +91,15 @@ func (l Live) Rename(name memory.Name, value []byte) {
 	o, row := l.owner, *l.row
 	o.unlink(&row)
 	row.name, row.movedAt = name, o.Now
-	o.setValue(&row, value)
+	if o.setValue(&row, value); row.due == 0 && !o.isKeyed(row.revision) {
+		o.schedule(&row, l.expiresAt) // it can no longer just lapse
+	}
+	o.store(&row)
 	o.link(&row)
 }
 
 func (o *Owner) setValue(row *Row, value []byte) {
-	if len(value) > maxInlineBytes {
+	if len(value) > maxInlineBytes || len(value) > maxKeyedInlineBytes && o.isKeyed(row.revision) {
 		o.batch.Set(o.key(layout.ValuePart, row.revision), value)
 		row.flags, row.inline = row.flags|valueApart, nil
 		return
@@ -104,23 +108,6 @@ func (o *Owner) setValue(row *Row, value []byte) {
 		o.batch.Delete(o.key(layout.ValuePart, row.revision))
 	}
 	row.flags, row.inline = row.flags&^valueApart, value
-}
-
-// link writes the row and the indexes of its name.
-func (o *Owner) link(row *Row) {
-	o.batch.Set(o.key(layout.RowPart, row.revision), row.encode())
-	o.batch.Set(o.nameKey(row.name), binary.AppendUvarint(nil, row.revision))
-	for prefix := range row.name.Namespace.Prefixes() {
-		o.batch.Set(o.namespaceKey(prefix, row.revision), nil)
-	}
-}
-
-// unlink deletes the indexes of the row's name.
-func (o *Owner) unlink(row *Row) {
-	o.batch.Delete(o.nameKey(row.name))
-	for prefix := range row.name.Namespace.Prefixes() {
-		o.batch.Delete(o.namespaceKey(prefix, row.revision))
-	}
 }
 
 // RecordErase raises the epoch and leaves the evidence of an erase of this

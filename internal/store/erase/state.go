@@ -33,7 +33,22 @@ type State struct {
 	// MigrationEpoch the epoch at which the owner entered it.
 	Migration      uint64
 	MigrationEpoch uint64
+
+	// Packed says that the rows above Unpacked are in the layout of store version 3.
+	Packed   bool
+	Unpacked uint64
 }
+
+// Keyed is the revision up to which rows are in the layout of store version 2.
+func (s *State) Keyed() uint64 {
+	if s.Packed {
+		return s.Unpacked
+	}
+	return s.Revision
+}
+
+// BeginPacking has all later rows packed.
+func (s *State) BeginPacking() { s.Packed, s.Unpacked = true, s.Keyed() }
 
 // A Moment is a logged time and the name mapping that was in force at it.
 type Moment struct {
@@ -108,8 +123,11 @@ func (s *State) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Migration)
 	codec.Uint(c, &s.MigrationEpoch)
 	codec.Each(c, &s.Pending, (*Pending).Code)
-	if codec.Tail(c, len(s.Cascades) > 0) {
+	if codec.Tail(c, len(s.Cascades) > 0 || s.Packed) {
 		codec.Each(c, &s.Cascades, (*Cascade).Code)
+	}
+	if s.Packed = codec.Tail(c, s.Packed); s.Packed {
+		codec.Uint(c, &s.Unpacked)
 	}
 }
 

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -37,7 +37,7 @@ type Outcome struct {
 type step struct {
 	*State
 	work  work // replaces the State's if it has changed
-	batch kv.Batch
+	batch packed.Batch
 	index uint64
 	meter meter
 	trial bool // it is only being tried
@@ -46,7 +46,7 @@ type step struct {
 // Apply applies the entry at this index of the log. The batch must be empty,
 // because a refused request resets it. After an error the replica must stop,
 // and the batch must not be committed.
-func (s *State) Apply(b kv.Batch, index uint64, e *wire.Entry) (*State, Outcome, error) {
+func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outcome, error) {
 	st := step{State: s.At(e.Time), work: *s.work, batch: b, index: index}
 	outcome, err := st.apply(e)
 	if err != nil {

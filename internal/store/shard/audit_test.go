@@ -22,11 +22,13 @@ func movedAndErased(t *testing.T) (*bench, memory.Hash) {
 
 // loseErase applies an erase, but loses its writes to the rows. Only its evidence is left.
 func (b *bench) loseErase(place memory.Hash, op wire.Op) {
-	before := b.dump(kv.Span{Start: partOf(place, 'b'), End: partOf(place, 'g')}, kv.Span{Start: partOf(place, 'h'), End: partOf(place, 0xff)})
+	b.sweep()
+	before := b.dump(kv.Span{Start: partOf(place, 'b'), End: partOf(place, 'g')}, kv.Span{Start: partOf(place, 'h'), End: partOf(place, 0xff)},
+		layout.PackedRows(wire.Everywhere))
 	b.ok("ada", op)
 	b.sweep()
 	for _, p := range before {
-		must(0, tamper.Saved{Key: []byte(p.Key), Value: []byte(p.Value)}.Plant(b.store))
+		b.store.plant(p)
 	}
 	b.holds("ada", "notes/kept", "notes/old/doomed")
 }
@@ -54,11 +56,11 @@ func TestOneEraseAmongManyLeavesOutItsRow(t *testing.T) {
 func TestEachAuditLooksAtAllTheEvidenceAgain(t *testing.T) {
 	b, place := movedAndErased(t)
 	b.run(notesToEpisodic, wire.Audit, wire.Move)
-	saved := must(tamper.RemoveEvidence(b.store, place, 17))
+	saved := must(tamper.RemoveEvidence(b.store.engine, place, 17))
 	if gap := b.run(notesToEpisodic, wire.Audit).Gap; gap == nil || gap.Epoch != 17 {
 		t.Fatalf("the gap is %+v", gap)
 	}
-	must(0, saved.Plant(b.store))
+	must(0, saved.Plant(b.store.engine))
 	if got := b.run(notesToEpisodic, wire.Move, wire.Audit); got.Gap != nil || got.EpochsAudited != 30 {
 		t.Fatalf("with the evidence back, the audit reports %+v", got)
 	}

@@ -6,11 +6,11 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -167,7 +167,7 @@ func (s *State) HasJob() bool {
 
 // NewJob returns the job that HasJob has reported. A backup reads the snapshot
 // that goes with the State until its last step. The nonce is random.
-func (s *State) NewJob(r kv.Reader, nonce uint64) *Job {
+func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
 	w, j := &s.work.Copying, &s.work.Journal
 	job := &Job{stamp: backupChange{Job: w.job(), Range: s.rules.Range}, problem: w.Problem}
 	if w.Plan != nil {

@@ -13,8 +13,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -69,7 +69,7 @@ func (k *kept) beginBackup() memory.Time {
 
 // confirms reports whether the shard could confirm what it has logged.
 func (k *kept) confirms(b backup.Bucket) (ok bool) {
-	k.view(func(r kv.Reader) {
+	k.view(func(r packed.Reader) {
 		j := k.state.Journal()
 		ok = j.Unshipped(r).Ship(b) == nil
 	})
@@ -89,7 +89,7 @@ func TestAPausedWriterAddsNothingToADeletedBackup(t *testing.T) {
 		pauseAnywhere(t, func(k *kept, p *pausing) {
 			at := k.beginBackup()
 			p.meanwhile = func() { k.task(wire.Task{Kind: deletion, Stream: 1, Backup: at}) }
-			k.view(func(r kv.Reader) { _, _, _ = k.state.NewJob(r, 1).Step(p) })
+			k.view(func(r packed.Reader) { _, _, _ = k.state.NewJob(r, 1).Step(p) })
 			if left := k.leftInBackups(); p.calls < 0 && len(left) > 0 {
 				t.Errorf("after a %s the target holds %q", deletion, left)
 			}
@@ -102,13 +102,13 @@ func TestAFormerLeaderReplacesNoChunk(t *testing.T) {
 		k.beginBackup()
 		var written membucket.Bucket
 		p.meanwhile = func() {
-			k.view(func(r kv.Reader) {
+			k.view(func(r packed.Reader) {
 				if _, _, err := k.state.NewJob(r, 2).Step(k.target); err == nil {
 					written = maps.Clone(k.target)
 				}
 			})
 		}
-		k.view(func(r kv.Reader) {
+		k.view(func(r packed.Reader) {
 			if _, _, err := k.state.NewJob(r, 1).Step(p); err == nil && written != nil {
 				t.Error("two leaders have written the same part")
 			}

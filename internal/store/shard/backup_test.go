@@ -14,9 +14,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
-	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -57,7 +56,7 @@ func (k *kept) ship() {
 	if j.Shipped == j.Last.Note {
 		return
 	}
-	k.view(func(r kv.Reader) {
+	k.view(func(r packed.Reader) {
 		shipment := j.Unshipped(r)
 		if err := errors.Join(shipment.Ship(k.target), shipment.Tidy(k.target)); err != nil {
 			k.Fatal(err)
@@ -69,7 +68,7 @@ func (k *kept) ship() {
 // work does the shard's job, which it begins anew after every so many steps.
 func (k *kept) work(steps int) (err error) {
 	for err == nil && k.state.HasJob() {
-		k.view(func(r kv.Reader) {
+		k.view(func(r packed.Reader) {
 			job := k.state.NewJob(r, rand.Uint64())
 			for i, done := 0, false; i < steps && !done && err == nil; i++ {
 				var e *wire.Entry
@@ -104,7 +103,7 @@ func (k *kept) restore(at memory.Time, places wire.Range, steps int) (*kept, err
 
 func (k *kept) load(plan *wire.RestorePlan, places wire.Range, steps int) (*kept, error) {
 	plan.Time = k.tick()
-	fresh := &replica{TB: k.TB, store: memkv.New(), id: 7}
+	fresh := &replica{TB: k.TB, store: newStore(), id: 7}
 	fresh.reload()
 	fresh.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: places, Fences: memory.Versions{App: 1, Store: 1}}))
 	n := &kept{&bench{replica: fresh, now: k.now, version: k.version, storeVersion: k.storeVersion, ids: k.ids}, k.target}
@@ -283,7 +282,7 @@ func TestAnEraseInARestoredClusterReachesTheOlderBackups(t *testing.T) {
 	n.restored().holds("ana", "b/3")
 
 	k.ok("ana", on(wire.EraseKey, "a/3"))
-	k.view(func(r kv.Reader) {
+	k.view(func(r packed.Reader) {
 		if j := k.state.Journal(); j.Unshipped(r).Ship(maps.Clone(k.target)) == nil {
 			t.Error("the former cluster can still confirm an erase")
 		}
@@ -355,7 +354,7 @@ func TestEvidenceFollowsASplit(t *testing.T) {
 	child := &kept{&bench{replica: &replica{TB: t, store: k.store, id: 2, index: k.index}, now: k.now, version: 1, ids: k.ids}, k.target}
 	child.reload()
 	child.ok(owner, on(wire.EraseKey, "a/2"))
-	child.view(func(r kv.Reader) {
+	child.view(func(r packed.Reader) {
 		if j := child.state.Journal(); j.Unshipped(r).Ship(k.target) == nil {
 			t.Fatal("the child confirms an erase that no restore would find")
 		}

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -58,7 +58,7 @@ func (r *reading) rehearse() *memory.Error {
 // Complete returns the response to a request whose writes have been applied, with
 // the Results of its reads. The State and the reader are from just before its entry.
 // Like Admission.Read, it may refuse with ErrBulky.
-func (s *State) Complete(most int, r kv.Reader, req *wire.Request, applied *Outcome) (*wire.Response, error) {
+func (s *State) Complete(most int, r packed.Reader, req *wire.Request, applied *Outcome) (*wire.Response, error) {
 	resp := *applied.Response
 	resp.Results = slices.Clone(resp.Results)
 	v := barrier.Read(r, &s.rules.barrier, s.time, 0)
@@ -101,7 +101,7 @@ func (r *reading) readAfter(first *footprint, op *wire.Op, result *wire.Result) 
 // StillHolds reports whether a response that was completed on an earlier State may
 // be handed on as if it had been read now: none of its records has since expired,
 // or been erased by another request. The reader goes with this State.
-func (s *State) StillHolds(r kv.Reader, earlier *State, req *wire.Request, resp *wire.Response, present memory.Time) (bool, error) {
+func (s *State) StillHolds(r packed.Reader, earlier *State, req *wire.Request, resp *wire.Response, present memory.Time) (bool, error) {
 	if place, refusal := s.admit(req); refusal != nil || place != resp.Place || s.rules.PolicyRevision != earlier.rules.PolicyRevision ||
 		len(s.rules.Renames) != len(earlier.rules.Renames) || s.work.Migration.Names() != earlier.work.Migration.Names() {
 		return false, nil

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -126,7 +126,7 @@ func TestWhenABatchsReplyStillHolds(t *testing.T) {
 			earlier := b.state
 			resp := b.shows(req, "1", "2", "3", "wrote", "wrote")
 			test.then(b)
-			b.view(func(r kv.Reader) {
+			b.view(func(r packed.Reader) {
 				if got := must(b.state.StillHolds(r, earlier, req, resp, b.now)); got != test.want {
 					t.Fatalf("StillHolds = %v", got)
 				}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,7 +18,8 @@ const benchOwners, benchRecords = 1000, 100
 func onDisk(b *testing.B) (_ *bench, owners []string) {
 	store := must(disk.Open(b.TempDir(), disk.Options{}))
 	b.Cleanup(func() { store.Close() })
-	s := newBenchOn(b, store)
+	s := newBenchOn(b, storeOn(store, packed.Options{})).atVersion3()
+	s.store.random = nil
 	for i := range benchOwners {
 		owners = append(owners, fmt.Sprint("user-", i))
 		s.fill(owners[i], "notes", benchRecords, ttl(24*time.Hour))

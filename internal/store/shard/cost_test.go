@@ -2,50 +2,26 @@ package shard_test
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
-
-// A meter counts the bytes that are read. Unlike time, they are the same on
-// every machine.
-type meter struct {
-	kv.Reader
-	bytes int
-}
-
-func (m *meter) Get(key []byte) []byte {
-	value := m.Reader.Get(key)
-	m.bytes += len(key) + len(value)
-	return value
-}
-
-func (m *meter) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		for key, value := range m.Reader.Scan(span) {
-			if m.bytes += len(key) + len(value); !yield(key, value) {
-				return
-			}
-		}
-	}
-}
 
 // listsWithin checks that a list finds its records by reading about this many rows.
 func (b *bench) listsWithin(namespace string, found, rows int) {
 	b.Helper()
 	const rowBytes = 550
-	b.view(func(s kv.Reader) {
-		m := &meter{Reader: s}
-		resp, _, err := readFrom(b.state, m, b.request("ada", list(namespace, 20)), 0, nil)
+	b.view(func(s packed.Reader) {
+		read := 0 // unlike time, bytes are the same on every machine
+		resp, _, err := readFrom(b.state, countingReader{s, func(bytes int) { read += bytes }}, b.request("ada", list(namespace, 20)), 0, nil)
 		if err != nil {
 			b.Fatal(err)
 		}
-		if got := resp.Results[0].Records.Len(); got != found || m.bytes > rows*rowBytes {
-			b.Fatalf("the list found %d records by reading %d bytes, want %d within %d", got, m.bytes, found, rows*rowBytes)
+		if got := resp.Results[0].Records.Len(); got != found || read > rows*rowBytes {
+			b.Fatalf("the list found %d records by reading %d bytes, want %d within %d", got, read, found, rows*rowBytes)
 		}
 	})
 }

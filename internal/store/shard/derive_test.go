@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -66,7 +67,7 @@ func TestSourcesNeedTheFenceInTheLog(t *testing.T) {
 	b.refused(memory.NeedsFloor, req)
 
 	old := &replica{TB: t, store: b.store, id: b.id, index: b.index}
-	old.view(func(r kv.Reader) { old.state = must(shard.Load(r, b.id, 1)) })
+	old.view(func(r packed.Reader) { old.state = must(shard.Load(r, b.id, 1)) })
 	if _, err := old.try(b.tick(), writeEntry(req)); err == nil {
 		t.Error("a binary of store version 1 applied a put with sources")
 	}

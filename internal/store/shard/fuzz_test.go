@@ -9,10 +9,9 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
-	"github.com/lanternway/lethe/internal/verify/tamper"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -33,7 +32,7 @@ func busy(t testing.TB) *bench {
 
 func (b *bench) copy(t testing.TB) *bench {
 	copied := *b
-	copied.replica = &replica{TB: t, store: b.store.(*memkv.Store).Copy(), id: b.id, state: b.state, index: b.index}
+	copied.replica = &replica{TB: t, store: b.store.copy(), id: b.id, state: b.state, index: b.index}
 	return &copied
 }
 
@@ -58,8 +57,8 @@ func FuzzRequest(f *testing.F) {
 		}
 		b := start.copy(t)
 		owners := kv.Under(kv.In(layout.OwnerSpace))
-		before := b.dump(owners)
-		if resp := b.send(req); resp.Err != nil && !slices.Equal(before, b.dump(owners)) {
+		before := b.dump(owners, layout.PackedRows(wire.Everywhere))
+		if resp := b.send(req); resp.Err != nil && !slices.Equal(before, b.dump(owners, layout.PackedRows(wire.Everywhere))) {
 			t.Fatalf("the request changed rows, but got %v", resp.Err)
 		}
 		b.send(req)
@@ -80,15 +79,13 @@ func FuzzStoredValue(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, i uint, value []byte) {
 		b := start.copy(t)
-		err := tamper.Saved{Key: []byte(pairs[i%uint(len(pairs))].Key), Value: value}.Plant(b.store)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if b.view(func(s kv.Reader) { b.state, err = shard.Load(s, b.id, 1) }); err != nil {
+		b.store.plant(pair{pairs[i%uint(len(pairs))].Key, string(value)})
+		var err error
+		if b.view(func(s packed.Reader) { b.state, err = shard.Load(s, b.id, 1) }); err != nil {
 			return
 		}
 		reads := b.request("ada", list("notes", 9), on(wire.Get, "notes/0"))
-		if b.view(func(s kv.Reader) { _, _, err = readFrom(b.state, s, reads, 0, nil) }); err != nil {
+		if b.view(func(s packed.Reader) { _, _, err = readFrom(b.state, s, reads, 0, nil) }); err != nil {
 			return
 		}
 		for _, e := range []*wire.Entry{

@@ -8,8 +8,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -25,12 +25,12 @@ func staysFlat(t *testing.T, small int, cost func(b *bench, size int) int) {
 }
 
 func newCountingBench(t *testing.T) *bench {
-	return newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
+	return newBench(t).fenceStore(memory.StrictVersion)
 }
 
 // keysOf counts the keys that the entries of a job read and write.
 func (b *bench) keysOf(job func()) int {
-	store := b.store.(*countingStore)
+	store := b.store
 	before := store.keys
 	job()
 	return store.keys - before
@@ -38,13 +38,12 @@ func (b *bench) keysOf(job func()) int {
 
 // bytesOf counts those that a read gets from the store.
 func (b *bench) bytesOf(op wire.Op) (result wire.Result, bytes int) {
-	b.view(func(s kv.Reader) {
-		m := &meter{Reader: s}
-		resp, _, err := readFrom(b.state, m, b.request("ada", op), 0, nil)
+	b.view(func(s packed.Reader) {
+		resp, _, err := readFrom(b.state, countingReader{s, func(read int) { bytes += read }}, b.request("ada", op), 0, nil)
 		if err != nil || resp.Err != nil {
 			b.Fatal(err, resp.Err)
 		}
-		result, bytes = resp.Results[0], m.bytes
+		result = resp.Results[0]
 	})
 	return result, bytes
 }
@@ -175,7 +174,7 @@ func TestAnEraseOfANamespaceLooksOnlyAtItsOwnDescendants(t *testing.T) {
 
 func TestOnlyTheFirstEraseLooksAtAllThatVersion2Derived(t *testing.T) {
 	staysFlat(t, 200, func(_ *bench, threads int) int {
-		b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.DerivedVersion)
+		b := newBench(t).fenceStore(memory.DerivedVersion)
 		b.fillThreads(threads)
 		b.ok("ada", eraseNamespace("threads/0")) // which is still being swept when the rows are sorted
 		b.fenceStore(memory.StrictVersion)

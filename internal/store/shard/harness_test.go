@@ -1,6 +1,8 @@
 package shard_test
 
 import (
+	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -10,9 +12,9 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -21,7 +23,6 @@ var (
 	dawn    = memory.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
 	hasher  = memory.Hasher{Key: memory.Hash{1, 2, 3}}
 	forever = memory.Lifetime{Deadline: memory.UntilErased}
-	allKeys = kv.Span{Start: []byte{1}, End: []byte{0xff}}
 )
 
 func must[T any](v T, err error) T {
@@ -34,23 +35,22 @@ func must[T any](v T, err error) T {
 // A replica is one shard on a store, driven as a node would drive it.
 type replica struct {
 	testing.TB
-	store kv.Store
+	store *store
 	id    wire.GroupID
 	state *shard.State
 	index uint64
 	echo  *replica     // gets every entry too
 	log   []wire.Entry // kept unless nil
-	heads *heads       // likewise
 }
 
-func newReplica(t testing.TB, store kv.Store, id wire.GroupID, r wire.Range) *replica {
+func newReplica(t testing.TB, store *store, id wire.GroupID, r wire.Range) *replica {
 	rep := &replica{TB: t, store: store, id: id}
 	rep.reload()
 	rep.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: r, Hasher: hasher, Fences: memory.Versions{App: 1, Store: 1}}))
 	return rep
 }
 
-func (r *replica) view(read func(kv.Reader)) {
+func (r *replica) view(read func(packed.Reader)) {
 	snapshot := r.store.Snapshot()
 	read(snapshot)
 	if err := snapshot.Close(); err != nil {
@@ -59,23 +59,22 @@ func (r *replica) view(read func(kv.Reader)) {
 }
 
 func (r *replica) reload() {
-	r.view(func(s kv.Reader) { r.state = must(shard.Load(s, r.id, memory.StoreVersion)) })
+	r.view(func(s packed.Reader) { r.state = must(shard.Load(s, r.id, memory.StoreVersion)) })
+	r.store.states[r.id] = r.state
 }
 
 func (r *replica) try(at memory.Time, e *wire.Entry) (shard.Outcome, error) {
 	e.Time = at
 	r.index++
 	b := r.store.Batch()
-	if r.heads != nil {
-		r.heads.batch.Begin(b)
-		b = r.heads.batch
-	}
 	next, outcome, err := r.state.Apply(b, r.index, e)
 	if err != nil {
 		return outcome, err
 	}
-	r.state = next
-	return outcome, b.Commit()
+	if r.state, err = next, b.Commit(); err == nil {
+		r.store.writeBack(r.id, next)
+	}
+	return outcome, err
 }
 
 func (r *replica) apply(at memory.Time, e *wire.Entry) shard.Outcome {
@@ -88,9 +87,6 @@ func (r *replica) apply(at memory.Time, e *wire.Entry) shard.Outcome {
 	}
 	if r.echo != nil {
 		r.echo.apply(at, e)
-	}
-	if r.heads != nil && r.heads.afterApply != nil {
-		r.heads.afterApply()
 	}
 	return outcome
 }
@@ -120,14 +116,32 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 
 // read returns nil if the logged time must advance first.
 func (r *replica) read(state *shard.State, req *wire.Request, present memory.Time, slow func() bool) (resp *wire.Response) {
-	r.view(func(s kv.Reader) {
+	r.view(func(s packed.Reader) {
 		var needsTime bool
 		var err error
 		if resp, needsTime, err = readFrom(state, s, req, present, slow); err != nil || needsTime != (resp == nil) {
 			r.Fatalf("Read returned %v, %v, %v", resp, needsTime, err)
 		}
 	})
+	if kind := req.Ops[0].Kind; resp != nil && resp.Err == nil && slow == nil && (kind == wire.Get || kind == wire.List) {
+		r.readCached(state, req, present, codec.Append(nil, resp))
+	}
 	return resp
+}
+
+// readCached holds the ways of reading that use the cache to what a plain snapshot gave.
+func (r *replica) readCached(state *shard.State, req *wire.Request, present memory.Time, want []byte) {
+	var cached packed.Cached
+	cached.Open(r.store.Store, state.Place(req.Owner))
+	resp, _, err := readFrom(state, &cached, req, present, nil)
+	if cached.Missed() {
+		snapshot := r.store.SnapshotOf(state.Place(req.Owner))
+		resp, _, err = readFrom(state, snapshot, req, present, nil)
+		err = cmp.Or(snapshot.Close(), err)
+	}
+	if err != nil || resp == nil || !bytes.Equal(codec.Append(nil, resp), want) {
+		r.Fatalf("through the cache, which missed (%v), the read gets %+v, %v", cached.Missed(), resp, err)
+	}
 }
 
 func writeEntry(req *wire.Request) *wire.Entry {
@@ -135,24 +149,17 @@ func writeEntry(req *wire.Request) *wire.Entry {
 }
 
 func (r *replica) nextSweep(present memory.Time) (e *wire.Entry) {
-	r.view(func(s kv.Reader) { e = r.state.NextSweep(s, present) })
+	r.view(func(s packed.Reader) { e = r.state.NextSweep(s, present) })
 	return e
 }
 
 type pair struct{ Key, Value string }
 
-func (r *replica) dump(spans ...kv.Span) (pairs []pair) {
-	r.view(func(s kv.Reader) {
-		if spans == nil {
-			spans = r.state.Spans(s)
-		}
-		for _, span := range spans {
-			for key, value := range s.Scan(span) {
-				pairs = append(pairs, pair{string(key), string(value)})
-			}
-		}
-	})
-	return pairs
+func (r *replica) dump(spans ...kv.Span) []pair {
+	if spans == nil {
+		r.view(func(s packed.Reader) { spans = r.state.Spans(s) })
+	}
+	return r.store.dump(spans...)
 }
 
 // A bench is a lone shard with a clock, for tests that tell a story.
@@ -165,9 +172,9 @@ type bench struct {
 	orders       wire.Orders
 }
 
-func newBench(t testing.TB) *bench { return newBenchOn(t, memkv.New()) }
+func newBench(t testing.TB) *bench { return newBenchOn(t, newStore()) }
 
-func newBenchOn(t testing.TB, store kv.Store) *bench {
+func newBenchOn(t testing.TB, store *store) *bench {
 	return &bench{replica: newReplica(t, store, 1, wire.Everywhere), now: dawn, version: 1}
 }
 
@@ -333,7 +340,7 @@ func records(result wire.Result) (all []memory.Record) {
 }
 
 // readFrom reads as a caller of a cluster without keys.
-func readFrom(s *shard.State, r kv.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
+func readFrom(s *shard.State, r packed.Reader, req *wire.Request, present memory.Time, slow func() bool) (_ *wire.Response, needsTime bool, _ error) {
 	anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
 	permit, _ := anyone.Permit(req, 0)
 	admission, refusal := s.Admit(req, permit)

@@ -97,6 +97,7 @@ func (st *step) noteUpgrade(before *State) error {
 	if !before.Founded() || before.strict() || !st.strict() {
 		return nil
 	}
+	st.work.Converting = true
 	return st.amend(func(r *rules) { r.StrictSince = st.time })
 }
 

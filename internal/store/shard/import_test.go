@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -15,7 +14,7 @@ import (
 
 // newImporter returns a shard that was founded at store version 3, an hour ago.
 func newImporter(t testing.TB) *bench {
-	b := &bench{replica: &replica{TB: t, store: memkv.New(), id: 1}, now: dawn, version: 1, storeVersion: memory.StrictVersion}
+	b := &bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: memory.StrictVersion}
 	b.reload()
 	b.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: wire.Everywhere, Hasher: hasher, Fences: memory.Versions{App: 1, Store: b.storeVersion}}))
 	b.wait(time.Hour)

@@ -15,9 +15,6 @@ import (
 // trailOf is that of a record which is being exported.
 func (r *reading) trailOf(h *hit) memory.Trail {
 	trail, place := memory.Trail{Clusters: []memory.Hash{wire.ClusterHash(r.rules.Hasher)}}, r.owner.Place()
-	if !r.owner.ReachesKeys() {
-		return trail
-	}
 	imports := importsOf(r.reader, r.owner)
 	if imports.First == 0 {
 		return trail

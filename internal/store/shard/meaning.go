@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -76,7 +76,7 @@ func (w *writing) checkErase(op *wire.Op) *memory.Error {
 // CheckErases refuses, before it is logged, a request with an erase that the shard's
 // store version could only get wrong. It reads the store only after a migration, or for
 // a namespace that has the owner's name in it.
-func (s *State) CheckErases(snapshot func() kv.Snapshot, req *wire.Request) (refusal *memory.Error) {
+func (s *State) CheckErases(snapshot func() packed.Snapshot, req *wire.Request) (refusal *memory.Error) {
 	if s.strict() || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !spellsOwner(req) || !s.rules.Range.Contains(s.Place(req.Owner)) {
 		return nil
 	}

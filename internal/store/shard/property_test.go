@@ -15,7 +15,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -79,11 +78,10 @@ type sent struct {
 func newWorld(t *testing.T, seed uint64, store memory.Version, seen map[string]int) *world {
 	w := &world{T: t, dice: dice{rand.New(rand.NewPCG(seed, 0))}, store: store, seen: seen}
 	w.model = model{now: dawn, fence: store, records: map[memory.Name]memory.Record{}, counters: map[string]counters{}, derivedCounts: map[erasure]int{}, pasts: map[written]past{}}
-	shared := memkv.New()
+	shared := newStore()
 	for i, r := range []wire.Range{{First: 0, Last: math.MaxInt32}, {First: math.MaxInt32 + 1, Last: math.MaxUint32}} {
 		s := newReplica(t, shared, wire.GroupID(i+1), r)
-		s.echo = newReplica(t, memkv.New(), s.id, r)
-		w.shadow(s, seed)
+		s.echo = newReplica(t, newStore(), s.id, r)
 		w.shards = append(w.shards, s)
 	}
 	if w.bench.storeVersion = store; store > 1 {
@@ -115,7 +113,6 @@ func (w *world) split() {
 	i := w.indexOf(place)
 	if child := w.shards[i].split(w.tick(), wire.GroupID(len(w.shards)+1), place.Point()+uint32(w.IntN(2))); child != nil {
 		w.shards = slices.Insert(w.shards, i+1, child)
-		w.shadow(child, uint64(child.id))
 		if w.seen["split"]++; child.state.NextMigrate(1) != nil {
 			w.seen["split in a pass"]++
 		}
@@ -434,14 +431,14 @@ func (w *world) compare() {
 		spanned = append(spanned, pairs...)
 	}
 	// The other replicas are on two stores, which the first and the last shard reach.
-	if echoed := len(w.shards[0].echo.dump(allKeys)) + len(w.shards[len(w.shards)-1].echo.dump(allKeys)); echoed != len(spanned) {
+	if echoed := len(w.shards[0].echo.dump(allState...)) + len(w.shards[len(w.shards)-1].echo.dump(allState...)); echoed != len(spanned) {
 		w.Fatalf("the other replicas' stores hold %d keys, and their spans %d", echoed, len(spanned))
 	}
 	if slices.Sort(owners); !slices.Equal(owners, w.owners()) {
 		w.Fatalf("the owners are %q, want %q", owners, w.owners())
 	}
 	slices.SortFunc(spanned, func(a, b pair) int { return cmp.Compare(a.Key, b.Key) })
-	if !slices.Equal(spanned, w.shards[0].dump(allKeys)) {
+	if !slices.Equal(spanned, w.shards[0].dump(allState...)) {
 		w.Fatal("the shards' spans are not the whole store")
 	}
 	for _, p := range spanned {
@@ -480,7 +477,7 @@ func (w *world) eraseEverything() {
 	for w.sweep(5) {
 	}
 	w.compare()
-	rest := slices.DeleteFunc(w.shards[0].dump(allKeys), func(p pair) bool { return p.Key[0] == layout.OwnerSpace })
+	rest := slices.DeleteFunc(w.shards[0].dump(allState...), func(p pair) bool { return p.Key[0] == layout.OwnerSpace })
 	if len(rest) != 3*len(w.shards) || slices.ContainsFunc(rest, func(p pair) bool { return strings.Contains(p.Value, "ended") }) {
 		w.Fatalf("besides owners, the store holds %q", rest)
 	}

@@ -3,12 +3,13 @@ package shard
 import (
 	"cmp"
 	"fmt"
-	"slices"
+	"sync"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -19,7 +20,6 @@ type Admission struct {
 	state *State
 	req   *wire.Request
 	place memory.Hash
-	begun *Partial
 }
 
 // Admit takes a request that has passed Check, or returns its refusal.
@@ -43,8 +43,7 @@ type Found struct {
 	// NeedsTime says that it met a row that expired between the logged time and the
 	// present. The node must log a TimeEntry, and read again.
 	NeedsTime bool
-	Partial   *Partial // a Head alone was not enough
-	Corrupt   error    // the replica must stop
+	Corrupt   error // the replica must stop
 }
 
 // ErrBulky is the refusal of a reply whose records have passed the bytes allowed.
@@ -53,22 +52,17 @@ var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there 
 // Read runs the request's reads on the rows that go with the State, and leaves the
 // Results of its writes empty. Slow, which may be nil, is asked after each scan. If it
 // reports true, the content would lapse before it arrived, so the Result is Ranked.
-func (a Admission) Read(most int, r kv.Reader, present memory.Time, slow func() bool) Found {
-	v := barrier.Read(r, &a.state.rules.barrier, a.state.time, present)
-	return a.read(new(reading), most, r, v.Owner(a.place), slow)
-}
-
-func (a Admission) read(rd *reading, most int, r kv.Reader, o *barrier.Owner, slow func() bool) Found {
-	place, v := a.place, o.View()
-	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most, begun: a.begun}
+func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
+	place, v := a.place, barrier.Read(r, &a.state.rules.barrier, a.state.time, present)
+	o, rd := v.Owner(place), spareReadings.Get().(*reading)
+	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most}
+	defer rd.release()
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
 		return Found{Corrupt: rd.err()}
 	case v.NeedsTime():
 		return Found{NeedsTime: true}
-	case rd.missed != nil:
-		return Found{Partial: &Partial{results, rd.missed, rd.bytes}}
 	case refusal != nil:
 		return Found{Response: wire.Refusal(refusal)}
 	}
@@ -97,9 +91,6 @@ type reading struct {
 	twins  rekey.Twins
 	mapped []byte // the latest value that was put into its other layout
 
-	begun  *Partial // by an earlier reading
-	missed []int    // the Ops for which a Head was not enough
-
 	selection selection // of the Op in hand, if that scans
 
 	rehearsal bool
@@ -107,6 +98,13 @@ type reading struct {
 
 	dead      int    // rows stepped over
 	firstDead uint64 // the newest revision among them
+}
+
+var spareReadings = sync.Pool{New: func() any { return new(reading) }}
+
+func (r *reading) release() {
+	*r = reading{}
+	spareReadings.Put(r)
 }
 
 // A response may hold wire.MaxRecordsBytes. Lists end their pages at pageBytes,
@@ -118,24 +116,9 @@ const (
 )
 
 func (r *reading) run() ([]wire.Result, *memory.Error) {
-	var results []wire.Result
-	if r.begun != nil {
-		results, r.bytes = r.begun.results, r.begun.bytes
-	} else {
-		results = make([]wire.Result, len(r.req.Ops))
-	}
+	results := make([]wire.Result, len(r.req.Ops))
 	for i := range r.req.Ops {
-		if r.begun != nil && !slices.Contains(r.begun.missed, i) {
-			continue
-		}
-		before := r.bytes
-		err := r.read(&r.req.Ops[i], &results[i])
-		// Of two refusals the first counts, so none is final after a miss.
-		if r.view.Missed() || r.missed != nil && (err != nil || r.full()) {
-			results[i], r.bytes, r.missed = wire.Result{}, before, append(r.missed, i)
-			continue
-		}
-		if err != nil {
+		if err := r.read(&r.req.Ops[i], &results[i]); err != nil {
 			return nil, wire.InOp(err, i, len(results))
 		}
 		if err := r.checkRoom(); err != nil {

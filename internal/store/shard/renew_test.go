@@ -59,9 +59,9 @@ func TestRenewalLeavesOrderAndRevisionsAlone(t *testing.T) {
 		}
 		b.sweep()
 	}
-	b.wait(62 * time.Minute)
+	b.apply(b.wait(62*time.Minute), shard.Sweep()) // as an idle leader does now and then
 	b.sweep()
-	if left := b.dump(allKeys); len(left) > 10 {
+	if left := b.dump(allState...); len(left) > 10 {
 		t.Fatalf("the sweep left %d keys of the renewed records", len(left))
 	}
 }

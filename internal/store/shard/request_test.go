@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/verify/tamper"
 	"github.com/lanternway/lethe/internal/wire"
@@ -139,9 +140,9 @@ func TestABinaryStopsAtWhatItDoesNotKnow(t *testing.T) {
 			t.Errorf("it applied %+v", e)
 		}
 	}
-	b.view(func(s kv.Reader) { b.state = must(shard.Load(s, b.id, later)) })
+	b.view(func(s packed.Reader) { b.state = must(shard.Load(s, b.id, later)) })
 	b.apply(b.tick(), fence)
-	b.view(func(s kv.Reader) {
+	b.view(func(s packed.Reader) {
 		if _, err := shard.Load(s, b.id, memory.StoreVersion); err == nil {
 			t.Error("a binary below the store fence loaded the shard")
 		}
@@ -149,7 +150,7 @@ func TestABinaryStopsAtWhatItDoesNotKnow(t *testing.T) {
 }
 
 func TestRouting(t *testing.T) {
-	b := &bench{replica: &replica{TB: t, store: memkv.New(), id: 1}, now: dawn, version: 1}
+	b := &bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1}
 	b.reload()
 	b.refused(memory.Unavailable, b.request("ada", put("k", `1`, forever)))
 
@@ -178,15 +179,15 @@ func TestANewOwnerNameIsNotServedWhileAnotherShardMayHaveIt(t *testing.T) {
 // scylladb/scylladb#24415: a replay reported success although its batches failed.
 func TestDamageStopsTheReplica(t *testing.T) {
 	store := memkv.New()
-	b := newBenchOn(t, store)
+	b := newBenchOn(t, storeOn(store, small))
 	b.ok("ada", put("notes/k", `1`, forever))
 	b.run(notesToEpisodic, wire.Check)
 	b.begin(notesToEpisodic, wire.Move)
-	before, state := b.dump(allKeys), b.state
+	before, state := b.dump(allState...), b.state
 
 	store.Fail(memkv.Reads, errors.New("unreadable"))
 	_, err := b.try(b.tick(), b.state.NextMigrate(10))
-	if store.Fail(0, nil); err == nil || !slices.Equal(before, b.dump(allKeys)) {
+	if store.Fail(0, nil); err == nil || !slices.Equal(before, b.dump(allState...)) {
 		t.Fatalf("a batch that could not read its rows changed the store (%v)", err)
 	}
 
@@ -195,7 +196,7 @@ func TestDamageStopsTheReplica(t *testing.T) {
 	if err := (tamper.Saved{Key: []byte(row.Key), Value: []byte(row.Value[:9])}).Plant(store); err != nil {
 		t.Fatal(err)
 	}
-	b.view(func(s kv.Reader) {
+	b.view(func(s packed.Reader) {
 		if resp, _, err := readFrom(b.state, s, b.request("ada", list("", 1)), 0, nil); err == nil {
 			t.Errorf("a list passed over a row that it could not decode: %+v", resp)
 		}

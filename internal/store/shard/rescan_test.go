@@ -2,12 +2,11 @@ package shard_test
 
 import (
 	"fmt"
-	"iter"
 	"math/rand/v2"
 	"reflect"
 	"testing"
 
-	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -78,9 +77,9 @@ func TestASlowPageIsFoundAgainWithoutItsScan(t *testing.T) {
 	op.Filter = []byte(`{"n":1}`)
 	op.Cursor = b.slowPage(op).Report
 	b.ok("ana", touch("notes/0"), put("notes/2", `{"n":1}`, forever))
-	b.view(func(r kv.Reader) {
-		counted := &scanCounter{Reader: r}
-		resp, _, err := readFrom(b.state, counted, b.request("ana", op), b.now, nil)
+	b.view(func(r packed.Reader) {
+		keysRead := 0
+		resp, _, err := readFrom(b.state, countingReader{r, func(int) { keysRead++ }}, b.request("ana", op), b.now, nil)
 		if err != nil || resp.Err != nil {
 			t.Fatal(err, resp)
 		}
@@ -88,25 +87,10 @@ func TestASlowPageIsFoundAgainWithoutItsScan(t *testing.T) {
 		for _, r := range records(resp.Results[0]) {
 			keys = append(keys, r.Key)
 		}
-		if fmt.Sprint(keys) != "[2 0 1]" || counted.keys > 10 {
-			t.Errorf("the page is %v, and took %d keys to find", keys, counted.keys)
+		if fmt.Sprint(keys) != "[2 0 1]" || keysRead > 10 {
+			t.Errorf("the page is %v, and took %d keys to find", keys, keysRead)
 		}
 	})
-}
-
-type scanCounter struct {
-	kv.Reader
-	keys int
-}
-
-func (c *scanCounter) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
-	return func(yield func([]byte, []byte) bool) {
-		for key, value := range c.Reader.Scan(span) {
-			if c.keys++; !yield(key, value) {
-				return
-			}
-		}
-	}
 }
 
 // BenchmarkRewrittenPage is a page of a walk whose records were all rewritten after its first.

@@ -19,7 +19,7 @@ func moved(t *testing.T) (*bench, memory.Hash) {
 	b := newBench(t)
 	b.ok("ada", put("notes/old/doomed", `{"text":"a"}`, forever), put("notes/kept", `{"text":"b"}`, forever))
 	b.run(notesToEpisodic, wire.Check, wire.Move)
-	return b, must(tamper.Place(b.store, "ada"))
+	return b, must(tamper.Place(b.store.engine, "ada"))
 }
 
 // erasesOfDoomed are all the ways to erase the first note and not the second.
@@ -61,9 +61,9 @@ func TestRollbackIsRefusedWithoutEvidence(t *testing.T) {
 	for range 3 {
 		b.ok("ada", on(wire.EraseKey, "notes/absent"))
 	}
-	place := must(tamper.Place(b.store, "ada"))
-	must(tamper.RemoveEvidence(b.store, place, 1))
-	saved := must(tamper.RemoveEvidence(b.store, place, 3))
+	place := must(tamper.Place(b.store.engine, "ada"))
+	must(tamper.RemoveEvidence(b.store.engine, place, 1))
+	saved := must(tamper.RemoveEvidence(b.store.engine, place, 3))
 
 	if gap := b.run(notesToEpisodic, wire.Audit).Gap; gap == nil || *gap != (wire.Gap{Shard: 1, Place: place, Epoch: 3}) {
 		t.Fatalf("the gap is %+v", gap)
@@ -74,7 +74,7 @@ func TestRollbackIsRefusedWithoutEvidence(t *testing.T) {
 	b.run(notesToEpisodic, wire.Move)
 	b.ok("ada", put("episodic/v2/note:still-open", `{}`, forever))
 
-	if err := saved.Plant(b.store); err != nil {
+	if err := saved.Plant(b.store.engine); err != nil {
 		t.Fatal(err)
 	}
 	b.run(notesToEpisodic, wire.Audit, wire.Restore)
@@ -85,20 +85,20 @@ func TestPlantedQuarantineIsLeftOut(t *testing.T) {
 	for name, op := range erasesOfDoomed {
 		t.Run(name, func(t *testing.T) {
 			b, place := moved(t)
-			saved := must(tamper.SaveQuarantined(b.store, wire.RowRef{Place: place, Revision: 1}))
+			saved := must(tamper.SaveQuarantined(b.store.engine, wire.RowRef{Place: place, Revision: 1}))
 			b.ok("ada", op)
-			if b.sweep(); must(saved.In(b.store)) {
+			if b.sweep(); must(saved.In(b.store.engine)) {
 				t.Fatal("the erase did not reach the quarantine")
 			}
-			if err := saved.Plant(b.store); err != nil {
+			if err := saved.Plant(b.store.engine); err != nil {
 				t.Fatal(err)
 			}
 			b.holds("ada", "notes/kept")
 
 			progress := b.run(notesToEpisodic, wire.Audit, wire.Restore)
 			b.holds("ada", "notes/kept")
-			if progress.Restored != 1 || progress.LeftOutErased != 2 || must(saved.In(b.store)) {
-				t.Errorf("counts %+v; still in quarantine: %v", progress.Counts, must(saved.In(b.store)))
+			if progress.Restored != 1 || progress.LeftOutErased != 2 || must(saved.In(b.store.engine)) {
+				t.Errorf("counts %+v; still in quarantine: %v", progress.Counts, must(saved.In(b.store.engine)))
 			}
 		})
 	}
@@ -114,7 +114,7 @@ func TestEvidenceAloneLeavesOutAnErasedRow(t *testing.T) {
 			b.ok("ada", op)
 			b.sweep()
 			for _, p := range before {
-				if err := (tamper.Saved{Key: []byte(p.Key), Value: []byte(p.Value)}).Plant(b.store); err != nil {
+				if err := (tamper.Saved{Key: []byte(p.Key), Value: []byte(p.Value)}).Plant(b.store.engine); err != nil {
 					t.Fatal(err)
 				}
 			}
@@ -127,9 +127,9 @@ func TestEvidenceAloneLeavesOutAnErasedRow(t *testing.T) {
 
 func TestPlantedOldRevisionDoesNotReplaceALaterWrite(t *testing.T) {
 	b, place := moved(t)
-	saved := must(tamper.SaveQuarantined(b.store, wire.RowRef{Place: place, Revision: 2}))
+	saved := must(tamper.SaveQuarantined(b.store.engine, wire.RowRef{Place: place, Revision: 2}))
 	b.ok("ada", put("notes/kept", `"later"`, forever))
-	if err := saved.Plant(b.store); err != nil {
+	if err := saved.Plant(b.store.engine); err != nil {
 		t.Fatal(err)
 	}
 	b.run(notesToEpisodic, wire.Audit, wire.Restore)

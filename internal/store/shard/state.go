@@ -64,6 +64,8 @@ type work struct {
 	Erased     bool                 `json:"erased"`    // erased rows may be on disk
 	Reviewing  bool                 `json:"reviewing"` // rows are being held against changed policies
 	Review     barrier.Cursor       `json:"review"`
+	Converting bool                 `json:"converting,omitzero"` // keyed rows are being packed
+	Convert    barrier.Cursor       `json:"convert,omitzero"`
 	Windows    windows              `json:"request_windows"`
 	Journal    journal              `json:"journal,omitzero"`
 	Copying    copying              `json:"copying,omitzero"`
@@ -173,14 +175,15 @@ func (s *State) Report() wire.ShardReport {
 	return report
 }
 
-// Spans returns where all of the shard's replicated state lies, in key order.
+// Spans returns where all of the shard's replicated state lies, in key order, for a
+// reader of its packed.Logical state.
 func (s *State) Spans(r kv.Reader) []kv.Span {
 	if !s.Founded() {
 		return []kv.Span{layout.Shard(s.id)}
 	}
-	spans := append(s.work.Windows.spans(s.rules.Range),
-		layout.Owners(s.rules.Range),
-		layout.PendingOwners(s.rules.Range),
-		layout.Shard(s.id))
-	return append(spans, s.rules.barrier.ExpirySpans(r)...)
+	spans := append(s.work.Windows.spans(s.rules.Range), layout.Owners(s.rules.Range), layout.PendingOwners(s.rules.Range))
+	if s.strict() {
+		spans = append(spans, layout.PackedRows(s.rules.Range))
+	}
+	return append(append(spans, layout.Shard(s.id)), s.rules.barrier.ExpirySpans(r)...)
 }

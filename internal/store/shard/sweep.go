@@ -24,7 +24,7 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
+	if w.Erased || w.Reviewing || w.Converting || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
 		return Sweep()
 	}
 	return nil
@@ -71,6 +71,10 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 	if w.Reviewing {
 		v.Allow(batch.Rows)
 		w.Reviewing = !v.Pass(&w.Review, func(o *barrier.Owner, from uint64) uint64 { return o.Visit(o.All(from), o.Review) })
+	}
+	if w.Converting {
+		v.Allow(batch.Rows)
+		w.Converting = !v.Pass(&w.Convert, func(o *barrier.Owner, _ uint64) uint64 { return o.Convert() })
 	}
 	if noneExpired && !w.Erased && !w.Reviewing {
 		w.Swept = st.time

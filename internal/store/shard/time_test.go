@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -131,7 +132,7 @@ func TestTighteningAPolicyGetsExistingRowsSwept(t *testing.T) {
 // etcd-io/etcd#8305: replicas migrated expiring keys each alone, and came to differ.
 func TestReplayFromAnyCrashGivesTheSameBytes(t *testing.T) {
 	store := memkv.New()
-	b := newBenchOn(t, store)
+	b := newBenchOn(t, storeOn(store, small))
 	if err := store.Sync(); err != nil {
 		t.Fatal(err)
 	}
@@ -147,12 +148,12 @@ func TestReplayFromAnyCrashGivesTheSameBytes(t *testing.T) {
 	b.holds("ada", "notes/0")
 
 	for kept := range len(b.log) {
-		crashed := &replica{TB: t, store: store.PowerLoss(kept), id: b.id, index: uint64(1 + kept)}
+		crashed := &replica{TB: t, store: storeOn(store.PowerLoss(kept), small), id: b.id, index: uint64(1 + kept)}
 		crashed.reload()
 		for _, e := range b.log[kept:] {
 			crashed.apply(e.Time, &e)
 		}
-		if !slices.Equal(crashed.dump(allKeys), b.dump(allKeys)) {
+		if !slices.Equal(crashed.dump(allState...), b.dump(allState...)) {
 			t.Fatalf("replay from entry %d ends differently", kept)
 		}
 	}
@@ -162,14 +163,14 @@ func TestReplayFromAnyCrashGivesTheSameBytes(t *testing.T) {
 func TestSpansCarryRowsAndErasesTogether(t *testing.T) {
 	b := newBench(t)
 	b.ok("ada", put("a/k", `1`, forever), put("b/k", `1`, ttl(time.Hour)), put("c/k", `1`, forever))
-	stale := &replica{TB: t, store: b.store.(*memkv.Store).Copy(), id: b.id, state: b.state}
+	stale := &replica{TB: t, store: b.store.copy(), id: b.id, state: b.state}
 	b.ok("ada", eraseNamespace("a"))
 	b.ok("ada", on(wire.EraseKey, "b/k"))
 	b.wait(time.Hour)
 	b.ok("ada", put("d/k", `1`, ttl(time.Hour)))
 
 	install := stale.store.Batch()
-	stale.view(func(s kv.Reader) {
+	stale.view(func(s packed.Reader) {
 		for _, span := range stale.state.Spans(s) {
 			install.DeleteSpan(span)
 		}
@@ -177,7 +178,7 @@ func TestSpansCarryRowsAndErasesTogether(t *testing.T) {
 	for _, p := range b.dump() {
 		install.Set([]byte(p.Key), []byte(p.Value))
 	}
-	if err := install.Commit(); err != nil || !slices.Equal(stale.dump(allKeys), b.dump(allKeys)) {
+	if err := install.Commit(); err != nil || !slices.Equal(stale.dump(allState...), b.dump(allState...)) {
 		t.Fatalf("the installed snapshot differs from its source (%v)", err)
 	}
 	b.replica = stale

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -35,7 +36,7 @@ var (
 // A meter is a batch that counts its work. Past the bounds it finds nothing and
 // writes nothing, as after a read error, so whatever is running soon ends.
 type meter struct {
-	kv.Batch
+	packed.Batch
 	keys, bytes int
 	backlog     int // the owner's, before the request
 	bounded     bool
@@ -50,7 +51,7 @@ func (m *meter) spend(key, value []byte) (within bool) {
 	return !m.overrun()
 }
 
-// Get implements kv.Batch.
+// Get implements packed.Batch.
 func (m *meter) Get(key []byte) []byte {
 	if m.overrun() {
 		return nil
@@ -60,7 +61,7 @@ func (m *meter) Get(key []byte) []byte {
 	return value
 }
 
-// Scan implements kv.Batch.
+// Scan implements packed.Batch.
 func (m *meter) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		if !m.spend(span.Start, nil) {
@@ -74,17 +75,49 @@ func (m *meter) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 	}
 }
 
-// Set implements kv.Batch.
+// Set implements packed.Batch.
 func (m *meter) Set(key, value []byte) {
 	if m.spend(key, value) {
 		m.Batch.Set(key, value)
 	}
 }
 
-// Delete implements kv.Batch.
+// Delete implements packed.Batch.
 func (m *meter) Delete(key []byte) {
 	if m.spend(key, nil) {
 		m.Batch.Delete(key)
+	}
+}
+
+// Rows implements packed.Batch.
+func (m *meter) Rows(q packed.Query, yield func(packed.Row) bool) {
+	if m.spend(nil, nil) {
+		m.Batch.Rows(q, func(row packed.Row) bool { return m.spend(nil, row.Bytes) && yield(row) })
+	}
+}
+
+// Newest implements packed.Batch. Finding nothing is free, so a replica that knows it need not look.
+func (m *meter) Newest(q packed.Query) (row packed.Row, found bool) {
+	if m.overrun() {
+		return row, false
+	}
+	if row, found = m.Batch.Newest(q); found {
+		m.spend(nil, row.Bytes)
+	}
+	return row, found
+}
+
+// SetRow implements packed.Batch.
+func (m *meter) SetRow(place memory.Hash, row packed.Row) {
+	if m.spend(nil, row.Bytes) {
+		m.Batch.SetRow(place, row)
+	}
+}
+
+// DeleteRow implements packed.Batch.
+func (m *meter) DeleteRow(place memory.Hash, revision uint64) {
+	if m.spend(nil, nil) {
+		m.Batch.DeleteRow(place, revision)
 	}
 }
 
@@ -123,7 +156,7 @@ func (s *State) NeedsTrial(req *wire.Request) bool {
 
 // Try applies a WriteEntry to a batch that the caller then resets, and returns the
 // refusal that only store version 3 would give it, or nil.
-func (s *State) Try(b kv.Batch, e *wire.Entry) (*wire.Response, error) {
+func (s *State) Try(b packed.Batch, e *wire.Entry) (*wire.Response, error) {
 	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
 	outcome, err := st.write(e.Body)
 	if err != nil || !outcome.strict {

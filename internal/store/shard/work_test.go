@@ -2,54 +2,15 @@ package shard_test
 
 import (
 	"fmt"
-	"iter"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 var megabyte = `"` + strings.Repeat("x", memory.MaxValueBytes-2) + `"`
-
-// A countingStore counts what its batches read and write, which is what holds a node's loop.
-type countingStore struct {
-	kv.Store
-	keys, bytes int
-}
-
-type countingBatch struct {
-	kv.Batch
-	store *countingStore
-}
-
-func (s *countingStore) Batch() kv.Batch { return countingBatch{s.Store.Batch(), s} }
-
-func (b countingBatch) count(key, value []byte) []byte {
-	b.store.keys, b.store.bytes = b.store.keys+1, b.store.bytes+len(key)+len(value)
-	return value
-}
-
-func (b countingBatch) Get(key []byte) []byte { return b.count(key, b.Batch.Get(key)) }
-func (b countingBatch) Set(key, value []byte) { b.Batch.Set(key, b.count(key, value)) }
-
-func (b countingBatch) Delete(key []byte) {
-	b.count(key, nil)
-	b.Batch.Delete(key)
-}
-
-func (b countingBatch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		for key, value := range b.Batch.Scan(span) {
-			if !yield(key, b.count(key, value)) {
-				return
-			}
-		}
-	}
-}
 
 // lead answers a write as a leader does, which may try it first.
 func (b *bench) lead(req *wire.Request) *wire.Response {
@@ -68,7 +29,7 @@ func (b *bench) lead(req *wire.Request) *wire.Response {
 // costs runs a write that must get a code, or none, within so many keys and the bound on bytes.
 func (b *bench) costs(keys int, want memory.Code, ops ...wire.Op) {
 	b.Helper()
-	store := b.store.(*countingStore)
+	store := b.store
 	store.keys, store.bytes = 0, 0
 	var got memory.Code
 	if err := b.lead(b.request("ada", ops...)).Err; err != nil {
@@ -85,7 +46,7 @@ func eachFence(t *testing.T, test func(b *bench, strict bool)) {
 	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
 		t.Run(fmt.Sprint("version ", fence), func(t *testing.T) {
 			t.Parallel()
-			test(newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(fence), fence == memory.StrictVersion)
+			test(newBench(t).fenceStore(fence), fence == memory.StrictVersion)
 		})
 	}
 }
@@ -147,7 +108,7 @@ func TestTheLargestPlainBatchIsWithinTheBounds(t *testing.T) {
 }
 
 func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
-	b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
+	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.fill("ada", "notes", 28_000, forever)
 	for range 64 {
 		b.costs(10_000, "", eraseNamespace("notes"))
@@ -156,16 +117,22 @@ func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
 }
 
 func TestABacklogOfErasesIsBounded(t *testing.T) {
-	b := newBenchOn(t, &countingStore{Store: memkv.New()}).fenceStore(memory.StrictVersion)
+	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ada", put("turn", `1`, forever), put("lone", `1`, forever))
 	b.fan("ada", "facts", 4000, "turn")
 	b.costs(workKeys, "", slices.Repeat([]wire.Op{on(wire.EraseKey, "turn")}, 600)...)
 
 	b.costs(workKeys, memory.Overloaded, on(wire.EraseKey, "turn"), on(wire.EraseKey, "turn"), on(wire.EraseKey, "turn"))
-	b.costs(workKeys/9, memory.Overloaded, slices.Repeat([]wire.Op{put("a/b/c/d/e/f/k", `1`, forever)}, wire.MaxOps)...)
+	costly := put("k", `1`, forever)
+	for i := range 6 {
+		costly.Sources = append(costly.Sources, memory.Source{Namespace: ns("sources"), Key: fmt.Sprint(i)})
+	}
+	b.fill("ada", "sources", len(costly.Sources), forever)
+	b.costs(workKeys/9, memory.Overloaded, slices.Repeat([]wire.Op{costly}, wire.MaxOps)...)
 	b.costs(100, "", put("k", `1`, forever))
 	b.costs(100, "", on(wire.EraseKey, "lone"))
 	b.costs(100, "", wire.Op{Kind: wire.EraseOwner})
 	b.sweep()
-	b.costs(workKeys, "", slices.Repeat([]wire.Op{put("a/b/c/d/e/f/k", `1`, forever)}, wire.MaxOps)...)
+	b.fill("ada", "sources", len(costly.Sources), forever)
+	b.costs(workKeys, "", slices.Repeat([]wire.Op{costly}, wire.MaxOps)...)
 }

@@ -85,30 +85,6 @@ var linearizableBugs = []bug{
 		test: test{"raft/replica", "TestOwnLatePreVoteDoesNotBreakAPromise"},
 	},
 
-	// The cache.
-	{
-		name: "commit-skips-cache", promise: check.Linearizable,
-		mistake: "A commit updates an owner's cached erase state, but not its rows.",
-		edits: []edit{{"store/barrier/head_write.go",
-			`h.followRow(layout.RevisionIn(key), value)`,
-			``}},
-	},
-	{
-		name: "stale-fill", promise: check.Linearizable,
-		mistake: "A read fills the cache from a snapshot that a commit has overtaken.",
-		edits: []edit{{"store/cache/batch.go",
-			`f.note(key, value)`,
-			`_, _ = f, value`}},
-	},
-	{
-		name: "cache-outlives-snapshot", promise: check.Linearizable,
-		mistake: "The cache is kept when a snapshot replaces the state.",
-		edits: []edit{{"node/read/shard.go",
-			`s.cache.Clear()`,
-			``}},
-		sign: diverged,
-	},
-
 	// Retries.
 	{
 		name: "retry-applies-twice", promise: check.Linearizable,

@@ -9,12 +9,12 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -97,14 +97,14 @@ func (w *world) askBackups(call wire.Call) *wire.Backups {
 type restored struct {
 	plan  *wire.RestorePlan
 	tally wire.Tally
-	store *memkv.Store
+	store *packed.Store
 	rules barrier.Rules
 }
 
 // restore takes no time, and judges rows as of the given one. It returns nil if
 // the run has failed.
 func (w *world) restore(chosen wire.Backup, at memory.Time) *restored {
-	r := &restored{store: memkv.New()}
+	r := new(restored)
 	var err error
 	if r.plan, _, err = backup.NewPlan(w.objects, chosen.Time); err == nil {
 		r.plan.Time = max(r.plan.Time+1, at)
@@ -119,7 +119,10 @@ func (w *world) restore(chosen wire.Backup, at memory.Time) *restored {
 
 func (r *restored) load(b backup.Bucket) error {
 	names, err := barrier.NewNames(r.plan.Renames)
-	r.rules = barrier.Rules{Range: wire.Everywhere, Hasher: r.plan.Places, Names: names}
+	if err == nil {
+		r.store, err = packed.Open(memkv.New(), packed.Options{})
+	}
+	r.rules = barrier.Rules{Range: wire.Everywhere, Hasher: r.plan.Places, Names: names, Strict: true}
 	loader := backup.NewLoader(r.plan, wire.Everywhere, backup.Checkpoint{})
 	for done := false; err == nil && !done; {
 		var load backup.Load
@@ -132,14 +135,14 @@ func (r *restored) load(b backup.Bucket) error {
 	return err
 }
 
-func (r *restored) read(f func(kv.Reader)) {
+func (r *restored) read(f func(packed.Reader)) {
 	snapshot := r.store.Snapshot()
 	defer snapshot.Close()
 	f(snapshot)
 }
 
 func (r *restored) owner(place memory.Hash) (state erase.State) {
-	r.read(func(reader kv.Reader) { state, _ = erase.Load(reader, place) })
+	r.read(func(reader packed.Reader) { state, _ = erase.Load(reader, place) })
 	return state
 }
 
@@ -238,7 +241,7 @@ func (w *world) compareBackups() {
 
 func (r *restored) compare(lastRead []sighting, terms []policyTerm) (err error) {
 	rows := map[uint64]check.Row{}
-	r.read(func(reader kv.Reader) {
+	r.read(func(reader packed.Reader) {
 		for o := range barrier.Read(reader, &r.rules, 0, 0).Owners(memory.Hash{}) {
 			for row := range o.All(barrier.Newest) {
 				live, _ := o.Judge(row)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -50,7 +49,7 @@ func (w *world) restoreBeside() {
 }
 
 func (w *world) loadBeside(plan *wire.RestorePlan) {
-	r := &restored{plan: plan, store: memkv.New()}
+	r := &restored{plan: plan}
 	if err := r.load(w.objects); err != nil {
 		w.fail("restore: beside survivors, backup %s cannot be loaded: %w", plan.Backup, err)
 		return

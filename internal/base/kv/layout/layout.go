@@ -20,10 +20,14 @@ import (
 const (
 	NodeSpace    = 'a' // node.go: what a node knows of itself, and does not replicate
 	ControlSpace = 'c' // control.go: the control group's state
+	RecentSpace  = 'f' // packed.go: each owner's latest rows
+	PageSpace    = 'g' // packed.go: pages of older rows
+	HeadSpace    = 'h' // packed.go: each owner's head
 	RequestSpace = 'i' // indexes.go: remembered outcomes of writes
 	LogSpace     = 'l' // log.go: the Raft logs
 	OwnerSpace   = 'o' // owner.go: everything of one owner, under its place
 	PendingSpace = 'p' // indexes.go: owners whose erased rows are still to be deleted
+	RowSpace     = 'r' // packed.go: rows as snapshots carry them; nothing is stored here
 	ShardSpace   = 's' // shard.go: each shard's own state
 	ExpirySpace  = 'x' // indexes.go: rows by the time at which they are due
 )

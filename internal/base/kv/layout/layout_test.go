@@ -86,7 +86,6 @@ func TestKeysAreThoseOfVersion2(t *testing.T) {
 	}
 	spans := map[string]kv.Span{
 		"Owners":        layout.Owners(places),
-		"RowsAndNames":  layout.RowsAndNames(place),
 		"PendingOwners": layout.PendingOwners(places),
 		"Expiries":      layout.Expiries(7, places),
 		"Shard":         layout.Shard(group),
@@ -137,7 +136,6 @@ func TestParsersUndoConstructors(t *testing.T) {
 		"ExpiringRow":  {[]any{expiring, revision}, []any{place, uint64(number)}},
 		"PlaceOf":      {[]any{owned, isOwned, pendingIsOwned}, []any{place, true, false}},
 		"PlaceIn":      {layout.PlaceIn(layout.Pending(place)), place},
-		"AfterPlace":   {string(layout.AfterPlace(layout.Imports(place))), "y\x00"},
 		"IsEraseState": {[]bool{layout.IsEraseState(layout.EraseState(place)), layout.IsEraseState(layout.Imports(place))}, []bool{true, false}},
 		"RevisionIn":   {layout.RevisionIn(layout.Namespace(place, hash, number)), uint64(number)},
 		"EpochIn":      {layout.EpochIn(layout.Evidence(place, number)), uint64(number)},

@@ -94,33 +94,25 @@ func Owners(r wire.Range) kv.Span { return places(kv.In(OwnerSpace), r) }
 // Owner spans all keys of one owner.
 func Owner(place memory.Hash) kv.Span { return kv.Under(owner(place)) }
 
-// RowsAndNames spans the parts of a place that lists and gets need, newest row first.
-func RowsAndNames(place memory.Hash) kv.Span {
-	return kv.Span{Start: owner(place).Byte(byte(RowPart)), End: owner(place).Byte(namespacePart)}
-}
-
 // MayHoldOwners is false only for a span without any owner's keys.
 func MayHoldOwners(span kv.Span) bool {
 	return span.Start[0] <= OwnerSpace && span.End[0] >= OwnerSpace
 }
 
-// PlaceOf returns the place of an owner's key, or of a bound among such keys.
+// PlaceOf returns the place of an owner's key or packed rows, or of a bound among such keys.
 // For any other key it reports false.
 func PlaceOf(key []byte) (_ memory.Hash, ok bool) {
-	if len(key) < placeEnd || key[0] != OwnerSpace {
+	if len(key) < placeEnd || key[0] != OwnerSpace && (key[0] < RecentSpace || key[0] > HeadSpace) {
 		return memory.Hash{}, false
 	}
 	return memory.Hash(key[1:]), true
 }
 
-// PlaceIn returns the place in a key from Owners or PendingOwners.
+// PlaceIn returns the place in a key from Owners, PendingOwners or RecentFrom.
 func PlaceIn(key []byte) memory.Hash { return hashAt(key, 1) }
 
-// AfterPlace returns what tells an owner's key from that owner's others.
-func AfterPlace(key []byte) []byte { return key[placeEnd:] }
-
-// IsEraseState picks the EraseState among an owner's keys. No other ends with its part.
-func IsEraseState(key []byte) bool { return len(key) == placeEnd+1 }
+// IsEraseState picks the EraseState among the keys that have a place.
+func IsEraseState(key []byte) bool { return len(key) == placeEnd+1 && key[0] == OwnerSpace }
 
 // RevisionIn returns the revision in a key of a RevisionPart, Namespace, Descendant or Expiry.
 func RevisionIn(key []byte) uint64 { return ^lastNumber(key) }

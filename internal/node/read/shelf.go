@@ -1,49 +1,53 @@
-package cache
+package read
 
 import (
 	"container/list"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/search"
 )
 
 // A shelf keeps the sketches of the embeddings that are being searched. It takes up
-// to half of its Budget, which the caches then do without. It is safe for concurrent use.
+// to half of the caches' memory, which the store then does without. It is safe for concurrent use.
 //
 // Sketching costs as much as a few searches. So only a second search has them made,
-// and none that is in use makes room for another'b.
+// and none that is in use makes room for another's.
 type shelf struct {
-	lent atomic.Int64
+	store *packed.Store
+	limit int64 // of the caches
+	lent  int64
 
 	mu    sync.Mutex
-	books map[Scope]*list.Element
+	books map[searchScope]*list.Element
 	byUse list.List // of *book, the latest in front
 }
 
-// A Scope is what a search covers.
-type Scope struct {
+// A searchScope is what a search covers.
+type searchScope struct {
 	Owner     string
 	Namespace memory.Namespace
 	Names     any // which say what those two mean
 }
 
 type book struct {
-	Scope
+	searchScope
 	search.Sketchbook
 	overhead int
 	usedAt   time.Duration
 }
 
+const bookBytes = 224
+
 // shelfLife is also how long a sketch may outlast its record.
 const shelfLife = time.Minute
 
-// OpenSketches returns a scope's sketches, and how many bytes they may grow to. That is
+// open returns a scope's sketches, and how many bytes they may grow to. That is
 // zero if none should be made.
-func (b *Budget) OpenSketches(scope Scope, now time.Duration) (_ search.Sketchbook, room int) {
+func (b *shelf) open(scope searchScope, now time.Duration) (_ search.Sketchbook, room int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	element := b.books[scope]
@@ -57,36 +61,36 @@ func (b *Budget) OpenSketches(scope Scope, now time.Duration) (_ search.Sketchbo
 	return found.Sketchbook, min(b.free()+found.Bytes, b.largest())
 }
 
-func (b *Budget) free() int    { return int(b.Limit/2 - b.lent.Load()) }
-func (b *Budget) largest() int { return int(b.Limit / 8) }
+func (b *shelf) free() int    { return int(b.limit/2 - b.lent) }
+func (b *shelf) largest() int { return int(b.limit / 8) }
 
-func (b *Budget) add(scope Scope, now time.Duration) {
+func (b *shelf) add(scope searchScope, now time.Duration) {
 	scope.Owner, scope.Namespace = strings.Clone(scope.Owner), scope.Namespace.Clone()
-	fresh := &book{Scope: scope, overhead: ownerBytes + len(scope.Owner) + len(scope.Namespace.String()), usedAt: now}
+	fresh := &book{searchScope: scope, overhead: bookBytes + len(scope.Owner) + len(scope.Namespace.String()), usedAt: now}
 	if fresh.overhead > b.free() {
 		return
 	}
 	if b.books == nil {
-		b.books = map[Scope]*list.Element{}
+		b.books = map[searchScope]*list.Element{}
 	}
 	b.books[scope] = b.byUse.PushFront(fresh)
-	b.lent.Add(int64(fresh.overhead))
+	b.borrow(int64(fresh.overhead))
 }
 
-// KeepSketches replaces a scope's sketches, if they still fit.
-func (b *Budget) KeepSketches(scope Scope, sketches search.Sketchbook) {
+// keep replaces a scope's sketches, if they still fit.
+func (b *shelf) keep(scope searchScope, sketches search.Sketchbook) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if element := b.books[scope]; element != nil {
 		if found := element.Value.(*book); sketches.Bytes-found.Bytes <= b.free() {
-			b.lent.Add(int64(sketches.Bytes - found.Bytes))
+			b.borrow(int64(sketches.Bytes - found.Bytes))
 			found.Sketchbook = sketches
 		}
 	}
 }
 
-// TidySketches drops what has not been used lately, and sooner if room is short.
-func (b *Budget) TidySketches(now time.Duration) {
+// tidy drops what has not been used lately, and sooner if room is short.
+func (b *shelf) tidy(now time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for b.byUse.Len() > 0 {
@@ -97,8 +101,13 @@ func (b *Budget) TidySketches(now time.Duration) {
 		if now-oldest.usedAt < life {
 			return
 		}
-		b.byUse.Remove(b.books[oldest.Scope])
-		delete(b.books, oldest.Scope)
-		b.lent.Add(-int64(oldest.overhead + oldest.Bytes))
+		b.byUse.Remove(b.books[oldest.searchScope])
+		delete(b.books, oldest.searchScope)
+		b.borrow(-int64(oldest.overhead + oldest.Bytes))
 	}
+}
+
+func (b *shelf) borrow(bytes int64) {
+	b.lent += bytes
+	b.store.Lend(bytes)
 }

@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// Anywhere is the scope of a scan that wants all of an owner's rows.
-var Anywhere = []memory.Namespace{{}}
+// Store versions 1 and 2 gave each row a key, and had indexes of names and of namespaces.
+// A shard below store floor 3 still writes them, and one above converts them.
 
 // A scan passes over rows until it has missed patience of them, plus
 // missesPerHit for each that it wanted. From there the namespace index is
@@ -21,9 +22,9 @@ const (
 	indexChunk   = 32
 )
 
-func (keys) rows(o *Owner, scope []memory.Namespace, from uint64, yield func(*Row) bool) {
+func (o *Owner) keyedRows(scope []memory.Namespace, from uint64, yield func(*Row) bool) {
 	credit, sparseBelow := patience, uint64(0)
-	for row := range o.worthJudging(from, o.state.ErasedRevision) {
+	for row := range o.keyedWorthJudging(from, o.state.ErasedRevision) {
 		if row.storedIn(scope) {
 			if !yield(row) {
 				return
@@ -82,6 +83,44 @@ func (o *Owner) scan(part layout.RevisionPart, from, above uint64) iter.Seq[*Row
 	}
 }
 
-// All yields every row from the given revision down, also those that an owner
-// erase covers.
-func (o *Owner) All(from uint64) iter.Seq[*Row] { return o.scan(layout.RowPart, from, 0) }
+func (o *Owner) keyedNamed(name memory.Name) *Row {
+	stored := o.reader.Get(o.nameKey(name))
+	if stored == nil {
+		return nil
+	}
+	revision, _ := binary.Uvarint(stored)
+	row := o.indexed(revision)
+	if row != nil && row.name != name {
+		o.Corrupt(revision, "is indexed under another name")
+		return nil
+	}
+	return row
+}
+
+// link writes the indexes of a keyed row's name.
+func (o *Owner) link(row *Row) {
+	if !o.isKeyed(row.revision) {
+		return
+	}
+	o.batch.Set(o.nameKey(row.name), binary.AppendUvarint(nil, row.revision))
+	for prefix := range row.name.Namespace.Prefixes() {
+		o.batch.Set(o.namespaceKey(prefix, row.revision), nil)
+	}
+}
+
+// unlink deletes them.
+func (o *Owner) unlink(row *Row) {
+	if !o.isKeyed(row.revision) {
+		return
+	}
+	o.batch.Delete(o.nameKey(row.name))
+	for prefix := range row.name.Namespace.Prefixes() {
+		o.batch.Delete(o.namespaceKey(prefix, row.revision))
+	}
+}
+
+func (o *Owner) nameKey(name memory.Name) []byte { return layout.Name(o.place, o.Hasher.Name(name)) }
+
+func (o *Owner) namespaceKey(ns memory.Namespace, revision uint64) []byte {
+	return layout.Namespace(o.place, o.Hasher.Namespace(o.place, ns), revision)
+}

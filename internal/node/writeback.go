@@ -1,0 +1,97 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A pass that reclaims the space of lapsed rows rests for at least this long, and for many
+// times as long as it took.
+const (
+	reclaimEvery = 10 * time.Minute
+	reclaimRest  = 200
+)
+
+// A writer runs the store's write-back, one job at a time, off the loop.
+type writer struct {
+	job *packed.Job
+
+	reclaimAt time.Duration
+	passBegan time.Duration
+	afterPass func() // nil unless a pass is under way
+}
+
+// writeBack starts the next job, if there is one.
+func (n *Node) writeBack(now time.Duration) {
+	w := &n.writer
+	if w.afterPass != nil && !n.store.Passing() {
+		done := w.afterPass
+		w.afterPass, w.reclaimAt = nil, now+max(reclaimEvery, reclaimRest*(now-w.passBegan))
+		done()
+	}
+	if w.reclaimAt == 0 {
+		w.reclaimAt = now + reclaimEvery
+	} else if w.afterPass == nil && now >= w.reclaimAt {
+		n.store.Reclaim()
+		w.passBegan, w.afterPass = now, func() {}
+	}
+	if w.job != nil || !n.store.HasJob() {
+		return
+	}
+	job := n.store.NextJob(n.loggedTimes())
+	w.job = job
+	n.host.Go(func() {
+		job.Run()
+		n.post(func(time.Duration) {
+			if w.job == job {
+				n.finishJob()
+			}
+		})
+	})
+}
+
+func (n *Node) finishJob() {
+	n.stop(n.writer.job.Commit())
+	n.writer.job = nil
+}
+
+// awaitRoom holds the loop while writes are far ahead of the disk, which bounds their memory.
+func (n *Node) awaitRoom() {
+	for n.err == nil && n.store.Full() {
+		if n.writer.job == nil {
+			n.writer.job = n.store.NextJob(n.loggedTimes())
+		}
+		n.finishJob()
+	}
+}
+
+// scrub calls done once no key or log of the store has a row that is deleted or lapsed now.
+func (n *Node) scrub(now time.Duration, done func()) {
+	n.store.Scrub()
+	n.writer.passBegan, n.writer.afterPass = now, done
+}
+
+// loggedTimes returns each place's logged time as of now, or zero where no shard is.
+func (n *Node) loggedTimes() func(place memory.Hash) memory.Time {
+	type logged struct {
+		places wire.Range
+		time   memory.Time
+	}
+	var shards []logged
+	for _, g := range n.groups {
+		if s, ok := g.machine.(*shardGroup); ok && s.state.Founded() {
+			shards = append(shards, logged{s.state.Range(), s.state.Time()})
+		}
+	}
+	return func(place memory.Hash) memory.Time {
+		for _, s := range shards {
+			if s.places.Contains(place) {
+				return s.time
+			}
+		}
+		return 0
+	}
+}

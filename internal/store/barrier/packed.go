@@ -1,0 +1,98 @@
+package barrier
+
+import (
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+)
+
+// A packed row is its record as it is sent, followed by what only the store needs. So a
+// read copies it, and codes nothing.
+
+// lapses reports whether a packed row can simply cease to be found at its own deadline. That
+// takes no entry in the expiry index, and no sweep. A row that has keys beside it needs both.
+func (r *Row) lapses() bool { return r.flags&(valueApart|hasEmbedding|derived) == 0 && r.movedAt == 0 }
+
+func (o *Owner) storePacked(row *Row) {
+	stored := packed.Row{Revision: row.revision, Lapses: row.deadline}
+	if row.due != 0 {
+		stored.Lapses = memory.UntilErased
+	}
+	record := row.header(row.deadline)
+	record.Value = row.inline
+	c := codec.Encoder(make([]byte, 0, 192+len(row.inline)+len(row.lineage)))
+	record.Code(&c)
+	row.flag()
+	row.codeUnsent(&c)
+	stored.Bytes = c.Buffer()
+	o.batch.SetRow(o.place, stored)
+}
+
+func (r *Row) codeUnsent(c *codec.Coder) {
+	codec.Uint(c, &r.flags)
+	c.Require(r.flags&^knownFlags == 0)
+	codec.Uint(c, &r.epoch)
+	codec.Int(c, &r.movedAt)
+	codec.Uint(c, &r.due)
+	r.codeOptional(c)
+}
+
+// unpack points the Row into the stored bytes.
+func (o *Owner) unpack(row *Row, stored packed.Row) bool {
+	o.budget.bytes += len(stored.Bytes)
+	var record memory.Record
+	c := codec.Decoder(stored.Bytes)
+	record.Code(&c)
+	row.encoded = stored.Bytes[:len(stored.Bytes)-len(c.Buffer())]
+	row.revision, row.name, row.inline = stored.Revision, record.Name, record.Value
+	row.createdAt, row.updatedAt, row.deadline = record.CreatedAt, record.UpdatedAt, record.ExpiresAt
+	if row.codeUnsent(&c); c.Finish() != nil || record.Revision != stored.Revision {
+		o.Corrupt(stored.Revision, "cannot be decoded")
+		return false
+	}
+	return true
+}
+
+// packedRows reports whether more are wanted.
+func (o *Owner) packedRows(scope []memory.Namespace, from, above uint64, yield func(*Row) bool) bool {
+	if from <= above || !o.state.Packed {
+		return true
+	}
+	scan := &packedScan{owner: o, yield: yield, more: true}
+	o.reader.Rows(packed.Query{Place: o.place, Now: o.Now, From: from, Above: above, Under: scope}, scan.next)
+	return scan.more
+}
+
+type packedScan struct {
+	owner *Owner
+	yield func(*Row) bool
+	row   Row
+	more  bool
+}
+
+func (s *packedScan) next(stored packed.Row) bool {
+	s.more = s.owner.unpack(&s.row, stored) && s.yield(&s.row)
+	return s.more
+}
+
+func (o *Owner) packedNamed(name memory.Name) *Row {
+	return o.newest(packed.Query{From: Newest, Named: true, Name: name})
+}
+
+func (o *Owner) packedRow(revision uint64) *Row {
+	return o.newest(packed.Query{From: revision, Above: revision - 1})
+}
+
+func (o *Owner) newest(q packed.Query) *Row {
+	if q.Place, q.Now = o.place, o.Now; !o.state.Packed {
+		return nil
+	}
+	stored, found := o.reader.Newest(q)
+	if !found {
+		return nil
+	}
+	if row := new(Row); o.unpack(row, stored) {
+		return row
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package packed
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A batch keeps its changes of rows as the record that goes into the log of tails. Only if
+// it reads rows after changing some does it also sort them into runs.
+type batch struct {
+	kv.Batch
+	source source
+	owner  *owner // the last that was read
+
+	record  record
+	own     map[memory.Hash]tail
+	indexed int // bytes of the record
+
+	states  []stateWrite
+	cleared bool // erase states may have gone with a span
+}
+
+type stateWrite struct {
+	place memory.Hash
+	value []byte
+}
+
+var spareBatches = sync.Pool{New: func() any { return new(batch) }}
+
+// Batch starts a set of writes. One may be open at a time, and no Job may commit meanwhile.
+func (s *Store) Batch() Batch {
+	b := spareBatches.Get().(*batch)
+	b.Batch = s.keys.Batch()
+	b.source = source{store: s, keys: b.Batch, states: latest, values: latest}
+	return b
+}
+
+func (b *batch) Get(key []byte) []byte {
+	place, isState := stateKey(key)
+	if !isState || b.cleared || len(b.states) > 16 || slices.ContainsFunc(b.states, func(w stateWrite) bool { return w.place == place }) {
+		return b.Batch.Get(key)
+	}
+	return b.source.state(place)
+}
+
+func (b *batch) Set(key, value []byte) {
+	b.Batch.Set(key, value)
+	if place, ok := stateKey(key); ok {
+		b.states = append(b.states, stateWrite{place, bytes.Clone(value)})
+	}
+}
+
+func (b *batch) Delete(key []byte) {
+	b.Batch.Delete(key)
+	if place, ok := stateKey(key); ok {
+		b.states = append(b.states, stateWrite{place: place})
+	}
+}
+
+func (b *batch) DeleteSpan(span kv.Span) {
+	b.Batch.DeleteSpan(span)
+	b.cleared = b.cleared || layout.MayHoldOwners(span)
+}
+
+func (b *batch) SetRow(place memory.Hash, row Row) {
+	b.record.add(&change{kind: rowChanged, place: place, row: row})
+}
+
+func (b *batch) DeleteRow(place memory.Hash, revision uint64) {
+	b.SetRow(place, Row{Revision: revision})
+}
+
+func (b *batch) DropRows(places wire.Range) {
+	for _, span := range layout.Packs(places) {
+		b.Batch.DeleteSpan(span)
+	}
+	b.record.add(&change{kind: rangeDropped, places: places})
+}
+
+// ownerAt also returns the batch's own changes to that owner.
+func (b *batch) ownerAt(place memory.Hash) (*owner, []run) {
+	if b.owner == nil || b.owner.place != place {
+		b.owner = &owner{source: &b.source, place: place, tail: b.source.store.tails.get(place).runs}
+	}
+	if b.indexed < len(b.record) {
+		if b.own == nil {
+			b.own = map[memory.Hash]tail{}
+		}
+		b.source.err = cmp.Or(b.source.err, b.record[b.indexed:].each(func(c *change) {
+			e := entryOf(c.place, c.row)
+			b.own[c.place] = b.own[c.place].with(&e)
+		}))
+		b.indexed = len(b.record)
+	}
+	return b.owner, b.own[place].runs
+}
+
+func (b *batch) Rows(q Query, yield func(Row) bool) {
+	o, own := b.ownerAt(q.Place)
+	o.each(&q, own, yield)
+}
+
+func (b *batch) Newest(q Query) (Row, bool) {
+	o, own := b.ownerAt(q.Place)
+	return o.newest(&q, own)
+}
+
+func (b *batch) Reset() {
+	b.Batch.Reset()
+	b.forget()
+}
+
+func (b *batch) forget() {
+	const maxSpareBytes = 256 << 10
+	if cap(b.record) > maxSpareBytes {
+		b.record, b.states = nil, nil
+	}
+	b.record, b.own, b.indexed, b.states, b.cleared = b.record[:0], nil, 0, b.states[:0], false
+}
+
+func (b *batch) Commit() error {
+	err := b.commit()
+	b.forget()
+	b.Batch, b.source, b.owner = nil, source{}, nil
+	spareBatches.Put(b)
+	return err
+}
+
+func (b *batch) commit() error {
+	s := b.source.store
+	if b.source.err != nil {
+		b.Reset()
+	}
+	if len(b.record) > 0 {
+		s.log.append(b.Batch, b.record)
+	}
+	s.committing.Lock()
+	defer s.committing.Unlock()
+	if err := b.source.end(b.Batch.Commit()); err != nil {
+		return err
+	}
+	for _, w := range b.states {
+		s.states.set(cacheKey{place: w.place}, w.value, true)
+	}
+	if b.cleared {
+		s.states.forgetAll(func(memory.Hash) bool { return true })
+	}
+	return b.record.each(s.apply)
+}
+
+// apply makes a logged change in memory.
+func (s *Store) apply(c *change) {
+	switch c.kind {
+	case rowChanged:
+		e := entryOf(c.place, c.row)
+		t := s.tails.get(c.place).with(&e)
+		if s.tails.set(t); t.size() > s.sizes.tail {
+			s.writeBack.hurry(c.place)
+		}
+	case rangeDropped:
+		s.values.forgetAll(c.places.Contains)
+		s.tails.each(c.places, func(t tail) { s.tails.set(tail{place: t.place}) })
+		s.writeBack.drops++
+	case tailWritten:
+	}
+}

@@ -1,0 +1,150 @@
+package packed
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// An index leads from terms to an owner's pages. A page has a posting for each row's name,
+// and for the newest of its rows under each namespace.
+//
+// Most owners have all postings in their head. A large one has them in parts, which are
+// stored like pages, and its head has only the latest changes. Adding a posting and taking it
+// out are the same change: it counts if it is in the head or in a part, but not in both.
+type index struct {
+	latest postings
+	parts  partTable
+}
+
+// A posting is a term and an inverted revision, and sorts as its bytes do.
+type posting [postingBytes]byte
+
+const postingBytes = 12
+
+func postingOf(t term, revision uint64) (p posting) {
+	binary.BigEndian.PutUint32(p[:], uint32(t))
+	binary.BigEndian.PutUint64(p[4:], ^revision)
+	return p
+}
+
+func (p posting) compare(other posting) int { return bytes.Compare(p[:], other[:]) }
+
+// revisionFor returns the posting's revision if it has the term, and otherwise zero.
+func (p posting) revisionFor(t term) uint64 {
+	if term(binary.BigEndian.Uint32(p[:])) != t {
+		return 0
+	}
+	return ^binary.BigEndian.Uint64(p[4:])
+}
+
+// noPosting sorts after all others.
+var noPosting = postingOf(^term(0), 0)
+
+// postingsOf returns those of a page, sorted.
+func postingsOf(place memory.Hash, page []entry) []posting {
+	all, seen := make([]posting, 0, len(page)+4), map[memory.Namespace]bool{}
+	for _, e := range slices.Backward(page) {
+		all = append(all, postingOf(e.name, e.Revision))
+		for prefix := range nameIn(e.Bytes).Namespace.Prefixes() {
+			if !seen[prefix] {
+				seen[prefix], all = true, append(all, postingOf(spaceTerm(place, prefix), e.Revision))
+			}
+		}
+	}
+	slices.SortFunc(all, posting.compare)
+	return slices.Compact(all)
+}
+
+// postings are sorted.
+type postings []byte
+
+func (ps postings) len() int { return len(ps) / postingBytes }
+
+func (ps postings) at(i int) posting {
+	if i == ps.len() {
+		return noPosting
+	}
+	return posting(ps[i*postingBytes:])
+}
+
+// before counts those that sort before p.
+func (ps postings) before(p posting) int {
+	return sort.Search(ps.len(), func(i int) bool { return string(ps[i*postingBytes:][:postingBytes]) >= string(p[:]) })
+}
+
+// toggled returns the postings that are in one of the two, but not in both.
+func (ps postings) toggled(changes postings) postings {
+	out := make(postings, 0, len(ps)+len(changes))
+	for i := range changes.len() {
+		change := changes.at(i)
+		n := ps.before(change) * postingBytes
+		if out, ps = append(out, ps[:n]...), ps[n:]; ps.at(0) == change {
+			ps = ps[postingBytes:]
+		} else {
+			out = append(out, change[:]...)
+		}
+	}
+	return append(out, ps...)
+}
+
+// netOf sorts changes, and leaves out those that cancel each other.
+func netOf(changes []posting) (net postings) {
+	slices.SortFunc(changes, posting.compare)
+	for _, change := range changes {
+		if n := net.len(); n > 0 && net.at(n-1) == change {
+			net = net[:len(net)-postingBytes]
+		} else {
+			net = append(net, change[:]...)
+		}
+	}
+	return net
+}
+
+// A partTable has the first posting and the id of each part, in order.
+type partTable []byte
+
+const partRefBytes = postingBytes + 8
+
+func (t partTable) len() int        { return len(t) / partRefBytes }
+func (t partTable) id(i int) uint64 { return little.Uint64(t[i*partRefBytes+postingBytes:]) }
+
+func (t partTable) first(i int) posting {
+	if i >= t.len() {
+		return noPosting
+	}
+	return posting(t[i*partRefBytes:])
+}
+
+func (t partTable) with(first posting, id uint64) partTable {
+	return little.AppendUint64(append(t, first[:]...), id)
+}
+
+// posted returns the highest revision up to a bound that has a posting for a term, or zero.
+func (o *owner) posted(t term, upTo uint64) uint64 {
+	ix := &o.head.index
+	for upTo > 0 {
+		from := postingOf(t, upTo)
+		latest, stored := ix.latest.at(ix.latest.before(from)).revisionFor(t), o.firstInParts(from).revisionFor(t)
+		if latest != stored || latest == 0 {
+			return max(latest, stored)
+		}
+		upTo = latest - 1
+	}
+	return 0
+}
+
+func (o *owner) firstInParts(from posting) posting {
+	parts := o.head.index.parts
+	next := sort.Search(parts.len(), func(i int) bool { return parts.first(i).compare(from) >= 0 })
+	if next > 0 {
+		part := o.part(parts.id(next - 1))
+		if i := part.before(from); i < part.len() {
+			return part.at(i)
+		}
+	}
+	return parts.first(next)
+}

@@ -1,0 +1,76 @@
+package packed
+
+import (
+	"encoding/binary"
+	"iter"
+	"math"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// Replicas pack their rows differently, so snapshots and state hashes are of a shard's
+// logical state: its keys, and a pair for each row that has not lapsed. The pair's key is
+// a layout.PackedRow, and its value is when the row lapses, followed by its bytes.
+
+// Logical returns a snapshot whose scans of layout.PackedRows yield those pairs, as of a logged time.
+func Logical(s Snapshot, now memory.Time) kv.Snapshot { return logical{s, now} }
+
+type logical struct {
+	Snapshot
+	now memory.Time
+}
+
+func (l logical) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
+	places, ofRows := layout.RangeOfRows(span)
+	if !ofRows {
+		return l.Snapshot.Scan(span)
+	}
+	return func(yield func(key, value []byte) bool) {
+		first, from, _ := layout.PackedRowIn(span.Start)
+		var value []byte
+		more := true
+		for place := range Places(l.Snapshot, kv.Span{Start: layout.Owner(first).Start, End: layout.Owners(places).End}) {
+			if place != first {
+				from = math.MaxUint64
+			}
+			l.Rows(Query{Place: place, Now: l.now, From: from}, func(row Row) bool {
+				value = append(binary.BigEndian.AppendUint64(value[:0], uint64(row.Lapses)), row.Bytes...)
+				more = yield(layout.PackedRow(place, row.Revision), value)
+				return more
+			})
+			if !more {
+				return
+			}
+		}
+	}
+}
+
+// SetLogical stores one pair of a logical state.
+func SetLogical(b Batch, key, value []byte) {
+	if place, revision, ok := layout.PackedRowIn(key); ok && len(value) >= 8 {
+		b.SetRow(place, Row{revision, memory.Time(binary.BigEndian.Uint64(value)), value[8:]})
+	} else {
+		b.Set(key, value)
+	}
+}
+
+// Places yields the owners in a span of layout.Owners. Each that has rows has keys too.
+func Places(r kv.Reader, span kv.Span) iter.Seq[memory.Hash] {
+	first := func() (memory.Hash, bool) {
+		for key := range r.Scan(span) {
+			return layout.PlaceIn(key), true
+		}
+		return memory.Hash{}, false
+	}
+	return func(yield func(memory.Hash) bool) {
+		for span.Contains(span.Start) {
+			place, found := first()
+			if !found || !yield(place) {
+				return
+			}
+			span.Start = layout.Owner(place).End
+		}
+	}
+}

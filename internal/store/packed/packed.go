@@ -1,0 +1,132 @@
+// Package packed stores rows by owner, on top of a store of keys. It knows a row's
+// revision, name and deadline, and decides nothing: package barrier does.
+//
+// An owner's rows lie in four tiers, and a newer tier hides the same revision in an older:
+//
+//	tail    in memory, and in a log: what was written since the last write-back
+//	recent  one small value, which each write-back replaces
+//	head    one value: the newest rows of each namespace, and the way to the pages
+//	pages   all other rows, by revision
+//
+// So a put reads and rewrites nothing, and a turn of a cold owner reads two values.
+// Which tier holds a row is each node's own affair: no answer depends on it.
+package packed
+
+import (
+	"cmp"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Row is what the store knows of a record.
+type Row struct {
+	Revision uint64
+	// Lapses is the logged time from which no Query finds it. Nothing need delete it then.
+	Lapses memory.Time
+	// Bytes begin with the binary form of its name. Those that were read never change.
+	Bytes []byte
+}
+
+// A Query selects rows of one owner.
+type Query struct {
+	Place       memory.Hash
+	Now         memory.Time // the logged time of the owner's shard
+	From, Above uint64      // revisions, from one down to just above the other
+
+	Under []memory.Namespace // if there are any, the rows must lie under one of them
+	Named bool               // the row must have the Name
+	Name  memory.Name
+}
+
+// A Reader reads keys and rows. Its errors are sticky, like a kv.Reader's.
+type Reader interface {
+	kv.Reader
+	// Rows yields what a Query selects, newest first.
+	Rows(q Query, yield func(Row) bool)
+	// Newest returns the first of those.
+	Newest(q Query) (_ Row, found bool)
+}
+
+// A Snapshot is an unchanging view of a Store.
+type Snapshot interface {
+	Reader
+	Close() error
+}
+
+// A Batch is a kv.Batch that also changes rows, atomically with its keys.
+type Batch interface {
+	kv.Batch
+	Reader
+	// SetRow stores a copy of a row, in place of any with its revision.
+	SetRow(place memory.Hash, row Row)
+	DeleteRow(place memory.Hash, revision uint64)
+	// DropRows deletes all rows of a range of places. The batch may then neither read nor
+	// set rows.
+	DropRows(places wire.Range)
+}
+
+// Options size a Store. Zero is the default.
+type Options struct {
+	MemoryBytes int64 // for tails and caches
+	PageBytes   int   // the unit of all sizes on disk
+}
+
+// A Store is one node's keys and rows. Snapshots are safe for concurrent use. Batches
+// and write-back belong to one goroutine at a time, which is the node's loop.
+type Store struct {
+	keys  kv.Store
+	sizes sizes
+
+	// committing makes a commit to the keys and to memory one step, for snapshots.
+	committing sync.RWMutex
+	tails      tails
+	states     cache // the owners' erase states, which every call needs first
+	values     cache // of the three tiers on disk
+
+	log       tailLog
+	writeBack writeBack
+}
+
+// sizes are in bytes.
+type sizes struct {
+	page     int
+	head     int // its rows
+	postings int // that a head holds
+	tail     int // above which one owner does not wait for its turn
+	tails    int64
+}
+
+// Open rebuilds the tails from their log. Keys of owners must not change except through the Store.
+func Open(keys kv.Store, opts Options) (*Store, error) {
+	memoryBytes, page := cmp.Or(opts.MemoryBytes, 128<<20), cmp.Or(opts.PageBytes, 16<<10)
+	tails, states := memoryBytes/3, memoryBytes/12
+	s := &Store{keys: keys, sizes: sizes{page: page, head: 4 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails}}
+	s.tails.init()
+	s.states.init(states)
+	s.values.init(memoryBytes - tails - states)
+	if err := s.writeBack.load(keys); err != nil {
+		return nil, err
+	}
+	return s, s.replay()
+}
+
+// Lend has the cache do without some bytes, or take them back if they are negative.
+func (s *Store) Lend(bytes int64) { s.values.lend(bytes) }
+
+// Memory returns the bytes in tails, and those in caches.
+func (s *Store) Memory() (tails, cached int64) {
+	return s.tails.bytes.Load(), s.states.size() + s.values.size()
+}
+
+// Size estimates the bytes of the owners in a range, with their other keys. It may read the disk.
+func (s *Store) Size(places wire.Range) uint64 {
+	size := s.keys.Size(layout.Owners(places)) + s.tails.size(places)
+	for _, span := range layout.Packs(places) {
+		size += s.keys.Size(span)
+	}
+	return size
+}

@@ -1,0 +1,188 @@
+package packed
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A Query merges an owner's runs by revision. It opens a tier, or a page, only once that
+// may hold the next row, so what the tail and the head can answer costs no more.
+
+// A filter is a Query, with the hashes that rule entries out.
+type filter struct {
+	*Query
+	terms  [4]term // of the name, or of the namespaces
+	hashed int     // so many; with none, every entry is a lead
+}
+
+func (f *filter) init(q *Query) {
+	f.Query = q
+	switch {
+	case q.Named:
+		f.terms[0], f.hashed = termOf(q.Place, q.Name), 1
+	case len(q.Under) <= len(f.terms) && !slices.ContainsFunc(q.Under, memory.Namespace.IsRoot):
+		for i, ns := range q.Under {
+			f.terms[i] = spaceTerm(q.Place, ns)
+		}
+		f.hashed = len(q.Under)
+	}
+}
+
+func (f *filter) mayBeIn(spaces spaceSet) bool {
+	for _, t := range f.terms[:f.hashed] {
+		if want := t.space(); spaces&want == want {
+			return true
+		}
+	}
+	return f.hashed == 0
+}
+
+// lead returns the last of a run's first n entries that may be selected, or -1.
+func (f *filter) lead(r *run, n int) int {
+	if !f.Named && !f.mayBeIn(r.spaces) {
+		return -1
+	}
+	for i := n - 1; i >= 0 && r.revision(i) > f.Above; i-- {
+		if (f.Named && r.name(i) == f.terms[0] || !f.Named && f.mayBeIn(r.spacesAt(i))) && r.lapses(i) > f.Now {
+			return i
+		}
+	}
+	return -1
+}
+
+func (f *filter) selects(row []byte) bool {
+	if f.Named {
+		return nameIn(row) == f.Name
+	}
+	if len(f.Under) == 0 {
+		return true
+	}
+	ns := nameIn(row).Namespace
+	for _, scope := range f.Under {
+		if scope.Covers(ns) {
+			return true
+		}
+	}
+	return false
+}
+
+// A cursor is at a run's next lead.
+type cursor struct {
+	run
+	at   int
+	next uint64 // its revision, or zero at the end
+}
+
+func (c *cursor) seek(f *filter, n int) {
+	if c.at, c.next = f.lead(&c.run, n), 0; c.at >= 0 {
+		c.next = c.revision(c.at)
+	}
+}
+
+func (f *filter) cursor(r run) cursor {
+	c := cursor{run: r}
+	c.seek(f, r.upTo(f.From))
+	return c
+}
+
+// each runs a Query. The runs that lie on top of the tail are a batch's own.
+func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
+	var f filter
+	f.init(q)
+	cursors := make([]cursor, 0, 6) // newest tier first
+	for _, runs := range [...][]run{onTop, o.tail} {
+		for _, r := range slices.Backward(runs) {
+			cursors = append(cursors, f.cursor(r))
+		}
+	}
+	for below := (descent{bound: q.From}); !o.failed(); {
+		newest, revision := -1, q.Above
+		for i := range cursors {
+			if cursors[i].next > revision {
+				newest, revision = i, cursors[i].next
+			}
+		}
+		if below.bound > revision {
+			cursors = below.step(o, &f, cursors)
+			continue
+		}
+		if newest < 0 {
+			return
+		}
+		c := &cursors[newest]
+		row := c.row(c.at)
+		if !hides(cursors[:newest], revision) && f.selects(row.Bytes) && !yield(row) {
+			return
+		}
+		for i := range cursors {
+			if cursors[i].next == revision {
+				cursors[i].seek(&f, cursors[i].at)
+			}
+		}
+	}
+}
+
+func hides(newer []cursor, revision uint64) bool {
+	for i := range newer {
+		if newer[i].has(revision) {
+			return true
+		}
+	}
+	return false
+}
+
+// A descent is a Query's way down through what is on disk.
+type descent struct {
+	bound uint64 // nothing unopened has a selected row above this revision
+	next  tier
+	page  int
+}
+
+type tier uint8
+
+const (
+	openRecent tier = iota
+	openHead
+	findPage
+	openPage
+)
+
+// step lowers the bound, or opens what lies at it.
+func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
+	switch d.next {
+	case openRecent:
+		o.openRecent()
+		d.bound, d.next = min(d.bound, o.recent.top), openHead
+		return append(cursors, f.cursor(o.recent.changes))
+	case openHead:
+		o.openHead()
+		d.bound, d.next = min(d.bound, o.head.pages.top(o.head.pages.len()-1)), findPage
+		return append(cursors, f.cursor(o.head.rows), cursor{}) // the last is for one page after another
+	case findPage:
+		d.findPage(o, f)
+	case openPage:
+		cursors[len(cursors)-1] = f.cursor(o.page(o.head.pages.at(d.page).id))
+		d.bound, d.next = o.head.pages.top(d.page-1), findPage
+	}
+	return cursors
+}
+
+func (d *descent) findPage(o *owner, f *filter) {
+	pages := o.head.pages
+	page := pages.find(d.bound)
+	for page >= 0 && pages.at(page).lapsed(f.Now) {
+		page--
+	}
+	top := pages.top(page)
+	lead := top
+	if f.hashed > 0 {
+		lead = 0
+		for _, t := range f.terms[:f.hashed] {
+			lead = max(lead, o.posted(t, top))
+		}
+	}
+	if d.bound, d.page = min(d.bound, lead), page; lead > pages.top(page-1) {
+		d.next = openPage
+	}
+}

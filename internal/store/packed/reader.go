@@ -1,0 +1,203 @@
+package packed
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// A source is where one reader gets values: from the caches, or else from its keys.
+type source struct {
+	store *Store
+	keys  kv.Reader // nil if it may use only memory
+	// The caches' versions at the reader's moment. Without them it neither fills the
+	// caches, nor trusts them for the values that change.
+	states, values version
+
+	// What it has found missing. That may be a read error, so it is cached only at a good end.
+	absent []absence
+	missed bool
+	err    error
+}
+
+type absence struct {
+	cache *cache
+	key   cacheKey
+	as    version
+}
+
+func (s *source) failed() bool { return s.missed || s.err != nil }
+
+func (s *source) get(c *cache, as version, key cacheKey, stored func() []byte) []byte {
+	if value, found := c.get(key, as); found {
+		return value
+	}
+	if s.keys == nil {
+		s.missed = true
+		return nil
+	}
+	value := s.keys.Get(stored())
+	if value != nil {
+		c.fill(key, value, as)
+	} else if as != noVersion {
+		s.absent = append(s.absent, absence{c, key, as})
+	}
+	return value
+}
+
+func (s *source) state(place memory.Hash) []byte {
+	return s.get(&s.store.states, s.states, cacheKey{place: place}, func() []byte { return layout.EraseState(place) })
+}
+
+// end takes the error of the keys, and returns the reader's.
+func (s *source) end(err error) error {
+	if err = cmp.Or(err, s.err); err == nil {
+		for _, a := range s.absent {
+			a.cache.fill(a.key, nil, a.as)
+		}
+	}
+	s.absent = nil
+	return err
+}
+
+// An owner is the rows of one place at one moment. It opens its values as they are needed.
+type owner struct {
+	*source
+	place memory.Hash
+	tail  []run
+
+	recent             recent
+	head               head
+	hasRecent, hasHead bool
+	// Sweeps and searches look up one row after another, mostly in the same page.
+	lastID   uint64
+	lastPage []byte
+}
+
+func (o *owner) load(id uint64, stored func() []byte) []byte {
+	return o.get(&o.store.values, o.values, cacheKey{o.place, id}, stored)
+}
+
+func (o *owner) check(whole bool, what string) bool {
+	if !whole && !o.failed() {
+		o.err = fmt.Errorf("the store is corrupt: %s of place %s is missing or cannot be decoded", what, o.place)
+	}
+	return whole
+}
+
+func (o *owner) openRecent() {
+	if o.hasRecent {
+		return
+	}
+	o.hasRecent = true
+	if value := o.load(0, func() []byte { return layout.Recent(o.place) }); value != nil {
+		c := codec.Decoder(value)
+		if o.recent.Code(&c); !o.check(c.Finish() == nil, "the first value") {
+			o.recent = recent{}
+		}
+	}
+}
+
+func (o *owner) openHead() {
+	if o.hasHead || o.recent.head == 0 {
+		return
+	}
+	o.hasHead = true
+	c := codec.Decoder(o.load(o.recent.head, func() []byte { return layout.Head(o.place) }))
+	if o.head.Code(&c); !o.check(c.Finish() == nil, "the head") {
+		o.head = head{}
+	}
+}
+
+func (o *owner) page(id uint64) (page run) {
+	if id != o.lastID {
+		o.lastID, o.lastPage = id, o.load(id, func() []byte { return layout.Page(o.place, id) })
+	}
+	c := codec.Decoder(o.lastPage)
+	if page.Code(&c); !o.check(c.Finish() == nil, "a page") {
+		return run{}
+	}
+	return page
+}
+
+func (o *owner) part(id uint64) postings {
+	part := o.load(id, func() []byte { return layout.Page(o.place, id) })
+	if !o.check(len(part) > 0 && len(part)%postingBytes == 0, "a part of the index") {
+		return nil
+	}
+	return part
+}
+
+func (o *owner) newest(q *Query, onTop []run) (first Row, found bool) {
+	o.each(q, onTop, func(row Row) bool {
+		first, found = row, true
+		return false
+	})
+	return first, found
+}
+
+// stateKey picks the keys that the cache of erase states follows.
+func stateKey(key []byte) (memory.Hash, bool) {
+	place, owned := layout.PlaceOf(key)
+	return place, owned && layout.IsEraseState(key)
+}
+
+// A Cached reads one owner from memory alone, without a lock or an allocation. If it lacks
+// anything it has Missed, and nothing that it returned may be used.
+type Cached struct {
+	source
+	owner  owner
+	erases []byte
+	rows   int
+}
+
+// maxCachedRows keeps a read of memory short enough to run where it arrived.
+const maxCachedRows = 1024
+
+// Open takes an owner as of now. No commit to that place may be under way.
+func (c *Cached) Open(s *Store, place memory.Hash) {
+	*c = Cached{source: source{store: s, states: latest, values: latest}}
+	// The tail comes first. A write-back in between then leaves its rows in both, not in neither.
+	c.owner = owner{source: &c.source, place: place, tail: s.tails.get(place).runs}
+	c.owner.openRecent()
+	c.erases = c.state(place)
+}
+
+// Missed reports whether it has lacked anything.
+func (c *Cached) Missed() bool { return c.failed() }
+
+// Get implements Reader.
+func (c *Cached) Get(key []byte) []byte {
+	if place, ok := stateKey(key); ok && place == c.owner.place {
+		return c.erases
+	}
+	c.missed = true
+	return nil
+}
+
+// Scan implements Reader.
+func (c *Cached) Scan(kv.Span) iter.Seq2[[]byte, []byte] {
+	c.missed = true
+	return func(func(key, value []byte) bool) {}
+}
+
+// Rows implements Reader.
+func (c *Cached) Rows(q Query, yield func(Row) bool) {
+	c.missed = c.missed || q.Place != c.owner.place
+	c.owner.each(&q, nil, func(row Row) bool {
+		c.rows++
+		c.missed = c.missed || c.rows > maxCachedRows
+		return yield(row)
+	})
+}
+
+// Newest implements Reader.
+func (c *Cached) Newest(q Query) (Row, bool) {
+	c.missed = c.missed || q.Place != c.owner.place
+	return c.owner.newest(&q, nil)
+}

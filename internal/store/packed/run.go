@@ -1,0 +1,174 @@
+package packed
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+	"sort"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// An entry is a row, with what a Query needs to pass over it unread. One that has lapsed
+// still hides its revision in older tiers, so a delete is an entry that lapsed at time zero.
+type entry struct {
+	Row
+	name   term
+	spaces spaceSet // all that its namespace lies under
+}
+
+func (e *entry) lapsed(now memory.Time) bool { return e.Lapses <= now }
+
+func (e *entry) size() int { return slotBytes + len(e.Bytes) }
+
+func deletion(revision uint64) entry { return entry{Row: Row{Revision: revision}} }
+
+func entryOf(place memory.Hash, row Row) entry {
+	if row.Lapses == 0 {
+		return deletion(row.Revision)
+	}
+	name := nameIn(row.Bytes)
+	e := entry{Row: row, name: termOf(place, name)}
+	for prefix := range name.Namespace.Prefixes() {
+		e.spaces |= spaceTerm(place, prefix).space()
+	}
+	return e
+}
+
+func nameIn(row []byte) (name memory.Name) {
+	c := codec.Decoder(row)
+	name.Code(&c)
+	return name
+}
+
+// A term is the hash of a name or of a namespace. A match is only a lead, but a caller
+// who could make many collide would slow the node, hence the strong hash.
+type term uint32
+
+func termOf(place memory.Hash, name memory.Name) term {
+	input := append(make([]byte, 0, 192), place[:]...)
+	input = append(name.Namespace.AppendTo(append(input, name.Owner...)), name.Key...)
+	sum := sha256.Sum256(input)
+	return term(binary.BigEndian.Uint32(sum[:]))
+}
+
+func spaceTerm(place memory.Hash, ns memory.Namespace) term {
+	return termOf(place, memory.Name{Namespace: ns})
+}
+
+// A spaceSet is a Bloom filter of namespaces.
+type spaceSet uint64
+
+func (t term) space() spaceSet { return 1<<(t%64) | 1<<(t>>6%64) }
+
+// A run is entries by rising revision. It has the same form in memory and on disk, so
+// reading one parses nothing, and it has no pointer for each row. A run may be appended
+// to, which its copies do not see.
+type run struct {
+	slots  []byte // for each entry: revision, lapses, spaces, name, the end of its bytes
+	rows   []byte
+	spaces spaceSet // of all its entries
+}
+
+const slotBytes = 32
+
+var little = binary.LittleEndian
+
+func runOf(entries []entry) run {
+	r := run{slots: make([]byte, 0, slotBytes*len(entries)), rows: make([]byte, 0, sizeOf(entries)-slotBytes*len(entries))}
+	for i := range entries {
+		r.append(&entries[i])
+	}
+	return r
+}
+
+func sizeOf(entries []entry) (size int) {
+	for i := range entries {
+		size += entries[i].size()
+	}
+	return size
+}
+
+func (r *run) append(e *entry) {
+	r.rows, r.spaces = append(r.rows, e.Bytes...), r.spaces|e.spaces
+	slots := little.AppendUint64(slices.Grow(r.slots, slotBytes), e.Revision)
+	slots = little.AppendUint64(little.AppendUint64(slots, uint64(e.Lapses)), uint64(e.spaces))
+	r.slots = little.AppendUint32(little.AppendUint32(slots, uint32(e.name)), uint32(len(r.rows)))
+}
+
+func (r *run) len() int                 { return len(r.slots) / slotBytes }
+func (r *run) revision(i int) uint64    { return little.Uint64(r.slots[i*slotBytes:]) }
+func (r *run) lapses(i int) memory.Time { return memory.Time(little.Uint64(r.slots[i*slotBytes+8:])) }
+func (r *run) spacesAt(i int) spaceSet  { return spaceSet(little.Uint64(r.slots[i*slotBytes+16:])) }
+func (r *run) name(i int) term          { return term(little.Uint32(r.slots[i*slotBytes+24:])) }
+
+func (r *run) end(i int) uint32 {
+	if i < 0 {
+		return 0
+	}
+	return little.Uint32(r.slots[i*slotBytes+28:])
+}
+
+func (r *run) row(i int) Row {
+	end := r.end(i)
+	return Row{r.revision(i), r.lapses(i), r.rows[r.end(i-1):end:end]}
+}
+
+// top is the highest revision, or zero.
+func (r *run) top() uint64 {
+	if r.len() == 0 {
+		return 0
+	}
+	return r.revision(r.len() - 1)
+}
+
+// upTo counts the entries up to a revision.
+func (r *run) upTo(revision uint64) int {
+	switch {
+	case r.top() <= revision:
+		return r.len()
+	case r.revision(0) > revision:
+		return 0
+	}
+	return sort.Search(r.len(), func(i int) bool { return r.revision(i) > revision })
+}
+
+func (r *run) has(revision uint64) bool {
+	n := r.upTo(revision)
+	return n > 0 && r.revision(n-1) == revision
+}
+
+// entries point into the run.
+func (r *run) entries() []entry {
+	entries := make([]entry, r.len())
+	for i := range entries {
+		entries[i] = entry{r.row(i), r.name(i), r.spacesAt(i)}
+	}
+	return entries
+}
+
+// Code is the binary form.
+func (r *run) Code(c *codec.Coder) {
+	codec.Word(c, &r.spaces)
+	codec.Bytes(c, &r.slots)
+	codec.Bytes(c, &r.rows)
+	c.Require(len(r.slots)%slotBytes == 0 && int(r.end(r.len()-1)) == len(r.rows))
+}
+
+// overlay merges entries of two tiers. Of a revision that both have, it keeps the newer tier's.
+func overlay(newer, older []entry) []entry {
+	if len(older) == 0 {
+		return newer
+	}
+	merged := make([]entry, 0, len(newer)+len(older))
+	for _, e := range newer {
+		for ; len(older) > 0 && older[0].Revision <= e.Revision; older = older[1:] {
+			if older[0].Revision < e.Revision {
+				merged = append(merged, older[0])
+			}
+		}
+		merged = append(merged, e)
+	}
+	return append(merged, older...)
+}

@@ -1,0 +1,173 @@
+package packed
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// writeBack chooses what is written back next. There are three reasons:
+//
+//   - One owner's tail is long.
+//   - The tails together, or their log, are over budget. A round then goes through all
+//     owners in order, and the log is trimmed behind it.
+//   - A pass over the disk looks for lapsed and deleted rows that no write has carried off.
+type writeBack struct {
+	long     []memory.Hash
+	listed   map[memory.Hash]bool // in long
+	round    round
+	flushTo  uint64 // the log must be trimmed up to this index
+	pass     *pass
+	nextKind int // the reasons take turns
+
+	lastID uint64 // of a head or a page
+	drops  uint64 // of ranges, which void the Job under way
+}
+
+// A round goes through the tails stripe by stripe.
+type round struct {
+	stripe  int
+	after   *memory.Hash // the last owner that it has written back there
+	entered position
+	// For each stripe, the log's end when the round last entered it, once it has left it
+	// again. All its changes before that are on disk.
+	written [stripes]position
+}
+
+func (r *round) begin(at position) {
+	for i := range r.written {
+		r.written[i] = at
+	}
+}
+
+// needed is where the log must be kept from.
+func (r *round) needed() position { return r.written[r.stripe] }
+
+type pass struct {
+	from     memory.Hash
+	thorough bool
+}
+
+func (w *writeBack) load(keys kv.Store) error {
+	w.listed = map[memory.Hash]bool{}
+	snapshot := keys.Snapshot()
+	w.lastID, _ = binary.Uvarint(snapshot.Get(layout.NodeLastPage.Key()))
+	return snapshot.Close()
+}
+
+func (w *writeBack) hurry(place memory.Hash) {
+	if !w.listed[place] {
+		w.listed[place], w.long = true, append(w.long, place)
+	}
+}
+
+// Reclaim starts a pass for the owners whose rows have all lapsed, as far as they ever do.
+func (s *Store) Reclaim() {
+	if s.writeBack.pass == nil {
+		s.writeBack.pass = new(pass)
+	}
+}
+
+// Scrub starts the work after which no key and no log holds a row that is deleted, replaced
+// or lapsed now.
+func (s *Store) Scrub() {
+	s.writeBack.flushTo, s.writeBack.pass = s.log.end.index, &pass{thorough: true}
+}
+
+// Passing reports whether a Reclaim or a Scrub is under way.
+func (s *Store) Passing() bool { return s.writeBack.pass != nil }
+
+// Full reports whether write-back is so far behind that commits should wait for it.
+func (s *Store) Full() bool { return s.overBudget(2) }
+
+// A round's log is about twice its tails, which are half grown on average.
+func (s *Store) overBudget(times int64) bool {
+	budget := times * s.sizes.tails
+	return s.tails.bytes.Load() > budget || s.log.end.bytes-s.writeBack.round.needed().bytes > 2*budget
+}
+
+func (s *Store) wantsRound() bool {
+	needless := s.tails.bytes.Load() == 0 && s.log.first < s.log.end.index
+	return s.overBudget(1) || s.log.first < s.writeBack.flushTo || needless
+}
+
+// HasJob reports whether there is anything to write back.
+func (s *Store) HasJob() bool { return len(s.writeBack.long) > 0 || s.wantsRound() || s.Passing() }
+
+// maxJobOwners and maxJobPages keep a Job's commit short.
+const (
+	maxJobOwners = 64
+	maxJobPages  = 32
+)
+
+// NextJob returns the Job that HasJob has reported. It must be committed before the next.
+// Now gives the logged time of a place as committed so far, or any earlier one.
+func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
+	w := &s.writeBack
+	job := &Job{store: s, now: now, before: s.log.end.index, lastID: w.lastID, drops: w.drops}
+	for range 3 {
+		switch w.nextKind = (w.nextKind + 1) % 3; {
+		case w.nextKind == 0 && len(w.long) > 0:
+			job.places = slices.Clone(w.long[:min(len(w.long), maxJobOwners)])
+		case w.nextKind == 1 && s.wantsRound():
+			job.places, job.ofRound = s.nextOfRound(), true
+		case w.nextKind == 2 && w.pass != nil && s.log.first >= w.flushTo:
+			job.pass, job.cursor = w.pass, *w.pass
+		default:
+			continue
+		}
+		break
+	}
+	for _, place := range job.places {
+		job.tails = append(job.tails, s.tails.freeze(place))
+	}
+	return job
+}
+
+// nextOfRound returns no places if the round has come far enough without any.
+func (s *Store) nextOfRound() (places []memory.Hash) {
+	r := &s.writeBack.round
+	for range stripes {
+		var from tail
+		if r.after == nil {
+			r.entered = s.log.end
+		} else {
+			from.place = *r.after
+		}
+		s.tails.snapshot(r.stripe).AscendGreaterOrEqual(from, func(t tail) bool {
+			if r.after == nil || t.place != *r.after {
+				places = append(places, t.place)
+			}
+			return len(places) < maxJobOwners
+		})
+		if places != nil {
+			break
+		}
+		r.written[r.stripe], r.stripe, r.after = r.entered, (r.stripe+1)%stripes, nil
+	}
+	return places
+}
+
+// advance takes in what a committed Job has done.
+func (w *writeBack) advance(job *Job) {
+	switch done := job.places[:job.taken]; {
+	case job.pass != nil:
+		if *job.pass = job.cursor; job.passEnded && w.pass == job.pass {
+			w.pass = nil
+		}
+	case !job.ofRound:
+		for _, place := range done {
+			delete(w.listed, place)
+		}
+		w.long = w.long[len(done):]
+	case len(done) > 0:
+		w.round.after = &done[len(done)-1]
+	}
+	for _, place := range job.unfinished {
+		w.hurry(place)
+	}
+	w.lastID = job.lastID
+}

@@ -1,0 +1,30 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+// Tails, heads, pages and their cache.
+var packedBugs = []bug{
+	{
+		name: "cache-keeps-old-erase-state", promise: check.Gone,
+		mistake: "An owner's rows are judged by the erase state that was first cached.",
+		edits:   []edit{{"store/packed/batch.go", `s.states.set(cacheKey{place: w.place}, w.value, true)`, `_ = w`}},
+		test:    test{"store/shard", "TestShardMatchesModel"},
+	},
+	{
+		name: "delete-hides-no-older-tier", promise: check.Gone,
+		mistake: "A query takes a row from an older tier though a newer one has deleted it.",
+		edits:   []edit{{"store/packed/query.go", `!hides(cursors[:newest], revision) && `, ``}},
+		test:    test{"store/shard", "TestShardMatchesModel"},
+	},
+	{
+		name: "miss-passes-for-absence", promise: check.Linearizable,
+		mistake: "What the cache lacks is taken not to exist.",
+		edits:   []edit{{"store/packed/reader.go", "if s.keys == nil {\n\t\ts.missed = true", "if s.keys == nil {"}},
+	},
+	{
+		name: "row-sends-own-deadline", promise: check.Gone,
+		mistake: "A row is copied as it is stored, with its own deadline, where a policy has set an earlier one.",
+		edits:   []edit{{"store/barrier/row.go", ` || l.expiresAt != l.row.deadline {`, ` {`}},
+		test:    test{"store/shard", "TestShardMatchesModel"},
+	},
+}
