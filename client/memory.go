@@ -194,6 +194,13 @@ type PutRequest struct {
 	// source: if an erase since has taken any derived record or, below store floor 3, if
 	// there was any erase.
 	IfSourcesEpoch *uint64
+	// BasedOn refuses the put with ErrStaleEpoch if a namespace that held one of these
+	// records has been erased since it was read. Below store floor 3 every erase counts,
+	// from IfOwnerEpoch if that is given.
+	BasedOn []Basis
+	// IfOwnerID refuses the put with ErrConflict if the owner's name now stands for another.
+	// Below store floor 3 that is checked just before the put.
+	IfOwnerID *OwnerID
 	// MayBeResent is for a put made on behalf of a caller that retries without an
 	// idempotency key. It is refused with ErrRecentlyErased if an earlier such put
 	// saved the same value under this name, and that was erased in the last minute.

@@ -82,7 +82,8 @@ func (r PutRequest) fill(op *wire.Op) (string, *Error) {
 	op.Kind, op.Value, op.Embedding, op.Unindexed = wire.Put, r.Value, memory.VectorsOf(r.Embedding, r.MoreEmbeddings), r.Unindexed
 	op.MayBeResent, op.Sources, op.Ancestors = r.MayBeResent, packSources(r.DerivedFrom), packSources(r.Ancestors)
 	op.KeepSources, op.IfOwnerEpoch, op.IfSourcesEpoch = r.KeepSources, r.IfOwnerEpoch, r.IfSourcesEpoch
-	return owner, cmp.Or(err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)))
+	op.IfOwnerID, op.BasedOn = r.IfOwnerID, packBases(r.BasedOn)
+	return owner, cmp.Or(err, memory.CheckSourceCounts(len(op.Sources), len(op.Ancestors)), wire.CheckBasisCount(len(op.BasedOn)))
 }
 
 func (r TouchRequest) fill(op *wire.Op) (_ string, err *Error) {

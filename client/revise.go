@@ -4,24 +4,47 @@ import (
 	"context"
 	"errors"
 	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Below store floor 3 a shard knows nothing of KeepSources, IfOwnerEpoch and
-// IfSourcesEpoch. A put that gets ErrNeedsFloor for them is sent again in the terms
-// of version 2, which refuse all that they would, and some more.
+// Below store floor 3 a shard knows nothing of KeepSources, nor of a put's other conditions
+// than IfRevision and IfEpoch. A put that gets ErrNeedsFloor for them is sent again in the
+// terms of version 2, as PutRequest says of each.
+
+// A Basis is a record that a put was made from, and the epoch at which it was read.
+type Basis struct {
+	Namespace []string
+	Key       string
+	Epoch     uint64
+}
+
+func packBases(bases []Basis) (packed []wire.Basis) {
+	for _, b := range bases {
+		packed = append(packed, wire.Basis{Source: memory.Source{Namespace: memory.NewNamespace(b.Namespace...), Key: b.Key}, Epoch: b.Epoch})
+	}
+	return packed
+}
 
 func (r *PutRequest) revises() bool {
-	return r.KeepSources || r.IfOwnerEpoch != nil || r.IfSourcesEpoch != nil
+	return r.KeepSources || r.IfOwnerEpoch != nil || r.IfSourcesEpoch != nil || r.IfOwnerID != nil || len(r.BasedOn) > 0
 }
 
 func (c *Client) inOlderTerms(ctx context.Context, owner string, r PutRequest, options []CallOption) (PutRequest, error) {
 	var found GetResult
-	if r.KeepSources || r.IfSourcesEpoch != nil {
+	if r.KeepSources || r.IfSourcesEpoch != nil || r.IfOwnerID != nil {
 		var err error
 		found, err = c.Get(ctx, GetRequest{Owner: owner, Namespace: r.Namespace, Key: r.Key}, options...)
 		if err != nil && !errors.Is(err, ErrForbidden) { // who may not read the record has not changed a copy of it
 			return r, err
 		}
+		if err == nil && r.IfOwnerID != nil && *r.IfOwnerID != found.OwnerID {
+			return r, wire.ErrAnotherOwner
+		}
+	}
+	for i := 0; i < len(r.BasedOn) && r.IfOwnerEpoch == nil; i++ {
+		r.IfEpoch = earlier(r.IfEpoch, &r.BasedOn[i].Epoch)
 	}
 	switch r.IfEpoch = earlier(r.IfEpoch, r.IfOwnerEpoch); {
 	case found.Memory == nil:
@@ -32,7 +55,7 @@ func (c *Client) inOlderTerms(ctx context.Context, owner string, r PutRequest, o
 	case r.IfSourcesEpoch != nil:
 		r.IfEpoch = earlier(r.IfEpoch, &found.Epoch)
 	}
-	r.KeepSources, r.IfOwnerEpoch, r.IfSourcesEpoch = false, nil, nil
+	r.KeepSources, r.IfOwnerEpoch, r.IfSourcesEpoch, r.IfOwnerID, r.BasedOn = false, nil, nil, nil, nil
 	return r, nil
 }
 

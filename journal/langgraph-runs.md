@@ -67,5 +67,16 @@ showed that two names are one owner: a memory carries the name that was asked fo
 | Send every place and epoch with the put, for the shard to choose from | One request fewer, and atomic, but it is a new logged form, which does nothing below store floor 3. |
 
 The place is in the nodes' replies at every store version, and in receipts, so nothing new is stored or revealed. The question is a get of
-the put's own name, which is refused only where the put would be. It is not atomic with the put: a rename that both starts and takes
-effect between the two goes unseen.
+the put's own name, which is refused only where the put would be. A rename could still start and take effect between the two. So the put
+now carries the answer as `if_owner_id`, the shard compares it with the place, and on a mismatch the store asks again.
+
+## An erase of a namespace
+
+`if_owner_epoch` let a run save its summary of a namespace that had been erased since, even of `memories`, which is all of a user's items.
+
+| Option | |
+|---|---|
+| Count every namespace erase | One comparison, but a job that clears `scratch` would fail unrelated runs. |
+| On any erase, read the items again | A delete looks the same, and it is not atomic with the put. |
+| Scan the evidence since the read | The work has no bound, as above. |
+| **`based_on`: the put names what was read, and the shard looks up those namespaces in the index that imports use** | Chosen. Without an erase since the read it costs a comparison for each name. The index is built in bounded entries, from evidence that a restore keeps. |

@@ -57,7 +57,7 @@ func (op *Op) check(owner string) *memory.Error {
 	case Get, EraseKey:
 		return name.Check()
 	case Put:
-		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts(), op.checkSources(), op.Line.check())
+		return cmp.Or(name.Check(), op.Lifetime.Check(), memory.CheckJSON("value", op.Value), op.Embedding.CheckParts(), op.checkSources(), op.checkBases(), op.Line.check())
 	case Touch:
 		return cmp.Or(name.Check(), op.Lifetime.Check())
 	case List:

@@ -175,9 +175,11 @@ type Op struct {
 	// and bring their own ancestors. Ancestors, from an export, are taken as they are.
 	Sources, Ancestors []memory.Source
 	// For a Put that saves what its sender made of an earlier read.
-	KeepSources    bool    // it keeps the ancestors of the record that it replaces
-	IfOwnerEpoch   *uint64 // refused if the whole owner was erased after this epoch
-	IfSourcesEpoch *uint64 // refused if there is no live record, and a derived one was erased after this epoch
+	KeepSources    bool         // it keeps the ancestors of the record that it replaces
+	IfOwnerEpoch   *uint64      // refused if the whole owner was erased after this epoch
+	IfSourcesEpoch *uint64      // refused if there is no live record, and a derived one was erased after this epoch
+	IfOwnerID      *memory.Hash // refused if the owner has another place
+	BasedOn        []Basis      // refused if a namespace that held one of these was erased after its epoch
 
 	Line *Line // makes a Put a line of an import
 
@@ -201,7 +203,7 @@ type Op struct {
 func (op *Op) Derives() bool { return len(op.Sources)+len(op.Ancestors) > 0 }
 
 func (op *Op) revises() bool {
-	return op.KeepSources || op.IfOwnerEpoch != nil || op.IfSourcesEpoch != nil
+	return op.KeepSources || op.IfOwnerEpoch != nil || op.IfSourcesEpoch != nil || op.IfOwnerID != nil || len(op.BasedOn) > 0
 }
 
 // PlainCursorBytes is the size of a List's cursor in store version 2.
@@ -274,6 +276,8 @@ func (op *Op) Code(c *codec.Coder) {
 			codec.Bool(c, &op.KeepSources)
 			codec.Optional(c, &op.IfOwnerEpoch)
 			codec.Optional(c, &op.IfSourcesEpoch)
+			op.codeOwnerID(c)
+			op.codeBases(c)
 			c.Require(op.revises())
 		}
 		op.codeWrite(c)

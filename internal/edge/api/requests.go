@@ -3,6 +3,8 @@ package api
 import (
 	"encoding/json"
 	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // A Name identifies a memory. Inside a Batch it has no Owner.
@@ -16,6 +18,13 @@ type Name struct {
 type Source struct {
 	Namespace []string `json:"namespace"`
 	Key       string   `json:"key"`
+}
+
+// A Basis is a memory that a Put was made from, and the epoch at which it was read.
+type Basis struct {
+	Namespace []string `json:"namespace"`
+	Key       string   `json:"key"`
+	Epoch     uint64   `json:"epoch"`
 }
 
 // A Lifetime has exactly one field set. One with none passes here, since it is
@@ -47,9 +56,11 @@ type Put struct {
 	Lifetime
 	Index *bool `json:"index,omitzero"`
 	Conditions
-	IfOwnerEpoch   *uint64 `json:"if_owner_epoch,omitzero"`
-	IfSourcesEpoch *uint64 `json:"if_sources_epoch,omitzero"`
-	KeepSources    bool    `json:"keep_sources,omitzero"`
+	IfOwnerEpoch   *uint64      `json:"if_owner_epoch,omitzero"`
+	IfSourcesEpoch *uint64      `json:"if_sources_epoch,omitzero"`
+	KeepSources    bool         `json:"keep_sources,omitzero"`
+	IfOwnerID      *memory.Hash `json:"if_owner_id,omitzero"`
+	BasedOn        []Basis      `json:"based_on,omitzero"`
 	Provenance
 	DerivedFrom    []Source    `json:"derived_from,omitzero"`
 	Ancestors      []Source    `json:"ancestors,omitzero"`

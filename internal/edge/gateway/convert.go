@@ -27,11 +27,15 @@ func (c *call) operation(owner string, op api.Operation) client.Operation {
 }
 
 func (c *call) putRequest(owner string, p *api.Put) client.PutRequest {
+	var basedOn []client.Basis
+	for _, basis := range p.BasedOn {
+		basedOn = append(basedOn, client.Basis(basis))
+	}
 	return client.PutRequest{
 		Owner: owner, Namespace: p.Namespace, Key: p.Key,
 		Value: p.Value, Lifetime: lifetime(p.Lifetime), Embedding: p.Embedding, MoreEmbeddings: p.MoreEmbeddings, Unindexed: p.Unindexed(),
 		IfRevision: p.IfRevision, IfEpoch: p.IfEpoch, MayBeResent: c.mayBeResent,
-		KeepSources: p.KeepSources, IfOwnerEpoch: p.IfOwnerEpoch, IfSourcesEpoch: p.IfSourcesEpoch,
+		KeepSources: p.KeepSources, IfOwnerEpoch: p.IfOwnerEpoch, IfSourcesEpoch: p.IfSourcesEpoch, IfOwnerID: p.IfOwnerID, BasedOn: basedOn,
 		DerivedFrom: sources[client.Source](p.DerivedFrom), Ancestors: sources[client.Source](p.Ancestors),
 	}
 }

@@ -29,6 +29,11 @@ func TestItemsMeetSourcesLifetimesAndErases(t *testing.T) {
 
 	c.refused(409, memory.StaleEpoch, api.PathPut, stored+`, "value": {}, "ttl_seconds": 60, "if_sources_epoch": 0}`)
 	c.ok(api.PathPut, stored+`, "value": {}, "ttl_seconds": 60, "if_owner_epoch": 0}`)
+	const basedOnATurn = stored + `, "value": {}, "ttl_seconds": 60, "based_on": [{"namespace": ["turns"], "key": "1", "epoch": 0}]}`
+	c.ok(api.PathPut, basedOnATurn)
+	c.ok(api.PathErase, `{"owner": "ana", "scope": "namespace", "namespace": ["turns"]}`)
+	c.refused(409, memory.StaleEpoch, api.PathPut, basedOnATurn)
+	c.refused(409, memory.Conflict, api.PathPut, stored+`, "value": {}, "ttl_seconds": 60, "if_owner_id": "`+memory.Hash{1}.String()+`"}`)
 	c.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
 	c.refused(409, memory.StaleEpoch, api.PathPut, stored+`, "value": {}, "ttl_seconds": 60, "if_owner_epoch": 1}`)
 }

@@ -31,6 +31,12 @@ func TestRevisingPutsWorkBelowStoreFloor3(t *testing.T) {
 	d.ok(d.Batch(ctx, diarist, []client.Operation{&b, summary}))
 	d.erase("chat/1")
 	stale(a)
+	based, misdirected := note("facts/based"), note("facts/misdirected")
+	based.BasedOn, misdirected.IfOwnerID = []client.Basis{{Namespace: []string{"chat"}, Key: "1", Epoch: start.Epoch}}, &client.OwnerID{1}
+	stale(based)
+	if _, err := d.Put(ctx, misdirected); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("a put to another owner got %v", err)
+	}
 	d.holds("facts/summary")
 
 	d.ok(d.EraseOwner(ctx, diarist))

@@ -11,7 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
-	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -27,29 +26,19 @@ const clockError = 2 * time.Second
 
 // An importing is the lines of one request.
 type importing struct {
-	*writing
-	past    rekey.Past
+	*eraseTimes
 	imports erase.Imports
-
-	lastErases map[memory.Source]memory.Time // those looked up so far
-	looks      int
 }
 
-// beginImport readies a request that has lines. Its refusals are not remembered,
-// and what it has written stays, so that the next attempt gets further.
+// beginImport readies a request that has lines, after indexErases. Its refusal is not remembered.
 func (w *writing) beginImport() *memory.Error {
 	if !w.req.Imports() {
 		return nil
 	}
-	im := &importing{writing: w, past: w.names().Past(), imports: importsOf(w.batch, w.owner), lastErases: map[memory.Source]memory.Time{}}
-	w.importing = im
-
+	w.importing = &importing{w.erases, importsOf(w.batch, w.owner)}
 	formers := len(w.names().FormerRoots(w.req.Owner))
 	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Copies() && op.Line.FormerPlaces < formers }) {
 		return memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again")
-	}
-	if left := im.index().CatchUp(w.owner.Epoch(), indexedPerEntry, w.time); left > 0 {
-		return memory.Errorf(memory.Unavailable, "%d of the owner's erases are still to be indexed for its import; try again", left)
 	}
 	return nil
 }
@@ -107,7 +96,7 @@ func (im *importing) judge(c *candidate) wire.Verdict {
 	case !c.Line.Copies():
 		return wire.LineSaved
 	}
-	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch = nil, nil, nil // they count another cluster's erases, or another owner's
+	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch, c.BasedOn = nil, nil, nil, nil // they count another cluster's erases, or another owner's
 	c.names = im.namesOf(name)
 	cluster := wire.ClusterID(im.rules.Hasher)
 	for _, n := range c.names {

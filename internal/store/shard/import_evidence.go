@@ -13,12 +13,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The bounds on one entry of an import, however many erases its owner has had.
-const (
-	indexedPerEntry = 4096
-	maxLooks        = 1 << 15
-)
-
 // isErased reports whether an erase here keeps a line out.
 func (im *importing) isErased(c *candidate) bool {
 	line := c.Line
@@ -29,10 +23,7 @@ func (im *importing) isErased(c *candidate) bool {
 	if c.ours {
 		from = max(line.UpdatedAt, 1)
 	}
-	erased := func(name memory.Name) bool { return im.lastErase(name) >= from }
-	covered := func(names []memory.Name) bool {
-		return slices.ContainsFunc(names, erased) || im.lastExactErase(names[0]) >= from
-	}
+	covered := func(names []memory.Name) bool { return im.ofRecord(names) >= from }
 	return im.epoch > 0 && (covered(c.names) || slices.ContainsFunc(c.Ancestors, func(s memory.Source) bool {
 		return im.looks > maxLooks || covered(im.namesOf(s.Of(im.req.Owner)))
 	}))
@@ -101,42 +92,6 @@ func (st *step) noteUpgrade(before *State) error {
 	return st.amend(func(r *rules) { r.StrictSince = st.time })
 }
 
-// namesOf returns every name under which evidence may speak of a record.
-func (im *importing) namesOf(name memory.Name) []memory.Name {
-	names := im.past.Names(name)
-	im.looks += len(names) * (1 + len(im.past)/8)
-	return names
-}
-
-// lastErase returns when a name, a namespace above it or its owner was last erased, or zero.
-func (im *importing) lastErase(name memory.Name) memory.Time {
-	last := max(im.lastEraseOf(name.Source()), im.lastEraseOf(memory.Source{}))
-	for prefix := range name.Namespace.Prefixes() {
-		last = max(last, im.lastEraseOf(memory.Source{Namespace: prefix}))
-	}
-	return last
-}
-
-// lastExactErase is lastErase for the namespaces that store version 3 has erased, each
-// of which covered only what it showed in one era.
-func (im *importing) lastExactErase(name memory.Name) (last memory.Time) {
-	for era, ns := range im.names().EverShown(name) {
-		for prefix := range ns.Prefixes() {
-			last = max(last, im.lastEraseOf(memory.Source{Namespace: prefix, Key: erase.EraKey(int(era))}))
-		}
-	}
-	return last
-}
-
-func (im *importing) lastEraseOf(scope memory.Source) memory.Time {
-	at, known := im.lastErases[scope]
-	if !known {
-		at = im.index().Last(im.scope(scope.Namespace, scope.Key))
-		im.lastErases[scope], im.looks = at, im.looks+1
-	}
-	return at
-}
-
 // lastImport returns the evidence of the newest line that was saved under any of the names, or nil.
 func (im *importing) lastImport(names []memory.Name) (last *erase.Imported) {
 	if im.imports.First == 0 {
@@ -148,14 +103,6 @@ func (im *importing) lastImport(names []memory.Name) (last *erase.Imported) {
 		}
 	}
 	return last
-}
-
-func (im *importing) scope(ns memory.Namespace, key string) memory.Hash {
-	return erase.Scope(im.rules.Hasher, im.owner.Place(), ns, key)
-}
-
-func (im *importing) index() erase.Index {
-	return erase.Index{Batch: im.batch, Hasher: im.rules.Hasher, Place: im.owner.Place()}
 }
 
 // reportTraces answers for a place that the name of an import's owner once led to.

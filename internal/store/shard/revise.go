@@ -4,12 +4,19 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // checkEpochs holds a put to the conditions that only some erases fail. Unlike
 // IfEpoch, they count the erases that came earlier in its own batch.
 func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
+	if op.IfOwnerID != nil && *op.IfOwnerID != w.owner.Place() {
+		return wire.ErrAnotherOwner
+	}
+	if err := w.checkBases(op); err != nil {
+		return err
+	}
 	if op.IfOwnerEpoch != nil && w.owner.ErasedSince(*op.IfOwnerEpoch) {
 		return memory.Errorf(memory.StaleEpoch, "the owner was erased after epoch %d; drop what was read before that", *op.IfOwnerEpoch)
 	}
@@ -19,6 +26,27 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 	if _, alive := w.live(nameOf(w.req, op)); !alive {
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is gone, and may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
+	}
+	return nil
+}
+
+func (w *writing) erasedAnySince(basis wire.Basis) bool { return w.epoch > basis.Epoch }
+
+// checkBases counts the erases before the request. No read lies between two erases of one
+// entry, so the time of the first that it missed tells all that it did.
+func (w *writing) checkBases(op *wire.Op) *memory.Error {
+	for i, basis := range op.BasedOn {
+		if !w.erasedAnySince(basis) {
+			continue
+		}
+		missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
+		if w.erases.aboveRecord(w.erases.namesOf(basis.Of(w.req.Owner))) >= missedFrom {
+			return memory.Errorf(memory.StaleEpoch,
+				"memory %d of based_on was in a namespace that was erased after epoch %d; drop what was read before that", i+1, basis.Epoch)
+		}
+		if w.erases.looks > maxLooks {
+			return memory.Errorf(memory.TooLarge, "the memories of based_on have had more than %d names and namespaces; name fewer", maxLooks)
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -81,4 +82,59 @@ func TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord(t *testing.T) {
 	b.fan("ana", "newer", 2000, "other/1")
 	b.ok("ana", eraseNamespace("turns"))
 	b.refused(memory.StaleEpoch, b.request("ana", changed("facts/a")))
+}
+
+func basedOn(path string, epoch uint64) wire.Op {
+	op := put("summary", `{}`, forever)
+	op.BasedOn = []wire.Basis{{Source: source(path), Epoch: epoch}}
+	return op
+}
+
+func TestAPutFailsIfANamespaceOfItsBasisWasErased(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.refused(memory.NeedsFloor, b.request("ana", basedOn("notes/a/1", 0)))
+
+	b.fenceStore(memory.StrictVersion)
+	read := b.ok("ana", eraseNamespace("notes")).Epoch
+	b.ok("ana", on(wire.EraseKey, "notes/a/1"))
+	b.ok("ana", eraseNamespace("notes/b"))
+	b.ok("ana", eraseNamespace("notes/a/below"))
+	b.ok("ana", basedOn("notes/a/1", read))
+	for _, erase := range []wire.Op{eraseNamespace("notes/a"), eraseNamespace("notes"), {Kind: wire.EraseOwner}} {
+		erased := b.ok("ana", erase).Epoch
+		b.refused(memory.StaleEpoch, b.request("ana", basedOn("notes/a/1", erased-1)))
+		read = b.ok("ana", on(wire.EraseKey, "notes/a/1")).Epoch
+		b.ok("ana", basedOn("notes/a/1", erased))
+	}
+
+	b.run(renaming("notes", "archive"), wire.Check, wire.Move, wire.Commit)
+	b.ok("ana", eraseNamespace("archive"))
+	b.refused(memory.StaleEpoch, b.request("ana", basedOn("notes/a/1", read)))
+}
+
+func TestNoNumberOfDeletesFailsAPutOrHidesAnErase(t *testing.T) {
+	k := newKept(t)
+	k.fenceStore(memory.StrictVersion)
+	for range 5 {
+		k.ok("ana", slices.Repeat([]wire.Op{on(wire.EraseKey, "notes/1")}, wire.MaxOps)...)
+		k.ship()
+	}
+	k.backUp()
+	k.ok("ana", eraseNamespace("turns"))
+	for _, b := range []*kept{k, k.restored()} {
+		b.refused(memory.Unavailable, b.request("ana", basedOn("notes/1", 0))) // which indexes the first of them
+		b.ok("ana", basedOn("notes/1", 0))
+		b.refused(memory.StaleEpoch, b.request("ana", basedOn("turns/1", 0)))
+	}
+}
+
+func TestAPutFailsIfItsNameHasGoneToAnotherOwner(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	summary := put("summary", `{}`, forever)
+	summary.IfOwnerID = new(hasher.Owner("bea"))
+	b.run(movingOwners("ana", "bea"), wire.Check, wire.Move)
+	b.refused(memory.Conflict, b.request("bea", summary))
+	b.holds("ana")
+	summary.IfOwnerID = new(hasher.Owner("ana"))
+	b.ok("bea", summary)
 }

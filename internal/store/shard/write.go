@@ -48,7 +48,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		return Outcome{}, err
 	}
 	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
-	if refusal := w.beginImport(); refusal != nil {
+	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
 	if response.Err = cmp.Or(resent, st.checkReads(o, req)); response.Err == nil {
@@ -104,7 +104,8 @@ type writing struct {
 	notes  []backup.Note
 	traced int // sources and ancestors so far
 
-	importing *importing // nil unless it has lines
+	erases    *eraseTimes // nil unless it needs them
+	importing *importing  // nil unless it has lines
 }
 
 func (w *writing) run() ([]wire.Result, *memory.Error) {

@@ -21,7 +21,7 @@ var importBugs = []bug{
 	{
 		name: "import-forgets-other-names", promise: check.Gone,
 		mistake: "A line is held only against the erases of the name that it has.",
-		edits:   []edit{{"store/shard/import_evidence.go", `names := im.past.Names(name)`, `names := []memory.Name{name}`}},
+		edits:   []edit{{"store/shard/erase_times.go", `names := past.Names(name)`, `names := []memory.Name{name}`}},
 		test:    test{"store/shard", "TestALineMeetsTheErasesOfEveryNameOfItsRecord"},
 	},
 	{

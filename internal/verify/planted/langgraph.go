@@ -40,6 +40,18 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestARestoreDoesNotHideAnEraseFromAnEpochCondition"},
 	},
 	{
+		name: "run-saves-what-a-namespace-erase-took", promise: check.Gone,
+		mistake: "based_on misses a namespace erase that came right after the read.",
+		edits:   []edit{{"store/shard/revise.go", `>= missedFrom`, `> missedFrom`}},
+		test:    test{"store/shard", "TestAPutFailsIfANamespaceOfItsBasisWasErased"},
+	},
+	{
+		name: "put-follows-a-name-to-another-owner", promise: check.Gone,
+		mistake: "if_owner_id is not checked, so a rename just before a put takes it to an owner whose erase its run has not seen.",
+		edits:   []edit{{"store/shard/revise.go", `*op.IfOwnerID != w.owner.Place()`, `false`}},
+		test:    test{"store/shard", "TestAPutFailsIfItsNameHasGoneToAnotherOwner"},
+	},
+	{
 		name: "change-strips-sources", promise: check.Gone,
 		mistake: "A put with keep_sources drops the ancestors of the record that it replaces.",
 		edits:   []edit{{"store/shard/revise.go", `if !op.KeepSources {`, `if true {`}},

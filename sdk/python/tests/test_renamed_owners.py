@@ -1,5 +1,7 @@
 """A graph's run that uses both names of an owner, at store floors 2 and 3."""
 
+import contextlib
+
 import pytest
 from conftest import dev, dev_at_floor_2, migrate, rename
 from test_runs import chain, elsewhere, keys
@@ -96,6 +98,30 @@ def test_a_rename_that_starts_during_the_run(own_cluster):
         with pytest.raises(StaleEpochError):
             chain(*nodes, store=store).invoke({})
         assert keys(store, bea) == []
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_rename_between_the_question_and_the_put(own_cluster, proxy, erased):
+    endpoint = own_cluster.endpoints[0]
+    proxy.target = endpoint.removeprefix("http://")
+    ana, bea = ("memories", "ana"), ("memories", "bea")
+
+    def overtaken(forward):
+        rename(endpoint, "one", "ana", "bea")
+        if erased:
+            with Lethe(endpoint) as other:
+                other.erase_owner("ana")
+        return forward()
+
+    def save():
+        proxy.faults += [lambda forward: forward(), overtaken]
+        store.put(bea, "summary", {})
+
+    with open_store(proxy.url) as store:
+        store.put(ana, "a", {})
+        with pytest.raises(StaleEpochError) if erased else contextlib.nullcontext():
+            chain(lambda: store.search(ana), save, store=store).invoke({})
+        assert keys(store, ana) == ([] if erased else ["a", "summary"])
 
 
 def test_only_a_run_that_has_read_another_owner_pays_a_read(proxy, owner):

@@ -1,6 +1,7 @@
 """A graph's run beside erases, at store floors 2 and 3."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import threading
@@ -17,6 +18,7 @@ from langgraph.config import get_store
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.runtime import RunControl
+from langgraph.store.base import PutOp
 
 from lethe import Lethe, StaleEpochError
 from lethe.langgraph import LetheStore
@@ -168,6 +170,26 @@ def test_ordinary_deletes_fail_no_put(store, home):
     assert keys(store, home) == ["b", "c"]
     chain(consolidate, store=store).invoke({})
     assert keys(store, home) == ["a"]
+
+
+@pytest.mark.parametrize(("items", "namespaces"), [(2, 1), (300, 3), (1100, 1100)])
+@pytest.mark.parametrize("erased", ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"])
+def test_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read(endpoint, owner, items, namespaces, erased):
+    home, refused = ("memories", owner), "unread" not in erased or namespaces > 1024
+
+    def read():
+        assert len(store.search((*home, "read"), limit=items)) == items
+
+    def erase():
+        store.client.erase_namespace(owner, erased.split("/"))
+        elsewhere(store.delete, home, "absent")
+
+    with LetheStore(endpoint, owner="memories/{owner}", ttl={"default_ttl": 5}) as store:
+        store.batch([PutOp((*home, "read", str(i % namespaces)), str(i), {}) for i in range(items)])
+        with pytest.raises(StaleEpochError) if refused else contextlib.nullcontext():
+            chain(read, erase, lambda: store.put(home, "summary", {}), store=store).invoke({})
+        assert (store.get(home, "summary") is None) == refused
+        chain(lambda: store.search(home), lambda: store.put(home, "summary", {}), store=store).invoke({})
 
 
 def test_runs_side_by_side_fail_only_if_they_read_before_the_erase(store, home, owner):

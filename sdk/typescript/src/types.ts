@@ -69,7 +69,16 @@ export type Put = Touch & {
   ifOwnerEpoch?: number;
   /** For a changed copy of a memory that you read at this epoch: it must not have gone with a source since. */
   ifSourcesEpoch?: number;
+  /** The name must still stand for the owner whose id a read returned. */
+  ifOwnerId?: string;
+  /** No namespace of these memories may have been erased since you read them. */
+  basedOn?: readonly Basis[];
 };
+
+/** A memory, and the epoch at which it was read. */
+export interface Basis extends Name {
+  epoch: number;
+}
 
 export interface Get extends Name {
   withEmbeddings?: boolean;

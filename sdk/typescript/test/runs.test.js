@@ -191,6 +191,57 @@ test("a run is held to a rename that starts during it", async (t) => {
   assert.deepEqual(await store.search(bea), []);
 });
 
+for (const erased of [false, true]) {
+  test(`a rename between the question and the put, ${erased ? "with" : "without"} an erase`, async (t) => {
+    const { endpoint } = await dev((cleanUp) => t.after(cleanUp));
+    const faults = [];
+    const { url } = await proxy(t, endpoint, faults);
+    const [store, ana, bea] = [storeOn(url), ["memories", "ana"], ["memories", "bea"]];
+    await store.put(ana, "a", {});
+    async function overtaken(forward) {
+      await rename(endpoint, "ana", "bea");
+      if (erased) await new Lethe({ endpoint }).eraseOwner({ owner: "ana" });
+      return forward();
+    }
+    const nodes = [
+      (given) => given.search(ana),
+      () => faults.push((forward) => forward(), overtaken),
+      (given) => given.put(bea, "summary", {}),
+    ];
+    const run = chain(nodes, { store }).invoke({});
+    await (erased ? assert.rejects(run, StaleEpochError) : run);
+    assert.deepEqual(keys(await store.search(ana)).sort(), erased ? [] : ["a", "summary"]);
+  });
+}
+
+for (const [items, namespaces] of [
+  [2, 1],
+  [300, 3],
+  [1100, 1100],
+]) {
+  test(`a run cannot save after an erase of a namespace that it read: ${items} items`, async () => {
+    const lethe = new Lethe({ endpoint: clusters[3].endpoint, version: 2 });
+    const store = storeOn(lethe);
+    for (const erased of ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"]) {
+      const [owner, refused] = [newOwner(), !erased.endsWith("unread") || namespaces > 1024];
+      const home = ["memories", owner];
+      const put = (_, i) => ({ namespace: [...home, "read", `${i % namespaces}`], key: `${i}`, value: {} });
+      await store.batch(Array.from({ length: items }, put));
+      const save = (given) => given.put(home, "summary", {});
+      const nodes = [
+        async (given) => assert.equal((await given.search([...home, "read"], { limit: items })).length, items),
+        () => lethe.eraseNamespace({ owner, namespace: erased.split("/") }),
+        () => storeOn(lethe).delete(home, "absent"),
+        save,
+      ];
+      const run = chain(nodes, { store }).invoke({});
+      await (refused ? assert.rejects(run, StaleEpochError) : run);
+      assert.equal((await store.get(home, "summary")) === null, refused);
+      await chain([(given) => given.search(home), save], { store }).invoke({});
+    }
+  });
+}
+
 test("only a run that has read another owner pays a read", async (t) => {
   const { url, seen } = await proxy(t, clusters[3].endpoint);
   const [store, home, shared] = [storeOn(url), ["memories", newOwner()], ["memories", newOwner()]];

@@ -23,11 +23,12 @@ from ._errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from ._operations import EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
+from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
 from ._results import Erased, Found, Memory, Namespaces, Owners, Page, Receipt, Written
 
 __all__ = [
     "AsyncLethe",
+    "Basis",
     "BelowFloorError",
     "ConflictError",
     "EraseKey",

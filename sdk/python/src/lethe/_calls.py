@@ -9,7 +9,7 @@ from typing import Any
 from . import _results
 from ._clock import MAX_VALIDITY, Validity
 from ._errors import LetheError, OutcomeUnknownError, error_for
-from ._operations import EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
+from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
 from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
 from ._session import Options, Plan, Session
 
@@ -50,6 +50,8 @@ def put(
     if_epoch: int | None = None,
     if_owner_epoch: int | None = None,
     if_sources_epoch: int | None = None,
+    if_owner_id: str | None = None,
+    based_on: Sequence[Basis] = (),
     idempotency_key: str | None = None,
 ) -> Plan[Written]:
     """Saves any JSON value, in place of the whole memory with that name.
@@ -57,7 +59,8 @@ def put(
     Give exactly one of ttl, expires_at and keep_until_erased. With if_revision (0: must not exist) the write needs
     the memory to be as you read it. With if_epoch it needs nothing of the owner's to have been erased since, and
     with if_owner_epoch only that the whole owner was not. To save a changed copy of a derived memory, give
-    keep_sources, and the epoch of your read as if_sources_epoch.
+    keep_sources, and the epoch of your read as if_sources_epoch. With based_on, no namespace of those memories may have
+    been erased since you read them. With if_owner_id, the name must still stand for the owner of that read.
     """
     op = Put(
         namespace,
@@ -75,6 +78,8 @@ def put(
         if_epoch=if_epoch,
         if_owner_epoch=if_owner_epoch,
         if_sources_epoch=if_sources_epoch,
+        if_owner_id=if_owner_id,
+        based_on=based_on,
     )
     return single(session, owner, op, idempotency_key=idempotency_key)
 

@@ -15,6 +15,8 @@ from ._results import Json
 Namespace = tuple[str, ...] | list[str]
 Source = tuple[Namespace, str]
 """The namespace and key of another memory of the same owner."""
+Basis = tuple[Namespace, str, int]
+"""A Source, and the epoch at which it was read."""
 
 
 def _lifetime(ttl: float | timedelta | None, expires_at: datetime | None, keep_until_erased: bool) -> Json:
@@ -157,10 +159,13 @@ class Put(_Write):
     keep_sources: bool = False
     if_owner_epoch: int | None = None
     if_sources_epoch: int | None = None
+    if_owner_id: str | None = None
+    based_on: Sequence[Basis] = ()
 
     verb: ClassVar = "put"
 
     def body(self) -> Json:
+        based_on = [{"namespace": namespace, "key": key, "epoch": epoch} for namespace, key, epoch in self.based_on]
         return self.terms() | {
             "value": self.value,
             "embedding": _vector(self.embedding),
@@ -169,6 +174,7 @@ class Put(_Write):
             "derived_from": [{"namespace": namespace, "key": key} for namespace, key in self.derived_from] or None,
             **_if_set(keep_sources=self.keep_sources or None),
             **_if_set(if_owner_epoch=self.if_owner_epoch, if_sources_epoch=self.if_sources_epoch),
+            **_if_set(if_owner_id=self.if_owner_id, based_on=based_on or None),
         }
 
 

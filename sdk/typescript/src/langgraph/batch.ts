@@ -2,6 +2,7 @@ import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } 
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
 import {
+  ConflictError,
   InvalidRequestError,
   LetheError,
   NeedsFloorError,
@@ -111,7 +112,6 @@ export class Batch {
 
   /** Sends the reads that failed beside the writes again, without those. */
   async #sendTo(owner: string, operations: t.Operation[]): Promise<unknown[]> {
-    await this.#identify(owner, operations);
     const results = await this.#sendSplit(owner, operations);
     const failed = operations.filter((_, i) => results[i] instanceof LetheError);
     const again = failed.length > 0 ? await this.#sendSplit(owner, failed) : [];
@@ -119,10 +119,12 @@ export class Batch {
   }
 
   /** Finds out whether a put goes to an owner whom the run has read under another name. */
-  async #identify(owner: string, operations: t.Operation[]): Promise<void> {
+  async #identify(owner: string, operations: t.Operation[]): Promise<string | undefined> {
     const put = operations.find((op) => "put" in op)?.put;
-    if (put && this.run.hasReadOthers(owner))
-      this.run.identify(owner, await this.settings.client.get({ owner, namespace: put.namespace, key: put.key }));
+    if (!put || !this.run.hasReadOthers(owner)) return undefined;
+    const found = await this.settings.client.get({ owner, namespace: put.namespace, key: put.key });
+    this.run.identify(owner, found);
+    return found.ownerId;
   }
 
   /** Splits what is too much for one batch. */
@@ -140,11 +142,12 @@ export class Batch {
     );
   }
 
-  /** Sends again what was refused for another run's delete, as it is below store floor 3. */
+  /** Sends again what was refused for a rename or, below store floor 3, for another run's delete. */
   async #sendGuarded(owner: string, unguarded: t.Operation[]): Promise<unknown[]> {
     const { client } = this.settings;
+    let ownerId = await this.#identify(owner, unguarded);
     for (let tries = 1; ; tries++) {
-      const [epoch, operations] = [this.run.epochOf(owner), unguarded.map((op) => this.run.guard(owner, op))];
+      const [epoch, asked, operations] = [this.run.epochOf(owner), ownerId, this.run.guard(owner, ownerId, unguarded)];
       try {
         const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
           if (error instanceof OutcomeUnknownError && error.results) return error.results;
@@ -153,9 +156,10 @@ export class Batch {
         operations.forEach((op, i) => this.run.wrote(owner, op, results[i]));
         return results;
       } catch (error) {
-        if (!(error instanceof StaleEpochError)) throw error;
-        this.run.catchUp(owner, await client.list({ owner, limit: 100 }));
-        if (this.run.epochOf(owner) === epoch || tries === MAX_CATCH_UPS) throw error;
+        if (error instanceof ConflictError) ownerId = await this.#identify(owner, unguarded);
+        else if (error instanceof StaleEpochError) this.run.catchUp(owner, await client.list({ owner, limit: 100 }));
+        else throw error;
+        if ((this.run.epochOf(owner) === epoch && ownerId === asked) || tries === MAX_CATCH_UPS) throw error;
       }
     }
   }

@@ -5,6 +5,9 @@ import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { BaseStore, type Operation, type OperationResults } from "@langchain/langgraph-checkpoint";
 import type * as t from "../types.js";
 
+const FEW_ITEMS = 100;
+const MAX_BASIS = 1024;
+
 const sender = new AsyncLocalStorage<RunStore>();
 
 /** A store as one run of a graph uses it, with its subgraphs. */
@@ -39,6 +42,17 @@ interface Reading {
   deletes: Set<number>;
   /** The epoch at which each item was last seen. */
   items: Map<string, number>;
+  /** And first seen, also if it was deleted since. */
+  seen: Map<string, t.Basis>;
+}
+
+/** Of many items, the first of each namespace stands for the others. Only a re-key can part them. */
+function basisOf({ seen }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> {
+  let items = [...seen.values()].sort((a, b) => b.epoch - a.epoch);
+  const earliest = items.at(-1)?.epoch;
+  if (items.length > FEW_ITEMS)
+    items = [...new Map(items.map((item) => [JSON.stringify(item.namespace), item])).values()];
+  return items.length > MAX_BASIS ? { ifEpoch: earliest } : items.length > 0 ? { basedOn: items } : {};
 }
 
 const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
@@ -51,12 +65,14 @@ export class Run {
   read(owner: string, { epoch, ownerId }: t.Read, memories: readonly t.Memory[]): void {
     const start = { first: epoch, epoch, revision: 0 };
     const known = this.#byId.get(ownerId) ?? this.#owners.get(owner);
-    const reading: Reading = known ?? { ...start, deletes: new Set(), items: new Map() };
+    const reading: Reading = known ?? { ...start, deletes: new Set(), items: new Map(), seen: new Map() };
     this.#owners.set(owner, reading);
     if (ownerId) this.#byId.set(ownerId, reading);
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
     for (const memory of memories) {
-      reading.items.set(nameOf(memory), epoch);
+      const [name, { namespace, key }] = [nameOf(memory), memory];
+      reading.items.set(name, epoch);
+      reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, memory.revision);
     }
   }
@@ -73,11 +89,16 @@ export class Run {
     if (reading) this.#owners.set(owner, reading);
   }
 
-  /** Makes a put depend on what the run has read. */
-  guard(owner: string, op: t.Operation): t.Operation {
+  /** Makes a batch's puts depend on what the run has read, and on whom identify found. */
+  guard(owner: string, ownerId: string | undefined, operations: t.Operation[]): t.Operation[] {
     const reading = this.#owners.get(owner);
-    if (!reading || !("put" in op)) return op;
-    return { put: { ...op.put, ifOwnerEpoch: reading.epoch, ifSourcesEpoch: reading.items.get(nameOf(op.put)) } };
+    const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
+    return operations.map((op, i) => {
+      if (!("put" in op)) return op;
+      const epochs = reading && { ifOwnerEpoch: reading.epoch, ifSourcesEpoch: reading.items.get(nameOf(op.put)) };
+      const forAll = i === first && { ifOwnerId: ownerId, ...(reading && basisOf(reading)) };
+      return { put: { ...op.put, ...epochs, ...forAll } };
+    });
   }
 
   // Below store floor 3 any erase fails ifOwnerEpoch. So the run moves its epoch past

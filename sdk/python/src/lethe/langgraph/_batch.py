@@ -11,6 +11,7 @@ from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, Sear
 from .. import _calls
 from .._clock import MAX_VALIDITY, Validity, elapsed
 from .._errors import (
+    ConflictError,
     InvalidRequestError,
     LetheError,
     NeedsFloorError,
@@ -98,7 +99,6 @@ class Batch:
 
     def _send_to(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Sends the reads that failed beside the writes again, without those."""
-        yield from self._identify(owner, ops)
         results = yield from self._send_split(owner, ops)
         if failed := [i for i, result in enumerate(results) if isinstance(result, LetheError)]:
             again = yield from self._send_split(owner, [ops[i] for i in failed])
@@ -106,12 +106,14 @@ class Batch:
                 results[i] = result
         return results
 
-    def _identify(self, owner: str, ops: list[Operation]) -> Plan[None]:
+    def _identify(self, owner: str, ops: list[Operation]) -> Plan[str | None]:
         """Finds out whether a put goes to an owner whom the run has read under another name."""
         put = next((op for op in ops if isinstance(op, Put)), None)
-        if put and self.run.has_read_others(owner):
-            found = yield from _calls.get(self.session, owner, put.namespace, put.key)
-            self.run.identify(owner, found.owner_id)
+        if not put or not self.run.has_read_others(owner):
+            return None
+        found = yield from _calls.get(self.session, owner, put.namespace, put.key)
+        self.run.identify(owner, found.owner_id)
+        return found.owner_id
 
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Splits what is too much for one batch."""
@@ -125,14 +127,18 @@ class Batch:
         return (yield from self._send_split(owner, ops[:half])) + (yield from self._send_split(owner, ops[half:]))
 
     def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
-        """Sends again what was refused for another run's delete, as it is below store floor 3."""
-        guarded, tries = [self.run.guard(owner, op) for op in ops], 0
+        """Sends again what was refused for a rename or, below store floor 3, for another run's delete."""
+        owner_id = yield from self._identify(owner, ops)
+        guarded, tries = self.run.guard(owner, owner_id, ops), 0
         while True:
             try:
                 results = yield from _calls.batch(self.session, owner, guarded, valid_for=self.valid_for)
-            except StaleEpochError:
-                self.run.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
-                refused, guarded, tries = guarded, [self.run.guard(owner, op) for op in ops], tries + 1
+            except (ConflictError, StaleEpochError) as error:
+                if isinstance(error, ConflictError):
+                    owner_id = yield from self._identify(owner, ops)
+                else:
+                    self.run.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
+                refused, guarded, tries = guarded, self.run.guard(owner, owner_id, ops), tries + 1
                 if guarded == refused or tries == _MAX_CATCH_UPS:
                     raise
                 continue

@@ -11,9 +11,12 @@ from langchain_core.runnables.config import var_child_runnable_config
 from langchain_core.tracers.context import register_configure_hook
 
 from .._client import Lethe
-from .._operations import EraseKey, Operation, Put
+from .._operations import Basis, EraseKey, Operation, Put
 from .._results import Found, Memory, Namespaces, Page
 from ._templates import Labels
+
+_FEW_ITEMS = 100
+_MAX_BASIS = 1024
 
 
 @dataclass(slots=True)
@@ -25,6 +28,12 @@ class _Reading:
     revision: int = 0  # it was given out no later than that epoch
     deletes: set[int] = field(default_factory=set)  # the epochs that the run's own made
     items: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the epoch at which each was last seen
+    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # and first seen, also if it was deleted since
+
+    def basis(self) -> list[Basis]:
+        """Of many items, the first of each namespace stands for the others. Only a re-key can part them."""
+        items = sorted(((*name, epoch) for name, epoch in self.seen.items()), key=lambda item: -item[2])
+        return list(items if len(items) <= _FEW_ITEMS else {item[0]: item for item in items}.values())
 
 
 class Run:
@@ -45,7 +54,8 @@ class Run:
             if epoch < reading.first:  # an earlier read was slower
                 reading.first, reading.epoch, reading.revision = epoch, epoch, 0
             for memory in memories:
-                reading.items[memory.namespace, memory.key] = epoch
+                name = memory.namespace, memory.key
+                reading.items[name], reading.seen[name] = epoch, min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
 
@@ -61,13 +71,23 @@ class Run:
             if reading := self._by_id.get(owner_id):
                 self._owners[owner] = reading
 
-    def guard(self, owner: str, op: Operation) -> Operation:
-        """Makes a put depend on what the run has read."""
-        if not isinstance(op, Put) or not (reading := self._owners.get(owner)):
-            return op
-        return replace(
-            op, if_owner_epoch=reading.epoch, if_sources_epoch=reading.items.get((tuple(op.namespace), op.key))
-        )
+    def guard(self, owner: str, owner_id: str | None, ops: list[Operation]) -> list[Operation]:
+        """Makes a batch's puts depend on what the run has read, and on whom identify found."""
+        guarded = list(ops)
+        puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
+        with self._lock:
+            reading = self._owners.get(owner)
+            for i, put in puts:
+                if reading:
+                    last_seen = reading.items.get((tuple(put.namespace), put.key))
+                    put = replace(put, if_owner_epoch=reading.epoch, if_sources_epoch=last_seen)
+                if i == puts[0][0]:  # the batch fails as a whole
+                    basis = reading.basis() if reading else []
+                    if len(basis) > _MAX_BASIS:
+                        basis, put = [], replace(put, if_epoch=min(epoch for *_, epoch in basis))
+                    put = replace(put, if_owner_id=owner_id, based_on=basis)
+                guarded[i] = put
+        return guarded
 
     # Below store floor 3 any erase fails if_owner_epoch. So the run moves its epoch past
     # the erases that it can prove were not of the whole owner.
