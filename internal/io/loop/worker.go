@@ -9,6 +9,8 @@ const (
 	// calls, or longer than longTurn behind one task.
 	longestWait = 200 * time.Microsecond
 	longTurn    = 500 * time.Microsecond
+	// slowTurn is more than a read of the kernel's cache takes, and less than most of the disk.
+	slowTurn = 200 * time.Microsecond
 )
 
 // A Worker is a goroutine that takes turns for a loop, whose lock guards it.
@@ -16,6 +18,7 @@ type Worker struct {
 	loop    *Loop
 	began   time.Duration // its turn, or zero between turns
 	removed bool
+	warned  bool // that its turn may wait
 	calling bool // it counts toward the loop's
 }
 
@@ -25,6 +28,18 @@ func (w *Worker) Leave() {
 	defer w.loop.mu.Unlock()
 	w.endCall()
 	w.loop.replace(w)
+}
+
+// LeaveIfSlow comes before work that may wait for the disk. To leave wakes two threads, which
+// takes longer than a read of the kernel's cache. So it leaves only if such turns have lately been slow.
+func (w *Worker) LeaveIfSlow() {
+	l := w.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w.warned = true; l.warnedTime > slowTurn {
+		w.endCall()
+		l.replace(w)
+	}
 }
 
 func (w *Worker) endCall() {
@@ -94,6 +109,10 @@ func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 	now = l.now()
 	l.mu.Lock()
 
+	if w.warned {
+		w.warned = false
+		l.warnedTime += (min(now-began, 8*slowTurn) - l.warnedTime) / 16
+	}
 	if w.endCall(); t.line == Own {
 		t.turnTime += (min(now-began, 8*longTurn) - t.turnTime) / 4
 	} else if !w.removed {

@@ -96,12 +96,7 @@ func (a *answerer) flush() (waited bool) {
 
 // beforeWait sees to it that no other connection waits with this one.
 func (a *answerer) beforeWait() {
-	a.turn.end()
-	a.leaveLoop()
-}
-
-func (a *answerer) leaveLoop() {
-	if a.worker != nil {
+	if a.turn.end(); a.worker != nil {
 		a.worker.Leave()
 		a.worker = nil
 	}
@@ -176,10 +171,14 @@ func (a *answerer) Later() func([]byte) {
 
 // StepAside implements wire.Exchange.
 func (a *answerer) StepAside() bool {
-	if a.worker != nil && a.turn.tryBegin() {
-		a.leaveLoop()
+	if a.worker == nil {
+		return true
 	}
-	return a.worker == nil
+	if !a.turn.held && !a.turn.tryBegin() {
+		return false
+	}
+	a.worker.LeaveIfSlow()
+	return true
 }
 
 func (a *answerer) reply(call uint64, late bool, request []byte, size int, encode func([]byte) []byte) {
