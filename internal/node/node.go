@@ -53,7 +53,6 @@ type Config struct {
 	Cores        int           // that the node may use; they bound its long reads
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
-	RoundsFrom   int           // overlapping writes between two beats that start rounds; 0 is 16
 	Logger       *slog.Logger
 	Observer     Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
@@ -100,7 +99,6 @@ type Node struct {
 
 	identity identity
 	syncer   syncer
-	rounds   rounds
 	peers    peers
 	thrift   replica.Thrift
 	lateAt   time.Duration // when a follower that writes wait for will be late
@@ -129,7 +127,6 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
 	cfg.ReplaceAfter = cmp.Or(cfg.ReplaceAfter, 5*time.Minute)
-	cfg.RoundsFrom = cmp.Or(cfg.RoundsFrom, 16)
 	cfg.Logger = cmp.Or(cfg.Logger, slog.New(slog.DiscardHandler))
 	cfg.CacheBytes = cmp.Or(cfg.CacheBytes, 128<<20)
 	store, err := packed.Open(keys, packed.Options{MemoryBytes: cfg.CacheBytes, PageBytes: cfg.PageBytes})
@@ -176,7 +173,6 @@ func (n *Node) Tick() {
 		}
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.updateClock()
-		n.rounds.review(n.cfg.RoundsFrom, now)
 		for _, g := range n.groups {
 			g.tick(now)
 		}
@@ -192,7 +188,6 @@ func (n *Node) Tick() {
 // and starts a sync. An error means that the node has stopped for good.
 func (n *Node) Flush() error {
 	n.run(func(now time.Duration) {
-		n.rounds.beginIfDue(now)
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)
@@ -225,9 +220,6 @@ func (n *Node) NextTick() time.Duration {
 	}
 	// Setting an alarm is a system call, so many writes share one time.
 	at = min(at, (n.lateAt + time.Millisecond - 1).Truncate(time.Millisecond))
-	if n.rounds.on {
-		at = min(at, n.rounds.nextAt)
-	}
 	return at
 }
 

@@ -75,7 +75,7 @@ func (n *Node) route(from sender, req *request) {
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
 		if s.count(req); n.hold(req) {
-			n.inRound(func(now time.Duration) { s.write(req, now) })
+			n.post(func(now time.Duration) { s.write(req, now) })
 		}
 	default:
 		s.count(req)

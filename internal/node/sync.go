@@ -81,7 +81,7 @@ func (n *Node) afterSync(wrote bool, f func()) {
 
 func (n *Node) syncIfNeeded() {
 	s := &n.syncer
-	if s.running || !s.needed || !n.rounds.takeSync() {
+	if s.running || !s.needed {
 		return
 	}
 	s.count++

@@ -18,8 +18,9 @@ import (
 const (
 	// bulkBytes is how much a node holds for one peer, over all its groups.
 	bulkBytes = 32 << 10
-	// A follower is late after twice its usual time and this much.
-	lateAfter = 2 * time.Millisecond
+	// A follower is late after twice its usual time and this much. A timer that is any
+	// nearer has the kernel set the hardware's, which costs 6 µs on a virtual machine.
+	lateAfter = 3 * time.Millisecond
 	// A follower that gets each append at once is told of commits in steps of this many
 	// entries, since they are cheaper to apply together. A heartbeat tells it the rest.
 	commitStep = 16

@@ -75,7 +75,6 @@ func (w *world) boot(m *machine) {
 			Founders: founders, Contacts: contacts, Address: m.name, ReplaceAfter: w.ReplaceAfter,
 			ID: m.id, Shards: w.Shards, LeasePeriod: w.LeasePeriod, StoreVersion: s.version,
 			QuorumReads: w.QuorumReads, LogEntries: w.LogEntries, CacheBytes: w.CacheBytes, PageBytes: 32 << (m.id % 3 * 2), ShardBytes: w.ShardBytes,
-			RoundsFrom:  int(m.id % 2), // so that this light load goes by rounds on some nodes
 			DigestEvery: 4 * time.Second, PurgeWithin: w.PurgeWithin, Logger: slog.New(logWatcher{w, m}), OpenTarget: w.openTarget,
 		}, s, slowDisk{m.disk, s}, &m.witness)
 		if err != nil {
@@ -226,7 +225,7 @@ func (s *server) Post(f func()) {
 }
 
 func (s *server) Sync(then func(error)) {
-	disk := slowDisk{s.machine.disk, s}
+	disk := slowDisk{s.disk, s}
 	s.Go(func() {
 		err := disk.Sync()
 		s.Post(func() { then(err) })
