@@ -211,7 +211,7 @@ const PlainCursorBytes = 8
 
 // walks reports whether the Op has a cursor that store version 2 does not know.
 func (op *Op) walks() bool {
-	return len(op.Cursor) > 0 && (op.Kind == ListNamespaces || op.Kind == List && len(op.Cursor) != PlainCursorBytes)
+	return len(op.Cursor) > 0 && (op.Kind == ListNamespaces || op.Kind == Search || op.Kind == List && len(op.Cursor) != PlainCursorBytes)
 }
 
 // A RowRef points to a record without naming it.
@@ -241,7 +241,11 @@ func (op *Op) Code(c *codec.Coder) {
 	case Search:
 		codec.String(c, &op.Query)
 		codec.Bytes(c, &op.Embedding)
-		op.codeScan(c, &op.Renew)
+		resumes := len(op.Cursor) > 0
+		if op.codeScan(c, &op.Renew, &resumes); resumes {
+			codec.Bytes(c, &op.Cursor)
+			c.Require(len(op.Cursor) > 0)
+		}
 	case ListNamespaces:
 		op.Prefix.Code(c)
 		op.Suffix.Code(c)
@@ -290,11 +294,11 @@ func (op *Op) Code(c *codec.Coder) {
 }
 
 // codeScan codes one more flag, which store version 2 does not know.
-func (op *Op) codeScan(c *codec.Coder, flag *bool) {
+func (op *Op) codeScan(c *codec.Coder, flags ...*bool) {
 	codec.Bytes(c, &op.Filter)
 	codec.Int(c, &op.Limit)
 	codec.Int(c, &op.Offset)
-	codec.Bools(c, &op.WithEmbeddings, flag)
+	codec.Bools(c, append(append(make([]*bool, 0, 3), &op.WithEmbeddings), flags...)...)
 	codec.Each(c, &op.Only, func(revision *uint64, c *codec.Coder) {
 		c.Require(len(op.Only) <= MaxLimit)
 		codec.Uint(c, revision)

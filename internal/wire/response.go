@@ -112,7 +112,7 @@ type Result struct {
 
 	// Ranked replaces Records when a scan took too long for its content to be
 	// valid. The session repeats the Op with these in Only and no Offset or
-	// Cursor, which is quick, and keeps the Cursor above. If one of a List's has gone
+	// Cursor, which is quick, and keeps the Cursor above. If one of them has gone
 	// by then, its Report may hold a cursor that finds the same page anew, and quickly.
 	Ranked []uint64
 	Scores []float64 // of a Search: one for each of Ranked

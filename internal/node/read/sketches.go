@@ -19,7 +19,7 @@ func (s *Server) TidySketches(now time.Duration) { s.shelf.tidy(now) }
 // went well.
 func (s *Shard) lendSketches(req *Request, hinted *barrier.HintedReader) (keep func()) {
 	op, cached := &req.Ops[0], &s.server.shelf
-	if op.Kind != wire.Search || len(req.Ops) > 1 || op.Query != "" || op.Filter != nil || op.Only != nil ||
+	if op.Kind != wire.Search || len(req.Ops) > 1 || op.Query != "" || op.Filter != nil || op.Only != nil || len(op.Cursor) > 0 ||
 		op.Offset+op.Limit > maxSketchedHits {
 		return func() {}
 	}

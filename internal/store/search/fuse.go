@@ -4,16 +4,22 @@ package search
 // with scores from 0 to 1. Each ranking gives up to half: text from no match to
 // the best, embeddings from the farthest to the nearest. Unlike a fusion of
 // ranks, this lets a clear winner of one outweigh a close race in the other.
-func Fuse(byText, byEmbedding []Hit, keep int) []Hit {
+func (s *Scale) Fuse(byText, byEmbedding []Hit, keep int) []Hit {
+	if !s.fixed && len(byText) > 0 {
+		s.bestText = byText[0].Score
+	}
+	if !s.fixed && len(byEmbedding) > 0 {
+		s.nearest, s.farthest = byEmbedding[0].Score, byEmbedding[len(byEmbedding)-1].Score
+	}
 	top := leaders{keep: keep}
 	textShare := make(map[uint64]float64, len(byText))
 	for _, hit := range byText {
-		textShare[hit.ID] = hit.Score / byText[0].Score
+		textShare[hit.ID] = min(hit.Score/s.bestText, 1)
 	}
 	for _, hit := range byEmbedding {
-		share, nearest, farthest := 1.0, byEmbedding[0].Score, byEmbedding[len(byEmbedding)-1].Score
-		if nearest > farthest {
-			share = (hit.Score - farthest) / (nearest - farthest)
+		share := 1.0
+		if s.nearest > s.farthest {
+			share = min(max((hit.Score-s.farthest)/(s.nearest-s.farthest), 0), 1)
 		}
 		top.offer(Hit{hit.ID, (textShare[hit.ID] + share) / 2})
 		delete(textShare, hit.ID)

@@ -11,8 +11,8 @@ type Hit struct {
 	Score float64
 }
 
-// byRank puts better hits first, and of equal ones the higher id.
-func byRank(a, b Hit) int { return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(b.ID, a.ID)) }
+// ByRank puts better hits first, and of equal ones the higher id.
+func ByRank(a, b Hit) int { return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(b.ID, a.ID)) }
 
 // leaders keeps the best of many hits.
 type leaders struct {
@@ -22,7 +22,7 @@ type leaders struct {
 }
 
 func (l *leaders) offer(hit Hit) {
-	if l.keep <= 0 || l.worst != nil && byRank(hit, *l.worst) > 0 {
+	if l.keep <= 0 || l.worst != nil && ByRank(hit, *l.worst) > 0 {
 		return
 	}
 	if l.hits = append(l.hits, hit); len(l.hits) == 2*l.keep {
@@ -32,7 +32,7 @@ func (l *leaders) offer(hit Hit) {
 
 // best returns the hits so far, best first. They are valid until the next offer.
 func (l *leaders) best() []Hit {
-	slices.SortFunc(l.hits, byRank)
+	slices.SortFunc(l.hits, ByRank)
 	l.hits = l.hits[:min(len(l.hits), max(l.keep, 0))]
 	return l.hits
 }

@@ -77,11 +77,14 @@ func (n *Namespaces) Offer(id uint64, ns memory.Namespace) {
 func labelFits(pattern, label string) bool { return pattern == "*" || pattern == label }
 
 // Page returns the namespaces after Offset.
-func (n *Namespaces) Page() []Witness {
+func (n *Namespaces) Page() []Witness { return n.All()[min(n.query.Offset, n.first.Len()):] }
+
+// All returns those before Offset too.
+func (n *Namespaces) All() []Witness {
 	all := make([]Witness, 0, n.first.Len())
 	n.first.Ascend(func(item labelled) bool {
 		all = append(all, item.Witness)
 		return true
 	})
-	return all[min(n.query.Offset, len(all)):]
+	return all
 }

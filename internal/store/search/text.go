@@ -21,12 +21,16 @@ const maxPostings = 1 << 16
 // else can sway a score. A score needs them all, so the matches wait for the end
 // of the scan. Of too many, the weaker are dropped on the way, and if one of those
 // might have been among the best after all, the values are scanned again.
-func Text(query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
+func (s *Scale) Text(query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
 	terms := queryTerms(query)
 	if len(terms) == 0 || keep <= 0 {
 		return nil
 	}
-	counter, stats := newCounter(terms), statistics{holders: make([]int, len(terms))}
+	counter, stats := newCounter(terms), &s.statistics
+	if s.fixed {
+		return stats.weights().rank(counter, values, keep)
+	}
+	stats.holders = make([]int, len(terms))
 	var held matches
 	for id, value := range values {
 		found, length := counter.count(value)
@@ -42,11 +46,14 @@ func Text(query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
 	if best := top.best(); held.dropped == nil || len(best) == keep && best[keep-1].Score > held.dropped.under(weights) {
 		return best
 	}
+	return weights.rank(counter, values, keep)
+}
 
-	top = leaders{keep: keep}
+func (w *weights) rank(counter *counter, values iter.Seq2[uint64, []byte], keep int) []Hit {
+	top := leaders{keep: keep}
 	for id, value := range values {
 		if found, length := counter.count(value); len(found) > 0 {
-			top.offer(Hit{id, weights.score(found, length)})
+			top.offer(Hit{id, w.score(found, length)})
 		}
 	}
 	return top.best()

@@ -48,17 +48,17 @@ func TestWhatMatches(t *testing.T) {
 		{"고양이", `"고양이를 키운다"`, `"강아지"`},
 		{"กาแฟ", `"ฉันชอบกาแฟ"`, `"ฉันชอบชา"`},
 	} {
-		if hits := Text(c.query, numbered(c.miss, c.match), 10); len(hits) != 1 || hits[0].ID != 1 {
+		if hits := new(Scale).Text(c.query, numbered(c.miss, c.match), 10); len(hits) != 1 || hits[0].ID != 1 {
 			t.Errorf("%q should find %s and not %s, but found %v", c.query, c.match, c.miss, hits)
 		}
 	}
-	if hits := Text("?! 🙂", numbered(`"?! 🙂"`), 10); len(hits) > 0 {
+	if hits := new(Scale).Text("?! 🙂", numbered(`"?! 🙂"`), 10); len(hits) > 0 {
 		t.Errorf("a query without words found %v", hits)
 	}
 }
 
 func TestScoresAreBM25(t *testing.T) {
-	hits := Text("tea cake", numbered(`"tea tea milk"`, `"tea"`, `["cake", "tea"]`, `"milk milk"`), 10)
+	hits := new(Scale).Text("tea cake", numbered(`"tea tea milk"`, `"tea"`, `["cake", "tea"]`, `"milk milk"`), 10)
 	part := func(holders, count, length float64) float64 {
 		return math.Log(1+(4-holders+0.5)/(holders+0.5)) * count * 1.9 / (count + 0.9*(0.6+0.4*length/2))
 	}
@@ -144,9 +144,9 @@ func TestMoreMatchesThanAreHeld(t *testing.T) {
 			values[i] = c.value(random, i)
 		}
 		all, scans := numbered(values...), 0
-		got := Text(query, func(yield func(uint64, []byte) bool) { scans++; all(yield) }, 10)
+		got := new(Scale).Text(query, func(yield func(uint64, []byte) bool) { scans++; all(yield) }, 10)
 		// One that keeps every hit can do without none.
-		if want := Text(query, all, len(values))[:10]; scans != c.scans || !slices.Equal(got, want) {
+		if want := new(Scale).Text(query, all, len(values))[:10]; scans != c.scans || !slices.Equal(got, want) {
 			t.Errorf("%s: %d scans found %v, want %v", name, scans, got, want)
 		}
 	}
@@ -161,11 +161,11 @@ func TestLengthIsInWords(t *testing.T) {
 }
 
 func TestFuse(t *testing.T) {
-	got := Fuse([]Hit{{1, 8}, {2, 6}, {5, 2}}, []Hit{{3, 0.75}, {2, 0.5}, {1, -0.25}, {4, -0.25}}, 4)
+	got := new(Scale).Fuse([]Hit{{1, 8}, {2, 6}, {5, 2}}, []Hit{{3, 0.75}, {2, 0.5}, {1, -0.25}, {4, -0.25}}, 4)
 	if want := []Hit{{2, 0.75}, {3, 0.5}, {1, 0.5}, {5, 0.125}}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
-	if got := Fuse(nil, []Hit{{1, 0.25}}, 4); !slices.Equal(got, []Hit{{1, 0.5}}) {
+	if got := new(Scale).Fuse(nil, []Hit{{1, 0.25}}, 4); !slices.Equal(got, []Hit{{1, 0.5}}) {
 		t.Errorf("one embedding alone gives %v", got)
 	}
 }
@@ -173,7 +173,7 @@ func TestFuse(t *testing.T) {
 func FuzzText(f *testing.F) {
 	f.Add("Painted 猫が", `{"a": ["paints\n", 1.5e3, "\ud800猫"]}`)
 	f.Fuzz(func(t *testing.T, query, value string) {
-		for _, hit := range Text(query, numbered(value, `""`), 2) {
+		for _, hit := range new(Scale).Text(query, numbered(value, `""`), 2) {
 			if !(hit.Score > 0) || math.IsInf(hit.Score, 0) {
 				t.Errorf("the score is %v", hit.Score)
 			}
@@ -207,7 +207,7 @@ func BenchmarkText(b *testing.B) {
 		query, all := text(40), numbered(values...)
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
-				Text(query, all, 10)
+				new(Scale).Text(query, all, 10)
 			}
 		})
 	}

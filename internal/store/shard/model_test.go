@@ -326,10 +326,10 @@ func ranked(all []memory.Record, op wire.Op) (found []memory.Record) {
 		}
 	}
 	hits := nearest.Best()
-	if byText := search.Text(op.Query, maps.All(values), len(all)); op.Embedding == nil {
+	if byText := new(search.Scale).Text(op.Query, maps.All(values), len(all)); op.Embedding == nil {
 		hits = byText
 	} else if op.Query != "" {
-		hits = search.Fuse(byText, hits, len(all))
+		hits = new(search.Scale).Fuse(byText, hits, len(all))
 	}
 	for _, hit := range hits {
 		r := all[slices.IndexFunc(all, func(r memory.Record) bool { return r.Revision == hit.ID })]

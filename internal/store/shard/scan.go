@@ -143,8 +143,8 @@ func (s *selection) list(result *wire.Result) *memory.Error {
 	s.hits()(s.addToPage)
 	if result.Records.Len() > 0 && s.tooSlow() {
 		_ = result.Records.Each(func(record memory.Record) { result.Ranked = append(result.Ranked, record.Revision) }) // just encoded
-		if result.Records = (wire.Records{}); !s.walk.plain && s.op.Offset == 0 {
-			result.Report = s.rescanCursor(result.Ranked, s.page.beyond)
+		if result.Records = (wire.Records{}); !s.walk.plain && len(s.page.skipped) == s.op.Offset {
+			result.Report = s.rescanCursor(append(s.page.skipped, result.Ranked...), s.page.beyond)
 		}
 	}
 	return nil
@@ -152,16 +152,19 @@ func (s *selection) list(result *wire.Result) *memory.Error {
 
 // A page is a list's Result in the making.
 type page struct {
-	result *wire.Result
-	skip   int
-	after  walk // where its last record leaves the walk
-	beyond stop // the hit that did not fit
+	result  *wire.Result
+	skip    int
+	skipped []uint64 // unless they are too many for a cursor
+	after   walk     // where its last record leaves the walk
+	beyond  stop     // the hit that did not fit
 }
 
 func (s *selection) addToPage(h hit) (more bool) {
 	p := &s.page
 	if p.skip > 0 {
-		p.skip--
+		if p.skip--; s.op.Offset+s.op.Limit <= wire.MaxLimit {
+			p.skipped = append(p.skipped, h.Revision())
+		}
 		return true
 	}
 	if count := p.result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
@@ -186,24 +189,24 @@ func (s *selection) namespaces(result *wire.Result) *memory.Error {
 		s.scope = literal
 	}
 	query := search.NamespaceQuery{Prefix: op.Prefix, Suffix: op.Suffix, MaxDepth: op.MaxDepth, Offset: op.Offset, Limit: op.Limit}
-	if len(op.Cursor) > 0 {
-		last, err := parseNamespaceCursor(op.Cursor)
-		if err != nil {
-			return err
-		}
-		query.After = &last
+	cursor, err := parseNamespaceCursor(op.Cursor)
+	if err != nil {
+		return err
 	}
-	listing := search.NewNamespaces(query)
-	for h := range s.hits() {
-		listing.Offer(h.Revision(), h.name.Namespace)
+	if !cursor.first {
+		query.After = &cursor.last
 	}
+	all := s.findNamespaces(query, cursor.shortlist)
 	slow := s.tooSlow()
-	for _, found := range listing.Page() {
+	for _, found := range all[min(op.Offset, len(all)):] {
 		if slow {
 			result.Ranked = append(result.Ranked, found.ID)
 		} else {
 			s.append(result, &memory.Record{Name: memory.Name{Namespace: found.Namespace}})
 		}
+	}
+	if result.Ranked != nil {
+		result.Report = s.namespacesCursor(cursor, all)
 	}
 	return nil
 }

@@ -20,7 +20,8 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 	if s.rehearsal {
 		return nil
 	}
-	best, slow := s.rank(), s.tooSlow()
+	best, scale := s.rankAgain()
+	slow := s.tooSlow()
 	if len(best) == 0 && s.op.Embedding != nil && s.op.Only == nil {
 		return s.checkDimensions()
 	}
@@ -31,6 +32,9 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 			h.score = found.Score
 			s.add(s.op, result, &h)
 		}
+	}
+	if result.Ranked != nil {
+		result.Report = s.searchCursor(best, scale)
 	}
 	return nil
 }
@@ -67,7 +71,7 @@ func (s *selection) empty() bool {
 	return true
 }
 
-func (s *selection) rank() []search.Hit {
+func (s *selection) rank(scale *search.Scale) []search.Hit {
 	keep := s.op.Offset + s.op.Limit
 	switch {
 	case s.op.Query == "":
@@ -80,9 +84,9 @@ func (s *selection) rank() []search.Hit {
 		}
 		return hits
 	case s.op.Embedding == nil:
-		return s.byText(keep)
+		return s.byText(scale, keep)
 	}
-	return search.Fuse(s.byText(fusedDepth), s.byEmbedding(fusedDepth), keep)
+	return scale.Fuse(s.byText(scale, fusedDepth), s.byEmbedding(fusedDepth), keep)
 }
 
 func (s *selection) byEmbedding(keep int) []search.Hit {
@@ -103,8 +107,8 @@ func (s *selection) byEmbedding(keep int) []search.Hit {
 func (s *State) Naming() any { return s.names() }
 
 // byText takes each value in its stored layout: another differs only in the names of fields.
-func (s *selection) byText(keep int) []search.Hit {
-	return search.Text(s.op.Query, func(yield func(uint64, []byte) bool) {
+func (s *selection) byText(scale *search.Scale, keep int) []search.Hit {
+	return scale.Text(s.op.Query, func(yield func(uint64, []byte) bool) {
 		for h := range s.hits() {
 			if !h.Header().Unindexed && !yield(h.Revision(), h.Value()) {
 				return

@@ -72,7 +72,7 @@ func parseWalk(cursor []byte) (w walk, _ *memory.Error) {
 
 // beginPage begins the selection's walk, or takes it up where the Op's cursor left it.
 func (s *selection) beginPage() (err *memory.Error) {
-	w, last := &s.walk, max(s.owner.LastRevision(), s.rules.RevisionBase)
+	w, last := &s.walk, s.lastRevision()
 	if len(s.op.Cursor) == 0 {
 		*w = walk{top: last, next: barrier.Newest, plain: !s.strict()}
 	} else if *w, err = parseWalk(s.op.Cursor); err != nil || w.plain {
@@ -84,11 +84,18 @@ func (s *selection) beginPage() (err *memory.Error) {
 	} else if last > w.seen && w.next > 0 {
 		s.noteOwed()
 	}
-	if w.names != s.names().Moment(0) || w.seen < s.rules.RevisionBase {
+	if !s.stillHas(w) {
 		w.found = nil
 	}
 	w.seen, w.names = last, s.names().Moment(0)
 	return nil
+}
+
+func (s *selection) lastRevision() uint64 { return max(s.owner.LastRevision(), s.rules.RevisionBase) }
+
+// stillHas reports whether a row that was no hit at a walk's latest page is none now.
+func (s *selection) stillHas(w *walk) bool {
+	return w.names == s.names().Moment(0) && w.seen >= s.rules.RevisionBase
 }
 
 // checkWalk refuses to go on if the walk could end without having shown its records.
@@ -192,7 +199,7 @@ func (w *walk) pass(h barrier.Live) {
 // checkCursor refuses what no page of this kind can have returned.
 func checkCursor(op *wire.Op) (err *memory.Error) {
 	switch {
-	case len(op.Cursor) == 0:
+	case len(op.Cursor) == 0, op.Kind == wire.Search: // which can do without its cursor
 	case op.Kind == wire.List:
 		_, err = parseWalk(op.Cursor)
 	case op.Kind == wire.ListNamespaces:
@@ -201,12 +208,4 @@ func checkCursor(op *wire.Op) (err *memory.Error) {
 		err = errBadCursor
 	}
 	return err
-}
-
-// parseNamespaceCursor returns the last namespace of the page before.
-func parseNamespaceCursor(cursor []byte) (last memory.Namespace, _ *memory.Error) {
-	if codec.Decode(cursor, &last) != nil || last.Check() != nil {
-		return last, errBadCursor
-	}
-	return last, nil
 }

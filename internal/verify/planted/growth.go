@@ -76,6 +76,24 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestAResentPutCostsTheSameAfterAnyNumberOfErases"},
 	},
 	{
+		name: "slow-search-starts-over", promise: check.Available,
+		mistake: "A slow search scans everything again when one of its results is rewritten, and so never ends.",
+		edits:   []edit{{"store/shard/shortlist.go", `if l == nil || !s.stillHas(&l.walk) {`, `if true {`}},
+		test:    test{"store/shard", "TestASlowScanIsFoundAgainAtACostThatDoesNotGrow"},
+	},
+	{
+		name: "search-keeps-to-its-shortlist", promise: check.Linearizable,
+		mistake: "A search that is found again misses the record that should replace one of its results.",
+		edits:   []edit{{"store/shard/shortlist.go", ` && search.ByRank(best[keep-1], l.last) <= 0`, ``}},
+		test:    test{"store/shard", "TestAScanThatIsFoundAgainEqualsAFreshOne"},
+	},
+	{
+		name: "namespaces-keep-to-their-shortlist", promise: check.Linearizable,
+		mistake: "A listing that is found again drops a namespace whose newest record has gone.",
+		edits:   []edit{{"store/shard/shortlist.go", `return missing == 0`, `return true`}},
+		test:    test{"store/shard", "TestAScanThatIsFoundAgainEqualsAFreshOne"},
+	},
+	{
 		name: "split-copies-journal", promise: check.Available,
 		mistake: "A split copies every note that the backup target lacks.",
 		edits:   []edit{{"store/shard/split.go", `layout.ShardWithoutJournal(st.id)`, `layout.Shard(st.id)`}},

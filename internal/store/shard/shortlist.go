@@ -1,0 +1,156 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/search"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A slow search or listing of namespaces is found again as a slow page is: among its own
+// records and what has been written since. But what it left out was merely behind those,
+// and may be needed if one of them has gone. So each checks that its second result is
+// whole, and otherwise scans again.
+
+// A shortlist is the records that a slow scan has chosen.
+type shortlist struct {
+	walk
+	// Of a search.
+	scale search.Scale
+	last  search.Hit // all that it left out are worse; zero if it left out none
+	// Of a listing of namespaces: the first revisions of a record in each.
+	firsts []uint64
+}
+
+// Code is the binary form.
+func (l *shortlist) Code(c *codec.Coder) {
+	l.walk.Code(c)
+	l.scale.Code(c)
+	codec.Uint(c, &l.last.ID)
+	codec.Float(c, &l.last.Score)
+	codec.Each(c, &l.firsts, func(first *uint64, c *codec.Coder) { codec.Uint(c, first) })
+	c.Require(l.found != nil && len(l.firsts) <= wire.MaxLimit)
+}
+
+// newShortlist returns nil if there are too many for a cursor, or older binaries may be asked.
+func (s *selection) newShortlist(revisions []uint64) *shortlist {
+	if !s.strict() || len(revisions) > wire.MaxLimit {
+		return nil
+	}
+	last := s.lastRevision()
+	revisions = slices.SortedFunc(slices.Values(revisions), func(a, b uint64) int { return cmp.Compare(b, a) }) // as a scan has them
+	return &shortlist{walk: walk{seen: last, next: barrier.Newest, names: s.names().Moment(0), found: &findings{upTo: last, revisions: revisions}}}
+}
+
+// narrowTo narrows the selection while it calls try, and reports whether that did.
+func (s *selection) narrowTo(l *shortlist, try func() bool) bool {
+	if l == nil || !s.stillHas(&l.walk) {
+		return false
+	}
+	whole := s.walk
+	defer func() { s.walk = whole }()
+	s.walk.found = l.found
+	return try()
+}
+
+// rankAgain is rank, from the shortlist in the Op's cursor if that is enough.
+func (s *selection) rankAgain() (best []search.Hit, _ *search.Scale) {
+	keep := s.op.Offset + s.op.Limit
+	if len(s.op.Cursor) > 0 {
+		l := new(shortlist)
+		if codec.Decode(s.op.Cursor, l) == nil && l.scale.Fits(s.op.Query) && s.narrowTo(l, func() bool {
+			best = s.rank(&l.scale)
+			return len(best) > 0 && (l.last.ID == 0 || len(best) == keep && search.ByRank(best[keep-1], l.last) <= 0)
+		}) {
+			return best, &l.scale
+		}
+	}
+	scale := new(search.Scale)
+	return s.rank(scale), scale
+}
+
+// searchCursor returns the cursor that finds a slow search's results again, or nil.
+func (s *selection) searchCursor(best []search.Hit, scale *search.Scale) []byte {
+	var revisions []uint64
+	for _, found := range best {
+		revisions = append(revisions, found.ID)
+	}
+	l := s.newShortlist(revisions)
+	if l == nil {
+		return nil
+	}
+	if l.scale = *scale; len(best) == s.op.Offset+s.op.Limit {
+		l.last = best[len(best)-1]
+	}
+	return codec.Append(nil, l)
+}
+
+// A namespaceCursor is the last namespace of the page before. One that finds a slow page
+// again has its shortlist too, and may be that of the first page.
+type namespaceCursor struct {
+	last      memory.Namespace
+	first     bool
+	shortlist *shortlist
+}
+
+// Code is the binary form.
+func (n *namespaceCursor) Code(c *codec.Coder) {
+	n.last.Code(c)
+	if codec.Tail(c, n.shortlist != nil) {
+		n.shortlist = cmp.Or(n.shortlist, new(shortlist))
+		codec.Bool(c, &n.first)
+		n.shortlist.Code(c)
+	}
+}
+
+func parseNamespaceCursor(cursor []byte) (n namespaceCursor, _ *memory.Error) {
+	if n.first = len(cursor) == 0; !n.first && (codec.Decode(cursor, &n) != nil || n.last.Check() != nil) {
+		return n, errBadCursor
+	}
+	return n, nil
+}
+
+// findNamespaces returns the namespaces up to the end of the query's page. A record keeps its
+// first revision and its namespace when it is rewritten, so if the whole shortlist lives on, so do those.
+func (s *selection) findNamespaces(query search.NamespaceQuery, l *shortlist) []search.Witness {
+	var listing *search.Namespaces
+	offer := func(wanted []uint64) (all bool) {
+		listing = search.NewNamespaces(query)
+		missing := len(wanted)
+		for h := range s.hits() {
+			listing.Offer(h.Revision(), h.name.Namespace)
+			if _, found := slices.BinarySearch(wanted, h.First()); found {
+				missing--
+			}
+		}
+		return missing == 0
+	}
+	if !s.narrowTo(l, func() bool { return offer(l.firsts) }) {
+		offer(nil)
+	}
+	return listing.All()
+}
+
+// namespacesCursor returns the cursor that finds a slow page of namespaces again, or nil.
+func (s *selection) namespacesCursor(cursor namespaceCursor, all []search.Witness) []byte {
+	var revisions []uint64
+	for _, witness := range all {
+		revisions = append(revisions, witness.ID)
+	}
+	if cursor.shortlist = s.newShortlist(revisions); cursor.shortlist == nil {
+		return nil
+	}
+	for _, revision := range revisions {
+		row := s.owner.Row(revision)
+		if row == nil {
+			return nil
+		}
+		cursor.shortlist.firsts = append(cursor.shortlist.firsts, row.First())
+	}
+	slices.Sort(cursor.shortlist.firsts)
+	return codec.Append(nil, &cursor)
+}
