@@ -37,6 +37,7 @@ type options struct {
 	JudgeCores  string `default:"12-15" help:"The cores of this process, which loads the data and judges the calls."`
 	Cgroup      string `type:"existingdir" placeholder:"DIR" help:"The control group under which memory is limited (default: this process's)."`
 	Dir         string `type:"existingdir" help:"Where the clusters keep their data (default: the temporary directory)."`
+	Lock        string `type:"path" placeholder:"FILE" help:"Runs that share this file may load at the same time, but each is measured alone."`
 	Plot        string `type:"path" placeholder:"FILE" help:"Draw the curve case there, as SVG."`
 	Profiles    string `type:"existingdir" placeholder:"DIR" help:"Write CPU profiles there: of one client throughout, and of a Lethe node in each case. They cost a little speed."`
 }

@@ -43,6 +43,26 @@ func (s *servers) pinned(argv ...string) []string {
 	return append([]string{"taskset", "-c", s.cores}, argv...)
 }
 
+// pinTo moves the running servers to other cores, on which nodes also start from now on.
+func (s *servers) pinTo(cores string) error {
+	if s.nodes != nil {
+		for _, p := range s.nodes.Nodes {
+			p.Argv[slices.Index(p.Argv, s.cores)] = cores
+		}
+	}
+	s.cores = cores
+	move := func(pid int) error { return exec.Command("taskset", "-apc", cores, strconv.Itoa(pid)).Run() }
+	for name, pid := range s.pids {
+		if err := move(pid); err != nil {
+			return fmt.Errorf("moving %s to cores %s: %w", name, cores, err)
+		}
+		for _, child := range children(pid) {
+			_ = move(child) // it may have ended
+		}
+	}
+	return nil
+}
+
 func (s *servers) cmd(argv ...string) *exec.Cmd {
 	argv = s.pinned(argv...)
 	cmd := exec.Command(argv[0], argv[1:]...)

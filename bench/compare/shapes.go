@@ -30,7 +30,7 @@ var shapes = []shape{
 	{name: "concurrent"},
 	{name: "single", processes: 1},
 	{name: "light", processes: 20, reads: bench.InSequence, rate: 333},
-	{name: "cold", rate: 333, owners: 15_000, uniform: 0.5, working: 300_000, memoryMB: 192, repeats: 1},
+	{name: "cold", rate: 333, owners: 16_000, uniform: 0.5, working: 300_000, memoryMB: 192, repeats: 1},
 	{name: "batch", processes: 48, reads: bench.InBatch},
 	{name: "churn", mix: mix{puts: 1}, rate: 15_000, working: 1_200_000, repeats: 1},
 }

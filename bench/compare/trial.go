@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lanternway/lethe/internal/verify/bench"
 )
 
@@ -19,10 +21,11 @@ type trial struct {
 	system  system
 	results *results
 
-	servers *servers
-	store   bench.Store // this process's client, for all but the turns
-	bench   *bench.Bench
-	current string // the case
+	lockFile *os.File // nil without --lock
+	servers  *servers
+	store    bench.Store // this process's client, for all but the turns
+	bench    *bench.Bench
+	current  string // the case
 
 	before, after usage   // the last measurement
 	peakRate      float64 // standard turns a second; 0 until measured
@@ -32,6 +35,17 @@ type trial struct {
 const warmup = 4 * time.Second
 
 func (t *trial) run(ctx context.Context, seed uint64) error {
+	if t.Lock != "" {
+		lock, err := os.OpenFile(t.Lock, os.O_CREATE|os.O_RDONLY, 0o600)
+		if err != nil {
+			return err
+		}
+		defer lock.Close()
+		t.lockFile = lock
+	}
+	if err := t.lock(unix.LOCK_SH); err != nil {
+		return err
+	}
 	dir, err := os.MkdirTemp(t.Dir, "lethe-compare-")
 	if err != nil {
 		return err
@@ -45,6 +59,13 @@ func (t *trial) run(ctx context.Context, seed uint64) error {
 		return fmt.Errorf("%w%s", err, t.servers.lastWords())
 	}
 	return nil
+}
+
+func (t *trial) lock(how int) error {
+	if t.lockFile == nil {
+		return nil
+	}
+	return unix.Flock(int(t.lockFile.Fd()), how)
 }
 
 func (t *trial) runCase(ctx context.Context, name string) error {
@@ -72,9 +93,12 @@ func (t *trial) runCases(ctx context.Context, seed uint64) error {
 	return err
 }
 
-// load starts the system, and gives it the lasting records. Memory is not yet limited,
-// or that would take many times as long.
+// load starts the system, and gives it the lasting records. If they will not fit in memory,
+// the servers have no limit yet and borrow the clients' cores, or it would take far longer.
 func (t *trial) load(ctx context.Context, seed uint64) (to target, err error) {
+	if t.shape.memoryMB > 0 {
+		t.servers.cores += "," + t.ClientCores
+	}
 	if to, err = t.system.start(ctx, t.servers); err != nil {
 		return to, err
 	}
@@ -89,7 +113,10 @@ func (t *trial) load(ctx context.Context, seed uint64) (to target, err error) {
 		return to, err
 	}
 	t.bench.OnStart, t.bench.OnEnd = func() { t.before = t.servers.usage() }, func() { t.after = t.servers.usage() }
-	if err := t.settle(ctx); err != nil || !to.ShortOfMemory || t.servers.nodes == nil {
+	if err := t.settle(ctx); err != nil || !to.ShortOfMemory {
+		return to, err
+	}
+	if err := t.servers.pinTo(t.ServerCores); err != nil || t.servers.nodes == nil {
 		return to, err
 	}
 	return to, t.servers.restartNodes(ctx)
@@ -131,11 +158,15 @@ func (t *trial) loadPast(ctx context.Context) error {
 	if t.system.kind == "null" {
 		return nil
 	}
-	defer t.stage("loaded the past")()
+	done := t.stage("loaded the past")
 	if err := t.bench.LoadPast(ctx, warmup); err != nil {
 		return err
 	}
 	t.servers.settle(ctx) // or the measurement would pay for a backlog that only the load's speed made
+	done()
+	if err := t.lock(unix.LOCK_EX); err != nil {
+		return err
+	}
 	if store, ok := t.store.(maintainer); ok {
 		return store.maintain(ctx, t.Duration)
 	}
