@@ -41,8 +41,11 @@ func (r *Row) codeUnsent(c *codec.Coder) {
 func (o *Owner) unpack(row *Row, stored packed.Row) bool {
 	o.budget.bytes += len(stored.Bytes)
 	var record memory.Record
-	c := codec.Decoder(stored.Bytes)
-	record.Code(&c)
+	size := record.DecodePlain(stored.Bytes)
+	c := codec.Decoder(stored.Bytes[size:])
+	if size == 0 {
+		record.Code(&c)
+	}
 	row.encoded = stored.Bytes[:len(stored.Bytes)-len(c.Buffer())]
 	row.revision, row.name, row.inline = stored.Revision, record.Name, record.Value
 	row.createdAt, row.updatedAt, row.deadline = record.CreatedAt, record.UpdatedAt, record.ExpiresAt
@@ -58,19 +61,32 @@ func (o *Owner) packedRows(scope []memory.Namespace, from, above uint64, yield f
 	if from <= above || !o.state.Packed {
 		return true
 	}
-	scan := &packedScan{owner: o, yield: yield, more: true}
+	scan := o.takeScan()
+	scan.yield, scan.more = yield, true
 	o.reader.Rows(packed.Query{Place: o.place, Now: o.Now, From: from, Above: above, Under: scope}, scan.next)
+	o.spare = scan
 	return scan.more
 }
 
 type packedScan struct {
+	next  func(packed.Row) bool // offer, bound once
 	owner *Owner
 	yield func(*Row) bool
 	row   Row
 	more  bool
 }
 
-func (s *packedScan) next(stored packed.Row) bool {
+// takeScan returns the View's spare one, unless a scan that this one is nested in has it.
+func (o *Owner) takeScan() (scan *packedScan) {
+	if scan, o.spare = o.spare, nil; scan == nil {
+		scan = new(packedScan)
+		scan.next = scan.offer
+	}
+	scan.owner = o
+	return scan
+}
+
+func (s *packedScan) offer(stored packed.Row) bool {
 	s.more = s.owner.unpack(&s.row, stored) && s.yield(&s.row)
 	return s.more
 }

@@ -24,6 +24,7 @@ type View struct {
 	present   memory.Time
 	needsTime bool
 	err       error
+	spare     *packedScan
 
 	batch   packed.Batch // nil in a View that only reads
 	budget  budget
@@ -80,13 +81,40 @@ func (o *Owner) Unfinished() bool { return o.state.Unfinished() }
 
 // Owner reads the erase state of a place.
 func (v *View) Owner(place memory.Hash) *Owner {
+	o := new(Owner)
+	o.open(v, place)
+	return o
+}
+
+// A Reading is the memory for one read of one owner. Its zero value is ready.
+type Reading struct {
+	view  View
+	owner Owner
+}
+
+// Begin is Read and View.Owner.
+func (m *Reading) Begin(r packed.Reader, rules *Rules, logged, present memory.Time, place memory.Hash) *Owner {
+	m.view = View{Rules: rules, Now: logged, reader: r, present: present, spare: m.view.spare}
+	m.owner.open(&m.view, place)
+	return &m.owner
+}
+
+// End lets go of all that was read, so that the memory can be used again.
+func (m *Reading) End() {
+	spare := m.view.spare
+	if *m = (Reading{view: View{spare: spare}}); spare != nil {
+		*spare = packedScan{next: spare.next}
+	}
+}
+
+func (o *Owner) open(v *View, place memory.Hash) {
 	state, err := erase.Load(v.reader, place)
 	if slices.ContainsFunc(state.Pending, func(p erase.Pending) bool { return !v.Names.knows(p.At) }) ||
 		slices.ContainsFunc(state.Cascades, func(s erase.Cascade) bool { return !v.Names.knows(s.At) }) {
 		state, err = erase.State{}, fmt.Errorf("an erase at place %s follows an unknown migration", place)
 	}
 	v.fail(err)
-	return &Owner{view: v, place: place, state: state}
+	*o = Owner{view: v, place: place, state: state}
 }
 
 // Owners yields the shard's owners, from the given place on.

@@ -11,14 +11,13 @@ import (
 
 // A filter is a Query, with the hashes that rule entries out.
 type filter struct {
-	*Query
+	Query
 	terms  [4]term // of the name, or of the namespaces
 	hashed int     // so many; with none, every entry is a lead
 }
 
-func (f *filter) init(q *Query) {
-	f.Query = q
-	switch {
+func (f *filter) hash() {
+	switch q := &f.Query; {
 	case q.Named:
 		f.terms[0], f.hashed = termOf(q.Place, q.Name), 1
 	case len(q.Under) <= len(f.terms) && !slices.ContainsFunc(q.Under, memory.Namespace.IsRoot):
@@ -43,9 +42,13 @@ func (f *filter) lead(r *run, n int) int {
 	if !f.Named && !f.mayBeIn(r.spaces) {
 		return -1
 	}
-	for i := n - 1; i >= 0 && r.revision(i) > f.Above; i-- {
-		if (f.Named && r.name(i) == f.terms[0] || !f.Named && f.mayBeIn(r.spacesAt(i))) && r.lapses(i) > f.Now {
-			return i
+	for end := n * slotBytes; end > 0; end -= slotBytes {
+		s := (*slot)(r.slots[end-slotBytes:])
+		if s.revision() <= f.Above {
+			break
+		}
+		if (f.Named && s.name() == f.terms[0] || !f.Named && f.mayBeIn(s.spaces())) && s.lapses() > f.Now {
+			return end/slotBytes - 1
 		}
 	}
 	return -1
@@ -88,8 +91,8 @@ func (f *filter) cursor(r run) cursor {
 
 // each runs a Query. The runs that lie on top of the tail are a batch's own.
 func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
-	var f filter
-	f.init(q)
+	f := filter{Query: *q}
+	f.hash()
 	cursors := make([]cursor, 0, 6) // newest tier first
 	for _, runs := range [...][]run{onTop, o.tail} {
 		for _, r := range slices.Backward(runs) {

@@ -66,7 +66,7 @@ func (t term) space() spaceSet { return 1<<(t%64) | 1<<(t>>6%64) }
 // reading one parses nothing, and it has no pointer for each row. A run may be appended
 // to, which its copies do not see.
 type run struct {
-	slots  []byte // for each entry: revision, lapses, spaces, name, the end of its bytes
+	slots  []byte
 	rows   []byte
 	spaces spaceSet // of all its entries
 }
@@ -97,22 +97,28 @@ func (r *run) append(e *entry) {
 	r.slots = little.AppendUint32(little.AppendUint32(slots, uint32(e.name)), uint32(len(r.rows)))
 }
 
-func (r *run) len() int                 { return len(r.slots) / slotBytes }
-func (r *run) revision(i int) uint64    { return little.Uint64(r.slots[i*slotBytes:]) }
-func (r *run) lapses(i int) memory.Time { return memory.Time(little.Uint64(r.slots[i*slotBytes+8:])) }
-func (r *run) spacesAt(i int) spaceSet  { return spaceSet(little.Uint64(r.slots[i*slotBytes+16:])) }
-func (r *run) name(i int) term          { return term(little.Uint32(r.slots[i*slotBytes+24:])) }
+// A slot has an entry's numbers, and where its bytes end.
+type slot [slotBytes]byte
+
+func (s *slot) revision() uint64    { return little.Uint64(s[:]) }
+func (s *slot) lapses() memory.Time { return memory.Time(little.Uint64(s[8:])) }
+func (s *slot) spaces() spaceSet    { return spaceSet(little.Uint64(s[16:])) }
+func (s *slot) name() term          { return term(little.Uint32(s[24:])) }
+
+func (r *run) len() int              { return len(r.slots) / slotBytes }
+func (r *run) slot(i int) *slot      { return (*slot)(r.slots[i*slotBytes:]) }
+func (r *run) revision(i int) uint64 { return r.slot(i).revision() }
 
 func (r *run) end(i int) uint32 {
 	if i < 0 {
 		return 0
 	}
-	return little.Uint32(r.slots[i*slotBytes+28:])
+	return little.Uint32(r.slot(i)[28:])
 }
 
 func (r *run) row(i int) Row {
 	end := r.end(i)
-	return Row{r.revision(i), r.lapses(i), r.rows[r.end(i-1):end:end]}
+	return Row{r.revision(i), r.slot(i).lapses(), r.rows[r.end(i-1):end:end]}
 }
 
 // top is the highest revision, or zero.
@@ -143,7 +149,7 @@ func (r *run) has(revision uint64) bool {
 func (r *run) entries() []entry {
 	entries := make([]entry, r.len())
 	for i := range entries {
-		entries[i] = entry{r.row(i), r.name(i), r.spacesAt(i)}
+		entries[i] = entry{r.row(i), r.slot(i).name(), r.slot(i).spaces()}
 	}
 	return entries
 }

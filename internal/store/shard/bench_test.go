@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
@@ -107,6 +109,45 @@ func BenchmarkDerived(b *testing.B) {
 			}
 			b.ReportMetric(float64(erasing.Nanoseconds())/float64(b.N), "ns/op")
 			b.ReportMetric(float64(sweeping.Microseconds())/float64(b.N), "sweep-µs/op")
+		})
+	}
+}
+
+// BenchmarkCached times a read that memory answers, up to the reply's bytes.
+func BenchmarkCached(b *testing.B) {
+	s := newBenchOn(b, storeOn(memkv.New(), packed.Options{MemoryBytes: 512 << 20})).atVersion3()
+	s.store.random = nil
+	for i := range benchOwners {
+		for _, namespace := range []string{"notes", "facts", "prefs"} {
+			s.fill(fmt.Sprint("user-", i), namespace, benchRecords/2, forever)
+		}
+	}
+	s.store.Scrub()
+	for i := range benchOwners {
+		s.fill(fmt.Sprint("user-", i), "turns", 30, ttl(time.Hour))
+		s.ok(fmt.Sprint("user-", i), list("notes", wire.MaxLimit))
+	}
+	anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
+	for name, op := range map[string]wire.Op{"list20/head": list("notes", 20), "list20/tail": list("turns", 20), "get/page": on(wire.Get, "notes/7")} {
+		var requests []*wire.Request
+		zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 1)), 1.1, 1, benchOwners-1)
+		for range 1 << 12 {
+			requests = append(requests, s.request(fmt.Sprint("user-", zipf.Uint64()), op))
+		}
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			var cached packed.Cached
+			for i := 0; b.Loop(); i++ {
+				req := requests[i%len(requests)]
+				permit, _ := anyone.Permit(req, 0)
+				admission, _ := s.state.Admit(req, permit)
+				cached.Open(s.store.Store, admission.Place())
+				resp := admission.Read(2<<20, &cached, s.now, nil).Response
+				if cached.Missed() || resp.Results[0].Records.Len() != max(op.Limit, 1) {
+					b.Fatalf("%+v", resp)
+				}
+				resp.Send(func([]byte) {})
+			}
 		})
 	}
 }

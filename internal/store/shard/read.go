@@ -53,10 +53,11 @@ var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there 
 // Results of its writes empty. Slow, which may be nil, is asked after each scan. If it
 // reports true, the content would lapse before it arrived, so the Result is Ranked.
 func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
-	place, v := a.place, barrier.Read(r, &a.state.rules.barrier, a.state.time, present)
-	o, rd := v.Owner(place), spareReadings.Get().(*reading)
+	m := spareReadings.Get().(*readingMemory)
+	defer m.release()
+	o := m.barrier.Begin(r, &a.state.rules.barrier, a.state.time, present, a.place)
+	place, v, rd := a.place, o.View(), &m.reading
 	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most}
-	defer rd.release()
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
@@ -100,11 +101,18 @@ type reading struct {
 	firstDead uint64 // the newest revision among them
 }
 
-var spareReadings = sync.Pool{New: func() any { return new(reading) }}
+// A readingMemory is what a read needs only while it runs.
+type readingMemory struct {
+	reading reading
+	barrier barrier.Reading
+}
 
-func (r *reading) release() {
-	*r = reading{}
-	spareReadings.Put(r)
+var spareReadings = sync.Pool{New: func() any { return new(readingMemory) }}
+
+func (m *readingMemory) release() {
+	m.reading = reading{}
+	m.barrier.End()
+	spareReadings.Put(m)
 }
 
 // A response may hold wire.MaxRecordsBytes. Lists end their pages at pageBytes,
