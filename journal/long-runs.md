@@ -67,3 +67,18 @@ Pebble alone and a busy machine.
 
 Range deletions have a price: until the memtable is flushed, each further one made the next read take about 18 ms. And an unpaced
 snapshot now unpacks faster than Pebble flushes, which held the loop for up to 170 ms in that measurement.
+
+## A deleted replica, an unseen renewal and a growing heap
+
+| Alarm | Seed, at `7ae9cf6` | Cause | Fix |
+|---|---|---|---|
+| A restore undoes an acknowledged erase | 3146617 | The erase waited for the backup target while its replica moved away. A deleted replica has no journal, as does one that takes a snapshot, and that was read as the end of backups, which frees those who wait. Store version 2 frees no one, and is not affected. | The store: without its state a replica confirms nothing, and sends the caller to the next leader |
+| A deadline is later than any write allows | 3144380 | A renewing read by an owner's new name began before the rename was active, renewed twice, and timed out. The checker dropped it as a stranger's call that had seen nothing. | The checker: it counts as an unanswered read |
+| A machine stops after 2,361 seeds of 2,500 | None | A `Session` held a `sync.Pool` by value. The runtime keeps a pool through one more collection, and with it the whole run. That was 8% of all that was allocated, and the next collection waits for eight times what is live. So the heap reached 14 GB in 750 seeds. | The pool is apart. A sweep has a memory limit, and names a seed that hangs or fills the heap. |
+
+The first guess for the last was a seed that never ends, but each of the 2,500 ends. With the pool apart, samples of the live heap
+stayed between 78 and 224 MB over 1,500 seeds.
+
+A scratch copy then looked for more of each kind. With backups, drains, short logs, slow deletes at the target and a restore after every
+erase, 9 of 300 seeds undid an erase before the fix, and none of 3,000 after it. With most re-keys renaming owners and four times the
+renewals, 4,000 seeds passed, 1,500 of them among those 3,000.
