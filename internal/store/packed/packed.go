@@ -49,6 +49,9 @@ type Reader interface {
 	Rows(q Query, yield func(Row) bool)
 	// Newest returns the first of those.
 	Newest(q Query) (_ Row, found bool)
+	// Holders yields in order every place that has rows at a logged time, and perhaps others,
+	// from one up to the end of a range.
+	Holders(from memory.Hash, last uint32, now memory.Time, yield func(memory.Hash) bool)
 }
 
 // A Snapshot is an unchanging view of a Store.

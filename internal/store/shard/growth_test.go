@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
@@ -37,9 +38,9 @@ func (b *bench) keysOf(job func()) int {
 }
 
 // bytesOf counts those that a read gets from the store.
-func (b *bench) bytesOf(op wire.Op) (result wire.Result, bytes int) {
+func (b *bench) bytesOf(owner string, op wire.Op) (result wire.Result, bytes int) {
 	b.view(func(s packed.Reader) {
-		resp, _, err := readFrom(b.state, countingReader{s, func(read int) { bytes += read }}, b.request("ada", op), 0, nil)
+		resp, _, err := readFrom(b.state, countingReader{s, func(read int) { bytes += read }}, b.request(owner, op), 0, nil)
 		if err != nil || resp.Err != nil {
 			b.Fatal(err, resp.Err)
 		}
@@ -191,7 +192,7 @@ func TestAnErasedNamespaceIsListedWithoutALookAtItsRows(t *testing.T) {
 		b.fill("ada", "chat/old", rows, forever)
 		b.ok("ada", eraseNamespace("chat"))
 		b.fill("ada", "chat/old", 3, forever)
-		page, bytes := b.bytesOf(list("chat/old", 20))
+		page, bytes := b.bytesOf("ada", list("chat/old", 20))
 		if page.Records.Len() != 3 {
 			t.Errorf("the list has %d records", page.Records.Len())
 		}
@@ -206,6 +207,41 @@ func TestOlderRowsShowInANamespaceThatWasErasedBeforeTheyMovedThere(t *testing.T
 	b.run(renaming("old", "new"), wire.Check, wire.Move)
 	if got := b.ok("ada", list("new", 20)); got.Records.Len() != 1 {
 		t.Errorf("the list has %d records", got.Records.Len())
+	}
+}
+
+func TestListingOwnersPassesOverThoseThatHaveExpired(t *testing.T) {
+	for name, writeBack := range map[string]packed.Options{"in tails": {}, "on disk": small} {
+		t.Run(name, func(t *testing.T) {
+			staysFlat(t, 200, func(_ *bench, expired int) int {
+				s := storeOn(memkv.New(), writeBack)
+				s.random = nil
+				b := newBenchOn(t, s).fenceStore(memory.StrictVersion)
+				for i := range expired {
+					if b.ok(fmt.Sprint("gone", i), put("k", `1`, ttl(time.Hour))); i%(expired/20) == 0 {
+						b.ok(fmt.Sprint("kept", i/(expired/20)), put("k", `1`, forever))
+					}
+				}
+				b.apply(b.wait(2*time.Hour), &wire.Entry{Kind: wire.TimeEntry})
+				page, bytes := b.bytesOf("", wire.Op{Kind: wire.ListOwners, Limit: 100})
+				if page.Records.Len() != 20 {
+					t.Errorf("the list has %d owners", page.Records.Len())
+				}
+				return bytes
+			})
+		})
+	}
+}
+
+func TestOwnersAreListedBeforeTheirRowsAreConverted(t *testing.T) {
+	b := newBench(t)
+	b.ok("ada", put("k", `1`, forever))
+	b.fenceStore(memory.StrictVersion)
+	for range 2 {
+		if got := b.ok("", wire.Op{Kind: wire.ListOwners, Limit: 100}); got.Records.Len() != 1 {
+			t.Errorf("the list has %d owners", got.Records.Len())
+		}
+		b.sweep()
 	}
 }
 

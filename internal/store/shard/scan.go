@@ -219,7 +219,11 @@ func (r *reading) listOwners(op *wire.Op, result *wire.Result) *memory.Error {
 	var from memory.Hash
 	copy(from[:], op.Cursor)
 	skip, started := op.Offset, false
-	for o := range r.view.Owners(from) {
+	owners := r.view.Holders
+	if !r.strict() || r.work.Converting {
+		owners = r.view.Owners
+	}
+	for o := range owners(from) {
 		if result.Records.Len() == op.Limit || started && skip == 0 && r.slow != nil && r.slow() {
 			place := o.Place()
 			result.Cursor = place[:]

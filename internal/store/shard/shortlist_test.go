@@ -42,7 +42,7 @@ func TestASlowScanIsFoundAgainAtACostThatDoesNotGrow(t *testing.T) {
 				b.ok("ada", embedded("hits/1/k", "tea", 11))
 				again := op
 				again.Cursor = slow.Results[0].Report
-				got, bytes := b.bytesOf(again)
+				got, bytes := b.bytesOf("ada", again)
 				if want := b.ok("ada", op); got.Records.Len() != 3 || !reflect.DeepEqual(records(got), records(want)) {
 					t.Errorf("found again %v, want %v", records(got), records(want))
 				}

@@ -121,6 +121,10 @@ func (r countingReader) Newest(q packed.Query) (packed.Row, bool) {
 	return row, found
 }
 
+func (r countingReader) Holders(from memory.Hash, last uint32, now memory.Time, yield func(memory.Hash) bool) {
+	r.reader.Holders(from, last, now, yield)
+}
+
 type countingBatch struct {
 	packed.Batch
 	reads countingReader

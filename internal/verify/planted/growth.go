@@ -94,6 +94,18 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestAScanThatIsFoundAgainEqualsAFreshOne"},
 	},
 	{
+		name: "owners-list-visits-the-expired", promise: check.Available,
+		mistake: "A list of owners looks into each whose rows have expired.",
+		edits:   []edit{{"store/packed/holders.go", `if r.slot(i).lapses() > now {`, `if true {`}},
+		test:    test{"store/shard", "TestListingOwnersPassesOverThoseThatHaveExpired"},
+	},
+	{
+		name: "owners-list-skips-keyed-rows", promise: check.Linearizable,
+		mistake: "A list of owners leaves out those whose rows have yet to be converted.",
+		edits:   []edit{{"store/shard/scan.go", ` || r.work.Converting {`, ` {`}},
+		test:    test{"store/shard", "TestOwnersAreListedBeforeTheirRowsAreConverted"},
+	},
+	{
 		name: "split-copies-journal", promise: check.Available,
 		mistake: "A split copies every note that the backup target lacks.",
 		edits:   []edit{{"store/shard/split.go", `layout.ShardWithoutJournal(st.id)`, `layout.Shard(st.id)`}},
