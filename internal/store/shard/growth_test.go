@@ -217,6 +217,7 @@ func TestListingOwnersPassesOverThoseThatHaveExpired(t *testing.T) {
 				s := storeOn(memkv.New(), writeBack)
 				s.random = nil
 				b := newBenchOn(t, s).fenceStore(memory.StrictVersion)
+				b.sweep() // which ends the conversion
 				for i := range expired {
 					if b.ok(fmt.Sprint("gone", i), put("k", `1`, ttl(time.Hour))); i%(expired/20) == 0 {
 						b.ok(fmt.Sprint("kept", i/(expired/20)), put("k", `1`, forever))
