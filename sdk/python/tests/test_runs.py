@@ -172,7 +172,7 @@ def test_ordinary_deletes_fail_no_put(store, home):
     assert keys(store, home) == ["a"]
 
 
-@pytest.mark.parametrize(("items", "namespaces"), [(2, 1), (300, 3), (1100, 1100)])
+@pytest.mark.parametrize(("items", "namespaces"), [(2, 1), (1100, 3), (1100, 1100)])
 @pytest.mark.parametrize("erased", ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"])
 def test_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read(endpoint, owner, items, namespaces, erased):
     home, refused = ("memories", owner), "unread" not in erased or namespaces > 1024

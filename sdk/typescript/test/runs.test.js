@@ -216,10 +216,10 @@ for (const erased of [false, true]) {
 
 for (const [items, namespaces] of [
   [2, 1],
-  [300, 3],
+  [1100, 3],
   [1100, 1100],
 ]) {
-  test(`a run cannot save after an erase of a namespace that it read: ${items} items`, async () => {
+  test(`a run cannot save after an erase of a namespace that it read: ${items} items in ${namespaces}`, async () => {
     const lethe = new Lethe({ endpoint: clusters[3].endpoint, version: 2 });
     const store = storeOn(lethe);
     for (const erased of ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"]) {

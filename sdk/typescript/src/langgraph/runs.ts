@@ -5,7 +5,6 @@ import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
 import { BaseStore, type Operation, type OperationResults } from "@langchain/langgraph-checkpoint";
 import type * as t from "../types.js";
 
-const FEW_ITEMS = 100;
 const MAX_BASIS = 1024;
 
 const sender = new AsyncLocalStorage<RunStore>();
@@ -46,11 +45,11 @@ interface Reading {
   seen: Map<string, t.Basis>;
 }
 
-/** Of many items, the first of each namespace stands for the others. Only a re-key can part them. */
+/** Of too many items, the first of each namespace stands for the others. Only a re-key can part them. */
 function basisOf({ seen }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> {
   let items = [...seen.values()].sort((a, b) => b.epoch - a.epoch);
   const earliest = items.at(-1)?.epoch;
-  if (items.length > FEW_ITEMS)
+  if (items.length > MAX_BASIS)
     items = [...new Map(items.map((item) => [JSON.stringify(item.namespace), item])).values()];
   return items.length > MAX_BASIS ? { ifEpoch: earliest } : items.length > 0 ? { basedOn: items } : {};
 }

@@ -15,7 +15,6 @@ from .._operations import Basis, EraseKey, Operation, Put
 from .._results import Found, Memory, Namespaces, Page
 from ._templates import Labels
 
-_FEW_ITEMS = 100
 _MAX_BASIS = 1024
 
 
@@ -31,9 +30,9 @@ class _Reading:
     seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # and first seen, also if it was deleted since
 
     def basis(self) -> list[Basis]:
-        """Of many items, the first of each namespace stands for the others. Only a re-key can part them."""
+        """Of too many items, the first of each namespace stands for the others. Only a re-key can part them."""
         items = sorted(((*name, epoch) for name, epoch in self.seen.items()), key=lambda item: -item[2])
-        return list(items if len(items) <= _FEW_ITEMS else {item[0]: item for item in items}.values())
+        return list(items if len(items) <= _MAX_BASIS else {item[0]: item for item in items}.values())
 
 
 class Run:
