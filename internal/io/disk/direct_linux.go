@@ -38,6 +38,9 @@ type request struct {
 	flags, eventFD      uint32
 }
 
+// maxDirectBytes is the most that one write takes.
+const maxDirectBytes = 4 << 20
+
 const (
 	opcodeWrite = 1 // IOCB_CMD_PWRITE
 	flagEventFD = 1 // IOCB_FLAG_RESFD
@@ -50,7 +53,7 @@ func newDirectWriter() *directWriter {
 		return nil
 	}
 	w := &directWriter{ended: events, fd: -1}
-	w.blocks, err = unix.Mmap(-1, 0, shortFrameBytes+blockBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	w.blocks, err = unix.Mmap(-1, 0, maxDirectBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err == nil {
 		_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0)
 	}
@@ -82,12 +85,29 @@ func (w *directWriter) signal() (fd int, ok bool) {
 	return w.ended, true
 }
 
+func (w *directWriter) fill(first, second []byte, zeros int64) (blocks []byte) {
+	filled := len(append(append(w.blocks[:0], first...), second...))
+	blocks = w.blocks[:wholeBlocks(int64(filled)+zeros)]
+	clear(blocks[filled:])
+	return blocks
+}
+
+// write is like start, but it waits, may lengthen the file, and leaves the sync to its caller.
+func (w *directWriter) write(at int64, first, second []byte, zeros int64) (taken bool, _ error) {
+	if !w.isOpen() || int64(len(first)+len(second))+zeros > maxDirectBytes {
+		return false, nil
+	}
+	blocks := w.fill(first, second, zeros)
+	written, err := unix.Pwrite(w.fd, blocks, at)
+	if err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EINTR) {
+		return true, &fs.PathError{Op: "write", Path: w.path, Err: err}
+	}
+	return written == len(blocks), nil
+}
+
 // start begins to make two pieces durable at the start of a block, with zeros up to the end of one.
 func (w *directWriter) start(at int64, first, second []byte) (underWay bool) {
-	filled := len(append(append(w.blocks[:0], first...), second...))
-	length := wholeBlocks(int64(filled))
-	clear(w.blocks[filled:length])
-	w.request.fd, w.request.offset, w.request.length = uint32(w.fd), at, uint64(length)
+	w.request.fd, w.request.offset, w.request.length = uint32(w.fd), at, uint64(len(w.fill(first, second, 0)))
 
 	list := &w.request
 	w.written, w.err, w.underWay = 0, nil, true

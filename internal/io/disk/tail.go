@@ -38,7 +38,7 @@ func (t *tail) write(frame []byte) error {
 }
 
 func (t *tail) takesDirectly(size int) bool {
-	return size <= shortFrameBytes && t.framed+int64(size) <= t.size && t.direct.isOpen()
+	return t.framed+int64(size) <= t.size && t.direct.isOpen()
 }
 
 // submit begins a direct write, and does not wait. Finish must follow, whatever it reports.
@@ -58,9 +58,10 @@ func (t *tail) finish(frame []byte) error {
 	return t.fuse.Err()
 }
 
-// writeThrough goes through the kernel's cache.
+// writeThrough waits on a thread. It too keeps out of the kernel's cache if it can, which
+// spares a copy, and leaves the memory to tables.
 func (t *tail) writeThrough(frame []byte) error {
-	at, short := t.framed, len(frame) <= shortFrameBytes
+	at, block, short := t.framed, t.block, len(frame) <= shortFrameBytes
 	t.framed += int64(len(frame))
 	defer t.keepBlock(frame)
 	var zeros int64
@@ -69,7 +70,10 @@ func (t *tail) writeThrough(frame []byte) error {
 	}
 	t.size = max(t.size, t.framed+zeros)
 	return t.fuse.await(func() error {
-		_, err := t.file.WriteAt(append(frame, make([]byte, zeros)...), at)
+		taken, err := t.direct.write(at-int64(len(block)), block, frame, zeros)
+		if !taken {
+			_, err = t.file.WriteAt(append(frame, make([]byte, zeros)...), at)
+		}
 		if err = cmp.Or(err, t.file.SyncData()); err == nil && short {
 			t.direct.dropCached()
 		}

@@ -11,8 +11,8 @@ import (
 	"github.com/lanternway/lethe/internal/io/disk"
 )
 
-// On a real file system short frames are written past the kernel's cache, long
-// ones through it, and entries are read through it.
+// On a real file system frames are written past the kernel's cache, but for the
+// longest, and entries are read through it.
 func TestEveryWayOfWritingTheLogAgrees(t *testing.T) {
 	random, dir := rand.New(rand.NewPCG(1, 1)), t.TempDir()
 	var entries [][]byte
@@ -36,6 +36,9 @@ func TestEveryWayOfWritingTheLogAgrees(t *testing.T) {
 		expect(store, 0)
 		for range 400 {
 			size := 1 + random.IntN([]int{100, 100, 5000, 5000, 100_000}[random.IntN(5)])
+			if random.IntN(200) == 0 {
+				size += 5 << 20
+			}
 			entries = append(entries, bytes.Repeat([]byte{byte(1 + random.IntN(255))}, size))
 			b := store.Batch()
 			b.AppendEntry(1, uint64(len(entries)-1), entries[len(entries)-1])
