@@ -31,6 +31,8 @@ type Options struct {
 	Logger     *slog.Logger
 	// FS is the file system, if not the operating system's.
 	FS vfs.FS
+	// BeforeWait, if set, is called by a goroutine whose read the kernel's cache cannot answer.
+	BeforeWait func()
 }
 
 const defaultCacheBytes = 512 << 20
@@ -84,10 +86,14 @@ func Open(dir string, opts Options) (*Store, error) {
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	cacheBytes := cmp.Or(opts.CacheBytes, defaultCacheBytes)
 	logger := cmp.Or(opts.Logger, slog.Default())
+	fs := cmp.Or(opts.FS, vfs.Default)
+	if opts.BeforeWait != nil {
+		fs = waitFS{fs, opts.BeforeWait}
+	}
 	o := &pebble.Options{
 		// Named, so that a newer Pebble never writes what an older binary cannot read.
 		FormatMajorVersion: pebble.FormatValueSeparation,
-		FS:                 fusedFS{cmp.Or(opts.FS, vfs.Default), s.fuse},
+		FS:                 fusedFS{fs, s.fuse},
 		Logger:             fusedLogger{logger, s.fuse},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.blow, // Pebble would retry for ever

@@ -21,25 +21,24 @@ type Loop struct {
 	spare  chan *Worker
 	spares atomic.Int32
 
-	mu         sync.Mutex
-	watches    map[int32]watch // by descriptor
-	lines      [2]line         // by Line
-	serving    Line
-	sliceEnd   time.Duration // when the other line is served
-	callTime   time.Duration // a moving average of the turns in Calls
-	warnedTime time.Duration // and of those that said they might wait
-	calling    int           // those under way, unless their worker has left
-	workers    []*Worker
-	polling    *Worker
-	sleeping   bool // that worker is, and no one has roused it
-	guard      guard
-	closed     bool
+	mu       sync.Mutex
+	watches  map[int32]watch // by descriptor
+	lines    [2]line         // by Line
+	serving  Line
+	sliceEnd time.Duration // when the other line is served
+	callTime time.Duration // a moving average of the turns in Calls
+	calling  int           // those under way, unless their worker has left
+	workers  []*Worker
+	polling  *Worker
+	sleeping bool // that worker is, and no one has roused it
+	guard    guard
+	closed   bool
 }
 
 // New starts a Loop with at most so many workers. GOMAXPROCS should be higher, since
 // a worker keeps its processor even while it sleeps.
 func New(width int) (*Loop, error) {
-	l := &Loop{born: time.Now(), width: width, warnedTime: 2 * slowTurn, spare: make(chan *Worker), watches: map[int32]watch{}}
+	l := &Loop{born: time.Now(), width: width, spare: make(chan *Worker), watches: map[int32]watch{}}
 	var err error
 	if l.poller, err = newPoller(); err != nil {
 		return nil, err

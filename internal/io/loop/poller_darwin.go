@@ -28,3 +28,6 @@ func (p *poller) rouse() {
 	default:
 	}
 }
+
+// threadID is the same for all, so BeforeWait replaces any worker that may wait.
+func threadID() int { return 1 }

@@ -165,3 +165,5 @@ func (p *poller) close() error {
 	}
 	return errors.Join(unix.Close(p.bell), unix.Close(p.fd))
 }
+
+func threadID() int { return unix.Gettid() }

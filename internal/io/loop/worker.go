@@ -1,6 +1,9 @@
 package loop
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// slice is how long one line is served while the other waits, and how often a busy loop polls.
@@ -9,8 +12,6 @@ const (
 	// calls, or longer than longTurn behind one task.
 	longestWait = 200 * time.Microsecond
 	longTurn    = 500 * time.Microsecond
-	// slowTurn is more than a read of the kernel's cache takes, and less than most of the disk.
-	slowTurn = 200 * time.Microsecond
 )
 
 // A Worker is a goroutine that takes turns for a loop, whose lock guards it.
@@ -18,7 +19,7 @@ type Worker struct {
 	loop    *Loop
 	began   time.Duration // its turn, or zero between turns
 	removed bool
-	warned  bool // that its turn may wait
+	thread  int  // in a turn that may wait, or else zero
 	calling bool // it counts toward the loop's
 }
 
@@ -30,15 +31,25 @@ func (w *Worker) Leave() {
 	w.loop.replace(w)
 }
 
-// LeaveIfSlow comes before work that may wait for the disk. To leave wakes two threads, which
-// takes longer than a read of the kernel's cache. So it leaves only if such turns have lately been slow.
-func (w *Worker) LeaveIfSlow() {
-	l := w.loop
+// MayWait comes before work that may turn out to need the disk, and that bounds itself.
+// To leave wakes two threads, which takes longer than most such work. So the worker leaves
+// only if BeforeWait is called in this turn.
+func (w *Worker) MayWait() {
+	thread := threadID()
+	w.loop.mu.Lock()
+	defer w.loop.mu.Unlock()
+	w.thread = thread
+	w.endCall()
+}
+
+// BeforeWait is for code that is about to wait, and does not know on what it runs. A worker
+// is known by its thread. If that has changed since MayWait, the guard replaces it instead.
+func (l *Loop) BeforeWait() {
+	thread := threadID()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if w.warned = true; l.warnedTime > slowTurn {
-		w.endCall()
-		l.replace(w)
+	if i := slices.IndexFunc(l.workers, func(w *Worker) bool { return w.thread == thread }); i >= 0 {
+		l.replace(l.workers[i])
 	}
 }
 
@@ -109,16 +120,12 @@ func (w *Worker) takeTurn(t *Task, began time.Duration) (now time.Duration) {
 	now = l.now()
 	l.mu.Lock()
 
-	if w.warned {
-		w.warned = false
-		l.warnedTime += (min(now-began, 8*slowTurn) - l.warnedTime) / 16
-	}
 	if w.endCall(); t.line == Own {
 		t.turnTime += (min(now-began, 8*longTurn) - t.turnTime) / 4
 	} else if !w.removed {
 		l.callTime += (min(now-began, 4*longestWait) - l.callTime) / 16
 	}
-	if w.began, t.running = 0, false; more || t.woken {
+	if w.began, w.thread, t.running = 0, 0, false; more || t.woken {
 		t.woken = false
 		t.wake()
 	}

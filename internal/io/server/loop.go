@@ -54,12 +54,13 @@ func (t *turns) Sync(then func(error)) {
 	t.store.StartSync(func(err error) { t.Post(func() { then(err) }) })
 }
 
-func (t *turns) turn(*loop.Worker) (more bool) {
+func (t *turns) turn(w *loop.Worker) (more bool) {
 	select {
 	case <-t.stopped:
 		return false
 	default:
 	}
+	w.MayWait()
 	t.mu.Lock()
 	t.awake = true
 	t.mu.Unlock()

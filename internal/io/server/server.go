@@ -71,11 +71,11 @@ func serve(ctx context.Context, cfg Config) error {
 		cfg.Node.Observer = cfg.Metrics.Observe
 	}
 	debug.SetMemoryLimit(shares.heap)
-	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, Logger: cfg.Node.Logger})
+	events, err := loop.New(cfg.Node.Cores)
 	if err != nil {
 		return err
 	}
-	events, err := loop.New(cfg.Node.Cores)
+	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, Logger: cfg.Node.Logger, BeforeWait: events.BeforeWait})
 	if err != nil {
 		return err
 	}

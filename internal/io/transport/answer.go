@@ -177,7 +177,7 @@ func (a *answerer) StepAside() bool {
 	if !a.turn.held && !a.turn.tryBegin() {
 		return false
 	}
-	a.worker.LeaveIfSlow()
+	a.worker.MayWait()
 	return true
 }
 

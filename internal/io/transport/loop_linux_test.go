@@ -21,17 +21,22 @@ func TestAnIdleCallerHasNoGoroutine(t *testing.T) {
 	})
 }
 
-func TestAHandlerThatStepsAsideLeavesTheLoopAtOnce(t *testing.T) {
+func TestAHandlerThatWaitsForTheDiskLeavesTheLoopAtOnce(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
-		start(func(frame []byte, sender wire.Exchange) {
+		var s *stand
+		s = start(func(frame []byte, sender wire.Exchange) {
 			if string(frame) == "disk" {
 				w := sender.(*answerer).worker
-				if sender.StepAside(); !w.Left() {
-					t.Error("the loop waits for a handler that has stepped aside")
+				runtime.LockOSThread()
+				defer runtime.UnlockOSThread()
+				sender.StepAside()
+				if s.server.loop.BeforeWait(); !w.Left() {
+					t.Error("the loop waits for a handler that waits for the disk")
 				}
 			}
 			echoing(frame, sender)
-		}).connect().echo([]byte("disk"))
+		})
+		s.connect().echo([]byte("disk"))
 	})
 }
 

@@ -23,8 +23,8 @@ var limitBugs = []bug{
 		name: "disk-read-on-the-loop", promise: check.Available,
 		mistake: "A read that waits for the disk keeps the goroutine that serves all connections.",
 		edits: []edit{{"io/transport/answer.go",
-			`a.worker.Leave()`,
+			`a.worker.MayWait()`,
 			``}},
-		test: test{"io/transport", "TestAHandlerThatStepsAsideLeavesTheLoopAtOnce"},
+		test: test{"io/transport", "TestAHandlerThatWaitsForTheDiskLeavesTheLoopAtOnce"},
 	},
 }
