@@ -2,14 +2,18 @@
 
 from datetime import timedelta
 
-from lethe import Lethe
+from lethe import Get, Lethe, Search
 
 with Lethe(version=1) as lethe:
     lethe.put("ana", ["facts"], "drink", {"text": "Ana drinks green tea"}, keep_until_erased=True)
     lethe.put("ana", ["facts"], "trip", {"text": "Ana flies to Lisbon on Friday"}, ttl=timedelta(days=7))
 
-    for memory in lethe.search("ana", ["facts"], query="What should I drink?", limit=1):
+    # One request recalls all that a turn needs.
+    best, trip = lethe.batch("ana", [Search(["facts"], query="What should I drink?", limit=1), Get(["facts"], "trip")])
+    for memory in best:
         print("Recalled:", memory.value["text"])
+    if trip:
+        print("Coming up:", trip.memory.value["text"])
 
     erased = lethe.erase_owner("ana")
     print("The receipt says:", lethe.receipt(erased.receipt).state)

@@ -8,8 +8,16 @@ const facts = { owner: "ana", namespace: ["facts"] };
 await lethe.put({ ...facts, key: "drink", value: { text: "Ana drinks green tea" }, keepUntilErased: true });
 await lethe.put({ ...facts, key: "trip", value: { text: "Ana flies to Lisbon on Friday" }, ttlSeconds: 7 * 86400 });
 
-const { memories } = await lethe.search({ ...facts, query: "What should I drink?", limit: 1 });
-for (const memory of memories) console.log("Recalled:", memory.value.text);
+// One request recalls all that a turn needs.
+const [best, trip] = await lethe.batch({
+  owner: "ana",
+  operations: [
+    { search: { namespace: ["facts"], query: "What should I drink?", limit: 1 } },
+    { get: { namespace: ["facts"], key: "trip" } },
+  ],
+});
+for (const memory of best.memories) console.log("Recalled:", memory.value.text);
+if (trip.memory) console.log("Coming up:", trip.memory.value.text);
 
 const { receipt } = await lethe.eraseOwner({ owner: "ana" });
 console.log("The receipt says:", (await lethe.receipt(receipt)).state);
