@@ -66,7 +66,7 @@ func (o *owner) surelyErasesAll(e *write) bool {
 // mayBeStale reports whether one of those conditions can rightly have failed.
 func (o *owner) mayBeStale(w *write) bool {
 	if epoch := w.op.IfOwnerEpoch; epoch != nil && slices.ContainsFunc(o.erases, func(e *write) bool {
-		return e.asked <= w.end && e.highEpoch() > *epoch && (e.op.Kind == wire.EraseOwner || o.restoredBetween(e, w))
+		return e.asked <= w.end && e.highEpoch() > *epoch && (e.op.Kind == wire.EraseOwner || o.kindMayBeLost(e, w))
 	}) {
 		return true
 	}
@@ -77,8 +77,10 @@ func (o *owner) mayBeStale(w *write) bool {
 	return w.raises > 0 || w.record == nil || len(w.record.loose) > 0 || o.mayBeAbsent(w, w.record)
 }
 
-// restoredBetween reports whether a restore has lost which kind an erase was of, so
-// that if_owner_epoch must count it.
-func (o *owner) restoredBetween(e, w *write) bool {
-	return slices.ContainsFunc(o.Faults, func(f Fault) bool { return f.Kind == Restored && e.asked <= f.Start && f.Start <= w.end })
+// kindMayBeLost reports whether if_owner_epoch may count an erase of any kind. A restore loses
+// which kind an erase was of, and only its evidence shows that it came after the last restore.
+func (o *owner) kindMayBeLost(e, w *write) bool {
+	return slices.ContainsFunc(o.Faults, func(f Fault) bool {
+		return (f.Kind == Restored || f.Kind == EvidenceRemoved) && e.asked <= f.Start && f.Start <= w.end
+	})
 }
