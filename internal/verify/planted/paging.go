@@ -60,8 +60,10 @@ var pagingBugs = []bug{
 		name: "renewal-revives", promise: check.Gone,
 		mistake: "A renewal judges a row as of the read that found it, not as of its entry.",
 		edits: []edit{{"store/shard/renew.go",
+			`if row := o.Row(revision); row != nil {`,
+			"v.Now = batch.NotAfter.Add(-wire.DefaultNotAfter)\nif row := o.Row(revision); row != nil {"}, {"store/shard/renew.go",
 			`if live, alive := o.Reap(row); alive {`,
-			`v.Now = batch.NotAfter.Add(-wire.DefaultNotAfter); live, alive := o.Reap(row); if v.Now = st.time; alive {`}},
+			`live, alive := o.Reap(row); if v.Now = st.time; alive {`}},
 		test: test{"store/shard", "TestRenewalRevivesNothing"},
 	},
 }
