@@ -25,6 +25,7 @@ type batch struct {
 
 	states  []stateWrite
 	cleared bool // erase states may have gone with a span
+	dropped bool // rows have
 }
 
 type stateWrite struct {
@@ -81,6 +82,7 @@ func (b *batch) DropRows(places wire.Range) {
 	for _, span := range layout.Packs(places) {
 		b.Batch.DeleteSpan(span)
 	}
+	b.dropped = true
 	b.record.add(&change{kind: rangeDropped, places: places})
 }
 
@@ -122,7 +124,7 @@ func (b *batch) forget() {
 	if cap(b.record) > maxSpareBytes {
 		b.record, b.states = nil, nil
 	}
-	b.record, b.own, b.indexed, b.states, b.cleared = b.record[:0], nil, 0, b.states[:0], false
+	b.record, b.own, b.indexed, b.states, b.cleared, b.dropped = b.record[:0], nil, 0, b.states[:0], false, false
 }
 
 func (b *batch) Commit() error {
@@ -143,6 +145,7 @@ func (b *batch) commit() error {
 	}
 	s.committing.Lock()
 	defer s.committing.Unlock()
+	b.outdate(s)
 	if err := b.source.end(b.Batch.Commit()); err != nil {
 		return err
 	}
@@ -153,6 +156,16 @@ func (b *batch) commit() error {
 		s.states.forgetAll(func(memory.Hash) bool { return true })
 	}
 	return b.record.each(s.apply)
+}
+
+func (b *batch) outdate(s *Store) {
+	for _, w := range b.states {
+		s.states.outdate(w.place)
+	}
+	if b.cleared || b.dropped {
+		s.states.outdateAll()
+		s.values.outdateAll()
+	}
 }
 
 // apply makes a logged change in memory.

@@ -90,6 +90,16 @@ func (c *cache) changesOf(place memory.Hash) *atomic.Uint64 {
 
 func (c *cache) version(place memory.Hash) version { return version(c.changesOf(place).Load() + 1) }
 
+// outdate comes before a commit to a place's values, so that no reader takes what it has
+// written for what was there before.
+func (c *cache) outdate(place memory.Hash) { c.changesOf(place).Add(1) }
+
+func (c *cache) outdateAll() {
+	for i := range c.changes {
+		c.changes[i].Add(1)
+	}
+}
+
 func (c *cache) current(place memory.Hash, as version) bool {
 	return as == latest || as == c.version(place)
 }
@@ -129,7 +139,7 @@ func (c *cache) fill(key cacheKey, value []byte, as version) {
 func (c *cache) set(key cacheKey, value []byte, keep bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.changesOf(key.place).Add(1); keep || c.has(key) {
+	if keep || c.has(key) {
 		c.store(key, value)
 	}
 }
@@ -152,9 +162,6 @@ func (c *cache) forget(key cacheKey) (had bool) {
 func (c *cache) forgetAll(deleted func(place memory.Hash) bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i := range c.changes {
-		c.changes[i].Add(1)
-	}
 	for i := range c.stripes {
 		for key, it := range c.stripes[i].items {
 			if deleted(key.place) {

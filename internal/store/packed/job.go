@@ -60,7 +60,7 @@ func (j *Job) Run() {
 	j.once.Do(func() {
 		// Nothing but a Job or a drop changes what it reads, so any moment will do.
 		keys := j.store.keys.Snapshot()
-		j.source = source{store: j.store, keys: keys}
+		j.source = source{store: j.store, keys: keys, takesLatest: true}
 		if j.pass != nil {
 			j.runPass(keys)
 		} else {
@@ -131,6 +131,9 @@ func (j *Job) Commit() error {
 
 	s.committing.Lock()
 	defer s.committing.Unlock()
+	for _, write := range j.writes {
+		s.values.outdate(write.cached.place)
+	}
 	if err := b.Commit(); err != nil {
 		return err
 	}

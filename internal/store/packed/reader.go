@@ -18,6 +18,8 @@ type source struct {
 	// The caches' versions at the reader's moment. Without them it neither fills the
 	// caches, nor trusts them for the values that change.
 	states, values version
+	// It need not go back to its own moment while those are current, or if it has none.
+	takesLatest bool
 
 	// What it has found missing. That may be a read error, so it is cached only at a good end.
 	absent []absence
@@ -41,13 +43,24 @@ func (s *source) get(c *cache, as version, key cacheKey, stored func() []byte) [
 		s.missed = true
 		return nil
 	}
-	value := s.keys.Get(stored())
+	value := s.read(stored(), func() bool { return s.takesLatest && (as == noVersion || c.current(key.place, as)) })
 	if value != nil {
 		c.fill(key, value, as)
 	} else if as != noVersion {
 		s.absent = append(s.absent, absence{c, key, as})
 	}
 	return value
+}
+
+// read prefers the latest value, which takes one read of the disk.
+func (s *source) read(key []byte, unchanged func() bool) []byte {
+	if unchanged() {
+		value, err := s.store.keys.Latest(key)
+		if s.err = cmp.Or(s.err, err); err != nil || unchanged() {
+			return value
+		}
+	}
+	return s.keys.Get(key)
 }
 
 func (s *source) state(place memory.Hash) []byte {

@@ -32,7 +32,7 @@ func (s *Store) SnapshotOf(place memory.Hash) Snapshot {
 	s.committing.RLock()
 	defer s.committing.RUnlock()
 	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place))}
-	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), values: s.values.version(place)}
+	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), values: s.values.version(place), takesLatest: true}
 	snap.owner = &owner{source: &snap.source, place: place, tail: s.tails.get(place).runs}
 	return snap
 }
