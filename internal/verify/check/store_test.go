@@ -213,7 +213,7 @@ func (s *store) read(o *owner, owner string, op wire.Op, version memory.Version)
 		slices.SortFunc(result.Namespaces, func(a, b memory.Namespace) int { return slices.Compare(a.Labels(), b.Labels()) })
 		result.Namespaces, found = slices.Compact(result.Namespaces), nil
 	case wire.Search:
-		found = slices.DeleteFunc(found, func(r memory.Record) bool { return r.Unindexed })
+		found = slices.DeleteFunc(found, func(r memory.Record) bool { return r.Unindexed || len(r.Embedding) == 0 })
 		if s.flaw == searchesOnlyNewest {
 			found = found[:min(len(found), op.Limit)]
 		}

@@ -27,6 +27,8 @@ type machine struct {
 	placedBy                              uint64 // the latest map by which it has made a replica
 	deleted                               []wire.GroupID
 
+	commits commits
+
 	skew      time.Duration // of its wall clock
 	slowSyncs time.Duration // added to each, at most
 	held      int           // faults that keep it down
@@ -110,6 +112,7 @@ func (w *world) dropUnsynced(m *machine) {
 	if keep < m.disk.Unsynced() {
 		w.count(writesDropped)
 	}
+	w.noteUndone(m, m.disk.Unsynced()-keep)
 	m.disk = m.disk.PowerLoss(keep)
 }
 

@@ -211,7 +211,10 @@ func (p *Process) put(record Record, name alias, lifetime memory.Lifetime) wire.
 	op := keyed(wire.Put, name)
 	op.Value = fmt.Appendf(nil, `{"tag":%q, "%s%s":%d,"%s%s":%s}`,
 		p.unique(), rankField, name.fields, p.rng.IntN(ranks), textField, name.fields, text)
-	op.Lifetime, op.Embedding = lifetime, p.embedding(record)
+	// A row without an embedding expires in another way, by lapsing.
+	if op.Lifetime = lifetime; record.Embedding != nil || p.oneIn(2) {
+		op.Embedding = p.embedding(record)
+	}
 	return op
 }
 

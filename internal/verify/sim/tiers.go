@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Which tier holds a row shows in no answer, so the simulator watches the disks.
+const (
+	recentWritten    Case = "tails written back"
+	headWritten      Case = "heads written"
+	pageWritten      Case = "pages written"
+	pageRead         Case = "pages read for a call"
+	tailsTrimmed     Case = "logs of tails trimmed"
+	rowsConverted    Case = "commits that converted rows"
+	writeBackUndone  Case = "deaths that undid a write-back"
+	conversionUndone Case = "deaths that undid a step of a conversion"
+)
+
+var tierCases = []Case{recentWritten, headWritten, pageWritten, pageRead, tailsTrimmed, rowsConverted, writeBackUndone, conversionUndone}
+
+// commits counts a disk's batches, and notes the last of two kinds.
+type commits struct{ count, writeBack, conversion int }
+
+// noteUndone follows the loss of a disk's last batches.
+func (w *world) noteUndone(m *machine, batches int) {
+	kept := max(m.commits.count-batches, 0)
+	if m.commits.writeBack > kept {
+		w.count(writeBackUndone)
+	}
+	if m.commits.conversion > kept {
+		w.count(conversionUndone)
+	}
+	m.commits = commits{}
+}
+
+type watchedBatch struct {
+	kv.Batch
+	server *server
+
+	recent, head, page, trimmed bool
+	// Only a conversion moves a shard's cursors, deletes keyed rows and packs rows, all at once.
+	worked, unkeyed, packed bool
+}
+
+func (d slowDisk) Batch() kv.Batch { return &watchedBatch{Batch: d.Store.Batch(), server: d.server} }
+
+func (b *watchedBatch) Set(key, value []byte) {
+	if place, owned := layout.PlaceOf(key); owned {
+		b.recent = b.recent || bytes.Equal(key, layout.Recent(place))
+		b.head = b.head || bytes.Equal(key, layout.Head(place))
+		b.page = b.page || isPage(place, key)
+	} else {
+		b.worked = b.worked || bytes.Contains(value, []byte(`"swept"`))
+	}
+	b.Batch.Set(key, value)
+}
+
+func (b *watchedBatch) Delete(key []byte) {
+	if place, owned := layout.PlaceOf(key); owned {
+		b.unkeyed = b.unkeyed || bytes.Equal(key, layout.RowPart.Key(place, layout.RevisionIn(key)))
+	}
+	b.Batch.Delete(key)
+}
+
+func (b *watchedBatch) AppendEntry(group wire.GroupID, index uint64, entry []byte) {
+	b.packed = b.packed || group == layout.TailLog
+	b.Batch.AppendEntry(group, index, entry)
+}
+
+func (b *watchedBatch) DropEntries(group wire.GroupID, lo, hi uint64) {
+	b.trimmed = b.trimmed || group == layout.TailLog
+	b.Batch.DropEntries(group, lo, hi)
+}
+
+func (b *watchedBatch) Commit() error {
+	w, m := b.server.world, b.server.machine
+	before := m.disk.Unsynced()
+	if err := b.Batch.Commit(); err != nil || m.disk.Unsynced() == before {
+		return err
+	}
+	m.commits.count++
+	conversion := b.worked && b.unkeyed && b.packed
+	for c, met := range map[Case]bool{recentWritten: b.recent, headWritten: b.head, pageWritten: b.page, tailsTrimmed: b.trimmed, rowsConverted: conversion} {
+		if met {
+			w.count(c)
+		}
+	}
+	if b.recent {
+		m.commits.writeBack = m.commits.count
+		w.mayCutPower(m, 200)
+	}
+	if conversion {
+		m.commits.conversion = m.commits.count
+		w.mayCutPower(m, 3)
+	}
+	return nil
+}
+
+// mayCutPower aims at a commit, before the next sync can save it.
+func (w *world) mayCutPower(m *machine, odds int) {
+	if cut := Case(check.PowerLoss); w.stormy && w.allows(cut) && w.oneIn(odds) {
+		w.deal(fault{name: cut, run: (*world).powerLoss}, m)
+	}
+}
+
+type watchedSnapshot struct {
+	kv.Snapshot
+	world *world
+}
+
+func (d slowDisk) SnapshotOf(place kv.Place) kv.Snapshot {
+	return watchedSnapshot{d.Store.SnapshotOf(place), d.server.world}
+}
+
+func (s watchedSnapshot) Get(key []byte) []byte {
+	if place, owned := layout.PlaceOf(key); owned && isPage(place, key) {
+		s.world.count(pageRead)
+	}
+	return s.Snapshot.Get(key)
+}
+
+func isPage(place memory.Hash, key []byte) bool {
+	return kv.Span{Start: layout.Page(place, 0), End: layout.Page(place, math.MaxUint64)}.Contains(key)
+}
