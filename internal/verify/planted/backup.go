@@ -59,6 +59,12 @@ var backupBugs = []bug{
 		sign: revived,
 	},
 	{
+		name: "restore-prolongs-a-policy", promise: check.Saved,
+		mistake: "A restore holds a row to a deleted policy as if that were still in force.",
+		edits:   []edit{{"backup/prove.go", `c.rules.Expired(record, c.ended)`, `c.rules.Expired(record, h.chapters[len(h.chapters)-1].ended)`}},
+		sign:    sign{"a restore lost a row", "loses or changes revision"},
+	},
+	{
 		name: "restore-checks-one-name", promise: check.Gone,
 		mistake: "A restore misses an erase by another name than the row has in the backup.",
 		edits: []edit{{"backup/prove.go",
