@@ -21,7 +21,7 @@ room for waits in a backlog below TLS.
 | Write inside the poller's wait, to spare the read that finds nothing | Not built. All reads together are 3 to 5% of a client that calls in sequence, and most of that is copying. |
 
 An idle connection now has no reader, so no one sees it close. A write sent to it would be left in doubt. So one
-that has been unread for 100 µs is checked first, and is replaced if anything has arrived.
+that had been unread for 100 µs was checked first. That was too little, and [now each write checks](client-costs.md).
 
 With thousands of calls under way the client makes ten to twenty times as many writes as before, and is no slower. A closed
 loop of 3,000 did 8,955, 10,717 and 10,527 turns a second before, and 10,898, 11,029 and 10,205 after. Two earlier pairs, against older

@@ -36,6 +36,12 @@ var callingBugs = []bug{
 		test:    test{"io/transport", "TestAConnectionThatClosedUnreadCostsNoCall"},
 	},
 	{
+		name: "alarm-put-off-past-a-renewal", promise: check.Available,
+		mistake: "Calls that put off their session's alarm forget the renewal of its lease.",
+		edits:   []edit{{"edge/session/alarm.go", `s.setNextAlarm(now, s.chores)`, `s.setNextAlarm(now, never)`}},
+		test:    test{"edge/session", "TestAnAlarmIsNeverPutOffPastWhatIsDue"},
+	},
+	{
 		name: "replaced-page-lapses-early", promise: check.Available,
 		mistake: "A batch that lists a record and replaces it gets a short validity, although a repeat would lose its page.",
 		edits:   []edit{{"node/batch.go", `&& showsReplaced(w.wire(), resp) {`, `&& false {`}},
