@@ -155,7 +155,7 @@ func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Ad
 // that proves longer than it was taken for has no response.
 func (s *Shard) readLong(t *try) shard.Found {
 	p, snapshot, hinted := t.pace, s.snapshot(t), s.hint(t)
-	keepSketches := s.lendSketches(t.Request, hinted)
+	keepSketches, keepRewrites := s.lendSketches(t.Request, hinted), s.lendRewrites(t)
 	s.mu.RUnlock()
 
 	began := s.server.host.Elapsed()
@@ -164,6 +164,7 @@ func (s *Shard) readLong(t *try) shard.Found {
 	found, good := settle(found, p.overrun, snapshot)
 	if good {
 		keepSketches()
+		keepRewrites()
 		s.noteGap(hinted, began)
 	}
 	return found

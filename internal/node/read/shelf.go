@@ -8,11 +8,11 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
-	"github.com/lanternway/lethe/internal/store/search"
 )
 
-// A shelf keeps the sketches of the embeddings that are being searched. It takes up
-// to half of the caches' memory, which the store then does without. It is safe for concurrent use.
+// A shelf keeps what one long read leaves for the next: the sketches of the embeddings that are
+// being searched, and the rewrites that a walk has sorted. It takes up to half of the caches'
+// memory, which the store then does without. It is safe for concurrent use.
 //
 // Sketching costs as much as a few searches. So only a second search has them made,
 // and none that is in use makes room for another's.
@@ -22,22 +22,23 @@ type shelf struct {
 	lent  int64
 
 	mu    sync.Mutex
-	books map[searchScope]*list.Element
+	books map[scope]*list.Element
 	byUse list.List // of *book, the latest in front
 }
 
-// A searchScope is what a search covers.
-type searchScope struct {
+// A scope is what a search or a walk covers.
+type scope struct {
 	Owner     string
 	Namespace memory.Namespace
-	Names     any // which say what those two mean
+	Names     any    // which say what those two mean
+	Walk      uint64 // zero for a search
 }
 
 type book struct {
-	searchScope
-	search.Sketchbook
-	overhead int
-	usedAt   time.Duration
+	scope
+	content         any
+	bytes, overhead int
+	usedAt          time.Duration
 }
 
 const bookBytes = 224
@@ -45,46 +46,46 @@ const bookBytes = 224
 // shelfLife is also how long a sketch may outlast its record.
 const shelfLife = time.Minute
 
-// open returns a scope's sketches, and how many bytes they may grow to. That is
+// open returns a scope's content, and how many bytes that may grow to. That is
 // zero if none should be made.
-func (b *shelf) open(scope searchScope, now time.Duration) (_ search.Sketchbook, room int) {
+func (b *shelf) open(of scope, now time.Duration) (content any, room int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	element := b.books[scope]
+	element := b.books[of]
 	if element == nil {
-		b.add(scope, now)
-		return search.Sketchbook{}, 0
+		b.add(of, now)
+		return nil, 0
 	}
 	b.byUse.MoveToFront(element)
 	found := element.Value.(*book)
 	found.usedAt = now
-	return found.Sketchbook, min(b.free()+found.Bytes, b.largest())
+	return found.content, min(b.free()+found.bytes, b.largest())
 }
 
 func (b *shelf) free() int    { return int(b.limit/2 - b.lent) }
 func (b *shelf) largest() int { return int(b.limit / 8) }
 
-func (b *shelf) add(scope searchScope, now time.Duration) {
-	scope.Owner, scope.Namespace = strings.Clone(scope.Owner), scope.Namespace.Clone()
-	fresh := &book{searchScope: scope, overhead: bookBytes + len(scope.Owner) + len(scope.Namespace.String()), usedAt: now}
+func (b *shelf) add(of scope, now time.Duration) {
+	of.Owner, of.Namespace = strings.Clone(of.Owner), of.Namespace.Clone()
+	fresh := &book{scope: of, overhead: bookBytes + len(of.Owner) + len(of.Namespace.String()), usedAt: now}
 	if fresh.overhead > b.free() {
 		return
 	}
 	if b.books == nil {
-		b.books = map[searchScope]*list.Element{}
+		b.books = map[scope]*list.Element{}
 	}
-	b.books[scope] = b.byUse.PushFront(fresh)
+	b.books[of] = b.byUse.PushFront(fresh)
 	b.borrow(int64(fresh.overhead))
 }
 
-// keep replaces a scope's sketches, if they still fit.
-func (b *shelf) keep(scope searchScope, sketches search.Sketchbook) {
+// keep replaces a scope's content, if that still fits.
+func (b *shelf) keep(of scope, content any, bytes int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if element := b.books[scope]; element != nil {
-		if found := element.Value.(*book); sketches.Bytes-found.Bytes <= b.free() {
-			b.borrow(int64(sketches.Bytes - found.Bytes))
-			found.Sketchbook = sketches
+	if element := b.books[of]; element != nil {
+		if found := element.Value.(*book); bytes-found.bytes <= b.free() {
+			b.borrow(int64(bytes - found.bytes))
+			found.content, found.bytes = content, bytes
 		}
 	}
 }
@@ -101,9 +102,9 @@ func (b *shelf) tidy(now time.Duration) {
 		if now-oldest.usedAt < life {
 			return
 		}
-		b.byUse.Remove(b.books[oldest.searchScope])
-		delete(b.books, oldest.searchScope)
-		b.borrow(-int64(oldest.overhead + oldest.Bytes))
+		b.byUse.Remove(b.books[oldest.scope])
+		delete(b.books, oldest.scope)
+		b.borrow(-int64(oldest.overhead + oldest.bytes))
 	}
 }
 

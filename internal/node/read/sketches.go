@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -23,11 +24,12 @@ func (s *Shard) lendSketches(req *Request, hinted *barrier.HintedReader) (keep f
 		op.Offset+op.Limit > maxSketchedHits {
 		return func() {}
 	}
-	scope := searchScope{Owner: req.Owner, Namespace: op.Namespace, Names: s.state.Naming()}
-	book, room := cached.open(scope, req.Arrived)
+	scope := scope{Owner: req.Owner, Namespace: op.Namespace, Names: s.state.Naming()}
+	kept, room := cached.open(scope, req.Arrived)
 	if room <= 0 {
 		return func() {}
 	}
+	book, _ := kept.(search.Sketchbook)
 	hinted.Sketches = &barrier.Sketches{Sketchbook: book, Room: room}
-	return func() { cached.keep(scope, hinted.Sketches.Sketchbook) }
+	return func() { cached.keep(scope, hinted.Sketches.Sketchbook, hinted.Sketches.Bytes) }
 }

@@ -27,6 +27,9 @@ func (r *Rules) Erased(d erase.Dossier, live memory.Name, lineage Lineage, writt
 	return false
 }
 
+// rowsPerErase is what filing one erase costs a batch.
+const rowsPerErase = 2
+
 // Gather returns the evidence of the erases since the open migration began. Many take
 // more than one batch: it then reports false, and the next batch goes on from there
 // unless told to begin afresh. Store version 2 reads them all in every batch.
@@ -37,7 +40,7 @@ func (o *Owner) Gather(migration uint64, afresh bool) (d erase.Dossier, done boo
 		if afresh {
 			audit.Restart()
 		}
-		o.budget.rows += audit.Advance(o.budget.allowed - o.budget.rows)
+		o.budget.rows += rowsPerErase * audit.Advance((o.budget.allowed-o.budget.rows+rowsPerErase-1)/rowsPerErase)
 		d, done = audit.Dossier(), audit.Done()
 	}
 	if o.Strict {

@@ -20,6 +20,8 @@ type Admission struct {
 	state *State
 	req   *wire.Request
 	place memory.Hash
+
+	rewrites *Rewrites
 }
 
 // Admit takes a request that has passed Check, or returns its refusal.
@@ -57,7 +59,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	defer m.release()
 	o := m.barrier.Begin(r, &a.state.rules.barrier, a.state.time, present, a.place)
 	place, v, rd := a.place, o.View(), &m.reading
-	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most}
+	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most, rewrites: a.rewrites}
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
@@ -92,6 +94,7 @@ type reading struct {
 	twins  rekey.Twins
 	mapped []byte // the latest value that was put into its other layout
 
+	rewrites  *Rewrites // or nil
 	selection selection // of the Op in hand, if that scans
 
 	rehearsal bool

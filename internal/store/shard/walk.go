@@ -159,26 +159,23 @@ func (s *selection) owed(yield func(hit) bool) {
 	unscanned := w.owedTop
 	if w.found != nil {
 		unscanned = min(unscanned, w.found.owedTop)
-		if !s.byFirst(s.rowsAgain(w.top, barrier.Newest), max(w.owedAbove, unscanned), w.owedTop, yield) {
+		again := stopsOf(s.rowsAgain(w.top, barrier.Newest), w.owedTop)
+		if !s.byFirst(slices.Values(again), max(w.owedAbove, unscanned), yield) {
 			return
 		}
 	}
 	if unscanned > w.owedAbove {
-		s.byFirst(s.rowsAbove(w.top), w.owedAbove, unscanned, yield)
+		s.byFirst(s.rewritten(unscanned), w.owedAbove, yield)
 	}
 }
 
-// byFirst yields the hits among some rows whose first revision is above one and up to
-// another, the highest first. It reports whether more are wanted.
-func (s *selection) byFirst(rows iter.Seq[*barrier.Row], above, upTo uint64, yield func(hit) bool) bool {
-	var stops []stop
-	for row := range rows {
-		if first := row.First(); above < first && first <= upTo {
-			stops = append(stops, stop{first, row.Revision()})
+// byFirst yields the hits at some stops, until their first revision is no longer above one.
+// It reports whether more are wanted.
+func (s *selection) byFirst(stops iter.Seq[stop], above uint64, yield func(hit) bool) bool {
+	for at := range stops {
+		if at.first <= above {
+			break
 		}
-	}
-	slices.SortFunc(stops, func(a, b stop) int { return cmp.Compare(b.first, a.first) })
-	for _, at := range stops {
 		if h, ok := s.match(s.owner.Row(at.revision)); ok && !yield(h) {
 			return false
 		}

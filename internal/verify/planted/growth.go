@@ -106,6 +106,18 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestOwnersAreListedBeforeTheirRowsAreConverted"},
 	},
 	{
+		name: "walk-sorts-for-every-page", promise: check.Available,
+		mistake: "Each of a walk's last pages looks through all writes since the walk began.",
+		edits:   []edit{{"store/shard/rewrites.go", `known.upTo, fresh = last, nil`, `fresh = nil`}},
+		test:    test{"store/shard", "TestAWalksLastPagesCostTheSameAfterAnyNumberOfRewrites"},
+	},
+	{
+		name: "walk-trusts-its-sorted-rewrites", promise: check.Linearizable,
+		mistake: "A walk misses a record that is rewritten again after its rewrites were sorted.",
+		edits:   []edit{{"store/shard/rewrites.go", `merged(stopsFrom(fresh, from),`, `merged(nil,`}},
+		test:    test{"store/shard", "TestSortedRewritesChangeNoPage"},
+	},
+	{
 		name: "split-copies-journal", promise: check.Available,
 		mistake: "A split copies every note that the backup target lacks.",
 		edits:   []edit{{"store/shard/split.go", `layout.ShardWithoutJournal(st.id)`, `layout.Shard(st.id)`}},
