@@ -11,7 +11,6 @@ type poller struct{ roused chan struct{} }
 func newPoller() (*poller, error) { return &poller{make(chan struct{}, 1)}, nil }
 
 func (*poller) add(int, bool) error         { return errors.ErrUnsupported }
-func (*poller) mute(int, bool)              {}
 func (*poller) remove(int)                  {}
 func (*poller) deliver(func(int32, Events)) {}
 func (*poller) close() error                { return nil }

@@ -63,14 +63,6 @@ func (p *poller) add(fd int, socket bool) error {
 	return os.NewSyscallError("epoll_ctl", unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, fd, &event))
 }
 
-func (p *poller) mute(fd int, muted bool) {
-	event := unix.EpollEvent{Events: unix.EPOLLET, Fd: int32(fd)}
-	if !muted {
-		event.Events |= unix.EPOLLIN
-	}
-	_ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_MOD, fd, &event) // it fails only if that is not watched
-}
-
 // remove is needed although the descriptor is then closed, since a child process may have it too.
 func (p *poller) remove(fd int) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd, nil) }
 

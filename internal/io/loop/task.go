@@ -95,16 +95,6 @@ func (t *Task) Watch(fd int, note func(Events)) error {
 	return err
 }
 
-// Mute says whether a descriptor that is watched without a note is to wake its task no more.
-func (t *Task) Mute(fd int, muted bool) {
-	l := t.loop
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.closed {
-		l.poller.mute(fd, muted)
-	}
-}
-
 // Forget must come before a watched descriptor is closed.
 func (t *Task) Forget(fd int) {
 	l := t.loop
