@@ -7,14 +7,14 @@ import (
 )
 
 // readCached fills as much of p as the kernel has in memory, or nothing if the file
-// system cannot tell. The scheduler is not told of the call, so that must be short.
+// system cannot tell. The kernel begins to fetch the rest.
 func readCached(fd uintptr, p []byte, offset int64) int {
 	if len(p) == 0 {
 		return 0
 	}
 	into := unix.Iovec{Base: &p[0]}
-	into.SetLen(min(len(p), 256<<10))
-	n, _, errno := unix.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
+	into.SetLen(len(p))
+	n, _, errno := unix.Syscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&into)), 1, uintptr(offset), 0, unix.RWF_NOWAIT)
 	if errno != 0 {
 		return 0
 	}

@@ -39,12 +39,14 @@ func (t *Task) Wake() {
 	t.loop.attend()
 }
 
-// WakeIfCheap is Wake, unless the task is in a turn or a thread would have to be woken.
-func (t *Task) WakeIfCheap() (woken bool) {
-	t.loop.mu.Lock()
-	defer t.loop.mu.Unlock()
-	if woken = !t.running && t.loop.attended() && !t.loop.closed; woken {
+// TryWake is Wake, unless the task is in a turn, or the loop sleeps and may not be roused.
+func (t *Task) TryWake(mayRouse bool) (woken bool) {
+	l := t.loop
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if woken = !t.running && (mayRouse || l.attended()) && !l.closed; woken {
 		t.wake()
+		l.attend()
 	}
 	return woken
 }

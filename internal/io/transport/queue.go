@@ -83,12 +83,13 @@ func (q *replyQueue) add(call uint64, late bool, size int, share *ration.Share, 
 	if late {
 		q.owed--
 	}
-	// A worker that is awake writes, in the connection's next turn, all that its pass has brought.
-	q.corked = q.corked || q.task != nil && q.task.WakeIfCheap()
-	writes, cheap := !q.corked && q.writing.TryLock(), q.owed < fewReplies && share == nil
+	// If many more are owed, they may be about to follow, and can share a write. A worker
+	// that is awake writes all that its pass has brought, in the connection's next turn.
+	cheap := q.owed < fewReplies && share == nil
+	q.corked = q.corked || q.task != nil && q.task.TryWake(!cheap)
+	writes := !q.corked && q.writing.TryLock()
 	q.mu.Unlock()
 
-	// If many more are owed, they may be about to follow, and can share a write.
 	if writes && (!cheap || !q.push(false)) {
 		go func() {
 			runtime.Gosched()
