@@ -49,6 +49,10 @@ The drill kills its node while its calls run, so it can still meet that.
 | `light` | 669, 694, 681 | 585, 561, 641 | 0.69, 0.59, 0.56 | 1.60, 0.55, 0.59 |
 | `batch` | 299, 362, 405 | 345, 257, 317 | 1.6, 3.6, 5.1 | 4.9, 1.5, 2.2 |
 
+Four more pairs, at a load average of about 100, gave `concurrent` 415, 318, 359 and 348 before, and 319, 326, 378 and 349 after, with level tails.
+`single` had 389, 400, 380 and 428 before, and 398, 378, 362 and 318 after. Its read p99 was 1.0, 3.2, 3.4 and 3.5 ms before, and 0.9, 5.9, 3.5
+and 4.6 after. That is higher in five of the seven pairs, although it was level when both ran at once. It needs a quiet machine.
+
 ## What was not
 
 None of these was committed.
