@@ -23,19 +23,20 @@ func TestAnIdleCallerHasNoGoroutine(t *testing.T) {
 
 func TestAHandlerThatWaitsForTheDiskLeavesTheLoopAtOnce(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, start func(Receiver) *stand) {
-		var s *stand
-		s = start(func(frame []byte, sender wire.Exchange) {
+		servers := make(chan *Server, 1)
+		s := start(func(frame []byte, sender wire.Exchange) {
 			if string(frame) == "disk" {
 				w := sender.(*answerer).worker
 				runtime.LockOSThread()
 				defer runtime.UnlockOSThread()
 				sender.StepAside()
-				if s.server.loop.BeforeWait(); !w.Left() {
+				if (<-servers).loop.BeforeWait(); !w.Left() {
 					t.Error("the loop waits for a handler that waits for the disk")
 				}
 			}
 			echoing(frame, sender)
 		})
+		servers <- s.server
 		s.connect().echo([]byte("disk"))
 	})
 }
