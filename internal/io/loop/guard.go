@@ -13,6 +13,9 @@ const (
 	shortLimit = time.Millisecond
 	waryFor    = 250 * time.Millisecond
 
+	// A very busy loop sleeps this long at first, which spares it stopping the timer.
+	nap = 4 * time.Millisecond
+
 	// No call has a turn while so many for each worker are under way, so most have stalled.
 	callsPerWorker = 4
 )
@@ -21,7 +24,7 @@ const (
 // So it wakes no thread unless a turn stalls.
 type guard struct {
 	timer     *watchdog
-	setAt     time.Duration // zero while it is stopped
+	endsAt    time.Duration // zero while it is stopped
 	waryUntil time.Duration
 }
 
@@ -34,16 +37,19 @@ func (g *guard) limit(now time.Duration) time.Duration {
 
 // postpone comes before each turn.
 func (g *guard) postpone(now time.Duration) {
-	if g.setAt == 0 || now-g.setAt > shortLimit/2 {
-		g.setAt = now
-		g.timer.set(g.limit(now) + shortLimit/2)
+	if limit := g.limit(now); g.endsAt < now+limit {
+		g.endsAt = now + limit + limit/4
+		g.timer.set(g.endsAt - now)
 	}
 }
 
+// allowsNap reports whether the timer may run on through a nap.
+func (g *guard) allowsNap(now time.Duration) bool { return g.endsAt > now+nap+shortLimit/2 }
+
 // review stops the timer if the only worker is about to sleep, or does.
 func (g *guard) review(l *Loop) {
-	if g.setAt != 0 && !l.attended() && !l.closed {
-		g.setAt = 0
+	if g.endsAt != 0 && !l.attended() && !l.closed {
+		g.endsAt = 0
 		g.timer.stop()
 	}
 }
@@ -62,7 +68,7 @@ func (l *Loop) replaceStalled() (open bool) {
 			l.replace(w)
 		}
 	}
-	if g.setAt = 0; l.attended() {
+	if g.endsAt = 0; l.attended() {
 		g.postpone(now)
 	}
 	return true

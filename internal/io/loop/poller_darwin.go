@@ -15,11 +15,10 @@ func (*poller) remove(int)                  {}
 func (*poller) deliver(func(int32, Events)) {}
 func (*poller) close() error                { return nil }
 
-func (p *poller) poll(sleep bool, _ time.Duration) {
-	if sleep {
-		<-p.roused
-	}
-}
+func (*poller) look()                 {}
+func (*poller) veryBusy() bool        { return false }
+func (*poller) nap(time.Duration)     {}
+func (p *poller) sleep(time.Duration) { <-p.roused }
 
 func (p *poller) rouse() {
 	select {

@@ -15,9 +15,9 @@ import (
 const (
 	// A poller whose sleeps begin less than busyGap apart, on average, keeps its thread.
 	busyGap = 5 * time.Millisecond
-	// It gives that up after quietFor without an event. Between two waits the garbage collector
+	// It gives that up after quietFor without an event. Between two calls the garbage collector
 	// can stop it, should its signal go astray.
-	quietFor, longestWaitMs = 100 * time.Millisecond, 20
+	quietFor, longestCall = 100 * time.Millisecond, 20 * time.Millisecond
 )
 
 // A poller is an epoll set, for one goroutine at a time to poll.
@@ -36,7 +36,7 @@ type poller struct {
 
 	file   *os.File // a second descriptor, while it parks
 	parked syscall.RawConn
-	look   func(uintptr) (found bool) // made once, so that a poll allocates nothing
+	found  func(uintptr) bool // made once, so that a poll allocates nothing
 }
 
 func newPoller() (*poller, error) {
@@ -45,7 +45,7 @@ func newPoller() (*poller, error) {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
 	p := &poller{fd: fd, mayHold: runtime.GOMAXPROCS(0) > 1, gap: quietFor}
-	p.look = func(uintptr) bool { return p.collect(0) }
+	p.found = func(uintptr) bool { return p.collect(0) }
 	p.bell, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	// NewFile adds to Go's poller only what does not block.
 	if err = errors.Join(err, p.add(p.bell, false), unix.SetNonblock(fd, true)); err != nil {
@@ -72,27 +72,38 @@ func (p *poller) rouse() {
 	_, _, _ = unix.RawSyscall(unix.SYS_WRITE, uintptr(p.bell), uintptr(unsafe.Pointer(&one)), 8) // it fails only after 2⁶⁴ calls
 }
 
-func (p *poller) poll(sleep bool, now time.Duration) {
-	if p.events = p.events[:0]; !sleep {
-		p.collect(0)
-		return
-	}
+// look, nap and sleep each replace the events that deliver passes on.
+func (p *poller) look() { p.collect(0) }
+
+// veryBusy reports whether a nap is all but sure to end with an event.
+func (p *poller) veryBusy() bool { return p.mayHold && p.file == nil && p.gap < nap/8 }
+
+func (p *poller) nap(now time.Duration) {
+	p.noteSleep(now)
+	p.collect(nap)
+}
+
+func (p *poller) noteSleep(now time.Duration) {
 	p.gap += (min(now-p.sleptAt, quietFor) - p.gap) / 32
 	p.sleptAt = now
+}
+
+func (p *poller) sleep(now time.Duration) {
+	p.noteSleep(now)
 	if busy := p.gap < busyGap || p.file == nil && p.gap < 2*busyGap; busy && p.mayHold {
 		p.leaveGoPoller()
 		for began := time.Now(); time.Since(began) < quietFor; {
-			if p.collect(longestWaitMs) {
+			if p.collect(longestCall) {
 				return
 			}
 		}
 		p.gap = quietFor
 	}
 	if p.joinGoPoller() != nil {
-		p.collect(longestWaitMs) // descriptors have run out
+		p.collect(longestCall) // descriptors have run out
 		return
 	}
-	_ = p.parked.Read(p.look) // it fails only once closed
+	_ = p.parked.Read(p.found) // it fails only once closed
 }
 
 func (p *poller) joinGoPoller() error {
@@ -121,13 +132,14 @@ func (p *poller) leaveGoPoller() {
 }
 
 // collect takes all events, so that no mail waits in the kernel behind a flood of calls.
-func (p *poller) collect(wait uintptr) (found bool) {
+func (p *poller) collect(wait time.Duration) (found bool) {
 	const atOnce = 128
+	p.events = p.events[:0]
 	for n := uintptr(atOnce); n == atOnce && len(p.events) < 1<<16; wait = 0 {
 		p.events = slices.Grow(p.events, atOnce)
 		room := p.events[len(p.events):cap(p.events)]
 		var errno syscall.Errno
-		if n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&room[0])), atOnce, wait, 0, 0); errno == 0 {
+		if n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&room[0])), atOnce, uintptr(wait.Milliseconds()), 0, 0); errno == 0 {
 			p.events = p.events[:len(p.events)+int(n)]
 		}
 	}

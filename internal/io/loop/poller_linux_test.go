@@ -17,7 +17,7 @@ func TestAPollerIsInGosPollerOnlyWhileItIsIdle(t *testing.T) {
 		for range 200 {
 			now += gap
 			p.rouse()
-			p.poll(true, now)
+			p.sleep(now)
 		}
 		if parks := p.file != nil; parks != (gap > busyGap) {
 			t.Errorf("with an event every %v, that it parks is %v", gap, parks)

@@ -137,9 +137,19 @@ func (w *Worker) poll(now time.Duration) time.Duration {
 	l := w.loop
 	idle := l.waiting() == 0
 	l.polling, l.sleeping = w, idle
-	l.guard.review(l)
+	naps := l.poller.veryBusy() && l.guard.allowsNap(now)
+	if !naps {
+		l.guard.review(l)
+	}
 	l.mu.Unlock()
-	l.poller.poll(idle, now)
+	switch {
+	case !idle:
+		l.poller.look()
+	case naps:
+		l.poller.nap(now)
+	default:
+		l.poller.sleep(now)
+	}
 	now = l.now()
 	l.mu.Lock()
 	l.polling, l.sleeping = nil, false
