@@ -29,5 +29,4 @@ keys count for more as the list grows, and at 512 a further large erase waits fo
 however small, and 500 such erases had not ended after 48 s. Each also judged every derived row against all the others. Now an
 erase's sweep judges only the rows that it covers itself.
 
-**Not bounded yet.** A rollback's batch reads all the evidence that one owner has left since the migration began. A split copies
-the notes that the backup target lacks.
+A rollback's batches, splits and the cost of those 500 erases were [bounded later](growth.md).

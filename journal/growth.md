@@ -1,0 +1,1 @@
+# Work that grew faster than its job
