@@ -18,23 +18,23 @@ const (
 	longestGapLife     = 5 * time.Minute
 )
 
-// gaps remembers, by owner, a long run of dead or deleted rows that one read has
+// gaps remembers, by owner, the long runs of dead or deleted rows that reads have
 // crossed, so that the next need not. The shard's lock guards it.
 type gaps map[memory.Hash]gap
 
 type gap struct {
-	barrier.Gap
+	barrier.Gaps
 	until time.Duration
 }
 
-func (gs gaps) of(place memory.Hash, now time.Duration) barrier.Gap {
+func (gs gaps) of(place memory.Hash, now time.Duration) barrier.Gaps {
 	if g := gs[place]; now < g.until {
-		return g.Gap
+		return g.Gaps
 	}
-	return barrier.Gap{}
+	return nil
 }
 
-// hint returns a reader, yet without its store, that skips the owner's gap. It needs the read lock.
+// hint returns a reader, yet without its store, that skips the owner's gaps. It needs the read lock.
 func (s *Shard) hint(t *try) *barrier.HintedReader {
 	place := t.grant.Place()
 	return &barrier.HintedReader{Place: place, Known: s.gaps.of(place, t.Arrived)}
@@ -42,16 +42,16 @@ func (s *Shard) hint(t *try) *barrier.HintedReader {
 
 // noteGap remembers what a read has crossed, if that is enough beyond what it knew of.
 func (s *Shard) noteGap(g *barrier.HintedReader, began time.Duration) {
-	if g.Costliest.Cost < g.Known.Cost+minGapCost {
+	if g.Gain < minGapCost {
 		return
 	}
 	now := s.server.host.Elapsed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.gaps.note(g.Place, g.Costliest, now-began, now)
+	s.gaps.note(g.Place, s.gaps.of(g.Place, now).With(g.Found), now-began, now)
 }
 
-func (gs *gaps) note(place memory.Hash, found barrier.Gap, took, now time.Duration) {
+func (gs *gaps) note(place memory.Hash, found barrier.Gaps, took, now time.Duration) {
 	if *gs == nil {
 		*gs = gaps{}
 	} else if len(*gs) == maxGaps {

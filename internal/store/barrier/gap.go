@@ -2,6 +2,7 @@ package barrier
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -22,14 +23,36 @@ func (g *Gap) spares(o *Owner, scope []memory.Namespace) bool {
 	return g.under.IsRoot() || g.names == o.Names && len(scope) == 1 && g.under.Covers(scope[0])
 }
 
+// Gaps are an owner's, one for each of a few namespaces. They are never changed in place.
+type Gaps []Gap
+
+const maxGaps = 4
+
+// With puts a gap in place of that of its namespace, or else of the oldest.
+func (gs Gaps) With(found Gap) Gaps {
+	others := slices.DeleteFunc(slices.Clone(gs), func(g Gap) bool { return g.under == found.under })
+	return append(others[max(len(others)+1-maxGaps, 0):], found)
+}
+
+// costliest returns the one that spares a scan the most, or none.
+func (gs Gaps) costliest(o *Owner, scope []memory.Namespace) (best Gap) {
+	for i := range gs {
+		if gs[i].Cost > best.Cost && gs[i].spares(o, scope) {
+			best = gs[i]
+		}
+	}
+	return best
+}
+
 // A HintedReader takes one owner's scans over a gap with a seek.
 type HintedReader struct {
 	packed.Reader
 	Place memory.Hash
-	// Known is skipped. It must have been found in this state or an earlier one.
-	Known Gap
-	// Costliest is the costliest gap that the scans have passed.
-	Costliest Gap
+	// Known are skipped. They must have been found in this state or an earlier one.
+	Known Gaps
+	// Found is the gap that would have spared one of the scans the most, and Gain how many rows.
+	Found Gap
+	Gain  uint64
 	// Sketches, if set, are for the read's one search.
 	Sketches *Sketches
 }
@@ -49,11 +72,12 @@ type crossing struct {
 	scan  func(from, above uint64, yield func(*Row) bool) (more bool)
 	// A deleted key is as slow to cross as a dead row, until the store compacts it away.
 	countsDeleted bool
+	known         Gap
 }
 
 func (g *HintedReader) packedRows(o *Owner, scope []memory.Namespace, from, above uint64, yield func(*Row) bool) (more bool) {
 	scan := func(from, above uint64, yield func(*Row) bool) bool { return o.packedRows(scope, from, above, yield) }
-	return (&crossing{g, o, scope, scan, false}).run(from, above, yield)
+	return (&crossing{HintedReader: g, owner: o, scope: scope, scan: scan}).run(from, above, yield)
 }
 
 // keyedWorthJudging yields the keyed rows above a revision, less any that hints can spare the caller.
@@ -69,14 +93,13 @@ func (o *Owner) keyedWorthJudging(from, above uint64) iter.Seq[*Row] {
 		}
 		return true
 	}
-	return func(yield func(*Row) bool) { (&crossing{o.hints(), o, Anywhere, scan, true}).run(from, above, yield) }
+	return func(yield func(*Row) bool) {
+		(&crossing{HintedReader: o.hints(), owner: o, scope: Anywhere, scan: scan, countsDeleted: true}).run(from, above, yield)
+	}
 }
 
 func (c *crossing) run(from, above uint64, yield func(*Row) bool) (more bool) {
-	var known Gap
-	if c.Known.spares(c.owner, c.scope) {
-		known = c.Known
-	}
+	c.known = c.Known.costliest(c.owner, c.scope)
 	in := Gap{Top: min(from, c.owner.state.Revision)}
 	judge := func(row *Row) bool {
 		if _, fate := c.owner.Judge(row); fate == Alive {
@@ -87,10 +110,10 @@ func (c *crossing) run(from, above uint64, yield func(*Row) bool) (more bool) {
 		}
 		return yield(row)
 	}
-	if !c.scan(from, max(above, known.Top), judge) {
+	if !c.scan(from, max(above, c.known.Top), judge) {
 		return false
 	}
-	if in.Cost += known.Cost; !c.scan(min(from, known.Above), above, judge) {
+	if in.Cost += c.known.Cost; !c.scan(min(from, c.known.Above), above, judge) {
 		return false
 	}
 	c.passed(in, above)
@@ -105,8 +128,8 @@ func (c *crossing) passed(gap Gap, above uint64) {
 		gap.Cost = gap.Top - above
 	}
 	// While a migration is open, live rows move from one namespace to another.
-	if gap.Cost > c.Costliest.Cost && (c.scope[0].IsRoot() || c.owner.Names.Open() == nil) {
+	if gap.Cost > c.known.Cost+c.Gain && (c.scope[0].IsRoot() || c.owner.Names.Open() == nil) {
 		gap.under, gap.names = c.scope[0].Clone(), c.owner.Names
-		c.Costliest = gap
+		c.Found, c.Gain = gap, gap.Cost-c.known.Cost
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -232,6 +233,35 @@ func TestListingOwnersPassesOverThoseThatHaveExpired(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRowsThatAPolicyHidesAreCrossedOnce(t *testing.T) {
+	staysFlat(t, 300, func(b *bench, rows int) int {
+		b.fill("ada", "chat/long", 2*rows, forever)
+		b.fill("ada", "chat/short", rows, forever)
+		b.bindPolicy("chat", 1, 0)
+		b.apply(b.wait(time.Minute), &wire.Entry{Kind: wire.TimeEntry})
+		var known barrier.Gaps
+		listBoth := func() (read int) {
+			for _, namespace := range []string{"chat/long", "chat/short"} {
+				b.view(func(s packed.Reader) {
+					hinted := &barrier.HintedReader{Reader: countingReader{s, func(int) { read++ }}, Place: hasher.Owner("ada"), Known: known}
+					if resp, _, _ := readFrom(b.state, hinted, b.request("ada", list(namespace, 20)), 0, nil); resp.Results[0].Records.Len() > 0 {
+						t.Errorf("%s is not empty", namespace)
+					}
+					if hinted.Gain > 0 {
+						known = known.With(hinted.Found)
+					}
+				})
+			}
+			return read
+		}
+		listBoth()
+		b.version, b.orders.Fences.App = 2, 2 // any order may void the gaps, and they must then be found anew
+		b.obey()
+		listBoth()
+		return listBoth()
+	})
 }
 
 func TestOwnersAreListedBeforeTheirRowsAreConverted(t *testing.T) {

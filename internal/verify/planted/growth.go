@@ -118,6 +118,13 @@ var growthBugs = []bug{
 		test:    test{"store/shard", "TestSortedRewritesChangeNoPage"},
 	},
 	{
+		name: "one-gap-shuts-out-others", promise: check.Available,
+		mistake: "A run of dead rows is not remembered while the owner has a longer one that does not spare this read.",
+		edits: []edit{{"store/barrier/gap.go", `gap.Cost > c.known.Cost+c.Gain &&`,
+			`gap.Cost > c.known.Cost+c.Gain && !slices.ContainsFunc(c.Known, func(g Gap) bool { return g.Cost >= gap.Cost }) &&`}},
+		test: test{"store/shard", "TestRowsThatAPolicyHidesAreCrossedOnce"},
+	},
+	{
 		name: "split-copies-journal", promise: check.Available,
 		mistake: "A split copies every note that the backup target lacks.",
 		edits:   []edit{{"store/shard/split.go", `layout.ShardWithoutJournal(st.id)`, `layout.Shard(st.id)`}},
