@@ -241,7 +241,7 @@ func TestReplicaThatCommittedASplitDoesNotSkipIt(t *testing.T) {
 	// The witness acknowledges the split, and does not learn that it is committed.
 	logged, cut := false, true
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
-		if letter.Group == parent && to == witness.id && cut {
+		if (letter.Group == parent || letter.Topic == wire.BeatTopic) && to == witness.id && cut {
 			if logged {
 				return true
 			}

@@ -97,13 +97,16 @@ func (r *Replica) hold(m *raftpb.Message, now time.Duration) (held bool) {
 		end = endOf(f.held)
 	}
 	continues := len(m.GetEntries()) > 0 && m.GetIndex() == end
-	if !continues || !f.steady || f.heldBytes+size > bulkBytes {
+	if !continues || !f.steady {
 		r.sendHeld(f, now)
 		if len(m.GetEntries()) > 0 || m.GetType() == raftpb.MsgSnap {
-			f.steady = f.steady && continues
+			f.steady = false
 			f.noteSent(endOf(m), now)
 		}
 		return false
+	}
+	if f.heldBytes+size > bulkBytes {
+		r.sendHeld(f, now) // or the two might not fit a frame
 	}
 	if f.held == nil {
 		f.held, m.Entries = m, slices.Clip(m.GetEntries()) // they are Raft's

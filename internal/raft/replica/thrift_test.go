@@ -136,6 +136,9 @@ func TestNoFollowerIsLeftFarBehind(t *testing.T) {
 		g.write(1, strings.Repeat("x", 1000))
 		g.pass()
 		last := g.members[1].Log().Last().Index
+		if g.members[1].Log().Applied() < last {
+			t.Fatalf("entry %d waits for the slower follower", last)
+		}
 		if second, third := g.members[2].Log(), g.members[3].Log(); second.Applied()+20 < last || third.Last().Index+40 < last {
 			t.Fatalf("of %d entries node 2 has applied %d, and node 3 has %d", last, second.Applied(), third.Last().Index)
 		}
