@@ -21,7 +21,9 @@ type request struct {
 	reply    func([]byte)  // from then on
 	observer Observer
 	needs    memory.Version // the first store version that can read it
-	held     bool           // it counts toward the node's load
+	looked   bool           // whether its names are new
+	fresh    *wire.Fresh
+	held     bool // it counts toward the node's load
 }
 
 var (

@@ -57,6 +57,9 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 
 func (s *shardGroup) apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
 	s.node.rest.resting = false
+	if s.node.cfg.AlwaysLooks {
+		e.Fresh = nil
+	}
 	next, outcome, err := s.state.Apply(b, index, e)
 	if err != nil {
 		return applied{}, discard(b, err)

@@ -56,6 +56,9 @@ func (w *write) endReadErase() {
 }
 
 func (s *shardGroup) write(req *request, now time.Duration) {
+	if !req.looked && s.replica.Leading() && s.state.WantsLook(req.wire()) && !s.look(req) {
+		return
+	}
 	w := &write{request: req}
 	p := proposal{done: w.applied}
 	if req.Reads() {
@@ -67,7 +70,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	}
 	s.noteTerm(now)
 	present := s.node.clock.Present(now)
-	entry := &wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.Present), Keys: req.Permit.Keys(), Body: req.body}
+	entry := &wire.Entry{Kind: wire.WriteEntry, Time: max(present, req.Present), Keys: req.Permit.Keys(), Body: req.body, Fresh: req.fresh}
 	switch {
 	case !s.replica.Leading():
 		s.redirect(req, now)
@@ -93,6 +96,21 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case req.Reads():
 		w.term, s.answering[w.batch] = s.term, true
 	}
+}
+
+// look finds out whether a request's names are new. If that takes the disk it reports
+// false, and the write begins again afterwards.
+func (s *shardGroup) look(req *request) (done bool) {
+	req.looked = true
+	if req.fresh, done = s.reads.LookCached(req.wire()); !done {
+		s.reads.Look(req.wire(), func(fresh *wire.Fresh) {
+			s.node.post(func(now time.Duration) {
+				req.fresh = fresh
+				s.write(req, now)
+			})
+		})
+	}
+	return done
 }
 
 // try reports whether a request may be logged, and otherwise answers it.

@@ -38,6 +38,15 @@ type Entry struct {
 	Proposal uint64      // lets the proposer find who waits for the outcome
 	Keys     uint64      // of a write: the revision of the API keys that let it in
 	Body     []byte
+	Fresh    *Fresh // of a write, from store version 3 on, or nil
+}
+
+// Fresh says that no row up to a revision of a write's owner has a name that it puts, so
+// long as the shard has had so many migrations, of which the last is open or not.
+type Fresh struct {
+	Revision uint64
+	Renames  int
+	Open     bool
 }
 
 // Code is the binary form.
@@ -47,6 +56,14 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Proposal)
 	codec.Uint(c, &e.Keys)
 	codec.Bytes(c, &e.Body)
+	if codec.Tail(c, e.Fresh != nil) {
+		if c.Decoding() {
+			e.Fresh = new(Fresh)
+		}
+		codec.Uint(c, &e.Fresh.Revision)
+		codec.Int(c, &e.Fresh.Renames)
+		codec.Bool(c, &e.Fresh.Open)
+	}
 }
 
 // JSONEntry returns an entry of one of the kinds that are JSON.

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 )
@@ -16,13 +17,21 @@ func (s *Shard) readCached(t *try) (found shard.Found, hit bool) {
 	if t.length != short {
 		return found, false
 	}
+	hit = s.onCached(t.grant.Place(), func(r packed.Reader) {
+		found = t.admission.Read(s.server.replyBytes(t.Request, nil), r, t.Present, nil)
+	})
+	return found, hit
+}
+
+// onCached reports whether memory had all that read has asked of it.
+func (s *Shard) onCached(place memory.Hash, read func(packed.Reader)) (hit bool) {
 	cached := spareReaders.Get().(*packed.Cached)
-	if cached.Open(s.server.store, t.grant.Place()); !cached.Missed() {
-		found = t.admission.Read(s.server.replyBytes(t.Request, nil), cached, t.Present, nil)
+	if cached.Open(s.server.store, place); !cached.Missed() {
+		read(cached)
 	}
 	hit, *cached = !cached.Missed(), packed.Cached{}
 	spareReaders.Put(cached)
-	return found, hit
+	return hit
 }
 
 // maxScanned is how many keys and rows a read may step over and still be short.

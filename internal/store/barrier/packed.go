@@ -91,8 +91,8 @@ func (s *packedScan) offer(stored packed.Row) bool {
 	return s.more
 }
 
-func (o *Owner) packedNamed(name memory.Name) *Row {
-	return o.newest(packed.Query{From: Newest, Named: true, Name: name})
+func (o *Owner) packedNamed(name memory.Name, above uint64) *Row {
+	return o.newest(packed.Query{From: o.state.Revision, Above: above, Named: true, Name: name})
 }
 
 func (o *Owner) packedRow(revision uint64) *Row {
@@ -100,7 +100,7 @@ func (o *Owner) packedRow(revision uint64) *Row {
 }
 
 func (o *Owner) newest(q packed.Query) *Row {
-	if q.Place, q.Now = o.place, o.Now; !o.state.Packed {
+	if q.Place, q.Now = o.place, o.Now; !o.state.Packed || q.From <= q.Above {
 		return nil
 	}
 	stored, found := o.reader.Newest(q)

@@ -44,9 +44,10 @@ func (o *Owner) All(from uint64) iter.Seq[*Row] {
 	}
 }
 
-// Named returns the row that is stored under a name, or nil.
-func (o *Owner) Named(name memory.Name) *Row {
-	if row := o.packedNamed(name); row != nil || o.state.Keyed() == 0 {
+// Named returns the row that is stored under a name, or nil. Packed rows up to a
+// revision are known not to have it, and are not read.
+func (o *Owner) Named(name memory.Name, above uint64) *Row {
+	if row := o.packedNamed(name, above); row != nil || o.state.Keyed() == 0 {
 		return row
 	}
 	return o.keyedNamed(name)

@@ -49,11 +49,14 @@ func twin(names *barrier.Names, name memory.Name) (memory.Name, bool) {
 }
 
 // find returns the row of a live name, dead or alive, or nil.
-func find(o *barrier.Owner, name memory.Name) *barrier.Row {
-	row := o.Named(name)
+func find(o *barrier.Owner, name memory.Name) *barrier.Row { return findAbove(o, name, 0) }
+
+// findAbove is find for a caller who knows that it is not among the rows up to a revision.
+func findAbove(o *barrier.Owner, name memory.Name, revision uint64) *barrier.Row {
+	row := o.Named(name, revision)
 	if row == nil {
 		if other, ok := twin(o.Names, name); ok {
-			return o.Named(other)
+			return o.Named(other, revision)
 		}
 	}
 	return row

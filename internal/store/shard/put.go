@@ -40,7 +40,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 
 	var revision uint64
 	var replaced *barrier.Row
-	if row := find(o, record.Name); row != nil {
+	if row := w.findReplaced(op, record.Name); row != nil {
 		if live, alive := o.Reap(row); alive {
 			old := live.Header()
 			revision, record.CreatedAt = old.Revision, old.CreatedAt

@@ -157,7 +157,7 @@ var goneBugs = []bug{
 		mistake: "During a re-key, a key erase looks only under the name that it was given.",
 		edits: []edit{{"store/shard/erase.go",
 			`if row := find(o, current); row != nil {`,
-			`if row := o.Named(current); row != nil {`}},
+			`if row := o.Named(current, 0); row != nil {`}},
 	},
 	{
 		name: "erase-skips-retired-name", promise: check.Gone,

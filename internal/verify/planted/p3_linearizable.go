@@ -113,7 +113,7 @@ var linearizableBugs = []bug{
 		name: "write-skips-other-name", promise: check.Linearizable,
 		mistake: "During a re-key, a put does not replace the row under its other name.",
 		edits: []edit{{"store/shard/put.go",
-			`if row := find(o, record.Name); row != nil {`,
-			`if row := o.Named(record.Name); row != nil {`}},
+			`if row := w.findReplaced(op, record.Name); row != nil {`,
+			`if row := o.Named(record.Name, 0); row != nil {`}},
 	},
 }

@@ -12,7 +12,7 @@ func trustQuarantine(when string) []edit {
 		{"store/barrier/quarantine.go",
 			`// Release deletes`,
 			`func (o *Owner) Restore(kept Row) {
-				if newer := o.Named(kept.name); newer != nil {
+				if newer := o.Named(kept.name, 0); newer != nil {
 					o.Delete(newer, Alive)
 				}
 				kept.flags, kept.movedAt = kept.flags&^hasEmbedding, o.Now

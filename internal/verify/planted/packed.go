@@ -22,6 +22,18 @@ var packedBugs = []bug{
 		edits:   []edit{{"store/packed/reader.go", "if s.keys == nil {\n\t\ts.missed = true", "if s.keys == nil {"}},
 	},
 	{
+		name: "fresh-covers-later-puts", promise: check.Linearizable,
+		mistake: "A replica takes a name for new though it was put after the leader looked.",
+		edits:   []edit{{"store/shard/fresh.go", `name, fresh.Revision)`, `name, w.owner.LastRevision())`}},
+		test:    test{"store/shard", "TestANameTakenAfterTheLookIsStillReplaced"},
+	},
+	{
+		name: "fresh-outlives-names", promise: check.Linearizable,
+		mistake: "A replica takes a name for new though a migration has given it to a row since the leader looked.",
+		edits:   []edit{{"store/shard/fresh.go", `fresh.Renames != names.Renames || `, ``}},
+		test:    test{"store/shard", "TestALookIsVoidOnceTheNamesHaveChanged"},
+	},
+	{
 		name: "row-sends-own-deadline", promise: check.Gone,
 		mistake: "A row is copied as it is stored, with its own deadline, where a policy has set an earlier one.",
 		edits:   []edit{{"store/barrier/row.go", ` || l.expiresAt != l.row.deadline {`, ` {`}},
