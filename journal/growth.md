@@ -57,9 +57,9 @@ list. The first erase that meets one files it, which spared a pass over every sh
 A scan stops at the revision of a pending erase that covers its whole namespace. That holds only while the names stay as they were at the erase,
 since a re-key can bring older rows in.
 
-Rows that a policy hides have no such bound, and rely on the remembered [runs of dead rows](long-reads.md). In one run each list of 500,000 such rows took 140 to
-260 ms, and in another, of 200,000, 2 ms. An owner had one run, which only a longer one replaced, even if it was of another namespace or an order had voided it.
-It now has one for each of four namespaces.
+Rows that a policy hides have no such bound, and rely on the remembered [runs of dead rows](long-reads.md). An owner had one run, which only a longer one
+replaced, even if it was of another namespace or an order had voided it. And none was kept for a namespace while any migration was open. It now has one for each of
+four namespaces, unless the open migration moves rows into that namespace or out of it. Of 500,000 such rows, the first list takes 169 ms, and later ones 1 to 2 ms.
 
 | Option for listing owners | Why not, or why |
 |---|---|

@@ -127,8 +127,8 @@ func (c *crossing) passed(gap Gap, above uint64) {
 	if c.countsDeleted {
 		gap.Cost = gap.Top - above
 	}
-	// While a migration is open, live rows move from one namespace to another.
-	if gap.Cost > c.known.Cost+c.Gain && (c.scope[0].IsRoot() || c.owner.Names.Open() == nil) {
+	// While a migration is open, live rows may move into the namespace.
+	if gap.Cost > c.known.Cost+c.Gain && slices.Equal(c.owner.Names.Reach(c.scope[0], false), c.scope) {
 		gap.under, gap.names = c.scope[0].Clone(), c.owner.Names
 		c.Found, c.Gain = gap, gap.Cost-c.known.Cost
 	}

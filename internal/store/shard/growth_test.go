@@ -239,6 +239,7 @@ func TestRowsThatAPolicyHidesAreCrossedOnce(t *testing.T) {
 	staysFlat(t, 300, func(b *bench, rows int) int {
 		b.fill("ada", "chat/long", 2*rows, forever)
 		b.fill("ada", "chat/short", rows, forever)
+		b.run(renaming("old", "new"), wire.Check, wire.Move) // which stays open, and moves nothing into these
 		b.bindPolicy("chat", 1, 0)
 		b.apply(b.wait(time.Minute), &wire.Entry{Kind: wire.TimeEntry})
 		var known barrier.Gaps
