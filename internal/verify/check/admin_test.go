@@ -128,11 +128,11 @@ func TestOnlyLostEvidenceLetsAKeysEraseFailIfOwnerEpoch(t *testing.T) {
 	put := callOn(wire.Put, 30*ms, 31*ms, check.Result{}, "a")
 	put.Ops[0].IfOwnerEpoch, put.Results, put.Err = new(uint64(0)), nil, memory.StaleEpoch
 	calls := []check.Call{callOn(wire.EraseKey, 10*ms, 11*ms, check.Result{Epoch: 1}, "a"), put}
-	removedAt := func(at check.Time) check.History {
-		return check.History{Calls: calls, Faults: []check.Fault{{Kind: check.EvidenceRemoved, Start: at, End: at + ms}}}
+	removed := func(owner string, at check.Time) check.History {
+		return check.History{Calls: calls, Faults: []check.Fault{{Kind: check.EvidenceRemoved, Target: owner, Start: at, End: at + ms}}}
 	}
-	expect(t, removedAt(20*ms), check.Linearizable, "")
-	for _, history := range []check.History{{Calls: calls}, removedAt(5 * ms), removedAt(40 * ms)} {
+	expect(t, removed("o", 20*ms), check.Linearizable, "")
+	for _, history := range []check.History{{Calls: calls}, removed("o", 5*ms), removed("o", 40*ms), removed("another", 20*ms)} {
 		expect(t, history, check.Linearizable, "nothing can have caused that")
 	}
 }

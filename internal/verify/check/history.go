@@ -129,8 +129,8 @@ const (
 	Crash FaultKind = "crash"
 	// PowerLoss is a crash that also drops what was not synced.
 	PowerLoss FaultKind = "power_loss"
-	// EvidenceRemoved means that some erase since the open migration began has
-	// no evidence. A rollback that is first asked for in that span must be refused.
+	// EvidenceRemoved means that an erase of the owner in Target, since the open migration
+	// began, has no evidence. A rollback that is first asked for in that span must be refused.
 	EvidenceRemoved FaultKind = "evidence_removed"
 	// Restored means that a new cluster took the place of a lost one, from its backup.
 	Restored FaultKind = "restored"

@@ -81,6 +81,7 @@ func (o *owner) mayBeStale(w *write) bool {
 // which kind an erase was of, and only its evidence shows that it came after the last restore.
 func (o *owner) kindMayBeLost(e, w *write) bool {
 	return slices.ContainsFunc(o.Faults, func(f Fault) bool {
-		return (f.Kind == Restored || f.Kind == EvidenceRemoved) && e.asked <= f.Start && f.Start <= w.end
+		damaged := f.Kind == EvidenceRemoved && slices.ContainsFunc(o.called, func(names []string) bool { return slices.Contains(names, f.Target) })
+		return (f.Kind == Restored || damaged) && e.asked <= f.Start && f.Start <= w.end
 	})
 }

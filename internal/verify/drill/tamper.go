@@ -102,7 +102,7 @@ func (d *drill) removeEvidence(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	defer d.ledger.beginFault(check.EvidenceRemoved, "")()
+	defer d.ledger.beginFault(check.EvidenceRemoved, owner)()
 	d.say("Erased a record, stopped the cluster and deleted that erase's evidence from every replica.")
 
 	refusal, err := d.rollBackInVain(ctx, rekey.Name)
