@@ -77,6 +77,12 @@ func TestAPutTakesTwoSyncsAndTwoMessages(t *testing.T) {
 	}
 }
 
+func TestPutsThatArriveTogetherShareSyncs(t *testing.T) {
+	if puts, _, syncs := newRoomyCluster(t).offerPuts(20*time.Millisecond, func(int) int { return 50 }); puts < 10*syncs {
+		t.Errorf("%d puts took %d syncs", puts, syncs)
+	}
+}
+
 func TestNoPutWaitsForOthers(t *testing.T) {
 	for _, offer := range []func(int) int{oneAtATime, func(int) int { return 2 }} {
 		if _, longest, _ := newRoomyCluster(t).offerPuts(500*time.Millisecond, offer); longest > time.Millisecond {

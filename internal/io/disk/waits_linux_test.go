@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -48,4 +49,23 @@ func TestOnlyAReadThatTheKernelsCacheLacksSaysThatItWaits(t *testing.T) {
 		t.Fatal(err)
 	}
 	read(500_000, 8000)
+}
+
+func TestAStoreSaysWhenItsReadsWait(t *testing.T) {
+	var waits atomic.Int32
+	dir, value := t.TempDir(), make([]byte, 1<<20)
+	opts := new(Store).pebbleOptions(Options{BeforeWait: func() { waits.Add(1) }})
+	path := filepath.Join(dir, "table")
+	if err := os.WriteFile(path, value, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	f, err := opts.FS.Open(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer f.Close()
+	// No cache can fill a read that passes the file's end.
+	if _, _ = f.ReadAt(value, 10); waits.Load() == 0 {
+		t.Error("Pebble's reads do not reach BeforeWait")
+	}
 }
