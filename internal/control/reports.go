@@ -26,6 +26,8 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 		}
 	}
 	for _, shard := range report.Leads {
+		// A replica of version 2 would not store this.
+		shard.Converted = shard.Converted && m.floors.Store.Version >= memory.StrictVersion
 		at, known := m.shardAt[shard.Shard]
 		if known {
 			// One from before a split speaks only for what the shard has kept.

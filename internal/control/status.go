@@ -38,7 +38,8 @@ func (m *Machine) status() *wire.Status {
 		}
 		s.Shards = append(s.Shards, wire.ShardStatus{
 			ID: shard.ID, Range: shard.Range, Replicas: shard.Replicas, MovingTo: movingTo,
-			Fences: memory.Versions{App: fences.App.Version, Store: fences.Store.Version},
+			Fences:     memory.Versions{App: fences.App.Version, Store: fences.Store.Version},
+			Converting: fences.Store.Version >= memory.StrictVersion && !m.shards[i].Converted,
 		})
 		if since := m.shards[i].Unpurged; since != 0 {
 			s.Shards[i].UnpurgedSince = &since

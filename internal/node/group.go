@@ -31,8 +31,9 @@ type group struct {
 	waiting   []waitingRead
 	proposed  uint64
 
-	snapshots snapshots
-	digests   digests
+	snapshots  snapshots
+	digests    digests
+	conversion conversion
 }
 
 // A machine is a group's state: a shard's or the control group's.

@@ -177,6 +177,8 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(ack *wire.Chunk) { g.chunkTaken(from, ack, now) })
 	case wire.DigestTopic:
 		decoded(letter, func(digest *wire.Digest) { g.compareDigest(from, *digest) })
+	case wire.RoomTopic:
+		decoded(letter, func(said *wire.Room) { g.noteRoom(from, said, now) })
 	default:
 	}
 }

@@ -15,6 +15,9 @@ const sweepEvery = 400 * time.Millisecond
 // took, so a mass expiry gives way to other traffic.
 func (n *Node) sweepRows(now time.Duration) {
 	n.reads.TidySketches(now)
+	if !n.sweeper.busy && now >= n.sweeper.nextAt {
+		n.measureRoom(now)
+	}
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
 		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()
@@ -39,7 +42,9 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 			e = s.state.NextSweep(r, s.node.clock.Present(now))
 			return nil
 		}))
-		if e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery) {
+		if s.mayConvert(now) {
+			e = shard.Convert()
+		} else if e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery) {
 			e = shard.Sweep() // only to log that nothing is left
 		} else if e == nil {
 			s.cleanAt, s.sweepAt = now, now+sweepEvery

@@ -51,6 +51,7 @@ const (
 	PurgeAskTopic                    // PurgeAsk
 	PurgeClaimTopic                  // PurgeClaim
 	RosterTopic                      // Roster
+	RoomTopic                        // Room
 )
 
 // A Letter is one message in a Mail.

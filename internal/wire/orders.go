@@ -131,6 +131,7 @@ type ShardReport struct {
 	Backup    BackupProgress         `json:"backup,omitzero"`
 	Holders   []NodeID               `json:"holders,omitempty"`  // whose files may hold its rows
 	Unpurged  memory.Time            `json:"unpurged,omitempty"` // no erase that awaits its purge is older
+	Converted bool                   `json:"converted,omitzero"` // all its rows are in the layout of store version 3
 }
 
 // A Fence is the lowest version that a shard serves, and the entry that said so.

@@ -36,6 +36,8 @@ type Store interface {
 	// Size estimates the bytes that a span takes. Replicas may differ on it, and
 	// it may read the disk, so a node calls it off its loop too.
 	Size(span Span) uint64
+	// Free returns the bytes that its disk still has room for. It is as slow as Size.
+	Free() uint64
 }
 
 // A Place is the hash under which an owner's keys lie.

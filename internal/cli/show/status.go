@@ -20,10 +20,13 @@ func Status(w io.Writer, s *wire.Status) {
 	}
 	fmt.Fprintln(w)
 	leads, holds := map[wire.NodeID]int{}, map[wire.NodeID]int{}
-	moving := 0
+	moving, converting := 0, 0
 	for _, shard := range s.Shards {
 		leads[shard.Leader]++
 		moving += min(len(shard.MovingTo), 1)
+		if shard.Converting {
+			converting++
+		}
 		for _, node := range shard.Replicas {
 			holds[node]++
 		}
@@ -31,6 +34,9 @@ func Status(w io.Writer, s *wire.Status) {
 	line(w, "Floors: app %d, store %d. %s, %d without a leader.", s.Floors.App, s.Floors.Store, Count(len(s.Shards), "shard", "shards"), leads[0])
 	if moving > 0 {
 		line(w, "%s moving.", Count(moving, "shard is", "shards are"))
+	}
+	if converting > 0 {
+		line(w, "Converting %d of %s to the layout of store version 3.", converting, Count(len(s.Shards), "shard", "shards"))
 	}
 	for _, raise := range s.Raises {
 		Floor(w, &raise)

@@ -17,6 +17,7 @@ var (
 	nodes          = newGauge("lethe_cluster_nodes", "Storage nodes. One that is down and holds nothing is retired.", "state")
 	shards         = newGauge("lethe_cluster_shards", "Shards.", "state")
 	purgeLag       = newGauge("lethe_cluster_purge_lag_seconds", "No erase whose bytes may still be on a disk is older than this.")
+	converting     = newGauge("lethe_cluster_converting_shards", "Shards that are still rewriting rows of store version 2.")
 	leases         = newGauge("lethe_cluster_leases", `Leases, by app version. Those beyond the oldest eight versions are "newer".`, "version")
 	floor          = newGauge("lethe_cluster_floor", "The fleet's floor.", "fleet")
 	floorTarget    = newGauge("lethe_cluster_floor_target", "What the floor is rising to, or else the floor.", "fleet")
@@ -34,13 +35,15 @@ func (s scrape) cluster(status *wire.Status, present memory.Time) {
 	s.setAll(shards, shardStates(status.Shards))
 	s.setAll(leases, leaseVersions(status.Leases))
 
-	oldest := present
+	oldest, unconverted := present, 0.0
 	for _, shard := range status.Shards {
+		unconverted += oneIf(shard.Converting)
 		if shard.UnpurgedSince != nil {
 			oldest = min(oldest, *shard.UnpurgedSince)
 		}
 	}
 	s.set(purgeLag, present.Sub(oldest).Seconds())
+	s.set(converting, unconverted)
 
 	for _, fleet := range memory.Fleets {
 		raise := wire.FloorStatus{Target: *status.Floors.Of(fleet)}

@@ -115,6 +115,7 @@ func TestMetricsFollowTheCluster(t *testing.T) {
 	s.await(`lethe_node_expiry_lag_seconds`, 0.001, 2)
 	s.await(`lethe_cluster_release{signal="go"}`, 1, 1)
 	s.await(`lethe_cluster_purge_lag_seconds`, 0, 0)
+	s.await(`lethe_cluster_converting_shards`, 0, 0)
 
 	old := devtest.Dial(t, s.cluster, client.Options{Version: 1})
 	_, err := old.List(ctx, client.ListRequest{Owner: "ana"})

@@ -351,7 +351,7 @@ func TestEvidenceFollowsASplit(t *testing.T) {
 	at := k.backUp()
 	k.ok(owner, on(wire.EraseKey, "a/1"))
 	k.apply(k.tick(), wire.JSONEntry(wire.SplitEntry, wire.Splitting{Split: wire.Split{At: hasher.Owner(owner).Point(), Child: 2}}))
-	child := &kept{&bench{replica: &replica{TB: t, store: k.store, id: 2, index: k.index}, now: k.now, version: 1, ids: k.ids}, k.target}
+	child := &kept{&bench{replica: &replica{TB: t, store: k.store, id: 2, index: k.index}, now: k.now, version: 1, storeVersion: k.storeVersion, ids: k.ids}, k.target}
 	child.reload()
 	child.ok(owner, on(wire.EraseKey, "a/2"))
 	child.view(func(r packed.Reader) {

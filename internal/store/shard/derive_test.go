@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -30,9 +29,7 @@ func deriving(path string, sources ...memory.Source) wire.Op {
 
 // raiseStoreFence switches derived records on.
 func (b *bench) raiseStoreFence() *bench {
-	b.storeVersion, b.orders.Fences.Store = memory.DerivedVersion, memory.DerivedVersion
-	b.obey()
-	return b
+	return b.fenceStore(max(b.storeVersion, memory.DerivedVersion))
 }
 
 // askReceipt asks about an erase with the receipt that its evidence makes.
@@ -131,7 +128,7 @@ func TestABatchOfErasesDeletesABoundedNumberOfRows(t *testing.T) {
 	}
 	place := hasher.Owner("ada")
 	b.ok("ada", erases...)
-	if left := len(b.dump(kv.Under(partOf(place, 'b')))); left < sources*each-1024 {
+	if left := len(b.rowsOf(place)); left < sources*each-1024 {
 		t.Errorf("the entry left only %d rows to the sweeper", left)
 	}
 	b.holds("ada")
@@ -198,15 +195,10 @@ func TestEvidenceAloneLeavesOutADerivedRow(t *testing.T) {
 			b.ok("ada", put("notes/old/doomed", `{}`, ttl(time.Minute)), deriving("notes/summary", source("notes/old/doomed")), put("notes/kept", `{}`, forever))
 			b.wait(2 * time.Minute)
 			b.run(notesToEpisodic, wire.Check, wire.Move)
-			place := hasher.Owner("ada")
-			saved := b.dump(kv.Span{Start: partOf(place, 'b'), End: partOf(place, 'z')})
+			putBack := b.keepOwner(hasher.Owner("ada"))
 			b.ok("ada", op)
 			b.sweep()
-			batch := b.store.Batch()
-			for _, p := range saved {
-				batch.Set([]byte(p.Key), []byte(p.Value))
-			}
-			must(0, batch.Commit())
+			putBack()
 			b.holds("ada", "notes/kept", "notes/summary")
 
 			b.run(notesToEpisodic, wire.Audit, wire.Restore)

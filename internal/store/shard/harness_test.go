@@ -150,6 +150,9 @@ func writeEntry(req *wire.Request) *wire.Entry {
 
 func (r *replica) nextSweep(present memory.Time) (e *wire.Entry) {
 	r.view(func(s packed.Reader) { e = r.state.NextSweep(s, present) })
+	if r.state.Converting() {
+		return shard.Convert()
+	}
 	return e
 }
 
@@ -175,7 +178,11 @@ type bench struct {
 func newBench(t testing.TB) *bench { return newBenchOn(t, newStore()) }
 
 func newBenchOn(t testing.TB, store *store) *bench {
-	return &bench{replica: newReplica(t, store, 1, wire.Everywhere), now: dawn, version: 1}
+	b := &bench{replica: newReplica(t, store, 1, wire.Everywhere), now: dawn, version: 1}
+	if onPackedRows(t) {
+		b.atVersion3().sweep()
+	}
+	return b
 }
 
 func (b *bench) tick() memory.Time { return b.wait(time.Millisecond) }

@@ -264,7 +264,7 @@ func (w *world) repeat() {
 func (w *world) sweep(rows int) (busy bool) {
 	for _, s := range w.shards {
 		if s.nextSweep(w.tick()) != nil {
-			s.apply(w.now, wire.JSONEntry(wire.SweepEntry, map[string]int{"rows": rows}))
+			s.apply(w.now, wire.JSONEntry(wire.SweepEntry, map[string]any{"rows": rows, "convert": true}))
 			busy = true
 		}
 	}

@@ -8,12 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
-	"github.com/lanternway/lethe/internal/verify/tamper"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -192,10 +190,8 @@ func TestDamageStopsTheReplica(t *testing.T) {
 	}
 
 	b.state = state
-	row := b.dump(kv.Under(partOf(b.state.Place("ada"), 'b')))[0]
-	if err := (tamper.Saved{Key: []byte(row.Key), Value: []byte(row.Value[:9])}).Plant(store); err != nil {
-		t.Fatal(err)
-	}
+	row := b.rowsOf(b.state.Place("ada"))[0]
+	b.store.plant(pair{row.Key, row.Value[:9]})
 	b.view(func(s packed.Reader) {
 		if resp, _, err := readFrom(b.state, s, b.request("ada", list("", 1)), 0, nil); err == nil {
 			t.Errorf("a list passed over a row that it could not decode: %+v", resp)

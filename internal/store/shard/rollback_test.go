@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/verify/tamper"
@@ -110,14 +109,10 @@ func TestEvidenceAloneLeavesOutAnErasedRow(t *testing.T) {
 	for name, op := range erasesOfDoomed {
 		t.Run(name, func(t *testing.T) {
 			b, place := moved(t)
-			before := b.dump(kv.Span{Start: partOf(place, 'b'), End: partOf(place, 0xff)})
+			putBack := b.keepOwner(place)
 			b.ok("ada", op)
 			b.sweep()
-			for _, p := range before {
-				if err := (tamper.Saved{Key: []byte(p.Key), Value: []byte(p.Value)}).Plant(b.store.engine); err != nil {
-					t.Fatal(err)
-				}
-			}
+			putBack()
 			b.holds("ada", "notes/kept", "notes/old/doomed")
 			b.run(notesToEpisodic, wire.Audit, wire.Restore)
 			b.holds("ada", "notes/kept")

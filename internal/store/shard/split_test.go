@@ -99,10 +99,15 @@ func TestSplitInAPassCountsEachRowOnce(t *testing.T) {
 func TestChildSweepsOnlyItsOwnRows(t *testing.T) {
 	b := newBench(t)
 	lower, upper := twoOwners()
-	for i := range 4 {
-		b.ok(lower, put(fmt.Sprint(i), "1", memory.Lifetime{Deadline: dawn.Add(time.Minute)}))
+	swept := func(key string) wire.Op {
+		op := put(key, "1", memory.Lifetime{Deadline: dawn.Add(time.Minute)})
+		op.Embedding = memory.VectorOf([]float32{1}) // without which a packed row needs no sweep
+		return op
 	}
-	b.ok(upper, put("k", "1", memory.Lifetime{Deadline: dawn.Add(time.Minute)}))
+	for i := range 4 {
+		b.ok(lower, swept(fmt.Sprint(i)))
+	}
+	b.ok(upper, swept("k"))
 	b.apply(b.wait(2*time.Minute), wire.JSONEntry(wire.SweepEntry, map[string]int{"rows": 1}))
 	child := b.splitAt(upper)
 

@@ -13,6 +13,7 @@ type sweepBatch struct {
 	Rows int `json:"rows"` // for each kind of sweeping, so that none starves another
 	// DeadRun, if set, replaces all kinds with one owner's rows from there down.
 	DeadRun *wire.RowRef `json:"pile,omitempty"`
+	Convert bool         `json:"convert,omitzero"` // it also packs rows of store version 2
 }
 
 const sweepRows = 128
@@ -24,7 +25,7 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
-	if w.Erased || w.Reviewing || w.Converting || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
+	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
 		return Sweep()
 	}
 	return nil
@@ -33,9 +34,17 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
 // Sweep returns the entry for a batch of housekeeping, whether or not there is any.
 func Sweep() *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows}) }
 
+// Converting reports whether the shard has store version 3, and rows that version 2 has written.
+func (s *State) Converting() bool { return s.work.Converting && !s.Closed() }
+
+// Convert returns a Sweep that also converts some of those. It is for the leader to see that there is room.
+func Convert() *wire.Entry {
+	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows, Convert: true})
+}
+
 // SweepDeadRun returns the entry that deletes the dead rows at the top of a run of them.
 func SweepDeadRun(deadRun wire.RowRef) *wire.Entry {
-	return wire.JSONEntry(wire.SweepEntry, sweepBatch{sweepRows, &deadRun})
+	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows, DeadRun: &deadRun})
 }
 
 func (st *step) sweepDeadRun(batch *sweepBatch, outcome *Outcome) error {
@@ -72,7 +81,7 @@ func (st *step) sweep(batch *sweepBatch, outcome *Outcome) error {
 		v.Allow(batch.Rows)
 		w.Reviewing = !v.Pass(&w.Review, func(o *barrier.Owner, from uint64) uint64 { return o.Visit(o.All(from), o.Review) })
 	}
-	if w.Converting {
+	if w.Converting && batch.Convert {
 		v.Allow(batch.Rows)
 		w.Converting = !v.Pass(&w.Convert, func(o *barrier.Owner, _ uint64) uint64 { return o.Convert() })
 	}

@@ -123,7 +123,7 @@ func TestTighteningAPolicyGetsExistingRowsSwept(t *testing.T) {
 	b.setPolicies(wire.Policy{Namespace: ns("chat"), MaxTTLSeconds: 30})
 	b.sweep()
 	b.wait(40 * time.Second)
-	if b.sweep(); len(b.dump(kv.Under(kv.In(layout.OwnerSpace)))) != 1 {
+	if b.sweep(); len(b.dump(kv.Under(kv.In(layout.OwnerSpace)), layout.PackedRows(wire.Everywhere))) != 1 {
 		t.Error("the rows are still stored")
 	}
 }
@@ -147,14 +147,23 @@ func TestReplayFromAnyCrashGivesTheSameBytes(t *testing.T) {
 	b.run(notesToEpisodic, wire.Audit, wire.Restore)
 	b.holds("ada", "notes/0")
 
-	for kept := range len(b.log) {
-		crashed := &replica{TB: t, store: storeOn(store.PowerLoss(kept), small), id: b.id, index: uint64(1 + kept)}
+	b.replaysFromAnyCrash()
+}
+
+// replaysFromAnyCrash cuts the power after each commit since the last sync, of an entry or of
+// a write-back, and applies the rest of the log again.
+func (b *bench) replaysFromAnyCrash() {
+	disk, want := b.store.engine.(*memkv.Store), b.dump(allState...)
+	for kept := range disk.Unsynced() {
+		crashed := &replica{TB: b.TB, store: storeOn(disk.PowerLoss(kept), small), id: b.id}
 		crashed.reload()
-		for _, e := range b.log[kept:] {
+		left := slices.DeleteFunc(slices.Clone(b.log), func(e wire.Entry) bool { return e.Time <= crashed.state.Time() })
+		crashed.index = b.index - uint64(len(left))
+		for _, e := range left {
 			crashed.apply(e.Time, &e)
 		}
-		if !slices.Equal(crashed.dump(allState...), b.dump(allState...)) {
-			t.Fatalf("replay from entry %d ends differently", kept)
+		if !slices.Equal(crashed.dump(allState...), want) {
+			b.Fatalf("replay from commit %d ends differently", kept)
 		}
 	}
 }
@@ -172,14 +181,19 @@ func TestSpansCarryRowsAndErasesTogether(t *testing.T) {
 	install := stale.store.Batch()
 	stale.view(func(s packed.Reader) {
 		for _, span := range stale.state.Spans(s) {
-			install.DeleteSpan(span)
+			if places, ofRows := layout.RangeOfRows(span); ofRows {
+				install.DropRows(places)
+			} else {
+				install.DeleteSpan(span)
+			}
 		}
 	})
+	must(0, install.Commit())
 	for _, p := range b.dump() {
-		install.Set([]byte(p.Key), []byte(p.Value))
+		stale.store.plant(p)
 	}
-	if err := install.Commit(); err != nil || !slices.Equal(stale.dump(allState...), b.dump(allState...)) {
-		t.Fatalf("the installed snapshot differs from its source (%v)", err)
+	if stale.reload(); !slices.Equal(stale.dump(allState...), b.dump(allState...)) {
+		t.Fatal("the installed snapshot differs from its source")
 	}
 	b.replica = stale
 	b.reload()

@@ -32,6 +32,7 @@ type Store struct {
 	unsynced [][]write // the batches that lead from synced to current
 	failing  Op
 	failure  error
+	taken    uint64 // of an endless disk
 }
 
 var _ kv.Store = (*Store)(nil)

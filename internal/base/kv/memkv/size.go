@@ -1,6 +1,10 @@
 package memkv
 
-import "github.com/lanternway/lethe/internal/base/kv"
+import (
+	"math"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+)
 
 // Size implements kv.Store. It is exact.
 func (s *Store) Size(span kv.Span) (size uint64) {
@@ -12,4 +16,18 @@ func (s *Store) Size(span kv.Span) (size uint64) {
 		return true
 	})
 	return size
+}
+
+// Free implements kv.Store. The disk is endless, unless SetFree says otherwise.
+func (s *Store) Free() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return math.MaxUint64 - s.taken
+}
+
+// SetFree sets what Free returns. No write fails for it.
+func (s *Store) SetFree(bytes uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.taken = math.MaxUint64 - bytes
 }

@@ -1,0 +1,114 @@
+package shard_test
+
+import (
+	"reflect"
+	"runtime"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A bench begins at store version 1, where each row has a key. These stories hold for packed
+// rows too, so they run once more, on benches that begin at version 3.
+func TestStoriesOnPackedRows(t *testing.T) {
+	for _, story := range []func(*testing.T){
+		TestOneEraseAmongManyLeavesOutItsRow,
+		TestEachAuditLooksAtAllTheEvidenceAgain,
+		TestALostKeyOfTheAuditIsNotTakenForNoErase,
+		TestWhatAPolicyHidAfterTheBackupStaysHidden,
+		TestRestoreLowersNoCounter,
+		TestRulesAreReportedOnlyOnceTheTargetHasThem,
+		TestARepeatWaitsForTheNoteOfItsFirstAttempt,
+		TestAnOverwrittenRowThatNoLongerFitsIsLeftOut,
+		TestAnyLossAtTheTargetIsRefusedByName,
+		TestAnEraseInARestoredClusterReachesTheOlderBackups,
+		TestRetentionTakesErasedBytesOutOfTheTarget,
+		TestRestoreIntoOtherRangesResumesWhereItStopped,
+		TestEvidenceFollowsASplit,
+		TestDamageStopsTheReplica,
+		TestAStopFailsUnlessItHasDeletedTheBackups,
+		TestWhatSurvivorsShipAfterTheClaimDoesNotCount,
+		TestARehearsalChangesNothing,
+		TestAClaimStopsStoreVersion2Too,
+		TestASparseNamespaceIsListedByItsIndex,
+		TestTheTurnToTheIndexLosesNoRow,
+		TestPastErasesDoNotSlowAListEvenWithoutASweeper,
+		TestARunOfDeadRows,
+		TestAnIdleShardLogsNothing,
+		TestAnEraseReachesThroughSourcesThatAreGoneOrRenamed,
+		TestAWideEraseIsOneSmallEntryAndHidesAtOnce,
+		TestABatchOfErasesDeletesABoundedNumberOfRows,
+		TestLineagesAreBounded,
+		TestAMigrationMayNotTakeTheNameOfAnExpiredSource,
+		TestEvidenceAloneLeavesOutADerivedRow,
+		TestRestoreLeavesOutWhatWentWithItsSource,
+		TestARetryNeverAppliesTwice,
+		TestRepeats,
+		TestApplyRefusesAPutWithoutALifetime,
+		TestBadReadsAreRefusedOnArrival,
+		TestFence,
+		TestABinaryStopsAtWhatItDoesNotKnow,
+		TestANewOwnerNameIsNotServedWhileAnotherShardMayHaveIt,
+		TestRollbackCountsWhatItDid,
+		TestRollbackIsRefusedWithoutEvidence,
+		TestPlantedQuarantineIsLeftOut,
+		TestEvidenceAloneLeavesOutAnErasedRow,
+		TestPlantedOldRevisionDoesNotReplaceALaterWrite,
+		TestPhasesOutOfTurnAreIgnored,
+		TestCollisionPointsToItsRow,
+		TestBatchesAreBounded,
+		TestRolledBackReleaseIsNotToldThatItsNamespaceIsEmpty,
+		TestAListThatGoesOnAfterARollbackSkipsNoMatch,
+		TestPolicyEndsWithItsRolledBackNames,
+		TestRowsThatStayCostLittleOfThePace,
+		TestSearchRanksOnlyTheEmbeddingsThatItSelects,
+		TestDeadRecordsSwayNoScore,
+		TestSearchAmongEmbeddingsOfAnotherSizeIsRefused,
+		TestRetryAcrossASplitAppliesOnce,
+		TestChildKeepsFencesAndLoggedTime,
+		TestSplitInAPassCountsEachRowOnce,
+		TestChildSweepsOnlyItsOwnRows,
+		TestSlowLeaderCannotShowWhatAFastOneHid,
+		TestARecordLivesUntilJustBeforeItsDeadline,
+		TestEveryReadPassesTheBarrier,
+		TestDeadlinesSurviveRestartsAndMigrations,
+		TestLooseningAPolicyRevivesNothing,
+		TestTighteningAPolicyGetsExistingRowsSwept,
+		TestReplayFromAnyCrashGivesTheSameBytes,
+		TestSpansCarryRowsAndErasesTogether,
+	} {
+		_, name, _ := strings.Cut(runtime.FuncForPC(reflect.ValueOf(story).Pointer()).Name(), "_test.Test")
+		t.Run(name, story)
+	}
+}
+
+func onPackedRows(t testing.TB) bool { return strings.HasPrefix(t.Name(), "TestStoriesOnPackedRows/") }
+
+// rowsOf dumps an owner's rows in either layout.
+func (b *bench) rowsOf(place memory.Hash) []pair {
+	return b.dump(kv.Under(partOf(place, 'b')), layout.PackedRows(wire.Range{First: place.Point(), Last: place.Point()}))
+}
+
+// keepOwner returns what puts an owner's rows and keys back as they are now, but for its erase state.
+func (b *bench) keepOwner(place memory.Hash) (putBack func()) {
+	kept := append(b.rowsOf(place), b.dump(kv.Span{Start: partOf(place, 'c'), End: partOf(place, 0xff)})...)
+	return func() {
+		for _, p := range kept {
+			b.store.plant(p)
+		}
+	}
+}
+
+// stored returns what is really on disk, lapsed rows and the log of tails included.
+func (s *store) stored() (pairs []pair) {
+	snapshot := s.engine.Snapshot()
+	for key, value := range snapshot.Scan(layout.Everything()) {
+		pairs = append(pairs, pair{string(key), string(value)})
+	}
+	must(0, snapshot.Close())
+	return pairs
+}
