@@ -15,3 +15,6 @@ func KnownAbsent(s *Store, key []byte) bool { return s.filter.lacks(layout.Famil
 
 // ReadFamilies does the filter's background work.
 func ReadFamilies(s *Store) { s.readFamilies() }
+
+// ShedOldFiles does the background work of the commit log.
+func ShedOldFiles(s *Store) error { return s.shedOldFiles() }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // entries finds the Raft entries that lie in the commit log. They hide any with
@@ -162,6 +163,17 @@ func (e *entries) find(key []byte) (ref entryRef, found bool) {
 		return l.ref(i), true
 	}
 	return ref, false
+}
+
+// firstOf returns where the first of a log's entries lies.
+func (e *entries) firstOf(group wire.GroupID) (at position, found bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	i, found := e.search(layout.Entry(group, 0))
+	if found {
+		at = e.logs[i].slots[0].at
+	}
+	return at, found
 }
 
 func (e *entries) anyBefore(end position) bool {

@@ -1,12 +1,20 @@
 package disk
 
-import "cmp"
+import (
+	"cmp"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+)
 
 // The commit log keeps this many files, each half a memtable long. That lets the
 // entries of busy groups die in it, and bounds what a restart reads. Old files
 // then wait for Pebble's next flush, but no more than maxWaitingFiles of them.
+//
+// The log of tails is as long as write-back's round, and would otherwise take every row
+// into Pebble a second time. So more files are kept for it.
 const (
 	keptFiles       = 16
+	maxKeptFiles    = 40
 	maxWaitingFiles = 6
 )
 
@@ -17,7 +25,16 @@ func (s *Store) ShedLog() error {
 }
 
 func (s *Store) shedOldFiles() error {
-	return s.await(func() error { return s.shed(keptFiles, maxWaitingFiles) })
+	return s.await(func() error { return s.shed(s.filesToKeep(), maxWaitingFiles) })
+}
+
+func (s *Store) filesToKeep() int {
+	oldest, found := s.entries.firstOf(layout.TailLog)
+	files, kept := s.log.listed(), keptFiles
+	for found && kept < min(len(files), maxKeptFiles) && files[len(files)-kept].start >= oldest {
+		kept++
+	}
+	return kept
 }
 
 func (s *Store) shed(kept, maxWaiting int) error {
