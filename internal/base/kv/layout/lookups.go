@@ -18,13 +18,16 @@ func Run(key []byte) int {
 	}
 }
 
-// Family returns what comes before the hash in a key that ends with one: an
-// owner's names, or its request ids in one window. For other keys it returns nil.
-// Writes mostly look for such keys in vain.
+// Family returns the prefix of a key that writes mostly look for in vain: that of an owner's
+// names, or of a part of one window's request ids. For other keys it returns nil. Each part has
+// many owners, because most write too seldom to earn a family of their own.
 func Family(key []byte) []byte {
-	const name, requestID = placeEnd + 1 + hashBytes, 1 + numberBytes + hashBytes + hashBytes
-	if len(key) == name && key[0] == OwnerSpace || len(key) == requestID && key[0] == RequestSpace {
-		return key[:len(key)-hashBytes]
+	const name, window = placeEnd + 1 + hashBytes, 1 + numberBytes
+	switch {
+	case len(key) == name && key[0] == OwnerSpace:
+		return key[:name-hashBytes]
+	case len(key) == window+2*hashBytes && key[0] == RequestSpace:
+		return key[:window+1]
 	}
 	return nil
 }
