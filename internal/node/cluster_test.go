@@ -240,7 +240,7 @@ func (c *cluster) call(call wire.Call) (reply wire.Reply) {
 
 func (c *cluster) request(ops ...wire.Op) []byte {
 	req := wire.Request{
-		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: 2}},
+		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: memory.StoreVersion}},
 		Cluster: c.id, Shard: c.target, Owner: c.owner, Ops: ops, NotAfter: dawn.Add(c.now + time.Minute),
 	}
 	c.requests++

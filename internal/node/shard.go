@@ -22,6 +22,8 @@ type shardGroup struct {
 	reads *read.Shard
 	state *shard.State // the loop's copy of what reads see
 
+	preparation preparation
+
 	answering map[batchID]bool // the batches that read and write, from their proposal to their answer
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
@@ -57,10 +59,11 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 
 func (s *shardGroup) apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
 	s.node.rest.resting = false
-	if s.node.cfg.AlwaysLooks {
-		e.Fresh = nil
+	if err := b.Commit(); err != nil { // the evaluation has its own
+		return applied{}, err
 	}
-	next, outcome, err := s.state.Apply(b, index, e)
+	result := s.evaluated(index, e)
+	b, next, outcome, err := result.batch, result.next, result.Outcome, result.err
 	if err != nil {
 		return applied{}, discard(b, err)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -17,7 +18,8 @@ const (
 
 // A writer runs the store's write-back, one job at a time, off the loop.
 type writer struct {
-	job *packed.Job
+	job     *packed.Job
+	waiting []*group // for room
 
 	reclaimAt time.Duration
 	passBegan time.Duration
@@ -55,10 +57,20 @@ func (n *Node) writeBack(now time.Duration) {
 
 func (n *Node) finishJob() {
 	n.stop(n.writer.job.Commit())
-	n.writer.job = nil
+	for _, g := range n.writer.waiting {
+		g.touch()
+	}
+	n.writer.job, n.writer.waiting = nil, nil
 }
 
-// awaitRoom holds the loop while writes are far ahead of the disk, which bounds their memory.
+func (w *writer) awaitedBy(g *group) {
+	if !slices.Contains(w.waiting, g) {
+		w.waiting = append(w.waiting, g)
+	}
+}
+
+// awaitRoom holds the loop while commits are far ahead of the disk, which bounds their memory.
+// Writes wait off the loop before that.
 func (n *Node) awaitRoom() {
 	for n.err == nil && n.store.Full() {
 		if n.writer.job == nil {

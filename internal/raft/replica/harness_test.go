@@ -40,8 +40,9 @@ type member struct {
 	paused bool
 	lateAt time.Duration // by its Thrift, if it has one
 	// While its disk is slow, what waits for a sync gathers in unsynced.
-	slowDisk bool
-	unsynced []func()
+	slowDisk  bool
+	slowReads bool // no entry is prepared
+	unsynced  []func()
 }
 
 var voters = []wire.NodeID{1, 2, 3}
@@ -228,6 +229,8 @@ func (m *member) AfterSync(_ bool, f func()) {
 func (m *member) finishSync() {
 	m.group.queue, m.slowDisk, m.unsynced = append(m.group.queue, m.unsynced...), false, nil
 }
+
+func (m *member) Prepare(*raftpb.Entry) bool { return !m.slowReads }
 
 func (m *member) Apply(entry *raftpb.Entry, mark func(kv.Batch)) error {
 	g, data := m.group, string(entry.GetData())

@@ -8,7 +8,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -37,6 +36,9 @@ type Env interface {
 	// AfterSync calls f once all log writes so far are durable, in the order asked.
 	// wrote says that there are new ones. f may be nil.
 	AfterSync(wrote bool, f func())
+	// Prepare reports whether the next entry can be applied without a wait for the disk.
+	// If not, the node calls Advance once it can. Apply may come without it.
+	Prepare(entry *raftpb.Entry) bool
 	// Apply adds a committed entry's effects to the batch and commits it.
 	// It calls mark on the batch last.
 	Apply(entry *raftpb.Entry, mark func(kv.Batch)) error
@@ -84,7 +86,8 @@ type Replica struct {
 	probing    bool // an empty append may be Raft's way to find where a follower's log ends
 	holding    bool // Thrift has it on its list
 
-	synced uint64 // the log's end at the latest sync
+	synced    uint64          // the log's end at the latest sync
+	committed []*raftpb.Entry // that are yet to be applied
 
 	servesUntil atomic.Int64
 }
@@ -145,7 +148,7 @@ func (r *Replica) Log() *raftlog.Log { return r.log }
 
 // Close ends the replica's part in its group for good.
 func (r *Replica) Close() {
-	r.raft, r.rejoin, r.leader, r.election = nil, nil, nil, election{}
+	r.raft, r.rejoin, r.leader, r.election, r.committed = nil, nil, nil, election{}, nil
 	r.publish()
 }
 
@@ -209,6 +212,9 @@ func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
 // miss the heartbeats of the groups that it leads.
 func (r *Replica) Advance(now time.Duration) error {
 	r.behind = false
+	if err := r.applyCommitted(true, now); err != nil {
+		return fmt.Errorf("group %d: %w", r.Group, err)
+	}
 	for r.submit(); r.raft != nil && !r.installing && r.raft.HasReady(); r.submit() {
 		r.noteRole(now)
 		for _, m := range r.raft.Ready().Messages {
@@ -217,7 +223,8 @@ func (r *Replica) Advance(now time.Duration) error {
 			case raft.LocalAppendThread:
 				err = r.append(m)
 			case raft.LocalApplyThread:
-				err = r.apply(m, now)
+				r.committed = append(r.committed, m.GetEntries()...)
+				err = r.applyCommitted(true, now)
 			default:
 				if r.noteCandidacy(m, now); !r.holdInvitation(m, now) {
 					r.send(m, now)
@@ -242,9 +249,11 @@ func (r *Replica) Behind() bool { return r.behind }
 // send calls no entry committed before this replica has synced it. Two followers
 // are a majority for Raft, but one of them may since have come back on an old
 // disk, and it relies on finding in the leader's log all that it helped to commit.
+// Nor does it before it has applied the entry: after a split, others could then elect
+// a leader for owners whom this one still serves.
 func (r *Replica) send(m *raftpb.Message, now time.Duration) {
-	if m.GetCommit() > r.synced {
-		m.Commit = new(r.synced)
+	if known := min(r.synced, r.log.Applied()); m.GetCommit() > known {
+		m.Commit = new(known)
 	}
 	if !r.onlyAnnouncesCommit(m) && !answersClaim(m) && !r.hold(m, now) {
 		r.env.SendRaft(m)
@@ -293,30 +302,6 @@ func (r *Replica) append(m *raftpb.Message) error {
 		respond(len(m.GetEntries()) > 0)
 	}
 	return err
-}
-
-func (r *Replica) apply(m *raftpb.Message, now time.Duration) (err error) {
-	var entry *raftpb.Entry
-	mark := func(b kv.Batch) { r.log.MarkApplied(b, entry.GetIndex()) }
-	for _, entry = range m.GetEntries() {
-		switch entry.GetType() {
-		case raftpb.EntryNormal:
-			err = r.env.Apply(entry, mark)
-		case raftpb.EntryConfChange:
-			err = r.applyChange(entry, mark, now)
-		default:
-			err = errors.New("it is of a kind that this binary does not know")
-		}
-		if err != nil {
-			return fmt.Errorf("entry %d: %w", entry.GetIndex(), err)
-		}
-		if r.leader != nil && !r.leader.caughtUp && entry.GetTerm() == r.leader.term {
-			r.leader.caughtUp = true
-			r.publish()
-		}
-	}
-	r.deliver(m.GetResponses())
-	return nil
 }
 
 func (r *Replica) deliver(responses []*raftpb.Message) {

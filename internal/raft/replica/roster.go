@@ -108,6 +108,9 @@ func (r *Replica) StepSnapshot(m *raftpb.Message, now time.Duration) error {
 	if r.leader != nil || m.GetSnapshot().GetMetadata() == nil || codec.Decode(m.GetSnapshot().GetData(), &roster) != nil {
 		return nil
 	}
+	if err := r.applyCommitted(false, now); err != nil { // Raft counts on those coming first
+		return err
+	}
 	err := r.Adopt(roster)
 	m.Snapshot.Metadata.ConfState = r.log.ConfState()
 	r.Step(m, now)

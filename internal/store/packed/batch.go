@@ -3,6 +3,7 @@ package packed
 import (
 	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"sync"
 
@@ -18,6 +19,8 @@ type batch struct {
 	kv.Batch
 	source source
 	owner  *owner // the last that was read
+	reach  reach
+	opened []*owner // off the loop, each with a source of its own
 
 	record  record
 	own     map[memory.Hash]tail
@@ -35,20 +38,35 @@ type stateWrite struct {
 
 var spareBatches = sync.Pool{New: func() any { return new(batch) }}
 
-// Batch starts a set of writes. One may be open at a time, and no Job may commit meanwhile.
-func (s *Store) Batch() Batch {
+// Batch starts a set of writes. Nothing else may commit meanwhile.
+func (s *Store) Batch() Batch { return s.batch(anywhere) }
+
+func (s *Store) batch(reach reach) *batch {
 	b := spareBatches.Get().(*batch)
-	b.Batch = s.keys.Batch()
+	b.Batch, b.reach = s.keys.Batch(), reach
 	b.source = source{store: s, keys: b.Batch, states: latest, values: latest}
 	return b
 }
 
 func (b *batch) Get(key []byte) []byte {
 	place, isState := stateKey(key)
-	if !isState || b.cleared || len(b.states) > 16 || slices.ContainsFunc(b.states, func(w stateWrite) bool { return w.place == place }) {
+	switch {
+	case !isState && layout.Family(key) == nil && !b.mayReadDisk():
+		return nil
+	case !isState || b.cleared || len(b.states) > 16 || slices.ContainsFunc(b.states, func(w stateWrite) bool { return w.place == place }):
 		return b.Batch.Get(key)
+	case b.reach == offLoop:
+		o, _ := b.ownerAt(place)
+		return o.state(place)
 	}
 	return b.source.state(place)
+}
+
+func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
+	if !b.mayReadDisk() {
+		return func(func(key, value []byte) bool) {}
+	}
+	return b.Batch.Scan(span)
 }
 
 func (b *batch) Set(key, value []byte) {
@@ -89,7 +107,7 @@ func (b *batch) DropRows(places wire.Range) {
 // ownerAt also returns the batch's own changes to that owner.
 func (b *batch) ownerAt(place memory.Hash) (*owner, []run) {
 	if b.owner == nil || b.owner.place != place {
-		b.owner = &owner{source: &b.source, place: place, tail: b.source.store.tails.get(place).runs}
+		b.owner = b.open(place)
 	}
 	if b.indexed < len(b.record) {
 		if b.own == nil {
@@ -130,7 +148,7 @@ func (b *batch) forget() {
 func (b *batch) Commit() error {
 	err := b.commit()
 	b.forget()
-	b.Batch, b.source, b.owner = nil, source{}, nil
+	b.Batch, b.source, b.owner, b.opened = nil, source{}, nil, nil
 	spareBatches.Put(b)
 	return err
 }

@@ -80,18 +80,20 @@ func (s *Store) Scrub() {
 // Passing reports whether a Reclaim or a Scrub is under way.
 func (s *Store) Passing() bool { return s.writeBack.pass != nil }
 
-// Full reports whether write-back is so far behind that commits should wait for it.
-func (s *Store) Full() bool { return s.overBudget(2) }
+// Crowded reports whether write-back is so far behind that writes should wait for it.
+func (s *Store) Crowded() bool { return s.overBudget(s.sizes.tails * 3 / 2) }
+
+// Full reports whether it is so far behind that all commits should.
+func (s *Store) Full() bool { return s.overBudget(s.sizes.tails * 2) }
 
 // A round's log is about twice its tails, which are half grown on average.
-func (s *Store) overBudget(times int64) bool {
-	budget := times * s.sizes.tails
+func (s *Store) overBudget(budget int64) bool {
 	return s.tails.bytes.Load() > budget || s.log.end.bytes-s.writeBack.round.needed().bytes > 2*budget
 }
 
 func (s *Store) wantsRound() bool {
 	needless := s.tails.bytes.Load() == 0 && s.log.first < s.log.end.index
-	return s.overBudget(1) || s.log.first < s.writeBack.flushTo || needless
+	return s.overBudget(s.sizes.tails) || s.log.first < s.writeBack.flushTo || needless
 }
 
 // HasJob reports whether there is anything to write back.

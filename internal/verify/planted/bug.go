@@ -47,7 +47,7 @@ var bugs = slices.Concat(
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, pagingBugs, langGraphBugs,
 	thriftBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
-	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs,
+	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
 	growthBugs,
 )
 

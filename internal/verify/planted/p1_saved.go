@@ -60,8 +60,8 @@ var savedBugs = []bug{
 		name: "commit-before-leader-syncs", promise: check.Saved,
 		mistake: "A leader calls an entry committed that it has not synced, so an old disk cannot find it there.",
 		edits: []edit{{"raft/replica/replica.go",
-			`if m.GetCommit() > r.synced {`,
-			`if false {`}},
+			`m.GetCommit() > known {`,
+			`false {`}},
 		test: test{"raft/replica", "TestOldDiskBesideALeaderThatHasNotSynced"},
 	},
 	{

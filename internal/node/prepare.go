@@ -1,0 +1,168 @@
+package node
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An entry that reads rows is first evaluated in memory. If that lacks anything, it is
+// evaluated off the loop, and only its own shard's later entries wait. So is it with a write
+// while write-back is behind. Either way the loop just commits the result.
+const (
+	// So many of the writes that follow are read for meanwhile, or a shard would have only one
+	// read at the disk at a time.
+	aheadEntries = 16
+	aheadBytes   = 64 << 10
+	// After this long the loop waits too, so that a node whose disk hangs loses its leases.
+	maxPreparation = 10 * replica.BeatEvery
+	maxDrafts      = 3 // of one entry, while write-back spoils them
+)
+
+// An evaluation is an entry's effects, yet to be committed.
+type evaluation struct {
+	index uint64
+	batch packed.Batch
+	next  *shard.State
+	shard.Outcome
+	err error
+}
+
+func (n *Node) evaluate(state *shard.State, b packed.Batch, index uint64, e *wire.Entry) evaluation {
+	if n.cfg.AlwaysLooks {
+		e.Fresh = nil
+	}
+	next, outcome, err := state.Apply(b, index, e)
+	return evaluation{index, b, next, outcome, err}
+}
+
+// draft returns the zero evaluation if the Draft proves unsound.
+func (n *Node) draft(state *shard.State, d packed.Draft, index uint64, e *wire.Entry) evaluation {
+	result := n.evaluate(state, d, index, e)
+	if !d.Sound() {
+		result.abandon()
+	}
+	return result
+}
+
+// abandon leaves any read error to the entry's next evaluation.
+func (v *evaluation) abandon() {
+	if v.batch != nil {
+		_ = discard(v.batch, nil)
+	}
+	*v = evaluation{}
+}
+
+// preparation is how far a shard is with its next entry.
+type preparation struct {
+	result      evaluation
+	tasks       int    // off the loop
+	warmThrough uint64 // the entries up to this index have had their reads
+
+	waiting uint64 // the index of the last entry that had to
+	since   time.Duration
+}
+
+func readsRows(raw *raftpb.Entry) (e *wire.Entry, _ bool) {
+	if e = new(wire.Entry); codec.Decode(raw.GetData(), e) != nil {
+		return nil, false
+	}
+	return e, e.Kind == wire.WriteEntry || e.Kind == wire.RenewEntry || e.Kind == wire.SweepEntry || e.Kind == wire.MigrateEntry
+}
+
+// Prepare implements replica.Env.
+func (g *group) Prepare(raw *raftpb.Entry) bool {
+	s, isShard := g.machine.(*shardGroup)
+	if !isShard || s.prepare(raw) {
+		return true
+	}
+	p, now := &s.preparation, g.node.host.Elapsed()
+	if p.waiting != raw.GetIndex() {
+		p.waiting, p.since = raw.GetIndex(), now
+	}
+	return now-p.since > maxPreparation
+}
+
+func (s *shardGroup) prepare(raw *raftpb.Entry) (ready bool) {
+	p, index := &s.preparation, raw.GetIndex()
+	if p.tasks > 0 && index > p.warmThrough {
+		return true // the loop has overtaken them
+	}
+	e, reads := readsRows(raw)
+	switch {
+	case p.tasks > 0:
+		return false
+	case !reads || p.result.index == index:
+		return true
+	case e.Kind == wire.WriteEntry && s.node.store.Crowded():
+		s.node.writer.awaitedBy(s.group)
+		return false
+	case index <= p.warmThrough:
+		return true
+	}
+	if p.result = s.node.draft(s.state, s.node.store.DraftInMemory(), index, e); p.result.index == index {
+		return true
+	}
+	s.draftOffLoop(index, e, true)
+	if e.Kind == wire.WriteEntry {
+		s.readAhead(index + 1)
+	}
+	return false
+}
+
+// readAhead drafts writes only for what that leaves in the caches.
+func (s *shardGroup) readAhead(first uint64) {
+	log := s.replica.Log()
+	end := min(first+aheadEntries, log.Last().Index+1)
+	if first == end {
+		return
+	}
+	entries, _ := log.Entries(first, end, aheadBytes) // they follow the applied one, so the log has them
+	for _, raw := range entries {
+		e, reads := readsRows(raw)
+		if !reads || e.Kind != wire.WriteEntry || raw.GetType() != raftpb.EntryNormal || len(e.Body) > aheadBytes {
+			return
+		}
+		result := s.node.draft(s.state, s.node.store.DraftInMemory(), raw.GetIndex(), e)
+		if result.batch == nil {
+			s.draftOffLoop(raw.GetIndex(), e, false)
+		}
+		result.abandon()
+	}
+}
+
+func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry, isNext bool) {
+	n, p, state := s.node, &s.preparation, s.state
+	p.tasks, p.warmThrough = p.tasks+1, index
+	n.host.Go(func() {
+		var result evaluation
+		for tries := 0; result.batch == nil && tries < maxDrafts; tries++ {
+			result = n.draft(state, n.store.DraftOffLoop(), index, e)
+		}
+		n.post(func(time.Duration) {
+			if isNext && s.state == state {
+				p.result = result
+			} else {
+				result.abandon()
+			}
+			if p.tasks--; p.tasks == 0 {
+				s.touch()
+			}
+		})
+	})
+}
+
+// evaluated returns what Prepare has left, or else evaluates the entry here.
+func (s *shardGroup) evaluated(index uint64, e *wire.Entry) (result evaluation) {
+	if result, s.preparation.result = s.preparation.result, result; result.index == index {
+		return result
+	}
+	result.abandon()
+	return s.node.evaluate(s.state, s.node.store.Batch(), index, e)
+}
