@@ -28,7 +28,7 @@ type group struct {
 	cut       map[[2]wire.NodeID]bool
 	intercept func(m *raftpb.Message) (taken bool)
 	lost      wire.NodeID
-	deaf      wire.NodeID // to its peers' rosters
+	deaf      wire.NodeID // to its peers' rosters, and to the commits in their heartbeats
 	committed map[uint64]string
 	thrifty   bool
 }
@@ -178,7 +178,10 @@ func (m *member) beat() {
 		return
 	}
 	for _, to := range m.Peers() {
-		g, sentAt := m.group, m.group.now
+		g, sentAt, claim := m.group, m.group.now, claim
+		if to == g.deaf {
+			claim.Applied = 0
+		}
 		m.send(to, func(peer *member) {
 			if support, answered := peer.Support(m.Self, claim, g.now); answered {
 				peer.send(m.Self, func(leader *member) { leader.Supported(to, support, sentAt, g.now) })
