@@ -61,7 +61,8 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 }
 
 func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Duration) {
-	n.peer(from).beatPending = false
+	p := n.peer(from)
+	p.beatPending, p.heardAt = false, now
 	n.clock.Observe(from, back.Wall, back.SentAt, now)
 	for _, support := range back.Supports {
 		if g := n.group(support.Group); g != nil {

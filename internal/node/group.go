@@ -33,6 +33,7 @@ type group struct {
 
 	snapshots  snapshots
 	digests    digests
+	trimMark   trimMark
 	conversion conversion
 }
 
@@ -119,7 +120,7 @@ func (g *group) tick(now time.Duration) {
 		}
 		g.proposeDigestIfDue(now)
 	}
-	g.node.stop(g.replica.Log().Trim(g.node.cfg.LogEntries, g.logSlack(now)))
+	g.node.stop(g.trim(now))
 }
 
 func (g *group) advance(now time.Duration) {

@@ -33,6 +33,7 @@ type peer struct {
 	hasMail     bool
 	beatAt      time.Duration
 	beatPending bool
+	heardAt     time.Duration // when it last answered one
 }
 
 func (n *Node) peer(id wire.NodeID) *peer {

@@ -21,4 +21,10 @@ var thriftBugs = []bug{
 		edits:   []edit{{"raft/replica/thrift.go", ` || l.successor != 0`, ``}},
 		test:    test{"raft/replica", "TestAHandoverDoesNotWaitForHeldAppends"},
 	},
+	{
+		name: "log-trimmed-under-a-follower", promise: check.Available,
+		mistake: "A leader drops entries that a follower still lacks, so a short stall costs a snapshot.",
+		edits:   []edit{{"node/trim.go", `index+r.Lag() <=`, `index <=`}},
+		test:    test{"node", "TestEntriesAreKeptOnlyWhileAMemberMayLackThem"},
+	},
 }
