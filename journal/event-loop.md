@@ -1,5 +1,7 @@
 # Answering a read where it arrives
 
+[A later loop](one-wake-up.md) has replaced this one's way of sleeping, its timer and the core that it left free.
+
 **Problem.** Each connection had a goroutine that read it and one that wrote late replies. When several were ready at
 once, Go's poller woke a thread for each, and on a virtual machine that costs more than the read. Each wake-up also ended in a
 `read` that found nothing. And a turn's nine reads in one batch, 123 records, counted as long and waited for a lane.
