@@ -22,7 +22,6 @@ const (
 	aheadBytes   = 64 << 10
 	// After this long the loop waits too, so that a node whose disk hangs loses its leases.
 	maxPreparation = 10 * replica.BeatEvery
-	maxDrafts      = 3 // of one entry, while write-back spoils them
 )
 
 // An evaluation is an entry's effects, yet to be committed.
@@ -141,10 +140,7 @@ func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry, isNext bool) {
 	n, p, state := s.node, &s.preparation, s.state
 	p.tasks, p.warmThrough = p.tasks+1, index
 	n.host.Go(func() {
-		var result evaluation
-		for tries := 0; result.batch == nil && tries < maxDrafts; tries++ {
-			result = n.draft(state, n.store.DraftOffLoop(), index, e)
-		}
+		result := n.draft(state, n.store.DraftOffLoop(), index, e)
 		n.post(func(time.Duration) {
 			if isNext && s.state == state {
 				p.result = result

@@ -153,7 +153,7 @@ func (n *Node) finishPass(p *pass, now time.Duration) {
 
 func (n *Node) rewriteFiles(p *pass) {
 	n.host.Go(func() {
-		err := n.keys.Purge(n.purgeShare(spreadsOver))
+		err := n.keys.Purge(n.purgeShare(spreadsOver) / 2)
 		n.post(func(time.Duration) {
 			if n.stop(err); n.err == nil {
 				n.cfg.Logger.Info("purged", "through", p.through())

@@ -14,6 +14,8 @@ import (
 const (
 	reclaimEvery = 10 * time.Minute
 	reclaimRest  = 200
+	// While it has time, a pass rests for so many times as long as each of its jobs took.
+	passRest = 3
 )
 
 // A writer runs the store's write-back, one job at a time, off the loop.
@@ -24,6 +26,9 @@ type writer struct {
 	reclaimAt time.Duration
 	passBegan time.Duration
 	afterPass func() // nil unless a pass is under way
+	hurryAt   time.Duration
+	resumeAt  time.Duration // the end of its rest
+	removing  bool
 }
 
 // writeBack starts the next job, if there is one.
@@ -38,21 +43,39 @@ func (n *Node) writeBack(now time.Duration) {
 		w.reclaimAt = now + reclaimEvery
 	} else if w.afterPass == nil && now >= w.reclaimAt {
 		n.store.Reclaim()
-		w.passBegan, w.afterPass = now, func() {}
+		w.passBegan, w.hurryAt, w.afterPass = now, now+reclaimEvery, func() {}
 	}
-	if w.job != nil || !n.store.HasJob() {
+	n.removeLitter()
+	if n.store.Pause(now < w.resumeAt); w.job != nil || !n.store.HasJob() {
 		return
 	}
 	job := n.store.NextJob(n.loggedTimes())
 	w.job = job
 	n.host.Go(func() {
 		job.Run()
-		n.post(func(time.Duration) {
+		n.post(func(ended time.Duration) {
 			if w.job == job {
 				n.finishJob()
 			}
+			if job.OfPass() && ended < w.hurryAt {
+				w.resumeAt = min(ended+passRest*(ended-now), w.hurryAt)
+				n.timers.wake(w.resumeAt)
+			}
 		})
 	})
+}
+
+func (n *Node) removeLitter() {
+	if w := &n.writer; !w.removing && n.store.HasLitter() {
+		w.removing = true
+		n.host.Go(func() {
+			err := n.store.RemoveLitter()
+			n.post(func(time.Duration) {
+				w.removing = false
+				n.stop(err)
+			})
+		})
+	}
 }
 
 func (n *Node) finishJob() {
@@ -80,10 +103,10 @@ func (n *Node) awaitRoom() {
 	}
 }
 
-// scrub calls done once no key or log of the store has a row that is deleted or lapsed now.
+// scrub calls done once no key, log or segment of the store has a row that is deleted or lapsed now.
 func (n *Node) scrub(now time.Duration, done func()) {
 	n.store.Scrub()
-	n.writer.passBegan, n.writer.afterPass = now, done
+	n.writer.passBegan, n.writer.hurryAt, n.writer.afterPass = now, now+n.purgeShare(spreadsOver)/2, done
 }
 
 // loggedTimes returns each place's logged time as of now, or zero where no shard is.

@@ -17,13 +17,11 @@ import (
 // batches up to some point, each whole, and at least those before the last Sync.
 type Store interface {
 	LogReader
+	Segments
 	// Snapshot returns the state as of now.
 	Snapshot() Snapshot
 	// SnapshotOf is Snapshot for a reader that keeps to one Place, and can be cheaper.
 	SnapshotOf(place Place) Snapshot
-	// Latest returns a key's value as last committed, or nil. It stops at the newest
-	// version, where a snapshot's Get may read older ones from the disk too.
-	Latest(key []byte) ([]byte, error)
 	// Batch starts a set of writes. The core has one open at a time.
 	Batch() Batch
 	// Sync returns once every earlier commit is durable. It is slow, so a node

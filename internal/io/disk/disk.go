@@ -40,11 +40,12 @@ const defaultCacheBytes = 512 << 20
 // A Store is an open directory.
 type Store struct {
 	*fuse
-	db      *pebble.DB
-	log     commitLog
-	entries entries
-	pending pending
-	filter  filter
+	db       *pebble.DB
+	log      commitLog
+	entries  entries
+	pending  pending
+	filter   filter
+	segments segments
 
 	drainer, syncer, shedder, reader worker
 	shedding                         sync.Mutex
@@ -61,6 +62,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	if opts.FS == nil {
 		s.log.direct = newDirectWriter()
 	}
+	s.segments = segments{fs: o.FS, dir: dir, open: map[uint32]*segment{}}
 	o.FS = pebbleFS{o.FS, &s.log}
 	s.filter = newFilter(o.CacheSize / 32)
 	s.reader.work = s.readFamilies
@@ -132,6 +134,6 @@ func (s *Store) Close() error {
 		s.drainer.stop()
 		s.syncer.stop()
 		s.shedder.stop()
-		return errors.Join(s.log.sync(), s.db.Close(), s.log.close())
+		return errors.Join(s.log.sync(), s.db.Close(), s.log.close(), s.segments.close())
 	})
 }

@@ -39,14 +39,6 @@ func (s *Store) SnapshotOf(place kv.Place) kv.Snapshot {
 	return s.drained()
 }
 
-// Latest implements kv.Store.
-func (s *Store) Latest(key []byte) (value []byte, _ error) {
-	if s.Err() == nil {
-		value = s.getFiltered(hashOf(key), key)
-	}
-	return value, s.Err()
-}
-
 // drained returns a snapshot without the pending writes.
 func (s *Store) drained() *snapshot {
 	snap := &snapshot{store: s}

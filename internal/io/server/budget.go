@@ -4,20 +4,20 @@ import "github.com/lanternway/lethe/internal/io/disk"
 
 const (
 	programBytes   = 40 << 20 // the binary's own pages and its threads
-	baseHeapBytes  = 32 << 20 // buffers and the runtime's own, whatever the caches hold
+	baseHeapBytes  = 26 << 20 // buffers and the runtime's own, whatever the caches hold
 	minOwnersBytes = 4 << 20
 )
 
 // A budget divides a node's memory.
 type budget struct {
 	store  int64 // blocks and memtables
-	owners int64 // their caches
+	owners int64 // their tails and caches
 	heap   int64 // Go's, with the garbage and the requests in hand
 }
 
 func divide(memoryBytes int64) budget {
 	usable := max(memoryBytes-programBytes, memoryBytes*3/4)
-	b := budget{store: usable * 3 / 10, heap: usable * 95 / 100}
+	b := budget{store: usable / 8, heap: usable * 95 / 100}
 	live := int64(baseHeapBytes)
 	if disk.OffHeap {
 		b.heap -= b.store
@@ -26,6 +26,6 @@ func divide(memoryBytes int64) budget {
 	}
 	// The collector runs without pause once what is live nears its limit, so in a
 	// small node the owners' caches give way.
-	b.owners = max(min(usable/4, b.heap*6/10-live), minOwnersBytes)
+	b.owners = max(min(usable*2/5, b.heap*6/10-live), minOwnersBytes)
 	return b
 }

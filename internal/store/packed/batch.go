@@ -20,7 +20,7 @@ type batch struct {
 	source source
 	owner  *owner // the last that was read
 	reach  reach
-	opened []*owner // off the loop, each with a source of its own
+	opened []*snapshot // off the loop, one for each owner
 
 	record  record
 	own     map[memory.Hash]tail
@@ -97,9 +97,7 @@ func (b *batch) DeleteRow(place memory.Hash, revision uint64) {
 }
 
 func (b *batch) DropRows(places wire.Range) {
-	for _, span := range layout.Packs(places) {
-		b.Batch.DeleteSpan(span)
-	}
+	b.Batch.DeleteSpan(layout.Roots(places))
 	b.dropped = true
 	b.record.add(&change{kind: rangeDropped, places: places})
 }
@@ -146,6 +144,7 @@ func (b *batch) forget() {
 }
 
 func (b *batch) Commit() error {
+	b.Sound()
 	err := b.commit()
 	b.forget()
 	b.Batch, b.source, b.owner, b.opened = nil, source{}, nil, nil
@@ -199,6 +198,7 @@ func (s *Store) apply(c *change) {
 		s.values.forgetAll(c.places.Contains)
 		s.tails.each(c.places, func(t tail) { s.tails.set(tail{place: t.place}) })
 		s.writeBack.drops++
+		s.writeBack.censusIn = 0
 	case tailWritten:
 	}
 }

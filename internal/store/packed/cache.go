@@ -90,8 +90,7 @@ func (c *cache) changesOf(place memory.Hash) *atomic.Uint64 {
 
 func (c *cache) version(place memory.Hash) version { return version(c.changesOf(place).Load() + 1) }
 
-// outdate comes before a commit to a place's values, so that no reader takes what it has
-// written for what was there before.
+// outdate comes with a commit to a place's keys, so that no older reader fills or trusts them.
 func (c *cache) outdate(place memory.Hash) { c.changesOf(place).Add(1) }
 
 func (c *cache) outdateAll() {

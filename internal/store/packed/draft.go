@@ -31,8 +31,8 @@ func (s *Store) DraftInMemory() Draft {
 	return b
 }
 
-// DraftOffLoop returns a Draft for any goroutine, which is unsound if a write-back has moved
-// the rows that it read. What it reads is cached. Only the loop may commit its writes.
+// DraftOffLoop returns a Draft for any goroutine. What it reads is cached. Only the loop may
+// commit its writes.
 func (s *Store) DraftOffLoop() Draft { return s.batch(offLoop) }
 
 // open returns an owner as of now.
@@ -41,11 +41,8 @@ func (b *batch) open(place memory.Hash) *owner {
 	if b.reach != offLoop {
 		return &owner{source: &b.source, place: place, tail: s.tails.get(place).runs}
 	}
-	s.committing.RLock()
-	defer s.committing.RUnlock()
-	own := &source{store: s, keys: b.Batch, states: s.states.version(place), values: s.values.version(place), takesLatest: true}
-	b.opened = append(b.opened, &owner{source: own, place: place, tail: s.tails.get(place).runs})
-	return b.opened[len(b.opened)-1]
+	b.opened = append(b.opened, s.snapshotOf(place))
+	return b.opened[len(b.opened)-1].owner
 }
 
 // mayReadDisk reports false, and makes the Draft unsound, if it must keep to memory.
@@ -55,14 +52,9 @@ func (b *batch) mayReadDisk() bool {
 }
 
 func (b *batch) Sound() bool {
-	sound := !b.source.missed
-	for _, o := range b.opened {
-		if o.hasRecent && !b.source.store.values.current(o.place, o.values) {
-			sound = false
-		} else {
-			b.source.err, b.source.absent = cmp.Or(b.source.err, o.err), append(b.source.absent, o.absent...)
-		}
+	for _, snapshot := range b.opened {
+		b.source.err = cmp.Or(b.source.err, snapshot.Close())
 	}
 	b.opened = nil
-	return sound
+	return !b.source.missed
 }

@@ -4,11 +4,12 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // Write-back goes on before a Draft opens an owner, and between its reads.
 func TestASoundDraftHasReadRight(t *testing.T) {
-	var sound, missed, spoilt int
+	var sound, missed int
 	for seed := range uint64(4) {
 		tr := newTrial(t, seed, map[string]int{})
 		writeBack := func() {
@@ -21,27 +22,33 @@ func TestASoundDraftHasReadRight(t *testing.T) {
 			tr.write()
 			tr.batch(30, 80)
 			place := skewed(tr.random, places)
-			check := func(d Draft, wrongs *int) {
+			check := func(d Draft) (isSound bool) {
 				wrong := tr.model.differs(d, tr.model.all(place))
-				if d.Sound() {
+				if isSound = d.Sound(); isSound {
 					tr.check(wrong)
 					sound++
 				} else if wrong != nil {
-					*wrongs++
+					missed++
 				}
-				_ = d.Commit() // it may have taken a moved page for corruption
+				tr.check(d.Commit())
+				return isSound
 			}
-			check(tr.store.DraftInMemory(), &missed)
+			check(tr.store.DraftInMemory())
 			d := tr.store.DraftOffLoop()
 			writeBack()
 			tr.write()
 			d.Get(layout.EraseState(place))
 			writeBack()
-			check(d, &spoilt)
+			d.Newest(Query{Place: place, From: 1})
+			writeBack()
+			tr.store.values.forgetAll(func(memory.Hash) bool { return true })
+			if !check(d) {
+				t.Fatal("a write-back has spoilt a draft")
+			}
 			tr.read()
 		}
 	}
-	if sound == 0 || missed == 0 || spoilt == 0 {
-		t.Errorf("%d drafts were sound, %d wrong for a miss, and %d for a write-back", sound, missed, spoilt)
+	if sound == 0 || missed == 0 {
+		t.Errorf("%d drafts were sound, and %d wrong for a miss", sound, missed)
 	}
 }

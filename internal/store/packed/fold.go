@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
@@ -17,8 +16,10 @@ type folding struct {
 	job      *Job
 	sizes    sizes
 	now      memory.Time
-	thorough bool // no lapsed or hidden row may stay
+	thorough bool     // no lapsed or hidden row may stay
+	victims  []uint32 // the segments that it must leave
 
+	result     result
 	toggles    []posting
 	unfinished bool // it had more pages to rewrite than one Job may
 }
@@ -30,39 +31,72 @@ const (
 	maxRewrites = 64
 )
 
-func (f *folding) foldsAt() int { return max(f.sizes.page, f.recent.headBytes/3) }
+func (f *folding) foldsAt() int { return max(f.sizes.page, int(f.root.head.size)/3) }
 
 // weight counts a change of a row below as the row that it hides, at a guess.
 func (f *folding) weight(changes []entry) int {
-	return sizeOf(changes) + len(upTo(changes, f.recent.top))*f.sizes.page/32
+	return sizeOf(changes) + len(upTo(changes, f.root.top))*f.sizes.page/32
 }
 
 // backlogged reports whether the last fold has left many changes over.
-func (f *folding) backlogged() bool { return f.weight(f.recent.changes.entries()) > f.foldsAt() }
-
-func (f *folding) hidesRows() bool { return f.recent.changes.upTo(f.recent.top) > 0 }
+func (f *folding) backlogged() bool {
+	recent := f.recent()
+	return f.root.recentHides && f.weight(recent.entries()) > f.foldsAt()
+}
 
 // hasGarbage reports whether a pass should write the owner back.
 func (f *folding) hasGarbage() bool {
-	all := f.recent.lapsing
-	all.include(lapsingOf(f.recent.changes.entries()))
-	return all.due(f.now, f.thorough) || f.thorough && f.hidesRows()
+	all := f.root.lapsing
+	all.include(f.root.recentLapsing)
+	return all.due(f.now, f.thorough) || f.thorough && f.root.recentHides
+}
+
+func (f *folding) mustMove(at extent) bool {
+	_, found := slices.BinarySearch(f.victims, at.segment)
+	return found
+}
+
+func (f *folding) liesInVictim() bool { return f.mustMove(f.root.recent) || f.foldedInVictim() }
+
+func (f *folding) foldedInVictim() (found bool) {
+	folded := root{head: f.root.head, shares: f.root.shares}
+	folded.eachShare(func(segment uint32, _ int64) { found = found || f.mustMove(extent{segment: segment}) })
+	return found
 }
 
 func (f *folding) writeBack(tail []run) {
-	changes := f.recent.changes.entries()
+	recent, before := f.recent(), f.root.bytes()
+	changes := recent.entries()
 	for i := range tail {
 		changes = overlay(tail[i].entries(), changes)
 	}
-	changes = f.withoutLapsed(changes, f.recent.top)
-	if f.weight(changes) > f.foldsAt() || f.recent.lapsing.due(f.now, f.thorough) || f.thorough && f.hidesRows() {
+	f.drop(f.root.recent)
+	changes = f.withoutLapsed(changes, f.root.top)
+	if f.weight(changes) > f.foldsAt() || f.root.lapsing.due(f.now, f.thorough) || f.thorough && f.root.recentHides || f.foldedInVictim() {
 		changes = f.fold(changes)
 	}
-	var value []byte
-	if f.recent.changes = runOf(changes); len(changes) > 0 || f.recent.head != 0 {
-		value = codec.Append(make([]byte, 0, sizeOf(changes)+64), &f.recent)
+
+	r := &f.root
+	r.recent, r.recentLapsing, r.recentLasting, r.recentHides = extent{}, lapsingOf(changes), lasting(changes), len(upTo(changes, r.top)) > 0
+	if len(changes) > 0 {
+		r.recent = f.add(recents, func(b []byte) []byte { return appendRun(b, changes) })
 	}
-	f.job.write(layout.Recent(f.place), cacheKey{place: f.place}, value)
+	if f.result.place = f.place; r.bytes() > 0 {
+		f.result.root = codec.Append(make([]byte, 0, 64+len(r.shares)), r)
+	}
+	f.job.results, f.job.grown = append(f.job.results, f.result), append(f.job.grown, weight{f.place.Point(), r.bytes() - before})
+}
+
+func (f *folding) add(s stream, encode func([]byte) []byte) extent {
+	at := f.store.appender.add(s, encode)
+	f.result.added, f.job.bytes = append(f.result.added, at), f.job.bytes+int(at.size)
+	return at
+}
+
+func (f *folding) drop(at extent) {
+	if at.segment != 0 {
+		f.result.dropped = append(f.result.dropped, at)
+	}
 }
 
 // withoutLapsed drops lapsed entries. Up to a revision they may hide a row, and stay as deletes.
@@ -89,26 +123,20 @@ func upTo(entries []entry, revision uint64) []entry {
 // fold makes a new head, and returns the changes that must wait for the next.
 func (f *folding) fold(changes []entry) (left []entry) {
 	f.openHead()
-	if f.recent.head != 0 {
-		f.job.write(nil, cacheKey{f.place, f.recent.head}, nil)
-	}
+	f.drop(f.root.head)
 	changes, paged, left := f.ration(changes)
 	kept, evicted := f.choose(f.withoutLapsed(overlay(changes, f.head.rows.entries()), 0))
 	pages := f.rewritePages(overlay(evicted, paged))
 	next := head{runOf(kept), pages, f.rewriteIndex(pages.len() > 0)}
 
-	f.recent = recent{top: max(next.rows.top(), pages.top(pages.len()-1)), lapsing: lapsingOf(kept)}
+	f.root = root{top: max(next.rows.top(), pages.top(pages.len()-1)), lapsing: lapsingOf(kept), shares: sharesOf(&next)}
 	for i := range pages.len() {
-		f.recent.lapsing.include(pages.at(i).lapsing)
+		f.root.lapsing.include(pages.at(i).lapsing)
 	}
-	var value []byte
-	id := f.job.newID()
-	if f.recent.top != 0 {
-		value = codec.Append(make([]byte, 0, sizeOf(kept)+len(pages)+len(next.index.latest)+len(next.index.parts)+32), &next)
-		f.recent.head, f.recent.headBytes = id, len(value)
+	if f.root.top != 0 {
+		f.root.head = f.add(heads, func(b []byte) []byte { return codec.Append(b, &next) })
 	}
-	f.job.write(layout.Head(f.place), cacheKey{f.place, id}, value)
-	return left
+	return f.withoutLapsed(left, f.root.top)
 }
 
 // ration takes as many changes as one fold may. For each of those that may be to a paged

@@ -10,10 +10,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// An owner's erase state stays for good, but its tail and its recent value go with its last
+// An owner's erase state stays for good, but its tail and its root go with its last
 // row. So those two tell the owners that have rows from all that ever had any.
 
-// Holders merges the tails with the recent values. Where those have nothing but lapsed rows,
+// Holders merges the tails with the roots. Where those lead to nothing but lapsed rows,
 // which wait for a write-back, it passes over the owner too.
 func (s *snapshot) Holders(from memory.Hash, last uint32, now memory.Time, yield func(memory.Hash) bool) {
 	if s.tails == nil {
@@ -21,13 +21,13 @@ func (s *snapshot) Holders(from memory.Hash, last uint32, now memory.Time, yield
 		return
 	}
 	inTail, more := s.findInTails(from, last, func(t tail) bool { return t.hasRows(now) })
-	for key, value := range s.Scan(layout.RecentFrom(from)) {
+	for key, value := range s.Scan(layout.RootsFrom(from)) {
 		place := layout.PlaceIn(key)
 		if place.Point() > last {
 			break
 		}
-		var r recent
-		if codec.Decode(value, &r) == nil && r.head == 0 && r.changes.allLapsed(now) {
+		var r root
+		if codec.Decode(value, &r) == nil && r.head.segment == 0 && !r.recentLasting && r.recentLapsing.last <= now {
 			continue
 		}
 		for ; more && inTail.Compare(place) <= 0; inTail, more = s.afterInTails(inTail, last, now) {

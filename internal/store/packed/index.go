@@ -104,13 +104,13 @@ func netOf(changes []posting) (net postings) {
 	return net
 }
 
-// A partTable has the first posting and the id of each part, in order.
+// A partTable has the first posting and the extent of each part, in order.
 type partTable []byte
 
-const partRefBytes = postingBytes + 8
+const partRefBytes = postingBytes + extentBytes
 
 func (t partTable) len() int        { return len(t) / partRefBytes }
-func (t partTable) id(i int) uint64 { return little.Uint64(t[i*partRefBytes+postingBytes:]) }
+func (t partTable) at(i int) extent { return extentAt(t[i*partRefBytes+postingBytes:]) }
 
 func (t partTable) first(i int) posting {
 	if i >= t.len() {
@@ -119,8 +119,8 @@ func (t partTable) first(i int) posting {
 	return posting(t[i*partRefBytes:])
 }
 
-func (t partTable) with(first posting, id uint64) partTable {
-	return little.AppendUint64(append(t, first[:]...), id)
+func (t partTable) with(first posting, at extent) partTable {
+	return at.appendTo(append(t, first[:]...))
 }
 
 // posted returns the highest revision up to a bound that has a posting for a term, or zero.
@@ -141,7 +141,7 @@ func (o *owner) firstInParts(from posting) posting {
 	parts := o.head.index.parts
 	next := sort.Search(parts.len(), func(i int) bool { return parts.first(i).compare(from) >= 0 })
 	if next > 0 {
-		part := o.part(parts.id(next - 1))
+		part := o.part(parts.at(next - 1))
 		if i := part.before(from); i < part.len() {
 			return part.at(i)
 		}

@@ -1,10 +1,9 @@
 package packed
 
 import (
-	"encoding/binary"
+	"bytes"
 	"sync"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -28,30 +27,25 @@ type Job struct {
 
 	once       sync.Once
 	source     source
-	lastID     uint64
-	writes     []write
-	bytes      int
-	taken      int // so many of the tails are in the writes
+	results    []result
+	grown      []weight
+	bytes      int // that it has appended
+	taken      int // so many of the tails are in the results
 	unfinished []memory.Hash
+	census     *census
 	passEnded  bool
 	err        error
 }
 
-// A write is to one value. A nil value is a delete.
-type write struct {
-	key    []byte // nil if only the cache has anything to forget
-	cached cacheKey
-	value  []byte
+// A result is one owner's new root, or nil, and the values that it has gained and lost.
+type result struct {
+	place          memory.Hash
+	root           []byte
+	added, dropped []extent
 }
 
-func (j *Job) write(key []byte, cached cacheKey, value []byte) {
-	j.writes, j.bytes = append(j.writes, write{key, cached, value}), j.bytes+len(value)
-}
-
-func (j *Job) newID() uint64 {
-	j.lastID++
-	return j.lastID
-}
+// OfPass reports whether the Job is one that Pause would hold back.
+func (j *Job) OfPass() bool { return j.cursor.asked }
 
 func (j *Job) spent() bool { return j.bytes >= maxJobPages*j.store.sizes.page || j.source.failed() }
 
@@ -60,24 +54,33 @@ func (j *Job) Run() {
 	j.once.Do(func() {
 		// Nothing but a Job or a drop changes what it reads, so any moment will do.
 		keys := j.store.keys.Snapshot()
-		j.source = source{store: j.store, keys: keys, takesLatest: true}
-		if j.pass != nil {
-			j.runPass(keys)
-		} else {
+		j.source = source{store: j.store, keys: keys}
+		j.store.appender.reset(maxJobPages * j.store.sizes.page)
+		switch {
+		case j.pass == nil:
 			j.runTails()
+		case j.cursor.kind == counting:
+			j.source.err, j.passEnded = j.takeCensus(keys), true
+		default:
+			j.runPass(keys)
 		}
-		j.err = j.source.end(keys.Close())
+		if j.err = j.source.end(keys.Close()); j.err == nil {
+			j.err = j.store.appender.flush(j.store.keys)
+		}
 	})
 }
 
 func (j *Job) folding(place memory.Hash) *folding {
-	return &folding{owner: owner{source: &j.source, place: place}, job: j, sizes: j.store.sizes, now: j.now(place), thorough: j.cursor.thorough}
+	return &folding{
+		owner: owner{source: &j.source, place: place}, job: j, sizes: j.store.sizes, now: j.now(place),
+		thorough: j.cursor.thorough && j.cursor.kind == clearing, victims: j.cursor.victims,
+	}
 }
 
 func (j *Job) runTails() {
 	for ; j.taken < len(j.places) && !j.spent(); j.taken++ {
 		f := j.folding(j.places[j.taken])
-		f.openRecent()
+		f.openRoot()
 		if f.backlogged() {
 			f.writeBack(nil) // and its tail waits, so that the budget holds its writes back
 			return
@@ -89,16 +92,16 @@ func (j *Job) runTails() {
 }
 
 // maxLooks is how many owners one Job of a pass looks at.
-const maxLooks = 1024
+const maxLooks = 16 << 10
 
 func (j *Job) runPass(keys kv.Reader) {
 	looks := 0
-	for key, value := range keys.Scan(layout.RecentFrom(j.cursor.from)) {
+	for key, value := range keys.Scan(layout.RootsFrom(j.cursor.from)) {
 		if j.cursor.from, looks = layout.PlaceIn(key), looks+1; looks > maxLooks || j.spent() {
 			return
 		}
 		f := j.folding(j.cursor.from)
-		if f.hasRecent = true; f.check(codec.Decode(value, &f.recent) == nil, "the first value") && f.hasGarbage() {
+		if f.setRoot(value); j.cursor.kind == clearing && f.hasGarbage() || f.liesInVictim() {
 			if f.writeBack(nil); f.unfinished {
 				return
 			}
@@ -110,35 +113,32 @@ func (j *Job) runPass(keys kv.Reader) {
 // Commit finishes the Job, on the loop.
 func (j *Job) Commit() error {
 	s, w := j.store, &j.store.writeBack
-	if j.Run(); j.drops != w.drops {
-		return nil // it may have read what is gone, and will be chosen again
-	}
-	if j.err != nil {
+	if j.Run(); j.err != nil {
 		return j.err
 	}
-	b := s.keys.Batch()
-	for _, write := range j.writes {
-		if write.value != nil {
-			b.Set(write.key, write.value)
-		} else if write.key != nil {
-			b.Delete(write.key)
-		}
+	if w.censusIn -= int64(j.bytes); j.drops != w.drops {
+		return nil // it may have read what is gone, and will be chosen again
 	}
-	if j.lastID != w.lastID {
-		b.Set(layout.NodeLastPage.Key(), binary.AppendUvarint(nil, j.lastID))
+	b := s.keys.Batch()
+	for _, r := range j.results {
+		if r.root != nil {
+			b.Set(layout.Root(r.place), r.root)
+		} else {
+			b.Delete(layout.Root(r.place))
+		}
 	}
 	j.logProgress(b)
 
 	s.committing.Lock()
 	defer s.committing.Unlock()
-	for _, write := range j.writes {
-		s.values.outdate(write.cached.place)
+	for _, r := range j.results {
+		s.values.outdate(r.place)
 	}
 	if err := b.Commit(); err != nil {
 		return err
 	}
 	j.follow()
-	w.advance(j)
+	s.advance(j)
 	for _, place := range j.places[:j.taken] {
 		s.tails.release(place) // after the cache has their rows; see Cached.Open
 	}
@@ -163,17 +163,14 @@ func (j *Job) logProgress(b kv.Batch) {
 // follow keeps the cache in step. What takes the place of cached values is cached too.
 func (j *Job) follow() {
 	values := &j.store.values
-	var warm memory.Hash
-	for _, w := range j.writes {
-		switch {
-		case w.cached.id == 0:
-			values.set(w.cached, w.value, false)
-		case w.value == nil:
-			if values.forget(w.cached) {
-				warm = w.cached.place
-			}
-		case w.cached.place == warm:
-			values.set(w.cached, w.value, true)
+	for _, r := range j.results {
+		warm := false
+		for _, at := range r.dropped {
+			warm = values.forget(cacheKey{r.place, at.id()}) || warm
 		}
+		for i := 0; warm && i < len(r.added); i++ {
+			values.set(cacheKey{r.place, r.added[i].id()}, bytes.Clone(j.store.appender.added(r.added[i])), true)
+		}
+		values.set(cacheKey{place: r.place}, r.root, false)
 	}
 }

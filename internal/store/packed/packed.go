@@ -1,4 +1,4 @@
-// Package packed stores rows by owner, on top of a store of keys. It knows a row's
+// Package packed stores rows by owner, beside a store's keys. It knows a row's
 // revision, name and deadline, and decides nothing: package barrier does.
 //
 // An owner's rows lie in four tiers, and a newer tier hides the same revision in an older:
@@ -8,7 +8,8 @@
 //	head    one value: the newest rows of each namespace, and the way to the pages
 //	pages   all other rows, by revision
 //
-// So a put reads and rewrites nothing, and a turn of a cold owner reads two values.
+// The last three lie in segments, and one small key, the owner's root, leads to them. So a
+// put reads and rewrites nothing, and a turn of a cold owner reads two values.
 // Which tier holds a row is each node's own affair: no answer depends on it.
 package packed
 
@@ -88,11 +89,17 @@ type Store struct {
 	committing sync.RWMutex
 	tails      tails
 	states     cache // the owners' erase states, which every call needs first
-	values     cache // of the three tiers on disk
+	values     cache // roots, and what they lead to
 
 	log       tailLog
 	writeBack writeBack
+	appender  appender
+	retired   retired
+	weights   weights
 }
+
+// maxTailsBytes bounds what a start must replay.
+const maxTailsBytes = 256 << 20
 
 // sizes are in bytes.
 type sizes struct {
@@ -101,18 +108,23 @@ type sizes struct {
 	postings int // that a head holds
 	tail     int // above which one owner does not wait for its turn
 	tails    int64
+	segment  int
 }
 
 // Open rebuilds the tails from their log. Keys of owners must not change except through the Store.
 func Open(keys kv.Store, opts Options) (*Store, error) {
 	memoryBytes, page := cmp.Or(opts.MemoryBytes, 128<<20), cmp.Or(opts.PageBytes, 16<<10)
-	tails, states := memoryBytes/3, memoryBytes/12
-	s := &Store{keys: keys, sizes: sizes{page: page, head: 4 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails}}
+	tails, states := min(memoryBytes/3, maxTailsBytes), memoryBytes/8
+	s := &Store{keys: keys, sizes: sizes{page: page, head: 4 * page, postings: 6 * page, tail: min(32*page, int(tails/4)), tails: tails, segment: 1024 * page}}
 	s.tails.init()
 	s.states.init(states)
 	s.values.init(memoryBytes - tails - states)
-	if err := s.writeBack.load(keys); err != nil {
+	s.writeBack.listed, s.retired.readers, s.appender.limit = map[memory.Hash]bool{}, map[uint64]int{}, int64(s.sizes.segment)
+	if err := s.appender.load(keys); err != nil {
 		return nil, err
+	}
+	if len(s.appender.sizes) == 0 {
+		s.writeBack.censusIn = s.appender.limit
 	}
 	return s, s.replay()
 }
@@ -127,9 +139,5 @@ func (s *Store) Memory() (tails, cached int64) {
 
 // Size estimates the bytes of the owners in a range, with their other keys. It may read the disk.
 func (s *Store) Size(places wire.Range) uint64 {
-	size := s.keys.Size(layout.Owners(places)) + s.tails.size(places)
-	for _, span := range layout.Packs(places) {
-		size += s.keys.Size(span)
-	}
-	return size
+	return s.keys.Size(layout.Owners(places)) + s.tails.size(places) + s.weights.of(places)
 }

@@ -33,6 +33,8 @@ const (
 	metLostJob   = "a power loss that undid a Job"
 	metScrub     = "a Scrub that had bytes to remove"
 	metCachedHit = "a read of memory alone that found paged rows"
+	metMoved     = "values moved to free a segment, outside a Scrub"
+	metPinned    = "a snapshot that kept a retired segment"
 	metOldView   = "a snapshot that outlived a Job"
 )
 
@@ -46,7 +48,7 @@ func TestStoreMatchesModel(t *testing.T) {
 	t.Log(met)
 	for _, c := range []string{
 		metTail, metPages, metParts, metRationed, metBacklog, metVoided, metOverlap, metFull, metTrimmed, metLostJob,
-		metScrub, metCachedHit, metOldView,
+		metScrub, metCachedHit, metOldView, metMoved, metPinned,
 	} {
 		if met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
@@ -116,6 +118,7 @@ func (t *trial) run() {
 	}{
 		{60, t.write}, {8, t.writeMany}, {90, t.stepJob}, {30, t.read}, {10, t.openView}, {10, t.closeView}, {10, t.passTime},
 		{4, t.scrub}, {2, func() { t.store.Reclaim() }}, {1, t.drop}, {3, t.losePower}, {8, t.sync}, {1, t.copyLogically},
+		{10, t.removeLitter},
 	}
 	var drawn []func()
 	for _, step := range steps {
@@ -243,14 +246,29 @@ func (t *trial) stepJob() {
 		t.job.Run()
 		t.jobRan = true
 	default:
+		t.count(metMoved, t.job.cursor.kind == moving && !t.job.cursor.thorough && len(t.job.results) > 0)
 		t.count(metRationed, len(t.job.unfinished) > 0)
 		t.check(t.job.Commit())
 		t.job, t.jobRan, t.jobs = nil, false, t.jobs+1
 		t.committed(true)
-		if t.dead != nil && !t.store.Passing() {
-			t.checkScrubbed()
-		}
+		t.checkScrubbed()
 	}
+}
+
+// removeLitter sees that no power loss can then lead into what has gone.
+func (t *trial) removeLitter() {
+	t.count(metPinned, !t.store.HasLitter() && len(t.store.retired.segments) > 0)
+	if !t.store.HasLitter() {
+		return
+	}
+	t.check(t.store.RemoveLitter())
+	t.history = t.history[len(t.history)-1-t.disk.Unsynced():]
+	snapshot := must(Open(t.disk.PowerLoss(0), t.opts)).Snapshot()
+	for _, place := range places {
+		t.check(t.history[0].model.differs(snapshot, t.history[0].model.all(place)))
+	}
+	t.check(snapshot.Close())
+	t.checkScrubbed()
 }
 
 func (t *trial) drain() {
@@ -259,6 +277,7 @@ func (t *trial) drain() {
 			t.Fatal("write-back never ends")
 		}
 	}
+	t.removeLitter()
 }
 
 func (t *trial) read() {
@@ -274,7 +293,7 @@ func (t *trial) read() {
 	cached.Open(t.store, place)
 	if err := t.checkSome(&cached, t.model, place); !cached.Missed() {
 		t.check(err)
-		t.count(metCachedHit, cached.owner.lastPage != nil)
+		t.count(metCachedHit, cached.owner.lastPage.value != nil)
 	}
 }
 
@@ -393,6 +412,9 @@ func (t *trial) scrub() {
 }
 
 func (t *trial) checkScrubbed() {
+	if t.dead == nil || t.store.Passing() {
+		return
+	}
 	for m := range t.markersOnDisk() {
 		if t.dead[m] {
 			t.Fatalf("%s is still on disk after a Scrub", m)
@@ -422,7 +444,7 @@ func (t *trial) emptyOut() {
 	t.store.Reclaim()
 	t.drain()
 	snapshot := t.disk.Snapshot()
-	for _, span := range append(layout.Packs(wire.Everywhere), layout.Entries(layout.TailLog, 0, 1<<62)) {
+	for _, span := range []kv.Span{layout.Roots(wire.Everywhere), layout.SegmentParts(), layout.Entries(layout.TailLog, 0, 1<<62)} {
 		for key := range snapshot.Scan(span) {
 			t.Fatalf("all rows are gone, but not the key %x", key)
 		}

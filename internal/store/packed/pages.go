@@ -1,13 +1,5 @@
 package packed
 
-import (
-	"slices"
-
-	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/memory"
-)
-
 // rewritePages applies changes to the pages, and clears those whose lapsed rows are due.
 // Rows gather across neighbours that are rewritten, and too few for a page take in the next.
 func (f *folding) rewritePages(changes []entry) (table pageTable) {
@@ -16,10 +8,10 @@ func (f *folding) rewritePages(changes []entry) (table pageTable) {
 	for i := range old.len() {
 		ref := old.at(i)
 		its := upTo(changes, ref.top)
-		if i == old.len()-1 && int(ref.bytes) < f.sizes.page/2 {
+		if i == old.len()-1 && int(ref.at.size) < f.sizes.page/2 {
 			its = changes
 		}
-		due := ref.lapsing.due(f.now, f.thorough)
+		due := ref.lapsing.due(f.now, f.thorough) || f.mustMove(ref.at)
 		if due {
 			cleared++
 			due, f.unfinished = cleared <= maxRewrites, f.unfinished || cleared > maxRewrites
@@ -28,10 +20,10 @@ func (f *folding) rewritePages(changes []entry) (table pageTable) {
 			table, gathered = f.seal(table, gathered).with(ref), gathered[:0]
 			continue
 		}
-		page := f.page(ref.id)
+		page := f.page(ref.at)
 		rows := page.entries()
 		f.toggles = append(f.toggles, postingsOf(f.place, rows)...)
-		f.deletePage(ref.id)
+		f.drop(ref.at)
 		gathered, changes = append(gathered, f.withoutLapsed(overlay(its, rows), 0)...), changes[len(its):]
 	}
 	return f.seal(table, append(gathered, changes...))
@@ -44,26 +36,16 @@ func (f *folding) seal(table pageTable, rows []entry) pageTable {
 		for share := left / ((left + f.sizes.page - 1) / f.sizes.page); size < share; n++ {
 			size += rows[n].size()
 		}
-		page := runOf(rows[:n])
-		table = table.with(pageRef{
-			top: page.top(), id: f.writePage(codec.Append(make([]byte, 0, size+16), &page)), bytes: uint32(size),
-			lapsing: lapsingOf(rows[:n]),
-			lasting: slices.ContainsFunc(rows[:n], func(e entry) bool { return e.Lapses == memory.UntilErased }),
-		})
+		ref, to := pageRef{top: rows[n-1].Revision, lapsing: lapsingOf(rows[:n]), lasting: lasting(rows[:n])}, passingPages
+		if ref.lapsing.first == 0 {
+			to = lastingPages
+		}
+		ref.at = f.add(to, func(b []byte) []byte { return appendRun(b, rows[:n]) })
+		table = table.with(ref)
 		f.toggles = append(f.toggles, postingsOf(f.place, rows[:n])...)
 		rows, left = rows[n:], left-size
 	}
 	return table
-}
-
-func (f *folding) writePage(value []byte) (id uint64) {
-	id = f.job.newID()
-	f.job.write(layout.Page(f.place, id), cacheKey{f.place, id}, value)
-	return id
-}
-
-func (f *folding) deletePage(id uint64) {
-	f.job.write(layout.Page(f.place, id), cacheKey{f.place, id}, nil)
 }
 
 // rewriteIndex follows the pages' changes. If the head then has too many postings, they
@@ -72,31 +54,32 @@ func (f *folding) rewriteIndex(hasPages bool) (next index) {
 	parts := f.head.index.parts
 	if !hasPages {
 		for i := range parts.len() {
-			f.deletePage(parts.id(i))
+			f.drop(parts.at(i))
 		}
 		return index{}
 	}
 	waiting := f.head.index.latest.toggled(netOf(f.toggles))
 	switch {
-	case len(waiting) <= f.sizes.postings:
-		return index{waiting, parts}
+	case parts.len() == 0 && len(waiting) <= f.sizes.postings:
+		return index{latest: waiting}
 	case parts.len() == 0:
 		return index{parts: f.sealParts(nil, waiting)}
 	}
 
-	average, rewritten := len(waiting)/parts.len(), 0
+	tooMany, average, rewritten := len(waiting) > f.sizes.postings, len(waiting)/parts.len(), 0
 	var gathered postings
 	for i := range parts.len() {
 		its := waiting[:waiting.before(parts.first(i+1))*postingBytes]
 		waiting = waiting[len(its):]
-		worthIt := 2*len(its) >= average && len(its) > 0 && rewritten < maxRewrites
+		worthIt := (tooMany && 2*len(its) >= average && len(its) > 0 || f.mustMove(parts.at(i))) && rewritten < maxRewrites
+		f.unfinished = f.unfinished || !worthIt && f.mustMove(parts.at(i))
 		if !worthIt && (len(gathered) == 0 || len(gathered) >= f.sizes.page/4) {
-			next.parts, gathered = f.sealParts(next.parts, gathered).with(parts.first(i), parts.id(i)), nil
+			next.parts, gathered = f.sealParts(next.parts, gathered).with(parts.first(i), parts.at(i)), nil
 			next.latest = append(next.latest, its...)
 			continue
 		}
-		gathered, rewritten = append(gathered, f.part(parts.id(i)).toggled(its)...), rewritten+1
-		f.deletePage(parts.id(i))
+		gathered, rewritten = append(gathered, f.part(parts.at(i)).toggled(its)...), rewritten+1
+		f.drop(parts.at(i))
 	}
 	next.parts = f.sealParts(next.parts, gathered)
 	return next
@@ -105,7 +88,7 @@ func (f *folding) rewriteIndex(hasPages bool) (next index) {
 func (f *folding) sealParts(table partTable, all postings) partTable {
 	for len(all) > 0 {
 		size := all.len() / ((len(all) + f.sizes.page - 1) / f.sizes.page) * postingBytes
-		table, all = table.with(all.at(0), f.writePage(slices.Clone(all[:size]))), all[size:]
+		table, all = table.with(all.at(0), f.add(passingPages, func(b []byte) []byte { return append(b, all[:size]...) })), all[size:]
 	}
 	return table
 }

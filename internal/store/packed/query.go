@@ -155,9 +155,9 @@ const (
 func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 	switch d.next {
 	case openRecent:
-		o.openRecent()
-		d.bound, d.next = min(d.bound, o.recent.top), openHead
-		return append(cursors, f.cursor(o.recent.changes))
+		o.openRoot()
+		d.bound, d.next = min(d.bound, o.root.top), openHead
+		return append(cursors, f.cursor(o.recent()))
 	case openHead:
 		o.openHead()
 		d.bound, d.next = min(d.bound, o.head.pages.top(o.head.pages.len()-1)), findPage
@@ -165,7 +165,7 @@ func (d *descent) step(o *owner, f *filter, cursors []cursor) []cursor {
 	case findPage:
 		d.findPage(o, f)
 	case openPage:
-		cursors[len(cursors)-1] = f.cursor(o.page(o.head.pages.at(d.page).id))
+		cursors[len(cursors)-1] = f.cursor(o.page(o.head.pages.at(d.page).at))
 		d.bound, d.next = o.head.pages.top(d.page-1), findPage
 	}
 	return cursors

@@ -18,8 +18,6 @@ type source struct {
 	// The caches' versions at the reader's moment. Without them it neither fills the
 	// caches, nor trusts them for the values that change.
 	states, values version
-	// It need not go back to its own moment while those are current, or if it has none.
-	takesLatest bool
 
 	// What it has found missing. That may be a read error, so it is cached only at a good end.
 	absent []absence
@@ -43,24 +41,13 @@ func (s *source) get(c *cache, as version, key cacheKey, stored func() []byte) [
 		s.missed = true
 		return nil
 	}
-	value := s.read(stored(), func() bool { return s.takesLatest && (as == noVersion || c.current(key.place, as)) })
+	value := s.keys.Get(stored())
 	if value != nil {
 		c.fill(key, value, as)
 	} else if as != noVersion {
 		s.absent = append(s.absent, absence{c, key, as})
 	}
 	return value
-}
-
-// read prefers the latest value, which takes one read of the disk.
-func (s *source) read(key []byte, unchanged func() bool) []byte {
-	if unchanged() {
-		value, err := s.store.keys.Latest(key)
-		if s.err = cmp.Or(s.err, err); err != nil || unchanged() {
-			return value
-		}
-	}
-	return s.keys.Get(key)
 }
 
 func (s *source) state(place memory.Hash) []byte {
@@ -84,16 +71,33 @@ type owner struct {
 	place memory.Hash
 	tail  []run
 
-	recent             recent
-	head               head
-	hasRecent, hasHead bool
-	// Sweeps and searches look up one row after another, mostly in the same page.
-	lastID   uint64
-	lastPage []byte
+	root             root
+	head             head
+	hasRoot, hasHead bool
+	// Sweeps and searches look up one row after another, mostly in the same values.
+	lastRecent, lastPage loaded
 }
 
-func (o *owner) load(id uint64, stored func() []byte) []byte {
-	return o.get(&o.store.values, o.values, cacheKey{o.place, id}, stored)
+type loaded struct {
+	at    extent
+	value []byte
+}
+
+// load returns a value in a segment. Those never change, so any cached one will do.
+func (o *owner) load(at extent) []byte {
+	cache, key := &o.store.values, cacheKey{o.place, at.id()}
+	if value, found := cache.get(key, o.values); found {
+		return value
+	}
+	if o.missed = o.missed || o.keys == nil; o.failed() || !o.check(at.size > checksumBytes, "the way to a value") {
+		return nil
+	}
+	stored, size := make([]byte, at.size), at.size-checksumBytes
+	if o.err = o.store.keys.ReadSegment(at.segment, at.offset, stored); !o.check(o.err == nil && at.checksum(stored[:size]) == little.Uint32(stored[size:]), "a value") {
+		return nil
+	}
+	cache.fill(key, stored[:size], o.values)
+	return stored[:size]
 }
 
 func (o *owner) check(whole bool, what string) bool {
@@ -103,43 +107,51 @@ func (o *owner) check(whole bool, what string) bool {
 	return whole
 }
 
-func (o *owner) openRecent() {
-	if o.hasRecent {
-		return
+func (o *owner) openRoot() {
+	if !o.hasRoot {
+		o.setRoot(o.get(&o.store.values, o.values, cacheKey{place: o.place}, func() []byte { return layout.Root(o.place) }))
 	}
-	o.hasRecent = true
-	if value := o.load(0, func() []byte { return layout.Recent(o.place) }); value != nil {
+}
+
+func (o *owner) setRoot(value []byte) {
+	if o.hasRoot = true; value != nil {
 		c := codec.Decoder(value)
-		if o.recent.Code(&c); !o.check(c.Finish() == nil, "the first value") {
-			o.recent = recent{}
+		if o.root.Code(&c); !o.check(c.Finish() == nil, "the root") {
+			o.root = root{}
 		}
 	}
 }
 
 func (o *owner) openHead() {
-	if o.hasHead || o.recent.head == 0 {
+	if o.hasHead || o.root.head.segment == 0 {
 		return
 	}
 	o.hasHead = true
-	c := codec.Decoder(o.load(o.recent.head, func() []byte { return layout.Head(o.place) }))
+	c := codec.Decoder(o.load(o.root.head))
 	if o.head.Code(&c); !o.check(c.Finish() == nil, "the head") {
 		o.head = head{}
 	}
 }
 
-func (o *owner) page(id uint64) (page run) {
-	if id != o.lastID {
-		o.lastID, o.lastPage = id, o.load(id, func() []byte { return layout.Page(o.place, id) })
+func (o *owner) recent() run        { return o.run(&o.lastRecent, o.root.recent) }
+func (o *owner) page(at extent) run { return o.run(&o.lastPage, at) }
+
+func (o *owner) run(last *loaded, at extent) (r run) {
+	if at.segment == 0 {
+		return r
 	}
-	c := codec.Decoder(o.lastPage)
-	if page.Code(&c); !o.check(c.Finish() == nil, "a page") {
+	if at != last.at {
+		*last = loaded{at, o.load(at)}
+	}
+	c := codec.Decoder(last.value)
+	if r.Code(&c); !o.check(c.Finish() == nil, "a run of rows") {
 		return run{}
 	}
-	return page
+	return r
 }
 
-func (o *owner) part(id uint64) postings {
-	part := o.load(id, func() []byte { return layout.Page(o.place, id) })
+func (o *owner) part(at extent) postings {
+	part := o.load(at)
 	if !o.check(len(part) > 0 && len(part)%postingBytes == 0, "a part of the index") {
 		return nil
 	}
@@ -177,7 +189,7 @@ func (c *Cached) Open(s *Store, place memory.Hash) {
 	*c = Cached{source: source{store: s, states: latest, values: latest}}
 	// The tail comes first. A write-back in between then leaves its rows in both, not in neither.
 	c.owner = owner{source: &c.source, place: place, tail: s.tails.get(place).runs}
-	c.owner.openRecent()
+	c.owner.openRoot()
 	c.erases = c.state(place)
 }
 

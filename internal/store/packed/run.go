@@ -92,9 +92,13 @@ func sizeOf(entries []entry) (size int) {
 
 func (r *run) append(e *entry) {
 	r.rows, r.spaces = append(r.rows, e.Bytes...), r.spaces|e.spaces
-	slots := little.AppendUint64(slices.Grow(r.slots, slotBytes), e.Revision)
-	slots = little.AppendUint64(little.AppendUint64(slots, uint64(e.Lapses)), uint64(e.spaces))
-	r.slots = little.AppendUint32(little.AppendUint32(slots, uint32(e.name)), uint32(len(r.rows)))
+	r.slots = appendSlot(r.slots, e, len(r.rows))
+}
+
+func appendSlot(b []byte, e *entry, end int) []byte {
+	b = little.AppendUint64(slices.Grow(b, slotBytes), e.Revision)
+	b = little.AppendUint64(little.AppendUint64(b, uint64(e.Lapses)), uint64(e.spaces))
+	return little.AppendUint32(little.AppendUint32(b, uint32(e.name)), uint32(end))
 }
 
 // A slot has an entry's numbers, and where its bytes end.
@@ -160,6 +164,24 @@ func (r *run) Code(c *codec.Coder) {
 	codec.Bytes(c, &r.slots)
 	codec.Bytes(c, &r.rows)
 	c.Require(len(r.slots)%slotBytes == 0 && int(r.end(r.len()-1)) == len(r.rows))
+}
+
+// appendRun appends the binary form of a run without making it first.
+func appendRun(b []byte, entries []entry) []byte {
+	var spaces spaceSet
+	for i := range entries {
+		spaces |= entries[i].spaces
+	}
+	b, end := binary.AppendUvarint(little.AppendUint64(b, uint64(spaces)), uint64(slotBytes*len(entries))), 0
+	for i := range entries {
+		end += len(entries[i].Bytes)
+		b = appendSlot(b, &entries[i], end)
+	}
+	b = binary.AppendUvarint(b, uint64(end))
+	for i := range entries {
+		b = append(b, entries[i].Bytes...)
+	}
+	return b
 }
 
 // overlay merges entries of two tiers. Of a revision that both have, it keeps the newer tier's.

@@ -10,6 +10,7 @@ import (
 type snapshot struct {
 	kv.Snapshot
 	source source
+	era    uint64              // that it has pinned
 	tails  *[stripes]*tailTree // nil in the snapshot of one place
 	owner  *owner              // the last that was read
 }
@@ -19,7 +20,7 @@ type snapshot struct {
 func (s *Store) Snapshot() Snapshot {
 	s.committing.RLock()
 	defer s.committing.RUnlock()
-	snap := &snapshot{Snapshot: s.keys.Snapshot(), tails: new([stripes]*tailTree)}
+	snap := &snapshot{Snapshot: s.keys.Snapshot(), era: s.retired.pin(), tails: new([stripes]*tailTree)}
 	snap.source = source{store: s, keys: snap.Snapshot}
 	for i := range snap.tails {
 		snap.tails[i] = s.tails.snapshot(i)
@@ -28,11 +29,13 @@ func (s *Store) Snapshot() Snapshot {
 }
 
 // SnapshotOf is Snapshot for a reader that keeps to one place. What it reads is cached.
-func (s *Store) SnapshotOf(place memory.Hash) Snapshot {
+func (s *Store) SnapshotOf(place memory.Hash) Snapshot { return s.snapshotOf(place) }
+
+func (s *Store) snapshotOf(place memory.Hash) *snapshot {
 	s.committing.RLock()
 	defer s.committing.RUnlock()
-	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place))}
-	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), values: s.values.version(place), takesLatest: true}
+	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place)), era: s.retired.pin()}
+	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), values: s.values.version(place)}
 	snap.owner = &owner{source: &snap.source, place: place, tail: s.tails.get(place).runs}
 	return snap
 }
@@ -59,4 +62,7 @@ func (s *snapshot) Rows(q Query, yield func(Row) bool) { s.ownerAt(q.Place).each
 
 func (s *snapshot) Newest(q Query) (Row, bool) { return s.ownerAt(q.Place).newest(&q, nil) }
 
-func (s *snapshot) Close() error { return s.source.end(s.Snapshot.Close()) }
+func (s *snapshot) Close() error {
+	s.source.store.retired.unpin(s.era)
+	return s.source.end(s.Snapshot.Close())
+}

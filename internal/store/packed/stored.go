@@ -1,6 +1,8 @@
 package packed
 
 import (
+	"maps"
+	"slices"
 	"sort"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -8,27 +10,76 @@ import (
 )
 
 // These are the values on disk. Decoding one takes constant time, and points into it.
-// Heads and pages have ids that are never used again, so a cached one is never stale.
 
-// recent is the root of an owner's values. It is zero if the owner has none.
-type recent struct {
-	changes run // with deletes of rows in the head and the pages
+// A root leads to an owner's other values, and has what must be known without reading them.
+// It is zero if the owner has none.
+type root struct {
+	recent, head extent
+	// The recent run has deletes too, of rows in the head and the pages.
+	recentLapsing lapsing
+	recentLasting bool // it has a row that never lapses
+	recentHides   bool // it has a revision that may also lie below
 
-	// What a write-back or a Query must know of all below, without reading it.
-	head      uint64 // its id, or zero
-	headBytes int
-	top       uint64 // the highest revision there
-	lapsing   lapsing
+	// Of the head and the pages.
+	top     uint64 // the highest revision
+	lapsing lapsing
+	shares  []byte // for each segment that has pages or parts, its number and their bytes
 }
 
 // Code is the binary form.
-func (r *recent) Code(c *codec.Coder) {
-	r.changes.Code(c)
-	codec.Uint(c, &r.head)
-	codec.Int(c, &r.headBytes)
+func (r *root) Code(c *codec.Coder) {
+	r.recent.Code(c)
+	r.head.Code(c)
+	codec.Bools(c, &r.recentLasting, &r.recentHides)
 	codec.Uint(c, &r.top)
-	codec.Int(c, &r.lapsing.first)
-	codec.Int(c, &r.lapsing.last)
+	for _, at := range [...]*memory.Time{&r.recentLapsing.first, &r.recentLapsing.last, &r.lapsing.first, &r.lapsing.last} {
+		codec.Word(c, at)
+	}
+	codec.Bytes(c, &r.shares)
+	c.Require(len(r.shares)%8 == 0)
+}
+
+// Tiers tells tools which of its tiers an owner uses, from the value of its layout.Root.
+func Tiers(stored []byte) (head, pages bool) {
+	var r root
+	return codec.Decode(stored, &r) == nil && r.head.segment != 0, len(r.shares) > 0
+}
+
+// eachShare tells how many of the owner's bytes lie in which segment.
+func (r *root) eachShare(visit func(segment uint32, bytes int64)) {
+	for _, e := range [...]extent{r.recent, r.head} {
+		if e.segment != 0 {
+			visit(e.segment, int64(e.size))
+		}
+	}
+	for shares := r.shares; len(shares) > 0; shares = shares[8:] {
+		visit(little.Uint32(shares), int64(little.Uint32(shares[4:])))
+	}
+}
+
+func (r *root) bytes() (total int64) {
+	r.eachShare(func(_ uint32, bytes int64) { total += bytes })
+	return total
+}
+
+func sharesOf(h *head) (shares []byte) {
+	bytes := map[uint32]uint32{}
+	for i := range h.pages.len() {
+		at := h.pages.at(i).at
+		bytes[at.segment] += at.size
+	}
+	for i := range h.index.parts.len() {
+		at := h.index.parts.at(i)
+		bytes[at.segment] += at.size
+	}
+	for _, segment := range slices.Sorted(maps.Keys(bytes)) {
+		shares = little.AppendUint32(little.AppendUint32(shares, segment), bytes[segment])
+	}
+	return shares
+}
+
+func lasting(entries []entry) bool {
+	return slices.ContainsFunc(entries, func(e entry) bool { return e.Lapses == memory.UntilErased })
 }
 
 // lapsing is when the first and the last of some rows lapse, of those that ever do.
@@ -76,9 +127,9 @@ func (h *head) Code(c *codec.Coder) {
 // A pageRef describes a page, which is a run. It has the paged revisions above the top of
 // the page before it, up to its own.
 type pageRef struct {
-	top, id uint64
+	top     uint64
+	at      extent
 	lapsing lapsing
-	bytes   uint32
 	lasting bool // it has a row that never lapses
 }
 
@@ -102,17 +153,16 @@ func (t pageTable) top(i int) uint64 {
 func (t pageTable) at(i int) pageRef {
 	b := t[i*pageRefBytes:][:pageRefBytes]
 	return pageRef{
-		top: little.Uint64(b), id: little.Uint64(b[8:]),
-		lapsing: lapsing{memory.Time(little.Uint64(b[16:])), memory.Time(little.Uint64(b[24:]))},
-		bytes:   little.Uint32(b[32:]), lasting: b[36] != 0,
+		top: little.Uint64(b), lapsing: lapsing{memory.Time(little.Uint64(b[8:])), memory.Time(little.Uint64(b[16:]))},
+		at: extentAt(b[24:]), lasting: b[36] != 0,
 	}
 }
 
 func (t pageTable) with(p pageRef) pageTable {
-	for _, word := range [...]uint64{p.top, p.id, uint64(p.lapsing.first), uint64(p.lapsing.last)} {
+	for _, word := range [...]uint64{p.top, uint64(p.lapsing.first), uint64(p.lapsing.last)} {
 		t = little.AppendUint64(t, word)
 	}
-	if t = append(little.AppendUint32(t, p.bytes), 0); p.lasting {
+	if t = append(p.at.appendTo(t), 0); p.lasting {
 		t[len(t)-1] = 1
 	}
 	return t

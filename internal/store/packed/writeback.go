@@ -1,11 +1,8 @@
 package packed
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"github.com/lanternway/lethe/internal/base/kv"
-	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
@@ -14,17 +11,19 @@ import (
 //   - One owner's tail is long.
 //   - The tails together, or their log, are over budget. A round then goes through all
 //     owners in order, and the log is trimmed behind it.
-//   - A pass over the disk looks for lapsed and deleted rows that no write has carried off.
+//   - A pass goes through the owners on disk, to free the space of what is dead.
 type writeBack struct {
 	long     []memory.Hash
 	listed   map[memory.Hash]bool // in long
 	round    round
-	flushTo  uint64 // the log must be trimmed up to this index
-	pass     *pass
+	flushTo  uint64  // the log must be trimmed up to this index
+	passes   []*pass // that are due, the first of which is under way
+	paused   bool
 	nextKind int // the reasons take turns
 
-	lastID uint64 // of a head or a page
-	drops  uint64 // of ranges, which void the Job under way
+	censusIn int64  // bytes, to be appended
+	awaited  uint64 // the era before which retired segments hold up a Scrub
+	drops    uint64 // of ranges, which void the Job under way
 }
 
 // A round goes through the tails stripe by stripe.
@@ -47,16 +46,20 @@ func (r *round) begin(at position) {
 func (r *round) needed() position { return r.written[r.stripe] }
 
 type pass struct {
+	kind     passKind
 	from     memory.Hash
+	victims  []uint32
 	thorough bool
+	asked    bool // for, by Reclaim or Scrub
 }
 
-func (w *writeBack) load(keys kv.Store) error {
-	w.listed = map[memory.Hash]bool{}
-	snapshot := keys.Snapshot()
-	w.lastID, _ = binary.Uvarint(snapshot.Get(layout.NodeLastPage.Key()))
-	return snapshot.Close()
-}
+type passKind uint8
+
+const (
+	clearing passKind = iota // writes back the owners that have lapsed or hidden rows
+	counting                 // is a census, which chooses victims among the segments
+	moving                   // writes back the owners that have values in those
+)
 
 func (w *writeBack) hurry(place memory.Hash) {
 	if !w.listed[place] {
@@ -64,21 +67,37 @@ func (w *writeBack) hurry(place memory.Hash) {
 	}
 }
 
-// Reclaim starts a pass for the owners whose rows have all lapsed, as far as they ever do.
+// Reclaim starts to free the space of the owners whose rows have all lapsed, as far as they ever do.
 func (s *Store) Reclaim() {
-	if s.writeBack.pass == nil {
-		s.writeBack.pass = new(pass)
+	if w := &s.writeBack; !s.Passing() {
+		w.passes = append(w.passes, &pass{kind: clearing, asked: true}, &pass{kind: counting, asked: true})
 	}
 }
 
-// Scrub starts the work after which no key and no log holds a row that is deleted, replaced
-// or lapsed now.
+// Scrub starts the work after which no key, log or segment holds a row that is deleted,
+// replaced or lapsed now. It waits for the snapshots that are open meanwhile.
 func (s *Store) Scrub() {
-	s.writeBack.flushTo, s.writeBack.pass = s.log.end.index, &pass{thorough: true}
+	w := &s.writeBack
+	w.flushTo = s.log.end.index
+	w.passes = []*pass{{kind: clearing, thorough: true, asked: true}, {kind: counting, thorough: true, asked: true}}
 }
 
 // Passing reports whether a Reclaim or a Scrub is under way.
-func (s *Store) Passing() bool { return s.writeBack.pass != nil }
+func (s *Store) Passing() bool {
+	w := &s.writeBack
+	return slices.ContainsFunc(w.passes, func(p *pass) bool { return p.asked }) || s.retired.anyBefore(w.awaited)
+}
+
+// Pause holds back the Jobs of those two, or lets them go on.
+func (s *Store) Pause(paused bool) { s.writeBack.paused = paused }
+
+func (s *Store) wantsPass() bool {
+	w := &s.writeBack
+	if len(w.passes) == 0 {
+		return w.censusIn <= 0
+	}
+	return s.log.first >= w.flushTo && (!w.paused || !w.passes[0].asked)
+}
 
 // Crowded reports whether write-back is so far behind that writes should wait for it.
 func (s *Store) Crowded() bool { return s.overBudget(s.sizes.tails * 3 / 2) }
@@ -97,7 +116,7 @@ func (s *Store) wantsRound() bool {
 }
 
 // HasJob reports whether there is anything to write back.
-func (s *Store) HasJob() bool { return len(s.writeBack.long) > 0 || s.wantsRound() || s.Passing() }
+func (s *Store) HasJob() bool { return len(s.writeBack.long) > 0 || s.wantsRound() || s.wantsPass() }
 
 // maxJobOwners and maxJobPages keep a Job's commit short.
 const (
@@ -109,15 +128,18 @@ const (
 // Now gives the logged time of a place as committed so far, or any earlier one.
 func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	w := &s.writeBack
-	job := &Job{store: s, now: now, before: s.log.end.index, lastID: w.lastID, drops: w.drops}
+	job := &Job{store: s, now: now, before: s.log.end.index, drops: w.drops}
 	for range 3 {
 		switch w.nextKind = (w.nextKind + 1) % 3; {
 		case w.nextKind == 0 && len(w.long) > 0:
 			job.places = slices.Clone(w.long[:min(len(w.long), maxJobOwners)])
 		case w.nextKind == 1 && s.wantsRound():
 			job.places, job.ofRound = s.nextOfRound(), true
-		case w.nextKind == 2 && w.pass != nil && s.log.first >= w.flushTo:
-			job.pass, job.cursor = w.pass, *w.pass
+		case w.nextKind == 2 && s.wantsPass():
+			if len(w.passes) == 0 {
+				w.passes = []*pass{{kind: counting}}
+			}
+			job.pass, job.cursor = w.passes[0], *w.passes[0]
 		default:
 			continue
 		}
@@ -154,11 +176,12 @@ func (s *Store) nextOfRound() (places []memory.Hash) {
 }
 
 // advance takes in what a committed Job has done.
-func (w *writeBack) advance(job *Job) {
+func (s *Store) advance(job *Job) {
+	w := &s.writeBack
 	switch done := job.places[:job.taken]; {
 	case job.pass != nil:
-		if *job.pass = job.cursor; job.passEnded && w.pass == job.pass {
-			w.pass = nil
+		if *job.pass = job.cursor; job.passEnded && len(w.passes) > 0 && w.passes[0] == job.pass {
+			s.endPass(job)
 		}
 	case !job.ofRound:
 		for _, place := range done {
@@ -171,5 +194,24 @@ func (w *writeBack) advance(job *Job) {
 	for _, place := range job.unfinished {
 		w.hurry(place)
 	}
-	w.lastID = job.lastID
+	s.weights.follow(job)
+}
+
+func (s *Store) endPass(job *Job) {
+	w, ended := &s.writeBack, job.cursor
+	w.passes = w.passes[1:]
+	if c := job.census; c != nil {
+		// The more there is to count, the more seldom it is done.
+		w.censusIn = min(max(int64(s.sizes.segment), c.total/(2*livePerGarbage)), 32*int64(s.sizes.segment))
+		if ended.kind, ended.victims = moving, c.victims; c.inUse {
+			w.passes = slices.Insert(w.passes, 0, &ended)
+			return
+		}
+	}
+	for _, segment := range ended.victims {
+		delete(s.appender.sizes, segment)
+	}
+	if era := s.retired.add(ended.victims); ended.thorough {
+		w.awaited = era
+	}
 }

@@ -70,7 +70,7 @@ func (b *bench) keyedRows() (keys int) {
 
 func TestAConversionChangesNoAnswerAndLeavesNoKeyedRow(t *testing.T) {
 	b := beforeConversion(t)
-	if packs := b.dump(layout.Packs(wire.Everywhere)...); len(packs) > 0 || b.state.Converting() {
+	if packs := b.dump(layout.Roots(wire.Everywhere), layout.SegmentParts()); len(packs) > 0 || b.state.Converting() {
 		t.Fatal("a shard below the fence has begun to pack rows")
 	}
 	b.atVersion3()

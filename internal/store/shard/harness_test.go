@@ -86,7 +86,9 @@ func (r *replica) apply(at memory.Time, e *wire.Entry) shard.Outcome {
 		r.log = append(r.log, *e)
 	}
 	if r.echo != nil {
-		r.echo.apply(at, e)
+		looking := *e
+		looking.Fresh = nil
+		r.echo.apply(at, &looking)
 	}
 	return outcome
 }
@@ -104,7 +106,11 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 		return resp, false
 	}
 	before, snapshot := r.state.At(present), r.store.Snapshot()
-	outcome := r.apply(present, writeEntry(req))
+	e := writeEntry(req)
+	if r.state.WantsLook(req) {
+		e.Fresh = r.state.Look(snapshot, req)
+	}
+	outcome := r.apply(present, e)
 	if resp = outcome.Response; resp.Err == nil && req.Reads() {
 		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, req, &outcome))
 	}

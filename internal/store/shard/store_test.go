@@ -51,6 +51,9 @@ func (s *store) writeBack(id wire.GroupID, state *shard.State) {
 	for s.HasJob() {
 		must(0, s.NextJob(s.now).Commit())
 	}
+	if s.HasLitter() {
+		must(0, s.RemoveLitter())
+	}
 }
 
 // allState spans the logical state of all shards.

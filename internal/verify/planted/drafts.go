@@ -5,15 +5,15 @@ import "github.com/lanternway/lethe/internal/verify/check"
 // Entries that are evaluated in memory, or off the loop.
 var draftBugs = []bug{
 	{
-		name: "draft-survives-write-back", promise: check.Linearizable,
-		mistake: "An entry applies by rows that a write-back moved while it read them.",
-		edits:   []edit{{"store/packed/draft.go", `if o.hasRecent && !b.source.store.values.current(o.place, o.values) {`, `if false {`}},
+		name: "draft-has-no-moment", promise: check.Linearizable,
+		mistake: "An entry is evaluated off the loop on a tail and a root of different moments.",
+		edits:   []edit{{"store/packed/draft.go", `if b.reach != offLoop {`, `if true {`}},
 		test:    test{"store/packed", "TestASoundDraftHasReadRight"},
 	},
 	{
 		name: "draft-misses-unnoticed", promise: check.Linearizable,
 		mistake: "An entry applies as if what memory lacks did not exist.",
-		edits:   []edit{{"store/packed/draft.go", `sound := !b.source.missed`, `sound := true`}},
+		edits:   []edit{{"store/packed/draft.go", "b.opened = nil\n\treturn !b.source.missed", "b.opened = nil\n\treturn true"}},
 	},
 	{
 		name: "follower-applies-ahead-of-leader", promise: check.Linearizable,

@@ -2,11 +2,10 @@ package sim
 
 import (
 	"bytes"
-	"math"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -14,16 +13,17 @@ import (
 // Which tier holds a row shows in no answer, so the simulator watches the disks.
 const (
 	recentWritten    Case = "tails written back"
-	headWritten      Case = "heads written"
-	pageWritten      Case = "pages written"
-	pageRead         Case = "pages read for a call"
+	headWritten      Case = "write-backs of owners with a head"
+	pageWritten      Case = "write-backs of owners with pages"
+	segmentRead      Case = "values read from segments"
+	segmentRemoved   Case = "segments removed"
 	tailsTrimmed     Case = "logs of tails trimmed"
 	rowsConverted    Case = "commits that converted rows"
 	writeBackUndone  Case = "deaths that undid a write-back"
 	conversionUndone Case = "deaths that undid a step of a conversion"
 )
 
-var tierCases = []Case{recentWritten, headWritten, pageWritten, pageRead, tailsTrimmed, rowsConverted, writeBackUndone, conversionUndone}
+var tierCases = []Case{recentWritten, headWritten, pageWritten, segmentRead, segmentRemoved, tailsTrimmed, rowsConverted, writeBackUndone, conversionUndone}
 
 // commits counts a disk's batches, and notes the last of two kinds.
 type commits struct{ count, writeBack, conversion int }
@@ -53,9 +53,10 @@ func (d slowDisk) Batch() kv.Batch { return &watchedBatch{Batch: d.Store.Batch()
 
 func (b *watchedBatch) Set(key, value []byte) {
 	if place, owned := layout.PlaceOf(key); owned {
-		b.recent = b.recent || bytes.Equal(key, layout.Recent(place))
-		b.head = b.head || bytes.Equal(key, layout.Head(place))
-		b.page = b.page || isPage(place, key)
+		if bytes.Equal(key, layout.Root(place)) {
+			head, pages := packed.Tiers(value)
+			b.recent, b.head, b.page = true, b.head || head, b.page || pages
+		}
 	} else {
 		b.worked = b.worked || bytes.Contains(value, []byte(`"swept"`))
 	}
@@ -110,22 +111,13 @@ func (w *world) mayCutPower(m *machine, odds int) {
 	}
 }
 
-type watchedSnapshot struct {
-	kv.Snapshot
-	world *world
+func (d slowDisk) ReadSegment(id, offset uint32, into []byte) error {
+	d.server.world.count(segmentRead)
+	return d.Store.ReadSegment(id, offset, into)
 }
 
-func (d slowDisk) SnapshotOf(place kv.Place) kv.Snapshot {
-	return watchedSnapshot{d.Store.SnapshotOf(place), d.server.world}
-}
-
-func (s watchedSnapshot) Get(key []byte) []byte {
-	if place, owned := layout.PlaceOf(key); owned && isPage(place, key) {
-		s.world.count(pageRead)
-	}
-	return s.Snapshot.Get(key)
-}
-
-func isPage(place memory.Hash, key []byte) bool {
-	return kv.Span{Start: layout.Page(place, 0), End: layout.Page(place, math.MaxUint64)}.Contains(key)
+func (d slowDisk) RemoveSegment(id uint32) error {
+	d.server.world.count(segmentRemoved)
+	defer d.server.world.mayCutPower(d.server.machine, 50)
+	return d.Store.RemoveSegment(id)
 }

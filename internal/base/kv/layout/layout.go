@@ -20,9 +20,8 @@ import (
 const (
 	NodeSpace    = 'a' // node.go: what a node knows of itself, and does not replicate
 	ControlSpace = 'c' // control.go: the control group's state
-	RecentSpace  = 'f' // packed.go: each owner's latest rows
-	PageSpace    = 'g' // packed.go: pages of older rows
-	HeadSpace    = 'h' // packed.go: each owner's head
+	RootSpace    = 'f' // packed.go: the way to each owner's rows
+	SegmentSpace = 'g' // packed.go: segments, in a store that has no files
 	RequestSpace = 'i' // indexes.go: remembered outcomes of writes
 	LogSpace     = 'l' // log.go: the Raft logs
 	OwnerSpace   = 'o' // owner.go: everything of one owner, under its place

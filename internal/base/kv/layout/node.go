@@ -11,7 +11,6 @@ const (
 	NodeLossVote  NodePart = 'L' // its vote on accepting a loss
 	nodeMapPart            = 'M' // the map of the last view; see Map
 	stagedPart             = 'c' // group, sequence number: a chunk of a snapshot on its way in
-	NodeLastPage  NodePart = 'g' // the id of the last head or page that it wrote
 	NodeIdentity  NodePart = 'i' // who it is, and of which cluster
 	acceptedPart           = 'm' // group: nothing. Its staged snapshot is being installed.
 	NodeLastPurge NodePart = 'p' // its last pass of purging

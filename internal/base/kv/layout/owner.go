@@ -102,13 +102,13 @@ func MayHoldOwners(span kv.Span) bool {
 // PlaceOf returns the place of an owner's key or packed rows, or of a bound among such keys.
 // For any other key it reports false.
 func PlaceOf(key []byte) (_ memory.Hash, ok bool) {
-	if len(key) < placeEnd || key[0] != OwnerSpace && (key[0] < RecentSpace || key[0] > HeadSpace) {
+	if len(key) < placeEnd || key[0] != OwnerSpace && key[0] != RootSpace {
 		return memory.Hash{}, false
 	}
 	return memory.Hash(key[1:]), true
 }
 
-// PlaceIn returns the place in a key from Owners, PendingOwners or RecentFrom.
+// PlaceIn returns the place in a key from Owners, PendingOwners or RootsFrom.
 func PlaceIn(key []byte) memory.Hash { return hashAt(key, 1) }
 
 // IsEraseState picks the EraseState among the keys that have a place.

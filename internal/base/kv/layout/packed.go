@@ -36,26 +36,28 @@ func RangeOfRows(span kv.Span) (_ wire.Range, ok bool) {
 	return wire.Range{First: first.Point(), Last: past.Point() - 1}, ok
 }
 
-// On disk the rows lie under the keys below, which are each node's own affair. The three
-// kinds are rewritten at very different rates, so each has a space to itself.
+// On disk the rows lie in segments. How they do is each node's own affair.
 
-// Recent holds an owner's latest rows, and leads to its Head.
-func Recent(place memory.Hash) []byte { return kv.In(RecentSpace).Bytes(place[:]) }
+// Root leads to an owner's rows there.
+func Root(place memory.Hash) []byte { return kv.In(RootSpace).Bytes(place[:]) }
 
-// RecentFrom spans the Recent keys from a place on.
-func RecentFrom(place memory.Hash) kv.Span {
-	return kv.Span{Start: Recent(place), End: kv.Under(kv.In(RecentSpace)).End}
+// RootsFrom spans the Root keys from a place on.
+func RootsFrom(place memory.Hash) kv.Span {
+	return kv.Span{Start: Root(place), End: kv.Under(kv.In(RootSpace)).End}
 }
 
-// Head holds the newest rows of each of an owner's namespaces, and leads to its pages.
-func Head(place memory.Hash) []byte { return kv.In(HeadSpace).Bytes(place[:]) }
+// Roots spans those of the owners in a range.
+func Roots(r wire.Range) kv.Span { return places(kv.In(RootSpace), r) }
 
-// Page holds older rows of an owner, or a part of their index.
-func Page(place memory.Hash, id uint64) []byte { return kv.In(PageSpace).Bytes(place[:]).Uint64(id) }
+// SegmentPart is where a store without files keeps one append to a segment.
+func SegmentPart(id, offset uint32) []byte { return kv.In(SegmentSpace).Uint32(id).Uint32(offset) }
 
-// Packs spans all three kinds for the owners in a range.
-func Packs(r wire.Range) []kv.Span {
-	return []kv.Span{places(kv.In(RecentSpace), r), places(kv.In(PageSpace), r), places(kv.In(HeadSpace), r)}
+// SegmentParts spans them all.
+func SegmentParts() kv.Span { return kv.Under(kv.In(SegmentSpace)) }
+
+// SegmentPartIn takes such a key apart.
+func SegmentPartIn(key []byte) (id, offset uint32) {
+	return binary.BigEndian.Uint32(key[1:]), binary.BigEndian.Uint32(key[5:])
 }
 
 // TailLog is the log in which rows wait to be written back. No group has its id.

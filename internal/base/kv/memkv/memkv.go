@@ -55,13 +55,6 @@ func (s *Store) Snapshot() kv.Snapshot {
 	return &snapshot{store: s, tree: s.current}
 }
 
-// Latest implements kv.Store.
-func (s *Store) Latest(key []byte) ([]byte, error) {
-	snapshot := s.Snapshot()
-	value := snapshot.Get(key)
-	return value, snapshot.Close()
-}
-
 // Batch implements kv.Store.
 func (s *Store) Batch() kv.Batch {
 	b := &batch{snapshot: snapshot{store: s}}

@@ -1,0 +1,60 @@
+package memkv
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+)
+
+// Each append to a segment lies among the keys, so that a search of the whole store finds it too.
+
+// changeSegment is durable at once, and so overtakes the batches that are not.
+func (s *Store) changeSegment(w write) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failing&(Commits|Syncs) != 0 {
+		return s.failure
+	}
+	s.current, s.synced = s.current.Clone(), s.synced.Clone()
+	w.apply(s.current)
+	w.apply(s.synced)
+	return nil
+}
+
+// AppendSegment implements kv.Segments.
+func (s *Store) AppendSegment(id, offset uint32, data []byte) error {
+	return s.changeSegment(write{key: layout.SegmentPart(id, offset), value: bytes.Clone(data)})
+}
+
+// RemoveSegment implements kv.Segments.
+func (s *Store) RemoveSegment(id uint32) error {
+	return s.changeSegment(write{key: layout.SegmentPart(id, 0), end: layout.SegmentPart(id, math.MaxUint32)})
+}
+
+// ReadSegment implements kv.Segments, for what was appended at one time.
+func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
+	s.mu.Lock()
+	current, read := s.current, 0
+	s.mu.Unlock()
+	current.DescendRange(pair{key: layout.SegmentPart(id, offset)}, pair{key: layout.SegmentPart(id-1, math.MaxUint32)}, func(p pair) bool {
+		_, start := layout.SegmentPartIn(p.key)
+		read = copy(into, p.value[min(int(offset-start), len(p.value)):])
+		return false
+	})
+	if err := s.readFailure(); err != nil || read == len(into) {
+		return err
+	}
+	return fmt.Errorf("segment %d lacks %d bytes at %d", id, len(into), offset)
+}
+
+// ListSegments implements kv.Segments.
+func (s *Store) ListSegments() (map[uint32]int64, error) {
+	sizes, snapshot := map[uint32]int64{}, s.Snapshot()
+	for key, value := range snapshot.Scan(layout.SegmentParts()) {
+		id, _ := layout.SegmentPartIn(key)
+		sizes[id] += int64(len(value))
+	}
+	return sizes, snapshot.Close()
+}

@@ -1,0 +1,15 @@
+package kv
+
+// Segments are a store's numbered files, which grow only at their end. They are for large
+// values, which a store of keys would copy again and again. The calls wait for the disk,
+// and are safe for concurrent use on different segments. Reads are safe beside appends.
+type Segments interface {
+	// AppendSegment returns once the data is durable. At offset zero it makes the segment.
+	// One that was there when the store was opened takes no more.
+	AppendSegment(id uint32, offset uint32, data []byte) error
+	ReadSegment(id uint32, offset uint32, into []byte) error
+	// RemoveSegment returns once it is gone for good. No read of it may be under way.
+	RemoveSegment(id uint32) error
+	// ListSegments returns the size of each.
+	ListSegments() (map[uint32]int64, error)
+}

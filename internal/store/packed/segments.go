@@ -1,0 +1,220 @@
+package packed
+
+import (
+	"cmp"
+	"hash/crc32"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+)
+
+// Values are appended to segments, and never change there. An owner's root, which is a key,
+// leads to them. A value is durable before a commit leads to it, and a segment is removed only
+// once no commit that a crash could leave, and no open snapshot, leads into it.
+
+// An extent is where a value lies, followed by its checksum. The zero extent is none.
+type extent struct{ segment, offset, size uint32 }
+
+const (
+	extentBytes   = 12
+	checksumBytes = 4
+)
+
+// id is never that of another value.
+func (e extent) id() uint64 { return uint64(e.segment)<<32 | uint64(e.offset) }
+
+// Code is the binary form.
+func (e *extent) Code(c *codec.Coder) {
+	codec.Uint(c, &e.segment)
+	codec.Uint(c, &e.offset)
+	codec.Uint(c, &e.size)
+}
+
+func (e extent) appendTo(b []byte) []byte {
+	return little.AppendUint32(little.AppendUint32(little.AppendUint32(b, e.segment), e.offset), e.size)
+}
+
+func extentAt(b []byte) extent {
+	return extent{little.Uint32(b), little.Uint32(b[4:]), little.Uint32(b[8:])}
+}
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// checksum also tells a value from one that lies elsewhere.
+func (e extent) checksum(value []byte) uint32 {
+	return crc32.Update(e.segment*0x9e3779b1^e.offset, castagnoli, value)
+}
+
+// A stream is values that tend to be replaced at about the same time. Each has its own
+// segments, so that most of those die whole, or not at all.
+type stream int
+
+const (
+	recents stream = iota
+	heads
+	passingPages // of rows that lapse, and parts of indexes
+	lastingPages
+	streams
+)
+
+// An appender writes segments. It belongs to the Job under way.
+type appender struct {
+	sizes  map[uint32]int64 // of the segments that are not retired
+	lastID uint32
+	limit  int64 // of one segment
+	ends   [streams]struct {
+		segment uint32 // or zero
+		waiting []byte
+	}
+}
+
+func (a *appender) load(segments kv.Segments) (err error) {
+	if a.sizes, err = segments.ListSegments(); len(a.sizes) > 0 {
+		a.lastID = slices.Max(slices.Collect(maps.Keys(a.sizes)))
+	}
+	return err
+}
+
+// add appends what encode appends to its argument.
+func (a *appender) add(s stream, encode func([]byte) []byte) extent {
+	end := &a.ends[s]
+	if end.segment == 0 || len(end.waiting) == 0 && a.sizes[end.segment] >= a.limit {
+		a.lastID++
+		end.segment = a.lastID
+	}
+	start := len(end.waiting)
+	end.waiting = encode(end.waiting)
+	e := extent{end.segment, uint32(a.sizes[end.segment]) + uint32(start), uint32(len(end.waiting) - start + checksumBytes)}
+	end.waiting = little.AppendUint32(end.waiting, e.checksum(end.waiting[start:]))
+	return e
+}
+
+// added returns a value of the Job under way, once that has flushed.
+func (a *appender) added(e extent) []byte {
+	for _, end := range a.ends {
+		if end.segment == e.segment {
+			return end.waiting[len(end.waiting)-int(a.sizes[e.segment]-int64(e.offset)):][:e.size-checksumBytes]
+		}
+	}
+	return nil
+}
+
+func (a *appender) flush(segments kv.Segments) error {
+	for _, end := range a.ends {
+		if len(end.waiting) > 0 {
+			if err := segments.AppendSegment(end.segment, uint32(a.sizes[end.segment]), end.waiting); err != nil {
+				return err
+			}
+			a.sizes[end.segment] += int64(len(end.waiting))
+		}
+	}
+	return nil
+}
+
+// reset begins a Job.
+func (a *appender) reset(maxSpareBytes int) {
+	for i := range a.ends {
+		if end := &a.ends[i]; cap(end.waiting) > maxSpareBytes {
+			end.waiting = nil
+		} else {
+			end.waiting = end.waiting[:0]
+		}
+	}
+}
+
+// seal has no more go into a segment.
+func (a *appender) seal(segment uint32) {
+	for i := range a.ends {
+		if a.ends[i].segment == segment {
+			a.ends[i].segment = 0
+		}
+	}
+}
+
+// retired has the segments that no root leads into any more, until the readers that may
+// still have an older root are done. It is safe for concurrent use.
+type retired struct {
+	mu       sync.Mutex
+	era      uint64         // counts the retirements
+	readers  map[uint64]int // by the era in which they began
+	segments []retiredSegment
+}
+
+type retiredSegment struct {
+	id  uint32
+	era uint64 // the last whose readers may need it
+}
+
+// pin keeps all that the present roots lead to, until unpin.
+func (r *retired) pin() (era uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.readers[r.era]++
+	return r.era
+}
+
+func (r *retired) unpin(era uint64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.readers[era]--; r.readers[era] == 0 {
+		delete(r.readers, era)
+	}
+}
+
+// add returns the era that begins.
+func (r *retired) add(ids []uint32) uint64 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, id := range ids {
+		r.segments = append(r.segments, retiredSegment{id, r.era})
+	}
+	r.era++
+	return r.era
+}
+
+// anyBefore reports whether a segment that was retired before an era is still there.
+func (r *retired) anyBefore(era uint64) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.segments) > 0 && r.segments[0].era < era
+}
+
+// unpinned returns the first of the segments that no reader needs.
+func (r *retired) unpinned() []retiredSegment {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.segments) == 0 {
+		return nil
+	}
+	oldest := r.era
+	for era := range r.readers {
+		oldest = min(oldest, era)
+	}
+	n, _ := slices.BinarySearchFunc(r.segments, oldest, func(s retiredSegment, era uint64) int { return cmp.Compare(s.era, era) })
+	return r.segments[:n]
+}
+
+// HasLitter reports whether RemoveLitter has anything to do.
+func (s *Store) HasLitter() bool { return len(s.retired.unpinned()) > 0 }
+
+// RemoveLitter removes the segments that nothing needs. It is slow, and one call at a time
+// may run beside all else.
+func (s *Store) RemoveLitter() error {
+	r := &s.retired
+	litter := r.unpinned()
+	if err := s.keys.Sync(); err != nil { // or a crash could bring back a root that leads there
+		return err
+	}
+	for _, segment := range litter {
+		if err := s.keys.RemoveSegment(segment.id); err != nil {
+			return err
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.segments = r.segments[len(litter):]
+	return nil
+}
