@@ -69,9 +69,9 @@ Each system's runs are in order. A zero is a run whose read p99 was over 10 ms. 
 | `light` | PostgreSQL | 244 | 1,707 | 2,399 | 0.25, 0.74 | 1.65, 3.01 | 4.24, 6.52 | 4,483 |
 | `light` | Null | 3,370 | 297 | 0 | 0.01, 1.10 | 0.01, 0.06 | 0.38, 1.74 |  |
 
-At these rates a client may not reach its first collection in a run, so it pays page faults that a long-lived process would not.
+At these rates a client did not reach its first collection in a run, so it paid page faults that a long-lived process would not.
 
-**Missing:** `cold`, `batch`, and a run ten times as long on a quiet machine. On a busy one, eleven measurements of 15 s in a row in `concurrent` showed no drift in
+`cold` and a longer run were [taken later](#the-start-in-cold-and-for-ten-times-as-long). On a busy machine, eleven measurements of 15 s in a row in `concurrent` showed no drift in
 Lethe (445, 473, 511, 477, 457, 510, 418, 432, 478, 536, 433 turns per CPU-second). Valkey gave 696, 675, 664, 616, 583, 602, 649, 628, 661, 635 and 622, five of them with read p99 over 10 ms.
 
 ## After the new path of a call
@@ -180,3 +180,53 @@ the rate within 10 ms, so they are measured too. PostgreSQL's pool sizes made no
   machine gives the same score. Both systems now read each whole vector; twice pgvector probably needs small sketches.
 - One owner with 10,000 rows just expired stalled every other owner for 4 s. It is better, and still a miss.
 - Three times the peak rate got 0.4% of calls answered, until the client bounded its calls under way.
+
+## Finishing the ruler
+
+Figures from `326f1e6` on cannot be compared with those above. All in this section are single runs on a **shared machine**, with 3 cores for the
+servers and 2 for the clients. Other work used the same disk, and at times the same cores.
+
+| Problem | Chosen | Tried or weighed |
+|---|---|---|
+| Clients touched new memory throughout. | Each worker litters through three collections, and then a different part of a fourth. Page faults fell to between 0.2 and 2 a turn. | Forced collections left 25 a turn, because the runtime then gives the pages back. |
+| The driver cost 250 µs a turn in `fleet` and 183 in `single`. | A checksum in each value, calls sent by size and judged at the end, and a sleep of one system call: about 100 µs in both. | Comparing values with a megabyte of text, and the null store's copying from it, were 40% of the profile. Less text would let blocks compress. Goroutines kept for a turn's reads would hide what a deep client stack costs an application. |
+| Gets skipped the older records of turns. | The judge deals the live ids out among the workers with each load. | All ids for every worker would be 48 copies. Ids from a worker's own lists are never old. |
+| The past was loaded owner by owner, before an estimated deadline. | Sixteen rounds in the order of time, which catch up with the present. Twice as many records are alive, so that they outlast the write buffers. | Single puts are the truest, but take 20 s or more a run. |
+| Valkey's rewrite falls outside a short run. | It is left out, in Valkey's favour. | Forcing one into 8 s would charge it for about a million puts. |
+| Kernel threads' time was not counted. | It is reported beside the score, with the servers' cores taken whole. | Whole cores alone miss work on the core that takes the disk's interrupts. They can also read lower than the processes' clocks (835 against 948 µs); the cause was not found. |
+| PostgreSQL's `cold` load took 303 s. | The loader had been given one connection, like a worker. It now has 64. | |
+
+A process's count of bytes written can be far too high: a standby's receiver was charged 849 MB for about 3 MB of log, probably a whole large page of the
+kernel's cache for each write. The device's count is the one to trust, on a quiet machine.
+
+In `cold`, PostgreSQL's 48 connections take about half of the primary's memory. These settings were tried with 6,000 owners. None was better
+by more than the noise, so the first stays.
+
+| PostgreSQL | Servers, µs a turn | Disk reads a turn | Files over live values |
+|---|---|---|---|
+| Two readers a process, 48 MB of buffers | 2,689 | 22.4 | 1.6 |
+| One reader | 2,812 | 22.0 | |
+| One reader, 90 MB, `debug_io_direct=data` | 2,305 | 18.8 | |
+| Two readers, 64 MB, direct | 2,735 | 24.9 | |
+| An index that includes the values | 2,815 | 25.1 | 3.6 |
+| That index, 64 MB, direct | 3,800 | 28.3 | 3.6 |
+
+### The start in `cold`, and for ten times as long
+
+Nodes of `44a5fb1`, through `--lethe`, with the ruler and client of `caeb52e`. There were 15,000 owners, or 9.5 times the memory; the shape now has 16,000.
+Both systems together took 7 min 48 s. Later, at a load average over 100, Lethe alone took 7 min 30 s and gave 172 turns per CPU-second.
+Both missed the read p99, so `compare` scored them zero. During PostgreSQL's run the device
+took 1,159 KB of writes a turn, so its latencies and highest rate say little. An earlier run with the ruler of `326f1e6` gave it a read p99 of 28 ms and 147 turns a second.
+
+| `cold` | Turns per CPU-s | Clients, servers, µs a turn | Read p50, p99, ms | Disk reads a turn | KB read, written a turn | Files over live values | Highest turns/s within 10 ms |
+|---|---|---|---|---|---|---|---|
+| Lethe | 214 | 491, 4,184 | 1.62, 13.8 | 10.6 | 252, 113 | 1.45 | 116 |
+| PostgreSQL | 285 | 872, 2,640 | 2.48, 396 | 19.6 | 676, 181 | 1.55 | None |
+
+That is 0.75 of PostgreSQL. In `concurrent`, ten measurements of 15 s in a row on one cluster gave these turns per CPU-second. Lethe's first two are its lowest, so a
+short run did not flatter it; whether that is the load's aftermath or the other work is not known. Valkey's read p99 was over 10 ms in all ten, and Lethe's in none.
+
+| System | In order |
+|---|---|
+| Lethe | 545, 598, 718, 651, 706, 682, 721, 723, 672, 625 |
+| Valkey | 1,057, 1,010, 1,106, 993, 912, 919, 1,044, 975, 983, 865 |
