@@ -28,7 +28,9 @@ import (
 type Options struct {
 	// CacheBytes bounds the memory for cached blocks and unflushed writes.
 	CacheBytes int64
-	Logger     *slog.Logger
+	// LogFileBytes is the length of a file of the commit log, if not half a memtable.
+	LogFileBytes int64
+	Logger       *slog.Logger
 	// FS is the file system, if not the operating system's.
 	FS vfs.FS
 	// BeforeWait, if set, is called by a goroutine whose read the kernel's cache cannot answer.
@@ -58,7 +60,7 @@ var _ kv.Store = (*Store)(nil)
 func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{fuse: newFuse(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
 	o := s.pebbleOptions(opts)
-	s.log = commitLog{fuse: s.fuse, fs: o.FS, dir: dir, fileBytes: position(o.MemTableSize / 2), grown: s.shedder.wake}
+	s.log = commitLog{fuse: s.fuse, fs: o.FS, dir: dir, fileBytes: position(cmp.Or(opts.LogFileBytes, int64(o.MemTableSize/2))), grown: s.shedder.wake}
 	if opts.FS == nil {
 		s.log.direct = newDirectWriter()
 	}

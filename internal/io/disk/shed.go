@@ -6,7 +6,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
-// The commit log keeps this many files, each half a memtable long. That lets the
+// The commit log keeps this many files. That lets the
 // entries of busy groups die in it, and bounds what a restart reads. Old files
 // then wait for Pebble's next flush, but no more than maxWaitingFiles of them.
 //

@@ -29,3 +29,7 @@ func divide(memoryBytes int64) budget {
 	b.owners = max(min(usable*2/5, b.heap*6/10-live), minOwnersBytes)
 	return b
 }
+
+// logFileBytes sizes the commit log to outlast Raft's entries at modest rates, and the log of
+// tails, which grows with the owners' share. A restart reads all of it.
+func (b budget) logFileBytes() int64 { return min(max(b.owners/16, 8<<20), 32<<20) }

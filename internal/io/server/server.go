@@ -75,7 +75,7 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, Logger: cfg.Node.Logger, BeforeWait: events.BeforeWait})
+	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, LogFileBytes: shares.logFileBytes(), Logger: cfg.Node.Logger, BeforeWait: events.BeforeWait})
 	if err != nil {
 		return err
 	}
