@@ -1,8 +1,8 @@
-# The row layout
+# The row layout of store versions 1 and 2
 
 **Problem.** Six of a turn's ten calls are "the newest 20 in a namespace", for owners of 100 to a million
 rows. Names may not appear in keys, and a re-key must not change the newest-first order. The layout
-that resulted is in `docs/storage.md`.
+that resulted is in `docs/storage.md`. Version 3 [replaced it](packed.md).
 
 | Option | Verdict |
 |---|---|

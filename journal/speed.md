@@ -13,7 +13,7 @@ show only large effects.
 
 ## The cache holds keys, not rows
 
-[Heads](heads.md) have since replaced this cache.
+[Packed rows](packed.md) have since replaced this cache.
 
 | Option | Why not |
 |---|---|
