@@ -308,3 +308,26 @@ func TestNotesThatTheTargetLacksBurdenNoEntry(t *testing.T) {
 		return keys
 	})
 }
+
+func TestARememberedRunOfDeadRowsHidesNoLiveOne(t *testing.T) {
+	b := newCountingBench(t)
+	b.fill("ada", "chat/capped/early", 300, forever)
+	b.ok("ada", put("chat/between", `1`, forever))
+	b.fill("ada", "chat/capped/late", 400, forever)
+	b.bindPolicy("chat/capped", 1, 0)
+	b.apply(b.wait(time.Minute), &wire.Entry{Kind: wire.TimeEntry})
+	var known barrier.Gaps
+	for want := 1; want <= 3; want++ {
+		b.view(func(s packed.Reader) {
+			hinted := &barrier.HintedReader{Reader: s, Place: hasher.Owner("ada"), Known: known}
+			resp, _, _ := readFrom(b.state, hinted, b.request("ada", list("chat", 20)), 0, nil)
+			if got := resp.Results[0].Records.Len(); got != want || want == 1 && hinted.Gain == 0 {
+				t.Fatalf("the list has %d records, want %d; its run spares %d rows", got, want, hinted.Gain)
+			}
+			if hinted.Gain > 0 {
+				known = known.With(hinted.Found)
+			}
+		})
+		b.ok("ada", put(fmt.Sprint("chat/new", want), `1`, forever))
+	}
+}

@@ -18,6 +18,7 @@ var readBugs = []bug{
 		edits: []edit{{"store/barrier/gap.go",
 			`in := Gap{Top: min(from, c.owner.state.Revision)}`,
 			`in := Gap{Top: from}`}},
+		test: test{"store/shard", "TestARememberedRunOfDeadRowsHidesNoLiveOne"},
 	},
 	{
 		name: "sketches-miss-new-rows", promise: check.Linearizable,
