@@ -103,6 +103,19 @@ func TestAWriteToSilentNodesIsInDoubtUntilRepeated(t *testing.T) {
 	same(t, u.get("k").Revision, before.Revision+1)
 }
 
+// No one reads an idle connection, so the client has yet to hear of its end.
+func TestANodeThatHasRestartedAnswersTheFirstQuestion(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, Lease: time.Hour})
+	u, address := newUser(t, cluster, client.Options{}), cluster.Addresses()[0]
+	for range 3 {
+		same(t, must(u.Node(u.ctx, address))(t).Node, 1)
+		cluster.Nodes[0].Kill()
+		same(t, cluster.Start(u.ctx), nil)
+	}
+	same(t, must(u.Node(u.ctx, address))(t).Node, 1)
+}
+
 func TestDial(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, dev.Config{Nodes: 1, Gateways: 1})

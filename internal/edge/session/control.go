@@ -75,6 +75,13 @@ func (s *Session) AskNode(address string, call *wire.NodeCall, reply *wire.NodeR
 	return &c
 }
 
+// Repeatable reports whether an attempt that is lost costs only time. It leaves a change
+// in doubt, and a call to one node makes no other.
+func (c *Call) Repeatable() bool {
+	_, toOneNode := c.job.(*nodeJob)
+	return !c.Changes() && !toOneNode
+}
+
 type nodeJob struct {
 	node  *group
 	call  []byte

@@ -55,7 +55,7 @@ func newConn(company *company, end context.CancelCauseFunc) *conn {
 // send sends a call, or a one-way frame if done is nil. The waiter may be nil.
 func (c *conn) send(frame []byte, done func([]byte, error), w *Waiter) error {
 	c.mu.Lock()
-	if err := c.queue(frame, done, done != nil && (w == nil || !w.Harmless)); err != nil {
+	if err := c.queue(frame, done, done != nil && (w == nil || !w.Repeatable)); err != nil {
 		c.mu.Unlock()
 		return err
 	}

@@ -16,9 +16,9 @@ type Waiter struct {
 	woken chan struct{} // gets a token each time that awake is set
 	// Wake ends the present Wait, or else the next. It never blocks.
 	Wake func()
-	// Harmless is for calls that change nothing. They are spared the system call
-	// which makes sure that their connection has not ended.
-	Harmless bool
+	// Repeatable is for calls that are simply made again if they are lost. They are
+	// spared the system call which makes sure that their connection has not ended.
+	Repeatable bool
 
 	adopted   *conn                // whose reader it is
 	blockedOn atomic.Pointer[conn] // during a read

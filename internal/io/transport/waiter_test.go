@@ -141,13 +141,18 @@ func callAndGiveUp(t *testing.T, pool *Pool, address string) {
 }
 
 func TestAConnectionThatClosedUnreadCostsNoCall(t *testing.T) {
-	for _, reader := range []string{"none", "yet to run"} {
-		t.Run(reader, func(t *testing.T) {
+	for name, tc := range map[string]struct{ lateReader, waits bool }{
+		"no reader":                   {},
+		"no reader, caller waits":     {waits: true},
+		"a late reader":               {lateReader: true},
+		"a late reader, caller waits": {lateReader: true, waits: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			server, address := serve(t, echo)
 			pool := newPool(t)
 			mustEcho(t, pool, address, []byte("dial"))
 			c, slow, last := settled(pool, address), pool.NewWaiter(), make(chan result, 1)
-			if reader != "none" {
+			if tc.lateReader {
 				slow.Send(address, []byte("last"), func(reply []byte, err error) { last <- result{reply, err} })
 				for !polls(c, unix.POLLIN) {
 					runtime.Gosched()
@@ -157,12 +162,19 @@ func TestAConnectionThatClosedUnreadCostsNoCall(t *testing.T) {
 				runtime.Gosched()
 			}
 			t.Cleanup(Serve(listen(t, address), echo).Close)
-			next := call(pool, address, []byte("x"))
-			slow.Leave()
+			var caller *Waiter
+			if tc.waits {
+				caller = pool.NewWaiter()
+			}
+			next := make(chan result, 1)
+			pool.call(address, []byte("x"), func(reply []byte, err error) { next <- result{reply, err} }, caller)
+			if slow.Leave(); tc.waits {
+				caller.Leave()
+			}
 			if r := <-next; r.err != nil {
 				t.Fatalf("the call went to the old connection: %v", r.err)
 			}
-			if reader != "none" {
+			if tc.lateReader {
 				if r := <-last; string(r.reply) != "last" {
 					t.Fatalf("a reply that came before the end was lost: %v", r.err)
 				}

@@ -36,6 +36,18 @@ var callingBugs = []bug{
 		test:    test{"io/transport", "TestAConnectionThatClosedUnreadCostsNoCall"},
 	},
 	{
+		name: "waiting-caller-unchecked", promise: check.Available,
+		mistake: "A caller that waits for its reply sends a write without asking whether the connection has ended.",
+		edits:   []edit{{"io/transport/conn.go", `(w == nil || !w.Repeatable)`, `w == nil`}},
+		test:    test{"io/transport", "TestAConnectionThatClosedUnreadCostsNoCall"},
+	},
+	{
+		name: "restarted-node-called-dead", promise: check.Available,
+		mistake: "A question to one node goes to a connection that its restart has ended, and is not asked again.",
+		edits:   []edit{{"edge/session/control.go", `return !c.Changes() && !toOneNode`, `return !c.Changes() || toOneNode`}},
+		test:    test{"../client", "TestANodeThatHasRestartedAnswersTheFirstQuestion"},
+	},
+	{
 		name: "alarm-put-off-past-a-renewal", promise: check.Available,
 		mistake: "Calls that put off their session's alarm forget the renewal of its lease.",
 		edits:   []edit{{"edge/session/alarm.go", `s.setNextAlarm(now, s.chores)`, `s.setNextAlarm(now, never)`}},
