@@ -51,7 +51,7 @@ func (v *View) AdoptOwner(place memory.Hash, epoch, revision uint64) {
 	if v.Strict {
 		o.state.BeginPacking()
 	}
-	o.state.Epoch, o.state.Revision = epoch, revision
+	o.state.Epoch, o.state.Revision, o.state.Underived = epoch, revision, false
 	o.Save()
 }
 

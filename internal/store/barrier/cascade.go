@@ -71,5 +71,8 @@ func (o *Owner) countDerived(row *Row) {
 // DerivedCount returns how many derived records went with the erase that made an epoch,
 // and whether they have all been counted.
 func (o *Owner) DerivedCount(epoch uint64) (derivedCount uint64, final bool) {
+	if o.state.Underived {
+		return 0, true
+	}
 	return erase.DerivedCount(o.reader, o.place, epoch), !slices.ContainsFunc(o.state.Cascades, func(s erase.Cascade) bool { return s.Epoch == epoch })
 }

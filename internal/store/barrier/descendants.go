@@ -45,6 +45,9 @@ func (o *Owner) listsOf(l Lineage) []memory.Source {
 
 // listsFor returns lists that between them have every row which a cascade covers.
 func (o *Owner) listsFor(cascade *erase.Cascade) []memory.Source {
+	if o.state.Underived { // as most are, whose erases then need no seek
+		return nil
+	}
 	if cascade.Scope.Key != "" {
 		return []memory.Source{cascade.Scope}
 	}

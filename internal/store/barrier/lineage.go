@@ -73,7 +73,7 @@ func (o *Owner) setLineage(row *Row, l Lineage) {
 	if len(l.Ancestors) == 0 {
 		return
 	}
-	row.flags, row.lineage = row.flags|derived, l.Encode()
+	row.flags, row.lineage, o.state.Underived = row.flags|derived, l.Encode(), false
 	for _, list := range o.listsOf(l) {
 		o.batch.Set(o.descendantKey(list, row.revision), nil)
 	}

@@ -17,6 +17,7 @@ func (o *Owner) Save() { o.state.Store(o.batch, o.place) }
 // that it takes over from, or nil. Store version 2 knows neither that nor a TTL.
 func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revision uint64, expiresAt memory.Time) {
 	if o.Strict {
+		o.state.Underived = o.state.Underived || o.state.Revision == 0
 		o.state.BeginPacking()
 	}
 	o.state.Revision = max(o.state.Revision, o.RevisionBase) + 1

@@ -37,6 +37,8 @@ type State struct {
 	// Packed says that the rows above Unpacked are in the layout of store version 3.
 	Packed   bool
 	Unpacked uint64
+	// Underived says that the owner began in that layout and has never had a derived row.
+	Underived bool
 }
 
 // Keyed is the revision up to which rows are in the layout of store version 2.
@@ -128,6 +130,10 @@ func (s *State) Code(c *codec.Coder) {
 	}
 	if s.Packed = codec.Tail(c, s.Packed); s.Packed {
 		codec.Uint(c, &s.Unpacked)
+	}
+	if s.Underived = codec.Tail(c, s.Underived); s.Underived {
+		codec.Bools(c, &s.Underived)
+		c.Require(s.Underived)
 	}
 }
 
