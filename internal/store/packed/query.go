@@ -99,7 +99,12 @@ func (o *owner) each(q *Query, onTop []run, yield func(Row) bool) {
 			cursors = append(cursors, f.cursor(r))
 		}
 	}
-	for below := (descent{bound: q.From}); !o.failed(); {
+	below := descent{bound: q.From}
+	// A query of all rows still opens the root, so that the cache has it for the next.
+	if q.Above > 0 && len(o.tail) > 0 && o.tail[len(o.tail)-1].endsWithAll(q.From, q.Above) {
+		below.bound = 0 // a put looks only among those since its leader's look
+	}
+	for !o.failed() {
 		newest, revision := -1, q.Above
 		for i := range cursors {
 			if cursors[i].next > revision {

@@ -149,6 +149,12 @@ func (r *run) has(revision uint64) bool {
 	return n > 0 && r.revision(n-1) == revision
 }
 
+// endsWithAll reports whether its last entries are every revision from one down to just above another.
+func (r *run) endsWithAll(from, above uint64) bool {
+	n := from - above
+	return from > above && n <= uint64(r.len()) && r.top() == from && r.revision(r.len()-int(n)) == above+1
+}
+
 // entries point into the run.
 func (r *run) entries() []entry {
 	entries := make([]entry, r.len())
