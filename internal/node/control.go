@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/release"
-	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -51,7 +50,8 @@ func (n *Node) openControl(roster wire.Roster) error {
 	return nil
 }
 
-func (c *controlGroup) apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+func (c *controlGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+	b := c.node.store.Batch()
 	replies, err := c.state.Apply(b, index, e)
 	if err != nil {
 		return applied{}, discard(b, err)

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/raft/replica"
-	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -39,8 +38,8 @@ type group struct {
 
 // A machine is a group's state: a shard's or the control group's.
 type machine interface {
-	// apply adds an entry's effects to the batch, marks it and commits it.
-	apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error)
+	// apply adds an entry's effects to a batch, marks it and commits it.
+	apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error)
 	// load reads the state from the store.
 	load(r kv.Reader) error
 	// clear commits a batch that deletes the whole state. Nothing is applied
@@ -212,11 +211,12 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 	var result applied
 	var err error
 	// A new leader's first entry is empty.
-	if b := g.node.store.Batch(); len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry || e.Kind == wire.RosterEntry && g.id == wire.ControlGroup {
+	if len(raw.GetData()) == 0 || e.Kind == wire.DigestEntry || e.Kind == wire.RosterEntry && g.id == wire.ControlGroup {
+		b := g.node.store.Batch()
 		mark(b)
 		err = b.Commit()
 	} else {
-		result, err = g.machine.apply(b, raw.GetIndex(), &e, mark)
+		result, err = g.machine.apply(raw.GetIndex(), &e, mark)
 	}
 	if err != nil {
 		return err

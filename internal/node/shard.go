@@ -57,11 +57,8 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	return nil
 }
 
-func (s *shardGroup) apply(b packed.Batch, index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
 	s.node.rest.resting = false
-	if err := b.Commit(); err != nil { // the evaluation has its own
-		return applied{}, err
-	}
 	result := s.evaluated(index, e)
 	b, next, outcome, err := result.batch, result.next, result.Outcome, result.err
 	if err != nil {
