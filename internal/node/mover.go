@@ -35,7 +35,7 @@ func (n *Node) moveRows(now time.Duration) {
 	}
 
 	n.mover.next(n, now, func(s *shardGroup) bool {
-		return s.chore(s.state.NextMigrate(batch), now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })
+		return n.mover.start(s, s.state.NextMigrate(batch), now, func(result *applied) { n.batchMoved(result, rate, now) })
 	})
 }
 

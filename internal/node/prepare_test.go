@@ -168,3 +168,32 @@ func TestWritesWaitOffTheLoopForWriteBack(t *testing.T) {
 	c.until("the writes are answered", func() bool { return answers == 100 })
 	c.expect("key99", 1)
 }
+
+func TestAnEraseOfACachedOwnerWithoutDerivedRowsStaysOnTheLoop(t *testing.T) {
+	c := newCluster(t, 3)
+	w := restartWatched(c, 0)
+	c.do(put("first", time.Hour))
+	c.do(put("second", time.Hour))
+	w.hung = true
+	answers := 0
+	w.begin(eraseKey("first"), &answers)
+	if c.wait(200 * time.Millisecond); answers != 1 || w.loopReads > 0 {
+		t.Errorf("%d erases are answered, after %d reads of the disk", answers, w.loopReads)
+	}
+}
+
+func TestNoWriteWaitsWhileALeaderReadsForASweep(t *testing.T) {
+	c := newCluster(t, 3)
+	c.do(largePut("swept", 20*time.Second))
+	c.drag = 5 * time.Millisecond // so that no rehearsal is quick
+	w := restartWatched(c, 0)
+	c.do(put("first", time.Hour))
+	c.drag, w.hung = 0, true
+	for c.now < 30*time.Second {
+		answers := 0
+		w.begin(put("first", time.Hour), &answers)
+		if c.wait(200 * time.Millisecond); answers != 1 {
+			t.Fatalf("at %v a put waits", c.now)
+		}
+	}
+}

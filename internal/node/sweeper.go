@@ -19,7 +19,7 @@ func (n *Node) sweepRows(now time.Duration) {
 		n.measureRoom(now)
 	}
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
-		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
+		return n.sweeper.start(s, s.nextSweep(now), now, func(result *applied) {
 			finished := n.host.Elapsed()
 			n.sweeper.nextAt = finished + min(finished-now, time.Second)
 			n.timers.wake(n.sweeper.nextAt)
@@ -42,11 +42,12 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 			e = s.state.NextSweep(r, s.node.clock.Present(now))
 			return nil
 		}))
-		if s.mayConvert(now) {
+		switch {
+		case s.mayConvert(now):
 			e = shard.Convert()
-		} else if e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery) {
+		case e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery):
 			e = shard.Sweep() // only to log that nothing is left
-		} else if e == nil {
+		case e == nil:
 			s.cleanAt, s.sweepAt = now, now+sweepEvery
 		}
 	}
