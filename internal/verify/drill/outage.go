@@ -39,7 +39,7 @@ func outagesOf(h *check.History) (o outages) {
 		}
 		key := demand{call.Owner, slices.ContainsFunc(call.Ops, func(op check.Op) bool { return op.Kind.Writes() })}
 		calls[key] = append(calls[key], during)
-		if unserved(call.Err) {
+		if unserved(call.Err) && !isRefusedRepeat(call, h) {
 			o.failed = append(o.failed, during)
 		} else {
 			served[key] = append(served[key], call.End)
@@ -58,6 +58,25 @@ func unknownBeforeItsFloor(call *check.Call, steps []check.Step) bool {
 	if call.Err != memory.OutcomeUnknown || !slices.ContainsFunc(call.Ops, func(op check.Op) bool { return len(op.Sources) > 0 }) {
 		return false
 	}
+	return beforeStoreFloor(call, steps)
+}
+
+// isRefusedRepeat reports whether a call repeats a batch of reads and writes that had
+// succeeded. A client of store version 2 gets outcome_unknown in place of not_repeatable,
+// which is an answer, and needs no fault.
+func isRefusedRepeat(call *check.Call, h *check.History) bool {
+	if call.Err != memory.OutcomeUnknown || call.ID == "" || !beforeStoreFloor(call, h.Steps) {
+		return false
+	}
+	writes := func(op check.Op) bool { return op.Kind.Writes() }
+	reads := func(op check.Op) bool { return !writes(op) }
+	return slices.ContainsFunc(call.Ops, reads) && slices.ContainsFunc(call.Ops, writes) &&
+		slices.ContainsFunc(h.Calls, func(first check.Call) bool {
+			return first.ID == call.ID && first.Owner == call.Owner && first.Err == "" && first.End <= call.Start
+		})
+}
+
+func beforeStoreFloor(call *check.Call, steps []check.Step) bool {
 	i := slices.IndexFunc(steps, func(s check.Step) bool { return s.Call.Verb == wire.RaiseFloor && s.Call.Fleet == memory.StoreFleet })
 	return i >= 0 && call.End < steps[i].Start
 }
