@@ -72,11 +72,13 @@ func (r *record) add(ch *change) {
 	*r = c.Buffer()
 }
 
+var errCorruptLog = fmt.Errorf("the store is corrupt: the log of tails: %w", codec.ErrMalformed)
+
 func (r record) each(visit func(*change)) error {
 	var ch change
 	for c := codec.Decoder(r); len(c.Buffer()) > 0; visit(&ch) {
 		if ch.Code(&c); c.Failed() {
-			return fmt.Errorf("the store is corrupt: the log of tails: %w", codec.ErrMalformed)
+			return errCorruptLog
 		}
 	}
 	return nil
@@ -91,6 +93,9 @@ func (l *tailLog) append(b kv.LogWriter, r record) {
 func (s *Store) eachLogged(visit func(index uint64, ch *change)) error {
 	s.log = tailLog{end: position{index: 1}}
 	return s.keys.ReadEntries(layout.TailLog, 0, math.MaxUint64, func(entry []byte) error {
+		if len(entry) < 8 {
+			return errCorruptLog
+		}
 		r, index := record(entry[:len(entry)-8]), binary.BigEndian.Uint64(entry[len(entry)-8:])
 		s.log = tailLog{cmp.Or(s.log.first, index), position{index + 1, s.log.end.bytes + int64(len(r))}}
 		return r.each(func(ch *change) { visit(index, ch) })

@@ -332,6 +332,9 @@ func (t *trial) passTime() {
 func (t *trial) drop() {
 	first := places[t.random.IntN(len(places))].Point()
 	dropped := wire.Range{First: first, Last: max(first, places[t.random.IntN(len(places))].Point())}
+	place := places[slices.IndexFunc(places, dropped.Contains)]
+	t.views = slices.Insert(t.views, 0, view{t.store.SnapshotOf(place), t.model, []memory.Hash{place}, t.jobs})
+	defer t.closeView()
 	b := t.store.Batch()
 	b.DeleteSpan(layout.Owners(dropped))
 	b.DropRows(dropped)

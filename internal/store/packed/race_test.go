@@ -1,0 +1,99 @@
+package packed
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+)
+
+// Each commit numbers the erase states that it writes, so a reader can tell which model it must
+// see whole. Jobs run on goroutines of their own, as a node's do.
+func TestReadersBesideCommitsAndJobs(t *testing.T) {
+	const commits = 1500
+	var (
+		store   = must(Open(memkv.New(), Options{MemoryBytes: 96 << 10, PageBytes: 128}))
+		models  [commits + 1]model
+		opening sync.RWMutex // a node keeps Cached.Open apart from commits to that place
+		last    [2]atomic.Uint64
+		hits    atomic.Int64
+		done    atomic.Bool
+		readers sync.WaitGroup
+	)
+	check := func(r Reader, random *rand.Rand, owner int, least uint64) error {
+		number, _ := binary.Uvarint(r.Get(layout.EraseState(places[owner])))
+		if number < least {
+			return fmt.Errorf("it sees commit %d after commit %d", number, least)
+		}
+		m := models[number]
+		return m.differs(r, m.drawQuery(random, places[owner]))
+	}
+	read := func(random *rand.Rand) error {
+		owner := random.IntN(len(last))
+		least := last[owner].Load()
+		if kind := random.IntN(8); kind < 4 {
+			snapshot := store.SnapshotOf(places[owner])
+			if kind == 0 {
+				snapshot = store.Snapshot()
+			}
+			defer snapshot.Close()
+			return check(snapshot, random, owner, least)
+		}
+		var cached Cached
+		opening.RLock()
+		cached.Open(store, places[owner])
+		opening.RUnlock()
+		if err := check(&cached, random, owner, least); !cached.Missed() {
+			hits.Add(1)
+			return err
+		}
+		return nil
+	}
+	for seed := range uint64(3) {
+		readers.Go(func() {
+			for random := rand.New(rand.NewPCG(seed, 1)); !done.Load(); {
+				if err := read(random); err != nil {
+					t.Error(err)
+					return
+				}
+			}
+		})
+	}
+
+	writer, m := &trial{T: t, random: rand.New(rand.NewPCG(1, 0))}, model{now: 1}
+	var job *Job
+	for number := uint64(1); number <= commits && !t.Failed(); number++ {
+		owner := writer.random.IntN(len(last))
+		b := store.Batch()
+		m = m.editing(places[owner])
+		writer.change(b, m, places[owner], 60)
+		b.Set(layout.EraseState(places[owner]), binary.AppendUvarint(nil, number))
+		models[number] = m
+		opening.Lock()
+		must(0, b.Commit())
+		opening.Unlock()
+		last[owner].Store(number)
+
+		if number%50 == 0 {
+			store.Scrub()
+		}
+		if job != nil && writer.random.IntN(2) == 0 {
+			must(0, job.Commit())
+			job = nil
+		} else if job == nil && store.HasJob() {
+			job = store.NextJob(func(memory.Hash) memory.Time { return 1 })
+			readers.Go(job.Run)
+		}
+	}
+	for hits.Load() == 0 && !t.Failed() {
+		must(0, read(writer.random))
+	}
+	done.Store(true)
+	readers.Wait()
+}
