@@ -29,6 +29,10 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	if err := inOrder(ctx, u.deriveSome, u.renewTooSoon, beat); err != nil {
 		return err
 	}
+	rekey, err := u.openRekey(ctx)
+	if err != nil {
+		return err
+	}
 	for _, m := range callers {
 		defer u.ledger.beginFault(check.ProcessPaused, m.Name)()
 	}
@@ -44,7 +48,8 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	settled()
 	u.say("The store floor is %d.", memory.StoreVersion)
 	u.fleet.upgraded.Store(true)
-	if err := inOrder(ctx, u.deriveSome, u.renewSome, u.forgetSource); err != nil {
+	convert := func(ctx context.Context) error { return u.convert(ctx, rekey) }
+	if err := inOrder(ctx, convert, u.deriveSome, u.renewSome, u.forgetSource); err != nil {
 		return err
 	}
 
@@ -212,6 +217,9 @@ func (u *upgrade) refuseOldBinary(ctx context.Context) error {
 	u.heading("6. The old binary is tried on an upgraded directory")
 	node := u.cluster.Nodes[0]
 	if err := node.Stop(); err != nil {
+		return err
+	}
+	if err := u.inspect(node, nothingKeyed); err != nil {
 		return err
 	}
 	node.Argv[0] = u.OldBinary

@@ -130,6 +130,11 @@ func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) er
 		if err := node.Stop(); err != nil {
 			return err
 		}
+		if binary == u.OldBinary {
+			if err := u.inspect(node, nothingPacked); err != nil {
+				return err
+			}
+		}
 	}
 	node.Argv[0] = binary
 	if err := cmp.Or(node.Start(), u.whole(ctx)); err != nil {
