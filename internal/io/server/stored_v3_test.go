@@ -1,15 +1,27 @@
 package server_test
 
 import (
+	"archive/zip"
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log/slog"
+	"math"
+	"os"
 	"slices"
 	"strings"
+	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/disk"
+	"github.com/lanternway/lethe/internal/io/server"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/tamper"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -19,6 +31,7 @@ const (
 	labelled = "cy" // whose name is in a policy, and stored as the label {owner}
 	returner = "di" // who was erased, and came back
 	importer = "ed"
+	hoarder  = "flo" // who has rows in every tier
 )
 
 const halfCentury = century / 2
@@ -90,6 +103,8 @@ func (d diary) writeVersion3() {
 	d.saveFor(maiden)
 	d.commit(toMarried)
 
+	d.fill(hoarder, "paged", 400, untilErased) // more than a head holds; the purge writes them back
+
 	d.importLines(client.LineSaved, client.LineSaved, client.LineSaved)
 	d.ok(d.EraseKey(ctx, client.EraseKeyRequest{Owner: importer, Namespace: []string{"copies"}, Key: "erased"}))
 	d.importLines(client.LineUnchanged, client.LineErased, client.LineUnchanged) // which indexes that erase
@@ -101,6 +116,32 @@ func (d diary) eraseAtVersion3() {
 	d.ok(d.EraseOwner(d.Context(), returner))
 	d.ok(d.Put(d.Context(), noteOf(returner, "life/second")))
 	d.ok(d.EraseNamespace(d.Context(), talker, []string{"talk"}))
+	d.fill(hoarder, "tail", 2, untilErased)
+}
+
+// The archive must keep every tier, or it would not show that they can still be read.
+func TestTheDirectoryOfVersion3HasEveryTier(t *testing.T) {
+	archive, err := zip.OpenReader(archiveOf(memory.StrictVersion))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer archive.Close()
+	d, dir := diary{T: t}, t.TempDir()
+	d.ok(nil, os.CopyFS(dir, archive))
+	store, err := disk.Open(server.StoreDir(dir), disk.Options{Logger: slog.New(slog.DiscardHandler)})
+	d.ok(store, err)
+	defer store.Close()
+	place, err := tamper.Place(store, hoarder)
+	d.ok(place, err)
+	keys, inTail := store.Snapshot(), false
+	head, pages := packed.Tiers(keys.Get(layout.Root(place)))
+	d.ok(nil, errors.Join(keys.Close(), store.ReadEntries(layout.TailLog, 0, math.MaxUint64, func(entry []byte) error {
+		inTail = inTail || bytes.Contains(entry, []byte(markOf(hoarder, "tail", 1)))
+		return nil
+	})))
+	if !inTail || !head || !pages {
+		t.Errorf("it has a tail: %t, a head: %t, pages: %t", inTail, head, pages)
+	}
 }
 
 func (d diary) readVersion3() {
@@ -110,6 +151,11 @@ func (d diary) readVersion3() {
 		d.Fatalf("the policy has not followed %+v", tea)
 	}
 	d.ownerHolds(labelled)
+	d.counts(hoarder, "paged", 400)
+	d.counts(hoarder, "tail", 2)
+	if oldest, err := d.Get(ctx, client.GetRequest{Owner: hoarder, Namespace: []string{"paged"}, Key: "0"}); err != nil || oldest.Memory == nil {
+		d.Fatalf("the index of the pages leads to %+v, %v", oldest, err)
+	}
 
 	d.ownerHolds(returner, "life/second")
 	late := noteOf(returner, "life/summary")
