@@ -25,6 +25,7 @@ func beforeConversion(t *testing.T) *bench {
 		embedded := put("notes/embedded", `{"text":"e"}`, ttl(time.Hour))
 		embedded.Embedding = memory.VectorOf([]float32{1, 2})
 		b.ok(owner, embedded, put("notes/large", `"`+strings.Repeat("l", 100_000)+`"`, ttl(time.Hour)), put("chat/capped", `1`, forever))
+		b.ok(owner, put("files/large", `"`+strings.Repeat("l", 100_000)+`"`, ttl(time.Hour))) // which no re-key moves
 		for i := range 12 {
 			b.ok(owner, put(fmt.Sprint("notes/", i), `{"text":1}`, forever), put(fmt.Sprint("plain/", i), `2`, ttl(time.Hour)),
 				put(fmt.Sprint("doomed/", i), `"secret"`, forever))
@@ -145,8 +146,8 @@ func TestASplitHandsOnAConversion(t *testing.T) {
 			b.convertSome()
 		}
 		child := b.splitAt(places[1])
-		for b.convertSome() || child.convertSome() {
-		}
+		b.sweep()
+		child.sweep()
 		if b.keyedRows() > 0 {
 			t.Fatalf("a split after %d steps leaves %d keys of the old layout", steps, b.keyedRows())
 		}

@@ -79,7 +79,7 @@ func TestAChangedRecordKeepsItsSources(t *testing.T) {
 func TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), put("other/1", `{}`, forever), deriving("facts/a", source("turns/1")))
-	b.fan("ana", "newer", 2000, "other/1")
+	b.fan("ana", "turns/newer", 2000, "turns/1") // which go first, and by their own names
 	b.ok("ana", eraseNamespace("turns"))
 	b.refused(memory.StaleEpoch, b.request("ana", changed("facts/a")))
 }

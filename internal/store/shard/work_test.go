@@ -111,7 +111,7 @@ func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.fill("ada", "notes", 28_000, forever)
 	for range 64 {
-		b.costs(10_000, "", eraseNamespace("notes"))
+		b.costs(2000, "", eraseNamespace("notes"))
 	}
 	b.holds("ada")
 }

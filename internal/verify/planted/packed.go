@@ -3,7 +3,7 @@ package main
 import "github.com/lanternway/lethe/internal/verify/check"
 
 // Tails, heads, pages and their cache.
-var packedBugs = []bug{
+var packedBugs = append([]bug{
 	{
 		name: "cache-keeps-old-erase-state", promise: check.Gone,
 		mistake: "An owner's rows are judged by the erase state that was first cached.",
@@ -14,7 +14,7 @@ var packedBugs = []bug{
 		name: "delete-hides-no-older-tier", promise: check.Gone,
 		mistake: "A query takes a row from an older tier though a newer one has deleted it.",
 		edits:   []edit{{"store/packed/query.go", `!hides(cursors[:newest], revision) && `, ``}},
-		test:    test{"store/shard", "TestShardMatchesModel"},
+		test:    packedModel,
 	},
 	{
 		name: "miss-passes-for-absence", promise: check.Linearizable,
@@ -37,6 +37,6 @@ var packedBugs = []bug{
 		name: "row-sends-own-deadline", promise: check.Gone,
 		mistake: "A row is copied as it is stored, with its own deadline, where a policy has set an earlier one.",
 		edits:   []edit{{"store/barrier/row.go", ` || l.expiresAt != l.row.deadline {`, ` {`}},
-		test:    test{"store/shard", "TestShardMatchesModel"},
+		test:    test{"store/shard", "TestWalksAndRenewalsMatchModel"},
 	},
-}
+}, tierBugs...)
