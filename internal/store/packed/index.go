@@ -1,7 +1,7 @@
 package packed
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -31,7 +31,13 @@ func postingOf(t term, revision uint64) (p posting) {
 	return p
 }
 
-func (p posting) compare(other posting) int { return bytes.Compare(p[:], other[:]) }
+func (p posting) compare(other posting) int {
+	big := binary.BigEndian
+	if a, b := big.Uint64(p[:]), big.Uint64(other[:]); a != b {
+		return cmp.Compare(a, b)
+	}
+	return cmp.Compare(big.Uint32(p[8:]), big.Uint32(other[8:]))
+}
 
 // revisionFor returns the posting's revision if it has the term, and otherwise zero.
 func (p posting) revisionFor(t term) uint64 {
@@ -73,7 +79,7 @@ func (ps postings) at(i int) posting {
 
 // before counts those that sort before p.
 func (ps postings) before(p posting) int {
-	return sort.Search(ps.len(), func(i int) bool { return string(ps[i*postingBytes:][:postingBytes]) >= string(p[:]) })
+	return sort.Search(ps.len(), func(i int) bool { return posting(ps[i*postingBytes:]).compare(p) >= 0 })
 }
 
 // toggled returns the postings that are in one of the two, but not in both.

@@ -55,7 +55,7 @@ func (j *Job) Run() {
 		// Nothing but a Job or a drop changes what it reads, so any moment will do.
 		keys := j.store.keys.Snapshot()
 		j.source = source{store: j.store, keys: keys}
-		j.store.appender.reset(maxJobPages * j.store.sizes.page)
+		j.store.appender.reset(max(maxJobPages*j.store.sizes.page, int(j.store.sizes.tails/32)))
 		switch {
 		case j.pass == nil:
 			j.runTails()

@@ -4,6 +4,7 @@ package packed
 // Rows gather across neighbours that are rewritten, and too few for a page take in the next.
 func (f *folding) rewritePages(changes []entry) (table pageTable) {
 	old, cleared := f.head.pages, 0
+	table = make(pageTable, 0, len(old)+(2+2*sizeOf(changes)/f.sizes.page)*pageRefBytes)
 	var gathered []entry
 	for i := range old.len() {
 		ref := old.at(i)
@@ -59,14 +60,17 @@ func (f *folding) rewriteIndex(hasPages bool) (next index) {
 		return index{}
 	}
 	waiting := f.head.index.latest.toggled(netOf(f.toggles))
+	// A head that is large anyway holds more, or each fold would rewrite a part for a few of them.
+	tooMany := len(waiting) > max(f.sizes.postings, len(f.head.pages)/2)
 	switch {
-	case parts.len() == 0 && len(waiting) <= f.sizes.postings:
+	case parts.len() == 0 && !tooMany:
 		return index{latest: waiting}
 	case parts.len() == 0:
 		return index{parts: f.sealParts(nil, waiting)}
 	}
 
-	tooMany, average, rewritten := len(waiting) > f.sizes.postings, len(waiting)/parts.len(), 0
+	average, rewritten := len(waiting)/parts.len(), 0
+	next = index{make(postings, 0, len(waiting)), make(partTable, 0, len(parts)+maxRewrites*partRefBytes)}
 	var gathered postings
 	for i := range parts.len() {
 		its := waiting[:waiting.before(parts.first(i+1))*postingBytes]
