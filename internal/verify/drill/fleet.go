@@ -31,11 +31,15 @@ type fleet struct {
 func (d *drill) usesGateway(slot int) bool { return d.gateway != "" && slot%3 == 2 }
 
 func (d *drill) assign(version memory.Version, gateway string) assignment {
-	return assignment{
+	job := assignment{
 		Name: d.fleet.newName("app"), Version: version, Clock: d.clock, Nodes: d.addresses, Gateway: gateway,
 		Rate: float64(d.Rate) / float64(d.Processes), Workload: d.world.Config, Input: d.world.Input,
 		Derives: true, Renews: d.storeFloor >= memory.StrictVersion || d.fleet.upgraded.Load(), binary: d.fleet.binary,
 	}
+	if job.binary == d.OldBinary {
+		job.storeVersion = d.storeFloor
+	}
+	return job
 }
 
 // fill puts a new worker in a slot, and returns the one that was there. The

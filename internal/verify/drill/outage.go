@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/verify/check"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A span is a stretch of time.
@@ -32,7 +32,7 @@ func outagesOf(h *check.History) (o outages) {
 	for i := range h.Calls {
 		call := &h.Calls[i]
 		during := span{call.Start, call.End}
-		if call.End == check.Never || unknownBeforeItsFloor(call, h.Steps) || slices.ContainsFunc(h.Faults, func(f check.Fault) bool {
+		if call.End == check.Never || slices.ContainsFunc(h.Faults, func(f check.Fault) bool {
 			return f.Kind == check.ProcessPaused && f.Target == call.Process && during.overlaps(span{f.Start, f.End})
 		}) {
 			continue
@@ -51,21 +51,12 @@ func outagesOf(h *check.History) (o outages) {
 	return o
 }
 
-// unknownBeforeItsFloor reports whether a call names sources, and ended in doubt before
-// the store floor was raised for them. No shard can remember its id, so the loss of one
-// refusal leaves its outcome unknown.
-func unknownBeforeItsFloor(call *check.Call, steps []check.Step) bool {
-	if call.Err != memory.OutcomeUnknown || !slices.ContainsFunc(call.Ops, func(op check.Op) bool { return len(op.Sources) > 0 }) {
-		return false
-	}
-	return beforeStoreFloor(call, steps)
-}
-
 // isRefusedRepeat reports whether a call repeats a batch of reads and writes that had
-// succeeded. A client of store version 2 gets outcome_unknown in place of not_repeatable,
-// which is an answer, and needs no fault.
+// succeeded, from a client of store version 2. That gets outcome_unknown in place of
+// not_repeatable, which is an answer, and needs no fault. A call that timed out got none.
 func isRefusedRepeat(call *check.Call, h *check.History) bool {
-	if call.Err != memory.OutcomeUnknown || call.ID == "" || !beforeStoreFloor(call, h.Steps) {
+	old := call.StoreVersion != 0 && call.StoreVersion < memory.StrictVersion
+	if !old || call.Err != memory.OutcomeUnknown || call.ID == "" || between(call.Start, call.End) >= session.DefaultTimeout {
 		return false
 	}
 	writes := func(op check.Op) bool { return op.Kind.Writes() }
@@ -74,11 +65,6 @@ func isRefusedRepeat(call *check.Call, h *check.History) bool {
 		slices.ContainsFunc(h.Calls, func(first check.Call) bool {
 			return first.ID == call.ID && first.Owner == call.Owner && first.Err == "" && first.End <= call.Start
 		})
-}
-
-func beforeStoreFloor(call *check.Call, steps []check.Step) bool {
-	i := slices.IndexFunc(steps, func(s check.Step) bool { return s.Call.Verb == wire.RaiseFloor && s.Call.Fleet == memory.StoreFleet })
-	return i >= 0 && call.End < steps[i].Start
 }
 
 // waits cuts each call short where any call is next served, and joins those that

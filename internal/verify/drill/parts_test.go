@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/verify/workload"
 	"github.com/lanternway/lethe/internal/wire"
@@ -78,23 +79,27 @@ func TestOutages(t *testing.T) {
 
 func TestOnlyARepeatThatAnOldClientIsRefusedCountsAsServed(t *testing.T) {
 	for name, tc := range map[string]struct {
-		change func(first, repeat *check.Call, raise *check.Step)
+		change func(first, repeat *check.Call)
 		failed int
 	}{
-		"a refused repeat":       {func(_, _ *check.Call, _ *check.Step) {}, 0},
-		"another error":          {func(_, c *check.Call, _ *check.Step) { c.Err = memory.Unavailable }, 1},
-		"another id":             {func(_, c *check.Call, _ *check.Step) { c.ID = "y" }, 1},
-		"no id":                  {func(first, c *check.Call, _ *check.Step) { first.ID, c.ID = "", "" }, 1},
-		"only writes":            {func(_, c *check.Call, _ *check.Step) { c.Ops = c.Ops[1:] }, 1},
-		"only reads":             {func(_, c *check.Call, _ *check.Step) { c.Ops = c.Ops[:1] }, 1},
-		"the first was in doubt": {func(first, _ *check.Call, _ *check.Step) { first.Err = memory.OutcomeUnknown }, 2},
-		"the first ended later":  {func(first, _ *check.Call, _ *check.Step) { first.End = 50 }, 1},
-		"above the store floor":  {func(_, _ *check.Call, raise *check.Step) { raise.Start = 5 }, 1},
+		"a refused repeat":       {func(_, _ *check.Call) {}, 0},
+		"another error":          {func(_, c *check.Call) { c.Err = memory.Unavailable }, 1},
+		"another id":             {func(_, c *check.Call) { c.ID = "y" }, 1},
+		"no id":                  {func(first, c *check.Call) { first.ID, c.ID = "", "" }, 1},
+		"only writes":            {func(_, c *check.Call) { c.Ops = c.Ops[1:] }, 1},
+		"only reads":             {func(_, c *check.Call) { c.Ops = c.Ops[:1] }, 1},
+		"the first was in doubt": {func(first, _ *check.Call) { first.Err = memory.OutcomeUnknown }, 2},
+		"the first ended later":  {func(first, _ *check.Call) { first.End = 50 }, 1},
+		"a new client":           {func(_, c *check.Call) { c.StoreVersion = 0 }, 1},
+		"it timed out":           {func(_, c *check.Call) { c.End += check.Time(session.DefaultTimeout.Microseconds()) }, 1},
+		"a first put with sources": {func(_, c *check.Call) {
+			c.ID, c.Ops = "y", []check.Op{{Kind: wire.Put, Sources: []memory.Source{{Key: "k"}}}}
+		}, 1},
 	} {
-		first := check.Call{Owner: "a", ID: "x", Ops: []check.Op{{Kind: wire.List}, {Kind: wire.EraseKey}}, Start: 10, End: 20}
-		repeat, raise := first, check.Step{Start: 100, Call: wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet}}
+		first := check.Call{StoreVersion: 2, Owner: "a", ID: "x", Ops: []check.Op{{Kind: wire.List}, {Kind: wire.EraseKey}}, Start: 10, End: 20}
+		repeat, raise := first, check.Step{Start: check.Never - 1, Call: wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet}}
 		repeat.Start, repeat.End, repeat.Err = 30, 40, memory.OutcomeUnknown
-		tc.change(&first, &repeat, &raise)
+		tc.change(&first, &repeat)
 		o := outagesOf(&check.History{Calls: []check.Call{first, repeat}, Steps: []check.Step{raise}})
 		if len(o.failed) != tc.failed {
 			t.Errorf("%s: %d calls failed, want %d", name, len(o.failed), tc.failed)

@@ -40,7 +40,7 @@ type assignment struct {
 	Renews   bool
 
 	binary       string
-	storeVersion memory.Version // of its way to the nodes, if that cannot change
+	storeVersion memory.Version // of the old binary, if it runs that; its gateway is rolled with it
 }
 
 // An order replaces the one before it.
