@@ -90,39 +90,62 @@ func (l *tailLog) append(b kv.LogWriter, r record) {
 	l.end = position{l.end.index + 1, l.end.bytes + int64(len(r))}
 }
 
-func (s *Store) eachLogged(visit func(index uint64, ch *change)) error {
-	s.log = tailLog{end: position{index: 1}}
-	return s.keys.ReadEntries(layout.TailLog, 0, math.MaxUint64, func(entry []byte) error {
+func (s *Store) eachLogged(lo, hi uint64, visit func(index uint64, r record) error) error {
+	return s.keys.ReadEntries(layout.TailLog, lo, hi, func(entry []byte) error {
 		if len(entry) < 8 {
 			return errCorruptLog
 		}
-		r, index := record(entry[:len(entry)-8]), binary.BigEndian.Uint64(entry[len(entry)-8:])
-		s.log = tailLog{cmp.Or(s.log.first, index), position{index + 1, s.log.end.bytes + int64(len(r))}}
-		return r.each(func(ch *change) { visit(index, ch) })
+		return visit(binary.BigEndian.Uint64(entry[len(entry)-8:]), entry[:len(entry)-8])
 	})
 }
+
+// replayStep is how many records are replayed between two looks at the memory that they take.
+const replayStep = 64
 
 // replay reads the log twice, so that what has been written back takes no memory again.
 func (s *Store) replay() error {
 	written, dropped := map[memory.Hash]uint64{}, []change(nil)
-	if err := s.eachLogged(func(index uint64, ch *change) {
-		switch ch.kind {
-		case tailWritten:
-			written[ch.place] = ch.before
-		case rangeDropped:
-			dropped = append(dropped, change{places: ch.places, before: index + 1})
-		case rowChanged:
-		}
-	}); err != nil {
-		return err
-	}
-	err := s.eachLogged(func(index uint64, ch *change) {
-		gone := func(drop change) bool { return index < drop.before && drop.places.Contains(ch.place) }
-		if ch.kind == rowChanged && index >= written[ch.place] && !slices.ContainsFunc(dropped, gone) {
-			s.apply(ch)
-		}
+	s.log = tailLog{end: position{index: 1}}
+	err := s.eachLogged(0, math.MaxUint64, func(index uint64, r record) error {
+		s.log = tailLog{cmp.Or(s.log.first, index), position{index + 1, s.log.end.bytes + int64(len(r))}}
+		return r.each(func(ch *change) {
+			switch ch.kind {
+			case tailWritten:
+				written[ch.place] = ch.before
+			case rangeDropped:
+				dropped = append(dropped, change{places: ch.places, before: index + 1})
+			case rowChanged:
+			}
+		})
 	})
 	s.log.first = cmp.Or(s.log.first, s.log.end.index)
 	s.writeBack.round.begin(position{index: s.log.first})
+
+	for lo, end := s.log.first, s.log.end.index; err == nil && lo < end; lo += replayStep {
+		hi := min(lo+replayStep, end)
+		err = s.eachLogged(lo, hi, func(index uint64, r record) error {
+			return r.each(func(ch *change) {
+				gone := func(drop change) bool { return index < drop.before && drop.places.Contains(ch.place) }
+				if ch.kind == rowChanged && index >= written[ch.place] && !slices.ContainsFunc(dropped, gone) {
+					s.apply(ch)
+				}
+			})
+		})
+		if err == nil && s.tails.bytes.Load() > 2*s.sizes.tails {
+			err = s.writeAllBack(hi) // the node had more memory when it wrote the log
+		}
+	}
+	return err
+}
+
+// writeAllBack is for tails that have their changes before an index, and none after it.
+func (s *Store) writeAllBack(before uint64) (err error) {
+	w := &s.writeBack
+	s.tails.each(wire.Everywhere, func(t tail) { w.hurry(t.place) })
+	for err == nil && len(w.long) > 0 {
+		job := &Job{store: s, now: func(memory.Hash) memory.Time { return 0 }, before: before, places: w.firstLong()}
+		job.freeze()
+		err = job.Commit()
+	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 // index has just its pages' postings. It notes which tiers are in use.
 func (t *trial) checkStored() {
 	keys := t.disk.Snapshot()
-	from := source{store: must(Open(t.disk, t.opts)), keys: keys}
+	from := source{store: must(Open(t.disk.Copy(), t.opts)), keys: keys}
 	for _, place := range places {
 		f := folding{owner: owner{source: &from, place: place}, sizes: t.store.sizes}
 		f.openRoot()

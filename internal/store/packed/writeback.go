@@ -132,7 +132,7 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	for range 3 {
 		switch w.nextKind = (w.nextKind + 1) % 3; {
 		case w.nextKind == 0 && len(w.long) > 0:
-			job.places = slices.Clone(w.long[:min(len(w.long), maxJobOwners)])
+			job.places = w.firstLong()
 		case w.nextKind == 1 && s.wantsRound():
 			job.places, job.ofRound = s.nextOfRound(), true
 		case w.nextKind == 2 && s.wantsPass():
@@ -145,10 +145,18 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 		}
 		break
 	}
-	for _, place := range job.places {
-		job.tails = append(job.tails, s.tails.freeze(place))
-	}
+	job.freeze()
 	return job
+}
+
+func (w *writeBack) firstLong() []memory.Hash {
+	return slices.Clone(w.long[:min(len(w.long), maxJobOwners)])
+}
+
+func (j *Job) freeze() {
+	for _, place := range j.places {
+		j.tails = append(j.tails, j.store.tails.freeze(place))
+	}
 }
 
 // nextOfRound returns no places if the round has come far enough without any.
