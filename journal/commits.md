@@ -89,7 +89,7 @@ that. If a record that it had read was erased or expired in the wait, no renewal
 ## Not kept
 
 - **Sending an append to one follower at once, and to the other in bulk.** It would save three of the eight events. But a put would wait for one given follower, not
-  for the quicker of two, and for a timer whenever that one stalls. Not built.
+  for the quicker of two, and for a timer whenever that one stalls. It was [built later](replication.md), and the rounds removed.
 - **A table of the erase states last written**, so that followers need not ask Pebble. That lookup fell from 1.9 to 0.6 µs a put, which did not show in the whole
   (29.3, 28.8, 27.7 against 29.6, 24.8, 30.3 µs).
 - **Fewer allocations in applying.** All of applying is 11% of a node's CPU at 4,000 puts a second, and its allocations are mostly keys, which the layout decides.
