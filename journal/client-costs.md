@@ -19,6 +19,8 @@ times in 20, and one with no reader once in 20.
 | Poll for the end before each call that changes something | Chosen. It is still one system call a turn, since reads need none. |
 | Take a reset as proof that the write was unread | Unsound. A reboot or a firewall sends one too. |
 
+A question to one node changes nothing, but has only one attempt. Unchecked, it called a node that had restarted unavailable, so it is checked too (`e681af0`).
+
 With real processes, 1 of 320 puts that began after the node had exited was in doubt before (its cause was not traced), and 0 of 800 after. But of those that began 2 ms
 after `SIGKILL`, all 160 are in doubt either way, because a dying process keeps its sockets open. The kill took 60 to 100 ms.
 The drill kills its node while its calls run, so it can still meet that.
