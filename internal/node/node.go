@@ -86,6 +86,7 @@ type Node struct {
 	store     *packed.Store
 	random    *rand.Rand
 	startedAt time.Duration
+	leaveBy   time.Duration // in a planned stop, when it waits for batches no longer
 
 	// What reads use, off the loop.
 	view    atomic.Pointer[wire.View]
@@ -222,20 +223,6 @@ func (n *Node) NextTick() time.Duration {
 	// Setting an alarm is a system call, so many writes share one time.
 	at = min(at, (n.lateAt + time.Millisecond - 1).Truncate(time.Millisecond))
 	return at
-}
-
-// HandOver prepares a planned stop by giving leadership away. It reports true
-// once the node leads nothing and owes no reply.
-func (n *Node) HandOver() (done bool) {
-	done = n.load.idle()
-	n.run(func(now time.Duration) {
-		for _, g := range n.groups {
-			g.replica.Leave(now)
-			g.touch()
-			done = done && (!g.replica.Leading() || len(g.replica.Voters) == 1)
-		}
-	})
-	return done || n.err != nil
 }
 
 // post runs f on the loop.

@@ -87,6 +87,8 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(read.ErrNoLane)
 	case req.Reads() && s.answering[w.batch]:
 		req.refuse(errAnswering)
+	case req.Reads() && s.node.leaveBy != 0:
+		req.refuse(errStopping)
 	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
 	case req.Reads() && req.Erases() && !w.beginReadErase(now):
 		req.refuse(errRepliesOut)

@@ -33,6 +33,12 @@ var batchBugs = []bug{
 		test:    test{"node", "TestNoRepeatOvertakesABatchThatIsBeingAnswered"},
 	},
 	{
+		name: "stop-overtakes-batch", promise: check.Available,
+		mistake: "A planned stop hands a shard over while a batch is being answered, which then loses its reads.",
+		edits:   []edit{{"node/handover.go", `now >= n.leaveBy ||`, `true ||`}},
+		test:    test{"node", "TestAPlannedStopAnswersItsBatchesBeforeItHandsOver"},
+	},
+	{
 		name: "key-forgotten-by-rename", promise: check.Linearizable,
 		mistake: "A client does not ask whether an owner's former place remembers an idempotency key.",
 		edits:   []edit{{"edge/session/inquiry.go", `if !c.keyed ||`, `if true ||`}},
