@@ -8,13 +8,15 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/lanternway/lethe/internal/base/kv"
 )
 
 // Every failure of a store is one of these.
 var (
 	ErrFull    = errors.New("the disk is full")
 	ErrFailed  = errors.New("the disk failed")
-	ErrCorrupt = errors.New("the store is corrupt")
+	ErrCorrupt = kv.ErrCorrupt
 )
 
 // A fuse holds a store's first failure.

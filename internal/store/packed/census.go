@@ -34,14 +34,14 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 	for key, value := range keys.Scan(layout.RootsFrom(memory.Hash{})) {
 		var r root
 		if err := codec.Decode(value, &r); err != nil {
-			return fmt.Errorf("the store is corrupt: the root of place %s: %w", layout.PlaceIn(key), err)
+			return fmt.Errorf("%w: the root of place %s: %w", kv.ErrCorrupt, layout.PlaceIn(key), err)
 		}
 		r.eachShare(func(segment uint32, bytes int64) { c.live[segment], c.total = c.live[segment]+bytes, c.total+bytes })
 		c.weights = append(c.weights, weight{layout.PlaceIn(key).Point(), c.total})
 	}
 	for segment, live := range c.live {
 		if a.sizes[segment] < live {
-			return fmt.Errorf("the store is corrupt: segment %08x is missing or cut short", segment)
+			return fmt.Errorf("%w: segment %08x is missing or cut short", kv.ErrCorrupt, segment)
 		}
 	}
 	c.choose(a.sizes, j.cursor.thorough)

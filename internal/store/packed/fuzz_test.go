@@ -2,6 +2,7 @@ package packed
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"testing"
 
@@ -110,4 +111,20 @@ func FuzzStoredValue(f *testing.F) {
 			}
 		}
 	})
+}
+
+// The numbers of missing segments would be given out again, and old roots would lead into the new ones.
+func TestNothingIsWrittenBackWhileSegmentsAreMissing(t *testing.T) {
+	s := newSpecimen()
+	for id := range must(s.disk.ListSegments()) {
+		must(0, s.disk.RemoveSegment(id))
+	}
+	store := must(Open(s.disk, specimenOptions))
+	b := store.Batch()
+	b.SetRow(places[2], rowOf(1, memory.UntilErased, memory.Name{}, 0, 10_000)) // which does not wait for its turn
+	must(0, b.Commit())
+	err := store.NextJob(func(memory.Hash) memory.Time { return 1 }).Commit()
+	if !errors.Is(err, kv.ErrCorrupt) || len(must(s.disk.ListSegments())) > 0 {
+		t.Errorf("the first Job got %v, and has made the segments %v", err, must(s.disk.ListSegments()))
+	}
 }

@@ -72,7 +72,7 @@ func (r *record) add(ch *change) {
 	*r = c.Buffer()
 }
 
-var errCorruptLog = fmt.Errorf("the store is corrupt: the log of tails: %w", codec.ErrMalformed)
+var errCorruptLog = fmt.Errorf("%w: the log of tails: %w", kv.ErrCorrupt, codec.ErrMalformed)
 
 func (r record) each(visit func(*change)) error {
 	var ch change
@@ -140,10 +140,13 @@ func (s *Store) replay() error {
 
 // writeAllBack is for tails that have their changes before an index, and none after it.
 func (s *Store) writeAllBack(before uint64) (err error) {
-	w := &s.writeBack
+	w, never := &s.writeBack, func(memory.Hash) memory.Time { return 0 }
+	if !w.counted {
+		err = s.NextJob(never).Commit() // which is a census
+	}
 	s.tails.each(wire.Everywhere, func(t tail) { w.hurry(t.place) })
 	for err == nil && len(w.long) > 0 {
-		job := &Job{store: s, now: func(memory.Hash) memory.Time { return 0 }, before: before, places: w.firstLong()}
+		job := &Job{store: s, now: never, before: before, places: w.firstLong()}
 		job.freeze()
 		err = job.Commit()
 	}

@@ -102,7 +102,7 @@ func (o *owner) load(at extent) []byte {
 
 func (o *owner) check(whole bool, what string) bool {
 	if !whole && !o.failed() {
-		o.err = fmt.Errorf("the store is corrupt: %s of place %s is missing or cannot be decoded", what, o.place)
+		o.err = fmt.Errorf("%w: %s of place %s is missing or cannot be decoded", kv.ErrCorrupt, what, o.place)
 	}
 	return whole
 }

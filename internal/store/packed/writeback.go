@@ -21,6 +21,7 @@ type writeBack struct {
 	paused   bool
 	nextKind int // the reasons take turns
 
+	counted  bool   // a census has found, since the start, that no segment is missing
 	censusIn int64  // bytes, to be appended
 	awaited  uint64 // the era before which retired segments hold up a Scrub
 	drops    uint64 // of ranges, which void the Job under way
@@ -129,6 +130,14 @@ const (
 func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	w := &s.writeBack
 	job := &Job{store: s, now: now, before: s.log.end.index, drops: w.drops}
+	if !w.counted {
+		// The number of a missing segment must not be given out again while a root leads there.
+		if len(w.passes) == 0 || w.passes[0].kind != counting {
+			w.passes = slices.Insert(w.passes, 0, &pass{kind: counting})
+		}
+		job.pass, job.cursor = w.passes[0], *w.passes[0]
+		return job
+	}
 	for range 3 {
 		switch w.nextKind = (w.nextKind + 1) % 3; {
 		case w.nextKind == 0 && len(w.long) > 0:
@@ -209,6 +218,7 @@ func (s *Store) endPass(job *Job) {
 	w, ended := &s.writeBack, job.cursor
 	w.passes = w.passes[1:]
 	if c := job.census; c != nil {
+		w.counted = true
 		// The more there is to count, the more seldom it is done.
 		w.censusIn = min(max(int64(s.sizes.segment), c.total/(2*livePerGarbage)), 32*int64(s.sizes.segment))
 		if ended.kind, ended.victims = moving, c.victims; c.inUse {

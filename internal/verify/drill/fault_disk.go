@@ -100,12 +100,12 @@ func (b *blow) corruptDisk(ctx context.Context) (string, error) {
 	return effect, cmp.Or(server.Discard(b.node.Dir, false), b.node.Start())
 }
 
-// rot flips a bit in every few hundred bytes of the tables and write-ahead logs.
+// rot flips a bit in every few hundred bytes of the tables, segments and write-ahead logs.
 func (b *blow) rot(store string) (files int, err error) {
 	const stride = 512
 	offset := b.rng.IntN(stride)
 	err = filepath.WalkDir(store, func(path string, _ fs.DirEntry, err error) error {
-		if kind := filepath.Ext(path); err != nil || kind != ".sst" && kind != ".log" {
+		if kind := filepath.Ext(path); err != nil || kind != ".sst" && kind != ".log" && kind != ".seg" {
 			return err
 		}
 		data, err := os.ReadFile(path)

@@ -2,7 +2,10 @@ package main
 
 import "github.com/lanternway/lethe/internal/verify/check"
 
-var packedModel = test{"store/packed", "TestStoreMatchesModel"}
+var (
+	packedModel  = test{"store/packed", "TestStoreMatchesModel"}
+	segmentFiles = test{"io/disk", "TestSegmentsOutliveAPowerLossAndStayRemoved"}
+)
 
 // The way of a row through the tiers, and into them.
 var tierBugs = []bug{
@@ -161,6 +164,24 @@ var tierBugs = []bug{
 		mistake: "A value is served from a segment though its checksum is wrong.",
 		edits:   []edit{{"store/packed/reader.go", `o.err == nil && at.checksum(stored[:size]) == little.Uint32(stored[size:])`, `o.err == nil`}},
 		test:    test{"store/packed", "TestADamagedSegmentGivesNoWrongRow"},
+	},
+	{
+		name: "missing-segment-is-written-anew", promise: check.Linearizable,
+		mistake: "A node gives out the number of a segment that is missing, so that old roots lead into the new one.",
+		edits:   []edit{{"store/packed/writeback.go", `if !w.counted {`, `if false {`}},
+		test:    test{"store/packed", "TestNothingIsWrittenBackWhileSegmentsAreMissing"},
+	},
+	{
+		name: "segment-append-unsynced", promise: check.Saved,
+		mistake: "A root may lead to a value that a power loss takes away.",
+		edits:   []edit{{"io/disk/segments.go", `seg.writer.SyncData()`, `nil`}},
+		test:    segmentFiles,
+	},
+	{
+		name: "segment-removal-unsynced", promise: check.Gone,
+		mistake: "A power loss can bring back a segment that a purge has removed.",
+		edits:   []edit{{"io/disk/segments.go", `ss.fs.Remove(ss.path(id)), syncDir(ss.fs, ss.dir))`, `ss.fs.Remove(ss.path(id)))`}},
+		test:    segmentFiles,
 	},
 
 	// Purges and lapsing.
