@@ -12,6 +12,7 @@ type roundRobin struct {
 	busy   bool
 	nextAt time.Duration
 	turn   int
+	share  share
 
 	untried int // so many more batches are logged without a rehearsal
 }
@@ -57,6 +58,7 @@ func (r *roundRobin) start(s *shardGroup, e *wire.Entry, now time.Duration, done
 			if result.abandon(); took < quickRehearsal {
 				r.untried = rehearseEvery - 1
 			}
+			r.share.rehearsal = took
 			if !s.chore(e, now, &r.busy, done) {
 				r.nextAt = now + 2*TickEvery
 			}

@@ -26,16 +26,18 @@ var dawn = memory.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
 // disks take next to no time, and nothing goes wrong unless the test says so.
 type cluster struct {
 	testing.TB
-	now      time.Duration
-	drag     time.Duration // passes whenever a node reads its clock
-	queue    []func()
-	random   *rand.ChaCha8
-	founders []wire.Member
-	members  []*member
-	id       uint64
-	requests uint64
-	hasher   memory.Hasher
-	owner    string // of the requests
+	now       time.Duration
+	drag      time.Duration // passes whenever a node reads its clock
+	queue     []func()
+	syncTakes time.Duration
+	syncs     []slowSync // under way, oldest first
+	random    *rand.ChaCha8
+	founders  []wire.Member
+	members   []*member
+	id        uint64
+	requests  uint64
+	hasher    memory.Hasher
+	owner     string // of the requests
 
 	logEntries  int                                                 // from each node's next start
 	digestEvery time.Duration                                       // likewise; a second if zero
@@ -43,6 +45,11 @@ type cluster struct {
 	target      wire.GroupID                                        // the shard that requests go to
 	bucket      backup.Bucket                                       // the backup target
 	loses       func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
+}
+
+type slowSync struct {
+	endsAt time.Duration
+	end    func()
 }
 
 // A member is a machine, and the Host and Witness of the node on it.
@@ -137,7 +144,12 @@ func (m *member) Post(f func()) {
 func (m *member) Sync(then func(error)) {
 	m.Go(func() {
 		err := m.disk.Sync()
-		m.Post(func() { then(err) })
+		end := func() { m.Post(func() { then(err) }) }
+		if m.syncTakes == 0 {
+			end()
+		} else {
+			m.syncs = append(m.syncs, slowSync{m.now + m.syncTakes, end})
+		}
 	})
 }
 
@@ -154,6 +166,9 @@ func (m *member) Go(f func()) {
 func (c *cluster) until(what string, holds func() bool) {
 	c.Helper()
 	for deadline := c.now + time.Minute; ; c.now += node.TickEvery {
+		for ; len(c.syncs) > 0 && c.syncs[0].endsAt <= c.now; c.syncs = c.syncs[1:] {
+			c.syncs[0].end()
+		}
 		for len(c.queue) > 0 {
 			next := c.queue[0]
 			c.queue, c.now = c.queue[1:], c.now+time.Microsecond

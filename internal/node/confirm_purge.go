@@ -83,6 +83,9 @@ func (n *Node) purgeClaimed(from wire.NodeID, id wire.GroupID, claim *wire.Purge
 }
 
 func (s *shardGroup) confirmPurge(from wire.NodeID, claim *wire.PurgeClaim, now time.Duration) {
+	if !s.mayTrim(claim.Trimmed) {
+		return // its entry would trim this log too; the node is asked again
+	}
 	claim.Node = from
 	s.chore(s.state.NextPurge(claim), now, new(bool), func(*applied) {})
 }

@@ -56,6 +56,7 @@ type machine interface {
 type applied struct {
 	shard.Outcome
 	replies []wire.Reply
+	took    time.Duration // to evaluate a batch of background work
 }
 
 type proposal struct {

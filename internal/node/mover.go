@@ -30,8 +30,10 @@ func (n *Node) moveRows(now time.Duration) {
 	} else if rate < 0 {
 		batch = unthrottledBatch
 	}
-	if rate > 0 {
-		batch = min(batch, rate)
+	usual := batch
+	if batch = n.mover.share.batch(usual); rate > 0 {
+		// It grows only as far as the pace needs.
+		batch = min(batch, max(usual, int(float64(rate)*n.mover.share.took.Seconds())), rate)
 	}
 
 	n.mover.next(n, now, func(s *shardGroup) bool {
@@ -40,15 +42,15 @@ func (n *Node) moveRows(now time.Duration) {
 }
 
 // batchMoved sets the time of the next batch. A paced migration keeps to its
-// rate, and also rests for twice as long as its batch took. A batch takes longer
-// the busier the replicas are, so the migration gives way to other traffic.
+// rate, and gives way to other traffic for up to twice as long as its batch took.
 func (n *Node) batchMoved(result *applied, rate int, began time.Duration) {
+	m, now := &n.mover, n.host.Elapsed()
+	rest := m.share.restAfter(result, now-began, 2)
 	if result == nil || rate < 0 {
 		return
 	}
-	m, now := &n.mover, n.host.Elapsed()
 	// A batch that began late lets the next begin early.
 	onSchedule := max(m.nextAt, began-TickEvery) + time.Duration(result.Rows)*time.Second/time.Duration(rate)
-	m.nextAt = max(onSchedule, now+min(2*(now-began), time.Second))
+	m.nextAt = max(onSchedule, now+rest)
 	n.timers.wake(m.nextAt)
 }

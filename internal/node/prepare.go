@@ -30,15 +30,21 @@ type evaluation struct {
 	batch packed.Batch
 	next  *shard.State
 	shard.Outcome
-	err error
+	err  error
+	took time.Duration // for a batch of background work
 }
 
-func (n *Node) evaluate(state *shard.State, b packed.Batch, index uint64, e *wire.Entry) evaluation {
+func (n *Node) evaluate(state *shard.State, b packed.Batch, index uint64, e *wire.Entry) (result evaluation) {
 	if n.cfg.AlwaysLooks {
 		e.Fresh = nil
 	}
-	next, outcome, err := state.Apply(b, index, e)
-	return evaluation{index, b, next, outcome, err}
+	result = evaluation{index: index, batch: b}
+	if e.Kind == wire.SweepEntry || e.Kind == wire.MigrateEntry {
+		began := n.host.Elapsed()
+		defer func() { result.took = n.host.Elapsed() - began }()
+	}
+	result.next, result.Outcome, result.err = state.Apply(b, index, e)
+	return result
 }
 
 // draft returns the zero evaluation if the Draft proves unsound.

@@ -26,7 +26,7 @@ const (
 )
 
 // followersNeed is the pause before step 2, unless the deadline leaves less.
-const followersNeed = 30 * time.Second
+func (n *Node) followersNeed() time.Duration { return min(30*time.Second, n.purgeShare(waitsUpTo)) }
 
 type purger struct {
 	dueAt    memory.Time
@@ -70,7 +70,8 @@ func (n *Node) tickPurge(now time.Duration) {
 			p.running = n.markShards(present, now)
 		}
 	case p.running != nil && !p.running.trimmed && now >= p.running.trimAt:
-		if p.waited(now, n.purgeShare(waitsUpTo), n.allShards(func(s *shardGroup) bool { return s.logSlack(now) == 1 })) {
+		// A snapshot that begins now needs none of these entries, so this waits for one round of copies at most.
+		if !slices.ContainsFunc(p.running.trims, func(t trim) bool { return n.group(t.group.id) == t.group && !t.group.mayTrim(t.applied) }) {
 			n.finishPass(p.running, now)
 		}
 	}
@@ -119,7 +120,7 @@ func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
 		if !ok {
 			continue
 		}
-		p.trimAt = now + min(followersNeed, n.purgeShare(waitsUpTo))
+		p.trimAt = now + n.followersNeed()
 		if places, ok := s.claim(); ok {
 			p.marks = append(p.marks, mark{places, s.state.Swept(), g.replica.Log().Applied()})
 		} else {

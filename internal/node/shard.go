@@ -75,7 +75,7 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 	if err == nil {
 		err = s.replica.Log().TrimThrough(outcome.Trim)
 	}
-	return applied{Outcome: outcome}, err
+	return applied{Outcome: outcome, took: result.took}, err
 }
 
 // discard ends a batch that has failed. A read error comes first, as the cause.

@@ -22,10 +22,10 @@ const (
 )
 
 type snapshots struct {
-	outgoing      []*outgoing
-	installsUntil time.Duration // the last receiver should be done by then
-	incoming      *incoming
-	installed     uint64
+	outgoing  []*outgoing
+	receivers []receiver
+	incoming  *incoming
+	installed uint64
 }
 
 type outgoing struct {
@@ -35,7 +35,6 @@ type outgoing struct {
 	left    []kv.Span
 	chunk   wire.Chunk // the latest
 	taken   bool
-	began   time.Duration
 	sentAt  time.Duration
 	takenAt time.Duration
 }
@@ -43,9 +42,10 @@ type outgoing struct {
 func (g *group) sendSnapshot(m *raftpb.Message) {
 	to, now := wire.NodeID(m.GetTo()), g.node.host.Elapsed()
 	g.endSnapshots(func(out *outgoing) bool { return out.to == to })
+	g.keepLogFor(to, m.GetSnapshot().GetMetadata().GetIndex(), now)
 	// More may have been applied since Raft asked.
 	m.Snapshot, _ = g.replica.Log().Snapshot()
-	out := &outgoing{to: to, message: m, state: g.machine.snapshot(), began: now, takenAt: now}
+	out := &outgoing{to: to, message: m, state: g.machine.snapshot(), takenAt: now}
 	out.left, out.chunk.Transfer = g.machine.spans(out.state), g.node.random.Uint64()
 	out.chunk.Index = m.GetSnapshot().GetMetadata().GetIndex()
 	g.labelChunks(&out.chunk)
@@ -101,7 +101,6 @@ func (g *group) chunkTaken(from wire.NodeID, ack *wire.Chunk, now time.Duration)
 	} else {
 		g.endSnapshots(func(other *outgoing) bool { return other == out })
 		g.replica.SnapshotSent(from, true)
-		g.snapshots.installsUntil = now + 4*(now-out.began)
 	}
 }
 
@@ -129,19 +128,8 @@ func (g *group) tickSnapshots(now time.Duration) {
 		}
 		return false
 	})
+	g.followReceivers(now)
 	if in := g.snapshots.incoming; in != nil && !in.whole && now-in.heardAt > giveUpAfter {
 		g.dropIncoming()
 	}
-}
-
-// logSlack is how many times its usual limit the log may grow to. It must outlast
-// a snapshot's transfer and install, or the receiver would need another.
-func (g *group) logSlack(now time.Duration) int {
-	switch {
-	case g.replica.JoinedAt != 0 && g.replica.Leading():
-		return 32 // that copy is paced
-	case len(g.snapshots.outgoing) > 0 || now < g.snapshots.installsUntil:
-		return 8
-	}
-	return 1
 }

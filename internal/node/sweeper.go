@@ -11,7 +11,7 @@ import (
 // sweepEvery is how often a shard's leader looks for dead rows while it finds none.
 const sweepEvery = 400 * time.Millisecond
 
-// sweepRows deletes dead rows in batches. It rests for as long as each batch
+// sweepRows deletes dead rows in batches. It rests for up to as long as each batch
 // took, so a mass expiry gives way to other traffic.
 func (n *Node) sweepRows(now time.Duration) {
 	n.reads.TidySketches(now)
@@ -21,7 +21,7 @@ func (n *Node) sweepRows(now time.Duration) {
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
 		return n.sweeper.start(s, s.nextSweep(now), now, func(result *applied) {
 			finished := n.host.Elapsed()
-			n.sweeper.nextAt = finished + min(finished-now, time.Second)
+			n.sweeper.nextAt = finished + n.sweeper.share.restAfter(result, finished-now, 1)
 			n.timers.wake(n.sweeper.nextAt)
 			if s.sweptDeadRun {
 				s.deadRun = wire.RowRef{}
@@ -36,23 +36,23 @@ func (n *Node) sweepRows(now time.Duration) {
 // nextSweep takes turns between a run of dead rows that a read has met, whose own turn may be
 // minutes away, and the rows that are due.
 func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
-	hasDeadRun := s.deadRun.Revision != 0
+	hasDeadRun, rows := s.deadRun.Revision != 0, s.node.sweeper.share.batch(shard.SweepRows)
 	if now >= s.sweepAt && (s.sweptDeadRun || !hasDeadRun) {
 		s.node.stop(s.node.read(func(r kv.Reader) error {
-			e = s.state.NextSweep(r, s.node.clock.Present(now))
+			e = s.state.NextSweep(r, s.node.clock.Present(now), rows)
 			return nil
 		}))
 		switch {
 		case s.mayConvert(now):
-			e = shard.Convert()
+			e = shard.Convert(rows)
 		case e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery):
-			e = shard.Sweep() // only to log that nothing is left
+			e = shard.Sweep(rows) // only to log that nothing is left
 		case e == nil:
 			s.cleanAt, s.sweepAt = now, now+sweepEvery
 		}
 	}
 	if s.sweptDeadRun = e == nil && hasDeadRun; s.sweptDeadRun {
-		return shard.SweepDeadRun(s.deadRun)
+		return shard.SweepDeadRun(s.deadRun, rows)
 	}
 	return e
 }

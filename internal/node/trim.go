@@ -25,15 +25,15 @@ type trimMark struct {
 }
 
 func (g *group) trim(now time.Duration) error {
-	log, limit, slack := g.replica.Log(), g.node.cfg.LogEntries, g.logSlack(now)
+	log, limit := g.replica.Log(), g.node.cfg.LogEntries
 	if old := g.trimMark; now-old.at >= keepEntriesFor {
 		g.trimMark = trimMark{log.Applied(), now}
 		base := log.Last().Index - uint64(log.Len())
-		if old.index > base+uint64(limit/leastTrimPart) && slack == 1 && g.allHave(old.index, now) {
+		if old.index > base+uint64(limit/leastTrimPart) && g.mayTrim(old.index) && g.allHave(old.index, now) {
 			return log.TrimThrough(old.index)
 		}
 	}
-	return log.Trim(limit, slack)
+	return log.Trim(limit, g.trimLimit())
 }
 
 // allHave reports whether every member has an entry that was applied a while ago. Only the

@@ -211,11 +211,11 @@ func (l *Log) DropFirst() error {
 }
 
 // Trim cuts the applied entries to half of the limits once they pass them.
-// slack multiplies the limits.
-func (l *Log) Trim(maxEntries, slack int) error {
-	applied := l.slots[:l.applied-l.base.Index]
+// Those after the index atMost stay, and do not count.
+func (l *Log) Trim(maxEntries int, atMost uint64) error {
+	applied := l.slots[:max(min(l.applied, atMost), l.base.Index)-l.base.Index]
 	over := func(kept []slot, share int) bool {
-		return len(kept) > maxEntries*slack/share || len(kept) > 0 && kept[len(kept)-1].end-kept[0].end > maxBytes*slack/share
+		return len(kept) > maxEntries/share || len(kept) > 0 && kept[len(kept)-1].end-kept[0].end > maxBytes/share
 	}
 	if !over(applied, 1) {
 		return nil

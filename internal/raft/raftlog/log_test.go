@@ -51,7 +51,7 @@ func TestLogMatchesAModel(t *testing.T) {
 				}
 			},
 			"trim": func(t *rapid.T) {
-				if must(l.Trim(4, 1)); uint64(l.Len()) > 4+last()-l.Applied() {
+				if must(l.Trim(4, l.Applied())); uint64(l.Len()) > 4+last()-l.Applied() {
 					t.Fatalf("%d entries are kept", l.Len())
 				}
 			},

@@ -23,6 +23,15 @@ func (r *Replica) Lag() (entries uint64) {
 	return entries
 }
 
+// Follower returns how much of the log a member is known to have, and when it last answered
+// a heartbeat. It reports false unless this replica leads that member.
+func (r *Replica) Follower(id wire.NodeID) (has uint64, heardAt time.Duration, ok bool) {
+	if r.leader == nil || r.leader.follower(id) == nil {
+		return 0, 0, false
+	}
+	return r.progress(id).Match, r.leader.follower(id).heardAt, true
+}
+
 // KeepsUp reports whether the replica has a leader and is near it, so that its
 // group could do without another voter.
 func (r *Replica) KeepsUp(now time.Duration) bool {

@@ -155,9 +155,9 @@ func writeEntry(req *wire.Request) *wire.Entry {
 }
 
 func (r *replica) nextSweep(present memory.Time) (e *wire.Entry) {
-	r.view(func(s packed.Reader) { e = r.state.NextSweep(s, present) })
+	r.view(func(s packed.Reader) { e = r.state.NextSweep(s, present, shard.SweepRows) })
 	if r.state.Converting() {
-		return shard.Convert()
+		return shard.Convert(shard.SweepRows)
 	}
 	return e
 }

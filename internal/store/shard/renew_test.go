@@ -59,7 +59,7 @@ func TestRenewalLeavesOrderAndRevisionsAlone(t *testing.T) {
 		}
 		b.sweep()
 	}
-	b.apply(b.wait(62*time.Minute), shard.Sweep()) // as an idle leader does now and then
+	b.apply(b.wait(62*time.Minute), shard.Sweep(shard.SweepRows)) // as an idle leader does now and then
 	b.sweep()
 	b.store.Scrub()
 	b.store.writeBack(b.id, b.state)

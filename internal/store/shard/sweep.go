@@ -16,35 +16,36 @@ type sweepBatch struct {
 	Convert bool         `json:"convert,omitzero"` // it also packs rows of store version 2
 }
 
-const sweepRows = 128
+// SweepRows is the usual size of a batch.
+const SweepRows = 128
 
 // NextSweep returns the entry for the next batch of housekeeping, or nil if
 // there is none. Finding that out costs one seek.
-func (s *State) NextSweep(r kv.Reader, present memory.Time) *wire.Entry {
+func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entry {
 	if !s.Founded() || s.Closed() { // a restore may file rows that are due already
 		return nil
 	}
 	w, now := s.work, max(s.time, present)
 	if w.Erased || w.Reviewing || w.Windows.outdated(now) || s.rules.barrier.ExpiryDue(r, w.Expiry, now) {
-		return Sweep()
+		return Sweep(rows)
 	}
 	return nil
 }
 
 // Sweep returns the entry for a batch of housekeeping, whether or not there is any.
-func Sweep() *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows}) }
+func Sweep(rows int) *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: rows}) }
 
 // Converting reports whether the shard has store version 3, and rows that version 2 has written.
 func (s *State) Converting() bool { return s.work.Converting && !s.Closed() }
 
 // Convert returns a Sweep that also converts some of those. It is for the leader to see that there is room.
-func Convert() *wire.Entry {
-	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows, Convert: true})
+func Convert(rows int) *wire.Entry {
+	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: rows, Convert: true})
 }
 
 // SweepDeadRun returns the entry that deletes the dead rows at the top of a run of them.
-func SweepDeadRun(deadRun wire.RowRef) *wire.Entry {
-	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: sweepRows, DeadRun: &deadRun})
+func SweepDeadRun(deadRun wire.RowRef, rows int) *wire.Entry {
+	return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: rows, DeadRun: &deadRun})
 }
 
 func (st *step) sweepDeadRun(batch *sweepBatch, outcome *Outcome) error {

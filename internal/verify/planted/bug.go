@@ -46,7 +46,7 @@ var bugs = slices.Concat(
 	savedBugs, diskBugs, goneBugs, recallBugs, linearizableBugs, fencedBugs, rollbackBugs, splitBugs,
 	backupBugs, moveBugs, livenessBugs, purgeBugs, derivedBugs, accessBugs, readBugs, limitBugs,
 	selectionBugs, pagingBugs, langGraphBugs,
-	thriftBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
+	thriftBugs, progressBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
 	growthBugs,
 )

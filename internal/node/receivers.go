@@ -1,0 +1,52 @@
+package node
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A receiver is a member that was sent a snapshot and has yet to catch up. The leader keeps
+// every entry that it lacks, however long that takes and whoever wants to trim. Otherwise it
+// would need another snapshot, which would be just as slow.
+type receiver struct {
+	id      wire.NodeID
+	has     uint64 // or will have, by the snapshot
+	heardAt time.Duration
+}
+
+// A voter has caught up once it lacks no more than this part of the entries that a log keeps.
+const caughtUpPart = 8
+
+func (g *group) keepLogFor(id wire.NodeID, index uint64, now time.Duration) {
+	others := slices.DeleteFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id })
+	g.snapshots.receivers = append(others, receiver{id, index, now})
+}
+
+// followReceivers lets go of those that have caught up, left or fallen silent.
+func (g *group) followReceivers(now time.Duration) {
+	left := g.snapshots.receivers[:0]
+	for _, r := range g.snapshots.receivers {
+		has, heardAt, follows := g.replica.Follower(r.id)
+		caughtUp := has >= r.has && has+uint64(g.node.cfg.LogEntries/caughtUpPart) >= g.replica.Log().Applied() && !g.replica.Joining(r.id)
+		r.has, r.heardAt = max(r.has, has), max(r.heardAt, heardAt)
+		silent := now-r.heardAt > max(giveUpAfter, g.node.followersNeed())
+		if follows && !caughtUp && !silent {
+			left = append(left, r)
+		}
+	}
+	g.snapshots.receivers = left
+}
+
+// trimLimit returns the last entry that no receiver needs.
+func (g *group) trimLimit() uint64 {
+	limit := uint64(math.MaxUint64)
+	for _, r := range g.snapshots.receivers {
+		limit = min(limit, r.has)
+	}
+	return limit
+}
+
+func (g *group) mayTrim(through uint64) bool { return through <= g.trimLimit() }

@@ -1,0 +1,44 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var slowCopy = test{"node", "TestASlowCopyFinishesThroughPurges"}
+
+var progressBugs = []bug{
+	{
+		name: "log-limit-overtakes-a-copy", promise: check.Available,
+		mistake: "A leader keeps its log to the usual length during a copy, so a slow newcomer needs one snapshot after another.",
+		edits:   []edit{{"node/trim.go", `log.Trim(limit, g.trimLimit())`, `log.Trim(limit, log.Applied())`}},
+		test:    slowCopy,
+	},
+	{
+		name: "purge-overtakes-a-copy", promise: check.Available,
+		mistake: "A leader's purge trims the entries that a newcomer has yet to get.",
+		edits:   []edit{{"node/purge.go", `!t.group.mayTrim(t.applied)`, `false`}},
+		test:    slowCopy,
+	},
+	{
+		name: "confirmation-overtakes-a-copy", promise: check.Available,
+		mistake: "A follower's purge, once logged, trims the entries that a newcomer has yet to get.",
+		edits:   []edit{{"node/confirm_purge.go", `!s.mayTrim(claim.Trimmed)`, `false`}},
+		test:    slowCopy,
+	},
+	{
+		name: "log-kept-for-the-dead", promise: check.Available,
+		mistake: "A newcomer that has died keeps the leader's log growing, and its purges waiting.",
+		edits:   []edit{{"node/receivers.go", `&& !silent {`, `&& (!silent || true) {`}},
+		test:    test{"node", "TestNoLogIsKeptForADeadNewcomer"},
+	},
+	{
+		name: "rekey-starves", promise: check.Available,
+		mistake: "A re-key moves one small batch for each commit, however long commits queue.",
+		edits:   []edit{{"node/mover.go", `n.mover.share.batch(usual)`, `usual`}},
+		test:    test{"node", "TestARekeyKeepsItsShareOfASaturatedCluster"},
+	},
+	{
+		name: "sweep-starves", promise: check.Available,
+		mistake: "A sweep deletes one small batch for each commit, however long commits queue.",
+		edits:   []edit{{"node/sweeper.go", `s.node.sweeper.share.batch(shard.SweepRows)`, `shard.SweepRows`}},
+		test:    test{"node", "TestASweepKeepsItsShareOfASaturatedCluster"},
+	},
+}
