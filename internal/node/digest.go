@@ -41,9 +41,8 @@ func (g *group) startDigest(index uint64) {
 	spans := g.machine.spans(state)
 	n.host.Go(func() {
 		hash := sha256.New()
-		for len(spans) > 0 {
-			var pairs []byte
-			pairs, spans = n.readPairs(state, spans)
+		for pairs := []byte(nil); len(spans) > 0; {
+			pairs, spans = n.readPairs(pairs, state, spans)
 			hash.Write(pairs)
 		}
 		digest, err := wire.Digest{Index: index, Sum: memory.Hash(hash.Sum(nil))}, state.Close()

@@ -98,3 +98,19 @@ func TestUnpackingScansNoDeletedChunk(t *testing.T) {
 		}
 	}
 }
+
+// A state hash reads every row, so a new buffer for each chunk would be most of a node's garbage.
+func TestChunksShareABuffer(t *testing.T) {
+	store, n := memkv.New(), &Node{cfg: Config{CacheBytes: 1 << 10}}
+	b := store.Batch()
+	for i := range uint64(100) {
+		b.Set(kv.In(layout.OwnerSpace).Uint64(i), make([]byte, 100))
+	}
+	if err := b.Commit(); err != nil {
+		t.Fatal(err)
+	}
+	first, left := n.readPairs(nil, store.Snapshot(), []kv.Span{kv.Under(kv.In(layout.OwnerSpace))})
+	if second, _ := n.readPairs(first, store.Snapshot(), left); &second[0] != &first[0] {
+		t.Error("the second chunk has a buffer of its own")
+	}
+}

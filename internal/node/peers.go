@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/spare"
 	"github.com/lanternway/lethe/internal/raft/link"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,7 +26,7 @@ type peers struct {
 	confirmAfter time.Duration
 }
 
-// maxBodiesBytes is the largest buffer of messages that is added to, or kept.
+// maxBodiesBytes is the largest buffer of messages that is added to.
 const maxBodiesBytes = 2 << 20
 
 type peer struct {
@@ -110,10 +111,7 @@ func (n *Node) flushMail(now time.Duration) {
 		p.Flush()
 		p.hasMail = false
 	}
-	n.peers.withMail, n.peers.bodies = n.peers.withMail[:0], n.peers.bodies[:0]
-	if cap(n.peers.bodies) > maxBodiesBytes {
-		n.peers.bodies = nil
-	}
+	n.peers.withMail, n.peers.bodies = n.peers.withMail[:0], spare.Emptied(n.peers.bodies)
 }
 
 // receive takes a peer's mail. What cannot be decoded is dropped, like lost mail.

@@ -55,7 +55,7 @@ func (g *group) sendSnapshot(m *raftpb.Message) {
 
 func (g *group) nextChunk(out *outgoing, now time.Duration) {
 	out.chunk.Seq++
-	if out.chunk.Pairs, out.left = g.node.readPairs(out.state, out.left); len(out.left) == 0 {
+	if out.chunk.Pairs, out.left = g.node.readPairs(out.chunk.Pairs, out.state, out.left); len(out.left) == 0 {
 		// Only Close tells whether the state was read whole.
 		err := out.state.Close()
 		if out.state = nil; err == nil {
@@ -67,10 +67,10 @@ func (g *group) nextChunk(out *outgoing, now time.Duration) {
 	g.Send(out.to, wire.ChunkTopic, &out.chunk)
 }
 
-// readPairs returns about one chunk's worth, and the spans that are left.
-func (n *Node) readPairs(r kv.Reader, spans []kv.Span) ([]byte, []kv.Span) {
+// readPairs returns about one chunk's worth, in place of the last, and the spans that are left.
+func (n *Node) readPairs(last []byte, r kv.Reader, spans []kv.Span) ([]byte, []kv.Span) {
 	chunkBytes := int(min(maxChunkBytes, n.cfg.CacheBytes/2))
-	c := codec.Encoder(nil)
+	c := codec.Encoder(last[:0])
 	for ; len(spans) > 0; spans = spans[1:] {
 		for key, value := range r.Scan(spans[0]) {
 			if len(c.Buffer()) >= chunkBytes {

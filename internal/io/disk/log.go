@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternway/lethe/internal/base/spare"
 )
 
 // A position counts the bytes of the commit log since the store was made.
@@ -94,7 +96,7 @@ func (l *commitLog) syncAndCut(size position) error {
 // takeFrame needs both locks. The frame is good until the next is taken.
 func (l *commitLog) takeFrame() (frame []byte, at, end position) {
 	frame, at = l.frame, l.next
-	l.frame, l.next, l.spare = l.spare, at+position(len(frame)), emptied(frame)
+	l.frame, l.next, l.spare = l.spare, at+position(len(frame)), spare.Emptied(frame)
 	return frame, at, l.next
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/spare"
 )
 
 // writes is a list of changes. Its data is their form in the commit log: for
@@ -114,14 +115,4 @@ func (ws *writes) copyTo(b *pebble.Batch, w write) error {
 	}
 }
 
-// maxSpareBytes is the largest buffer that is kept for its next use.
-const maxSpareBytes = 4 << 20
-
-func emptied(buffer []byte) []byte {
-	if cap(buffer) > maxSpareBytes {
-		return nil
-	}
-	return buffer[:0]
-}
-
-func (ws *writes) reset() { ws.list, ws.data = ws.list[:0], emptied(ws.data) }
+func (ws *writes) reset() { ws.list, ws.data = ws.list[:0], spare.Emptied(ws.data) }

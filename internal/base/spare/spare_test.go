@@ -1,0 +1,20 @@
+package spare_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/spare"
+)
+
+func TestALargeBufferIsKeptOnlyWhileItIsUsed(t *testing.T) {
+	for _, c := range []struct{ used, size, kept int }{
+		{0, 256 << 10, 256 << 10},
+		{1 << 20, 2 << 20, 2 << 20},
+		{4 << 10, 2 << 20, 0},
+		{8 << 20, 8 << 20, 0},
+	} {
+		if got := spare.Emptied(make([]byte, c.used, c.size)); len(got) != 0 || cap(got) != c.kept {
+			t.Errorf("with %d of %d bytes used, %d are kept and %d filled", c.used, c.size, cap(got), len(got))
+		}
+	}
+}
