@@ -1,0 +1,36 @@
+# Background work must finish
+
+A black-box check ran nodes of 64 MB on too few cores, with a purge period of 30 s. It found no wrong answer, but moves,
+rollbacks and receipts missed their limits. There were three causes.
+
+## The log was trimmed past a copy
+
+One newcomer installed 11 snapshots in three minutes. The leader guessed how long an install takes, as four times the transfer, and
+let its log grow 8 or 32 times meanwhile. A purge waited for that for only a sixteenth of its period, and a follower's
+logged confirmation trimmed the leader's log without waiting at all.
+
+| Option | Outcome |
+|---|---|
+| Longer guesses and more slack | Not built. Any constant loses to a slower copy. |
+| The pass leaves that shard out | Not built. The shard's next chance would come a third of a period later, past its deadline. |
+| The leader ignores a confirmation's trim | Not built. It could then send erased bytes back to a node that has confirmed, and returns with an old disk. |
+| **The leader keeps what each receiver lacks** | Chosen. The pass waits, and confirmations are logged later. Only a receiver's silence ends that early. |
+
+A pass waits only for copies that began before it, so a string of moves cannot starve it. The price is that the log has no bound
+in bytes while a live receiver installs. A new leader may still have to send a second snapshot.
+
+## Rests were measured in queueing
+
+A re-key sent 64 rows and rested for twice the commit's latency. With commits of 200 ms that is about 100 rows a second, whatever the pace.
+
+| Option | Outcome |
+|---|---|
+| Rest by the batch's own work only | Not enough: with no rest at all, 64 rows for each 200 ms is 320 a second. It would also change ordinary load. |
+| Several batches in the log | Not built. A batch names the cursor that it starts from, and a node often leads only one shard with work left. |
+| **Short rests and larger batches, once commits are slow** | Chosen. Up to a latency of 10 ms nothing changes. Beyond 20 ms a batch grows, at most eightfold, until evaluating it is a sixteenth of that latency. |
+
+## The collector had no room
+
+Heap profiles of those nodes showed 24 MB live on average, under a goal of 29 MB. About 4.7 MB was spare buffers of the commit log, of pending writes
+and of Raft messages, each as large as its largest burst. State hashes made 16% of all garbage by growing a new buffer for each chunk.
+Large buffers are now kept only while they are used, and chunks share one. Raising Go's limit was weighed and refused: these nodes already pass their `--memory-mb`.
