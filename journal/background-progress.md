@@ -33,4 +33,6 @@ A re-key sent 64 rows and rested for twice the commit's latency. With commits of
 
 Heap profiles of those nodes showed 24 MB live on average, under a goal of 29 MB. About 4.7 MB was spare buffers of the commit log, of pending writes
 and of Raft messages, each as large as its largest burst. State hashes made 16% of all garbage by growing a new buffer for each chunk.
-Large buffers are now kept only while they are used, and chunks share one. Raising Go's limit was weighed and refused: these nodes already pass their `--memory-mb`.
+Large buffers are now kept only while they are used, and chunks share one. That was not enough: collections for each GB allocated fell only from 212 to 186,
+as queued frames took the room. Of Go's limit of 46 MB, about 14 MB went to stacks, metadata and half-empty spans. The smallest nodes now get up to a sixth of their memory
+more for the heap, which was set aside for the binary's pages. The limit is then 56 MB of 64.

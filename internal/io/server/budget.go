@@ -6,6 +6,7 @@ const (
 	programBytes   = 40 << 20 // the binary's own pages and its threads
 	baseHeapBytes  = 26 << 20 // buffers and the runtime's own, whatever the caches hold
 	minOwnersBytes = 4 << 20
+	liveTenths     = 6 // of the heap, at most
 )
 
 // A budget divides a node's memory.
@@ -25,8 +26,10 @@ func divide(memoryBytes int64) budget {
 		live += b.store
 	}
 	// The collector runs without pause once what is live nears its limit, so in a
-	// small node the owners' caches give way.
-	b.owners = max(min(usable*2/5, b.heap*6/10-live), minOwnersBytes)
+	// small node the owners' caches give way. In the very smallest the room for the
+	// binary's pages does too, which are the kernel's cache of a file.
+	b.owners = max(min(usable*2/5, b.heap*liveTenths/10-live), minOwnersBytes)
+	b.heap = max(b.heap, min((live+b.owners)*10/liveTenths, b.heap+memoryBytes/6))
 	return b
 }
 
