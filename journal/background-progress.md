@@ -27,7 +27,8 @@ A re-key sent 64 rows and rested for twice the commit's latency. With commits of
 |---|---|
 | Rest by the batch's own work only | Not enough: with no rest at all, 64 rows for each 200 ms is 320 a second. It would also change ordinary load. |
 | Several batches in the log | Not built. A batch names the cursor that it starts from, and a node often leads only one shard with work left. |
-| **Short rests and larger batches, once commits are slow** | Chosen. Up to a latency of 10 ms nothing changes. Beyond 20 ms a batch grows, at most eightfold, until evaluating it is a sixteenth of that latency. |
+| **Short rests and larger batches, once commits are slow** | Chosen. Up to a latency of 10 ms nothing changes. Beyond 20 ms a batch grows, at most eightfold, until evaluating it is an eighth of that latency. |
+| A sixteenth, by the time of the last batch alone | Tried first. Short of cores, 64 rows took from 0.6 to 120 ms, batches seldom grew, and a rollback still missed its limit. The estimate now at most doubles with each batch. |
 
 ## The collector had no room
 

@@ -21,8 +21,8 @@ type receiver struct {
 const caughtUpPart = 8
 
 func (g *group) keepLogFor(id wire.NodeID, index uint64, now time.Duration) {
-	others := slices.DeleteFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id })
-	g.snapshots.receivers = append(others, receiver{id, index, now})
+	g.snapshots.receivers = slices.DeleteFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id })
+	g.snapshots.receivers = append(g.snapshots.receivers, receiver{id, index, now})
 }
 
 // followReceivers lets go of those that have caught up, left or fallen silent.

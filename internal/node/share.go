@@ -1,13 +1,16 @@
 package node
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Background work gives way by resting after each batch, for longer the longer the batch took
 // to commit. But on a saturated cluster that time is mostly queueing behind others, and the
 // work would all but stop. So it rests less there, and makes its batches larger, until its own
 // work is one part in leastShare of the time.
 const (
-	leastShare = 16
+	leastShare = 8
 	// A rest this short is always taken, and a batch that commits this soon never grows.
 	shortWait = 20 * time.Millisecond
 	maxRest   = time.Second
@@ -18,23 +21,27 @@ const (
 type share struct {
 	took      time.Duration // the last, from its start until it applied
 	rehearsal time.Duration // of the one under way, if it had any
+	perRow    time.Duration // its own work
 	fairRows  int           // a batch of so many would have had its share
 }
 
 // restAfter takes note of a batch, whose result is nil if it was given up. The rest is at
 // most so many times what the batch took.
-func (s *share) restAfter(result *applied, took time.Duration, times time.Duration) time.Duration {
-	rest := min(times*took, maxRest)
+func (s *share) restAfter(result *applied, took time.Duration, times int) time.Duration {
+	rest := min(time.Duration(times)*took, maxRest)
 	steady, rehearsal := min(took, s.took), s.rehearsal // one slow sync is no saturation
-	*s = share{took: took}
+	*s = share{took: took, perRow: s.perRow}
 	if result == nil || result.Rows == 0 {
 		return rest
 	}
-	earned := leastShare * max(result.took, rehearsal, time.Microsecond)
+	rows := time.Duration(result.Rows)
+	cost := max(max(result.took, rehearsal)/rows, time.Microsecond)
+	// A thread that waits for a core seems slow too, so the estimate at most doubles.
+	s.perRow = min(cost, 2*cmp.Or(s.perRow, cost))
 	if steady > shortWait {
-		s.fairRows = int(time.Duration(result.Rows) * steady / earned)
+		s.fairRows = int(steady / (leastShare * s.perRow))
 	}
-	return min(rest, max(earned-took, shortWait))
+	return min(rest, max(leastShare*rows*s.perRow-took, shortWait))
 }
 
 // batch returns the number of rows for the next batch.

@@ -14,7 +14,7 @@ func TestBackgroundWorkGivesWayAndKeepsItsShare(t *testing.T) {
 	}{
 		"ordinary load":      {perRow: ms / 64, queueing: 4 * ms, rows: usual, rest: 10 * ms},
 		"costly rows":        {perRow: ms, queueing: 4 * ms, rows: usual, rest: 136 * ms},
-		"saturated":          {perRow: ms / 64, queueing: 60 * ms, rows: 255, rest: shortWait},
+		"saturated":          {perRow: ms / 64, queueing: 28 * ms, rows: 255, rest: shortWait},
 		"nearly stood still": {perRow: ms / 64, queueing: 900 * ms, rows: maxGrowth * usual, rest: shortWait},
 	} {
 		var s share
@@ -27,6 +27,17 @@ func TestBackgroundWorkGivesWayAndKeepsItsShare(t *testing.T) {
 		}
 		if rows := s.batch(usual); rows != c.rows || rest != c.rest {
 			t.Errorf("%s: %d rows and a rest of %v, want %d and %v", name, rows, rest, c.rows, c.rest)
+		}
+	}
+}
+
+func TestAWaitForACoreIsNotTakenForWork(t *testing.T) {
+	var s share
+	for _, work := range []time.Duration{time.Millisecond, time.Millisecond, 50 * time.Millisecond} {
+		result := &applied{took: work}
+		result.Rows = 64
+		if rest := s.restAfter(result, 100*time.Millisecond, 2); rest != shortWait {
+			t.Errorf("it rests %v after %v", rest, work)
 		}
 	}
 }
