@@ -37,3 +37,4 @@ and of Raft messages, each as large as its largest burst. State hashes made 16% 
 Large buffers are now kept only while they are used, and chunks share one. That was not enough: collections for each GB allocated fell only from 212 to 186,
 as queued frames took the room. Of Go's limit of 46 MB, about 14 MB went to stacks, metadata and half-empty spans. The smallest nodes now get up to a sixth of their memory
 more for the heap, which was set aside for the binary's pages. The limit is then 56 MB of 64.
+In one run of each, side by side, marking and sweeping fell from 23% to 12% of the nodes' CPU, and their anonymous memory rose from 25–41 MB to 46–51 MB.
