@@ -34,14 +34,13 @@ func (s *share) restAfter(result *applied, took time.Duration, times int) time.D
 	if result == nil || result.Rows == 0 {
 		return rest
 	}
-	rows := time.Duration(result.Rows)
-	cost := max(max(result.took, rehearsal)/rows, time.Microsecond)
+	cost := max(max(result.took, rehearsal)/time.Duration(result.Rows), time.Microsecond)
 	// A thread that waits for a core seems slow too, so the estimate at most doubles.
 	s.perRow = min(cost, 2*cmp.Or(s.perRow, cost))
 	if steady > shortWait {
 		s.fairRows = int(steady / (leastShare * s.perRow))
 	}
-	return min(rest, max(leastShare*rows*s.perRow-took, shortWait))
+	return min(rest, max(time.Duration(leastShare*result.Rows)*s.perRow-took, shortWait))
 }
 
 // batch returns the number of rows for the next batch.
