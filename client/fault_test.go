@@ -182,6 +182,7 @@ func TestCallsBeyondTheLimitAreRefusedUnsent(t *testing.T) {
 	for range beyond {
 		same(t, client.CodeOf(<-ended), client.ErrOverloaded)
 	}
+	time.Sleep(time.Second) // a call that is first sent after the pause finds a standing queue, and is refused
 	same(t, cluster.Nodes[0].Resume(), nil)
 	for range limit {
 		same(t, <-ended, nil)
