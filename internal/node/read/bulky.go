@@ -22,16 +22,21 @@ var (
 	errBulky     = memory.Errorf(memory.Overloaded, "the node has too many large replies to make; try again shortly, or ask for less at a time")
 )
 
-// replyBytes is how large a reply may grow where its read now runs.
-func (s *Server) replyBytes(req *Request, p *pace) int {
-	most := usualReplyBytes
-	if req.length == huge || p != nil && p.lanes == s.bulky {
-		most = wire.MaxRecordsBytes
+// replyBytes sets how large a try's reply may grow where its read now runs.
+func (s *Server) replyBytes(t *try) int {
+	switch {
+	case t.length == huge || t.pace != nil && t.pace.lanes == s.bulky:
+		t.mostBytes = wire.MaxRecordsBytes
+	case t.pace != nil:
+		t.mostBytes = usualReplyBytes
+	default: // no lane bounds how many these are, so a crowd of them shares the room
+		share := s.replyRoom / max(s.shortReads.Load(), 1)
+		t.mostBytes = int(min(max(share, coldReplyBytes), usualReplyBytes))
 	}
-	if req.MaxReplyBytes > 0 {
-		return min(most, req.MaxReplyBytes)
+	if t.MaxReplyBytes > 0 {
+		t.mostBytes = min(t.mostBytes, t.MaxReplyBytes)
 	}
-	return most
+	return t.mostBytes
 }
 
 // inBulkyLane runs f when it is the request's turn, or reports false.

@@ -18,7 +18,7 @@ func (s *Shard) readCached(t *try) (found shard.Found, hit bool) {
 		return found, false
 	}
 	hit = s.onCached(t.grant.Place(), func(r packed.Reader) {
-		found = t.admission.Read(s.server.replyBytes(t.Request, nil), r, t.Present, nil)
+		found = t.admission.Read(s.server.replyBytes(t), r, t.Present, nil)
 	})
 	return found, hit
 }

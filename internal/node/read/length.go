@@ -46,9 +46,9 @@ const (
 	hugeTime = 20 * time.Millisecond
 )
 
-func (s *Server) openLanes(cores int, cacheBytes int64) {
+func (s *Server) openLanes(cores int) {
 	// A small node on a large machine has memory for the replies of fewer lanes.
-	cores = min(cores, max(int(cacheBytes/(3*usualReplyBytes)), 4))
+	cores = min(cores, max(int(s.replyRoom/usualReplyBytes), 4))
 	s.lanes[short] = newLanes(s.host, diskLanes, diskPatience)
 	s.lanes[long] = newLanes(s.host, cores-1-cores/4, 250*time.Millisecond)
 	s.lanes[huge] = newLanes(s.host, cores/4, 10*time.Second)

@@ -119,7 +119,7 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 		req.length++
 		s.serveLater(req, leads)
 	case resp.Err == shard.ErrBulky:
-		s.serveBulky(req, leads, s.server.replyBytes(req, p))
+		s.serveBulky(req, leads, t.mostBytes)
 	default:
 		resp.Validity = t.grant.Validity()
 		req.Node.Finish(resp)
@@ -133,6 +133,7 @@ type try struct {
 	admission shard.Admission
 	grant     horizon.Grant
 	pace      *pace
+	mostBytes int // of its reply
 }
 
 // grant notes a validity for the owners whose records the reply may hold.
@@ -160,7 +161,7 @@ func (s *Shard) readLong(t *try) shard.Found {
 
 	began := s.server.host.Elapsed()
 	hinted.Reader = p.reader(snapshot)
-	found := t.admission.Read(s.server.replyBytes(t.Request, p), hinted, t.Present, s.slow(t))
+	found := t.admission.Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
 	found, good := settle(found, p.overrun, snapshot)
 	if good {
 		keepSketches()
@@ -177,7 +178,9 @@ func (s *Shard) readShort(t *try) shard.Found {
 
 	began, scanned := host.Elapsed(), 0
 	hinted.Reader = &countedReader{snapshot, func() bool { scanned++; return scanned <= maxScanned }}
-	found := t.admission.Read(s.server.replyBytes(t.Request, nil), hinted, t.Present, s.slow(t))
+	s.server.shortReads.Add(1)
+	found := t.admission.Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
+	s.server.shortReads.Add(-1)
 	found, good := settle(found, scanned > maxScanned, snapshot)
 	if good {
 		s.noteGap(hinted, began)

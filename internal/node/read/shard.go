@@ -2,6 +2,7 @@ package read
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -25,13 +26,17 @@ type Server struct {
 	lanes [huge + 1]*lanes // by length
 	bulky *lanes
 	shelf shelf
+
+	replyRoom  int64        // for the replies that are being made, each counted once
+	shortReads atomic.Int64 // under way in the store
 }
 
 // NewServer takes the bytes for the owners' caches, and the cores that long reads may use.
 func NewServer(host Host, store *packed.Store, cacheBytes int64, cores int) *Server {
 	s := &Server{host: host, store: store, bulky: newLanes(host, int(cacheBytes/bulkyLaneBytes), bulkyPatience)}
 	s.shelf.store, s.shelf.limit = store, cacheBytes
-	s.openLanes(cores, cacheBytes)
+	s.replyRoom = cacheBytes / 6
+	s.openLanes(cores)
 	return s
 }
 
