@@ -64,18 +64,19 @@ func (c *runCmd) Run(ctx context.Context) error {
 	var hunts errgroup.Group
 	var missed atomic.Int64
 	hunts.SetLimit(max(runtime.GOMAXPROCS(0)/2, 2))
-	const row = "%-32s %-7s %s\n"
-	fmt.Printf(row, "BUG", "BREAKS", "CAUGHT BY")
+	const row = "%-32s %-7s %-6v %s\n"
+	fmt.Printf(row, "BUG", "BREAKS", "TOOK", "CAUGHT BY")
 	began := time.Now()
 	for _, b := range chosen {
 		hunts.Go(func() error {
+			began := time.Now()
 			catcher, err := hunt(ctx, root, b, c.Seeds)
 			if err != nil {
 				missed.Add(1)
 				catcher = "NOTHING: " + err.Error()
 			}
 			if ctx.Err() == nil {
-				fmt.Printf(row, b.name, b.promise, catcher)
+				fmt.Printf(row, b.name, b.promise, time.Since(began).Round(time.Second), catcher)
 			}
 			return ctx.Err()
 		})
