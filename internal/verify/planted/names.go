@@ -55,6 +55,7 @@ var nameBugs = []bug{
 		name: "policy-follows-backwards", promise: check.Saved,
 		mistake: "A policy covers records that had left its namespace before it was set.",
 		edits:   []edit{{"control/names.go", `Commits: m.commits()}`, `Commits: 0}`}},
+		test:    test{"control", "TestAPolicyKeepsItsMeaningUntilItIsDeleted"},
 	},
 	{
 		name: "policy-stays-behind", promise: check.Gone,

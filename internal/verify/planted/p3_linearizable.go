@@ -74,7 +74,7 @@ var linearizableBugs = []bug{
 		edits: []edit{{"raft/replica/election.go",
 			`return now >= r.election.promisedUntil`,
 			`return true`}},
-		sign: twoLeaders,
+		test: test{"raft/replica", "TestLatePreVoteDoesNotBreakAPromise"},
 	},
 	{
 		name: "own-late-pre-vote-counts", promise: check.Linearizable,
