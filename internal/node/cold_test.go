@@ -1,12 +1,18 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -68,6 +74,72 @@ func TestTheReadsOfAColdOwnerShareALane(t *testing.T) {
 		t.Errorf("nine reads started %d goroutines", started)
 	}
 	c.until("the reads are answered", func() bool { return answered == 9 })
+}
+
+// A stallingDisk does other things, once, between a read's snapshot and its first key.
+type stallingDisk struct {
+	kv.Store
+	meanwhile *func()
+}
+
+type stallingSnapshot struct {
+	kv.Snapshot
+	meanwhile *func()
+}
+
+func (d stallingDisk) SnapshotOf(place kv.Place) kv.Snapshot {
+	return stallingSnapshot{d.Store.SnapshotOf(place), d.meanwhile}
+}
+
+func (s stallingSnapshot) Get(key []byte) []byte {
+	if f := *s.meanwhile; f != nil {
+		*s.meanwhile = nil
+		f()
+	}
+	return s.Snapshot.Get(key)
+}
+
+func TestAReadThatWaitsForAnotherSeesLaterWrites(t *testing.T) {
+	for _, version := range []memory.Version{memory.DerivedVersion, memory.StoreVersion} {
+		t.Run(fmt.Sprint("store version ", version), func(t *testing.T) {
+			c := newCluster(t, version)
+			c.do(put("early", time.Hour))
+			c.do(put("erased", time.Hour))
+			var meanwhile func()
+			m := c.members[0]
+			m.kill() // and back with caches so small that every read misses
+			cfg := node.Config{ID: m.id, Founders: c.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: version, CacheBytes: 1}
+			n, err := node.Open(cfg, m, stallingDisk{m.disk, &meanwhile}, m)
+			m.node = n
+			m.stop(err)
+			c.awaitLead()
+
+			found := map[string]int{}
+			read := func(key string) {
+				n.HandleAs(access.Plain, m.request(get(key)), crowded{func(reply []byte) {
+					var resp wire.Response
+					if err := codec.Decode(bytes.Clone(reply), &resp); err != nil || resp.Err != nil {
+						t.Fatalf("the get of %q failed: %v, %v", key, err, resp.Err)
+					}
+					found[key] = resp.Results[0].Records.Len()
+				}})
+			}
+			read("early")
+			meanwhile = func() {
+				c.do(put("late", time.Hour))
+				c.do(eraseKey("erased"))
+				read("late")
+				read("erased")
+				if c.until("the lanes are idle", func() bool { return true }); len(found) > 0 {
+					t.Errorf("reads did not wait for the first one: %v", found)
+				}
+			}
+			c.until("all are answered", func() bool { return len(found) == 3 })
+			if want := map[string]int{"early": 1, "late": 1, "erased": 0}; !maps.Equal(found, want) {
+				t.Errorf("the reads found %v, want %v", found, want)
+			}
+		})
+	}
 }
 
 func TestLargeRepliesStayOnTheirConnection(t *testing.T) {
