@@ -160,8 +160,8 @@ func (t *tenants) tryErase(ctx context.Context, prefix, name string, user int) e
 	mayUse := func(name string) bool { return strings.HasPrefix(name, prefix) }
 	allowed := mayUse(name) && slices.ContainsFunc(t.live, mayUse)
 	err := erase()
-	if !allowed && errors.Is(err, memory.OutcomeUnknown) {
-		// A refusal cannot speak for an attempt that went to the killed node. The reads below do.
+	for again := 0; again < 5 && !allowed && errors.Is(err, memory.OutcomeUnknown); again++ {
+		// A refusal cannot speak for an attempt that got no answer. The reads below do.
 		err = erase()
 	}
 	switch {
