@@ -107,9 +107,7 @@ func (g *group) touch() {
 
 func (g *group) tick(now time.Duration) {
 	g.touch()
-	if s, ok := g.machine.(*shardGroup); ok {
-		g.replica.Answering = len(s.answering) > 0
-	}
+	g.replica.Answering = g.answersBatches()
 	g.node.stop(g.replica.Tick(now))
 	g.preventReplay()
 	g.tickSnapshots(now)
