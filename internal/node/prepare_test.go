@@ -18,6 +18,7 @@ type watch struct {
 	*member
 	offLoop   bool
 	loopReads int
+	behind    bool // its store of keys
 	hung      bool // tasks off the loop do not end
 	tasks     []func()
 }
@@ -54,6 +55,8 @@ type watchedBatch struct {
 	kv.Batch
 	watch *watch
 }
+
+func (d watchedDisk) Behind() bool { return d.watch.behind }
 
 func (d watchedDisk) Batch() kv.Batch { return watchedBatch{d.Store.Batch(), d.watch} }
 
@@ -195,5 +198,20 @@ func TestNoWriteWaitsWhileALeaderReadsForASweep(t *testing.T) {
 		if c.wait(200 * time.Millisecond); answers != 1 {
 			t.Fatalf("at %v a put waits", c.now)
 		}
+	}
+}
+
+func TestWritesWaitWhileTheStoreOfKeysIsBehind(t *testing.T) {
+	c := newCluster(t, 3)
+	w := restartWatched(c, 0)
+	answers := 0
+	w.behind = true
+	w.begin(put("key", time.Hour), &answers)
+	if c.wait(200 * time.Millisecond); answers != 0 {
+		t.Fatal("the write did not wait")
+	}
+	w.behind = false
+	if c.wait(2 * node.TickEvery); answers != 1 {
+		t.Error("the write still waits")
 	}
 }

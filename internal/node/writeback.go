@@ -22,6 +22,7 @@ const (
 type writer struct {
 	job     *packed.Job
 	waiting []*group // for room
+	looking bool     // a timer will wake them
 
 	reclaimAt time.Duration
 	passBegan time.Duration
@@ -80,15 +81,30 @@ func (n *Node) removeLitter() {
 
 func (n *Node) finishJob() {
 	n.stop(n.writer.job.Commit())
-	for _, g := range n.writer.waiting {
+	n.writer.job = nil
+	n.writer.wake()
+}
+
+func (w *writer) wake() {
+	for _, g := range w.waiting {
 		g.touch()
 	}
-	n.writer.job, n.writer.waiting = nil, nil
+	w.waiting = nil
 }
+
+// lookForRoomEvery is for a store of keys that is behind, since nothing tells when that ends.
+const lookForRoomEvery = 2 * time.Millisecond
 
 func (w *writer) awaitedBy(g *group) {
 	if !slices.Contains(w.waiting, g) {
 		w.waiting = append(w.waiting, g)
+	}
+	if !w.looking {
+		w.looking = true
+		g.node.timers.add(g.node.host.Elapsed()+lookForRoomEvery, func(time.Duration) {
+			w.looking = false
+			w.wake()
+		})
 	}
 }
 

@@ -48,6 +48,7 @@ type Store struct {
 	pending  pending
 	filter   filter
 	segments segments
+	backlog  backlog
 
 	drainer, syncer, shedder, reader worker
 	shedding                         sync.Mutex
@@ -67,6 +68,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	s.segments = segments{fs: o.FS, dir: dir, open: map[uint32]*segment{}}
 	o.FS = pebbleFS{o.FS, &s.log}
 	s.filter = newFilter(o.CacheSize / 32)
+	s.backlog.memTableBytes = int64(o.MemTableSize)
 	s.reader.work = s.readFamilies
 	s.drainer.work = s.drain
 	s.syncer.work = func() { s.blow(s.log.sync()) }
@@ -102,14 +104,18 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.blow, // Pebble would retry for ever
 			WriteStallBegin: func(info pebble.WriteStallBeginInfo) {
+				s.backlog.stalled.Store(true)
 				logger.Warn("writes wait for the disk to catch up", "reason", info.Reason)
 			},
+			WriteStallEnd:  func() { s.backlog.stalled.Store(false) },
+			FlushBegin:     func(pebble.FlushInfo) { s.backlog.beginFlush() },
+			FlushEnd:       func(pebble.FlushInfo) { s.backlog.flushing.Store(false) },
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.blow(info.Details) },
 		},
 		Comparer:     Comparer,
 		DisableWAL:   true,
 		CacheSize:    cacheBytes,
-		MemTableSize: uint64(min(max(cacheBytes/8, 256<<10), 64<<20)),
+		MemTableSize: memTableBytes(cacheBytes),
 		// A stalled commit stalls the node's heartbeats too, so stall late.
 		MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold:       100,

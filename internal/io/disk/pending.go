@@ -204,6 +204,7 @@ func (s *Store) drain() {
 // hand gives Pebble a batch with the mark, and closes it. The caller holds handing.
 func (s *Store) hand(b *pebble.Batch) {
 	if s.blow(b.Set(markKey, s.pending.mark.encode(), nil)); s.Err() == nil {
+		s.backlog.add(b.Count(), b.Len())
 		s.blow(b.Commit(pebble.NoSync))
 	}
 	s.blow(b.Close())

@@ -100,8 +100,8 @@ func (s *Store) wantsPass() bool {
 	return s.log.first >= w.flushTo && (!w.paused || !w.passes[0].asked)
 }
 
-// Crowded reports whether write-back is so far behind that writes should wait for it.
-func (s *Store) Crowded() bool { return s.overBudget(s.sizes.tails * 3 / 2) }
+// Crowded reports whether write-back, or the store of keys, is so far behind that writes should wait.
+func (s *Store) Crowded() bool { return s.overBudget(s.sizes.tails*3/2) || s.keys.Behind() }
 
 // Full reports whether it is so far behind that all commits should.
 func (s *Store) Full() bool { return s.overBudget(s.sizes.tails * 2) }

@@ -31,3 +31,6 @@ func (s *Store) SetFree(bytes uint64) {
 	defer s.mu.Unlock()
 	s.taken = math.MaxUint64 - bytes
 }
+
+// Behind implements kv.Store.
+func (*Store) Behind() bool { return false }
