@@ -32,7 +32,7 @@ func TestDelayedAnswerConfirmsNoLaterRead(t *testing.T) {
 	support, _ := g.members[2].Support(1, claim, g.now)
 	g.members[1].paused = true
 	g.run(3 * time.Second)
-	if g.members[1].Supported(2, support, sentAt, g.now); g.members[1].ServesAt(g.now) {
+	if g.members[1].Supported(2, support, sentAt, g.now); g.members[1].ServesAt(g.now - time.Second) {
 		t.Fatal("the deposed leader serves")
 	}
 }
