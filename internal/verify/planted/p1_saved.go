@@ -31,6 +31,7 @@ var savedBugs = []bug{
 		edits: []edit{{"raft/replica/rejoin.go",
 			`if len(r.unanswered()) > 0 {`,
 			`if len(r.unanswered()) > len(r.Voters)/2 {`}},
+		test: test{"raft/replica", "TestForgetfulDiskElectsNobody"},
 	},
 	{
 		name: "witness-always-trusted", promise: check.Saved,
@@ -105,6 +106,7 @@ var savedBugs = []bug{
 		edits: []edit{{"control/repeats.go",
 			`if call.ID == 0 {`,
 			`if true {`}},
+		test: test{"control", "TestLateCopyOfACallChangesNothing"},
 	},
 	{
 		name: "everything-expires", promise: check.Saved,

@@ -91,6 +91,7 @@ var goneBugs = []bug{
 		edits: []edit{{"store/barrier/write.go",
 			`row.name, row.movedAt = name, o.Now`,
 			`row.name, row.movedAt, row.deadline = name, o.Now, max(row.deadline, row.deadline+o.Now-row.updatedAt)`}},
+		test: test{"store/shard", "TestDeadlinesSurviveRestartsAndMigrations"},
 	},
 
 	// Policies.
