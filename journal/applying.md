@@ -29,11 +29,11 @@ The loop can still wait for the disk in these cases:
 - A request id, or a name of store version 2, that the filter cannot rule out.
 - A leader's look at the expiry calendar, its trial of a request below store floor 3, and the entries of splits and backups.
 - Any commit or snapshot while Pebble stalls writes. Writes now wait off the loop when a stall is near, and a small node's memtable is up to a quarter of its
-  block cache. Loading 120,000 embeddings into nodes of 192 MiB stalled them 16 and 9 times before, 8 and 9 times with the first change, and never with both.
+  block cache. Loading 120,000 embeddings into nodes limited to 192 MiB stalled them 16 and 9 times before, 8 and 9 times with the first change, and never with both.
 
 ## Rows that expire through the index
 
-Rows with embeddings expired at 16,700 a second, for 9 or 15 s, beside 300 turns a second on nodes of 192 MiB. Times are in ms, quiet and then meanwhile.
+Rows with embeddings expired at 16,700 a second, for 9 or 15 s, beside 300 turns a second on nodes limited to 192 MiB. Times are in ms, quiet and then meanwhile.
 
 | Build | List p99 | Put p50 | Put p99 |
 |---|---|---|---|

@@ -32,7 +32,7 @@ func (s *Store) Behind() bool {
 // stall cannot be foreseen, so a small cache gives up to a quarter if that is enough.
 func memTableBytes(cacheBytes int64) uint64 {
 	size := min(max(cacheBytes/8, 256<<10), 64<<20)
-	if cacheBytes/4 >= 2*maxPendingBytes {
+	if cacheBytes/4 >= maxPendingBytes {
 		size = max(size, min(cacheBytes/4, 4*maxPendingBytes))
 	}
 	return uint64(size)
