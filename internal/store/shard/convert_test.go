@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -110,8 +109,7 @@ func TestAConversionChangesNoAnswerAndLeavesNoKeyedRow(t *testing.T) {
 
 func TestAConversionBesideWritesAndARollbackSurvivesAnyPowerLoss(t *testing.T) {
 	b := beforeConversion(t)
-	must(0, b.store.engine.(*memkv.Store).Sync())
-	b.log = []wire.Entry{}
+	disk := b.recordCrashes()
 	b.atVersion3()
 	for step := 0; b.convertSome(); step++ {
 		owner := converted[step%len(converted)]
@@ -133,7 +131,7 @@ func TestAConversionBesideWritesAndARollbackSurvivesAnyPowerLoss(t *testing.T) {
 	if b.keyedRows() > 0 {
 		t.Errorf("%d keys of the old layout are left", b.keyedRows())
 	}
-	b.replaysFromAnyCrash()
+	b.replaysFromAnyCrash(disk)
 }
 
 func TestASplitHandsOnAConversion(t *testing.T) {

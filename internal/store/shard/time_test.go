@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
@@ -131,12 +130,8 @@ func TestTighteningAPolicyGetsExistingRowsSwept(t *testing.T) {
 // scylladb/scylladb#14870: replay after a crash restored a deleted row.
 // etcd-io/etcd#8305: replicas migrated expiring keys each alone, and came to differ.
 func TestReplayFromAnyCrashGivesTheSameBytes(t *testing.T) {
-	store := memkv.New()
-	b := newBenchOn(t, storeOn(store, small))
-	if err := store.Sync(); err != nil {
-		t.Fatal(err)
-	}
-	b.log = []wire.Entry{}
+	b := newBench(t)
+	disk := b.recordCrashes()
 	b.fill("ada", "notes/erased", 3, forever)
 	b.fill("ada", "notes/brief", 3, ttl(time.Second))
 	b.fill("ada", "notes", 1, forever)
@@ -147,25 +142,7 @@ func TestReplayFromAnyCrashGivesTheSameBytes(t *testing.T) {
 	b.run(notesToEpisodic, wire.Audit, wire.Restore)
 	b.holds("ada", "notes/0")
 
-	b.replaysFromAnyCrash()
-}
-
-// replaysFromAnyCrash cuts the power after each commit since the last sync, of an entry or of
-// a write-back, and applies the rest of the log again.
-func (b *bench) replaysFromAnyCrash() {
-	disk, want := b.store.engine.(*memkv.Store), b.dump(allState...)
-	for kept := range disk.Unsynced() {
-		crashed := &replica{TB: b.TB, store: storeOn(disk.PowerLoss(kept), small), id: b.id}
-		crashed.reload()
-		left := slices.DeleteFunc(slices.Clone(b.log), func(e wire.Entry) bool { return e.Time <= crashed.state.Time() })
-		crashed.index = b.index - uint64(len(left))
-		for _, e := range left {
-			crashed.apply(e.Time, &e)
-		}
-		if !slices.Equal(crashed.dump(allState...), want) {
-			b.Fatalf("replay from commit %d ends differently", kept)
-		}
-	}
+	b.replaysFromAnyCrash(disk)
 }
 
 // scylladb/scylladb#21090 and #14823: a row and its tombstone traveled apart.
