@@ -62,7 +62,7 @@ var backupBugs = []bug{
 		name: "restore-prolongs-a-policy", promise: check.Saved,
 		mistake: "A restore holds a row to a deleted policy as if that were still in force.",
 		edits:   []edit{{"backup/prove.go", `c.rules.Expired(record, c.ended)`, `c.rules.Expired(record, h.chapters[len(h.chapters)-1].ended)`}},
-		sign:    sign{"a restore lost a row", "loses or changes revision"},
+		test:    test{"store/shard", "TestWhatAPolicyHidAfterTheBackupStaysHidden"},
 	},
 	{
 		name: "restore-checks-one-name", promise: check.Gone,
