@@ -44,7 +44,8 @@ func TestACallBeyondItsKeyCostsNothing(t *testing.T) {
 	}
 
 	slow := key(`{"name": "slow", "roles": ["read"], "rate": 1}`)
-	searches := `{"owner": "ana", "operations": [` + strings.Repeat(`{"search": {"query": "tea"}},`, 99) + `{"search": {"query": "tea"}}]}`
+	// As many as go to the model in one request. Of several, one could arrive after the call has failed.
+	searches := `{"owner": "ana", "operations": [` + strings.Repeat(`{"search": {"query": "tea"}},`, 31) + `{"search": {"query": "tea"}}]}`
 	c.do(http.MethodPost, api.PathBatch, searches, slow, version("8")) // a key may run ahead of its rate once
 	embedded := len(asked)
 	if c.refused(429, memory.Overloaded, api.PathBatch, searches, slow, version("8")); len(asked) > embedded {
