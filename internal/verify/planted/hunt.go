@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/verify/sim"
@@ -55,15 +56,21 @@ func hunt(ctx context.Context, root string, b *bug, seeds Seeds) (catcher string
 	return fmt.Sprintf("seed %-5d %s", found.Seed, found.By), nil
 }
 
+// cleanRuns has each test's run without a bug, which all the bugs that name it share.
+var cleanRuns sync.Map // of test to func() ([]byte, error)
+
 func (t test) catches(ctx context.Context, root, overlay string) error {
 	args := []string{"./internal/" + t.pkg, "-vet=off", "-count=1", "-timeout=5m", "-run=^" + t.name + "$"}
-	if out, err := output(ctx, root, "go", append([]string{"test"}, args...)...); err != nil {
+	clean, _ := cleanRuns.LoadOrStore(t, sync.OnceValues(func() ([]byte, error) {
+		return output(ctx, root, "go", append([]string{"test"}, args...)...)
+	}))
+	if out, err := clean.(func() ([]byte, error))(); err != nil {
 		return fmt.Errorf("%s also fails without the bug: %w\n%s", t.name, err, out)
 	}
 	// In the environment, the bug also reaches the binaries that the test builds.
 	flags := "GOFLAGS=" + os.Getenv("GOFLAGS") + " " + overlay
-	// Property tests would leave a file with the failure, and replay it from then on.
-	out, err := output(ctx, root, "env", append([]string{flags, "RAPID_NOFAILFILE=true", "go", "test"}, args...)...)
+	// Property tests would spend half a minute shrinking the failure, leave a file with it, and replay it from then on.
+	out, err := output(ctx, root, "env", append([]string{flags, "RAPID_SHRINKTIME=0s", "RAPID_NOFAILFILE=true", "go", "test"}, args...)...)
 	switch {
 	case err == nil:
 		return fmt.Errorf("it survived %s", t.name)
