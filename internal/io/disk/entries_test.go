@@ -182,3 +182,35 @@ func TestEntryThatRotsIsNoticed(t *testing.T) {
 		t.Errorf("Get = %q, and then %v", got, err)
 	}
 }
+
+// A power loss may keep any of a directory's unsynced names, and lose the others.
+func TestPowerLossDuringAStartLeavesAStoreThatOpens(t *testing.T) {
+	mem := vfs.NewCrashableMem()
+	store := open(t, mem)
+	commitRaft(t, store, 1)
+	must(t, errors.Join(store.Sync(), store.Close()))
+
+	var (
+		mu      sync.Mutex
+		crashes []*vfs.MemFS
+	)
+	random := rand.New(rand.NewPCG(1, 3))
+	store, err := disk.Open(dir, disk.Options{FS: faulty(mem, func(op errorfs.Op) error {
+		mu.Lock()
+		defer mu.Unlock()
+		for i := 0; i < 20 && strings.Contains(op.Path, "marker."); i++ {
+			crashes = append(crashes, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+		}
+		return nil
+	})})
+	must(t, err)
+	must(t, store.Close())
+	if len(crashes) == 0 {
+		t.Fatal("the start moved no marker")
+	}
+	for _, left := range crashes {
+		store := open(t, left)
+		expectPrefix(t, store, 1)
+		must(t, store.Close())
+	}
+}

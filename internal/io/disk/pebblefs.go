@@ -18,6 +18,11 @@ type pebbleFS struct {
 // table, and lose its Raft entries with the log.
 func (fs pebbleFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	fs.log.fuse.halt(fs.log.sync())
+	// Pebble syncs the directory only once it has both a new manifest and the marker that
+	// names it. A power loss before that could keep the marker alone.
+	if strings.HasPrefix(fs.PathBase(name), "marker.") {
+		fs.log.fuse.halt(syncDir(fs.FS, fs.PathDir(name)))
+	}
 	f, err := fs.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return f, err
