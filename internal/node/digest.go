@@ -71,6 +71,9 @@ func (g *group) compareDigest(from wire.NodeID, digest wire.Digest) {
 	if ours.Index != digest.Index {
 		return
 	}
+	if from != g.node.cfg.ID {
+		g.Send(from, wire.DigestTopic, &ours) // it may have been away when that was first sent
+	}
 	votes, agreed := map[memory.Hash]int{}, false
 	for _, id := range g.replica.Peers() {
 		switch theirs := d.latest[id]; {
