@@ -37,24 +37,35 @@ func (o *owner) checkReads() {
 		}
 		// Around a change of names, a reply must be right by one era's names as a whole.
 		h.read, h.scope, h.during = r, scopeOf(r.Call, r.op), o.erasOf(r.Start, r.End)
-		var findings []*finding
-		for h.era = h.during.first; h.era <= h.during.last; h.era++ {
-			h.findings, o.retractions = nil, nil
-			if h.hear(); h.era == h.during.first || len(h.findings) < len(findings) {
-				findings = h.findings
-			}
-			if len(findings) == 0 {
-				break
-			}
-			// These names do not fit, so what they needed assumed is not so.
-			for _, retract := range slices.Backward(o.retractions) {
-				retract()
-			}
-		}
-		for _, f := range findings {
+		for _, f := range h.bestFit() {
 			o.violate(r.End, f.promises, "%s", f.what).cite(append(f.evidence, r.Call)...)
 		}
 	}
+}
+
+// bestFit returns the findings by the era whose names fit the read best. A loose write explains
+// only one loss, so an era that needs none comes before one that does.
+func (h *hearing) bestFit() (findings []*finding) {
+	var needLosses []era
+	for h.era = h.during.first; h.era <= h.during.last; h.era++ {
+		if h.hear(); len(h.findings) == 0 {
+			if len(h.retractions) == 0 || h.era == h.during.last {
+				return nil
+			}
+			needLosses = append(needLosses, h.era)
+		} else if findings == nil || len(h.findings) < len(findings) {
+			findings = h.findings
+		}
+		for _, retract := range slices.Backward(h.retractions) {
+			retract()
+		}
+	}
+	if len(needLosses) > 0 {
+		h.era = needLosses[0]
+		h.hear()
+		return h.findings
+	}
+	return findings
 }
 
 // locate completes a read's snapshot from all that came before it.
@@ -113,6 +124,7 @@ func (h *hearing) note(p Promise, c Case) {
 }
 
 func (h *hearing) hear() {
+	h.findings, h.retractions = nil, nil
 	h.stamp, h.returned = h.stamp+1, h.returned[:0]
 	h.checkOwnWrites()
 	for i := range h.result.Rows {
