@@ -91,7 +91,7 @@ last 4 s, and the expiry a minute. `change`, `erase` and `overload` ran in that 
 | `big-owner`†: a million rows | Costs as for 200 rows; others do not notice | List p99 5.7, 7.6, 6.9 ms against 64.5, 11.7, 6.6. Erase 1.5, 1.6, 1.6 ms against 5.2, 1.8, 2.0. Others' read p99 7.6, 9.1, 9.1 ms before the erase, and 7.4, 10.6, 9.2 after. | Yes |
 | `overload`: three times the peak, from 50,000 callers of one client | Quick refusals, 80% of the peak served, memory bounded | 68, 64, 80% served, and the rest `overloaded`. Read p50 148, 321, 69 ms, refusals included. The largest node grew by 9 MiB at most. | In one run of three |
 | `overload`† through 64 clients (`--systems lethe-crowd`) | The same | 110, 94, 111% served, but only 28, 18, 19% of calls refused, and read p50 2.7, 3.7, 2.7 s. The largest node grew by 80, 64, 122 MiB. | Refusals are not quick |
-| `cold`: data ten times a node's memory limit | Ahead of PostgreSQL | Not repeated. [Disk and memory](../docs/disk.md#measured) has an earlier commit's figures and profile. | No, then |
+| `cold`: data ten times a node's memory limit | Ahead of PostgreSQL | Not repeated. [The last section](#disk-and-memory-with-a-key-for-each-row) has an earlier commit's figures and profile. | No, then |
 
 **Not measured at this commit:** writes to etcd and MongoDB, Valkey with a key per record, and overload with the
 nodes on two cores, which [the journal](overload.md) has.
@@ -186,3 +186,33 @@ of a second in its quiet part too.
 
 **An empty disk** in that store of 5.2 million rows (2.9 GB) was refilled in about 2 minutes, under 500 turns a second. That
 node's memory peaked at 865 MiB. Read p99 was 9 ms and put p99 114 ms, and the longest call took 0.29 s.
+
+## Disk and memory, with a key for each row
+
+On a 32-vCPU virtual machine (AMD EPYC) that other work shared, in a build with cgo. No answer was wrong.
+
+**Ten times the rows, the same memory.** One node with the default 1,024 MB, at commit `60488bb`, was loaded by
+`lethe bench --owners N --records 200 --skew 0 --duration 20s`. It was then killed and started three times, with its files in the kernel's cache.
+
+| Rows | On disk | Peak resident memory | From the start to an acknowledged put |
+|---|---|---|---|
+| 2 million | 1.4 GiB | 952 MiB | 0.5, 0.4, 1.2 s |
+| 20 million | 11.0 GiB | 961 MiB | 1.4, 1.3, 1.2 s |
+
+**Ten times more data than memory.** Each replica has 128 MB, which for PostgreSQL is its buffers alone, and 1.36 GB of values. Both
+systems' files are dropped from the kernel's cache ten times a second. The figures are of the standard turn at its peak.
+
+```sh
+compare --shape cold
+```
+
+That command now limits each replica's memory with the kernel's cache included, as [Performance](../docs/performance.md#the-shapes) describes. The figures below are of its earlier form.
+
+| System | Turns per CPU-s | Turns/s | Read p99, ms |
+|---|---|---|---|
+| Lethe | 446, 418, 245 | 2,344, 2,339, 739 | 26, 24, 1,568 |
+| PostgreSQL | 455, 603, 625 | 1,272, 4,509, 4,580 | 325, 14, 5 |
+
+**The goal of being ahead of PostgreSQL is missed.** The two did not take turns here: PostgreSQL ran about 15 minutes earlier.
+The largest Lethe node ended at 132 MiB, which is over its limit. It spent 42% of its CPU reading the store for misses of its cache,
+13% in its loop and 13% in compaction. With so small a memtable, the load took about 150 s, against PostgreSQL's 35.

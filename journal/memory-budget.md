@@ -15,4 +15,4 @@ Starting the process again to set `MALLOC_ARENA_MAX` is ugly. The alternatives w
 of half the size in every build with cgo, which is Go's default where a C compiler is installed.
 
 A cgroup would have bounded the kernel's cache exactly, but needs root. The bench drops both systems' files from that cache ten
-times a second instead. The figures are in [Disk and memory](../docs/disk.md#measured).
+times a second instead. The figures are in [Earlier figures](earlier-figures.md#disk-and-memory-with-a-key-for-each-row).

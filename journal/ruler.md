@@ -19,144 +19,87 @@ figure rose by 57% while the median list went from 0.75 to 1.6 ms. Users have th
 - Autovacuum and timed checkpoints could miss a measurement, so the driver starts them. A commit delay of 0, 2 and 5 ms gave 562, 630 and 605 turns per
   CPU-second, in single runs on a busy machine. Turning off valkey-go's pipelining changed nothing beyond the noise.
 
-## The start
+## The start and the result
 
-`compare --shape NAME --systems lethe,valkey,postgres,null --duration 10s`, at commit `44a5fb1`, built with `CGO_ENABLED=0`,
-on a 32-vCPU virtual machine (AMD EPYC), on loopback. Two shapes ran at a time, each on 16 cores of its own, and shared the disk.
-Every call at a shape's rate was answered, and no answer was wrong. Lethe reached 0.77 of Valkey in `fleet`, 0.58 in `concurrent`, 0.38 in `single` and 0.80 in `light`.
-Each system's runs are in order. A zero is a run whose read p99 was over 10 ms. A shape took seven minutes.
-
-| Shape | System | Turns per CPU-s | Clients, µs a turn | Servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms | Turn p50, p99, ms | Highest turns/s within 10 ms |
-|---|---|---|---|---|---|---|---|---|
-| `fleet` | Lethe | 255 | 1,584 | 2,335 | 0.36, 1.72 | 2.17, 9.86 | 6.16, 16.48 | 3,965 |
-| `fleet` | Lethe | 276 | 1,244 | 2,383 | 0.28, 1.41 | 2.06, 9.98 | 5.29, 14.85 | 6,292 |
-| `fleet` | Lethe | 293 | 1,255 | 2,157 | 0.29, 1.47 | 1.88, 9.17 | 5.25, 14.40 | 5,736 |
-| `fleet` | Valkey | 361 | 2,018 | 750 | 0.27, 2.24 | 7.21, 13.47 | 11.08, 18.72 | 2,675 |
-| `fleet` | Valkey | 359 | 2,031 | 758 | 0.28, 2.28 | 7.22, 13.82 | 11.25, 21.21 | 3,102 |
-| `fleet` | Valkey | 358 | 2,021 | 770 | 0.27, 2.31 | 7.17, 13.75 | 11.17, 20.13 | 2,814 |
-| `fleet` | PostgreSQL | 262 | 1,872 | 1,951 | 0.30, 0.87 | 3.65, 6.01 | 6.70, 9.97 | 3,731 |
-| `fleet` | PostgreSQL | 238 | 2,051 | 2,149 | 0.35, 1.05 | 3.95, 7.44 | 7.37, 12.60 | 3,623 |
-| `fleet` | PostgreSQL | 184 | 2,726 | 2,698 | 0.42, 5.63 | 4.39, 61.66 | 9.14, 109.00 | 2,356 |
-| `fleet` | Null | 3,518 | 284 | 0 | 0.01, 0.20 | 0.01, 0.06 | 0.23, 0.46 |  |
-| `concurrent` | Lethe | 361 | 1,038 | 1,729 | 1.22, 4.59 | 2.17, 12.81 | 3.78, 15.54 | 5,519 |
-| `concurrent` | Lethe | 392 | 754 | 1,798 | 0.91, 2.80 | 2.16, 9.39 | 3.33, 10.84 | 4,484 |
-| `concurrent` | Lethe | 410 | 739 | 1,702 | 0.88, 2.82 | 1.63, 8.19 | 2.75, 9.62 | 5,060 |
-| `concurrent` | Valkey | 752 | 889 | 441 | 0.58, 2.48 | 8.20, 14.99 | 8.95, 15.97 | 5,571 |
-| `concurrent` | Valkey | 677 | 988 | 490 | 0.68, 2.87 | 8.26, 15.05 | 9.20, 16.23 | 4,635 |
-| `concurrent` | Valkey | 634 | 1,065 | 512 | 0.74, 3.06 | 8.48, 15.49 | 9.54, 16.88 | 5,053 |
-| `concurrent` | PostgreSQL | 297 | 1,530 | 1,842 | 1.20, 3.24 | 3.57, 6.55 | 5.40, 8.94 | 3,269 |
-| `concurrent` | PostgreSQL | 277 | 1,610 | 1,995 | 1.30, 3.71 | 3.78, 10.15 | 5.78, 12.82 | 2,249 |
-| `concurrent` | PostgreSQL | 0 | 2,146 | 2,447 | 1.71, 17.25 | 4.16, 41.95 | 6.82, 57.38 | 903 |
-| `concurrent` | Null | 3,619 | 276 | 0 | 0.20, 0.43 | 0.01, 0.06 | 0.25, 0.50 |  |
-| `single` | Lethe | 414 | 705 | 1,712 | 0.72, 3.48 | 1.62, 8.21 | 2.59, 9.50 | 6,060 |
-| `single` | Lethe | 389 | 673 | 1,901 | 0.68, 2.69 | 1.48, 8.07 | 2.38, 9.26 | 6,225 |
-| `single` | Lethe | 433 | 671 | 1,640 | 0.69, 2.73 | 2.05, 9.21 | 3.03, 10.70 | 7,203 |
-| `single` | Valkey | 1,099 | 582 | 328 | 0.50, 1.83 | 6.77, 11.20 | 7.31, 11.98 | 4,987 |
-| `single` | Valkey | 1,080 | 606 | 320 | 0.50, 1.87 | 6.81, 11.11 | 7.34, 11.83 | 5,610 |
-| `single` | Valkey | 1,109 | 582 | 321 | 0.48, 1.78 | 6.75, 11.00 | 7.25, 11.68 | 5,042 |
-| `single` | PostgreSQL | 328 | 1,238 | 1,809 | 0.60, 1.58 | 3.74, 113.00 | 4.56, 115.00 | 4,092 |
-| `single` | PostgreSQL | 347 | 1,145 | 1,733 | 0.54, 1.30 | 3.53, 5.99 | 4.28, 8.06 | 5,112 |
-| `single` | PostgreSQL | 354 | 1,138 | 1,691 | 0.53, 1.20 | 3.51, 54.14 | 4.22, 55.68 | 4,687 |
-| `single` | Null | 4,467 | 224 | 0 | 0.12, 0.60 | 0.01, 0.04 | 0.16, 0.64 |  |
-| `light` | Lethe | 280 | 1,144 | 2,429 | 0.21, 1.43 | 1.15, 4.20 | 3.81, 8.67 | 4,007 |
-| `light` | Lethe | 273 | 1,161 | 2,509 | 0.21, 1.41 | 1.18, 4.12 | 3.89, 8.02 | 9,044 |
-| `light` | Lethe | 267 | 1,163 | 2,577 | 0.22, 0.99 | 1.19, 4.30 | 3.58, 7.97 | 9,361 |
-| `light` | Valkey | 340 | 1,843 | 1,097 | 0.20, 1.76 | 7.07, 15.14 | 9.98, 18.80 | 3,046 |
-| `light` | Valkey | 359 | 1,762 | 1,025 | 0.19, 1.37 | 6.98, 14.36 | 9.21, 17.04 | 5,561 |
-| `light` | Valkey | 343 | 1,823 | 1,090 | 0.20, 1.49 | 7.00, 14.80 | 9.60, 17.70 | 5,517 |
-| `light` | PostgreSQL | 230 | 1,815 | 2,540 | 0.26, 1.52 | 1.79, 3.56 | 4.90, 7.64 | 3,775 |
-| `light` | PostgreSQL | 239 | 1,734 | 2,448 | 0.25, 0.77 | 1.64, 4.01 | 4.26, 7.54 | 4,469 |
-| `light` | PostgreSQL | 244 | 1,707 | 2,399 | 0.25, 0.74 | 1.65, 3.01 | 4.24, 6.52 | 4,483 |
-| `light` | Null | 3,370 | 297 | 0 | 0.01, 1.10 | 0.01, 0.06 | 0.38, 1.74 |  |
-
-At these rates a client did not reach its first collection in a run, so it paid page faults that a long-lived process would not.
-
-`cold` and a longer run were [taken later](#the-start-in-cold-and-for-ten-times-as-long). On a busy machine, eleven measurements of 15 s in a row in `concurrent` showed no drift in
-Lethe (445, 473, 511, 477, 457, 510, 418, 432, 478, 536, 433 turns per CPU-second). Valkey gave 696, 675, 664, 616, 583, 602, 649, 628, 661, 635 and 622, five of them with read p99 over 10 ms.
-
-## After the new path of a call
-
-Commits `44a5fb1` and `cf00df9` took turns three times on a quiet machine, each with its own `compare`, as [Performance](../docs/performance.md#figures) describes.
-Each system's runs are in order. † marks a read p99 over 10 ms. With that run as zero, Valkey's median in `concurrent` would be 591, and Lethe's ratio 0.88 instead of 0.70.
-
-| Median | `44a5fb1` | `cf00df9` | Ratio | Outside the old runs' range? |
-|---|---|---|---|---|
-| `fleet`, turns per CPU-s | 306 | 336 | 1.10 | No |
-| `concurrent` | 488 | 518 | 1.06 | No |
-| `single` | 481 | 579 | 1.20 | Yes |
-| `light` | 302 | 327 | 1.08 | Yes, but 3% of it is the kernel worker that is not counted |
-| `batch` | 482 | 554 | 1.15 | Yes |
-| Highest turns/s within 10 ms | 10,619 (9,185; 11,304; 10,619) | 11,106 | 1.05 | No |
-| Puts only, per CPU-s | 4,934 (4,934; 4,402; 5,407) | 4,410 | **0.89** | No, but lower in each of the three pairs |
-| Puts only, a second | 33,557 (33,557; 29,754; 37,463) | 30,415 | **0.91** | No, but lower in each of the three pairs |
-
-The same old commit scored 11 to 24% more here than at the start, so figures from different sittings must not be compared. The gain is nearly all the servers'.
-The median turn got slower in `batch` (2.84 to 3.48 ms) and `concurrent` (2.57 to 2.78 ms).
+The start is commit `44a5fb1`. It took turns three times with `fad33b2` on a quiet machine, each with its own client under the finished ruler, as
+[Performance](../docs/performance.md#figures) describes. The peers ran in `fad33b2`'s turns. Each system's runs are in order, and † marks a read p99 over 10 ms.
 
 | Shape | System | Turns per CPU-s | Clients, µs a turn | Servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms | Turn p50, p99, ms |
 |---|---|---|---|---|---|---|---|
-| `fleet` | Lethe | 328 | 1,108 | 1,939 | 0.25, 1.18 | 1.27, 8.61 | 4.06, 13.01 |
-| `fleet` | Lethe | 336 | 1,090 | 1,883 | 0.24, 1.20 | 1.43, 7.98 | 4.28, 11.78 |
-| `fleet` | Lethe | 396 | 995 | 1,529 | 0.22, 0.99 | 1.11, 7.66 | 3.56, 11.11 |
-| `fleet` | Lethe with TLS | 344 | 1,120 | 1,789 | 0.27, 1.29 | 2.31, 8.79 | 5.31, 13.66 |
-| `fleet` | Lethe with TLS | 341 | 1,171 | 1,758 | 0.28, 1.18 | 1.52, 8.10 | 4.66, 11.87 |
-| `fleet` | Lethe with TLS | 348 | 1,105 | 1,766 | 0.26, 1.15 | 1.78, 8.46 | 4.75, 12.76 |
-| `fleet` | Valkey | 415 | 1,727 | 682 | 0.23, 2.25 | 7.17, 19.04 | 10.46, 53.05 |
-| `fleet` | Valkey | 437 | 1,631 | 657 | 0.22, 1.78 | 7.11, 13.86 | 10.12, 46.40 |
-| `fleet` | Valkey | 429 | 1,652 | 682 | 0.22, 1.84 | 7.14, 12.81 | 10.23, 16.23 |
-| `fleet` | PostgreSQL | 297 | 1,705 | 1,666 | 0.27, 0.76 | 3.41, 17.74 | 6.05, 20.77 |
-| `fleet` | PostgreSQL | 311 | 1,634 | 1,584 | 0.26, 0.72 | 3.26, 6.62 | 5.80, 10.20 |
-| `fleet` | PostgreSQL | 313 | 1,648 | 1,546 | 0.26, 0.73 | 3.48, 94.97 | 6.03, 97.41 |
-| `fleet` | Lethe at `44a5fb1` | 264 | 1,415 | 2,377 | 0.31, 1.46 | 1.46, 9.61 | 4.96, 17.10 |
-| `fleet` | Lethe at `44a5fb1` | 306 | 1,115 | 2,152 | 0.26, 1.37 | 1.52, 12.26 | 4.51, 16.61 |
-| `fleet` | Lethe at `44a5fb1` | 346 | 1,011 | 1,882 | 0.22, 1.12 | 1.54, 7.79 | 4.17, 11.60 |
-| `concurrent` | Lethe | 583 | 592 | 1,124 | 0.70, 2.46 | 1.83, 8.93 | 2.78, 10.16 |
-| `concurrent` | Lethe | 518 | 592 | 1,337 | 0.69, 2.73 | 1.87, 9.43 | 2.81, 10.77 |
-| `concurrent` | Lethe | 513 | 613 | 1,336 | 0.72, 2.45 | 1.59, 8.46 | 2.56, 9.64 |
-| `concurrent` | Valkey | 591 | 1,173 | 520 | 1.01, 4.02 | 8.55, 16.34 | 10.07, 18.46 |
-| `concurrent` | Valkey | 765† | 877 | 431 | 0.66, 31.98 | 8.81, 61.50 | 10.17, 78.97 |
-| `concurrent` | Valkey | 745 | 893 | 449 | 0.62, 5.68 | 8.49, 18.13 | 9.59, 19.79 |
-| `concurrent` | Valkey, three primaries | 557 | 1,028 | 766 | 0.68, 9.85 | 9.07, 26.85 | 10.46, 30.94 |
-| `concurrent` | Valkey, three primaries | 585† | 986 | 723 | 0.65, 11.18 | 8.93, 27.84 | 10.21, 33.34 |
-| `concurrent` | Valkey, three primaries | 582 | 987 | 732 | 0.66, 9.97 | 8.91, 30.43 | 10.21, 39.26 |
-| `concurrent` | PostgreSQL | 352 | 1,327 | 1,513 | 0.99, 2.56 | 3.30, 18.77 | 4.83, 21.30 |
-| `concurrent` | PostgreSQL | 327 | 1,431 | 1,631 | 1.09, 2.91 | 3.58, 102.00 | 5.24, 104.00 |
-| `concurrent` | PostgreSQL | 347 | 1,349 | 1,530 | 1.00, 2.60 | 3.23, 7.91 | 4.79, 9.70 |
-| `concurrent` | Lethe at `44a5fb1` | 444 | 819 | 1,431 | 0.95, 3.82 | 2.60, 13.92 | 3.84, 16.22 |
-| `concurrent` | Lethe at `44a5fb1` | 488 | 606 | 1,441 | 0.70, 2.22 | 1.32, 7.90 | 2.23, 9.02 |
-| `concurrent` | Lethe at `44a5fb1` | 526 | 575 | 1,326 | 0.66, 2.21 | 1.66, 17.97 | 2.57, 18.83 |
-| `single` | Lethe | 579 | 612 | 1,115 | 0.61, 2.25 | 1.42, 8.05 | 2.26, 9.03 |
-| `single` | Lethe | 547 | 623 | 1,204 | 0.64, 2.55 | 1.84, 9.75 | 2.75, 11.10 |
-| `single` | Lethe | 639 | 543 | 1,021 | 0.54, 1.90 | 1.41, 7.15 | 2.22, 8.33 |
-| `single` | Valkey | 1,139 | 567 | 311 | 0.47, 1.74 | 6.69, 11.03 | 7.19, 11.70 |
-| `single` | Valkey | 1,135 | 585 | 296 | 0.47, 1.65 | 6.44, 10.92 | 6.96, 11.71 |
-| `single` | Valkey | 1,217 | 538 | 283 | 0.44, 1.76 | 6.56, 10.94 | 7.06, 11.65 |
-| `single` | PostgreSQL | 386 | 1,073 | 1,521 | 0.49, 1.10 | 3.28, 5.13 | 3.94, 6.33 |
-| `single` | PostgreSQL | 391 | 1,087 | 1,468 | 0.49, 1.05 | 3.34, 61.50 | 4.01, 62.02 |
-| `single` | PostgreSQL | 405 | 1,054 | 1,413 | 0.47, 0.98 | 3.14, 5.04 | 3.78, 5.97 |
-| `single` | Lethe at `44a5fb1` | 459 | 631 | 1,548 | 0.65, 3.06 | 2.11, 10.38 | 3.02, 12.27 |
-| `single` | Lethe at `44a5fb1` | 481 | 663 | 1,415 | 0.66, 2.42 | 1.71, 9.13 | 2.60, 10.19 |
-| `single` | Lethe at `44a5fb1` | 489 | 564 | 1,481 | 0.56, 2.36 | 1.21, 8.44 | 1.93, 9.32 |
-| `light` | Lethe | 327 | 1,070 | 1,988 | 0.20, 0.84 | 0.95, 3.15 | 3.10, 6.53 |
-| `light` | Lethe | 307 | 1,145 | 2,108 | 0.21, 0.90 | 1.04, 4.00 | 3.36, 7.45 |
-| `light` | Lethe | 343 | 1,039 | 1,877 | 0.19, 0.83 | 0.93, 3.58 | 2.98, 7.72 |
-| `light` | Valkey | 342 | 1,835 | 1,091 | 0.20, 1.62 | 7.13, 17.61 | 9.72, 21.25 |
-| `light` | Valkey | 335 | 1,889 | 1,095 | 0.21, 1.52 | 7.06, 16.50 | 9.69, 20.29 |
-| `light` | Valkey | 357 | 1,758 | 1,047 | 0.19, 1.27 | 6.89, 15.13 | 9.20, 18.13 |
-| `light` | Lethe at `44a5fb1` | 304 | 1,040 | 2,251 | 0.19, 0.81 | 1.00, 12.52 | 3.11, 15.74 |
-| `light` | Lethe at `44a5fb1` | 276 | 1,141 | 2,485 | 0.21, 0.96 | 1.14, 4.13 | 3.48, 8.24 |
-| `light` | Lethe at `44a5fb1` | 302 | 1,064 | 2,242 | 0.20, 0.84 | 1.14, 14.15 | 3.43, 16.20 |
-| `batch` | Lethe | 519 | 612 | 1,313 | 0.68, 3.31 | 2.66, 10.72 | 3.48, 12.26 |
-| `batch` | Lethe | 574 | 634 | 1,107 | 0.72, 3.08 | 3.77, 11.41 | 4.60, 12.65 |
-| `batch` | Lethe | 554 | 558 | 1,247 | 0.60, 2.75 | 2.00, 12.10 | 2.77, 13.02 |
-| `batch` | Valkey | 687 | 983 | 473 | 0.55, 2.79 | 8.48, 15.57 | 9.25, 16.53 |
-| `batch` | Valkey | 702 | 965 | 460 | 0.55, 6.50 | 8.58, 17.41 | 9.44, 24.34 |
-| `batch` | Valkey | 684 | 984 | 479 | 0.56, 3.11 | 8.51, 16.09 | 9.33, 17.97 |
-| `batch` | Lethe at `44a5fb1` | 423 | 709 | 1,654 | 0.79, 3.06 | 1.93, 8.78 | 2.98, 10.38 |
-| `batch` | Lethe at `44a5fb1` | 482 | 559 | 1,518 | 0.61, 2.62 | 2.03, 11.01 | 2.84, 11.94 |
-| `batch` | Lethe at `44a5fb1` | 512 | 504 | 1,448 | 0.54, 1.91 | 1.15, 6.47 | 1.76, 7.20 |
+| `fleet` | Lethe | 465 | 905 | 1,244 | 0.26, 1.93 | 1.65, 17.6 | 4.76, 26.6 |
+| `fleet` | Lethe | 436 | 968 | 1,324 | 0.27, 1.86 | 1.82, 21.8 | 5.12, 26.7 |
+| `fleet` | Lethe | 473 | 898 | 1,217 | 0.25, 2.29 | 1.66, 18.7 | 4.73, 24.6 |
+| `fleet` | Lethe with TLS | 395 | 1,086 | 1,443 | 0.33, 2.36 | 2.06, 8.71 | 5.97, 18.4 |
+| `fleet` | Lethe with TLS | 411 | 1,014 | 1,422 | 0.29, 1.69 | 1.60, 7.30 | 5.00, 13.0 |
+| `fleet` | Lethe with TLS | 512 | 823 | 1,131 | 0.23, 1.22 | 1.19, 5.25 | 3.77, 9.15 |
+| `fleet` | Valkey | 359 | 2,001 | 784 | 0.38, 9.04 | 9.26, 33.6 | 14.4, 75.8 |
+| `fleet` | Valkey | 361† | 1,986 | 783 | 0.34, 10.3 | 8.60, 36.9 | 13.3, 96.1 |
+| `fleet` | Valkey | 432 | 1,637 | 678 | 0.24, 3.95 | 7.95, 24.4 | 11.7, 41.1 |
+| `fleet` | PostgreSQL | 280 | 1,629 | 1,939 | 0.30, 0.89 | 3.83, 6.55 | 6.83, 10.4 |
+| `fleet` | PostgreSQL | 264 | 1,719 | 2,071 | 0.31, 1.17 | 3.92, 7.42 | 7.06, 13.6 |
+| `fleet` | PostgreSQL | 331 | 1,394 | 1,631 | 0.24, 0.73 | 3.37, 54.3 | 5.82, 58.2 |
+| `fleet` | Lethe at `44a5fb1` | 247 | 1,117 | 2,929 | 0.34, 6.35 | 2.42, 40.7 | 6.86, 64.1 |
+| `fleet` | Lethe at `44a5fb1` | 245 | 1,226 | 2,849 | 0.39, 3.97 | 3.60, 18.2 | 8.42, 33.0 |
+| `fleet` | Lethe at `44a5fb1` | 330 | 844 | 2,187 | 0.25, 1.14 | 1.30, 7.97 | 4.08, 11.3 |
+| `concurrent` | Lethe | 684 | 524 | 937 | 0.81, 2.74 | 1.60, 7.49 | 2.56, 9.34 |
+| `concurrent` | Lethe | 572 | 539 | 1,208 | 0.86, 3.46 | 1.72, 21.9 | 2.77, 24.2 |
+| `concurrent` | Lethe | 674 | 517 | 967 | 0.82, 4.53 | 1.76, 10.6 | 2.80, 13.1 |
+| `concurrent` | Valkey | 608† | 1,067 | 577 | 0.99, 15.2 | 9.41, 52.6 | 11.2, 63.4 |
+| `concurrent` | Valkey | 660† | 993 | 522 | 0.82, 10.2 | 9.00, 41.2 | 10.5, 51.6 |
+| `concurrent` | Valkey | 765 | 842 | 466 | 0.55, 7.49 | 8.34, 25.8 | 9.12, 31.9 |
+| `concurrent` | Valkey, three primaries | 541 | 1,041 | 806 | 0.65, 5.50 | 8.39, 20.5 | 9.45, 24.8 |
+| `concurrent` | Valkey, three primaries | 590 | 954 | 741 | 0.56, 4.66 | 8.12, 18.4 | 9.03, 20.6 |
+| `concurrent` | Valkey, three primaries | 631† | 889 | 696 | 0.53, 11.5 | 8.26, 45.8 | 9.18, 52.8 |
+| `concurrent` | Lethe at `44a5fb1` | 443 | 501 | 1,754 | 0.91, 3.82 | 1.97, 12.2 | 3.19, 14.1 |
+| `concurrent` | Lethe at `44a5fb1` | 371 | 664 | 2,030 | 1.21, 6.46 | 2.26, 13.9 | 3.76, 17.6 |
+| `concurrent` | Lethe at `44a5fb1` | 459 | 461 | 1,716 | 0.80, 2.38 | 1.31, 7.96 | 2.27, 9.23 |
+| `single` | Lethe | 580 | 708 | 1,016 | 0.95, 4.55 | 2.35, 122 | 3.60, 122 |
+| `single` | Lethe | 801 | 541 | 708 | 0.64, 2.38 | 1.23, 103 | 2.01, 103 |
+| `single` | Lethe | 859 | 496 | 668 | 0.61, 1.80 | 1.17, 27.9 | 1.93, 28.7 |
+| `single` | Valkey | 901† | 707 | 403 | 0.70, 10.2 | 7.88, 23.5 | 9.06, 28.8 |
+| `single` | Valkey | 1,107† | 571 | 332 | 0.54, 15.3 | 7.49, 30.2 | 8.32, 42.2 |
+| `single` | Valkey | 1,224 | 518 | 299 | 0.46, 5.37 | 6.84, 17.7 | 7.38, 21.9 |
+| `single` | Lethe at `44a5fb1` | 349 | 708 | 2,159 | 1.06, 3.54 | 1.89, 8.74 | 3.25, 10.7 |
+| `single` | Lethe at `44a5fb1` | 361 | 651 | 2,116 | 0.96, 3.32 | 1.62, 9.75 | 2.87, 11.1 |
+| `single` | Lethe at `44a5fb1` | 479 | 522 | 1,566 | 0.74, 2.22 | 1.15, 5.43 | 2.04, 6.79 |
+| `light` | Lethe | 406 | 905 | 1,560 | 0.20, 0.89 | 1.13, 56.6 | 3.35, 59.1 |
+| `light` | Lethe | 451 | 836 | 1,381 | 0.18, 0.68 | 1.01, 28.8 | 3.00, 30.8 |
+| `light` | Lethe | 518 | 746 | 1,185 | 0.16, 0.49 | 0.77, 1.81 | 2.44, 4.36 |
+| `light` | Valkey | 264 | 2,370 | 1,418 | 0.30, 5.29 | 9.45, 27.0 | 14.3, 47.9 |
+| `light` | Valkey | 350 | 1,749 | 1,108 | 0.20, 1.97 | 7.37, 15.7 | 10.1, 19.2 |
+| `light` | Valkey | 381 | 1,596 | 1,031 | 0.18, 1.24 | 7.02, 15.1 | 9.14, 17.9 |
+| `light` | PostgreSQL | 216 | 1,746 | 2,894 | 0.28, 1.20 | 2.07, 15.2 | 5.12, 18.9 |
+| `light` | PostgreSQL | 269 | 1,414 | 2,302 | 0.23, 0.75 | 1.59, 14.5 | 4.08, 16.6 |
+| `light` | PostgreSQL | 280 | 1,352 | 2,218 | 0.23, 0.67 | 1.45, 2.53 | 3.84, 6.37 |
+| `light` | Lethe at `44a5fb1` | 267 | 916 | 2,830 | 0.21, 1.23 | 1.10, 4.03 | 3.56, 8.73 |
+| `light` | Lethe at `44a5fb1` | 206 | 1,096 | 3,758 | 0.27, 1.49 | 1.49, 5.78 | 4.72, 11.1 |
+| `light` | Lethe at `44a5fb1` | 250 | 940 | 3,053 | 0.22, 1.00 | 1.15, 3.81 | 3.71, 7.39 |
+| `batch` | Lethe | 617 | 379 | 1,241 | 0.65, 4.00 | 1.61, 15.4 | 2.37, 17.1 |
+| `batch` | Lethe | 917 | 340 | 751 | 0.57, 1.95 | 1.40, 8.39 | 2.05, 9.10 |
+| `batch` | Lethe | 967 | 319 | 715 | 0.54, 1.67 | 1.25, 5.84 | 1.85, 6.63 |
+| `batch` | Valkey | 697 | 922 | 512 | 0.55, 3.19 | 8.54, 16.7 | 9.35, 18.4 |
+| `batch` | Valkey | 692 | 940 | 505 | 0.56, 3.96 | 8.47, 16.5 | 9.41, 18.0 |
+| `batch` | Valkey | 723 | 909 | 475 | 0.56, 4.88 | 8.77, 17.5 | 9.87, 19.3 |
+| `batch` | Lethe at `44a5fb1` | 389 | 401 | 2,173 | 0.83, 5.08 | 2.15, 14.8 | 3.19, 17.0 |
+| `batch` | Lethe at `44a5fb1` | 438 | 464 | 1,819 | 1.02, 4.16 | 3.46, 18.1 | 4.63, 19.9 |
+| `batch` | Lethe at `44a5fb1` | 446 | 367 | 1,876 | 0.68, 2.81 | 1.58, 9.41 | 2.42, 10.7 |
 
-**Missing:** `cold`, PostgreSQL in `light` and `batch`, three primaries outside `concurrent`, and the baseline `4b87c0c`.
+In `cold` the start took turns with `a3fb36b`. In each of its runs it refused some hundreds of calls as overloaded, though not in the measurement at the shape's rate.
+
+| `cold` | Turns per CPU-s | Clients, servers, µs a turn | Read p50, p99, ms | Put p50, p99, ms | Turn p50, p99, ms | Disk reads a turn | KB read, written a turn | Files over live values | Highest turns/s within 10 ms |
+|---|---|---|---|---|---|---|---|---|---|
+| Lethe | 425 | 506, 1,848 | 1.17, 3.72 | 0.91, 2.83 | 2.26, 5.77 | 2.76 | 67, 49 | 1.56 | 3,940 |
+| Lethe | 426 | 520, 1,829 | 1.23, 2.94 | 0.99, 2.54 | 2.40, 5.25 | 2.64 | 51, 34 | 1.56 | 2,401 |
+| Lethe | 478 | 450, 1,640 | 1.06, 2.58 | 0.83, 2.48 | 2.06, 5.36 | 2.67 | 60, 44 | 1.56 | 4,286 |
+| PostgreSQL | 183 | 1,323, 4,153 | 2.10, 7.66 | 1.61, 6.00 | 4.51, 13.1 | 31.1 | 697, 138 | 1.55 | 82 |
+| PostgreSQL | 154† | 1,542, 4,942 | 2.58, 11.9 | 2.05, 8.38 | 5.57, 19.2 | 31.9 | 720, 149 | 1.55 | 986 |
+| PostgreSQL | 190 | 1,260, 4,010 | 2.00, 6.90 | 1.51, 5.61 | 4.24, 11.8 | 32.0 | 747, 158 | 1.55 | 80 |
+| Lethe at `44a5fb1` | 131 | 674, 6,966 | 2.15, 6.86 | 1.46, 136 | 4.32, 139 | 11.8 | 354, 216 | 1.43 | 641 |
+| Lethe at `44a5fb1` | 167 | 564, 5,419 | 1.86, 5.82 | 1.22, 93.2 | 3.63, 96.7 | 10.9 | 223, 102 | 1.43 | 846 |
+| Lethe at `44a5fb1` | 161 | 581, 5,647 | 1.88, 5.82 | 1.20, 102 | 3.63, 105 | 11.1 | 282, 152 | 1.43 | 872 |
+
+Figures from different sittings must not be compared. With an earlier ruler the start scored 276, 392, 414 and 273 in the first four shapes, and 11 to 24% more in a second sitting.
+In that one a first pass at the path of a call, `cf00df9`, gained only 6 to 20% over it, lost 11% on puts alone, and missed every floor.
 
 ## The first ruler: giving the peers their best
 
@@ -183,7 +126,7 @@ the rate within 10 ms, so they are measured too. PostgreSQL's pool sizes made no
 
 ## Finishing the ruler
 
-Figures from `326f1e6` on cannot be compared with those above. All in this section are single runs on a **shared machine**, with 3 cores for the
+Figures from `326f1e6` on cannot be compared with earlier ones. All in this section are single runs on a **shared machine**, with 3 cores for the
 servers and 2 for the clients. Other work used the same disk, and at times the same cores.
 
 | Problem | Chosen | Tried or weighed |
@@ -211,19 +154,9 @@ by more than the noise, so the first stays.
 | An index that includes the values | 2,815 | 25.1 | 3.6 |
 | That index, 64 MB, direct | 3,800 | 28.3 | 3.6 |
 
-### The start in `cold`, and for ten times as long
+### The start for ten times as long
 
-Nodes of `44a5fb1`, through `--lethe`, with the ruler and client of `caeb52e`. There were 15,000 owners, or 9.5 times the memory; the shape now has 16,000.
-Both systems together took 7 min 48 s. Later, at a load average over 100, Lethe alone took 7 min 30 s and gave 172 turns per CPU-second.
-Both missed the read p99, so `compare` scored them zero. During PostgreSQL's run the device
-took 1,159 KB of writes a turn, so its latencies and highest rate say little. An earlier run with the ruler of `326f1e6` gave it a read p99 of 28 ms and 147 turns a second.
-
-| `cold` | Turns per CPU-s | Clients, servers, µs a turn | Read p50, p99, ms | Disk reads a turn | KB read, written a turn | Files over live values | Highest turns/s within 10 ms |
-|---|---|---|---|---|---|---|---|
-| Lethe | 214 | 491, 4,184 | 1.62, 13.8 | 10.6 | 252, 113 | 1.45 | 116 |
-| PostgreSQL | 285 | 872, 2,640 | 2.48, 396 | 19.6 | 676, 181 | 1.55 | None |
-
-That is 0.75 of PostgreSQL. In `concurrent`, ten measurements of 15 s in a row on one cluster gave these turns per CPU-second. Lethe's first two are its lowest, so a
+These are nodes of `44a5fb1`, with the ruler and client of `caeb52e`. In `concurrent`, ten measurements of 15 s in a row on one cluster gave these turns per CPU-second. Lethe's first two are its lowest, so a
 short run did not flatter it; whether that is the load's aftermath or the other work is not known. Valkey's read p99 was over 10 ms in all ten, and Lethe's in none.
 
 | System | In order |
