@@ -82,3 +82,11 @@ stayed between 78 and 224 MB over 1,500 seeds.
 A scratch copy then looked for more of each kind. With backups, drains, short logs, slow deletes at the target and a restore after every
 erase, 9 of 300 seeds undid an erase before the fix, and none of 3,000 after it. With most re-keys renaming owners and four times the
 renewals, 4,000 seeds passed, 1,500 of them among those 3,000.
+
+## A write in doubt spent twice, a marker without its manifest, and a hash that nobody answered
+
+| Alarm | Where | Cause | Fix |
+|---|---|---|---|
+| A write got `not_found` without a cause | Seed 3325933, at `a56212d` | A put in doubt had replaced the source and expired. The checker had already spent that put on an empty list during a rollback, which the later names explain without it. | The checker: names that need no loss come first. The old order had caught one kind of wrong history by chance, a read that goes back to earlier names. Nothing holds reads to that order yet. |
+| After a power loss, Pebble cannot open its manifest | A test of the disk, once | Pebble creates a manifest and the marker that names it, and syncs the directory once for both. The marker alone may survive. | The store: it syncs the directory before a marker is made |
+| A rebuilt replica of an idle shard never matches a state hash | A test on real processes, once | Its peers had sent theirs while it was away. It made its own from the log, which satisfied the leader. | The store: a late hash is answered |
