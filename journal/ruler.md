@@ -15,7 +15,7 @@ figure rose by 57% while the median list went from 0.75 to 1.6 ms. Users have th
 - 4,000 turns a second on 2,000 owners was too much for the quiet machine (`e7a0fa5`). In `fleet` and `concurrent` Lethe's read p99 was over 4 s in five runs of six, and
   only Valkey with three primaries always stayed within 10 ms. It did 503, 539 and 502 turns per CPU-second in `fleet`, and 694, 753 and 1,036 in `concurrent`. A shape took 11.5 minutes.
 - In `cold`, nodes of 144 MB stalled on their memtables and refused the load of the past, so they now shrink after it. PostgreSQL did not fit its limit until the load's
-  connections were closed. Its load alone took 303 s on that machine, so `cold` misses the aim of ten minutes.
+  connections were closed. Its load alone took 303 s on that machine, so `cold` missed the aim of ten minutes there. A later run of the finished ruler took 7 min 48 s on a shared machine.
 - Autovacuum and timed checkpoints could miss a measurement, so the driver starts them. A commit delay of 0, 2 and 5 ms gave 562, 630 and 605 turns per
   CPU-second, in single runs on a busy machine. Turning off valkey-go's pipelining changed nothing beyond the noise.
 
