@@ -30,7 +30,7 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (total sim.Tally) {
 
 // TestSlice also fails if its seeds have missed a hard case.
 func TestSlice(t *testing.T) {
-	total := sweep(t, sim.Seeds(1, 120))
+	total := sweep(t, sim.Seeds(1, 240))
 	if err := total.Err(); err != nil && !t.Failed() {
 		t.Errorf("%v\n%s", err, &total)
 	}
