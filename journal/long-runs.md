@@ -90,3 +90,6 @@ renewals, 4,000 seeds passed, 1,500 of them among those 3,000.
 | A write got `not_found` without a cause | Seed 3325933, at `a56212d` | A put in doubt had replaced the source and expired. The checker had already spent that put on an empty list during a rollback, which the later names explain without it. | The checker: names that need no loss come first. The old order had caught one kind of wrong history by chance, a read that goes back to earlier names. Nothing holds reads to that order yet. |
 | After a power loss, Pebble cannot open its manifest | A test of the disk, once | Pebble creates a manifest and the marker that names it, and syncs the directory once for both. The marker alone may survive. | The store: it syncs the directory before a marker is made |
 | A rebuilt replica of an idle shard never matches a state hash | A test on real processes, once | Its peers had sent theirs while it was away. It made its own from the log, which satisfied the leader. | The store: a late hash is answered |
+
+That answer shifted every run, and the 120 seeds of `TestSlice` then had no read of a hidden record after its policy was loosened. Sets of 1,000 seeds had 614 to 1,246
+such reads, before and after, so they seem to come from few seeds. The test now has 240 seeds, with 32 such reads. A scenario that forces the case would be surer.
