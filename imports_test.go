@@ -53,10 +53,8 @@ func row(table map[string]entry, dir string) string {
 func eachSourceFile(t *testing.T, visit func(path, pkg string, file *ast.File)) {
 	table := documented(t)
 	err := filepath.WalkDir(".", func(path string, d fs.DirEntry, err error) error {
-		// These are modules of their own, and git tidies its files at any time. In a linked
-		// worktree .git is a file, and to skip that would skip all that lies beside it.
-		if path == "bench" || path == "sdk" || path == ".git" && d.IsDir() {
-			return fs.SkipDir
+		if err == nil && d.IsDir() && filepath.Dir(path) == "." && !slices.Contains([]string{".", "client", "cmd", "internal"}, path) {
+			return fs.SkipDir // not of this module's packages
 		}
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err
