@@ -4,13 +4,14 @@ package memory
 type Version uint32
 
 // StoreVersion is this binary's version of the wire, the log entries and the disk.
-const StoreVersion = StrictVersion
+const StoreVersion = MendedVersion
 
 // The store versions after the first, by what they brought. Each stays unused in
 // a shard until its log has that fence.
 const (
 	DerivedVersion Version = 2 // records that name their sources, and go with them
 	StrictVersion  Version = 3 // one meaning for each name; imports and renewals that the shard judges
+	MendedVersion  Version = 4 // the fixes to version 3 that change what an entry does
 )
 
 // A Fleet is a set of processes that share a floor.

@@ -112,6 +112,9 @@ func (c *clerk) renewAll(owner int) draw {
 
 // renewTooSoon asks each shard for a renewal while it may still have an old replica.
 func (u *upgrade) renewTooSoon(ctx context.Context) error {
+	if u.storeFloor >= memory.StrictVersion {
+		return nil
+	}
 	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
 		switch _, _, err := c.insist(ctx, c.renewAll(owner)); {
 		case err == nil:
@@ -135,7 +138,7 @@ func (u *upgrade) renewSome(ctx context.Context) error {
 		return err
 	})
 	if err == nil {
-		u.say("The same reads now renew what they find.")
+		u.say("Reads renew what they find.")
 	}
 	return err
 }

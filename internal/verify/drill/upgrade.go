@@ -130,7 +130,7 @@ func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) er
 		if err := node.Stop(); err != nil {
 			return err
 		}
-		if binary == u.OldBinary {
+		if binary == u.OldBinary && u.storeFloor < memory.StrictVersion {
 			if err := u.inspect(node, nothingPacked); err != nil {
 				return err
 			}
@@ -184,8 +184,9 @@ func (d *drill) learnStoreFloor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if d.storeFloor = status.Floors.Store; d.OldBinary != "" && d.storeFloor != memory.StoreVersion-1 {
-		return errors.Join(errUnfit, fmt.Errorf("--old-binary has store version %d; give one of version %d", d.storeFloor, memory.StoreVersion-1))
+	if d.storeFloor = status.Floors.Store; d.OldBinary != "" && (d.storeFloor < memory.DerivedVersion || d.storeFloor >= memory.StoreVersion) {
+		return errors.Join(errUnfit, fmt.Errorf("--old-binary has store version %d; give one of version %d to %d",
+			d.storeFloor, memory.DerivedVersion, memory.StoreVersion-1))
 	}
 	return nil
 }
