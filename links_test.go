@@ -36,6 +36,7 @@ func anchors(page string) (all []string) {
 func TestTheManualLeadsSomewhere(t *testing.T) {
 	manual, _ := filepath.Glob("docs/*.md")
 	journal, _ := filepath.Glob("journal/*.md")
+	bugs, _ := filepath.Glob("journal/bugs/*.md")
 	readme := prose(t, "README.md")
 	for _, page := range manual {
 		if !strings.Contains(readme, "]("+page+")") {
@@ -47,7 +48,7 @@ func TestTheManualLeadsSomewhere(t *testing.T) {
 			}
 		}
 	}
-	for _, page := range slices.Concat([]string{"README.md", "CHANGELOG.md"}, manual, journal) {
+	for _, page := range slices.Concat([]string{"README.md", "CHANGELOG.md"}, manual, journal, bugs) {
 		for _, found := range link.FindAllStringSubmatch(prose(t, page), -1) {
 			target, anchor := page, found[2]
 			if found[1] != "" {
