@@ -35,6 +35,26 @@ func (s *sender) admit(req *request, binary memory.Version) (err *memory.Error) 
 	return err
 }
 
+// errRetiredMeanwhile replaces an outcome that could tell a confined key about another tenant.
+var errRetiredMeanwhile = memory.Errorf(memory.OutcomeUnknown, "a migration retired the owner's name while the write waited in the log")
+
+// refusesReach reports whether a write's name leads beyond its key, and if so refuses
+// it. That is confirmed as a read is, since a former leader's names may be out of date.
+func (s *shardGroup) refusesReach(req *request) bool {
+	refusal := s.state.CheckReach(req.wire(), req.Permit)
+	if refusal == nil {
+		return false
+	}
+	s.confirm(req.Arrived, func(confirmed bool) {
+		if confirmed {
+			req.refuse(refusal)
+		} else {
+			s.redirect(req, s.node.host.Elapsed())
+		}
+	})
+	return true
+}
+
 // callCost is how many operations a call that is JSON counts for. Each takes the loop.
 const callCost = 20
 

@@ -3,17 +3,15 @@ package node
 import (
 	"cmp"
 	"time"
-
-	"github.com/lanternway/lethe/internal/control/access"
 )
 
-// takeErase holds an erase to what its names mean, where the log would not: it knows
-// no caller, and below store floor 3 it lets a name reach too far.
+// takeErase holds an erase to what its names mean, where the log would not: below
+// store floor 3 it lets a name reach too far.
 //
 // The answer is confirmed as a read is, so it rests on no names that had been
 // retired before the request arrived.
-func (s *shardGroup) takeErase(req *request, from access.Caller, now time.Duration) {
-	if !s.state.Founded() || !from.Confined() && s.state.CheckErases(s.node.store.Snapshot, req.wire()) == nil {
+func (s *shardGroup) takeErase(req *request, now time.Duration) {
+	if !s.state.Founded() || s.state.CheckErases(s.node.store.Snapshot, req.wire()) == nil {
 		s.takeIfFenced(req, now)
 		return
 	}
@@ -23,7 +21,7 @@ func (s *shardGroup) takeErase(req *request, from access.Caller, now time.Durati
 			return
 		}
 		s.node.post(func(now time.Duration) {
-			if refusal := cmp.Or(from.MayReach(s.state.CurrentOwner(req.Owner)), s.state.CheckErases(s.node.store.Snapshot, req.wire())); refusal != nil {
+			if refusal := cmp.Or(s.state.CheckReach(req.wire(), req.Permit), s.state.CheckErases(s.node.store.Snapshot, req.wire())); refusal != nil {
 				req.refuse(refusal)
 			} else {
 				s.takeIfFenced(req, now)

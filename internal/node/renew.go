@@ -28,6 +28,10 @@ func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
 // renewReads renews what the reads of an applied batch have found, and answers it.
 // Its writes stand whatever happens here, so a failure leaves its outcome open.
 func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
+	if w.Fingerprint != 0 && w.Present > w.NotAfter {
+		// Its caller may repeat a keyed batch after its not-after time, and that is a new read.
+		w.NotAfter = w.Present.Add(wire.DefaultNotAfter)
+	}
 	renewal := shard.NewRenewal(w.wire(), resp)
 	w.shard.renew(w.request, renewal, now, func(refusal *wire.Response) {
 		if refusal != nil {

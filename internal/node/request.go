@@ -71,8 +71,7 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(errNoClock)
 	case req.Erases():
 		s.count(req)
-		caller := from.Caller // a copy, or every request's sender would be allocated
-		s.onLoop(req, func(now time.Duration) { s.takeErase(req, caller, now) })
+		s.onLoop(req, func(now time.Duration) { s.takeErase(req, now) })
 	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():

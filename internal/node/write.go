@@ -81,6 +81,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.answer(s.state.GaveAway(req.Owner))
 	case s.mayBeGivingAway(req.Owner):
 		req.refuse(errUnsettled)
+	case s.refusesReach(req):
 	case present == 0:
 		req.refuse(errNoClock)
 	case req.Reads() && !s.node.reads.HasRoomFor(&req.Request):
@@ -139,6 +140,9 @@ func (w *write) applied(result *applied) {
 	if result == nil {
 		w.answer(wire.Refusal(errUnknown))
 		return
+	}
+	if w.shard.state.CheckReach(w.wire(), w.Permit) != nil {
+		result.Response = &wire.Response{Err: errRetiredMeanwhile, Place: result.Response.Place}
 	}
 	n, resp := w.shard.node, result.Response
 	w.stream, w.note = w.shard.state.Journal().Stream, result.Note

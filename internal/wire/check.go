@@ -16,6 +16,9 @@ func (r *Request) Check() *memory.Error {
 	if r.Writes() && (r.ID == memory.Hash{} || r.NotAfter == 0) {
 		return memory.Errorf(memory.InvalidRequest, "a write needs an id and a not-after time")
 	}
+	if r.NotAfter < 0 || r.NotAfter > memory.LastTime {
+		return memory.Errorf(memory.InvalidRequest, "the not-after time must be in the years 1970 to 9999")
+	}
 	for i := range r.Ops {
 		op := &r.Ops[i]
 		if err := op.check(r.Owner); err != nil {

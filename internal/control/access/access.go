@@ -145,6 +145,7 @@ func (c Caller) MayRequest(req *wire.Request) *memory.Error {
 type Permit struct {
 	given bool
 	keys  uint64
+	key   *key // nil if the caller needs none
 }
 
 // Permit holds a request to the caller's roles, owners and rate.
@@ -152,7 +153,7 @@ func (c Caller) Permit(req *wire.Request, now time.Duration) (Permit, *memory.Er
 	if err := cmp.Or(c.MayRequest(req), c.Spend(len(req.Ops), now)); err != nil {
 		return Permit{}, err
 	}
-	return Permit{true, c.keys}, nil
+	return Permit{true, c.keys, c.key}, nil
 }
 
 // Keys returns the revision of the keys that gave the permit.
@@ -163,18 +164,13 @@ func (p Permit) Keys() uint64 {
 	return p.keys
 }
 
-// Confined reports whether the caller may reach only some owners.
-func (c Caller) Confined() bool {
-	return c.key != nil && (c.key.Owner != "" || c.key.OwnerPrefix != "")
-}
-
-// MayReach refuses a caller whose erase, by a name that it may use, leads to an owner
-// that has another name now.
-func (c Caller) MayReach(currentOwner string) *memory.Error {
-	if c.key == nil || c.key.reaches(currentOwner) {
+// MayReach refuses a request whose owner's name is retired, and leads to an owner
+// that the key may not use. The refusal does not name that owner.
+func (p Permit) MayReach(currentOwner string) *memory.Error {
+	if p.key == nil || p.key.reaches(currentOwner) {
 		return nil
 	}
-	return forbidden("a migration has retired this owner's name, and key %s is confined to other owners than the one that it leads to", c.key.ID)
+	return forbidden("a migration has retired this owner's name, and key %s is confined to other owners than the one that it leads to", p.key.ID)
 }
 
 func (k *key) reaches(owner string) bool {
@@ -186,8 +182,8 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	switch {
 	case kind == wire.Recall: // a step of a write
 		roles = []wire.Role{wire.WriteRole, wire.EraseRole}
-	case kind == wire.GetPurge: // it takes a receipt, and shows no name
-		return c.Has(wire.EraseRole, wire.ReadRole, wire.AdminRole)
+	case kind == wire.GetPurge:
+		roles = []wire.Role{wire.EraseRole, wire.ReadRole, wire.AdminRole}
 	case kind.Erases():
 		roles[0] = wire.EraseRole
 	case kind.Writes(), kind == wire.GetTraces:
@@ -198,6 +194,7 @@ func (c Caller) mayDo(kind wire.OpKind, owner string) *memory.Error {
 	}
 	switch k := c.key; {
 	case k.Owner == "" && k.OwnerPrefix == "":
+	case kind == wire.GetPurge && owner == "": // it takes a receipt, and shows no name
 	case kind == wire.ListOwners || kind == wire.Locate:
 		return forbidden("key %s is confined to some owners, and this looks across all", k.ID)
 	case !k.reaches(owner):

@@ -54,9 +54,9 @@ func (s *State) admit(req *wire.Request) (place memory.Hash, err *memory.Error) 
 			return place, nil
 		}
 		copy(place[:], op.Cursor)
-	case wire.Locate, wire.GetPurge, wire.GetTraces:
+	case wire.Locate, wire.GetPurge:
 		place = op.Row.Place
-	case wire.Recall:
+	case wire.Recall, wire.GetTraces:
 		if place = op.Row.Place; place != s.Place(req.Owner) && !slices.Contains(s.formerPlaces(req.Owner), place) {
 			return place, s.errElsewhere()
 		}

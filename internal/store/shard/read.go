@@ -15,7 +15,8 @@ import (
 )
 
 // An Admission shows that a State lets a request in: past its fences, under keys that
-// are not outdated, and to a place in its range. It is the only way to a read.
+// are not outdated, and to a place in its range that the caller may reach. It is the
+// only way to a read.
 type Admission struct {
 	state *State
 	req   *wire.Request
@@ -30,7 +31,7 @@ func (s *State) Admit(req *wire.Request, permit access.Permit) (Admission, *wire
 		return Admission{}, wire.Refusal(refusal)
 	}
 	place, refusal := s.admit(req)
-	if refusal != nil {
+	if refusal = cmp.Or(refusal, s.CheckReach(req, permit)); refusal != nil {
 		return Admission{}, s.refusal(place, refusal)
 	}
 	return Admission{state: s, req: req, place: place}, nil

@@ -65,7 +65,7 @@ var nameBugs = []bug{
 	{
 		name: "confined-key-follows-a-name", promise: check.Saved,
 		mistake: "A confined key's erase follows a retired name to another tenant.",
-		edits:   []edit{{"node/names.go", `from.MayReach(s.state.CurrentOwner(req.Owner))`, `from.MayReach(req.Owner)`}},
+		edits:   []edit{{"store/shard/reach.go", `permit.MayReach(current)`, `permit.MayReach(req.Owner + current[:0])`}},
 		test:    test{"node", "TestAConfinedKeyErasesNoOtherTenant"},
 	},
 }

@@ -1,0 +1,125 @@
+package node_test
+
+import (
+	"encoding/json"
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// callWith is call for a cluster that has keys.
+func (c *cluster) callWith(key *wire.Credential, call wire.Call) (reply wire.Reply) {
+	c.Helper()
+	call.Cluster = c.id
+	frame := wire.Keyed(key, wire.JSONFrame(wire.ControlFrame, call))
+	c.until("the control group takes "+string(call.Verb), func() bool {
+		for _, m := range c.members {
+			if reply = (wire.Reply{}); m.node != nil && json.Unmarshal(m.exchange(frame), &reply) == nil && reply.Err == nil {
+				return true
+			}
+		}
+		return false
+	})
+	return reply
+}
+
+// confine makes a key that may do everything, and one that may do so for the owners with a prefix.
+func (c *cluster) confine(prefix string) (admin, confined *wire.Credential) {
+	admin, confined = &wire.Credential{1}, &wire.Credential{2}
+	create := func(key *wire.Credential, spec wire.KeySpec) {
+		c.callWith(admin, wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: key.ID(), Digest: key.Digest(), KeySpec: spec}})
+		c.wait(2 * time.Second)
+	}
+	create(admin, wire.KeySpec{Name: "admin", Roles: wire.Roles})
+	create(confined, wire.KeySpec{Name: "tenant", Roles: []wire.Role{wire.ReadRole, wire.WriteRole, wire.EraseRole}, OwnerPrefix: prefix})
+	return admin, confined
+}
+
+// keyed returns a request under an idempotency key.
+func (c *cluster) keyed(id byte, owner string, ops ...wire.Op) *wire.Request {
+	return &wire.Request{
+		Lease:   wire.Token{ID: 1, LastTick: math.MaxUint64, Versions: memory.Versions{App: 1, Store: memory.StoreVersion}},
+		Cluster: c.id, Shard: c.target, Owner: owner, Ops: ops, NotAfter: dawn.Add(c.now + time.Minute), ID: memory.Hash{0xff, id}, Fingerprint: 1,
+	}
+}
+
+func (c *cluster) sendWith(key *wire.Credential, req *wire.Request) (resp wire.Response) {
+	c.Helper()
+	if err := codec.Decode(c.awaitLead().exchange(wire.Keyed(key, req.Frame())), &resp); err != nil {
+		c.Fatal(err)
+	}
+	return resp
+}
+
+var sale = wire.Migration{Name: "sale", Version: 2, From: wire.Pattern{Owner: new("acme:{id}")}, To: wire.Pattern{Owner: new("globex:{id}")}}
+
+func TestARetiredNameLeadsAConfinedKeyToNoOtherTenant(t *testing.T) {
+	c := newCluster(t, 3, 3, 3)
+	c.rollBack(sale)
+	admin, globex := c.confine("globex:")
+	if resp := c.sendWith(admin, c.keyed(1, "acme:bo", put("k", time.Hour))); resp.Err != nil {
+		t.Fatal(resp.Err)
+	}
+	theirs := wire.RowRef{Place: c.hasher.Owner("acme:bo")}
+	for what, req := range map[string]*wire.Request{
+		"get":          c.keyed(2, "globex:bo", get("k")),
+		"list":         c.keyed(2, "globex:bo", wire.Op{Kind: wire.List, Limit: 1}),
+		"repeat":       c.keyed(1, "globex:bo", put("k", time.Hour)),
+		"put":          c.keyed(2, "globex:bo", put("k", time.Hour)),
+		"batch":        c.keyed(2, "globex:bo", get("k"), put("k", time.Hour)),
+		"recall":       c.keyed(2, "globex:bo", wire.Op{Kind: wire.Recall, Row: theirs}),
+		"traces":       c.keyed(2, "globex:bo", wire.Op{Kind: wire.GetTraces, Row: theirs}),
+		"receipt":      c.keyed(2, "globex:bo", wire.Op{Kind: wire.GetPurge, Row: theirs}),
+		"live receipt": c.keyed(2, "acme:bo", wire.Op{Kind: wire.GetPurge, Row: theirs}),
+	} {
+		if resp := c.sendWith(globex, req); resp.Err == nil || resp.Err.Code != memory.Forbidden || strings.Contains(resp.Err.Message, "acme") {
+			t.Errorf("its %s got %v", what, resp.Err)
+		}
+	}
+	if resp := c.sendWith(admin, c.keyed(2, "acme:bo", wire.Op{Kind: wire.EraseOwner})); resp.Err != nil {
+		t.Errorf("the other tenant's erase, under an idempotency key that the confined key had tried, got %v", resp.Err)
+	}
+}
+
+// Some write waits in the log behind the entry that retires its name.
+func TestAWriteThatARollbackOvertakesIsToldNoName(t *testing.T) {
+	c := newCluster(t, 3, 3, 3)
+	admin, globex := c.confine("globex:")
+	c.until("the records have moved", func() bool {
+		return c.callWith(admin, wire.Call{Verb: wire.StartMigration, Migration: &sale}).Migration.State == wire.Moved
+	})
+	leader, codes := c.awaitLead(), map[memory.Code]int{}
+	c.syncTakes = 50 * time.Millisecond
+	c.callWith(admin, wire.Call{Verb: wire.RollBackMigration, Name: sale.Name})
+	c.until("the name is forbidden", func() bool {
+		c.owner = "globex:bo"
+		leader.node.Handle(wire.Keyed(globex, c.request(put("k", time.Hour))), func(frame []byte) {
+			var resp wire.Response
+			if _ = codec.Decode(frame, &resp); resp.Err != nil {
+				if codes[resp.Err.Code]++; strings.Contains(resp.Err.Message, "acme") {
+					t.Errorf("the key was told: %v", resp.Err)
+				}
+			}
+		})
+		return codes[memory.Forbidden] > 0
+	})
+	if c.wait(time.Second); codes[memory.OutcomeUnknown] == 0 {
+		t.Errorf("no write was overtaken: %v", codes)
+	}
+}
+
+func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
+	c := newCluster(t, 3)
+	_, eve := c.confine("eve")
+	for owner, served := range map[string]bool{"eve": true, "ana": false} {
+		traces := wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: c.hasher.Owner(owner)}}
+		if resp := c.sendWith(eve, c.keyed(1, "eve", traces)); (resp.Err == nil) != served {
+			t.Errorf("asking for those of %s got %v", owner, resp.Err)
+		}
+	}
+}

@@ -1,0 +1,45 @@
+package node_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func renewing(key string) wire.Op { return wire.Op{Kind: wire.Get, Key: key, Renew: true} }
+
+func TestARenewalWithANotAfterOutOfRangeIsRefused(t *testing.T) {
+	c, anyone := newCluster(t, 3), new(wire.Credential)
+	c.do(put("a", time.Hour))
+	repeat, read := c.keyed(1, c.owner, renewing("a"), put("b", time.Hour)), c.keyed(2, c.owner, renewing("a"))
+	if resp := c.sendWith(anyone, repeat); resp.Err != nil {
+		t.Fatal(resp.Err)
+	}
+	for _, req := range []*wire.Request{repeat, read} {
+		for _, req.NotAfter = range []memory.Time{memory.LastTime + 1, math.MaxInt64, math.MinInt64} {
+			if resp := c.sendWith(anyone, req); resp.Err == nil || resp.Err.Code != memory.InvalidRequest {
+				t.Errorf("with %d it got %v", req.NotAfter, resp.Err)
+			}
+		}
+	}
+}
+
+func TestALateRepeatThatRenewsGetsItsFirstResult(t *testing.T) {
+	c, anyone := newCluster(t, 3), new(wire.Credential)
+	c.do(put("a", time.Hour))
+	batch := c.keyed(1, c.owner, renewing("a"), put("b", time.Hour))
+	batch.NotAfter = dawn.Add(c.now + 3*time.Second)
+	first := c.sendWith(anyone, batch)
+	c.wait(4 * time.Second)
+	repeat := c.sendWith(anyone, batch)
+	if first.Err != nil || repeat.Err != nil || repeat.Results[0].Records.Len() != 1 || repeat.Results[1].Revision != first.Results[1].Revision {
+		t.Fatalf("the first attempt got %+v, and the repeat %+v", first, repeat)
+	}
+	batch.ID[1]++
+	if late := c.sendWith(anyone, batch); late.Err == nil || late.Err.Code != wire.TooLate {
+		t.Errorf("a late first attempt got %v", late.Err)
+	}
+}

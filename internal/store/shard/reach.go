@@ -1,0 +1,25 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// CheckReach holds a confined key to the owner that its request really reaches. The
+// permit was given for a name, and only the shard knows where a retired one leads.
+// The log knows no caller, so the leader calls this for writes, as Admit does for reads.
+func (s *State) CheckReach(req *wire.Request, permit access.Permit) *memory.Error {
+	if !s.Founded() || req.Owner == "" {
+		return nil
+	}
+	switch current, status := s.names().ResolveOwner(req.Owner); status {
+	case rekey.Retired:
+		return permit.MayReach(current)
+	case rekey.Gone:
+		return permit.MayReach(s.names().Root(req.Owner))
+	default:
+		return nil
+	}
+}
