@@ -53,20 +53,8 @@ func (d decimal) compare(other decimal) int {
 	return d.sign * cmp.Or(cmp.Compare(d.exponent, other.exponent), strings.Compare(d.digits, other.digits))
 }
 
-// anywhere reports whether a value, or any value inside it, passes a test.
-func anywhere(value gjson.Result, passes test) bool {
-	if value.Type == gjson.JSON {
-		for _, element := range value.ForEach {
-			if anywhere(element, passes) {
-				return true
-			}
-		}
-	}
-	return passes(value)
-}
-
-func hasHugeExponent(value gjson.Result) bool {
-	return anywhere(value, func(number gjson.Result) bool {
+func hasHugeExponent(value outline) bool {
+	return value.anywhere(func(number outline) bool {
 		if number.Type != gjson.Number {
 			return false
 		}
@@ -114,27 +102,24 @@ func stringOf(value gjson.Result) string {
 
 // appendCanonical appends a form that is the same for equal values, however
 // their numbers, strings and times are spelled and their fields ordered.
-func (d dialect) appendCanonical(form []byte, value gjson.Result) []byte {
+func (d dialect) appendCanonical(form []byte, value outline) []byte {
 	switch {
 	case value.Type == gjson.String:
-		if instant, ok := d.instant(stringOf(value)); ok {
+		if instant, ok := d.instant(stringOf(value.Result)); ok {
 			return append(instant.UTC().AppendFormat(append(form, '@'), time.RFC3339Nano), 0xff)
 		}
-		return appendText(form, stringOf(value))
+		return appendText(form, stringOf(value.Result))
 	case value.Type == gjson.Number:
 		n := parseDecimal(value.Raw)
 		return appendText(strconv.AppendInt(append(form, "-0+"[n.sign+1]), n.exponent, 10), n.digits)
 	case value.IsArray():
 		form = append(form, '[')
-		for _, element := range value.ForEach {
+		for element := range value.parts {
 			form = d.appendCanonical(form, element)
 		}
 		return append(form, ']')
 	case value.IsObject():
-		fields := map[string]gjson.Result{}
-		for key, field := range value.ForEach {
-			fields[stringOf(key)] = field
-		}
+		fields := maps.Collect(value.fields)
 		form = append(form, '{')
 		for _, name := range slices.Sorted(maps.Keys(fields)) {
 			form = d.appendCanonical(appendText(form, name), fields[name])

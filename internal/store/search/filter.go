@@ -16,6 +16,7 @@ import (
 const (
 	maxConditions = 256
 	maxChoices    = 20_000 // in a list for $in or $nin
+	maxPathBytes  = 1024   // of a field that is spelled as nested objects, since each condition has a copy
 	operators     = "$eq, $ne, $gt, $gte, $lt, $lte, $in and $nin"
 )
 
@@ -62,23 +63,22 @@ func (d dialect) parse(text []byte) (*Filter, *memory.Error) {
 	if err := memory.CheckJSON("filter", text); err != nil {
 		return nil, err
 	}
-	fields := gjson.ParseBytes(text)
-	if fields.Type == gjson.Null {
+	root := outlineOf(gjson.ParseBytes(text))
+	if root.Type == gjson.Null {
 		return nil, nil
 	}
-	if !fields.IsObject() {
+	if !root.IsObject() {
 		return nil, invalid(`filter must be an object such as {"kind": "fact", "score": {"$gte": 3}}`)
 	}
 	f := &Filter{dialect: d}
-	for key, wanted := range fields.ForEach {
-		field := stringOf(key)
+	for field, wanted := range root.fields {
 		switch {
 		case strings.HasPrefix(field, "$"):
 			return nil, invalid("filter has the operator %q in place of a field; each field takes a literal or %s, and all must hold", field, operators)
 		case hasHugeExponent(wanted):
 			return nil, invalid("filter on %q has a number with an exponent beyond %d", field, maxExponent)
 		}
-		if err := f.add(field, wanted); err != nil {
+		if err := f.add([]byte(field), wanted); err != nil {
 			return nil, err
 		}
 	}
@@ -88,20 +88,25 @@ func (d dialect) parse(text []byte) (*Filter, *memory.Error) {
 	return f, nil
 }
 
-func (f *Filter) add(path string, wanted gjson.Result) *memory.Error {
+// add takes the conditions on a field. Those inside it append to the path in place.
+func (f *Filter) add(path []byte, wanted outline) *memory.Error {
 	switch {
 	case hasOperator(wanted):
-		for operator, operand := range wanted.ForEach {
-			if err := f.addOperator(path, stringOf(operator), operand); err != nil {
+		field := string(path)
+		for operator, operand := range wanted.fields {
+			if err := f.addOperator(field, operator, operand); err != nil {
 				return err
 			}
 		}
 		return nil
 	case f.verbatim:
-	case wanted.IsObject() && !isConnective(path, wanted) && anywhere(wanted, hasOperator):
+	case wanted.IsObject() && !isConnective(path, wanted) && wanted.holdsOperator():
 		// {"a": {"b": {"$gt": 1}}} is {"a.b": {"$gt": 1}}.
-		for key, inner := range wanted.ForEach {
-			if err := f.add(path+"."+stringOf(key), inner); err != nil {
+		for name, inner := range wanted.fields {
+			if len(path)+1+len(name) > maxPathBytes {
+				return memory.Errorf(memory.TooLarge, "filter has nested fields whose names come to more than %d bytes; write them as one name, with dots", maxPathBytes)
+			}
+			if err := f.add(append(append(path, '.'), name...), inner); err != nil {
 				return err
 			}
 		}
@@ -111,21 +116,19 @@ func (f *Filter) add(path string, wanted gjson.Result) *memory.Error {
 			return err
 		}
 	}
-	return f.addOperator(path, "$eq", wanted)
+	return f.addOperator(string(path), "$eq", wanted)
 }
 
-func hasOperator(wanted gjson.Result) bool {
-	if wanted.IsObject() {
-		for key := range wanted.ForEach {
-			if strings.HasPrefix(key.Str, "$") {
-				return true
-			}
+func hasOperator(wanted outline) bool {
+	for name := range wanted.fields {
+		if strings.HasPrefix(name, "$") {
+			return true
 		}
 	}
 	return false
 }
 
-func (f *Filter) addOperator(path, operator string, operand gjson.Result) *memory.Error {
+func (f *Filter) addOperator(path, operator string, operand outline) *memory.Error {
 	c := condition{path: path, negated: operator == "$ne" || operator == "$nin"}
 	switch operator {
 	case "$eq", "$ne":
@@ -137,12 +140,12 @@ func (f *Filter) addOperator(path, operator string, operand gjson.Result) *memor
 		if operand.Get("#").Int() > maxChoices {
 			return memory.Errorf(memory.TooLarge, "filter on %q: %s has more than %d values", path, operator, maxChoices)
 		}
-		c.passes = f.orAMember(f.oneOf(operand.Array()...))
+		c.passes = f.orAMember(f.oneOf(slices.Collect(operand.parts)...))
 	case "$gt", "$gte", "$lt", "$lte":
 		if operand.Type != gjson.Number && operand.Type != gjson.String {
 			return invalid("filter on %q: %s takes a number or a string", path, operator)
 		}
-		c.passes = f.beyond(operand, strings.HasPrefix(operator, "$gt"), strings.HasSuffix(operator, "e"))
+		c.passes = f.beyond(operand.Result, strings.HasPrefix(operator, "$gt"), strings.HasSuffix(operator, "e"))
 	default:
 		return invalid("filter on %q: unknown operator %q; the operators are %s", path, operator, operators)
 	}
@@ -156,13 +159,15 @@ func invalid(format string, args ...any) *memory.Error {
 	return memory.Errorf(memory.InvalidRequest, format, args...)
 }
 
-func (d dialect) oneOf(literals ...gjson.Result) test {
+func (d dialect) oneOf(literals ...outline) test {
 	var types [gjson.JSON + 1]bool
 	set := make(map[string]bool, len(literals))
 	for _, literal := range literals {
 		types[literal.Type], set[string(d.appendCanonical(nil, literal))] = true, true
 	}
-	return func(field gjson.Result) bool { return types[field.Type] && set[string(d.appendCanonical(nil, field))] }
+	return func(field gjson.Result) bool {
+		return types[field.Type] && set[string(d.appendCanonical(nil, outlineOf(field)))]
+	}
 }
 
 // orAMember also lets a list pass by any one of its members.

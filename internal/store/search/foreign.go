@@ -1,10 +1,9 @@
 package search
 
 import (
+	"bytes"
 	"slices"
 	"strings"
-
-	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -18,30 +17,29 @@ var (
 		contains icontains like ilike regex exists startswith endswith starts_with ends_with`)
 )
 
-func checkLiteral(path string, literal gjson.Result) *memory.Error {
+func checkLiteral(path []byte, literal outline) *memory.Error {
 	const escape = `to match this very value, write {"$eq": ...} around it`
 	switch {
 	case isConnective(path, literal):
 		return invalid("filter has %q, but all of its conditions must hold; use $in for alternatives and $ne or $nin to exclude, or, %s", path, escape)
-	case anywhere(literal, hasOperator):
+	case literal.holdsOperator():
 		return invalid("filter on %q has an operator inside a list; use $in to find a member, or, %s", path, escape)
-	case anywhere(literal, hasOnlyBareOperators):
+	case literal.anywhere(hasOnlyBareOperators):
 		return invalid("filter on %q has an operator without its $; the operators are %s, or, %s", path, operators, escape)
 	}
 	return nil
 }
 
 // isConnective recognises {"OR": [{...}, {...}]} and {"NOT": {...}}.
-func isConnective(path string, wanted gjson.Result) bool {
-	return slices.Contains(connectives, strings.ToLower(path)) && (wanted.IsObject() || wanted.IsArray() && wanted.Get("0").IsObject())
+func isConnective(path []byte, wanted outline) bool {
+	named := func(connective string) bool { return bytes.EqualFold(path, []byte(connective)) }
+	return slices.ContainsFunc(connectives, named) && (wanted.IsObject() || wanted.IsArray() && wanted.Get("0").IsObject())
 }
 
-func hasOnlyBareOperators(value gjson.Result) (only bool) {
-	if value.IsObject() {
-		for key := range value.ForEach {
-			if only = slices.Contains(bareOperators, strings.ToLower(key.Str)); !only {
-				break
-			}
+func hasOnlyBareOperators(value outline) (only bool) {
+	for name := range value.fields {
+		if only = slices.Contains(bareOperators, strings.ToLower(name)); !only {
+			break
 		}
 	}
 	return only
