@@ -63,6 +63,7 @@ type member struct {
 	stopped error
 	mayStop bool
 	skew    time.Duration // of its wall clock
+	stalls  func() bool   // whether a sync that begins now will never end; may be nil
 }
 
 // newCluster starts a node for each store version.
@@ -97,6 +98,9 @@ func (m *member) start() {
 }
 
 func (m *member) kill() { m.node, m.disk = nil, m.disk.Copy() }
+
+// crash is a kill that takes back all that is not synced. The witness stays.
+func (m *member) crash() { m.node, m.disk, m.stalls = nil, m.disk.PowerLoss(0), nil }
 
 func (m *member) stop(err error) {
 	if m.stopped = err; err == nil {
@@ -142,6 +146,9 @@ func (m *member) Post(f func()) {
 }
 
 func (m *member) Sync(then func(error)) {
+	if m.stalls != nil && m.stalls() {
+		return
+	}
 	m.Go(func() {
 		err := m.disk.Sync()
 		end := func() { m.Post(func() { then(err) }) }

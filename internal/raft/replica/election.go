@@ -25,15 +25,16 @@ type election struct {
 	promisedUntil time.Duration
 	campaignAt    time.Duration
 	campaigns     int    // since it last heard from a leader
-	candidacies   int    // the campaigns that got past the pre-vote
-	stoodIn       uint64 // the term in which it last asked for votes
+	setbacks      int    // the campaigns that got past the pre-vote, and the ticks that they waited for a sync
 	leaderApplied uint64 // as of the heartbeat that got the promise
 }
 
-// forgetPromises starts a replica that may have promised just before it stopped.
+// forgetPromises starts a replica that may have promised just before it stopped. No later
+// promise takes that one's place, since it may have been made in a later term than the disk's.
 func (r *Replica) forgetPromises(now time.Duration) {
 	if len(r.Voters) > 1 {
 		r.promise(0, now)
+		r.forgotUntil = r.election.promisedUntil
 	}
 }
 
@@ -119,7 +120,7 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 		}
 		// Only a transfer's votes have a context. The leader gave up its lease first.
 		invited := len(m.GetContext()) > 0
-		promisedElsewhere := now < r.election.promisedUntil && wire.NodeID(m.GetFrom()) != r.election.promisedTo
+		promisedElsewhere := now < r.forgotUntil || now < r.election.promisedUntil && wire.NodeID(m.GetFrom()) != r.election.promisedTo
 		if !invited && (promisedElsewhere || r.Leading()) {
 			return false
 		}
@@ -140,22 +141,30 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 // awaitElection leaves time for an election to finish: more after each one that
 // did not, since the network or the disks may be slow.
 func (r *Replica) awaitElection(now time.Duration) {
-	wait := campaignRetry << min(r.election.candidacies/3, 3)
+	wait := campaignRetry << min(r.election.setbacks/3, 3)
 	r.election.campaignAt = max(r.election.campaignAt, now+wait+r.env.Jitter(wait))
 }
 
-// noteCandidacy sees a pre-vote turn into an election.
-func (r *Replica) noteCandidacy(m *raftpb.Message, now time.Duration) {
-	if m.GetType() == raftpb.MsgVote && m.GetTerm() > r.election.stoodIn {
-		r.election.stoodIn = m.GetTerm()
-		r.election.candidacies++
-		r.awaitElection(now)
-	}
+// canvass asks for votes once the candidate's term is synced. Raft would ask at once, and
+// can win without its own vote. Killed then, it could lead that term again with another log.
+func (r *Replica) canvass(requests []*raftpb.Message, now time.Duration) {
+	r.election.setbacks++
+	r.awaitElection(now)
+	r.canvassing++
+	r.env.AfterSync(false, func() {
+		r.canvassing--
+		r.deliver(requests)
+	})
 }
 
 func (r *Replica) tickFollower(now time.Duration) {
+	if r.canvassing > 0 {
+		// The election has yet to begin, and the voters' disks may be as slow as this one.
+		r.election.setbacks++
+		r.awaitElection(now)
+	}
 	// A candidate votes for itself, so its own promise binds it too.
-	if now < max(r.election.campaignAt, r.election.promisedUntil) || !r.canLead() {
+	if now < max(r.election.campaignAt, r.election.promisedUntil, r.forgotUntil) || !r.canLead() {
 		return
 	}
 	// A pre-vote disturbs nobody, and a late answer to one still counts. So only an

@@ -155,7 +155,7 @@ func (r *Replica) closeRound(now time.Duration) error {
 		return nil
 	}
 	if j.best = best; r.Joining(r.Self) {
-		r.promise(0, now) // as the replica that this node had before may have
+		r.forgetPromises(now) // of the replica that this node had before
 	}
 	r.log.Header.Doubted = max(r.log.Header.Doubted, best.Index)
 	r.log.Header.Term, r.log.Header.Vote = term, uint64(r.Self)

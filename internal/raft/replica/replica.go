@@ -86,6 +86,9 @@ type Replica struct {
 	probing    bool // an empty append may be Raft's way to find where a follower's log ends
 	holding    bool // Thrift has it on its list
 
+	forgotUntil time.Duration // a promise that it no longer knows of may run until then
+	canvassing  int           // elections whose requests for votes wait for a sync
+
 	synced    uint64          // the log's end at the latest sync
 	committed []*raftpb.Entry // that are yet to be applied
 
@@ -217,22 +220,26 @@ func (r *Replica) Advance(now time.Duration) error {
 	}
 	for r.submit(); r.raft != nil && !r.installing && r.raft.HasReady(); r.submit() {
 		r.noteRole(now)
+		var requests []*raftpb.Message // for votes
 		for _, m := range r.raft.Ready().Messages {
 			var err error
-			switch m.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case m.GetTo() == raft.LocalAppendThread:
 				err = r.append(m)
-			case raft.LocalApplyThread:
+			case m.GetTo() == raft.LocalApplyThread:
 				r.committed = append(r.committed, m.GetEntries()...)
 				err = r.applyCommitted(true, now)
-			default:
-				if r.noteCandidacy(m, now); !r.holdInvitation(m, now) {
-					r.send(m, now)
-				}
+			case m.GetType() == raftpb.MsgVote:
+				requests = append(requests, m)
+			case !r.holdInvitation(m, now):
+				r.send(m, now)
 			}
 			if err != nil {
 				return fmt.Errorf("group %d: %w", r.Group, err)
 			}
+		}
+		if requests != nil {
+			r.canvass(requests, now)
 		}
 		if r.behind = r.leader == nil && r.env.Tired(); r.behind {
 			return nil
@@ -304,8 +311,9 @@ func (r *Replica) append(m *raftpb.Message) error {
 	return err
 }
 
-func (r *Replica) deliver(responses []*raftpb.Message) {
-	for _, m := range responses {
+// deliver passes on the messages that have waited for a sync.
+func (r *Replica) deliver(messages []*raftpb.Message) {
+	for _, m := range messages {
 		switch {
 		case r.raft == nil: // closed
 		case wire.NodeID(m.GetTo()) != r.Self:

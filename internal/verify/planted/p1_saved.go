@@ -19,6 +19,14 @@ var savedBugs = []bug{
 		sign: lostLog,
 	},
 	{
+		name: "vote-asked-before-sync", promise: check.Saved,
+		mistake: "A candidate asks for votes before its term is synced.",
+		edits: []edit{{"raft/replica/replica.go",
+			`case m.GetType() == raftpb.MsgVote:`,
+			`case false:`}},
+		test: test{"node", "TestCandidateThatCrashesLeadsNoTermTwice"},
+	},
+	{
 		name: "old-disk-votes", promise: check.Saved,
 		mistake: "A replica on an old or empty disk votes and campaigns before it has caught up.",
 		edits: []edit{{"raft/replica/rejoin.go",

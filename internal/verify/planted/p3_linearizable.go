@@ -48,7 +48,7 @@ var linearizableBugs = []bug{
 		name: "vote-despite-promise", promise: check.Linearizable,
 		mistake: "A follower votes for another while its promise runs.",
 		edits: []edit{{"raft/replica/election.go",
-			`promisedElsewhere := now < r.election.promisedUntil &&`,
+			`promisedElsewhere := now < r.forgotUntil || now < r.election.promisedUntil &&`,
 			`promisedElsewhere := false &&`}},
 		sign: twoLeaders,
 	},
@@ -59,6 +59,14 @@ var linearizableBugs = []bug{
 			`r.forgetPromises(now)`,
 			``}},
 		sign: twoLeaders,
+	},
+	{
+		name: "new-promise-replaces-forgotten", promise: check.Linearizable,
+		mistake: "A follower that has restarted votes at once for a node to which it has promised since.",
+		edits: []edit{{"raft/replica/election.go",
+			`r.forgotUntil = r.election.promisedUntil`,
+			``}},
+		test: test{"node", "TestChildThatIsBornAgainKeepsItsPromise"},
 	},
 	{
 		name: "transfer-keeps-lease", promise: check.Linearizable,
