@@ -2,9 +2,11 @@ package client
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -57,12 +59,33 @@ func newExchange[T any](c *Client, owner string, ops int) *exchange[T] {
 }
 
 func (e *exchange[T]) decode(reply session.Reply) (err error) {
+	for i := range reply.Results {
+		if isStray(&reply.Results[i], e.request.Owner, &e.request.Ops[i]) {
+			return errStrayReply
+		}
+	}
 	if e.decodeOnly != nil {
 		e.result, err = e.decodeOnly(e.client.answerTo(reply, 0))
 	} else {
 		e.result, err = e.decodeAll(e.client, e.request.Ops, reply)
 	}
 	return err
+}
+
+var errStrayReply = errors.New("it answered with another request's reply")
+
+// isStray reports whether a result begins with a record that its operation did not ask for.
+func isStray(result *wire.Result, owner string, op *wire.Op) bool {
+	var first memory.Record
+	reader := result.Records.Reader()
+	switch op.Kind {
+	case wire.Get:
+		return reader.Next(&first) && first.Name != memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}
+	case wire.List, wire.Search:
+		return reader.Next(&first) && (first.Owner != owner || !op.Namespace.Covers(first.Namespace))
+	default:
+		return false
+	}
 }
 
 // do runs the request, and returns what was made of a reply that is still valid. It

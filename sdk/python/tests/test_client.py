@@ -1,7 +1,10 @@
 import asyncio
+import contextlib
 import json
 import multiprocessing
+import os
 import re
+import socket
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
@@ -177,6 +180,37 @@ def test_forked_children_get_their_own_replies(other, owner):
     for child in children:
         child.join()
     assert [child.exitcode for child in children] == [0] * 4
+
+
+def open_sockets():
+    """Gives those of this process that are connected over TCP, by their own address."""
+    addresses = set()
+    for descriptor in os.listdir("/dev/fd"):
+        with contextlib.suppress(OSError), socket.fromfd(int(descriptor), socket.AF_INET, socket.SOCK_STREAM) as copy:
+            if isinstance(copy.getpeername(), tuple):
+                addresses.add(copy.getsockname())
+    return addresses
+
+
+def test_children_that_inherit_an_event_loop_share_no_socket(endpoint, owner):
+    lethe, before = AsyncLethe(endpoint), open_sockets()
+
+    def read(key):
+        assert not open_sockets() & parents
+        for _ in range(100):
+            assert runner.run(lethe.get(owner, [], key)).memory.key == key
+
+    with asyncio.Runner() as runner:
+        runner.run(lethe.batch(owner, [Put([], key, 1, ttl=60) for key in "abcd"]))
+        parents = open_sockets() - before
+        assert parents
+        children = [multiprocessing.get_context("fork").Process(target=read, args=[key]) for key in "abcd"]
+        for child in children:
+            child.start()
+        for child in children:
+            child.join()
+        assert [child.exitcode for child in children] == [0] * 4
+        assert runner.run(lethe.get(owner, [], "a"))
 
 
 def test_many_tasks_on_one_loop_after_another(endpoint, owner):

@@ -69,6 +69,27 @@ def test_a_reply_without_validity_is_not_trusted(connect, proxy, owner):
         connect(proxy.url).get(owner, [], "k")
 
 
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda lethe, owner: lethe.get(owner + "2", ["a"], "k"),
+        lambda lethe, owner: lethe.get(owner, ["a"], "other"),
+        lambda lethe, owner: lethe.get(owner, [], "k"),
+        lambda lethe, owner: lethe.list(owner + "2"),
+        lambda lethe, owner: lethe.search(owner, ["b"], query="tea"),
+        lambda lethe, owner: lethe.batch(owner + "2", [Get(["a"], "k")]),
+    ],
+)
+def test_another_reads_reply_is_not_handed_on(connect, proxy, owner, call):
+    now = "2030-01-01T00:00:00Z"
+    name = {"owner": owner, "namespace": ["a"], "key": "k"}
+    memory = name | {"value": "tea", "revision": 1, "created_at": now, "updated_at": now, "expires_at": None}
+    reply = {"memory": memory, "memories": [memory], "epoch": 0}
+    proxy.faults = [lambda _: (200, {"Lethe-Valid-For-Ms": "750"}, json.dumps(reply | {"results": [reply]}).encode())]
+    with pytest.raises(UnavailableError, match="another request's reply"):
+        call(connect(proxy.url), owner)
+
+
 def test_a_retry_does_not_undo_an_erase(connect, proxy, other, owner):
     def erase_and_lose(forward):
         forward()

@@ -75,11 +75,16 @@ export class Lethe {
     const operations = request.operations.map((op) =>
       Object.fromEntries(Object.entries(op).map(([verb, body]) => [verb, wire.encode(body as object)])),
     );
-    const decode: wire.Decode<unknown[]> = (body, validity) =>
-      operations.map((op, i) => {
-        const result = (body.results as wire.Json[])[i]!;
-        return result.error ? errorFor(result.error as never) : wire.decoders[Object.keys(op)[0]!]!(result, validity);
+    const decode: wire.Decode<unknown[]> = (body, validity, { owner }) => {
+      const results = body.results as wire.Json[];
+      if (results.length !== operations.length) throw new wire.StrayReply();
+      return results.map((result, i) => {
+        const [verb, op] = Object.entries(operations[i]!)[0]!;
+        return result.error
+          ? errorFor(result.error as never)
+          : wire.decoders[verb]!(result, validity, { ...op, owner });
       });
+    };
     const results = await this.#call("/v1/memories/batch", { ...request, operations }, decode, options, {
       reads: operations.some((op) => op.get ?? op.list ?? op.search),
       writes: operations.some((op) => op.put ?? op.touch ?? op.erase),
@@ -98,7 +103,7 @@ export class Lethe {
 
   /** Reads one page of the owners that have a live memory. */
   owners(request: { limit?: number; cursor?: string | null } = {}, options?: t.CallOptions): Promise<t.Owners> {
-    return this.#call("/v1/owners/list", request, wire.asIs<t.Owners>, options, { reads: true, scans: true });
+    return this.#call("/v1/owners/list", request, wire.owners, options, { reads: true, scans: true });
   }
 
   /** Erases one memory. Once this resolves, no reader gets it. */

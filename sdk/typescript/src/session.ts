@@ -10,7 +10,7 @@ import * as errors from "./errors.js";
 import { Gateway, type NoReply, type Reply } from "./http.js";
 import { Turns } from "./turns.js";
 import type { CallOptions, ClientOptions } from "./types.js";
-import type { Decode, Json } from "./wire.js";
+import { type Decode, type Json, StrayReply } from "./wire.js";
 
 const { InvalidRequestError, LetheError, OutcomeUnknownError, TooLargeError, UnavailableError } = errors;
 
@@ -65,7 +65,7 @@ export class Session {
     // A call waits here before its clocks start, or a long queue would use up each reply's validity.
     await this.#turns.take(call.signal);
     try {
-      return await this.#attempts(path, data, decode, call);
+      return await this.#attempts(path, data, (reply, validity) => decode(reply, validity, body), call);
     } finally {
       this.#turns.give();
     }
@@ -75,7 +75,12 @@ export class Session {
     for (const gateway of this.#gateways) gateway.close();
   }
 
-  async #attempts<T>(path: string, data: Buffer, decode: Decode<T>, call: Call): Promise<T> {
+  async #attempts<T>(
+    path: string,
+    data: Buffer,
+    decode: (reply: Json, validity: Validity) => T,
+    call: Call,
+  ): Promise<T> {
     const { reads, writes = false, scans, signal } = call;
     const headers = this.#headersFor(call);
     const budget = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
@@ -97,6 +102,7 @@ export class Session {
           validity = new Validity(sent, reads ? granted(reply) : Infinity);
           result = decode(JSON.parse(reply.body) as Json, validity);
         } catch (cause) {
+          if (cause instanceof StrayReply) throw final(foreign(gateway, "with another request's reply"), inDoubt);
           throw final(foreign(gateway, "without Lethe-Valid-For-Ms or the JSON expected", cause), inDoubt);
         }
         // An erase is acknowledged once the validities before it have run out, so

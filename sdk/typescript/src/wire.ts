@@ -2,10 +2,10 @@
 
 import type { Validity } from "./clock.js";
 import { InvalidRequestError } from "./errors.js";
-import type { Erased, Found, Memory, Name, Namespaces, Page, Read, Receipt, Written } from "./types.js";
+import type { Erased, Found, Memory, Name, Namespaces, Owners, Page, Read, Receipt, Written } from "./types.js";
 
 export type Json = Record<string, unknown>;
-export type Decode<T> = (body: Json, validity: Validity) => T;
+export type Decode<T> = (body: Json, validity: Validity, request: Json) => T;
 
 /** Passes on the fields that it does not know, so that the gateway refuses a misspelled one. */
 export function encode(request: object): Json {
@@ -17,6 +17,7 @@ export function encode(request: object): Json {
     }
     body[name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase())] = name === "embedding" ? pack(field) : field;
   }
+  if (Array.isArray(body.namespace)) body.namespace = body.namespace.slice(); // the reply is held against it later
   if (Array.isArray(body.more_embeddings)) body.more_embeddings = body.more_embeddings.map(pack);
   return body;
 }
@@ -59,42 +60,57 @@ function read(body: Json, validity: Validity): Read {
 
 const cursorOf = (body: Json) => (body.cursor as string | undefined) ?? null;
 
-export function found<V>(body: Json, validity: Validity): Found<V> {
-  return { memory: body.memory === null ? null : memory(body.memory as Json), ...read(body, validity) };
+/** A reply holds what its request did not ask for. */
+export class StrayReply extends Error {}
+
+function isWithin({ owner, namespace }: Memory, request: Json): boolean {
+  return owner === request.owner && labelsOf(request).every((label, i) => label === namespace[i]);
 }
 
-export function page<V>(body: Json, validity: Validity): Page<V> {
+const labelsOf = (request: Json) => (request.namespace ?? []) as string[];
+
+export function found<V>(body: Json, validity: Validity, request: Json): Found<V> {
+  if (body.memory === null) return { memory: null, ...read(body, validity) };
+  const got = memory<V>(body.memory as Json);
+  if (!isWithin(got, request) || got.namespace.length > labelsOf(request).length || got.key !== request.key)
+    throw new StrayReply();
+  return { memory: got, ...read(body, validity) };
+}
+
+export function page<V>(body: Json, validity: Validity, request: Json): Page<V> {
   const memories = (body.memories as Json[]).map(memory<V>);
+  if (!memories.every((each) => isWithin(each, request))) throw new StrayReply();
   return { memories, cursor: cursorOf(body), ...read(body, validity) };
 }
 
 export function namespaces(body: Json, validity: Validity): Namespaces {
-  return { namespaces: body.namespaces as string[][], cursor: cursorOf(body), ...read(body, validity) };
+  return { namespaces: required(body, "namespaces"), cursor: cursorOf(body), ...read(body, validity) };
 }
 
-/** Fails on another server's 200, which must not pass for an acknowledgement. */
-function epochOf(body: Json): number {
-  if (typeof body.epoch !== "number") throw new TypeError("the reply has no epoch");
-  return body.epoch;
+/** Fails on another server's 200, or another call's, which must not pass for an acknowledgement. */
+function required<T>(body: Json, field: string): T {
+  if (body[field] === undefined) throw new TypeError(`the reply has no ${field}`);
+  return body[field] as T;
 }
+
+const epochOf = (body: Json) => required<number>(body, "epoch");
 
 export function written(body: Json): Written {
-  return { revision: body.revision as number, expiresAt: deadline(body.expires_at), epoch: epochOf(body) };
+  return { revision: required(body, "revision"), expiresAt: deadline(body.expires_at), epoch: epochOf(body) };
 }
 
 export function erased(body: Json): Erased {
-  return { receipt: body.receipt as string, epoch: epochOf(body) };
+  return { receipt: required(body, "receipt"), epoch: epochOf(body) };
 }
 
 export function receipt(body: Json): Receipt {
-  const state = body.state as Receipt["state"];
+  const state = required<Receipt["state"]>(body, "state");
   const derivedErased = (body.derived_erased as number | null | undefined) ?? null;
   return { state, epoch: epochOf(body), erasedAt: new Date(body.erased_at as string), derivedErased, details: body };
 }
 
-/** For a reply whose fields are already as this package has them. */
-export function asIs<T>(body: Json, validity: Validity): T {
-  return { ...body, validity } as T;
+export function owners(body: Json, validity: Validity): Owners {
+  return { owners: required(body, "owners"), cursor: cursorOf(body), validity };
 }
 
 export const decoders: Record<string, Decode<unknown>> = {

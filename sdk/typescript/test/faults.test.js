@@ -58,6 +58,25 @@ test("a reply without validity is not trusted, nor is another server's 200", asy
   await assert.rejects(new Lethe(url).eraseOwner({ owner: newOwner() }), OutcomeUnknownError);
 });
 
+test("another request's reply is not handed on", async (t) => {
+  const name = { owner: "ana", namespace: ["a"], key: "k" };
+  const read = { memory: name, memories: [name], epoch: 0 };
+  const reply = () => [200, { "lethe-valid-for-ms": 750 }, JSON.stringify({ ...read, results: [read] })];
+  const client = new Lethe((await proxy(t, endpoint, Array(9).fill(reply))).url);
+  for (const call of [
+    () => client.get({ ...name, owner: "bo" }),
+    () => client.get({ ...name, key: "other" }),
+    () => client.get({ ...name, namespace: [] }),
+    () => client.list({ owner: "bo" }),
+    () => client.search({ owner: "ana", namespace: ["b"], query: "tea" }),
+    () => client.batch({ owner: "bo", operations: [{ get: { namespace: ["a"], key: "k" } }] }),
+    () => client.batch({ owner: "ana", operations: [] }),
+  ])
+    await assert.rejects(call, /another request's reply/);
+  await assert.rejects(save(client, "ana"), OutcomeUnknownError);
+  await assert.rejects(client.eraseOwner({ owner: "ana" }), OutcomeUnknownError);
+});
+
 test("a retry does not undo an erase", async (t) => {
   const owner = newOwner();
   const eraseAndLose = async (forward) => {

@@ -2,22 +2,51 @@
 
 import asyncio
 import io
+import os
+import socket
 import ssl
+import sys
 from collections.abc import AsyncGenerator
+from typing import Any
+from weakref import WeakSet
 
 import aiohttp
 
 from ._http import CONNECTIONS
 from ._session import NoReply, Reply, Request
 
+_sockets: WeakSet[socket.socket] = WeakSet()
+
+
+def _open_socket(address: tuple[Any, ...]) -> socket.socket:
+    opened = socket.socket(*address[:3])
+    _sockets.add(opened)
+    return opened
+
+
+def _disown_sockets() -> None:
+    """An inherited loop goes on reading its sockets, and would take the parent's replies.
+
+    The loop still counts on their descriptors, so each is pointed at a connection that has ended.
+    """
+    ended, peer = socket.socketpair()
+    with ended, peer:
+        for inherited in _sockets:
+            if inherited.fileno() >= 0:
+                os.dup2(ended.fileno(), inherited.fileno(), inheritable=False)
+
+
+if sys.platform != "win32":
+    os.register_at_fork(after_in_child=_disown_sockets)
+
 
 class AsyncPool:
-    """The connections of one event loop."""
+    """The connections of one event loop in one process."""
 
     def __init__(self, tls: ssl.SSLContext | None) -> None:
         # A call waits here before its clocks start, or a long queue would use up each reply's validity.
         self.turn = asyncio.Semaphore(CONNECTIONS)
-        connector = aiohttp.TCPConnector(limit=0, ssl=tls or True)
+        connector = aiohttp.TCPConnector(limit=0, ssl=tls or True, socket_factory=_open_socket)
         self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
         self._closer = _closer(self._session)
 

@@ -4,6 +4,7 @@ from collections import deque
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import replace
 from datetime import datetime, timedelta
+from functools import partial
 from typing import Any
 
 from . import _results
@@ -11,7 +12,7 @@ from ._clock import MAX_VALIDITY, Validity
 from ._errors import LetheError, OutcomeUnknownError, error_for
 from ._operations import Basis, EraseKey, Get, List, Namespace, Operation, Put, Search, Source, Touch
 from ._results import Erased, Found, Json, Memory, Namespaces, Owners, Page, Receipt, Written
-from ._session import Options, Plan, Session
+from ._session import Options, Plan, Session, StrayReplyError
 
 
 def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key: str | None) -> Options:
@@ -24,11 +25,25 @@ def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key:
     )
 
 
+def _decode(owner: str, op: Operation, reply: Json, validity: Validity) -> Any:
+    result = op.decode(reply, validity)
+    namespace = tuple(op.namespace or ())
+    if isinstance(op, Get) and isinstance(result, Found) and (memory := result.memory):
+        if (memory.owner, memory.namespace, memory.key) != (owner, namespace, op.key):
+            raise StrayReplyError
+    elif isinstance(result, Page):
+        for memory in result:
+            if memory.owner != owner or memory.namespace[: len(namespace)] != namespace:
+                raise StrayReplyError
+    return result
+
+
 def single(
     session: Session, owner: str, op: Operation, *, valid_for: float | None = None, idempotency_key: str | None = None
 ) -> Plan[Any]:
     path = "/v1/erase" if isinstance(op, EraseKey) else "/v1/memories/" + op.verb
-    return session._call(path, op.body() | {"owner": owner}, op.decode, _options([op], valid_for, idempotency_key))
+    options = _options([op], valid_for, idempotency_key)
+    return session._call(path, op.body() | {"owner": owner}, partial(_decode, owner, op), options)
 
 
 def put(
@@ -196,7 +211,7 @@ def batch(
 
     def decode(reply: Json, validity: Validity) -> list[Any]:
         return [
-            error_for(**result["error"]) if "error" in result else op.decode(result, validity)
+            error_for(**result["error"]) if "error" in result else _decode(owner, op, result, validity)
             for op, result in zip(ops, reply["results"], strict=True)
         ]
 

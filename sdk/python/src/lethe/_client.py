@@ -20,6 +20,11 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 
+def _this_loop() -> tuple[int, asyncio.AbstractEventLoop]:
+    """A forked child may run the loop that it inherited."""
+    return os.getpid(), asyncio.get_running_loop()
+
+
 class Runner(Session):
     """Carries out plans, on connections that belong to the calling process or event loop."""
 
@@ -28,7 +33,7 @@ class Runner(Session):
         return {}
 
     @functools.cached_property
-    def _async_pools(self) -> "dict[asyncio.AbstractEventLoop, AsyncPool]":
+    def _async_pools(self) -> "dict[tuple[int, asyncio.AbstractEventLoop], AsyncPool]":
         return {}
 
     def _run(self, plan: Plan[T]) -> T:
@@ -48,7 +53,7 @@ class Runner(Session):
                 time.sleep(step)
 
     async def _arun(self, plan: Plan[T]) -> T:
-        pool = self._async_pools.get(asyncio.get_running_loop()) or await self._open_async_pool()
+        pool = self._async_pools.get(_this_loop()) or await self._open_async_pool()
         outcome = None
         async with pool.turn:
             while True:
@@ -65,10 +70,10 @@ class Runner(Session):
     async def _open_async_pool(self) -> "AsyncPool":
         from ._aiohttp import AsyncPool  # slow to import, and of no use to a blocking program
 
-        for loop in list(self._async_pools):
+        for pid, loop in list(self._async_pools):
             if loop.is_closed():
-                self._async_pools.pop(loop, None)
-        pool = self._async_pools[asyncio.get_running_loop()] = AsyncPool(self._tls)
+                self._async_pools.pop((pid, loop), None)
+        pool = self._async_pools[_this_loop()] = AsyncPool(self._tls)
         await pool.close_with_loop()
         return pool
 
@@ -77,7 +82,7 @@ class Runner(Session):
             pool.close()
 
     async def _aclose(self) -> None:
-        if pool := self._async_pools.pop(asyncio.get_running_loop(), None):
+        if pool := self._async_pools.pop(_this_loop(), None):
             await pool.close()
 
 

@@ -64,6 +64,10 @@ class NoReply:
     """Whether another try would end the same way."""
 
 
+class StrayReplyError(Exception):
+    """A reply holds what its request did not ask for."""
+
+
 Plan = Generator[Request | float, Any, T]
 
 
@@ -144,6 +148,9 @@ class Session:
                 except (KeyError, TypeError, ValueError) as cause:
                     error = _foreign(self._endpoints[endpoint], f"without {_VALID_FOR} or the JSON expected")
                     raise _final(error, in_doubt) from cause
+                except StrayReplyError:
+                    error = _foreign(self._endpoints[endpoint], "with another request's reply")
+                    raise _final(error, in_doubt) from None
                 # An erase is acknowledged once the validities before it have run out, so
                 # nothing slow may come between this look at the clock and the caller.
                 if not validity.lapsed:
