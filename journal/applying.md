@@ -13,7 +13,7 @@ The same build varied from 56 to 72 µs a put. They show where the time goes, an
 | Warm the caches when an entry is appended | Not built. A follower that is fed in bulk gets an entry and its commit together, so there is no time. What a sweep reads depends on the entry before it. Each kind of entry would need its own list of reads. |
 | Evaluate off the loop, throw the result away, and apply on the loop | It doubles the CPU of every sweep. Kept only for the 16 writes behind a write that waits, so that one shard has several reads at the disk. |
 | **Evaluate from memory; if that misses, evaluate off the loop and commit that result** (`d7f1acd`) | Chosen. `Apply` is its own list of reads, and an entry that hits is evaluated once. A shard's state cannot change while its next entry waits. |
-| Have the leader also rehearse a sweep before it logs it, so that its shard's writes do not wait for cold rows (`ec787f5`) | In use, but unproven. It doubles the leader's CPU for slow batches, and in the one pair that ran, puts took 6.9 ms at the median and 282 ms at p99 with it, and 5.0 and 58 ms without. |
+| Have the leader also rehearse a sweep before it logs it, so that its shard's writes do not wait for cold rows (`ec787f5`) | Removed. It ran a Draft beside its own shard's commits, which a Draft forbids, and showed no gain. It doubled the leader's CPU for slow batches, and in the one pair that ran, puts took 6.9 ms at the median and 282 ms at p99 with it, and 5.0 and 58 ms without. |
 
 Writes wait in the same way once the tails are at one and a half times their budget. The loop itself waits only at twice the budget, or after a second.
 
@@ -40,7 +40,7 @@ Rows with embeddings expired at 16,700 a second, for 9 or 15 s, beside 300 turns
 | Sweeps on the loop | 17 to 21 | 4.7 to 19 | 49 to 118 |
 | Off the loop | 3.4 to 14 | 1.7 to 6.0 | 7.7 to 33 |
 | Off the loop, with rows in segments, and no rehearsal | 4.7 to 13 | 1.7 to 5.0 | 7.6 to 58 |
-| The same with it, as in use | 3.9 to 12 | 2.1 to 6.9 | 10 to 282 |
+| The same with it | 3.9 to 12 | 2.1 to 6.9 | 10 to 282 |
 
 The machine was busiest in the first run. None is within 1.5 times quiet. Before segments, two fifths of a node's CPU went to compaction meanwhile, a seventh to evaluating
 sweeps, and a twentieth to merging the deletes into tails. Such rows would have to lapse as plain ones do, with what lies apart from them dropped at a fold.

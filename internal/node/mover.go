@@ -37,7 +37,7 @@ func (n *Node) moveRows(now time.Duration) {
 	}
 
 	n.mover.next(n, now, func(s *shardGroup) bool {
-		return n.mover.start(s, s.state.NextMigrate(batch), now, func(result *applied) { n.batchMoved(result, rate, now) })
+		return s.chore(s.state.NextMigrate(batch), now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })
 	})
 }
 

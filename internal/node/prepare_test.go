@@ -185,22 +185,6 @@ func TestAnEraseOfACachedOwnerWithoutDerivedRowsStaysOnTheLoop(t *testing.T) {
 	}
 }
 
-func TestNoWriteWaitsWhileALeaderReadsForASweep(t *testing.T) {
-	c := newCluster(t, 3)
-	c.do(largePut("swept", 20*time.Second))
-	c.drag = 5 * time.Millisecond // so that no rehearsal is quick
-	w := restartWatched(c, 0)
-	c.do(put("first", time.Hour))
-	c.drag, w.hung = 0, true
-	for c.now < 30*time.Second {
-		answers := 0
-		w.begin(put("first", time.Hour), &answers)
-		if c.wait(200 * time.Millisecond); answers != 1 {
-			t.Fatalf("at %v a put waits", c.now)
-		}
-	}
-}
-
 func TestWritesWaitWhileTheStoreOfKeysIsBehind(t *testing.T) {
 	c := newCluster(t, 3)
 	w := restartWatched(c, 0)

@@ -19,22 +19,21 @@ const (
 
 // A share is what the last batches of some background work have shown.
 type share struct {
-	took      time.Duration // the last, from its start until it applied
-	rehearsal time.Duration // of the one under way, if it had any
-	perRow    time.Duration // its own work
-	fairRows  int           // a batch of so many would have had its share
+	took     time.Duration // the last, from its start until it applied
+	perRow   time.Duration // its own work
+	fairRows int           // a batch of so many would have had its share
 }
 
 // restAfter takes note of a batch, whose result is nil if it was given up. The rest is at
 // most so many times what the batch took.
 func (s *share) restAfter(result *applied, took time.Duration, times int) time.Duration {
 	rest := min(time.Duration(times)*took, maxRest)
-	steady, rehearsal := min(took, s.took), s.rehearsal // one slow sync is no saturation
+	steady := min(took, s.took) // one slow sync is no saturation
 	*s = share{took: took, perRow: s.perRow}
 	if result == nil || result.Rows == 0 {
 		return rest
 	}
-	cost := max(max(result.took, rehearsal)/time.Duration(result.Rows), time.Microsecond)
+	cost := max(result.took/time.Duration(result.Rows), time.Microsecond)
 	// A thread that waits for a core seems slow too, so the estimate at most doubles.
 	s.perRow = min(cost, 2*cmp.Or(s.perRow, cost))
 	if steady > shortWait {

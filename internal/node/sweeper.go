@@ -19,7 +19,7 @@ func (n *Node) sweepRows(now time.Duration) {
 		n.measureRoom(now)
 	}
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
-		return n.sweeper.start(s, s.nextSweep(now), now, func(result *applied) {
+		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()
 			n.sweeper.nextAt = finished + n.sweeper.share.restAfter(result, finished-now, 1)
 			n.timers.wake(n.sweeper.nextAt)

@@ -21,12 +21,6 @@ var draftBugs = []bug{
 		edits:   []edit{{"store/barrier/lineage.go", `l.Encode(), false`, `l.Encode(), o.state.Underived`}},
 	},
 	{
-		name: "sweep-is-not-rehearsed", promise: check.Available,
-		mistake: "A leader logs a sweep before it has read its rows, so the shard's writes wait for the disk.",
-		edits:   []edit{{"node/chore.go", `if r.untried > 0 {`, `if true {`}},
-		test:    test{"node", "TestNoWriteWaitsWhileALeaderReadsForASweep"},
-	},
-	{
 		name: "follower-applies-ahead-of-leader", promise: check.Linearizable,
 		mistake: "A leader announces a split that it has yet to apply, so the child can elect another while it serves.",
 		edits:   []edit{{"raft/replica/replica.go", `min(r.synced, r.log.Applied())`, `r.synced`}},
