@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/io/host"
 )
 
 // A directory keeps each object in a file. A write fills a draft beside it, and
@@ -56,7 +57,7 @@ func (d directory) write(name string, data []byte, admit func(draft string) erro
 	}
 	final := d.path(name)
 	dir := filepath.Dir(final)
-	if err := makeDir(dir); err != nil {
+	if err := host.MakeDir(dir); err != nil {
 		return err
 	}
 	file, err := os.CreateTemp(dir, unfinished+path.Base(name)+unfinished+"*")
@@ -75,7 +76,7 @@ func (d directory) write(name string, data []byte, admit func(draft string) erro
 	if err != nil {
 		return errors.Join(err, d.remove(path.Join(path.Dir(name), filepath.Base(file.Name()))))
 	}
-	return syncDir(dir)
+	return host.Sync(dir)
 }
 
 // removeDrafts removes those of some objects, but for one.
@@ -97,29 +98,6 @@ func (d directory) removeDrafts(names []string, except string) error {
 		}
 	}
 	return nil
-}
-
-// makeDir makes a directory and its parents durably.
-func makeDir(dir string) error {
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := filepath.Dir(dir)
-	if err := makeDir(parent); err != nil {
-		return err
-	}
-	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return syncDir(parent)
-}
-
-func syncDir(dir string) error {
-	file, err := os.Open(dir)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 func (d directory) Get(names ...string) ([][]byte, error) {
@@ -169,7 +147,7 @@ func (d directory) remove(names ...string) error {
 		touched[dir] = true
 	}
 	for dir := range touched {
-		if err := unlessMissing(syncDir(d.path(dir))); err != nil {
+		if err := unlessMissing(host.Sync(d.path(dir))); err != nil {
 			return err
 		}
 	}

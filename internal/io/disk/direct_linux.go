@@ -25,7 +25,9 @@ type directWriter struct {
 	err      error
 
 	path string
-	fd   int // or -1
+	// The file is open twice, or both are -1. A write through the first ends only once it is
+	// durable. A request's own flag for that would not do: gVisor ignores it without a word.
+	synced, unsynced int
 }
 
 // A request is the kernel's struct iocb, on a little-endian machine.
@@ -52,7 +54,7 @@ func newDirectWriter() *directWriter {
 	if err != nil {
 		return nil
 	}
-	w := &directWriter{ended: events, fd: -1}
+	w := &directWriter{ended: events, synced: -1, unsynced: -1}
 	w.blocks, err = unix.Mmap(-1, 0, maxDirectBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
 	if err == nil {
 		_, _, _ = unix.Syscall(unix.SYS_IO_SETUP, 1, uintptr(unsafe.Pointer(&w.context)), 0)
@@ -62,7 +64,7 @@ func newDirectWriter() *directWriter {
 		return nil
 	}
 	w.request = request{
-		opcode: opcodeWrite, writeFlags: unix.RWF_DSYNC | unix.RWF_NOWAIT,
+		opcode: opcodeWrite, writeFlags: unix.RWF_NOWAIT,
 		buffer: uint64(uintptr(unsafe.Pointer(&w.blocks[0]))), flags: flagEventFD, eventFD: uint32(events),
 	}
 	return w
@@ -70,13 +72,16 @@ func newDirectWriter() *directWriter {
 
 // openFile aims the writes at a file, if its file system takes direct ones.
 func (w *directWriter) openFile(path string) {
-	if w != nil {
-		w.path = path
-		w.fd, _ = unix.Open(path, unix.O_WRONLY|unix.O_DIRECT|unix.O_CLOEXEC, 0)
+	if w == nil {
+		return
 	}
+	const flags = unix.O_WRONLY | unix.O_DIRECT | unix.O_CLOEXEC
+	w.path = path
+	w.synced, _ = unix.Open(path, flags|unix.O_DSYNC, 0)
+	w.unsynced, _ = unix.Open(path, flags, 0)
 }
 
-func (w *directWriter) isOpen() bool { return w != nil && w.fd >= 0 }
+func (w *directWriter) isOpen() bool { return w != nil && w.synced >= 0 && w.unsynced >= 0 }
 
 func (w *directWriter) signal() (fd int, ok bool) {
 	if w == nil {
@@ -98,7 +103,7 @@ func (w *directWriter) write(at int64, first, second []byte, zeros int64) (taken
 		return false, nil
 	}
 	blocks := w.fill(first, second, zeros)
-	written, err := unix.Pwrite(w.fd, blocks, at)
+	written, err := unix.Pwrite(w.unsynced, blocks, at)
 	if err != nil && !errors.Is(err, unix.EINVAL) && !errors.Is(err, unix.EINTR) {
 		return true, &fs.PathError{Op: "write", Path: w.path, Err: err}
 	}
@@ -107,7 +112,7 @@ func (w *directWriter) write(at int64, first, second []byte, zeros int64) (taken
 
 // start begins to make two pieces durable at the start of a block, with zeros up to the end of one.
 func (w *directWriter) start(at int64, first, second []byte) (underWay bool) {
-	w.request.fd, w.request.offset, w.request.length = uint32(w.fd), at, uint64(len(w.fill(first, second, 0)))
+	w.request.fd, w.request.offset, w.request.length = uint32(w.synced), at, uint64(len(w.fill(first, second, 0)))
 
 	list := &w.request
 	w.written, w.err, w.underWay = 0, nil, true
@@ -161,17 +166,21 @@ func (w *directWriter) outcome() (taken bool, _ error) {
 // dropCached has the kernel forget the file's pages, which would make it decline.
 func (w *directWriter) dropCached() {
 	if w.isOpen() {
-		_ = unix.Fadvise(w.fd, 0, 0, unix.FADV_DONTNEED) // only advice
+		_ = unix.Fadvise(w.synced, 0, 0, unix.FADV_DONTNEED) // only advice
 	}
 }
 
-func (w *directWriter) closeFile() error {
-	if !w.isOpen() {
+func (w *directWriter) closeFile() (err error) {
+	if w == nil {
 		return nil
 	}
-	fd := w.fd
-	w.fd = -1
-	return unix.Close(fd)
+	for _, fd := range [...]int{w.synced, w.unsynced} {
+		if fd >= 0 {
+			err = errors.Join(err, unix.Close(fd))
+		}
+	}
+	w.synced, w.unsynced = -1, -1
+	return err
 }
 
 func (w *directWriter) close() (err error) {

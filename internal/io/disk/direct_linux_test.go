@@ -49,16 +49,11 @@ func newDirectRig(t *testing.T) *directRig {
 	return r
 }
 
-// No test can cut the power under a real file. But the kernel refuses a flag that it
-// does not know, which shows that it reads the field that asks it to sync.
+// A write is durable by the mode of its descriptor, which every kernel must honour.
 func TestADirectWriteAsksTheKernelToSync(t *testing.T) {
 	r := newDirectRig(t)
-	if r.direct.request.writeFlags&unix.RWF_DSYNC == 0 {
-		t.Error("a direct write ends before it is durable")
-	}
-	r.direct.request.writeFlags |= 1 << 30
-	if r.submit([]byte{1}); !r.direct.hasEnded(true) || !errors.Is(r.direct.err, errors.ErrUnsupported) {
-		t.Errorf("with an unknown flag: got %v, want a refusal", r.direct.err)
+	if mode, err := unix.FcntlInt(uintptr(r.direct.request.fd), unix.F_GETFL, 0); err != nil || mode&unix.O_DSYNC == 0 {
+		t.Errorf("a direct write ends before it is durable: its descriptor has mode %#x (%v)", mode, err)
 	}
 }
 

@@ -16,7 +16,7 @@ var ErrDirInUse = errors.New("in use")
 // LockDir makes dir, for its owner only, if it is missing, and holds it until the
 // lock is closed or the process ends.
 func LockDir(dir string) (io.Closer, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := MakeDir(dir); err != nil {
 		return nil, err
 	}
 	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_RDWR|os.O_CREATE, 0o600)

@@ -74,7 +74,7 @@ func Discard(dir string, force bool) error {
 	if err := os.RemoveAll(StoreDir(dir)); err != nil {
 		return err
 	}
-	if err := syncFile(dir); err != nil {
+	if err := host.Sync(dir); err != nil {
 		return err
 	}
 	return os.Remove(damageFile(dir))
@@ -85,13 +85,5 @@ func WriteSynced(path, text string) error {
 	if err := os.WriteFile(path, []byte(text), 0o600); err != nil {
 		return err
 	}
-	return errors.Join(syncFile(path), syncFile(filepath.Dir(path)))
-}
-
-func syncFile(path string) error {
-	f, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return errors.Join(host.Sync(path), host.Sync(filepath.Dir(path)))
 }

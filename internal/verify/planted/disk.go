@@ -23,7 +23,7 @@ var diskBugs = []bug{
 	{
 		name: "direct-write-not-synced", promise: check.Saved,
 		mistake: "A frame that is written straight to the disk may still be in the disk's cache when it is acknowledged.",
-		edits:   []edit{{"io/disk/direct_linux.go", `unix.RWF_DSYNC | `, ``}},
+		edits:   []edit{{"io/disk/direct_linux.go", `|unix.O_DSYNC`, ``}},
 		test:    test{"io/disk", "TestADirectWriteAsksTheKernelToSync"},
 	},
 	{
