@@ -23,6 +23,7 @@ type Loop struct {
 
 	mu       sync.Mutex
 	watches  map[int32]watch // by descriptor
+	serial   int32           // of the latest watch
 	lines    [2]line         // by Line
 	serving  Line
 	sliceEnd time.Duration // when the other line is served

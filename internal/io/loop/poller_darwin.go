@@ -10,10 +10,10 @@ type poller struct{ roused chan struct{} }
 
 func newPoller() (*poller, error) { return &poller{make(chan struct{}, 1)}, nil }
 
-func (*poller) add(int, bool) error         { return errors.ErrUnsupported }
-func (*poller) remove(int)                  {}
-func (*poller) deliver(func(int32, Events)) {}
-func (*poller) close() error                { return nil }
+func (*poller) add(int, int32, bool) error         { return errors.ErrUnsupported }
+func (*poller) remove(int)                         {}
+func (*poller) deliver(func(int32, int32, Events)) {}
+func (*poller) close() error                       { return nil }
 
 func (*poller) look()                 {}
 func (*poller) veryBusy() bool        { return false }

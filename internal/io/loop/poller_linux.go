@@ -48,15 +48,15 @@ func newPoller() (*poller, error) {
 	p.found = func(uintptr) bool { return p.collect(0) }
 	p.bell, err = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	// NewFile adds to Go's poller only what does not block.
-	if err = errors.Join(err, p.add(p.bell, false), unix.SetNonblock(fd, true)); err != nil {
+	if err = errors.Join(err, p.add(p.bell, 0, false), unix.SetNonblock(fd, true)); err != nil {
 		return nil, errors.Join(err, p.close())
 	}
 	return p, nil
 }
 
 // add is edge-triggered, so neither an eventfd nor a timer need be read.
-func (p *poller) add(fd int, socket bool) error {
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd)}
+func (p *poller) add(fd int, serial int32, socket bool) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Fd: int32(fd), Pad: serial} // Pad is the rest of the kernel's data
 	if socket {
 		event.Events |= unix.EPOLLOUT | unix.EPOLLRDHUP
 	}
@@ -147,7 +147,7 @@ func (p *poller) collect(wait time.Duration) (found bool) {
 }
 
 // deliver passes on what the last poll found.
-func (p *poller) deliver(to func(fd int32, events Events)) {
+func (p *poller) deliver(to func(fd, serial int32, events Events)) {
 	for _, event := range p.events {
 		var events Events
 		if event.Events&unix.EPOLLIN != 0 {
@@ -159,7 +159,7 @@ func (p *poller) deliver(to func(fd int32, events Events)) {
 		if event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
 			events |= Readable | Writable | Ended
 		}
-		to(event.Fd, events)
+		to(event.Fd, event.Pad, events)
 	}
 }
 

@@ -76,9 +76,12 @@ const (
 	Ended
 )
 
+// A watch has a serial number, which its events carry. They are collected without the
+// loop's lock, so by their delivery the descriptor's number may be another socket's.
 type watch struct {
-	task *Task
-	note func(Events)
+	serial int32
+	task   *Task
+	note   func(Events)
 }
 
 // Watch wakes the task each time that the descriptor gets more to read. Before that it
@@ -90,9 +93,10 @@ func (t *Task) Watch(fd int, note func(Events)) error {
 	if l.closed {
 		return errors.New("the loop has been closed")
 	}
-	err := l.poller.add(fd, note != nil)
+	l.serial++
+	err := l.poller.add(fd, l.serial, note != nil)
 	if err == nil {
-		l.watches[int32(fd)] = watch{t, note}
+		l.watches[int32(fd)] = watch{l.serial, t, note}
 	}
 	return err
 }
@@ -107,12 +111,15 @@ func (t *Task) Forget(fd int) {
 	}
 }
 
-func (l *Loop) deliver(fd int32, events Events) {
-	w := l.watches[fd]
+func (l *Loop) deliver(fd, serial int32, events Events) {
+	w, watched := l.watches[fd]
+	if !watched || w.serial != serial {
+		return
+	}
 	if w.note != nil {
 		w.note(events)
 	}
-	if w.task != nil && events&Readable != 0 {
+	if events&Readable != 0 {
 		w.task.wake()
 	}
 }

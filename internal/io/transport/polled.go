@@ -99,10 +99,11 @@ func (p *polledPort) read(buf []byte, wait bool) (int, error) {
 			return 0, errWouldWait
 		}
 		n, err := readNow(uintptr(p.fd), buf)
-		if n == len(buf) || p.ending.Load() {
+		empty := err != nil && wouldBlock(err)
+		if n == len(buf) || !empty && p.ending.Load() {
 			p.arrived.Store(true)
 		}
-		switch empty := err != nil && wouldBlock(err); {
+		switch {
 		case empty && wait:
 			p.answerer.beforeWait()
 			<-p.readable
