@@ -35,6 +35,8 @@ func TestMemoryCommands(t *testing.T) {
 	term.expect(1, `lethe get -o ana -n a/b -k 1`, "no such memory")
 	term.expect(0, `lethe get -o ana -n a/b -k 1 --json`, `"memory":null`)
 	term.expect(0, `lethe get -o ana -k 3`, "3\n")
+	term.expect(0, `lethe touch -o ana -k 3 --expires-at '2999-01-02 04:04:05+0100' --json`, "2999-01-02T03:04:05Z")
+	term.expect(2, `lethe touch -o ana -k 3 --expires-at '2999-01-02 04:04:05'`, "with a zone")
 
 	term.expect(0, `printf 'x\033[2J\302\233' | lethe put -o eve -n $'\e[31m' -k $'a\nb\a' --ttl 1h --text -`)
 	if out := term.expect(0, `lethe list -o eve`, `a\u000ab\u0007`).stdout; strings.ContainsAny(out, "\x1b\a\u009b") || strings.Count(out, "\n") != 2 {

@@ -3,10 +3,15 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"os"
+	"reflect"
 	"time"
 
+	"github.com/alecthomas/kong"
+
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
@@ -38,6 +43,20 @@ func (f *secondsFlag) UnmarshalText(text []byte) error {
 	seconds, err := show.ParseSeconds(string(text))
 	*f = secondsFlag(seconds)
 	return err
+}
+
+// decodeTime reads a flag's time as a request's is read.
+func decodeTime(ctx *kong.DecodeContext, target reflect.Value) error {
+	var text string
+	if err := ctx.Scan.PopValueInto("time", &text); err != nil {
+		return err
+	}
+	instant, ok := memory.ParseInstant(text)
+	if !ok {
+		return fmt.Errorf("it must be %s, not %q", memory.InstantForm, text)
+	}
+	target.Set(reflect.ValueOf(&instant))
+	return nil
 }
 
 // decodedFlag is JSON that fits T.

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"reflect"
 	"syscall"
+	"time"
 
 	"github.com/alecthomas/kong"
 
@@ -68,6 +70,7 @@ func newParser(cli *CLI) *kong.Kong {
 		kong.Description("A replicated memory store for AI assistants. What has expired or been erased stays gone.\n\n"+environmentHelp),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.Resolvers(kong.ResolverFunc(fromEnvironment)),
+		kong.TypeMapper(reflect.TypeFor[*time.Time](), kong.MapperFunc(decodeTime)),
 	)
 }
 

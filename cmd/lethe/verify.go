@@ -65,7 +65,7 @@ func verifyFile[T any](path, noun, source string, verify func(*T) error, claim f
 	}
 	for _, text := range items {
 		item := new(T)
-		if err := api.DecodeAs("the "+noun, []byte(text), item); err != nil {
+		if err := api.DecodeReport("the "+noun, []byte(text), item); err != nil {
 			return fmt.Errorf("%s\nThe file should be what `%s` prints", err.Message, source)
 		}
 		if err := verify(item); err != nil {

@@ -39,6 +39,9 @@ func (t Time) String() string {
 // MarshalText writes RFC 3339.
 func (t Time) MarshalText() ([]byte, error) { return t.UTC().MarshalText() }
 
+// InstantForm tells a user what ParseInstant takes.
+const InstantForm = `an RFC 3339 time with a zone, such as "2030-01-31T09:00:00Z"`
+
 // ParseInstant reads RFC 3339, also as Python and SQL write it: with a space for
 // the T, and an offset of +0100 or +01.
 func ParseInstant(text string) (time.Time, bool) {

@@ -10,6 +10,9 @@ import (
 // They are kept as one Vector, with a float that is no number between them.
 var between = binary.LittleEndian.AppendUint32(nil, 0x7fff_ffff)
 
+// MaxEmbeddings is how many of one dimension fit in a record.
+const MaxEmbeddings = MaxEmbeddingsBytes / 8
+
 // VectorsOf packs a record's embeddings.
 func VectorsOf(first []float32, more [][]float32) Vector {
 	v := VectorOf(first)

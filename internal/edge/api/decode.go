@@ -33,11 +33,24 @@ func Decode(data []byte, body any) *memory.Error { return DecodeAs("the body", d
 
 // DecodeAs is Decode for JSON that its errors should call by another name.
 func DecodeAs(subject string, data []byte, body any) *memory.Error {
+	return decoder{bounded: true}.decodeAll(subject, data, body)
+}
+
+// DecodeReport is DecodeAs for what a cluster has printed, whose lists grow with the cluster.
+func DecodeReport(subject string, data []byte, report any) *memory.Error {
+	return decoder{}.decodeAll(subject, data, report)
+}
+
+type decoder struct {
+	bounded bool // lists are held to mostItems
+}
+
+func (d decoder) decodeAll(subject string, data []byte, body any) *memory.Error {
 	data = bytes.TrimPrefix(data, []byte("\uFEFF"))
 	if err := checkSyntax(subject, data); err != nil {
 		return err
 	}
-	if fault := decode(gjson.ParseBytes(data), reflect.ValueOf(body).Elem()); fault != nil {
+	if fault := d.decode(gjson.ParseBytes(data), reflect.ValueOf(body).Elem()); fault != nil {
 		path, inField := strings.CutPrefix(fault.path, ".")
 		if !inField {
 			path = subject + path
@@ -88,15 +101,15 @@ func excerpt(text string) string {
 
 var rawType = reflect.TypeFor[json.RawMessage]()
 
-func decode(in gjson.Result, out reflect.Value) *fault {
+func (d decoder) decode(in gjson.Result, out reflect.Value) *fault {
 	switch target := out.Addr().Interface().(type) {
 	case *json.RawMessage:
 		*target = json.RawMessage(in.Raw)
 		return nil
 	case *time.Time:
-		// RFC 3339 allows lower case, and a space for the T. Go does not.
-		if target.UnmarshalText([]byte(strings.Replace(strings.ToUpper(in.Str), " ", "T", 1))) != nil {
-			return mismatch(`an RFC 3339 time with a zone, such as "2030-01-31T09:00:00Z"`, in)
+		var ok bool
+		if *target, ok = memory.ParseInstant(in.Str); !ok {
+			return mismatch(memory.InstantForm, in)
 		}
 		return nil
 	case *[]float32:
@@ -112,13 +125,13 @@ func decode(in gjson.Result, out reflect.Value) *fault {
 	switch out.Kind() {
 	case reflect.Pointer:
 		out.Set(reflect.New(out.Type().Elem()))
-		return decode(in, out.Elem())
+		return d.decode(in, out.Elem())
 	case reflect.Struct:
-		return decodeStruct(in, out)
+		return d.decodeStruct(in, out)
 	case reflect.Map:
-		return decodeMap(in, out)
+		return d.decodeMap(in, out)
 	case reflect.Slice:
-		return decodeSlice(in, out)
+		return d.decodeSlice(in, out)
 	case reflect.String:
 		out.SetString(in.Str)
 		return checkString(in)
@@ -151,7 +164,7 @@ func eachMember(in gjson.Result, visit func(name string, member gjson.Result) *f
 	return err
 }
 
-func decodeStruct(in gjson.Result, out reflect.Value) *fault {
+func (d decoder) decodeStruct(in gjson.Result, out reflect.Value) *fault {
 	fields := fieldsOf(out.Type())
 	return eachMember(in, func(name string, member gjson.Result) *fault {
 		i := slices.IndexFunc(fields, func(f field) bool { return f.name == name })
@@ -162,7 +175,7 @@ func decodeStruct(in gjson.Result, out reflect.Value) *fault {
 		if member.Type == gjson.Null && target.Type() != rawType {
 			return nil
 		}
-		return decode(member, target).under(name)
+		return d.decode(member, target).under(name)
 	})
 }
 
@@ -181,11 +194,11 @@ func unknownField(name string, fields []field) *fault {
 	return &fault{problem: problem + "its fields are " + strings.Join(known, ", ")}
 }
 
-func decodeMap(in gjson.Result, out reflect.Value) *fault {
+func (d decoder) decodeMap(in gjson.Result, out reflect.Value) *fault {
 	out.Set(reflect.MakeMap(out.Type()))
 	return eachMember(in, func(name string, member gjson.Result) *fault {
 		value := reflect.New(out.Type().Elem()).Elem()
-		err := decode(member, value)
+		err := d.decode(member, value)
 		out.SetMapIndex(reflect.ValueOf(name), value)
 		return err.under(name)
 	})
@@ -194,13 +207,20 @@ func decodeMap(in gjson.Result, out reflect.Value) *fault {
 // mostItems is as many as any list of a type may hold. It keeps a small body of
 // empty items from becoming a large structure.
 func mostItems(list reflect.Type) int {
-	if list.Elem().Kind() == reflect.Float32 {
+	switch list {
+	case reflect.TypeFor[[]float32]():
 		return memory.MaxDimensions
+	case reflect.TypeFor[[][]float32]():
+		return memory.MaxEmbeddings
+	case reflect.TypeFor[[]Source]():
+		return memory.MaxAncestors
+	case reflect.TypeFor[[]Basis]():
+		return wire.MaxBases
 	}
 	return wire.MaxOps
 }
 
-func decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
+func (d decoder) decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
 	if !in.IsArray() {
 		return mismatch("a list", in)
 	}
@@ -208,13 +228,13 @@ func decodeSlice(in gjson.Result, out reflect.Value) (err *fault) {
 	most := mostItems(out.Type())
 	in.ForEach(func(_, item gjson.Result) bool {
 		i := out.Len()
-		if i == most {
+		if d.bounded && i == most {
 			err = &fault{problem: fmt.Sprintf("has more than %d items, which is past the limit; send fewer", most), code: memory.TooLarge}
 			return false
 		}
 		out.Grow(1)
 		out.SetLen(i + 1)
-		if err = decode(item, out.Index(i)); err != nil {
+		if err = d.decode(item, out.Index(i)); err != nil {
 			err.path = fmt.Sprintf("[%d]%s", i, err.path)
 		}
 		return err == nil

@@ -9,6 +9,7 @@ import (
 	"github.com/google/go-cmp/cmp"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestDecodePackedEmbedding(t *testing.T) {
@@ -144,7 +145,42 @@ func FuzzDecode(f *testing.F) {
 func TestOriginHoldsForOneNameInOneCluster(t *testing.T) {
 	name := Name{"ana", []string{"a"}, "k"}
 	origin := LineOf("here", &Memory{Name: name, Revision: 7}, 0).Origin
-	if !origin.Is("here", name) || origin.Is("there", name) || origin.Is("here", Name{"bo", name.Namespace, name.Key}) || origin.Record == (memory.Hash{}) {
+	is := func(cluster string, name Name) bool { return origin.Record == recordID(cluster, name) }
+	if !is("here", name) || is("there", name) || is("here", Name{"bo", name.Namespace, name.Key}) || origin.Record == (memory.Hash{}) {
 		t.Errorf("%+v", origin)
+	}
+}
+
+func TestEachListHasItsOwnLimit(t *testing.T) {
+	for field, list := range map[string]struct {
+		item string
+		most int
+	}{
+		"ancestors":       {`{"namespace":[],"key":"k"}`, memory.MaxAncestors},
+		"based_on":        {`{"namespace":[],"key":"k","epoch":0}`, wire.MaxBases},
+		"more_embeddings": {`[1]`, memory.MaxEmbeddings},
+	} {
+		decode := func(items int) *memory.Error {
+			return Decode([]byte(`{"embedding":[1],"`+field+`":[`+strings.Repeat(list.item+",", items-1)+list.item+`]}`), new(Put))
+		}
+		if at, past := decode(list.most), decode(list.most+1); at != nil || past == nil || past.Code != memory.TooLarge {
+			t.Errorf("%s at its limit got %v, and past it %v", field, at, past)
+		}
+	}
+}
+
+func TestAProofMayHaveAnyNumberOfShards(t *testing.T) {
+	text, proof := wire.JSON(map[string]any{"shards": make([]struct{}, 1200)}), new(wire.DrainProof)
+	if err := DecodeReport("the proof", text, proof); err != nil || len(proof.Shards) != 1200 {
+		t.Errorf("it has %d: %v", len(proof.Shards), err)
+	}
+}
+
+func TestTimesAreReadAsPythonAndSQLWriteThem(t *testing.T) {
+	for _, text := range []string{"2040-01-02T03:04:05+0000", "2040-01-02 04:04:05+01", "2040-01-02 03:04:05+00:00"} {
+		var put Put
+		if err := Decode([]byte(`{"expires_at":"`+text+`"}`), &put); err != nil || !put.ExpiresAt.Equal(time.Date(2040, 1, 2, 3, 4, 5, 0, time.UTC)) {
+			t.Errorf("%s is read as %v: %v", text, put.ExpiresAt, err)
+		}
 	}
 }
