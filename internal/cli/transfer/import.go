@@ -39,9 +39,8 @@ type Importer struct {
 	Refused  func(line int, why *memory.Error)
 	Progress func(Imported)
 
-	cluster string
-	mu      sync.Mutex
-	counts  Imported
+	mu     sync.Mutex
+	counts Imported
 }
 
 const (
@@ -61,11 +60,10 @@ var ErrEmpty = errors.New("the input has no lines, so nothing was imported; chec
 // stops early only if the input or the cluster fails.
 func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) {
 	// This fails at once on a wrong endpoint, where a batch would be retried.
-	nodes, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil)
+	_, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil)
 	if err != nil {
 		return Imported{}, err
 	}
-	im.cluster = nodes.Cluster
 	group, ctx := errgroup.WithContext(ctx)
 	window := semaphore.NewWeighted(windowBytes)
 	var queues [lanes]chan *api.Line

@@ -222,13 +222,11 @@ func (s *site) belowFloor() *site {
 	}, nil)
 }
 
-func TestBelowTheFloorOnlyLinesThatCannotBeWrongAreSaved(t *testing.T) {
+func TestBelowTheFloorOnlyNewWritesAreSaved(t *testing.T) {
 	t.Parallel()
 	s := newSite(t).belowFloor()
 	expired := `{"owner": "cy", "key": "x", "value": 1, "expires_at": "2001-01-01T00:00:00Z"}`
-	s.imports(exportOfVersion2(t)+lines("cy", 2)+expired, Imported{Imported: 5, Expired: 1})
-	s.must(s.EraseOwner(t.Context(), "ana"))
-	refused := s.load(strings.NewReader(exportOfVersion2(t)), Imported{Refused: 3})
+	refused := s.load(strings.NewReader(exportOfVersion2(t)+lines("cy", 2)+expired), Imported{Imported: 2, Expired: 1, Refused: 3})
 	if refused[1] != memory.NeedsFloor || s.keys("ana") != nil || !slices.Equal(s.keys("cy"), []string{"1", "0"}) {
 		t.Errorf("refused %v; ana has %q", refused, s.keys("ana"))
 	}

@@ -70,7 +70,7 @@ func (im *Importer) send(ctx context.Context, lines []*api.Line) ([]wire.Verdict
 	}
 	var reply api.Results[api.Judged]
 	if err := im.post(ctx, api.PathImport, body, &reply); isBelowFloor(err) {
-		return im.sendAsPuts(ctx, body)
+		return im.sendAsPuts(ctx, body, err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -48,9 +48,6 @@ type Origin struct {
 	memory.Trail
 }
 
-// Is reports whether the origin is that of this name in this cluster.
-func (o *Origin) Is(cluster string, name Name) bool { return o.Record == recordID(cluster, name) }
-
 func recordID(cluster string, n Name) memory.Hash {
 	return wire.RecordID(cluster, memory.Name{Owner: n.Owner, Namespace: memory.NewNamespace(n.Namespace...), Key: n.Key})
 }

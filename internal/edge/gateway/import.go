@@ -1,9 +1,7 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/lanternway/lethe/client"
@@ -45,17 +43,6 @@ func (c *call) sendLines(ctx context.Context, owner string, puts []api.Put) ([]c
 func (c *call) putCopy(ctx context.Context, owner string, p api.Put) (*api.Written, error) {
 	results, err := c.sendLines(ctx, owner, []api.Put{p})
 	switch {
-	case errors.Is(err, memory.NeedsFloor) && p.UpdatedAt == nil:
-		// Until the floor rises, a line of store version 2 means what it meant there.
-		// The gateway may be older than a restore, and so have another cluster's name.
-		if err := cmp.Or(c.client.Ping(ctx), c.embed(ctx, api.Operation{Put: &p})); err != nil {
-			return nil, err
-		}
-		if p.IfRevision == nil && p.Origin.Is(c.client.Lineage(), api.Name{Owner: owner, Namespace: p.Namespace, Key: p.Key}) {
-			p.IfRevision = &p.Origin.Revision
-		}
-		result, err := c.client.Put(ctx, c.putRequest(owner, &p), c.options()...)
-		return written(&result), err
 	case err != nil:
 		return nil, err
 	case skipped[results[0].Verdict] != nil:
