@@ -80,7 +80,7 @@ func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
-		case op.Line != nil, op.revises(), op.Renew, op.walks():
+		case op.Line != nil, op.revises(), op.Renew, op.walks() && (op.Kind != List || r.Writes()):
 			return memory.StrictVersion
 		case op.Derives():
 			needs = memory.DerivedVersion

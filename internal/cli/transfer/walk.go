@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/wire"
@@ -21,6 +22,9 @@ import (
 // faster. It then takes the rest in the order of a plain walk, which always ends.
 const maxDescents = 4
 
+var errOutrun = memory.Errorf(memory.NeedsFloor, "an owner is written to faster than it is exported, and below store floor 3 "+
+	"that could leave out live memories; pause the writers, or upgrade and run `lethe floor raise --fleet store 3`")
+
 // A mark is where a page begins.
 type mark struct {
 	cursor string
@@ -34,6 +38,8 @@ type exportPage struct {
 	older *mark
 	lines []byte
 	count int
+	// It is from below store floor 3, where older nodes pass over what is rewritten before the next.
+	mayMiss bool
 }
 
 // walk writes all of an owner's memories that are live throughout.
@@ -42,7 +48,10 @@ func (e *Exporter) walk(ctx context.Context, owner string) error {
 	for marks, descents := []mark{head}, 0; descents <= maxDescents; {
 		at := marks[len(marks)-1]
 		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) exportPage { return e.inPlace(page, at, written) })
-		if err != nil {
+		if errors.Is(err, memory.NeedsFloor) && at != head { // below store floor 3 a rewrite voids the cursors
+			marks, descents = marks[:1], descents+1
+			continue
+		} else if err != nil {
 			return err
 		}
 		if page.older != nil {
@@ -60,11 +69,13 @@ func (e *Exporter) walk(ctx context.Context, owner string) error {
 		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) exportPage {
 			out := e.linesOf(page, written, head.top)
 			if page.Cursor != nil {
-				out.older = &mark{cursor: *page.Cursor}
+				out.older, out.mayMiss = &mark{cursor: *page.Cursor}, page.Memories[0].ForExport == nil
 			}
 			return out
 		})
-		if err == nil {
+		if page.mayMiss {
+			return errOutrun
+		} else if err == nil {
 			err = e.write(page)
 		}
 		if err != nil {

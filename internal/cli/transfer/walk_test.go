@@ -4,24 +4,45 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
+	"net/http"
 	"strconv"
 	"testing"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
+const records = 3*exportPageSize + 50
+
 func TestAnExportEndsBesideFasterWriters(t *testing.T) {
 	t.Parallel()
-	s := newSite(t)
-	const records = 3*exportPageSize + 50
+	if keys, owners, err := newSite(t).exportBesideFasterWriters(); err != nil || keys != records || owners != 1 {
+		t.Fatalf("it holds %d of %d records, of %d owners: %v", keys, records, owners, err)
+	}
+}
+
+func TestBelowTheFloorAnExportFailsBesideFasterWriters(t *testing.T) {
+	t.Parallel()
+	s := newSite(t).through(nil, func(r *http.Response) error {
+		body, err := io.ReadAll(r.Body)
+		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(`"for_export"`), []byte(`"not_at_two"`))))
+		return err
+	})
+	if _, _, err := s.exportBesideFasterWriters(); !errors.Is(err, memory.NeedsFloor) {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func (s *site) exportBesideFasterWriters() (keys, owners int, _ error) {
 	rewrite := func(from, count int) {
 		var puts []client.Operation
 		for i := range count {
 			puts = append(puts, client.PutRequest{Key: strconv.Itoa((from + i) % records), Value: []byte("{}"), Lifetime: client.Lifetime{UntilErased: true}})
 		}
-		s.must(s.Batch(t.Context(), "ana", puts))
+		s.must(s.Batch(s.t.Context(), "ana", puts))
 	}
 	rewrite(0, records)
 
@@ -38,7 +59,6 @@ func TestAnExportEndsBesideFasterWriters(t *testing.T) {
 		rewrite(records-pages%3*exportPageSize-1, exportPageSize+100)
 		return len(page), nil
 	})}
-	if err := e.Owner(devtest.Context(t), "ana"); err != nil || len(exported) != records || e.Owners != 1 {
-		t.Fatalf("%d pages hold %d of %d records, of %d owners: %v", pages, len(exported), records, e.Owners, err)
-	}
+	err := e.Owner(devtest.Context(s.t), "ana")
+	return len(exported), e.Owners, err
 }

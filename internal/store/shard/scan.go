@@ -168,6 +168,7 @@ func (s *selection) addToPage(h hit) (more bool) {
 		return true
 	}
 	if count := p.result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
+		s.guardPage(h.Live)
 		p.result.Cursor, p.beyond = p.after.cursor(), stop{h.First(), h.Revision()}
 		return false
 	}

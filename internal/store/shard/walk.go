@@ -31,8 +31,10 @@ type walk struct {
 	names              erase.Moment // at the latest page, without its time
 	found              *findings    // if this page has been scanned before
 
-	// A plain walk has only next, as in store version 2, and misses what is rewritten.
+	// A plain walk has only next, as in store version 2. With a guard it has seen too,
+	// and fails where it would miss what is rewritten.
 	plain bool
+	guard *guard
 }
 
 // Code is the binary form, which is longer than a plain walk's.
@@ -52,10 +54,10 @@ func (w *walk) Code(c *codec.Coder) {
 }
 
 func (w *walk) cursor() []byte {
-	if w.plain {
+	if w.plain && w.guard == nil {
 		return binary.BigEndian.AppendUint64(nil, w.next)
 	}
-	return codec.Append(make([]byte, 0, 32), w)
+	return codec.Append(make([]byte, 0, 32), (*listCursor)(w))
 }
 
 var errBadCursor = memory.Errorf(memory.InvalidRequest, "cursor is not one that this kind of list returned; start again without it")
@@ -64,7 +66,7 @@ func parseWalk(cursor []byte) (w walk, _ *memory.Error) {
 	if len(cursor) == wire.PlainCursorBytes {
 		return walk{next: binary.BigEndian.Uint64(cursor), plain: true}, nil
 	}
-	if codec.Decode(cursor, &w) != nil {
+	if codec.Decode(cursor, (*listCursor)(&w)) != nil {
 		return w, errBadCursor
 	}
 	return w, nil
@@ -75,8 +77,10 @@ func (s *selection) beginPage() (err *memory.Error) {
 	w, last := &s.walk, s.lastRevision()
 	if len(s.op.Cursor) == 0 {
 		*w = walk{top: last, next: barrier.Newest, plain: !s.strict()}
-	} else if *w, err = parseWalk(s.op.Cursor); err != nil || w.plain {
+	} else if *w, err = parseWalk(s.op.Cursor); err != nil {
 		return err
+	} else if w.plain {
+		return s.checkGuard()
 	} else if w.next == barrier.Newest {
 		w.top = last // the first page, scanned again
 	} else if err := s.checkWalk(); err != nil {

@@ -152,6 +152,8 @@ func (j *judge) checkNeedsFloor(call *Call) {
 	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
+	case j.mayPassOver(call):
+		j.excused[call] = true
 	case j.mayOverreach(call):
 		j.excused[call] = true
 		j.count(EraseRefused)

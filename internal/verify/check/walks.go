@@ -1,6 +1,7 @@
 package check
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -13,6 +14,16 @@ import (
 
 // walkingVersion is the store version that brought that rule.
 const walkingVersion = 3
+
+// mayPassOver reports whether a call is a later page of a walk that may have begun below that
+// floor. Such a page is refused if the walk could miss a record.
+func (j *judge) mayPassOver(call *Call) bool {
+	cursor := call.Ops[0].Cursor
+	return len(cursor) > 0 && slices.ContainsFunc(j.Calls, func(before Call) bool {
+		handed := slices.ContainsFunc(before.Results, func(r Result) bool { return bytes.Equal(r.Cursor, cursor) })
+		return handed && before.End <= call.Start && before.Start < call.Start && (before.Start <= j.storeFloors.raised(walkingVersion) || j.mayPassOver(&before))
+	})
+}
 
 // linkPages finds the page before each one. The reads are in the order of their starts.
 func (o *owner) linkPages() {
