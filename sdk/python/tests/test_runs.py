@@ -12,13 +12,18 @@ from typing import TypedDict
 
 import pytest
 from conftest import rename
-from langchain_core.callbacks import CallbackManager
+from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
+from langchain_core.language_models import BaseChatModel
+from langchain_core.messages import AIMessage
+from langchain_core.outputs import ChatGeneration, ChatResult
+from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.config import get_store
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.runtime import RunControl
 from langgraph.store.base import PutOp
+from langmem import ReflectionExecutor, create_memory_store_manager
 
 from lethe import Lethe, StaleEpochError
 from lethe.langgraph import LetheStore
@@ -69,26 +74,42 @@ def keys(store, home):
     return sorted(item.key for item in store.search(home, limit=1000))
 
 
+def as_tool(call):
+    return StructuredTool.from_function(call, name="tool", description="Calls it.")
+
+
+def apart(runnable, callbacks):
+    """Gives a node that calls it with a config which replaces all that it would inherit."""
+    return lambda: runnable.invoke({}, {"callbacks": callbacks, "configurable": {"thread_id": "apart"}})
+
+
+CONFIGURED = CallbackManager.configure([BaseCallbackHandler()])
+MANAGERS = {"plain": None, "a bare manager": CallbackManager([]), "a configured manager": CONFIGURED}
 SHAPES = {
     "one node": lambda read, erase, save: [lambda: (read(), erase(), save())],
     "three nodes": lambda read, erase, save: [read, erase, save],
     "a subgraph reads": lambda read, erase, save: [chain(read), erase, save],
     "a subgraph saves": lambda read, erase, save: [read, erase, chain(chain(save))],
     "it reads again": lambda read, erase, save: [read, erase, read, save],
+    "a tool with callbacks saves": lambda read, erase, save: [read, erase, apart(as_tool(save), [])],
+    "a tool with a manager reads": lambda read, erase, save: [apart(as_tool(read), CONFIGURED), erase, save],
+    "a graph with callbacks saves": lambda read, erase, save: [read, erase, apart(chain(save), CONFIGURED)],
 }
 
 
 @pytest.mark.parametrize("shape", SHAPES.values(), ids=SHAPES)
 @pytest.mark.parametrize("awaited", [False, True])
-def test_a_run_cannot_save_to_an_owner_erased_since_it_read(store, home, owner, shape, awaited):
+@pytest.mark.parametrize("callbacks", MANAGERS.values(), ids=MANAGERS)
+def test_a_run_cannot_save_to_an_owner_erased_since_it_read(store, home, owner, shape, awaited, callbacks):
     def read():
-        get_store().search(home)
+        store.search(home)
 
     def save():
-        get_store().put(home, "summary", {})
+        store.put(home, "summary", {})
 
     def invoke(graph, control=RunControl()):  # noqa: B008, since a server may share one among its runs
-        return asyncio.run(graph.ainvoke({}, control=control)) if awaited else graph.invoke({}, control=control)
+        result = (graph.ainvoke if awaited else graph.invoke)({}, {"callbacks": callbacks}, control=control)
+        return asyncio.run(result) if awaited else result
 
     with pytest.raises(StaleEpochError):
         invoke(chain(*shape(read, lambda: store.client.erase_owner(owner), save), store=store))
@@ -147,7 +168,7 @@ def test_the_functional_api(store, home, owner):
         flow.invoke({})
 
 
-@pytest.mark.parametrize("callbacks", [None, CallbackManager([])], ids=["plain", "a ready-made manager"])
+@pytest.mark.parametrize("callbacks", MANAGERS.values(), ids=MANAGERS)
 def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
     erases = [lambda _: None, store.client.erase_owner]
     nodes = [lambda: store.search(home), lambda: erases.pop()(owner), lambda: store.put(home, "summary", {})]
@@ -157,6 +178,52 @@ def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
         graph.invoke({}, config)
     graph.invoke({}, config)
     assert keys(store, home) == ["summary"]
+
+
+def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_at_floor_2, owner):
+    home = "memories", owner
+    first, second, abroad = (
+        LetheStore(Lethe(url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
+        for url in (endpoint, endpoint, endpoint_at_floor_2)
+    )
+
+    def node():
+        first.search(home)
+        first.client.erase_owner(owner)
+        abroad.put(home, "summary", {})
+        with pytest.raises(StaleEpochError):
+            second.put(home, "summary", {})
+
+    with first, second, abroad:
+        abroad.client.erase_owner(owner)
+        chain(node).invoke({})
+        assert (keys(first, home), keys(abroad, home)) == ([], ["summary"])
+
+
+class Extractor(BaseChatModel):
+    """A model that always finds one new fact."""
+
+    _llm_type = "extractor"
+    meanwhile: list
+
+    def bind_tools(self, *_, **__):
+        return self
+
+    def _generate(self, *_, **__):
+        if self.meanwhile:
+            self.meanwhile.pop()()
+        call = {"name": "Memory", "args": {"content": "likes tea"}, "id": uuid.uuid4().hex}
+        return ChatResult(generations=[ChatGeneration(message=AIMessage("", tool_calls=[call]))])
+
+
+def test_each_of_langmems_background_jobs_is_a_run(store, owner):
+    model = Extractor(meanwhile=[lambda: store.client.erase_owner(owner)])
+    manager = create_memory_store_manager(model, namespace=("memories", "{user}"), store=store)
+    talk, config = {"messages": [{"role": "user", "content": "I like tea"}]}, {"configurable": {"user": owner}}
+    with ReflectionExecutor(manager, store=store) as executor:
+        for saved in range(3):  # the first job meets the erase
+            executor.submit(talk, config=config).result()
+            assert len(keys(store, ("memories", owner))) == saved
 
 
 def test_ordinary_deletes_fail_no_put(store, home):

@@ -3,8 +3,11 @@
 import { dev, devAtFloor2, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { createRequire } from "node:module";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
+import { setContextVariable } from "@langchain/core/context";
+import { tool } from "@langchain/core/tools";
 import {
   Annotation,
   MemorySaver,
@@ -17,6 +20,7 @@ import {
 } from "@langchain/langgraph";
 import { Lethe, StaleEpochError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
+import { traceable } from "langsmith/traceable";
 
 /** Gives a graph that runs the nodes in turn. A function's result is dropped. */
 function chain(nodes, options) {
@@ -26,6 +30,13 @@ function chain(nodes, options) {
     .addEdge(START, "node 0")
     .compile(options);
 }
+
+/** Gives a node that calls a tool with a config which replaces all that it would inherit. */
+const apart = (call) => () =>
+  tool(async () => void (await call()), { name: "tool", schema: { type: "object" } }).invoke(
+    {},
+    { callbacks: [], configurable: {} },
+  );
 
 const migrate = (endpoint, ...args) =>
   promisify(execFile)("lethe", ["migrate", ...args, "--wait", `--endpoint=${endpoint}`]);
@@ -67,6 +78,18 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     "it reads again": ({ read, erase, save }) => [read, erase, read, save],
     "it saves past the graph's queue": ({ read, erase, save }) => [read, erase, () => save(store)],
     "it reads past the graph's queue": ({ read, erase, save }) => [() => read(store), erase, save],
+    "a tool saves": ({ read, erase, save }) => [read, erase, apart(() => save(store))],
+    "a graph in a tool reads": ({ read, erase, save }) => [
+      apart(() => chain([read], { store }).invoke({})),
+      erase,
+      save,
+    ],
+    "a second store saves": ({ read, erase, save }) => [read, erase, () => save(open())],
+    "a second client saves": ({ read, erase, save }) => [
+      read,
+      erase,
+      () => save(storeOn(new Lethe({ endpoint, version: 2 }))),
+    ],
     "it gets nothing": ({ home, erase, save }) => [(given) => given.get(home, "absent"), erase, save],
     "it lists namespaces": ({ home, erase, save }) => [() => store.listNamespaces({ prefix: home }), erase, save],
   };
@@ -93,6 +116,44 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     });
     await assert.rejects(flow.invoke({}), StaleEpochError);
     await holds();
+  });
+
+  test(`floor ${floor}: nor can a graph whose subgraphs, or whose tools, alone have the store`, async () => {
+    const { read, erase, save, holds } = await newUser();
+    for (const within of [(call) => chain([call], { store }), (call) => apart(() => call(store))]) {
+      await assert.rejects(chain([within(read), erase, within(save)]).invoke({}), StaleEpochError);
+      await holds();
+    }
+  });
+
+  test(`floor ${floor}: nor can a graph of LangGraph's CommonJS build`, async () => {
+    const { read, erase, save, holds } = await newUser();
+    const { entrypoint, task } = createRequire(import.meta.url)("@langchain/langgraph");
+    const flow = entrypoint({ name: "flow", store }, async (_, config) => {
+      for (const step of [read, erase, save]) await task("step", () => step(config.store))();
+    });
+    await assert.rejects(flow.invoke({}), StaleEpochError);
+    await holds();
+  });
+
+  test(`floor ${floor}: runs stay apart in a traced function, and beside a context variable`, async () => {
+    const serve = async () => {
+      const { read, erase, save, holds } = await newUser();
+      await assert.rejects(chain([read, erase, save], { store }).invoke({}), StaleEpochError);
+      await chain([read, save], { store }).invoke({});
+      await holds("summary");
+    };
+    await traceable(serve)();
+    setContextVariable("tenant", "acme");
+    await serve();
+  });
+
+  test(`floor ${floor}: the guard does not follow a run to another cluster`, async () => {
+    const { owner, home, read, erase, save } = await newUser();
+    const abroad = storeOn(new Lethe({ endpoint: clusters[5 - floor].endpoint, version: 2 }));
+    await abroad.client.eraseOwner({ owner });
+    await chain([read, erase, () => save(abroad)], { store }).invoke({});
+    assert.deepEqual(keys(await abroad.search(home)), ["summary"]);
   });
 
   test(`floor ${floor}: ordinary deletes fail no put`, async () => {

@@ -12,7 +12,7 @@ import {
 } from "../errors.js";
 import { lapseError } from "../session.js";
 import type * as t from "../types.js";
-import type { Run } from "./runs.js";
+import type { Guard } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
@@ -54,7 +54,7 @@ export class Batch {
   constructor(
     private readonly settings: Settings,
     private readonly vectors: Vectors, // by query
-    private readonly run: Run,
+    private readonly guard: Guard,
   ) {}
 
   /** Reads again, without the writes, until all that it returns is valid at one moment. */
@@ -121,9 +121,9 @@ export class Batch {
   /** Finds out whether a put goes to an owner whom the run has read under another name. */
   async #identify(owner: string, operations: t.Operation[]): Promise<string | undefined> {
     const put = operations.find((op) => "put" in op)?.put;
-    if (!put || !this.run.hasReadOthers(owner)) return undefined;
+    if (!put || !this.guard.hasReadOthers(owner)) return undefined;
     const found = await this.settings.client.get({ owner, namespace: put.namespace, key: put.key });
-    this.run.identify(owner, found);
+    this.guard.identify(owner, found);
     return found.ownerId;
   }
 
@@ -147,26 +147,30 @@ export class Batch {
     const { client } = this.settings;
     let ownerId = await this.#identify(owner, unguarded);
     for (let tries = 1; ; tries++) {
-      const [epoch, asked, operations] = [this.run.epochOf(owner), ownerId, this.run.guard(owner, ownerId, unguarded)];
+      const [epoch, asked, operations] = [
+        this.guard.epochOf(owner),
+        ownerId,
+        this.guard.appliedTo(owner, ownerId, unguarded),
+      ];
       try {
         const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
           if (error instanceof OutcomeUnknownError && error.results) return error.results;
           throw error;
         });
-        operations.forEach((op, i) => this.run.wrote(owner, op, results[i]));
+        operations.forEach((op, i) => this.guard.wrote(owner, op, results[i]));
         return results;
       } catch (error) {
         if (error instanceof ConflictError) ownerId = await this.#identify(owner, unguarded);
-        else if (error instanceof StaleEpochError) this.run.catchUp(owner, await client.list({ owner, limit: 100 }));
+        else if (error instanceof StaleEpochError) this.guard.catchUp(owner, await client.list({ owner, limit: 100 }));
         else throw error;
-        if ((this.run.epochOf(owner) === epoch && ownerId === asked) || tries === MAX_CATCH_UPS) throw error;
+        if ((this.guard.epochOf(owner) === epoch && ownerId === asked) || tries === MAX_CATCH_UPS) throw error;
       }
     }
   }
 
   #get(owner: string, found: t.Found): Answer {
     const { memory, validity } = found;
-    this.run.read(owner, found, memory ? [memory] : []);
+    this.guard.read(owner, found, memory ? [memory] : []);
     return memory ? { result: this.#item(memory), validities: [validity] } : { result: null, validities: [] };
   }
 
@@ -194,7 +198,7 @@ export class Batch {
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
       for (let page = firsts[i]!, count = skipped; ;) {
-        this.run.read(owner, page, page.memories);
+        this.guard.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
           names.add(name);
@@ -243,7 +247,7 @@ export class Batch {
         const page = await this.#namespacesFrom(cursor, request);
         const { namespaces, validity } = page;
         cursor = page.cursor;
-        this.run.read(owner, page, []);
+        this.guard.read(owner, page, []);
         for (const namespace of namespaces) {
           const shown = templates.shown({ owner, namespace });
           const labels = shown.slice(0, op.maxDepth);

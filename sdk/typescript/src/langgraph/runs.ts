@@ -1,33 +1,9 @@
 // What one run of a graph has read, so that it cannot save it again after an erase.
 
-import { AsyncLocalStorage } from "node:async_hooks";
-import { AsyncLocalStorageProviderSingleton } from "@langchain/core/singletons";
-import { BaseStore, type Operation, type OperationResults } from "@langchain/langgraph-checkpoint";
+import type { Lethe } from "../client.js";
 import type * as t from "../types.js";
 
 const MAX_BASIS = 1024;
-
-const sender = new AsyncLocalStorage<RunStore>();
-
-/** A store as one run of a graph uses it, with its subgraphs. */
-export class RunStore extends BaseStore {
-  constructor(private readonly shared: BaseStore) {
-    super();
-  }
-
-  batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
-    return sender.run(this, () => this.shared.batch(operations));
-  }
-}
-
-/** Gives an object that stands for the caller's run. Outside a graph, each call is a run of its own. */
-export function currentRunKey(): object {
-  // A node may go past the graph's queue, or its graph may have no store. A writer is new for each run too.
-  const config = AsyncLocalStorageProviderSingleton.getRunnableConfig() as
-    { store?: { store?: unknown }; writer?: object } | undefined;
-  const queued = config?.store?.store;
-  return sender.getStore() ?? (queued instanceof RunStore ? queued : config?.writer) ?? {};
-}
 
 /** What a run knows of one owner. */
 interface Reading {
@@ -57,9 +33,24 @@ function basisOf({ seen }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> {
 const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
 
 export class Run {
+  readonly #byId = new Map<string | undefined, Reading>();
+  readonly #guards = new Map<Lethe, Guard>();
+
+  through(client: Lethe): Guard {
+    if (!this.#guards.has(client)) this.#guards.set(client, new Guard(this.#byId));
+    return this.#guards.get(client)!;
+  }
+}
+
+/** A run as one client sees it. Another may lead to another cluster, so they share owners by id, not by name. */
+export class Guard {
   /** By name. A renamed owner's names share one. */
   readonly #owners = new Map<string, Reading>();
-  readonly #byId = new Map<string | undefined, Reading>();
+  readonly #byId: Map<string | undefined, Reading>;
+
+  constructor(byId: Map<string | undefined, Reading>) {
+    this.#byId = byId;
+  }
 
   read(owner: string, { epoch, ownerId }: t.Read, memories: readonly t.Memory[]): void {
     const start = { first: epoch, epoch, revision: 0 };
@@ -76,7 +67,7 @@ export class Run {
     }
   }
 
-  /** If so, a re-key may have given this name to one of them, also since the run last used it. */
+  /** If so, this name may stand for one of them: in another client, or by a re-key since its last use. */
   hasReadOthers(owner: string): boolean {
     const own = this.#owners.get(owner);
     return [...this.#byId.values()].some((reading) => reading !== own);
@@ -89,7 +80,7 @@ export class Run {
   }
 
   /** Makes a batch's puts depend on what the run has read, and on whom identify found. */
-  guard(owner: string, ownerId: string | undefined, operations: t.Operation[]): t.Operation[] {
+  appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[]): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
     return operations.map((op, i) => {

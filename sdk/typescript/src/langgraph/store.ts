@@ -11,8 +11,8 @@ import {
 import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
+import { currentRun } from "./current.js";
 import { textsAt } from "./fields.js";
-import { Run, RunStore, currentRunKey } from "./runs.js";
 import { Templates } from "./templates.js";
 
 export interface StoreOptions {
@@ -42,17 +42,6 @@ export class LetheStore extends BaseStore {
   readonly #settings: Settings;
   readonly #defaultTtl?: number;
   readonly #index?: IndexConfig;
-  readonly #runs = new WeakMap<object, Run>();
-
-  /**
-   * A graph queues its nodes' operations in an AsyncBatchedStore, which sends them on from outside any node. Of a store
-   * with this name it takes the property `store`, once for each run. Nothing else tells one run's batches from another's.
-   */
-  readonly lg_name = "AsyncBatchedStore";
-
-  get store(): BaseStore {
-    return new RunStore(this);
-  }
 
   constructor({ client, owner, ttl, index, fuse = false, scanOwners = 0 }: StoreOptions) {
     super();
@@ -81,15 +70,13 @@ export class LetheStore extends BaseStore {
   }
 
   async batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
-    const runKey = currentRunKey();
-    const run = this.#runs.get(runKey) ?? new Run();
-    this.#runs.set(runKey, run);
+    const guard = currentRun().through(this.client);
     const last = new Map<string, TimedPut>();
     for (const op of operations) if ("value" in op) last.set(JSON.stringify([op.namespace, op.key]), op);
     const puts = [...last.values()];
     const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
     const writes = puts.map((op) => this.#write(op, documents));
-    return (await new Batch(this.#settings, queries, run).carryOut(operations, writes)) as OperationResults<Op>;
+    return (await new Batch(this.#settings, queries, guard).carryOut(operations, writes)) as OperationResults<Op>;
   }
 
   /** Does nothing, for code that was written for a store with tables to create. */

@@ -22,7 +22,7 @@ from .._errors import (
 from .._operations import Get, List, Operation, Put, Search
 from .._results import Found, Memory, Namespaces, Page
 from .._session import Plan, Session, lapse_error
-from ._runs import Run
+from ._runs import Guard
 from ._templates import OWNER, Labels, Scope, Templates
 
 _MAX_LIMIT = 1000  # of a page, and of the operations in a batch
@@ -45,7 +45,7 @@ class Batch:
     vectors: dict[str, list[float]]  # by query
     fuse: bool
     scan_owners: int
-    run: Run
+    guard: Guard
     valid_for: float | None = None
     _seen: list[tuple[str, Found | Page | Namespaces, Sequence[Memory]]] = field(default_factory=list)  # this round
 
@@ -56,7 +56,7 @@ class Batch:
             answers = yield from self._round(ops, () if attempt else writes)
             results = [answer.result for answer in answers]
             for seen in self._seen:
-                self.run.read(*seen)
+                self.guard.read(*seen)
             first = min((each for answer in answers for each in answer.validities), key=lambda v: v.until, default=None)
             if first is None or not first.lapsed:
                 return results
@@ -109,10 +109,10 @@ class Batch:
     def _identify(self, owner: str, ops: list[Operation]) -> Plan[str | None]:
         """Finds out whether a put goes to an owner whom the run has read under another name."""
         put = next((op for op in ops if isinstance(op, Put)), None)
-        if not put or not self.run.has_read_others(owner):
+        if not put or not self.guard.has_read_others(owner):
             return None
         found = yield from _calls.get(self.session, owner, put.namespace, put.key)
-        self.run.identify(owner, found.owner_id)
+        self.guard.identify(owner, found.owner_id)
         return found.owner_id
 
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
@@ -129,7 +129,7 @@ class Batch:
     def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Sends again what was refused for a rename or, below store floor 3, for another run's delete."""
         owner_id = yield from self._identify(owner, ops)
-        guarded, tries = self.run.guard(owner, owner_id, ops), 0
+        guarded, tries = self.guard.applied_to(owner, owner_id, ops), 0
         while True:
             try:
                 results = yield from _calls.batch(self.session, owner, guarded, valid_for=self.valid_for)
@@ -137,8 +137,8 @@ class Batch:
                 if isinstance(error, ConflictError):
                     owner_id = yield from self._identify(owner, ops)
                 else:
-                    self.run.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
-                refused, guarded, tries = guarded, self.run.guard(owner, owner_id, ops), tries + 1
+                    self.guard.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
+                refused, guarded, tries = guarded, self.guard.applied_to(owner, owner_id, ops), tries + 1
                 if guarded == refused or tries == _MAX_CATCH_UPS:
                     raise
                 continue
@@ -147,7 +147,7 @@ class Batch:
                     raise
                 results = error.results
             for op, result in zip(guarded, results, strict=True):
-                self.run.wrote(owner, op, result)
+                self.guard.wrote(owner, op, result)
             return results
 
     def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:

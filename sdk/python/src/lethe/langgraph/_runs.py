@@ -3,12 +3,7 @@
 import threading
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
-from typing import Any, cast
-from weakref import WeakKeyDictionary
-
-from langchain_core.callbacks import BaseCallbackHandler
-from langchain_core.runnables.config import var_child_runnable_config
-from langchain_core.tracers.context import register_configure_hook
+from typing import Any
 
 from .._client import Lethe
 from .._operations import Basis, EraseKey, Operation, Put
@@ -36,12 +31,23 @@ class _Reading:
 
 
 class Run:
-    """Its nodes may use it from several threads."""
+    """Its nodes may use it from several threads, and through several clients."""
 
     def __init__(self) -> None:
-        self._owners: dict[str, _Reading] = {}  # by name; a renamed owner's names share one
         self._by_id: dict[str | None, _Reading] = {}
+        self._guards: dict[Lethe, Guard] = {}
         self._lock = threading.Lock()
+
+    def through(self, client: Lethe) -> "Guard":
+        return self._guards.setdefault(client, Guard(self._by_id, self._lock))
+
+
+class Guard:
+    """A run as one client sees it. Another may lead to another cluster, so they share owners by id, not by name."""
+
+    def __init__(self, by_id: dict[str | None, _Reading], lock: threading.Lock) -> None:
+        self._owners: dict[str, _Reading] = {}  # by name; a renamed owner's names share one
+        self._by_id, self._lock = by_id, lock
 
     def read(self, owner: str, reply: Found | Page | Namespaces, memories: Iterable[Memory]) -> None:
         epoch = reply.epoch
@@ -59,7 +65,7 @@ class Run:
                     reading.revision = max(reading.revision, memory.revision)
 
     def has_read_others(self, owner: str) -> bool:
-        """If so, a re-key may have given this name to one of them, also since the run last used it."""
+        """If so, this name may stand for one of them: in another client, or by a re-key since its last use."""
         with self._lock:
             own = self._owners.get(owner)
             return any(reading is not own for reading in self._by_id.values())
@@ -70,7 +76,7 @@ class Run:
             if reading := self._by_id.get(owner_id):
                 self._owners[owner] = reading
 
-    def guard(self, owner: str, owner_id: str | None, ops: list[Operation]) -> list[Operation]:
+    def applied_to(self, owner: str, owner_id: str | None, ops: list[Operation]) -> list[Operation]:
         """Makes a batch's puts depend on what the run has read, and on whom identify found."""
         guarded = list(ops)
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
@@ -110,37 +116,3 @@ class Run:
             reading = self._owners[owner]
             if any(memory.revision <= reading.revision for memory in newest):
                 reading.epoch = max(reading.epoch, newest.epoch)
-
-
-class _Carrier(BaseCallbackHandler):
-    """Holds a run's reads. LangChain hands it down to every node, subgraph and tool, and it heeds no event."""
-
-    run_inline = True
-    ignore_llm = ignore_retry = ignore_chain = ignore_agent = True
-    ignore_retriever = ignore_chat_model = ignore_custom_event = True
-
-    def __init__(self) -> None:
-        self.runs: dict[Lethe, Run] = {}
-
-    @classmethod
-    def get(cls) -> "_Carrier":
-        """Stands in for the hook's context variable. LangChain takes the result only where none is inherited."""
-        return cls()
-
-
-# LangGraph has no object of its own that is new for each run and shared with subgraphs:
-# a RunControl may serve many runs, and a run_id is optional.
-register_configure_hook(cast(Any, _Carrier), inheritable=True, handle_class=_Carrier)
-
-_by_writer: WeakKeyDictionary[object, _Carrier] = WeakKeyDictionary()
-
-
-def current_run(client: Lethe) -> Run:
-    """Outside a graph, each call is a run of its own."""
-    config = var_child_runnable_config.get() or {}
-    handlers = getattr(config.get("callbacks"), "inheritable_handlers", ())
-    carrier = next((handler for handler in handlers if isinstance(handler, _Carrier)), None)
-    if not carrier and (runtime := config.get("configurable", {}).get("__pregel_runtime")):
-        # A graph that is given a ready-made CallbackManager skips the hook. Its stream writer is new for each run.
-        carrier = _by_writer.setdefault(runtime.stream_writer, _Carrier())
-    return carrier.runs.setdefault(client, Run()) if carrier else Run()

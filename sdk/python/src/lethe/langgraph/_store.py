@@ -23,7 +23,7 @@ from .._errors import ExpiryRequiredError
 from .._operations import EraseKey, Put
 from .._session import Plan
 from ._batch import Batch, Step
-from ._runs import current_run
+from ._current import current_run
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
@@ -129,7 +129,8 @@ class LetheStore(BaseStore):
         documents = {text: vector for text, vector in documents.items() if any(vector)}
         last = {(tuple(op.namespace), op.key): op for op in ops if isinstance(op, PutOp)}
         writes = [self._write(op, documents) for op in last.values()]
-        batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, current_run(self.client))
+        guard = current_run().through(self.client)
+        batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, guard)
         return batch.plan(ops, writes)
 
     def _write(self, op: PutOp, documents: Vectors) -> Step:

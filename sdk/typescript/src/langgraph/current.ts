@@ -1,0 +1,25 @@
+// Which run a call belongs to.
+//
+// No part of a config is new for each outermost run and reaches all of its parts: a tool does not get the graph's writer,
+// and a graph's queue sends its nodes' operations on with no config at all. But every runnable enters LangChain's
+// AsyncLocalStorage, of which a process has one, so this module wraps that entry.
+
+import { AsyncLocalStorage } from "node:async_hooks";
+import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
+import { Run } from "./runs.js";
+
+const runs = new AsyncLocalStorage<Run>();
+
+/** Outside any runnable, each call is a run of its own. */
+export const currentRun = (): Run => runs.getStore() ?? new Run();
+
+/** LangChain enters with a config, or with no trace. LangSmith enters with the trace of a function, which is no run. */
+function isRunnable(trace: { extra?: object } = {}): boolean {
+  return Symbol.for("lc:child_config") in (trace.extra ?? {}) || Object.keys(trace).length === 0;
+}
+
+provider.initializeGlobalInstance(new AsyncLocalStorage());
+const storage = provider.getInstance();
+const enter = storage.run.bind(storage);
+storage.run = (trace: object | undefined, ...rest) =>
+  runs.getStore() || !isRunnable(trace) ? enter(trace, ...rest) : runs.run(new Run(), () => enter(trace, ...rest));
