@@ -68,7 +68,10 @@ func (c *Client) StopBackups(ctx context.Context, targetLost bool) (*Backups, er
 func (c *Client) Restore(ctx context.Context, location string, options RestoreOptions) (*Backups, error) {
 	call := wire.BackupCall{Target: BackupTarget{Location: location}, Rehearsal: options.Rehearsal}
 	if !options.Backup.IsZero() {
-		call.Time = memory.TimeOf(options.Backup)
+		call.Time = instant(options.Backup)
+	}
+	if call.Time > memory.LastTime {
+		return nil, memory.Errorf(ErrInvalidRequest, "the backup's time is after the year 9999")
 	}
 	return c.backups(ctx, wire.RestoreBackup, call)
 }

@@ -11,9 +11,14 @@ whose time has passed is refused.
 **Fix.** `Request.Check` refuses a not-after time outside the years 1970 to 9999, on arrival. A keyed batch that arrives after its not-after
 time can only be a repeat, and its renewal gets a deadline from the node's clock.
 
+The other calls of `wire.JSON` were read for values that come from a caller. One more took any time: `Client.Restore`, given a backup after the
+year 9999, panicked in the client or the gateway. It now refuses that.
+
 **Not done.** Taking every renewal's deadline from the node's clock would let an attempt that was delayed in the network lengthen lives after
 its call had ended. Answering a late repeat without renewing would confirm a renewal that the first attempt may not have finished.
 
 **Cost.** None in speed or format.
 
-**Tests.** `TestARenewalWithANotAfterOutOfRangeIsRefused` and `TestALateRepeatThatRenewsGetsItsFirstResult`, in `internal/node`.
+**Tests.** `TestARenewalWithANotAfterOutOfRangeIsRefused` and `TestALateRepeatThatRenewsGetsItsFirstResult`, in `internal/node`, and
+`TestARestoreOfABackupAfterTheYear9999IsRefused`, in `client`. `FuzzHandle` had missed it, since it ran only store version 1 and repeated nothing.
+It now runs every version, with a backup target, and sends each frame twice.
