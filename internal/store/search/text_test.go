@@ -6,11 +6,13 @@ import (
 	"iter"
 	"math"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"unicode"
 
+	"golang.org/x/text/unicode/runenames"
 	"pgregory.net/rapid"
 )
 
@@ -34,6 +36,12 @@ func TestWhatMatches(t *testing.T) {
 		{"94107", `{"zip": 94107}`, `{"zip": 194107}`},
 		{"cafe", `"un Caf\u00e9"`, `"cafard"`},
 		{"café", "\"“cafe\u0301”\"", `"caf"`},
+		{"KIRMIZI", `"kırmızı"`, `"kırmak"`},
+		{"ışık", `"Işık"`, `"aşık"`},
+		{"lodz", `"Łódź"`, `"łód"`},
+		{"Tromsø", `"tromso"`, `"troms"`},
+		{"Geburtstag", `"Ge\u00adburts\u00adtag"`, `"Geburts tag"`},
+		{"北京", `"北\u00ad京"`, `"北 京"`},
 		{"STRASSE", `"Straße"`, `"Strauß"`},
 		{"gpu", `"新しいＧＰＵです"`, `"cpu"`},
 		{"ёлки", `"Купил ЕЛКУ"`, `"ел"`},
@@ -57,6 +65,22 @@ func TestWhatMatches(t *testing.T) {
 	}
 }
 
+func TestEveryLatinLetterWithAMarkFoldsToItsBase(t *testing.T) {
+	marked, letters := regexp.MustCompile(`^LATIN (?:SMALL|CAPITAL) LETTER (?:DOTLESS ([A-Z])\b|([A-Z]) WITH )`), 0
+	for r := range rune(1 << 16) {
+		name := runenames.Name(r)
+		if found := marked.FindStringSubmatch(name); found != nil && !strings.Contains(name, "WITH SMALL LETTER") {
+			letters++
+			if base, folded := strings.ToLower(found[1]+found[2]), fold(string(r)); !strings.HasPrefix(folded, base) {
+				t.Errorf("%s folds to %q", name, folded)
+			}
+		}
+	}
+	if letters < 500 {
+		t.Errorf("only %d letters were tried", letters)
+	}
+}
+
 func TestScoresAreBM25(t *testing.T) {
 	hits := new(Scale).Text("tea cake", numbered(`"tea tea milk"`, `"tea"`, `["cake", "tea"]`, `"milk milk"`), 10)
 	part := func(holders, count, length float64) float64 {
@@ -70,7 +94,7 @@ func TestScoresAreBM25(t *testing.T) {
 
 // The sieve and the path for ASCII are only short cuts.
 func TestEveryTextIsFoundByItsTerms(t *testing.T) {
-	pieces := strings.Split(`a|Y|d|e|i|s|ing|ed|ies|ly|7| |,|"|\|é|É|ß|ж|и|Й|ﬁ|ᄀ|ᅡ|ำ|ก|ая|猫|ｶ|ﾞ|ー|’|`+"\u0301|\u0306|\n", "|")
+	pieces := strings.Split(`a|Y|d|e|i|s|ing|ed|ies|ly|7| |,|"|\|é|É|ß|ж|и|Й|ﬁ|ᄀ|ᅡ|ำ|ก|ая|猫|ｶ|ﾞ|ー|’|`+"\u0301|\u0306|\u00ad|ł|ı|\n", "|")
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(rapid.SampledFrom(pieces)).Draw(t, "text"), "")
 		value, _ := json.Marshal(text)
@@ -104,7 +128,7 @@ func plainCount(text string) (counts map[string]uint32, length uint32) {
 
 func TestShortCutsChangeNoCount(t *testing.T) {
 	pieces := strings.Split(`a|Y|z|Z|ing|0|9|/|:|@|[|{| | |, |é|ß|ж|Ж|и|Й|ё|е|ая|ть|Σ|ς|ά|أ|ل|ש|क|ि|ᄀ|ᅡ|ก|ำ|猫|犬|が|𠮷|ｶ|ﾞ|。|’|`+
-		"`|\u0301|\u0306|\n|"+strings.Repeat("x", 61), "|")
+		"`|\u0301|\u0306|\u00ad|ł|Ø|ı|\n|"+strings.Repeat("x", 61), "|")
 	piece := rapid.OneOf(rapid.SampledFrom(pieces), rapid.SampledFrom(pieces), rapid.StringOfN(rapid.RuneFrom(nil, unicode.L, unicode.N, unicode.M), 1, 1, -1))
 	rapid.Check(t, func(t *rapid.T) {
 		text := strings.Join(rapid.SliceOf(piece).Draw(t, "text"), "")

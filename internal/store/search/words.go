@@ -1,6 +1,7 @@
 package search
 
 import (
+	"cmp"
 	"strings"
 	"sync"
 	"unicode"
@@ -23,11 +24,16 @@ const (
 	mark           // belongs to the character before it
 )
 
+// A softHyphen only shows where a line may break inside a word.
+const softHyphen = '\u00ad'
+
+func unhyphenated(run string) string { return strings.ReplaceAll(run, string(softHyphen), "") }
+
 func classify(r rune) kind {
 	switch {
 	case unicode.Is(unicode.Variation_Selector, r):
 		return separator
-	case unicode.IsMark(r), r == 'ﾞ', r == 'ﾟ':
+	case unicode.IsMark(r), r == 'ﾞ', r == 'ﾟ', r == softHyphen:
 		return mark
 	case !unicode.IsLetter(r) && !unicode.IsNumber(r):
 		return separator
@@ -83,7 +89,7 @@ func (a *alphabet) eachRun(text string, visit func(run string, of kind)) {
 func (a *alphabet) normal(run string) string {
 	for _, r := range run {
 		if int(r) >= len(a.whole) || !a.whole[r] {
-			return norm.NFKC.String(run)
+			return norm.NFKC.String(unhyphenated(run))
 		}
 	}
 	return run
@@ -99,6 +105,21 @@ func (a *alphabet) endOfCharacter(run string, start int) int {
 	return len(run)
 }
 
+// baseLetters has the Latin letters whose stroke, hook or missing dot Unicode does not
+// decompose. Each group starts with the letter that they are made from.
+var baseLetters = func() map[rune]rune {
+	bases := map[rune]rune{}
+	for group := range strings.FieldsSeq(`
+		aᶏⱥ bƀƃɓᵬᶀꞗ cƈȼɕꞓꞔ dđƌȡɖɗᵭᶁᶑꟈ eɇᶒⱸꬴ fƒᵮᶂꞙ gǥɠᶃꞡ hħɦⱨꞕ iıɨᶖ
+		jȷɉɟʄʝ kƙᶄⱪꝁꝃꝅꞣ lłƚȴɫɬɭᶅⱡꝉꞎꬷꬸꬹ mɱᵯᶆꬺ nƞȵɲɳᵰᶇꞑꞥꬻ oøɵⱺꝋꝍ pƥᵱᵽᶈꝑꝓꝕ qɋʠꝗꝙ rɍɼɽɾᵲᵳᶉꞧꭉ
+		sȿʂᵴᶊꞩꟊ tŧƫƭȶʈᵵⱦ uᶙꞹꭎꭒ vʋᶌⱱⱴꝟ wⱳ xᶍꭖꭗꭘꭙ yƴɏỿꭚ zƶȥɀʐʑᵶᶎⱬ`) {
+		for _, letter := range group[1:] {
+			bases[letter] = rune(group[0])
+		}
+	}
+	return bases
+}()
+
 // fold takes from a word its case, its width, and the accents and vowel points
 // that people leave out when they type.
 func fold(word string) string {
@@ -108,12 +129,13 @@ func fold(word string) string {
 	var base rune
 	return norm.NFC.String(strings.Map(func(r rune) rune {
 		if !unicode.Is(unicode.Mn, r) {
+			r = cmp.Or(baseLetters[r], r)
 			base = r
 		} else if base == 'е' || unicode.In(base, unicode.Latin, unicode.Greek, unicode.Arabic, unicode.Hebrew) {
 			return -1 // Cyrillic ё is commonly written е, but й is a letter of its own
 		}
 		return r
-	}, cases.Fold().String(norm.NFKD.String(word))))
+	}, cases.Fold().String(norm.NFKD.String(unhyphenated(word)))))
 }
 
 // maxStemmedBytes is longer than any word. The stemmers copy at each step.
