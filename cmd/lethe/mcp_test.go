@@ -88,8 +88,8 @@ func TestMCP(t *testing.T) {
 	}
 	overHTTP("").use("list_memories", `{}`, "error", "Lethe-Owner")
 
-	if got := web.destructiveTools(); !slices.Equal(got, []string{"forget_memory"}) {
-		t.Errorf("without a flag, the tools that erase are %q", got)
+	if got := web.destructiveTools(); !slices.Equal(got, []string{"forget_memory", "save_memory"}) {
+		t.Errorf("without a flag, the tools that destroy are %q", got)
 	}
 	stdio.use("forget_all_memories", `{}`, "erased", "true")
 	web.use("list_memories", `{}`, "memories", `[]`)

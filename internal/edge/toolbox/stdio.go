@@ -1,10 +1,15 @@
 package toolbox
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"strconv"
 	"sync"
@@ -14,6 +19,7 @@ import (
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 	"github.com/tidwall/gjson"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/arrival"
 )
 
@@ -44,56 +50,163 @@ func (t *Toolbox) ServeStream(ctx context.Context, in *arrival.File, out io.Writ
 			return next(ctx, method, request)
 		}
 	})
-	return server.Run(ctx, &stream{in: in, values: json.NewDecoder(in), out: out})
+	return server.Run(ctx, &stream{in: in, out: out})
 }
 
-// A stream is the SDK's transport, with the time of each message. The SDK reads
-// ahead, so the times wait in a queue of their own.
+// A stream is a transport of one message or batch to a line. The SDK's own would end
+// at the first bad line, and does not know when a message arrived.
 type stream struct {
-	mcp.Connection
-	in     *arrival.File
-	values *json.Decoder
-	out    io.WriteCloser
+	in       *arrival.File
+	incoming chan jsonrpc.Message
+	ended    context.Context // its cause is that of the input's end
+	end      context.CancelCauseFunc
 
 	mu      sync.Mutex
-	arrived []time.Duration
+	out     io.WriteCloser
+	batches map[jsonrpc.ID]*batch // by their unanswered calls
 }
 
-func (s *stream) Connect(ctx context.Context) (_ mcp.Connection, err error) {
-	reader, writer := io.Pipe()
-	go func() { writer.CloseWithError(s.copyTo(writer)) }()
-	s.Connection, err = (&mcp.IOTransport{Reader: reader, Writer: s.out}).Connect(ctx)
-	return s, err
+// A batch is answered in one line, once all its calls have been.
+type batch struct {
+	calls   int
+	replies [][]byte
 }
 
-func (s *stream) copyTo(sdk io.Writer) error {
-	for {
-		var value json.RawMessage
-		if err := s.values.Decode(&value); err != nil {
-			return err
+func (s *stream) Connect(context.Context) (mcp.Connection, error) {
+	s.incoming, s.batches = make(chan jsonrpc.Message), map[jsonrpc.ID]*batch{}
+	s.ended, s.end = context.WithCancelCause(context.Background())
+	go s.readLines()
+	return s, nil
+}
+
+func (s *stream) readLines() {
+	for lines := bufio.NewReader(s.in); s.ended.Err() == nil; {
+		line, err := readLine(lines)
+		if len(bytes.TrimSpace(line)) > 0 {
+			err = cmp.Or(s.take(line), err)
 		}
-		// The decoder reads only when it must, so the value ended in the latest read.
-		s.mu.Lock()
-		for range CountMessages(value) {
-			s.arrived = append(s.arrived, s.in.Arrived())
-		}
-		s.mu.Unlock()
-		if _, err := sdk.Write(append(value, '\n')); err != nil {
-			return err
+		if err != nil {
+			s.end(err)
 		}
 	}
+}
+
+const maxLineBytes = 16 << 20
+
+// readLine keeps of a line that is too long only enough to show that.
+func readLine(lines *bufio.Reader) (line []byte, err error) {
+	for err = bufio.ErrBufferFull; errors.Is(err, bufio.ErrBufferFull); {
+		var part []byte
+		if part, err = lines.ReadSlice('\n'); len(line) <= maxLineBytes {
+			line = append(line, part...)
+		}
+	}
+	return line, err
+}
+
+// take hands a line's messages on, or answers that it is a bad one.
+func (s *stream) take(line []byte) error {
+	messages, refusal := s.parse(line)
+	if refusal != nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		return json.NewEncoder(s.out).Encode(map[string]any{"jsonrpc": "2.0", "id": nil, "error": refusal})
+	}
+	// The reader reads only when it must, so the line ended in the latest read.
+	arrived := strconv.FormatInt(int64(s.in.Arrived()), 10)
+	for _, message := range messages {
+		if request, ok := message.(*jsonrpc.Request); ok {
+			request.Extra = &mcp.RequestExtra{Header: http.Header{headerArrived: {arrived}}}
+		}
+		select {
+		case s.incoming <- message:
+		case <-s.ended.Done():
+		}
+	}
+	return nil
+}
+
+func invalidLine(cause any) *jsonrpc.Error {
+	return &jsonrpc.Error{Code: jsonrpc.CodeInvalidRequest, Message: fmt.Sprint(cause)}
+}
+
+func (s *stream) parse(line []byte) (messages []jsonrpc.Message, _ *jsonrpc.Error) {
+	if len(line) > maxLineBytes {
+		return nil, invalidLine(fmt.Sprintf("the line has more than %d bytes", maxLineBytes))
+	}
+	if err := memory.CheckNesting("the line", line); err != nil {
+		return nil, invalidLine(err.Message)
+	}
+	if !json.Valid(line) {
+		return nil, &jsonrpc.Error{Code: jsonrpc.CodeParseError, Message: "the line is not valid JSON"}
+	}
+	value := gjson.ParseBytes(line)
+	for _, part := range value.Array() { // which is the value itself, unless that is a list
+		message, err := jsonrpc.DecodeMessage([]byte(part.Raw))
+		if err != nil {
+			return nil, invalidLine(err)
+		}
+		messages = append(messages, message)
+	}
+	switch {
+	case len(messages) == 0:
+		return nil, invalidLine("the line has no message")
+	case value.IsArray() && !s.beginBatch(messages):
+		return nil, invalidLine("the batch repeats the id of a call")
+	}
+	return messages, nil
+}
+
+func (s *stream) beginBatch(messages []jsonrpc.Message) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	b, calls := new(batch), map[jsonrpc.ID]*batch{}
+	for _, message := range messages {
+		if request, ok := message.(*jsonrpc.Request); ok && request.IsCall() {
+			if calls[request.ID] != nil || s.batches[request.ID] != nil {
+				return false
+			}
+			calls[request.ID] = b
+		}
+	}
+	b.calls = len(calls)
+	maps.Copy(s.batches, calls)
+	return true
 }
 
 func (s *stream) Read(ctx context.Context) (jsonrpc.Message, error) {
-	message, err := s.Connection.Read(ctx)
+	select {
+	case message := <-s.incoming:
+		return message, nil
+	case <-s.ended.Done():
+		return nil, context.Cause(s.ended)
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (s *stream) Write(_ context.Context, message jsonrpc.Message) error {
+	line, err := jsonrpc.EncodeMessage(message)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if request, ok := message.(*jsonrpc.Request); ok {
-		request.Extra = &mcp.RequestExtra{Header: http.Header{headerArrived: {strconv.FormatInt(int64(s.arrived[0]), 10)}}}
+	if reply, ok := message.(*jsonrpc.Response); ok && s.batches[reply.ID] != nil {
+		b := s.batches[reply.ID]
+		delete(s.batches, reply.ID)
+		if b.replies = append(b.replies, line); len(b.replies) < b.calls {
+			return nil
+		}
+		line = fmt.Appendf(nil, "[%s]", bytes.Join(b.replies, []byte(",")))
 	}
-	s.arrived = s.arrived[1:]
-	return message, nil
+	_, err = s.out.Write(append(line, '\n'))
+	return err
 }
+
+func (s *stream) Close() error {
+	s.end(io.EOF)
+	return s.out.Close()
+}
+
+func (*stream) SessionID() string { return "" }

@@ -1,14 +1,21 @@
 package toolbox
 
 import (
+	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/modelcontextprotocol/go-sdk/jsonrpc"
+	"github.com/tidwall/gjson"
+
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/arrival"
 )
@@ -63,5 +70,111 @@ func TestACallThatWaitedOnStandardInputKeepsItsAge(t *testing.T) {
 	host.Close()
 	if err := <-served; err != nil {
 		t.Errorf("the end of the input gave %v", err)
+	}
+}
+
+// An assistant is the other end of standard input and output.
+type assistant struct {
+	*testing.T
+	stdin   io.Writer
+	replies *bufio.Scanner
+}
+
+func serve(t *testing.T, store Store) assistant {
+	stdin, input, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	replies, stdout := io.Pipe()
+	tools, served := &Toolbox{Store: store, Owner: "ana", DefaultLifetime: api.Lifetime{KeepUntilErased: true}}, make(chan error)
+	go func() {
+		err := tools.ServeStream(context.Background(), arrival.NewFile(stdin, func() time.Duration { return 0 }), stdout)
+		served <- errors.Join(err, stdout.Close(), stdin.Close())
+	}()
+	t.Cleanup(func() {
+		if err := errors.Join(input.Close(), <-served); err != nil {
+			t.Errorf("the end of the input gave %v", err)
+		}
+	})
+	a := assistant{t, input, bufio.NewScanner(replies)}
+	a.send(`{"jsonrpc": "2.0", "id": 1, "method": "initialize", "params": {"protocolVersion": "2025-03-26"}}`)
+	return a
+}
+
+func (a assistant) send(line string) gjson.Result {
+	a.Helper()
+	if fmt.Fprintln(a.stdin, line); !a.replies.Scan() {
+		a.Fatalf("the server ended at %.80q", line)
+	}
+	return gjson.Parse(a.replies.Text())
+}
+
+// use returns a tool's text, and whether that is an error.
+func (a assistant) use(tool, arguments string) (string, bool) {
+	a.Helper()
+	result := a.send(`{"jsonrpc": "2.0", "id": 2, "method": "tools/call", "params": {"name": "` + tool + `", "arguments": ` + arguments + `}}`).Get("result")
+	return result.Get("content.0.text").Str, result.Get("isError").Bool()
+}
+
+func TestABadLineIsAnsweredAndEndsNothing(t *testing.T) {
+	const ping, note = `{"jsonrpc": "2.0", "id": 7, "method": "ping"}`, `{"jsonrpc": "2.0", "method": "notifications/initialized"}`
+	a := serve(t, nil)
+	for line, code := range map[string]int64{
+		"hello":                            jsonrpc.CodeParseError,
+		`{"jsonrpc": "2.0", "id":`:         jsonrpc.CodeParseError,
+		ping + " and more":                 jsonrpc.CodeParseError,
+		`{"id": 7}`:                        jsonrpc.CodeInvalidRequest,
+		"7":                                jsonrpc.CodeInvalidRequest,
+		"[]":                               jsonrpc.CodeInvalidRequest,
+		"[" + ping + ", " + ping + "]":     jsonrpc.CodeInvalidRequest,
+		strings.Repeat("[", 1000):          jsonrpc.CodeInvalidRequest,
+		ping + strings.Repeat(" ", 17<<20): jsonrpc.CodeInvalidRequest,
+	} {
+		if reply := a.send(line); reply.Get("error.code").Int() != code || reply.Get("id").Raw != "null" {
+			t.Errorf("%.80q got %s", line, reply)
+		}
+		if reply := a.send("\r\n" + ping + "\r"); reply.Get("[id,result]").Raw != "[7,{}]" {
+			t.Errorf("after %.80q, a ping got %s", line, reply)
+		}
+	}
+	batch := "[" + strings.Join([]string{note, ping, note, strings.Replace(ping, "7", "8", 1)}, ",") + "]"
+	if reply := a.send(batch); len(reply.Array()) != 2 || reply.Get("0.id").Int()+reply.Get("1.id").Int() != 15 {
+		t.Errorf("a batch got %s", reply)
+	}
+}
+
+func TestArgumentsPassTheChecksOfHTTP(t *testing.T) {
+	a := serve(t, func(_ context.Context, _ string, _ any, prepare func([]byte) error) error {
+		return prepare([]byte(`{}`))
+	})
+	for arguments, cause := range map[string]string{
+		`{"text": "tea", "key": "\ud800"}`:                     "surrogate",
+		`{"text": "tea", "namespace": ["\udc00"]}`:             "surrogate",
+		`{"text": "tea", "derived_from": [{"key": "\ud800"}]}`: "surrogate",
+		`{"text": "\ud800"}`:                                   "surrogate",
+		`{"text": "tea", "key": "` + "\xff" + `"}`:             "UTF-8",
+		`{"text": "tea", "key": "a", "key": "b"}`:              "twice",
+	} {
+		if text, refused := a.use("save_memory", arguments); !refused || !strings.Contains(text, cause) {
+			t.Errorf("%q got %s", arguments, text)
+		}
+	}
+	if text, refused := a.use("save_memory", `{"text": "tea", "key": "\ud83d\ude00\ufffd"}`); refused || gjson.Get(text, "key").Str != "😀\ufffd" {
+		t.Errorf("whole characters got %s", text)
+	}
+}
+
+func TestForgetClaimsNoMemoryThatItHasNotSeen(t *testing.T) {
+	for looked, doubts := range map[memory.Code]bool{memory.NameRetired: true, memory.Unavailable: true, memory.Forbidden: false} {
+		a := serve(t, func(_ context.Context, path string, _ any, prepare func([]byte) error) error {
+			if path == api.PathGet {
+				return memory.Errorf(looked, "the cause")
+			}
+			return prepare([]byte(`{"receipt": "the receipt"}`))
+		})
+		text, failed := a.use("forget_memory", `{"key": "k"}`)
+		if failed != doubts || strings.Contains(text, "the cause") != doubts || !strings.Contains(text, "the receipt") {
+			t.Errorf("after a look that got %s: %s", looked, text)
+		}
 	}
 }

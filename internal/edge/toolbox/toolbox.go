@@ -10,6 +10,7 @@ import (
 	"fmt"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
+	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -45,13 +46,13 @@ func (t *Toolbox) Server() *mcp.Server {
 	if t.DefaultLifetime != (api.Lifetime{}) {
 		lifetimes = "Without ttl_seconds or keep_until_erased it gets the default lifetime."
 	}
-	add(server, "save_memory", writes, t.save, "Save one fact or note, in words that stand on their own. "+lifetimes)
+	add(server, "save_memory", destroys, t.save, "Save one fact or note, in words that stand on their own. "+lifetimes)
 	add(server, "search_memories", reads, t.search, "Find the memories that best match a question or some words.")
 	add(server, "list_memories", reads, t.list, "List memories, last saved first.")
 	add(server, "get_memory", reads, t.get, "Read one memory in full.")
-	add(server, "forget_memory", erases, t.forget, "Erase one memory for good, with all that was derived from it. Take its key and namespace from a search or a list.")
+	add(server, "forget_memory", destroys, t.forget, "Erase one memory for good, with all that was derived from it. Take its key and namespace from a search or a list.")
 	if t.ForgetAll {
-		add(server, "forget_all_memories", erases, t.forgetAll, "Erase all of the user's memories for good. Only if the user has asked for just that.")
+		add(server, "forget_all_memories", destroys, t.forgetAll, "Erase all of the user's memories for good. Only if the user has asked for just that.")
 	}
 	return server
 }
@@ -59,17 +60,22 @@ func (t *Toolbox) Server() *mcp.Server {
 type effect uint8
 
 const (
-	reads effect = iota
-	writes
-	erases
+	reads    effect = iota
+	destroys        // as a save does, if its key is taken
 )
 
 // add registers a tool. Its error becomes a result that the model can act on.
 func add[In any](server *mcp.Server, name string, does effect, run func(context.Context, In) (string, error), description string) {
 	tool := &mcp.Tool{Name: name, Description: description, Annotations: &mcp.ToolAnnotations{
-		ReadOnlyHint: does == reads, DestructiveHint: new(does == erases), OpenWorldHint: new(false),
+		ReadOnlyHint: does == reads, DestructiveHint: new(does == destroys), OpenWorldHint: new(false),
 	}}
-	mcp.AddTool(server, tool, func(ctx context.Context, _ *mcp.CallToolRequest, in In) (*mcp.CallToolResult, any, error) {
+	mcp.AddTool(server, tool, func(ctx context.Context, call *mcp.CallToolRequest, in In) (*mcp.CallToolResult, any, error) {
+		// The SDK mends broken text and keeps the last of two keys, which would make it another name.
+		if arguments := call.Params.Arguments; gjson.ParseBytes(arguments).IsObject() {
+			if err := api.DecodeAs("the input", arguments, new(In)); err != nil {
+				return nil, nil, err
+			}
+		}
 		text, err := run(ctx, in)
 		return &mcp.CallToolResult{Content: []mcp.Content{&mcp.TextContent{Text: text}}}, nil, err
 	})

@@ -7,6 +7,8 @@ import (
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -159,10 +161,15 @@ func (t *Toolbox) forget(ctx context.Context, in nameInput) (string, error) {
 		missing = !missing
 		text, err = t.eraseNoting(ctx, erase, missing)
 	}
-	if err == nil && missing {
+	switch {
+	case err != nil:
+		return "", err
+	case missing:
 		return "", memory.Errorf(memory.NotFound, "%s. If there once was, whatever was derived from it is now erased: %s", errNoMemory.Message, text)
+	case looked == nil, errors.Is(looked, memory.NotFound), errors.Is(looked, memory.Forbidden): // a key that only erases can never look
+		return text, nil
 	}
-	return text, err
+	return "", fmt.Errorf("%w. So it is not known whether there was such a memory. If there was, it is now erased: %s", looked, text)
 }
 
 // eraseNoting leaves word of the look for a repeat, whose own look comes too late. A
