@@ -128,7 +128,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return server.Run(ctx, server.Config{
+	err = server.Run(ctx, server.Config{
 		Node: node.Config{
 			ID:           self.ID,
 			Founders:     r.Peers,
@@ -153,7 +153,16 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		Metrics:     observed,
 		Faults:      server.Faults{ClockFile: r.ClockFile, Via: r.Via},
 	})
+	if errors.Is(err, node.ErrDeclaredLost) {
+		return barredError{err}
+	}
+	return err
 }
+
+// A barredError exits as wrong usage does, so that a supervisor does not start the node again.
+type barredError struct{ error }
+
+func (barredError) ExitCode() int { return exitUsage }
 
 // serveProfiles serves for the rest of the process's life, if there is an address.
 func serveProfiles(address string) error {
