@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/wire"
@@ -38,7 +39,7 @@ func must(t *testing.T, err error) {
 
 func command(t *testing.T, dir string, flags ...string) *exec.Cmd {
 	args := append([]string{"dev", "--dir", dir, "--listen", "127.0.0.1:0", "--shards", "2"}, flags...)
-	return exec.CommandContext(devtest.Context(t), devtest.Binary(t), args...)
+	return exec.CommandContext(devtest.Context(t), devtest.Binary(t), dev.Overridden(args)...)
 }
 
 // startDev returns once `lethe dev` has printed "ready".

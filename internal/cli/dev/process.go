@@ -71,8 +71,8 @@ func (c *Cluster) newProcess(role Role, number int, address string) *Process {
 	return p
 }
 
-// Start starts the process, with some more flags for this run only. It does not
-// wait for it to serve; Cluster.Ready does.
+// Start starts the process, with some more flags for this run only. A node's later
+// flags override its earlier ones. It does not wait for it to serve; Cluster.Ready does.
 func (p *Process) Start(extra ...string) error {
 	c := p.cluster
 	c.mu.Lock()
@@ -90,6 +90,9 @@ func (p *Process) Start(extra ...string) error {
 	defer log.Close()
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
 	cmd.Args, cmd.Env = append(cmd.Args, extra...), slices.DeleteFunc(os.Environ(), isFlag)
+	if p.Role == Node {
+		cmd.Args = Overridden(cmd.Args)
+	}
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, childAttributes()
 
 	r := &run{logStart: p.logSize(), exited: make(chan struct{})}

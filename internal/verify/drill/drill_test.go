@@ -31,7 +31,7 @@ func start(t *testing.T, args ...string) *run {
 	t.Helper()
 	r := &run{dir: t.TempDir()}
 	r.Cmd = exec.CommandContext(t.Context(), devtest.Binary(t),
-		slices.Concat([]string{"drill", "--json", "--seed=1", "--lease=3s", "--processes=3", "--rate=200", "--dir", r.dir}, args)...)
+		dev.Overridden(slices.Concat([]string{"drill", "--json", "--seed=1", "--lease=3s", "--processes=3", "--rate=200", "--dir", r.dir}, args))...)
 	story, err := os.Create(filepath.Join(t.TempDir(), "story"))
 	if err != nil {
 		t.Fatal(err)
