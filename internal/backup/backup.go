@@ -35,7 +35,9 @@ import (
 )
 
 // A Bucket is a target. Its methods are safe for concurrent use, and what one
-// caller has put, the next finds.
+// caller has put, the next finds. Every call ends, though one that has failed may take
+// effect later. Only the target itself can say that an object is missing: a Bucket
+// that may be looking elsewhere fails, with ErrNoLineage if it finds none there.
 type Bucket interface {
 	// Put returns once the object is durable. It is never seen in part.
 	Put(name string, data []byte) error
@@ -48,7 +50,7 @@ type Bucket interface {
 	// List returns the full names of what lies directly in a folder, sorted. A
 	// folder's name ends in a slash.
 	List(folder string) ([]string, error)
-	// Delete passes over names that do not exist.
+	// Delete passes over names that do not exist, and over a folder that is not empty.
 	Delete(names ...string) error
 	// Check returns an error if the target keeps what is deleted, or cannot Swap.
 	Check() error
@@ -65,17 +67,18 @@ var (
 
 func unusable(err error) bool { return errors.Is(err, ErrMissing) || errors.Is(err, ErrDamaged) }
 
-// IsFirst reports whether the object is the one with which a cluster takes up a target.
-func IsFirst(name string) bool { return name == pulseName }
-
 // HoldsRows reports whether the object is in a backup.
-func HoldsRows(name string) bool { return strings.HasPrefix(name, backupsPrefix) }
+func HoldsRows(name string) bool { return strings.HasPrefix(name, BackupsPrefix) }
+
+// The names that a Bucket may need to know.
+const (
+	LineageName   = "lineage" // the first object of a target, which stays for good
+	BackupsPrefix = "backups/"
+)
 
 const (
-	lineageName    = "lineage"
 	pulseName      = "pulse"
 	evidencePrefix = "evidence/"
-	backupsPrefix  = "backups/"
 	manifestName   = "manifest"
 	indexName      = "index"
 	timeLayout     = "20060102T150405.000000Z"
@@ -84,7 +87,7 @@ const (
 func streamPrefix(stream uint64) string { return fmt.Sprintf("%s%016x/", evidencePrefix, stream) }
 
 func backupPrefix(backup memory.Time) string {
-	return backupsPrefix + backup.UTC().Format(timeLayout) + "/"
+	return BackupsPrefix + backup.UTC().Format(timeLayout) + "/"
 }
 
 func partPrefix(p wire.Part) string {
@@ -95,9 +98,9 @@ func chunkName(p wire.Part, i int) string { return fmt.Sprintf("%s%06d", partPre
 
 // backupTimes returns the backups that have a folder, oldest first.
 func backupTimes(b Bucket) (times []memory.Time, _ error) {
-	names, err := b.List(backupsPrefix)
+	names, err := b.List(BackupsPrefix)
 	for _, name := range names {
-		if t, err := time.Parse(backupsPrefix+timeLayout+"/", name); err == nil {
+		if t, err := time.Parse(BackupsPrefix+timeLayout+"/", name); err == nil {
 			times = append(times, memory.TimeOf(t))
 		}
 	}
@@ -230,5 +233,5 @@ func deleteFolder(b Bucket, folder string) error {
 	if err != nil {
 		return err
 	}
-	return b.Delete(objects...)
+	return b.Delete(append(objects, folder)...) // a crash may have left it empty
 }

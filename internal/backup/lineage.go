@@ -50,7 +50,7 @@ func (l *lineage) UnmarshalJSON(text []byte) error {
 	return err
 }
 
-func readLineage(b Bucket) (lineage, error) { return getOrZero[lineage](b, lineageName) }
+func readLineage(b Bucket) (lineage, error) { return getOrZero[lineage](b, LineageName) }
 
 func (l *lineage) last() uint64 {
 	if len(l.Streams) == 0 {
@@ -72,8 +72,10 @@ var (
 		"or it is a directory that the nodes do not share")
 	errClaimed   = errors.New("another cluster is being restored from the target")
 	errClaimOver = errors.New("this cluster's claim to the target has ended, since it was given back or another restore has finished first")
-	errNoLineage = errors.New("the target holds no backup, or has lost the object named " + lineageName)
 )
+
+// ErrNoLineage means that no cluster has taken up what is at a location.
+var ErrNoLineage = errors.New("the target holds no backup, or has lost the object named " + LineageName)
 
 // owned returns nil if the stream may confirm what it has written.
 func (l *lineage) owned(stream uint64) error {
@@ -99,7 +101,7 @@ func checkOwner(b Bucket, stream uint64) error {
 func (l *lineage) claim(stream uint64) error {
 	switch {
 	case len(l.Streams) == 0:
-		return errNoLineage
+		return ErrNoLineage
 	case l.isFormer(stream), slices.Contains(l.Streams, stream):
 		return errClaimOver
 	case !slices.Contains(l.Claims, stream):

@@ -57,7 +57,7 @@ func openSource(b Bucket, backup memory.Time, claim uint64) (s *source, err erro
 	}
 	at := slices.Index(l.Streams, s.Stream)
 	if at < 0 {
-		return nil, fmt.Errorf("%w: %s is missing or another cluster's, so nothing shows who used the target after this backup", ErrGap, lineageName)
+		return nil, fmt.Errorf("%w: %s is missing or another cluster's, so nothing shows who used the target after this backup", ErrGap, LineageName)
 	}
 	if claim != 0 && !slices.Contains(l.Claims, claim) {
 		return nil, errClaimOver

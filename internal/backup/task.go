@@ -63,7 +63,12 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 	if err := b.Check(); err != nil {
 		return err
 	}
-	return update(b, lineageName, func(l *lineage) error {
+	if _, err := b.Get(LineageName); errors.Is(err, ErrNoLineage) && e.After == 0 {
+		if err := b.Swap(LineageName, nil, pack(LineageName, wire.JSON(lineage{}))); err != nil && !errors.Is(err, ErrChanged) {
+			return err
+		}
+	}
+	return update(b, LineageName, func(l *lineage) error {
 		if err := l.own(e.Stream, e.After); err != nil {
 			return err
 		}
@@ -100,7 +105,7 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	var claim uint64
 	if !e.Rehearsal {
 		claim = e.Stream
-		if err := update(b, lineageName, func(l *lineage) error { return l.claim(claim) }); err != nil {
+		if err := update(b, LineageName, func(l *lineage) error { return l.claim(claim) }); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -126,9 +131,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 }
 
 func release(b Bucket, stream uint64) error {
-	err := update(b, lineageName, func(l *lineage) error {
-		if len(l.Former)+len(l.Streams) == 0 { // perhaps a share that is not mounted just now
-			return errNoLineage
+	err := update(b, LineageName, func(l *lineage) error {
+		if len(l.Former)+len(l.Streams) == 0 {
+			return ErrNoLineage
 		}
 		l.release(stream)
 		return nil
@@ -231,7 +236,7 @@ func deleteStreams(b Bucket, streams []uint64) error {
 func vacate(b Bucket, e *wire.Task) error {
 	l, err := readLineage(b)
 	switch {
-	case err != nil:
+	case err != nil && !errors.Is(err, ErrNoLineage):
 		return err
 	case e.Unused && l.last() != e.Stream:
 		return nil
@@ -243,7 +248,7 @@ func vacate(b Bucket, e *wire.Task) error {
 			return err
 		}
 	}
-	if err := update(b, lineageName, func(l *lineage) error { return l.vacate(e.Stream) }); err != nil {
+	if err := update(b, LineageName, func(l *lineage) error { return l.vacate(e.Stream) }); err != nil {
 		return err
 	}
 	if l, err = readLineage(b); err == nil && len(l.Streams) == 0 {

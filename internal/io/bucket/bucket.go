@@ -14,29 +14,30 @@ import (
 )
 
 // Open returns the target at a location, without touching it.
-func Open(location string) (backup.Bucket, error) {
-	switch {
-	case strings.HasPrefix(location, "s3://"):
-		return openS3(location)
-	case filepath.IsAbs(location):
-		return directory(filepath.Clean(location)), nil
-	}
-	return nil, errors.New("a backup target is an absolute path, or s3://BUCKET/PREFIX")
-}
+func Open(location string) (backup.Bucket, error) { return new(Cache).Open(location) }
 
-// A Cache opens each location once, so that its connections are used again.
-type Cache struct{ open sync.Map }
+// A Cache keeps what the uses of a location share: a store's connections, and the count
+// of a directory's calls that hang.
+type Cache struct{ stores, watchdogs sync.Map }
 
-// Open is the package's Open.
+// Open returns the target for one piece of work, all of whose calls reach the same one.
 func (c *Cache) Open(location string) (backup.Bucket, error) {
-	if b, ok := c.open.Load(location); ok {
-		return b.(backup.Bucket), nil
+	switch {
+	case filepath.IsAbs(location):
+		w, _ := c.watchdogs.LoadOrStore(location, &watchdog{patience: callTimeout})
+		return &directory{path: filepath.Clean(location), watchdog: w.(*watchdog)}, nil
+	case !strings.HasPrefix(location, "s3://"):
+		return nil, errors.New("a backup target is an absolute path, or s3://BUCKET/PREFIX")
 	}
-	b, err := Open(location)
-	if err == nil {
-		c.open.Store(location, b)
+	if store, ok := c.stores.Load(location); ok {
+		return store.(*s3), nil
 	}
-	return b, err
+	store, err := openS3(location)
+	if err != nil {
+		return nil, err
+	}
+	c.stores.Store(location, store)
+	return store, nil
 }
 
 const parallelCalls = 16

@@ -1,10 +1,8 @@
 package bucket_test
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"slices"
 	"strings"
@@ -33,14 +31,14 @@ func TestBadLocationsAreRefused(t *testing.T) {
 
 func TestDirectory(t *testing.T) {
 	dir := t.TempDir()
-	b, _ := bucket.Open(dir)
+	b := takeUp(t, dir)
 	names := []string{"a/b/1", "a/b/2", "a/bc", "d"}
 	for _, name := range names {
 		if err := b.Put(name, []byte(name)); err != nil {
 			t.Fatal(err)
 		}
 	}
-	for folder, want := range map[string][]string{"": {"a/", "d"}, "a/": {"a/b/", "a/bc"}, "a/b/": names[:2], "x/": nil} {
+	for folder, want := range map[string][]string{"": {"a/", "d", "lineage", "pulse"}, "a/": {"a/b/", "a/bc"}, "a/b/": names[:2], "x/": nil} {
 		if got, err := b.List(folder); err != nil || !slices.Equal(got, want) {
 			t.Errorf("under %q: got %q, %v; want %q", folder, got, err, want)
 		}
@@ -48,7 +46,7 @@ func TestDirectory(t *testing.T) {
 	if got, err := b.Get("x/y", "d"); err != nil || got[0] != nil || string(got[1]) != "d" {
 		t.Errorf("got %q, %v", got, err)
 	}
-	err := b.Delete(append(names, "x/y")...)
+	err := b.Delete(append(names, "x/y", "pulse", "lineage")...)
 	if left, _ := os.ReadDir(dir); err != nil || len(left) > 0 {
 		t.Errorf("deleting everything leaves %v, %v", left, err)
 	}
@@ -61,22 +59,14 @@ func TestDirectorySwaps(t *testing.T) {
 
 // A careless store answers every write with success, and has the given versioning.
 func carelessStore(t *testing.T, versioning string) backup.Bucket {
-	store := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return serve(t, func(w http.ResponseWriter, r *http.Request) {
 		switch w.Header().Set("ETag", `"1"`); {
 		case r.URL.Query().Has("versioning"):
 			fmt.Fprintf(w, "<VersioningConfiguration>%s</VersioningConfiguration>", versioning)
 		case r.Method == http.MethodDelete:
 			w.WriteHeader(http.StatusNoContent)
 		}
-	}))
-	t.Cleanup(store.Close)
-	t.Setenv("AWS_ACCESS_KEY_ID", "id")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "secret")
-	b, err := bucket.Open("s3://backups?endpoint=" + store.URL)
-	if err != nil {
-		t.Fatal(err)
-	}
-	return b
+	})
 }
 
 func TestAStoreThatCouldKeepErasedBytesIsRefused(t *testing.T) {
@@ -84,16 +74,5 @@ func TestAStoreThatCouldKeepErasedBytesIsRefused(t *testing.T) {
 		if err := carelessStore(t, versioning).Check(); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
-	}
-}
-
-func TestADirectoryThatHasGoneIsNotMadeAgain(t *testing.T) {
-	dir := t.TempDir() + "/target"
-	b, _ := bucket.Open(dir)
-	if err := b.Put("backups/chunk", nil); err == nil {
-		t.Error("a chunk made the directory")
-	}
-	if err := errors.Join(b.Put("pulse", nil), b.Put("backups/chunk", nil)); err != nil {
-		t.Error(err)
 	}
 }

@@ -1,162 +1,97 @@
 package bucket
 
 import (
-	"bytes"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
-	"path"
-	"path/filepath"
-	"slices"
-	"strings"
+	"sync/atomic"
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/io/host"
 )
 
-// A directory keeps each object in a file. A write fills a draft beside it, and
-// renames that. One that was cut short leaves its draft, which is listed so that
-// it is deleted with the others.
-//
-// No lock would do for Swap, since its holder may pause for ever. A writer makes its
-// draft before it compares, and whoever else changes the object first removes the
-// drafts that are there. So a writer whose comparison is out of date has none to rename.
-type directory string
-
-const unfinished = "~"
-
-func (d directory) path(name string) string {
-	return filepath.Join(string(d), filepath.FromSlash(name))
+// A directory is a target at a path, where a share may be mounted and unmounted at any
+// moment. What lies under its mount point must neither take an object nor vouch for a
+// missing one. So each call works through one open handle, of a directory that has the
+// lineage, and that is the same as in the first call.
+type directory struct {
+	path     string
+	watchdog *watchdog
+	first    atomic.Pointer[fs.FileInfo]
 }
 
-func (d directory) Put(name string, data []byte) error {
-	return d.write(name, data, func(string) error { return nil })
-}
-
-func (d directory) Swap(name string, old, data []byte) error {
-	return d.write(name, data, func(draft string) error {
-		if err := d.removeDrafts([]string{name}, draft); err != nil {
+// in runs a call on the directory's files. Only one that founds a target needs none there.
+func (d *directory) in(founding bool, call func(files) error) error {
+	return d.watchdog.run(func(progress func()) error {
+		root, err := d.open(founding)
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w; if %s is on a share, that may not be mounted", backup.ErrNoLineage, d.path)
+		} else if err != nil {
 			return err
 		}
-		found, err := os.ReadFile(d.path(name))
-		if unlessMissing(err) == nil && !bytes.Equal(found, old) {
-			return backup.ErrChanged
+		defer root.Close()
+		if err := d.checkSame(root); err != nil {
+			return err
 		}
-		return unlessMissing(err)
+		return call(files{root, progress})
 	})
+}
+
+func (d *directory) open(founding bool) (*os.Root, error) {
+	if founding {
+		if err := host.MakeDir(d.path); err != nil {
+			return nil, err
+		}
+	}
+	root, err := os.OpenRoot(d.path)
+	if err != nil || founding {
+		return root, err
+	}
+	if _, err := root.Stat(backup.LineageName); err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return root, nil
+}
+
+func (d *directory) checkSame(root *os.Root) error {
+	info, err := root.Stat(".")
+	if err != nil {
+		return err
+	}
+	if d.first.CompareAndSwap(nil, &info); !os.SameFile(info, *d.first.Load()) {
+		return fmt.Errorf("%s has just been mounted, unmounted or replaced", d.path)
+	}
+	return nil
+}
+
+func (d *directory) Put(name string, data []byte) error {
+	return d.in(false, func(f files) error { return f.put(name, data) })
+}
+
+func (d *directory) Swap(name string, old, data []byte) error {
+	return d.in(name == backup.LineageName && old == nil, func(f files) error { return f.swap(name, old, data) })
 }
 
 // Check has nothing to ask: the snapshots of a file system cannot be seen from here.
-func (d directory) Check() error { return nil }
+func (d *directory) Check() error { return nil }
 
-// write calls admit while the draft is still empty.
-func (d directory) write(name string, data []byte, admit func(draft string) error) error {
-	// If a share has been unmounted, rows must not go under its mount point, where no retention reaches.
-	if _, err := os.Stat(string(d)); err != nil && !backup.IsFirst(name) {
-		return err
-	}
-	final := d.path(name)
-	dir := filepath.Dir(final)
-	if err := host.MakeDir(dir); err != nil {
-		return err
-	}
-	file, err := os.CreateTemp(dir, unfinished+path.Base(name)+unfinished+"*")
-	if err != nil {
-		return err
-	}
-	if err = admit(filepath.Base(file.Name())); err == nil {
-		_, err = file.Write(data)
-		err = errors.Join(err, file.Sync())
-	}
-	if err = errors.Join(err, file.Close()); err == nil {
-		if err = os.Rename(file.Name(), final); errors.Is(err, fs.ErrNotExist) {
-			err = backup.ErrChanged
-		}
-	}
-	if err != nil {
-		return errors.Join(err, d.remove(path.Join(path.Dir(name), filepath.Base(file.Name()))))
-	}
-	return host.Sync(dir)
-}
-
-// removeDrafts removes those of some objects, but for one.
-func (d directory) removeDrafts(names []string, except string) error {
-	wanted, dirs := map[string]bool{}, map[string]bool{}
-	for _, name := range names {
-		wanted[name], dirs[path.Dir(name)] = true, true
-	}
-	for dir := range dirs {
-		entries, err := os.ReadDir(d.path(dir))
-		for _, entry := range entries {
-			parts := strings.Split(entry.Name(), unfinished)
-			if err == nil && len(parts) == 3 && wanted[path.Join(dir, parts[1])] && entry.Name() != except {
-				err = unlessMissing(os.Remove(d.path(path.Join(dir, entry.Name()))))
-			}
-		}
-		if err := unlessMissing(err); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (d directory) Get(names ...string) ([][]byte, error) {
+func (d *directory) Get(names ...string) ([][]byte, error) {
 	objects := make([][]byte, len(names))
-	return objects, each(names, func(i int, name string) (err error) {
-		objects[i], err = os.ReadFile(d.path(name))
-		return unlessMissing(err)
-	})
+	if err := d.in(false, func(f files) error { return f.get(names, objects) }); err != nil {
+		return nil, err // an abandoned call may still fill them in
+	}
+	return objects, nil
 }
 
-func (d directory) List(folder string) (names []string, _ error) {
-	entries, err := os.ReadDir(d.path(folder))
-	for _, entry := range entries {
-		if names = append(names, folder+entry.Name()); entry.IsDir() {
-			names[len(names)-1] += "/"
-		}
+func (d *directory) List(folder string) ([]string, error) {
+	var names []string
+	if err := d.in(false, func(f files) (err error) { names, err = f.list(folder); return err }); err != nil {
+		return nil, err
 	}
-	slices.Sort(names)
-	return names, unlessMissing(err)
+	return names, nil
 }
 
-// Delete removes the objects so that no comparison passes any more, then the drafts
-// of those that have passed, and then what one of them has renamed meanwhile.
-func (d directory) Delete(names ...string) error {
-	for _, name := range names {
-		if err := unlessMissing(os.Remove(d.path(name))); err != nil {
-			return err
-		}
-	}
-	if err := d.removeDrafts(names, ""); err != nil {
-		return err
-	}
-	return d.remove(names...)
-}
-
-func (d directory) remove(names ...string) error {
-	touched := map[string]bool{}
-	for _, name := range names {
-		if err := unlessMissing(os.Remove(d.path(name))); err != nil {
-			return err
-		}
-		// Directories go with their last file.
-		dir := path.Dir(name)
-		for dir != "." && os.Remove(d.path(dir)) == nil {
-			dir = path.Dir(dir)
-		}
-		touched[dir] = true
-	}
-	for dir := range touched {
-		if err := unlessMissing(host.Sync(d.path(dir))); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func unlessMissing(err error) error {
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+func (d *directory) Delete(names ...string) error {
+	return d.in(false, func(f files) error { return f.delete(names) })
 }

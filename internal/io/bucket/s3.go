@@ -27,10 +27,8 @@ type s3 struct {
 	bucket, prefix string
 }
 
-// Its callers try again themselves, and can say meanwhile what they wait for.
 const (
-	callTimeout = 30 * time.Second
-	listTimeout = 10 * time.Minute
+	listTimeout = 10 * time.Minute // for all pages
 	tries       = 2
 )
 
@@ -57,9 +55,13 @@ func openS3(location string) (*s3, error) {
 	if id == "" || secret == "" {
 		return nil, errors.New("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are not set; every node needs them for an S3 target, and so do backup list and verify")
 	}
+	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	if err != nil {
+		return nil, fmt.Errorf("the S3 target: %w", err)
+	}
 	options := minio.Options{
 		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: tries,
+		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: tries, Transport: storeOnly{transport},
 	}
 	client, err := minio.NewCore(endpoint.Host, new(options))
 	options.MaxRetries = 1
@@ -169,6 +171,9 @@ func (s *s3) holdsObjects(ctx context.Context, prefix string) (bool, error) {
 
 func (s *s3) Delete(names ...string) error {
 	return each(names, func(_ int, name string) error {
+		if strings.HasSuffix(name, "/") {
+			return nil
+		}
 		ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 		defer cancel()
 		return s.client.RemoveObject(ctx, s.bucket, s.prefix+name, minio.RemoveObjectOptions{})

@@ -39,11 +39,12 @@ func (s *s3) checkVersioning() error {
 	case !config.Suspended():
 		return nil
 	}
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix, Recursive: true, WithVersions: true}) {
+	// Only the backups are listed: such a bucket keeps a marker for each delete, and each shipment of evidence makes one.
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + backup.BackupsPrefix, Recursive: true, WithVersions: true}) {
 		if object.Err != nil {
 			return fmt.Errorf("cannot tell whether the bucket keeps old versions, which takes s3:ListBucketVersions: %w", object.Err)
 		}
-		if name := strings.TrimPrefix(object.Key, s.prefix); backup.HoldsRows(name) && !object.IsLatest && !object.IsDeleteMarker {
+		if name := strings.TrimPrefix(object.Key, s.prefix); !object.IsLatest && !object.IsDeleteMarker {
 			return fmt.Errorf("the bucket's versioning is suspended, but it keeps an old version of %s; delete the old versions", name)
 		}
 	}

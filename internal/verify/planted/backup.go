@@ -155,6 +155,18 @@ var backupBugs = []bug{
 		test: test{"control", "TestARestoreIsRefusedOnlyOnceItsClaimIsGivenBack"},
 	},
 	{
+		name: "mount-point-passes-for-the-target", promise: check.Gone,
+		mistake: "The calls of one shipment may reach different directories, so evidence lands under a mount point.",
+		edits:   []edit{{"io/bucket/directory.go", `!os.SameFile(info, *d.first.Load())`, `false`}},
+		test:    test{"io/bucket", "TestEvidenceUnderAMountPointConfirmsNothing"},
+	},
+	{
+		name: "proxy-is-believed", promise: check.Saved,
+		mistake: "A proxy's 404 passes for a missing object, so a restore takes an older backup.",
+		edits:   []edit{{"io/bucket/s3.go", `storeOnly{transport}`, `transport`}},
+		test:    test{"io/bucket", "TestOnlyTheStoreIsBelieved"},
+	},
+	{
 		name: "versioned-bucket-accepted", promise: check.Gone,
 		mistake: "A bucket that keeps what is deleted passes as a target.",
 		edits: []edit{{"io/bucket/s3_check.go",

@@ -18,7 +18,7 @@ const (
 
 // Swaps races writers against each other, and against a delete.
 func Swaps(t *testing.T, b backup.Bucket) {
-	if err := errors.Join(b.Check(), b.Put("pulse", []byte("1")), b.Swap("race/other", nil, []byte("1")), b.Swap("race/other", []byte("1"), []byte("2"))); err != nil {
+	if err := errors.Join(b.Check(), b.Swap(backup.LineageName, nil, []byte("1")), b.Swap("race/other", nil, []byte("1")), b.Swap("race/other", []byte("1"), []byte("2"))); err != nil {
 		t.Fatal(err)
 	}
 	// The rounds run side by side, since a store may hold a contended write for seconds.

@@ -1,0 +1,57 @@
+package bucket
+
+import (
+	"bytes"
+	"context"
+	"encoding/xml"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// A storeOnly is a transport that passes on only the store's own answers. A proxy that
+// has lost its route answers with a 404 or a page of its own, which the S3 client would
+// take for a missing object, an empty listing or a finished write.
+//
+// It also gives each request an end, so that one page cannot stall a long listing.
+type storeOnly struct{ http.RoundTripper }
+
+func (t storeOnly) RoundTrip(req *http.Request) (*http.Response, error) {
+	ctx, cancel := context.WithTimeout(req.Context(), callTimeout)
+	defer cancel()
+	resp, err := t.RoundTripper.RoundTrip(req.WithContext(ctx))
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(resp.Body)
+	if err != nil {
+		return nil, err
+	}
+	if !isStores(req, resp, body) {
+		return nil, fmt.Errorf("the answer, %s, is not that of an S3 store; check the endpoint, and any proxy in front of it", resp.Status)
+	}
+	resp.Body = io.NopCloser(bytes.NewReader(body))
+	return resp, nil
+}
+
+func isStores(req *http.Request, resp *http.Response, body []byte) bool {
+	switch query := req.URL.Query(); {
+	case resp.StatusCode == http.StatusNotFound:
+		return isDocument(body, "Error")
+	case resp.StatusCode != http.StatusOK:
+		return true // the client takes it for a failure, or it ends a delete
+	case query.Has("list-type"), query.Has("versions"):
+		return isDocument(body, "List")
+	case query.Has("versioning"):
+		return isDocument(body, "VersioningConfiguration")
+	}
+	return req.Method != http.MethodDelete && resp.Header.Get("ETag") != ""
+}
+
+// isDocument goes by how the name of the root element begins, since stores differ in the rest.
+func isDocument(body []byte, root string) bool {
+	var document struct{ XMLName xml.Name }
+	return xml.Unmarshal(body, &document) == nil && strings.HasPrefix(document.XMLName.Local, root)
+}
