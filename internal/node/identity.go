@@ -21,6 +21,8 @@ type identity struct {
 	ID      wire.NodeID   `json:"id"`
 	Control []wire.NodeID `json:"control"` // the founding voters; none at a node that joined later
 	Lost    []wire.NodeID `json:"lost,omitempty"`
+	// A binary before store version 4 drops the rest at its start, since it would not keep it true.
+	Unserved []wire.Range `json:"unserved,omitempty"` // see unserved.go
 }
 
 // loadIdentity also returns the last view that the node saved, if any.
@@ -41,8 +43,10 @@ func (n *Node) loadIdentity() (view *wire.View, err error) {
 	case n.identity.ID != n.cfg.ID:
 		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", n.identity.ID, n.cfg.ID)
 	}
-	return view, n.save(layout.NodeIdentity.Key(), wire.JSON(n.identity))
+	return view, n.saveIdentity()
 }
+
+func (n *Node) saveIdentity() error { return n.save(layout.NodeIdentity.Key(), wire.JSON(n.identity)) }
 
 func readJSON(r kv.Reader, key []byte, into any) error {
 	if data := r.Get(key); data != nil {
@@ -123,5 +127,5 @@ func (n *Node) bar(id wire.NodeID) error {
 	n.cfg.Logger.Warn("a node is declared lost", "lost", id)
 	n.identity.Lost = append(n.identity.Lost, id)
 	n.afterSync(true, nil)
-	return n.save(layout.NodeIdentity.Key(), wire.JSON(n.identity))
+	return n.saveIdentity()
 }

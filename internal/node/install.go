@@ -141,7 +141,9 @@ func (g *group) Install(mark func(kv.Batch), done func()) error {
 	n := g.node
 	g.snapshots.incoming.accepted = true
 	n.cfg.Logger.Info("installing a snapshot", "group", g.id, "chunks", g.snapshots.incoming.next-1)
-	openMissed := g.noteUnborn()
+	if err := g.giveUpPlaces(); err != nil {
+		return err
+	}
 	b := n.store.Batch()
 	if err := g.deleteState(b); err != nil {
 		return discard(b, err)
@@ -159,7 +161,6 @@ func (g *group) Install(mark func(kv.Batch), done func()) error {
 			g.snapshots.incoming, g.snapshots.installed = nil, g.snapshots.installed+1
 			n.stop(n.read(g.machine.load))
 			done()
-			openMissed()
 			n.followRanges()
 		}
 	}

@@ -19,7 +19,7 @@ func (n *Node) openReplicas(view *wire.View) error {
 	for info := range view.Map.Groups {
 		if n.group(info.ID) == nil && info.Holds(n.cfg.ID) && !n.awaitsBirth(info) {
 			n.cfg.Logger.Info("making a replica", "group", info.ID, "map", view.Map.Version)
-			if err := n.openGroup(info.ID, info.Roster()); err != nil {
+			if err := n.openEmpty(info.ID, info.Roster(), info.Range.First); err != nil {
 				return err
 			}
 		}
@@ -101,6 +101,9 @@ func (g *group) movedAway() bool {
 func (g *group) destroy(now time.Duration) error {
 	n := g.node
 	n.cfg.Logger.Info("deleting a replica that has moved away", "group", g.id)
+	if err := g.giveUpPlaces(); err != nil {
+		return err
+	}
 	g.endSnapshots(func(*outgoing) bool { return true })
 	g.dropIncoming()
 	g.replica.Close()

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
-	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -79,6 +78,11 @@ func (s *shardGroup) divide(b packed.Batch, parent, child *shard.State) error {
 	} else {
 		deleteAll(b, b, child.Spans(b)...)
 	}
+	if !born && s.replica.NewTo(splitChild.Entry().Index) {
+		if err := n.noteUnserved(child.Range()); err != nil {
+			return discard(b, err)
+		}
+	}
 	s.meter.rounds = 0
 	if err := s.adopt(parent, b.Commit); err != nil {
 		return err
@@ -116,41 +120,11 @@ func (s *shardGroup) unmappedChild() *shard.SplitChild {
 func (n *Node) openChildren() error {
 	for _, g := range slices.Clone(n.groups) {
 		if s, ok := g.machine.(*shardGroup); ok && s.unmappedChild() != nil {
-			if err := n.openShard(s.state.SplitChild().Child, s.state.SplitChild().Roster, false); err != nil {
+			splitChild := s.state.SplitChild()
+			if err := n.openEmpty(splitChild.Child, splitChild.Roster, splitChild.At); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
-}
-
-// noteUnborn runs before a snapshot is installed, and returns what to run after.
-// The children that the snapshot skips start empty. If this node cannot have served
-// them they need no rejoin, which would have to wait for every other voter.
-func (g *group) noteUnborn() (openMissed func()) {
-	s, ok := g.machine.(*shardGroup)
-	if !ok || !s.state.Founded() || !s.replica.ForgotNoChild() {
-		return func() {}
-	}
-	n, held := g.node, s.state.Range()
-	g.snapshots.incoming.places = held // so that no view opens them meanwhile
-	open := func(id wire.GroupID, roster wire.Roster) {
-		if n.err == nil && n.group(id) == nil && roster.Votes(n.cfg.ID) {
-			b := n.store.Batch()
-			raftlog.Create(b, id, raftlog.Header{Vouched: true, Roster: roster}, wire.LogPosition{})
-			if n.stop(b.Commit()); n.err == nil {
-				n.stop(n.openShard(id, roster, true))
-			}
-		}
-	}
-	return func() {
-		for _, info := range n.view.Load().Map.Shards {
-			if info.Range.Overlaps(held) && info.Range.First > held.First && !n.awaitsBirth(&info) {
-				open(info.ID, info.Roster())
-			}
-		}
-		if splitChild := s.unmappedChild(); splitChild != nil && splitChild.At <= held.Last {
-			open(splitChild.Child, splitChild.Roster)
-		}
-	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"time"
@@ -40,6 +41,8 @@ func (n *Node) openSyncer(witness Witness) error {
 			s.count = binary.BigEndian.Uint64(stored)
 			witnessed, ok := witness.Load()
 			s.diskCurrent = ok && s.count-witnessed <= 1 // one sync may have been under way
+			// Or the last start found it current, and was killed before it had told the witness.
+			s.diskCurrent = s.diskCurrent || ok && bytes.Equal(r.Get(layout.NodeStartCount.Key()), countBytes(witnessed))
 		}
 		return nil
 	})
@@ -47,8 +50,18 @@ func (n *Node) openSyncer(witness Witness) error {
 	// current disk needs one too: a copy may share its count and lack its last writes,
 	// which were never acknowledged and now will be.
 	s.count = n.random.Uint64()
-	return err
+	if err != nil {
+		return err
+	}
+	if !s.diskCurrent {
+		n.identity.Unserved = nil
+		return n.saveIdentity()
+	}
+	witnessed, _ := witness.Load()
+	return n.save(layout.NodeStartCount.Key(), countBytes(witnessed))
 }
+
+func countBytes(count uint64) []byte { return binary.BigEndian.AppendUint64(nil, count) }
 
 // startSyncer runs once every replica has noted whether it must rejoin.
 func (n *Node) startSyncer() error {
@@ -61,7 +74,7 @@ func (n *Node) startSyncer() error {
 }
 
 func (n *Node) saveSyncCount() error {
-	return n.save(layout.NodeSyncCount.Key(), binary.BigEndian.AppendUint64(nil, n.syncer.count))
+	return n.save(layout.NodeSyncCount.Key(), countBytes(n.syncer.count))
 }
 
 // afterSync calls f, if it is not nil, once all log writes so far are durable.

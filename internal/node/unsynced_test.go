@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -120,4 +121,70 @@ func TestChildThatIsBornAgainKeepsItsPromise(t *testing.T) {
 	if found, served := two.try(get("k")); served && found.Records.Len() == 0 {
 		t.Fatal("node 2 still serves under its lease, and misses a put that node 1 has acknowledged")
 	}
+}
+
+// A process that is killed in the sync of its start never gets to tell its witness.
+type killedAtStart struct{ *member }
+
+func (killedAtStart) Store(uint64) {}
+
+func TestNodeKilledAsItStartsNeedsOnlyAMajority(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("k", time.Hour))
+	c.wait(2 * time.Second)
+	c.members[2].kill()
+	m := c.members[1]
+	for range 2 {
+		m.kill()
+		if _, err := node.Open(node.Config{ID: m.id, Founders: c.founders, StoreVersion: 1}, m, m.disk, killedAtStart{m}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	m.kill()
+	image := m.disk.Copy()
+	m.start()
+	c.expect("k", 1)
+
+	m.kill()
+	m.disk = image
+	if m.start(); !m.shard().Rejoining {
+		t.Fatal("the witness vouches for a copy from before the last start")
+	}
+}
+
+func TestNewcomerThatCrashesAsItCatchesUpStopsNoShard(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.digestEvery = time.Hour
+	c.keepLogs()
+	leader := c.awaitLead()
+	c.do(put("k", time.Hour))
+	c.members[2].kill()
+
+	// A put is on its way while the newcomer rejoins, so its snapshot is one entry short
+	// of the best log. Its disk stalls once it has synced that snapshot.
+	var answered, hasSnapshot bool
+	newcomer := c.joinAs(1)
+	newcomer.stalls = func() bool { return hasSnapshot }
+	unanswered := func(_, _ wire.NodeID, letter wire.Letter) bool {
+		return letter.Group == c.target && letter.Topic == wire.AnswerTopic && !answered
+	}
+	c.loses = unanswered
+	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: 3}})
+	c.until("the newcomer is the learner", func() bool { return leader.shard().Roster.Learner == newcomer.id })
+	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
+		if m := raftMessage(letter, c.target, raftpb.MsgAppResp); m != nil && from == newcomer.id && !m.GetReject() {
+			hasSnapshot = true
+		}
+		return unanswered(from, to, letter) || to == 2 && raftMessage(letter, c.target, raftpb.MsgApp) != nil
+	}
+	leader.submit(c.request(put("late", time.Hour)))
+	c.wait(50 * time.Millisecond)
+	answered = true
+	c.until("the newcomer has synced the snapshot", func() bool { return hasSnapshot })
+
+	c.loses = nil
+	c.wait(time.Second)
+	newcomer.crash()
+	newcomer.start()
+	c.do(put("later", time.Hour))
 }

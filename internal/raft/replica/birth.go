@@ -18,7 +18,7 @@ import (
 // may have borne it before and forgotten. The split would then have been committed
 // before the disk was rewound, and so have been in the logs reported at the rejoin.
 func (r *Replica) Bear(b kv.Batch, child wire.GroupID, roster wire.Roster, at wire.LogPosition) {
-	raftlog.Create(b, child, raftlog.Header{Term: at.Term, Vouched: at.Index > r.log.Header.Doubted, Roster: roster}, at)
+	raftlog.Create(b, child, raftlog.Header{Term: at.Term, Vouched: r.NewTo(at.Index), Roster: roster}, at)
 }
 
 // MayBearForgotten reports whether the log may hold a split, yet to be applied,
@@ -27,9 +27,13 @@ func (r *Replica) MayBearForgotten() bool {
 	return r.log.Applied() < min(r.log.Header.Doubted, r.log.Last().Index)
 }
 
+// NewTo reports whether this node is sure not to have applied the entry at an index
+// before. A replica that is still asking its peers does not know yet.
+func (r *Replica) NewTo(index uint64) bool { return r.raft != nil && index > r.log.Header.Doubted }
+
 // ForgotNoChild reports whether every split that the replica has yet to apply is
 // new to this node.
-func (r *Replica) ForgotNoChild() bool { return r.log.Applied() >= r.log.Header.Doubted }
+func (r *Replica) ForgotNoChild() bool { return r.NewTo(r.log.Applied() + 1) }
 
 // Inherit binds a newborn replica to the leader that logged the split. That one
 // may serve the child's range under the parent's lease until it has applied the

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -26,4 +27,49 @@ func TestAFollowerKnowsThatItIsFarBehind(t *testing.T) {
 	}
 	g.intercept = nil
 	g.until("it keeps up again", func() bool { return follower.KeepsUp(g.now) })
+}
+
+// An operator may replace the next disk as soon as this one is said to keep up.
+func TestEmptyDiskKeepsUpOnlyOnceItHasSynced(t *testing.T) {
+	g := newGroup(t)
+	g.write(1, "a")
+	g.start(3, memkv.New(), false)
+	m := g.members[3]
+	g.intercept = func(msg *raftpb.Message) bool {
+		m.slowDisk = m.slowDisk || msg.GetTo() == 3 && len(msg.GetEntries()) > 0 && msg.GetIndex() == 0
+		return false
+	}
+	g.run(3 * time.Second)
+	if m.Log().Last() != g.members[1].Log().Last() {
+		t.Fatal("it has not been sent the log")
+	}
+	if rejoining, _ := m.Rejoining(); !rejoining || m.KeepsUp(g.now) {
+		t.Fatal("it counts as caught up, by entries that a kill would take back")
+	}
+	g.intercept = nil
+	m.finishSync()
+	if g.run(time.Second); !m.KeepsUp(g.now) {
+		t.Fatal("it does not count as caught up after the sync")
+	}
+}
+
+func TestSnapshotCountsAsKeepingUpOnlyOnceItIsSynced(t *testing.T) {
+	g := newGroup(t)
+	g.isolate(3)
+	g.write(1, "a")
+	g.write(1, "b")
+	log, m := g.members[1].Log(), g.members[3]
+	g.must(log.TrimThrough(log.Applied()))
+	g.intercept = func(msg *raftpb.Message) bool {
+		m.slowDisk = m.slowDisk || msg.GetType() == raftpb.MsgSnap
+		return false
+	}
+	g.heal()
+	if g.run(time.Second); m.Log().Applied() != log.Applied() || m.KeepsUp(g.now) {
+		t.Fatalf("it is at entry %d of %d, and keeps up: %v", m.Log().Applied(), log.Applied(), m.KeepsUp(g.now))
+	}
+	m.finishSync()
+	if g.run(time.Second); !m.KeepsUp(g.now) {
+		t.Fatal("it does not count as caught up after the sync")
+	}
 }

@@ -171,10 +171,14 @@ func (r *Replica) holds(entry wire.LogPosition) bool {
 	return entry.Index <= r.log.Applied() || entry.Term != 0 && r.log.Position(entry.Index) == entry
 }
 
+// vouchIfCaughtUp ends the rejoin once the disk says so. Until then a kill would start it
+// again, so nobody may count on this replica in place of another.
 func (r *Replica) vouchIfCaughtUp() error {
-	if r.rejoin == nil || r.raft == nil || r.rejoin.objectsTo(r.log.Last()) {
+	if r.raft == nil || r.log.Header.Vouched || r.rejoin.objectsTo(r.log.Last()) {
 		return nil
 	}
-	r.rejoin, r.log.Header.Vouched = nil, true
-	return r.saveHeader()
+	r.log.Header.Vouched = true
+	err := r.saveHeader()
+	r.env.AfterSync(false, func() { r.rejoin = nil })
+	return err
 }

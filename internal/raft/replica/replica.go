@@ -81,7 +81,7 @@ type Replica struct {
 	invitation invitation
 	leader     *leadership // nil unless Raft leads
 	leaving    bool
-	installing bool // a snapshot; Raft's work waits meanwhile
+	installing bool // a snapshot, until it is synced; Raft's work waits meanwhile
 	behind     bool // the last Advance left committed entries for the next
 	probing    bool // an empty append may be Raft's way to find where a follower's log ends
 	holding    bool // Thrift has it on its list
@@ -293,8 +293,8 @@ func (r *Replica) append(m *raftpb.Message) error {
 		at := wire.LogPosition{Term: snapshot.GetMetadata().GetTerm(), Index: snapshot.GetMetadata().GetIndex()}
 		r.installing = true
 		err = r.env.Install(func(b kv.Batch) { r.log.Restart(b, at) }, func() {
-			r.installing = false
-			respond(true)
+			r.env.AfterSync(true, func() { r.installing = false })
+			respond(false)
 		})
 	}
 	if err == nil {

@@ -35,14 +35,20 @@ var splitBugs = []bug{
 	{
 		name: "reborn-child-votes", promise: check.Saved,
 		mistake: "An old disk that applies a split again lets the child vote at once.",
-		edits:   []edit{{"raft/replica/birth.go", `Vouched: at.Index > r.log.Header.Doubted`, `Vouched: true`}},
+		edits:   []edit{{"raft/replica/birth.go", `Vouched: r.NewTo(at.Index)`, `Vouched: true`}},
 		test:    test{"node", "TestOldDiskThatReplaysASplitForgetsNoWrite"},
 	},
 	{
 		name: "missed-child-votes", promise: check.Saved,
 		mistake: "An old disk that passes a split by a snapshot lets the empty child vote at once.",
-		edits:   []edit{{"raft/replica/birth.go", `return r.log.Applied() >= r.log.Header.Doubted`, `return true`}},
+		edits:   []edit{{"raft/replica/birth.go", `return r.NewTo(r.log.Applied() + 1)`, `return true`}},
 		test:    test{"node", "TestOldDiskThatSkipsASplitForgetsNoWrite"},
+	},
+	{
+		name: "old-disk-knows-what-is-unserved", promise: check.Saved,
+		mistake: "An old disk takes the places that were unserved when it was copied for unserved still.",
+		edits:   []edit{{"node/sync.go", `n.identity.Unserved = nil`, ``}},
+		test:    test{"node", "TestOldDiskThatHadMissedAChildForgetsNoWrite"},
 	},
 	{
 		name: "snapshot-skips-split", promise: check.Saved,

@@ -7,15 +7,16 @@ import (
 
 // A node's key is NodeSpace and one of these parts.
 const (
-	NodeAPIKeys   NodePart = 'K' // the API keys of the last view
-	NodeLossVote  NodePart = 'L' // its vote on accepting a loss
-	nodeMapPart            = 'M' // the map of the last view; see Map
-	stagedPart             = 'c' // group, sequence number: a chunk of a snapshot on its way in
-	NodeIdentity  NodePart = 'i' // who it is, and of which cluster
-	acceptedPart           = 'm' // group: nothing. Its staged snapshot is being installed.
-	NodeLastPurge NodePart = 'p' // its last pass of purging
-	NodeSyncCount NodePart = 's' // the count of its syncs
-	NodeView      NodePart = 'v' // the rest of the last view
+	NodeAPIKeys    NodePart = 'K' // the API keys of the last view
+	NodeLossVote   NodePart = 'L' // its vote on accepting a loss
+	nodeMapPart             = 'M' // the map of the last view; see Map
+	NodeStartCount NodePart = 'S' // what the witness said at the last start that it vouched for
+	stagedPart              = 'c' // group, sequence number: a chunk of a snapshot on its way in
+	NodeIdentity   NodePart = 'i' // who it is, and of which cluster
+	acceptedPart            = 'm' // group: nothing. Its staged snapshot is being installed.
+	NodeLastPurge  NodePart = 'p' // its last pass of purging
+	NodeSyncCount  NodePart = 's' // the count of its syncs
+	NodeView       NodePart = 'v' // the rest of the last view
 )
 
 // A NodePart is a single key of the node.

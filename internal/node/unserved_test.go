@@ -1,0 +1,125 @@
+package node_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// In these tests node 3 misses a split, and node 2 is dead by the time it is back.
+
+func (c *cluster) missSplit() (dead, away *member) {
+	c.awaitLead()
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	c.members[2].kill()
+	c.split()
+	return c.members[1], c.members[2]
+}
+
+func (m *member) unpacks(group wire.GroupID) bool {
+	state := m.disk.Snapshot()
+	defer state.Close()
+	return state.Get(layout.SnapshotAccepted(group)) != nil
+}
+
+func (m *member) listed(group wire.GroupID) *wire.Shard {
+	return ask[wire.MapReply](m, wire.MapFrame, wire.MapRequest{}).Delta.Group(group)
+}
+
+func TestChildThatWasMissedNeedsOnlyAMajorityAfterAKill(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	dead, away := c.missSplit()
+	c.outrunParent()
+	dead.kill()
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		if from == away.id && letter.Topic == wire.ChunkAckTopic && away.unpacks(parent) {
+			c.queue = slices.Insert(c.queue, 0, away.kill)
+		}
+		return false
+	}
+	away.start()
+	c.until("it is killed as it unpacks the parent's snapshot", func() bool { return away.node == nil })
+	if c.loses = nil; !away.unpacks(parent) {
+		t.Fatal("the snapshot was unpacked before the kill")
+	}
+	away.start()
+	c.do(put("later", time.Hour))
+	c.expect("k", 1)
+}
+
+func TestChildThatWasMissedNeedsOnlyAMajorityAfterItsParentHasMoved(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	leader, dead, away := c.awaitLead(), c.members[1], c.members[2]
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
+		return from == away.id || to == away.id || letter.Group == child && letter.Topic == wire.ChunkTopic
+	}
+	c.split()
+	c.join()
+	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: away.id}})
+	c.until("the parent has moved", func() bool { return !leader.listed(parent).Holds(away.id) })
+	dead.kill()
+	c.loses = nil
+	c.do(put("later", time.Hour))
+	c.expect("k", 1)
+}
+
+func TestGrandchildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
+	const grandchild = child + 1
+	c := newCluster(t, 1, 1, 1)
+	leader, dead, away := c.awaitLead(), c.members[1], c.members[2]
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	away.kill()
+	c.call(wire.Call{Verb: wire.SplitShard, At: c.hasher.Owner(c.owner).Point() - 1})
+	c.until("the map shows the child", func() bool { return leader.listed(child) != nil })
+	c.orderSplit()
+	c.until("the map shows the grandchild", func() bool { return leader.listed(grandchild) != nil })
+	c.outrunParent()
+	dead.kill()
+
+	// With no news of the map, it learns of each shard from the snapshot of the one before.
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		return to == away.id && (letter.Topic == wire.BriefingTopic || letter.Group == wire.ControlGroup && letter.Topic != wire.BeatTopic && letter.Topic != wire.BeatBackTopic)
+	}
+	away.start()
+	c.target = grandchild
+	c.do(put("later", time.Hour))
+	c.expect("k", 1)
+}
+
+// The copy knows the child's places as unserved, which they no longer are.
+func TestOldDiskThatHadMissedAChildForgetsNoWrite(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	behind, rewound := c.missSplit()
+	leader := c.awaitLead()
+	c.outrunParent()
+	var image *memkv.Store
+	c.loses = func(from, _ wire.NodeID, _ wire.Letter) bool {
+		if from == rewound.id && image == nil && rewound.unpacks(parent) {
+			image = rewound.disk.Copy()
+		}
+		return false
+	}
+	rewound.start()
+	c.until("it has the child", func() bool { return rewound.shard().Applied > 0 })
+	behind.kill()
+	c.do(put("saved", time.Hour))
+
+	leader.kill()
+	rewound.kill()
+	rewound.disk = image
+	rewound.start()
+	behind.start()
+	if c.wait(5 * time.Second); c.leader() != nil {
+		t.Fatal("the two replicas that lack the write have elected one of them")
+	}
+	leader.start()
+	c.expect("saved", 1)
+}
