@@ -48,7 +48,7 @@ func required() []Case {
 		reuseRefused, strangerRefused, strangerCollided,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}
-	cases = slices.Concat(cases, commandCases, tierCases)
+	cases = slices.Concat(cases, commandCases, tierCases, harshCases)
 	for _, f := range faults {
 		cases = append(cases, f.name)
 	}

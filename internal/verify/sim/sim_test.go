@@ -31,6 +31,8 @@ func sweep(t *testing.T, seeds iter.Seq[uint64]) (total sim.Tally) {
 // TestSlice also fails if its seeds have missed a hard case.
 func TestSlice(t *testing.T) {
 	total := sweep(t, sim.Seeds(1, 240))
+	harsh := sweep(t, sim.Seeds(sim.FirstHarshSeed, 120))
+	total.Add(&harsh)
 	if err := total.Err(); err != nil && !t.Failed() {
 		t.Errorf("%v\n%s", err, &total)
 	}
@@ -57,7 +59,8 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 
 func TestSameSeedSameRun(t *testing.T) {
 	seeds := map[uint64]uint64{}
-	for first := range sim.Sweep(sim.Seeds(1, 6), runtime.GOMAXPROCS(0)) {
+	some := append(slices.Collect(sim.Seeds(1, 6)), sim.FirstHarshSeed, sim.FirstHarshSeed+1)
+	for first := range sim.Sweep(slices.Values(some), runtime.GOMAXPROCS(0)) {
 		again := sim.Run(first.Seed, sim.Options{Trace: io.Discard, Frames: first.Seed == 1})
 		if again.Fingerprint != first.Fingerprint || again.String() != first.String() {
 			t.Errorf("seed %d ran differently the second time", first.Seed)
