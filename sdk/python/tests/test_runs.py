@@ -289,6 +289,18 @@ def test_a_changed_item_goes_with_its_source(store, home, source):
     assert keys(store, home) == ["a", "b"]
 
 
+def test_a_batch_that_deletes_and_then_puts_starts_the_item_afresh(store, home, owner, source):
+    def node():
+        store.get(home, "fact")
+        store.batch([PutOp(home, "fact", None), PutOp(home, "fact", {"n": 2})])
+
+    store.client.put(owner, [], "summary", 1, ttl=60, derived_from=[(["memories", "{owner}"], "fact")])
+    chain(node, store=store).invoke({})
+    assert not store.client.get(owner, [], "summary")
+    store.client.erase_key(*source)
+    assert store.get(home, "fact").value == {"n": 2}
+
+
 @pytest.mark.parametrize("by_search", [False, True])
 def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, source, by_search):
     def node():

@@ -1,14 +1,16 @@
 import asyncio
+import json
 import math
-from datetime import timedelta
+from datetime import UTC, datetime, timedelta
 from typing import TypedDict
+from urllib.request import urlopen
 
 import pytest
 from langgraph.config import get_store
 from langgraph.graph import START, StateGraph
-from langgraph.store.base import GetOp, PutOp
+from langgraph.store.base import GetOp, PutOp, SearchOp
 
-from lethe import ExpiryRequiredError, InvalidRequestError
+from lethe import ExpiryRequiredError, InvalidRequestError, OutcomeUnknownError, TooLargeError
 from lethe.langgraph import LetheStore
 
 
@@ -115,6 +117,40 @@ def test_a_batch_reads_first_and_the_last_put_wins(store, owner):
     results = store.batch([PutOp(a, "k", {"n": 1}), PutOp(b, "k", {}), GetOp(a, "k"), PutOp(a, "k", {"n": 2})])
     assert [result and result.value for result in results] == [None, None, {"n": 0}, None]
     assert (store.get(a, "k").value, store.get(b, "k").value) == ({"n": 2}, {})
+
+
+@pytest.mark.parametrize("reads", [0, 998])
+def test_a_refused_batch_applies_nothing(store, owner, reads):
+    store.put((owner,), "old", {})
+    writes = [PutOp((owner,), "old", None), PutOp((owner,), "new", {"text": "x" * 1_100_000})]
+    with pytest.raises(TooLargeError):
+        store.batch([SearchOp((owner,), query="tea")] * reads + writes)
+    assert keys(store.search((owner,))) == ["old"]
+
+
+@pytest.mark.parametrize("fault", ["a read", "another owner", "a later part"])
+def test_an_error_after_a_write_leaves_it_in_doubt(open_store, other, owner, fault):
+    store = open_store(index={"dims": 2, "embed": lambda texts: [[1, 1] for _ in texts]})
+    other.put(owner, ["{owner}"], "of an earlier model", {}, ttl=60, embedding=[1, 0, 0])
+    rest = {
+        "a read": [SearchOp((owner,), query="tea")],
+        "another owner": [PutOp((owner + "2",), "", {})],
+        "a later part": [PutOp((owner,), str(i), {}, index=False) for i in range(1000)] + [PutOp((owner,), "", {})],
+    }[fault]
+    with pytest.raises(OutcomeUnknownError) as raised:
+        store.batch([PutOp((owner,), "new", {}, index=False), *rest])
+    assert isinstance(raised.value.__cause__, InvalidRequestError)
+    assert store.get((owner,), "new")
+
+
+def test_pages_keep_the_clusters_order_after_an_import(store, endpoint, owner):
+    for key in "cd":
+        store.put((owner,), key, {})
+    line = {"namespace": ["{owner}"], "value": {}, "ttl_seconds": 86_400}
+    older = [line | {"key": key, "updated_at": (datetime.now(UTC) - timedelta(hours=1)).isoformat()} for key in "ab"]
+    urlopen(endpoint + "/v1/memories/import", json.dumps({"owner": owner, "lines": older}).encode()).close()
+    pages = [store.search((owner,), query="cats", limit=2, offset=offset) for offset in (0, 2)]
+    assert keys(pages[0] + pages[1]) == keys(store.search((owner,))) == list("badc")
 
 
 def test_a_read_that_a_lost_reply_took_with_it_runs_again(proxy, owner):

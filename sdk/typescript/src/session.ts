@@ -27,6 +27,11 @@ const PASSING = new Set(["overloaded", "unavailable", "outcome_unknown"]);
 const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
 const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
 
+/** The request as a whole is over the limit, and was not sent. */
+export class BodyTooLargeError extends TooLargeError {
+  override readonly name = TooLargeError.name;
+}
+
 export interface Kind {
   reads?: boolean;
   writes?: boolean;
@@ -216,7 +221,9 @@ function serialize(body: Json): Buffer {
   }
   // A gateway would hang up on it, which leaves a write in doubt.
   if (data.length > MAX_BODY) {
-    throw new TooLargeError(`the request has ${data.length} bytes, and the limit is ${MAX_BODY}; send less at a time`);
+    throw new BodyTooLargeError(
+      `the request has ${data.length} bytes, and the limit is ${MAX_BODY}; send less at a time`,
+    );
   }
   return data;
 }

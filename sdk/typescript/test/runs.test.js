@@ -202,6 +202,20 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     await holds("a", "b");
   });
 
+  test(`floor ${floor}: a batch that deletes and then puts starts the item afresh`, async () => {
+    const { owner, home, read } = await newUser();
+    const [turn, fact] = ["chat", "{owner}"].map((label) => ({ namespace: ["memories", label], key: "k" }));
+    const summary = { owner, namespace: [], key: "summary" };
+    await lethe.put({ owner, ...turn, value: {}, ttlSeconds: 60 });
+    await lethe.put({ owner, ...fact, value: {}, ttlSeconds: 60, derivedFrom: [turn] });
+    await lethe.put({ ...summary, value: {}, ttlSeconds: 60, derivedFrom: [fact] });
+    const afresh = () => store.batch([null, { n: 2 }].map((value) => ({ namespace: home, key: "k", value })));
+    await chain([read, afresh], { store }).invoke({});
+    assert.equal((await lethe.get(summary)).memory, null);
+    await lethe.eraseKey({ owner, ...turn });
+    assert.deepEqual((await store.get(home, "k")).value, { n: 2 });
+  });
+
   const underTwoNames = {
     "it lists": (first) => [first.read, first.erase],
     "it searches": (first) => [(given) => given.search(first.home, { query: "a" }), first.erase],

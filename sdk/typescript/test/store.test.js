@@ -1,8 +1,8 @@
-import { dev, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, keys, newOwner, proxy, refuse } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { after, test } from "node:test";
 import { Annotation, START, StateGraph } from "@langchain/langgraph";
-import { ExpiryRequiredError, Lethe } from "@lanternway/lethe";
+import { ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
 import { textsAt } from "../dist/langgraph/fields.js";
 
@@ -90,6 +90,59 @@ test("a batch reads first, and the last put wins", async () => {
     (await store.batch([a, b])).map(({ value }) => value),
     [{ n: 2 }, {}],
   );
+});
+
+test("a refused batch applies nothing", async () => {
+  const namespace = [newOwner()];
+  await store.put(namespace, "old", {});
+  const writes = [
+    { namespace, key: "old", value: null },
+    { namespace, key: "new", value: { text: "x".repeat(1_100_000) } },
+  ];
+  for (const reads of [0, 998]) {
+    const searches = Array(reads).fill({ namespacePrefix: namespace, query: "tea" });
+    await assert.rejects(store.batch([...searches, ...writes]), TooLargeError);
+    assert.deepEqual(keys(await store.search(namespace)), ["old"]);
+  }
+});
+
+test("an error after a write leaves it in doubt", async () => {
+  const embedded = open({ index: { dims: 2, embeddings: { embedQuery: async () => [1, 1] } } });
+  const put = (owner, key) => ({ namespace: [owner], key, value: {}, index: false });
+  for (const rest of [
+    (owner) => [{ namespacePrefix: [owner], query: "tea" }],
+    (owner) => [put(owner + "2", "")],
+    (owner) => [...Array.from({ length: 1000 }, (_, i) => put(owner, `${i}`)), put(owner, "")],
+  ]) {
+    const owner = newOwner();
+    await lethe.put({ owner, namespace: ["{owner}"], key: "earlier", value: {}, ttlSeconds: 60, embedding: [1, 0, 0] });
+    await assert.rejects(
+      embedded.batch([put(owner, "new"), ...rest(owner)]),
+      (error) => error instanceof OutcomeUnknownError && error.cause instanceof InvalidRequestError,
+    );
+    assert.ok(await store.get([owner], "new"));
+  }
+});
+
+test("one owner's refusal does not hide another's write in doubt", async (t) => {
+  const [refused, lost] = [newOwner(), newOwner()];
+  const { url, seen } = await proxy(t, endpoint, Array(100).fill(answer));
+  function answer() {
+    return seen.at(-1).body.includes(lost) ? undefined : refuse(403, "forbidden")();
+  }
+  const behind = open({ client: new Lethe({ endpoint: url, timeoutMs: 200 }) });
+  const puts = [refused, lost].map((owner) => ({ namespace: [owner], key: "k", value: {} }));
+  await assert.rejects(behind.batch(puts), OutcomeUnknownError);
+});
+
+test("pages keep the cluster's order after an import", async () => {
+  const owner = newOwner();
+  for (const key of "cd") await store.put([owner], key, {});
+  const line = { namespace: ["{owner}"], value: {}, ttl_seconds: 86_400, updated_at: new Date(Date.now() - 3_600_000) };
+  const body = JSON.stringify({ owner, lines: [..."ab"].map((key) => ({ ...line, key })) });
+  await fetch(endpoint + "/v1/memories/import", { method: "POST", body });
+  const page = async (offset) => keys(await store.search([owner], { query: "cats", limit: 2, offset }));
+  assert.deepEqual([...(await page(0)), ...(await page(2))], [..."badc"]);
 });
 
 test("an item is not held past its erase while more is read", async (t) => {

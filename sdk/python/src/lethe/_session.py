@@ -64,6 +64,10 @@ class NoReply:
     """Whether another try would end the same way."""
 
 
+class BodyTooLargeError(TooLargeError):
+    """The request as a whole is over the limit, and was not sent."""
+
+
 class StrayReplyError(Exception):
     """A reply holds what its request did not ask for."""
 
@@ -250,7 +254,7 @@ def _encode(body: Json) -> bytes:
     except (TypeError, ValueError, RecursionError) as cause:
         raise InvalidRequestError(f"the request cannot be written as JSON: {cause}") from cause
     if len(data) > _MAX_BODY:  # a gateway would hang up on it, which leaves a write in doubt
-        raise TooLargeError(f"the request has {len(data)} bytes, and the limit is {_MAX_BODY}; send less at a time")
+        raise BodyTooLargeError(f"the request has {len(data)} bytes, and the limit is {_MAX_BODY}; send less at a time")
     return data
 
 

@@ -10,7 +10,7 @@ import {
   StaleEpochError,
   TooLargeError,
 } from "../errors.js";
-import { lapseError } from "../session.js";
+import { BodyTooLargeError, lapseError } from "../session.js";
 import type * as t from "../types.js";
 import type { Guard } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
@@ -41,6 +41,12 @@ interface Answer {
   validities: Validity[];
 }
 
+interface Hit {
+  memory: t.Memory;
+  validity: Validity;
+  time: number;
+}
+
 /** How one of LangGraph's operations is read: what to send, and what to make of the replies. */
 interface Reading {
   steps: Step[];
@@ -50,6 +56,7 @@ interface Reading {
 /** Carries out one LangGraph batch, which may span owners, as one Lethe batch for each. */
 export class Batch {
   readonly #call: t.CallOptions = {};
+  #mayHaveWritten = false;
 
   constructor(
     private readonly settings: Settings,
@@ -57,8 +64,20 @@ export class Batch {
     private readonly guard: Guard,
   ) {}
 
-  /** Reads again, without the writes, until all that it returns is valid at one moment. */
   async carryOut(operations: Operation[], writes: Step[]): Promise<unknown[]> {
+    try {
+      return await this.#rounds(operations, writes);
+    } catch (cause) {
+      if (!this.#mayHaveWritten || cause instanceof OutcomeUnknownError) throw cause;
+      throw new OutcomeUnknownError(
+        `some or all of the batch's writes may have been applied, beside ${String(cause)}`,
+        { cause },
+      );
+    }
+  }
+
+  /** Reads again, without the writes, until all that it returns is valid at one moment. */
+  async #rounds(operations: Operation[], writes: Step[]): Promise<unknown[]> {
     for (let round = 0; round < MAX_ROUNDS; round++) {
       const began = new Stopwatch();
       const readings = await Promise.all(operations.map((op) => this.#reading(op)));
@@ -72,9 +91,7 @@ export class Batch {
         return results;
       this.#call.validForMs = round ? MAX_VALIDITY_MS : Math.max(3 * began.ms, 1); // no more, as erases wait for it
     }
-    throw writes.length > 0
-      ? new OutcomeUnknownError(`the writes were applied, but ${lapseError().message}`)
-      : lapseError();
+    throw lapseError();
   }
 
   async #reading(op: Operation): Promise<Reading> {
@@ -127,18 +144,20 @@ export class Batch {
     return found.ownerId;
   }
 
-  /** Splits what is too much for one batch. */
+  /** Splits what is too much for one batch. The writes, which come last, part only if they alone are too much. */
   async #sendSplit(owner: string, operations: t.Operation[]): Promise<unknown[]> {
     if (operations.length <= MAX_LIMIT) {
       try {
         return await this.#sendGuarded(owner, operations);
       } catch (error) {
-        if (!(error instanceof TooLargeError) || operations.length === 1) throw error;
+        const curable = isWrite(operations[0]!) ? BodyTooLargeError : TooLargeError;
+        if (!(error instanceof curable) || operations.length === 1) throw error;
       }
     }
-    const half = operations.length >> 1;
-    return (await this.#sendSplit(owner, operations.slice(0, half))).concat(
-      await this.#sendSplit(owner, operations.slice(half)),
+    const reads = operations.findIndex(isWrite);
+    const cut = reads > 0 ? reads : operations.length >> 1;
+    return (await this.#sendSplit(owner, operations.slice(0, cut))).concat(
+      await this.#sendSplit(owner, operations.slice(cut)),
     );
   }
 
@@ -157,9 +176,11 @@ export class Batch {
           if (error instanceof OutcomeUnknownError && error.results) return error.results;
           throw error;
         });
+        this.#mayHaveWritten ||= operations.some(isWrite);
         operations.forEach((op, i) => this.guard.wrote(owner, op, results[i]));
         return results;
       } catch (error) {
+        this.#mayHaveWritten ||= error instanceof OutcomeUnknownError;
         if (error instanceof ConflictError) ownerId = await this.#identify(owner, unguarded);
         else if (error instanceof StaleEpochError) this.guard.catchUp(owner, await client.list({ owner, limit: 100 }));
         else throw error;
@@ -194,15 +215,17 @@ export class Batch {
   async #search(search: SearchOperation, steps: Step[], firsts: t.Page[]): Promise<Answer> {
     const [start, end] = range(search, 10);
     const skipped = steps[0] ? (selectionOf(steps[0].op).offset ?? 0) : 0;
-    const hits = new Map<string, { memory: t.Memory; validity: Validity }>();
+    const hits = new Map<string, Hit>();
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
-      for (let page = firsts[i]!, count = skipped; ;) {
+      for (let page = firsts[i]!, count = skipped, time = Infinity; ;) {
         this.guard.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
           names.add(name);
-          if (!hits.has(name)) hits.set(name, { memory, validity: page.validity });
+          // An import keeps its dates, so they only merge the lists, of which each stays in its order.
+          time = Math.min(time, +memory.updatedAt);
+          if (!hits.has(name)) hits.set(name, { memory, validity: page.validity, time });
         }
         count += page.memories.length;
         const limit = Math.min(end - skipped - names.size, MAX_LIMIT);
@@ -217,7 +240,7 @@ export class Batch {
       }
     }
     // The sort is stable, so the cluster's order decides ties.
-    const kept = [...hits.values()].sort((a, b) => byRank(a.memory, b.memory)).slice(start - skipped, end - skipped);
+    const kept = [...hits.values()].sort(byRank).slice(start - skipped, end - skipped);
     const memories = kept.map(({ memory }) => memory);
     if (this.settings.refreshTtl && steps.length > 1) {
       await this.#send(
@@ -305,6 +328,8 @@ export class Batch {
   }
 }
 
+const isWrite = (op: t.Operation) => "put" in op || "erase" in op;
+
 function selectionOf(op: t.Operation): t.Selection {
   return "list" in op ? op.list : "search" in op ? op.search : {};
 }
@@ -316,9 +341,9 @@ function range({ offset = 0, limit }: { offset?: number; limit?: number }, defau
 }
 
 /** Puts the best first, and after them the newest of those without a score. */
-function byRank(a: t.Memory, b: t.Memory): number {
-  if (a.score === undefined && b.score === undefined) return +b.updatedAt - +a.updatedAt;
-  return (b.score ?? -Infinity) - (a.score ?? -Infinity);
+function byRank(a: Hit, b: Hit): number {
+  if (a.memory.score === undefined && b.memory.score === undefined) return b.time - a.time;
+  return (b.memory.score ?? -Infinity) - (a.memory.score ?? -Infinity);
 }
 
 function endsWith(labels: string[], suffix: string[]): boolean {

@@ -85,7 +85,8 @@ export class Guard {
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
     return operations.map((op, i) => {
       if (!("put" in op)) return op;
-      const epochs = reading && { ifOwnerEpoch: reading.epoch, ifSourcesEpoch: reading.items.get(nameOf(op.put)) };
+      const lastSeen = op.put.keepSources ? reading?.items.get(nameOf(op.put)) : undefined;
+      const epochs = reading && { ifOwnerEpoch: reading.epoch, ifSourcesEpoch: lastSeen };
       const forAll = i === first && { ifOwnerId: ownerId, ...(reading && basisOf(reading)) };
       return { put: { ...op.put, ...epochs, ...forAll } };
     });

@@ -71,11 +71,14 @@ export class LetheStore extends BaseStore {
 
   async batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
     const guard = currentRun().through(this.client);
-    const last = new Map<string, TimedPut>();
-    for (const op of operations) if ("value" in op) last.set(JSON.stringify([op.namespace, op.key]), op);
-    const puts = [...last.values()];
+    const puts: TimedPut[] = operations.filter((op) => "value" in op);
     const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
-    const writes = puts.map((op) => this.#write(op, documents));
+    const deleted = new Set<string>();
+    const writes = puts.map((op) => {
+      const name = JSON.stringify([op.namespace, op.key]);
+      if (op.value === null) deleted.add(name);
+      return this.#write(op, documents, deleted.has(name));
+    });
     return (await new Batch(this.#settings, queries, guard).carryOut(operations, writes)) as OperationResults<Op>;
   }
 
@@ -86,7 +89,7 @@ export class LetheStore extends BaseStore {
     this.client.close();
   }
 
-  #write(op: TimedPut, documents: Vectors): Step {
+  #write(op: TimedPut, documents: Vectors, afresh: boolean): Step {
     if (op.value === null) {
       const { owner, namespace } = this.#settings.templates.stored(op.namespace);
       return { owner, op: { erase: { namespace, key: op.key } } };
@@ -105,7 +108,10 @@ export class LetheStore extends BaseStore {
       .filter((vector) => vector !== undefined);
     const content = { value: op.value, embedding, moreEmbeddings, index: op.index !== false };
     // An item has no place for its sources, so whoever changes one cannot name them again.
-    return { owner, op: { put: { namespace, key: op.key, ...content, ...lifetime, keepSources: true } } };
+    return {
+      owner,
+      op: { put: { namespace, key: op.key, ...content, ...lifetime, keepSources: !afresh || undefined } },
+    };
   }
 
   async #embedDocuments(puts: PutOperation[]): Promise<Vectors> {

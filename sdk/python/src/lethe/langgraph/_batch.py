@@ -1,10 +1,11 @@
 """Carries out one LangGraph batch, which may span owners, as one Lethe batch for each."""
 
+import math
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
 from langgraph.store.base import GetOp, Item, ListNamespacesOp, Op, Result, SearchItem, SearchOp
 
@@ -21,7 +22,7 @@ from .._errors import (
 )
 from .._operations import Get, List, Operation, Put, Search
 from .._results import Found, Memory, Namespaces, Page
-from .._session import Plan, Session, lapse_error
+from .._session import BodyTooLargeError, Plan, Session, lapse_error
 from ._runs import Guard
 from ._templates import OWNER, Labels, Scope, Templates
 
@@ -38,6 +39,12 @@ class _Answer:
     validities: list[Validity] = field(default_factory=list)
 
 
+class _Hit(NamedTuple):
+    memory: Memory
+    validity: Validity
+    rank: tuple[bool, float]  # the best first, and after them the newest of those without a score
+
+
 @dataclass(slots=True)
 class Batch:
     session: Session
@@ -48,8 +55,17 @@ class Batch:
     guard: Guard
     valid_for: float | None = None
     _seen: list[tuple[str, Found | Page | Namespaces, Sequence[Memory]]] = field(default_factory=list)  # this round
+    _has_written: bool = False
 
     def plan(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
+        try:
+            return (yield from self._rounds(ops, writes))
+        except LetheError as error:
+            if not self._has_written:
+                raise
+            raise OutcomeUnknownError(f"some or all of the batch's writes were applied, and then: {error}") from error
+
+    def _rounds(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
         """Reads again, without the writes, until all that it returns is valid at one moment."""
         for attempt in range(_MAX_ROUNDS):
             began, self._seen = elapsed(), []
@@ -61,7 +77,7 @@ class Batch:
             if first is None or not first.lapsed:
                 return results
             self.valid_for = MAX_VALIDITY if attempt else 3 * (elapsed() - began)  # no more, as erases wait for it
-        raise OutcomeUnknownError(f"the writes were applied, but {lapse_error()}") if writes else lapse_error()
+        raise lapse_error()
 
     def _round(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[_Answer]]:
         answers = [_Answer() for _ in ops]
@@ -116,15 +132,15 @@ class Batch:
         return found.owner_id
 
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
-        """Splits what is too much for one batch."""
+        """Splits what is too much for one batch. The writes, which come last, part only if they alone are too much."""
         if len(ops) <= _MAX_LIMIT:
             try:
                 return (yield from self._send_guarded(owner, ops))
-            except TooLargeError:
-                if len(ops) == 1:
+            except TooLargeError as error:
+                if len(ops) == 1 or (ops[0].writes and not isinstance(error, BodyTooLargeError)):
                     raise
-        half = len(ops) // 2
-        return (yield from self._send_split(owner, ops[:half])) + (yield from self._send_split(owner, ops[half:]))
+        cut = next((i for i, op in enumerate(ops) if op.writes), 0) or len(ops) // 2
+        return (yield from self._send_split(owner, ops[:cut])) + (yield from self._send_split(owner, ops[cut:]))
 
     def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Sends again what was refused for a rename or, below store floor 3, for another run's delete."""
@@ -146,6 +162,7 @@ class Batch:
                 if error.results is None:
                     raise
                 results = error.results
+            self._has_written |= ops[-1].writes
             for op, result in zip(guarded, results, strict=True):
                 self.guard.wrote(owner, op, result)
             return results
@@ -174,16 +191,20 @@ class Batch:
         ]
 
     def _search(self, op: SearchOp, firsts: list[tuple[Step, Page]]) -> Plan[_Answer]:
-        hits: dict[tuple[str, Labels, str], tuple[Memory, Validity]] = {}
+        hits: dict[tuple[str, Labels, str], _Hit] = {}
         skipped = 0
         for (owner, read), page in firsts:
             assert isinstance(read, List | Search)
             names, skipped = set(), read.offset  # a memory that is rewritten between two pages may be on both
+            age = -math.inf
             while True:
                 self._seen.append((owner, page, page.memories))
                 for memory in page:
                     names.add(name := (owner, memory.namespace, memory.key))
-                    hits.setdefault(name, (memory, page.validity))
+                    # An import keeps its dates, so they only merge the lists, of which each stays in its order.
+                    age = max(age, -memory.updated_at.timestamp())
+                    rank = (True, age) if memory.score is None else (False, -memory.score)
+                    hits.setdefault(name, _Hit(memory, page.validity, rank))
                 limit = min(_end(op) - skipped - len(names), _MAX_LIMIT)
                 if limit and isinstance(read, List) and page.cursor:
                     read = replace(read, cursor=page.cursor, offset=0, limit=limit)
@@ -193,12 +214,12 @@ class Batch:
                     break
                 page = yield from _calls.single(self.session, owner, read, valid_for=self.valid_for)
         # The sort is stable, so the cluster's order decides ties.
-        kept = sorted(hits.values(), key=lambda hit: _rank(hit[0]))[op.offset - skipped : _end(op) - skipped]
+        kept = sorted(hits.values(), key=lambda hit: hit.rank)[op.offset - skipped : _end(op) - skipped]
         if op.refresh_ttl and len(firsts) > 1:
-            yield from self._send([(m.owner, Get(m.namespace, m.key, refresh_ttl=True)) for m, _ in kept])
+            yield from self._send([(m.owner, Get(m.namespace, m.key, refresh_ttl=True)) for m, *_ in kept])
         return _Answer(
-            [SearchItem(**self._fields(memory), score=memory.score) for memory, _ in kept],
-            [validity for _, validity in kept],
+            [SearchItem(**self._fields(memory), score=memory.score) for memory, *_ in kept],
+            [hit.validity for hit in kept],
         )
 
     def _namespaces(self, op: ListNamespacesOp) -> Plan[_Answer]:
@@ -272,10 +293,6 @@ def _end(op: SearchOp | ListNamespacesOp) -> int:
     if op.limit < 0 or op.offset < 0:
         raise InvalidRequestError("limit and offset cannot be negative")
     return op.offset + op.limit
-
-
-def _rank(memory: Memory) -> tuple[bool, float]:
-    return (True, -memory.updated_at.timestamp()) if memory.score is None else (False, -memory.score)
 
 
 def _ends_with(labels: Labels, suffix: Labels) -> bool:

@@ -84,7 +84,7 @@ class Guard:
             reading = self._owners.get(owner)
             for i, put in puts:
                 if reading:
-                    last_seen = reading.items.get((tuple(put.namespace), put.key))
+                    last_seen = reading.items.get((tuple(put.namespace), put.key)) if put.keep_sources else None
                     put = replace(put, if_owner_epoch=reading.epoch, if_sources_epoch=last_seen)
                 if i == puts[0][0]:  # the batch fails as a whole
                     basis = reading.basis() if reading else []

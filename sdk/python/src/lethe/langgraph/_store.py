@@ -127,13 +127,18 @@ class LetheStore(BaseStore):
     def _plan(self, ops: list[Op], documents: Vectors, queries: Vectors) -> Plan[list[Result]]:
         # Lethe refuses all zeros, which some models give for a text that they know nothing of.
         documents = {text: vector for text, vector in documents.items() if any(vector)}
-        last = {(tuple(op.namespace), op.key): op for op in ops if isinstance(op, PutOp)}
-        writes = [self._write(op, documents) for op in last.values()]
+        writes, deleted = [], set()
+        for op in ops:
+            if isinstance(op, PutOp):
+                name = tuple(op.namespace), op.key
+                writes.append(self._write(op, documents, afresh=name in deleted))
+                if op.value is None:
+                    deleted.add(name)
         guard = current_run().through(self.client)
         batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, guard)
         return batch.plan(ops, writes)
 
-    def _write(self, op: PutOp, documents: Vectors) -> Step:
+    def _write(self, op: PutOp, documents: Vectors, *, afresh: bool) -> Step:
         owner, namespace = self._templates.stored(op.namespace)
         if op.value is None:
             return owner, EraseKey(namespace, op.key)
@@ -154,7 +159,7 @@ class LetheStore(BaseStore):
             embedding=vectors[0] if vectors else None,
             more_embeddings=vectors[1:],
             index=op.index is not False,
-            keep_sources=True,  # an Item has no place for them, so whoever changes one cannot name them again
+            keep_sources=not afresh,  # an Item has no place for them, so whoever changes one cannot name them again
         )
 
     def _texts(self, ops: list[Op]) -> list[str]:
