@@ -49,7 +49,10 @@ func (c *call) rollBackMigration(ctx context.Context, body *api.Rollback) (any, 
 // locate reads a record, so unlike the others here it takes a lease and can lapse.
 func (c *call) locate(ctx context.Context, row *client.RowRef) (any, error) {
 	result, err := c.client.Locate(ctx, *row, c.options()...)
-	c.validity = &result.Validity
+	c.rely(result.Validity, func(ctx context.Context) ([]client.Validity, bool) {
+		again, err := c.client.Locate(ctx, *row, client.ValidFor(client.MaxValidity))
+		return []client.Validity{again.Validity}, err == nil && (again.Memory != nil || result.Memory == nil)
+	})
 	if result.Memory == nil {
 		return api.Located{}, err
 	}

@@ -26,7 +26,7 @@ type replyRoom struct {
 // inRoom runs a call, and again with more room for as long as its reply needs it.
 func (g *gateway) inRoom(w http.ResponseWriter, c *call, handle func() (any, error)) (any, error) {
 	for {
-		c.validity = nil
+		c.validity, c.rechecks = nil, nil
 		reply, err := handle()
 		if !errors.Is(err, client.ErrReplyTooLarge) || c.room.step+1 == len(replySizes) {
 			return reply, err

@@ -29,18 +29,12 @@ type call struct {
 	room    replyRoom
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
-	wrote    bool             // it has applied writes as well as read
+	rechecks []recheck
+	wrote    bool // it has applied writes as well as read
 
 	embedded    bool // it holds embeddings that its caller did not send
 	mayBeResent bool // its caller retries a put without an id
 	renewal     renewal
-}
-
-// rely notes that the reply holds what a read returned.
-func (c *call) rely(v *client.Validity) {
-	if c.validity == nil || v.Remaining() < c.validity.Remaining() {
-		c.validity = v
-	}
 }
 
 func (c *call) options() []client.CallOption {
@@ -88,7 +82,7 @@ func door[Body, Reply any](
 		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), requestTimeout)
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
-		return g.explainFloor(r, g.respond(w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
+		return g.explainFloor(r, g.respond(ctx, w, c, buffer, func() (any, error) { return handle(c, ctx, body) }))
 	}
 }
 
@@ -153,7 +147,7 @@ type noContent struct{}
 
 // respond writes a reply only if it is still valid once it has been encoded.
 // Otherwise an erase may have been acknowledged meanwhile, and it reads again.
-func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
+func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
 	defer func() { c.room.share.Release() }()
 	for range maxLapses {
 		reply, err := g.inRoom(w, c, handle)
@@ -181,7 +175,12 @@ func (g *gateway) respond(w http.ResponseWriter, c *call, buffer *bytes.Buffer, 
 		}
 		c.place.Release() // a slow reader keeps nobody out
 		c.room.share.Await(transferLimit)
-		writeJSON(w, http.StatusOK, buffer.Bytes())
+		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
+		if gate, ok := w.(gated); ok && c.validity != nil {
+			gate.sendWhile(func() bool { return c.mayShow(ctx) }, write)
+		} else {
+			write()
+		}
 		return nil
 	}
 	return c.failure(errLapsed)

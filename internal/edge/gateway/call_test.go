@@ -33,7 +33,7 @@ func TestAReplyHeldAcrossAnEraseIsReadAgain(t *testing.T) {
 		}}
 		g, c, w := &gateway{metrics: newMetrics()}, &call{doors: new(Doors), client: cluster, arrived: host.Elapsed()}, httptest.NewRecorder()
 		held := false
-		err := g.respond(w, c, new(bytes.Buffer), func() (any, error) {
+		err := g.respond(ctx, w, c, new(bytes.Buffer), func() (any, error) {
 			if held && secondTry != nil {
 				return nil, secondTry
 			}

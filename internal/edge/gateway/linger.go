@@ -31,6 +31,7 @@ func (l lingeringListener) Accept() (net.Conn, error) {
 type lingeringConn struct {
 	*arrival.Conn
 	closed atomic.Bool
+	gate   atomic.Pointer[func() bool] // while a reply that can lapse is being sent
 }
 
 func (c *lingeringConn) Read(buffer []byte) (int, error) {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
@@ -40,7 +42,8 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 	if err := readMessages(w, r); err != nil {
 		return err
 	}
-	tools := &toolbox.Toolbox{DefaultLifetime: g.DefaultLifetime, ForgetAll: g.MCPForgetAll, Store: g.storeFor(r)}
+	shown := new(toolReplies)
+	tools := &toolbox.Toolbox{DefaultLifetime: g.DefaultLifetime, ForgetAll: g.MCPForgetAll, Store: g.storeFor(r, shown)}
 	tools.IdempotencyKey = r.Header.Get(api.HeaderIdempotencyKey)
 	named := r.Header.Values(headerOwner)
 	switch tools.Owner = cmp.Or(g.MCPOwner, caller.Owner(), r.Header.Get(headerOwner)); {
@@ -53,10 +56,11 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 				"no owner is set up: give the MCP client a key that is confined to one, or have it send the header %s, or start the gateway with --mcp-owner", headerOwner)
 		}
 	}
-	mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return tools.Server() }, &mcp.StreamableHTTPOptions{
+	handler := mcp.NewStreamableHTTPHandler(func(*http.Request) *mcp.Server { return tools.Server() }, &mcp.StreamableHTTPOptions{
 		Stateless: true, JSONResponse: true, PropagateRequestCancellation: true,
 		DisableLocalhostProtection: true, // the guard has seen to it, and knows --allow-host
-	}).ServeHTTP(w, r)
+	})
+	w.(gated).sendWhile(shown.mayShow, func() { handler.ServeHTTP(w, r) })
 	return nil
 }
 
@@ -81,7 +85,7 @@ func readMessages(w http.ResponseWriter, r *http.Request) error {
 
 // storeFor has the tools call this gateway's own routes, with the headers of the
 // request that they serve, and its time. They can do nothing that its sender could not.
-func (g *gateway) storeFor(outer *http.Request) toolbox.Store {
+func (g *gateway) storeFor(outer *http.Request, shown *toolReplies) toolbox.Store {
 	request, _ := arrival.From(outer.Context())
 	return func(ctx context.Context, path string, body any, prepare func([]byte) error) error {
 		r := outer.Clone(arrival.With(ctx, request))
@@ -89,6 +93,7 @@ func (g *gateway) storeFor(outer *http.Request) toolbox.Store {
 		for range maxLapses {
 			r.Body = io.NopCloser(bytes.NewReader(api.Append(nil, body)))
 			reply, sent := &heldReply{header: http.Header{}}, host.Elapsed()
+			shown.latest.Store(ctx, reply)
 			if err := routes[path][http.MethodPost](g, reply, r); err != nil {
 				return err
 			}
@@ -106,10 +111,31 @@ func (g *gateway) storeFor(outer *http.Request) toolbox.Store {
 	}
 }
 
+// toolReplies are what the results of one MCP request are made of. A tool may look before
+// it acts, so only its latest reply counts.
+type toolReplies struct {
+	latest sync.Map // from a tool's context to its *heldReply
+}
+
+func (t *toolReplies) mayShow() bool {
+	for _, reply := range t.latest.Range {
+		if gate := reply.(*heldReply).gate.Load(); gate != nil && !(*gate)() {
+			return false
+		}
+	}
+	return true
+}
+
 // A heldReply takes what a route writes, which is always a success.
 type heldReply struct {
 	bytes.Buffer
 	header http.Header
+	gate   atomic.Pointer[func() bool] // nil if nothing in it can lapse
+}
+
+func (h *heldReply) sendWhile(mayShow func() bool, write func()) {
+	h.gate.Store(&mayShow)
+	write()
 }
 
 func (h *heldReply) Header() http.Header { return h.header }

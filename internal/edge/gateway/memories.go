@@ -29,13 +29,13 @@ func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
 
 func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
 	result, err := renewing(ctx, c, func() (client.GetResult, error) { return c.client.Get(ctx, c.getRequest(body), c.options()...) })
-	c.rely(&result.Validity)
+	c.rely(result.Validity, c.foundLives(&result))
 	return found(&result), err
 }
 
 func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
 	result, err := renewing(ctx, c, func() (client.ListResult, error) { return c.client.List(ctx, c.listRequest(body), c.options()...) })
-	c.rely(&result.Validity)
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, result.Memories...))
 	return page(&result), err
 }
 
@@ -46,25 +46,34 @@ func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) 
 	result, err := renewing(ctx, c, func() (client.SearchResult, error) {
 		return c.client.Search(ctx, c.searchRequest(body), c.options()...)
 	})
-	c.rely(&result.Validity)
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, result.Memories...))
 	return hits(&result), err
 }
 
 func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Namespaces, error) {
-	result, err := c.client.Namespaces(ctx, client.NamespacesRequest{
+	request := client.NamespacesRequest{
 		Owner: body.Owner, Prefix: body.Prefix, Suffix: body.Suffix,
 		MaxDepth: orZero(body.MaxDepth), Limit: orZero(body.Limit), Cursor: body.Cursor, Offset: body.Offset,
-	}, c.options()...)
+	}
+	result, err := c.client.Namespaces(ctx, request, c.options()...)
 	if err != nil {
 		return api.Namespaces{}, err // the call may go on, and must not rely on this
 	}
-	c.rely(&result.Validity)
+	c.rely(result.Validity, stillListed(result.Namespaces, slices.Equal, func(ctx context.Context, longest client.CallOption) ([][]string, client.Validity, error) {
+		again, err := c.client.Namespaces(ctx, request, longest)
+		return again.Namespaces, again.Validity, err
+	}))
 	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID}, nil
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
-	result, err := c.client.Owners(ctx, client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor}, c.options()...)
-	c.rely(&result.Validity)
+	request := client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor}
+	result, err := c.client.Owners(ctx, request, c.options()...)
+	same := func(a, b string) bool { return a == b }
+	c.rely(result.Validity, stillListed(result.Owners, same, func(ctx context.Context, longest client.CallOption) ([]string, client.Validity, error) {
+		again, err := c.client.Owners(ctx, request, longest)
+		return again.Owners, again.Validity, err
+	}))
 	return api.Owners{Owners: result.Owners, Cursor: cursor(result.Cursor)}, err
 }
 
@@ -116,7 +125,7 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 		return nil, err
 	}
 	if reads {
-		c.rely(&batch.Validity)
+		c.rely(batch.Validity, c.batchLives(&batch)...)
 	}
 	reply := &api.Results[any]{Results: make([]any, len(batch.Results))}
 	for i, result := range batch.Results {
