@@ -11,6 +11,7 @@
 //	evidence/STREAM/SHARD/notes/FROM-TO  a run of a journal
 //	evidence/STREAM/SHARD/end/TO         how far the journal goes, at least
 //	evidence/STREAM/cut                  where its restore ended the journals before it
+//	evidence/STREAM/base                 the backup that it was restored from
 //	evidence/STREAM/deleted              the time up to which it deletes backups
 //	backups/TIME/SHARD-TIME/NUMBER       a chunk of a shard's snapshot
 //	backups/TIME/SHARD-TIME/index        written after its chunks

@@ -43,11 +43,7 @@ func markDeleted(b Bucket, stream uint64, upTo memory.Time) error {
 
 // deletedUpTo returns, for each stream, the time up to which it or a successor has begun
 // to delete its backups.
-func deletedUpTo(b Bucket) (map[uint64]memory.Time, error) {
-	l, err := readLineage(b)
-	if err != nil && !unusable(err) {
-		return nil, err
-	}
+func deletedUpTo(b Bucket, l lineage) (map[uint64]memory.Time, error) {
 	marks, highest := map[uint64]memory.Time{}, memory.Time(0)
 	for _, stream := range slices.Backward(l.Streams) {
 		mark, err := getOrZero[memory.Time](b, deletedName(stream))

@@ -19,10 +19,19 @@ type manifest struct {
 }
 
 // List returns the backups at a target, oldest first. One whose manifest is
-// missing or damaged is not complete, nor is one that is about to be deleted.
+// missing or damaged is not complete, nor is one that is about to be deleted, or that a
+// restore has passed over.
 func List(b Bucket) (backups []wire.Backup, _ error) {
-	deleted, err := deletedUpTo(b)
+	l, err := readLineage(b)
+	if err != nil && !unusable(err) {
+		return nil, err
+	}
+	deleted, err := deletedUpTo(b, l)
 	if err != nil {
+		return nil, err
+	}
+	restorable, err := restorableUpTo(b, l)
+	if err != nil && !unusable(err) {
 		return nil, err
 	}
 	times, err := backupTimes(b)
@@ -32,9 +41,31 @@ func List(b Bucket) (backups []wire.Backup, _ error) {
 			return nil, err
 		}
 		backups = append(backups, wire.BackupOf(backup, m.Parts))
-		backups[len(backups)-1].Complete = err == nil && backup > deleted[m.Stream]
+		limit, limited := restorable[m.Stream]
+		backups[len(backups)-1].Complete = err == nil && backup > deleted[m.Stream] && (!limited || backup <= limit)
 	}
 	return backups, err
+}
+
+// A restored cluster notes a deadline only if it is earlier than that of a row which it
+// has. It lacks the rows of any backup newer than its base, so its evidence cannot
+// speak for those.
+
+func baseName(stream uint64) string { return streamPrefix(stream) + "base" }
+
+// restorableUpTo returns, for each stream with successors, the oldest of their bases.
+// Restores by store versions 2 and 3 recorded none.
+func restorableUpTo(b Bucket, l lineage) (map[uint64]memory.Time, error) {
+	limits, oldest := map[uint64]memory.Time{}, memory.LastTime
+	for i := len(l.Streams) - 1; i > 0; i-- {
+		base, err := getOrZero[memory.Time](b, baseName(l.Streams[i]))
+		if err != nil {
+			return nil, err
+		}
+		oldest = min(oldest, cmp.Or(base, oldest))
+		limits[l.Streams[i-1]] = oldest
+	}
+	return limits, nil
 }
 
 // A source is a backup that is being read.
@@ -61,6 +92,14 @@ func openSource(b Bucket, backup memory.Time, claim uint64) (s *source, err erro
 	}
 	if claim != 0 && !slices.Contains(l.Claims, claim) {
 		return nil, errClaimOver
+	}
+	restorable, err := restorableUpTo(b, l)
+	if err != nil {
+		return nil, err
+	}
+	if limit, limited := restorable[s.Stream]; limited && backup > limit {
+		return nil, fmt.Errorf("a cluster was restored from the older backup %s, so nothing shows which records of backup %s have expired there; "+
+			"restore that older one, or one that the restored cluster took", limit, backup)
 	}
 	successors := slices.Concat(l.Streams[at+1:], []uint64{claim})
 	for i, stream := range l.Streams[at:] {

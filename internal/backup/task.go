@@ -69,8 +69,16 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 		}
 	}
 	return update(b, LineageName, func(l *lineage) error {
+		if e.Unclaimed {
+			_ = l.claim(e.Stream) // own says if it is too late for that
+		}
 		if err := l.own(e.Stream, e.After); err != nil {
 			return err
+		}
+		if e.Base != 0 {
+			if err := putJSON(b, baseName(e.Stream), e.Base); err != nil {
+				return err
+			}
 		}
 		return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting})
 	})
@@ -122,6 +130,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	}
 	if !e.Rehearsal && plan.Time > present.Add(wire.ClockSlack) {
 		return nil, nil, fmt.Errorf("the evidence goes up to %s, and the nodes' clocks say %s; set them right", plan.Time, present)
+	}
+	for i := range kept {
+		kept[i].Complete = kept[i].Complete && kept[i].Time <= plan.Backup // once the target is taken over
 	}
 	if last.Time != 0 {
 		plan.Target, plan.Waiting = last.Target, last.Waiting

@@ -116,7 +116,11 @@ func (m *Machine) restoreTask() *wire.Task {
 		}
 		return e
 	case r.State == wire.RestoreLoading && floor.Everywhere(m.shards, b.loaded):
-		return &wire.Task{Kind: wire.OwnTask, Target: b.Order.Restore.Target, Stream: r.Stream, After: b.Order.Restore.After, Waiting: slices.Clone(m.policies.Waiting)}
+		plan := b.Order.Restore
+		return &wire.Task{
+			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0,
+			Waiting: slices.Clone(m.policies.Waiting),
+		}
 	}
 	return nil
 }

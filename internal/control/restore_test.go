@@ -25,7 +25,7 @@ func withBackups(t *testing.T, floor memory.Version, call wire.Call) *cluster {
 
 func (c *cluster) obeyBackups() {
 	s, order := c.follow(0, true), c.View().Orders.Backup
-	s.Backup = wire.BackupProgress{Step: order.Step, Closed: order.Closed, Part: wire.Part{Backup: order.Take, Range: s.Range}}
+	s.Backup = wire.BackupProgress{Step: order.Step, Closed: order.Closed, Loaded: order.Restore != nil, Part: wire.Part{Backup: order.Take, Range: s.Range}}
 	c.report(s)
 }
 
@@ -72,5 +72,16 @@ func TestAStopWaitsForOldBinariesAndListsNoBackupAsComplete(t *testing.T) {
 		c.obeyBackups()
 		want(t, "complete in a stop", c.backups().Kept[0].Complete, false)
 		want(t, "the stop may end", c.Task().Obstacle == nil, version == memory.StrictVersion)
+	}
+}
+
+func TestARestoreTakesTheTargetOverByItsPlan(t *testing.T) {
+	for _, claim := range []uint64{0, 5} { // store version 2 took none
+		c := withBackups(t, memory.StrictVersion, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
+		c.endTask(wire.ListenTask, wire.TaskResult{})
+		c.endTask(wire.PlanTask, wire.TaskResult{Plan: &wire.RestorePlan{Backup: 7, Claim: claim}})
+		c.obeyBackups()
+		want(t, "its base", c.Task().Base, 7)
+		want(t, "it lacks a claim", c.Task().Unclaimed, claim == 0)
 	}
 }

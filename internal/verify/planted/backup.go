@@ -90,6 +90,12 @@ var backupBugs = []bug{
 		test: test{"store/shard", "TestRestoreLowersNoCounter"},
 	},
 	{
+		name: "newer-backup-follows-an-older", promise: check.Gone,
+		mistake: "A backup can be restored though the target's cluster began with an older one, and never had its rows.",
+		edits:   []edit{{"backup/task.go", `if e.Base != 0 {`, `if false {`}},
+		test:    test{"store/shard", "TestABackupThatARestorePassedOverIsRefused"},
+	},
+	{
 		name: "claim-stops-no-shard", promise: check.Gone,
 		mistake: "Survivors go on confirming erases after a restore has claimed their target.",
 		edits: []edit{{"backup/lineage.go",

@@ -1,0 +1,58 @@
+package shard_test
+
+import (
+	"math"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestABackupThatARestorePassedOverIsRefused(t *testing.T) {
+	k := newKept(t)
+	k.putAll("a/1")
+	older := k.backUp()
+	k.putAll("a/2")
+	newer := k.backUp()
+
+	planned := k.task(wire.Task{Kind: wire.PlanTask, Stream: 3, Backup: older})
+	if !planned.Kept[0].Complete || planned.Kept[1].Complete {
+		t.Errorf("the restored cluster will list %+v", planned.Kept)
+	}
+	must(k.restore(newer, wire.Everywhere, math.MaxInt)).holds("ana", "a/2", "a/1") // so far it is only a claim
+	n := must(k.load(planned.Plan, wire.Everywhere, math.MaxInt))
+	n.task(wire.Task{Kind: wire.OwnTask, Stream: 3, After: 1, Base: older})
+	n.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = 3 })
+	n.ok("ana", put("a/2", "2", ttl(time.Second)))
+	n.wait(time.Minute)
+
+	n.restored().holds("ana", "a/1")
+	if _, err := n.restore(newer, wire.Everywhere, math.MaxInt); err == nil || !strings.Contains(err.Error(), "restored from the older backup") {
+		t.Errorf("a restore of the newer backup: %v", err)
+	}
+	n.putAll("a/3")
+	n.backUp()
+	n.restored().holds("ana", "a/3", "a/1")
+	if listed := must(backup.List(n.target)); !listed[0].Complete || listed[1].Complete || !listed[2].Complete {
+		t.Errorf("the target lists %+v", listed)
+	}
+}
+
+func TestARestoreThatStoreVersion2BeganTakesTheTarget(t *testing.T) {
+	k := newKept(t)
+	k.backUp()
+	opens := func(stream uint64) bool {
+		_, err := k.tryTask(k.target, wire.Task{Kind: wire.OwnTask, Stream: stream, After: 1, Unclaimed: true})
+		return err == nil
+	}
+	for range 2 {
+		if !opens(3) {
+			t.Error("it cannot take the target without a claim")
+		}
+	}
+	if opens(5) {
+		t.Error("a second restore has taken the target too")
+	}
+}

@@ -1,0 +1,16 @@
+# Restoring an older backup, and later a newer one, revived expired memories
+
+**How it showed.** The older of two backups was restored. Two memories expired in that cluster. A third cluster restored the newer backup, and both were back for ever.
+
+**Cause.** A deadline is noted only if it is earlier than that of the row that it replaces. The second cluster never had the newer backup's rows, so
+it noted nothing about them.
+
+**Fix.** Before a restore takes the target over, it writes which backup it came from (`evidence/STREAM/base`). Any newer backup of an earlier
+stream is then listed as incomplete, and refused with the cause. Older binaries ignore the object.
+
+**Cost.** Those backups are of no more use, though they stay until their retention ends. Restores by versions 2 and 3 left no such record, so
+nothing guards the backups that they passed over.
+
+**Not taken.** Refusing every earlier stream's backup where the record is missing would refuse the sound ones of each target that those versions restored from.
+
+**Test.** `TestABackupThatARestorePassedOverIsRefused` in `internal/store/shard`.
