@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"math"
 	"strings"
@@ -121,5 +122,33 @@ func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
 		if resp := c.sendWith(eve, c.keyed(1, "eve", traces)); (resp.Err == nil) != served {
 			t.Errorf("asking for those of %s got %v", owner, resp.Err)
 		}
+	}
+}
+
+// Store version 2 let a name pass from one owner to another, so its former place may be another tenant's.
+func TestAReusedNameLeadsAConfinedKeyToNoFormerHolder(t *testing.T) {
+	c := newCluster(t, 2)
+	c.rollBack(sale)
+	next := wire.Migration{Name: "next", Version: 3, From: wire.Pattern{Owner: new("initech:{id}")}, To: sale.To}
+	c.until("the name is reused", func() bool {
+		return c.call(wire.Call{Verb: wire.StartMigration, Migration: &next}).Migration.State == wire.Moved
+	})
+	admin, globex := c.confine("globex:")
+	ask := func(key *wire.Credential, kind wire.OpKind, root string) *memory.Error {
+		req := c.keyed(1, "globex:bo", wire.Op{Kind: kind, Row: wire.RowRef{Place: c.hasher.Owner(root)}})
+		req.Validity = wire.MaxValidity
+		return c.sendWith(key, req).Err
+	}
+	if err := ask(globex, wire.GetTraces, "acme:bo"); err == nil || err.Code != memory.Forbidden {
+		t.Errorf("asking for the former holder's traces got %v", err)
+	}
+	if err := cmp.Or(ask(globex, wire.GetTraces, "globex:bo"), ask(globex, wire.Recall, "acme:bo")); err != nil {
+		t.Errorf("what an import or a keyed write must ask got %v", err)
+	}
+	if resp := c.sendWith(admin, c.keyed(2, "acme:bo", get("k"), wire.Op{Kind: wire.EraseKey, Key: "k"})); resp.Err != nil {
+		t.Errorf("after those questions, the former holder's erase got %v", resp.Err)
+	}
+	if err := ask(admin, wire.GetTraces, "acme:bo"); err != nil {
+		t.Errorf("an unconfined key got %v", err)
 	}
 }

@@ -14,8 +14,13 @@ just before they are logged. `GetTraces` is tied to its owner as `Recall` was, a
 **What does not suffice.** A check before logging does not see the entry that retires the name, if that waits ahead in the log. The refusal at
 apply would then give the name away. So the leader checks again when the entry applies, and answers `outcome_unknown` in its place.
 
+Tying `GetTraces` to the name's places does not suffice either. Store version 2 let a name pass between owners, so a former place may be another
+tenant's. Its traces need a key for that tenant. A `Recall` there stays allowed, since each keyed write needs it, but it holds up no erase. It
+still tells whether an idempotency key that the caller guesses was used there lately.
+
 **Cost.** No entry or message changes. After a rename out of a key's owners, the old name gets `forbidden` where it got `name_retired`.
 Resolving a name costs nothing until a migration has renamed owners; this was not timed.
 
-**Tests.** `TestARetiredNameLeadsAConfinedKeyToNoOtherTenant`, `TestAWriteThatARollbackOvertakesIsToldNoName` and
+**Tests.** `TestARetiredNameLeadsAConfinedKeyToNoOtherTenant`, `TestAWriteThatARollbackOvertakesIsToldNoName`,
+`TestAReusedNameLeadsAConfinedKeyToNoFormerHolder` and
 `TestAConfinedKeyReadsOnlyItsOwnersTraces`, in `internal/node`.

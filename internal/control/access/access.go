@@ -164,13 +164,13 @@ func (p Permit) Keys() uint64 {
 	return p.keys
 }
 
-// MayReach refuses a request whose owner's name is retired, and leads to an owner
+// MayReach refuses a request that a migration has led to an owner
 // that the key may not use. The refusal does not name that owner.
 func (p Permit) MayReach(currentOwner string) *memory.Error {
 	if p.key == nil || p.key.reaches(currentOwner) {
 		return nil
 	}
-	return forbidden("a migration has retired this owner's name, and key %s is confined to other owners than the one that it leads to", p.key.ID)
+	return forbidden("a migration has moved this owner's name, and key %s is confined to other owners than the one that it leads to", p.key.ID)
 }
 
 func (k *key) reaches(owner string) bool {

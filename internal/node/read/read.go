@@ -144,6 +144,8 @@ func (s *Shard) grant(req *Request, leads replica.Leadership, admission shard.Ad
 		return h.GrantAll(leads.At(), asked)
 	case wire.GetPurge: // its reply holds no record, and must not wait for itself
 		return horizon.WithoutRecords(place)
+	case wire.Recall: // nor does this one, and its place may be another owner's by now
+		return horizon.WithoutRecords(place)
 	default:
 	}
 	if asked > wire.BatchValidity && s.readErases[place] > 0 {

@@ -37,3 +37,9 @@ func (h *History) FormerPlaces(placer memory.Hasher, owner string) (places []mem
 	}
 	return places
 }
+
+// HolderOf returns a live name of the owner that has a root, if one has.
+func (h *History) HolderOf(root string) (owner string, live bool) {
+	holder, live := h.owners.follow(wholeOwner(root), 0, len(h.owners.steps))
+	return holder.Owner, live
+}

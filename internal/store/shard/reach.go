@@ -20,6 +20,20 @@ func (s *State) CheckReach(req *wire.Request, permit access.Permit) *memory.Erro
 	case rekey.Gone:
 		return permit.MayReach(s.names().Root(req.Owner))
 	default:
+		return s.checkFormerHolder(req, permit)
+	}
+}
+
+// checkFormerHolder keeps the traces at a name's former place from a key that may not
+// use the owner who lives there.
+func (s *State) checkFormerHolder(req *wire.Request, permit access.Permit) *memory.Error {
+	if len(req.Ops) == 0 || req.Ops[0].Kind != wire.GetTraces {
 		return nil
 	}
+	for _, root := range s.names().FormerRoots(req.Owner) {
+		if holder, live := s.names().HolderOf(root); live && s.rules.Hasher.Owner(root) == req.Ops[0].Row.Place {
+			return permit.MayReach(holder)
+		}
+	}
+	return nil
 }
