@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/io/join"
 	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
@@ -117,7 +118,9 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
-	self, contacts, err := r.membership(ctx, logger)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	self, contacts, err := r.membership(ctx, stop, logger)
 	if err != nil {
 		return err
 	}
@@ -155,6 +158,9 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	})
 	if errors.Is(err, node.ErrDeclaredLost) {
 		return barredError{err}
+	}
+	if cause := context.Cause(ctx); errors.Is(cause, join.ErrDisplaced) {
+		return cause
 	}
 	return err
 }

@@ -35,7 +35,7 @@ func (f repairFlags) check() error {
 }
 
 // membership returns this node, and for one that has joined also the other members.
-func (r *NodeRunCmd) membership(ctx context.Context, logger *slog.Logger) (self wire.Member, contacts []wire.Member, err error) {
+func (r *NodeRunCmd) membership(ctx context.Context, stop context.CancelCauseFunc, logger *slog.Logger) (self wire.Member, contacts []wire.Member, err error) {
 	flags := r.Joining
 	if len(flags.Join) == 0 {
 		self, err = r.founder()
@@ -51,8 +51,8 @@ func (r *NodeRunCmd) membership(ctx context.Context, logger *slog.Logger) (self 
 		return self, nil, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
 	}
 	membership, err := join.Take(ctx, join.Config{
-		Dir: r.Dir, Cluster: client.Options{Nodes: flags.Join, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
-		Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger,
+		Dir: r.Dir, WitnessDir: r.WitnessDir, Cluster: client.Options{Nodes: flags.Join, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
+		Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger, Stop: stop,
 	})
 	if errors.Is(err, client.ErrUnauthenticated) {
 		err = fmt.Errorf("%w\nGive an admin key in LETHE_NODE_JOIN_KEY or, if the cluster has TLS, the nodes' directory in --tls", err)

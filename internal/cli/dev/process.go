@@ -1,9 +1,7 @@
 package dev
 
 import (
-	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -230,14 +228,7 @@ func (p *Process) ForgetWitness() error {
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return err
 	}
-	path, err := witness.Path("", p.Dir, p.ID)
-	if err == nil {
-		err = os.Remove(path)
-	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
-	return err
+	return witness.Forget("", p.Dir, p.Address, p.ID)
 }
 
 // URL returns a gateway's endpoint.

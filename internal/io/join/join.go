@@ -20,6 +20,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/io/transport"
+	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -32,13 +33,16 @@ const (
 
 // Config is what the operator says of the node.
 type Config struct {
-	Dir     string
-	Cluster client.Options // some of its nodes, and this one's credentials
-	Listen  string
-	Address string // at which others reach it
-	Zone    string
-	ID      wire.NodeID // to take a member's place; otherwise zero
-	Logger  *slog.Logger
+	Dir        string
+	WitnessDir string
+	Cluster    client.Options // some of its nodes, and this one's credentials
+	Listen     string
+	Address    string // at which others reach it
+	Zone       string
+	ID         wire.NodeID // to take a member's place; otherwise zero
+	Logger     *slog.Logger
+	// Stop ends the node, if it turns out to be displaced only once it runs.
+	Stop func(cause error)
 }
 
 // A Membership is a node's place in a cluster.
@@ -47,7 +51,13 @@ type Membership struct {
 	ID       wire.NodeID   `json:"id,omitempty"`
 	Cluster  string        `json:"cluster,omitempty"`
 	Contacts []wire.Member `json:"contacts,omitempty"` // the members, as last heard of
+
+	running     bool // with whatever witness it had
+	unwitnessed bool
 }
+
+// ErrDisplaced stops a node that has started on a disk which it had no way to know for old.
+var ErrDisplaced = errors.New("this node's id has since run from another directory; start it again, and it takes its place back and catches up")
 
 func membershipFile(dir string) string { return filepath.Join(dir, "member.json") }
 
@@ -80,15 +90,23 @@ func Take(ctx context.Context, cfg Config) (*Membership, error) {
 		}
 		cfg.Logger.Info("joined the cluster", "node", membership.ID)
 	} else if err := membership.announce(ctx, cfg, laterTry); passing(err) {
-		go func(membership Membership) {
-			for ctx.Err() == nil && passing(membership.announce(ctx, cfg, firstTry)) {
-				time.Sleep(laterTry)
-			}
-		}(*membership)
-	} else if err != nil && !passing(err) {
+		go new(*membership).keepAnnouncing(ctx, cfg)
+	} else if err != nil {
 		return nil, err
 	}
 	return membership, membership.save(cfg.Dir)
+}
+
+func (s *Membership) keepAnnouncing(ctx context.Context, cfg Config) {
+	for s.running = true; ctx.Err() == nil; time.Sleep(laterTry) {
+		err := s.announce(ctx, cfg, firstTry)
+		if errors.Is(err, ErrDisplaced) {
+			cfg.Stop(err)
+		}
+		if !passing(err) {
+			return
+		}
+	}
 }
 
 func passing(err error) bool {
@@ -117,13 +135,16 @@ func (s *Membership) save(dir string) error {
 	if err := server.WriteSynced(membershipFile(dir)+".new", string(wire.JSON(s))); err != nil {
 		return err
 	}
-	return os.Rename(membershipFile(dir)+".new", membershipFile(dir))
+	if err := os.Rename(membershipFile(dir)+".new", membershipFile(dir)); err != nil {
+		return err
+	}
+	return host.Sync(dir)
 }
 
 // listed reports whether the map has the node where it is.
 func (s *Membership) listed(cfg Config) bool {
 	m := (&wire.Map{Members: s.Contacts}).Member(s.ID)
-	return m != nil && m.Address == cfg.Address && m.Zone == cmp.Or(cfg.Zone, m.Zone)
+	return m != nil && m.Ticket == s.Ticket && m.Address == cfg.Address && m.Zone == cmp.Or(cfg.Zone, m.Zone)
 }
 
 // announce learns who the members are, and tells the control group of this node
@@ -148,11 +169,28 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 	if err := refuseTwin(ctx, c, self); err != nil {
 		return err
 	}
+	if err := s.yieldWitness(cfg, self); err != nil {
+		return err
+	}
 	status, err := c.JoinNode(ctx, self)
 	if err == nil {
 		s.ID, s.Cluster = status.ID, c.ClusterID()
 	}
 	return err
+}
+
+// yieldWitness voids the directory's witness if the map has another's ticket for the id.
+// This one then lacks what the node did there.
+func (s *Membership) yieldWitness(cfg Config, self wire.Member) error {
+	listed := (&wire.Map{Members: s.Contacts}).Member(self.ID)
+	switch {
+	case listed == nil || listed.Ticket == 0 || listed.Ticket == s.Ticket || s.unwitnessed:
+		return nil
+	case s.running:
+		return ErrDisplaced
+	}
+	s.unwitnessed = true
+	return witness.Forget(cfg.WitnessDir, cfg.Dir, cfg.Address, self.ID)
 }
 
 // refuseTwin keeps a second process from taking the id of one that runs.

@@ -59,7 +59,7 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or give another in --peers and --listen", err)
 	}
-	counter, err := openWitness(cfg)
+	counter, err := witness.Take(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
 	if err != nil {
 		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)
 	}
@@ -123,14 +123,6 @@ func serve(ctx context.Context, cfg Config) error {
 // cores returns how many the node may use. It gives the scheduler one processor more,
 // for the event loop to keep while it sleeps.
 var cores = sync.OnceValue(func() int { return runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + 1) })
-
-func openWitness(cfg Config) (*witness.Witness, error) {
-	path, err := witness.Path(cfg.WitnessDir, cfg.Dir, cfg.Node.ID)
-	if err != nil {
-		return nil, err
-	}
-	return witness.Open(path)
-}
 
 // describing adds to a node's account of itself what only its machine knows.
 func (m *machine) describing(handle transport.Receiver) transport.Receiver {

@@ -14,6 +14,8 @@ import (
 	"syscall"
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -43,8 +45,16 @@ func Path(folder, dataDir string, id wire.NodeID) (string, error) {
 	if dataDir, err = filepath.EvalSymlinks(dataDir); err != nil {
 		return "", err
 	}
-	sum := sha256.Sum256([]byte(dataDir))
-	return filepath.Join(cmp.Or(folder, defaultFolder()), fmt.Sprintf("lethe-%x-node%d", sum[:12], id)), nil
+	return pathOf(folder, dataDir, id), nil
+}
+
+// latestPath returns the file that says which witness a node at an address has last run with.
+// The address tells it from nodes of the same id in other clusters.
+func latestPath(folder, address string, id wire.NodeID) string { return pathOf(folder, address, id) }
+
+func pathOf(folder, name string, id wire.NodeID) string {
+	sum := sha256.Sum256([]byte(name))
+	return filepath.Join(cmp.Or(folder, defaultFolder()), fmt.Sprintf("lethe-%x-node%d", sum[:12], id))
 }
 
 func defaultFolder() string {
@@ -53,6 +63,39 @@ func defaultFolder() string {
 		return memory
 	}
 	return os.TempDir()
+}
+
+// Take opens the witness for a run of a node. It is void if the node has since run from
+// another directory on this machine, because this one then lacks what it did there.
+func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
+	path, err := Path(folder, dataDir, id)
+	if err != nil {
+		return nil, err
+	}
+	w, err := Open(path)
+	if err != nil {
+		return nil, err
+	}
+	latest, err := Open(latestPath(folder, address, id))
+	if err != nil {
+		return nil, err
+	}
+	name := xxhash.Sum64String(filepath.Base(path))
+	if last, ok := latest.Load(); ok && last != name {
+		w.page.next.Store(0)
+	}
+	latest.Store(name)
+	return w, nil
+}
+
+// Forget takes a stopped node's witness from it, as a reboot would.
+func Forget(folder, dataDir, address string, id wire.NodeID) error {
+	path, err := Path(folder, dataDir, id)
+	if err != nil {
+		return err
+	}
+	// RemoveAll does not mind if there is none.
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(latestPath(folder, address, id)))
 }
 
 // Open maps the file at path for the rest of the process's life. It makes the

@@ -1,0 +1,10 @@
+# A joining node's ticket could be lost
+
+**How it showed.** By reading. A power loss just after a first join could undo the rename of `member.json`. The node would draw a new
+ticket and get a new id, and the cluster would keep a member that never comes.
+
+**Cause and fix.** The directory was synced before the rename, and not after it. Now it is.
+
+**Cost.** One more sync at a start with `--join`.
+
+**Test.** None: it takes a power loss between two system calls.
