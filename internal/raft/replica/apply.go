@@ -43,7 +43,7 @@ func (r *Replica) apply(entry *raftpb.Entry, now time.Duration) (err error) {
 	default:
 		err = errors.New("it is of a kind that this binary does not know")
 	}
-	if err == nil && r.leader != nil && !r.leader.caughtUp && entry.GetTerm() == r.leader.term {
+	if err == nil && r.leader != nil && !r.leader.caughtUp && entry.GetTerm() == r.leader.term && entry.GetIndex() >= r.leader.owes {
 		r.leader.caughtUp = true
 		r.publish()
 	}

@@ -88,7 +88,9 @@ func (r *Replica) learnCommit(from wire.NodeID, claim wire.Claim) {
 	})
 }
 
-func (r *Replica) canLead() bool { return r.rejoin == nil && !r.leaving && !r.installing }
+func (r *Replica) canLead() bool {
+	return r.rejoin == nil && !r.leaving && !r.installing && r.diskKeepsUp()
+}
 
 // Leader returns who leads as far as this replica knows, or zero.
 func (r *Replica) Leader(now time.Duration) wire.NodeID {

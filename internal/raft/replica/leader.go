@@ -32,6 +32,7 @@ type leadership struct {
 	followers []follower
 	proposed  []*raftpb.Entry // since the last advance
 	caughtUp  bool            // an entry of this term is applied, and so is all before it
+	owes      uint64          // and all up to this index, which it had logged when it last lost touch
 	inTouch   bool
 	changing  bool   // it has logged a roster that it has yet to apply
 	changedAt uint64 // the index of the last that it has applied
@@ -210,13 +211,15 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 func (r *Replica) tickLeader(now time.Duration) {
 	l := r.leader
 	r.sendAllHeld(now)
-	l.inTouch = now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter
+	if l.inTouch = now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter; !l.inTouch {
+		r.oweLog()
+	}
 	if l.mustProbe || l.successor != 0 {
 		l.mustProbe = false
 		r.raft.Tick()
 		l.successor = wire.NodeID(r.raft.BasicStatus().LeadTransferee)
 	}
-	if r.leaving {
+	if r.leaving || r.diskStalled() {
 		r.handOver(now)
 	} else if r.Preferred != r.Self {
 		wait := settleFor
@@ -224,6 +227,16 @@ func (r *Replica) tickLeader(now time.Duration) {
 			wait += answersFor
 		}
 		r.transfer(now, func(f *follower) bool { return f.id == r.Preferred && now-f.wellSince >= wait })
+	}
+}
+
+// oweLog has a leader that regains touch begin as a new one does. Its node has given
+// up on the entries that wait, and would serve reads that miss them and check writes without them.
+func (r *Replica) oweLog() {
+	l := r.leader
+	if l.owes = r.log.Last().Index + uint64(len(l.proposed)); r.log.Applied() < l.owes {
+		l.caughtUp = false
+		r.publish()
 	}
 }
 

@@ -68,8 +68,9 @@ type Config struct {
 // A Replica belongs to its node's loop. Only ServesAt is safe elsewhere.
 type Replica struct {
 	Config
-	Preferred wire.NodeID // as the leader
-	Answering bool        // some request that a change of leader would spoil
+	Preferred wire.NodeID   // as the leader
+	Answering bool          // some request that a change of leader would spoil
+	Syncing   time.Duration // how long the node's running sync has taken
 
 	env   Env
 	store kv.Store
