@@ -9,7 +9,7 @@ import (
 )
 
 // All yields every record that a ListRequest covers, last written first, in
-// pages of r.Limit (200 if zero). An error ends the sequence.
+// pages of r.Limit (200 if zero) after a first of one. An error ends the sequence.
 //
 // Each record is valid as it is yielded, however slow the loop: a page that has
 // lapsed is read again. The pages are not one snapshot. A record that is live
@@ -25,8 +25,8 @@ func (c *Client) All(ctx context.Context, r ListRequest, options ...CallOption) 
 				r.Offset = 0
 			}
 			next := r
-			if cursor == "" && len(done.revisions) > 0 {
-				next.Limit = 1 // to get to a cursor: the head of a list can bring new records for ever
+			if cursor == "" {
+				next.Limit = 1 // if it lapsed half way, it could not be read again without newer records
 			}
 			list, err := c.List(ctx, next, options...)
 			return page[Memory]{slices.DeleteFunc(list.Memories, done.has), list.Cursor, list.Validity}, err

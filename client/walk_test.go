@@ -18,6 +18,7 @@ func TestWalksAndRenewals(t *testing.T) {
 	c := pager{devtest.Dial(t, devtest.Start(t, dev.Config{}), client.Options{Timeout: devtest.Patience})}
 	t.Run("All yields each record once beside writers", c.eachOnceBesideWriters)
 	t.Run("All ends although its loop is slow and adds records", c.endsBesideItsOwnWrites)
+	t.Run("All yields nothing that is newer than its first page", c.showsNothingNewer)
 	t.Run("pages that renew keep their order", c.renewingKeepsOrder)
 	t.Run("namespaces do not shift under a cursor", c.namespacesDoNotShift)
 }
@@ -52,6 +53,17 @@ func (c pager) walk(t *testing.T, r client.ListRequest, each func(client.Memory)
 		each(m)
 	}
 	return slices.Sorted(slices.Values(names))
+}
+
+func (c pager) showsNothingNewer(t *testing.T) {
+	owner, want := c.fill(t)
+	got := c.walk(t, client.ListRequest{Owner: owner}, func(m client.Memory) {
+		if m.Namespace[0] == want[paged-1] { // the first
+			same(t, c.save(t.Context(), owner, paged), nil)
+			must(c.EraseKey(t.Context(), client.EraseKeyRequest{Owner: owner, Key: "absent"}))(t) // which waits for the page to lapse
+		}
+	})
+	same(t, got, want)
 }
 
 func (c pager) eachOnceBesideWriters(t *testing.T) {
