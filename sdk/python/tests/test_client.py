@@ -6,7 +6,9 @@ import os
 import re
 import socket
 from datetime import UTC, datetime, timedelta
+from decimal import Decimal
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 
@@ -43,6 +45,14 @@ def test_a_value_comes_back(lethe, owner, value):
     assert memory.revision == written.revision
     assert memory.expires_at == written.expires_at == memory.updated_at + timedelta(hours=1)
     assert not lethe.get(owner, ["a"], "ключ")
+
+
+def test_an_integer_too_long_for_python_comes_back_as_a_decimal(lethe, endpoint, owner):
+    digits = "7" * 1_000_000
+    body = f'{{"owner": "{owner}", "namespace": [], "key": "k", "ttl_seconds": 60, "value": [1, {digits}]}}'
+    urlopen(endpoint + "/v1/memories/put", body.encode()).close()
+    [memory] = lethe.list(owner)
+    assert [(type(number), str(number)) for number in memory.value] == [(int, "1"), (Decimal, digits)]
 
 
 def test_lifetimes(lethe, owner):

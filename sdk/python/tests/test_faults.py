@@ -1,3 +1,4 @@
+import asyncio
 import json
 import os
 import signal
@@ -9,9 +10,11 @@ import pytest
 from conftest import free_ports
 
 from lethe import (
+    AsyncLethe,
     EraseKey,
     Get,
     Lethe,
+    LetheError,
     NotRepeatableError,
     OutcomeUnknownError,
     OverloadedError,
@@ -149,6 +152,29 @@ def test_a_silent_gateway_is_left(connect, proxy, endpoint, owner):
         assert len(proxy.seen) == 1
     finally:
         done.set()
+
+
+@pytest.mark.parametrize("fault", [lambda _: (404, {}, b""), lambda _: (200, {}, b"{}"), refuse(403, "below_floor")])
+def test_a_gateway_that_cannot_serve_is_left(connect, proxy, endpoint, owner, fault):
+    proxy.faults = [fault] * 100
+    lethe = connect([proxy.url, endpoint])
+    lethe.put(owner, [], "k", 1, ttl=60)
+    assert lethe.get(owner, [], "k")
+    assert len(proxy.seen) == 1
+    with pytest.raises(LetheError):
+        connect([proxy.url, proxy.url]).get(owner, [], "k")
+    assert len(proxy.seen) == 3, "each is asked once"
+
+
+def test_a_read_returns_on_a_loop_that_other_work_blocks(endpoint, owner):
+    async def main():
+        read = asyncio.create_task(AsyncLethe(endpoint).get(owner, [], "k"))
+        while not read.done():
+            time.sleep(0.26)  # noqa: ASYNC251, since three such turns outlast any validity
+            await asyncio.sleep(0)
+        return read.result()
+
+    assert not asyncio.run(main())
 
 
 @pytest.mark.parametrize("skew", [-3600, 3600])

@@ -174,6 +174,19 @@ def test_one_owners_item_is_not_held_past_its_erase_while_another_is_read(proxy,
         assert slow.batch([GetOp((owner,), "k", False), GetOp((owner + "2",), "k", False)]) == [None, None]
 
 
+def test_leaving_the_store_fails_no_other_tasks_call(store, owner):
+    async def main():
+        async with store:
+            await store.setup()
+            puts = [asyncio.create_task(store.aput((owner,), str(i), {})) for i in range(100)]
+            await asyncio.sleep(0)
+        await asyncio.gather(*puts)
+
+    store.setup()
+    asyncio.run(main())
+    assert len(store.search((owner,), limit=200)) == 100
+
+
 def test_more_than_a_page(store, owner):
     store.batch([PutOp((owner, f"{i:04}"), str(i), {"text": "tea"}) for i in range(1100)])
     assert keys(store.search((owner,), offset=998, limit=4)) == ["101", "100", "99", "98"]

@@ -12,7 +12,7 @@ export interface NoReply {
   cause: Error;
   /** Whether the gateway may have got the request. */
   sent: boolean;
-  /** Whether another try would end the same way. */
+  /** Whether another try there would end the same way. */
   hopeless: boolean;
 }
 

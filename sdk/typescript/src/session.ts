@@ -22,7 +22,12 @@ const SCAN_FACTOR = 6; // how many times longer than others a read that scans ma
 const MAX_TIMEOUT_MS = 300_000; // well inside the ten minutes for which the cluster remembers a write's id
 const CLOCK_SLACK_MS = 2000; // a Date header is cut to whole seconds
 
-const PASSING = new Set(["overloaded", "unavailable", "outcome_unknown"]);
+const FAULTS = new Map<string, Failure["fault"]>([
+  ["overloaded", "passing"],
+  ["unavailable", "passing"],
+  ["outcome_unknown", "passing"],
+  ["below_floor", "gateway"], // during a drain, only those that already hold a lease serve an old version
+]);
 // The cluster remembers these under the write's id, so they speak for every attempt at it.
 const SETTLED = new Set(["revision_mismatch", "stale_epoch", "not_found", "expiry_required"]);
 const BY_CODE = new Map(Object.values(errors).map((kind) => [new kind().code, kind]));
@@ -39,6 +44,15 @@ export interface Kind {
 }
 
 type Call = Kind & CallOptions;
+type DecodeReply<T> = (reply: Json, validity: Validity) => T;
+
+interface Failure {
+  error: Error;
+  /** Whether the attempt may have applied all the same. */
+  unsure: boolean;
+  /** After a passing one any gateway may do better, after the gateway's only another, and after the request's none. */
+  fault: "passing" | "gateway" | "request";
+}
 
 /** A client's settings, and what it has learned of its gateways. */
 export class Session {
@@ -80,46 +94,36 @@ export class Session {
     for (const gateway of this.#gateways) gateway.close();
   }
 
-  async #attempts<T>(
-    path: string,
-    data: Buffer,
-    decode: (reply: Json, validity: Validity) => T,
-    call: Call,
-  ): Promise<T> {
-    const { reads, writes = false, scans, signal } = call;
+  async #attempts<T>(path: string, data: Buffer, decode: DecodeReply<T>, call: Call): Promise<T> {
+    const { reads = false, writes = false, scans, signal } = call;
     const headers = this.#headersFor(call);
     const budget = this.#timeoutMs * (scans && !writes ? SCAN_FACTOR : 1);
     // A silent gateway must leave time to ask another.
     const patience = this.#gateways.length === 1 ? budget : budget / 3;
     const began = new Stopwatch();
     let [deadline, skew, inDoubt, failures, lapses] = [budget, this.#skewMs, false, 0, 0];
+    const ruledOut = new Set<number>(); // the gateways that cannot serve this call
     for (;;) {
-      const current = this.#current;
+      const current = this.#nextGateway(this.#current, ruledOut);
       const gateway = this.#gateways[current]!;
       const sent = new Stopwatch();
       const timeout = Math.min(patience, Math.max(deadline - began.ms, 1000));
       const reply = await gateway.post(path, headers, data, timeout, signal);
+      const outcome =
+        "status" in reply && reply.status === 200 ? accept(reply, gateway, sent, reads, decode) : judge(reply, gateway);
 
-      if ("status" in reply && reply.status === 200) {
+      if ("result" in outcome) {
         inDoubt = writes;
-        let result: T, validity: Validity;
-        try {
-          validity = new Validity(sent, reads ? granted(reply) : Infinity);
-          result = decode(JSON.parse(reply.body) as Json, validity);
-        } catch (cause) {
-          if (cause instanceof StrayReply) throw final(foreign(gateway, "with another request's reply"), inDoubt);
-          throw final(foreign(gateway, "without Lethe-Valid-For-Ms or the JSON expected", cause), inDoubt);
-        }
         // An erase is acknowledged once the validities before it have run out, so
         // nothing slow may come between this look at the clock and the caller.
-        if (!validity.lapsed) return result;
+        if (!outcome.validity.lapsed) return outcome.result;
         if (++lapses === MAX_LAPSES) throw final(lapseError(), inDoubt);
         headers[VALID_FOR] = wholeMs(lapses > 1 ? MAX_VALIDITY_MS : 3 * sent.ms);
         deadline = Math.max(deadline, began.ms + Math.min(budget, 1000)); // the cause may be a long pause
         continue;
       }
 
-      const { error, unsure, passing } = judge(reply, gateway);
+      const { error, unsure, fault } = outcome;
       inDoubt ||= unsure && writes;
       // If our clock is wrong, the not-after time may be all that was refused.
       const skewed = writes && !inDoubt && Math.abs(this.#learnSkew(reply) - skew) > CLOCK_SLACK_MS;
@@ -127,12 +131,19 @@ export class Session {
       // The first retry is at once: most often an idle connection had been closed.
       const rest = failures++ && Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2);
       if (!signal?.aborted) {
-        if (passing) this.#current = (current + 1) % this.#gateways.length;
-        if (!(passing || skewed) || began.ms + rest >= deadline) throw final(error, inDoubt);
+        if (fault === "gateway") ruledOut.add(current);
+        if ((fault === "request" && !skewed) || ruledOut.size === this.#gateways.length) throw final(error, inDoubt);
+        if (fault !== "request") this.#current = this.#nextGateway(current + 1, ruledOut);
+        if (began.ms + rest >= deadline) throw final(error, inDoubt);
         await sleep(rest, undefined, { signal }).catch(() => {});
       }
       if (signal?.aborted) throw final(signal.reason as Error, inDoubt);
     }
+  }
+
+  #nextGateway(first: number, ruledOut: Set<number>): number {
+    while (ruledOut.has(first % this.#gateways.length)) first++;
+    return first % this.#gateways.length;
   }
 
   #headersFor({ writes, validForMs, idempotencyKey }: Call): Record<string, string> {
@@ -159,7 +170,8 @@ export class Session {
 
 export function lapseError(): Error {
   return new UnavailableError(
-    `replies took longer than they may be relied on, which is ${MAX_VALIDITY_MS} ms at most; ask for less at a time`,
+    `replies took longer than they may be relied on, which is ${MAX_VALIDITY_MS} ms at most;` +
+      " ask for less at a time, and keep other work from blocking the event loop",
   );
 }
 
@@ -169,18 +181,35 @@ function granted(reply: Reply): number {
   return ms;
 }
 
-/** Gives an attempt's error, whether it may have applied all the same, and whether to try again. */
-function judge(reply: Reply | NoReply, gateway: Gateway): { error: Error; unsure: boolean; passing: boolean } {
+function accept<T>(
+  reply: Reply,
+  gateway: Gateway,
+  sent: Stopwatch,
+  reads: boolean,
+  decode: DecodeReply<T>,
+): { result: T; validity: Validity } | Failure {
+  try {
+    const validity = new Validity(sent, reads ? granted(reply) : Infinity);
+    return { result: decode(JSON.parse(reply.body) as Json, validity), validity };
+  } catch (cause) {
+    const how =
+      cause instanceof StrayReply ? "with another request's reply" : "without Lethe-Valid-For-Ms or the JSON expected";
+    return { error: foreign(gateway, how, cause), unsure: true, fault: "gateway" };
+  }
+}
+
+function judge(reply: Reply | NoReply, gateway: Gateway): Failure {
   if ("cause" in reply) {
     const { cause } = reply;
     const why = cause.message || (cause as NodeJS.ErrnoException).code;
     const error = new UnavailableError(`no answer from the gateway at ${gateway.url}: ${why}`, { cause });
-    return { error, unsure: reply.sent, passing: !reply.hopeless };
+    return { error, unsure: reply.sent, fault: reply.hopeless ? "gateway" : "passing" };
   }
   const error = refusalIn(reply.body);
-  if (error) return { error, unsure: error.code === "outcome_unknown", passing: PASSING.has(error.code) };
+  if (error) return { error, unsure: error.code === "outcome_unknown", fault: FAULTS.get(error.code) ?? "request" };
   const { status } = reply;
-  return { error: foreign(gateway, `HTTP ${status}`), unsure: status >= 500, passing: status >= 500 || status === 429 };
+  const fault = status >= 500 || status === 429 ? "passing" : "gateway";
+  return { error: foreign(gateway, `HTTP ${status}`), unsure: status >= 500, fault };
 }
 
 /** Keeps a code that is newer than this package, on a plain LetheError. */

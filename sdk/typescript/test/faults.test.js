@@ -157,3 +157,15 @@ test("each write applies once while a gateway and a node die", async (t) => {
   };
   await Promise.all([..."01234567"].map(work));
 });
+
+test("a gateway that cannot serve is left", async (t) => {
+  for (const fault of [() => [404, {}, ""], () => [200, {}, "{}"], refuse(403, "below_floor")]) {
+    const [owner, { url, seen }] = [newOwner(), await proxy(t, endpoint, Array(100).fill(fault))];
+    const client = new Lethe({ endpoint: [url, endpoint] });
+    await save(client, owner);
+    assert.deepEqual(keys((await client.list({ owner })).memories), ["k"]);
+    assert.equal(seen.length, 1);
+    await assert.rejects(new Lethe({ endpoint: [url, url] }).list({ owner }));
+    assert.equal(seen.length, 3, "each is asked once");
+  }
+});

@@ -67,6 +67,8 @@ class AsyncPool:
         await anext(self._closer)
 
     async def close(self) -> None:
+        for _ in range(CONNECTIONS):  # after the calls that have begun, which may be other tasks'
+            await self.turn.acquire()
         await self._closer.aclose()
 
 

@@ -5,13 +5,15 @@ import functools
 import os
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING, Any, Concatenate, ParamSpec, Self, TypeVar
 
 from . import _calls
+from ._clock import MAX_VALIDITY, elapsed
 from ._http import BlockingPool
 from ._operations import List, Namespace
 from ._results import Memory
-from ._session import Plan, Request, Session
+from ._session import NoReply, Plan, Reply, Request, Session
 
 if TYPE_CHECKING:
     from ._aiohttp import AsyncPool
@@ -36,10 +38,13 @@ class Runner(Session):
     def _async_pools(self) -> "dict[tuple[int, asyncio.AbstractEventLoop], AsyncPool]":
         return {}
 
-    def _run(self, plan: Plan[T]) -> T:
+    def _pool(self) -> BlockingPool:
         # A forked child that used its parent's connections could be handed the parent's replies.
         pid = os.getpid()
-        pool = self._pools.get(pid) or self._pools.setdefault(pid, BlockingPool(self._tls))
+        return self._pools.get(pid) or self._pools.setdefault(pid, BlockingPool(self._tls))
+
+    def _run(self, plan: Plan[T]) -> T:
+        pool = self._pool()
         outcome = None
         while True:
             try:
@@ -63,9 +68,18 @@ class Runner(Session):
                     result: T = end.value
                     return result
                 if isinstance(step, Request):
-                    outcome = await pool.send(step)
+                    outcome = await (self._send_beside_loop(step) if step.urgent else pool.send(step))
                 else:
                     await asyncio.sleep(step)
+
+    async def _send_beside_loop(self, request: Request) -> Reply | NoReply:
+        """Takes one turn of the loop, where aiohttp takes four, which on a busy loop outlast any validity."""
+        thread = ThreadPoolExecutor(1)
+        reply, lapses_at = thread.submit(self._pool().send, request), elapsed() + MAX_VALIDITY
+        thread.shutdown(wait=False)
+        while not reply.done():  # noqa: ASYNC110, since to be woken would take a second turn
+            await asyncio.sleep(0 if elapsed() < lapses_at else 0.01)
+        return reply.result()
 
     async def _open_async_pool(self) -> "AsyncPool":
         from ._aiohttp import AsyncPool  # slow to import, and of no use to a blocking program
@@ -84,6 +98,7 @@ class Runner(Session):
     async def _aclose(self) -> None:
         if pool := self._async_pools.pop(_this_loop(), None):
             await pool.close()
+        self._close()
 
 
 def _blocking(call: Callable[Concatenate[Session, P], Plan[T]]) -> Callable[Concatenate[Runner, P], T]:
@@ -181,7 +196,7 @@ class AsyncLethe(Runner):
                 yield memory
 
     async def close(self) -> None:
-        """Closes this event loop's connections, as the end of asyncio.run does too."""
+        """Closes this event loop's connections once their calls have ended. A later call opens new ones."""
         await self._aclose()
 
     async def __aenter__(self) -> Self:

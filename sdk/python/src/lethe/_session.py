@@ -17,7 +17,9 @@ from collections.abc import Callable, Generator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from decimal import Decimal
 from email.utils import parsedate_to_datetime
+from enum import Enum, auto
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import urlsplit
@@ -35,7 +37,21 @@ _SCAN_FACTOR = 6  # how many times longer than others a read that scans may take
 _MAX_TIMEOUT = 300  # well inside the ten minutes for which the cluster remembers a write's id
 _CLOCK_SLACK = 2  # seconds; a Date header is cut to whole ones
 
-_PASSING = {"overloaded", "unavailable", "outcome_unknown"}
+
+class _Fault(Enum):
+    """Where the cause of a failure lies."""
+
+    PASSING = auto()  # any gateway may do better next time
+    GATEWAY = auto()  # only another one may
+    REQUEST = auto()  # none will
+
+
+_FAULTS = {
+    "overloaded": _Fault.PASSING,
+    "unavailable": _Fault.PASSING,
+    "outcome_unknown": _Fault.PASSING,
+    "below_floor": _Fault.GATEWAY,  # during a drain, only those that already hold a lease serve an old version
+}
 # The cluster remembers these under the write's id, so they speak for every attempt at it.
 _SETTLED = {"revision_mismatch", "stale_epoch", "not_found", "expiry_required"}
 
@@ -46,6 +62,8 @@ class Request:
     headers: dict[str, str]
     body: bytes
     timeout: float
+    urgent: bool = False
+    """Whether the replies so far have lapsed before they could be handed on."""
 
 
 @dataclass(slots=True)
@@ -61,7 +79,7 @@ class NoReply:
     sent: bool
     """Whether the gateway may have got the request."""
     hopeless: bool = False
-    """Whether another try would end the same way."""
+    """Whether another try there would end the same way."""
 
 
 class BodyTooLargeError(TooLargeError):
@@ -139,46 +157,56 @@ class Session:
         patience = budget if len(self._endpoints) == 1 else budget / 3
         deadline = elapsed() + budget
         in_doubt, failures, lapses = False, 0, 0
+        ruled_out: set[int] = set()  # the gateways that cannot serve this call
         while True:
-            endpoint, sent = self._current, elapsed()
-            timeout = max(min(patience, deadline - sent), min(patience, 1))
-            reply = yield Request(self._endpoints[endpoint] + path, headers, data, timeout)
+            endpoint, sent = self._next_gateway(self._current, ruled_out), elapsed()
+            url, timeout = self._endpoints[endpoint], max(min(patience, deadline - sent), min(patience, 1))
+            reply = yield Request(url + path, headers, data, timeout, urgent=lapses > 1)
 
             if isinstance(reply, Reply) and reply.status == 200:
                 in_doubt = options.writes
                 try:
                     validity = Validity(sent + int(reply.headers[_VALID_FOR]) / 1000 if options.reads else math.inf)
-                    result = decode(json.loads(reply.body), validity)
+                    result = decode(_parse(reply.body), validity)
                 except (KeyError, TypeError, ValueError) as cause:
-                    error = _foreign(self._endpoints[endpoint], f"without {_VALID_FOR} or the JSON expected")
-                    raise _final(error, in_doubt) from cause
+                    error, fault = _foreign(url, f"without {_VALID_FOR} or the JSON expected"), _Fault.GATEWAY
+                    error.__cause__ = cause
                 except StrayReplyError:
-                    error = _foreign(self._endpoints[endpoint], "with another request's reply")
-                    raise _final(error, in_doubt) from None
-                # An erase is acknowledged once the validities before it have run out, so
-                # nothing slow may come between this look at the clock and the caller.
-                if not validity.lapsed:
-                    return result
-                if (lapses := lapses + 1) == _MAX_LAPSES:
-                    raise _final(lapse_error(), in_doubt)
-                headers[_VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
-                deadline = max(deadline, elapsed() + min(budget, 1))  # the cause may be a long pause
-                continue
+                    error, fault = _foreign(url, "with another request's reply"), _Fault.GATEWAY
+                else:
+                    # An erase is acknowledged once the validities before it have run out, so
+                    # nothing slow may come between this look at the clock and the caller.
+                    if not validity.lapsed:
+                        return result
+                    if (lapses := lapses + 1) == _MAX_LAPSES:
+                        raise _final(lapse_error(), in_doubt)
+                    headers[_VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
+                    deadline = max(deadline, elapsed() + min(budget, 1))  # the cause may be a long pause
+                    continue
+            else:
+                error, unsure, fault = _judge(reply, url)
+                in_doubt = in_doubt or (unsure and options.writes)
 
-            error, unsure, passing = _judge(reply, self._endpoints[endpoint])
-            in_doubt = in_doubt or (unsure and options.writes)
             if options.writes and not in_doubt and abs(self._learn_skew(reply) - skew) > _CLOCK_SLACK:
                 # Our clock is wrong, and the not-after time may be all that was refused.
-                skew, passing = self._skew, True
+                skew, fault = self._skew, _Fault.PASSING
                 headers["Lethe-Not-After"] = self._not_after(deadline - elapsed())
-            if passing:
-                self._current = (endpoint + 1) % len(self._endpoints)
+            if fault is _Fault.GATEWAY:
+                ruled_out.add(endpoint)
+            if fault is _Fault.REQUEST or len(ruled_out) == len(self._endpoints):
+                raise _final(error, in_doubt)
+            self._current = self._next_gateway(endpoint + 1, ruled_out)
             # The first retry is at once: most often an idle connection had been closed.
             rest = min(0.025 * 2**failures, 1) * random.uniform(0.5, 1) if failures else 0.0
-            if not passing or elapsed() + rest >= deadline:
+            if elapsed() + rest >= deadline:
                 raise _final(error, in_doubt)
             failures += 1
             yield rest
+
+    def _next_gateway(self, first: int, ruled_out: set[int]) -> int:
+        while first % len(self._endpoints) in ruled_out:
+            first += 1
+        return first % len(self._endpoints)
 
     def _headers_for(self, options: Options) -> dict[str, str]:
         headers = self._headers | {"Lethe-Process": self._process or f"{self._program}:{os.getpid()}"}
@@ -203,27 +231,25 @@ class Session:
 
 def lapse_error() -> LetheError:
     return UnavailableError(
-        f"replies took longer than they may be relied on, which is {MAX_VALIDITY} s at most; ask for less at a time"
+        f"replies took longer than they may be relied on, which is {MAX_VALIDITY} s at most;"
+        " ask for less at a time, and keep other work from blocking the event loop"
     )
 
 
-def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, bool]:
-    """Gives an attempt's error, whether it may have applied all the same, and whether to try again."""
+def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, _Fault]:
+    """Gives an attempt's error, whether it may have applied all the same, and where the fault lies."""
     error: LetheError
     if isinstance(reply, NoReply):
         error = UnavailableError(f"no answer from the gateway at {endpoint}: {str(reply.cause) or 'timed out'}")
         error.__cause__ = reply.cause
-        return error, reply.sent, not reply.hopeless
+        return error, reply.sent, _Fault.GATEWAY if reply.hopeless else _Fault.PASSING
     try:
         refusal = json.loads(reply.body)["error"]
         error = error_for(refusal["code"], refusal["message"])
     except (KeyError, TypeError, ValueError):
-        return (
-            _foreign(endpoint, f"HTTP {reply.status}"),
-            reply.status >= 500,
-            reply.status >= 500 or reply.status == 429,
-        )
-    return error, error.code == "outcome_unknown", error.code in _PASSING
+        fault = _Fault.PASSING if reply.status >= 500 or reply.status == 429 else _Fault.GATEWAY
+        return _foreign(endpoint, f"HTTP {reply.status}"), reply.status >= 500, fault
+    return error, error.code == "outcome_unknown", _FAULTS.get(error.code, _Fault.REQUEST)
 
 
 def _foreign(endpoint: str, how: str) -> LetheError:
@@ -237,6 +263,21 @@ def _final(error: LetheError, in_doubt: bool) -> LetheError:
     unknown = OutcomeUnknownError(f"the write may have been applied; its last attempt ended with: {error}")
     unknown.__cause__ = error
     return unknown
+
+
+def _parse(body: bytes) -> Any:
+    try:
+        return json.loads(body)
+    except ValueError:  # which may be for a long integer; to pass parse_int always would slow every reply
+        return json.loads(body, parse_int=_integer)
+
+
+def _integer(digits: str) -> int | Decimal:
+    """Python refuses to make an int of over 4,300 digits, which can take longer than a reply is valid."""
+    try:
+        return int(digits)
+    except ValueError:
+        return Decimal(digits)
 
 
 def _plain(value: object) -> Json:

@@ -1,7 +1,7 @@
 """The store: its settings, and LangGraph's operations in Lethe's terms."""
 
 import math
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Awaitable, Generator, Iterable, Mapping, Sequence
 from typing import Any, Literal, Self
 
 from langgraph.store.base import (
@@ -27,6 +27,13 @@ from ._current import current_run
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
+
+
+class _Done:
+    """Unlike a coroutine, it need not be awaited."""
+
+    def __await__(self) -> Generator[None, None, None]:
+        yield from ()
 
 
 class LetheStore(BaseStore):
@@ -108,8 +115,9 @@ class LetheStore(BaseStore):
     ) -> None:
         await super().aput(namespace, key, value, index, ttl=math.inf if ttl is None else ttl)
 
-    def setup(self) -> None:
-        """Does nothing, for code that was written for a store with tables to create."""
+    def setup(self) -> Awaitable[None]:
+        """Does nothing, awaited or not, for code that was written for a store with tables to create."""
+        return _Done()
 
     def __enter__(self) -> Self:
         return self
@@ -122,7 +130,6 @@ class LetheStore(BaseStore):
 
     async def __aexit__(self, *_: object) -> None:
         await self.client._aclose()
-        self.client.close()
 
     def _plan(self, ops: list[Op], documents: Vectors, queries: Vectors) -> Plan[list[Result]]:
         # Lethe refuses all zeros, which some models give for a text that they know nothing of.
