@@ -8,6 +8,8 @@ type Segments interface {
 	// One that was there when the store was opened takes no more.
 	AppendSegment(id uint32, offset uint32, data []byte) error
 	ReadSegment(id uint32, offset uint32, into []byte) error
+	// Condemn fails the whole store as corrupt, for a reader that has found damage in what it read.
+	Condemn(cause error)
 	// RemoveSegment returns once it is gone for good. No read of it may be under way.
 	RemoveSegment(id uint32) error
 	// ListSegments returns the size of each.

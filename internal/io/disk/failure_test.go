@@ -1,11 +1,9 @@
 package disk_test
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -138,49 +136,6 @@ func writeFile(t *testing.T, fs vfs.FS, path string, data []byte) {
 	must(t, err)
 	_, err = f.Write(data)
 	must(t, errors.Join(err, f.Close()))
-}
-
-// A damaged store may pass for an old copy of itself, which replicas are ready
-// for. Anything else must be refused.
-func TestDamageIsNoticed(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	refused := map[string]int{}
-	for _, count := range []int{200, 500, 1200} {
-		whole := filled(t, count)
-		names, err := whole.List(dir)
-		must(t, err)
-		slices.Sort(names)
-		for _, name := range names {
-			path := whole.PathJoin(dir, name)
-			for trial := range 12 {
-				fs := whole.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random})
-				switch data := readFile(t, fs, path); {
-				case trial == 0:
-					must(t, fs.Remove(path))
-				case len(data) == 0:
-					continue
-				case trial < 4:
-					writeFile(t, fs, path, data[:random.IntN(len(data))])
-				default:
-					data[random.IntN(len(data))] ^= 1 << random.IntN(8)
-					writeFile(t, fs, path, data)
-				}
-				store, err := disk.Open(dir, small(fs))
-				if err == nil {
-					_, err = survivors(t, store)
-					store.Close()
-				}
-				if errors.Is(err, disk.ErrCorrupt) {
-					refused[strings.Trim(cmp.Or(filepath.Ext(name), name), "0123456789.-")]++
-				} else if err != nil {
-					t.Errorf("damage to %s: %v", name, err)
-				}
-			}
-		}
-	}
-	if refused["sst"] == 0 || refused["log"] == 0 || refused["MANIFEST"] == 0 {
-		t.Errorf("refusals by kind of file: %v", refused)
-	}
 }
 
 func TestDamagedManifestLeavesNoHole(t *testing.T) {

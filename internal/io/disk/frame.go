@@ -11,7 +11,8 @@ import (
 )
 
 // A frame is the commits of one sync, after their length and a checksum. A crash
-// keeps or loses it whole, and can tear only the last.
+// keeps or loses it whole. It can tear only the last, in any order of its sectors,
+// since none is begun before the one before is durable.
 const frameHeader = 8
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -43,7 +44,6 @@ func (r *frameReader) next() error {
 	}
 	start, length := r.at, int(binary.BigEndian.Uint32(header[:]))
 	if r.at += frameHeader + position(length); length == 0 || r.at > r.end {
-		r.at = r.end
 		return errBadFrame
 	}
 	r.data = slices.Grow(r.data[:0], length)[:length]
@@ -75,10 +75,8 @@ func (f logFile) replay(end position, visit func(ws *writes, at position)) (posi
 		at := r.at
 		err := r.next()
 		if errors.Is(err, errBadFrame) && end == unknown {
-			if after := r.next(); errors.Is(after, errBadFrame) {
+			if err = f.checkTorn(at, r.end); err == nil {
 				return at, nil
-			} else if after != nil {
-				err = after
 			}
 		}
 		if err == nil {
@@ -90,4 +88,24 @@ func (f logFile) replay(end position, visit func(ws *writes, at position)) (posi
 		visit(&ws, at+frameHeader)
 	}
 	return end, nil
+}
+
+var errNotLast = errors.New("a frame is damaged, and later ones are sound")
+
+// checkTorn fails unless a bad frame is the file's last. Damage may have taken its length,
+// and many frames with it, so a later one is looked for at every byte.
+func (f logFile) checkTorn(bad, end position) error {
+	rest := make([]byte, end-bad)
+	if n, err := f.reader.ReadAt(rest, int64(bad-f.start)); n < len(rest) {
+		return err
+	}
+	var ws writes
+	for at := bad; len(rest) > frameHeader; at, rest = at+1, rest[1:] {
+		length, data := int(binary.BigEndian.Uint32(rest)), rest[frameHeader:]
+		// Stray bytes seldom parse for long, whereas a checksum would read them all.
+		if 0 < length && length <= len(data) && ws.parse(data[:length]) == nil && checksum(data[:length], at) == binary.BigEndian.Uint32(rest[4:]) {
+			return errNotLast
+		}
+	}
+	return nil
 }

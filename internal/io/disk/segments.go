@@ -78,6 +78,9 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 	return s.Err()
 }
 
+// Condemn implements kv.Segments.
+func (s *Store) Condemn(cause error) { s.blow(cause) }
+
 // RemoveSegment implements kv.Segments.
 func (s *Store) RemoveSegment(id uint32) error {
 	ss := &s.segments

@@ -81,6 +81,21 @@ func TestADamagedSegmentGivesNoWrongRow(t *testing.T) {
 	}
 }
 
+func TestADamagedSegmentStopsTheStoreBeforeItsReaderCloses(t *testing.T) {
+	s := newSpecimen()
+	keys, values := s.stored(layout.SegmentParts())
+	store := must(s.with(keys[0], make([]byte, len(values[0]))))
+	snapshot := store.Snapshot()
+	defer snapshot.Close()
+	if s.model.differs(snapshot, s.model.all(places[0])) == nil {
+		t.Fatal("the scan met no damage")
+	}
+	b := store.Batch()
+	if b.DeleteRow(places[1], 1); !errors.Is(b.Commit(), kv.ErrCorrupt) {
+		t.Error("the store goes on")
+	}
+}
+
 // FuzzStoredValue also damages the root and the log of tails, whose checksums are the store's
 // of keys. What still decodes may give other rows, but nothing may panic or spin.
 func FuzzStoredValue(f *testing.F) {

@@ -102,7 +102,9 @@ func (o *owner) load(at extent) []byte {
 
 func (o *owner) check(whole bool, what string) bool {
 	if !whole && !o.failed() {
-		o.err = fmt.Errorf("%w: %s of place %s is missing or cannot be decoded", kv.ErrCorrupt, what, o.place)
+		damage := fmt.Errorf("%s of place %s is missing or cannot be decoded", what, o.place)
+		o.store.keys.Condemn(damage) // now, since this reader may stay open for long
+		o.err = fmt.Errorf("%w: %w", kv.ErrCorrupt, damage)
 	}
 	return whole
 }

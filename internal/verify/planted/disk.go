@@ -33,6 +33,12 @@ var diskBugs = []bug{
 		test:    test{"io/disk", "TestAFrameThatTheKernelDeclinesIsSyncedTheOrdinaryWay"},
 	},
 	{
+		name: "damage-passes-for-a-torn-tail", promise: check.Saved,
+		mistake: "A start drops every commit after a damaged frame.",
+		edits:   []edit{{"io/disk/frame.go", `return errNotLast`, `return nil`}},
+		test:    test{"io/disk", "TestDamageBeforeASoundFrameIsNoTornTail"},
+	},
+	{
 		name: "flush-overtakes-log", promise: check.Saved,
 		mistake: "A table holds the state after Raft entries that were never synced.",
 		edits: []edit{{"io/disk/disk.go",

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
@@ -47,6 +48,11 @@ func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
 		return err
 	}
 	return fmt.Errorf("segment %d lacks %d bytes at %d", id, len(into), offset)
+}
+
+// Condemn implements kv.Segments.
+func (s *Store) Condemn(cause error) {
+	s.Fail(Reads|Commits|Syncs, fmt.Errorf("%w: %w", kv.ErrCorrupt, cause))
 }
 
 // ListSegments implements kv.Segments.
