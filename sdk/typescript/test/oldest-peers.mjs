@@ -1,0 +1,17 @@
+// What .ci/install-sdks runs on the oldest peers that package.json allows.
+
+import assert from "node:assert/strict";
+import { RunnableLambda } from "@langchain/core/runnables";
+import { StaleEpochError } from "@lanternway/lethe";
+import { LetheStore } from "@lanternway/lethe/langgraph";
+
+const [store, home] = [new LetheStore({ owner: "{owner}", ttl: { defaultTtl: 5 } }), ["typescript"]];
+const summarize = RunnableLambda.from(async () => {
+  const { value } = await store.get(home, "fact");
+  await store.client.eraseOwner({ owner: "typescript" });
+  await store.put(home, "summary", value);
+});
+
+await store.put(home, "fact", { text: "tea" });
+await assert.rejects(summarize.invoke({}), StaleEpochError);
+assert.deepEqual(await store.search(home), []);
