@@ -113,7 +113,7 @@ func (a nodeAnswer) String() string {
 		line += fmt.Sprintf("; is rejoining %d and waits for nodes %v", rejoining, slices.Compact(awaited))
 	}
 	if !a.State.Clock {
-		line += "; has no majority that agrees on the time"
+		line += "; " + cmp.Or(a.State.ClockFault, "has no majority that agrees on the time")
 	}
 	if len(a.State.Lost) > 0 {
 		line += fmt.Sprintf("; knows nodes %v as lost", a.State.Lost)

@@ -56,8 +56,8 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: A node serves nothing, because no majority of its peers agree on the time.
-          description: Check their clocks, and that it can reach them.
+          summary: A node serves nothing, because no majority of its peers agree on the time, or their clocks have stepped.
+          description: Check their clocks, and that it can reach them. `lethe node status` names the cause.
       - alert: LetheExpiryLag
         expr: lethe_node_expiry_lag_seconds > 900
         for: 5m

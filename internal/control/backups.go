@@ -75,7 +75,7 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 	case call.Verb == wire.GetBackups:
 		return wire.Reply{Backups: m.backupsStatus()}
 	case m.time == 0:
-		err = memory.Errorf(memory.Unavailable, "no majority of the control group agrees on the time; check the nodes' clocks")
+		err = ErrNoTime
 	case call.Verb == wire.SetTarget:
 		err = m.setTarget(call.Backup.Target)
 	case call.Verb == wire.RestoreBackup:

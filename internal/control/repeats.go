@@ -24,6 +24,9 @@ const (
 	clockSlack    = 10 * time.Second
 )
 
+// ErrNoTime refuses a call in an entry whose proposer had no agreed present.
+var ErrNoTime = memory.Errorf(memory.Unavailable, "no majority of the control group agrees on the time; check the nodes' clocks")
+
 // once answers a call from the log.
 func (m *Machine) once(call *wire.Call) wire.Reply {
 	if !call.Verb.Administers() || m.check(call) != nil {
@@ -38,7 +41,7 @@ func (m *Machine) once(call *wire.Call) wire.Reply {
 	case first != nil:
 		return m.reportOn(call)
 	case m.time == 0:
-		return refuse(memory.Errorf(memory.Unavailable, "no majority of the control group agrees on the time; check the nodes' clocks"))
+		return refuse(ErrNoTime)
 	case call.NotAfter < m.time:
 		return refuse(memory.Errorf(wire.TooLate, "the call did not reach the control group in time; make it again"))
 	case call.NotAfter > m.time.Add(wire.MaxNotAfter):

@@ -57,6 +57,9 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 			}
 		}
 	}
+	if last := n.clock.LastTime(back.Wall, now); last != 0 {
+		n.send(from, wire.LastTimeTopic, 0, &wire.LastTime{SentAt: beat.SentAt, Time: last})
+	}
 	n.send(from, wire.BeatBackTopic, 0, back)
 }
 
@@ -81,9 +84,17 @@ func (n *Node) updateClock() {
 	before := n.host.Elapsed()
 	wall := n.host.Wall()
 	now := n.host.Elapsed()
-	agreed := n.clock.Present(now) != 0
+	was := n.clockFault(now)
 	n.clock.Update(n.cfg.ID, n.peers.clocks, wall, before, now)
-	if agreed && n.clock.Present(now) == 0 {
-		n.cfg.Logger.Warn("no majority of this node's peers agree on the time; it will not serve until they do")
+	if fault := n.clockFault(now); fault != "" && fault != was {
+		n.cfg.Logger.Warn("the node has no agreed time, and serves nothing", "cause", fault)
 	}
+}
+
+// clockFault says why the node has no present, if it has none.
+func (n *Node) clockFault(now time.Duration) string {
+	if n.clock.Present(now) != 0 {
+		return ""
+	}
+	return n.clock.Refusal().Message
 }

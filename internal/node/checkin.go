@@ -79,7 +79,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	}
 	report := wire.NodeReport{
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost,
-		Moved: n.movesEnded(),
+		Moved: n.movesEnded(), ClockStep: n.clock.Step(),
 	}
 	for _, g := range n.groups {
 		if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() {

@@ -36,11 +36,12 @@ type controlGroup struct {
 	leaders map[wire.GroupID]wire.NodeID   // the latest that each group has had
 	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
 	loads   map[wire.GroupID]wire.ShardLoad
+	steps   map[wire.NodeID]string // of the clocks, in each node's last report
 }
 
 func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
-	c.leading = map[wire.NodeID][]wire.GroupID{}
+	c.leading, c.steps = map[wire.NodeID][]wire.GroupID{}, map[wire.NodeID]string{}
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
 		return err
@@ -187,7 +188,11 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 		heardAt, heard := c.heardAt[id]
 		return heard && now-heardAt < upFor
 	}
-	describe := func(node *wire.NodeStatus) { node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID }
+	describe := func(node *wire.NodeStatus) {
+		if node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID; node.Up {
+			node.ClockStep = c.steps[node.ID]
+		}
+	}
 	if reply.Node != nil {
 		describe(reply.Node)
 	}
@@ -218,6 +223,7 @@ func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wir
 	if report == nil || c.state.View() == nil {
 		return
 	}
+	c.steps[from] = report.ClockStep
 	if news := c.state.News(report); news != nil {
 		c.queue.AddReport(*news)
 		c.hurry(now)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -23,7 +24,7 @@ var (
 	errStarting  = memory.Errorf(memory.Unavailable, "the node has not joined a cluster yet; a new cluster needs all its nodes up once")
 	errStranger  = memory.Errorf(memory.Unavailable, "the node at this address belongs to another cluster, or to none yet")
 	errStopped   = memory.Errorf(memory.Unavailable, "the node has stopped")
-	errNoClock   = memory.Errorf(memory.Unavailable, "no majority of the node's peers agree on the time; check their clocks")
+	errNoClock   = memory.Errorf(memory.Unavailable, "the node has no agreed time; check the clocks")
 	errNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this group")
 	errUnknown   = memory.Errorf(memory.OutcomeUnknown, "the leader changed before the entry was committed")
 )
@@ -99,7 +100,7 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 	case view == nil:
 		reply(wire.MapReply{Err: errStarting})
 	case present == 0:
-		reply(wire.MapReply{Err: errNoClock})
+		reply(wire.MapReply{Err: n.clock.Refusal()})
 	default:
 		rest := wire.MapReply{Now: present, ControlLeader: n.controlLeader(now)}
 		if req.KeysSince != nil && *req.KeysSince < view.Orders.Keys && from.MayWatch() == nil {
@@ -121,6 +122,9 @@ func (n *Node) answerCall(from sender, call *wire.Call, now time.Duration, reply
 		reply(wire.Reply{Err: errNotLeader, Leader: n.controlLeader(now)})
 	default:
 		n.control.call(call, now, func(r wire.Reply) {
+			if r.Err == control.ErrNoTime {
+				r.Err = n.clock.Refusal()
+			}
 			n.observeCall(call, now, r.Err)
 			reply(from.redact(r))
 		})
@@ -140,7 +144,7 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		reply(wire.NodeReply{Err: refusal})
 		return
 	}
-	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0}
+	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0, ClockFault: n.clockFault(now)}
 	if view := n.view.Load(); call.Map && view != nil {
 		state.Map = view.Map
 	}

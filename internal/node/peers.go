@@ -136,6 +136,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(beat *wire.Beat) { n.answerBeat(from, beat, now) })
 	case wire.BeatBackTopic:
 		decoded(letter, func(back *wire.BeatBack) { n.beatAnswered(from, back, now) })
+	case wire.LastTimeTopic:
+		decoded(letter, func(r *wire.LastTime) { n.clock.ObserveLastTime(from, r.Time, r.SentAt, now) })
 	case wire.CheckInTopic:
 		decoded(letter, func(in *wire.CheckIn) { n.send(from, wire.BriefingTopic, 0, n.brief(from, in, now)) })
 	case wire.BriefingTopic:

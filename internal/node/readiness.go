@@ -12,7 +12,7 @@ func (n *Node) obstacle(now time.Duration) string {
 	view := n.view.Load()
 	switch {
 	case n.clock.Present(now) == 0:
-		return "no majority of its peers agrees on the time"
+		return n.clockFault(now)
 	case view == nil || view.Map.Version == 0:
 		return "it has no shard map yet"
 	}

@@ -62,7 +62,7 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 		}
 	}
 	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {
-		done(wire.Refusal(errNoClock))
+		done(wire.Refusal(s.node.clock.Refusal()))
 	} else if !s.propose(e, now, proposal{done: next}) {
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
 	}

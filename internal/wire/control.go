@@ -31,6 +31,7 @@ type NodeReport struct {
 	Lost         []NodeID       `json:"lost,omitempty"`  // nodes that were declared lost here
 	Leads        []ShardReport  `json:"leads,omitempty"` // the shards that it leads
 	Moved        []MoveEnd      `json:"moved,omitempty"`
+	ClockStep    string         `json:"clock_step,omitempty"` // for the status; it is never logged
 }
 
 // A View is what every node needs of the control group's state. It is never
@@ -163,10 +164,12 @@ type NodeCall struct {
 type NodeReply struct {
 	Err    *memory.Error `json:"error,omitempty"`
 	Node   NodeID        `json:"node"`
-	Clock  bool          `json:"clock"` // a majority of its peers agree on the present
+	Clock  bool          `json:"clock"` // it has an agreed present
 	Groups []GroupState  `json:"groups"`
 	Lost   []NodeID      `json:"lost,omitempty"`
 	Map    *Map          `json:"map,omitempty"`
+	// ClockFault says why Clock is false.
+	ClockFault string `json:"clock_fault,omitempty"`
 	// Loss, Granted and StoreFence answer a LossCall, from store version 3.
 	StoreFence memory.Version `json:"store_fence,omitempty"`
 	Loss       *LossVote      `json:"loss,omitempty"`

@@ -52,6 +52,7 @@ const (
 	PurgeClaimTopic                  // PurgeClaim
 	RosterTopic                      // Roster
 	RoomTopic                        // Room
+	LastTimeTopic                    // LastTime
 )
 
 // A Letter is one message in a Mail.
@@ -115,6 +116,19 @@ func (b *BeatBack) Code(c *codec.Coder) {
 	codec.Int(c, &b.SentAt)
 	codec.Word(c, &b.Wall)
 	codec.Each(c, &b.Supports, (*Support).Code)
+}
+
+// A LastTime goes with a BeatBack whose clock may have stepped. It has the time that
+// its sender last agreed on, carried forward.
+type LastTime struct {
+	SentAt time.Duration // the Beat's
+	Time   memory.Time
+}
+
+// Code is the binary form.
+func (r *LastTime) Code(c *codec.Coder) {
+	codec.Int(c, &r.SentAt)
+	codec.Word(c, &r.Time)
 }
 
 // A Support answers a Claim. It supports the claimant only if the terms are equal.

@@ -34,6 +34,8 @@ type NodeStatus struct {
 	Control      bool           `json:"control"`        // it votes in the control group
 	LeadsControl bool           `json:"control_leader"` // filled in by the node that answers
 	Up           bool           `json:"up"`             // likewise
+	// ClockStep, likewise, describes a step of the clocks that keeps the node from serving.
+	ClockStep string `json:"clock_step,omitempty"`
 }
 
 // ShardStatus is one shard.

@@ -33,21 +33,28 @@ const (
 	// node's peers may lie in the one zone that is down.
 	enoughClocks = 3
 
-	// Elapsed clocks drift by at most one part in 1,000. The median passes on only
-	// part of each sample's lean, so that is several times as fast.
-	leanRatio = 200
+	// Elapsed clocks drift by at most one part in this.
+	driftRatio = 1000
+	// The median passes on only part of each sample's lean, so that is several times as fast.
+	leanRatio = driftRatio / 5
 )
+
+var errNoMajority = memory.Errorf(memory.Unavailable, "no majority of the node's peers agrees on the time; check their clocks")
 
 type sample struct {
 	origin  memory.Time // that clock's reading when our elapsed clock read zero
 	takenAt time.Duration
 }
 
-// Agreement is one node's agreed present. Only Present is safe for concurrent use.
+// Agreement is one node's agreed present. Only Present and Refusal are safe for concurrent use.
 type Agreement struct {
-	samples map[wire.NodeID]sample
-	origin  atomic.Int64 // zero while there is no agreement
-	last    memory.Time  // the latest origin that was agreed
+	samples   map[wire.NodeID]sample
+	peersLast map[wire.NodeID]sample // the agreements that they have told of, until it has one of its own
+	last      sample                 // the latest agreement that was believed
+	step      *step                  // or nil
+
+	origin  atomic.Int64 // zero while there is no present
+	refusal atomic.Pointer[memory.Error]
 }
 
 // Observe notes a peer's clock, which it read between sentAt and now.
@@ -62,7 +69,7 @@ func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time
 	// so that a spell of lopsided trips adds little error. But lean toward the
 	// middle faster than the elapsed clock can drift, or drift would go unchecked.
 	earliest, latest := wall.Add(-now), wall.Add(-sentAt)
-	expected := a.last
+	expected := a.last.origin
 	if previous, ok := a.samples[peer]; ok && expected != 0 {
 		lean := (now - previous.takenAt) / leanRatio
 		expected = nearest((earliest+latest)/2, expected.Add(-lean), expected.Add(lean))
@@ -83,9 +90,18 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 			delete(a.samples, id)
 		}
 	}
-	origin := agree(origins, max(len(origins)/2+1, min(len(clocks)/2+1, enoughClocks)), a.last)
+	origin := agree(origins, max(len(origins)/2+1, min(len(clocks)/2+1, enoughClocks)), a.last.origin)
+	refusal := errNoMajority
+	if origin != 0 {
+		refusal = a.doubt(origin, now)
+	}
+	if refusal != nil {
+		a.refusal.Store(refusal)
+		a.origin.Store(0)
+		return
+	}
+	a.last = sample{origin, now}
 	a.origin.Store(int64(origin))
-	a.last = cmp.Or(origin, a.last)
 }
 
 func (a *Agreement) life(s sample) time.Duration {
@@ -115,7 +131,7 @@ func nearest(last, low, high memory.Time) memory.Time {
 }
 
 // Present returns the agreed time at a reading of the elapsed clock, or zero if
-// no majority agrees. The node must then neither stamp nor serve.
+// there is none. The node must then neither stamp nor serve.
 func (a *Agreement) Present(now time.Duration) memory.Time {
 	origin := memory.Time(a.origin.Load())
 	if origin == 0 {
@@ -123,3 +139,6 @@ func (a *Agreement) Present(now time.Duration) memory.Time {
 	}
 	return origin.Add(now)
 }
+
+// Refusal says why Present has returned zero.
+func (a *Agreement) Refusal() *memory.Error { return cmp.Or(a.refusal.Load(), errNoMajority) }

@@ -23,6 +23,7 @@ func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	if backups.Restore.Running() {
 		j.find(wire.Stop, "A restore is under way, and the cluster serves nothing.", "Follow it with `lethe backup status`.")
 	}
+	j.clocks()
 	j.shards()
 	j.nodes()
 	for _, fleet := range memory.Fleets {
@@ -48,6 +49,19 @@ type judge struct {
 
 func (j *judge) find(signal wire.Signal, fact, advice string) {
 	j.findings = append(j.findings, wire.Finding{Signal: signal, Fact: fact, Advice: advice})
+}
+
+func (j *judge) clocks() {
+	var stopped []wire.NodeID
+	for _, node := range j.Nodes {
+		if node.ClockStep != "" {
+			stopped = append(stopped, node.ID)
+		}
+	}
+	if len(stopped) > 0 {
+		j.find(wire.Stop, about(stopped, "The clocks have stepped, and node %s serves nothing.", "The clocks have stepped, and %d nodes serve nothing: %s."),
+			"Undo the step, or restart all nodes to accept it. `lethe node status` shows its size.")
+	}
 }
 
 func (j *judge) shards() {

@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -204,7 +205,8 @@ func TestARequestThatWaitedInAPausedGatewayIsRefused(t *testing.T) {
 	}
 	other.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
 	other.await("deleted", api.PathPolicyDelete, `{"namespace": ["turns"]}`)
-	if err := os.WriteFile(clockFile, []byte(pause.String()), 0o600); err != nil {
+	node := cluster.Nodes[0] // a running one would not believe the step
+	if err := errors.Join(node.Stop(), os.WriteFile(clockFile, []byte(pause.String()), 0o600), node.Start()); err != nil {
 		t.Fatal(err)
 	}
 	devtest.Eventually(t, func() error {

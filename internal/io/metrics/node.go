@@ -24,7 +24,7 @@ const (
 
 var (
 	responsive  = newGauge("lethe_node_responsive", "1 if the node has opened its store and its loop answered this scrape.")
-	clockAgreed = newGauge("lethe_node_clock_agreed", "1 if a majority of the node's peers agree on the time. Otherwise it serves nothing.")
+	clockAgreed = newGauge("lethe_node_clock_agreed", "1 if a majority of the node's peers agree on the time, and it has not just stepped. Otherwise it serves nothing.")
 	clockOffset = newGauge("lethe_node_clock_offset_seconds", "How far this machine's clock is ahead of the agreed time.")
 	replicas    = newGauge("lethe_node_replicas", "Replicas on this node, the control group's included.", "state")
 	replicaLag  = newGauge("lethe_node_replica_lag_entries", "Applied log entries that a voter lacks, in the worst group that this node leads.")

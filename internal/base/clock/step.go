@@ -1,0 +1,98 @@
+package clock
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Clocks that go wrong together, as those of one machine or one time server do,
+// cannot be outvoted. But the elapsed clock shows their step. Either time may then
+// be the true one, so the node has no present until the step is undone, has lasted
+// longer than it is large, or is forgotten in a restart.
+
+// maxStep is more than the agreed time can move while only one clock is wild.
+const maxStep = 3 * time.Second
+
+// A step is an agreement that is too far from the last one to be believed yet.
+type step struct {
+	sample  // the new time, from when it was first seen
+	refusal *memory.Error
+}
+
+// apart reports whether more than a step and drift lie between two clocks.
+func (s sample) apart(origin memory.Time, now time.Duration) bool {
+	return origin.Sub(s.origin).Abs() > maxStep+(now-s.takenAt)/driftRatio
+}
+
+// doubt returns why an agreement cannot be believed yet, or nil.
+func (a *Agreement) doubt(origin memory.Time, now time.Duration) *memory.Error {
+	if a.last.origin == 0 {
+		return a.contradiction(origin, now)
+	}
+	if !a.last.apart(origin, now) {
+		a.step = nil
+		return nil
+	}
+	size := origin.Sub(a.last.origin)
+	if a.step == nil || a.step.apart(origin, now) {
+		a.step = &step{sample{origin, now}, stepped(size, "this node")}
+	}
+	if now-a.step.takenAt <= size.Abs() {
+		return a.step.refusal
+	}
+	a.step = nil
+	return nil
+}
+
+// contradiction holds a node's first agreement against the last ones of its peers.
+// Otherwise one crash during a step would accept it for all.
+func (a *Agreement) contradiction(origin memory.Time, now time.Duration) *memory.Error {
+	for _, peer := range slices.Sorted(maps.Keys(a.peersLast)) {
+		if r := a.peersLast[peer]; now-r.takenAt <= wildSampleLife && r.apart(origin, now) {
+			return stepped(origin.Sub(r.origin), fmt.Sprint("node ", peer))
+		}
+	}
+	return nil
+}
+
+func stepped(size time.Duration, who string) *memory.Error {
+	direction := "ahead"
+	if size < 0 {
+		direction = "back"
+	}
+	return memory.Errorf(memory.Unavailable, "the clocks have stepped %s by %v since %s last agreed on the time, and either time may be the true one; "+
+		"undo the step, wait for as long as it is large, or restart all nodes to accept it", direction, size.Abs().Round(time.Second), who)
+}
+
+// LastTime returns the last agreement, carried forward, if a peer that has just
+// started needs it beside this node's own clock. Otherwise it returns zero.
+func (a *Agreement) LastTime(wall memory.Time, now time.Duration) memory.Time {
+	if a.last.origin == 0 || a.step == nil && !a.last.apart(wall.Add(-now), now) {
+		return 0
+	}
+	return a.last.origin.Add(now)
+}
+
+// ObserveLastTime notes what a peer's LastTime returned between sentAt and now.
+func (a *Agreement) ObserveLastTime(peer wire.NodeID, last memory.Time, sentAt, now time.Duration) {
+	if a.last.origin != 0 || now-sentAt > maxRoundTrip {
+		return
+	}
+	if a.peersLast == nil {
+		a.peersLast = map[wire.NodeID]sample{}
+	}
+	a.peersLast[peer] = sample{last.Add(-now), now}
+}
+
+// Step describes the step that keeps the node from having a present, if one does.
+func (a *Agreement) Step() string {
+	if refusal := a.Refusal(); refusal != errNoMajority && a.origin.Load() == 0 {
+		return refusal.Message
+	}
+	return ""
+}

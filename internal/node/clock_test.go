@@ -1,0 +1,122 @@
+package node_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+const (
+	month = 30 * 24 * time.Hour
+	year  = 365 * 24 * time.Hour
+)
+
+func newClusterOf(t *testing.T, nodes int) *cluster {
+	binaries := make([]memory.Version, nodes)
+	for i := range binaries {
+		binaries[i] = memory.StoreVersion
+	}
+	return newCluster(t, binaries...)
+}
+
+func (c *cluster) setClocks(skew time.Duration) {
+	for _, m := range c.members {
+		m.skew = skew
+	}
+}
+
+func (m *member) restart() {
+	m.kill()
+	m.start()
+}
+
+func (m *member) expectStep() {
+	m.Helper()
+	var resp wire.Response
+	if err := codec.Decode(m.exchange(m.request(get("k"))), &resp); err != nil || resp.Err == nil {
+		m.Fatalf("node %d answers a get with %v, %v", m.id, resp.Err, err)
+	}
+	if err := ask[wire.MapReply](m, wire.MapFrame, wire.MapRequest{}).Err; err == nil || !strings.Contains(err.Message, "stepped ahead by 8760h") {
+		m.Fatalf("node %d answers for the map with %v", m.id, err)
+	}
+}
+
+func TestAStepOfAllClocksDestroysNothing(t *testing.T) {
+	for _, nodes := range []int{1, 3} {
+		c := newClusterOf(t, nodes)
+		c.do(put("k", month))
+		c.setTarget()
+		c.wait(10 * time.Second)
+		backups := func() []wire.Backup { return c.call(wire.Call{Verb: wire.GetBackups}).Backups.Kept }
+		taken := backups()[0].Time
+
+		c.setClocks(year)
+		c.wait(10 * time.Second)
+		for _, m := range c.members {
+			m.expectStep()
+		}
+		release := c.call(wire.Call{Verb: wire.GetStatus}).Status.Release
+		if release.Signal != wire.Stop || !strings.Contains(release.Findings[0].Fact, "stepped") {
+			t.Errorf("the status says %+v", release)
+		}
+
+		c.setClocks(0)
+		c.expect("k", 1)
+		c.do(put("new", time.Hour))
+		if kept := backups(); len(kept) != 1 || kept[0].Time != taken {
+			t.Errorf("the backups are %+v, want that of %v", kept, taken)
+		}
+		c.wait(time.Second)
+		if release := c.call(wire.Call{Verb: wire.GetStatus}).Status.Release; release.Signal != wire.Go {
+			t.Errorf("afterwards the status says %+v", release)
+		}
+	}
+}
+
+// The restart may come before any peer has noticed the step.
+func TestOneRestartDoesNotAcceptAStepForThePeers(t *testing.T) {
+	for _, delay := range []time.Duration{0, 5 * time.Second} {
+		c := newClusterOf(t, 3)
+		c.do(put("k", month))
+		c.wait(5 * time.Second)
+		leader := c.leader()
+		c.setClocks(year)
+		c.wait(delay)
+		leader.restart()
+		c.wait(10 * time.Second)
+		leader.expectStep()
+		c.setClocks(0)
+		c.expect("k", 1)
+	}
+}
+
+func TestRestartingEachNodeAcceptsAStep(t *testing.T) {
+	c := newClusterOf(t, 3)
+	c.do(put("k", month))
+	c.do(put("lasting", 2*year))
+	c.setClocks(year)
+	for _, m := range c.members {
+		c.wait(5 * time.Second)
+		c.members[0].expectStep()
+		m.restart()
+	}
+	c.expect("k", 0)
+	c.expect("lasting", 1)
+}
+
+func TestANodeStartsBesideOneWildClock(t *testing.T) {
+	for _, wild := range []int{0, 1} {
+		c := newClusterOf(t, 3)
+		c.members[wild].skew = year
+		c.wait(time.Second)
+		c.members[0].restart()
+		c.wait(time.Second)
+		if state := ask[wire.NodeReply](c.members[0], wire.NodeFrame, wire.NodeCall{}); !state.Clock {
+			t.Errorf("with clock %d wild: %s", wild+1, state.ClockFault)
+		}
+	}
+}

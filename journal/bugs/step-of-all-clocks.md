@@ -1,0 +1,23 @@
+# A step of all clocks destroyed records and backups
+
+**How it showed.** The one clock under `lethe dev` was a year ahead for 3 s. A record with 30 days to live was gone, the backup was deleted as
+past its retention, and from then on every put and erase got `unavailable`, while the status said that the release could go on.
+
+**Cause.** The agreed present followed the median however far that was from the last agreement. Shards logged that time, and logged time never falls.
+
+**Fix.** An agreement that is over 3 s from the last one, plus 0.1% of the time since, is a step. The node then has no present until the step
+is undone or has lasted longer than it is large. Everything that stamps or deletes already waited for a present. The allowance for drift keeps a long pause from being a step.
+
+A node that starts has no last agreement, so one crash during the step would have accepted it for every shard that the node came to lead.
+A node whose clock is far from its last agreement, or that sees a step, therefore sends that agreement with each heartbeat's answer,
+and a starting node takes no first agreement that contradicts one.
+
+| Considered | Why not |
+|---|---|
+| Go on by the old time | The step may be a correction, and expired records would be served. |
+| Peers only say that they see a step | They notice it up to 0.6 s late, and a node that starts meanwhile would not be told. |
+| A starting node adopts its peers' last agreement | A rolling restart would hand the old time on for ever. |
+
+**Cost.** A right correction of over 3 s stops service for as long as it is large, or until all nodes have restarted. Released binaries still follow a step.
+
+**Tests.** `TestSteps`, `TestAStepOfAllClocksDestroysNothing`, `TestOneRestartDoesNotAcceptAStepForThePeers`, `TestRestartingEachNodeAcceptsAStep`.
