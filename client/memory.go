@@ -26,6 +26,7 @@ type Memory struct {
 	Score          float64     // only in search results
 	Ancestors      []Source    // all that it is derived from; in a get, and beside embeddings
 	ForExport      *ForExport  // beside embeddings, from store floor 3 on
+	OwnExpiry      *Expiry     // whatever the policies; only below store floor 3, from a node of version 4 or later
 }
 
 // An Expiry is a record's deadline as the store reports it. Exactly one field is set.

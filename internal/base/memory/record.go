@@ -21,6 +21,9 @@ type Record struct {
 	Ancestors []Source   // likewise, or in a get
 	Score     float64    // only in search results
 	ForExport *ForExport // beside embeddings, from store version 3 on
+	// OwnDeadline is the deadline whatever the policies, or zero. It is for those who
+	// renew by a touch, and so is sent only below store floor 3.
+	OwnDeadline Time
 
 	// TTL is what a renewal is to give a record that is being stored, if not the
 	// time from then to its deadline. Code leaves it out.
@@ -36,9 +39,12 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Word(c, &r.CreatedAt)
 	codec.Word(c, &r.UpdatedAt)
 	codec.Word(c, &r.ExpiresAt)
-	derived, exported := len(r.Ancestors) > 0, r.ForExport != nil
-	if codec.Bools(c, &r.Unindexed, &derived, &exported); derived {
+	derived, exported, hasOwnDeadline := len(r.Ancestors) > 0, r.ForExport != nil, r.OwnDeadline != 0
+	if codec.Bools(c, &r.Unindexed, &derived, &exported, &hasOwnDeadline); derived {
 		CodeSources(c, &r.Ancestors)
+	}
+	if hasOwnDeadline {
+		codec.Word(c, &r.OwnDeadline)
 	}
 	if exported {
 		if c.Decoding() {

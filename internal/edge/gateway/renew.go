@@ -12,7 +12,9 @@ import (
 )
 
 // Shards renew from store version 3 on. Until the floor is there, a gateway keeps
-// such reads working as version 2 did: it touches what they found.
+// such reads working as version 2 did: it touches what they found, with each record's
+// own lifetime. If the node is too old to tell that, the record is left alone: the
+// deadline that it shows may be a policy's, which a touch would make its own for good.
 
 // A renewal is how far a call has come with that.
 type renewal struct {
@@ -43,7 +45,7 @@ func renewing[Result any](ctx context.Context, c *call, read func() (Result, err
 		return result, err
 	}
 	due := slices.DeleteFunc(toRenew(result, batch), func(m *client.Memory) bool {
-		return m == nil || m.UntilErased || m.ExpiresAt.Sub(m.UpdatedAt) > longestTouch
+		return m == nil || m.OwnExpiry == nil || m.UntilErased || m.ExpiresAt.Sub(m.UpdatedAt) > longestTouch
 	})
 	slices.Reverse(due) // which keeps their order
 	return result, c.touchUnchanged(ctx, due)
@@ -71,6 +73,15 @@ func toRenew(result any, batch []api.Operation) (all []*client.Memory) {
 	return all
 }
 
+// ownLifetime keeps a deadline that is too far to need renewing. The touch then only restarts a policy's cap.
+func ownLifetime(m *client.Memory) client.Lifetime {
+	own := m.OwnExpiry
+	if ttl := own.ExpiresAt.Sub(m.UpdatedAt); !own.UntilErased && ttl <= longestTouch {
+		return client.Lifetime{TTL: ttl}
+	}
+	return client.Lifetime{ExpiresAt: own.ExpiresAt, UntilErased: own.UntilErased}
+}
+
 // touchUnchanged halves a batch until it has left out the memories that have
 // gone or been written meanwhile, and so need no renewal.
 func (c *call) touchUnchanged(ctx context.Context, due []*client.Memory) error {
@@ -79,7 +90,7 @@ func (c *call) touchUnchanged(ctx context.Context, due []*client.Memory) error {
 	}
 	touches := make([]client.Operation, len(due))
 	for i, m := range due {
-		touches[i] = client.TouchRequest{Namespace: m.Namespace, Key: m.Key, Lifetime: client.Lifetime{TTL: m.ExpiresAt.Sub(m.UpdatedAt)}, IfRevision: &m.Revision}
+		touches[i] = client.TouchRequest{Namespace: m.Namespace, Key: m.Key, Lifetime: ownLifetime(m), IfRevision: &m.Revision}
 	}
 	batch, err := c.client.Batch(ctx, due[0].Owner, touches)
 	for i, touched := range batch.Results {

@@ -2,12 +2,14 @@ package server_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
@@ -53,4 +55,45 @@ func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
 	renewAll(false)
 	d.raise(memory.StoreFleet, memory.StrictVersion)
 	renewAll(true)
+}
+
+func TestARenewalBelowFloor3KeepsTheRecordsOwnLifetime(t *testing.T) {
+	t.Parallel()
+	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{Gateways: 1}), t.Context()
+	gateway, err := remote.New(remote.Options{Endpoint: d.cluster.Endpoint(), Version: 2})
+	d.ok(gateway, err)
+
+	kept, day, far := note("chat/kept"), note("chat/day"), note("chat/far")
+	day.Lifetime, far.Lifetime = client.Lifetime{TTL: 24 * time.Hour}, client.Lifetime{ExpiresAt: memory.LastTime.UTC()}
+	d.ok(d.Batch(ctx, diarist, []client.Operation{kept, day, far}))
+	list := func() map[string]client.Memory {
+		result, err := d.List(ctx, client.ListRequest{Owner: diarist, Namespace: kept.Namespace})
+		d.ok(result, err)
+		byKey := map[string]client.Memory{}
+		for _, m := range result.Memories {
+			byKey[m.Key] = m
+		}
+		return byKey
+	}
+
+	d.limit(time.Hour, kept.Namespace...)
+	before := list()
+	d.ok(remote.Call[any](ctx, gateway, api.PathList, &api.List{Selection: api.Selection{Owner: diarist, Namespace: kept.Namespace, RefreshTTL: true}}))
+	for key, m := range list() {
+		if !m.ExpiresAt.After(before[key].ExpiresAt) || m.ExpiresAt.Sub(m.UpdatedAt) != time.Hour {
+			t.Errorf("under the policy, a renewal took %+v to %+v", before[key], m)
+		}
+	}
+
+	devtest.Eventually(t, func() error {
+		policy, err := d.DeletePolicy(ctx, kept.Namespace)
+		if err == nil && policy.State != client.PolicyDeleted {
+			return fmt.Errorf("the policy is %s", policy.State)
+		}
+		return err
+	})
+	after := list()
+	if m := after["day"]; !after["kept"].UntilErased || !after["far"].ExpiresAt.Equal(far.Lifetime.ExpiresAt) || m.ExpiresAt.Sub(m.UpdatedAt) != day.Lifetime.TTL {
+		t.Errorf("without the policy, the records are %+v", after)
+	}
 }

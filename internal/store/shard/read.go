@@ -224,13 +224,18 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	if op.WithEmbeddings || op.Kind == wire.Get {
 		ancestors = r.ancestorsAs(*h)
 	}
-	if encoded := h.Encoded(); encoded != nil && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name() {
+	// Where shards do not renew, a gateway touches, and must not take a policy's deadline for the record's.
+	withOwnDeadline := !r.strict() && min(r.binary, r.req.Lease.Versions.Store) >= memory.MendedVersion
+	if encoded := h.Encoded(); encoded != nil && !withOwnDeadline && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name() {
 		result.Records.AddEncoded(encoded)
 		r.bytes += len(encoded)
 		return
 	}
 	record := h.Header()
 	record.Name, record.Value, record.Score, record.Ancestors = h.name, h.value, h.score, ancestors
+	if withOwnDeadline {
+		record.OwnDeadline = h.OwnDeadline()
+	}
 	if h.value == nil {
 		record.Value = valueIn(&r.mapped, r.owner, h.Live, h.name)
 	}
