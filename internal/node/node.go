@@ -99,6 +99,8 @@ type Node struct {
 	load    load
 	stopped atomic.Bool
 
+	generations generations
+
 	identity identity
 	syncer   syncer
 	peers    peers
@@ -148,6 +150,9 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	view, err := n.loadIdentity()
 	if err == nil {
 		err = n.openSyncer(witness)
+	}
+	if err == nil {
+		err = n.openGenerations()
 	}
 	if err == nil && view == nil && slices.Contains(n.identity.Control, cfg.ID) {
 		err = n.openControl(wire.Roster{Voters: n.identity.Control})

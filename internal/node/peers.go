@@ -35,6 +35,8 @@ type peer struct {
 	beatAt      time.Duration
 	beatPending bool
 	heardAt     time.Duration // when it last answered one
+
+	generationsUnsynced int // while there are any, it must not rejoin
 }
 
 func (n *Node) peer(id wire.NodeID) *peer {
@@ -50,6 +52,7 @@ func (n *Node) peer(id wire.NodeID) *peer {
 		}
 		n.peers.byID[id] = p
 		p.SetStoreVersion(n.cfg.StoreVersion)
+		p.SetLetterhead(n.letterhead(id))
 		p.SetCluster(n.cluster.Load())
 	}
 	return p
@@ -123,8 +126,14 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 		n.sendLetter(mail.From, wire.Letter{Topic: wire.BarredTopic})
 		return
 	}
+	current := true
 	for _, letter := range mail.Letters {
-		if n.err == nil && n.heeds(mail, letter) {
+		switch {
+		case n.err != nil || !n.heeds(mail, letter):
+		case letter.Topic == wire.GenerationTopic:
+			current = n.checkGenerations(mail.From, letter, now)
+		case letter.Topic == wire.AskTopic && n.peer(mail.From).generationsUnsynced > 0: // it asks again
+		case current:
 			n.open(mail.From, letter, now)
 		}
 	}

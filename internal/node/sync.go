@@ -54,8 +54,7 @@ func (n *Node) openSyncer(witness Witness) error {
 		return err
 	}
 	if !s.diskCurrent {
-		n.identity.Unserved = nil
-		return n.saveIdentity()
+		return n.forgetUnserved()
 	}
 	witnessed, _ := witness.Load()
 	return n.save(layout.NodeStartCount.Key(), countBytes(witnessed))

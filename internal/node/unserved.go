@@ -41,6 +41,12 @@ func (n *Node) noteUnserved(places wire.Range) error {
 	return n.saveIdentity()
 }
 
+// forgetUnserved is for a disk that may be old.
+func (n *Node) forgetUnserved() error {
+	n.identity.Unserved = nil
+	return n.saveIdentity()
+}
+
 // neverServed reports whether the shard that begins at a place, and that has no log here, never had one.
 func (n *Node) neverServed(first uint32) bool {
 	splitsFrom := func(r wire.Range) bool { _, _, ok := r.Cut(first); return ok }

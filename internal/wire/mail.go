@@ -53,6 +53,7 @@ const (
 	RosterTopic                      // Roster
 	RoomTopic                        // Room
 	LastTimeTopic                    // LastTime
+	GenerationTopic                  // Generations, which begin a mail
 )
 
 // A Letter is one message in a Mail.

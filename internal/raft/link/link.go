@@ -9,6 +9,8 @@
 package link
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -25,6 +27,7 @@ const (
 type Link struct {
 	next wire.Mail // the addresses, and the letters that wait
 	size int
+	head []wire.Letter // see SetLetterhead
 	send func(frame []byte)
 }
 
@@ -38,6 +41,9 @@ func (l *Link) SetStoreVersion(version memory.Version) { l.next.StoreVersion = v
 
 // SetCluster marks all later mail as from this cluster.
 func (l *Link) SetCluster(cluster uint64) { l.next.Cluster = cluster }
+
+// SetLetterhead has all later mail that holds letters begin with this one.
+func (l *Link) SetLetterhead(letter wire.Letter) { l.head = []wire.Letter{letter} }
 
 // Accept reports whether the mail's letters count. If it may be from a new
 // incarnation, it answers with the challenge.
@@ -68,8 +74,11 @@ func (l *Link) Send(letter wire.Letter) error {
 	if len(letter.Body) >= fullBytes {
 		l.Flush() // so that it has a frame to itself
 		alone := l.next
-		alone.Letters = []wire.Letter{letter}
+		alone.Letters = append(slices.Clone(l.head), letter)
 		return l.post(&alone, len(letter.Body))
+	}
+	if len(l.next.Letters) == 0 {
+		l.next.Letters = append(l.next.Letters, l.head...)
 	}
 	l.next.Letters = append(l.next.Letters, letter)
 	if l.size += letterBytes + len(letter.Body); l.size >= fullBytes {
@@ -90,7 +99,7 @@ func (l *Link) Flush() {
 
 // post fails only for mail that is far past fullBytes.
 func (l *Link) post(mail *wire.Mail, size int) error {
-	frame := codec.Append(append(make([]byte, 0, 64+letterBytes+size), byte(wire.PeerFrame)), mail)
+	frame := codec.Append(append(make([]byte, 0, 96+letterBytes+size), byte(wire.PeerFrame)), mail)
 	if len(frame) > wire.MaxMailBytes {
 		return wire.ErrFrameTooLarge
 	}

@@ -36,6 +36,18 @@ type rejoin struct {
 // askAgainAfter is the pause between rounds in step 2.
 const askAgainAfter = 500 * time.Millisecond
 
+// Rejoin is for a running replica whose disk turns out to be old.
+func (r *Replica) Rejoin(now time.Duration) error {
+	r.Close()
+	r.forgetPromises(now)
+	return r.beginRejoin()
+}
+
+func (r *Replica) beginRejoin() error {
+	r.rejoin, r.log.Header.Vouched = &rejoin{round: uint64(r.env.Jitter(never))}, false
+	return r.saveHeader()
+}
+
 // objectsTo reports whether a log that ends here may lack an acknowledged entry.
 func (j *rejoin) objectsTo(last wire.LogPosition) bool { return j != nil && last.Behind(j.best) }
 
@@ -178,7 +190,11 @@ func (r *Replica) vouchIfCaughtUp() error {
 		return nil
 	}
 	r.log.Header.Vouched = true
-	err := r.saveHeader()
-	r.env.AfterSync(false, func() { r.rejoin = nil })
+	ended, err := r.rejoin, r.saveHeader()
+	r.env.AfterSync(false, func() {
+		if r.rejoin == ended {
+			r.rejoin = nil
+		}
+	})
 	return err
 }

@@ -111,9 +111,7 @@ func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, err
 	if cfg.DiskCurrent && l.Header.Vouched {
 		return r, r.startRaft()
 	}
-	r.rejoin = &rejoin{round: uint64(env.Jitter(never))}
-	l.Header.Vouched = false
-	return r, r.saveHeader()
+	return r, r.beginRejoin()
 }
 
 var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
@@ -150,7 +148,7 @@ func (r *Replica) saveHeader() error {
 // Log returns the replica's log.
 func (r *Replica) Log() *raftlog.Log { return r.log }
 
-// Close ends the replica's part in its group for good.
+// Close ends the replica's part in its group.
 func (r *Replica) Close() {
 	r.raft, r.rejoin, r.leader, r.election, r.committed = nil, nil, nil, election{}, nil
 	r.publish()

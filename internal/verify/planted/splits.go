@@ -47,7 +47,7 @@ var splitBugs = []bug{
 	{
 		name: "old-disk-knows-what-is-unserved", promise: check.Saved,
 		mistake: "An old disk takes the places that were unserved when it was copied for unserved still.",
-		edits:   []edit{{"node/sync.go", `n.identity.Unserved = nil`, ``}},
+		edits:   []edit{{"node/unserved.go", `n.identity.Unserved = nil`, ``}},
 		test:    test{"node", "TestOldDiskThatHadMissedAChildForgetsNoWrite"},
 	},
 	{

@@ -7,6 +7,7 @@ import (
 
 // A node's key is NodeSpace and one of these parts.
 const (
+	generationPart          = 'G' // node: its latest generation
 	NodeAPIKeys    NodePart = 'K' // the API keys of the last view
 	NodeLossVote   NodePart = 'L' // its vote on accepting a loss
 	nodeMapPart             = 'M' // the map of the last view; see Map
@@ -27,6 +28,17 @@ func (p NodePart) Key() []byte { return kv.In(NodeSpace).Byte(byte(p)) }
 
 // NodeMap is the node's copy of the map.
 func NodeMap() Map { return Map{NodeSpace, nodeMapPart} }
+
+// Generation is the key of the latest that is known of a node, which may be this one.
+func Generation(id wire.NodeID) []byte {
+	return kv.In(NodeSpace).Byte(generationPart).Uint64(uint64(id))
+}
+
+// Generations spans them.
+func Generations() kv.Span { return kv.Under(kv.In(NodeSpace).Byte(generationPart)) }
+
+// NodeIn takes a Generation key apart.
+func NodeIn(key []byte) wire.NodeID { return wire.NodeID(lastNumber(key)) }
 
 func staged(id wire.GroupID) kv.Key { return kv.In(NodeSpace).Byte(stagedPart).Uint64(uint64(id)) }
 

@@ -1,0 +1,141 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// leaveDirectory stops the node, and gives it an empty disk. It returns what puts the
+// former one back, with its witness.
+func (m *member) leaveDirectory() (comeBack func()) {
+	m.kill()
+	disk, witness := m.disk, m.witness
+	m.disk, m.witness = memkv.New(), nil
+	return func() {
+		m.kill()
+		m.disk, m.witness = disk, witness
+	}
+}
+
+func (m *member) awaitRejoin() {
+	m.Helper()
+	m.until("the node has rejoined", func() bool { return m.shard().Applied > 0 && !m.shard().Rejoining })
+}
+
+// forgetGenerations leaves a stopped node's store as a binary without generations would have.
+func (m *member) forgetGenerations() {
+	b := m.disk.Batch()
+	b.DeleteSpan(layout.Generations())
+	if err := b.Commit(); err != nil {
+		m.Fatal(err)
+	}
+}
+
+func TestFormerDirectoryLosesNoWrite(t *testing.T) {
+	for name, meanwhile := range map[string]func(m *member){
+		"as it was":                      func(*member) {},
+		"with a clock that was set back": func(m *member) { m.skew = -time.Hour },
+		"from before generations":        (*member).forgetGenerations,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 1, 1)
+			informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
+			c.do(put("erased", time.Hour))
+			c.wait(time.Second)
+			m.kill()
+			meanwhile(m)
+			comeBack := m.leaveDirectory()
+			m.start()
+			m.skew = 0
+			m.awaitRejoin()
+
+			behind.crash()
+			c.do(put("saved", time.Hour))
+			c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+			informed.kill()
+			comeBack()
+			m.start()
+			behind.start()
+			if c.wait(5 * time.Second); c.leader() != nil {
+				t.Fatal("the two replicas that lack the writes have elected one of them")
+			}
+
+			// It is not barred: once it has caught up, the shard can do without another node.
+			informed.start()
+			m.awaitRejoin()
+			informed.kill()
+			c.expect("saved", 1)
+			c.expect("erased", 0)
+		})
+	}
+}
+
+// The leader counts on entries that only the other directory has.
+func TestFormerDirectoryTakesNoMailThatWasMeantForTheOther(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.keepLogs()
+	c.awaitLead()
+	m := c.members[2]
+	comeBack := m.leaveDirectory()
+	m.start()
+	m.awaitRejoin()
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+
+	comeBack()
+	c.loses = func(from, _ wire.NodeID, _ wire.Letter) bool { return from == m.id }
+	m.start()
+	c.until("the leader's mail has told it", func() bool { return m.shard().Rejoining })
+	c.loses = nil
+	m.awaitRejoin()
+}
+
+// A crash would take the peer's knowledge back, and leave it open to the former directory.
+func TestNoRejoinBeforeThePeersHaveSyncedTheGeneration(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	slow, m := c.members[1], c.members[2]
+	c.do(put("k", time.Hour))
+	slow.stalls = always
+	m.leaveDirectory()
+	m.start()
+	if c.wait(5 * time.Second); !m.shard().Rejoining {
+		t.Fatal("it has rejoined by the answer of a node that may forget it")
+	}
+	slow.crash()
+	slow.start()
+	m.awaitRejoin()
+}
+
+func TestStoresFromBeforeGenerationsServeAtOnce(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("k", time.Hour))
+	for _, m := range c.members {
+		m.kill()
+		m.forgetGenerations()
+	}
+	for range 2 {
+		for _, m := range c.members[:2] {
+			m.kill()
+			m.start()
+		}
+		c.expect("k", 1)
+	}
+}
+
+func TestMailWithoutAGenerationCounts(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("k", time.Hour))
+	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
+		return (from == 3 || to == 3) && letter.Topic == wire.GenerationTopic
+	}
+	older := c.members[2]
+	older.leaveDirectory()
+	older.start()
+	older.awaitRejoin()
+	c.members[0].kill()
+	c.expect("k", 1)
+}

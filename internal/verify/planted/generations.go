@@ -1,0 +1,30 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+var generationBugs = []bug{
+	{
+		name: "former-directory-counts", promise: check.Saved,
+		mistake: "A store that another has since replaced goes on as if it were current.",
+		edits:   []edit{{"wire/generation.go", `return g != Generation{} &&`, `return false &&`}},
+		test:    test{"node", "TestFormerDirectoryLosesNoWrite"},
+	},
+	{
+		name: "superseded-store-goes-on", promise: check.Saved,
+		mistake: "A store that is told of a later generation takes a new one, and does not rejoin.",
+		edits:   []edit{{"node/generation.go", `err = cmp.Or(err, g.replica.Rejoin(now))`, ``}},
+		test:    test{"node", "TestFormerDirectoryLosesNoWrite"},
+	},
+	{
+		name: "upgrade-outranks-a-replacement", promise: check.Saved,
+		mistake: "A store from before generations gets a high rank without a rejoin.",
+		edits:   []edit{{"node/generation.go", `return n.beginGeneration(0)`, `return n.beginGeneration(n.rankAbove(own))`}},
+		test:    test{"node", "TestFormerDirectoryLosesNoWrite"},
+	},
+	{
+		name: "generation-not-synced", promise: check.Saved,
+		mistake: "A node lets a peer rejoin before it has synced that peer's generation.",
+		edits:   []edit{{"node/peers.go", `.generationsUnsynced > 0:`, `.generationsUnsynced < 0:`}},
+		test:    test{"node", "TestNoRejoinBeforeThePeersHaveSyncedTheGeneration"},
+	},
+}
