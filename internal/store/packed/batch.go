@@ -198,7 +198,8 @@ func (s *Store) apply(c *change) {
 		s.values.forgetAll(c.places.Contains)
 		s.tails.each(c.places, func(t tail) { s.tails.set(tail{place: t.place}) })
 		s.writeBack.drops++
-		s.writeBack.censusIn = 0
+		s.passes.censusIn = 0
+		s.retired.followDrop(c.places)
 	case tailWritten:
 	}
 }

@@ -19,24 +19,30 @@ import (
 // wrong, and deleting an owner's root is all that it takes to free its values.
 type census struct {
 	live    map[uint32]int64 // bytes, by segment
+	cost    map[uint32]int64 // the most that emptying each would append
 	total   int64
 	weights []weight
-	// The segments to be emptied and retired.
-	victims []uint32
-	inUse   bool // some of them have live values
+
+	empty   []uint32 // the segments that have no live value
+	victims []uint32 // those that are to be emptied next
+	more    bool     // and others after them
 }
 
-// Segments may have one byte of garbage for so many that are live.
-const livePerGarbage = 12
+const (
+	// Segments may have one byte of garbage for so many that are live.
+	livePerGarbage = 12
+	// One move appends no more than these parts of the live bytes, and of the disk's free space.
+	moveOfLive, moveOfFree = 16, 4
+)
 
 func (j *Job) takeCensus(keys kv.Reader) error {
-	c, a := &census{live: map[uint32]int64{}}, &j.store.appender
+	c, a := &census{live: map[uint32]int64{}, cost: map[uint32]int64{}}, &j.store.appender
 	for key, value := range keys.Scan(layout.RootsFrom(memory.Hash{})) {
 		var r root
 		if err := codec.Decode(value, &r); err != nil {
 			return fmt.Errorf("%w: the root of place %s: %w", kv.ErrCorrupt, layout.PlaceIn(key), err)
 		}
-		r.eachShare(func(segment uint32, bytes int64) { c.live[segment], c.total = c.live[segment]+bytes, c.total+bytes })
+		c.count(&r)
 		c.weights = append(c.weights, weight{layout.PlaceIn(key).Point(), c.total})
 	}
 	for segment, live := range c.live {
@@ -44,8 +50,16 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 			return fmt.Errorf("%w: segment %08x is missing or cut short", kv.ErrCorrupt, segment)
 		}
 	}
-	c.choose(a.sizes, j.cursor.thorough)
-	for _, segment := range c.victims {
+	room := int64(min(uint64(max(c.total/moveOfLive, a.limit)), j.store.keys.Free()/moveOfFree))
+	if j.cursor.thorough {
+		if j.owed == nil {
+			j.owed = c.withGarbage(a.sizes)
+		}
+		c.choose(a.sizes, room, func(segment uint32, _ int64) bool { return j.owed[segment] })
+	} else {
+		c.choose(a.sizes, room, func(_ uint32, garbage int64) bool { return garbage > c.total/livePerGarbage })
+	}
+	for _, segment := range slices.Concat(c.empty, c.victims) {
 		a.seal(segment)
 	}
 	// A large store has larger segments, so that it can keep them all open.
@@ -53,24 +67,47 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 	return nil
 }
 
-// choose takes the emptiest segments until there is little garbage left or, if thorough, none.
-func (c *census) choose(sizes map[uint32]int64, thorough bool) {
-	garbage, allowed := -c.total, c.total/livePerGarbage
+func (c *census) count(r *root) {
+	r.eachShare(func(segment uint32, bytes int64) {
+		c.live[segment], c.total = c.live[segment]+bytes, c.total+bytes
+		if c.cost[segment] += bytes; segment != r.head.segment && segment != r.recent.segment {
+			c.cost[segment] += int64(r.head.size + r.recent.size) // a page cannot move without them
+		}
+	})
+}
+
+func (c *census) withGarbage(sizes map[uint32]int64) map[uint32]bool {
+	found := map[uint32]bool{}
+	for segment, size := range sizes {
+		if c.live[segment] < size {
+			found[segment] = true
+		}
+	}
+	return found
+}
+
+// choose goes from the emptiest segment on, and takes those that are wanted, given the garbage
+// that is left. It stops when its room is used up, but takes at least one.
+func (c *census) choose(sizes map[uint32]int64, room int64, wanted func(segment uint32, garbage int64) bool) {
+	garbage := -c.total
 	for _, size := range sizes {
 		garbage += size
-	}
-	if thorough {
-		allowed = 0
 	}
 	fullness := func(segment uint32) float64 { return float64(c.live[segment]) / float64(max(sizes[segment], 1)) }
 	for _, segment := range slices.SortedFunc(maps.Keys(sizes), func(a, b uint32) int {
 		return cmp.Or(cmp.Compare(fullness(a), fullness(b)), cmp.Compare(a, b))
 	}) {
-		live := c.live[segment]
-		if live > 0 && garbage <= allowed {
-			break
+		switch {
+		case c.live[segment] == 0:
+			c.empty = append(c.empty, segment)
+		case !wanted(segment, garbage):
+			continue
+		case len(c.victims) == 0 || !c.more && c.cost[segment] <= room:
+			c.victims, room = append(c.victims, segment), room-c.cost[segment]
+		default:
+			c.more = true
 		}
-		c.victims, c.inUse, garbage = append(c.victims, segment), c.inUse || live > 0, garbage-(sizes[segment]-live)
+		garbage -= sizes[segment] - c.live[segment]
 	}
 	slices.Sort(c.victims)
 }

@@ -18,10 +18,12 @@ type folding struct {
 	now      memory.Time
 	thorough bool     // no lapsed or hidden row may stay
 	victims  []uint32 // the segments that it must leave
+	spared   uint64   // changes to paged rows from this revision up may wait; or zero
 
-	result     result
-	toggles    []posting
-	unfinished bool // it had more pages to rewrite than one Job may
+	result      result
+	toggles     []posting
+	unfinished  bool   // it had more pages to rewrite than one Job may
+	highestLeft uint64 // of the changes that had to wait for that
 }
 
 const (
@@ -139,23 +141,32 @@ func (f *folding) fold(changes []entry) (left []entry) {
 	return f.withoutLapsed(left, f.root.top)
 }
 
-// ration takes as many changes as one fold may. For each of those that may be to a paged
-// row it returns a delete, since the new row need not go to a page again.
+// ration takes as many changes as one fold may, from the top down, so that a pass comes to an
+// end. For each of those that may be to a paged row it returns a delete, since the new row need
+// not go to a page again.
 func (f *folding) ration(changes []entry) (taken, paged, left []entry) {
 	pages, touched, last := f.head.pages, 0, -1
-	for _, e := range changes {
+	for _, e := range slices.Backward(changes) {
 		if page := pages.find(e.Revision); page < pages.len() && !f.head.rows.has(e.Revision) {
+			if f.spared != 0 && e.Revision >= f.spared {
+				left = append(left, e)
+				continue
+			}
 			if page != last {
 				touched, last = touched+1, page
 			}
 			if touched > maxRewrites {
 				left, f.unfinished = append(left, e), true
+				f.highestLeft = max(f.highestLeft, e.Revision)
 				continue
 			}
 			paged = append(paged, deletion(e.Revision))
 		}
 		taken = append(taken, e)
 	}
+	slices.Reverse(taken)
+	slices.Reverse(paged)
+	slices.Reverse(left)
 	return taken, paged, left
 }
 

@@ -24,6 +24,7 @@ type Job struct {
 	// or a stretch of a pass.
 	pass   *pass
 	cursor pass
+	owed   map[uint32]bool // by the Scrub, whose first census finds them
 
 	once       sync.Once
 	source     source
@@ -71,10 +72,14 @@ func (j *Job) Run() {
 }
 
 func (j *Job) folding(place memory.Hash) *folding {
-	return &folding{
+	f := &folding{
 		owner: owner{source: &j.source, place: place}, job: j, sizes: j.store.sizes, now: j.now(place),
-		thorough: j.cursor.thorough && j.cursor.kind == clearing, victims: j.cursor.victims,
+		thorough: j.cursor.thorough && j.cursor.kind == clearing, victims: j.cursor.victims, spared: j.cursor.spared,
 	}
+	if j.pass != nil {
+		f.now = min(f.now, j.cursor.began(place))
+	}
+	return f
 }
 
 func (j *Job) runTails() {
@@ -97,12 +102,16 @@ const maxLooks = 16 << 10
 func (j *Job) runPass(keys kv.Reader) {
 	looks := 0
 	for key, value := range keys.Scan(layout.RootsFrom(j.cursor.from)) {
-		if j.cursor.from, looks = layout.PlaceIn(key), looks+1; looks > maxLooks || j.spent() {
+		if place := layout.PlaceIn(key); place != j.cursor.from {
+			j.cursor.from, j.cursor.spared = place, 0
+		}
+		if looks++; looks > maxLooks || j.spent() {
 			return
 		}
 		f := j.folding(j.cursor.from)
 		if f.setRoot(value); j.cursor.kind == clearing && f.hasGarbage() || f.liesInVictim() {
 			if f.writeBack(nil); f.unfinished {
+				j.cursor.spared = f.highestLeft + 1
 				return
 			}
 		}
@@ -116,7 +125,7 @@ func (j *Job) Commit() error {
 	if j.Run(); j.err != nil {
 		return j.err
 	}
-	if w.censusIn -= int64(j.bytes); j.drops != w.drops {
+	if s.passes.censusIn -= int64(j.bytes); j.drops != w.drops {
 		return nil // it may have read what is gone, and will be chosen again
 	}
 	b := s.keys.Batch()
@@ -138,6 +147,7 @@ func (j *Job) Commit() error {
 		return err
 	}
 	j.follow()
+	s.retired.follow(j.results, s.appender.lastID)
 	s.advance(j)
 	for _, place := range j.places[:j.taken] {
 		s.tails.release(place) // after the cache has their rows; see Cached.Open

@@ -141,7 +141,7 @@ func (s *Store) replay() error {
 // writeAllBack is for tails that have their changes before an index, and none after it.
 func (s *Store) writeAllBack(before uint64) (err error) {
 	w, never := &s.writeBack, func(memory.Hash) memory.Time { return 0 }
-	if !w.counted {
+	if !s.passes.counted {
 		err = s.NextJob(never).Commit() // which is a census
 	}
 	s.tails.each(wire.Everywhere, func(t tail) { w.hurry(t.place) })

@@ -93,6 +93,7 @@ type Store struct {
 
 	log       tailLog
 	writeBack writeBack
+	passes    passes
 	appender  appender
 	retired   retired
 	weights   weights
@@ -119,12 +120,12 @@ func Open(keys kv.Store, opts Options) (*Store, error) {
 	s.tails.init()
 	s.states.init(states)
 	s.values.init(memoryBytes - tails - states)
-	s.writeBack.listed, s.retired.readers, s.appender.limit = map[memory.Hash]bool{}, map[uint64]int{}, int64(s.sizes.segment)
+	s.writeBack.listed, s.retired.pins, s.appender.limit = map[memory.Hash]bool{}, map[*pin]bool{}, int64(s.sizes.segment)
 	if err := s.appender.load(keys); err != nil {
 		return nil, err
 	}
-	if len(s.appender.sizes) == 0 {
-		s.writeBack.censusIn = s.appender.limit
+	if s.retired.newest = s.appender.lastID; len(s.appender.sizes) == 0 {
+		s.passes.censusIn = s.appender.limit
 	}
 	return s, s.replay()
 }

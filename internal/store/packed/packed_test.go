@@ -35,6 +35,8 @@ const (
 	metCachedHit = "a read of memory alone that found paged rows"
 	metMoved     = "values moved to free a segment, outside a Scrub"
 	metPinned    = "a snapshot that kept a retired segment"
+	metRounds    = "a Scrub that had room for only some of its victims"
+	metTwoSeries = "a move beside a Scrub's"
 	metOldView   = "a snapshot that outlived a Job"
 )
 
@@ -48,7 +50,7 @@ func TestStoreMatchesModel(t *testing.T) {
 	t.Log(met)
 	for _, c := range []string{
 		metTail, metPages, metParts, metRationed, metBacklog, metVoided, metOverlap, metFull, metTrimmed, metLostJob,
-		metScrub, metCachedHit, metOldView, metMoved, metPinned,
+		metScrub, metCachedHit, metOldView, metMoved, metPinned, metRounds, metTwoSeries,
 	} {
 		if met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
@@ -247,6 +249,8 @@ func (t *trial) stepJob() {
 		t.jobRan = true
 	default:
 		t.count(metMoved, t.job.cursor.kind == moving && !t.job.cursor.thorough && len(t.job.results) > 0)
+		t.count(metRounds, t.job.cursor.thorough && t.job.cursor.more)
+		t.count(metTwoSeries, t.job.cursor.kind == moving && t.job.cursor.thorough && t.store.passes.collecting != nil && t.store.passes.collecting.kind == moving)
 		t.count(metRationed, len(t.job.unfinished) > 0)
 		t.check(t.job.Commit())
 		t.job, t.jobRan, t.jobs = nil, false, t.jobs+1
@@ -272,12 +276,14 @@ func (t *trial) removeLitter() {
 }
 
 func (t *trial) drain() {
-	for steps := 0; t.job != nil || t.store.HasJob(); steps++ {
+	for steps := 0; t.job != nil || t.store.HasJob() || t.store.HasLitter(); steps++ {
 		if t.stepJob(); steps > 5000 {
 			t.Fatal("write-back never ends")
 		}
+		if t.job == nil && !t.store.HasJob() {
+			t.removeLitter()
+		}
 	}
-	t.removeLitter()
 }
 
 func (t *trial) read() {
@@ -301,7 +307,9 @@ func (t *trial) openView() {
 	if place := skewed(t.random, places); t.random.IntN(3) > 0 {
 		t.views = append(t.views, view{t.store.SnapshotOf(place), t.model, []memory.Hash{place}, t.jobs})
 	} else {
-		t.views = append(t.views, view{t.store.Snapshot(), t.model, places, t.jobs})
+		from := wire.Range{First: place.Point(), Last: wire.Everywhere.Last}
+		within := slices.DeleteFunc(slices.Clone(places), func(place memory.Hash) bool { return !from.Contains(place) })
+		t.views = append(t.views, view{t.store.SnapshotOfRange(from), t.model, within, t.jobs})
 	}
 }
 
@@ -409,6 +417,7 @@ func (t *trial) scrub() {
 		}
 	}
 	t.count(metScrub, len(t.dead) > 0)
+	t.disk.SetFree(uint64(t.jobs%2) << 30) // with no room, a move takes one segment
 	if t.store.Scrub(); t.random.IntN(2) == 0 {
 		t.drain()
 	}

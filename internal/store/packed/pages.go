@@ -61,7 +61,8 @@ func (f *folding) rewriteIndex(hasPages bool) (next index) {
 	}
 	waiting := f.head.index.latest.toggled(netOf(f.toggles))
 	// A head that is large anyway holds more, or each fold would rewrite a part for a few of them.
-	tooMany := len(waiting) > max(f.sizes.postings, len(f.head.pages)/2)
+	// A move keeps all its rewrites for the parts that must move.
+	tooMany := f.victims == nil && len(waiting) > max(f.sizes.postings, len(f.head.pages)/2)
 	switch {
 	case parts.len() == 0 && !tooMany:
 		return index{latest: waiting}

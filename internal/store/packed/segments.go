@@ -1,11 +1,9 @@
 package packed
 
 import (
-	"cmp"
 	"hash/crc32"
 	"maps"
 	"slices"
-	"sync"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -132,89 +130,4 @@ func (a *appender) seal(segment uint32) {
 			a.ends[i].segment = 0
 		}
 	}
-}
-
-// retired has the segments that no root leads into any more, until the readers that may
-// still have an older root are done. It is safe for concurrent use.
-type retired struct {
-	mu       sync.Mutex
-	era      uint64         // counts the retirements
-	readers  map[uint64]int // by the era in which they began
-	segments []retiredSegment
-}
-
-type retiredSegment struct {
-	id  uint32
-	era uint64 // the last whose readers may need it
-}
-
-// pin keeps all that the present roots lead to, until unpin.
-func (r *retired) pin() (era uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.readers[r.era]++
-	return r.era
-}
-
-func (r *retired) unpin(era uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if r.readers[era]--; r.readers[era] == 0 {
-		delete(r.readers, era)
-	}
-}
-
-// add returns the era that begins.
-func (r *retired) add(ids []uint32) uint64 {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	for _, id := range ids {
-		r.segments = append(r.segments, retiredSegment{id, r.era})
-	}
-	r.era++
-	return r.era
-}
-
-// anyBefore reports whether a segment that was retired before an era is still there.
-func (r *retired) anyBefore(era uint64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return len(r.segments) > 0 && r.segments[0].era < era
-}
-
-// unpinned returns the first of the segments that no reader needs.
-func (r *retired) unpinned() []retiredSegment {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if len(r.segments) == 0 {
-		return nil
-	}
-	oldest := r.era
-	for era := range r.readers {
-		oldest = min(oldest, era)
-	}
-	n, _ := slices.BinarySearchFunc(r.segments, oldest, func(s retiredSegment, era uint64) int { return cmp.Compare(s.era, era) })
-	return r.segments[:n]
-}
-
-// HasLitter reports whether RemoveLitter has anything to do.
-func (s *Store) HasLitter() bool { return len(s.retired.unpinned()) > 0 }
-
-// RemoveLitter removes the segments that nothing needs. It is slow, and one call at a time
-// may run beside all else.
-func (s *Store) RemoveLitter() error {
-	r := &s.retired
-	litter := r.unpinned()
-	if err := s.keys.Sync(); err != nil { // or a crash could bring back a root that leads there
-		return err
-	}
-	for _, segment := range litter {
-		if err := s.keys.RemoveSegment(segment.id); err != nil {
-			return err
-		}
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.segments = r.segments[len(litter):]
-	return nil
 }

@@ -5,22 +5,28 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 type snapshot struct {
 	kv.Snapshot
 	source source
-	era    uint64              // that it has pinned
+	pin    pin
 	tails  *[stripes]*tailTree // nil in the snapshot of one place
 	owner  *owner              // the last that was read
 }
 
 // Snapshot returns the state as of now. It is for work that passes over many owners, and
 // so leaves the caches alone.
-func (s *Store) Snapshot() Snapshot {
+func (s *Store) Snapshot() Snapshot { return s.SnapshotOfRange(wire.Everywhere) }
+
+// SnapshotOfRange is Snapshot for a reader that keeps to the rows of some places. It holds on
+// to no segment for the others.
+func (s *Store) SnapshotOfRange(places wire.Range) Snapshot {
 	s.committing.RLock()
 	defer s.committing.RUnlock()
-	snap := &snapshot{Snapshot: s.keys.Snapshot(), era: s.retired.pin(), tails: new([stripes]*tailTree)}
+	snap := &snapshot{Snapshot: s.keys.Snapshot(), tails: new([stripes]*tailTree)}
+	s.retired.pin(&snap.pin, places)
 	snap.source = source{store: s, keys: snap.Snapshot}
 	for i := range snap.tails {
 		snap.tails[i] = s.tails.snapshot(i)
@@ -34,7 +40,8 @@ func (s *Store) SnapshotOf(place memory.Hash) Snapshot { return s.snapshotOf(pla
 func (s *Store) snapshotOf(place memory.Hash) *snapshot {
 	s.committing.RLock()
 	defer s.committing.RUnlock()
-	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place)), era: s.retired.pin()}
+	snap := &snapshot{Snapshot: s.keys.SnapshotOf(kv.Place(place))}
+	s.retired.pin(&snap.pin, wire.Range{First: place.Point(), Last: place.Point()})
 	snap.source = source{store: s, keys: snap.Snapshot, states: s.states.version(place), values: s.values.version(place)}
 	snap.owner = &owner{source: &snap.source, place: place, tail: s.tails.get(place).runs}
 	return snap
@@ -45,6 +52,9 @@ func (s *snapshot) ownerAt(place memory.Hash) *owner {
 	case s.owner != nil && s.owner.place == place:
 	case s.tails == nil:
 		s.source.err = fmt.Errorf("a read of place %s has strayed to %s", s.owner.place, place)
+	case !s.pin.places.Contains(place):
+		s.source.err = fmt.Errorf("a read of places %v has strayed to %s", s.pin.places, place)
+		fallthrough
 	default:
 		s.owner = &owner{source: &s.source, place: place, tail: tailIn(s.tails[stripeOf(place)], place).runs}
 	}
@@ -63,6 +73,6 @@ func (s *snapshot) Rows(q Query, yield func(Row) bool) { s.ownerAt(q.Place).each
 func (s *snapshot) Newest(q Query) (Row, bool) { return s.ownerAt(q.Place).newest(&q, nil) }
 
 func (s *snapshot) Close() error {
-	s.source.store.retired.unpin(s.era)
+	s.source.store.retired.unpin(&s.pin)
 	return s.source.end(s.Snapshot.Close())
 }

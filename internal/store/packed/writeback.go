@@ -16,14 +16,8 @@ type writeBack struct {
 	long     []memory.Hash
 	listed   map[memory.Hash]bool // in long
 	round    round
-	flushTo  uint64  // the log must be trimmed up to this index
-	passes   []*pass // that are due, the first of which is under way
-	paused   bool
-	nextKind int // the reasons take turns
-
-	counted  bool   // a census has found, since the start, that no segment is missing
-	censusIn int64  // bytes, to be appended
-	awaited  uint64 // the era before which retired segments hold up a Scrub
+	flushTo  uint64 // the log must be trimmed up to this index
+	nextKind int    // the reasons take turns
 	drops    uint64 // of ranges, which void the Job under way
 }
 
@@ -46,58 +40,10 @@ func (r *round) begin(at position) {
 // needed is where the log must be kept from.
 func (r *round) needed() position { return r.written[r.stripe] }
 
-type pass struct {
-	kind     passKind
-	from     memory.Hash
-	victims  []uint32
-	thorough bool
-	asked    bool // for, by Reclaim or Scrub
-}
-
-type passKind uint8
-
-const (
-	clearing passKind = iota // writes back the owners that have lapsed or hidden rows
-	counting                 // is a census, which chooses victims among the segments
-	moving                   // writes back the owners that have values in those
-)
-
 func (w *writeBack) hurry(place memory.Hash) {
 	if !w.listed[place] {
 		w.listed[place], w.long = true, append(w.long, place)
 	}
-}
-
-// Reclaim starts to free the space of the owners whose rows have all lapsed, as far as they ever do.
-func (s *Store) Reclaim() {
-	if w := &s.writeBack; !s.Passing() {
-		w.passes = append(w.passes, &pass{kind: clearing, asked: true}, &pass{kind: counting, asked: true})
-	}
-}
-
-// Scrub starts the work after which no key, log or segment holds a row that is deleted,
-// replaced or lapsed now. It waits for the snapshots that are open meanwhile.
-func (s *Store) Scrub() {
-	w := &s.writeBack
-	w.flushTo = s.log.end.index
-	w.passes = []*pass{{kind: clearing, thorough: true, asked: true}, {kind: counting, thorough: true, asked: true}}
-}
-
-// Passing reports whether a Reclaim or a Scrub is under way.
-func (s *Store) Passing() bool {
-	w := &s.writeBack
-	return slices.ContainsFunc(w.passes, func(p *pass) bool { return p.asked }) || s.retired.anyBefore(w.awaited)
-}
-
-// Pause holds back the Jobs of those two, or lets them go on.
-func (s *Store) Pause(paused bool) { s.writeBack.paused = paused }
-
-func (s *Store) wantsPass() bool {
-	w := &s.writeBack
-	if len(w.passes) == 0 {
-		return w.censusIn <= 0
-	}
-	return s.log.first >= w.flushTo && (!w.paused || !w.passes[0].asked)
 }
 
 // Crowded reports whether write-back, or the store of keys, is so far behind that writes should wait.
@@ -130,12 +76,9 @@ const (
 func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	w := &s.writeBack
 	job := &Job{store: s, now: now, before: s.log.end.index, drops: w.drops}
-	if !w.counted {
+	if !s.passes.counted {
 		// The number of a missing segment must not be given out again while a root leads there.
-		if len(w.passes) == 0 || w.passes[0].kind != counting {
-			w.passes = slices.Insert(w.passes, 0, &pass{kind: counting})
-		}
-		job.pass, job.cursor = w.passes[0], *w.passes[0]
+		job.take(s.passes.collect())
 		return job
 	}
 	for range 3 {
@@ -145,10 +88,7 @@ func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 		case w.nextKind == 1 && s.wantsRound():
 			job.places, job.ofRound = s.nextOfRound(), true
 		case w.nextKind == 2 && s.wantsPass():
-			if len(w.passes) == 0 {
-				w.passes = []*pass{{kind: counting}}
-			}
-			job.pass, job.cursor = w.passes[0], *w.passes[0]
+			job.take(s.nextPass())
 		default:
 			continue
 		}
@@ -197,9 +137,7 @@ func (s *Store) advance(job *Job) {
 	w := &s.writeBack
 	switch done := job.places[:job.taken]; {
 	case job.pass != nil:
-		if *job.pass = job.cursor; job.passEnded && len(w.passes) > 0 && w.passes[0] == job.pass {
-			s.endPass(job)
-		}
+		s.advancePass(job)
 	case !job.ofRound:
 		for _, place := range done {
 			delete(w.listed, place)
@@ -212,24 +150,4 @@ func (s *Store) advance(job *Job) {
 		w.hurry(place)
 	}
 	s.weights.follow(job)
-}
-
-func (s *Store) endPass(job *Job) {
-	w, ended := &s.writeBack, job.cursor
-	w.passes = w.passes[1:]
-	if c := job.census; c != nil {
-		w.counted = true
-		// The more there is to count, the more seldom it is done.
-		w.censusIn = min(max(int64(s.sizes.segment), c.total/(2*livePerGarbage)), 32*int64(s.sizes.segment))
-		if ended.kind, ended.victims = moving, c.victims; c.inUse {
-			w.passes = slices.Insert(w.passes, 0, &ended)
-			return
-		}
-	}
-	for _, segment := range ended.victims {
-		delete(s.appender.sizes, segment)
-	}
-	if era := s.retired.add(ended.victims); ended.thorough {
-		w.awaited = era
-	}
 }

@@ -2,6 +2,8 @@ package main
 
 import "github.com/lanternway/lethe/internal/verify/check"
 
+var filterModel = test{"io/disk", "TestFilterHidesNoKey"}
+
 // The simulator's store is in memory, so tests of package disk catch these.
 var diskBugs = []bug{
 	{
@@ -68,7 +70,7 @@ var diskBugs = []bug{
 		edits: []edit{{"io/disk/pending.go",
 			`s.filter.follow(ws)`,
 			``}},
-		test: test{"io/disk", "TestFilterHidesNoKey"},
+		test: filterModel,
 	},
 	{
 		name: "filter-trusted-early", promise: check.Linearizable,
@@ -76,6 +78,6 @@ var diskBugs = []bug{
 		edits: []edit{{"io/disk/filter.go",
 			`fam != nil && fam.complete &&`,
 			`fam != nil && fam.followed &&`}},
-		test: test{"io/disk", "TestFilterHidesNoKey"},
+		test: filterModel,
 	},
 }

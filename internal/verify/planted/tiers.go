@@ -4,6 +4,8 @@ import "github.com/lanternway/lethe/internal/verify/check"
 
 var (
 	packedModel  = test{"store/packed", "TestStoreMatchesModel"}
+	snapshotRoom = test{"store/packed", "TestASnapshotHoldsOnlyWhatItCanRead"}
+	busyOwner    = test{"store/packed", "TestAScrubEndsBesideABusyOwner"}
 	segmentFiles = test{"io/disk", "TestSegmentsOutliveAPowerLossAndStayRemoved"}
 )
 
@@ -126,26 +128,68 @@ var tierBugs = []bug{
 	{
 		name: "scrub-spares-full-segments", promise: check.Gone,
 		mistake: "A Scrub leaves a segment that has only a little garbage.",
-		edits:   []edit{{"store/packed/census.go", `allowed = 0`, `_ = allowed`}},
+		edits:   []edit{{"store/packed/census.go", `c.live[segment] < size {`, `c.live[segment] < size/2 {`}},
 		test:    packedModel,
 	},
 	{
 		name: "scrub-ends-before-removal", promise: check.Gone,
 		mistake: "A Scrub ends while segments that it has retired are still on disk.",
-		edits:   []edit{{"store/packed/writeback.go", `w.awaited = era`, `_ = era`}},
+		edits:   []edit{{"store/packed/passes.go", `s.passes.asked != nil || s.retired.anyOf(s.passes.owed)`, `s.passes.asked != nil`}},
 		test:    packedModel,
 	},
 	{
 		name: "removal-overtakes-sync", promise: check.Saved,
 		mistake: "A segment is removed before the commit that left it is durable.",
-		edits:   []edit{{"store/packed/segments.go", `err := s.keys.Sync(); err != nil`, `err := error(nil); err != nil`}},
+		edits:   []edit{{"store/packed/retired.go", `err := s.keys.Sync(); err != nil`, `err := error(nil); err != nil`}},
 		test:    packedModel,
 	},
 	{
 		name: "removal-ignores-snapshots", promise: check.Available,
 		mistake: "A segment is removed while a snapshot may still read it.",
-		edits:   []edit{{"store/packed/segments.go", `oldest = min(oldest, era)`, `_ = era`}},
+		edits:   []edit{{"store/packed/retired.go", `r.pins[p] = true`, ``}},
 		test:    packedModel,
+	},
+	{
+		name: "snapshot-forgets-dropped-rows", promise: check.Available,
+		mistake: "A segment is removed while a snapshot may still read rows there, of a replica that is gone.",
+		edits:   []edit{{"store/packed/batch.go", `s.retired.followDrop(c.places)`, ``}},
+		test:    test{"store/packed", "TestASnapshotOutlivesTheDropOfItsRows"},
+	},
+	{
+		name: "snapshot-holds-later-segments", promise: check.Available,
+		mistake: "A snapshot keeps segments that were written after it began.",
+		edits:   []edit{{"store/packed/retired.go", `segment <= p.newest && `, ``}},
+		test:    snapshotRoom,
+	},
+	{
+		name: "snapshot-holds-other-shards", promise: check.Available,
+		mistake: "A snapshot of one shard keeps the segments of all.",
+		edits:   []edit{{"store/packed/retired.go", `p.places.Contains(results[i].place)`, `true`}},
+		test:    snapshotRoom,
+	},
+	{
+		name: "move-has-no-bound", promise: check.Available,
+		mistake: "A Scrub copies all that is live before it frees anything.",
+		edits:   []edit{{"store/packed/census.go", `c.cost[segment] <= room:`, `true:`}},
+		test:    test{"store/packed", "TestAScrubNeedsLittleRoom"},
+	},
+	{
+		name: "scrub-outruns-removal", promise: check.Available,
+		mistake: "A Scrub goes on copying while a snapshot keeps what it has emptied.",
+		edits:   []edit{{"store/packed/passes.go", `ps.asked.kind != counting || !s.retired.anyOf(ps.owed)`, `true`}},
+		test:    test{"store/packed", "TestAScrubMakesNoSecondCopyBesideASnapshot"},
+	},
+	{
+		name: "pass-chases-the-present", promise: check.Gone,
+		mistake: "A Scrub stays at an owner for as long as more of its rows lapse.",
+		edits:   []edit{{"store/packed/job.go", `f.now = min(f.now, j.cursor.began(place))`, ``}},
+		test:    busyOwner,
+	},
+	{
+		name: "pass-chases-deletes", promise: check.Gone,
+		mistake: "A Scrub stays at an owner for as long as more of its rows are deleted.",
+		edits:   []edit{{"store/packed/job.go", `j.cursor.spared = f.highestLeft + 1`, ``}},
+		test:    busyOwner,
 	},
 	{
 		name: "victim-takes-more", promise: check.Saved,
@@ -168,7 +212,7 @@ var tierBugs = []bug{
 	{
 		name: "missing-segment-is-written-anew", promise: check.Linearizable,
 		mistake: "A node gives out the number of a segment that is missing, so that old roots lead into the new one.",
-		edits:   []edit{{"store/packed/writeback.go", `if !w.counted {`, `if false {`}},
+		edits:   []edit{{"store/packed/writeback.go", `if !s.passes.counted {`, `if false {`}},
 		test:    test{"store/packed", "TestNothingIsWrittenBackWhileSegmentsAreMissing"},
 	},
 	{
@@ -194,7 +238,7 @@ var tierBugs = []bug{
 	{
 		name: "scrub-leaves-the-log", promise: check.Gone,
 		mistake: "A Scrub does not wait for the log of tails to be trimmed.",
-		edits:   []edit{{"store/packed/writeback.go", `w.flushTo = s.log.end.index`, ``}},
+		edits:   []edit{{"store/packed/passes.go", `s.writeBack.flushTo = s.log.end.index`, ``}},
 		test:    packedModel,
 	},
 	{

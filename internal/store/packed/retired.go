@@ -1,0 +1,133 @@
+package packed
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// retired has the segments that no root leads into any more, until the snapshots that may
+// still read them are closed. It is safe for concurrent use.
+type retired struct {
+	mu       sync.Mutex
+	segments []uint32
+	pins     map[*pin]bool
+	newest   uint32 // of all segments that roots have led into
+}
+
+// A pin keeps the segments that one snapshot can read. It need not know them at first, since
+// a segment can retire only after the roots have left it.
+type pin struct {
+	places  wire.Range
+	newest  uint32          // later segments were begun after the snapshot
+	left    map[uint32]bool // by the roots of its places, since then
+	dropped bool            // some of those roots are gone, so it may need any
+}
+
+func (p *pin) holds(segment uint32) bool {
+	return segment <= p.newest && (p.dropped || p.left[segment])
+}
+
+// pin lasts until unpin. No commit may be under way.
+func (r *retired) pin(p *pin, places wire.Range) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	*p = pin{places: places, newest: r.newest}
+	r.pins[p] = true
+}
+
+func (r *retired) unpin(p *pin) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.pins, p)
+}
+
+// follow is part of a Job's commit.
+func (r *retired) follow(results []result, newest uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.newest = newest
+	for p := range r.pins {
+		for i := range results {
+			if p.places.Contains(results[i].place) {
+				p.noteLeft(results[i].dropped)
+			}
+		}
+	}
+}
+
+func (p *pin) noteLeft(values []extent) {
+	if p.left == nil {
+		p.left = map[uint32]bool{}
+	}
+	for _, at := range values {
+		p.left[at.segment] = true
+	}
+}
+
+// followDrop is part of the commit that deletes the roots of some places.
+func (r *retired) followDrop(places wire.Range) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for p := range r.pins {
+		p.dropped = p.dropped || p.places.Overlaps(places)
+	}
+}
+
+func (r *retired) add(segment uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.segments = append(r.segments, segment)
+}
+
+func (r *retired) all() []uint32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.Clone(r.segments)
+}
+
+// anyOf reports whether one of some segments is retired, and still on disk.
+func (r *retired) anyOf(segments map[uint32]bool) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return slices.ContainsFunc(r.segments, func(segment uint32) bool { return segments[segment] })
+}
+
+// litter returns the segments that no snapshot can read.
+func (r *retired) litter() []uint32 {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	litter := slices.Clone(r.segments)
+	for p := range r.pins {
+		if litter = slices.DeleteFunc(litter, p.holds); len(litter) == 0 {
+			break
+		}
+	}
+	return litter
+}
+
+func (r *retired) forget(removed []uint32) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.segments = slices.DeleteFunc(r.segments, func(segment uint32) bool { return slices.Contains(removed, segment) })
+}
+
+// HasLitter reports whether RemoveLitter has anything to do.
+func (s *Store) HasLitter() bool { return len(s.retired.litter()) > 0 }
+
+// RemoveLitter removes the segments that nothing needs. It is slow, and one call at a time
+// may run beside all else.
+func (s *Store) RemoveLitter() error {
+	litter := s.retired.litter()
+	if err := s.keys.Sync(); err != nil { // or a crash could bring back a root that leads there
+		return err
+	}
+	for _, segment := range litter {
+		if err := s.keys.RemoveSegment(segment); err != nil {
+			return err
+		}
+	}
+	s.retired.forget(litter)
+	return nil
+}

@@ -1,0 +1,14 @@
+# A slow follower filled its healthy leader's disk
+
+**How it showed.** Twelve writers overwrote 24 MB of rows, and one follower was slow enough to need snapshots. A healthy node's segments
+went from 70 to 1,743 MB in 15 s, and it stopped with a full disk.
+
+**Cause.** An open snapshot kept every segment that was retired after it began: also those written later, and those of other shards.
+
+**Fix.** A snapshot has a range of places, and notes the newest segment. Finding its segments when it opens would take a scan of the roots,
+on the loop. But a segment retires only once every root has left it, and each Job lists the values that it drops. So a snapshot collects
+the segments that its own owners leave, and keeps just those. If its rows are dropped whole, it keeps all that are not newer than itself.
+
+**Cost.** A Job's commit looks at each open snapshot.
+
+**Tests.** `TestASnapshotHoldsOnlyWhatItCanRead` and `TestASnapshotOutlivesTheDropOfItsRows`. The snapshots of `TestStoreMatchesModel` now have ranges.
