@@ -16,8 +16,11 @@ Three things would have undone that bound:
 - An open snapshot keeps what a round has emptied, so rounds that do not wait make the second copy after all.
 - Clearing makes garbage faster than moves free it. It gets one Job in five while collecting is behind.
 
-**Cost.** An owner whose pages lie in many segments has its head rewritten in each round that touches them, and each round takes a census.
+A start on a full disk failed because Pebble writes a manifest before anything can be freed. A running store now keeps a reserve, which the next
+start deletes. It grows with the store, so that the hundreds of small stores of a test take none. A disk that an earlier release has filled has no reserve.
+
+**Cost.** The reserve takes 128 MiB, or a 64th of a large store. An owner whose pages lie in many segments has its head rewritten in each round that touches them, and each round takes a census.
 A purge so writes more than before. That was not measured.
 
-**Tests.** `TestAScrubNeedsLittleRoom`: 7,664 KiB peak at 8,334 to 8,633 KiB. `TestAScrubMakesNoSecondCopyBesideASnapshot`.
+**Tests.** `TestAScrubNeedsLittleRoom`: 7,664 KiB peak at 8,334 to 8,633 KiB. `TestAScrubMakesNoSecondCopyBesideASnapshot`. `TestAStoreOnAFullDiskOpensAndFreesItsGarbage`.
 `TestStoreMatchesModel` now also has Scrubs with room for one segment at a time.

@@ -49,9 +49,10 @@ type Store struct {
 	filter   filter
 	segments segments
 	backlog  backlog
+	reserve  reserve
 
-	drainer, syncer, shedder, reader worker
-	shedding                         sync.Mutex
+	drainer, syncer, shedder, reader, reserver worker
+	shedding                                   sync.Mutex
 }
 
 var _ kv.Store = (*Store)(nil)
@@ -61,7 +62,7 @@ var _ kv.Store = (*Store)(nil)
 func Open(dir string, opts Options) (*Store, error) {
 	s := &Store{fuse: newFuse(), pending: pending{filling: newOverlay(), leaving: newOverlay()}}
 	o := s.pebbleOptions(opts)
-	s.log = commitLog{fuse: s.fuse, fs: o.FS, dir: dir, fileBytes: position(cmp.Or(opts.LogFileBytes, int64(o.MemTableSize/2))), grown: s.shedder.wake}
+	s.log = commitLog{fuse: s.fuse, fs: o.FS, dir: dir, fileBytes: position(cmp.Or(opts.LogFileBytes, int64(o.MemTableSize/2))), grown: s.tidy}
 	if opts.FS == nil {
 		s.log.direct = newDirectWriter()
 	}
@@ -69,12 +70,17 @@ func Open(dir string, opts Options) (*Store, error) {
 	o.FS = pebbleFS{o.FS, &s.log}
 	s.filter = newFilter(o.CacheSize / 32)
 	s.backlog.memTableBytes = int64(o.MemTableSize)
+	s.reserve = reserve{fs: cmp.Or(opts.FS, vfs.Default), dir: dir}
+	s.reserver.work = s.growReserve
 	s.reader.work = s.readFamilies
 	s.drainer.work = s.drain
 	s.syncer.work = func() { s.blow(s.log.sync()) }
 	s.shedder.work = func() { s.blow(s.shedOldFiles()) }
 	err := s.await(func() (err error) {
-		if s.db, err = pebble.Open(dir, o); err != nil {
+		if err = s.reserve.release(); err == nil {
+			s.db, err = pebble.Open(dir, o)
+		}
+		if err != nil {
 			return errors.Join(err, s.log.close())
 		}
 		if err = s.recover(); err != nil {
@@ -85,8 +91,14 @@ func Open(dir string, opts Options) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.shedder.wake() // every start begins a file
+	s.tidy() // every start begins a file
 	return s, nil
+}
+
+// tidy follows the beginning of a file of the commit log.
+func (s *Store) tidy() {
+	s.shedder.wake()
+	s.reserver.wake()
 }
 
 func (s *Store) pebbleOptions(opts Options) *pebble.Options {
@@ -142,6 +154,7 @@ func (s *Store) Close() error {
 		s.drainer.stop()
 		s.syncer.stop()
 		s.shedder.stop()
+		s.reserver.stop()
 		return errors.Join(s.log.sync(), s.db.Close(), s.log.close(), s.segments.close())
 	})
 }

@@ -1,6 +1,8 @@
 package disk
 
 import (
+	"runtime"
+
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
 
@@ -18,3 +20,13 @@ func ReadFamilies(s *Store) { s.readFamilies() }
 
 // ShedOldFiles does the background work of the commit log.
 func ShedOldFiles(s *Store) error { return s.shedOldFiles() }
+
+// AwaitReserve returns once the reserve has followed all that came before.
+func AwaitReserve(s *Store) {
+	s.reserver.wake()
+	for running := true; running; runtime.Gosched() {
+		s.reserver.mu.Lock()
+		running = s.reserver.running
+		s.reserver.mu.Unlock()
+	}
+}

@@ -51,6 +51,7 @@ func (s *Store) AppendSegment(id, offset uint32, data []byte) error {
 	return s.await(func() (err error) {
 		var created vfs.File
 		if offset == 0 {
+			defer s.reserver.wake()
 			if created, err = ss.fs.Create(ss.path(id), vfs.WriteCategoryUnspecified); err == nil {
 				err = syncDir(ss.fs, ss.dir)
 			}
@@ -88,6 +89,7 @@ func (s *Store) RemoveSegment(id uint32) error {
 	seg := ss.open[id]
 	delete(ss.open, id)
 	ss.mu.Unlock()
+	defer s.reserver.wake()
 	return s.await(func() error { return cmp.Or(seg.close(), ss.fs.Remove(ss.path(id)), syncDir(ss.fs, ss.dir)) })
 }
 

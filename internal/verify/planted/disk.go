@@ -41,6 +41,12 @@ var diskBugs = []bug{
 		test:    test{"io/disk", "TestDamageBeforeASoundFrameIsNoTornTail"},
 	},
 	{
+		name: "no-reserve", promise: check.Available,
+		mistake: "A store whose disk has filled cannot start, and so cannot free its garbage.",
+		edits:   []edit{{"io/disk/reserve.go", `file.Preallocate(0, due), `, ``}},
+		test:    test{"io/disk", "TestAStoreOnAFullDiskOpensAndFreesItsGarbage"},
+	},
+	{
 		name: "flush-overtakes-log", promise: check.Saved,
 		mistake: "A table holds the state after Raft entries that were never synced.",
 		edits: []edit{{"io/disk/disk.go",
