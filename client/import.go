@@ -59,8 +59,8 @@ type LineResult struct {
 }
 
 // Import saves those of an owner's lines that revive nothing and undo no later
-// write, in order and atomically. A line that no put could save fails them all.
-// Below store floor 3 it gets ErrNeedsFloor.
+// write, in order and atomically. A line that no put could save fails them all, and so
+// does one that cannot be judged: with ErrConflict, or below store floor 4 with ErrNeedsFloor.
 func (c *Client) Import(ctx context.Context, owner string, lines []Line, options ...CallOption) ([]LineResult, error) {
 	if c.link.session.Map() == nil {
 		if err := c.Ping(ctx); err != nil {
@@ -96,6 +96,18 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
 		}
 	}
+	results, err := c.sendLines(ctx, owner, ops, options)
+	if errors.Is(err, ErrNeedsFloor) && (&wire.Request{Ops: ops}).Needs() > memory.StrictVersion {
+		for i := range ops { // at store floor 3 they go as that version exported them
+			ops[i].Line = new(*ops[i].Line)
+			ops[i].Line.Pedigree = nil
+		}
+		return c.sendLines(ctx, owner, ops, options)
+	}
+	return results, err
+}
+
+func (c *Client) sendLines(ctx context.Context, owner string, ops []wire.Op, options []CallOption) ([]LineResult, error) {
 	e := newExchange[[]LineResult](c, owner, len(ops))
 	copy(e.request.Ops, ops)
 	e.decodeAll = lineResults

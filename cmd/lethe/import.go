@@ -46,7 +46,7 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 			return err
 		}
 		if counts.Refused > 0 {
-			err = fmt.Errorf("%s refused, as named above; mend and import those lines", show.Count(counts.Refused, "line was", "lines were"))
+			err = fmt.Errorf("%s refused, as named above, so the import is incomplete", show.Count(counts.Refused, "line was", "lines were"))
 		}
 		return errors.Join(err, out.print(counts, func(w io.Writer) { describeImport(w, counts) }))
 	})

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"cmp"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -28,27 +30,38 @@ type item struct {
 type itemKind uint8
 
 const (
-	ownerItem    itemKind = 1 + iota // epoch, revision
-	evidenceItem                     // epoch, evidence
-	recordItem                       // record
-	derivedItem                      // record, with its lineage
-	renewedItem                      // record, with its lineage and its renewal
-	importsItem                      // imports
-	importedItem                     // scope, imported
+	ownerItem     itemKind = 1 + iota // epoch, revision
+	evidenceItem                      // epoch, evidence
+	recordItem                        // record
+	derivedItem                       // record, with its lineage
+	renewedItem                       // record, with its lineage and its renewal
+	importsItem                       // imports
+	importedItem                      // scope, imported
+	pedigreedItem                     // record, with its lineage, its renewal and its pedigree
+	sequelItem                        // scope, imported with its sequel
 )
 
 func (it *item) isEvidence() bool {
-	return it.kind == evidenceItem || it.kind == importsItem || it.kind == importedItem
+	return it.kind == evidenceItem || it.kind == importsItem || it.kind == importedItem || it.kind == sequelItem
 }
 
 func itemOf(record barrier.Carried) item {
 	switch {
+	case record.Pedigree != nil:
+		return item{kind: pedigreedItem, record: record}
 	case record.Renewal != barrier.Renewal{}:
 		return item{kind: renewedItem, record: record}
 	case len(record.Lineage.Ancestors) > 0:
 		return item{kind: derivedItem, record: record}
 	}
 	return item{kind: recordItem, record: record}
+}
+
+func importedItemOf(scope memory.Hash, imported erase.Imported) item {
+	if imported.Sequel != (erase.Sequel{}) {
+		return item{kind: sequelItem, scope: scope, imported: imported}
+	}
+	return item{kind: importedItem, scope: scope, imported: imported}
 }
 
 // Code is the binary form.
@@ -67,15 +80,20 @@ func (it *item) Code(c *codec.Coder) {
 	case derivedItem:
 		it.record.Code(c)
 		it.record.Lineage.Code(c)
-	case renewedItem:
+	case renewedItem, pedigreedItem:
 		it.record.Code(c)
 		it.record.Lineage.Code(c)
-		it.record.Renewal.Code(c)
+		if it.record.Renewal.Code(c); it.kind == pedigreedItem {
+			it.record.Pedigree = cmp.Or(it.record.Pedigree, new(memory.Pedigree))
+			it.record.Pedigree.Code(c)
+		}
 	case importsItem:
 		it.imports.Code(c)
-	case importedItem:
+	case importedItem, sequelItem:
 		codec.Fixed(c, it.scope[:])
-		it.imported.Code(c)
+		if it.imported.CodeWithoutSequel(c); it.kind == sequelItem {
+			it.imported.Sequel.Code(c)
+		}
 	default:
 		c.Require(false)
 	}
@@ -105,9 +123,9 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			b.Set(layout.Evidence(it.place, it.epoch), codec.Append(nil, &it.evidence))
 		case importsItem:
 			b.Set(layout.Imports(it.place), codec.Append(nil, &it.imports))
-		case importedItem:
+		case importedItem, sequelItem:
 			b.Set(layout.Imported(it.place, it.scope), codec.Append(nil, &it.imported))
-		case recordItem, derivedItem, renewedItem:
+		case recordItem, derivedItem, renewedItem, pedigreedItem:
 			v.Adopt(it.place, &it.record)
 		}
 	}

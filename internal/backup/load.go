@@ -147,7 +147,7 @@ func (l *Loader) nextItem(p *partReader) error {
 	case !l.wants(it.place):
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
-	case it.kind == importedItem && l.shortened[it.scope]: // which is newer
+	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
 	case it.isEvidence() || l.owner.prove(&it.record, &l.tally):
 		l.add(it)
 	}

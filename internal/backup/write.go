@@ -109,7 +109,7 @@ func (w *Writer) fillImported() (done bool) {
 		if *w.imported = scope; len(w.chunk) >= chunkBytes {
 			return false
 		}
-		w.add(item{kind: importedItem, scope: scope, imported: imported})
+		w.add(importedItemOf(scope, imported))
 	}
 	w.imported = nil
 	return true

@@ -50,6 +50,9 @@ func (l *Line) check() *memory.Error {
 		return memory.Errorf(memory.InvalidRequest, "a line with created_at, renewed_at or exported_at needs updated_at too")
 	case len(l.Clusters) > memory.MaxTrailClusters:
 		return memory.Errorf(memory.InvalidRequest, "origin has %d clusters; the limit is %d", len(l.Clusters), memory.MaxTrailClusters)
+	case l.Pedigree != nil && (l.UpdatedAt == 0 || l.Pedigree.WrittenAt <= 0 || l.Pedigree.Record == memory.Hash{} ||
+		len(l.Pedigree.Been) == 0 || len(l.Pedigree.Been) > memory.MaxTrailClusters):
+		return memory.Errorf(memory.InvalidRequest, "origin's pedigree is not one that an export gave, or the line lacks updated_at; keep both as they were")
 	case l.CreatedAt > l.UpdatedAt:
 		return memory.Errorf(memory.InvalidRequest, "created_at is later than updated_at")
 	}

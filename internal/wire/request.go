@@ -80,10 +80,12 @@ func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
+		case op.Line != nil && op.Line.Pedigree != nil:
+			return memory.MendedVersion
 		case op.Line != nil, op.revises(), op.Renew, op.walks() && (op.Kind != List || r.Writes()):
-			return memory.StrictVersion
+			needs = memory.StrictVersion
 		case op.Derives():
-			needs = memory.DerivedVersion
+			needs = max(needs, memory.DerivedVersion)
 		}
 	}
 	return needs

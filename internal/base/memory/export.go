@@ -32,9 +32,32 @@ type Trail struct {
 	First Hash `json:"first,omitzero"`
 	// Clusters are the one that exports it, and then those that its owner has had records from.
 	Clusters []Hash `json:"clusters,omitzero"`
+	// Pedigree is nil if the content was written below store floor 4, and may have been touched there.
+	Pedigree *Pedigree `json:"pedigree,omitzero"`
 }
 
-// MaxTrailClusters bounds a Trail's Clusters.
+// A Pedigree says which put made a record's content. Touches, renewals, re-keys and
+// imports keep it. The zero Pedigree is that of content whose put is not known.
+type Pedigree struct {
+	// Record stands for the record that the put went to, under any name. That record's
+	// own row leaves it zero.
+	Record    Hash `json:"record"`
+	WrittenAt Time `json:"written_at"`
+	// Been are the clusters that have held the content, the latest first. A row leaves out its own.
+	Been []Hash `json:"been"`
+}
+
+// Code is the binary form.
+func (p *Pedigree) Code(c *codec.Coder) {
+	codec.Int(c, &p.WrittenAt)
+	copied := p.Record != Hash{} || len(p.Been) > 0
+	if codec.Bools(c, &copied); copied {
+		codec.Fixed(c, p.Record[:])
+		CodeClusters(c, &p.Been)
+	}
+}
+
+// MaxTrailClusters bounds a Trail's Clusters, and a Pedigree's.
 const MaxTrailClusters = 16
 
 // AnyCluster stands for those that are not known, or too many to list.
@@ -43,13 +66,28 @@ var AnyCluster Hash
 // Code is the binary form.
 func (t *Trail) Code(c *codec.Coder) {
 	codec.Fixed(c, t.First[:])
-	CodeClusters(c, &t.Clusters)
+	const withPedigree = 1 << 6 // in the count, which store version 3 then refuses
+	count := uint64(len(t.Clusters))
+	if t.Pedigree != nil {
+		count |= withPedigree
+	}
+	codec.Uint(c, &count)
+	if codeHashes(c, &t.Clusters, count&^withPedigree); count&withPedigree != 0 {
+		if c.Decoding() {
+			t.Pedigree = new(Pedigree)
+		}
+		t.Pedigree.Code(c)
+	}
 }
 
 // CodeClusters codes a list as CodeSources does, and for the same reason.
 func CodeClusters(c *codec.Coder, clusters *[]Hash) {
 	count := uint64(len(*clusters))
 	codec.Uint(c, &count)
+	codeHashes(c, clusters, count)
+}
+
+func codeHashes(c *codec.Coder, clusters *[]Hash, count uint64) {
 	c.Require(count <= MaxTrailClusters)
 	for i := uint64(0); i < count && !c.Failed(); i++ {
 		if c.Decoding() {

@@ -28,7 +28,8 @@ type Record struct {
 	// TTL is what a renewal is to give a record that is being stored, if not the
 	// time from then to its deadline. Code leaves it out.
 	TTL       time.Duration
-	RenewedAt Time // of an imported one, or zero; likewise
+	RenewedAt Time      // of an imported one, or zero; likewise
+	Pedigree  *Pedigree // unless its own times tell it; likewise
 }
 
 // Code is the binary form.

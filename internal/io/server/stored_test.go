@@ -190,6 +190,9 @@ func writeDirectory(t *testing.T, binary string) {
 	if version >= memory.StrictVersion {
 		d.writeVersion3()
 	}
+	if version >= memory.MendedVersion {
+		d.writePedigrees()
+	}
 	erased, err := d.EraseNamespace(ctx, diarist, []string{"drafts"})
 	d.ok(erased, err)
 	devtest.Eventually(t, func() error {
@@ -247,6 +250,9 @@ func (d diary) readDirectory(version memory.Version) {
 
 	if version >= memory.StrictVersion {
 		d.readVersion3()
+	}
+	if version >= memory.MendedVersion {
+		d.readPedigrees()
 	}
 
 	d.raise(memory.StoreFleet, memory.StoreVersion)

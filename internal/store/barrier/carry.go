@@ -14,7 +14,7 @@ type Carried struct {
 	Renewal Renewal
 }
 
-// Code is the binary form, without the Lineage and the Renewal.
+// Code is the binary form, without the Lineage, the Renewal and the Pedigree.
 func (r *Carried) Code(c *codec.Coder) {
 	r.Record.Code(c)
 	codec.Uint(c, &r.Epoch)
@@ -23,7 +23,7 @@ func (r *Carried) Code(c *codec.Coder) {
 func (r *Carried) row() Row {
 	return Row{
 		revision: r.Revision, name: r.Name, epoch: r.Epoch,
-		createdAt: r.CreatedAt, updatedAt: r.UpdatedAt, deadline: r.ExpiresAt, renewal: r.Renewal,
+		createdAt: r.CreatedAt, updatedAt: r.UpdatedAt, deadline: r.ExpiresAt, renewal: r.Renewal, pedigree: encodePedigree(r.Pedigree),
 	}
 }
 
@@ -34,6 +34,7 @@ func (l Live) OwnDeadline() memory.Time { return l.row.deadline }
 func (l Live) Carry() Carried {
 	record := l.Header()
 	record.Value, record.Embedding, record.ExpiresAt = l.Value(), l.Embedding(), l.OwnDeadline()
+	record.Pedigree = l.Pedigree()
 	return Carried{record, l.Epoch(), l.Lineage(), l.row.renewal}
 }
 

@@ -35,6 +35,8 @@ type Row struct {
 	// From store version 3 on, and otherwise zero.
 	first, previous uint64 // revisions, if it has replaced a live record
 	renewal         Renewal
+
+	pedigree []byte // from store version 4 on; few reads need it decoded
 }
 
 type flags uint8
@@ -46,6 +48,7 @@ const (
 	derived
 	rewritten
 	renewed
+	pedigreed
 	knownFlags = 1<<iota - 1
 )
 
@@ -95,6 +98,11 @@ func (r *Row) codeOptional(c *codec.Coder) {
 	} else {
 		r.renewal = Renewal{}
 	}
+	if r.flags&pedigreed != 0 {
+		codec.Bytes(c, &r.pedigree)
+	} else {
+		r.pedigree = nil
+	}
 }
 
 // flag announces the optional fields.
@@ -104,6 +112,9 @@ func (r *Row) flag() {
 	}
 	if r.renewal != (Renewal{}) {
 		r.flags |= renewed
+	}
+	if r.pedigree != nil {
+		r.flags |= pedigreed
 	}
 }
 

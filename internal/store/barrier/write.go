@@ -29,6 +29,7 @@ func (o *Owner) Put(record *memory.Record, lineage Lineage, replaced *Row) (revi
 		updatedAt: cmp.Or(record.UpdatedAt, o.Now),
 		deadline:  record.ExpiresAt,
 		renewal:   Renewal{record.RenewedAt, record.TTL},
+		pedigree:  encodePedigree(record.Pedigree),
 	}
 	if replaced != nil {
 		row.first, row.previous = replaced.First(), replaced.revision

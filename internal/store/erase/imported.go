@@ -21,10 +21,50 @@ type Imported struct {
 	// For the Trail of its record, as long as that has the time which it got here.
 	First memory.Hash
 	Dated memory.Time
+
+	Sequel // from store version 4 on
+}
+
+// IsAfter reports whether its line was written later than another's, or else renewed later.
+func (i *Imported) IsAfter(other *Imported) bool {
+	return i.UpdatedAt > other.UpdatedAt || i.UpdatedAt == other.UpdatedAt && i.RenewedAt > other.RenewedAt
+}
+
+// A Sequel tells a later line of the same content whether it may take up where this one ended.
+type Sequel struct {
+	Fate                 CopyFate
+	WrittenAt, RenewedAt memory.Time // as in the line
+	Policies             uint64      // their revision here
+}
+
+// A CopyFate is what the cluster has done with a line, erases and policies apart.
+type CopyFate uint8
+
+// The fates.
+const (
+	Untracked CopyFate = iota // it came below store floor 4
+	TooLate                   // it had expired, and no line was saved before it
+	LeftAlone
+	Rewritten // a put, a touch or an edit has replaced its record
+)
+
+// Code is the binary form.
+func (s *Sequel) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Fate)
+	codec.Int(c, &s.WrittenAt)
+	codec.Int(c, &s.RenewedAt)
+	codec.Uint(c, &s.Policies)
 }
 
 // Code is the binary form.
 func (i *Imported) Code(c *codec.Coder) {
+	if i.CodeWithoutSequel(c); codec.Tail(c, i.Sequel != Sequel{}) {
+		i.Sequel.Code(c)
+	}
+}
+
+// CodeWithoutSequel is the form of store version 3, which other fields may follow.
+func (i *Imported) CodeWithoutSequel(c *codec.Coder) {
 	codec.Fixed(c, i.Record[:])
 	codec.Uint(c, &i.Revision)
 	codec.Int(c, &i.UpdatedAt)

@@ -27,7 +27,8 @@ const clockError = 2 * time.Second
 // An importing is the lines of one request.
 type importing struct {
 	*eraseTimes
-	imports erase.Imports
+	imports   erase.Imports
+	misjudged bool // a trial has found a line that store version 3 could get wrong
 }
 
 // beginImport readies a request that has lines, after indexErases. Its refusal is not remembered.
@@ -35,7 +36,7 @@ func (w *writing) beginImport() *memory.Error {
 	if !w.req.Imports() {
 		return nil
 	}
-	w.importing = &importing{w.erases, importsOf(w.batch, w.owner)}
+	w.importing = &importing{eraseTimes: w.erases, imports: importsOf(w.batch, w.owner)}
 	formers := len(w.names().FormerRoots(w.req.Owner))
 	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Copies() && op.Line.FormerPlaces < formers }) {
 		return memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again")
@@ -48,27 +49,54 @@ func (im *importing) line(op *wire.Op, result *wire.Result) *memory.Error {
 	if err := cmp.Or(im.checkName(nameOf(im.req, op)), im.checkClock(op.Line)); err != nil {
 		return err
 	}
-	c := candidate{Op: *op}
-	c.Line, c.Lifetime = new(*op.Line), memory.Lifetime{Deadline: op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, im.time))}
-	verdict := im.judge(&c)
+	c := im.candidateOf(op)
+	var verdict wire.Verdict
+	var refusal *memory.Error
+	switch {
+	case !op.Line.Copies():
+		verdict = im.judgeNewWrite(c)
+	case im.keepsPedigrees():
+		verdict, refusal = im.judge(c)
+	default:
+		verdict = im.judgeAsVersion3(c)
+		refusal = im.checkVersion3(op, verdict)
+	}
 	if im.looks > maxLooks {
 		return memory.Errorf(memory.TooLarge, "the lines and their ancestors have had more than %d names and namespaces; send fewer lines at once", maxLooks)
 	}
-	if result.Report = []byte(verdict); verdict != wire.LineSaved {
+	result.Report = []byte(verdict)
+	switch {
+	case refusal != nil:
+		return refusal
+	case c.latest:
+		im.end(op, c)
+	case verdict != wire.LineSaved:
 		result.Revision, result.ExpiresAt = c.found.Revision, c.found.ExpiresAt
-		return nil
-	}
-	if err := im.put(&c.Op, result); err != nil {
-		return err
-	}
-	if op.Line.Copies() && !c.ours {
-		im.noteImport(op, &c, result.Revision)
+	default:
+		if err := im.put(&c.Op, result); err != nil {
+			return err
+		}
+		if op.Line.Copies() && !c.ours {
+			im.noteImport(op, c, erase.LeftAlone, result.Revision)
+		}
 	}
 	return nil
 }
 
+// end applies a line that has expired, as its write would have by now.
+func (im *importing) end(op *wire.Op, c *candidate) {
+	fate := erase.LeftAlone
+	if c.alive {
+		im.noteDeadline(c.live, im.time)
+		im.owner.Delete(find(im.owner, c.names[0]), barrier.Expired)
+	} else if c.imported == nil || c.imported.Fate == erase.TooLate {
+		fate = erase.TooLate
+	}
+	im.noteImport(op, c, fate, 0)
+}
+
 func (im *importing) checkClock(line *wire.Line) *memory.Error {
-	if max(line.UpdatedAt, line.RenewedAt, line.ExportedAt) > im.time.Add(clockError) {
+	if max(line.UpdatedAt, line.RenewedAt, line.ExportedAt, writtenAt(line)) > im.time.Add(clockError) {
 		return memory.Errorf(memory.InvalidRequest,
 			"the line was written or exported in the future, since this cluster's time is %s; check the clocks of both clusters", im.time)
 	}
@@ -84,41 +112,48 @@ type candidate struct {
 	imported *erase.Imported // the last line that was saved under any of its names
 	edited   bool            // it changes the very record that it was copied from or to
 	found    memory.Record   // if it leaves that unchanged
+
+	// From store version 4 on.
+	live   barrier.Live // under its name
+	alive  bool
+	latest bool // it has expired, and would have been saved otherwise
 }
 
-func (im *importing) judge(c *candidate) wire.Verdict {
-	name := nameOf(im.req, &c.Op)
+// candidateOf copies a line, so that judging may change it.
+func (im *importing) candidateOf(op *wire.Op) *candidate {
+	c := &candidate{Op: *op}
+	c.Line, c.Lifetime = new(*op.Line), memory.Lifetime{Deadline: op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, im.time))}
+	return c
+}
+
+// judgeNewWrite judges a line that is no copy.
+func (im *importing) judgeNewWrite(c *candidate) wire.Verdict {
 	switch {
 	case c.Lifetime.Deadline <= im.time:
 		return wire.LineExpired
-	case !c.Line.Copies() && c.IfEpoch != nil && im.epoch > *c.IfEpoch:
+	case c.IfEpoch != nil && im.epoch > *c.IfEpoch:
 		return wire.LineErased
-	case !c.Line.Copies():
-		return wire.LineSaved
 	}
+	return wire.LineSaved
+}
+
+// identify finds out what the shard knows of a copy.
+func (im *importing) identify(c *candidate) {
 	c.IfEpoch, c.IfOwnerEpoch, c.IfSourcesEpoch, c.BasedOn = nil, nil, nil, nil // they count another cluster's erases, or another owner's
-	c.names = im.namesOf(name)
+	c.names = im.namesOf(nameOf(im.req, &c.Op))
 	cluster := wire.ClusterID(im.rules.Hasher)
 	for _, n := range c.names {
 		id := wire.RecordID(cluster, n)
 		c.ours, c.returned = c.ours || id == c.Line.Record, c.returned || id == c.Line.First
 	}
 	c.imported = im.lastImport(c.names)
+}
 
-	live, alive := im.live(name)
-	switch {
-	case alive && im.isSameWrite(c, live):
-		return im.judgeEdit(c, live)
-	case im.isErased(c):
-		return wire.LineErased
-	case c.ours, c.returned, c.wasSaved(), c.Line.Former.Imported >= earliestWrite(c.Line), alive && !c.supersedes(live):
-		return wire.LineChanged
-	}
-	record := memory.Record{Name: name, ExpiresAt: c.Lifetime.Deadline}
-	if im.date(&c.Op, &record); im.owner.DeadlineOf(&record) <= im.time || im.mayHaveBeenHidden(c) {
-		return wire.LineExpired
-	}
-	return wire.LineSaved
+// isCapped reports whether a policy has ended a line.
+func (im *importing) isCapped(c *candidate) bool {
+	record := memory.Record{Name: c.names[0], ExpiresAt: c.Lifetime.Deadline}
+	im.date(&c.Op, &record)
+	return im.owner.DeadlineOf(&record) <= im.time || im.mayHaveBeenHidden(c)
 }
 
 // isSameWrite reports whether a live record is the one that a line was copied from or to.
@@ -145,12 +180,16 @@ func (im *importing) judgeEdit(c *candidate, live barrier.Live) wire.Verdict {
 	}
 	c.Line.UpdatedAt = old.UpdatedAt
 	c.edited = c.imported == nil || c.Line.ExportedAt == c.imported.ExportedAt
-	if c.Lifetime.Deadline == live.OwnDeadline() && c.Unindexed == old.Unindexed && bytes.Equal(c.Embedding, live.Embedding()) &&
-		bytes.Equal(memory.OnOneLine(c.Value), memory.OnOneLine(valueAs(im.owner, live, c.names[0]))) {
+	if c.Lifetime.Deadline == live.OwnDeadline() && im.hasSameBytes(c, live) {
 		c.found = old
 		return wire.LineUnchanged
 	}
 	return wire.LineSaved
+}
+
+func (im *importing) hasSameBytes(c *candidate, live barrier.Live) bool {
+	return c.Unindexed == live.Header().Unindexed && bytes.Equal(c.Embedding, live.Embedding()) &&
+		bytes.Equal(memory.OnOneLine(c.Value), memory.OnOneLine(valueAs(im.owner, live, c.names[0])))
 }
 
 // wasSaved reports whether this line, or a later one of its record, has been saved here.
@@ -169,11 +208,6 @@ func (c *candidate) hasSameSource() bool {
 	return c.imported != nil && c.Line.Record != memory.Hash{} && c.Line.Record == c.imported.Record
 }
 
-// supersedes reports whether a line that has not been saved before is newer than a live record.
-func (c *candidate) supersedes(live barrier.Live) bool {
-	return c.hasSameSource() && live.Revision() == c.imported.SavedAs || c.Line.UpdatedAt > live.Header().UpdatedAt
-}
-
 // date gives a record the times of its line, so that no policy counts anew, and a
 // renewal gives what it gave before.
 func (w *writing) date(op *wire.Op, record *memory.Record) {
@@ -181,6 +215,7 @@ func (w *writing) date(op *wire.Op, record *memory.Record) {
 		record.UpdatedAt = w.dateOf(line)
 		record.CreatedAt = min(cmp.Or(record.CreatedAt, line.CreatedAt, record.UpdatedAt), record.UpdatedAt)
 		record.RenewedAt, record.TTL = min(line.RenewedAt, w.time), line.Renewal
+		record.Pedigree = cmp.Or(line.Pedigree, record.Pedigree)
 	}
 }
 
@@ -188,12 +223,19 @@ func (w *writing) dateOf(line *wire.Line) memory.Time {
 	return min(cmp.Or(line.UpdatedAt, w.time), w.time)
 }
 
-func (im *importing) noteImport(op *wire.Op, c *candidate, savedAs uint64) {
+func (im *importing) noteImport(op *wire.Op, c *candidate, fate erase.CopyFate, savedAs uint64) {
 	line, place := op.Line, im.owner.Place()
 	imported := erase.Imported{Record: line.Record, Revision: line.Revision, UpdatedAt: line.UpdatedAt, ExportedAt: line.ExportedAt}
 	imported.First, imported.Dated = firstRecord(line), im.dateOf(c.Line)
 	if !c.edited { // or the file that it was edited from could undo the edit
 		imported.SavedAs = savedAs
+	}
+	if im.keepsPedigrees() {
+		p := c.Line.Pedigree
+		imported.Sequel = erase.Sequel{Fate: fate, WrittenAt: p.WrittenAt, RenewedAt: line.RenewedAt, Policies: im.rules.PolicyRevision}
+		if p.Record != (memory.Hash{}) && fate != erase.TooLate {
+			im.batch.Set(layout.Imported(place, p.Record), codec.Append(nil, &erase.Imported{UpdatedAt: p.WrittenAt}))
+		}
 	}
 	im.batch.Set(layout.Imported(place, im.scope(op.Namespace, op.Key)), codec.Append(nil, &imported))
 	if im.noteClusters(line) || im.imports.Last != im.time {

@@ -13,9 +13,10 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// isErased reports whether an erase here keeps a line out.
-func (im *importing) isErased(c *candidate) bool {
-	line := c.Line
+// isErased reports whether an erase here keeps a line out, if that was written at the given time.
+func (im *importing) isErased(c *candidate, written memory.Time) bool {
+	line := new(*c.Line)
+	line.UpdatedAt = written
 	if former := line.Former; former.Erased >= im.coveredFrom(line, former.Imported != 0, 0) {
 		return true
 	}
@@ -34,7 +35,7 @@ func (im *importing) isErased(c *candidate) bool {
 // written, from the owner's first import on: it may have met an earlier copy.
 // If the owner's records have been here before, it may have met the original.
 func (im *importing) coveredFrom(line *wire.Line, hasImports bool, firstImport memory.Time) memory.Time {
-	written := earliestWrite(line)
+	written := earliestWrite(line.UpdatedAt)
 	switch {
 	case written <= im.importsKnownFrom(), im.hasBeenHere(line):
 		return written
@@ -45,7 +46,7 @@ func (im *importing) coveredFrom(line *wire.Line, hasImports bool, firstImport m
 }
 
 // earliestWrite is when a line was written at the earliest, on this cluster's clock. It is not zero.
-func earliestWrite(line *wire.Line) memory.Time { return max(line.UpdatedAt.Add(-clockError), 1) }
+func earliestWrite(dated memory.Time) memory.Time { return max(dated.Add(-clockError), 1) }
 
 // importsKnownFrom is the time before which imports may have left no evidence:
 // that of the upgrade to store version 3, or of a restore.
@@ -98,7 +99,7 @@ func (im *importing) lastImport(names []memory.Name) (last *erase.Imported) {
 		return nil
 	}
 	for _, name := range names {
-		if found := importedAs(im.batch, im.owner, im.scope(name.Namespace, name.Key)); found != nil && (last == nil || found.UpdatedAt > last.UpdatedAt) {
+		if found := importedAs(im.batch, im.owner, im.scope(name.Namespace, name.Key)); found != nil && (last == nil || found.IsAfter(last)) {
 			last = found
 		}
 	}

@@ -2,9 +2,12 @@ package shard
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -14,19 +17,38 @@ import (
 
 // trailOf is that of a record which is being exported.
 func (r *reading) trailOf(h *hit) memory.Trail {
-	trail, place := memory.Trail{Clusters: []memory.Hash{wire.ClusterHash(r.rules.Hasher)}}, r.owner.Place()
-	imports := importsOf(r.reader, r.owner)
-	if imports.First == 0 {
-		return trail
-	}
-	trail.Clusters = append(trail.Clusters, imports.From...)
-	for _, name := range r.names().Past().Names(h.Name()) {
-		imported := importedAs(r.reader, r.owner, erase.Scope(r.rules.Hasher, place, name.Namespace, name.Key))
-		if imported != nil && imported.Dated == h.Header().UpdatedAt {
-			trail.First = imported.First
-		}
+	here := wire.ClusterHash(r.rules.Hasher)
+	trail := memory.Trail{First: r.firstOf(r.reader, r.owner, h.Live), Clusters: append([]memory.Hash{here}, importsOf(r.reader, r.owner).From...)}
+	if p := pedigreeOf(h.Live, func() memory.Hash { return trail.First }); r.keepsPedigrees() && p.WrittenAt != 0 {
+		p.Record, p.Been = cmp.Or(p.Record, r.pedigreeRecord(r.owner, h.Name())), append([]memory.Hash{here}, p.Been...)
+		trail.Pedigree = p
 	}
 	return trail
+}
+
+// firstOf returns the First of a record that still has the time which an import gave it, or zero.
+func (s *State) firstOf(r kv.Reader, o *barrier.Owner, live barrier.Live) (first memory.Hash) {
+	for _, imported := range s.importsUnder(r, o, live.Name()) {
+		if imported.Dated == live.Header().UpdatedAt {
+			first = imported.First
+		}
+	}
+	return first
+}
+
+// importsUnder yields the evidence under every name that a record has had, by scope.
+func (s *State) importsUnder(r kv.Reader, o *barrier.Owner, name memory.Name) iter.Seq2[memory.Hash, *erase.Imported] {
+	return func(yield func(memory.Hash, *erase.Imported) bool) {
+		if importsOf(r, o).First == 0 {
+			return
+		}
+		for _, name := range s.names().Past().Names(name) {
+			scope := erase.Scope(s.rules.Hasher, o.Place(), name.Namespace, name.Key)
+			if imported := importedAs(r, o, scope); imported != nil && !yield(scope, imported) {
+				return
+			}
+		}
+	}
 }
 
 // hasBeenHere reports whether a line's owner may have had records from this cluster,

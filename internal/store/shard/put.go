@@ -51,6 +51,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 					return err
 				}
 			}
+			w.descend(op, live, &record)
 			w.noteDeadline(live, record.ExpiresAt)
 			w.noteLineage(live, lineage)
 			if o.Delete(row, barrier.Replaced); w.strict() {

@@ -59,6 +59,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 		st.meter.Reset()
 		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
 	}
+	if w.importing != nil && w.importing.misjudged {
+		return Outcome{Response: wire.Refusal(response.Err), strict: true}, nil
+	}
 	if response.Err != nil {
 		st.batch.Reset()
 		st.remember(req, response)

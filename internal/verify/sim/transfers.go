@@ -62,7 +62,7 @@ func (c *courier) Export(owner string) error {
 		line := &wire.Line{Record: wire.RecordID(wire.ClusterID(c.Map().Placer()), r.Name), Revision: r.Revision}
 		line.FormerPlaces = math.MaxInt32 // the owner's name is new, so nobody has left traces under it
 		if timed {
-			line.CreatedAt, line.UpdatedAt, line.ExportedAt = r.CreatedAt, r.UpdatedAt, r.ForExport.ReadAt
+			line.CreatedAt, line.UpdatedAt, line.ExportedAt, line.Trail = r.CreatedAt, r.UpdatedAt, r.ForExport.ReadAt, r.ForExport.Trail
 		}
 		c.lines[r.Key] = wire.Op{
 			Kind: wire.Put, Namespace: r.Namespace, Key: r.Key, Value: r.Value, Ancestors: r.Ancestors,

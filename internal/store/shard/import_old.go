@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A line from below store floor 4 has no pedigree. Its content was put at some time from
+// its created_at to its updated_at. It is judged by the latest, and refused if that matters.
+
+var errNoPedigree = memory.Errorf(memory.Conflict, "the memory was written below store floor %d, so nothing shows that this line is not a touch or a re-key of content "+
+	"that has been erased, ended or replaced here"+orForce, memory.MendedVersion)
+
+// earliestContent is when a line's content was put at the earliest.
+func earliestContent(line *wire.Line) memory.Time {
+	return cmp.Or(line.Pedigree.WrittenAt, line.CreatedAt, line.UpdatedAt)
+}
+
+// latestLiveContent is when a live record without a pedigree got its content at the latest. An edit
+// left only the time at which its row was stored, which a line without origin is not held to.
+func (c *candidate) latestLiveContent() memory.Time {
+	if c.Line.Record == (memory.Hash{}) {
+		return c.live.Header().UpdatedAt
+	}
+	return max(c.live.Header().UpdatedAt, c.live.MovedAt())
+}
+
+// mayBeOlderContent reports whether a line that would be saved as a put would stay out as a touch.
+func (im *importing) mayBeOlderContent(c *candidate) bool {
+	line, last, earliest := c.Line, c.imported, earliestContent(c.Line)
+	mayBeTouch := earliest < line.UpdatedAt || line.UpdatedAt == 0
+	switch {
+	case c.isIntact() && c.hasSameSource():
+		return false
+	case c.alive && im.pedigreeOf(c.live).WrittenAt == 0 && earliest <= c.latestLiveContent():
+		return true
+	case line.Pedigree.WrittenAt != 0:
+		return false
+	case im.mayHaveExported(c) && (mayBeTouch || line.First != memory.Hash{}):
+		return true
+	case !mayBeTouch:
+		return false
+	case c.alive:
+		return max(c.live.Header().UpdatedAt, im.pedigreeOf(c.live).WrittenAt) >= earliest
+	}
+	mayResume := c.hasSameSource() && im.ranOut(last)
+	return im.isErased(c, earliest) || last != nil && last.UpdatedAt >= earliest && !mayResume
+}
+
+// mayHaveExported reports whether the line's owner may have had records from this cluster.
+// A source that is not known ran store version 2, so it was no cluster that was founded later.
+func (im *importing) mayHaveExported(c *candidate) bool {
+	clusters := c.Line.Clusters
+	return len(clusters) > 0 && !isRenamedInFile(c, clusters[0]) &&
+		(slices.Contains(clusters[1:], wire.ClusterHash(im.rules.Hasher)) || im.hasBeenHere(c.Line) && im.importsKnownFrom() != 0)
+}

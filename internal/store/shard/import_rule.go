@@ -1,0 +1,218 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The rule for copies. Content comes in once: if it has never been here, is newer than
+// all that is known under its name, and no erase has followed its put. After that, its
+// lines can only move its deadline. A line that has expired applies like any other, and
+// so ends what it replaces. One that cannot be told from a wrong one is refused.
+
+const (
+	exportAnew = "export anew, and edit that file"
+	orForce    = "; to import it as a write of its updated_at, remove its origin"
+)
+
+var (
+	errOutdatedEdit = memory.Errorf(memory.Conflict, "a re-key has renamed fields since the export, so this line may be no edit, but out of date; "+exportAnew)
+	errForeignEdit  = memory.Errorf(memory.Conflict, "this write is here already, and differs from the line by an edit or a re-key; to change it, "+exportAnew)
+	errOtherName    = memory.Errorf(memory.Conflict, "the memory has been here under another name, and may have been erased or have expired; re-key this cluster as the other was"+orForce)
+	errUnknownEnd   = memory.Errorf(memory.Conflict, "the memory has gone from here, and since policies have changed or the cluster was upgraded or restored, more than its deadline may have ended it; "+
+		"to import it as a new write, remove its origin and its times")
+)
+
+// judge returns a copy's verdict, or refuses it.
+func (im *importing) judge(c *candidate) (wire.Verdict, *memory.Error) {
+	im.identify(c)
+	c.live, c.alive = im.live(c.names[0])
+	if c.ours {
+		return im.judgeOwn(c)
+	}
+	verdict, refusal := im.judgeForeign(c)
+	switch {
+	case refusal != nil && c.alive:
+	case c.Lifetime.Deadline <= im.time:
+		c.latest, c.found = verdict == wire.LineSaved, memory.Record{}
+		return wire.LineExpired, nil
+	case verdict == wire.LineSaved && im.isCapped(c):
+		c.latest = c.alive // or else it may come once the policy has gone
+		return wire.LineExpired, nil
+	}
+	return verdict, refusal
+}
+
+// judgeOwn judges a line that this cluster exported. Its record is still here, or has died.
+func (im *importing) judgeOwn(c *candidate) (wire.Verdict, *memory.Error) {
+	verdict := wire.LineChanged
+	if c.alive && im.isSameWrite(c, c.live) {
+		verdict, c.Line.Pedigree = im.judgeEdit(c, c.live), nil
+	} else if im.isErased(c, c.Line.UpdatedAt) {
+		verdict = wire.LineErased
+	}
+	switch {
+	case c.Lifetime.Deadline <= im.time:
+		return wire.LineExpired, nil
+	case verdict != wire.LineSaved:
+	case im.hasSameBytes(c, c.live):
+		c.Line.Pedigree = im.pedigreeOf(c.live)
+	case im.mayHaveOtherFields(c):
+		return "", errOutdatedEdit
+	}
+	return verdict, nil
+}
+
+// mayHaveOtherFields reports whether a re-key may have changed the live record's value since the line's export.
+func (im *importing) mayHaveOtherFields(c *candidate) bool {
+	movedAt := c.live.MovedAt()
+	if base := im.rules.RevisionBase; c.live.Revision() <= base {
+		movedAt = max(movedAt, memory.Time(base)) // a backup does not keep it
+	}
+	return len(c.names) > 1 && movedAt > c.Line.ExportedAt && slices.ContainsFunc(im.rules.Renames, func(r wire.Rename) bool { return len(r.Fields) > 0 })
+}
+
+// judgeForeign judges any other copy, as if it had not expired.
+func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
+	beenHere, line := im.adoptPedigree(c), c.Line
+	if c.alive && im.holdsContent(c) {
+		return im.judgeDeadline(c)
+	}
+	written := min(writtenAt(line), line.UpdatedAt) // an edit is later than the write that it changes
+	switch {
+	case im.isErased(c, written):
+		return wire.LineErased, nil
+	case line.Former.Imported >= earliestWrite(written), c.alive && !im.isNewerThanLive(c):
+		return wire.LineChanged, nil
+	case c.returned && (!c.alive || line.Pedigree.WrittenAt == 0), line.Pedigree.Record == im.pedigreeRecord(im.owner, c.names[0]):
+		return wire.LineChanged, nil // it was put here
+	case c.wasSeen():
+		return im.judgeSequel(c)
+	case beenHere, im.wasSavedElsewhere(c):
+		return "", errOtherName
+	case im.mayBeOlderContent(c):
+		return "", errNoPedigree
+	}
+	return wire.LineSaved, nil
+}
+
+// holdsContent reports whether the live record has the line's content, or may have but for an edit.
+func (im *importing) holdsContent(c *candidate) bool {
+	held := im.pedigreeOf(c.live)
+	if held.WrittenAt != 0 && c.Line.Pedigree.WrittenAt != 0 {
+		if held.WrittenAt != c.Line.Pedigree.WrittenAt {
+			return false
+		}
+		c.Line.Pedigree = held
+		return true
+	}
+	updatedAt, sameWrite := c.live.Header().UpdatedAt, im.isSameWrite(c, c.live)
+	if im.hasSameBytes(c, c.live) {
+		return sameWrite || earliestContent(c.Line) <= updatedAt
+	}
+	// If one is an edit of the other, only the order of a source's revisions can tell which.
+	return (sameWrite || c.Line.UpdatedAt == updatedAt) && !c.followsLive()
+}
+
+// isIntact reports whether the live record is as the last line left it.
+func (c *candidate) isIntact() bool {
+	return c.alive && c.imported != nil && c.live.Revision() == c.imported.SavedAs
+}
+
+// followsLast reports whether the line is a later revision of the last one's record.
+func (c *candidate) followsLast() bool {
+	return c.hasSameSource() && c.Line.Revision > c.imported.Revision && c.Line.UpdatedAt >= c.imported.UpdatedAt
+}
+
+// followsLive reports whether the line is a later revision of what the live record is a copy of.
+func (c *candidate) followsLive() bool { return c.isIntact() && c.followsLast() }
+
+// isNewerThanLive gives a line the benefit of the doubt where a pedigree is missing.
+func (im *importing) isNewerThanLive(c *candidate) bool {
+	live := c.live.Header()
+	return c.followsLive() || c.Line.UpdatedAt >= live.UpdatedAt && writtenAt(c.Line) > cmp.Or(im.pedigreeOf(c.live).WrittenAt, live.CreatedAt)
+}
+
+// wasSeen reports whether the last line under the name had this content, or later content.
+func (c *candidate) wasSeen() bool {
+	last, written := c.imported, c.Line.Pedigree.WrittenAt
+	switch {
+	case last == nil:
+		return false
+	case c.Line.UpdatedAt < last.UpdatedAt:
+		return true
+	case written == 0:
+		return c.wasSaved()
+	case last.WrittenAt == 0 && !c.alive: // that line may have had an edit, which keeps updated_at
+		return written <= max(last.UpdatedAt, last.ExportedAt)
+	}
+	return written <= cmp.Or(last.WrittenAt, last.UpdatedAt)
+}
+
+// wasSavedElsewhere reports whether the content has come before, under a name that its source has re-keyed since.
+func (im *importing) wasSavedElsewhere(c *candidate) bool {
+	p := c.Line.Pedigree
+	before := importedAs(im.batch, im.owner, p.Record)
+	return before != nil && p.WrittenAt <= before.UpdatedAt
+}
+
+// judgeDeadline lets a later touch or renewal of the live content move its deadline.
+func (im *importing) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
+	line, live := c.Line, c.live
+	updatedAt, renewedAt := live.Header().UpdatedAt, live.RenewedAt()
+	if last := c.imported; c.isIntact() {
+		updatedAt = last.UpdatedAt // which may be ahead of this cluster's clock
+	} else if last != nil {
+		updatedAt = max(updatedAt, last.UpdatedAt) // a restore may have lost a touch
+	}
+	moves, longer := c.Lifetime.Deadline != live.OwnDeadline(), c.Lifetime.Deadline > live.OwnDeadline()
+	current := max(line.UpdatedAt, line.RenewedAt) >= renewedAt // or a renewal here has followed it
+	switch {
+	case c.hasSameSource() && line.Revision < c.imported.Revision && line.UpdatedAt <= updatedAt, line.UpdatedAt < updatedAt && !im.isSameWrite(c, live):
+		return wire.LineChanged, nil
+	case !im.hasSameBytes(c, live):
+		return "", errForeignEdit
+	case line.UpdatedAt > updatedAt && (current || longer), // a touch
+		line.UpdatedAt == updatedAt && line.RenewedAt > renewedAt && longer, // a renewal
+		c.followsLive() && current && moves:                                 // an edit of the deadline, or a touch in store version 2
+		if im.isErased(c, line.UpdatedAt) {
+			return wire.LineErased, nil
+		}
+		return wire.LineSaved, nil
+	case moves && line.UpdatedAt != 0 && line.RenewedAt == renewedAt && c.isIntact() && live.Revision() > im.rules.RevisionBase:
+		return "", errForeignEdit
+	}
+	c.found = live.Header()
+	return wire.LineUnchanged, nil
+}
+
+// judgeSequel lets content back in whose copy ran out here while its source kept it alive.
+func (im *importing) judgeSequel(c *candidate) (wire.Verdict, *memory.Error) {
+	line, last := c.Line, c.imported
+	renewedAt := last.RenewedAt
+	if last.Fate == erase.Untracked {
+		renewedAt = last.ExportedAt
+	}
+	later := line.UpdatedAt > last.UpdatedAt || line.UpdatedAt == last.UpdatedAt && (line.RenewedAt > renewedAt || c.followsLast())
+	switch {
+	case c.alive, writtenAt(line) < last.WrittenAt, last.Fate == erase.Rewritten:
+		return wire.LineChanged, nil
+	case last.Fate == erase.TooLate && line.UpdatedAt == last.UpdatedAt && line.RenewedAt >= renewedAt && line.Revision >= last.Revision:
+		return wire.LineSaved, nil // as when its deadline has been edited
+	case !later:
+		return wire.LineChanged, nil
+	case !im.ranOut(last) || min(line.Pedigree.WrittenAt, last.WrittenAt) == 0 && !c.hasSameSource():
+		return "", errUnknownEnd
+	}
+	return wire.LineSaved, nil
+}
+
+// ranOut reports whether nothing but its own lifetime can have ended a line's record, if no erase has.
+func (im *importing) ranOut(last *erase.Imported) bool {
+	restored := last.SavedAs != 0 && last.SavedAs <= im.rules.RevisionBase
+	return last.Fate == erase.TooLate || last.Fate == erase.LeftAlone && last.Policies == im.rules.PolicyRevision && !restored
+}
