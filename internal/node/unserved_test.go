@@ -70,17 +70,63 @@ func TestChildThatWasMissedNeedsOnlyAMajorityAfterItsParentHasMoved(t *testing.T
 	c.expect("k", 1)
 }
 
+func TestChildThatWasMissedBeforeTheFoundingNeedsOnlyAMajority(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	dead, away := c.members[1], c.members[2]
+	if state := away.shard(); state.Rejoining || state.Applied > 1 {
+		t.Fatalf("it should have rejoined, and not yet applied the founding: %+v", state)
+	}
+	away.kill()
+	c.do(put("k", time.Hour))
+	c.split()
+	c.outrunParent()
+	dead.kill()
+	away.start()
+	c.do(put("later", time.Hour))
+	c.expect("k", 1)
+}
+
+const grandchild = child + 1
+
+// splitTwice leaves the one owner with the grandchild.
+func (c *cluster) splitTwice(leader *member) {
+	c.call(wire.Call{Verb: wire.SplitShard, At: c.hasher.Owner(c.owner).Point() - 1})
+	c.until("the map shows the child", func() bool { return leader.listed(child) != nil })
+	c.orderSplit()
+	c.until("the map shows the grandchild", func() bool { return leader.listed(grandchild) != nil })
+	c.target = grandchild
+}
+
+func TestGrandchildThatWasMissedNeedsOnlyAMajorityAfterTheChildHasMoved(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.keepLogs()
+	leader, dead, away := c.awaitLead(), c.members[1], c.members[2]
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+
+	// It hears of the map, but does not apply the first split until the child has left it.
+	cutOff := true
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		return cutOff && to == away.id && (letter.Group == parent || claims(letter, parent)) ||
+			to > away.id && letter.Topic == wire.ChunkTopic && (letter.Group == parent || letter.Group == grandchild)
+	}
+	c.splitTwice(leader)
+	c.join()
+	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: away.id}})
+	c.until("the child has moved", func() bool { return !away.listed(child).Holds(away.id) })
+	dead.kill()
+	cutOff = false
+	c.do(put("later", time.Hour))
+	c.expect("k", 1)
+}
+
 func TestGrandchildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
-	const grandchild = child + 1
 	c := newCluster(t, 1, 1, 1)
 	leader, dead, away := c.awaitLead(), c.members[1], c.members[2]
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
 	away.kill()
-	c.call(wire.Call{Verb: wire.SplitShard, At: c.hasher.Owner(c.owner).Point() - 1})
-	c.until("the map shows the child", func() bool { return leader.listed(child) != nil })
-	c.orderSplit()
-	c.until("the map shows the grandchild", func() bool { return leader.listed(grandchild) != nil })
+	c.splitTwice(leader)
 	c.outrunParent()
 	dead.kill()
 
@@ -89,7 +135,6 @@ func TestGrandchildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
 		return to == away.id && (letter.Topic == wire.BriefingTopic || letter.Group == wire.ControlGroup && letter.Topic != wire.BeatTopic && letter.Topic != wire.BeatBackTopic)
 	}
 	away.start()
-	c.target = grandchild
 	c.do(put("later", time.Hour))
 	c.expect("k", 1)
 }

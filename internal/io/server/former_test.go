@@ -5,15 +5,20 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/witness"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // runElsewhere has a node run for a while from an empty directory, and leaves it stopped.
 func (r *rig) runElsewhere(p *dev.Process, flags ...string) {
 	r.t.Helper()
 	p.Kill()
-	r.must(p.Start(append(flags, "--dir", r.t.TempDir(), "--id", fmt.Sprint(p.ID))...))
+	dir := r.t.TempDir()
+	r.t.Cleanup(func() { r.must(witness.Forget("", dir, p.Address, p.ID)) })
+	r.must(p.Start(append(flags, "--dir", dir, "--id", fmt.Sprint(p.ID))...))
 	r.restart()
 	p.Kill()
 }
@@ -29,6 +34,25 @@ func (r *rig) startAndAsk(p *dev.Process) (current bool) {
 		return nil
 	})
 	return strings.Contains(p.Output(), "disk_known_current=true")
+}
+
+// awaitTicket returns a member's ticket, once a node's map has another than the given one.
+func (r *rig) awaitTicket(at *dev.Process, id wire.NodeID, other uint64) (ticket uint64) {
+	r.t.Helper()
+	devtest.Eventually(r.t, func() error {
+		c, err := client.Dial(r.t.Context(), client.Options{Nodes: []string{at.Address}})
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		member := (&wire.Map{Members: c.Members()}).Member(id)
+		if member == nil || member.Ticket == other {
+			return fmt.Errorf("%s knows node %d as %+v", at.Name, id, member)
+		}
+		ticket = member.Ticket
+		return nil
+	})
+	return ticket
 }
 
 func TestWitnessOfAFormerDirectoryIsVoid(t *testing.T) {
@@ -47,7 +71,11 @@ func TestWitnessOfAFormerMachineIsVoid(t *testing.T) {
 	r := newRig(t)
 	p := r.join()
 	founders := r.Nodes[:3]
+	first := r.awaitTicket(founders[0], p.ID, 0)
 	r.runElsewhere(p, "--witness-dir", t.TempDir())
+	for _, founder := range founders {
+		r.awaitTicket(founder, p.ID, first)
+	}
 
 	// It starts before it can know, and must then not take its id back.
 	for _, founder := range founders {
