@@ -13,12 +13,12 @@ import (
 // gap. A backup of zero means the newest. The plan's Time is that of the last
 // evidence.
 func NewPlan(b Bucket, backup memory.Time) (*wire.RestorePlan, []wire.Backup, error) {
-	return newPlan(b, backup, 0)
+	return newPlan(b, backup, 0, pulse{})
 }
 
 // newPlan also makes the cut of a restore that has claimed the target. If another
 // attempt has just made it, it returns ErrChanged.
-func newPlan(b Bucket, backup memory.Time, claim uint64) (*wire.RestorePlan, []wire.Backup, error) {
+func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.RestorePlan, []wire.Backup, error) {
 	kept, err := List(b)
 	if err != nil {
 		return nil, nil, err
@@ -40,6 +40,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64) (*wire.RestorePlan, []w
 	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
+	logged := revisions{}
 	for _, part := range s.Parts {
 		idx, notes, err := s.open(part)
 		if err != nil {
@@ -54,14 +55,16 @@ func newPlan(b Bucket, backup memory.Time, claim uint64) (*wire.RestorePlan, []w
 				return nil, nil, fmt.Errorf("%s %w", chunkName(part, i), ErrMissing)
 			}
 		}
-		plan.Time = max(plan.Time, part.Time)
-		takeFurthest(&plan.Rules, idx.Rules)
 		addTerms(plan, part, idx.Rules, notes)
-		for _, note := range notes {
+		for _, note := range withFirstEra(part, idx.Rules, notes) {
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)
+				logged[note.Era.Policies.Revision] = note.Era.Policies.Active
 			}
 		}
+	}
+	if last.Time != 0 {
+		last.addTo(plan, logged)
 	}
 	if claim != 0 && s.last.cut == nil {
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))

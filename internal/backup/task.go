@@ -5,26 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
-
-// A restore claims the target, after which the cluster that had it can confirm no
-// erase. To spare a healthy cluster that, each leaves a pulse there, and a restore
-// first listens for one. Safety rests on the claim alone.
-const (
-	PulseEvery = 2 * time.Second
-	quietFor   = 3 * PulseEvery
-)
-
-// A pulse also carries the settings that no shard knows.
-type pulse struct {
-	Time    memory.Time   `json:"time"`
-	Target  wire.Target   `json:"target"`
-	Waiting []wire.Policy `json:"waiting"`
-}
 
 // ErrTooSoon means that a task has not failed, and should be run again.
 var ErrTooSoon = errors.New("the cluster that uses the target may still be running")
@@ -55,7 +39,7 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 	case wire.PruneTask:
 		return result, prune(b, e.Stream, e.Backup)
 	default:
-		return result, putJSON(b, pulseName, pulse{present, e.Target, e.Waiting})
+		return result, putPulse(b, e, present)
 	}
 }
 
@@ -80,7 +64,7 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 				return err
 			}
 		}
-		return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting})
+		return putPulse(b, e, present)
 	})
 }
 
@@ -121,9 +105,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	if err != nil && !unusable(err) {
 		return nil, nil, err
 	}
-	plan, kept, err := newPlan(b, e.Backup, claim)
+	plan, kept, err := newPlan(b, e.Backup, claim, last)
 	if errors.Is(err, ErrChanged) {
-		plan, kept, err = newPlan(b, e.Backup, claim)
+		plan, kept, err = newPlan(b, e.Backup, claim, last)
 	}
 	if err != nil {
 		return nil, nil, err
@@ -134,8 +118,9 @@ func planRestore(b Bucket, e *wire.Task, present memory.Time) (*wire.RestorePlan
 	for i := range kept {
 		kept[i].Complete = kept[i].Complete && kept[i].Time <= plan.Backup // once the target is taken over
 	}
-	if last.Time != 0 {
-		plan.Target, plan.Waiting = last.Target, last.Waiting
+	if max(e.Floor, plan.Fences.Store) < memory.MendedVersion && slices.ContainsFunc(plan.Waiting, plan.Allows) {
+		return nil, nil, fmt.Errorf("the cluster was lost while it switched a policy on, which a restore below a store floor of %d would drop; "+
+			"restore into a new cluster of this binary, or raise the floor", memory.MendedVersion)
 	}
 	plan.Time, plan.Target.Location = max(plan.Time+1, present), e.Target.Location
 	return plan, kept, nil

@@ -214,7 +214,7 @@ func (m *Machine) Task() *wire.Task {
 // Pulse returns the task to repeat for as long as there is a target, or nil.
 func (m *Machine) Pulse() *wire.Task {
 	if b := &m.backups; b.State == wire.TargetActive {
-		return &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting)}
+		return &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
 	}
 	return nil
 }

@@ -105,9 +105,9 @@ func (m *Machine) restoreTask() *wire.Task {
 	switch b, r := &m.backups, m.backups.Restore; {
 	case r.State == wire.RestoreChecking:
 		e := &wire.Task{Kind: wire.PlanTask, Target: wire.Target{Location: r.Location}, Stream: r.Stream, Backup: r.Backup, Rehearsal: r.Rehearsal}
-		switch {
+		switch e.Floor = m.floors.Store.Version; {
 		case r.Rehearsal:
-		case m.floors.Store.Version < memory.StrictVersion:
+		case e.Floor < memory.StrictVersion:
 			e.Obstacle = errCannotClaim
 		case r.Refusing != "":
 			e.Kind = wire.ReleaseTask
@@ -119,7 +119,7 @@ func (m *Machine) restoreTask() *wire.Task {
 		plan := b.Order.Restore
 		return &wire.Task{
 			Kind: wire.OwnTask, Target: plan.Target, Stream: r.Stream, After: plan.After, Base: plan.Backup, Unclaimed: plan.Claim == 0,
-			Waiting: slices.Clone(m.policies.Waiting),
+			Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered,
 		}
 	}
 	return nil
@@ -170,8 +170,9 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 		p.Version = m.floors.App.Version
 		m.policies.Ordered.Active = append(m.policies.Ordered.Active, p)
 	}
-	// Of the others, the shards' evidence has the later word.
-	m.policies.Waiting = slices.DeleteFunc(slices.Clone(plan.Waiting), func(p wire.Policy) bool { return p.Version <= m.floors.App.Version })
+	if m.policies.Waiting = slices.Clone(plan.Waiting); m.floors.Store.Version < memory.MendedVersion {
+		m.policies.Waiting = slices.DeleteFunc(m.policies.Waiting, func(p wire.Policy) bool { return p.Version <= m.floors.App.Version })
+	}
 	m.save(layout.ControlPolicies.Key(), &m.policies)
 
 	var ownerRenames []wire.Rename

@@ -85,3 +85,18 @@ func TestARestoreTakesTheTargetOverByItsPlan(t *testing.T) {
 		want(t, "it lacks a claim", c.Task().Unclaimed, claim == 0)
 	}
 }
+
+func TestARestoreOrdersAPolicyWhoseFloorWasBeingRaised(t *testing.T) {
+	turns := wire.Policy{Namespace: memory.NewNamespace("turns"), MaxTTLSeconds: 60, Version: 2}
+	for floor, ordered := range map[memory.Version]int{memory.StrictVersion: 0, memory.MendedVersion: 1} {
+		c := withBackups(t, floor, wire.Call{Verb: wire.RestoreBackup, Backup: atTarget})
+		c.endTask(wire.ListenTask, wire.TaskResult{})
+		want(t, "the floor that the plan goes by", c.Task().Floor, floor)
+		c.endTask(wire.PlanTask, wire.TaskResult{Plan: &wire.RestorePlan{Rules: wire.Rules{Fences: memory.Versions{App: 2}}, Waiting: []wire.Policy{turns}}})
+		c.obeyBackups()
+		want(t, "the policies that are ordered", len(c.View().Orders.Policies.Active), ordered)
+		c.endTask(wire.OwnTask, wire.TaskResult{})
+		c.obeyBackups()
+		want(t, "those in the next pulse", len(c.Pulse().Ordered.Active), ordered)
+	}
+}

@@ -103,8 +103,11 @@ type RestorePlan struct {
 	Places memory.Hasher `json:"places"`
 	Time   memory.Time   `json:"time"` // at which rows are judged; later than all evidence
 	Rules
-	Waiting []Policy `json:"waiting,omitempty"` // for a floor, as of the last pulse
+	Waiting []Policy `json:"waiting,omitempty"` // set as of the last pulse, and logged by no shard
 }
+
+// Allows reports whether the lost cluster's floor had reached a policy.
+func (p *RestorePlan) Allows(policy Policy) bool { return policy.Version <= p.Fences.App }
 
 // Order returns the order that leaves shards at the end of the i'th rename.
 func (p *RestorePlan) Order(i int) MigrationOrder {
@@ -154,11 +157,13 @@ type Task struct {
 	After  uint64      `json:"after,omitempty"` // Own: the stream that must be the last, or zero for an unused target
 	Backup memory.Time `json:"backup,omitzero"` // Seal and Plan: this one; Prune: this one and all before it
 
-	Waiting []Policy      `json:"-"` // Own and Pulse: the policies that wait for a floor
-	Parts   []Part        `json:"-"` // Seal
-	Places  memory.Hasher `json:"-"` // Seal
-	Since   memory.Time   `json:"-"` // Listen: a pulse after this shows a cluster alive
-	Base    memory.Time   `json:"-"` // Own: the backup that has been restored, if any
+	Waiting []Policy       `json:"-"` // Own and Pulse: the policies that wait for a floor
+	Ordered Policies       `json:"-"` // Own and Pulse: the others
+	Floor   memory.Version `json:"-"` // Plan: this cluster's store floor
+	Parts   []Part         `json:"-"` // Seal
+	Places  memory.Hasher  `json:"-"` // Seal
+	Since   memory.Time    `json:"-"` // Listen: a pulse after this shows a cluster alive
+	Base    memory.Time    `json:"-"` // Own: the backup that has been restored, if any
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim

@@ -2,11 +2,13 @@ package shard_test
 
 import (
 	"math"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -54,5 +56,45 @@ func TestARestoreThatStoreVersion2BeganTakesTheTarget(t *testing.T) {
 	}
 	if opens(5) {
 		t.Error("a second restore has taken the target too")
+	}
+}
+
+func TestARestoreKeepsEachPolicyThatNoShardHadLogged(t *testing.T) {
+	turns := wire.Policy{Namespace: ns("turns"), MaxTTLSeconds: 60, Version: 2}
+	other := wire.Policy{Namespace: ns("other"), MaxTTLSeconds: 60}
+	bound := []wire.Binding{{Namespace: turns.Namespace}}
+	waiting := wire.Task{Waiting: []wire.Policy{turns}, Ordered: wire.Policies{Bindings: bound}}
+	for name, story := range map[string]struct {
+		pulse  wire.Task
+		logged [][]wire.Policy // after the pulse
+		kept   bool
+	}{
+		"it waits for the raise to end":   {waiting, nil, true},
+		"another namespace has got one":   {waiting, [][]wire.Policy{{other}}, true},
+		"it has been ordered":             {wire.Task{Ordered: wire.Policies{Revision: 1, Active: []wire.Policy{turns}, Bindings: bound}}, nil, true},
+		"it has been logged":              {waiting, [][]wire.Policy{{turns}}, false},
+		"it has been logged, and deleted": {waiting, [][]wire.Policy{{turns}, {}}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			k := newKept(t)
+			k.backUp()
+			story.pulse.Kind, story.pulse.Stream = wire.PulseTask, 1
+			k.task(story.pulse)
+			k.orders.Fences.App = 2
+			k.obey()
+			for _, policies := range story.logged {
+				k.setPolicies(policies...)
+			}
+			k.ship()
+			restore := wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.MendedVersion}
+			plan := k.task(restore).Plan
+			if slices.Contains(plan.Waiting, turns) != story.kept || story.kept && plan.Policies.BindingOf(turns.Namespace) == nil {
+				t.Errorf("the plan has %+v, and waits with %+v", plan.Policies, plan.Waiting)
+			}
+			restore.Floor = memory.StrictVersion
+			if _, err := k.tryTask(k.target, restore); (err != nil) != (story.kept && plan.Fences.Store < memory.MendedVersion) {
+				t.Errorf("into a cluster that would drop it: %v", err)
+			}
+		})
 	}
 }

@@ -96,6 +96,12 @@ var backupBugs = []bug{
 		test:    test{"store/shard", "TestABackupThatARestorePassedOverIsRefused"},
 	},
 	{
+		name: "restore-drops-a-due-policy", promise: check.Gone,
+		mistake: "A restore takes a policy whose floor was being raised for one that the shards have logged.",
+		edits:   []edit{{"backup/pulse.go", `|| !logged.change(waiting.Namespace, capOf(p.Ordered.Active, waiting.Namespace)) {`, `{`}},
+		test:    test{"store/shard", "TestARestoreKeepsEachPolicyThatNoShardHadLogged"},
+	},
+	{
 		name: "claim-stops-no-shard", promise: check.Gone,
 		mistake: "Survivors go on confirming erases after a restore has claimed their target.",
 		edits: []edit{{"backup/lineage.go",

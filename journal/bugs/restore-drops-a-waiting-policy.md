@@ -1,0 +1,15 @@
+# A restore dropped a policy whose floor was being raised
+
+**How it showed.** A policy waited for version 2. The cluster was lost while the raise to 2 was `fencing`. The restore had floor 2 and no policy, so the memories were kept for ever.
+
+**Cause.** A restore takes any shard's fence for the floor, and dropped each waiting policy below that as one that the shards must know of. But a policy is
+ordered only once the whole raise has ended. One that was ordered, and logged by no shard, was in neither the pulse nor the evidence.
+
+**Fix.** The pulse carries the ordered policies too. A plan keeps each policy of the pulse, unless a later revision in the evidence changes its
+namespace. From store floor 4 on the control group takes them all, and orders those whose floor is reached. Below that, such a restore is refused.
+
+**Cost.** A larger pulse. A cluster below floor 4 refuses this one kind of restore; a new cluster is at floor 4.
+
+**Not taken.** Keeping every policy of the last pulse would bring back one that was logged and then deleted, and with it end memories.
+
+**Tests.** `TestARestoreKeepsEachPolicyThatNoShardHadLogged` in `internal/store/shard`, and `TestARestoreOrdersAPolicyWhoseFloorWasBeingRaised` in `internal/control`.
