@@ -273,9 +273,6 @@ func (m *Machine) backupsStatus() *wire.Backups {
 	if b.State != "" {
 		status.Target = new(b.Target)
 	}
-	if problem := cmp.Or(b.Problem, b.Silence); problem != "" {
-		status.Problem = &problem
-	}
 	if b.Order.Take != 0 {
 		status.Kept[len(b.Kept)-1] = wire.BackupOf(b.Order.Take, m.parts())
 		status.WaitingFor = m.waitForShards(b.hasPart, "write its part of the backup")
@@ -295,5 +292,12 @@ func (m *Machine) backupsStatus() *wire.Backups {
 		}
 	}
 	status.WaitingFor = append(status.WaitingFor, problems...)
+	problem := cmp.Or(b.Problem, b.Silence)
+	if problem == "" && b.State != "" && len(problems) > 0 {
+		problem = problems[0]
+	}
+	if problem != "" {
+		status.Problem = &problem
+	}
 	return status
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -31,6 +32,10 @@ type shipper struct {
 	failure       error // of the last shipment
 	failingSince  time.Duration
 	owedSince     time.Duration // the first try since the last success; zero if nothing is owed
+
+	reported   string // why erases wait, as the control group is told
+	reportedAt time.Duration
+	reporting  bool
 }
 
 type awaitedNote struct {
@@ -86,20 +91,37 @@ func (s *shardGroup) awaitNote(stream wire.Stream, note uint64, done func(unconf
 	s.node.timers.add(now, s.ship) // after the other entries that apply with this one
 }
 
-func (sh *shipper) unconfirmed() *memory.Error {
-	cause := "it is slow to answer"
+func (sh *shipper) cause() string {
 	if sh.failure != nil {
-		cause = sh.failure.Error()
+		return sh.failure.Error()
 	}
+	return "it is slow to answer"
+}
+
+func (sh *shipper) unconfirmed() *memory.Error {
 	return memory.Errorf(wire.Unconfirmed, "this has taken effect, and no read returns what it erased or ended. "+
 		"But its acknowledgement waits for the backup target (%s), and until then a restore could undo it. "+
-		"Repeat it once the target is back; `lethe backup status` shows when", cause)
+		"Repeat it once the target is back; `lethe backup status` shows when", sh.cause())
+}
+
+// reportDelay keeps the shard's report saying whether erases wait for the target. The
+// control group believes only a report with a higher index, so a change takes an entry.
+func (s *shardGroup) reportDelay(now time.Duration) {
+	sh, delay := &s.shipper, ""
+	if sh.owedSince != 0 && now >= max(sh.owedSince, s.tookOver)+evidencePatience {
+		delay = fmt.Sprintf("erases wait for the target, as node %d cannot send their evidence: %s", s.node.cfg.ID, sh.cause())
+	}
+	if delay == sh.reported || sh.reporting || delay != "" && now < sh.reportedAt+evidencePatience {
+		return
+	}
+	s.chore(&wire.Entry{Kind: wire.TimeEntry}, now, &sh.reporting, func(*applied) { sh.reported, sh.reportedAt = delay, now })
 }
 
 // ship logs what has been shipped, and ships what has not.
 func (s *shardGroup) ship(now time.Duration) {
 	n, sh, j := s.node, &s.shipper, s.journal()
 	s.settleNotes()
+	s.reportDelay(now)
 	if !sh.logging && j.Shipped > s.state.Journal().Shipped {
 		s.chore(s.state.Shipped(j.Shipped), now, &sh.logging, func(*applied) {})
 	}

@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"path"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
@@ -153,5 +155,52 @@ func TestAReplicaThatLosesItsStateConfirmsNoErase(t *testing.T) {
 				t.Errorf("the erase got %v; its caller should ask the next leader", erase.Err)
 			}
 		})
+	}
+}
+
+// problem returns what `lethe backup status` would fail with.
+func (c *cluster) problem() string {
+	if problem := c.call(wire.Call{Verb: wire.GetBackups}).Backups.Problem; problem != nil {
+		return *problem
+	}
+	return ""
+}
+
+// A choosyTarget refuses the objects of one folder, and so takes the pulse.
+type choosyTarget struct {
+	backup.Bucket
+	refused string
+}
+
+func (c *choosyTarget) Put(name string, data []byte) error {
+	if strings.HasPrefix(name, c.refused) {
+		return errors.New("permission denied")
+	}
+	return c.Bucket.Put(name, data)
+}
+
+func (c *choosyTarget) Swap(name string, old, data []byte) error {
+	if strings.HasPrefix(name, c.refused) {
+		return errors.New("permission denied")
+	}
+	return c.Bucket.Swap(name, old, data)
+}
+
+func TestTheStatusShowsAShardsTroubleWithTheTarget(t *testing.T) {
+	for folder, need := range map[string]func(*cluster){
+		"evidence/": func(c *cluster) { c.leader().try(wire.Op{Kind: wire.EraseOwner}) },
+		"backups/":  func(c *cluster) { c.call(wire.Call{Verb: wire.TakeBackup}) },
+	} {
+		c, target := newClusterWithTarget(t)
+		if c.wait(5 * time.Second); c.problem() != "" {
+			t.Errorf("with a healthy target: %s", c.problem())
+		}
+		c.bucket = &choosyTarget{target, folder}
+		need(c)
+		if c.wait(5 * time.Second); !strings.Contains(c.problem(), "permission denied") {
+			t.Errorf("while the target refuses %s, the problem is %q", folder, c.problem())
+		}
+		c.bucket = target
+		c.until("the problem has gone", func() bool { return c.problem() == "" })
 	}
 }
