@@ -20,18 +20,14 @@ func (m *Machine) start(call *wire.Call) wire.Reply {
 	spec, last, at := m.sealed(*call.Migration), m.latest(), m.find(call.Migration.Name)
 	if at >= 0 && !m.migrations[at].leftNoTrace() {
 		switch g := m.migrations[at]; {
-		case !bytes.Equal(wire.JSON(spec), wire.JSON(g.Order.Migration)):
+		case !sameMigration(spec, g.Order.Migration):
 			return refuse(memory.Errorf(memory.Conflict, "migration %q exists with another version or other patterns; choose a new name", spec.Name))
 		case call.DryRun || !g.Order.DryRun:
 			return wire.Reply{Migration: m.migrationStatus(g)}
 		}
 	}
 	if last != nil && !last.Finished {
-		way := "wait for it to end"
-		if last.Goal == "" && !last.Order.DryRun {
-			way = "commit it or roll it back first"
-		}
-		return refuse(memory.Errorf(memory.Conflict, "migration %q is %s, and one is open at a time; %s", last.Order.Name, m.state(last), way))
+		return refuse(m.errOneAtATime(last))
 	}
 	if m.strict() && !rekey.Sealed(spec) { // which Admit has checked, with the names at hand
 		if err := m.checkReuse(spec); err != nil {
@@ -53,6 +49,16 @@ func (m *Machine) start(call *wire.Call) wire.Reply {
 	m.migrations = append(m.migrations, g)
 	m.saveMigration(g)
 	return wire.Reply{Migration: m.migrationStatus(g)}
+}
+
+func sameMigration(a, b wire.Migration) bool { return bytes.Equal(wire.JSON(a), wire.JSON(b)) }
+
+func (m *Machine) errOneAtATime(open *migration) *memory.Error {
+	way := "wait for it to end"
+	if open.Goal == "" && !open.Order.DryRun {
+		way = "commit it or roll it back first"
+	}
+	return memory.Errorf(memory.Conflict, "migration %q is %s, and one is open at a time; %s", open.Order.Name, m.state(open), way)
 }
 
 // leftNoTrace reports whether the migration's name is free again.

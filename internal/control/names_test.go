@@ -68,3 +68,137 @@ func TestAPolicyKeepsItsMeaningUntilItIsDeleted(t *testing.T) {
 	c.ok(policy(wire.SetPolicy, 30, 1))
 	want(t, "the commits before the next one", commits(), 1)
 }
+
+// refusedByLeader checks what Admit says of a call.
+func (c *cluster) refusedByLeader(call wire.Call, code memory.Code, mentions string) {
+	c.t.Helper()
+	if _, err := c.Admit(&call); err == nil || err.Code != code || !strings.Contains(err.Message, mentions) {
+		c.t.Errorf("%s got %v, want %s with %q", wire.JSON(call), err, code, mentions)
+	}
+}
+
+func policyOn(path string, version memory.Version) wire.Call {
+	call := policy(wire.SetPolicy, 60, version)
+	call.Policy.Namespace = memory.NewNamespace(strings.Split(path, "/")...)
+	return call
+}
+
+func TestNoNamesAreBroughtIntoARetiredNamespace(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	c.migrate(moving("notes", "archive", 1), wire.CommitMigration)
+	c.migrate(moving("drafts", "drafts/v2", 1), wire.CommitMigration)
+	for _, start := range []wire.Call{moving("drafts", "notes", 1), moving("users/{u}/prefs", "{u}/prefs", 1)} {
+		start.Migration.Name = "third"
+		c.refusedByLeader(start, memory.Conflict, "retired names")
+	}
+	c.admitted(moving("archive", "notes", 1))
+}
+
+func TestOneOwnersRekeyCanBeUndone(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	for _, start := range []wire.Call{moving("notes", "archive", 1), moving("archive", "notes", 1)} {
+		start.Migration.From.Owner = new("ana")
+		c.migrate(c.admitted(start), wire.CommitMigration)
+	}
+	c.ok(c.admitted(policyOn("notes", 1)))
+}
+
+// refusedBehindReports logs a call behind the reports that end the latest migration.
+func (c *cluster) refusedBehindReports(call wire.Call) {
+	c.t.Helper()
+	logged, err := c.Admit(&call)
+	c.settle()
+	c.refusedByLeader(call, memory.Conflict, "retired names")
+	if err == nil && c.call(*logged).Err == nil {
+		c.t.Error("a start that reuses a retired name is accepted")
+	}
+}
+
+func TestAStartBehindTheEndOfARollbackReusesNoName(t *testing.T) {
+	c := foundAt(t, memory.StrictVersion)
+	first := renaming("first", "anastasia", "beatrice")
+	first.Migration.Version = 2
+	c.ok(c.admitted(first))
+	c.settle()
+	c.ok(named(wire.RollBackMigration, "first"))
+	c.refusedBehindReports(renaming("second", "cecilia", "beatrice"))
+}
+
+func TestAStartBehindADryRunOfItsNameReusesNoName(t *testing.T) {
+	c := foundAt(t, memory.StrictVersion)
+	c.migrate(c.admitted(renaming("first", "anastasia", "beatrice")), wire.CommitMigration)
+	dry := renaming("second", "cecilia", "dorothea")
+	dry.DryRun = true
+	c.ok(c.admitted(dry))
+	c.refusedBehindReports(renaming("second", "cecilia", "anastasia"))
+}
+
+func TestNoRekeyTakesAnUnboundPolicyOffItsRecords(t *testing.T) {
+	c := foundAt(t, memory.DerivedVersion)
+	c.ok(c.admitted(policyOn("chat/facts", 1)))
+	c.ok(c.admitted(policyOn("notes", 1)))
+	for _, start := range []wire.Call{moving("notes", "archive", 1), moving("archive", "notes", 1), moving("chat/facts", "facts", 1), moving("chat", "talk", 1)} {
+		c.migrate(c.admitted(start), wire.CommitMigration)
+	}
+	undo := moving("talk", "chat", 1)
+	c.refusedByLeader(undo, memory.Conflict, `["chat", "facts"]`)
+
+	forget := policyOn("chat/facts", 1)
+	forget.Verb = wire.DeletePolicy
+	c.ok(forget)
+	c.migrate(c.admitted(undo), wire.CommitMigration)
+	c.refusedByLeader(policyOn("chat/facts", 1), memory.NeedsFloor, "would miss")
+}
+
+func TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet(t *testing.T) {
+	c := foundAt(t, memory.MendedVersion)
+	c.ok(c.admitted(policyOn("chat", 2)))
+	c.migrate(c.admitted(moving("chat/facts", "facts", 1)), wire.CommitMigration)
+	c.ok(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 2})
+	c.settle()
+	ordered := c.View().Orders.Policies
+	want(t, "the policies in force", len(ordered.Active), 1)
+	want(t, "the binding", *ordered.BindingOf(memory.NewNamespace("chat")), wire.Binding{Namespace: memory.NewNamespace("chat"), Proved: true})
+}
+
+func TestBelowFloor4NoRekeyOutrunsAPolicyThatWaits(t *testing.T) {
+	c := foundAt(t, memory.StrictVersion)
+	for _, path := range []string{"chat", "notes", "archive", "turns/v2"} {
+		c.ok(c.admitted(policyOn(path, 2)))
+	}
+	c.refusedByLeader(moving("chat/facts", "facts", 1), memory.Conflict, `policy on ["chat"]`)
+	c.migrate(c.admitted(moving("notes", "archive", 1)), wire.CommitMigration) // which it follows, whenever it is bound
+	c.migrate(c.admitted(moving("turns", "turns/v2", 1)), wire.CommitMigration)
+
+	c.ok(c.admitted(moving("users/prefs", "prefs", 1)))
+	c.refusedByLeader(policyOn("users", 2), memory.Conflict, "users/prefs to prefs")
+	c.admitted(policyOn("users", 1))
+}
+
+// Store version 3 takes chat for retired here, and would cap what has been in it.
+func TestAPolicyThatVersion3WouldGetWrongNeedsFloor4(t *testing.T) {
+	for floor := memory.StrictVersion; floor <= memory.MendedVersion; floor++ {
+		c := foundAt(t, floor)
+		all, turns := moving("x", "v2", 1), moving("{r}/turns", "chat/{r}", 1)
+		all.Migration.From.Namespace, turns.Migration.Name = &[]string{}, "turns"
+		c.migrate(all, wire.CommitMigration)
+		c.migrate(turns, wire.CommitMigration)
+		if floor == memory.StrictVersion {
+			c.refusedByLeader(policyOn("chat", 1), memory.NeedsFloor, "store 4")
+		} else {
+			c.ok(c.admitted(policyOn("chat", 1)))
+		}
+	}
+}
+
+func TestTheStatusShowsADeleteUntilEveryShardHasIt(t *testing.T) {
+	c := foundAt(t, memory.StoreVersion)
+	deleting := func() int { return len(c.ok(wire.Call{Verb: wire.GetStatus}).Status.Deleting) }
+	c.ok(policy(wire.SetPolicy, 60, 1))
+	want(t, "the deletes after a set", deleting(), 0)
+	c.ok(policy(wire.DeletePolicy, 0, 0))
+	c.settle(0, 1)
+	want(t, "the deletes while a shard lacks it", deleting(), 1)
+	c.settle()
+	want(t, "the deletes at last", deleting(), 0)
+}

@@ -36,6 +36,14 @@ func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
 	if !known && len(ps.Waiting)+len(ps.Ordered.Active) >= maxPolicies {
 		return refuse(memory.Errorf(memory.TooLarge, "there are %d policies, which is the limit; delete one, or cover several namespaces by their parent", maxPolicies))
 	}
+	if m.mended() && ps.Ordered.BindingOf(p.Namespace) == nil {
+		if !m.history().VouchesForPolicy(p.Namespace) {
+			return refuse(errPolicyInDoubt)
+		}
+		if m.bindsAtOnce(p.Namespace) {
+			m.bind(p.Namespace)
+		}
+	}
 	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(p.Namespace))
 	if !slices.Contains(ps.Ordered.Active, p) || m.strict() && ps.Ordered.BindingOf(p.Namespace) == nil {
 		ps.Waiting = append(ps.Waiting, p)
@@ -50,8 +58,8 @@ func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
 	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(ns))
 	if slices.ContainsFunc(ps.Ordered.Active, in(ns)) {
 		ps.order(ns)
-		ps.Ordered.Bindings = slices.DeleteFunc(slices.Clone(ps.Ordered.Bindings), func(b wire.Binding) bool { return b.Namespace == ns })
 	}
+	ps.Ordered.Bindings = slices.DeleteFunc(slices.Clone(ps.Ordered.Bindings), func(b wire.Binding) bool { return b.Namespace == ns })
 	m.save(layout.ControlPolicies.Key(), ps)
 	return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: ns}, wire.PolicyDeleted)}
 }
@@ -81,6 +89,17 @@ func (m *Machine) advancePolicies() {
 	if changed {
 		m.save(layout.ControlPolicies.Key(), ps)
 	}
+}
+
+// deleting returns the deletes that are still on their way.
+func (m *Machine) deleting() []wire.PolicyStatus {
+	all := []wire.PolicyStatus{}
+	for _, change := range m.policies.Unlogged {
+		if !slices.ContainsFunc(m.policies.Ordered.Active, in(change.Namespace)) {
+			all = append(all, *m.policyStatus(wire.Policy{Namespace: change.Namespace}, wire.PolicyDeleted))
+		}
+	}
+	return all
 }
 
 // policyStatus reports the given state, unless the change is still on its way.

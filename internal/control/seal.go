@@ -32,12 +32,6 @@ func (m *Machine) Admit(call *wire.Call) (*wire.Call, *memory.Error) {
 	if err := check(call); err != nil {
 		return nil, err
 	}
-	if rekey.SpellsOwner(spec) {
-		// Replicas could not tell which earlier patterns the names fit.
-		if err := m.checkNewReuse(spec); err != nil {
-			return nil, err
-		}
-	}
 	logged.Migration = new(m.sealed(spec))
 	return &logged, nil
 }

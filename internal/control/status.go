@@ -21,6 +21,7 @@ func (m *Machine) status() *wire.Status {
 		Leases:     m.holders(func(memory.Versions) bool { return true }),
 		Migrations: []wire.MigrationStatus{},
 		Policies:   []wire.PolicyStatus{},
+		Deleting:   m.deleting(),
 	}
 	for _, fleet := range memory.Fleets {
 		if f := m.floors.Of(fleet); f.Raise != nil {

@@ -28,6 +28,7 @@ type controlGroup struct {
 	tickAt   time.Duration
 	splitAt  time.Duration
 	planner  planner
+	naming   []waitingCall // the first is having its turn
 
 	tasks, pulses runner
 
@@ -156,22 +157,28 @@ func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.
 				c.redirect(now, reply)
 			}
 		})
+	case control.BearsOnNames(call.Verb):
+		c.awaitTurn(waitingCall{call, reply}, now)
 	default:
-		call, err := c.state.Admit(call)
-		if err == nil {
-			err = c.queue.Add(call, reply)
-		}
-		if err != nil {
-			reply(wire.Reply{Err: err})
-			return
-		}
-		if c.queue.Len() == 1 {
-			// If this node stops leading, no tick will come to answer for it.
-			c.node.timers.add(now+2*wire.TickPeriod, c.hurry)
-		}
-		if call.Verb != wire.RenewLease || c.queue.Full() {
-			c.hurry(now)
-		}
+		c.enqueue(call, now, reply)
+	}
+}
+
+func (c *controlGroup) enqueue(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
+	call, err := c.state.Admit(call)
+	if err == nil {
+		err = c.queue.Add(call, reply)
+	}
+	if err != nil {
+		reply(wire.Reply{Err: err})
+		return
+	}
+	if c.queue.Len() == 1 {
+		// If this node stops leading, no tick will come to answer for it.
+		c.node.timers.add(now+2*wire.TickPeriod, c.hurry)
+	}
+	if call.Verb != wire.RenewLease || c.queue.Full() {
+		c.hurry(now)
 	}
 }
 

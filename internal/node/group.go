@@ -60,7 +60,9 @@ type applied struct {
 }
 
 type proposal struct {
-	id uint64
+	id      uint64
+	kind    wire.EntryKind
+	request *request // of a WriteEntry
 	// before, if set, runs just before the entry applies.
 	before func(e *wire.Entry)
 	// done gets nil if the term ended first. The entry may then still apply.
@@ -167,7 +169,7 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 	}
 	g.noteTerm(now)
 	g.proposed++
-	e.Proposal, p.id = g.proposed, g.proposed
+	e.Proposal, p.id, p.kind = g.proposed, g.proposed, e.Kind
 	if !g.replica.Propose(codec.Append(make([]byte, 0, len(e.Body)+32), e)) {
 		return false
 	}

@@ -1,31 +1,40 @@
 package node
 
 import (
-	"cmp"
 	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
-// takeErase holds an erase to what its names mean, where the log would not: below
-// store floor 3 it lets a name reach too far.
-//
-// The answer is confirmed as a read is, so it rests on no names that had been
-// retired before the request arrived.
-func (s *shardGroup) takeErase(req *request, now time.Duration) {
-	if !s.state.Founded() || s.state.CheckErases(s.node.store.Snapshot, req.wire()) == nil {
-		s.takeIfFenced(req, now)
-		return
+// The control group's leader checks a call that bears on names against its applied state.
+// So such calls take turns, and each finds all earlier ones applied.
+
+type waitingCall struct {
+	*wire.Call
+	reply func(wire.Reply)
+}
+
+func (c *controlGroup) awaitTurn(call waitingCall, now time.Duration) {
+	if c.naming = append(c.naming, call); len(c.naming) == 1 {
+		c.takeTurn(now)
 	}
-	s.confirm(req.Arrived, func(confirmed bool) {
-		if !confirmed {
-			s.redirect(req, now)
-			return
-		}
-		s.node.post(func(now time.Duration) {
-			if refusal := cmp.Or(s.state.CheckReach(req.wire(), req.Permit), s.state.CheckErases(s.node.store.Snapshot, req.wire())); refusal != nil {
-				req.refuse(refusal)
-			} else {
-				s.takeIfFenced(req, now)
+}
+
+func (c *controlGroup) takeTurn(now time.Duration) {
+	call := c.naming[0]
+	end := func(reply wire.Reply) {
+		call.reply(reply)
+		c.node.timers.add(now, func(now time.Duration) {
+			if c.naming = c.naming[1:]; len(c.naming) > 0 {
+				c.takeTurn(now)
 			}
 		})
+	}
+	c.confirm(now, func(confirmed bool) {
+		if confirmed {
+			c.enqueue(call.Call, now, end)
+		} else {
+			c.redirect(now, end)
+		}
 	})
 }

@@ -71,7 +71,7 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(errNoClock)
 	case req.Erases():
 		s.count(req)
-		s.onLoop(req, func(now time.Duration) { s.takeErase(req, now) })
+		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():

@@ -24,7 +24,8 @@ type shardGroup struct {
 
 	preparation preparation
 
-	answering map[batchID]bool // the batches that read and write, from their proposal to their answer
+	answering map[batchID]bool      // the batches that read and write, from their proposal to their answer
+	holds     map[memory.Hash]*hold // by the owner's place
 
 	rulesChangedAt time.Duration // when a fence or policy was last applied
 	ordering       bool          // each of these two has an entry in the log
@@ -44,7 +45,7 @@ type shardGroup struct {
 }
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
-	s := &shardGroup{answering: map[batchID]bool{}}
+	s := &shardGroup{answering: map[batchID]bool{}, holds: map[memory.Hash]*hold{}}
 	s.reads = n.reads.NewShard()
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {

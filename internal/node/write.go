@@ -60,7 +60,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		return
 	}
 	w := &write{request: req}
-	p := proposal{done: w.applied}
+	p := proposal{request: req, done: w.applied}
 	if req.Reads() {
 		req.Validity = max(req.Validity, leastValidity(req.wire()))
 		w.batch = batchID{s.state.Place(req.Owner), req.ID}
@@ -90,6 +90,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errAnswering)
 	case req.Reads() && s.node.leaveBy != 0:
 		req.refuse(errStopping)
+	case s.held(req, now):
 	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
 	case req.Reads() && req.Erases() && !w.beginReadErase(now):
 		req.refuse(errRepliesOut)

@@ -26,6 +26,8 @@ type Policies struct {
 type Binding struct {
 	Namespace memory.Namespace `json:"namespace"`
 	Commits   int              `json:"commits"`
+	// Proved is set from store version 4 on, which has its own way to tell whether the namespace was retired.
+	Proved bool `json:"proved,omitzero"`
 }
 
 // BindingOf returns that of a namespace's policy, or nil.

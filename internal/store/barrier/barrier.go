@@ -58,7 +58,7 @@ func (o *Owner) erased(row *Row) bool {
 // A namespace erase goes by the names of its moment. A row that got its stored name
 // later was written later, or was judged alive when it was moved.
 func (o *Owner) covers(pending *erase.Pending, row *Row) bool {
-	return row.namedAt() < pending.At.Time && o.Names.covers(pending.At, pending.Namespace, row.name)
+	return row.namedAt() < pending.At.Time && o.Names.Covers(pending.At, pending.Namespace, row.name)
 }
 
 // erasedWithSource returns the first erase since the row was written that covered

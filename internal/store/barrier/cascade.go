@@ -48,7 +48,7 @@ func (n *Names) hasAncestorIn(at erase.Moment, scope memory.Source, row *Row, li
 	}
 	return slices.ContainsFunc(lineage.Ancestors, func(origin memory.Source) bool {
 		name, _ := n.at(at).Current(row.name.Owner, origin)
-		return n.covers(at, scope.Namespace, name)
+		return n.Covers(at, scope.Namespace, name)
 	})
 }
 

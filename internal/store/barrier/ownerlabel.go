@@ -16,7 +16,7 @@ type spelling struct {
 }
 
 // spellings has one for each label, since a policy does not say which is an owner.
-func (p Policy) spellings(h *rekey.History) (all []spelling) {
+func (p Policy) spellings(names *Names, h *rekey.History) (all []spelling) {
 	if p.Namespace.HasOwnerLabel() {
 		return nil
 	}
@@ -28,7 +28,7 @@ func (p Policy) spellings(h *rekey.History) (all []spelling) {
 				owners = append(owners, twin.Owner)
 			}
 		}
-		all = append(all, spelling{owners, h.Reach(stored, true), h.Cover(stored, p.Commits)})
+		all = append(all, spelling{owners, h.Reach(stored, true), p.cover(names, h, stored)})
 	}
 	return all
 }

@@ -14,6 +14,7 @@ type Policy struct {
 	// One that was set at store version 3 is Bound: see wire.Binding.
 	Bound   bool `json:"bound,omitzero"`
 	Commits int  `json:"commits,omitzero"`
+	Proved  bool `json:"proved,omitzero"`
 }
 
 // An EndedPolicy is kept until the rows that it hid have been deleted.
@@ -27,7 +28,7 @@ func PoliciesOf(ordered wire.Policies) (active []Policy) {
 	for _, p := range ordered.Active {
 		policy := Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds}
 		if binding := ordered.BindingOf(p.Namespace); binding != nil {
-			policy.Bound, policy.Commits = true, binding.Commits
+			policy.Bound, policy.Commits, policy.Proved = true, binding.Commits, binding.Proved
 		}
 		active = append(active, policy)
 	}
@@ -40,7 +41,7 @@ func OrderOf(revision uint64, active []Policy) wire.Policies {
 	for _, p := range active {
 		ordered.Active = append(ordered.Active, wire.Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds})
 		if p.Bound {
-			ordered.Bindings = append(ordered.Bindings, wire.Binding{Namespace: p.Namespace, Commits: p.Commits})
+			ordered.Bindings = append(ordered.Bindings, wire.Binding{Namespace: p.Namespace, Commits: p.Commits, Proved: p.Proved})
 		}
 	}
 	return ordered
@@ -57,10 +58,10 @@ func (p *Policy) deadline(row *Row) memory.Time {
 func (r Rules) WithPolicies(active []Policy, ended []EndedPolicy) Rules {
 	r.policies, r.ended = nil, nil
 	for _, p := range active {
-		r.policies = append(r.policies, p.compile(r.Names.History))
+		r.policies = append(r.policies, p.compile(r.Names, r.Names.History))
 	}
 	for _, p := range ended {
-		r.ended = append(r.ended, endedPolicy{p.compile(r.Names.at(p.At)), p.At.Time})
+		r.ended = append(r.ended, endedPolicy{p.compile(r.Names, r.Names.at(p.At)), p.At.Time})
 	}
 	return r
 }
@@ -82,15 +83,37 @@ type endedPolicy struct {
 
 // Unlike an erase, a policy does not reach by a name that was rolled back: it would
 // go on deleting records for a release that has been withdrawn.
-func (p Policy) compile(h *rekey.History) compiledPolicy {
+func (p Policy) compile(names *Names, h *rekey.History) compiledPolicy {
 	compiled := compiledPolicy{Policy: p, scope: h.Reach(p.Namespace, true)}
 	if p.Bound {
-		cover := h.Cover(p.Namespace, p.Commits)
-		compiled.has, compiled.spellings = cover.Has, p.spellings(h)
+		cover := p.cover(names, h, p.Namespace)
+		compiled.has, compiled.spellings = cover.Has, p.spellings(names, h)
 	} else {
 		compiled.has = func(live memory.Name) bool { return hadNameIn(h.Lasting(), p.Namespace, live) }
 	}
 	return compiled
+}
+
+// A binding is all that a namespace's retirements depend on, since no commit is taken back.
+type binding struct {
+	ns      memory.Namespace
+	commits int
+	proved  bool
+}
+
+// cover takes one of the histories that the names have had.
+func (p Policy) cover(names *Names, h *rekey.History, ns memory.Namespace) rekey.Cover {
+	key := binding{ns, min(p.Commits, len(h.Lasting().Past())), p.Proved}
+	retirements, known := names.retirements.Load(key)
+	if !known {
+		if p.Proved {
+			retirements = h.Retirements(ns, key.commits)
+		} else {
+			retirements = h.RetirementsByCensus(ns, key.commits)
+		}
+		names.retirements.Store(key, retirements)
+	}
+	return h.Cover(ns, p.Commits, retirements.(rekey.Retirements))
 }
 
 func (p *compiledPolicy) covers(row *Row) bool {

@@ -32,18 +32,29 @@ type Names struct {
 	*rekey.History
 	renames []wire.Rename
 	earlier sync.Map // erase.Moment of no time or era → *rekey.History, compiled on first use
+	// retirements takes a binding to its rekey.Retirements, which can be costly. Later Names share it.
+	retirements *sync.Map
 }
 
 // NewNames compiles the migrations that have been active, oldest first.
 func NewNames(renames []wire.Rename) (*Names, error) {
 	if len(renames) == 0 {
-		return new(Names), nil
+		return &Names{retirements: new(sync.Map)}, nil
 	}
 	history, err := rekey.NewHistory(renames)
 	if err != nil {
 		return nil, fmt.Errorf("the shard's migrations: %w", err)
 	}
-	return &Names{History: history, renames: renames}, nil
+	return &Names{History: history, renames: renames, retirements: new(sync.Map)}, nil
+}
+
+// Then is NewNames for a later state of the same migrations, and any more.
+func (n *Names) Then(renames []wire.Rename) (*Names, error) {
+	next, err := NewNames(renames)
+	if n != nil && err == nil {
+		next.retirements = n.retirements
+	}
+	return next, err
 }
 
 // Moment marks the current mapping as the one in force at t.
@@ -100,9 +111,9 @@ func (n *Names) at(at erase.Moment) *rekey.History {
 	return then.History
 }
 
-// covers reports whether an erase of a namespace covers the record that had a live
+// Covers reports whether an erase of a namespace covers the record that had a live
 // name at its moment.
-func (n *Names) covers(at erase.Moment, ns memory.Namespace, live memory.Name) bool {
+func (n *Names) Covers(at erase.Moment, ns memory.Namespace, live memory.Name) bool {
 	if at.Exact {
 		return n.at(at).Shows(rekey.Era(at.Era), ns, live)
 	}

@@ -1,6 +1,7 @@
 package rekey
 
 import (
+	"math"
 	"slices"
 	"strings"
 
@@ -9,9 +10,13 @@ import (
 
 // A census finds the names that are in use in a namespace. It remembers what each
 // step brings, or a history of moves to and fro would take exponential time.
+//
+// It reasons from examples, and is sometimes wrong. Yet it decides how entries of store
+// version 3 apply, so its answers must not change. Leaders check them against a proof.
 type census struct {
 	chain
 	brought map[arrivalAt][]memory.Name
+	work    *int // left to spend; once it is negative, no answer counts
 }
 
 type arrivalAt struct {
@@ -23,13 +28,16 @@ type arrivalAt struct {
 // noRelease is a version at which no migration was rolled back.
 const noRelease = ^memory.Version(0)
 
-func newCensus(c chain) census { return census{c, map[arrivalAt][]memory.Name{}} }
+func newCensus(c chain) census { return census{c, map[arrivalAt][]memory.Name{}, new(math.MaxInt)} }
 
 // tenants returns the most general names that are in use in or below a namespace.
 // If there is none, it returns the step that retired the last, and that name.
 func (c census) tenants(anyKey memory.Name, caller memory.Version) (tenants []memory.Name, step int, last memory.Name) {
 	ns, tenants := anyKey.Namespace, []memory.Name{anyKey}
 	for i, s := range c.steps {
+		if *c.work -= 1 + len(tenants); *c.work < 0 {
+			return nil, 0, last
+		}
 		var stay []memory.Name
 		keep := func(n memory.Name) {
 			if ns.Covers(n.Namespace) && !slices.Contains(stay, n) {

@@ -1,10 +1,10 @@
 package rekey
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Cover is the records that a policy covers: those in its namespace, and those
@@ -14,6 +14,9 @@ type Cover struct {
 	own      memory.Namespace
 	followed *trail
 	open     *Mapping // followed as if it were committed
+	// Where the namespace was retired for only some owners, what has left it gets a closer look.
+	perhaps *trail
+	indeed  func(memory.Name) bool
 }
 
 // A trail is a set of names. The first of its rules that has a name decides.
@@ -31,35 +34,27 @@ type rule struct {
 	covered bool
 }
 
-// Cover returns that of a policy which was set after a number of commits. It
-// follows every later migration that is not rolled back and, if its namespace was
-// retired by then, the one that retired it.
-func (h *History) Cover(ns memory.Namespace, commits int) Cover {
-	c := Cover{own: ns, followed: new(trail), open: h.Open()}
-	if h == nil {
-		return c
-	}
-	steps := h.Lasting().all
-	for i, s := range steps {
-		var left *memory.Namespace
-		if s.namespaces && (i >= commits || retires(steps[:min(commits, len(steps))], i, ns)) {
-			left = &ns
-		}
-		c.followed = c.followed.through(s.Mapping, left)
+// Cover returns that of a policy which was set after a number of commits. It follows
+// every later migration that is not rolled back, and the Retirements of its namespace.
+func (h *History) Cover(ns memory.Namespace, commits int, past Retirements) Cover {
+	c := Cover{own: ns, followed: h.follow(ns, commits, past.forAll), open: h.Open()}
+	if past.forSome != nil {
+		c.perhaps, c.indeed = h.follow(ns, math.MaxInt, past.forSome), h.retiredWith(ns, commits, past.forSome)
 	}
 	return c
 }
 
-// retires reports whether step i is the one since which a namespace is retired.
-func retires(steps []step, i int, ns memory.Namespace) bool {
-	var b bindings
-	if _, overlaps := steps[i].from.matchLabels(ns, &b); !overlaps {
-		return false
+// follow returns the records that some steps, and all after the first commits, have taken out of a namespace.
+func (h *History) follow(ns memory.Namespace, commits int, steps []int) *trail {
+	followed := new(trail)
+	for i, s := range h.Lasting().Past() {
+		var left *memory.Namespace
+		if s.namespaces && (i >= commits || slices.Contains(steps, i)) {
+			left = &ns
+		}
+		followed = followed.through(s.Mapping, left)
 	}
-	c := chain{steps: slices.Clone(steps)}
-	c.steps[len(steps)-1].state = wire.NewNames // a shard may hear of the policy before the commit
-	tenants, step, _ := newCensus(c).tenants(memory.Name{Owner: steps[i].from.example().Owner, Namespace: ns, Key: anyText}, 0)
-	return len(tenants) == 0 && step == i
+	return followed
 }
 
 // Has reports whether the record with a live name is covered.
@@ -69,7 +64,7 @@ func (c *Cover) Has(live memory.Name) bool {
 			live = twin
 		}
 	}
-	return c.own.Covers(live.Namespace) || c.followed.has(live)
+	return c.own.Covers(live.Namespace) || c.followed.has(live) || c.perhaps != nil && c.perhaps.has(live) && c.indeed(live)
 }
 
 func (t *trail) has(n memory.Name) bool {
@@ -127,21 +122,4 @@ func pruned(rules []rule) (kept []rule) {
 		}
 	}
 	return kept
-}
-
-// Overcovers reports whether store version 2's policy on a namespace may cover records
-// that left it before the given commit, while it stayed live.
-func (h *History) Overcovers(ns memory.Namespace, commits int) bool {
-	steps := h.Lasting().all[:commits]
-	for i, s := range steps {
-		if s.takesOut(ns) && !retires(steps, i, ns) && !returned(steps, i) {
-			return true
-		}
-	}
-	return false
-}
-
-// returned reports whether what step i moved is back where it was.
-func returned(steps []step, i int) bool {
-	return chain{steps: steps}.live(steps[i].from.example(), len(steps))
 }

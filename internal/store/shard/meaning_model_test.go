@@ -46,7 +46,7 @@ func (w *world) bind(policies []wire.Policy) (bindings []wire.Binding) {
 
 func (m *model) caps(p wire.Policy, r memory.Record) bool {
 	if binding := (&wire.Policies{Bindings: m.bindings}).BindingOf(p.Namespace); binding != nil {
-		cover := m.history.Cover(p.Namespace, binding.Commits)
+		cover := m.history.Cover(p.Namespace, binding.Commits, m.history.RetirementsByCensus(p.Namespace, binding.Commits))
 		return cover.Has(r.Name)
 	}
 	return within(m.history.Lasting(), r, p.Namespace)

@@ -166,7 +166,7 @@ func TestVersion2ErasesKeepTheirMeaning(t *testing.T) {
 	b.keep("ana", "facts/1")
 	b.keep("bo", "chat/1")
 	for owner, want := range map[string]bool{"ana": true, "bo": false} {
-		if refusal := b.state.CheckErases(b.store.Snapshot, b.request(owner, eraseNamespace("chat"))); (refusal != nil) != want {
+		if refusal := b.prove(b.request(owner, eraseNamespace("chat"))); (refusal != nil) != want {
 			t.Errorf("before it is logged, the erase for %s gets %v", owner, refusal)
 		}
 	}

@@ -21,11 +21,15 @@ func spellsOwner(req *wire.Request) bool {
 func (s *State) checkOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
 	for at, label := range op.Namespace.Labels() {
 		if label == req.Owner && !op.Namespace.HasOwnerLabel() && s.missesOwnerLabel(o, req, op, at) {
-			return memory.Errorf(memory.InvalidRequest, "label %d of the namespace is the owner's name, which LangGraph's store saves as the text %[2]s; "+
-				"to erase those records, give %[2]s in its place. Records that really have the name as a label can be erased by key", at+1, memory.OwnerLabel)
+			return errOwnerLabel(at)
 		}
 	}
 	return nil
+}
+
+func errOwnerLabel(at int) *memory.Error {
+	return memory.Errorf(memory.InvalidRequest, "label %d of the namespace is the owner's name, which LangGraph's store saves as the text %[2]s; "+
+		"to erase those records, give %[2]s in its place. Records that really have the name as a label can be erased by key", at+1, memory.OwnerLabel)
 }
 
 // An erase that finds a record under the name as it is given goes ahead, unless it

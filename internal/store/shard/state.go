@@ -117,7 +117,7 @@ func (s *State) store(b kv.Batch, before *State) {
 }
 
 func (r *rules) compile(id wire.GroupID) error {
-	names, err := barrier.NewNames(r.Renames)
+	names, err := r.barrier.Names.Then(r.Renames)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ type policy struct {
 	began, ended moment
 	deleted      bool
 	named        moment // when its namespace got a policy, and has had one since
+	asked        moment // when the first of those was set, however long it then waited
 }
 
 // readPolicies follows the changes of each namespace's policy. A change may
@@ -53,7 +54,7 @@ func (j *judge) readPolicies() {
 		if step.Call.Policy == nil || step.Call.Verb != wire.SetPolicy && !deleted || step.wasRefused() {
 			continue
 		}
-		change := &policy{Policy: *step.Call.Policy, began: moment{step.Start, Never}, ended: moment{Never, Never}, deleted: deleted}
+		change := &policy{Policy: *step.Call.Policy, began: moment{step.Start, Never}, ended: moment{Never, Never}, asked: moment{step.Start, Never}, deleted: deleted}
 		if !deleted {
 			change.began.earliest = max(step.Start, j.floors.asked(change.Version))
 		}
@@ -63,6 +64,9 @@ func (j *judge) readPolicies() {
 		} else {
 			changes = append(changes, change)
 		}
+		if step.Reply.Policy != nil {
+			change.asked.latest = min(change.asked.latest, step.End)
+		}
 		if status := step.Reply.Policy; status != nil && status.State != wire.PolicyWaiting {
 			change.began.latest = min(change.began.latest, step.End)
 		}
@@ -70,22 +74,23 @@ func (j *judge) readPolicies() {
 			p.ended = moment{min(p.ended.earliest, change.began.earliest), min(p.ended.latest, change.began.latest)}
 		}
 	}
-	named := map[memory.Namespace]moment{}
+	named := map[memory.Namespace]*policy{}
 	for _, p := range changes {
 		if first, has := named[p.Namespace]; p.deleted {
 			delete(named, p.Namespace)
 		} else {
 			if p.named = p.began; has {
-				p.named = moment{min(first.earliest, p.began.earliest), min(first.latest, p.began.latest)}
+				p.named = moment{min(first.named.earliest, p.began.earliest), min(first.named.latest, p.began.latest)}
+				p.asked = moment{min(first.asked.earliest, p.asked.earliest), min(first.asked.latest, p.asked.latest)}
 			}
-			named[p.Namespace] = p.named
+			named[p.Namespace] = p
 		}
 	}
 	j.policies = slices.DeleteFunc(changes, func(p *policy) bool { return p.deleted })
 }
 
 func (s *Step) wasRefused() bool {
-	return s.Reply.Err != nil && (s.Reply.Err.Code == memory.InvalidRequest || s.Reply.Err.Code == memory.NeedsFloor)
+	return s.Reply.Err != nil && slices.Contains([]memory.Code{memory.InvalidRequest, memory.NeedsFloor, memory.Conflict}, s.Reply.Err.Code)
 }
 
 // A limit is a policy's cap while it covers one record.

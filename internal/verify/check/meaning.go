@@ -161,10 +161,10 @@ func (o *owner) follows(ns memory.Namespace, r *record, set, e era) bool {
 
 // caps reports whether a policy may cover a record in an era, and whether it must.
 func (o *owner) caps(p *policy, r *record, e era) (maybe, surely bool) {
-	old, set := anyWithin(o.namesOf(r, e).lasting, p.Namespace), o.erasOf(p.named.earliest, p.named.latest)
+	old, set := anyWithin(o.namesOf(r, e).lasting, p.Namespace), o.erasOf(p.asked.earliest, p.asked.latest)
 	in := o.rulesDuring(p.named.earliest, p.ended.latest)
-	if in.old {
-		set.last = e // it may have been set again since
+	if o.rulesDuring(p.asked.earliest, Never).old {
+		set.last = e // it may have been bound at any time since
 	}
 	maybe, _ = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.first, e))
 	_, surely = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.last, e))
@@ -176,11 +176,7 @@ func (o *owner) caps(p *policy, r *record, e era) (maybe, surely bool) {
 func (o *owner) reused(among func(*migration) bool) *migration {
 	for i, m := range o.active {
 		e := openEra(i)
-		takes := func(earlier *migration) bool {
-			name := earlier.from.probe()
-			if earlier.outcome != wire.Committed {
-				name = earlier.to.probe()
-			}
+		takes := func(name memory.Name) bool {
 			twin, side := o.twin(name, e)
 			if side != newSide {
 				return false
@@ -189,7 +185,15 @@ func (o *owner) reused(among func(*migration) bool) *migration {
 			_, displaced := o.twin(had.current, e)
 			return had.standing == retired && gets.standing == live && had.origin != gets.origin && displaced != newSide
 		}
-		if among(m) && slices.ContainsFunc(o.active[:i], takes) {
+		takesFrom := func(earlier *migration) bool {
+			name, successor := earlier.from.probe(), earlier.to.probe()
+			if earlier.outcome != wire.Committed {
+				name, successor = successor, name
+			}
+			// A namespace that has gone as a whole has taken the keys that m gives out along.
+			return takes(name) || name.Namespace != successor.Namespace && takes(memory.Name{Namespace: name.Namespace, Key: m.to.probe().Key})
+		}
+		if among(m) && slices.ContainsFunc(o.active[:i], takesFrom) {
 			return m
 		}
 	}
@@ -210,7 +214,7 @@ func (o *owner) checkMeanings(calls []*Call) {
 			for e := during.first; e <= during.last; e++ {
 				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
 				if op.Kind.Erases() && (standing > retired || standing == retired && reused) ||
-					op.Kind == wire.EraseNamespace && o.withdrawnFromAny(op.Namespace, e) {
+					op.Kind == wire.EraseNamespace && (o.withdrawnFromAny(op.Namespace, e) || o.changedSinceRetired(call.Owner, op.Namespace, e)) {
 					return true
 				}
 			}
@@ -226,6 +230,19 @@ func (o *owner) checkMeanings(calls []*Call) {
 			o.violate(erase.end, []Promise{Gone}, "an erase of an empty namespace was acknowledged, though a rollback had taken a live record out of it").cite(v, erase)
 		}
 	}
+}
+
+// changedSinceRetired reports whether an owner's name is retired, and rows have since
+// been moved into or out of a namespace. An erase by both may then mean either set.
+func (o *owner) changedSinceRetired(name string, ns memory.Namespace, e era) bool {
+	for ; e > 0 && !slices.Contains(o.called[e], name); e-- {
+		m := o.migrationOf(e)
+		from, to := m.from.probe().Namespace, m.to.probe().Namespace
+		if !(ns.Covers(from) && ns.Covers(to)) && from != to && (ns.Covers(from) || ns.Covers(to) || from.Covers(ns) || to.Covers(ns)) {
+			return true
+		}
+	}
+	return false
 }
 
 // missedBy returns a version that lived through an erase which covered nothing, and

@@ -30,6 +30,7 @@ var nameBugs = []bug{
 		mistake: "A migration may give a retired name to other records.",
 		edits: []edit{
 			{"control/names.go", `Reuses(mapping); reuses {`, `Reuses(mapping); reuses && false {`},
+			{"control/check_names.go", `Revives(mapping); revives {`, `Revives(mapping); revives && false {`},
 			{"store/migrate/forward.go", `return names.Takes(m, name)`, `return false`},
 		},
 	},
@@ -52,15 +53,33 @@ var nameBugs = []bug{
 		test:    test{"store/shard", "TestAnEmptyNamespaceThatARollbackLeftIsNotErasedInVain"},
 	},
 	{
+		name: "proof-forgets-an-earlier-meaning", promise: check.Gone,
+		mistake: "A leader logs an erase although a record that its name once meant would be left.",
+		edits:   []edit{{"store/shard/doubts.go", `if eras != nil {`, `if false {`}},
+		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
+	},
+	{
+		name: "proof-skips-derived-records", promise: check.Saved,
+		mistake: "An erase's proof looks at no record that is only derived from its namespace.",
+		edits:   []edit{{"store/shard/doubts.go", `, derivedFrom(memory.Source{Namespace: ns})}`, `}`}},
+		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
+	},
+	{
+		name: "proof-ignores-the-log", promise: check.Saved,
+		mistake: "An erase is proved without the puts that wait ahead of it in the log.",
+		edits:   []edit{{"node/hold.go", `slices.ContainsFunc(other.Ops, saves) || `, ``}},
+		test:    test{"node", "TestAnEraseIsProvedAgainstThePutsAheadOfIt"},
+	},
+	{
 		name: "policy-follows-backwards", promise: check.Saved,
 		mistake: "A policy covers records that had left its namespace before it was set.",
-		edits:   []edit{{"control/names.go", `Commits: m.commits()}`, `Commits: 0}`}},
+		edits:   []edit{{"control/names.go", `Commits: m.commits(),`, `Commits: 0,`}},
 		test:    test{"control", "TestAPolicyKeepsItsMeaningUntilItIsDeleted"},
 	},
 	{
 		name: "policy-stays-behind", promise: check.Gone,
 		mistake: "A policy loses the records that a migration takes out of its namespace.",
-		edits:   []edit{{"store/rekey/cover.go", `(i >= commits || retires(`, `(i < commits && retires(`}},
+		edits:   []edit{{"store/rekey/cover.go", `(i >= commits || slices.Contains(`, `(i < commits && slices.Contains(`}},
 	},
 	{
 		name: "confined-key-follows-a-name", promise: check.Saved,

@@ -171,7 +171,7 @@ var goneBugs = []bug{
 		name: "wide-erase-skips-aliases", promise: check.Gone,
 		mistake: "A namespace erase covers only stored names.",
 		edits: []edit{{"store/barrier/barrier.go",
-			`o.Names.covers(pending.At, pending.Namespace, row.name)`,
+			`o.Names.Covers(pending.At, pending.Namespace, row.name)`,
 			`pending.Namespace.Covers(row.name.Namespace)`}},
 	},
 

@@ -1,0 +1,132 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A leader logs an erase only with a shard.Proof, which must still be true when the entry
+// applies. So the erase waits for the entries ahead of it that could make it false, and
+// the owner's other writes wait for the erase to be logged. Orders never wait: a proof
+// that they overtake is made again.
+
+// A hold is one erase's turn with its owner.
+type hold struct {
+	by      *request
+	place   memory.Hash
+	waiting bool       // the erase has more to wait for
+	behind  []*request // in order
+
+	proof *shard.Proof
+	term  uint64 // in which that began
+}
+
+// held reports whether a write cannot be logged now. It then begins again later, or is answered.
+func (s *shardGroup) held(req *request, now time.Duration) bool {
+	if len(s.holds) == 0 && !req.Erases() {
+		return false
+	}
+	place := s.state.Place(req.Owner)
+	h := s.holds[place]
+	switch {
+	case h != nil && h.by != req:
+		h.behind = append(h.behind, req)
+		return true
+	case !req.Erases():
+		return false
+	case h == nil:
+		h = &hold{by: req, place: place}
+	}
+	if h.waiting = s.awaitProof(h, now); h.waiting {
+		s.holds[place] = h
+		return true
+	}
+	if h.proof == nil || h.proof.Refusal == nil {
+		return false
+	}
+	// As with a read, a former leader could go by names that have since changed.
+	s.confirm(req.Arrived, func(confirmed bool) {
+		if confirmed {
+			req.refuse(h.proof.Refusal)
+		} else {
+			s.redirect(req, now)
+		}
+	})
+	return true
+}
+
+// awaitProof takes an erase one step toward its proof, and reports false once none is left.
+func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
+	req := h.by
+	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
+	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
+	if !s.replica.Ready() { // entries of earlier terms have yet to apply
+		s.confirm(now, func(bool) { resume() })
+		return true
+	}
+	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) }, resume) {
+		return true
+	}
+	if h.proof == nil || h.term != s.term || !h.proof.Stands(s.state) {
+		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {
+			return false
+		}
+	}
+	if h.proof.Done {
+		return false
+	}
+	// Other erases only take records away, but an earlier attempt has the answer.
+	matters := func(p *proposal) bool {
+		other := p.request
+		return other != nil && (slices.ContainsFunc(other.Ops, saves) || other.ID == req.ID) && s.state.Place(other.Owner) == h.place
+	}
+	if !s.awaitLast(matters, resume) {
+		s.reads.Prove(req.Owner, h.proof, req.Present, func(err error) {
+			s.node.post(func(now time.Duration) {
+				if s.node.stop(err); err != nil {
+					req.refuse(errStopped)
+				} else {
+					s.resume(h, now)
+				}
+			})
+		})
+	}
+	return true
+}
+
+func saves(op wire.Op) bool { return op.Kind.Writes() && !op.Kind.Erases() }
+
+// awaitLast calls then once the last of some proposals is over, or reports that there is none.
+func (g *group) awaitLast(among func(*proposal) bool, then func()) (found bool) {
+	for i := range slices.Backward(g.proposals) {
+		if p := &g.proposals[i]; among(p) {
+			done := p.done
+			p.done = func(result *applied) {
+				done(result)
+				then()
+			}
+			return true
+		}
+	}
+	return false
+}
+
+// resume goes on with a held erase and, once that waits no more, with the writes behind it.
+func (s *shardGroup) resume(h *hold, now time.Duration) {
+	h.waiting = false
+	if s.write(h.by, now); h.waiting {
+		return
+	}
+	delete(s.holds, h.place)
+	for i, req := range h.behind {
+		if s.write(req, now); s.holds[h.place] != nil {
+			next := s.holds[h.place]
+			next.behind = append(next.behind, h.behind[i+1:]...)
+			return
+		}
+	}
+}

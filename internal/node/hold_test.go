@@ -1,0 +1,139 @@
+package node_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func moving(from, to []string) wire.Migration {
+	return wire.Migration{Name: to[0], Version: 1, From: wire.Pattern{Namespace: &from}, To: wire.Pattern{Namespace: &to}}
+}
+
+func (c *cluster) reach(state wire.MigrationState, call wire.Call) {
+	c.until("the migration is "+string(state), func() bool { return c.call(call).Migration.State == state })
+}
+
+// atFloor2 returns a cluster of this binary whose log still goes by store version 2's
+// rule, in which chat/facts has moved to facts and awaits its commit.
+func atFloor2(t *testing.T) *cluster {
+	c := newCluster(t, 2, 2, 2)
+	for _, m := range c.members {
+		m.kill()
+		m.binary = memory.StoreVersion
+		m.start()
+	}
+	c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"chat", "facts"}, []string{"facts"}))})
+	return c
+}
+
+var (
+	commitFacts = wire.Call{Verb: wire.CommitMigration, Name: "facts"}
+	eraseChat   = wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("chat")}
+)
+
+func inFacts(op wire.Op) wire.Op {
+	op.Namespace = memory.NewNamespace("facts")
+	return op
+}
+
+// begin hands a node a request, and returns a function that waits for its code.
+func (m *member) begin(frame []byte) (await func() memory.Code) {
+	var reply []byte
+	m.node.Handle(frame, func(answer []byte) { reply = bytes.Clone(answer) })
+	return func() memory.Code {
+		m.until("the node answers", func() bool { return reply != nil })
+		var resp wire.Response
+		if err := codec.Decode(reply, &resp); err != nil {
+			m.Fatal(err)
+		}
+		if resp.Err == nil {
+			return ""
+		}
+		return resp.Err.Code
+	}
+}
+
+func TestAnEraseIsProvedAgainstThePutsAheadOfIt(t *testing.T) {
+	c := atFloor2(t)
+	c.reach(wire.Committed, commitFacts)
+	leader := c.awaitLead()
+	saved, erased := leader.begin(c.request(inFacts(put("home", time.Hour)))), leader.begin(c.request(eraseChat))
+	if saved, erased := saved(), erased(); saved != "" || erased != memory.NeedsFloor {
+		t.Errorf("the put got %q, and the erase behind it %q", saved, erased)
+	}
+	if found := c.do(inFacts(get("home"))); found.Records.Len() != 1 {
+		t.Error("the acknowledged put is gone")
+	}
+}
+
+func TestNoPutOvertakesAnEraseThatIsBeingProved(t *testing.T) {
+	c := atFloor2(t)
+	c.reach(wire.Committed, commitFacts)
+	leader, erase := c.awaitLead(), c.request(eraseChat)
+	erased, saved := leader.begin(erase), leader.begin(c.request(inFacts(put("home", time.Hour))))
+	if erased, saved := erased(), saved(); erased != "" || saved != "" {
+		t.Errorf("the erase got %q, and the put behind it %q", erased, saved)
+	}
+	if repeated := leader.begin(erase)(); repeated != "" {
+		t.Errorf("a repeat of the erase got %q", repeated)
+	}
+	if found := c.do(inFacts(get("home"))); found.Records.Len() != 1 {
+		t.Error("the acknowledged put is gone")
+	}
+}
+
+// While the migration is open, chat shows the fact. Once its commit applies, it does not.
+func TestAnEraseIsProvedAgainstTheOrdersAheadOfIt(t *testing.T) {
+	c := atFloor2(t)
+	c.do(inFacts(put("home", time.Hour)))
+	leader := c.awaitLead()
+	logged := false
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		lost := from == leader.id && letter.Group == c.target && bytes.Contains(letter.Body, []byte(`"`+wire.Commit+`"`))
+		logged = logged || lost
+		return lost
+	}
+	c.call(commitFacts)
+	c.until("the shard's leader logs the commit", func() bool { return logged })
+	erased := leader.begin(c.request(eraseChat))
+	c.wait(50 * time.Millisecond)
+	c.loses = nil
+	if got := erased(); got != memory.NeedsFloor {
+		t.Errorf("the erase behind the commit got %q", got)
+	}
+	if found := c.do(inFacts(get("home"))); found.Records.Len() != 1 {
+		t.Error("the fact is gone")
+	}
+}
+
+func TestAPolicyAndARekeyAreCheckedOneAfterTheOther(t *testing.T) {
+	c := newCluster(t, 3, 3, 3)
+	calls := []wire.Call{
+		{Cluster: c.id, Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("chat"), MaxTTLSeconds: 60, Version: 2}},
+		{Cluster: c.id, Verb: wire.StartMigration, Migration: new(moving([]string{"chat", "facts"}, []string{"facts"}))},
+	}
+	var codes []memory.Code
+	for _, m := range c.members {
+		for _, call := range calls {
+			m.node.Handle(wire.JSONFrame(wire.ControlFrame, call), func(answer []byte) {
+				var reply wire.Reply
+				if err := json.Unmarshal(answer, &reply); err != nil {
+					t.Error(err)
+				}
+				codes = append(codes, cmp.Or(reply.Err, new(memory.Error)).Code)
+			})
+		}
+	}
+	c.until("all have answered", func() bool { return len(codes) == len(c.members)*len(calls) })
+	if !slices.Contains(codes, "") || !slices.Contains(codes, memory.Conflict) {
+		t.Errorf("got %q, want the policy set, and the re-key that it would not follow refused", codes)
+	}
+}

@@ -1,0 +1,53 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAPolicyOfVersion3TakesItsCensusOnce(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	story, path := "{i}@>t:{i}@", "n"
+	for i := range 12 {
+		story, path = fmt.Sprintf("%s %s>%[2]s/v%d", story, path, i), fmt.Sprintf("%s/v%d", path, i)
+		if i%3 == 2 {
+			story, path = fmt.Sprintf("%s %s>n/w%d", story, path, i), fmt.Sprintf("n/w%d", i)
+		}
+	}
+	var renames []wire.Rename
+	for _, m := range b.rekey(story) {
+		renames = append(renames, wire.Rename{Migration: m, State: wire.NewNames})
+	}
+	h := must(rekey.NewHistory(renames))
+	census := testing.AllocsPerRun(1, func() { h.RetirementsByCensus(ns("n"), len(renames)) })
+	b.bindPolicy("n", 60, len(renames))
+	order := testing.AllocsPerRun(1, func() {
+		b.orders.Keys++
+		b.obey()
+	})
+	if order > census/2 {
+		t.Errorf("an order takes %v allocations, and the census %v", order, census)
+	}
+}
+
+// Version 3 takes chat for retired here, and caps what has been in it.
+func TestAPolicyOfVersion4KnowsALiveNamespace(t *testing.T) {
+	for proved, left := range map[bool][]string{false: nil, true: {"v2/chat/1"}} {
+		b := newBench(t).fenceStore(memory.MendedVersion)
+		b.keep("ana", "chat/1", "turns/1")
+		b.rekey("/>v2 {r}/turns>chat/{r}")
+		b.orders.Policies = wire.Policies{
+			Revision: 1, Active: []wire.Policy{{Namespace: ns("chat"), MaxTTLSeconds: 1}},
+			Bindings: []wire.Binding{{Namespace: ns("chat"), Commits: 2, Proved: proved}},
+		}
+		b.obey()
+		b.reload()
+		b.wait(time.Minute)
+		b.holds("ana", left...)
+	}
+}

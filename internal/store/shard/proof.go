@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A Proof is a leader's case for logging a request's erases: patterns show that they take
+// nothing which their names do not mean, and the owner's rows that they miss nothing.
+//
+// It is made a slice at a time, and is good only if no put or touch of that owner and no entry
+// that MayRename lies between its first slice and the request in the log.
+type Proof struct {
+	// Done says that the Refusal, or the lack of one, is final.
+	Done    bool
+	Refusal *memory.Error
+
+	req    *wire.Request
+	basis  basis
+	begun  bool
+	doubts []doubt
+}
+
+// A basis is all in a State that decides what an erase covers.
+type basis struct {
+	names  erase.Moment
+	strict bool
+}
+
+func (s *State) basis() basis { return basis{s.names().Moment(0), s.strict()} }
+
+// proofSlice is how many rows one call of Prove looks at.
+const proofSlice = 512
+
+// MayRename reports whether an entry of this kind may change what an erase covers.
+func (s *State) MayRename(kind wire.EntryKind) bool {
+	return kind == wire.MigrationEntry || kind == wire.FenceEntry ||
+		kind == wire.MigrateEntry && s.work.Migration.Phase == wire.Restore || // the last batch ends the rollback
+		kind == wire.BackupEntry && s.Closed()
+}
+
+// NewProof returns one that has yet to be made, or nil if the request needs none.
+func (s *State) NewProof(req *wire.Request) *Proof {
+	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !spellsOwner(req) {
+		return nil
+	}
+	return &Proof{req: req, basis: s.basis()}
+}
+
+// Stands reports whether names still mean what they did when the proof began.
+func (p *Proof) Stands(s *State) bool { return s.Founded() && p.basis == s.basis() }
+
+// Prove makes the next slice of a proof that Stands. The reader goes with the State.
+func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
+	o := barrier.Read(r, &s.rules.barrier, s.time, s.time).Owner(s.Place(p.req.Owner))
+	// A repeat gets its first result from the log, which must still know it by then.
+	if !p.begun && s.work.Windows.find(r, o.Place(), p.req.ID, max(s.time, present).Add(notAfterSlack)) == nil {
+		p.raiseDoubts(s, o)
+	}
+	p.begun = true
+	for budget := proofSlice; p.Refusal == nil && len(p.doubts) > 0 && budget > 0; {
+		d := &p.doubts[0]
+		switch settled, refusal := d.settle(o, &budget); {
+		case refusal != nil:
+			p.Refusal = wire.InOp(refusal, d.op, len(p.req.Ops))
+		case settled:
+			p.doubts = p.doubts[1:]
+		}
+	}
+	p.Done = p.Refusal != nil || len(p.doubts) == 0
+	return o.Err()
+}
+
+func (p *Proof) raiseDoubts(s *State, o *barrier.Owner) {
+	var puts []record
+	for i := range p.req.Ops {
+		op := &p.req.Ops[i]
+		if !op.Kind.Erases() {
+			if op.Kind == wire.Put {
+				puts = append(puts, recordOf(p.req, op))
+			}
+			continue
+		}
+		if !s.strict() { // from then on the log sees to these
+			if refusal := cmp.Or(s.checkMeaning(o, p.req, op), s.checkOwnerLabel(o, p.req, op)); refusal != nil {
+				p.Refusal = wire.InOp(refusal, i, len(p.req.Ops))
+				return
+			}
+		}
+		for _, d := range slices.Concat(s.doubtMeaning(p.req, op), s.doubtSpelling(p.req, op)) {
+			d.op, d.unless.puts, d.against.puts = i, puts, puts
+			p.doubts = append(p.doubts, d)
+		}
+	}
+}
+
+// A doubt is a way in which an erase may be wrong, and the records that would show it.
+type doubt struct {
+	op      int
+	unless  rowSearch // for a record that clears the erase
+	against rowSearch // for one that refuses it; without any, the doubt itself does
+	refusal func(found record) *memory.Error
+}
+
+func (d *doubt) settle(o *barrier.Owner, budget *int) (settled bool, _ *memory.Error) {
+	if found, done := d.unless.next(o, budget); found != nil || !done {
+		return done, nil
+	}
+	found, done := d.against.next(o, budget)
+	if found != nil || d.against.fits == nil {
+		return true, d.refusal(found)
+	}
+	return done, nil
+}
+
+// A record is a live name of one, and then one of each of its ancestors. An erase
+// covers it by any of them.
+type record []memory.Name
+
+// recordOf leaves out the ancestors of a put's sources. Those are rows, and so are searched.
+func recordOf(req *wire.Request, put *wire.Op) record {
+	names := record{nameOf(req, put)}
+	for _, source := range slices.Concat(put.Sources, put.Ancestors) {
+		names = append(names, source.Of(req.Owner))
+	}
+	return names
+}
+
+// A rowSearch looks for a live record that fits. The zero one finds none.
+type rowSearch struct {
+	fits  func(record) bool
+	puts  []record // that come before the erase in its own request
+	among []rows
+	from  uint64 // the next revision in the first of those, or zero for its newest
+}
+
+// rows yields some of an owner's, newest first from a revision down.
+type rows func(o *barrier.Owner, from uint64) iter.Seq[*barrier.Row]
+
+func (s *rowSearch) next(o *barrier.Owner, budget *int) (found record, done bool) {
+	if s.fits == nil {
+		return nil, true
+	}
+	if at := slices.IndexFunc(s.puts, s.fits); at >= 0 {
+		return s.puts[at], true
+	}
+	for ; len(s.among) > 0; s.among, s.from = s.among[1:], 0 {
+		for row := range s.among[0](o, cmp.Or(s.from, barrier.Newest)) {
+			if *budget == 0 {
+				s.from = row.Revision()
+				return nil, false
+			}
+			*budget--
+			if live, fate := o.Judge(row); fate == barrier.Alive {
+				if names := append(record{live.Name()}, live.Ancestors()...); s.fits(names) {
+					return record{live.Name().Clone()}, true // the row's memory is used again
+				}
+			}
+		}
+	}
+	return nil, true
+}
+
+func storedUnder(scope []memory.Namespace) rows {
+	return func(o *barrier.Owner, from uint64) iter.Seq[*barrier.Row] { return o.Rows(scope, from) }
+}
+
+func derivedFrom(source memory.Source) rows {
+	return func(o *barrier.Owner, from uint64) iter.Seq[*barrier.Row] { return o.Descendants(source, from) }
+}
+
+func called(live memory.Name) rows {
+	return func(o *barrier.Owner, _ uint64) iter.Seq[*barrier.Row] {
+		return func(yield func(*barrier.Row) bool) {
+			if row := find(o, live); row != nil {
+				yield(row)
+			}
+		}
+	}
+}

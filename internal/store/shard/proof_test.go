@@ -1,0 +1,163 @@
+package shard_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// prove returns what a leader would refuse a request with, instead of logging it.
+func (b *bench) prove(req *wire.Request) *memory.Error {
+	refusal, _ := b.proveInSlices(req)
+	return refusal
+}
+
+func (b *bench) proveInSlices(req *wire.Request) (_ *memory.Error, slices int) {
+	p := b.state.NewProof(req)
+	if p == nil {
+		return nil, 0
+	}
+	for ; !p.Done; slices++ {
+		b.view(func(r packed.Reader) {
+			if err := b.state.Prove(r, p, b.now); err != nil {
+				b.Fatal(err)
+			}
+		})
+	}
+	return p.Refusal, slices
+}
+
+// asLeader answers a request by its proof, and then by the log.
+func (b *bench) asLeader(owner string, ops ...wire.Op) *memory.Error {
+	req := b.request(owner, ops...)
+	if refusal := b.prove(req); refusal != nil {
+		return refusal
+	}
+	return b.send(req).Err
+}
+
+func (b *bench) leadsTo(code memory.Code, words, owner string, ops ...wire.Op) {
+	b.Helper()
+	if err := b.asLeader(owner, ops...); err == nil && code != "" || err != nil && (err.Code != code || !strings.Contains(err.Message, words)) {
+		b.Fatalf("got %v, want %q with the words %q", err, code, words)
+	}
+}
+
+// sketched reads "owner@a/b#key", of which any part may be missing.
+func sketched(text string) (p wire.Pattern) {
+	if owner, rest, ok := strings.Cut(text, "@"); ok {
+		p.Owner, text = &owner, rest
+	}
+	if rest, key, ok := strings.Cut(text, "#"); ok {
+		p.Key, text = &key, rest
+	}
+	if text != "" {
+		p.Namespace = new(append([]string{}, ns(text).Labels()...))
+	}
+	return p
+}
+
+// rekey runs migrations such as "a>b", which is committed, and "a<b", which is rolled back.
+func (b *bench) rekey(story string) (all []wire.Migration) {
+	for text := range strings.FieldsSeq(story) {
+		at := strings.IndexAny(text, "<>")
+		m := wire.Migration{Name: text, Version: 2, From: sketched(text[:at]), To: sketched(text[at+1:])}
+		if all = append(all, m); text[at] == '>' {
+			b.committed(m)
+		} else {
+			b.rolledBack(m)
+		}
+	}
+	return all
+}
+
+func TestAnEraseThatTheLogWouldGetWrongIsRefused(t *testing.T) {
+	for _, story := range []struct {
+		floor          memory.Version
+		saved, rekeys  string
+		erase, current wire.Op // by the name in doubt, and by the one that the refusal leads to
+		words, left    string
+	}{
+		{3, "chat/facts/1 turns/1", "chat/facts>chat/memories turns#{i}>chat#turn:{i}",
+			eraseNamespace("chat/facts"), eraseNamespace("chat/memories"), `["chat", "memories"]`, "chat/turn:1"},
+		{3, "chat/facts/1 turns/facts/1", "chat/facts>chat/memories turns#{i}<chat#turn:{i}",
+			eraseNamespace("chat/facts"), eraseNamespace("chat/memories"), `["chat", "memories"]`, "turns/facts/1"},
+		{3, "notes/1 drafts/1", "notes>archive drafts>drafts/v2 drafts<notes",
+			eraseNamespace("notes"), eraseNamespace("archive"), `["archive"]`, "drafts/v2/1"},
+		{3, "notes/1 other/1", "notes>archive users/{u}/prefs<{u}/prefs",
+			eraseNamespace("notes"), eraseNamespace("archive"), `["archive"]`, "other/1"},
+		{3, "chat/facts/1 notes/facts/1", "chat>chat/v2 notes#{i}<chat#note:{i}",
+			eraseNamespace("chat/facts"), eraseNamespace("chat/v2/facts"), `["chat", "v2", "facts"]`, "notes/facts/1"},
+		{3, "chat/1 turns/1", "/>v2 {r}/turns>chat/{r}",
+			eraseNamespace("chat"), eraseNamespace("chat/v2"), "List", "v2/chat/1"},
+		{3, "chat/facts/1 drafts/facts/1", "chat/facts>facts chat>talk talk>chat drafts<chat",
+			on(wire.EraseKey, "chat/facts/1"), on(wire.EraseKey, "facts/1"), `["facts"]`, "drafts/facts/1"},
+		{2, "chat/facts/1 other/1", "chat>chat/v2 chat>talk talk>chat",
+			eraseNamespace("chat/facts"), eraseNamespace("chat/v2/facts"), `["chat", "v2", "facts"]`, "other/1"},
+	} {
+		t.Run(story.rekeys, func(t *testing.T) {
+			b := newBench(t).fenceStore(story.floor)
+			b.keep("ana", strings.Fields(story.saved)...)
+			b.rekey(story.rekeys)
+			if err := b.prove(b.request("ana", story.erase)); err == nil || !strings.Contains(err.Message, story.words) {
+				t.Errorf("got %v, want a refusal that leads to %s", err, story.words)
+			}
+			b.leadsTo("", "", "ana", story.current)
+			b.holds("ana", story.left)
+		})
+	}
+}
+
+func TestAnEraseByARetiredOwnerMissesNothingThatItShowed(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.keep("trial:ana", "chat/facts/1", "chat/2")
+	b.rekey("trial:{i}@>paid:{i}@ chat/facts>facts")
+	b.leadsTo(memory.Conflict, `["facts"] of "paid:ana"`, "trial:ana", eraseNamespace("chat"))
+	b.leadsTo("", "", "paid:ana", eraseNamespace("facts"))
+	b.leadsTo("", "", "trial:ana", eraseNamespace("chat"))
+	b.holds("paid:ana")
+}
+
+func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.rekey("chat/facts>facts")
+	b.keep("ana", "facts/oldest")
+	b.fill("ana", "chat", 3000, forever)
+	b.leadsTo(memory.NeedsFloor, `["facts"]`, "ana", eraseNamespace("chat"))
+	b.leadsTo("", "", "ana", on(wire.EraseKey, "facts/oldest"))
+	if refusal, slices := b.proveInSlices(b.request("ana", eraseNamespace("chat"))); refusal != nil || slices < 5 {
+		t.Errorf("got %v after %d slices", refusal, slices)
+	}
+}
+
+func TestAProofCountsThePutsOfItsOwnBatch(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.rekey("chat/facts>facts chat>talk talk>chat drafts<chat")
+	home, erase := put("facts/home", `{}`, forever), on(wire.EraseKey, "chat/facts/home")
+	b.leadsTo(memory.Conflict, `["facts"]`, "ana", home, erase)
+	b.leadsTo("", "", "ana", erase, home)
+	b.holds("ana", "facts/home")
+}
+
+func TestAnEraseThatSpellsOutTheOwnerLabelMissesNothingDerived(t *testing.T) {
+	for floor := memory.DerivedVersion; floor <= memory.StoreVersion; floor++ {
+		t.Run(fmt.Sprint("floor ", floor), func(t *testing.T) {
+			b := newBench(t).fenceStore(floor)
+			b.ok("ana", put("memories/{owner}/turns/1", `{}`, ttl(time.Minute)))
+			b.ok("ana", deriving("facts/a", source("memories/{owner}/turns/1")))
+			b.wait(2 * time.Minute)
+			b.sweep()
+			for _, op := range []wire.Op{eraseNamespace("memories/ana"), eraseNamespace("memories/ana/turns"), on(wire.EraseKey, "memories/ana/turns/1")} {
+				b.leadsTo(memory.InvalidRequest, "{owner}", "ana", op)
+			}
+			b.leadsTo("", "", "ana", eraseNamespace("memories/ana/notes"))
+			b.leadsTo("", "", "ana", eraseNamespace("memories/{owner}/turns"))
+			b.holds("ana")
+		})
+	}
+}

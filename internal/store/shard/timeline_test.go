@@ -1,0 +1,169 @@
+package shard_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// This file is the oracle's model of names. It follows concrete ones forward, and takes
+// from package rekey only what one migration makes of one name.
+
+// A timeline has each line's names in each era. A re-key adds two eras, or one while it is open.
+type timeline struct {
+	eras     [][][]memory.Name
+	renames  []wire.Rename
+	mappings []*rekey.Mapping
+	searched map[string]bool
+}
+
+func paths(depth int, labels ...string) []string {
+	all := []string{""}
+	for i := 0; strings.Count(all[i], "/") < depth; i++ {
+		for _, label := range labels {
+			all = append(all, all[i]+"/"+label)
+		}
+	}
+	return all
+}
+
+var firstNames = func() (names [][]memory.Name) {
+	for _, owner := range []string{"u1", "t1"} {
+		for _, path := range paths(3, "a", "b", "c", "z") {
+			for _, key := range []string{"k", "v:k", "a:k"} {
+				names = append(names, []memory.Name{{Owner: owner, Namespace: ns(path), Key: key}})
+			}
+		}
+	}
+	return names
+}()
+
+func timelineOf(renames []wire.Rename) timeline {
+	tl := timeline{eras: [][][]memory.Name{firstNames}}
+	for _, r := range renames {
+		tl = tl.then(r)
+	}
+	return tl
+}
+
+// then ends the lines that are in a re-key's way, as its check demands.
+func (tl timeline) then(r wire.Rename) timeline {
+	m, _ := rekey.Compile(r.Migration)
+	during, after := make([][]memory.Name, len(firstNames)), make([][]memory.Name, len(firstNames))
+	for line, names := range tl.now() {
+		if names == nil {
+			continue
+		}
+		switch twin, ok := m.Twin(names[0]); {
+		case m.Side(names[0]) == rekey.Neither:
+			during[line], after[line] = names, names
+		case m.Side(names[0]) == rekey.Old && ok:
+			if during[line], after[line] = []memory.Name{names[0], twin}, names; r.State == wire.NewNames {
+				after[line] = during[line][1:]
+			}
+		}
+	}
+	next := timeline{append(slices.Clip(tl.eras), during), append(slices.Clip(tl.renames), r), append(slices.Clip(tl.mappings), m), map[string]bool{}}
+	if r.State != wire.BothNames {
+		next.eras = append(next.eras, after)
+	}
+	return next
+}
+
+func (tl timeline) present() int         { return len(tl.eras) - 1 }
+func (tl timeline) now() [][]memory.Name { return tl.eras[tl.present()] }
+
+// reaches reports whether a name with no key, or with no namespace either, has another in it.
+func reaches(scope, n memory.Name) bool {
+	return scope == n || scope.Key == "" && scope.Owner == n.Owner && scope.Namespace.Covers(n.Namespace)
+}
+
+func (tl timeline) shows(era int, scope memory.Name, line int) bool {
+	return slices.ContainsFunc(tl.eras[era][line], func(n memory.Name) bool { return reaches(scope, n) })
+}
+
+// live reports whether any name in a scope is in use. The lines are few, so a deep
+// search also takes many more names back to the first era.
+func (tl timeline) live(era int, scope memory.Name, deep bool) bool {
+	for line := range firstNames {
+		if tl.shows(era, scope, line) {
+			return true
+		}
+	}
+	if !deep || tl.searched == nil {
+		return false
+	}
+	if scope.Key != "" {
+		return tl.existed(era, scope)
+	}
+	question := fmt.Sprint(era, scope)
+	if _, known := tl.searched[question]; !known {
+		tl.searched[question] = slices.ContainsFunc(deepPaths, func(below string) bool {
+			in := memory.NewNamespace(append(scope.Namespace.Labels(), ns(below).Labels()...)...)
+			return slices.ContainsFunc(deepKeys, func(key string) bool {
+				return tl.existed(era, memory.Name{Owner: scope.Owner, Namespace: in, Key: strings.ReplaceAll(key+"/k", "/", ":")[1:]})
+			})
+		})
+	}
+	return tl.searched[question]
+}
+
+var deepPaths, deepKeys = paths(3, "z", "a", "b", "c"), append(paths(2, "z", "v", "w", "a", "b", "c"), paths(3, "v", "w")[7:]...)
+
+func (tl timeline) existed(era int, n memory.Name) bool {
+	for i := (era+1)/2 - 1; i >= 0; i-- {
+		m, open := tl.mappings[i], era == 2*i+1
+		side := m.Side(n)
+		if side == rekey.Neither {
+			continue
+		}
+		twin, ok := m.Twin(n)
+		if !ok || !open && (side == rekey.New) != (tl.renames[i].State == wire.NewNames) {
+			return false
+		}
+		if side == rekey.New {
+			n = twin
+		}
+	}
+	return true
+}
+
+// holder returns, for each era, a name of the owner who has a name now, or nil if nobody has.
+func (tl timeline) holder(owner string) []string {
+	called := make([]string, len(tl.eras))
+	for era := len(called) - 1; era > 0; era-- {
+		called[era] = owner
+		m, state := tl.mappings[(era-1)/2], tl.renames[(era-1)/2].State
+		side := m.OwnerSide(owner)
+		twin, ok := m.Twin(memory.Name{Owner: owner, Key: "k"})
+		switch open := era%2 == 1; {
+		case side == rekey.Neither:
+		case !ok, !open && (side == rekey.New) != (state == wire.NewNames):
+			return nil
+		case open && side == rekey.New:
+			owner = twin.Owner
+		}
+	}
+	called[0] = owner
+	return called
+}
+
+// caps reports whether a line has been in a namespace since a policy was set, or
+// was there when the namespace was last live before that.
+func (tl timeline) caps(in memory.Namespace, set, line int, deep bool) bool {
+	for era := len(tl.eras) - 1; era >= 0; era-- {
+		names := tl.eras[era][line]
+		scope := memory.Name{Owner: names[len(names)-1].Owner, Namespace: in}
+		if tl.shows(era, scope, line) {
+			return true
+		}
+		if era <= set && (!slices.ContainsFunc(tl.eras[:era], func(e [][]memory.Name) bool { return in.Covers(e[line][0].Namespace) }) || tl.live(era, scope, deep)) {
+			break
+		}
+	}
+	return false
+}
