@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -41,40 +42,50 @@ type PolicyFlags struct {
 	RemoteFlags
 }
 
-func (f *PolicyFlags) change(ctx context.Context, path string, body any) error {
+// A policyWatch finds a change in the cluster's status, as it stands now.
+type policyWatch func(change *wire.PolicyStatus, status *wire.Status) (*wire.PolicyStatus, error)
+
+// change waits by watching the status. To repeat the call for hours would undo what
+// another operator has done since.
+func (f *PolicyFlags) change(ctx context.Context, path string, body any, watch policyWatch) error {
 	return f.with(func(out console) error {
 		policy, err := remote.Call[wire.PolicyStatus](ctx, out.Gateway, path, body)
-		if err == nil && f.Wait {
-			policy, err = awaitPolicy(ctx, out, policy, path, body)
-		}
 		if err != nil {
 			return err
+		}
+		var overtaken error
+		settled := func(status *wire.Status) bool {
+			if status != nil {
+				policy, overtaken = watch(policy, status)
+			}
+			return !f.Wait || overtaken != nil || policy.State != wire.PolicyWaiting
+		}
+		progress := func(w io.Writer, _ *wire.Status) { show.Policy(w, policy) }
+		if _, err = follow(ctx, out, nil, api.PathStatus, struct{}{}, settled, progress); err != nil || overtaken != nil {
+			return cmp.Or(err, overtaken)
 		}
 		return out.print(policy, func(w io.Writer) { show.Policy(w, policy) })
 	})
 }
 
-// awaitPolicy watches the status while the wait may be long. Repeating a set
-// for hours would bring back a policy that another operator has deleted.
-func awaitPolicy(ctx context.Context, out console, policy *wire.PolicyStatus, path string, body any) (*wire.PolicyStatus, error) {
-	if path == api.PathPolicyDelete {
-		return follow(ctx, out, policy, path, body, func(p *wire.PolicyStatus) bool { return p.State != wire.PolicyWaiting }, show.Policy)
+func watchSet(set *wire.PolicyStatus, status *wire.Status) (*wire.PolicyStatus, error) {
+	if i := slices.IndexFunc(status.Policies, func(p wire.PolicyStatus) bool { return p.Policy == set.Policy }); i >= 0 {
+		return &status.Policies[i], nil
 	}
-	settled := func(all *policies) bool {
-		i := slices.IndexFunc(all.Policies, func(p wire.PolicyStatus) bool { return p.Policy == policy.Policy })
-		if i >= 0 {
-			policy = &all.Policies[i]
-		}
-		return i < 0 || policy.State != wire.PolicyWaiting
+	return nil, memory.Errorf(memory.Conflict, "the policy was changed or deleted meanwhile; see `lethe policy list`")
+}
+
+func watchDelete(deleted *wire.PolicyStatus, status *wire.Status) (*wire.PolicyStatus, error) {
+	same := func(p wire.PolicyStatus) bool { return p.Namespace == deleted.Namespace }
+	switch i := slices.IndexFunc(status.Deleting, same); {
+	case i >= 0:
+		return &status.Deleting[i], nil
+	case slices.ContainsFunc(status.Policies, same):
+		return nil, memory.Errorf(memory.Conflict, "the policy was deleted, and a new one has been set meanwhile; see `lethe policy list`")
+	case status.Deleting == nil:
+		return nil, errors.New("the delete goes on, but this gateway or cluster is too old to say when it is done; upgrade it to use --wait")
 	}
-	progress := func(w io.Writer, _ *policies) { show.Policy(w, policy) }
-	if _, err := follow(ctx, out, &policies{[]wire.PolicyStatus{*policy}}, api.PathStatus, struct{}{}, settled, progress); err != nil {
-		return nil, err
-	}
-	if policy.State == wire.PolicyWaiting {
-		return nil, memory.Errorf(memory.Conflict, "the policy was changed or deleted meanwhile; see `lethe policy list`")
-	}
-	return policy, nil
+	return &wire.PolicyStatus{Policy: deleted.Policy, State: wire.PolicyDeleted, WaitingFor: []string{}}, nil
 }
 
 // PolicySetCmd is `lethe policy set`.
@@ -91,7 +102,7 @@ func (c *PolicySetCmd) Run(ctx context.Context) error {
 	}
 	return c.change(ctx, api.PathPolicySet, &api.SetPolicy{
 		Policy: api.Policy{Namespace: c.Namespace.labels}, MaxTTLSeconds: int64(c.MaxTTL), Version: c.Version,
-	})
+	}, watchSet)
 }
 
 // PolicyDeleteCmd is `lethe policy delete`.
@@ -99,5 +110,5 @@ type PolicyDeleteCmd struct{ PolicyFlags }
 
 // Run deletes a policy, or reports on it.
 func (c *PolicyDeleteCmd) Run(ctx context.Context) error {
-	return c.change(ctx, api.PathPolicyDelete, &api.Policy{Namespace: c.Namespace.labels})
+	return c.change(ctx, api.PathPolicyDelete, &api.Policy{Namespace: c.Namespace.labels}, watchDelete)
 }
