@@ -92,7 +92,7 @@ func (m *Machine) checkPolicy(p *wire.Policy) *memory.Error {
 		return errPolicyNeedsFloor(memory.StrictVersion, "would also cover records that a migration has taken out of the namespace")
 	case !m.strict() && !known && after.Forgets(ns, 0):
 		return errPolicyNeedsFloor(memory.StrictVersion, "would miss records that a migration has taken out of the namespace")
-	case !m.mended() && !(before.CensusAgrees(ns) && after.CensusAgrees(ns)):
+	case !m.mended() && (!before.CensusAgrees(ns) || after != before && !after.CensusAgrees(ns)):
 		return errPolicyNeedsFloor(memory.MendedVersion, "might not cover what its namespace means after so many migrations")
 	case waits && !m.bindsAlike(before, after, ns):
 		return memory.Errorf(memory.Conflict, "while it waits for its floor, this policy might not follow its records through migration %q; "+

@@ -91,7 +91,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case req.Reads() && s.node.leaveBy != 0:
 		req.refuse(errStopping)
 	case s.held(req, now):
-	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
+	case !s.try(req, entry):
 	case req.Reads() && req.Erases() && !w.beginReadErase(now):
 		req.refuse(errRepliesOut)
 	case !s.propose(entry, now, p):
@@ -119,6 +119,9 @@ func (s *shardGroup) look(req *request) (done bool) {
 
 // try reports whether a request may be logged, and otherwise answers it.
 func (s *shardGroup) try(req *request, e *wire.Entry) bool {
+	if !s.state.NeedsTrial(req.wire()) {
+		return true
+	}
 	b := s.node.store.Batch()
 	refusal, err := s.state.Try(b, e)
 	if err = discard(b, err); err != nil {

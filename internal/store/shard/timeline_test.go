@@ -155,8 +155,8 @@ func (tl timeline) holder(owner string) []string {
 // caps reports whether a line has been in a namespace since a policy was set, or
 // was there when the namespace was last live before that.
 func (tl timeline) caps(in memory.Namespace, set, line int, deep bool) bool {
-	for era := len(tl.eras) - 1; era >= 0; era-- {
-		names := tl.eras[era][line]
+	for era, lines := range slices.Backward(tl.eras) {
+		names := lines[line]
 		scope := memory.Name{Owner: names[len(names)-1].Owner, Namespace: in}
 		if tl.shows(era, scope, line) {
 			return true

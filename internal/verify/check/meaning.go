@@ -238,7 +238,7 @@ func (o *owner) changedSinceRetired(name string, ns memory.Namespace, e era) boo
 	for ; e > 0 && !slices.Contains(o.called[e], name); e-- {
 		m := o.migrationOf(e)
 		from, to := m.from.probe().Namespace, m.to.probe().Namespace
-		if !(ns.Covers(from) && ns.Covers(to)) && from != to && (ns.Covers(from) || ns.Covers(to) || from.Covers(ns) || to.Covers(ns)) {
+		if from != to && (ns.Covers(from) != ns.Covers(to) || from.Covers(ns) || to.Covers(ns)) {
 			return true
 		}
 	}

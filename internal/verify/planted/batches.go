@@ -71,7 +71,7 @@ var batchBugs = []bug{
 	{
 		name: "costly-batch-logged-below-floor", promise: check.Available,
 		mistake: "Below store version 3, a leader logs a batch that will stall its replicas.",
-		edits:   []edit{{"node/write.go", `s.state.NeedsTrial(req.wire()) &&`, `false &&`}},
+		edits:   []edit{{"node/write.go", `if !s.state.NeedsTrial(req.wire()) {`, `if true {`}},
 		test:    test{"node", "TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas"},
 	},
 }
