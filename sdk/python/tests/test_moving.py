@@ -5,7 +5,7 @@ import re
 import shutil
 import subprocess
 import tempfile
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -46,7 +46,8 @@ def copy_rows(postgres, endpoint):
     def copy(sql):
         tables = """DROP TABLE IF EXISTS store, store_vectors;
             CREATE TABLE store (prefix text, key text, value jsonb, expires_at timestamptz,
-                                updated_at timestamptz DEFAULT clock_timestamp());"""
+                                updated_at timestamptz DEFAULT clock_timestamp(),
+                                created_at timestamptz DEFAULT now(), ttl_minutes int);"""
         subprocess.run(["psql", postgres, "--quiet", "--command", tables + sql], check=True)
         env = os.environ | {"DB_URI": postgres, "LETHE_ENDPOINT": endpoint}
         subprocess.run(["bash", "-o", "pipefail", "-c", recipe("sh")], check=True, env=env)
@@ -65,6 +66,14 @@ def test_postgres_rows_keep_their_deadlines(copy_rows, other, owner):
         ("late", datetime(9999, 12, 31, 20, tzinfo=UTC)),
         ("none", None),
     ]
+
+
+def test_postgres_rows_keep_the_lifetime_that_a_read_gives(copy_rows, other, owner):
+    written = "now() - interval '40 days'"
+    copy_rows(f"""INSERT INTO store VALUES
+        ('memories.{owner}', 'k', '{{}}', now() + interval '1 hour', {written}, {written}, 30 * 24 * 60)""")
+    renewed = other.get(owner, ["memories", "{owner}"], "k", refresh_ttl=True).memory
+    assert renewed.expires_at - renewed.updated_at > timedelta(days=69)
 
 
 def test_postgres_rows_are_found_by_an_indexed_search(copy_rows, other, owner):
