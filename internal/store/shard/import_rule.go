@@ -164,7 +164,7 @@ func (im *importing) wasSavedElsewhere(c *candidate) bool {
 func (im *importing) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 	line, live := c.Line, c.live
 	updatedAt, renewedAt := live.Header().UpdatedAt, live.RenewedAt()
-	if last := c.imported; c.isIntact() {
+	if last := c.imported; c.isIntact() && (last.UpdatedAt != 0 || line.UpdatedAt == 0) {
 		updatedAt = last.UpdatedAt // which may be ahead of this cluster's clock
 	} else if last != nil {
 		updatedAt = max(updatedAt, last.UpdatedAt) // a restore may have lost a touch

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,9 +13,43 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// newImporter returns a shard that was founded at store version 3, an hour ago.
+// These stories pin store version 3, and hold under the rule of version 4 as well.
+func TestOldLinesAtVersion4(t *testing.T) {
+	for _, story := range []func(*testing.T){
+		TestAnEraseKeepsOutWhatWasImportedBefore,
+		TestAnEraseKeepsOutTheRestOfAnImport,
+		TestOtherErasesKeepNothingOut,
+		TestAnEraseCoversLinesByTheirTimes,
+		TestAFastClockRevivesNothing,
+		TestAnEraseBeforeTheUpgradeMayHaveMetAnImport,
+		TestALineIsSavedOnce,
+		TestARestoreRemembersWhichLinesWereSaved,
+		TestALineStaysShortenedThoughARestoreLostItsImport,
+		TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy,
+		TestAnImportUndoesNoLaterWrite,
+		TestALineOfThisClusterIsNeverSavedAnew,
+		TestAPolicyNeitherSticksToALineNorCountsAnew,
+		TestALineBringsItsLifetimeForRenewals,
+		TestALineMeetsTheErasesOfEveryNameOfItsRecord,
+		TestAFormerHoldersEraseKeepsItsLinesOut,
+		TestALineWithoutTimesEditsOnlyItsOwnRecord,
+		TestALineWithoutOriginIsANewWrite,
+		TestNoReKeyLetsAnErasedLineIn,
+	} {
+		t.Run(storyName(story), story)
+	}
+}
+
+func importingVersion(t testing.TB) memory.Version {
+	if strings.HasPrefix(t.Name(), "TestOldLinesAtVersion4/") {
+		return memory.MendedVersion
+	}
+	return memory.StrictVersion
+}
+
+// newImporter returns a shard that was founded an hour ago.
 func newImporter(t testing.TB) *bench {
-	b := &bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: memory.StrictVersion}
+	b := &bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: importingVersion(t)}
 	b.reload()
 	b.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: wire.Everywhere, Hasher: hasher, Fences: memory.Versions{App: 1, Store: b.storeVersion}}))
 	b.wait(time.Hour)
@@ -143,7 +178,7 @@ func TestAnEraseBeforeTheUpgradeMayHaveMetAnImport(t *testing.T) {
 	line := b.foreign("a/1", 1)
 	b.refused(memory.NeedsFloor, b.request("ana", line))
 	b.ok("ana", wire.Op{Kind: wire.EraseOwner})
-	b.orders.Fences.Store, b.storeVersion = memory.StrictVersion, memory.StrictVersion
+	b.orders.Fences.Store, b.storeVersion = importingVersion(t), importingVersion(t)
 	b.obey()
 	line.Line.ExportedAt = b.wait(time.Hour)
 	b.imports(line, wire.LineErased)
@@ -175,7 +210,7 @@ func TestALineIsSavedOnce(t *testing.T) {
 func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 	const count = 40_000 // whose evidence fills more than one chunk
 	k := newKept(t)
-	k.orders.Fences.Store, k.storeVersion = memory.StrictVersion, memory.StrictVersion
+	k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
 	k.obey()
 	var lines []wire.Op
 	for i := range count {
@@ -190,7 +225,7 @@ func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 	k.backUp() // which knows nothing of the policy
 
 	n := k.restored()
-	n.storeVersion = memory.StrictVersion
+	n.storeVersion = importingVersion(t)
 	for batch := range slices.Chunk(lines, wire.MaxOps) {
 		n.ok("ana", batch...)
 	}
@@ -200,7 +235,9 @@ func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 
 func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
 	k := newKept(t)
-	k.atVersion3().wait(time.Hour)
+	k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
+	k.obey()
+	k.wait(time.Hour)
 	k.imports(k.foreign("a/again", 1), wire.LineSaved)
 	k.backUp()
 	shortened, lost := []wire.Op{k.foreign("a/new", 1), k.foreign("a/again", 2)}, k.foreign("a/lost", 1)
@@ -220,7 +257,9 @@ func TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy(t *testing.T) {
 	for name, form := range map[string]func(wire.Op) wire.Op{"version 3": func(op wire.Op) wire.Op { return op }, "version 2": ofVersion2} {
 		t.Run(name, func(t *testing.T) {
 			k := newKept(t)
-			k.atVersion3().wait(time.Hour)
+			k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
+			k.obey()
+			k.wait(time.Hour)
 			k.backUp()
 			hidden := []wire.Op{form(k.foreign("a/b/1", 1)), form(k.foreign("memories/{owner}/1", 2)), form(k.foreign("lasting/1", 3))}
 			spared := []wire.Op{form(k.foreign("b/1", 4)), form(k.foreign("slow/1", 5))}

@@ -81,9 +81,13 @@ func TestStoriesOnPackedRows(t *testing.T) {
 		TestReplayFromAnyCrashGivesTheSameBytes,
 		TestSpansCarryRowsAndErasesTogether,
 	} {
-		_, name, _ := strings.Cut(runtime.FuncForPC(reflect.ValueOf(story).Pointer()).Name(), "_test.Test")
-		t.Run(name, story)
+		t.Run(storyName(story), story)
 	}
+}
+
+func storyName(story func(*testing.T)) string {
+	_, name, _ := strings.Cut(runtime.FuncForPC(reflect.ValueOf(story).Pointer()).Name(), "_test.Test")
+	return name
 }
 
 func onPackedRows(t testing.TB) bool { return strings.HasPrefix(t.Name(), "TestStoriesOnPackedRows/") }
