@@ -160,12 +160,23 @@ func indexes(b Bucket, parts []wire.Part) ([]index, error) {
 	return getJSON[index](b, names...)
 }
 
-// deleteBackups takes each manifest first, so that no backup seems whole and is not.
-// Once it has returned nil, the target has no content of them, and takes none.
+// deleteBackups returns nil only once the target has no content of them, and takes none.
 func deleteBackups(b Bucket, stream uint64, upTo memory.Time) error {
-	if err := markDeleted(b, stream, upTo); err != nil {
+	err := markDeleted(b, stream, upTo)
+	if err != nil && deleteFolders(b, stream, upTo) == nil { // a full target has room for the mark only now
+		err = markDeleted(b, stream, upTo)
+	}
+	if err == nil {
+		err = deleteFolders(b, stream, upTo)
+	}
+	if err != nil {
 		return err
 	}
+	return b.Check()
+}
+
+// deleteFolders takes each manifest first, so that no backup seems whole and is not.
+func deleteFolders(b Bucket, stream uint64, upTo memory.Time) error {
 	times, err := backupTimes(b)
 	if err == nil { // after the listing, or a deleter that was paused could take a later stream's
 		err = checkOwner(b, stream)
@@ -177,10 +188,7 @@ func deleteBackups(b Bucket, stream uint64, upTo memory.Time) error {
 			}
 		}
 	}
-	if err != nil {
-		return err
-	}
-	return b.Check()
+	return err
 }
 
 // prune also deletes the notes that the oldest backup left reflects. That backup

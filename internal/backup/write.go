@@ -34,6 +34,7 @@ type Writer struct {
 	imported *memory.Hash // the scope at which that evidence goes on, if the owner has any left
 	chunk    []byte
 	last     memory.Hash
+	began    bool
 }
 
 // NewWriter returns the Writer of a snapshot that has these rules, and has
@@ -54,7 +55,7 @@ func (w *Writer) Step(b Bucket) (done bool, err error) {
 			return false, err
 		}
 	}
-	w.chunk = w.chunk[:0]
+	w.began, w.chunk = true, w.chunk[:0]
 	if done = w.fill(); w.view.Err() != nil {
 		return false, w.view.Err()
 	}
@@ -71,6 +72,12 @@ func (w *Writer) Step(b Bucket) (done bool, err error) {
 	}
 	return done, err
 }
+
+// Began reports whether the target may hold anything of the part.
+func (w *Writer) Began() bool { return w.began }
+
+// Discard deletes a part that has failed, and whose name no other try can use any more.
+func (w *Writer) Discard(b Bucket) error { return deleteFolder(b, partPrefix(w.Part)) }
 
 func (w *Writer) fill() (done bool) {
 	for o := range w.view.Owners(w.at.Place) {

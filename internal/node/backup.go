@@ -43,7 +43,7 @@ func (s *shardGroup) startCopying(now time.Duration) {
 func (job *copyJob) step(began time.Duration) {
 	s := job.shard
 	if s.term != job.term || !s.state.Wants(job.Job) {
-		job.end(nil, began)
+		job.end(nil, began, job.release)
 		return
 	}
 	var e *wire.Entry
@@ -54,9 +54,9 @@ func (job *copyJob) step(began time.Duration) {
 	}, func(err error, now time.Duration) {
 		switch {
 		case err != nil:
-			job.end(job.Failed(err), now)
+			job.end(job.Failed(err), now, job.discard)
 		case done:
-			job.end(e, now)
+			job.end(e, now, job.release)
 		case e == nil:
 			s.node.timers.add(now+min(backupRest*(now-began), time.Second), job.step)
 		default:
@@ -82,12 +82,22 @@ func (job *copyJob) log(e *wire.Entry, now time.Duration, next func(time.Duratio
 }
 
 // end logs the job's last entry, which may be nil, unless the disk has failed a read.
-func (job *copyJob) end(e *wire.Entry, now time.Duration) {
+func (job *copyJob) end(e *wire.Entry, now time.Duration, next func(time.Duration)) {
 	if job.snapshot != nil {
 		job.shard.node.stop(job.snapshot.Close())
 	}
 	if job.shard.node.err == nil {
-		job.log(e, now, job.release)
+		job.log(e, now, next)
+	}
+}
+
+// discard frees the room of a failed try, which evidence may need. If that fails too,
+// the objects go with their backup.
+func (job *copyJob) discard(now time.Duration) {
+	if s := job.shard; s.state.Outlived(job.Job) {
+		s.node.atTarget(job.Location, job.Discard, func(_ error, now time.Duration) { job.release(now) })
+	} else {
+		job.release(now)
 	}
 }
 

@@ -204,12 +204,23 @@ func (job *Job) Step(b backup.Bucket) (_ *wire.Entry, done bool, _ error) {
 }
 
 // Failed returns the entry that tells the operator why the job has failed, or nil
-// if that is no news. A part is named by the logged time, so if an earlier try has
-// taken its name, the entry is needed to move that on.
+// if that is no news. A part is named by the logged time, so once a try has used
+// its name, the entry is needed to move that on.
 func (job *Job) Failed(err error) *wire.Entry {
 	change := job.stamp
-	if change.Problem = err.Error(); change.Problem == job.problem && !errors.Is(err, backup.ErrChanged) {
+	if change.Problem = err.Error(); change.Problem == job.problem && !job.wrote() {
 		return nil
 	}
 	return change.entry()
 }
+
+func (job *Job) wrote() bool { return job.writer != nil && job.writer.Began() }
+
+// Outlived reports whether a job that has failed may have left objects which no backup
+// can come to hold: the shard has no part yet, and any later one has a later name.
+func (s *State) Outlived(job *Job) bool {
+	return job.wrote() && s.Wants(job) && s.time > job.writer.Part.Time
+}
+
+// Discard deletes those objects.
+func (job *Job) Discard(b backup.Bucket) error { return job.writer.Discard(b) }
