@@ -100,18 +100,27 @@ func (j *Journal) MayOwe(r kv.Reader, at memory.Time) (bool, error) {
 	switch {
 	case j.Shipped >= j.Last.Note:
 		return false, nil
-	case j.Shipped == 0 && j.Parent.Shard != 0: // its first note stands in for its parent's
+	case j.AwaitsParent():
 		return true, nil
 	}
-	var oldest Note
-	err := json.Unmarshal(r.Get(j.key(j.Shipped+1)), &oldest)
+	oldest, err := j.Note(r, j.Shipped+1)
 	return oldest.Time <= at, err
 }
+
+// Note returns one that has not been shipped.
+func (j *Journal) Note(r kv.Reader, number uint64) (note Note, err error) {
+	err = json.Unmarshal(r.Get(j.key(number)), &note)
+	return note, err
+}
+
+// AwaitsParent reports whether the target may lack notes from before the shard was
+// split off. Its first note stands in for those.
+func (j *Journal) AwaitsParent() bool { return j.Shipped == 0 && j.Parent.Shard != 0 }
 
 // Ship returns nil once a restore is sure to find the notes, or to miss them.
 // Any replica may ship what its log has committed, as often as it likes.
 func (s *Shipment) Ship(b Bucket) error {
-	if s.Shipped == 0 && s.Parent.Shard != 0 {
+	if s.AwaitsParent() {
 		if err := awaitEnd(b, s.Stream.ID, s.Parent); err != nil {
 			return err
 		}

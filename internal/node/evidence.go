@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -26,6 +27,7 @@ type shipper struct {
 	stream  wire.Stream
 	shipped uint64 // of that stream; the log may not say so yet
 	waiting []*awaitedNote
+	owed    shard.Owed
 
 	busy, logging bool
 	retryAt       time.Duration
@@ -68,6 +70,35 @@ func (s *shardGroup) journal() backup.Journal {
 	}
 	j.Shipped = max(j.Shipped, sh.shipped)
 	return j
+}
+
+// noteFor returns the note that the answer to an applied request must wait for, or zero.
+func (s *shardGroup) noteFor(req *wire.Request, outcome *shard.Outcome) uint64 {
+	if j := s.journal(); outcome.Response.Err == nil && outcome.Note < j.Last.Note && s.owes(s.state, req) {
+		return j.Last.Note
+	}
+	return outcome.Note
+}
+
+// owes reports whether the target may lack a note that bears on the deadlines of a
+// request, which this shard or a child of it has applied.
+func (s *shardGroup) owes(writer *shard.State, req *wire.Request) (owes bool) {
+	n, j := s.node, s.journal()
+	if j.Shipped >= j.Last.Note {
+		s.shipper.owed = shard.Owed{}
+		return false
+	}
+	if j.AwaitsParent() {
+		parent := (*n.shards.Load())[j.Parent.Shard]
+		if parent == nil || parent.journal().Stream != j.Stream || parent.journal().Last.Note < j.Parent.Note || parent.owes(writer, req) {
+			return true
+		}
+	}
+	n.stop(n.read(func(r kv.Reader) (err error) {
+		owes, err = s.shipper.owed.Concerns(r, s.state, j.Shipped, writer, req)
+		return err
+	}))
+	return owes || n.err != nil
 }
 
 // awaitNote calls done once the target has a note of the journal of the stream,

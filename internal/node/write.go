@@ -149,7 +149,7 @@ func (w *write) applied(result *applied) {
 		result.Response = &wire.Response{Err: errRetiredMeanwhile, Place: result.Response.Place}
 	}
 	n, resp := w.shard.node, result.Response
-	w.stream, w.note = w.shard.state.Journal().Stream, result.Note
+	w.stream, w.note = w.shard.state.Journal().Stream, w.shard.noteFor(w.wire(), &result.Outcome)
 
 	// An erase has hidden its records by now, but is confirmed only once every
 	// reply that could hold them has lapsed.

@@ -35,10 +35,16 @@ var backupBugs = []bug{
 		sign: undone,
 	},
 	{
+		name: "deadline-confirmed-before-earlier-evidence", promise: check.Gone,
+		mistake: "A write that shortens nothing is acknowledged while the target lacks the note of the one before it.",
+		edits:   []edit{{"node/evidence.go", `&& s.owes(s.state, req) {`, `&& false {`}},
+		test:    test{"node", "TestADeadlineWaitsForEarlierEvidenceOfItsRecord"},
+	},
+	{
 		name: "child-ships-before-its-parent", promise: check.Gone,
 		mistake: "A split's child confirms an erase before a restore could learn of the split.",
 		edits: []edit{{"backup/journal.go",
-			`if s.Shipped == 0 && s.Parent.Shard != 0 {`,
+			`if s.AwaitsParent() {`,
 			`if false {`}},
 		test: test{"store/shard", "TestEvidenceFollowsASplit"},
 	},
