@@ -63,6 +63,10 @@ def test_the_client(secured, connect):
         connect(secured.url, api_key=secured.key, timeout=300).list("ana")
 
 
+def test_a_gateway_that_is_not_trusted_is_left(secured, connect, endpoint, owner):
+    assert not connect([secured.url, endpoint]).get(owner, [], "k")
+
+
 def test_the_environment(secured, monkeypatch):
     monkeypatch.setenv("LETHE_API_KEY", secured.key)
     for path in secured.ca, str(secured.directory / "gateway"):
