@@ -191,9 +191,9 @@ type PutRequest struct {
 	// it counts every erase.
 	IfOwnerEpoch *uint64
 	// IfSourcesEpoch is for a changed copy of a record that was read at this epoch. The
-	// put is refused with ErrStaleEpoch if the record is gone, and may have gone with a
-	// source: if an erase since has taken any derived record or, below store floor 3, if
-	// there was any erase.
+	// put is refused with ErrStaleEpoch if the record is gone or has been saved anew, and
+	// an erase since has taken any derived record. Below store floor 3 it is refused if the
+	// record is gone, and there was any erase.
 	IfSourcesEpoch *uint64
 	// BasedOn refuses the put with ErrStaleEpoch if a namespace that held one of these
 	// records has been erased since it was read. Below store floor 3 every erase counts,

@@ -27,8 +27,7 @@ const clockError = 2 * time.Second
 // An importing is the lines of one request.
 type importing struct {
 	*eraseTimes
-	imports   erase.Imports
-	misjudged bool // a trial has found a line that store version 3 could get wrong
+	imports erase.Imports
 }
 
 // beginImport readies a request that has lines, after indexErases. Its refusal is not remembered.

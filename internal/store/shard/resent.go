@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"sort"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -24,13 +25,14 @@ func contentID(o *barrier.Owner, op *wire.Op) *wire.Request {
 }
 
 // checkResent refuses a put whose like was applied and has just been erased.
-func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error, error) {
+func (w *writing) checkResent() (*memory.Error, error) {
+	o, req := w.owner, w.req
 	for i := range req.Ops {
 		op := &req.Ops[i]
 		if !op.MayBeResent {
 			continue
 		}
-		first, err := st.recall(o.Place(), contentID(o, op))
+		first, err := w.recall(o.Place(), contentID(o, op))
 		if err != nil {
 			return nil, err
 		}
@@ -38,13 +40,22 @@ func (st *step) checkResent(o *barrier.Owner, req *wire.Request) (*memory.Error,
 			continue
 		}
 		written := first.response.Epoch
-		since := st.recentErases(o, written)
-		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) {
-			return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
-				"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
+		since := w.recentErases(o, written)
+		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) ||
+			w.refusesRevivals() && w.wouldRevive(nameOf(req, op), w.beforeWindow(written)) {
+			return memory.Errorf(memory.RecentlyErased, "this very record, or perhaps its source, was erased within the last minute, and this put may be "+
+				"a late retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
 		}
 	}
 	return nil, nil
+}
+
+// beforeWindow returns the owner's last epoch from before the resend window, or the given one if that is later.
+func (w *writing) beforeWindow(epoch uint64) uint64 {
+	from := w.time.Add(-resendWindow)
+	return epoch + uint64(sort.Search(int(w.epoch-epoch), func(i int) bool {
+		return erase.TimeOf(w.batch, w.owner.Place(), epoch+uint64(i)+1, w.time) >= from
+	}))
 }
 
 // recentErases returns the evidence of those after an epoch that a resent put may have

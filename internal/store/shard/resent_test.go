@@ -41,3 +41,28 @@ func TestAResentPutIsRefusedAfterAnEraseOfItsOtherName(t *testing.T) {
 		b.refused(memory.RecentlyErased, b.request("ada", resendable("old/k")))
 	})
 }
+
+func resendableChange(path string) wire.Op {
+	op := resendable(path)
+	op.KeepSources = true
+	return op
+}
+
+func TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource(t *testing.T) {
+	eachWayToMend(t, func(b *bench, gets func(memory.Code, wire.Op)) {
+		b.ok("ana", put("turns/1", `{}`, forever), put("turns/2", `{}`, forever))
+		b.ok("ana", deriving("gone", source("turns/1")), deriving("anew", source("turns/1")), deriving("kept", source("turns/2")))
+		b.ok("ana", resendableChange("gone"), resendableChange("anew"), resendableChange("kept"))
+		b.ok("ana", on(wire.EraseKey, "absent"))
+		b.wait(2 * time.Minute)
+		b.ok("ana", on(wire.EraseKey, "turns/1"))
+		b.ok("ana", put("anew", `"fresh"`, forever))
+		b.wait(59 * time.Second)
+		gets(memory.RecentlyErased, resendableChange("gone"))
+		gets(memory.RecentlyErased, resendableChange("anew"))
+		gets("", resendableChange("kept"))
+		b.ok("ana", on(wire.EraseKey, "absent"))
+		b.wait(2 * time.Second)
+		gets("", resendableChange("gone"))
+	})
+}

@@ -27,6 +27,10 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is gone, and may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}
+	if w.refusesRevivals() && w.wouldRevive(nameOf(w.req, op), *op.IfSourcesEpoch) {
+		return memory.Errorf(memory.StaleEpoch,
+			"the record is a new one, and the old may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
+	}
 	return nil
 }
 

@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -74,6 +75,47 @@ func TestAChangedRecordKeepsItsSources(t *testing.T) {
 	b.refused(memory.StaleEpoch, b.request("ana", changed("facts/a")))
 	b.ok("ana", changed("facts/b"))
 	b.holds("ana", "facts/b", "plain", "turns/2")
+}
+
+// eachWayToMend runs a test where the log refuses a put, and where only the leader can.
+func eachWayToMend(t *testing.T, test func(b *bench, gets func(memory.Code, wire.Op))) {
+	for _, fence := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		t.Run(fmt.Sprint("version ", fence), func(t *testing.T) {
+			b := newBench(t).fenceStore(fence)
+			answer := b.send
+			if fence < memory.MendedVersion {
+				answer = b.lead
+			}
+			test(b, func(want memory.Code, op wire.Op) {
+				t.Helper()
+				if err := answer(b.request("ana", op)).Err; (err == nil) != (want == "") || err != nil && err.Code != want {
+					t.Fatalf("the put of %s got %v, want %q", op.Key, err, want)
+				}
+			})
+		})
+	}
+}
+
+func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew(t *testing.T) {
+	eachWayToMend(t, func(b *bench, gets func(memory.Code, wire.Op)) {
+		b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")))
+		erased := b.ok("ana", on(wire.EraseKey, "turns/1")).Epoch
+		b.ok("ana", put("facts/a", `"fresh"`, forever), put("plain", `"overwritten"`, forever))
+		gets(memory.StaleEpoch, changed("facts/a"))
+		gets("", changed("plain"))
+		readAgain := changed("facts/a")
+		readAgain.IfSourcesEpoch = &erased
+		gets("", readAgain)
+	})
+}
+
+func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
+	b.ok("ana", resendableChange("facts/a"))
+	b.ok("ana", on(wire.EraseKey, "turns/1"))
+	b.ok("ana", resendableChange("facts/a"))
+	b.ok("ana", changed("facts/a"))
 }
 
 func TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord(t *testing.T) {

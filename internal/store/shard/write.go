@@ -43,11 +43,11 @@ func (st *step) write(body []byte) (Outcome, error) {
 	o := v.Owner(place)
 	st.meter.backlog = o.Backlog()
 	response := &wire.Response{Settled: true, Place: place, Epoch: o.Epoch()}
-	resent, err := st.checkResent(o, req)
+	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
+	resent, err := w.checkResent()
 	if err != nil {
 		return Outcome{}, err
 	}
-	w := writing{step: st, owner: o, req: req, epoch: o.Epoch()}
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
@@ -59,7 +59,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 		st.meter.Reset()
 		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
 	}
-	if w.importing != nil && w.importing.misjudged {
+	if w.misjudged {
 		return Outcome{Response: wire.Refusal(response.Err), strict: true}, nil
 	}
 	if response.Err != nil {
@@ -106,6 +106,8 @@ type writing struct {
 	epoch  uint64 // the owner's, before the request
 	notes  []backup.Note
 	traced int // sources and ancestors so far
+
+	misjudged bool // a trial has refused what store version 3 could get wrong
 
 	erases    *eraseTimes // nil unless it needs them
 	importing *importing  // nil unless it has lines

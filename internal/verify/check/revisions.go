@@ -74,7 +74,19 @@ func (o *owner) mayBeStale(w *write) bool {
 	if epoch == nil || w.raises == 0 && !o.mayHaveEpochAbove(*epoch, w.end) {
 		return false
 	}
-	return w.raises > 0 || w.record == nil || len(w.record.loose) > 0 || o.mayBeAbsent(w, w.record)
+	return w.raises > 0 || w.record == nil || len(w.record.loose) > 0 || o.mayBeAbsent(w, w.record) || o.mayBeNew(w, *epoch)
+}
+
+// loggedTimeStall is how long entries may share a logged time, under a leader whose clock is behind the last one's.
+const loggedTimeStall = 2 * second
+
+// mayBeNew reports whether the record that a put found may have begun no earlier than an erase after an epoch.
+func (o *owner) mayBeNew(w *write, epoch uint64) bool {
+	return slices.ContainsFunc(o.erases, func(e *write) bool {
+		return e.asked <= w.end && e.highEpoch() > epoch && (o.kindMayBeLost(e, w) || slices.ContainsFunc(w.record.versions, func(v *write) bool {
+			return v.op.Kind == wire.Put && v.start <= w.end && v.end >= e.asked-loggedTimeStall && o.mayBeAbsent(v, w.record)
+		}))
+	})
 }
 
 // kindMayBeLost reports whether if_owner_epoch may count an erase of any kind. A restore loses

@@ -46,6 +46,18 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestAPutFailsIfANamespaceOfItsBasisWasErased"},
 	},
 	{
+		name: "change-revives-what-was-saved-anew", promise: check.Gone,
+		mistake: "if_sources_epoch takes any live record of that name for the one that was read.",
+		edits:   []edit{{"store/shard/revival.go", `alive && live.Header().CreatedAt <`, `alive || live.Header().CreatedAt <`}},
+		test:    test{"store/shard", "TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew"},
+	},
+	{
+		name: "retry-revives-a-derived-record", promise: check.Gone,
+		mistake: "A resent put is held only against the erases of its own names.",
+		edits:   []edit{{"store/shard/resent.go", `w.beforeWindow(written))`, `w.epoch)`}},
+		test:    test{"store/shard", "TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource"},
+	},
+	{
 		name: "put-follows-a-name-to-another-owner", promise: check.Gone,
 		mistake: "if_owner_id is not checked, so a rename just before a put takes it to an owner whose erase its run has not seen.",
 		edits:   []edit{{"store/shard/revise.go", `*op.IfOwnerID != w.owner.Place()`, `false`}},

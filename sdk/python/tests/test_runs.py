@@ -315,6 +315,26 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, so
     assert keys(store, home) == ["a", "b"]
 
 
+@pytest.mark.parametrize("store", ["endpoint"], indirect=True)
+def test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_anew(store, home, source):
+    def node():
+        store.get(home, "a")
+        item = store.get(home, "fact")
+        store.client.erase_key(*source)
+        elsewhere(store.put, home, "fact", {"n": 0})
+        store.put(home, "fact", item.value)
+
+    with pytest.raises(StaleEpochError):
+        chain(node, store=store).invoke({})
+    assert store.get(home, "fact").value == {"n": 0}
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the put is not refused")
+@pytest.mark.parametrize("store", ["endpoint_at_floor_2"], indirect=True)
+def test_an_item_saved_anew_is_guarded_at_floor_2(store, home, source):
+    test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_anew(store, home, source)
+
+
 @pytest.mark.parametrize("saves_to", ["ana", "bea"], ids=["one name", "two names"])
 def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster, saves_to):
     """A user is erased and comes back, again and again, beside runs that read, delete and save."""

@@ -48,3 +48,23 @@ test("its automatic retry, through another gateway, does not undo an erase", asy
   assert.equal(seen.length, 2);
   assert.deepEqual((await lethe.list({ owner })).memories, []);
 });
+
+test("nor does it bring back an item that went with its source", async (t) => {
+  const [owner, turn] = [newOwner(), { namespace: ["turns"], key: "1" }];
+  await lethe.put({ owner, ...turn, value: 1234, ttlSeconds: 60 });
+  await lethe.put({
+    owner,
+    namespace: ["memories", "{owner}"],
+    key: "k",
+    value: {},
+    ttlSeconds: 60,
+    derivedFrom: [turn],
+  });
+  const eraseAndLose = async (forward) => {
+    assert.equal((await forward())[0], 204);
+    await lethe.eraseKey({ owner, ...turn });
+  };
+  const { url } = await proxy(t, endpoint, [eraseAndLose]);
+  await assert.rejects(connect(url).putItem(["memories", owner], "k", { pin: 1234 }), /recently_erased/);
+  assert.deepEqual((await lethe.list({ owner })).memories, []);
+});

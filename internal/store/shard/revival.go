@@ -1,0 +1,34 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A record that goes with a source leaves no evidence under its own name. A stale
+// copy of it, from a slow run or a late retry, would bring its content back with no
+// ancestors. Store version 4 refuses those; below it only the leader's trial can.
+
+func (w *writing) refusesRevivals() bool { return w.trial || w.StoreFence() >= memory.MendedVersion }
+
+// wouldRevive reports whether the record that had a name at an epoch may have gone with
+// a source since: it is absent, or the one in its place began after the next erase.
+func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
+	if !w.owner.CascadeSince(epoch) {
+		return false
+	}
+	if live, alive := w.live(name); alive && live.Header().CreatedAt < erase.TimeOf(w.batch, w.owner.Place(), epoch+1, 0) {
+		return false
+	}
+	w.misjudged = w.trial
+	return true
+}
+
+// mayRevive reports whether a request needs that trial.
+func (s *State) mayRevive(req *wire.Request) bool {
+	return s.StoreFence() < memory.MendedVersion &&
+		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil })
+}
