@@ -66,6 +66,7 @@ func (w *write) runReads(confirmAt time.Duration, outcome *shard.Outcome) {
 			n.failRead(w.request, corrupt, errUnknown)
 			return
 		}
+		w.endByDeadline(resp)
 		if w.Validity < wire.BatchValidity && showsReplaced(w.wire(), resp) {
 			w.Validity = wire.BatchValidity // answerFresh extends the reply's to this
 		}
@@ -89,7 +90,8 @@ func (w *write) answerFresh(resp *wire.Response) {
 		return
 	}
 	s.confirm(now, func(confirmed bool) {
-		present := n.clock.Present(n.host.Elapsed())
+		confirmedAt := n.host.Elapsed()
+		present, latest := n.clock.Present(confirmedAt), n.clock.Latest(confirmedAt)
 		// In another term, another leader may have acknowledged a repeat.
 		if !confirmed || s.term != w.term || present == 0 || s.state.AdmitKeys(w.Permit.Keys()) != nil {
 			w.answer(resp)
@@ -98,7 +100,7 @@ func (w *write) answerFresh(resp *wire.Response) {
 		granted := n.reads.Horizon.Grant(resp.Place, now, wanted).Validity()
 		state, snapshot := s.state, n.store.SnapshotOf(resp.Place)
 		n.host.Go(func() {
-			holds, corrupt := state.StillHolds(snapshot, w.state, w.wire(), resp, present)
+			holds, corrupt := state.StillHolds(snapshot, w.state, w.wire(), resp, latest)
 			if err := cmp.Or(snapshot.Close(), corrupt); err != nil {
 				n.failRead(w.request, err, errUnknown)
 				return

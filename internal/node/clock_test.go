@@ -120,3 +120,51 @@ func TestANodeStartsBesideOneWildClock(t *testing.T) {
 		}
 	}
 }
+
+// Two nodes start while the third is down, and one of their clocks is slightly wild: while
+// the record is stamped, while it is read, or both.
+func TestTwoClocksKeepTheTwoSeconds(t *testing.T) {
+	const ms, ttl = time.Millisecond, 20 * time.Second
+	fast, slow := [2]time.Duration{500 * ms, 1690 * ms}, [2]time.Duration{-500 * ms, -1690 * ms}
+	for _, clocks := range [][2][2]time.Duration{{fast, {-500 * ms, -500 * ms}}, {{500 * ms, 500 * ms}, slow}, {fast, slow}} {
+		for _, ops := range [][]wire.Op{{get("k")}, {get("k"), put("other", time.Hour)}} {
+			c := newClusterOf(t, 3)
+			c.do(put("warm", time.Hour))
+			c.wait(2 * time.Second)
+			c.members[0].kill()
+			startWith := func(skews [2]time.Duration) {
+				for i, m := range c.members[1:] {
+					m.skew = skews[i]
+					m.restart()
+				}
+			}
+			startWith(clocks[0])
+			c.wait(5 * time.Second)
+			c.do(put("k", ttl))
+			deadline := c.now + ttl
+			c.wait(time.Second)
+			startWith(clocks[1])
+			c.wait(deadline - time.Second - c.now)
+
+			var validUntil time.Duration
+			for seen := true; seen; c.wait(10 * ms) {
+				var req wire.Request
+				var resp wire.Response
+				if err := codec.Decode(c.request(ops...)[1:], &req); err != nil {
+					t.Fatal(err)
+				}
+				req.Validity = wire.MaxValidity
+				leader, sent := c.leader(), c.now
+				if err := codec.Decode(leader.exchange(req.Frame()), &resp); err != nil || resp.Err != nil {
+					t.Fatal(err, resp.Err)
+				}
+				if seen = resp.Results[0].Records.Len() > 0; seen && resp.Validity > 0 {
+					validUntil = max(validUntil, sent+resp.Validity)
+				}
+			}
+			if late := validUntil - deadline; late < 0 || late > 2*time.Second {
+				t.Errorf("with clocks %v, a reply to %d operations is valid until %v after the deadline", clocks, len(ops), late.Round(ms))
+			}
+		}
+	}
+}

@@ -62,6 +62,7 @@ func (req *request) AdvanceTime(then func()) {
 // Finish implements read.Node.
 func (req *request) Finish(resp *wire.Response) {
 	s := req.shard
+	req.endByDeadline(resp)
 	if deadRun := resp.DeadRun; deadRun.Revision != 0 {
 		s.node.post(func(time.Duration) { s.noteDeadRun(deadRun) })
 	}
@@ -72,6 +73,15 @@ func (req *request) Finish(resp *wire.Response) {
 		s.onLoop(req, func(now time.Duration) { s.answerReceipt(req, resp, now) })
 	default:
 		req.answer(resp)
+	}
+}
+
+// endByDeadline keeps a reply from outlasting a deadline by more than the longest validity.
+// It shortens one only while the node is unsure of the present. The caller then reads again.
+func (req *request) endByDeadline(resp *wire.Response) {
+	latest := req.shard.node.clock.Latest(req.Arrived)
+	if first := resp.FirstDeadline; first != 0 && first < latest {
+		resp.Validity = min(resp.Validity, max(wire.MaxValidity-latest.Sub(first), 0))
 	}
 }
 

@@ -27,6 +27,8 @@ type Response struct {
 
 	// DeadRun is where a read began to step over many dead rows. It is for the node, and is not sent.
 	DeadRun RowRef
+	// FirstDeadline, likewise, is the earliest of the records that the Results may show, or zero.
+	FirstDeadline memory.Time
 }
 
 // UsedBeforeRename explains the OutcomeUnknown of a request that a former place of its owner remembers.

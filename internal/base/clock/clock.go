@@ -23,8 +23,10 @@ const (
 	// Samples of two sound clocks differ by no more than this.
 	maxSpread = 2*MaxError + maxRoundTrip
 
-	// A silent peer's clock still counts for this long: drift stays in the tens
-	// of milliseconds.
+	// The drift of this long fits into the 2 s after a deadline. An older sample
+	// proves less, and an older agreement nothing.
+	freshFor = 10 * time.Second
+	// A silent peer's clock still helps to outvote a wild one for this long.
 	soundSampleLife = 10 * time.Minute
 	// A wild one must be forgotten soon, or it could side with the next.
 	wildSampleLife = time.Second
@@ -46,7 +48,7 @@ type sample struct {
 	takenAt time.Duration
 }
 
-// Agreement is one node's agreed present. Only Present and Refusal are safe for concurrent use.
+// Agreement is one node's agreed present. Only Present, Latest and Refusal are safe for concurrent use.
 type Agreement struct {
 	samples   map[wire.NodeID]sample
 	peersLast map[wire.NodeID]sample // the agreements that they have told of, until it has one of its own
@@ -54,6 +56,8 @@ type Agreement struct {
 	step      *step                  // or nil
 
 	origin  atomic.Int64 // zero while there is no present
+	until   atomic.Int64 // when it is no longer fresh
+	latest  atomic.Int64 // the origin of Latest
 	refusal atomic.Pointer[memory.Error]
 }
 
@@ -70,9 +74,12 @@ func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time
 	// middle faster than the elapsed clock can drift, or drift would go unchecked.
 	earliest, latest := wall.Add(-now), wall.Add(-sentAt)
 	expected := a.last.origin
-	if previous, ok := a.samples[peer]; ok && expected != 0 {
-		lean := (now - previous.takenAt) / leanRatio
-		expected = nearest((earliest+latest)/2, expected.Add(-lean), expected.Add(lean))
+	if expected != 0 {
+		var lean time.Duration
+		if previous, ok := a.samples[peer]; ok {
+			lean = (now - previous.takenAt) / leanRatio
+		}
+		expected = nearest((earliest+latest)/2, expected.Add(-lean), a.Latest(lean))
 	}
 	a.samples[peer] = sample{nearest(expected, earliest, latest), now}
 }
@@ -82,10 +89,10 @@ func (a *Agreement) Observe(peer wire.NodeID, wall memory.Time, sentAt, now time
 func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Time, before, now time.Duration) {
 	a.Observe(self, wall, before, now)
 	clocks := append(slices.Clone(peers), self)
-	origins := make([]memory.Time, 0, len(clocks))
+	heard, origins := make([]sample, 0, len(clocks)), make([]memory.Time, 0, len(clocks))
 	for _, id := range clocks {
 		if s, ok := a.samples[id]; ok && now-s.takenAt <= a.life(s) {
-			origins = append(origins, s.origin)
+			heard, origins = append(heard, s), append(origins, s.origin)
 		} else {
 			delete(a.samples, id)
 		}
@@ -100,8 +107,37 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 		a.origin.Store(0)
 		return
 	}
-	a.last = sample{origin, now}
-	a.origin.Store(int64(origin))
+	atLeast, atMost := a.bounds(heard, now)
+	a.last = sample{min(max(origin, atLeast), atMost), now}
+	a.latest.Store(int64(max(a.last.origin, atLeast)))
+	a.origin.Store(int64(a.last.origin))
+	a.until.Store(int64(now + freshFor))
+	a.refusal.Store(nil)
+}
+
+// bounds returns an origin that surely is not behind every sound clock, and one that
+// surely is not ahead of them all. Three fresh samples put the median between the two.
+// With fewer they may cross, since nothing shows which of two clocks is a little wild.
+func (a *Agreement) bounds(heard []sample, now time.Duration) (atLeast, atMost memory.Time) {
+	lows, highs := make([]memory.Time, len(heard)), make([]memory.Time, len(heard))
+	for i, s := range heard {
+		drift := maxDrift(max(now-s.takenAt-freshFor, 0))
+		lows[i], highs[i] = s.origin.Add(-drift), s.origin.Add(drift)
+	}
+	slices.Sort(lows)
+	slices.Sort(highs)
+	wild := min(1, len(heard)-1) // either end may be, unless it is a sole voter's own
+	atLeast, atMost = highs[wild], lows[len(lows)-1-wild]
+	if a.last.origin != 0 {
+		drift := maxDrift(now - a.last.takenAt)
+		atLeast, atMost = min(atLeast, a.Latest(drift)), max(atMost, a.last.origin.Add(-drift))
+	}
+	return atLeast, atMost
+}
+
+// maxDrift rounds up, since it is added up over many short spans.
+func maxDrift(elapsed time.Duration) time.Duration {
+	return (elapsed/(driftRatio-1) + time.Microsecond - 1).Truncate(time.Microsecond)
 }
 
 func (a *Agreement) life(s sample) time.Duration {
@@ -133,11 +169,18 @@ func nearest(last, low, high memory.Time) memory.Time {
 // Present returns the agreed time at a reading of the elapsed clock, or zero if
 // there is none. The node must then neither stamp nor serve.
 func (a *Agreement) Present(now time.Duration) memory.Time {
+	fresh := now <= time.Duration(a.until.Load())
 	origin := memory.Time(a.origin.Load())
-	if origin == 0 {
+	if origin == 0 || !fresh {
 		return 0
 	}
 	return origin.Add(now)
+}
+
+// Latest is the present, unless too few clocks are heard to be sure of it. The present
+// is then early enough to stamp a deadline, and this is late enough to end a reply by one.
+func (a *Agreement) Latest(now time.Duration) memory.Time {
+	return memory.Time(a.latest.Load()).Add(now)
 }
 
 // Refusal says why Present has returned zero.

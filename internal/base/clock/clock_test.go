@@ -38,7 +38,7 @@ func TestAgreement(t *testing.T) {
 		"sound clocks":            {errors{1: -500 * ms, 2: 100 * ms, 3: 500 * ms}, 100 * ms, true},
 		"its own is years ahead":  {errors{1: 30 * year, 2: -500 * ms, 3: 500 * ms}, 500 * ms, true},
 		"a peer is years behind":  {errors{1: 200 * ms, 2: -30 * year, 3: 500 * ms}, 200 * ms, true},
-		"one peer, in agreement":  {errors{1: -500 * ms, 2: 500 * ms}, 0, true},
+		"one peer, in agreement":  {errors{1: -500 * ms, 2: 500 * ms}, -500 * ms, true},
 		"one peer, and who knows": {errors{1: 0, 2: time.Hour}, 0, false},
 		"alone":                   {errors{1: 0}, 0, false},
 		"all apart":               {errors{1: 0, 2: time.Hour, 3: -time.Hour}, 0, false},
@@ -134,5 +134,45 @@ func TestDriftDoesNotHideInSlowRoundTrips(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+// The 2 s leave 250 ms for the error of the clock that stamps and the one that reads.
+func TestDriftCarriesNoPresentAway(t *testing.T) {
+	const allowed = clock.MaxError + 25*ms
+	for name, tc := range map[string]struct {
+		peers []wire.NodeID // all but the first fall silent
+		wild  time.Duration // the first one's error from then on, beside the others'
+	}{
+		"most peers are silent":    {[]wire.NodeID{2, 3, 4, 5}, 0},
+		"the other clock is wild":  {[]wire.NodeID{2, 3}, year},
+		"it is only slightly wild": {[]wire.NodeID{2, 3}, 1190 * ms},
+	} {
+		for _, sign := range []time.Duration{1, -1} {
+			a := new(clock.Agreement)
+			for truly := time.Second; truly < 30*time.Minute; truly += 100 * ms {
+				now, wall := truly+sign*truly/1000, epoch.Add(truly+sign*clock.MaxError)
+				if truly < 10*time.Second {
+					for _, peer := range tc.peers {
+						a.Observe(peer, wall, now, now)
+					}
+				} else {
+					a.Observe(tc.peers[0], wall.Add(sign*tc.wild), now, now)
+				}
+				a.Update(1, tc.peers, wall, now, now)
+				if present := a.Present(now); present == 0 && truly < 10*time.Minute {
+					t.Fatalf("%s: no present after %v", name, truly)
+				} else if ahead, behind := present.Sub(epoch.Add(truly)), epoch.Add(truly).Sub(a.Latest(now)); present != 0 && max(ahead, behind) > allowed {
+					t.Fatalf("%s: after %v, stamps are %v ahead, and reads %v behind", name, truly, ahead, behind)
+				}
+			}
+		}
+	}
+}
+
+func TestAnAgreementDoesNotOutlastALongPause(t *testing.T) {
+	a := new(clock.Agreement)
+	if look(a, 0, all(0)); a.Present(time.Second) == 0 || a.Present(time.Hour) != 0 {
+		t.Errorf("after a second the present is %v, and after an hour %v", a.Present(time.Second), a.Present(time.Hour))
 	}
 }

@@ -26,7 +26,7 @@ type step struct {
 
 // apart reports whether more than a step and drift lie between two clocks.
 func (s sample) apart(origin memory.Time, now time.Duration) bool {
-	return origin.Sub(s.origin).Abs() > maxStep+(now-s.takenAt)/driftRatio
+	return origin.Sub(s.origin).Abs() > maxStep+maxDrift(now-s.takenAt)
 }
 
 // doubt returns why an agreement cannot be believed yet, or nil.
@@ -91,7 +91,7 @@ func (a *Agreement) ObserveLastTime(peer wire.NodeID, last memory.Time, sentAt, 
 
 // Step describes the step that keeps the node from having a present, if one does.
 func (a *Agreement) Step() string {
-	if refusal := a.Refusal(); refusal != errNoMajority && a.origin.Load() == 0 {
+	if refusal := a.Refusal(); refusal != errNoMajority {
 		return refusal.Message
 	}
 	return ""

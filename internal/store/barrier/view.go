@@ -26,6 +26,8 @@ type View struct {
 	err       error
 	spare     *packedScan
 
+	firstDeadline memory.Time
+
 	batch   packed.Batch // nil in a View that only reads
 	budget  budget
 	leftOut LeftOut
@@ -44,6 +46,9 @@ func Edit(b packed.Batch, rules *Rules, logged memory.Time) *View {
 // NeedsTime reports whether the read has met a row that expired between the
 // logged time and the present. It must then be run again, at a later logged time.
 func (v *View) NeedsTime() bool { return v.needsTime }
+
+// FirstDeadline is the earliest of the rows that were judged alive, or zero if none was.
+func (v *View) FirstDeadline() memory.Time { return v.firstDeadline }
 
 // Err reports stored data that this package cannot have written.
 func (v *View) Err() error { return v.err }

@@ -84,6 +84,7 @@ func (s *State) Complete(most int, r packed.Reader, req *wire.Request, applied *
 	if failure != nil && req.Lease.Versions.Store < memory.StrictVersion { // which cannot decode a Result's Err
 		resp.Results, resp.Err = nil, memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", failure.Message)
 	}
+	resp.FirstDeadline = v.FirstDeadline()
 	return &resp, rd.err()
 }
 

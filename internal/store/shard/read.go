@@ -70,7 +70,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	case refusal != nil:
 		return Found{Response: wire.Refusal(refusal)}
 	}
-	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results}
+	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, FirstDeadline: v.FirstDeadline()}
 	if rd.dead >= deadRunRows {
 		resp.DeadRun = wire.RowRef{Place: place, Revision: rd.firstDead}
 	}

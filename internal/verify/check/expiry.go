@@ -14,9 +14,19 @@ const (
 	second = Time(time.Second / time.Microsecond)
 	// A record may go this much before its deadline, since two clocks can differ by as much.
 	clockError = 1 * second
+	// So much more, where a node could not tell a slightly wild clock from a sound one.
+	twoClocksError = 12 * second / 10
 	// No record is returned this long after its deadline.
 	grace = 2 * second
 )
+
+// early is how long before its deadline a record may go.
+func (j *judge) early() Time {
+	if j.TwoClocks {
+		return clockError + twoClocksError
+	}
+	return clockError
+}
 
 func (t Time) plus(d Time) Time {
 	if t == Never {
@@ -152,7 +162,7 @@ type window struct {
 // windowOf returns the window of an operation on r that applied within a span.
 func (o *owner) windowOf(op *Op, r *record, applied span) window {
 	earliest, latest := op.deadline(applied.from), op.deadline(applied.until)
-	w := window{opens: earliest.plus(-clockError), closes: latest.plus(grace), shown: span{earliest, latest}}
+	w := window{opens: earliest.plus(-o.early()), closes: latest.plus(grace), shown: span{earliest, latest}}
 	if op.TTL != 0 {
 		w.shown = span{w.opens, latest.plus(clockError)}
 	}
@@ -160,7 +170,7 @@ func (o *owner) windowOf(op *Op, r *record, applied span) window {
 		if l.maybe.until < applied.from {
 			continue
 		}
-		capped := applied.from + l.cap - clockError
+		capped := applied.from + l.cap - o.early()
 		w.shown.from = min(w.shown.from, capped)
 		if at := max(capped, l.maybe.from); at <= l.maybe.until {
 			w.opens = min(w.opens, at)
