@@ -38,7 +38,7 @@ In the simulator a node that had just joined knew of none, and barred a voter. A
 Any node can be the last to hear of the fence, so every binary of store version 3 now refuses the older command. The price is that an operator needs the newer
 binary as soon as one node runs it.
 
-**What remains.** A declaration that died after one node had accepted it may be carried on to the list by a later one. That node is then counted as lost but not
-barred, which can only make a later declaration be refused. Repeating the first one, or draining that node, ends it.
+**Since then.** Votes that are not kept [no longer count](bugs/declare-lost-bars-a-live-node.md), and a listed node that returns
+[can be taken off the list](bugs/unfinished-declare-lost.md).
 
 `TestRivalDeclarationsNeverEndAMajority` interleaves two commands call by call, with lost, repeated and late calls.

@@ -118,6 +118,9 @@ func (a nodeAnswer) String() string {
 	if len(a.State.Lost) > 0 {
 		line += fmt.Sprintf("; knows nodes %v as lost", a.State.Lost)
 	}
+	if len(a.State.Unfinished) > 0 {
+		line += fmt.Sprintf("; has an unfinished `declare-lost` of nodes %v, which a repeat finishes or withdraws", a.State.Unfinished)
+	}
 	return line
 }
 

@@ -37,12 +37,12 @@ type controlGroup struct {
 	leaders map[wire.GroupID]wire.NodeID   // the latest that each group has had
 	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
 	loads   map[wire.GroupID]wire.ShardLoad
-	steps   map[wire.NodeID]string // of the clocks, in each node's last report
+	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and its step of the clocks
 }
 
 func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
-	c.leading, c.steps = map[wire.NodeID][]wire.GroupID{}, map[wire.NodeID]string{}
+	c.leading, c.reports = map[wire.NodeID][]wire.GroupID{}, map[wire.NodeID]wire.NodeReport{}
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
 		return err
@@ -197,7 +197,7 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 	}
 	describe := func(node *wire.NodeStatus) {
 		if node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID; node.Up {
-			node.ClockStep = c.steps[node.ID]
+			node.ClockStep = c.reports[node.ID].ClockStep
 		}
 	}
 	if reply.Node != nil {
@@ -230,7 +230,8 @@ func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wir
 	if report == nil || c.state.View() == nil {
 		return
 	}
-	c.steps[from] = report.ClockStep
+	c.reports[from] = wire.NodeReport{Lost: report.Lost, ClockStep: report.ClockStep}
+	report.Lost = c.confirmedLosses(report)
 	if news := c.state.News(report); news != nil {
 		c.queue.AddReport(*news)
 		c.hurry(now)

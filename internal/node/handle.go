@@ -144,6 +144,10 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		reply(wire.NodeReply{Err: refusal})
 		return
 	}
+	n.listenFor(subjectOf(call), now, now, func(now time.Duration) { n.tellState(call, now, reply) })
+}
+
+func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)) {
 	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0, ClockFault: n.clockFault(now)}
 	if view := n.view.Load(); call.Map && view != nil {
 		state.Map = view.Map
@@ -162,7 +166,7 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 		group.Rejoining = group.Rejoining || r.MayBearForgotten()
 		state.Groups = append(state.Groups, group)
 	}
-	if n.stop(n.answerLoss(call, &state)); n.err != nil {
+	if n.stop(n.answerLoss(call, &state, now)); n.err != nil {
 		reply(wire.NodeReply{Err: memory.Errorf(memory.OutcomeUnknown, "the node's disk has failed")})
 		return
 	}

@@ -1,36 +1,78 @@
 package node
 
 import (
+	"cmp"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
+	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // This file is a node's part in declaring another lost. Package loss has the whole.
 
-// answerLoss adds to a reply that has the node's groups.
-func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply) error {
-	if call.Loss == nil && call.DeclareLost == 0 {
-		return nil
+// Lately is how long a node must be silent before it can be declared lost. That is longer
+// than the gaps between a neighbour's heartbeats.
+const Lately = 3 * clockBeatEvery
+
+// subjectOf returns the node that a call may end up barring, or zero.
+func subjectOf(call *wire.NodeCall) wire.NodeID {
+	if call.Loss == nil {
+		return 0
 	}
+	return cmp.Or(call.DeclareLost, call.Loss.Subject)
+}
+
+// listenFor calls then once it is clear whether a node has fallen silent: mail has come from
+// it since the call arrived, or none for a while in which this node ran.
+func (n *Node) listenFor(id wire.NodeID, arrived, now time.Duration, then func(now time.Duration)) {
+	last := n.lastMail(id)
+	if id == 0 || n.isLost(id) || n.cfg.StoreVersion < memory.MendedVersion || last > arrived || now-max(last, n.startedAt) >= Lately {
+		then(now)
+		return
+	}
+	n.timers.add(now+replica.BeatEvery, func(now time.Duration) { n.listenFor(id, arrived, now, then) })
+}
+
+func (n *Node) lastMail(from wire.NodeID) time.Duration {
+	if p := n.peers.byID[from]; p != nil {
+		return p.mailAt
+	}
+	return 0
+}
+
+func (n *Node) hears(id wire.NodeID, now time.Duration) bool {
+	return n.lastMail(id) != 0 && now-n.lastMail(id) < Lately && !n.isLost(id)
+}
+
+func (n *Node) hearsAnyone(now time.Duration) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(n.peers.byID)), func(id wire.NodeID) bool { return n.hears(id, now) })
+}
+
+// answerLoss adds to a reply that has the node's groups.
+func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.Duration) error {
 	var vote wire.LossVote
 	if err := n.loadJSON(layout.NodeLossVote.Key(), &vote); err != nil {
 		return err
 	}
 	if id := call.DeclareLost; id != 0 {
-		if reply.Err = n.checkLoss(call, vote, reply.Groups); reply.Err != nil {
+		if reply.Err = n.checkLoss(call, vote, reply.Groups, now); reply.Err != nil {
 			return nil
 		}
 		defer n.meetPeers()
 		return n.bar(id)
 	}
-	if n.cfg.StoreVersion < memory.StrictVersion {
+	reply.Unfinished = slices.DeleteFunc(slices.Clone(vote.Nodes), n.isLost)
+	if call.Loss == nil || n.cfg.StoreVersion < memory.StrictVersion {
 		return nil
 	}
-	reply.StoreFence = n.storeFence()
+	if reply.StoreFence = n.storeFence(); n.cfg.StoreVersion >= memory.MendedVersion {
+		reply.Hears = new(n.hears(call.Loss.Subject, now))
+	}
 	vote, reply.Granted = loss.Vote(vote, call.Loss)
 	if reply.Loss = &vote; !reply.Granted {
 		return nil
@@ -39,14 +81,39 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply) error {
 	return n.save(layout.NodeLossVote.Key(), wire.JSON(vote))
 }
 
-// checkLoss takes the word of the nodes that have agreed. The command of store
-// version 2 asks each node alone, and only a node that runs as that version obeys it.
-func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, replicas []wire.GroupState) *memory.Error {
+// checkAgreedLoss does not take the caller's word, since this node's keys may be out of date.
+func (n *Node) checkAgreedLoss(call *wire.NodeCall, vote wire.LossVote, now time.Duration) *memory.Error {
+	switch id := call.DeclareLost; {
+	case n.isLost(id) || n.cfg.StoreVersion < memory.MendedVersion:
+	case n.hears(id, now):
+		return loss.StillHeard(id, n.cfg.ID)
+	case !n.hearsAnyone(now):
+		return memory.Errorf(memory.Unavailable, "this node hears no other, so it cannot tell which of them is lost")
+	case !loss.Obeys(vote, id, call.Loss):
+		return memory.Errorf(memory.Conflict, "this node has not voted for the loss of node %d, or another declaration has overtaken that one", id)
+	}
+	return nil
+}
+
+// confirmedLosses leaves of a node's report the losses that enough others report too.
+func (c *controlGroup) confirmedLosses(report *wire.NodeReport) []wire.NodeID {
+	if c.node.cfg.StoreVersion < memory.MendedVersion {
+		return report.Lost
+	}
+	cluster := c.state.View().Map
+	return slices.DeleteFunc(slices.Clone(report.Lost), func(id wire.NodeID) bool {
+		return cluster.IsLost(id) || !loss.Confirmed(cluster, func(by wire.NodeID) bool { return slices.Contains(c.reports[by].Lost, id) })
+	})
+}
+
+// checkLoss judges a call to bar a node. The command of store version 2 asks each
+// node alone, and only a node that runs as that version obeys it.
+func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, replicas []wire.GroupState, now time.Duration) *memory.Error {
 	switch id := call.DeclareLost; {
 	case id == n.cfg.ID:
 		return memory.Errorf(memory.Conflict, "node %d is not lost: it is the one that answers", id)
 	case call.Loss != nil:
-		return nil
+		return n.checkAgreedLoss(call, vote, now)
 	case n.cfg.StoreVersion >= memory.StrictVersion:
 		// It would pass by the list. Other nodes may trust that already, since this one can be the last to hear of a fence.
 		return memory.Errorf(memory.BelowFloor, "this command is older than the node, and asks for no agreement; declare the loss with the newest lethe binary that the nodes run")

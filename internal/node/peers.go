@@ -35,6 +35,7 @@ type peer struct {
 	beatAt      time.Duration
 	beatPending bool
 	heardAt     time.Duration // when it last answered one
+	mailAt      time.Duration // when it last sent anything
 
 	generationsUnsynced int // while there are any, it must not rejoin
 }
@@ -123,9 +124,12 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 		return
 	}
 	if n.isLost(mail.From) {
-		n.sendLetter(mail.From, wire.Letter{Topic: wire.BarredTopic})
+		if n.knownMap().IsLost(mail.From) { // it stops at this, so one node's word is not enough
+			n.sendLetter(mail.From, wire.Letter{Topic: wire.BarredTopic})
+		}
 		return
 	}
+	n.peer(mail.From).mailAt = now
 	current := true
 	for _, letter := range mail.Letters {
 		switch {

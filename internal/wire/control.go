@@ -174,6 +174,11 @@ type NodeReply struct {
 	StoreFence memory.Version `json:"store_fence,omitempty"`
 	Loss       *LossVote      `json:"loss,omitempty"`
 	Granted    bool           `json:"granted,omitempty"`
+	// Hears is nil unless the node is of store version 4, and answers a LossCall. It is true
+	// if the call's subject has lately been heard from.
+	Hears *bool `json:"hears,omitempty"`
+	// Unfinished are the nodes that a declaration has listed here, and that are not barred.
+	Unfinished []NodeID `json:"unfinished_losses,omitempty"`
 	// CPUSeconds is the process's user and system time. The node's host fills it in.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// Wall is the machine's own clock, which may be wrong. The host fills it in too.

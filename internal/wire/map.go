@@ -97,6 +97,12 @@ func (m *Map) Member(id NodeID) *Member {
 	return &m.Members[i]
 }
 
+// IsLost reports whether the control group has barred a node.
+func (m *Map) IsLost(id NodeID) bool {
+	member := m.Member(id)
+	return member != nil && member.Lost
+}
+
 // Since returns the map less the members and shards that a holder of the given
 // version has.
 func (m *Map) Since(version uint64) *Map {

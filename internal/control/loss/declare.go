@@ -8,9 +8,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// maxBallots is how often a declaration tries again when another has overtaken it.
-const maxBallots = 8
-
 // An Answer is a node's reply, or why it gave none.
 type Answer struct {
 	Node  wire.Member
@@ -31,6 +28,7 @@ type Declaration struct {
 	absent   []Answer             // and those that did not
 	electors map[wire.NodeID]bool // the nodes whose votes count
 	ballot   uint64               // the highest that any node has promised
+	alive    *memory.Error        // the refusal, if the node answers itself
 
 	// What the latest answers show.
 	barred   []wire.NodeID
@@ -41,31 +39,73 @@ type Declaration struct {
 // Survey asks the cluster's nodes whether one of them may be declared lost.
 func Survey(nodes []wire.Member, id wire.NodeID, ask Ask) (*Declaration, error) {
 	d := &Declaration{id: id, ask: ask, cluster: &wire.Map{Members: nodes}}
-	answers := ask(nodes, wire.NodeCall{Map: true, Loss: &wire.LossCall{}})
+	answers := ask(nodes, wire.NodeCall{Map: true, Loss: &wire.LossCall{Subject: id}})
 	if err := d.meet(answers); err != nil {
 		return nil, err
 	}
 	d.hear(answers)
 	d.findElectors()
 	d.findAbsent(answers)
-	if err := d.check(); err != nil {
-		return nil, err
-	}
-	voting := len(slices.DeleteFunc(slices.Clone(d.present), func(m wire.Member) bool { return !d.electors[m.ID] }))
-	if voting < d.majority() && !d.decided() {
-		return nil, memory.Errorf(memory.Unavailable,
-			"only %d of the %d nodes that hold replicas answer, and it takes a majority to declare one lost; start more of them", voting, len(d.electors))
-	}
-	if !allKeepLists(answers) && !d.decided() {
-		if err := d.checkWithoutLists(); err != nil {
-			return nil, err
+	if d.alive != nil {
+		lists := func(a Answer) bool { return a.Reply != nil && slices.Contains(a.Reply.Unfinished, id) }
+		if d.decided() || !slices.ContainsFunc(answers, lists) {
+			return nil, d.alive
 		}
+		return d, nil // to withdraw an unfinished declaration
+	}
+	d.dropReturned(answers)
+	refusal := cmp.Or(d.check(), d.checkVoters(answers), d.checkSilence(answers))
+	if refusal == nil && !allKeepLists(answers) && !d.decided() {
+		refusal = d.checkWithoutLists()
+	}
+	if refusal != nil {
+		return nil, refusal
 	}
 	return d, nil
 }
 
+// checkVoters wants a majority whose votes are kept. Two declarations could both win
+// those of store version 2.
+func (d *Declaration) checkVoters(answers []Answer) *memory.Error {
+	var voting int
+	var old []wire.NodeID
+	for _, a := range answers {
+		if a.Reply != nil && d.electors[a.Node.ID] {
+			if voting++; a.Reply.Loss == nil {
+				old = append(old, a.Node.ID)
+			}
+		}
+	}
+	switch {
+	case voting < d.majority():
+		return memory.Errorf(memory.Unavailable,
+			"only %d of the %d nodes that hold replicas answer, and it takes a majority to declare one lost; start more of them", voting, len(d.electors))
+	case voting-len(old) < d.majority():
+		return memory.Errorf(memory.BelowFloor,
+			"nodes %v are too old to keep a record of their vote, and the others are no majority; restart them on this lethe binary first", old)
+	}
+	return nil
+}
+
+// checkSilence refuses a node that only the operator cannot reach. An older node shows
+// that it hears another only by following it.
+func (d *Declaration) checkSilence(answers []Answer) *memory.Error {
+	follows := func(g wire.GroupState) bool { return g.Leader == d.id }
+	for _, a := range answers {
+		if r := a.Reply; r != nil && (r.Hears != nil && *r.Hears || r.Hears == nil && slices.ContainsFunc(r.Groups, follows)) {
+			return StillHeard(d.id, a.Node.ID)
+		}
+	}
+	return nil
+}
+
+// StillHeard refuses to lose a node that another hears.
+func StillHeard(id, by wire.NodeID) *memory.Error {
+	return memory.Errorf(memory.Conflict, "node %d is not lost: node %d still hears from it; check its address, or stop it first", id, by)
+}
+
 // allKeepLists reports whether the cluster has shut out the binaries that keep no
-// list. Until then a majority's yes may leave no trace for the next declaration.
+// list. Until then an older command may have left no trace of its declaration.
 func allKeepLists(answers []Answer) bool {
 	fenced := func(a Answer) bool { return a.Reply != nil && a.Reply.StoreFence >= memory.StrictVersion }
 	old := func(a Answer) bool { return a.Reply != nil && a.Reply.Loss == nil }
@@ -98,7 +138,7 @@ func (d *Declaration) meet(answers []Answer) error {
 		case a.Reply == nil:
 			continue
 		case a.Node.ID == d.id:
-			return memory.Errorf(memory.Conflict, "node %d is not lost: it answers at %s", d.id, a.Node.Address)
+			d.alive = memory.Errorf(memory.Conflict, "node %d is not lost: it answers at %s", d.id, a.Node.Address)
 		}
 		d.present = append(d.present, a.Node)
 		if m := a.Reply.Map; m != nil && d.cluster.Version > 0 && m.Cluster() != d.cluster.Cluster() {
@@ -116,20 +156,8 @@ func (d *Declaration) meet(answers []Answer) error {
 	return nil
 }
 
-// findElectors leaves out the nodes that hold nothing. One that is drained may be
-// stopped, and one that has just joined may need the control group to start.
 func (d *Declaration) findElectors() {
-	d.electors = map[wire.NodeID]bool{}
-	for group := range d.cluster.Groups {
-		for _, id := range group.Replicas {
-			d.electors[id] = true
-		}
-	}
-	if d.cluster.Version == 0 { // no node has a map
-		for _, member := range d.cluster.Members {
-			d.electors[member.ID] = true
-		}
-	}
+	d.electors = electors(d.cluster)
 	for _, id := range d.barred {
 		delete(d.electors, id)
 	}
@@ -181,72 +209,3 @@ func (d *Declaration) check() *memory.Error {
 }
 
 func (d *Declaration) decided() bool { return slices.Contains(d.barred, d.id) }
-
-// Carry has the nodes agree, and then tells them. It returns the survivors' answers,
-// if it came that far. After any error but OutcomeUnknown, no node is barred by it
-// or ever will be.
-func (d *Declaration) Carry() ([]Answer, error) {
-	if err := d.agree(); err != nil {
-		return nil, err
-	}
-	answers := append(d.ask(d.present, wire.NodeCall{DeclareLost: d.id, Loss: &wire.LossCall{}}), d.absent...)
-	slices.SortFunc(answers, func(a, b Answer) int { return cmp.Compare(a.Node.ID, b.Node.ID) })
-	var untold []wire.NodeID
-	for _, a := range answers {
-		if a.Reply == nil {
-			untold = append(untold, a.Node.ID)
-		}
-	}
-	if untold != nil {
-		return answers, memory.Errorf(memory.OutcomeUnknown,
-			"the nodes have agreed that node %d is lost, but nodes %v may not have barred it yet; repeat this once they answer", d.id, untold)
-	}
-	return answers, nil
-}
-
-func (d *Declaration) agree() *memory.Error {
-	var refusal *memory.Error
-	mayBeListed := false
-	for tries := 0; refusal == nil && !d.decided(); tries++ {
-		if tries == maxBallots {
-			refusal = memory.Errorf(memory.Unavailable, "no majority of the nodes would agree; they may be down, or busy with another declaration")
-			break
-		}
-		ballot := d.ballot + 1
-		if granted, _ := d.poll(wire.LossCall{Ballot: ballot}); granted < d.majority() {
-			continue
-		}
-		if refusal = d.check(); refusal != nil {
-			break
-		}
-		list := slices.Compact(slices.Sorted(slices.Values(append(slices.Clone(d.listed.Nodes), d.id))))
-		granted, denied := d.poll(wire.LossCall{Ballot: ballot, Nodes: list})
-		if granted >= d.majority() {
-			return nil
-		}
-		mayBeListed = mayBeListed || denied < len(d.present)
-	}
-	if refusal != nil && mayBeListed {
-		return memory.Errorf(memory.OutcomeUnknown, "some nodes may have node %d on their list, though none has barred it; repeat this to finish: %s", d.id, refusal.Message)
-	}
-	return refusal
-}
-
-// poll counts the votes for a call. A node of store version 2 keeps no list, and
-// its answer counts as a yes.
-func (d *Declaration) poll(call wire.LossCall) (granted, denied int) {
-	answers := d.ask(d.present, wire.NodeCall{Loss: &call})
-	d.hear(answers)
-	for _, a := range answers {
-		switch {
-		case a.Reply == nil:
-		case a.Reply.Loss == nil || a.Reply.Granted:
-			if d.electors[a.Node.ID] {
-				granted++
-			}
-		case len(call.Nodes) == 0 || a.Reply.Loss.Accepted < call.Ballot: // or it may have granted an earlier copy
-			denied++
-		}
-	}
-	return granted, denied
-}

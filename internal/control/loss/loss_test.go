@@ -19,6 +19,7 @@ type cluster struct {
 	barred map[wire.NodeID][]wire.NodeID
 	fence  memory.Version
 	old    []wire.NodeID // they keep no list
+	mended bool          // the others are of store version 4
 }
 
 func newCluster() *cluster {
@@ -26,19 +27,28 @@ func newCluster() *cluster {
 	for _, id := range m.Control {
 		m.Members = append(m.Members, wire.Member{ID: id})
 	}
-	return &cluster{m, map[wire.NodeID]wire.LossVote{}, map[wire.NodeID][]wire.NodeID{}, memory.StrictVersion, nil}
+	return &cluster{m, map[wire.NodeID]wire.LossVote{}, map[wire.NodeID][]wire.NodeID{}, memory.StrictVersion, nil, false}
 }
 
 func (c *cluster) answer(id wire.NodeID, call wire.NodeCall) *wire.NodeReply {
-	vote, granted := loss.Vote(c.votes[id], call.Loss)
-	if c.votes[id] = vote; call.DeclareLost != 0 {
-		c.barred[id] = append(c.barred[id], call.DeclareLost)
+	if lost := call.DeclareLost; lost != 0 {
+		if c.mended && !loss.Obeys(c.votes[id], lost, call.Loss) {
+			return nil
+		}
+		c.barred[id] = append(c.barred[id], lost)
+		return &wire.NodeReply{Node: id, Lost: c.barred[id]}
 	}
+	vote, granted := loss.Vote(c.votes[id], call.Loss)
+	c.votes[id] = vote
 	if slices.Contains(c.old, id) {
 		delete(c.votes, id)
 		return &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id]}
 	}
-	return &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id], StoreFence: c.fence, Loss: &vote, Granted: granted}
+	reply := &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id], StoreFence: c.fence, Loss: &vote, Granted: granted}
+	if c.mended {
+		reply.Hears = new(false)
+	}
+	return reply
 }
 
 // declare runs a command, whose calls go through send.
@@ -70,6 +80,11 @@ func (c *cluster) without(down ...wire.NodeID) func(wire.NodeID, wire.NodeCall) 
 
 func (c *cluster) anyBarred(id wire.NodeID) bool {
 	return slices.ContainsFunc(c.Control, func(at wire.NodeID) bool { return slices.Contains(c.barred[at], id) })
+}
+
+// barredByAThird leaves out the bars of nodes 4 and 5 on each other.
+func (c *cluster) barredByAThird(id wire.NodeID) bool {
+	return slices.Contains(slices.Concat(c.barred[1], c.barred[2], c.barred[3]), id)
 }
 
 func (c *cluster) anyListed(id wire.NodeID) bool {
@@ -111,59 +126,65 @@ func TestNodesThatHoldNothingHaveNoVote(t *testing.T) {
 	}
 }
 
-// Node 4 is dead, and its declaration reaches the nodes only after another has run.
+// Node 4 is dead. An older command has declared it, which nodes of store version 2 did not
+// record, and its last step reaches the nodes only after another has run.
 func TestBelowTheFloorAnUnfinishedDeclarationStillCounts(t *testing.T) {
-	for _, nodes := range []struct {
-		fence memory.Version
-		old   []wire.NodeID
-	}{
-		{2, []wire.NodeID{1, 2, 3, 4, 5}},
-		{2, []wire.NodeID{1, 2, 3}}, // the second command hears only these
-		{memory.StrictVersion, []wire.NodeID{1, 2, 3}},
-	} {
-		c := newCluster()
-		c.fence, c.old = nodes.fence, nodes.old
-		var late []func()
-		first := c.declare(4, func(to wire.NodeID, call wire.NodeCall) *wire.NodeReply {
-			if call.DeclareLost != 0 {
-				late = append(late, func() { c.answer(to, call) })
-				return nil
-			}
-			return c.without(4)(to, call)
-		})
-		second := c.declare(5, c.without(4, 5))
-		for _, arrive := range late {
-			arrive()
-		}
-		if !errors.Is(first, memory.OutcomeUnknown) || !errors.Is(second, memory.Unavailable) || c.anyBarred(5) {
-			t.Errorf("%+v: got %v, then %v, and the nodes bar %v", nodes, first, second, c.barred)
-		}
-		// One that has barred its node may go on, and a silent node that every group can spare is no obstacle.
-		if err := c.declare(4, c.without(4, 5)); !errors.Is(err, memory.OutcomeUnknown) {
-			t.Errorf("%+v: the repeat got %v", nodes, err)
-		}
-		c.barred = map[wire.NodeID][]wire.NodeID{}
-		if err := c.declare(4, c.without(2, 4)); !c.anyBarred(4) {
-			t.Errorf("%+v: with node 2 down, got %v", nodes, err)
-		}
+	c := newCluster()
+	c.fence = 2
+	if err := c.declare(5, c.without(4, 5)); !errors.Is(err, memory.Unavailable) || c.anyListed(5) || c.anyBarred(5) {
+		t.Errorf("got %v, with %v barred and the votes %v", err, c.barred, c.votes)
+	}
+	// One that has barred its node may go on, and a silent node that every group can spare is no obstacle.
+	c.answer(1, wire.NodeCall{DeclareLost: 4, Loss: &wire.LossCall{}})
+	if err := c.declare(4, c.without(4, 5)); !errors.Is(err, memory.OutcomeUnknown) || len(c.barred[2]) == 0 {
+		t.Errorf("the repeat got %v", err)
+	}
+	c = newCluster()
+	c.fence, c.old = 2, []wire.NodeID{5}
+	if err := c.declare(4, c.without(4)); err != nil || !c.anyBarred(4) {
+		t.Errorf("beside one old node, got %v", err)
+	}
+	c = newCluster()
+	c.fence = 2
+	if err := c.declare(4, c.without(2, 4)); !c.anyBarred(4) {
+		t.Errorf("with node 2 down, got %v", err)
 	}
 }
 
-// A new binary that has no fence may have been an old one during the last declaration.
-func TestNewBinariesBelowTheFloorAreNotTrustedToHaveAList(t *testing.T) {
-	c := newCluster()
-	c.fence = 2
-	if err := c.declare(5, c.without(4, 5)); !errors.Is(err, memory.Unavailable) || c.anyListed(5) {
-		t.Errorf("got %v, and the votes %v", err, c.votes)
+// Each operator reaches the node that the other declares.
+func TestVotesThatAreNotKeptDoNotCount(t *testing.T) {
+	for _, fence := range []memory.Version{2, memory.StrictVersion} {
+		for _, old := range [][]wire.NodeID{{1, 2, 3, 4, 5}, {1, 2, 3}, {1, 2}} {
+			c := newCluster()
+			c.fence, c.old = fence, old
+			var second error
+			overtaken := false
+			first := c.declare(4, func(to wire.NodeID, call wire.NodeCall) *wire.NodeReply {
+				if call.DeclareLost != 0 && !overtaken {
+					overtaken, second = true, c.declare(5, c.without(5))
+				}
+				return c.without(4)(to, call)
+			})
+			if !errors.Is(first, memory.BelowFloor) || c.anyBarred(4) || c.anyBarred(5) || c.anyListed(4) {
+				t.Errorf("with the old nodes %v: got %v and %v, and the nodes bar %v", old, first, second, c.barred)
+			}
+		}
 	}
 }
 
 // Operators declare nodes 4 and 5 at once, and the shard can spare only one. Their
 // calls take turns at random, and some are lost, repeated or arrive much later.
 func TestRivalDeclarationsNeverEndAMajority(t *testing.T) {
+	t.Run("store version 3", func(t *testing.T) { raceRivals(t, false, (*cluster).anyBarred) })
+	// A declaration may take the other's node off the list, if only its own subject can have barred that.
+	t.Run("store version 4", func(t *testing.T) { raceRivals(t, true, (*cluster).barredByAThird) })
+}
+
+func raceRivals(t *testing.T, mended bool, barred func(*cluster, wire.NodeID) bool) {
 	outcomes := map[memory.Code]int{}
 	for seed := range uint64(20_000) {
 		c, dice := newCluster(), rand.New(rand.NewPCG(seed, 0))
+		c.mended = mended
 		var late []func()
 		results := map[wire.NodeID]error{}
 		operator := func(id wire.NodeID) func() (struct{}, bool) {
@@ -203,7 +224,7 @@ func TestRivalDeclarationsNeverEndAMajority(t *testing.T) {
 			}
 		}
 		_, _ = c.declare(4, c.without(4, 5)), c.declare(5, c.without(4, 5))
-		if c.anyBarred(4) == c.anyBarred(5) {
+		if barred(c, 4) == barred(c, 5) {
 			t.Fatalf("seed %d: after %v and two repeats, the nodes bar %v", seed, results, c.barred)
 		}
 	}

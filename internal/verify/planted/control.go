@@ -94,8 +94,8 @@ var controlBugs = []bug{
 		name: "rival-losses-both-agreed", promise: check.Saved,
 		mistake: "A node accepts a declaration after it has promised a later one.",
 		edits: []edit{{"control/loss/vote.go",
-			`len(call.Nodes) > 0 && call.Ballot >= vote.Promised:`,
-			`len(call.Nodes) > 0:`}},
+			`call.Accepts() && call.Ballot >= vote.Promised:`,
+			`call.Accepts():`}},
 		test: test{"control/loss", "TestRivalDeclarationsNeverEndAMajority"},
 	},
 	{

@@ -9,6 +9,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
 	"github.com/lanternway/lethe/internal/edge/session"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -55,8 +57,10 @@ func (w *world) giveWrongCommands() {
 }
 
 // runDeclareLost repeats the command until every survivor knows. During the storm
-// it is often cut off, and another operator then tries to lose one node more.
+// it is often cut off, and another operator then tries to lose one node more. The
+// operator does as its refusals say, and a node that was stopped for it comes back afterwards.
 func (w *world) runDeclareLost(lost *machine) {
+	stopped := false
 	for tries, rivalled := 0, false; ; tries++ {
 		steps := -1
 		if w.now < w.calmAt && tries < 2 && w.oneIn(2) {
@@ -72,13 +76,27 @@ func (w *world) runDeclareLost(lost *machine) {
 			w.fail("declare-lost told nodes to bar %s, and was refused: %w", lost.name, err)
 		case told && !rivalled:
 			rivalled = true
-			w.after(nil, 0, func() { w.declareOneMore(lost, err == nil) })
+			w.after(nil, 0, func() { w.declareOneMore(lost) })
 		}
-		if err == nil {
+		switch {
+		case err == nil:
 			if tries > 0 {
 				w.count(lossResumed)
 			}
+			if stopped {
+				lost.held--
+				w.boot(lost)
+			}
 			return
+		case errors.Is(err, memory.BelowFloor):
+			w.upgradeVoters()
+		case !stopped && lost.held == 0 && (errors.Is(err, memory.Conflict) || told):
+			stopped = true
+			lost.held++
+			w.during(Case(check.Crash), func() bool {
+				w.kill(lost, false)
+				return true
+			})
 		}
 		w.sleep(w.between(0, pollEvery))
 	}
@@ -86,9 +104,7 @@ func (w *world) runDeclareLost(lost *machine) {
 
 // declareOneMore aims at a node that a group cannot spare beside the lost one. If
 // that were barred anywhere, it would stop without cause.
-func (w *world) declareOneMore(lost *machine, finished bool) {
-	// Once a node that keeps no list has had a say, only its silence shows that a node is being declared lost.
-	unheard := func(m *machine) bool { return m == lost && !finished && w.listless }
+func (w *world) declareOneMore(lost *machine) {
 	for group := range w.operator.Map().Groups {
 		unmoved := func() bool { return len(w.rosters[group.ID]) == 0 }
 		if group.Parent != 0 || len(group.Replicas) != 3 || !slices.Contains(group.Replicas, lost.id) || !unmoved() {
@@ -98,14 +114,15 @@ func (w *world) declareOneMore(lost *machine, finished bool) {
 		victim := w.machines[pick(w.dice, others...)-1]
 		err := w.declare(victim, func(_ *machine, call wire.NodeCall) bool {
 			changes := call.DeclareLost != 0 || len(call.Loss.Nodes) > 0
-			if changes && unmoved() {
+			withdraws := len(call.Loss.Nodes) > 0 && !slices.Contains(call.Loss.Nodes, lost.id) && !w.barredAnywhere(lost, victim)
+			if changes && !withdraws && unmoved() {
 				w.fail("declare-lost would end the majority of group %d, which has lost %s, with %s", group.ID, lost.name, victim.name)
 			}
 			return !changes // the lost node has been replaced meanwhile, but two are outside the fault model
 		}, func(answers []loss.Answer) {
-			for i, a := range answers {
-				if unheard(w.machines[a.Node.ID-1]) {
-					answers[i].Reply = nil
+			for _, a := range answers {
+				if a.Reply != nil && a.Reply.Hears != nil {
+					a.Reply.Hears = new(false) // as if the victim were cut off, so that only the list can save it
 				}
 			}
 		})
@@ -113,6 +130,25 @@ func (w *world) declareOneMore(lost *machine, finished bool) {
 			w.count(lossRefused)
 		}
 		return
+	}
+}
+
+// barredAnywhere reports whether a node has barred the lost one, but for one that is about to be lost itself.
+func (w *world) barredAnywhere(lost, but *machine) bool {
+	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m != but && slices.Contains(m.bars, lost.id) })
+}
+
+// upgradeVoters restarts the nodes that keep no list on the newest binary.
+func (w *world) upgradeVoters() {
+	for _, m := range w.machines {
+		if m.binary < memory.StrictVersion && m != w.lost {
+			m.binary = memory.StoreVersion
+			w.during(plannedRestart, func() bool {
+				w.kill(m, true)
+				w.boot(m)
+				return true
+			})
+		}
 	}
 }
 
@@ -126,16 +162,20 @@ func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) 
 	}
 	d, err := loss.Survey(members, subject.id, func(nodes []wire.Member, call wire.NodeCall) []loss.Answer {
 		answers, waiting := make([]loss.Answer, len(nodes)), 0
-		for i, node := range nodes {
-			if answers[i] = (loss.Answer{Node: node, Err: memory.Unavailable}); node.ID != subject.id && reaches(w.machines[node.ID-1], call) {
+		for i, member := range nodes {
+			if answers[i] = (loss.Answer{Node: member, Err: memory.Unavailable}); member.ID != subject.id && reaches(w.machines[member.ID-1], call) {
 				waiting++
 				w.after(nil, 0, func() {
-					answers[i].Reply, _ = w.askAboutLoss(w.machines[node.ID-1], call)
+					answers[i].Reply, _ = w.askAboutLoss(w.machines[member.ID-1], call)
 					waiting--
 				})
 			}
 		}
-		for deadline := w.now + nodeAnswerLimit; waiting > 0 && w.now < deadline; {
+		limit := nodeAnswerLimit
+		if call.Loss.Subject != 0 || call.DeclareLost != 0 {
+			limit += node.Lately // for which a node may listen first
+		}
+		for deadline := w.now + limit; waiting > 0 && w.now < deadline; {
 			w.sleep(10 * time.Millisecond)
 		}
 		heard := slices.Clone(answers)
@@ -149,14 +189,12 @@ func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) 
 	return err
 }
 
-// askAboutLoss notes whether a node that keeps no list may have taken the call. Any
-// other must refuse the older command, and no node may call the newer one too old.
+// askAboutLoss notes whom the node bars. One that keeps a list must refuse the older
+// command, and no node may call the newer one too old.
 func (w *world) askAboutLoss(m *machine, call wire.NodeCall) (*wire.NodeReply, *memory.Error) {
 	keepsList := func() bool { return m.server == nil || m.server.version >= memory.StrictVersion }
 	before, reply := m.server, new(wire.NodeReply)
-	w.listless = w.listless || !keepsList()
 	err := w.operator.await(func(wake func()) *session.Call { return w.operator.AskNode(m.name, &call, reply, wake) }).Err()
-	w.listless = w.listless || !keepsList()
 	tooOld := call.Loss == nil && keepsList()
 	if before != nil && before == m.server && (err == nil && tooOld || err != nil && err.Code == memory.BelowFloor && !tooOld) {
 		w.fail("%s, at store version %d, answered %+v with: %v", m.name, before.version, call, err)
@@ -164,5 +202,6 @@ func (w *world) askAboutLoss(m *machine, call wire.NodeCall) (*wire.NodeReply, *
 	if err != nil {
 		return nil, err
 	}
+	m.bars = reply.Lost
 	return reply, nil
 }
