@@ -148,16 +148,17 @@ func TestDriftCarriesNoPresentAway(t *testing.T) {
 		"the other clock is wild":  {[]wire.NodeID{2, 3}, year},
 		"it is only slightly wild": {[]wire.NodeID{2, 3}, 1190 * ms},
 	} {
-		for _, sign := range []time.Duration{1, -1} {
+		for _, sign := range []int{1, -1} {
+			signed := func(d time.Duration) time.Duration { return d * time.Duration(sign) }
 			a := new(clock.Agreement)
 			for truly := time.Second; truly < 30*time.Minute; truly += 100 * ms {
-				now, wall := truly+sign*truly/1000, epoch.Add(truly+sign*clock.MaxError)
+				now, wall := truly+signed(truly/1000), epoch.Add(truly+signed(clock.MaxError))
 				if truly < 10*time.Second {
 					for _, peer := range tc.peers {
 						a.Observe(peer, wall, now, now)
 					}
 				} else {
-					a.Observe(tc.peers[0], wall.Add(sign*tc.wild), now, now)
+					a.Observe(tc.peers[0], wall.Add(signed(tc.wild)), now, now)
 				}
 				a.Update(1, tc.peers, wall, now, now)
 				if present := a.Present(now); present == 0 && truly < 10*time.Minute {

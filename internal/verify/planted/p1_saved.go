@@ -105,8 +105,10 @@ var savedBugs = []bug{
 		name: "wild-clock-believed", promise: check.Saved,
 		mistake: "The agreed present is the latest clock, not the median.",
 		edits: []edit{{"base/clock/clock.go",
-			`return nearest(last, origins[(len(origins)-1)/2], origins[len(origins)/2])`,
-			`return origins[len(origins)-1]`}},
+			`atLeast, atMost := a.bounds(heard, now)`,
+			`atLeast, atMost := origins[len(origins)-1], origins[len(origins)-1]`}, {"base/clock/clock.go",
+			`refusal = a.doubt(origin, now)`,
+			`refusal = nil`}},
 	},
 	{
 		name: "late-admin-call-applies", promise: check.Saved,

@@ -62,7 +62,9 @@ var goneBugs = []bug{
 		mistake: "A read goes by logged time alone, which stands still in an idle shard.",
 		edits: []edit{{"store/barrier/barrier.go",
 			`o.needsTime = true`,
-			``}},
+			``}, {"node/read.go",
+			`first != 0 && first < latest`,
+			`false`}},
 	},
 	{
 		name: "expiry-not-logged", promise: check.Gone,
@@ -82,8 +84,10 @@ var goneBugs = []bug{
 		name: "slow-clock-believed", promise: check.Gone,
 		mistake: "The agreed present is the earliest clock, not the median.",
 		edits: []edit{{"base/clock/clock.go",
-			`return nearest(last, origins[(len(origins)-1)/2], origins[len(origins)/2])`,
-			`return origins[0]`}},
+			`atLeast, atMost := a.bounds(heard, now)`,
+			`atLeast, atMost := origins[0], origins[0]`}, {"base/clock/clock.go",
+			`refusal = a.doubt(origin, now)`,
+			`refusal = nil`}},
 	},
 	{
 		name: "move-renews-lifetime", promise: check.Gone,
