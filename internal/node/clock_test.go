@@ -37,7 +37,7 @@ func (m *member) restart() {
 func (m *member) expectStep() {
 	m.Helper()
 	var resp wire.Response
-	if err := codec.Decode(m.exchange(m.request(get("k"))), &resp); err != nil || resp.Err == nil {
+	if err := codec.Decode(m.exchange(m.request(get("k"))), &resp); err != nil || resp.Err == nil || !strings.Contains(resp.Err.Message, "stepped") {
 		m.Fatalf("node %d answers a get with %v, %v", m.id, resp.Err, err)
 	}
 	if err := ask[wire.MapReply](m, wire.MapFrame, wire.MapRequest{}).Err; err == nil || !strings.Contains(err.Message, "stepped ahead by 8760h") {

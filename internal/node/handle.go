@@ -24,7 +24,6 @@ var (
 	errStarting  = memory.Errorf(memory.Unavailable, "the node has not joined a cluster yet; a new cluster needs all its nodes up once")
 	errStranger  = memory.Errorf(memory.Unavailable, "the node at this address belongs to another cluster, or to none yet")
 	errStopped   = memory.Errorf(memory.Unavailable, "the node has stopped")
-	errNoClock   = memory.Errorf(memory.Unavailable, "the node has no agreed time; check the clocks")
 	errNotLeader = memory.Errorf(wire.NotLeader, "the node does not lead this group")
 	errUnknown   = memory.Errorf(memory.OutcomeUnknown, "the leader changed before the entry was committed")
 )

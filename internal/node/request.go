@@ -68,7 +68,7 @@ func (n *Node) route(from sender, req *request) {
 	case s == nil:
 		req.refuse(errNoReplica)
 	case req.Present == 0:
-		req.refuse(errNoClock)
+		req.refuse(n.clock.Refusal())
 	case req.Erases():
 		s.count(req)
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })

@@ -83,7 +83,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errUnsettled)
 	case s.refusesReach(req):
 	case present == 0:
-		req.refuse(errNoClock)
+		req.refuse(s.node.clock.Refusal())
 	case req.Reads() && !s.node.reads.HasRoomFor(&req.Request):
 		req.refuse(read.ErrNoLane)
 	case req.Reads() && s.answering[w.batch]:
