@@ -58,6 +58,10 @@ func TestAStepOfAllClocksDestroysNothing(t *testing.T) {
 		c.wait(10 * time.Second)
 		for _, m := range c.members {
 			m.expectStep()
+			stop := wire.Call{Cluster: c.id, Verb: wire.StopBackups}
+			if err := ask[wire.Reply](m, wire.ControlFrame, stop).Err; err == nil || !strings.Contains(err.Message, "stepped") {
+				t.Errorf("node %d answers an admin call with %v", m.id, err)
+			}
 		}
 		release := c.call(wire.Call{Verb: wire.GetStatus}).Status.Release
 		if release.Signal != wire.Stop || !strings.Contains(release.Findings[0].Fact, "stepped") {

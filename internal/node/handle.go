@@ -118,16 +118,26 @@ func (n *Node) answerCall(from sender, call *wire.Call, now time.Duration, reply
 	case call.Cluster != n.cluster.Load():
 		reply(wire.Reply{Err: errStranger})
 	case n.control == nil:
-		reply(wire.Reply{Err: errNotLeader, Leader: n.controlLeader(now)})
+		reply(wire.Reply{Err: n.withClockCause(errNotLeader), Leader: n.controlLeader(now)})
 	default:
 		n.control.call(call, now, func(r wire.Reply) {
-			if r.Err == control.ErrNoTime {
-				r.Err = n.clock.Refusal()
-			}
+			r.Err = n.withClockCause(r.Err)
 			n.observeCall(call, now, r.Err)
 			reply(from.redact(r))
 		})
 	}
+}
+
+// withClockCause names a step of the clocks in a follower's refusal too, since a caller
+// that gives up shows only the last one.
+func (n *Node) withClockCause(refusal *memory.Error) *memory.Error {
+	switch step := n.clock.Step(); {
+	case refusal == control.ErrNoTime:
+		return n.clock.Refusal()
+	case refusal == errNotLeader && step != "":
+		return memory.Errorf(wire.NotLeader, "%s", step)
+	}
+	return refusal
 }
 
 // controlLeader returns who leads the control group as far as this node knows.

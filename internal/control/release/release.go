@@ -60,7 +60,7 @@ func (j *judge) clocks() {
 	}
 	if len(stopped) > 0 {
 		j.find(wire.Stop, about(stopped, "The clocks have stepped, and node %s serves nothing.", "The clocks have stepped, and %d nodes serve nothing: %s."),
-			"Undo the step, or restart all nodes to accept it. `lethe node status` shows its size.")
+			"Undo the step, or restart all nodes to accept it. `lethe node status --peers ...` shows its size.")
 	}
 }
 
