@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A Witness keeps a count that outlives the process but not the machine, and
@@ -64,11 +67,29 @@ func countBytes(count uint64) []byte { return binary.BigEndian.AppendUint64(nil,
 
 // startSyncer runs once every replica has noted whether it must rejoin.
 func (n *Node) startSyncer() error {
+	if err := n.checkWitness(); err != nil {
+		return err
+	}
 	n.cfg.Logger.Info("node opened", "disk_known_current", n.syncer.diskCurrent, "groups", len(n.groups))
 	if err := cmp.Or(n.saveSyncCount(), n.keys.Sync()); err != nil {
 		return err
 	}
 	n.syncer.witness.Store(n.syncer.count)
+	return nil
+}
+
+// ErrBehindWitness stops a node that has no peer to bring back what its disk has lost.
+var ErrBehindWitness = errors.New("the store lacks writes that this node has confirmed: it is damaged, or an old copy")
+
+// checkWitness deals with a disk that a valid witness does not vouch for.
+func (n *Node) checkWitness() error {
+	if _, valid := n.syncer.witness.Load(); !valid || n.syncer.diskCurrent {
+		return nil
+	}
+	if slices.ContainsFunc(n.groups, func(g *group) bool { return slices.Equal(g.replica.Voters, []wire.NodeID{n.cfg.ID}) }) {
+		return ErrBehindWitness
+	}
+	n.cfg.Logger.Warn("the store is behind its witness, so it is damaged or an old copy; catching up from the peers")
 	return nil
 }
 

@@ -9,19 +9,40 @@ import (
 
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/node"
 )
 
 // StoreDir returns where in a node's directory its store is.
 func StoreDir(dir string) string { return filepath.Join(dir, "store") }
 
+// makeStoreDir keeps other users of the machine out, whatever the mode of the node's directory.
+func makeStoreDir(cfg Config) error {
+	dir := StoreDir(cfg.Dir)
+	if err := host.MakeDir(dir); err != nil {
+		return err
+	}
+	if err := os.Chmod(dir, 0o700); err != nil && !errors.Is(err, fs.ErrPermission) { // another user's, and so their affair
+		return err
+	}
+	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
+		return err
+	}
+	// A new store has lost nothing, and the witness is of an earlier one.
+	return witness.Forget(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
+}
+
 // damageFile says why the store must not be used again. Without it a supervisor
 // would restart the node, which would serve until it met the damage once more.
 func damageFile(dir string) string { return filepath.Join(dir, "damaged") }
 
 // advise adds the way out to the error that stopped a node, and records damage.
-func advise(dir string, err error) error {
-	switch {
+func advise(cfg Config, err error) error {
+	switch dir := cfg.Dir; {
+	case errors.Is(err, node.ErrBehindWitness):
+		path, unknown := witness.Path(cfg.WitnessDir, dir, cfg.Node.ID)
+		return errors.Join(fmt.Errorf("%w\nNo other node has them. Put the latest files back in %s, or restore a backup. "+
+			"To go on with this store, in which erased records may be back, delete %s and start the node again", err, dir, path), unknown)
 	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, node.ErrDiverged):
 		return errors.Join(damaged(dir, err), WriteSynced(damageFile(dir), err.Error()))
 	case errors.Is(err, disk.ErrFull):

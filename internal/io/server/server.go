@@ -51,13 +51,16 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := refuseDamaged(cfg.Dir); err != nil {
 		return err
 	}
-	return advise(cfg.Dir, serve(ctx, cfg))
+	return advise(cfg, serve(ctx, cfg))
 }
 
 func serve(ctx context.Context, cfg Config) error {
 	listener, err := transport.Listen(ctx, cfg.Listen)
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or give another in --peers and --listen", err)
+	}
+	if err := makeStoreDir(cfg); err != nil {
+		return err
 	}
 	counter, err := witness.Take(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
 	if err != nil {

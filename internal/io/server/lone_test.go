@@ -1,0 +1,87 @@
+package server_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/server"
+)
+
+func (d diary) must(err error) {
+	d.Helper()
+	d.ok(nil, err)
+}
+
+func (d diary) loseNewestLog(p *dev.Process) {
+	d.Helper()
+	p.Kill()
+	logs, err := filepath.Glob(filepath.Join(server.StoreDir(p.Dir), "commits-0*.log"))
+	d.must(err)
+	d.must(os.Remove(slices.Max(logs)))
+}
+
+func loneNode(t *testing.T) (diary, *dev.Process) {
+	t.Parallel()
+	cluster := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
+	return diary{t, devtest.Dial(t, cluster, client.Options{Timeout: devtest.Patience}), cluster}, cluster.Nodes[0]
+}
+
+func TestALoneNodeThatHasLostItsLatestWritesStops(t *testing.T) {
+	d, p := loneNode(t)
+	d.fill(diarist, "notes", 10, untilErased)
+	p.Kill()
+	d.must(p.Start())
+	d.fill(diarist, "notes", 20, untilErased)
+	d.loseNewestLog(p)
+	for range 2 {
+		d.must(p.Start())
+		select {
+		case <-p.Exited():
+		case <-time.After(devtest.Patience):
+			t.Fatal("the node goes on without writes that it has confirmed")
+		}
+		expect(t, p.Output(), p.Err(), false, "lacks writes", "erased records may be back")
+	}
+
+	d.must(p.ForgetWitness())
+	d.must(p.Start())
+	d.counts(diarist, "notes", 10)
+}
+
+func TestALoneNodeBeginsAnewOnAnEmptyDirectory(t *testing.T) {
+	d, p := loneNode(t)
+	d.fill(diarist, "notes", 10, untilErased)
+	p.Kill()
+	d.must(os.RemoveAll(server.StoreDir(p.Dir)))
+	d.must(p.Start())
+	d.Client = devtest.Dial(t, d.cluster, client.Options{Timeout: devtest.Patience})
+	d.fill(diarist, "notes", 3, untilErased)
+	d.counts(diarist, "notes", 3)
+}
+
+func TestANodeWithPeersReportsItsLostWritesAndCatchesUp(t *testing.T) {
+	r := newRig(t)
+	p := r.Nodes[0]
+	diary{t, r.client, r.Cluster}.loseNewestLog(p)
+	r.must(p.Start())
+	r.proveWhole(p)
+	expect(t, p.Output(), nil, true, "behind its witness")
+}
+
+func TestTheStoreIsClosedToOtherUsers(t *testing.T) {
+	d, p := loneNode(t)
+	d.fill(diarist, "notes", 1, untilErased)
+	p.Kill()
+	d.must(os.Chmod(server.StoreDir(p.Dir), 0o755)) // as earlier releases made it
+	d.must(p.Start())
+	d.counts(diarist, "notes", 1)
+	if info, err := os.Stat(server.StoreDir(p.Dir)); err != nil || info.Mode().Perm() != 0o700 {
+		t.Errorf("the store's folder is %v: %v", info, err)
+	}
+}
