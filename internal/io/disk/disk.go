@@ -30,14 +30,19 @@ type Options struct {
 	CacheBytes int64
 	// LogFileBytes is the length of a file of the commit log, if not half a memtable.
 	LogFileBytes int64
-	Logger       *slog.Logger
+	// OpenFiles is how many tables and segments may stay open, half for each. The commit log has about 50 more.
+	OpenFiles int
+	Logger    *slog.Logger
 	// FS is the file system, if not the operating system's.
 	FS vfs.FS
 	// BeforeWait, if set, is called by a goroutine whose read the kernel's cache cannot answer.
 	BeforeWait func()
 }
 
-const defaultCacheBytes = 512 << 20
+const (
+	defaultCacheBytes = 512 << 20
+	defaultOpenFiles  = 2048
+)
 
 // A Store is an open directory.
 type Store struct {
@@ -66,7 +71,7 @@ func Open(dir string, opts Options) (*Store, error) {
 	if opts.FS == nil {
 		s.log.direct = newDirectWriter()
 	}
-	s.segments = segments{fs: o.FS, dir: dir, open: map[uint32]*segment{}}
+	s.segments = segments{fs: o.FS, dir: dir, maxOpen: o.MaxOpenFiles, open: map[uint32]vfs.File{}}
 	o.FS = pebbleFS{o.FS, &s.log}
 	s.filter = newFilter(o.CacheSize / 32)
 	s.backlog.memTableBytes = int64(o.MemTableSize)
@@ -126,6 +131,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		},
 		Comparer:     Comparer,
 		DisableWAL:   true,
+		MaxOpenFiles: cmp.Or(opts.OpenFiles, defaultOpenFiles) / 2,
 		CacheSize:    cacheBytes,
 		MemTableSize: memTableBytes(cacheBytes),
 		// A stalled commit stalls the node's heartbeats too, so stall late.

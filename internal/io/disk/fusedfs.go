@@ -32,6 +32,10 @@ func (fs fusedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File,
 	return fs.open(func() (vfs.File, error) { return fs.FS.Create(name, category) })
 }
 
+func (fs fusedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	return fs.open(func() (vfs.File, error) { return fs.FS.OpenReadWrite(name, category, opts...) })
+}
+
 // OpenDir opens a directory so that it can be synced.
 func (fs fusedFS) OpenDir(name string) (vfs.File, error) {
 	return fs.open(func() (vfs.File, error) { return fs.FS.OpenDir(name) })

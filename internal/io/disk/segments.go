@@ -9,16 +9,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// segments are files beside Pebble's. They stay open, so that a read is one system call.
+// segments are files beside Pebble's. Up to maxOpen of them stay open, so that a read is one
+// system call.
 type segments struct {
-	fs  vfs.FS
-	dir string
+	fs      vfs.FS
+	dir     string
+	maxOpen int
 
 	mu   sync.RWMutex
-	open map[uint32]*segment
+	open map[uint32]vfs.File
 }
-
-type segment struct{ reader, writer vfs.File }
 
 const segmentName = "rows-%08x.seg"
 
@@ -26,56 +26,62 @@ func (ss *segments) path(id uint32) string {
 	return ss.fs.PathJoin(ss.dir, fmt.Sprintf(segmentName, id))
 }
 
-func (ss *segments) get(id uint32) (*segment, error) {
+// reader returns a segment's file, which the caller closes unless it is kept.
+func (ss *segments) reader(id uint32) (_ vfs.File, kept bool, _ error) {
 	ss.mu.RLock()
-	seg := ss.open[id]
+	file := ss.open[id]
 	ss.mu.RUnlock()
-	if seg != nil {
-		return seg, nil
+	if file != nil {
+		return file, true, nil
+	}
+	file, err := ss.fs.Open(ss.path(id), vfs.RandomReadsOption)
+	if err != nil {
+		return nil, false, err
 	}
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	if ss.open[id] == nil {
-		reader, err := ss.fs.Open(ss.path(id), vfs.RandomReadsOption)
-		if err != nil {
-			return nil, err
-		}
-		ss.open[id] = &segment{reader: reader}
+	if kept = ss.open[id] == nil && len(ss.open) < ss.maxOpen; kept {
+		ss.open[id] = file
 	}
-	return ss.open[id], nil
+	return file, kept, nil
+}
+
+func (ss *segments) read(id, offset uint32, into []byte) error {
+	file, kept, err := ss.reader(id)
+	if err != nil {
+		return err
+	}
+	if !kept {
+		defer file.Close()
+	}
+	if n, err := file.ReadAt(into, int64(offset)); n < len(into) {
+		return err
+	}
+	return nil
 }
 
 // AppendSegment implements kv.Segments.
 func (s *Store) AppendSegment(id, offset uint32, data []byte) error {
 	ss := &s.segments
-	return s.await(func() (err error) {
-		var created vfs.File
-		if offset == 0 {
-			defer s.reserver.wake()
-			if created, err = ss.fs.Create(ss.path(id), vfs.WriteCategoryUnspecified); err == nil {
-				err = syncDir(ss.fs, ss.dir)
-			}
-		}
-		seg, notOpen := ss.get(id)
-		if err = cmp.Or(err, notOpen); err != nil {
+	return s.await(func() error {
+		file, err := ss.fs.OpenReadWrite(ss.path(id), vfs.WriteCategoryUnspecified)
+		if err != nil {
 			return err
 		}
-		seg.writer = cmp.Or(created, seg.writer)
-		_, err = seg.writer.WriteAt(data, int64(offset))
-		return cmp.Or(err, seg.writer.SyncData())
+		if offset == 0 {
+			defer s.reserver.wake()
+			err = syncDir(ss.fs, ss.dir)
+		}
+		_, notWritten := file.WriteAt(data, int64(offset))
+		return cmp.Or(err, notWritten, file.SyncData(), file.Close())
 	})
 }
 
 // ReadSegment implements kv.Segments.
 func (s *Store) ReadSegment(id, offset uint32, into []byte) error {
-	seg, err := s.segments.get(id)
-	if err == nil {
-		var n int
-		if n, err = seg.reader.ReadAt(into, int64(offset)); n == len(into) {
-			return s.Err()
-		}
+	if err := s.segments.read(id, offset, into); err != nil {
+		s.blow(fmt.Errorf("%s: %w", s.segments.path(id), err))
 	}
-	s.blow(fmt.Errorf("%s: %w", s.segments.path(id), err))
 	return s.Err()
 }
 
@@ -86,11 +92,13 @@ func (s *Store) Condemn(cause error) { s.blow(cause) }
 func (s *Store) RemoveSegment(id uint32) error {
 	ss := &s.segments
 	ss.mu.Lock()
-	seg := ss.open[id]
+	if file := ss.open[id]; file != nil {
+		s.blow(file.Close())
+	}
 	delete(ss.open, id)
 	ss.mu.Unlock()
 	defer s.reserver.wake()
-	return s.await(func() error { return cmp.Or(seg.close(), ss.fs.Remove(ss.path(id)), syncDir(ss.fs, ss.dir)) })
+	return s.await(func() error { return cmp.Or(ss.fs.Remove(ss.path(id)), syncDir(ss.fs, ss.dir)) })
 }
 
 // ListSegments implements kv.Segments.
@@ -113,21 +121,11 @@ func (s *Store) ListSegments() (map[uint32]int64, error) {
 	})
 }
 
-func (seg *segment) close() (err error) {
-	if seg == nil {
-		return nil
-	}
-	if seg.writer != nil {
-		err = seg.writer.Close()
-	}
-	return errors.Join(err, seg.reader.Close())
-}
-
 func (ss *segments) close() (err error) {
 	ss.mu.Lock()
 	defer ss.mu.Unlock()
-	for _, seg := range ss.open {
-		err = errors.Join(err, seg.close())
+	for _, file := range ss.open {
+		err = errors.Join(err, file.Close())
 	}
 	clear(ss.open)
 	return err

@@ -3,6 +3,8 @@ package disk_test
 import (
 	"errors"
 	"maps"
+	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,5 +41,55 @@ func TestSegmentsOutliveAPowerLossAndStayRemoved(t *testing.T) {
 	}
 	if err := crash(map[uint32]int64{1: 5}).ReadSegment(1, 3, got); !errors.Is(err, disk.ErrCorrupt) {
 		t.Errorf("a read past the end got %v", err)
+	}
+}
+
+// A countedFS knows how many segments are open.
+type countedFS struct {
+	vfs.FS
+	open *atomic.Int64
+}
+
+type countedFile struct {
+	vfs.File
+	open *atomic.Int64
+}
+
+func (fs countedFS) count(name string, f vfs.File, err error) (vfs.File, error) {
+	if err != nil || !strings.HasSuffix(name, ".seg") {
+		return f, err
+	}
+	fs.open.Add(1)
+	return countedFile{f, fs.open}, nil
+}
+
+func (fs countedFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.Open(name, opts...)
+	return fs.count(name, f, err)
+}
+
+func (fs countedFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, opts ...vfs.OpenOption) (vfs.File, error) {
+	f, err := fs.FS.OpenReadWrite(name, category, opts...)
+	return fs.count(name, f, err)
+}
+
+func (f countedFile) Close() error {
+	f.open.Add(-1)
+	return f.File.Close()
+}
+
+func TestSegmentsKeepWithinTheirDescriptors(t *testing.T) {
+	fs := countedFS{vfs.NewMem(), new(atomic.Int64)}
+	store, err := disk.Open(dir, disk.Options{FS: fs, CacheBytes: 1 << 20, OpenFiles: 20})
+	must(t, err)
+	for id := range uint32(100) {
+		got := []byte{0}
+		must(t, errors.Join(store.AppendSegment(id, 0, []byte{byte(id)}), store.ReadSegment(id, 0, got)))
+		if got[0] != byte(id) || fs.open.Load() != int64(min(id+1, 10)) {
+			t.Fatalf("segment %d has %v, and %d are open", id, got, fs.open.Load())
+		}
+	}
+	if must(t, errors.Join(store.RemoveSegment(0), store.RemoveSegment(99), store.Close())); fs.open.Load() != 0 {
+		t.Errorf("%d are left open", fs.open.Load())
 	}
 }

@@ -1,20 +1,40 @@
 package ration
 
-import "syscall"
+import (
+	"fmt"
+	"math"
+	"syscall"
+)
 
 // connectionBytes is about what a busy connection costs in stacks and buffers.
 const connectionBytes = 64 << 10
 
-// ownFiles is enough for a store's open tables and a call to each of 1,000 nodes.
-const ownFiles = 4096
+const (
+	// ownFiles is enough for a store's open files and a call to each of 1,000 nodes.
+	ownFiles = 4096
+	// leastFiles leaves a node's store room for its commit log, its compactions and its reads under way.
+	leastFiles = 1024
+)
 
-// Connections returns how many a process with that much memory should accept. It
-// leaves descriptors for its own use, but no more than half.
+// descriptors divides the process's limit. It keeps some for its own use, but no more than half.
+func descriptors() (own, connections uint64) {
+	files := syscall.Rlimit{Cur: math.MaxUint64}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // fails only for an unknown resource
+	own = min(files.Cur/2, ownFiles)
+	return own, files.Cur - own
+}
+
+// Connections returns how many a process with that much memory should accept.
 func Connections(memoryBytes int64) int64 {
-	most := memoryBytes / connectionBytes
-	var files syscall.Rlimit
-	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) == nil {
-		most = int64(min(uint64(most), files.Cur-min(files.Cur/2, ownFiles)))
+	_, connections := descriptors()
+	return int64(min(uint64(memoryBytes/connectionBytes), connections))
+}
+
+// StoreFiles returns how many tables and segments a node may keep open.
+func StoreFiles() (int, error) {
+	own, connections := descriptors()
+	if limit := own + connections; limit < leastFiles {
+		return 0, fmt.Errorf("a node needs %d file descriptors, and may have %d; raise `ulimit -n`, or LimitNOFILE under systemd", leastFiles, limit)
 	}
-	return most
+	return int(own / 2), nil
 }

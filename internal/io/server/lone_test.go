@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -84,4 +85,12 @@ func TestTheStoreIsClosedToOtherUsers(t *testing.T) {
 	if info, err := os.Stat(server.StoreDir(p.Dir)); err != nil || info.Mode().Perm() != 0o700 {
 		t.Errorf("the store's folder is %v: %v", info, err)
 	}
+}
+
+func TestANodeRefusesToStartWithTooFewDescriptors(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	output, err := exec.CommandContext(devtest.Context(t), "sh", "-c", `ulimit -n 256 && exec "$@"`, "sh",
+		devtest.Binary(t), "node", "--id=1", "--peers=1=127.0.0.1:1", "--listen=127.0.0.1:0", "--dir="+dir, "--witness-dir="+dir).CombinedOutput()
+	expect(t, string(output), err, false, "needs 1024 file descriptors", "256")
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/metrics"
+	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/node"
@@ -59,6 +60,10 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return fmt.Errorf("%w; free that address, or give another in --peers and --listen", err)
 	}
+	openFiles, err := ration.StoreFiles()
+	if err != nil {
+		return err
+	}
 	if err := makeStoreDir(cfg); err != nil {
 		return err
 	}
@@ -78,7 +83,7 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, LogFileBytes: shares.logFileBytes(), Logger: cfg.Node.Logger, BeforeWait: events.BeforeWait})
+	store, err := disk.Open(StoreDir(cfg.Dir), disk.Options{CacheBytes: shares.store, LogFileBytes: shares.logFileBytes(), OpenFiles: openFiles, Logger: cfg.Node.Logger, BeforeWait: events.BeforeWait})
 	if err != nil {
 		return err
 	}

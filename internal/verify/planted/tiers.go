@@ -216,9 +216,15 @@ var tierBugs = []bug{
 		test:    test{"store/packed", "TestNothingIsWrittenBackWhileSegmentsAreMissing"},
 	},
 	{
+		name: "every-segment-stays-open", promise: check.Available,
+		mistake: "A store takes a descriptor for each of its segments, however few it may have.",
+		edits:   []edit{{"io/disk/segments.go", ` && len(ss.open) < ss.maxOpen`, ``}},
+		test:    test{"io/disk", "TestSegmentsKeepWithinTheirDescriptors"},
+	},
+	{
 		name: "segment-append-unsynced", promise: check.Saved,
 		mistake: "A root may lead to a value that a power loss takes away.",
-		edits:   []edit{{"io/disk/segments.go", `seg.writer.SyncData()`, `nil`}},
+		edits:   []edit{{"io/disk/segments.go", `file.SyncData()`, `nil`}},
 		test:    segmentFiles,
 	},
 	{
