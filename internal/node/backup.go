@@ -33,7 +33,7 @@ func (s *shardGroup) startCopying(now time.Duration) {
 	}
 	job := &copyJob{shard: s, term: s.term}
 	if !restoring {
-		job.snapshot = n.store.Snapshot()
+		job.snapshot = n.store.SnapshotOfRange(s.state.Range())
 	}
 	job.Job = s.state.NewJob(job.snapshot, n.nonce())
 	s.copying, n.copying = true, n.copying+1

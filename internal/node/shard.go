@@ -106,7 +106,10 @@ func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
 }
 
 func (s *shardGroup) snapshot() kv.Snapshot {
-	return packed.Logical(s.node.store.Snapshot(), s.state.Time())
+	if !s.state.Founded() {
+		return s.node.keys.Snapshot() // it has no range yet, and no rows
+	}
+	return packed.Logical(s.node.store.SnapshotOfRange(s.state.Range()), s.state.Time())
 }
 
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
