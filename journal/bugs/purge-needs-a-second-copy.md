@@ -22,5 +22,6 @@ start deletes. It grows with the store, so that the hundreds of small stores of 
 **Cost.** The reserve takes 128 MiB, or a 64th of a large store. An owner whose pages lie in many segments has its head rewritten in each round that touches them, and each round takes a census.
 A purge so writes more than before. That was not measured.
 
-**Tests.** `TestAScrubNeedsLittleRoom`: 7,664 KiB peak at 8,334 to 8,633 KiB. `TestAScrubMakesNoSecondCopyBesideASnapshot`. `TestAStoreOnAFullDiskOpensAndFreesItsGarbage`.
+**Tests.** `TestAScrubNeedsLittleRoom`: 7,664 KiB peak at 8,334 to 8,633 KiB. `TestAScrubMakesNoSecondCopyBesideASnapshot`. `TestAStoreOnAFullDiskOpensAndFreesItsGarbage`,
+and `TestANodeThatHasFilledItsDiskStartsAndPurges` on a real node. The first case now peaks at 1,742 MB.
 `TestStoreMatchesModel` now also has Scrubs with room for one segment at a time.
