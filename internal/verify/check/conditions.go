@@ -167,6 +167,9 @@ func (o *owner) mayBeRetired(call *Call, op *Op) bool {
 	if call.ID != "" {
 		during.first = 0 // a repeat gets the first call's refusal
 	}
+	for _, page := range o.pagesBefore(call) { // a walk ends even if its name is live again
+		during.first = min(during.first, o.erasOf(page.Start, page.End).first)
+	}
 	if op.Key == "" {
 		s.key = "any key"
 	}

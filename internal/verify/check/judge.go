@@ -192,7 +192,7 @@ func (j *judge) judgeOwner(name string, calls []*Call) {
 	o.buildVersions()
 	o.checkRenewals()
 	o.checkConditions()
-	o.checkReads()
+	o.checkForward(o.checkReads(), calls)
 	o.checkRefusals(calls)
 	o.checkMeanings(calls)
 	o.excuseRepeats(calls)

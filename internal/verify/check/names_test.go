@@ -117,3 +117,56 @@ func TestAnUnansweredReadByAnOwnersNewNameMayRenew(t *testing.T) {
 		})
 	}
 }
+
+func TestReadsDoNotGoBackToEarlierNames(t *testing.T) {
+	steps := script(release("away", pattern("{id}", "a"), pattern("{id}", "b"), wire.Committed)...)
+	commit := &steps[1]
+	commit.End = commit.Start + 100*ms
+	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
+	row := check.RowOf(memory.Name{Owner: "o", Namespace: memory.NewNamespace("a"), Key: "k"}, []byte("1"), 1, memory.Time(check.Never))
+	during := func(servedAt, refusedAt check.Time) check.History {
+		served := callOn(wire.Get, commit.Start+servedAt, commit.Start+servedAt+ms, check.Result{Rows: []check.Row{row}}, "a")
+		refused := callOn(wire.Get, commit.Start+refusedAt, commit.Start+refusedAt+ms, check.Result{}, "a")
+		refused.Results, refused.Err = nil, memory.NameRetired
+		return check.History{Steps: steps, Calls: []check.Call{put, served, refused}}
+	}
+	expect(t, during(10*ms, 20*ms), "", "")
+	expect(t, during(20*ms, 10*ms), check.Linearizable, "earlier names")
+}
+
+func TestAWalkMayEndAtANameThatIsLiveAgain(t *testing.T) {
+	steps := script(slices.Concat(
+		release("away", pattern("{id}", "a"), pattern("{id}", "b"), wire.Committed),
+		release("back", pattern("{id}", "b"), pattern("{id}", "a"), wire.Committed),
+	)...)
+	for i := range steps {
+		steps[i].Reply.Migration.From.Key, steps[i].Reply.Migration.To.Key = nil, nil
+	}
+	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
+	row := check.RowOf(memory.Name{Owner: "o", Namespace: memory.NewNamespace("a"), Key: "k"}, []byte("1"), 1, memory.Time(check.Never))
+	from := func(began check.Time) check.History {
+		first := callOn(wire.List, began, began+ms, check.Result{Rows: []check.Row{row}, Cursor: []byte("next")}, "a")
+		second := callOn(wire.List, 9100*ms, 9101*ms, check.Result{}, "a")
+		first.Ops[0].Key, first.Ops[0].Limit = "", 1
+		second.Ops[0].Key, second.Ops[0].Cursor, second.Results, second.Err = "", []byte("next"), nil, memory.NameRetired
+		return check.History{Steps: steps, Calls: []check.Call{put, first, second}}
+	}
+	expect(t, from(2*ms), "", "")
+	expect(t, from(9000*ms), check.Linearizable, "name_retired")
+}
+
+func TestAnEraseIsExcusedItsConflictOnlyIfItsNameHasTwoMeanings(t *testing.T) {
+	earlier := slices.Concat(
+		release("keys", pattern("{id}", "a"), pattern("r:{id}", "a"), wire.Committed),
+		release("away", pattern("{id}", "a"), pattern("{id}", "b"), wire.Committed),
+	)
+	reuse := release("reuse", pattern("{id}", "c"), pattern("r:{id}", "a"), wire.RolledBack)
+	erase := callOn(wire.EraseKey, 9000*ms, 9001*ms, check.Result{}, "a")
+	erase.Ops[0].Key, erase.Results, erase.Err = "r:k", nil, memory.Conflict
+	for excused, steps := range [][]check.Step{earlier, slices.Concat(earlier, reuse)} {
+		report := check.Judge(&check.History{Steps: script(slices.Clone(steps)...), Calls: []check.Call{erase}}, check.Options{StoreFloor: memory.DerivedVersion, MinServed: 1})
+		if report.Hard[check.EraseRefused] != excused || report.Broken[check.Available] != 1-excused {
+			t.Errorf("after %d steps, %d refusals are excused, and %v is broken", len(steps), report.Hard[check.EraseRefused], report.Broken)
+		}
+	}
+}

@@ -22,7 +22,7 @@ type read struct {
 
 // checkReads takes the reads in the order of their snapshots, so that what is
 // dead for one is dead for all the rest.
-func (o *owner) checkReads() {
+func (o *owner) checkReads() (fits []fit) {
 	o.linkPages()
 	for _, r := range o.reads {
 		o.locate(r)
@@ -37,10 +37,13 @@ func (o *owner) checkReads() {
 		}
 		// Around a change of names, a reply must be right by one era's names as a whole.
 		h.read, h.scope, h.during = r, scopeOf(r.Call, r.op), o.erasOf(r.Start, r.End)
+		h.times = 0
+		fits = appendFit(fits, r.Call, h.during, h.fitsIn)
 		for _, f := range h.bestFit() {
 			o.violate(r.End, f.promises, "%s", f.what).cite(append(f.evidence, r.Call)...)
 		}
 	}
+	return fits
 }
 
 // bestFit returns the findings by the era whose names fit the read best. A loose write explains
@@ -56,9 +59,7 @@ func (h *hearing) bestFit() (findings []*finding) {
 		} else if findings == nil || len(h.findings) < len(findings) {
 			findings = h.findings
 		}
-		for _, retract := range slices.Backward(h.retractions) {
-			retract()
-		}
+		h.retract()
 	}
 	if len(needLosses) > 0 {
 		h.era = needLosses[0]
@@ -66,6 +67,13 @@ func (h *hearing) bestFit() (findings []*finding) {
 		return h.findings
 	}
 	return findings
+}
+
+// retract takes back the losses that the last hearing has assumed.
+func (h *hearing) retract() {
+	for _, retract := range slices.Backward(h.retractions) {
+		retract()
+	}
 }
 
 // locate completes a read's snapshot from all that came before it.
@@ -101,6 +109,7 @@ type hearing struct {
 	during   eras
 	era      era
 	findings []*finding
+	times    int // that the read has been heard
 
 	returned []*write
 	stamp    int // marks the records that this hearing has met in the reply
@@ -118,13 +127,13 @@ func (h *hearing) find(promises []Promise, what string, evidence ...any) {
 
 // note counts a hard case, once for each read.
 func (h *hearing) note(p Promise, c Case) {
-	if h.era == h.during.first {
+	if h.times == 1 {
 		h.test(p, c)
 	}
 }
 
 func (h *hearing) hear() {
-	h.findings, h.retractions = nil, nil
+	h.findings, h.retractions, h.times = nil, nil, h.times+1
 	h.stamp, h.returned = h.stamp+1, h.returned[:0]
 	h.checkOwnWrites()
 	for i := range h.result.Rows {

@@ -18,11 +18,22 @@ const walkingVersion = 3
 // mayPassOver reports whether a call is a later page of a walk that may have begun below that
 // floor. Such a page is refused if the walk could miss a record.
 func (j *judge) mayPassOver(call *Call) bool {
-	cursor := call.Ops[0].Cursor
-	return len(cursor) > 0 && slices.ContainsFunc(j.Calls, func(before Call) bool {
-		handed := slices.ContainsFunc(before.Results, func(r Result) bool { return bytes.Equal(r.Cursor, cursor) })
-		return handed && before.End <= call.Start && before.Start < call.Start && (before.Start <= j.storeFloors.raised(walkingVersion) || j.mayPassOver(&before))
+	return slices.ContainsFunc(j.pagesBefore(call), func(before *Call) bool {
+		return before.Start <= j.storeFloors.raised(walkingVersion) || j.mayPassOver(before)
 	})
+}
+
+// pagesBefore returns the calls that can have handed one its cursor.
+func (j *judge) pagesBefore(call *Call) (pages []*Call) {
+	cursor := call.Ops[0].Cursor
+	for i := 0; len(cursor) > 0 && i < len(j.Calls); i++ {
+		before := &j.Calls[i]
+		handed := slices.ContainsFunc(before.Results, func(r Result) bool { return bytes.Equal(r.Cursor, cursor) })
+		if handed && before.End <= call.Start && before.Start < call.Start {
+			pages = append(pages, before)
+		}
+	}
+	return pages
 }
 
 // linkPages finds the page before each one. The reads are in the order of their starts.
