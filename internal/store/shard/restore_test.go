@@ -62,7 +62,7 @@ func TestARestoreThatStoreVersion2BeganTakesTheTarget(t *testing.T) {
 func TestARestoreKeepsEachPolicyThatNoShardHadLogged(t *testing.T) {
 	turns := wire.Policy{Namespace: ns("turns"), MaxTTLSeconds: 60, Version: 2}
 	other := wire.Policy{Namespace: ns("other"), MaxTTLSeconds: 60}
-	bound := []wire.Binding{{Namespace: turns.Namespace}}
+	bound := []wire.Binding{{Namespace: turns.Namespace, Proved: true}}
 	waiting := wire.Task{Waiting: []wire.Policy{turns}, Ordered: wire.Policies{Bindings: bound}}
 	for name, story := range map[string]struct {
 		pulse  wire.Task
@@ -88,7 +88,7 @@ func TestARestoreKeepsEachPolicyThatNoShardHadLogged(t *testing.T) {
 			k.ship()
 			restore := wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.MendedVersion}
 			plan := k.task(restore).Plan
-			if slices.Contains(plan.Waiting, turns) != story.kept || story.kept && plan.Policies.BindingOf(turns.Namespace) == nil {
+			if slices.Contains(plan.Waiting, turns) != story.kept || story.kept && !slices.Contains(plan.Policies.Bindings, bound[0]) {
 				t.Errorf("the plan has %+v, and waits with %+v", plan.Policies, plan.Waiting)
 			}
 			restore.Floor = memory.StrictVersion
