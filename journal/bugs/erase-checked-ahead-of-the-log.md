@@ -11,6 +11,8 @@ a proof that one overtakes is made again. The proof runs in a lane, 512 rows at 
 **Cost.** After a re-key, an erase that follows a put of its owner waits for that put's commit, and so do the owner's writes behind it. They also wait for the search of rows.
 A new leader logs no erase before it has applied its predecessor's entries.
 
+At store floor 3 the log itself still refuses an erase of an empty namespace that a rollback has left, if it would have to search over 1,024 rows. At the other floors it leaves that to the proof.
+
 **Not taken.** Waiting for all entries in flight would cost every erase a commit, and could starve it during a rollback, whose every batch may be the last.
 
 **Tests.** `internal/node/hold_test.go`, `shard.TestAProofSearchesAnOwnerOfAnySizeInSlices`.

@@ -59,6 +59,9 @@ func (s *State) doubtNamespace(req *wire.Request, ns memory.Namespace) (doubts [
 		}
 		doubts = append(doubts, d)
 	}
+	for _, era := range m.Withdrawn {
+		doubts = append(doubts, doubt{unless: s.searchShown(ns, m.Era), against: s.searchShown(ns, era), refusal: func(record) *memory.Error { return errWithdrawn }})
+	}
 	if old := names.Moment(s.time); !s.strict() {
 		if names.Strays(ns, m) {
 			doubts = append(doubts, doubt{against: s.searchLeft(ns, aim, old), refusal: errOldRule("also destroy")})

@@ -135,6 +135,18 @@ func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
 	}
 }
 
+func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSize(t *testing.T) {
+	for _, floor := range []memory.Version{memory.DerivedVersion, memory.MendedVersion} {
+		b := newBench(t).fenceStore(floor)
+		b.keep("ana", "notes/n:oldest")
+		b.fill("ana", "notes", 1500, forever)
+		b.rekey("notes#n:{i}<episodic#note:{i}")
+		b.leadsTo(memory.Conflict, "rollback", "ana", eraseNamespace("episodic"))
+		b.leadsTo("", "", "ana", on(wire.EraseKey, "notes/n:oldest"))
+		b.leadsTo("", "", "ana", eraseNamespace("episodic"))
+	}
+}
+
 func TestAProofCountsThePutsOfItsOwnBatch(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.rekey("chat/facts>facts chat>talk talk>chat drafts<chat")
