@@ -12,7 +12,7 @@ import (
 // A leader logs an erase only with a shard.Proof, which must still be true when the entry
 // applies. So the erase waits for the entries ahead of it that could make it false, and
 // the owner's other writes wait for the erase to be logged. Orders never wait: a proof
-// that they overtake is made again.
+// that they overtake is made again. An import that is tried before it is logged waits likewise.
 
 // A hold is one erase's turn with its owner.
 type hold struct {
@@ -27,7 +27,8 @@ type hold struct {
 
 // held reports whether a write cannot be logged now. It then begins again later, or is answered.
 func (s *shardGroup) held(req *request, now time.Duration) bool {
-	if len(s.holds) == 0 && !req.Erases() {
+	takesTurn := req.Erases() || s.state.TriesImport(req.wire())
+	if len(s.holds) == 0 && !takesTurn {
 		return false
 	}
 	place := s.state.Place(req.Owner)
@@ -36,7 +37,7 @@ func (s *shardGroup) held(req *request, now time.Duration) bool {
 	case h != nil && h.by != req:
 		h.behind = append(h.behind, req)
 		return true
-	case !req.Erases():
+	case !takesTurn:
 		return false
 	case h == nil:
 		h = &hold{by: req, place: place}
@@ -70,6 +71,9 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	}
 	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) }, resume) {
 		return true
+	}
+	if !req.Erases() {
+		return s.awaitLast(func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }, resume)
 	}
 	if h.proof == nil || h.term != s.term || !h.proof.Stands(s.state) {
 		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {

@@ -35,6 +35,9 @@ func (c *candidate) supersedes(live barrier.Live) bool {
 var errMisjudged = memory.Errorf(memory.NeedsFloor, "below store floor %[1]d this line could revive a memory, undo a change or be lost; "+
 	"upgrade every node, gateway and Go client of both clusters, run `lethe floor raise --fleet store %[1]d`, and export anew", memory.MendedVersion)
 
+// TriesImport reports whether a request has lines that only a trial can keep from being misjudged.
+func (s *State) TriesImport(req *wire.Request) bool { return !s.keepsPedigrees() && req.Imports() }
+
 // checkVersion3 refuses, in a trial, a line that store version 4 would treat differently.
 func (im *importing) checkVersion3(op *wire.Op, verdict wire.Verdict) *memory.Error {
 	if !im.trial {
