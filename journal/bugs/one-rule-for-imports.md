@@ -14,8 +14,8 @@ renewal, an edit and a re-key each keep it while they change something else.
 
 **Fix.** From store version 4 a row keeps a pedigree: the record and time of the put that made its content, and the clusters that have held it.
 Content comes in once, and later lines only move its deadline. An expired line applies like any other. The evidence of an import says whether a
-local write has replaced the copy. What cannot be decided is refused with its cause. At floor 3 the leader tries each import under both rules,
-and gives `needs_floor` where they differ.
+local write has replaced the copy. What cannot be decided is refused with its cause. At floor 3 the leader waits for the owner's earlier writes,
+tries each import under both rules, and gives `needs_floor` where they differ.
 
 | Option | Why not |
 |---|---|
@@ -24,10 +24,16 @@ and gives `needs_floor` where they differ.
 | Put hashes of the content into each line, to tell edits | The exporting cluster can tell without them: a row that has the line's revision, and has not been moved since, is what was exported. Elsewhere an edit is refused. |
 | Skip what cannot be proven | A live memory would be left out of an import that succeeds. |
 
-The model found seven faults in the first draft, all between floors 3 and 4. In three, an edit below floor 4 had left no time. In one, a source's later
-revision was an older write, which that source had itself imported.
+The model found seven faults in the first draft, all in histories that began at floor 3. Most came from an edit or a touch there, which leaves no time for its content.
+In one, a source's later revision was an older write, which that source had itself imported.
+
+A line also sums up the first names of its ancestors, if its source has re-keyed them. Otherwise what was made of an erased memory came back under them.
+
+**Still open.** The evidence of an import lies with its owner, so it is not found once the source has renamed the owner. The line would have to carry the
+former name, which a sealed re-key does not keep. A line from below floor 4 has nothing that ties it to a former name at all. And floor 3 cannot note an expired line;
+refusing every one would fail most imports of memories with lifetimes.
 
 **Cost.** An overwritten or touched row is 10 bytes longer, and an imported one 43. Each imported record leaves a second key of evidence, and an expired
-line leaves one. At floor 3 a leader applies each import twice. A line has about 140 bytes more. Editing another cluster's file and importing it a second time is refused.
+line leaves one. At floor 3 a leader applies each import twice, and the owner's other writes wait for it to be logged. A line has about 140 bytes more. Editing another cluster's file and importing it a second time is refused.
 
-**Tests.** `TestClustersThatExchangeFilesReviveNothingAndLoseNothing`, and the stories in `import_rule_test.go`.
+**Tests.** `TestAtFloor3AnImportIsTriedAfterThePutsAheadOfIt`, `TestClustersThatExchangeFilesReviveNothingAndLoseNothing`, and the stories in `import_rule_test.go`.

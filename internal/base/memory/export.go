@@ -45,15 +45,21 @@ type Pedigree struct {
 	WrittenAt Time `json:"written_at"`
 	// Been are the clusters that have held the content, the latest first. A row leaves out its own.
 	Been []Hash `json:"been"`
+	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. No row has it.
+	Ancestors Hash `json:"ancestors,omitzero"`
 }
 
 // Code is the binary form.
 func (p *Pedigree) Code(c *codec.Coder) {
 	codec.Int(c, &p.WrittenAt)
 	copied := p.Record != Hash{} || len(p.Been) > 0
-	if codec.Bools(c, &copied); copied {
+	rekeyed := p.Ancestors != Hash{}
+	if codec.Bools(c, &copied, &rekeyed); copied {
 		codec.Fixed(c, p.Record[:])
 		CodeClusters(c, &p.Been)
+	}
+	if rekeyed {
+		codec.Fixed(c, p.Ancestors[:])
 	}
 }
 

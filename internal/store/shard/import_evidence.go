@@ -30,6 +30,13 @@ func (im *importing) isErased(c *candidate, written memory.Time) bool {
 	}))
 }
 
+// mayBeErased is isErased for an erase of any names.
+func (im *importing) mayBeErased(c *candidate, written memory.Time) bool {
+	line := new(*c.Line)
+	line.UpdatedAt = written
+	return erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time) >= im.coveredFrom(line, im.imports.First != 0, im.imports.First)
+}
+
 // coveredFrom returns the time of the earliest erase that covers a line from
 // elsewhere. Any erase since the export does. So does any since the line was
 // written, from the owner's first import on: it may have met an earlier copy.

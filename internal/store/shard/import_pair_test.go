@@ -15,10 +15,11 @@ import (
 type site struct {
 	*bench
 	hasher memory.Hasher
+	owner  string
 }
 
 func newSite(t testing.TB, id byte, floor memory.Version) *site {
-	s := &site{&bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: memory.StoreVersion}, memory.Hasher{Key: memory.Hash{id}}}
+	s := &site{&bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: memory.StoreVersion}, memory.Hasher{Key: memory.Hash{id}}, "ana"}
 	s.reload()
 	s.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: wire.Everywhere, Hasher: s.hasher, Fences: memory.Versions{App: 1, Store: floor}}))
 	s.wait(time.Hour)
@@ -33,15 +34,15 @@ func (s *site) raiseFloor() {
 func (s *site) all() []memory.Record {
 	op := list("", wire.MaxLimit)
 	op.WithEmbeddings = true
-	return records(s.ok("ana", op))
+	return records(s.ok(s.owner, op))
 }
 
-// file is an export of ana's records.
+// file is an export of its owner's records.
 func (s *site) file() (lines []wire.Op) {
 	for _, r := range slices.Backward(s.all()) {
 		f := r.ForExport
 		lines = append(lines, wire.Op{
-			Kind: wire.Put, Namespace: r.Namespace, Key: r.Key, Value: r.Value, Lifetime: memory.Lifetime{Deadline: f.OwnDeadline},
+			Kind: wire.Put, Namespace: r.Namespace, Key: r.Key, Value: r.Value, Ancestors: r.Ancestors, Lifetime: memory.Lifetime{Deadline: f.OwnDeadline},
 			Line: &wire.Line{
 				Record: wire.RecordID(wire.ClusterID(s.hasher), r.Name), Revision: r.Revision, Trail: f.Trail, Renewal: f.Renewal,
 				CreatedAt: r.CreatedAt, UpdatedAt: r.UpdatedAt, RenewedAt: f.RenewedAt, ExportedAt: f.ReadAt,
@@ -57,7 +58,7 @@ func (s *site) offer(line wire.Op) string {
 		line.Line = new(*line.Line)
 		line.Line.Pedigree = nil
 	}
-	req := s.request("ana", line)
+	req := s.request(s.owner, line)
 	if s.state.NeedsTrial(req) {
 		e, batch := writeEntry(req), s.store.Batch()
 		e.Time = s.now
@@ -100,7 +101,7 @@ func (s *site) has(want ...string) {
 func (s *site) renew(path string) {
 	get := on(wire.Get, path)
 	get.Renew = true
-	req := s.request("ana", get)
+	req := s.request(s.owner, get)
 	if entry := shard.NewRenewal(req, s.send(req)).Next(); entry != nil {
 		s.apply(s.tick(), entry)
 	}

@@ -20,10 +20,11 @@ const (
 )
 
 var (
-	errOutdatedEdit = memory.Errorf(memory.Conflict, "a re-key has renamed fields since the export, so this line may be no edit, but out of date; "+exportAnew)
-	errForeignEdit  = memory.Errorf(memory.Conflict, "this write is here already, and differs from the line by an edit or a re-key; to change it, "+exportAnew)
-	errOtherName    = memory.Errorf(memory.Conflict, "the memory has been here under another name, and may have been erased or have expired; re-key this cluster as the other was"+orForce)
-	errUnknownEnd   = memory.Errorf(memory.Conflict, "the memory has gone from here, and since policies have changed or the cluster was upgraded or restored, more than its deadline may have ended it; "+
+	errOutdatedEdit   = memory.Errorf(memory.Conflict, "a re-key has renamed fields since the export, so this line may be no edit, but out of date; "+exportAnew)
+	errForeignEdit    = memory.Errorf(memory.Conflict, "this write is here already, and differs from the line by an edit or a re-key; to change it, "+exportAnew)
+	errOtherName      = memory.Errorf(memory.Conflict, "the memory has been here under another name, and may have been erased or have expired; re-key this cluster as the other was"+orForce)
+	errOtherAncestors = memory.Errorf(memory.Conflict, "its ancestors have been re-keyed, and an erase here may have met them under other names; re-key this cluster as the other was"+orForce)
+	errUnknownEnd     = memory.Errorf(memory.Conflict, "the memory has gone from here, and since policies have changed or the cluster was upgraded or restored, more than its deadline may have ended it; "+
 		"to import it as a new write, remove its origin and its times")
 )
 
@@ -78,6 +79,7 @@ func (im *importing) mayHaveOtherFields(c *candidate) bool {
 
 // judgeForeign judges any other copy, as if it had not expired.
 func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
+	strangeAncestors := im.hasStrangeAncestors(c)
 	beenHere, line := im.adoptPedigree(c), c.Line
 	if c.alive && im.holdsContent(c) {
 		return im.judgeDeadline(c)
@@ -90,6 +92,8 @@ func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 		return wire.LineChanged, nil
 	case c.returned && (!c.alive || line.Pedigree.WrittenAt == 0), line.Pedigree.Record == im.pedigreeRecord(im.owner, c.names[0]):
 		return wire.LineChanged, nil // it was put here
+	case strangeAncestors && im.mayBeErased(c, written):
+		return "", errOtherAncestors
 	case c.wasSeen():
 		return im.judgeSequel(c)
 	case beenHere, im.wasSavedElsewhere(c):

@@ -61,6 +61,22 @@ func TestAnErasedCopyStaysOutThoughItsSourceIsReKeyed(t *testing.T) {
 	b.takes(a.file(), "erased")
 }
 
+func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsAncestorIsReKeyed(t *testing.T) {
+	a, b, c := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	b.takes(a.file(), "saved")
+	fact := put("facts/1", "2", forever)
+	fact.Sources = []memory.Source{{Namespace: ns("notes"), Key: "1"}}
+	b.ok("ana", fact)
+	pass(time.Minute, a, b)
+	a.ok("ana", eraseNamespace("notes"))
+	b.rekey("notes", "archive", nil)
+	c.takes(b.file(), "saved", "saved")
+	a.takes(b.file(), "conflict", "conflict")
+	a.rekey("notes", "archive", nil)
+	a.takes(b.file(), "erased", "erased")
+}
+
 func TestALineThatHasExpiredEndsWhatItReplaces(t *testing.T) {
 	for _, replace := range []wire.Op{put("a/1", "2", ttl(time.Second)), touchFor("a/1", ttl(time.Second))} {
 		atBothFloors(t, func(a, b *site, or func(string, string) string) {
@@ -147,7 +163,7 @@ func TestALineUnderAnotherNameIsANewMemory(t *testing.T) {
 
 func TestARestoreKeepsPedigrees(t *testing.T) {
 	k, a := newKept(t), newSite(t, 9, memory.MendedVersion)
-	b := &site{k.bench, hasher}
+	b := &site{k.bench, hasher, "ana"}
 	b.storeVersion = memory.StoreVersion
 	b.raiseFloor()
 	a.ok("ana", put("a/kept", "1", forever), put("a/ended", "2", forever))

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"crypto/subtle"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -99,4 +100,27 @@ func writtenAt(line *wire.Line) memory.Time {
 		return p.WrittenAt
 	}
 	return line.UpdatedAt
+}
+
+// sumOf hashes a set of names alike in every cluster.
+func sumOf(sources []memory.Source) (sum memory.Hash) {
+	for _, source := range sources {
+		hash := memory.Hasher{}.Name(source.Of(""))
+		subtle.XORBytes(sum[:], sum[:], hash[:])
+	}
+	return sum
+}
+
+// hasStrangeAncestors reports whether the line's exporter has re-keyed its ancestors otherwise
+// than this cluster, whose erases may then know them by other names.
+func (im *importing) hasStrangeAncestors(c *candidate) bool {
+	p := c.Line.Pedigree
+	if p == nil || p.Ancestors == (memory.Hash{}) {
+		return false
+	}
+	origins := make([]memory.Source, len(c.Ancestors))
+	for i, ancestor := range c.Ancestors {
+		origins[i] = im.names().Origin(ancestor.Of(im.req.Owner))
+	}
+	return sumOf(origins) != p.Ancestors
 }
