@@ -36,4 +36,4 @@ refusing every one would fail most imports of memories with lifetimes.
 **Cost.** An overwritten or touched row is 10 bytes longer, and an imported one 43. Each imported record leaves a second key of evidence, and an expired
 line leaves one. At floor 3 a leader applies each import twice, and the owner's other writes wait for it to be logged. A line has about 140 bytes more. Editing another cluster's file and importing it a second time is refused.
 
-**Tests.** `TestAtFloor3AnImportIsTriedAfterThePutsAheadOfIt`, `TestClustersThatExchangeFilesReviveNothingAndLoseNothing`, and the stories in `import_rule_test.go`.
+**Tests.** `TestAtFloor3AnImportIsTriedAfterTheWritesAheadOfIt`, `TestClustersThatExchangeFilesReviveNothingAndLoseNothing`, and the stories in `import_rule_test.go`.
