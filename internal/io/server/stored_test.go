@@ -250,6 +250,7 @@ func (d diary) readDirectory(version memory.Version) {
 
 	if version >= memory.StrictVersion {
 		d.readVersion3()
+		d.importCopy("copies/new", movedAt.Add(century), time.Time{}, client.LineSaved) // a later version's line
 	}
 	if version >= memory.MendedVersion {
 		d.readPedigrees()
