@@ -37,12 +37,13 @@ type controlGroup struct {
 	leaders map[wire.GroupID]wire.NodeID   // the latest that each group has had
 	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
 	loads   map[wire.GroupID]wire.ShardLoad
-	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and its step of the clocks
+	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and troubles
+	wellAt  map[wire.NodeID]time.Duration   // when it was last heard with a disk that works
 }
 
 func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
-	c.leading, c.reports = map[wire.NodeID][]wire.GroupID{}, map[wire.NodeID]wire.NodeReport{}
+	c.leading, c.reports, c.wellAt = map[wire.NodeID][]wire.GroupID{}, map[wire.NodeID]wire.NodeReport{}, map[wire.NodeID]time.Duration{}
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
 		return err
@@ -197,7 +198,7 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 	}
 	describe := func(node *wire.NodeStatus) {
 		if node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID; node.Up {
-			node.ClockStep = c.reports[node.ID].ClockStep
+			node.Troubles = c.reports[node.ID].Troubles
 		}
 	}
 	if reply.Node != nil {
@@ -221,6 +222,9 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 // checkedIn takes a node's heartbeat, and logs its report if that holds news.
 func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wire.NodeReport, now time.Duration) {
 	c.heardAt[from], c.leading[from] = now, in.Leading
+	if !c.reports[from].DiskStalled {
+		c.wellAt[from] = now
+	}
 	for _, id := range in.Leading {
 		c.leaders[id] = from
 	}
@@ -230,7 +234,7 @@ func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wir
 	if report == nil || c.state.View() == nil {
 		return
 	}
-	c.reports[from] = wire.NodeReport{Lost: report.Lost, ClockStep: report.ClockStep}
+	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles}
 	report.Lost = c.confirmedLosses(report)
 	if news := c.state.News(report); news != nil {
 		c.queue.AddReport(*news)

@@ -180,6 +180,7 @@ func (n *Node) Tick() {
 		}
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.updateClock()
+		n.noteStall(now)
 		for _, g := range n.groups {
 			g.tick(now)
 		}

@@ -63,14 +63,14 @@ func (c *controlGroup) planMoves(now time.Duration) {
 func (c *controlGroup) facts(now time.Duration) placement.Facts {
 	p, replaceAfter := &c.planner, c.node.cfg.ReplaceAfter
 	maps.DeleteFunc(p.pauses, func(_ wire.GroupID, until pause) bool { return until.leader <= now })
-	since, heardAt, pauses := p.since, maps.Clone(c.heardAt), maps.Clone(p.pauses)
+	since, wellAt, pauses := p.since, maps.Clone(c.wellAt), maps.Clone(p.pauses)
 	return placement.Facts{
 		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: maps.Clone(c.loads), Seed: c.node.random.Uint64(),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
-			if at, heard := heardAt[id]; heard && now-at < upFor {
+			if at, heard := wellAt[id]; heard && now-at < upFor {
 				return true, 0
 			}
-			return false, now - max(heardAt[id], since)
+			return false, now - max(wellAt[id], since)
 		},
 		Rested: func(id wire.GroupID) (replicas, leader bool) {
 			warm := now-since >= min(warmUpFor, replaceAfter)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -34,6 +35,8 @@ type syncer struct {
 	next    []func() // waiting for those
 	running bool
 	current []func() // waiting for the sync that runs
+	beganAt atomic.Pointer[time.Duration]
+	stalled bool // at the last tick
 }
 
 func (n *Node) openSyncer(witness Witness) error {
@@ -123,6 +126,7 @@ func (n *Node) syncIfNeeded() {
 	}
 	s.running, s.needed = true, false
 	s.current, s.next = s.next, nil
+	s.beganAt.Store(new(n.host.Elapsed()))
 	n.host.Sync(func(err error) { n.run(func(time.Duration) { n.synced(err) }) })
 }
 
@@ -134,6 +138,7 @@ func (n *Node) synced(err error) {
 	s.witness.Store(s.count)
 	waiting := s.current
 	s.running, s.current = false, nil
+	s.beganAt.Store(nil)
 	for _, f := range waiting {
 		f()
 	}

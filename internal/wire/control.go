@@ -31,7 +31,7 @@ type NodeReport struct {
 	Lost         []NodeID       `json:"lost,omitempty"`  // nodes that were declared lost here
 	Leads        []ShardReport  `json:"leads,omitempty"` // the shards that it leads
 	Moved        []MoveEnd      `json:"moved,omitempty"`
-	ClockStep    string         `json:"clock_step,omitempty"` // for the status; it is never logged
+	Troubles                    // for the status; they are never logged
 }
 
 // A View is what every node needs of the control group's state. It is never

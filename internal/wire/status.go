@@ -36,8 +36,13 @@ type NodeStatus struct {
 	Control      bool           `json:"control"`        // it votes in the control group
 	LeadsControl bool           `json:"control_leader"` // filled in by the node that answers
 	Up           bool           `json:"up"`             // likewise
-	// ClockStep, likewise, describes a step of the clocks that keeps the node from serving.
-	ClockStep string `json:"clock_step,omitempty"`
+	Troubles                    // likewise
+}
+
+// Troubles keep a node that is up from doing its share.
+type Troubles struct {
+	ClockStep   string `json:"clock_step,omitempty"` // describes a step of the clocks
+	DiskStalled bool   `json:"disk_stalled,omitempty"`
 }
 
 // ShardStatus is one shard.

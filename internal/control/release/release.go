@@ -78,11 +78,17 @@ func (j *judge) shards() {
 }
 
 func (j *judge) nodes() {
-	var down []wire.NodeID
+	var down, stalled []wire.NodeID
 	for _, node := range j.Nodes {
 		if !node.Up && node.Groups > 0 {
 			down = append(down, node.ID)
+		} else if node.DiskStalled {
+			stalled = append(stalled, node.ID)
 		}
+	}
+	if len(stalled) > 0 {
+		j.find(wire.Wait, about(stalled, "The disk of node %s does not finish its syncs.", "The disks of %d nodes do not finish their syncs: %s."),
+			"Stop no other node until that has ended, or the replicas have been rebuilt elsewhere.")
 	}
 	if len(down) > 0 {
 		j.find(wire.Wait, about(down, "Node %s is down.", "%d nodes are down: %s."),

@@ -35,7 +35,10 @@ var (
 )
 
 // A Source is a node, as a scrape sees it.
-type Source func(done func(*node.Vitals))
+type Source interface {
+	Vitals(done func(*node.Vitals))
+	DiskStalled() bool
+}
 
 // Node is one storage node's metrics. It serves them as an http.Handler.
 type Node struct {
@@ -125,7 +128,7 @@ func (m *Node) vitals() *node.Vitals {
 		return nil
 	}
 	answer := make(chan *node.Vitals, 1)
-	(*source)(func(v *node.Vitals) { answer <- v })
+	(*source).Vitals(func(v *node.Vitals) { answer <- v })
 	select {
 	case v := <-answer:
 		return v

@@ -12,6 +12,14 @@ func (m *Node) Live(w http.ResponseWriter, _ *http.Request) { m.probe(w, false) 
 func (m *Node) Ready(w http.ResponseWriter, _ *http.Request) { m.probe(w, true) }
 
 func (m *Node) probe(w http.ResponseWriter, mustBeReady bool) {
+	// A restart mends no disk. If all stall together, it would take every node down.
+	if source := m.source.Load(); source != nil && (*source).DiskStalled() {
+		if mustBeReady {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprintln(w, "the node is not ready: its disk does not finish a sync")
+		return
+	}
 	switch v := m.vitals(); {
 	case v == nil:
 		http.Error(w, "the node is opening its store, or is stuck", http.StatusServiceUnavailable)

@@ -99,7 +99,7 @@ func serve(ctx context.Context, cfg Config) error {
 			return
 		}
 		if cfg.Metrics != nil {
-			cfg.Metrics.Watch(n.Vitals)
+			cfg.Metrics.Watch(n)
 		}
 		calls := transport.ServeTLS(listener, events, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
 			standing := certs.StandingOf(state)

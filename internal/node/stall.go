@@ -1,0 +1,30 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/raft/replica"
+)
+
+// syncingFor returns how long the running sync has taken. It is safe for concurrent use.
+func (n *Node) syncingFor(now time.Duration) time.Duration {
+	if began := n.syncer.beganAt.Load(); began != nil {
+		return now - *began
+	}
+	return 0
+}
+
+// DiskStalled reports whether a sync has taken so long that the node gives way as a leader.
+// It is safe for concurrent use, since the loop too waits for such a disk in the end.
+func (n *Node) DiskStalled() bool { return n.syncingFor(n.host.Elapsed()) >= replica.StalledSync }
+
+// noteStall tells the replicas how the disk is, and the operator when that changes.
+func (n *Node) noteStall(now time.Duration) {
+	for _, g := range n.groups {
+		g.replica.Syncing = n.syncingFor(now)
+	}
+	was := n.syncer.stalled
+	if n.syncer.stalled = n.DiskStalled(); n.syncer.stalled != was {
+		n.cfg.Logger.Warn("the disk's syncs have stalled, or resumed", "stalled", !was)
+	}
+}

@@ -1,0 +1,101 @@
+//go:build faults
+
+package faults_test
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// hangingDisk puts a node on a device whose file lies on a second file system. Freezing that
+// one leaves the device's writes unanswered, as a network volume that has gone away does.
+func (c *cluster) hangingDisk(id wire.NodeID) (hang func() (resume func())) {
+	scratch := c.TempDir()
+	memory, outer := filepath.Join(scratch, "memory"), filepath.Join(scratch, "outer")
+	c.mountMemory(memory, 700)
+	c.mountImage(outer, memory, 650)
+	c.mountImage(c.nodeDir(id), outer, 400)
+	return func() func() {
+		c.run("fsfreeze", "--freeze", outer)
+		resume := func() { _ = exec.Command("fsfreeze", "--unfreeze", outer).Run() } // fails the second time
+		c.Cleanup(resume)
+		return resume
+	}
+}
+
+func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
+	c := newCluster(t)
+	hang := c.hangingDisk(1)
+	cl := c.start(dev.Config{Shards: 12})
+	us := startUsers(t, cl, 60, 50*time.Millisecond)
+	devtest.Eventually(t, func() error {
+		status, err := cl.Status(t.Context())
+		if err == nil && !status.Nodes[0].LeadsControl {
+			return errors.New("node 1 does not lead the control group")
+		}
+		return err
+	})
+	us.awaitServed()
+
+	resume := hang()
+	devtest.Eventually(t, func() error {
+		if code, body := c.probe(1, "/readyz"); code == http.StatusOK || !strings.Contains(body, "disk") {
+			return fmt.Errorf("/readyz answers %d, %q", code, body)
+		}
+		return nil
+	})
+	us.awaitServed()
+	newcomer := c.dial()
+	devtest.Eventually(t, func() error {
+		_, err := newcomer.Get(t.Context(), client.GetRequest{Owner: "any", Key: "any"})
+		return err
+	})
+	devtest.Eventually(t, func() error {
+		status, err := cl.Status(t.Context())
+		if err == nil && (status.Release.Signal == wire.Go || !strings.Contains(fmt.Sprint(status.Release), "disk")) {
+			return fmt.Errorf("the status says %v", status.Release)
+		}
+		return err
+	})
+
+	resume()
+	if err := c.Ready(devtest.Context(t)); err != nil {
+		t.Fatal(err)
+	}
+	us.verify()
+}
+
+func TestAStallOfAllDisksRestartsNobody(t *testing.T) {
+	c := newCluster(t)
+	hangs := []func() func(){c.hangingDisk(1), c.hangingDisk(2), c.hangingDisk(3)}
+	us := startUsers(t, c.start(dev.Config{Shards: 12}), 60, 50*time.Millisecond)
+	us.awaitServed()
+
+	var resumes []func()
+	for _, hang := range hangs {
+		resumes = append(resumes, hang())
+	}
+	for end := time.Now().Add(40 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		for _, node := range c.Nodes {
+			if code, body := c.probe(node.ID, "/healthz"); code != http.StatusOK {
+				t.Fatalf("the /healthz of %s answers %d, %q", node.Name, code, body)
+			}
+		}
+	}
+	for _, resume := range resumes {
+		resume()
+	}
+	us.awaitServed()
+	us.verify()
+}
