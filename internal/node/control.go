@@ -22,7 +22,8 @@ type controlGroup struct {
 
 	next     wire.Command // the leader's own part of it
 	queue    control.Queue
-	urgent   bool // more is waiting than some renewals, which can wait for a tick
+	dated    map[*wire.Call]struct{} // the calls with a not-after time, until their reply
+	urgent   bool                    // more is waiting than some renewals, which can wait for a tick
 	inFlight bool
 	leadOwed bool // a round of lead was put off for the command in flight
 	tickAt   time.Duration
@@ -44,6 +45,7 @@ type controlGroup struct {
 func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
 	c.leading, c.reports, c.wellAt = map[wire.NodeID][]wire.GroupID{}, map[wire.NodeID]wire.NodeReport{}, map[wire.NodeID]time.Duration{}
+	c.dated = map[*wire.Call]struct{}{}
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
 		return err
@@ -145,11 +147,15 @@ func (c *controlGroup) redirect(now time.Duration, reply func(wire.Reply)) {
 }
 
 func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.Reply)) {
-	switch {
+	switch reply = c.date(call, reply); {
 	case !c.replica.Leading():
 		c.redirect(now, reply)
 	case c.state.View() == nil:
 		reply(wire.Reply{Err: errStarting})
+	case call.Verb.Reads() && c.callIsDue(now):
+		reply(wire.Reply{Err: errCallIsDue})
+	case c.mayBeLate(call, now):
+		reply(wire.Reply{Err: errMayBeLate})
 	case call.Verb.Reads():
 		c.confirm(now, func(confirmed bool) {
 			if confirmed {

@@ -65,10 +65,6 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	req := h.by
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
 	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
-	if !s.replica.Ready() { // entries of earlier terms have yet to apply
-		s.confirm(now, func(bool) { resume() })
-		return true
-	}
 	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) }, resume) {
 		return true
 	}

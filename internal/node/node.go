@@ -101,27 +101,28 @@ type Node struct {
 
 	generations generations
 
-	identity identity
-	syncer   syncer
-	peers    peers
-	thrift   replica.Thrift
-	lateAt   time.Duration // when a follower that writes wait for will be late
-	checkIn  checkIn
-	deltas   deltas
-	rest     rest
-	gauges   gauges
-	mover    roundRobin
-	sweeper  roundRobin
-	purger   purger
-	writer   writer
-	copying  int           // shards that it is backing up or restoring
-	copyAt   time.Duration // when the next step of a copy to a newcomer is due
-	timers   timers
-	control  *controlGroup // nil unless this node votes there
-	groups   []*group      // by id
-	dirty    []*group      // those that may have work for Flush
-	beatAt   time.Duration
-	err      error
+	identity      identity
+	syncer        syncer
+	peers         peers
+	thrift        replica.Thrift
+	lateAt        time.Duration // when a follower that writes wait for will be late
+	checkIn       checkIn
+	deltas        deltas
+	rest          rest
+	gauges        gauges
+	mover         roundRobin
+	sweeper       roundRobin
+	purger        purger
+	writer        writer
+	copying       int           // shards that it is backing up or restoring
+	copyAt        time.Duration // when the next step of a copy to a newcomer is due
+	timers        timers
+	control       *controlGroup // nil unless this node votes there
+	groups        []*group      // by id
+	dirty         []*group      // those that may have work for Flush
+	beatAt        time.Duration
+	latestPresent memory.Time // that a read may have had, though the clock has since gone back
+	err           error
 }
 
 // Open loads a node from its store, which may be empty or an old copy.
@@ -179,7 +180,7 @@ func (n *Node) Tick() {
 			return
 		}
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
-		n.updateClock()
+		n.keepTime(now)
 		n.noteStall(now)
 		for _, g := range n.groups {
 			g.tick(now)

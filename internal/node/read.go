@@ -15,7 +15,8 @@ var errUnfounded = memory.Errorf(memory.Unavailable, "the shard is still startin
 // read answers a request that has no writes. Under a leader lease that takes no
 // part of the loop.
 func (s *shardGroup) read(req *request) {
-	if leads, ok := s.replica.LeadsAt(req.Arrived); ok {
+	mayMiss := s.logged.mayMissDue(req)
+	if leads, ok := s.replica.LeadsAt(req.Arrived); ok && !mayMiss {
 		s.reads.Serve(&req.Request, leads)
 	} else {
 		s.onLoop(req, func(time.Duration) { s.serveLater(req) })
@@ -24,12 +25,14 @@ func (s *shardGroup) read(req *request) {
 
 // serveLater takes a read off the loop once this node is known to have led at its arrival.
 func (s *shardGroup) serveLater(req *request) {
-	s.awaitLeadership(req.Arrived, func(leads replica.Leadership, ok bool) {
-		if ok {
-			s.reads.ServeLater(&req.Request, leads)
-		} else {
-			s.redirect(req, s.node.host.Elapsed())
-		}
+	s.awaitDue(req, func() {
+		s.awaitLeadership(req.Arrived, func(leads replica.Leadership, ok bool) {
+			if ok {
+				s.reads.ServeLater(&req.Request, leads)
+			} else {
+				s.redirect(req, s.node.host.Elapsed())
+			}
+		})
 	})
 }
 

@@ -23,6 +23,7 @@ type shardGroup struct {
 	state *shard.State // the loop's copy of what reads see
 
 	preparation preparation
+	logged      loggedWrites
 
 	answering map[batchID]bool      // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
@@ -46,6 +47,8 @@ type shardGroup struct {
 
 func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) error {
 	s := &shardGroup{answering: map[batchID]bool{}, holds: map[memory.Hash]*hold{}}
+	s.logged.byOwner = map[memory.Hash][]*write{}
+	s.logged.review()
 	s.reads = n.reads.NewShard()
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
@@ -115,6 +118,7 @@ func (s *shardGroup) snapshot() kv.Snapshot {
 func (s *shardGroup) spans(r kv.Reader) []kv.Span { return s.state.Spans(r) }
 
 func (s *shardGroup) lead(now time.Duration) {
+	s.logged.review()
 	s.askAboutPurges(now)
 	s.followOrders(now)
 	s.followSplit(now)

@@ -13,6 +13,7 @@ import (
 // A write is a request on its way through the log.
 type write struct {
 	*request
+	place memory.Hash // the owner's
 	// The state just before its entry, if it also reads.
 	state    *shard.State
 	snapshot packed.Snapshot
@@ -21,7 +22,7 @@ type write struct {
 	// The note that the backup target must have before it is answered, or zero.
 	stream    wire.Stream
 	note      uint64
-	readErase *memory.Hash // the owner's place, if it reads and erases
+	readErase bool
 }
 
 // A batch that reads and erases is answered only when the owner's earlier replies
@@ -37,21 +38,18 @@ var errRepliesOut = memory.Errorf(memory.Unavailable,
 // batches that are in the log already, since each will add its validity to the
 // wait. Until endReadErase, the owner's readers cannot make that wait much longer.
 func (w *write) beginReadErase(now time.Duration) bool {
-	s, place := w.shard, w.shard.state.Place(w.Owner)
+	s, place := w.shard, w.place
 	w.Validity = min(w.Validity, wire.BatchValidity)
-	fits := s.reads.BeginReadErase(place, func(others int) bool {
+	w.readErase = s.reads.BeginReadErase(place, func(others int) bool {
 		wait := max(s.node.reads.Horizon.ClearAt(place, s.tookOver), now+commitAllowance) - w.Arrived
 		return wait+time.Duration(others+1)*wire.BatchValidity <= wire.MaxValidity
 	})
-	if fits {
-		w.readErase = &place
-	}
-	return fits
+	return w.readErase
 }
 
 func (w *write) endReadErase() {
-	if w.readErase != nil {
-		w.shard.reads.EndReadErase(*w.readErase)
+	if w.readErase {
+		w.shard.reads.EndReadErase(w.place)
 	}
 }
 
@@ -59,14 +57,10 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	if !req.looked && s.replica.Leading() && s.state.WantsLook(req.wire()) && !s.look(req) {
 		return
 	}
-	w := &write{request: req}
-	p := proposal{request: req, done: w.applied}
+	w := &write{request: req, place: s.state.Place(req.Owner)}
 	if req.Reads() {
 		req.Validity = max(req.Validity, leastValidity(req.wire()))
-		w.batch = batchID{s.state.Place(req.Owner), req.ID}
-		p.before = func(e *wire.Entry) {
-			w.state, w.snapshot = s.state.At(e.Time), s.node.store.SnapshotOf(s.state.Place(req.Owner))
-		}
+		w.batch = batchID{w.place, req.ID}
 	}
 	s.noteTerm(now)
 	present := s.node.clock.Present(now)
@@ -90,15 +84,46 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errAnswering)
 	case req.Reads() && s.node.leaveBy != 0:
 		req.refuse(errStopping)
+	case w.mayNotRun(entry):
+		w.log(w.proposeStandIn, entry, now)
 	case s.held(req, now):
-	case !s.try(req, entry):
-	case req.Reads() && req.Erases() && !w.beginReadErase(now):
-		req.refuse(errRepliesOut)
-	case !s.propose(entry, now, p):
+	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
+	case !w.inTime():
+		req.refuse(errMayBeLate)
+	default:
+		w.log(w.propose, entry, now)
+	}
+}
+
+// log proposes a write in one way or the other, or else answers it.
+func (w *write) log(propose func(*wire.Entry, time.Duration) bool, e *wire.Entry, now time.Duration) {
+	switch s := w.shard; {
+	case w.Reads() && w.Erases() && !w.beginReadErase(now):
+		w.refuse(errRepliesOut)
+	case !propose(e, now):
 		w.endReadErase()
-		s.redirect(req, now)
-	case req.Reads():
+		s.redirect(w.request, now)
+	case w.Reads():
 		w.term, s.answering[w.batch] = s.term, true
+	}
+}
+
+func (w *write) propose(e *wire.Entry, now time.Duration) (proposed bool) {
+	s := w.shard
+	proposed = s.propose(e, now, proposal{request: w.request, before: w.keepState, done: func(result *applied) {
+		s.logged.remove(w)
+		w.applied(result)
+	}})
+	if proposed {
+		s.logged.add(w)
+	}
+	return proposed
+}
+
+// keepState runs just before the write applies.
+func (w *write) keepState(e *wire.Entry) {
+	if s := w.shard; w.Reads() {
+		w.state, w.snapshot = s.state.At(e.Time), s.node.store.SnapshotOf(s.state.Place(w.Owner))
 	}
 }
 

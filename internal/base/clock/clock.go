@@ -20,8 +20,8 @@ const (
 	MaxError = 500 * time.Millisecond
 	// A sample is known only to within its round trip.
 	maxRoundTrip = 200 * time.Millisecond
-	// Samples of two sound clocks differ by no more than this.
-	maxSpread = 2*MaxError + maxRoundTrip
+	// MaxSpread is the most by which samples of two sound clocks differ.
+	MaxSpread = 2*MaxError + maxRoundTrip
 
 	// The drift of this long fits into the 2 s after a deadline. An older sample
 	// proves less, and an older agreement nothing.
@@ -141,7 +141,7 @@ func maxDrift(elapsed time.Duration) time.Duration {
 }
 
 func (a *Agreement) life(s sample) time.Duration {
-	if agreed := memory.Time(a.origin.Load()); agreed != 0 && s.origin.Sub(agreed).Abs() <= maxSpread {
+	if agreed := memory.Time(a.origin.Load()); agreed != 0 && s.origin.Sub(agreed).Abs() <= MaxSpread {
 		return soundSampleLife
 	}
 	return wildSampleLife
@@ -153,7 +153,7 @@ func (a *Agreement) life(s sample) time.Duration {
 func agree(origins []memory.Time, majority int, last memory.Time) memory.Time {
 	slices.Sort(origins)
 	for i := 0; i+majority <= len(origins); i++ {
-		if origins[i+majority-1].Sub(origins[i]) <= maxSpread {
+		if origins[i+majority-1].Sub(origins[i]) <= MaxSpread {
 			return nearest(last, origins[(len(origins)-1)/2], origins[len(origins)/2])
 		}
 	}

@@ -17,25 +17,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err := codec.Decode(body, req); err != nil {
 		return Outcome{}, fmt.Errorf("its request: %w", err)
 	}
-	needs := req.Needs()
-	if needs > st.binary {
-		return Outcome{}, fmt.Errorf("its request is of version %d, and was logged before that fence", needs)
-	}
-	place, refusal := st.admit(req)
-	if refusal != nil {
-		return Outcome{Response: st.refusal(place, refusal)}, nil
-	}
-	switch m, err := st.recall(place, req); {
-	case err != nil:
-		return Outcome{}, err
-	case m != nil:
-		return st.repeat(req, place, m)
-	}
-	if outcome, err := st.checkFormerPlaces(req); err != nil || outcome.Response != nil {
-		return outcome, err
-	}
-	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(needs)); refusal != nil {
-		return Outcome{Response: wire.Refusal(refusal)}, nil
+	place, screened, err := st.screen(req)
+	if err != nil || screened.Response != nil {
+		return screened, err
 	}
 
 	st.startMeter(req)
@@ -75,27 +59,6 @@ func (st *step) write(body []byte) (Outcome, error) {
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
 	return Outcome{Response: response, Hid: req.Erases(), Note: st.record(w.notes), Rows: rows}, st.settle(v)
-}
-
-// repeat answers a request whose id is remembered.
-func (st *step) repeat(req *wire.Request, place memory.Hash, m *memo) (Outcome, error) {
-	applied := m.response.Err == nil
-	if m.fingerprint != req.Fingerprint || applied && len(m.response.Results) != len(req.Ops) {
-		conflict := memory.Errorf(memory.Conflict, "this idempotency key was used for a different request; use a new one")
-		return Outcome{Response: wire.Refusal(conflict)}, nil
-	}
-	outcome := Outcome{Response: &m.response, Hid: applied && req.Erases(), repeat: true}
-	if applied {
-		outcome.Note = st.work.Journal.noteBehind(req)
-	}
-	if applied && st.trial {
-		// An older binary rehearses the reads of a repeat too.
-		st.startMeter(req)
-		if _ = st.checkReads(st.edit().Owner(place), req); st.meter.overrun() {
-			return inDoubt("the batch's writes were applied, but its reads have become too long to repeat"), nil
-		}
-	}
-	return outcome, nil
 }
 
 // A writing is the writes of one request.

@@ -29,7 +29,7 @@ var backupBugs = []bug{
 	{
 		name: "repeat-confirmed-before-its-evidence", promise: check.Gone,
 		mistake: "The repeat of an erase does not wait for the evidence of the first attempt.",
-		edits: []edit{{"store/shard/write.go",
+		edits: []edit{{"store/shard/screen.go",
 			`outcome.Note = st.work.Journal.noteBehind(req)`,
 			``}},
 		sign: undone,

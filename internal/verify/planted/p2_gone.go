@@ -130,7 +130,7 @@ var goneBugs = []bug{
 	{
 		name: "repeat-skips-horizon", promise: check.Gone,
 		mistake: "The repeat of an erase is confirmed at once.",
-		edits: []edit{{"store/shard/write.go",
+		edits: []edit{{"store/shard/screen.go",
 			`Hid: applied && req.Erases()`,
 			`Hid: false`}},
 	},

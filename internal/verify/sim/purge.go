@@ -6,9 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
-
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -22,7 +19,6 @@ const (
 	formerConfirmed Case = "purges confirmed by a former replica"
 	purgeHeldUp     Case = "purges that waited for an open snapshot"
 	receiptForged   Case = "forged receipts that got no answer"
-	repeatPurged    Case = "repeats logged after an erase that a later pass took"
 )
 
 // auditPurges saves a record outside the workload and erases it. It searches each
@@ -31,7 +27,6 @@ func (w *world) auditPurges() {
 	w.auditing = true
 	for w.now < w.calmAt {
 		owner, oldDisks := w.newName("audited")+".", w.oldDisks
-		w.audited, w.repeats = []byte(owner), repeats{}
 		put := wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: time.Hour}}
 		if w.audit(owner, put) == nil {
 			continue
@@ -47,14 +42,13 @@ func (w *world) auditPurges() {
 			if w.oldDisks != oldDisks {
 				break // a copy of a disk is beyond any purge
 			}
-			w.searchDisks(owner, erased, &report)
+			w.searchDisks(owner, &report)
 			if report.At != 0 {
 				w.forgeReceipt(owner, erased)
 			}
 			purged, w.receipt = report.At != 0, report
 		}
 	}
-	w.awaitLaterPass()
 	w.auditing = false
 }
 
@@ -78,22 +72,6 @@ func (w *world) forgeReceipt(owner string, erased *wire.Response) {
 		w.fail("a forged receipt was answered: %+v", op)
 	}
 	w.count(receiptForged)
-}
-
-// awaitLaterPass wants the repeats that a search has excused to leave too.
-func (w *world) awaitLaterPass() {
-	deadline := w.now + recoverWithin + w.PurgeWithin
-	for _, owner := range slices.Compact(w.lingering) {
-		w.count(repeatPurged)
-		for _, m := range w.machines {
-			for m != w.lost && !m.barred && m.holds(owner) {
-				if w.now > deadline {
-					w.fail("%s still holds a repeat for %s, a whole period later", m.name, owner)
-				}
-				w.sleep(pollEvery)
-			}
-		}
-	}
 }
 
 func (m *machine) holds(text string) bool {
@@ -163,8 +141,7 @@ func (w *world) audit(owner string, op wire.Op) *wire.Response {
 	return call.Reply().Response
 }
 
-func (w *world) searchDisks(owner string, erased *wire.Response, report *wire.Purge) {
-	erasedAt, evidence := erased.Results[0].ExpiresAt, layout.Evidence(erased.Place, erased.Results[0].Epoch)
+func (w *world) searchDisks(owner string, report *wire.Purge) {
 	for _, m := range w.machines {
 		confirmed := report.At != 0
 		for _, replica := range report.Replicas {
@@ -179,27 +156,10 @@ func (w *world) searchDisks(owner string, erased *wire.Response, report *wire.Pu
 		w.count(purgeSearched)
 		for _, disk := range []kv.Store{m.disk.Copy(), m.disk.PowerLoss(0)} {
 			for key, value := range disk.Snapshot().Scan(layout.Everything()) {
-				switch {
-				case !bytes.Contains(value, []byte(owner)):
-				case loggedAfter(key, value, erasedAt) || w.repeats.cameAfter(value, evidence):
-					w.lingering = append(w.lingering, owner)
-				default:
+				if bytes.Contains(value, []byte(owner)) {
 					w.fail("%s still holds %s under %q, though its purge is confirmed: %+v", m.name, owner, key, report)
 				}
 			}
 		}
-	}
-}
-
-// loggedAfter picks the repeats that came after the erase. They are later writes
-// like any other, and go with a later pass.
-func loggedAfter(key, value []byte, erasedAt memory.Time) bool {
-	raw, e := &raftpb.Entry{}, &wire.Entry{}
-	return layout.IsEntry(key) && proto.Unmarshal(value, raw) == nil && codec.Decode(raw.GetData(), e) == nil && e.Time > erasedAt
-}
-
-func (w *world) noteRepeats(from *machine, mail []byte) {
-	if w.audited != nil && bytes.Contains(mail, w.audited) {
-		w.repeats.note(from.disk.Copy().Snapshot(), w.audited)
 	}
 }

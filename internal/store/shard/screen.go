@@ -1,0 +1,59 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Screen returns the outcome of a request that would not run if it were applied now: it is
+// a repeat, late, or shut out. For any other the Response is nil. It only reads the batch.
+func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcome, error) {
+	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
+	if refusal := st.AdmitKeys(e.Keys); refusal != nil {
+		return Outcome{Response: wire.Refusal(refusal)}, nil
+	}
+	_, outcome, err := st.screen(req)
+	return outcome, err
+}
+
+func (st *step) screen(req *wire.Request) (place memory.Hash, _ Outcome, _ error) {
+	needs := req.Needs()
+	if needs > st.binary {
+		return place, Outcome{}, fmt.Errorf("its request is of version %d, and was logged before that fence", needs)
+	}
+	place, refusal := st.admit(req)
+	if refusal != nil {
+		return place, Outcome{Response: st.refusal(place, refusal)}, nil
+	}
+	switch m, err := st.recall(place, req); {
+	case err != nil:
+		return place, Outcome{}, err
+	case m != nil:
+		return place, st.repeat(req, m), nil
+	}
+	if outcome, err := st.checkFormerPlaces(req); err != nil || outcome.Response != nil {
+		return place, outcome, err
+	}
+	if refusal := cmp.Or(checkNotAfter(req, st.time), st.checkOpen(req), st.CheckNeeds(needs)); refusal != nil {
+		return place, Outcome{Response: wire.Refusal(refusal)}, nil
+	}
+	return place, Outcome{}, nil
+}
+
+// repeat answers a request whose id is remembered.
+func (st *step) repeat(req *wire.Request, m *memo) Outcome {
+	applied := m.response.Err == nil
+	if m.fingerprint != req.Fingerprint || applied && len(m.response.Results) != len(req.Ops) {
+		conflict := memory.Errorf(memory.Conflict, "this idempotency key was used for a different request; use a new one")
+		return Outcome{Response: wire.Refusal(conflict)}
+	}
+	outcome := Outcome{Response: &m.response, Hid: applied && req.Erases(), repeat: true}
+	if applied {
+		outcome.Note = st.work.Journal.noteBehind(req)
+	}
+	return outcome
+}
