@@ -177,7 +177,7 @@ func (c *controlGroup) enqueue(call *wire.Call, now time.Duration, reply func(wi
 		err = c.queue.Add(call, reply)
 	}
 	if err != nil {
-		reply(wire.Reply{Err: err})
+		reply(wire.Reply{Err: err, Unlogged: true})
 		return
 	}
 	if c.queue.Len() == 1 {

@@ -138,7 +138,8 @@ type Grant struct {
 // call may be repeated.
 type Reply struct {
 	Err       *memory.Error    `json:"error,omitempty"`
-	Leader    NodeID           `json:"leader,omitempty"` // a hint, with NotLeader
+	Leader    NodeID           `json:"leader,omitempty"`   // a hint, with NotLeader
+	Unlogged  bool             `json:"unlogged,omitempty"` // Err is this leader's alone, and another attempt may yet apply
 	Lease     *Grant           `json:"lease,omitempty"`
 	Status    *Status          `json:"status,omitempty"`
 	Floor     *FloorStatus     `json:"floor,omitempty"`

@@ -53,6 +53,11 @@ func (j *controlJob) receive(c *Call, f flight, data []byte) error {
 		c.fail(memory.Errorf(memory.Unavailable, "%s", reply.Err.Message))
 		return nil
 	}
+	if reply.Unlogged && c.inDoubt() {
+		c.rest()
+		c.obstacle = reply.Err
+		return nil
+	}
 	// Every verb is safe to repeat, so any other answer holds for all attempts.
 	f.group.answeredBy(f.address)
 	if reply.Err == nil {

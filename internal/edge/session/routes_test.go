@@ -240,6 +240,22 @@ func TestControlCalls(t *testing.T) {
 	call(wire.RaiseFloor, memory.Conflict)
 }
 
+// The lost attempt may still reach a leader that takes it.
+func TestARefusalThatIsNotLoggedSettlesNoOtherAttempt(t *testing.T) {
+	for lost, want := range []memory.Code{memory.Conflict, memory.OutcomeUnknown} {
+		w, attempts := newWorld(t), 0
+		w.control = func(string, *wire.Call) *outcome {
+			if attempts++; attempts <= lost {
+				return controlRefusal(memory.OutcomeUnknown)
+			}
+			return &outcome{reply: wire.Reply{Err: memory.Errorf(memory.Conflict, "scripted"), Unlogged: true}}
+		}
+		w.ends(w.begin(func(wake func()) *Call {
+			return w.session.Control(&wire.Call{Verb: wire.StartMigration}, new(wire.Reply), wake)
+		}), want)
+	}
+}
+
 func TestAskNodeNeedsNoMapAndFailsAtOnce(t *testing.T) {
 	w := newWorld(t)
 	var reply wire.NodeReply
