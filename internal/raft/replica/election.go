@@ -132,6 +132,9 @@ func (r *Replica) admits(m *raftpb.Message, now time.Duration) bool {
 	case raftpb.MsgPreVoteResp:
 		// It has promised since it asked, and winning would make it vote for itself.
 		return now >= r.election.promisedUntil
+	case raftpb.MsgVoteResp:
+		// Raft would let a candidate win that has become the learner since it asked.
+		return r.Votes(r.Self)
 	case raftpb.MsgTimeoutNow:
 		r.awaitElection(now)
 		return r.canLead()

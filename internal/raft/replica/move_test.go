@@ -249,3 +249,24 @@ func TestMessagesFromAnEarlierStintDoNotCount(t *testing.T) {
 		g.wantConverged()
 	}
 }
+
+// As the leader it could neither be dropped, nor be sure of a successor among the move's voters.
+func TestCandidateThatHasBecomeTheLearnerIsNotElected(t *testing.T) {
+	g := newGroup(t)
+	leader, candidate := g.members[1], g.members[3]
+	leader.Pursue(&wire.Relocation{ID: 1, Voters: []wire.NodeID{1, 2}}, 0, g.now)
+	g.settle()
+
+	// An invitation comes late, and the candidate learns of its new place while its term is being synced.
+	candidate.slowDisk = true
+	candidate.Step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(1)), To: new(uint64(3)), Term: new(leader.Term())}, g.now)
+	if g.settle(); candidate.Term() == leader.Term() {
+		t.Fatal("it does not campaign")
+	}
+	g.must(candidate.Adopt(leader.Roster))
+	candidate.finishSync()
+	if g.settle(); candidate.Leading() {
+		t.Fatalf("node 3 leads the roster %+v", candidate.Roster)
+	}
+	g.wantConverged()
+}
