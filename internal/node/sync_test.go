@@ -1,8 +1,11 @@
 package node_test
 
 import (
+	"errors"
 	"testing"
 	"time"
+
+	"github.com/lanternway/lethe/internal/node"
 )
 
 // Writes that no sync has covered do not change the count, and a restart makes them durable.
@@ -22,4 +25,22 @@ func TestCopyFromBeforeARestartIsNotCurrent(t *testing.T) {
 	if m.start(); !m.shard().Rejoining {
 		t.Fatal("the witness vouches for a copy from before the last start")
 	}
+}
+
+func TestASoleVoterThatIsBehindItsWitnessDoesNotOpen(t *testing.T) {
+	c := newCluster(t, 1)
+	c.awaitLead()
+	m := c.members[0]
+	old := m.disk.Copy()
+	c.do(put("k", time.Hour))
+	m.kill()
+	latest := m.disk
+	m.disk, m.mayStop = old, true
+	if m.start(); !errors.Is(m.stopped, node.ErrBehindWitness) {
+		t.Fatalf("on an old copy it got %v", m.stopped)
+	}
+	m.disk, m.mayStop = latest, false
+	m.start()
+	c.awaitLead()
+	c.expect("k", 1)
 }

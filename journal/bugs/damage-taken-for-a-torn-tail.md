@@ -20,6 +20,6 @@ A bad checksum in a segment ended the scan that met it, and was reported only wh
 **Cost.** A start after a crash reads the rest of the newest file into memory, as a rule 512 KiB of zeros. To put a lone node back on an older
 copy of its directory, an operator must delete the witness.
 
-**Tests.** `TestALoneNodeThatHasLostItsLatestWritesStops`, `TestDamageBeforeASoundFrameIsNoTornTail`, `TestALastFrameMayBeTornInAnyOrder`, `TestADamagedSegmentStopsTheStoreBeforeItsReaderCloses`.
+**Tests.** `TestASoleVoterThatIsBehindItsWitnessDoesNotOpen`, `TestALoneNodeThatHasLostItsLatestWritesStops`, `TestDamageBeforeASoundFrameIsNoTornTail`, `TestALastFrameMayBeTornInAnyOrder`, `TestADamagedSegmentStopsTheStoreBeforeItsReaderCloses`.
 `TestDamageIsNoticed` now demands the exact number of commits. That alone did not fail on the old code, as its single bits seldom hit
 a length, so it also damages long runs.

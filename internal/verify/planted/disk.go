@@ -41,6 +41,12 @@ var diskBugs = []bug{
 		test:    test{"io/disk", "TestDamageBeforeASoundFrameIsNoTornTail"},
 	},
 	{
+		name: "lone-node-ignores-its-witness", promise: check.Saved,
+		mistake: "A sole voter serves a store that lacks writes which it has confirmed.",
+		edits:   []edit{{"node/sync.go", `return ErrBehindWitness`, `return nil`}},
+		test:    test{"node", "TestASoleVoterThatIsBehindItsWitnessDoesNotOpen"},
+	},
+	{
 		name: "no-reserve", promise: check.Available,
 		mistake: "A store whose disk has filled cannot start, and so cannot free its garbage.",
 		edits:   []edit{{"io/disk/reserve.go", `file.Preallocate(0, due), `, ``}},
