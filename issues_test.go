@@ -14,7 +14,7 @@ import (
 var openBugMarks = map[string]*regexp.Regexp{
 	".go": regexp.MustCompile(`func (Test\w+)\(t \*testing\.T\) \{\n(?:\tt\.Parallel\(\)\n)?\tif openbug\.Reproduces`),
 	".py": regexp.MustCompile(`(?s)@pytest\.mark\.xfail.*?def (test_\w+)`),
-	".ts": regexp.MustCompile(`\bopenBug\(\s*"([^"]+)"`),
+	".js": regexp.MustCompile(`\bopenBug\(\s*"([^"]+)"`),
 }
 
 func markedTests(t *testing.T) (names []string) {

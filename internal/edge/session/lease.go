@@ -42,11 +42,12 @@ type lease struct {
 	period  time.Duration
 	doubted bool // a node says that the token has lapsed; a renewal will tell
 
-	wanted  bool   // a call waits for a grant
-	nonce   uint64 // of the grant being asked for
-	busy    bool   // with a grant or a renewal
-	askedAt time.Duration
-	renewAt time.Duration
+	wanted     bool   // a call waits for a grant
+	nonce      uint64 // of the grant being asked for
+	busy       bool   // with a grant or a renewal
+	unanswered bool   // the latest of them has had no answer yet, or got none
+	askedAt    time.Duration
+	renewAt    time.Duration
 
 	refusal   *memory.Error // of the latest grant
 	refusedAt time.Duration // when that was asked for
@@ -135,6 +136,8 @@ func (s *Session) tendLeases(now time.Duration) (next time.Duration) {
 			dropAt = 0
 		case l.own && held:
 			dropAt, l.usedAt = never, now // its calls leave no trace
+		case held && l.unanswered:
+			dropAt = never // while the control group is down, no new lease could replace it
 		case held:
 			dropAt = l.usedAt + l.period
 		}
@@ -168,7 +171,7 @@ func (s *Session) ask(l *lease, verb wire.Verb, now time.Duration) {
 		}
 		request.Nonce = l.nonce
 	}
-	l.busy, l.askedAt, l.renewAt = true, now, never
+	l.busy, l.unanswered, l.askedAt, l.renewAt = true, true, now, never
 
 	var reply wire.Reply
 	call := s.Control(&wire.Call{Verb: verb, Lease: request}, &reply, nil)
@@ -189,7 +192,7 @@ func (l *lease) settle(verb wire.Verb, grant *wire.Grant, err *memory.Error) {
 	switch {
 	case grant != nil:
 		l.token, l.period = grant.Token, time.Duration(grant.Ticks)*wire.TickPeriod
-		l.doubted, l.nonce, l.refusal = false, 0, nil
+		l.doubted, l.unanswered, l.nonce, l.refusal = false, false, 0, nil
 		l.renewAt = min(l.renewAt, l.askedAt+l.period/3)
 	case err == nil || isPassing(err.Code):
 		l.renewAt = l.askedAt + renewalGap

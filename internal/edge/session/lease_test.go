@@ -104,6 +104,18 @@ func TestALeaseOutlivesTheControlGroup(t *testing.T) {
 	equal(w, "renewed afterwards", w.last().Lease.ID == token.ID && w.last().Lease.LastTick > token.LastTick, true)
 }
 
+func TestAnIdleLeaseIsKeptWhileTheControlGroupIsDown(t *testing.T) {
+	w := newWorld(t)
+	w.expect(as(1, "quiet"), "")
+	w.control = func(string, *wire.Call) *outcome { return &silence }
+	w.runFor(time.Hour)
+	w.expect(as(1, "quiet"), "")
+
+	w.refuse(nil)
+	w.runFor(DefaultTimeout + leasePeriod)
+	equal(w, "releases once it is back", len(w.callsOf(wire.ReleaseLease)), 1)
+}
+
 func TestALapsedTokenIsRenewedIfItsLeaseLives(t *testing.T) {
 	w := newWorld(t)
 	w.expect(request(wire.Get), "")
