@@ -15,7 +15,7 @@ func TestFlagsFromTheEnvironment(t *testing.T) {
 		"LETHE_NODE_DIR": "/data", "LETHE_NODE_MEMORY_MB": "256", "LETHE_NODE_LISTEN": "a:1", "LETHE_NODE_QUORUM_READS": "true", "LETHE_NODE_SHARDS": "",
 		"LETHE_GATEWAY_NODES": "a:1,b:1", "LETHE_DEV_NODES": "many",
 		"LETHE_ENDPOINT": "http://shared", "LETHE_PUT_ENDPOINT": "http://own", "LETHE_PUT_TTL": "1h", "LETHE_PUT_OWNER": "ana",
-		"LETHE_ALL": "true", "LETHE_GET_OWNER": "\xff",
+		"LETHE_ALL": "true", "LETHE_GET_OWNER": "\xff", "LETHE_NODE_JOIN_KEY": "secret",
 	} {
 		t.Setenv(name, value)
 	}
@@ -26,6 +26,7 @@ func TestFlagsFromTheEnvironment(t *testing.T) {
 	for args, holds := range map[string]func(CLI) bool{
 		"node":                           func(c CLI) bool { n := c.Node.Run; return n.Dir == "/data" && n.MemoryMB == 256 && n.QuorumReads },
 		"node run --dir /other":          func(c CLI) bool { return c.Node.Run.Dir == "/other" && c.Node.Run.Listen == "a:1" },
+		"node --join a:1":                func(c CLI) bool { return c.Node.Run.Joining.JoinKey == "secret" },
 		"gateway":                        func(c CLI) bool { return len(c.Gateway.Nodes) == 2 && c.Gateway.Listen == "127.0.0.1:7400" },
 		"put -k k 1":                     func(c CLI) bool { return c.Put.Owner == "ana" && *c.Put.TTL == 3600 && c.Put.Endpoint == "http://own" },
 		"put -k k --keep-until-erased 1": func(c CLI) bool { return c.Put.TTL == nil },

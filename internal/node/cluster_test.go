@@ -45,6 +45,8 @@ type cluster struct {
 	target      wire.GroupID                                        // the shard that requests go to
 	bucket      backup.Bucket                                       // the backup target
 	loses       func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
+	severed     func(from, to wire.NodeID) bool                     // whether whole frames are lost; may be nil
+	configure   func(*node.Config)                                  // at each node's start; may be nil
 }
 
 type slowSync struct {
@@ -63,12 +65,19 @@ type member struct {
 	stopped error
 	mayStop bool
 	skew    time.Duration // of its wall clock
-	stalls  func() bool   // whether a sync that begins now will never end; may be nil
+	movedTo string        // its only address, once that has changed
+	// A slow member takes mail at once, but works it off in one turn for each turnEvery.
+	turnEvery, turnAt time.Duration
+	stalls            func() bool // whether a sync that begins now will never end; may be nil
 }
 
 // newCluster starts a node for each store version.
 func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
-	c := &cluster{TB: t, target: 1, owner: "ada", logEntries: 8, random: rand.NewChaCha8([32]byte{})}
+	return newClusterWith(t, nil, binaries...)
+}
+
+func newClusterWith(t testing.TB, configure func(*node.Config), binaries ...memory.Version) *cluster {
+	c := &cluster{TB: t, configure: configure, target: 1, owner: "ada", logEntries: 8, random: rand.NewChaCha8([32]byte{})}
 	for i, version := range binaries {
 		m := &member{cluster: c, id: wire.NodeID(i + 1), binary: version, disk: memkv.New()}
 		c.members = append(c.members, m)
@@ -90,7 +99,10 @@ func (m *member) start() {
 	cfg.PurgeWithin = m.purgeWithin
 	cfg.OpenTarget = func(string) (backup.Bucket, error) { return m.bucket, nil }
 	if int(m.id) > len(m.founders) {
-		cfg.Founders, cfg.Contacts, cfg.Address = nil, m.founders, fmt.Sprint("node", m.id)
+		cfg.Founders, cfg.Contacts, cfg.Address = nil, m.founders, cmp.Or(m.movedTo, fmt.Sprint("node", m.id))
+	}
+	if m.configure != nil {
+		m.configure(&cfg)
 	}
 	n, err := node.Open(cfg, m, m.disk, m)
 	m.node = n
@@ -127,8 +139,11 @@ func (m *member) Load() (uint64, bool) {
 	return *m.witness, true
 }
 
-func (m *member) Send(to wire.NodeID, _ string, frame []byte) {
-	if peer := m.members[to-1]; peer.node != nil {
+func (m *member) Send(to wire.NodeID, address string, frame []byte) {
+	if m.severed != nil && m.severed(m.id, to) {
+		return
+	}
+	if peer := m.members[to-1]; peer.node != nil && address == cmp.Or(peer.movedTo, address) {
 		frame := bytes.Clone(frame)
 		if mail := new(wire.Mail); m.loses != nil && codec.Decode(frame[1:], mail) == nil {
 			mail.Letters = slices.DeleteFunc(mail.Letters, func(letter wire.Letter) bool { return m.loses(m.id, to, letter) })
@@ -140,8 +155,10 @@ func (m *member) Send(to wire.NodeID, _ string, frame []byte) {
 
 func (m *member) Post(f func()) {
 	m.Go(func() {
-		f()
-		m.stop(m.node.Flush())
+		if f(); m.now >= m.turnAt {
+			m.turnAt = m.now + m.turnEvery
+			m.stop(m.node.Flush())
+		}
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestACallBeyondItsKeyCostsNothing(t *testing.T) {
@@ -60,4 +61,21 @@ func TestOneCallersVersionsLockNobodyOut(t *testing.T) {
 		c.do(http.MethodPost, api.PathList, `{"owner": "eve"}`, version(fmt.Sprint(100+v)))
 	}
 	c.ok(api.PathList, `{"owner": "ana"}`, version("2"))
+}
+
+func TestAForbiddenRenewalReachesNoEmbedder(t *testing.T) {
+	t.Parallel()
+	if openbug.Reproduces(t, "the forbidden search was embedded") {
+		return
+	}
+	model, asked, letGo := heldModel(t)
+	close(letGo)
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Embedder: model}})
+	admin := bearer(c.ok(api.PathKeyCreate, `{"name": "root", "roles": ["admin"]}`).Get("key").Str)
+	reader := bearer(c.ok(api.PathKeyCreate, `{"name": "reader", "roles": ["read"]}`, admin).Get("key").Str)
+	c.refused(403, memory.Forbidden, api.PathSearch, `{"owner": "ana", "query": "tea", "refresh_ttl": true}`, reader)
+	c.refused(403, memory.Forbidden, api.PathBatch, `{"owner": "ana", "operations": [{"search": {"query": "tea", "refresh_ttl": true}}]}`, reader)
+	if len(asked) > 0 {
+		t.Error("the forbidden search was embedded")
+	}
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -8,6 +10,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
@@ -36,5 +40,33 @@ func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
 		if admitted(body) || !slices.ContainsFunc([]any{bodies("ada")[i], bodies("bo")[i]}, admitted) {
 			t.Errorf("%T: the noisy owner is let in, or others are not", body)
 		}
+	}
+}
+
+func TestAKeyHasOneShareOfThePlacesHoweverItIsSpelled(t *testing.T) {
+	if openbug.Reproduces(t, "one key has") {
+		return
+	}
+	g := &gateway{intake: newIntake(1 << 30), places: ration.NewPlaces(maxRequests)}
+	key := wire.Credential(bytes.Repeat([]byte{0xab}, len(wire.Credential{})))
+	taken := 0
+	for n := range 2 * maxRequests {
+		text := []byte(key.Text())
+		for bit := range 16 {
+			if n>>bit&1 == 1 {
+				text[len(text)-1-bit] -= 'a' - 'A'
+			}
+		}
+		if wire.ParseCredential(string(text)) != key { // to take one spelling only is right too
+			text = []byte(key.Text())
+		}
+		r := httptest.NewRequest(http.MethodPost, "/", nil)
+		r.Header.Set("X-Api-Key", string(text))
+		if _, err := g.takePlace(r, fmt.Sprint("eve:", n), 0); err == nil {
+			taken++
+		}
+	}
+	if taken == 0 || taken > maxRequests*8/9+1 {
+		t.Errorf("one key has %d of the %d places", taken, maxRequests)
 	}
 }

@@ -1,0 +1,58 @@
+package control_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/lease"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// withAdmin returns a cluster of the newest store version, and its first key.
+func withAdmin(t *testing.T) (*cluster, wire.Actor) {
+	g := genesis(3, 3, 3)
+	g.StoreVersion = memory.StoreVersion
+	c := found(t, g)
+	c.time = memory.TimeOf(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC))
+	return c, wire.Actor{Key: c.ok(createKey(1, wire.KeySpec{Name: "admin", Roles: wire.Roles})).Key.ID}
+}
+
+func TestAFewKeysLeaveALeaseForAGatewayAndTheNextKey(t *testing.T) {
+	if openbug.Reproduces(t, "another caller gets") {
+		return
+	}
+	c, quiet := withAdmin(t)
+	var nonce uint64
+	grantTo := func(actor wire.Actor, process string) wire.Call {
+		call := grant(process, 1)
+		nonce++
+		call.By, call.Lease.Nonce, call.Lease.Versions.Store = actor, nonce, memory.StoreVersion
+		return call
+	}
+	for keys, taken := 1, 0; keys <= 20; keys++ {
+		tenant := wire.Actor{Key: c.ok(createKey(100+keys, wire.KeySpec{Name: "tenant", Roles: []wire.Role{wire.ReadRole}})).Key.ID}
+		taken += c.fill(500, memory.Overloaded, func(int) wire.Call { return grantTo(tenant, escaped(lease.MaxNameBytes)) })
+		for _, reply := range c.lead(grantTo(wire.Actor{}, fmt.Sprint("gateway", keys)), grantTo(quiet, fmt.Sprint("app", keys))) {
+			if reply.Err != nil {
+				t.Fatalf("after %d keys have taken %d leases, another caller gets %v", keys, taken, reply.Err)
+			}
+		}
+	}
+}
+
+func TestTheTrailKeepsEachActionWithLongArguments(t *testing.T) {
+	if openbug.Reproduces(t, "the entries for three policies") {
+		return
+	}
+	c, admin := withAdmin(t)
+	for _, letter := range []string{"a", "b", "c"} {
+		call := policy(wire.SetPolicy, 60, 1)
+		call.By, call.Policy.Namespace = admin, memory.NewNamespace(strings.Repeat("x", 1000)+letter)
+		c.ok(call)
+	}
+	want(t, "the entries for three policies", len(c.ok(wire.Call{Verb: wire.ListAudit}).Audit), 3)
+}

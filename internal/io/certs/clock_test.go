@@ -1,0 +1,84 @@
+package certs_test
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// renewed returns a copy of the nodes' certificate that is valid only from the given time.
+func renewed(t *testing.T, cluster *dev.Cluster, from time.Time) (dir string) {
+	dir = t.TempDir()
+	must(t, os.CopyFS(dir, os.DirFS(cluster.Certs("node"))))
+	path := filepath.Join(dir, "tls.crt")
+	authority, err := tls.LoadX509KeyPair(cluster.Certs("ca.crt"), cluster.Certs("ca.key"))
+	must(t, err)
+	node, err := tls.LoadX509KeyPair(path, filepath.Join(dir, "tls.key"))
+	must(t, err)
+	node.Leaf.NotBefore = from
+	signed, err := x509.CreateCertificate(rand.Reader, node.Leaf, authority.Leaf, node.Leaf.PublicKey, authority.PrivateKey)
+	must(t, err, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o600))
+	return dir
+}
+
+// A test cannot set the machine's clock back. So the true time is three days ahead of it, by the
+// nodes' clock files, and node 3 comes back without its file, and with yesterday's certificate.
+func TestOneWrongClockAfterAPowerLossStopsNoSecureCluster(t *testing.T) {
+	if openbug.Reproduces(t, "certificate has expired or is not yet valid") {
+		return
+	}
+	const ahead = 72 * time.Hour
+	clocks := t.TempDir()
+	clockOf := func(id wire.NodeID) string { return filepath.Join(clocks, fmt.Sprint(id)) }
+	cluster := devtest.Start(t, dev.Config{Secure: true, Shards: 1, NodeArgs: func(id wire.NodeID) []string {
+		must(t, os.WriteFile(clockOf(id), []byte(ahead.String()), 0o600))
+		return []string{"--clock-file", clockOf(id)}
+	}})
+	put := client.PutRequest{Owner: "ada", Key: "k", Value: []byte("1"), Lifetime: client.Lifetime{UntilErased: true}}
+	_, err := devtest.Dial(t, cluster, cluster.AsNode()).Put(devtest.Context(t), put)
+	must(t, err)
+
+	for _, node := range cluster.Nodes {
+		node.Kill()
+		must(t, node.ForgetWitness())
+	}
+	behind := cluster.Nodes[2]
+	must(t, os.Remove(clockOf(behind.ID)), cluster.Nodes[0].Start(), cluster.Nodes[1].Start())
+	must(t, behind.Start("--tls", renewed(t, cluster, time.Now().Add(ahead-24*time.Hour))))
+	devtest.Eventually(t, func() error {
+		must(t, behind.Err())
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		newcomer, err := client.Dial(ctx, cluster.AsNode())
+		if err != nil {
+			return err
+		}
+		defer newcomer.Close()
+		got, err := newcomer.Get(ctx, client.GetRequest{Owner: "ada", Key: "k"})
+		if err == nil && got.Memory == nil {
+			t.Fatal("the record is lost")
+		}
+		return err
+	})
+}

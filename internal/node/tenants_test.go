@@ -1,0 +1,142 @@
+package node_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// makeKeys makes a key that may do everything, and then some that may only read. None has a rate to speak of.
+func (c *cluster) makeKeys(count int) (admin *wire.Credential, readers []*wire.Credential) {
+	admin = &wire.Credential{1}
+	create := func(key *wire.Credential, roles ...wire.Role) *wire.Credential {
+		spec := wire.KeySpec{Name: "tenant", Roles: roles, Rate: 1_000_000}
+		c.callWith(admin, wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: key.ID(), Digest: key.Digest(), KeySpec: spec}})
+		c.wait(2 * time.Second)
+		return key
+	}
+	create(admin, wire.Roles...)
+	for i := range count {
+		readers = append(readers, create(&wire.Credential{byte(2 + i)}, wire.ReadRole))
+	}
+	return admin, readers
+}
+
+func grantOf(nonce uint64) wire.Call {
+	versions := memory.Versions{App: 1, Store: memory.StoreVersion}
+	return wire.Call{Verb: wire.GrantLease, Lease: &wire.LeaseRequest{Nonce: nonce, Process: fmt.Sprint("assistant-", nonce), Versions: versions}}
+}
+
+func longLeases(cfg *node.Config) { cfg.LeasePeriod = time.Hour }
+
+func TestTwoKeysWithOneNonceLeaveTheReplicasAlike(t *testing.T) {
+	if openbug.Reproduces(t, node.ErrDiverged.Error()) {
+		return
+	}
+	c := newCurrentCluster(t, 3, longLeases)
+	_, keys := c.makeKeys(2)
+	c.callWith(keys[0], grantOf(7))
+	grant := grantOf(7)
+	grant.Cluster = c.id
+	var second wire.Reply // to refuse it is right too
+	for _, m := range c.members {
+		if reply := (wire.Reply{}); json.Unmarshal(m.exchange(wire.Keyed(keys[1], wire.JSONFrame(wire.ControlFrame, grant))), &reply) == nil && reply.Err == nil {
+			second = reply
+		}
+	}
+	if second.Lease != nil {
+		c.callWith(keys[1], wire.Call{Verb: wire.ReleaseLease, Lease: &wire.LeaseRequest{ID: second.Lease.Token.ID}})
+	}
+	c.wait(time.Second)
+	c.members[2].kill()
+	c.members[2].start()
+	c.wait(2 * time.Second)
+
+	c.callWith(keys[0], grant)
+	c.wait(5 * time.Second) // which fails the test if a node stops
+}
+
+// workOfCalls sends a call so many times at once. It returns what the node's loop allocates
+// for them before it comes to a put that arrives next.
+func (m *member) workOfCalls(key *wire.Credential, call wire.Call, times int) (bytes uint64) {
+	call.Cluster = m.cluster.id
+	var replies [][]byte
+	for range times {
+		m.node.Handle(wire.Keyed(key, wire.JSONFrame(wire.ControlFrame, call)), func(reply []byte) { replies = append(replies, slices.Clone(reply[:min(len(reply), 1000)])) })
+	}
+	ahead := m.queue
+	m.queue = nil
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, turn := range ahead {
+		turn()
+	}
+	runtime.ReadMemStats(&after)
+	m.until("each call is answered", func() bool { return len(replies) == times })
+	if !slices.ContainsFunc(replies, func(reply []byte) bool { return !strings.Contains(string(reply), `"error"`) }) {
+		m.Fatalf("every call was refused: %s", replies[0])
+	}
+	return after.TotalAlloc - before.TotalAlloc
+}
+
+func TestQuestionsToTheControlGroupHoldUpNoPut(t *testing.T) {
+	if openbug.Reproduces(t, "questions at once cost the loop") {
+		return
+	}
+	const leases, questions = 2000, 200
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.LeasePeriod, cfg.DigestEvery = time.Hour, time.Hour })
+	c.wait(5 * time.Second)
+	leader := c.controlLeader()
+	admin, keys := c.makeKeys(1)
+	for nonce := range uint64(leases) {
+		c.callWith(admin, grantOf(nonce+1))
+	}
+	if raise := c.callWith(admin, wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 2}).Floor; len(raise.Holdouts) == 0 {
+		t.Fatalf("no lease holds up the raise: %+v", raise)
+	}
+	for _, asker := range []struct {
+		key  *wire.Credential
+		call wire.Call
+	}{{keys[0], wire.Call{Verb: wire.GetFloor, Fleet: memory.AppFleet}}, {admin, wire.Call{Verb: wire.GetStatus}}} {
+		if one, many := leader.workOfCalls(asker.key, asker.call, 1), leader.workOfCalls(asker.key, asker.call, questions); many > 20*one+4<<20 {
+			t.Errorf("%s: %d questions at once cost the loop %d KiB, and one costs %d KiB", asker.call.Verb, questions, many>>10, one>>10)
+		}
+	}
+}
+
+// There every replica runs a batch's reads on its loop, those of the older binary too.
+func TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter(t *testing.T) {
+	if openbug.Reproduces(t, "the leader has logged a batch") {
+		return
+	}
+	c := newCluster(t, 2, 2, 2)
+	for i := range 10 {
+		large := put(fmt.Sprint(i), time.Hour)
+		large.Value = []byte(`{"text":"` + strings.Repeat("x", 1_000_000) + `"}`)
+		c.do(large)
+	}
+	filter := map[string]any{}
+	for i := range 256 {
+		filter[fmt.Sprint("field", i)] = map[string]int{"$ne": 0}
+	}
+	batch := append(slices.Repeat([]wire.Op{get("none")}, 13), wire.Op{Kind: wire.List, Limit: 100, Filter: wire.JSON(filter)}, put("k", time.Hour))
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		if letter.Topic == wire.RaftTopic && bytes.Contains(letter.Body, []byte("field255")) {
+			t.Fatal("the leader has logged a batch whose filter looks at each of 10 MB 256 times")
+		}
+		return false
+	}
+	resp := c.awaitLead().submit(c.request(batch...))
+	c.until("the batch is refused", func() bool { return resp.Err != nil })
+	c.do(put("k", time.Hour))
+}

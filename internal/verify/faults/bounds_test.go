@@ -1,0 +1,165 @@
+//go:build faults
+
+package faults_test
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/base64"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var forever = client.Lifetime{UntilErased: true}
+
+// noise is a value of about that size that hardly compresses.
+func noise(bytes int) []byte {
+	raw := make([]byte, bytes*3/4)
+	_, _ = rand.Read(raw)
+	return wire.JSON(base64.StdEncoding.EncodeToString(raw))
+}
+
+func (c *cluster) save(memories *client.Client, owner, key string, value []byte) {
+	c.Helper()
+	devtest.Eventually(c.T, func() error {
+		_, err := memories.Put(c.Context(), client.PutRequest{Owner: owner, Key: key, Value: value, Lifetime: forever})
+		return err
+	})
+}
+
+// Nothing is written once the node is back. The Kubernetes manifest kills at one and a half times the flag.
+func TestAReturningNodeKeepsWithinItsMemory(t *testing.T) {
+	if openbug.Reproduces(t, "would be killed") {
+		return
+	}
+	const memoryMB, shards = 128, 64
+	c := newCluster(t)
+	memories := c.start(dev.Config{Shards: shards}, fmt.Sprint("--memory-mb=", memoryMB))
+	away := c.Nodes[2]
+	if err := away.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	value := wire.JSON(strings.Repeat("a", 100_000))
+	for i := range shards * 70 {
+		c.save(memories, fmt.Sprint("owner", i%(shards*10)), "k", value)
+	}
+	if err := away.Start(); err != nil {
+		t.Fatal(err)
+	}
+	devtest.Eventually(t, func() error {
+		for _, node := range c.Nodes {
+			if peak := c.peakMB(node); peak > memoryMB*3/2 {
+				t.Fatalf("with --memory-mb %d, %s would be killed at %d MB", memoryMB, node.Name, peak)
+			}
+		}
+		return c.behind(away, c.Nodes[0])
+	})
+}
+
+// behind returns nil once a node has applied as much of each shard as another.
+func (c *cluster) behind(node, other *dev.Process) error {
+	goal, err := c.AsNode().Node(c.Context(), other.Address)
+	if err != nil {
+		return err
+	}
+	state, err := c.AsNode().Node(c.Context(), node.Address)
+	if err != nil {
+		return err
+	}
+	applied := map[wire.GroupID]uint64{}
+	for _, g := range state.Groups {
+		applied[g.Group] = g.Applied
+	}
+	for _, g := range goal.Groups {
+		if g.Group != wire.ControlGroup && applied[g.Group] < g.Applied {
+			return fmt.Errorf("%s is behind in shard %d", node.Name, g.Group)
+		}
+	}
+	return nil
+}
+
+func TestFullDisksRefusePutsAndLetErasesMakeRoom(t *testing.T) {
+	if openbug.Reproduces(t, "the disk is full") {
+		return
+	}
+	c := newCluster(t)
+	for id := range wire.NodeID(3) {
+		c.mountMemory(c.nodeDir(id+1), 300)
+	}
+	memories := c.start(dev.Config{Shards: 1}, "--purge-within=20s")
+	owner := func(i int) string { return fmt.Sprint("owner", i%10) }
+	saved := 0
+	for full := false; !full; {
+		devtest.Eventually(t, func() error {
+			_, err := memories.Put(t.Context(), client.PutRequest{Owner: owner(saved), Key: fmt.Sprint(saved), Value: noise(200_000), Lifetime: forever})
+			for _, node := range c.Nodes {
+				if !node.Running() {
+					t.Fatalf("after %d puts: %v", saved, node.Err())
+				}
+			}
+			if err == nil {
+				saved++
+			} else if full = client.CodeOf(err) == client.ErrOverloaded && strings.Contains(err.Error(), "disk"); !full {
+				return err
+			}
+			return nil
+		})
+	}
+
+	if got, err := memories.Get(devtest.Context(t), client.GetRequest{Owner: owner(0), Key: "0"}); err != nil || got.Memory == nil {
+		t.Fatalf("after %d puts, a get of the first finds nothing: %v", saved, err)
+	}
+	for i := range 10 {
+		devtest.Eventually(t, func() error {
+			_, err := memories.EraseOwner(t.Context(), owner(i))
+			return err
+		})
+	}
+	c.save(memories, "ada", "k", noise(200_000))
+}
+
+// Each list would take many minutes. Its caller hangs up, and sends nothing more.
+func TestAbandonedReadsKeepNoLane(t *testing.T) {
+	if openbug.Reproduces(t, "another owner's search") {
+		return
+	}
+	const levels = 190
+	t.Setenv("GOMAXPROCS", "2") // the node's, for its number of lanes
+	c := newCluster(t)
+	memories := c.start(dev.Config{Nodes: 1, Shards: 1})
+	c.save(memories, "ada", "k", wire.JSON("green tea"))
+	deep := []byte(strings.Repeat(`{"a":`, levels) + `"` + strings.Repeat("x", 1_000_000) + `"` + strings.Repeat("}", levels))
+	filter := map[string]any{}
+	for i := range 256 {
+		filter[fmt.Sprint(strings.Repeat("a.", levels-1), "f", i)] = map[string]int{"$ne": 0}
+	}
+	filter[strings.Repeat("a.", levels-1)+"f99"] = map[string]int{"$eq": 0} // the last in order, so that no row fills the page
+	owners := []string{"eve:1", "eve:2", "eve:3"}
+	for _, owner := range owners {
+		for i := range 20 {
+			c.save(memories, owner, fmt.Sprint(i), deep)
+		}
+	}
+	for _, owner := range owners {
+		impatient, hangUp := context.WithTimeout(t.Context(), 3*time.Second)
+		_, _ = memories.List(impatient, client.ListRequest{Owner: owner, Filter: wire.JSON(filter)})
+		hangUp()
+	}
+
+	other, err := c.dial(), error(nil)
+	for end := time.Now().Add(30 * time.Second); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		var found client.SearchResult
+		if found, err = other.Search(t.Context(), client.SearchRequest{Owner: "ada", Query: "tea"}); err == nil && len(found.Memories) == 1 {
+			return
+		}
+	}
+	t.Errorf("another owner's search still gets %v", err)
+}
