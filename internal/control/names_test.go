@@ -150,6 +150,12 @@ func TestNoRekeyTakesAnUnboundPolicyOffItsRecords(t *testing.T) {
 	c.refusedByLeader(policyOn("chat/facts", 1), memory.NeedsFloor, "would miss")
 }
 
+func TestBelowFloor3ANamespaceInsideItsPredecessorTakesAPolicy(t *testing.T) {
+	c := foundAt(t, memory.DerivedVersion)
+	c.migrate(moving("notes", "notes/v1", 1), wire.CommitMigration)
+	c.admitted(policyOn("notes/v1/drafts", 1))
+}
+
 func TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet(t *testing.T) {
 	c := foundAt(t, memory.MendedVersion)
 	c.ok(c.admitted(policyOn("chat", 2)))

@@ -116,7 +116,11 @@ func (h *History) Forgets(ns memory.Namespace, commits int) bool {
 func escapes(steps []step, ns memory.Namespace) bool {
 	own, followed := areaOf(ns), new(trail)
 	for _, s := range steps {
-		if followed = followed.through(s.Mapping, &ns); followed.step != nil {
+		var left *memory.Namespace
+		if s.movesOut(ns) {
+			left = &ns
+		}
+		if followed = followed.through(s.Mapping, left); followed.step != nil {
 			return slices.ContainsFunc(steps, func(s step) bool { return s.takesOut(ns) })
 		}
 	}

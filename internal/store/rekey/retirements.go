@@ -59,7 +59,7 @@ const (
 func (h *History) bearings(ns memory.Namespace) []bearing {
 	all := make([]bearing, len(h.all))
 	for i, s := range h.all {
-		if !s.takesOut(ns) || s.exactRows && s.toRows.includes(new(areaOf(ns))) { // whose names are all new ones
+		if !s.movesOut(ns) {
 			continue
 		}
 		p := newProof(chain{steps: h.rows}, s.from.example().Owner)
@@ -68,6 +68,11 @@ func (h *History) bearings(ns memory.Namespace) []bearing {
 		all[i] = p.bearing(h.amongRows(i), ns)
 	}
 	return all
+}
+
+// movesOut is takesOut for a commit. That moves nothing from a namespace whose names are all new ones.
+func (s step) movesOut(ns memory.Namespace) bool {
+	return s.takesOut(ns) && (!s.exactRows || !s.toRows.includes(new(areaOf(ns))))
 }
 
 // bearingFor returns that of step i for one live owner.
