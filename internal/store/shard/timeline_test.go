@@ -141,7 +141,7 @@ func (tl timeline) holder(owner string) []string {
 		side := m.OwnerSide(owner)
 		twin, ok := m.Twin(memory.Name{Owner: owner, Key: "k"})
 		switch open := era%2 == 1; {
-		case side == rekey.Neither:
+		case side == rekey.Neither, side == rekey.New && !ok: // a re-key leaves alone a new name that it gives to nobody
 		case !ok, !open && (side == rekey.New) != (state == wire.NewNames):
 			return nil
 		case open && side == rekey.New:
