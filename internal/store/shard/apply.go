@@ -31,6 +31,8 @@ type Outcome struct {
 
 	repeat bool // the request had been applied before
 	strict bool // the Response is a refusal that came with store version 3
+
+	restated *wire.Request // by a trial, to be logged in place of the original
 }
 
 // A step is one entry being applied. It changes its own copy of the state.

@@ -109,6 +109,24 @@ func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew(t *testing.
 	})
 }
 
+func TestARepeatOfARefusedRevivalGetsThatRefusal(t *testing.T) {
+	for _, fence := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		b := newBench(t).fenceStore(fence)
+		b.ok("ana", put("turns/1", `{}`, forever), put("turns/2", `{}`, forever), deriving("facts/a", source("turns/1")))
+		b.ok("ana", on(wire.EraseKey, "turns/1"))
+		b.ok("ana", put("facts/a", `"fresh"`, forever))
+		batch := b.request("ana", deriving("facts/b", source("turns/2")), changed("facts/a"))
+		first := b.lead(batch).Err
+		byOlderLeader := b.send(batch).Err
+		b.ok("ana", on(wire.EraseKey, "turns/2"))
+		for _, got := range []*memory.Error{first, byOlderLeader, b.lead(batch).Err} {
+			if got == nil || got.Code != memory.StaleEpoch {
+				t.Errorf("at version %d, an attempt got %v, and the first %v", fence, got, first)
+			}
+		}
+	}
+}
+
 func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))

@@ -27,6 +27,14 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 	return true
 }
 
+// restate gives a put that its trial refuses the condition that every version refuses
+// too, if there is one. Logged so, its refusal is remembered for its repeats.
+func (w *writing) restate(op *wire.Op) {
+	if w.trial && w.epoch > *op.IfSourcesEpoch {
+		op.IfEpoch, w.restated = op.IfSourcesEpoch, true
+	}
+}
+
 // mayRevive reports whether a request needs that trial.
 func (s *State) mayRevive(req *wire.Request) bool {
 	return s.StoreFence() < memory.MendedVersion &&

@@ -3,6 +3,7 @@ package shard
 import (
 	"iter"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -155,10 +156,13 @@ func (s *State) NeedsTrial(req *wire.Request) bool {
 }
 
 // Try applies a WriteEntry to a batch that the caller then resets, and returns the
-// refusal that only a later store version would give it, or nil.
+// refusal that only a later store version would give it, or nil. It may restate the entry instead.
 func (s *State) Try(b packed.Batch, e *wire.Entry) (*wire.Response, error) {
 	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
 	outcome, err := st.write(e.Body)
+	if outcome.restated != nil {
+		e.Body = codec.Append(nil, outcome.restated)
+	}
 	if err != nil || !outcome.strict {
 		return nil, err
 	}

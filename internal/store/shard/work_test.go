@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -22,6 +23,8 @@ func (b *bench) lead(req *wire.Request) *wire.Response {
 		if must(0, batch.Commit()); refusal != nil {
 			return refusal
 		}
+		req = new(wire.Request)
+		must(0, codec.Decode(e.Body, req))
 	}
 	return b.send(req)
 }

@@ -43,6 +43,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 		st.meter.Reset()
 		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
 	}
+	if w.restated {
+		return Outcome{restated: req}, nil
+	}
 	if w.misjudged {
 		return Outcome{Response: wire.Refusal(response.Err), strict: true}, nil
 	}
@@ -71,6 +74,7 @@ type writing struct {
 	traced int // sources and ancestors so far
 
 	misjudged bool // a trial has refused what store version 3 could get wrong
+	restated  bool // and has changed the request, so that version 3 refuses it too
 
 	erases    *eraseTimes // nil unless it needs them
 	importing *importing  // nil unless it has lines
