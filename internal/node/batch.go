@@ -17,7 +17,10 @@ import (
 // A batchID is a request's id at its place.
 type batchID struct{ place, id memory.Hash }
 
-var errAnswering = memory.Errorf(memory.Unavailable, "an earlier attempt at this batch is still being answered")
+var (
+	errAnswering      = memory.Errorf(memory.Unavailable, "an earlier attempt at this batch is still being answered")
+	errMayHaveExpired = memory.Errorf(memory.Unavailable, "the batch reads a record that has expired by one of the two clocks that the node hears, and not yet by the other")
+)
 
 // validityPerByte allows for passing a large reply on, through a gateway, at 50 MB/s.
 const validityPerByte = 20 * time.Nanosecond
@@ -56,6 +59,29 @@ func showsReplaced(batch *wire.Request, resp *wire.Response) (shows bool) {
 		_ = resp.Results[i].Records.Each(func(record memory.Record) { shows = shows || written[record.Name] }) // just encoded
 	}
 	return shows
+}
+
+// previews reports whether a batch waits for a first run of its reads, after which it begins
+// again or is refused. While the node is unsure of the present, a reply cannot show a record
+// that may have expired. That must be found out before the writes apply.
+func (w *write) previews(e *wire.Entry, now time.Duration) bool {
+	s, n := w.shard, w.shard.node
+	if w.previewed || !w.Reads() || n.clock.Latest(now).Sub(e.Time) <= commitAllowance {
+		return false
+	}
+	w.previewed = true
+	unwritten := &shard.Outcome{Response: &wire.Response{Place: w.place, Results: make([]wire.Result, len(w.Ops))}}
+	n.reads.Complete(&w.Request, s.state.At(e.Time), n.store.SnapshotOf(w.place), unwritten, func(resp *wire.Response, corrupt error) {
+		switch first := resp.FirstDeadline; {
+		case corrupt != nil:
+			n.failRead(w.request, corrupt, errStopped)
+		case first != 0 && first < n.clock.Latest(now):
+			w.refuse(errMayHaveExpired)
+		default:
+			n.post(func(now time.Duration) { s.write(w.request, now) })
+		}
+	})
+	return true
 }
 
 // runReads runs the reads of a batch that has been applied, and answers it.

@@ -132,22 +132,11 @@ func TestTwoClocksKeepTheTwoSeconds(t *testing.T) {
 	fast, slow := [2]time.Duration{500 * ms, 1690 * ms}, [2]time.Duration{-500 * ms, -1690 * ms}
 	for _, clocks := range [][2][2]time.Duration{{fast, {-500 * ms, -500 * ms}}, {{500 * ms, 500 * ms}, slow}, {fast, slow}} {
 		for _, ops := range [][]wire.Op{{get("k")}, {get("k"), put("other", time.Hour)}} {
-			c := newClusterOf(t, 3)
-			c.do(put("warm", time.Hour))
-			c.wait(2 * time.Second)
-			c.members[0].kill()
-			startWith := func(skews [2]time.Duration) {
-				for i, m := range c.members[1:] {
-					m.skew = skews[i]
-					m.restart()
-				}
-			}
-			startWith(clocks[0])
-			c.wait(5 * time.Second)
+			c := twoClocks(t, clocks[0][:]...)
 			c.do(put("k", ttl))
 			deadline := c.now + ttl
 			c.wait(time.Second)
-			startWith(clocks[1])
+			c.restartOthers(clocks[1][:]...)
 			c.wait(deadline - time.Second - c.now)
 
 			var validUntil time.Duration
@@ -160,7 +149,10 @@ func TestTwoClocksKeepTheTwoSeconds(t *testing.T) {
 				req.Validity = wire.MaxValidity
 				leader, sent := c.leader(), c.now
 				if err := codec.Decode(leader.exchange(req.Frame()), &resp); err != nil || resp.Err != nil {
-					t.Fatal(err, resp.Err)
+					if err != nil || len(ops) == 1 || resp.Err.Code != memory.Unavailable || sent > deadline+3*time.Second {
+						t.Fatal(err, resp.Err)
+					}
+					continue // a batch is refused where a read's reply lapses
 				}
 				if seen = resp.Results[0].Records.Len() > 0; seen && resp.Validity > 0 {
 					validUntil = max(validUntil, sent+resp.Validity)
@@ -171,4 +163,63 @@ func TestTwoClocksKeepTheTwoSeconds(t *testing.T) {
 			}
 		}
 	}
+}
+
+// twoClocks returns a cluster whose nodes hear only each other's clocks.
+func twoClocks(t *testing.T, skews ...time.Duration) *cluster {
+	c := newClusterOf(t, 3)
+	c.do(put("warm", time.Hour))
+	c.wait(2 * time.Second)
+	c.members[0].kill()
+	c.restartOthers(skews...)
+	c.wait(5 * time.Second)
+	return c
+}
+
+func (c *cluster) restartOthers(skews ...time.Duration) {
+	for i, m := range c.members[1:] {
+		m.skew = skews[i]
+		m.restart()
+	}
+}
+
+// Its reply would lapse, and a repeat cannot read what the batch has replaced.
+func TestTwoClocksCostNoBatchItsReads(t *testing.T) {
+	c := twoClocks(t, -500*time.Millisecond, 500*time.Millisecond)
+	for left := time.Duration(0); left < 1500*time.Millisecond; left += 100 * time.Millisecond {
+		c.do(put("k", 2*time.Second))
+		c.wait(2*time.Second - left)
+		frame := c.request(get("k"), put("k", time.Hour))
+		c.until("the batch is answered", func() bool {
+			var resp wire.Response
+			sent := c.now
+			if err := codec.Decode(c.leader().exchange(frame), &resp); err != nil {
+				t.Fatal(err)
+			}
+			if resp.Err == nil && sent+resp.Validity < c.now+wire.BatchValidity/2 {
+				t.Errorf("with %v of the record's life left, the reply is valid for %v", left, resp.Validity)
+			}
+			return resp.Err == nil
+		})
+	}
+}
+
+func TestTheEarlierOfTwoClocksLogsNoWriteThatAReadHasSettled(t *testing.T) {
+	const ms = time.Millisecond
+	c := twoClocks(t, 500*ms, 500*ms)
+	first, second := c.members[1], c.members[2]
+	if c.leader() == second {
+		first, second = second, first
+	}
+	frame := c.dueIn(490 * ms)
+	c.expect("k", 0)
+	first.skew, second.skew = -500*ms, -1690*ms
+	second.restart()
+	c.until("the other node leads", func() bool { return first.node.HandOver() && c.leader() == second })
+	c.until("the write has a final answer", func() bool {
+		var resp wire.Response
+		leader := c.leader()
+		return leader != nil && codec.Decode(leader.exchange(frame), &resp) == nil && (resp.Err == nil || resp.Err.Code == wire.TooLate)
+	})
+	c.expect("k", 0)
 }

@@ -31,7 +31,7 @@ func (n *Node) keepTime(now time.Duration) {
 func (g *group) mayHavePassed(t memory.Time) bool {
 	n, now := g.node, g.node.host.Elapsed()
 	present := n.clock.Present(now)
-	return present == 0 || t < max(present, n.latestPresent, present.Add(g.tookOver-now+clock.MaxSpread))
+	return present == 0 || t < max(present, n.latestPresent, n.clock.Latest(g.tookOver+clock.MaxSpread))
 }
 
 // loggedWrites are those of this tenure that have yet to apply.

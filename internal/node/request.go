@@ -14,16 +14,17 @@ import (
 // A request is one attempt at a wire.Request, from its arrival to its answer.
 type request struct {
 	read.Request
-	body     []byte
-	decoder  codec.Coder // of the body; here it needs no allocation
-	shard    *shardGroup
-	exchange wire.Exchange // until it is held
-	reply    func([]byte)  // from then on
-	observer Observer
-	needs    memory.Version // the first store version that can read it
-	looked   bool           // whether its names are new
-	fresh    *wire.Fresh
-	held     bool // it counts toward the node's load
+	body      []byte
+	decoder   codec.Coder // of the body; here it needs no allocation
+	shard     *shardGroup
+	exchange  wire.Exchange // until it is held
+	reply     func([]byte)  // from then on
+	observer  Observer
+	needs     memory.Version // the first store version that can read it
+	looked    bool           // whether its names are new
+	fresh     *wire.Fresh
+	previewed bool // its reads, while the present was unsure
+	held      bool // it counts toward the node's load
 }
 
 var (

@@ -86,6 +86,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		req.refuse(errStopping)
 	case w.mayNotRun(entry):
 		w.log(w.proposeStandIn, entry, now)
+	case w.previews(entry, now):
 	case s.held(req, now):
 	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
 	case !w.inTime():

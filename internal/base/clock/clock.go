@@ -127,6 +127,11 @@ func (a *Agreement) bounds(heard []sample, now time.Duration) (atLeast, atMost m
 	slices.Sort(lows)
 	slices.Sort(highs)
 	wild := min(1, len(heard)-1) // either end may be, unless it is a sole voter's own
+	if last := len(heard) - 1; last > 0 && lows[last].Sub(highs[last-1]) > MaxSpread {
+		lows, highs, wild = lows[:last], highs[:last], 0 // it agrees with none, so the others are sound
+	} else if last > 0 && lows[1].Sub(highs[0]) > MaxSpread {
+		lows, highs, wild = lows[1:], highs[1:], 0
+	}
 	atLeast, atMost = highs[wild], lows[len(lows)-1-wild]
 	if a.last.origin != 0 {
 		drift := maxDrift(now - a.last.takenAt)

@@ -177,3 +177,17 @@ func TestAnAgreementDoesNotOutlastALongPause(t *testing.T) {
 		t.Errorf("after a second the present is %v, and after an hour %v", a.Present(time.Second), a.Present(time.Hour))
 	}
 }
+
+func TestAPlainlyWildClockLeavesNoDoubtAboutTheOthers(t *testing.T) {
+	for _, wild := range []time.Duration{year, -year} {
+		a, peers := new(clock.Agreement), []wire.NodeID{2, 3}
+		a.Observe(3, epoch, 0, 0) // and falls silent
+		for now := time.Duration(0); now < 9*time.Minute; now += 100 * ms {
+			wall := epoch.Add(now)
+			a.Observe(2, wall.Add(wild), now, now)
+			if a.Update(1, peers, wall, now, now); a.Present(now) != wall || a.Latest(now) != wall {
+				t.Fatalf("after %v beside a clock that is off by %v, stamps are off by %v, and reads by %v", now, wild, a.Present(now).Sub(wall), a.Latest(now).Sub(wall))
+			}
+		}
+	}
+}

@@ -14,19 +14,12 @@ const (
 	second = Time(time.Second / time.Microsecond)
 	// A record may go this much before its deadline, since two clocks can differ by as much.
 	clockError = 1 * second
-	// So much more, where a node could not tell a slightly wild clock from a sound one.
-	twoClocksError = 12 * second / 10
 	// No record is returned this long after its deadline.
 	grace = 2 * second
 )
 
 // early is how long before its deadline a record may go.
-func (j *judge) early() Time {
-	if j.TwoClocks {
-		return clockError + twoClocksError
-	}
-	return clockError
-}
+func (j *judge) early() Time { return clockError + Time(j.SlowClock.Microseconds()) }
 
 func (t Time) plus(d Time) Time {
 	if t == Never {
