@@ -10,6 +10,8 @@ a proof that one overtakes is made again. The proof runs in a lane, 512 rows at 
 
 **Cost.** After a re-key, an erase that follows a put of its owner waits for that put's commit, and so do the owner's writes behind it. They also wait for the search of rows.
 A new leader logs no erase before it has applied its predecessor's entries.
+After two re-keys, eight HTTP callers each put and erased new keys of Pareto-distributed owners, for 5 s on a busy machine. In three alternating runs an erase's median
+was 14.6, 12.0 and 15.2 ms on version 3, and 14.4, 11.8 and 15.9 ms with the fix; its 99th percentile 46, 31 and 42 ms against 45, 29 and 51 ms. The noise hides any cost.
 
 At store floor 3 the log itself still refuses an erase of an empty namespace that a rollback has left, if it would have to search over 1,024 rows. At the other floors it leaves that to the proof.
 

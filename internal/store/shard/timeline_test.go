@@ -132,9 +132,9 @@ func (tl timeline) existed(era int, n memory.Name) bool {
 	return true
 }
 
-// holder returns, for each era, a name of the owner who has a name now, or nil if nobody has.
-func (tl timeline) holder(owner string) []string {
-	called := make([]string, len(tl.eras))
+// holder returns, for each era up to one, a name of the owner who has a name in that, or nil if nobody has.
+func (tl timeline) holder(owner string, in int) []string {
+	called := make([]string, in+1)
 	for era := len(called) - 1; era > 0; era-- {
 		called[era] = owner
 		m, state := tl.mappings[(era-1)/2], tl.renames[(era-1)/2].State
