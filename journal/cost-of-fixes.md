@@ -1,0 +1,16 @@
+# What the fixes after store version 3 cost
+
+Each page in [bugs](bugs) has its own fix's cost in refusals and waits. This one has their sum in CPU and latency.
+
+`lethe dev`, then `lethe bench --owners 2000` for 8 s in an open loop: once with `--records 20 --lists 0 --gets 0 --rate 8000`, and once with `--records 100 --rate 2000`.
+The data is new, the owners are drawn with Zipf's 0.99, and every answer is checked. The two commits took turns on a 32-vCPU virtual machine (AMD EPYC) that ran nothing else.
+
+| Each run, in order | `0a752e6` | `dbdcd6c` |
+|---|---|---|
+| Turns per CPU-second | 923, 945, 824, 781 | 953, 859, 826, 825 |
+| List p99, ms | 2.83, 3.06, 3.20, 3.40 | 2.94, 3.10, 3.54, 3.12 |
+| Puts per CPU-second | 3,142, 3,312, 2,899, 2,908 | 3,143, 2,955, 2,948, 2,761 |
+| Put p99 when only putting, ms | 7.36, 5.46, 6.80, 7.12 | 6.24, 6.89, 7.47, 7.63 |
+
+No answer was wrong or missing. The medians are 4% lower for turns and 2% for puts, which is within what the runs of one commit differ by.
+These runs have no purge, backup or re-key in them.
