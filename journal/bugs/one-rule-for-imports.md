@@ -24,9 +24,10 @@ tries each import under both rules, and gives `needs_floor` where they differ.
 | Put hashes of the content into each line, to tell edits | The exporting cluster can tell without them: a row that has the line's revision, and has not been moved since, is what was exported. Elsewhere an edit is refused. |
 | Skip what cannot be proven | A live memory would be left out of an import that succeeds. |
 
-The model found seven faults in the first draft, all in histories that began at floor 3. Most came from an edit or a touch there, which leaves no time for its content.
+The model found about a dozen faults in the drafts, most in fewer than one history in 1,000, and all in histories that began at floor 3. Most came from an edit or a touch there, which leaves no time for its content.
 In one, a source's later revision was an older write, which that source had itself imported.
 
+A later sweep showed that a memory which was moved back ran out for good while its source renewed it. What counts now is who gave the last deadline, not where the put was.
 A line also sums up the first names of its ancestors, if its source has re-keyed them. Otherwise what was made of an erased memory came back under them.
 
 **Still open.** The evidence of an import lies with its owner, so it is not found once the source has renamed the owner. The line would have to carry the

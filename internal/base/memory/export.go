@@ -40,7 +40,7 @@ type Trail struct {
 // imports keep it. The zero Pedigree is that of content whose put is not known.
 type Pedigree struct {
 	// Record stands for the record that the put went to, under any name. That record's
-	// own row leaves it zero.
+	// own row leaves it zero, until a line moves its deadline.
 	Record    Hash `json:"record"`
 	WrittenAt Time `json:"written_at"`
 	// Been are the clusters that have held the content, the latest first. A row leaves out its own.

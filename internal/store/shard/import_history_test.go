@@ -73,10 +73,10 @@ type keyPast struct {
 
 // A stay is a content's time at a party.
 type stay struct {
-	home, barred bool        // it was put here; something other than its source's deadline has ended it, or will
-	refreshedAt  memory.Time // by the latest put, touch or renewal that counted here
-	touchedAt    memory.Time // here
-	line         *wire.Line  // the last that was saved
+	barred      bool        // its last deadline was given here, or it has been erased or replaced
+	refreshedAt memory.Time // by the latest put, touch or renewal that counted here
+	touchedAt   memory.Time // here
+	line        *wire.Line  // the last that was saved
 }
 
 func (p *party) key(key string) *keyPast {
@@ -176,7 +176,7 @@ func (x *exchange) newContent(p *party, key string, replaced *stay) string {
 		replaced.barred = true
 	}
 	content := fmt.Sprint(len(x.written) + 1)
-	x.written[content], p.key(key).newest, p.stays[content] = p.now, p.now, &stay{home: true, refreshedAt: p.now}
+	x.written[content], p.key(key).newest, p.stays[content] = p.now, p.now, &stay{barred: true, refreshedAt: p.now}
 	return content
 }
 
@@ -242,14 +242,14 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 	}
 
 	saved, expired := o.got == "saved", o.got == "expired" && foreign && !o.isLive
-	if saved {
+	if saved || expired && o.wasLive && o.before[content].ExpiresAt > p.now {
 		s := cmp.Or(o.stay, new(stay))
 		s.barred, s.refreshedAt, s.line, p.stays[content] = false, max(s.refreshedAt, o.renewed), l, s
 	}
 	if saved || expired {
 		o.past.newest, o.past.updatedAt = max(o.past.newest, o.written), max(o.past.updatedAt, l.UpdatedAt)
 	}
-	if saved || expired && unopposed && o.stay == nil {
+	if saved || expired && unopposed && o.stay == nil && !o.past.ownWrites[l.UpdatedAt] {
 		o.past.offered = max(o.past.offered, o.written)
 	}
 }
@@ -267,7 +267,7 @@ func (x *exchange) checkSafety(o *offering) {
 	case o.wasLive:
 		kept := o.isLive && o.after[o.content].ExpiresAt == o.before[o.content].ExpiresAt
 		x.require(kept || o.renewed > s.touchedAt, "a touch was undone")
-	case s != nil && (s.barred || s.home):
+	case s != nil && s.barred:
 		x.met["must stay out"]++
 		x.require(!o.isLive, "content came back")
 	case o.isLive:
@@ -302,7 +302,7 @@ func (x *exchange) checkEffect(o *offering) {
 	case o.wasLive:
 		x.met["must be extended"]++
 		x.require(o.isLive && o.after[o.content].ExpiresAt >= o.line.Lifetime.Deadline, "a later deadline was left out")
-	case !s.barred && !s.home:
+	case !s.barred:
 		x.met["must come back"]++
 		x.require(o.isLive, "content was left out that its source has kept alive")
 	}

@@ -33,20 +33,19 @@ func (im *importing) mayBeOlderContent(c *candidate) bool {
 	line, last, earliest := c.Line, c.imported, earliestContent(c.Line)
 	mayBeTouch := earliest < line.UpdatedAt || line.UpdatedAt == 0
 	switch {
-	case c.isIntact() && c.hasSameSource():
+	case line.Pedigree.WrittenAt == 0 && im.mayHaveExported(c) && (mayBeTouch || line.First != memory.Hash{}):
+		return true
+	case c.isIntact() && c.hasSameSource() && (len(line.Clusters) <= 1 || earliest >= c.live.Header().CreatedAt):
 		return false
 	case c.alive && im.pedigreeOf(c.live).WrittenAt == 0 && earliest <= c.latestLiveContent():
 		return true
-	case line.Pedigree.WrittenAt != 0:
-		return false
-	case im.mayHaveExported(c) && (mayBeTouch || line.First != memory.Hash{}):
-		return true
-	case !mayBeTouch:
+	case line.Pedigree.WrittenAt != 0, !mayBeTouch:
 		return false
 	case c.alive:
 		return max(c.live.Header().UpdatedAt, im.pedigreeOf(c.live).WrittenAt) >= earliest
 	}
-	mayResume := c.hasSameSource() && im.ranOut(last)
+	// A source that has had imports may have gone back to older content.
+	mayResume := c.hasSameSource() && len(line.Clusters) <= 1 && im.ranOut(last)
 	return im.isErased(c, earliest) || last != nil && last.UpdatedAt >= earliest && !mayResume
 }
 

@@ -90,8 +90,8 @@ func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 		return wire.LineErased, nil
 	case line.Former.Imported >= earliestWrite(written), c.alive && !im.isNewerThanLive(c):
 		return wire.LineChanged, nil
-	case c.returned && (!c.alive || line.Pedigree.WrittenAt == 0), line.Pedigree.Record == im.pedigreeRecord(im.owner, c.names[0]):
-		return wire.LineChanged, nil // it was put here
+	case im.wasPutHere(c) && !c.hadDeadlineFromLine():
+		return wire.LineChanged, nil
 	case strangeAncestors && im.mayBeErased(c, written):
 		return "", errOtherAncestors
 	case c.wasSeen():
@@ -104,6 +104,18 @@ func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 	return wire.LineSaved, nil
 }
 
+// wasPutHere reports whether the line's content was put under its name here, or is an edit of such content that has gone.
+func (im *importing) wasPutHere(c *candidate) bool {
+	p := c.Line.Pedigree
+	return p.Record == im.pedigreeRecord(im.owner, c.names[0]) || c.returned && (!c.alive || p.WrittenAt == 0)
+}
+
+// hadDeadlineFromLine reports whether the last line that applied under the name had this very content or, without a pedigree, this write.
+func (c *candidate) hadDeadlineFromLine() bool {
+	last, written := c.imported, c.Line.Pedigree.WrittenAt
+	return last != nil && (written != 0 && last.WrittenAt == written || written == 0 && last.UpdatedAt == c.Line.UpdatedAt)
+}
+
 // holdsContent reports whether the live record has the line's content, or may have but for an edit.
 func (im *importing) holdsContent(c *candidate) bool {
 	held := im.pedigreeOf(c.live)
@@ -111,6 +123,7 @@ func (im *importing) holdsContent(c *candidate) bool {
 		if held.WrittenAt != c.Line.Pedigree.WrittenAt {
 			return false
 		}
+		held.Record = cmp.Or(held.Record, im.pedigreeRecord(im.owner, c.names[0])) // a row that a line has saved names it
 		c.Line.Pedigree = held
 		return true
 	}
@@ -198,7 +211,7 @@ func (im *importing) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 func (im *importing) judgeSequel(c *candidate) (wire.Verdict, *memory.Error) {
 	line, last := c.Line, c.imported
 	renewedAt := last.RenewedAt
-	if last.Fate == erase.Untracked {
+	if last.Fate == erase.Untracked && c.hasSameSource() {
 		renewedAt = last.ExportedAt
 	}
 	later := line.UpdatedAt > last.UpdatedAt || line.UpdatedAt == last.UpdatedAt && (line.RenewedAt > renewedAt || c.followsLast())

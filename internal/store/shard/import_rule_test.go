@@ -149,6 +149,22 @@ func TestAMoveKeepsWhatRenewalKeepsAlive(t *testing.T) {
 	}
 }
 
+func TestAMoveBackKeepsWhatRenewalKeepsAlive(t *testing.T) {
+	for want, meanwhile := range map[string][]wire.Op{"saved": {list("", 1)}, "changed": {touchFor("a/1", ttl(time.Second))}} {
+		a, b := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion)
+		a.ok("ana", put("a/1", "1", forever))
+		b.takes(a.file(), "saved")
+		b.ok("ana", touchFor("a/1", ttl(time.Hour)))
+		a.takes(b.file(), "saved")
+		a.ok("ana", meanwhile...)
+		for range 2 {
+			pass(40*time.Minute, a, b)
+			b.renew("a/1")
+		}
+		a.takes(b.file(), want)
+	}
+}
+
 func TestALineUnderAnotherNameIsANewMemory(t *testing.T) {
 	atBothFloors(t, func(a, b *site, or func(string, string) string) {
 		a.ok("ana", put("a/1", "1", forever), touch("a/1"))

@@ -41,7 +41,7 @@ var importBugs = []bug{
 		mistake: "A record that has expired here is saved again from the export of a cluster that it was copied to.",
 		edits: []edit{
 			{"store/shard/import.go", `c.returned || id == c.Line.First`, `false`},
-			{"store/shard/import_rule.go", `, line.Pedigree.Record == im.pedigreeRecord(im.owner, c.names[0]):`, `:`},
+			{"store/shard/import_rule.go", `p.Record == im.pedigreeRecord(im.owner, c.names[0]) || `, ``},
 			{"store/shard/import_rule.go", `case beenHere, `, `case beenHere && false, `},
 		},
 		test: test{"cli/transfer", "TestWhatComesBackThroughOtherClustersRevivesNothing"},
