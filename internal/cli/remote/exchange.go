@@ -45,7 +45,8 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 	date, _ := http.ParseTime(response.Header.Get("Date")) // zero if there is none
 	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "application/json" {
 		var failure api.Failure
-		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" {
+		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" &&
+			(response.StatusCode < http.StatusInternalServerError || Passing(failure.Error)) { // any other is a proxy's
 			return reply{}, failure.Error
 		}
 		if bytes.HasPrefix(body, []byte("Client sent an HTTP request to an HTTPS server")) {

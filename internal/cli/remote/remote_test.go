@@ -71,6 +71,16 @@ func TestAGatewayThatDiesLeavesAWriteInDoubt(t *testing.T) {
 	}
 }
 
+func TestAProxysJSONLeavesAWriteInDoubt(t *testing.T) {
+	g, _ := fakeGateway(t, 1, func(w http.ResponseWriter, _ *http.Request) {
+		w.WriteHeader(http.StatusBadGateway)
+		fmt.Fprint(w, `{"error": {"code": "BadGateway", "message": "no"}}`)
+	})
+	if err := g.Send(t.Context(), Request{Path: api.PathPut, Body: &api.Put{}, IdempotencyKey: "k"}, nil); !errors.Is(err, memory.OutcomeUnknown) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestTheVersionFollowsTheFloor(t *testing.T) {
 	var floor atomic.Uint64
 	g, _ := fakeGateway(t, 0, func(w http.ResponseWriter, r *http.Request) {

@@ -154,7 +154,17 @@ def test_a_silent_gateway_is_left(connect, proxy, endpoint, owner):
         done.set()
 
 
-@pytest.mark.parametrize("fault", [lambda _: (404, {}, b""), lambda _: (200, {}, b"{}"), refuse(403, "below_floor")])
+@pytest.mark.parametrize("code", [502, "BadGateway"])
+def test_a_proxys_json_does_not_say_that_a_write_failed(connect, proxy, owner, code):
+    proxy.faults = [lambda forward: forward() and refuse(502, code)(forward)] * 100
+    with pytest.raises(OutcomeUnknownError):
+        connect(proxy.url, timeout=0.5).put(owner, [], "k", 1, ttl=60)
+
+
+FOREIGN = [lambda _: (404, {}, b""), lambda _: (200, {}, b"{}"), refuse(404, 404), refuse(404, "NoSuchRoute")]
+
+
+@pytest.mark.parametrize("fault", [*FOREIGN, refuse(403, "below_floor")])
 def test_a_gateway_that_cannot_serve_is_left(connect, proxy, endpoint, owner, fault):
     proxy.faults = [fault] * 100
     lethe = connect([proxy.url, endpoint])

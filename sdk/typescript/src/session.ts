@@ -206,10 +206,12 @@ function judge(reply: Reply | NoReply, gateway: Gateway): Failure {
     return { error, unsure: reply.sent, fault: reply.hopeless ? "gateway" : "passing" };
   }
   const error = refusalIn(reply.body);
-  if (error) return { error, unsure: error.code === "outcome_unknown", fault: FAULTS.get(error.code) ?? "request" };
+  // A code that is unknown here may be a proxy's.
+  if (error && BY_CODE.has(error.code))
+    return { error, unsure: error.code === "outcome_unknown", fault: FAULTS.get(error.code) ?? "request" };
   const { status } = reply;
   const fault = status >= 500 || status === 429 ? "passing" : "gateway";
-  return { error: foreign(gateway, `HTTP ${status}`), unsure: status >= 500, fault };
+  return { error: error ?? foreign(gateway, `HTTP ${status}`), unsure: status >= 500, fault };
 }
 
 /** Keeps a code that is newer than this package, on a plain LetheError. */

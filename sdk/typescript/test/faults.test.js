@@ -158,8 +158,17 @@ test("each write applies once while a gateway and a node die", async (t) => {
   await Promise.all([..."01234567"].map(work));
 });
 
+test("a proxy's JSON does not say that a write failed", async (t) => {
+  for (const code of [502, "BadGateway"]) {
+    const lose = async (forward) => (await forward(), refuse(502, code)());
+    const { url } = await proxy(t, endpoint, Array(100).fill(lose));
+    await assert.rejects(save(new Lethe({ endpoint: url, timeoutMs: 500 }), newOwner()), OutcomeUnknownError);
+  }
+});
+
 test("a gateway that cannot serve is left", async (t) => {
-  for (const fault of [() => [404, {}, ""], () => [200, {}, "{}"], refuse(403, "below_floor")]) {
+  const foreign = [() => [404, {}, ""], () => [200, {}, "{}"], refuse(404, 404), refuse(404, "NoSuchRoute")];
+  for (const fault of [...foreign, refuse(403, "below_floor")]) {
     const [owner, { url, seen }] = [newOwner(), await proxy(t, endpoint, Array(100).fill(fault))];
     const client = new Lethe({ endpoint: [url, endpoint] });
     await save(client, owner);

@@ -247,9 +247,11 @@ def _judge(reply: Reply | NoReply, endpoint: str) -> tuple[LetheError, bool, _Fa
         refusal = json.loads(reply.body)["error"]
         error = error_for(refusal["code"], refusal["message"])
     except (KeyError, TypeError, ValueError):
-        fault = _Fault.PASSING if reply.status >= 500 or reply.status == 429 else _Fault.GATEWAY
-        return _foreign(endpoint, f"HTTP {reply.status}"), reply.status >= 500, fault
-    return error, error.code == "outcome_unknown", _FAULTS.get(error.code, _Fault.REQUEST)
+        error = _foreign(endpoint, f"HTTP {reply.status}")
+    else:
+        if type(error) is not LetheError:  # a code that is unknown here may be a proxy's
+            return error, error.code == "outcome_unknown", _FAULTS.get(error.code, _Fault.REQUEST)
+    return error, reply.status >= 500, _Fault.PASSING if reply.status >= 500 or reply.status == 429 else _Fault.GATEWAY
 
 
 def _foreign(endpoint: str, how: str) -> LetheError:
