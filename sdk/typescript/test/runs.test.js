@@ -7,6 +7,7 @@ import { createRequire } from "node:module";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { setContextVariable } from "@langchain/core/context";
+import { RunnableLambda } from "@langchain/core/runnables";
 import { tool } from "@langchain/core/tools";
 import {
   Annotation,
@@ -123,6 +124,32 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     for (const within of [(call) => chain([call], { store }), (call) => apart(() => call(store))]) {
       await assert.rejects(chain([within(read), erase, within(save)]).invoke({}), StaleEpochError);
       await holds();
+    }
+  });
+
+  test(`floor ${floor}: nor can a sequence of graphs, or a function that streams`, async () => {
+    const graphs = (steps) =>
+      steps.map((step) => chain([step], { store }).pipe(() => ({}))).reduce((all, next) => all.pipe(next));
+    const streaming = (steps) =>
+      RunnableLambda.from(async function* () {
+        for (const step of steps) yield [await step(store)];
+      });
+    for (const call of [
+      (steps) => graphs(steps).invoke({}),
+      (steps) => graphs(steps).batch([{}]),
+      async (steps) => (await streaming(steps).stream({})).pipeTo(new WritableStream()),
+      async (steps) =>
+        (
+          await graphs([() => {}])
+            .pipe(streaming(steps))
+            .stream({})
+        ).pipeTo(new WritableStream()),
+    ]) {
+      const { read, erase, save, holds } = await newUser();
+      await assert.rejects(call([read, erase, save]), StaleEpochError);
+      await holds();
+      await call([read, save]);
+      await holds("summary");
     }
   });
 

@@ -5,6 +5,7 @@
 // AsyncLocalStorage, of which a process has one, so this module wraps that entry.
 
 import { AsyncLocalStorage } from "node:async_hooks";
+import { RunnableLambda, RunnableSequence } from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import { Run } from "./runs.js";
 
@@ -23,3 +24,23 @@ const storage = provider.getInstance();
 const enter = storage.run.bind(storage);
 storage.run = (trace: object | undefined, ...rest) =>
   runs.getStore() || !isRunnable(trace) ? enter(trace, ...rest) : runs.run(new Run(), () => enter(trace, ...rest));
+
+// Two runnables enter it for each of their parts, and never as a whole: a sequence, and a function that streams.
+
+type Method = (this: unknown, ...args: unknown[]) => unknown;
+
+function wrap(target: object, name: string, around: (call: () => unknown) => unknown): void {
+  const methods = target as Record<string, Method>;
+  const method = methods[name]!;
+  methods[name] = function (...args) {
+    return around(() => method.apply(this, args));
+  };
+}
+
+for (const name of ["invoke", "batch"]) wrap(RunnableSequence.prototype, name, (call) => runs.run(currentRun(), call));
+
+wrap(RunnableLambda.prototype, "transform", (call) => {
+  const [run, chunks] = [currentRun(), call() as AsyncGenerator];
+  for (const name of ["next", "return", "throw"]) wrap(chunks, name, (resume) => runs.run(run, resume));
+  return chunks;
+});
