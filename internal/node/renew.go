@@ -29,8 +29,9 @@ func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
 // Its writes stand whatever happens here, so a failure leaves its outcome open.
 func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
 	if w.Fingerprint != 0 && w.Present > w.NotAfter {
-		// Its caller may repeat a keyed batch after its not-after time, and that is a new read.
-		w.NotAfter = w.Present.Add(wire.DefaultNotAfter)
+		// A late repeat gets its first result, but may be a copy that was held up, and so changes nothing.
+		w.answerAt(confirmAt, resp)
+		return
 	}
 	renewal := shard.NewRenewal(w.wire(), resp)
 	w.shard.renew(w.request, renewal, now, func(refusal *wire.Response) {

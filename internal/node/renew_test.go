@@ -38,8 +38,20 @@ func TestALateRepeatThatRenewsGetsItsFirstResult(t *testing.T) {
 	if first.Err != nil || repeat.Err != nil || repeat.Results[0].Records.Len() != 1 || repeat.Results[1].Revision != first.Results[1].Revision {
 		t.Fatalf("the first attempt got %+v, and the repeat %+v", first, repeat)
 	}
+	if lives := c.deadlineOf(&repeat); lives != c.deadlineOf(&first) || lives != c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, get("a"))))) {
+		t.Errorf("past its not-after time, the repeat has renewed the record until %s", lives)
+	}
 	batch.ID[1]++
 	if late := c.sendWith(anyone, batch); late.Err == nil || late.Err.Code != wire.TooLate {
 		t.Errorf("a late first attempt got %v", late.Err)
 	}
+}
+
+func (c *cluster) deadlineOf(resp *wire.Response) memory.Time {
+	c.Helper()
+	var record memory.Record
+	if reader := resp.Results[0].Records.Reader(); !reader.Next(&record) {
+		c.Fatal("the read found nothing")
+	}
+	return record.ExpiresAt
 }

@@ -9,13 +9,13 @@ repeat is answered before the check, and a read never comes to it. `wire.JSON` p
 whose time has passed is refused.
 
 **Fix.** `Request.Check` refuses a not-after time outside the years 1970 to 9999, on arrival. A keyed batch that arrives after its not-after
-time can only be a repeat, and its renewal gets a deadline from the node's clock.
+time can only be a repeat, and [renews nothing](late-repeat-lengthens-a-life.md).
 
 The other calls of `wire.JSON` were read for values that come from a caller. One more took any time: `Client.Restore`, given a backup after the
 year 9999, panicked in the client or the gateway. It now refuses that.
 
 **Not done.** Taking every renewal's deadline from the node's clock would let an attempt that was delayed in the network lengthen lives after
-its call had ended. Answering a late repeat without renewing would confirm a renewal that the first attempt may not have finished.
+its call had ended.
 
 **Cost.** None in speed or format.
 

@@ -186,6 +186,9 @@ func (j *dataJob) appendFrame(buf []byte, _ *Call) []byte {
 	return j.attempt.AppendFrame(buf, &j.coder)
 }
 
+// errLateRepeat is for a caller that has set no not-after time, and so counts on its renewals.
+var errLateRepeat = memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but too long ago to renew what it reads; repeat it")
+
 func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 	response := &j.response
 	if f.attempt == 1 {
@@ -206,6 +209,9 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 		return nil
 	case len(response.Results) != len(j.Ops):
 		return errMismatch
+	case c.writes && j.NotAfter == 0 && response.Now > j.attempt.NotAfter && j.attempt.Renews():
+		c.end(errLateRepeat)
+		return nil
 	}
 	if f.group.answeredBy(f.address); f.address == c.ticket.address {
 		if likely := c.ticket.observe(c.ticket.ahead, f.sent, c.now); likely > 0 && !c.writes {

@@ -153,6 +153,21 @@ func TestTheCallersNotAfter(t *testing.T) {
 	equal(w, "not-after", w.last().NotAfter, genesis)
 }
 
+func TestALateRepeatConfirmsNoRenewalUnlessItsCallerSetTheTime(t *testing.T) {
+	w := newWorld(t)
+	r := request(wire.Put)
+	r.IdempotencyKey, r.Ops = "once", append(r.Ops, wire.Op{Kind: wire.Get, Key: "k", Renew: true})
+	w.expect(r, "")
+	w.data = func(a attempt) outcome {
+		o := serve(a, "")
+		o.reply.(*wire.Response).Now = a.NotAfter + 1
+		return o
+	}
+	w.expect(r, memory.OutcomeUnknown)
+	r.NotAfter = genesis
+	w.expect(r, "")
+}
+
 func TestIdempotencyKey(t *testing.T) {
 	w := newWorld(t)
 	send := func(key, value string) attempt {
