@@ -16,7 +16,7 @@ tries the put first, which misses only entries that are still on their way.
 unrelated erase took a derived one.
 
 **Still open.** At floor 2 a gateway sends `if_sources_epoch` in version 2's terms, and cannot learn when an erase was. To refuse after
-every erase would fail the puts of any run beside a delete. An import can also give the new record an old `created_at`.
+every erase would fail the puts of any run beside a delete.
 
 **Not taken.** Sending the `created_at` that was read, or remembering that a put kept sources: each is a new form, which the leader's
 trial could not use below the floor.

@@ -127,6 +127,28 @@ func TestARepeatOfARefusedRevivalGetsThatRefusal(t *testing.T) {
 	}
 }
 
+func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasImportedAnew(t *testing.T) {
+	eachWayToMend(t, func(b *bench, gets func(memory.Code, wire.Op)) {
+		b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")))
+		b.imports(b.foreign("imported", 1), wire.LineSaved)
+		b.ok("ana", on(wire.EraseKey, "turns/1"))
+		b.wait(time.Hour)
+		line := b.foreign("facts/a", 1)
+		line.Line.CreatedAt = b.now.Add(-24 * time.Hour)
+		b.imports(line, wire.LineSaved)
+		b.ok("ana", put("plain", `"overwritten"`, forever))
+		gets(memory.StaleEpoch, changed("facts/a"))
+		gets("", changed("plain"))
+		gets("", changed("imported"))
+	})
+}
+
+func TestAnEraseInItsOwnBatchFailsNoChangeOfAnotherRecord(t *testing.T) {
+	b := newBench(t).fenceStore(memory.MendedVersion)
+	b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")))
+	b.ok("ana", on(wire.EraseKey, "turns/1"), changed("plain"))
+}
+
 func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))

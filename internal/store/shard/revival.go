@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -20,7 +21,7 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 	if !w.owner.CascadeSince(epoch) {
 		return false
 	}
-	if live, alive := w.live(name); alive && live.Header().CreatedAt < erase.TimeOf(w.batch, w.owner.Place(), epoch+1, 0) {
+	if live, alive := w.live(name); alive && !w.mayHaveBegunAfter(epoch, live) {
 		return false
 	}
 	w.misjudged = w.trial
@@ -33,6 +34,18 @@ func (w *writing) restate(op *wire.Op) {
 	if w.trial && w.epoch > *op.IfSourcesEpoch {
 		op.IfEpoch, w.restated = op.IfSourcesEpoch, true
 	}
+}
+
+// mayHaveBegunAfter reports whether a record may be newer than the erase that ended an epoch.
+// An imported one has the created_at of its line, so the owner's last import stands in for that.
+func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
+	began := live.Header().CreatedAt
+	if live.Epoch() > epoch {
+		for range w.importsUnder(w.batch, w.owner, live.Name()) {
+			began = max(began, importsOf(w.batch, w.owner).Last)
+		}
+	}
+	return began >= erase.TimeOf(w.batch, w.owner.Place(), epoch+1, 0)
 }
 
 // mayRevive reports whether a request needs that trial.

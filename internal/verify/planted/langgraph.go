@@ -48,8 +48,13 @@ var langGraphBugs = []bug{
 	{
 		name: "change-revives-what-was-saved-anew", promise: check.Gone,
 		mistake: "if_sources_epoch takes any live record of that name for the one that was read.",
-		edits:   []edit{{"store/shard/revival.go", `alive && live.Header().CreatedAt <`, `alive || live.Header().CreatedAt <`}},
+		edits:   []edit{{"store/shard/revival.go", `alive && !w.mayHaveBegunAfter(`, `alive || !w.mayHaveBegunAfter(`}},
 		test:    test{"store/shard", "TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew"},
+	},
+	{
+		name: "sources-epoch-refuses-the-old", promise: check.Linearizable,
+		mistake: "if_sources_epoch refuses a change of the very record that was read, once an erase has taken any derived one.",
+		edits:   []edit{{"store/shard/revival.go", `return began >= erase.TimeOf(`, `return began >= 0*erase.TimeOf(`}},
 	},
 	{
 		name: "retry-revives-a-derived-record", promise: check.Gone,
