@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -126,13 +127,18 @@ func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
 }
 
 // Store version 2 let a name pass from one owner to another, so its former place may be another tenant's.
-func TestAReusedNameLeadsAConfinedKeyToNoFormerHolder(t *testing.T) {
+func withAReusedName(t *testing.T) *cluster {
 	c := newCluster(t, 2)
 	c.rollBack(sale)
 	next := wire.Migration{Name: "next", Version: 3, From: wire.Pattern{Owner: new("initech:{id}")}, To: sale.To}
 	c.until("the name is reused", func() bool {
 		return c.call(wire.Call{Verb: wire.StartMigration, Migration: &next}).Migration.State == wire.Moved
 	})
+	return c
+}
+
+func TestAReusedNameLeadsAConfinedKeyToNoFormerHolder(t *testing.T) {
+	c := withAReusedName(t)
 	admin, globex := c.confine("globex:")
 	ask := func(key *wire.Credential, kind wire.OpKind, root string) *memory.Error {
 		req := c.keyed(1, "globex:bo", wire.Op{Kind: kind, Row: wire.RowRef{Place: c.hasher.Owner(root)}})
@@ -150,5 +156,35 @@ func TestAReusedNameLeadsAConfinedKeyToNoFormerHolder(t *testing.T) {
 	}
 	if err := ask(admin, wire.GetTraces, "acme:bo"); err != nil {
 		t.Errorf("an unconfined key got %v", err)
+	}
+}
+
+// recallAtFormerHolder has acme erase under an idempotency key, and globex ask there about that key and another.
+func recallAtFormerHolder(t *testing.T) (used, unused wire.Response) {
+	c := withAReusedName(t)
+	admin, globex := c.confine("globex:")
+	erase := c.keyed(1, "acme:bo", wire.Op{Kind: wire.EraseKey, Key: "k"})
+	recall := func(id memory.Hash) wire.Response {
+		return c.sendWith(globex, c.keyed(2, "globex:bo", wire.Op{Kind: wire.Recall, Row: wire.RowRef{Place: c.hasher.Owner("acme:bo")}, Key: string(id[:])}))
+	}
+	erased := c.sendWith(admin, erase)
+	if used, unused = recall(erase.ID), recall(memory.Hash{1}); cmp.Or(erased.Err, used.Err, unused.Err) != nil {
+		t.Fatal(erased.Err, used.Err, unused.Err)
+	}
+	return used, unused
+}
+
+func TestARecallCountsNoErasesOfAFormerHolder(t *testing.T) {
+	if _, resp := recallAtFormerHolder(t); resp.Epoch != 0 || resp.Results[0].Epoch != 0 {
+		t.Errorf("the key was told the other tenant's epoch: %+v", resp)
+	}
+}
+
+func TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
+	if openbug.Reproduces(t, "the key can tell") {
+		return
+	}
+	if used, unused := recallAtFormerHolder(t); used.Results[0].Revision != unused.Results[0].Revision {
+		t.Error("the key can tell which idempotency key the other tenant has used")
 	}
 }

@@ -15,8 +15,12 @@ just before they are logged. `GetTraces` is tied to its owner as `Recall` was, a
 apply would then give the name away. So the leader checks again when the entry applies, and answers `outcome_unknown` in its place.
 
 Tying `GetTraces` to the name's places does not suffice either. Store version 2 let a name pass between owners, so a former place may be another
-tenant's. Its traces need a key for that tenant. A `Recall` there stays allowed, since each keyed write needs it, but it holds up no erase. It
-still tells whether an idempotency key that the caller guesses was used there lately.
+tenant's. Its traces need a key for that tenant. A `Recall` there stays allowed, since each keyed write needs it, but it holds up no erase. Its
+reply also held that place's epoch, so polling it counted and dated the other tenant's erases. It now holds none (`TestARecallCountsNoErasesOfAFormerHolder`).
+
+**Still open.** That `Recall` tells whether an idempotency key that the caller guesses was used there lately
+(`TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder`). A remembered outcome does not say under which name it was made. Always answering no would
+let a repeat apply a second time, to the name's new holder, and always answering yes would fail every keyed write. Neither was coded.
 
 **Cost.** No entry or message changes. After a rename out of a key's owners, the old name gets `forbidden` where it got `name_retired`.
 Resolving a name costs nothing until a migration has renamed owners; this was not timed.

@@ -71,6 +71,9 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 		return Found{Response: wire.Refusal(refusal)}
 	}
 	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, FirstDeadline: v.FirstDeadline()}
+	if a.req.Ops[0].Kind == wire.Recall { // a name's former place may be another tenant's
+		resp.Epoch = 0
+	}
 	if rd.dead >= deadRunRows {
 		resp.DeadRun = wire.RowRef{Place: place, Revision: rd.firstDead}
 	}
