@@ -12,7 +12,8 @@ import (
 // A leader logs an erase only with a shard.Proof, which must still be true when the entry
 // applies. So the erase waits for the entries ahead of it that could make it false, and
 // the owner's other writes wait for the erase to be logged. Orders never wait: a proof
-// that they overtake is made again. An import that is tried before it is logged waits likewise.
+// that they overtake is made again. An import that is tried before it is logged waits likewise,
+// and so does a put that could revive what the erases ahead of it take.
 
 // A hold is one erase's turn with its owner.
 type hold struct {
@@ -27,7 +28,7 @@ type hold struct {
 
 // held reports whether a write cannot be logged now. It then begins again later, or is answered.
 func (s *shardGroup) held(req *request, now time.Duration) bool {
-	takesTurn := req.Erases() || s.state.TriesImport(req.wire())
+	takesTurn := req.Erases() || s.state.TriesImport(req.wire()) || s.state.MayRevive(req.wire())
 	if len(s.holds) == 0 && !takesTurn {
 		return false
 	}
@@ -65,6 +66,14 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	req := h.by
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
 	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
+	if s.state.MayRevive(req.wire()) {
+		erases := func(p *proposal) bool {
+			return p.request != nil && p.request.Erases() && s.state.Place(p.request.Owner) == h.place
+		}
+		if waiting = s.awaitLast(erases, resume); waiting || !req.Erases() && !req.Imports() {
+			return waiting
+		}
+	}
 	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) }, resume) {
 		return true
 	}

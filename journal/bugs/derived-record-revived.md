@@ -10,7 +10,7 @@ the check of resent puts looked only at the record's own names.
 **Fix.** One rule for both, in `shard/revival.go`: refuse if an erase since the epoch has taken a derived record, and this one is absent
 or was created no earlier than the first erase after that epoch. For a resent put the epoch is that of its first copy, or the last
 from before the minute. No form changes, but entries apply differently, so the rule is store version 4's. Below that floor the leader
-tries the put first, which misses only entries that are still on their way.
+tries the put first, [after the erases ahead of it](revival-behind-an-erase.md).
 
 **Cost.** Below floor 4 the leader applies these puts twice. A put is also refused if its record was deleted and saved anew while an
 unrelated erase took a derived one.

@@ -24,6 +24,7 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 		return nil
 	}
 	if _, alive := w.live(nameOf(w.req, op)); !alive {
+		w.restate(op) // a write ahead in the log may save it anew
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is gone, and may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}

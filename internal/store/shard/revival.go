@@ -48,8 +48,8 @@ func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
 	return began >= erase.TimeOf(w.batch, w.owner.Place(), epoch+1, 0)
 }
 
-// mayRevive reports whether a request needs that trial.
-func (s *State) mayRevive(req *wire.Request) bool {
+// MayRevive reports whether a request needs that trial, once the owner's erases have applied.
+func (s *State) MayRevive(req *wire.Request) bool {
 	return s.StoreFence() < memory.MendedVersion &&
 		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil })
 }

@@ -152,7 +152,7 @@ func (st *step) checkWork(req *wire.Request, o *barrier.Owner) *memory.Error {
 // NeedsTrial reports whether the leader must Try a request before it logs it.
 // Below store version 3, replicas apply whatever is logged, at any cost.
 func (s *State) NeedsTrial(req *wire.Request) bool {
-	return s.TriesImport(req) || s.mayRevive(req) || !s.strict() && (len(req.Ops) > 1 || req.Erases() || len(s.formerPlaces(req.Owner)) > 0)
+	return s.TriesImport(req) || s.MayRevive(req) || !s.strict() && (len(req.Ops) > 1 || req.Erases() || len(s.formerPlaces(req.Owner)) > 0)
 }
 
 // Try applies a WriteEntry to a batch that the caller then resets, and returns the

@@ -1,0 +1,57 @@
+package node_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// withADerivedRecord returns a cluster of this binary at a store floor, in which "fact" was derived from "turn".
+func withADerivedRecord(t *testing.T, floor memory.Version) *cluster {
+	c := newCluster(t, floor, floor, floor)
+	for _, m := range c.members {
+		m.kill()
+		m.binary = memory.StoreVersion
+		m.start()
+	}
+	fact := put("fact", time.Hour)
+	fact.Sources = []memory.Source{{Key: "turn"}}
+	c.do(put("turn", time.Hour))
+	c.do(fact)
+	return c
+}
+
+var eraseTurn = wire.Op{Kind: wire.EraseKey, Key: "turn"}
+
+func TestARetryIsTriedAgainstTheErasesAheadOfIt(t *testing.T) {
+	for _, floor := range []memory.Version{2, 3} {
+		c := withADerivedRecord(t, floor)
+		change := put("fact", time.Hour)
+		change.MayBeResent, change.Sources = true, []memory.Source{{Key: "fact"}} // which keeps its sources
+		c.do(change)
+		change.Sources = nil
+		leader := c.awaitLead()
+		erased, retried := leader.begin(c.request(eraseTurn)), leader.begin(c.request(change))
+		if erased, retried := erased(), retried(); erased != "" || retried != memory.RecentlyErased {
+			t.Errorf("at floor %d the erase got %q, and the retry behind it %q", floor, erased, retried)
+		}
+	}
+}
+
+func TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord(t *testing.T) {
+	for _, eraseHasApplied := range []bool{false, true} {
+		c := withADerivedRecord(t, 3)
+		change := put("fact", time.Hour)
+		change.KeepSources, change.IfSourcesEpoch = true, new(uint64(0))
+		leader := c.awaitLead()
+		if erased := leader.begin(c.request(eraseTurn)); eraseHasApplied {
+			_ = erased()
+		}
+		saved, changed := leader.begin(c.request(put("fact", time.Hour))), leader.begin(c.request(change))
+		if saved, changed := saved(), changed(); saved != "" || changed != memory.StaleEpoch {
+			t.Errorf("with the erase applied: %v, the new record got %q, and the stale copy %q", eraseHasApplied, saved, changed)
+		}
+	}
+}
