@@ -106,13 +106,25 @@ func (c *call) batchLives(batch *client.BatchResult) (all []recheck) {
 	return all
 }
 
-// stillListed takes the names that a listing has shown, and a way to make it again.
-func stillListed[Name any](shown []Name, equal func(a, b Name) bool, list func(context.Context, client.CallOption) ([]Name, client.Validity, error)) recheck {
-	return func(ctx context.Context) ([]client.Validity, bool) {
-		listed, validity, err := list(ctx, client.ValidFor(client.MaxValidity))
-		gone := func(name Name) bool {
-			return !slices.ContainsFunc(listed, func(other Name) bool { return equal(name, other) })
+// A relisting makes a listing of names again or, given its cursor, reads as many as it may after that.
+type relisting[Name any] func(_ context.Context, cursor string) (_ []Name, next string, _ client.Validity, _ error)
+
+// stillListed takes the names that a listing has shown. New ones may have pushed some of them onto the next page.
+func stillListed[Name any](shown []Name, equal func(a, b Name) bool, list relisting[Name]) recheck {
+	return func(ctx context.Context) (validities []client.Validity, _ bool) {
+		missing, cursor := slices.Clone(shown), ""
+		for range 2 {
+			listed, next, validity, err := list(ctx, cursor)
+			if err != nil {
+				return nil, false
+			}
+			missing = slices.DeleteFunc(missing, func(name Name) bool {
+				return slices.ContainsFunc(listed, func(other Name) bool { return equal(name, other) })
+			})
+			if validities, cursor = append(validities, validity), next; len(missing) == 0 || cursor == "" {
+				break
+			}
 		}
-		return []client.Validity{validity}, err == nil && !slices.ContainsFunc(shown, gone)
+		return validities, len(missing) == 0
 	}
 }

@@ -45,14 +45,7 @@ func TestASlowClientGetsOnlyWhatMayStillBeShown(t *testing.T) {
 				put(c, owner, fmt.Sprint(i), strings.Repeat("x", 900_000))
 				gets = append(gets, fmt.Sprintf(`{"get": {"key": "%d"}}`, i))
 			}
-			var response *http.Response
-			devtest.Eventually(t, func() (err error) { // on a busy machine so much may lapse before its first byte
-				l := dial(slow).send(raw(http.MethodPost, api.PathBatch, fmt.Sprintf(`{"owner": %q, "operations": [%s]}`, owner, strings.Join(gets, ","))))
-				if response, err = http.ReadResponse(l.replies, nil); err == nil && response.StatusCode != http.StatusOK { //nolint:bodyclose // with its line
-					return fmt.Errorf("the batch got %s", response.Status)
-				}
-				return err
-			})
+			response := headOf(t, func() line { return dial(slow) }, api.PathBatch, fmt.Sprintf(`{"owner": %q, "operations": [%s]}`, owner, strings.Join(gets, ","))) //nolint:bodyclose // with its line
 			change.make(owner)
 			time.Sleep(2 * client.MaxValidity)
 			if body, err := io.ReadAll(response.Body); json.Valid(body) != change.whole || (err == nil) != change.whole {
@@ -60,4 +53,44 @@ func TestASlowClientGetsOnlyWhatMayStillBeShown(t *testing.T) {
 			}
 		}
 	})
+}
+
+// headOf sends a request on a new line, and reads only the head of its reply.
+func headOf(t *testing.T, dial func() line, path, body string) (response *http.Response) {
+	t.Helper()
+	devtest.Eventually(t, func() (err error) { // on a busy machine so much may lapse before its first byte
+		l := dial().send(raw(http.MethodPost, path, body))
+		if response, err = http.ReadResponse(l.replies, nil); err == nil && response.StatusCode != http.StatusOK { //nolint:bodyclose // with its line
+			return fmt.Errorf("the request got %s", response.Status)
+		}
+		return err
+	})
+	return response
+}
+
+func TestASlowClientGetsAPageOfNamesUnlessOneHasGone(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	long := func(i int) string { return fmt.Sprintf("%q", fmt.Sprint("n", i, strings.Repeat(`"`, 4000))) } // twice as long in JSON
+	for first := 0; first < client.MaxLimit; first += 100 {
+		var puts []string
+		for i := range 100 {
+			puts = append(puts, fmt.Sprintf(`{"put": {"namespace": [%s], "key": "k", "value": 1, "ttl_seconds": 600}}`, long(first+i)))
+		}
+		c.ok(api.PathBatch, fmt.Sprintf(`{"owner": "ana", "operations": [%s]}`, strings.Join(puts, ",")))
+	}
+	for _, change := range []struct {
+		path, body string
+		whole      bool
+	}{
+		{api.PathPut, `{"owner": "ana", "namespace": ["a new first one"], "key": "k", "value": 1, "ttl_seconds": 600}`, true},
+		{api.PathErase, fmt.Sprintf(`{"owner": "ana", "scope": "namespace", "namespace": [%s]}`, long(0)), false},
+	} {
+		response := headOf(t, func() line { return c.dial(nil) }, api.PathNamespaces, `{"owner": "ana", "limit": 1000}`) //nolint:bodyclose // with its line
+		c.ok(change.path, change.body)
+		time.Sleep(2 * client.MaxValidity)
+		if body, err := io.ReadAll(response.Body); (err == nil) != change.whole {
+			t.Errorf("after %s, the client gets %d of %d bytes, and %v", change.path, len(body), response.ContentLength, err)
+		}
+	}
 }
