@@ -43,8 +43,8 @@ func (w *writing) checkResent() (*memory.Error, error) {
 		since := w.recentErases(o, written)
 		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) ||
 			w.refusesRevivals() && w.wouldRevive(nameOf(req, op), w.beforeWindow(written)) {
-			return memory.Errorf(memory.RecentlyErased, "this very record, or perhaps its source, was erased within the last minute, and this put may be "+
-				"a late retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
+			return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
+				"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
 		}
 	}
 	return nil, nil

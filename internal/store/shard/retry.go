@@ -64,7 +64,8 @@ func (ws *windows) spans(r wire.Range) (spans []kv.Span) {
 	return spans
 }
 
-// A memo is a remembered outcome. It holds no name and no content.
+// A memo is a remembered outcome. It holds no name and no content. It does hold a refusal's
+// words, so changing those takes a new store version.
 type memo struct {
 	fingerprint uint64
 	response    wire.Response
