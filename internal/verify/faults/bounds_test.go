@@ -35,9 +35,9 @@ func (c *cluster) save(memories *client.Client, owner, key string, value []byte)
 	})
 }
 
-// Nothing is written once the node is back. The Kubernetes manifest kills at one and a half times the flag.
+// Nothing is written once the node is back.
 func TestAReturningNodeKeepsWithinItsMemory(t *testing.T) {
-	if openbug.Reproduces(t, "would be killed") {
+	if openbug.Reproduces(t, "is past its --memory-mb") {
 		return
 	}
 	const memoryMB, shards = 128, 64
@@ -56,8 +56,8 @@ func TestAReturningNodeKeepsWithinItsMemory(t *testing.T) {
 	}
 	devtest.Eventually(t, func() error {
 		for _, node := range c.Nodes {
-			if peak := c.peakMB(node); peak > memoryMB*3/2 {
-				t.Fatalf("with --memory-mb %d, %s would be killed at %d MB", memoryMB, node.Name, peak)
+			if peak := c.peakMB(node); peak > memoryMB*11/10 {
+				t.Fatalf("%s is past its --memory-mb of %d, at %d MB", node.Name, memoryMB, peak)
 			}
 		}
 		return c.behind(away, c.Nodes[0])
