@@ -36,13 +36,15 @@ func makeStoreDir(cfg Config) error {
 // would restart the node, which would serve until it met the damage once more.
 func damageFile(dir string) string { return filepath.Join(dir, "damaged") }
 
+// behindFile keeps a store refused that its witness has shown to be old, since a reboot
+// voids the witness. It goes with the store's folder.
+func behindFile(dir string) string { return filepath.Join(StoreDir(dir), "behind") }
+
 // advise adds the way out to the error that stopped a node, and records damage.
 func advise(cfg Config, err error) error {
 	switch dir := cfg.Dir; {
 	case errors.Is(err, node.ErrBehindWitness):
-		path, unknown := witness.Path(cfg.WitnessDir, dir, cfg.Node.ID)
-		return errors.Join(fmt.Errorf("%w\nNo other node has them. Put the latest files back in %s, or restore a backup. "+
-			"To go on with this store, in which erased records may be back, delete %s and start the node again", err, dir, path), unknown)
+		return errors.Join(behind(cfg), WriteSynced(behindFile(dir), err.Error()))
 	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, node.ErrDiverged):
 		return errors.Join(damaged(dir, err), WriteSynced(damageFile(dir), err.Error()))
 	case errors.Is(err, disk.ErrFull):
@@ -58,7 +60,18 @@ func damaged(dir string, cause error) error {
 		"and start the node again: it rebuilds from its peers", cause, dir)
 }
 
-func refuseDamaged(dir string) error {
+func behind(cfg Config) error {
+	path, unknown := witness.Path(cfg.WitnessDir, cfg.Dir, cfg.Node.ID)
+	return errors.Join(fmt.Errorf("%w\nNo other node has them. Replace the folder %s by its latest copy, or restore a backup. "+
+		"To go on with this store, in which erased records may be back, delete %s and %s, and start the node again",
+		node.ErrBehindWitness, StoreDir(cfg.Dir), behindFile(cfg.Dir), path), unknown)
+}
+
+func refuseDamaged(cfg Config) error {
+	dir := cfg.Dir
+	if _, err := os.Stat(behindFile(dir)); err == nil {
+		return behind(cfg)
+	}
 	cause, err := os.ReadFile(damageFile(dir))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):

@@ -40,17 +40,23 @@ func TestALoneNodeThatHasLostItsLatestWritesStops(t *testing.T) {
 	d.must(p.Start())
 	d.fill(diarist, "notes", 20, untilErased)
 	d.loseNewestLog(p)
-	for range 2 {
+	note := filepath.Join(server.StoreDir(p.Dir), "behind")
+	refuses := func(when string) {
 		d.must(p.Start())
 		select {
 		case <-p.Exited():
 		case <-time.After(devtest.Patience):
-			t.Fatal("the node goes on without writes that it has confirmed")
+			t.Fatalf("%s, the node goes on without writes that it has confirmed", when)
 		}
 		expect(t, p.Output(), p.Err(), false, "lacks writes", "erased records may be back")
 	}
-
+	refuses("at first")
+	d.must(os.RemoveAll(note))
+	refuses("with its witness alone")
 	d.must(p.ForgetWitness())
+	refuses("after a reboot")
+
+	d.must(os.Remove(note))
 	d.must(p.Start())
 	d.counts(diarist, "notes", 10)
 }

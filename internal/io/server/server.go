@@ -49,7 +49,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer lock.Close()
-	if err := refuseDamaged(cfg.Dir); err != nil {
+	if err := refuseDamaged(cfg); err != nil {
 		return err
 	}
 	return advise(cfg, serve(ctx, cfg))
