@@ -6,6 +6,7 @@
 finished write or delete.
 
 **Fix.** A transport under the client fails any 404 that is not an S3 error document, any listing that is not one, and any object or write without an ETag.
+That was not enough: a page that a proxy serves from a file has an ETag, and passed for a damaged object, which a restore passes over like a missing one. So an HTML body fails too.
 
 **Cost.** Each answer is read whole before the client sees it, which is one more copy of a chunk.
 

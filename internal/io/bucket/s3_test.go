@@ -18,16 +18,21 @@ func serve(t *testing.T, handler http.HandlerFunc) backup.Bucket {
 }
 
 func TestOnlyTheStoreIsBelieved(t *testing.T) {
-	for _, status := range []int{http.StatusNotFound, http.StatusOK} {
+	for _, answer := range []struct {
+		status int
+		etag   string // which a page has that is served from a file
+	}{{http.StatusNotFound, ""}, {http.StatusOK, ""}, {http.StatusOK, `"1"`}} {
 		proxy := serve(t, func(w http.ResponseWriter, _ *http.Request) {
-			w.WriteHeader(status)
+			w.Header().Set("ETag", answer.etag)
+			w.Header().Set("Last-Modified", "Tue, 01 Jan 2030 00:00:00 GMT")
+			w.WriteHeader(answer.status)
 			fmt.Fprint(w, "<html><body>no route</body></html>")
 		})
 		_, getErr := proxy.Get("pulse")
 		_, listErr := proxy.List("backups/")
 		for call, err := range map[string]error{"get": getErr, "list": listErr, "put": proxy.Put("pulse", nil), "delete": proxy.Delete("pulse")} {
 			if err == nil {
-				t.Errorf("a proxy's %d passes for the answer to a %s", status, call)
+				t.Errorf("a proxy's %v passes for the answer to a %s", answer, call)
 			}
 		}
 	}

@@ -47,7 +47,8 @@ func isStores(req *http.Request, resp *http.Response, body []byte) bool {
 	case query.Has("versioning"):
 		return isDocument(body, "VersioningConfiguration")
 	}
-	return req.Method != http.MethodDelete && resp.Header.Get("ETag") != ""
+	// A page that is served from a file has an ETag too, and would pass for a damaged object.
+	return req.Method != http.MethodDelete && resp.Header.Get("ETag") != "" && !strings.HasPrefix(http.DetectContentType(body), "text/html")
 }
 
 // isDocument goes by how the name of the root element begins, since stores differ in the rest.
