@@ -26,6 +26,9 @@ type pulse struct {
 }
 
 func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
+	if err := recordBase(b, e.Stream, e.Base); err != nil {
+		return err
+	}
 	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered})
 }
 

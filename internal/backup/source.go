@@ -53,8 +53,18 @@ func List(b Bucket) (backups []wire.Backup, _ error) {
 
 func baseName(stream uint64) string { return streamPrefix(stream) + "base" }
 
+// recordBase goes with every pulse, since store versions 2 and 3 restored without it.
+func recordBase(b Bucket, stream uint64, base memory.Time) error {
+	if base == 0 {
+		return nil
+	}
+	if _, err := getOne[memory.Time](b, baseName(stream)); !unusable(err) {
+		return err
+	}
+	return putJSON(b, baseName(stream), base)
+}
+
 // restorableUpTo returns, for each stream with successors, the oldest of their bases.
-// Restores by store versions 2 and 3 recorded none.
 func restorableUpTo(b Bucket, l lineage) (map[uint64]memory.Time, error) {
 	limits, oldest := map[uint64]memory.Time{}, memory.LastTime
 	for i := len(l.Streams) - 1; i > 0; i-- {

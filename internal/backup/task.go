@@ -59,11 +59,6 @@ func own(b Bucket, e *wire.Task, present memory.Time) error {
 		if err := l.own(e.Stream, e.After); err != nil {
 			return err
 		}
-		if e.Base != 0 {
-			if err := putJSON(b, baseName(e.Stream), e.Base); err != nil {
-				return err
-			}
-		}
 		return putPulse(b, e, present)
 	})
 }

@@ -213,10 +213,15 @@ func (m *Machine) Task() *wire.Task {
 
 // Pulse returns the task to repeat for as long as there is a target, or nil.
 func (m *Machine) Pulse() *wire.Task {
-	if b := &m.backups; b.State == wire.TargetActive {
-		return &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
+	b := &m.backups
+	if b.State != wire.TargetActive {
+		return nil
 	}
-	return nil
+	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
+	if r := b.Restore; r != nil && r.Stream == b.Stream {
+		e.Base = r.Backup
+	}
+	return e
 }
 
 // TaskNews reports whether a result would change the state.

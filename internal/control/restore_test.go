@@ -83,6 +83,8 @@ func TestARestoreTakesTheTargetOverByItsPlan(t *testing.T) {
 		c.obeyBackups()
 		want(t, "its base", c.Task().Base, 7)
 		want(t, "it lacks a claim", c.Task().Unclaimed, claim == 0)
+		c.endTask(wire.OwnTask, wire.TaskResult{})
+		want(t, "the base in its pulses", c.Pulse().Base, 7)
 	}
 }
 

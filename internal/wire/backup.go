@@ -163,7 +163,7 @@ type Task struct {
 	Parts   []Part         `json:"-"` // Seal
 	Places  memory.Hasher  `json:"-"` // Seal
 	Since   memory.Time    `json:"-"` // Listen: a pulse after this shows a cluster alive
-	Base    memory.Time    `json:"-"` // Own: the backup that has been restored, if any
+	Base    memory.Time    `json:"-"` // Own and Pulse: the backup that has been restored, if any
 
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim

@@ -8,8 +8,11 @@ it noted nothing about them.
 **Fix.** Before a restore takes the target over, it writes which backup it came from (`evidence/STREAM/base`). Any newer backup of an earlier
 stream is then listed as incomplete, and refused with the cause. Older binaries ignore the object.
 
-**Cost.** Those backups are of no more use, though they stay until their retention ends. Restores by versions 2 and 3 left no such record, so
-nothing guards the backups that they passed over.
+**Cost.** Those backups are of no more use, though they stay until their retention ends. A restored cluster reads one more object at each pulse.
+
+**Still open.** Restores by versions 2 and 3 left no such record. Their control group does remember the backup, so each pulse writes the record if it is missing
+(`TestAnUpgradedClusterClosesTheBackupsThatVersion3PassedOver`). If the cluster is lost before its upgrade, the target has nothing that names its base:
+the cut is the same for every backup. `TestABackupThatVersion3PassedOverRevivesNothing` is expected to fail.
 
 **Not taken.** Refusing every earlier stream's backup where the record is missing would refuse the sound ones of each target that those versions restored from.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -40,6 +41,46 @@ func TestABackupThatARestorePassedOverIsRefused(t *testing.T) {
 	if listed := must(backup.List(n.target)); !listed[0].Complete || listed[1].Complete || !listed[2].Complete {
 		t.Errorf("the target lists %+v", listed)
 	}
+}
+
+// restoredByVersion3 returns a cluster that has taken the target over without naming its base,
+// and in which a record of the newer backup has expired.
+func restoredByVersion3(t *testing.T) (n *kept, base, newer memory.Time) {
+	k := newKept(t)
+	base = k.backUp()
+	k.putAll("a/1")
+	newer = k.backUp()
+	n = must(k.load(k.task(wire.Task{Kind: wire.PlanTask, Stream: 3, Backup: base}).Plan, wire.Everywhere, math.MaxInt))
+	n.task(wire.Task{Kind: wire.OwnTask, Stream: 3, After: 1})
+	n.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = 3 })
+	n.ok("ana", put("a/1", "2", ttl(time.Second)))
+	n.wait(time.Minute)
+	n.ship()
+	return n, base, newer
+}
+
+func (k *kept) revivesNothingFrom(at memory.Time) {
+	k.Helper()
+	if n, err := k.restore(at, wire.Everywhere, math.MaxInt); err == nil {
+		n.holds("ana")
+	} else if !strings.Contains(err.Error(), "restored from the older backup") {
+		k.Error(err)
+	}
+}
+
+func TestAnUpgradedClusterClosesTheBackupsThatVersion3PassedOver(t *testing.T) {
+	n, base, newer := restoredByVersion3(t)
+	n.task(wire.Task{Kind: wire.PulseTask, Stream: 3, Base: base})
+	n.revivesNothingFrom(newer)
+	n.restored().holds("ana")
+}
+
+func TestABackupThatVersion3PassedOverRevivesNothing(t *testing.T) {
+	if openbug.Reproduces(t, `ana holds ["a/1"]`) {
+		return
+	}
+	n, _, newer := restoredByVersion3(t)
+	n.revivesNothingFrom(newer)
 }
 
 func TestARestoreThatStoreVersion2BeganTakesTheTarget(t *testing.T) {

@@ -98,7 +98,7 @@ var backupBugs = []bug{
 	{
 		name: "newer-backup-follows-an-older", promise: check.Gone,
 		mistake: "A backup can be restored though the target's cluster began with an older one, and never had its rows.",
-		edits:   []edit{{"backup/task.go", `if e.Base != 0 {`, `if false {`}},
+		edits:   []edit{{"backup/source.go", `if base == 0 {`, `if true {`}},
 		test:    test{"store/shard", "TestABackupThatARestorePassedOverIsRefused"},
 	},
 	{
