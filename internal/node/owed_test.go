@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -22,12 +24,15 @@ func (c *cluster) confirms(op wire.Op) bool {
 	return resp.Err == nil
 }
 
+func in(label string, op wire.Op) wire.Op {
+	op.Namespace = memory.NewNamespace(label)
+	return op
+}
+
+var shorten = wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Minute}}
+
 func TestADeadlineWaitsForEarlierEvidenceOfItsRecord(t *testing.T) {
-	in := func(label string, op wire.Op) wire.Op {
-		op.Namespace = memory.NewNamespace(label)
-		return op
-	}
-	touch := in("notes", wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Minute}})
+	touch := in("notes", shorten)
 	unconfirmed := func(op wire.Op, then func(*cluster)) func(*cluster) {
 		return func(c *cluster) {
 			if c.confirms(op) {
@@ -67,5 +72,79 @@ func TestADeadlineWaitsForEarlierEvidenceOfItsRecord(t *testing.T) {
 				c.until("the put is acknowledged", func() bool { return c.confirms(again) })
 			})
 		}
+	}
+}
+
+func TestADeadlineWaitsForEvidenceUnderItsOtherName(t *testing.T) {
+	for verb, names := range map[wire.Verb][2]string{wire.CommitMigration: {"notes", "facts"}, wire.RollBackMigration: {"facts", "notes"}} {
+		for name, earlier := range map[string]wire.Op{"a touch": shorten, "an erase of the key": {Kind: wire.EraseKey, Key: "k"}, "an erase of a namespace": {Kind: wire.EraseNamespace}} {
+			t.Run(fmt.Sprint(name, " and ", verb), func(t *testing.T) {
+				c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+				target := c.setTarget()
+				retired, live, rekey := names[0], names[1], moving([]string{"notes"}, []string{"facts"})
+				if verb == wire.RollBackMigration {
+					rekey.Version = 2 // or the floor would forbid it
+				}
+				c.do(in("notes", put("k", time.Hour)))
+				c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: &rekey})
+				target.down = true
+				if c.confirms(in(retired, earlier)) {
+					t.Fatal("the first write was acknowledged without its evidence")
+				}
+				c.call(wire.Call{Verb: verb, Name: "facts", Evict: true})
+				c.until("the name is retired", func() bool { return c.leader().begin(c.request(in(retired, get("k"))))() == memory.NameRetired })
+				if c.confirms(in(live, put("k", time.Hour))) {
+					t.Error("a restore would bring back the row from before, and the put is acknowledged")
+				}
+			})
+		}
+	}
+}
+
+func TestAnImportsDeadlineWaitsForEvidence(t *testing.T) {
+	line := func(c *cluster, ttl time.Duration) wire.Op {
+		op, written := put("k", ttl), dawn.Add(c.now-10*time.Second)
+		op.Value, op.Line = []byte("2"), &wire.Line{Record: memory.Hash{1}, Revision: 1, CreatedAt: written, UpdatedAt: written, ExportedAt: written}
+		return op
+	}
+	for name, ttl := range map[string]time.Duration{"a line that shortens": time.Minute, "a line that has expired": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+			target := c.setTarget()
+			c.do(put("k", time.Hour))
+			c.wait(30 * time.Second)
+			target.down = true
+			op := line(c, ttl)
+			if first, again, later := c.confirms(op), c.confirms(op), c.confirms(put("k", time.Hour)); first || again || later {
+				t.Errorf("acknowledged: the line %t, the same line again %t, a later put %t", first, again, later)
+			}
+		})
+	}
+}
+
+// The target holds the same bytes as if the touch had never come, and reads do not wait for it.
+func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
+	if openbug.Reproduces(t, "a restore brings back 1") {
+		return
+	}
+	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c.do(put("k", time.Hour))
+	target := c.setTarget()
+	c.until("the backup is complete", func() bool { return c.backups()[0].Complete })
+	target.down = true
+	c.confirms(shorten)
+	c.wait(40 * time.Second)
+	c.wait(40 * time.Second)
+	if found, served := c.leader().try(get("k")); !served {
+		return
+	} else if found.Records.Len() > 0 {
+		t.Fatal("the record has not expired")
+	}
+	plan, _, err := backup.NewPlan(target, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if tally, err := backup.Verify(target, plan, dawn.Add(c.now), func(wire.Tally) {}); err != nil || tally.Restored > 0 {
+		t.Errorf("a restore brings back %d records that a read has found expired: %v", tally.Restored, err)
 	}
 }

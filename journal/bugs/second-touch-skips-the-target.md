@@ -17,4 +17,4 @@ node, every put and touch of the shard waits. With nothing unshipped a write pay
 outage. Looking through the notes while the entry applies would count against the request's work, and so change what old logs mean. Reads and renewals
 still do not wait: they acknowledge nothing, and an unconfirmed erase must hide at once.
 
-**Test.** `TestADeadlineWaitsForEarlierEvidenceOfItsRecord` in `internal/node`.
+**Test.** `TestADeadlineWaitsForEarlierEvidenceOfItsRecord` in `internal/node`, and beside it those for re-keys and imports.
