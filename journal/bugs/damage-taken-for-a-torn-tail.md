@@ -9,6 +9,8 @@ shorter than a sector, so real damage takes that length, or the next frame, with
 **Fix.** Recovery looks for a sound frame at every later byte, and the store is corrupt if there is one. That cannot mistake a power loss
 for damage, in whatever order the sectors reached the disk: only one frame is ever being written, no file is used again, and a checksum
 covers the frame's position. A candidate is parsed before it is summed, since small numbers in a torn frame often look like lengths.
+A client that guessed the log's position could forge a frame inside a value, and a power loss during that very write would then pass for damage.
+Clients that lie are outside the fault model, and a secret in the checksum would change the log's form.
 
 Damage that reaches the end of the log, or a newest file that is gone, still looks like an old copy. But a valid witness that disagrees
 with the store shows it. A sole voter then stops, since nobody can bring the writes back. Any other node logs it, and catches up.

@@ -17,3 +17,4 @@ The first form asked every shard for its range. The simulator found a panic: a s
 **Cost.** A Job's commit looks at each open snapshot.
 
 **Tests.** `TestASnapshotHoldsOnlyWhatItCanRead` and `TestASnapshotOutlivesTheDropOfItsRows`. The snapshots of `TestStoreMatchesModel` now have ranges.
+It also balances each Job's list of dropped values against the roots: without that, leaving the parts of an index off the list failed no test.

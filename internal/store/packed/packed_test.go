@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
@@ -252,10 +253,40 @@ func (t *trial) stepJob() {
 		t.count(metRounds, t.job.cursor.thorough && t.job.cursor.more)
 		t.count(metTwoSeries, t.job.cursor.kind == moving && t.job.cursor.thorough && t.store.passes.collecting != nil && t.store.passes.collecting.kind == moving)
 		t.count(metRationed, len(t.job.unfinished) > 0)
+		t.checkBalance()
 		t.check(t.job.Commit())
 		t.job, t.jobRan, t.jobs = nil, false, t.jobs+1
 		t.committed(true)
 		t.checkScrubbed()
+	}
+}
+
+// checkBalance sees that the Job lists every value that it drops, since snapshots keep segments by that list.
+func (t *trial) checkBalance() {
+	if t.job.drops != t.store.writeBack.drops {
+		return
+	}
+	keys := t.disk.Snapshot()
+	defer keys.Close()
+	for _, r := range t.job.results {
+		balance := map[uint32]int64{}
+		add := func(sign int64, stored []byte, values []extent) {
+			var decoded root
+			if stored != nil {
+				t.check(codec.Decode(stored, &decoded))
+			}
+			decoded.eachShare(func(segment uint32, bytes int64) { balance[segment] += sign * bytes })
+			for _, at := range values {
+				balance[at.segment] += sign * int64(at.size)
+			}
+		}
+		add(1, keys.Get(layout.Root(r.place)), r.added)
+		add(-1, r.root, r.dropped)
+		for segment, bytes := range balance {
+			if bytes != 0 {
+				t.Fatalf("place %s leaves %d bytes of segment %d unlisted", r.place, bytes, segment)
+			}
+		}
 	}
 }
 
