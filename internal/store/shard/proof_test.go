@@ -123,6 +123,16 @@ func TestAnEraseByARetiredOwnerMissesNothingThatItShowed(t *testing.T) {
 	b.holds("paid:ana")
 }
 
+func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
+	for _, undo := range []string{"archive>notes", "archive<notes"} {
+		b := newBench(t).fenceStore(memory.MendedVersion)
+		b.keep("trial:ana", "notes/1")
+		b.rekey("notes>archive trial:{i}@>paid:{i}@ " + undo)
+		b.leadsTo("", "", "trial:ana", on(wire.EraseKey, "notes/1"))
+		b.holds("paid:ana")
+	}
+}
+
 func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
 	b := newBench(t).fenceStore(memory.DerivedVersion)
 	b.rekey("chat/facts>facts")
