@@ -57,7 +57,7 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 			}
 		}
 	}
-	if last := n.clock.LastTime(back.Wall, now); last != 0 {
+	if last := n.clock.LastTime(now); last != 0 {
 		n.send(from, wire.LastTimeTopic, 0, &wire.LastTime{SentAt: beat.SentAt, Time: last})
 	}
 	n.send(from, wire.BeatBackTopic, 0, back)
@@ -82,6 +82,10 @@ func (n *Node) updateClock() {
 		return // it has no one to compare with yet, and only a sole voter may trust itself
 	}
 	before := n.host.Elapsed()
+	unheard := func(id wire.NodeID) bool { return n.peer(id).heardAt == 0 }
+	if before-n.startedAt < clockBeatEvery && slices.ContainsFunc(n.peers.clocks, unheard) {
+		return // that one may be the only one to know that the clocks have stepped
+	}
 	wall := n.host.Wall()
 	now := n.host.Elapsed()
 	was := n.clockFault(now)

@@ -98,6 +98,26 @@ func TestOneRestartDoesNotAcceptAStepForThePeers(t *testing.T) {
 	}
 }
 
+func TestMostNodesCannotStartAtAWrongTimeBesideOneThatRuns(t *testing.T) {
+	for _, lag := range []time.Duration{0, 300 * time.Millisecond} {
+		c := newClusterOf(t, 3)
+		c.do(put("k", month))
+		c.wait(5 * time.Second)
+		others, heardAt := c.members[1:], c.now+lag
+		c.severed = func(from, _ wire.NodeID) bool { return from == 1 && c.now < heardAt }
+		for _, m := range others {
+			m.skew = year
+			m.restart()
+		}
+		c.wait(10 * time.Second)
+		for _, m := range others {
+			m.expectStep()
+		}
+		c.setClocks(0)
+		c.expect("k", 1)
+	}
+}
+
 func TestRestartingEachNodeAcceptsAStep(t *testing.T) {
 	c := newClusterOf(t, 3)
 	c.do(put("k", month))

@@ -119,7 +119,7 @@ func (b *BeatBack) Code(c *codec.Coder) {
 	codec.Each(c, &b.Supports, (*Support).Code)
 }
 
-// A LastTime goes with a BeatBack whose clock may have stepped. It has the time that
+// A LastTime goes with a BeatBack. It has the time that
 // its sender last agreed on, carried forward.
 type LastTime struct {
 	SentAt time.Duration // the Beat's

@@ -9,15 +9,18 @@ past its retention, and from then on every put and erase got `unavailable`, whil
 is undone or has lasted longer than it is large. Everything that stamps or deletes already waited for a present. The allowance for drift keeps a long pause from being a step.
 
 A node that starts has no last agreement, so one crash during the step would have accepted it for every shard that the node came to lead.
-A node whose clock is far from its last agreement, or that sees a step, therefore sends that agreement with each heartbeat's answer,
-and a starting node takes no first agreement that contradicts one.
+Every node therefore sends its last agreement with each heartbeat's answer, and a starting node takes no first agreement that contradicts one.
+It gives each peer 500 ms to answer.
 
 | Considered | Why not |
 |---|---|
 | Go on by the old time | The step may be a correction, and expired records would be served. |
 | Peers only say that they see a step | They notice it up to 0.6 s late, and a node that starts meanwhile would not be told. |
+| Send the last agreement only during a step | That was the first form. Two nodes that restarted a year ahead agreed with each other before the third, whose clock was right, had seen a step. |
 | A starting node adopts its peers' last agreement | A rolling restart would hand the old time on for ever. |
 
 **Cost.** A right correction of over 3 s stops service for as long as it is large, or until all nodes have restarted. Released binaries still follow a step.
+Each heartbeat's answer has one more short letter, and a node that starts while a peer is down has no present for 500 ms.
 
-**Tests.** `TestSteps`, `TestAStepOfAllClocksDestroysNothing`, `TestOneRestartDoesNotAcceptAStepForThePeers`, `TestRestartingEachNodeAcceptsAStep`.
+**Tests.** `TestSteps`, `TestAStepOfAllClocksDestroysNothing`, `TestOneRestartDoesNotAcceptAStepForThePeers`, `TestRestartingEachNodeAcceptsAStep`,
+`TestMostNodesCannotStartAtAWrongTimeBesideOneThatRuns`.

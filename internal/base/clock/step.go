@@ -69,10 +69,10 @@ func stepped(size time.Duration, who string) *memory.Error {
 		"undo the step, wait for as long as it is large, or restart all nodes to accept it", direction, size.Abs().Round(time.Second), who)
 }
 
-// LastTime returns the last agreement, carried forward, if a peer that has just
-// started needs it beside this node's own clock. Otherwise it returns zero.
-func (a *Agreement) LastTime(wall memory.Time, now time.Duration) memory.Time {
-	if a.last.origin == 0 || a.step == nil && !a.last.apart(wall.Add(-now), now) {
+// LastTime returns the last agreement, carried forward, for a peer that may have just
+// started. It returns zero if there has been none.
+func (a *Agreement) LastTime(now time.Duration) memory.Time {
+	if a.last.origin == 0 {
 		return 0
 	}
 	return a.last.origin.Add(now)
