@@ -12,6 +12,6 @@ All came with the [two times](two-seconds-and-few-clocks.md) that such a node ke
 
 **Cost.** On such a node a batch's reads run twice. A short-lived record that is saved between the two runs can still make the reply lapse, as any expiry can.
 
-Seed 1913 no longer takes that course at any commit that was tried, so the tests are direct.
+Seed 1913 takes that course at no commit that was tried. Seed 1000009242 does at `f64a0a6`, and passes there with this fix alone.
 
 **Tests.** `TestTwoClocksCostNoBatchItsReads`, `TestTheEarlierOfTwoClocksLogsNoWriteThatAReadHasSettled` and `TestAPlainlyWildClockLeavesNoDoubtAboutTheOthers`.

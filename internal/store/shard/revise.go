@@ -29,7 +29,9 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 			"the record is gone, and may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}
 	if w.refusesRevivals() && w.wouldRevive(nameOf(w.req, op), *op.IfSourcesEpoch) {
-		w.restate(op)
+		if w.restate(op); w.trial && !w.restated {
+			return errRevivesOwn
+		}
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is a new one, and the old may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}

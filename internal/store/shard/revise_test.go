@@ -149,6 +149,15 @@ func TestAnEraseInItsOwnBatchFailsNoChangeOfAnotherRecord(t *testing.T) {
 	b.ok("ana", on(wire.EraseKey, "turns/1"), changed("plain"))
 }
 
+func TestNoStaleEpochComesFromATrialAlone(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
+	err := b.lead(b.request("ana", on(wire.EraseKey, "turns/1"), put("facts/a", `"fresh"`, forever), changed("facts/a"))).Err
+	if err == nil || err.Code != memory.NeedsFloor {
+		t.Errorf("a batch that revives what it has erased got %v", err)
+	}
+}
+
 func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))

@@ -13,6 +13,10 @@ import (
 // copy of it, from a slow run or a late retry, would bring its content back with no
 // ancestors. Store version 4 refuses those; below it only the leader's trial can.
 
+// Callers take stale_epoch to hold for all their attempts, so only the log may give it.
+var errRevivesOwn = memory.Errorf(memory.NeedsFloor, "the batch erases a source, and puts with if_sources_epoch a record that it has saved anew; "+
+	"send the erase apart, or run `lethe floor raise --fleet store %d`", memory.MendedVersion)
+
 func (w *writing) refusesRevivals() bool { return w.trial || w.StoreFence() >= memory.MendedVersion }
 
 // wouldRevive reports whether the record that had a name at an epoch may have gone with
