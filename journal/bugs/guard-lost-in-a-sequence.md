@@ -12,4 +12,7 @@ stream anew for each chunk, so each of those was a run.
 
 **Cost.** Three more wrapped methods, of the ES build only. The inputs of one `batch` of a sequence share a run.
 
+**Still open.** The CommonJS build has classes of its own. Requiring it too would load LangChain twice in every program, and fail in a bundle; that was not coded.
+"a sequence of the CommonJS build is one run" is expected to fail.
+
 **Test.** "nor can a sequence of graphs, or a function that streams", in `runs.test.js`.

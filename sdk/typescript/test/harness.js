@@ -1,5 +1,6 @@
 // The tests start their own `lethe dev`, from the PATH, and talk to nothing else.
 
+import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
@@ -9,6 +10,7 @@ import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
+import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 
 export { randomUUID as newOwner } from "node:crypto";
@@ -86,3 +88,8 @@ export async function proxy(t, target, faults = []) {
 }
 
 export const refuse = (status, code) => () => [status, {}, JSON.stringify({ error: { code, message: "no" } })];
+
+/** Marks the test of a bug that is not fixed yet. It asserts the right behaviour, and must fail with that message. */
+export function openBug(name, failure, body) {
+  test(name, () => assert.rejects(body, failure, "the bug is gone: take out this mark, and its row in the README"));
+}

@@ -1,6 +1,6 @@
 // A graph's run beside erases, at store floors 2 and 3.
 
-import { dev, devAtFloor2, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, devAtFloor2, keys, newOwner, openBug, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { createRequire } from "node:module";
@@ -354,4 +354,15 @@ test("only a run that has read another owner pays a read", async (t) => {
     return seen.length - before - homes.length;
   }
   assert.deepEqual([await requests(), await requests(home), await requests(shared)], [1, 1, 2]);
+});
+
+openBug("a sequence of the CommonJS build is one run", /Missing expected rejection/, async () => {
+  const { RunnableSequence } = createRequire(import.meta.url)("@langchain/core/runnables");
+  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[3].endpoint, version: 2 })), newOwner()];
+  const steps = [
+    () => store.search(["memories", owner]),
+    () => store.client.eraseOwner({ owner }),
+    () => store.put(["memories", owner], "summary", {}),
+  ];
+  await assert.rejects(RunnableSequence.from(steps).invoke({}), StaleEpochError);
 });
