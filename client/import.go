@@ -60,7 +60,7 @@ type LineResult struct {
 
 // Import saves those of an owner's lines that revive nothing and undo no later
 // write, in order and atomically. A line that no put could save fails them all, and so
-// does one that cannot be judged: with ErrConflict, or below store floor 4 with ErrNeedsFloor.
+// does one that cannot be judged: with ErrConflict. Below store floor 3 all get ErrNeedsFloor.
 func (c *Client) Import(ctx context.Context, owner string, lines []Line, options ...CallOption) ([]LineResult, error) {
 	if c.link.session.Map() == nil {
 		if err := c.Ping(ctx); err != nil {

@@ -23,7 +23,7 @@ func TestAtFloor3AnImportIsTriedAfterTheWritesAheadOfIt(t *testing.T) {
 	line, now := put("k", time.Hour), dawn.Add(c.now)
 	line.Value, line.Line = []byte("2"), &wire.Line{Record: memory.Hash{1}, Revision: 2, CreatedAt: now.Add(-time.Second / 2), UpdatedAt: now.Add(time.Second)}
 	saved, imported := leader.begin(c.request(touch)), leader.begin(c.request(line))
-	if saved, imported := saved(), imported(); saved != "" || imported != memory.NeedsFloor {
+	if saved, imported := saved(), imported(); saved != "" || imported != memory.Conflict {
 		t.Errorf("the touch got %q, and the line behind it %q", saved, imported)
 	}
 	line.Key = "other"

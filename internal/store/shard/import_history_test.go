@@ -232,7 +232,7 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 		return
 	}
 	p.crossed = p.crossed || line.Namespace != ns(p.namespace())
-	refused, foreign := o.got == "conflict" || o.got == "needs_floor", l.Clusters[0] != wire.ClusterHash(p.hasher)
+	refused, foreign := o.got == "conflict", l.Clusters[0] != wire.ClusterHash(p.hasher)
 	x.require(!refused || x.upgrades || p.crossed, "a line was refused, though both clusters keep pedigrees and have the same names")
 
 	x.checkSafety(o)

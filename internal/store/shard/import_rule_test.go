@@ -29,9 +29,9 @@ func TestAnErasedMemoryStaysOutThoughItsCopyIsTouchedOrReKeyed(t *testing.T) {
 		pass(time.Minute, a, b)
 		a.takes(b.file(), "erased")
 		b.ok("ana", touch("notes/1"))
-		a.takes(b.file(), or("erased", "needs_floor"))
+		a.takes(b.file(), or("erased", "conflict"))
 		b.rekey("notes", "archive", nil)
-		a.takes(b.file(), or("conflict", "needs_floor"))
+		a.takes(b.file(), "conflict")
 		a.has()
 	})
 }
@@ -43,10 +43,10 @@ func TestAnErasedCopyStaysOutThoughItsSourceIsTouched(t *testing.T) {
 		b.ok("ana", eraseNamespace("notes"))
 		pass(time.Minute, a, b)
 		a.ok("ana", touch("notes/1"))
-		b.takes(a.file(), or("erased", "needs_floor"))
+		b.takes(a.file(), or("erased", "conflict"))
 		b.has()
 		a.ok("ana", put("notes/1", "2", forever))
-		b.takes(a.file(), or("saved", "needs_floor"))
+		b.takes(a.file(), or("saved", "conflict"))
 	})
 }
 
@@ -85,7 +85,7 @@ func TestALineThatHasExpiredEndsWhatItReplaces(t *testing.T) {
 			a.ok("ana", replace)
 			second := a.file()
 			pass(time.Minute, a, b)
-			b.takes(append(first, second...), "saved", or("expired", "needs_floor"))
+			b.takes(append(first, second...), "saved", or("expired", "conflict"))
 			b.raiseFloor()
 			b.takes(append(second, first...), "expired", "changed")
 			b.has()
@@ -104,14 +104,14 @@ func TestAnOldLineIsNoEdit(t *testing.T) {
 		a.ok("ana", put("notes/1", `{"text":"card 4111"}`, forever))
 		b.takes(a.file(), "saved")
 		a.takes(edited(a.file(), `{"text":"redacted"}`), "saved")
-		a.takes(b.file(), or("changed", "needs_floor"))
+		a.takes(b.file(), or("changed", "conflict"))
 		b.takes(a.file(), "saved")
 		b.has(`{"text":"redacted"}`)
 
 		file := a.file()
 		a.rekey("notes", "moving", map[string]string{"text": "content"})
 		a.rekey("moving", "notes", nil)
-		a.takes(file, or("conflict", "needs_floor"))
+		a.takes(file, "conflict")
 		a.has(`{"content":"redacted"}`)
 		a.takes(edited(a.file(), `{"content":"none"}`), "saved")
 	})
@@ -122,15 +122,15 @@ func TestAMoveKeepsWhatRenewalKeepsAlive(t *testing.T) {
 		meanwhile func(b *site)
 		at4, at3  string
 	}{
-		"nothing":  {func(*site) {}, "saved", "needs_floor"},
-		"a touch":  {func(b *site) { b.ok("ana", touchFor("a/1", ttl(time.Second))) }, "changed", "needs_floor"},
-		"a put":    {func(b *site) { b.ok("ana", put("a/1", "2", ttl(time.Second))) }, "changed", "needs_floor"},
+		"nothing":  {func(*site) {}, "saved", "conflict"},
+		"a touch":  {func(b *site) { b.ok("ana", touchFor("a/1", ttl(time.Second))) }, "changed", "conflict"},
+		"a put":    {func(b *site) { b.ok("ana", put("a/1", "2", ttl(time.Second))) }, "changed", "conflict"},
 		"an erase": {func(b *site) { b.ok("ana", on(wire.EraseKey, "a/1")) }, "erased", "erased"},
 		"a policy": {func(b *site) {
 			b.setPolicies(wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 1})
 			b.wait(time.Minute)
 			b.setPolicies()
-		}, "conflict", "needs_floor"},
+		}, "conflict", "conflict"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			atBothFloors(t, func(a, b *site, or func(string, string) string) {
@@ -143,7 +143,7 @@ func TestAMoveKeepsWhatRenewalKeepsAlive(t *testing.T) {
 					a.renew("a/1")
 				}
 				b.takes(a.file(), or(test.at4, test.at3))
-				a.takes(edited(first, "3"), or("saved", "needs_floor"))
+				a.takes(edited(first, "3"), or("saved", "conflict"))
 			})
 		})
 	}
@@ -173,7 +173,7 @@ func TestALineUnderAnotherNameIsANewMemory(t *testing.T) {
 			file[0].Key = fmt.Sprint("copy ", i)
 			a.takes(append(file, file...), "saved", "unchanged")
 		}
-		b.takes(a.file(), "unchanged", or("saved", "needs_floor"), or("saved", "needs_floor"))
+		b.takes(a.file(), "unchanged", or("saved", "conflict"), or("saved", "conflict"))
 	})
 }
 

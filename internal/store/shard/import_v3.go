@@ -32,7 +32,8 @@ func (c *candidate) supersedes(live barrier.Live) bool {
 	return c.hasSameSource() && live.Revision() == c.imported.SavedAs || c.Line.UpdatedAt > live.Header().UpdatedAt
 }
 
-var errMisjudged = memory.Errorf(memory.NeedsFloor, "below store floor %[1]d this line could revive a memory, undo a change or be lost; "+
+// It is no needs_floor: at that, the command line and the gateway of version 3 save the line with a plain put.
+var errMisjudged = memory.Errorf(memory.Conflict, "below store floor %[1]d this line could revive a memory, undo a change or be lost; "+
 	"upgrade every node, gateway and Go client of both clusters, run `lethe floor raise --fleet store %[1]d`, and export anew", memory.MendedVersion)
 
 // TriesImport reports whether a request has lines that only a trial can keep from being misjudged.
