@@ -40,7 +40,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
-	logged := revisions{}
+	logged, beforePulse := revisions{}, uint64(0)
 	for _, part := range s.Parts {
 		idx, notes, err := s.open(part)
 		if err != nil {
@@ -59,9 +59,14 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 		for _, note := range withFirstEra(part, idx.Rules, notes) {
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)
-				logged[note.Era.Policies.Revision] = note.Era.Policies.Active
+				if logged[note.Era.Policies.Revision] = note.Era.Policies.Active; note.Time.Add(wire.ClockSlack) < last.Time {
+					beforePulse = max(beforePulse, note.Era.Policies.Revision)
+				}
 			}
 		}
+	}
+	if last.Ordered.Revision == 0 { // it may be an older binary's, which does not say
+		last.Ordered.Revision, last.Ordered.Active = beforePulse, logged[beforePulse]
 	}
 	if last.Time != 0 {
 		last.addTo(plan, logged)

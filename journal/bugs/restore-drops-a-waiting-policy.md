@@ -8,6 +8,9 @@ ordered only once the whole raise has ended. One that was ordered, and logged by
 **Fix.** The pulse carries the ordered policies too. A plan keeps each policy of the pulse, unless a later revision in the evidence changes its
 namespace. From store floor 4 on the control group takes them all, and orders those whose floor is reached. Below that, such a restore is refused.
 
+An older binary's pulse has no ordered policies. Every logged revision then counted as later, so a policy that tightened an active one was still dropped
+(`TestARestoreKeepsATighterPolicyFromAnOlderBinarysPulse`). What a shard had logged before the pulse now counts as ordered.
+
 **Cost.** A larger pulse. A cluster below floor 4 refuses this one kind of restore; a new cluster is at floor 4.
 
 **Not taken.** Keeping every policy of the last pulse would bring back one that was logged and then deleted, and with it end memories.

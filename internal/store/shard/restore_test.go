@@ -139,3 +139,26 @@ func TestARestoreKeepsEachPolicyThatNoShardHadLogged(t *testing.T) {
 		})
 	}
 }
+
+// The pulses of store versions 2 and 3 do not say which policies had been ordered.
+func TestARestoreKeepsATighterPolicyFromAnOlderBinarysPulse(t *testing.T) {
+	loose := wire.Policy{Namespace: ns("turns"), MaxTTLSeconds: 3600}
+	tight := wire.Policy{Namespace: ns("turns"), MaxTTLSeconds: 60, Version: 2}
+	for _, loggedAndUndone := range []bool{false, true} {
+		k := newKept(t)
+		k.backUp()
+		k.setPolicies(loose)
+		k.wait(time.Minute)
+		k.task(wire.Task{Kind: wire.PulseTask, Stream: 1, Waiting: []wire.Policy{tight}})
+		k.orders.Fences.App = 2
+		if k.obey(); loggedAndUndone {
+			k.setPolicies(tight)
+			k.setPolicies(loose)
+		}
+		k.ship()
+		plan := k.task(wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.MendedVersion}).Plan
+		if slices.Contains(plan.Waiting, tight) == loggedAndUndone {
+			t.Errorf("logged and undone: %t; the plan waits with %+v", loggedAndUndone, plan.Waiting)
+		}
+	}
+}
