@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/metrics"
+	"github.com/lanternway/lethe/internal/io/ration"
 )
 
 // serveMetrics serves for the rest of the process's life, if there is an address.
@@ -35,7 +36,7 @@ func (r *NodeRunCmd) serveMetrics(bundle *certs.Bundle, logger *slog.Logger) (*m
 	mux.HandleFunc("GET /readyz", observed.Ready)
 	server := &http.Server{
 		Handler: mux, ReadTimeout: 10 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
-		ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+		ConnState: ration.KeepNewest(), ErrorLog: slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
 	}
 	logger.Info("serving metrics", "address", listener.Addr().String())
 	go func() { _ = server.Serve(listener) }()

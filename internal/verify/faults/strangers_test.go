@@ -106,9 +106,6 @@ func TestHalfSentFramesTakeNoNodePastItsMemory(t *testing.T) {
 }
 
 func TestIdleConnectionsToTheMetricsPortStopNoNode(t *testing.T) {
-	if openbug.Reproduces(t, "too many open files") {
-		return
-	}
 	const descriptors = 1024
 	c := newCluster(t)
 	memories := c.start(dev.Config{Nodes: 1, Shards: 1})
