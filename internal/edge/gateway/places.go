@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 const maxRequests = 4096 // waiting for the cluster at once
@@ -18,7 +19,9 @@ var errNoPlace = memory.Errorf(memory.Overloaded,
 // A key's requests about nobody's memories count as one owner's.
 func (g *gateway) takePlace(r *http.Request, owner string, size int) (ration.Hold, error) {
 	count := 1 + int64(size)*(maxRequests/2)/g.intake.bodyBytes
-	hold, ok := g.places.Take(cmp.Or(owner, keyOf(r)), keyOf(r), count)
+	credential := wire.ParseCredential(keyOf(r)) // its text has many spellings
+	key := string(credential.ID())
+	hold, ok := g.places.Take(cmp.Or(owner, key), key, count)
 	if !ok {
 		return hold, errNoPlace
 	}

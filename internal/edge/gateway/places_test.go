@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/ration"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -44,9 +43,6 @@ func TestANoisyOwnerIsRefusedAloneAtEveryDoor(t *testing.T) {
 }
 
 func TestAKeyHasOneShareOfThePlacesHoweverItIsSpelled(t *testing.T) {
-	if openbug.Reproduces(t, "one key has") {
-		return
-	}
 	g := &gateway{intake: newIntake(1 << 30), places: ration.NewPlaces(maxRequests)}
 	key := wire.Credential(bytes.Repeat([]byte{0xab}, len(wire.Credential{})))
 	taken := 0
