@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // A guard keeps web pages away from a gateway that their visitor can reach. A
@@ -26,7 +27,7 @@ func newGuard(options Options) guard {
 }
 
 func (g guard) check(r *http.Request) error {
-	if g.origins.Check(r) != nil {
+	if g.origins.Check(asItActs(r)) != nil {
 		return memory.Errorf(memory.Forbidden, "a browser may not call this gateway from another origin; call it from a server")
 	}
 	if g.anyHost {
@@ -38,4 +39,14 @@ func (g guard) check(r *http.Request) error {
 		return nil
 	}
 	return memory.Errorf(memory.Forbidden, "this gateway has no TLS and does not answer to the host %q; call it as localhost, or start it with --allow-host", name)
+}
+
+// asItActs shows LangGraph's get as a post. It can renew a memory, and the check of origins lets every GET pass.
+func asItActs(r *http.Request) *http.Request {
+	if r.URL.Path != api.PathItems {
+		return r
+	}
+	post := *r
+	post.Method = http.MethodPost
+	return &post
 }

@@ -8,15 +8,11 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 // An image on a page makes such a call.
 func TestAPageOfAnotherOriginRenewsNoMemory(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "got 200") {
-		return
-	}
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: doors(t)})
 	c.done(http.MethodPut, `{"namespace": ["ana"], "key": "k", "value": {}, "ttl": 60}`)
 	const renewal = api.PathItems + "?namespace=ana&key=k&refresh_ttl=true"
