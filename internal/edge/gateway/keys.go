@@ -30,7 +30,7 @@ type doorman struct {
 // How old the keys may be for a caller that they admit, and for one that they do not.
 const (
 	keysLastFor     = time.Second
-	refusalsLastFor = 100 * time.Millisecond
+	refusalsLastFor = 50 * time.Millisecond // making a key takes longer, so a new one is not refused
 )
 
 var errKeysUnknown = memory.Errorf(memory.Unavailable, "no storage node has told this gateway the cluster's keys yet; try again")
@@ -50,6 +50,11 @@ func (g *gateway) admit(r *http.Request) (access.Caller, *client.Client, error) 
 	}
 	d, key, now := &g.doorman, keyOf(r), host.Elapsed()
 	credential := wire.ParseCredential(key)
+	if d.ring.Load().Revision == 0 && credential != (wire.Credential{}) {
+		// The first keys may be new, and a copy without any would let this one do everything.
+		d.fetching.Lock()
+		d.fetch(cluster, now)
+	}
 	heard := d.heard.Load()
 	caller, refusal := d.ring.Load().Identify(d.standing, &credential)
 	if asked := time.Duration(d.askedAt.Load()); refusal != nil || !heard || asked < now-2*keysLastFor {

@@ -6,18 +6,18 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// needsOf returns a body's owner and the kinds of its operations, which is all that a
-// key is judged by. It is empty for a body that is about no memories.
+// needsOf returns a body's owner, the kinds of its operations and whether they renew, which
+// is all that a key is judged by. It is empty for a body that is about no memories.
 func (g *gateway) needsOf(body any) wire.Request {
 	switch body := body.(type) {
 	case *api.Put:
 		return needs(body.Owner, wire.Put)
 	case *api.Get:
-		return needs(body.Owner, wire.Get)
+		return renewingIf(body.RefreshTTL, needs(body.Owner, wire.Get))
 	case *api.List:
-		return needs(body.Owner, wire.List)
+		return renewingIf(body.RefreshTTL, needs(body.Owner, wire.List))
 	case *api.Search:
-		return needs(body.Owner, wire.Search)
+		return renewingIf(body.RefreshTTL, needs(body.Owner, wire.Search))
 	case *api.Import:
 		return needs(body.Owner, wire.Put)
 	case *api.Touch:
@@ -35,17 +35,17 @@ func (g *gateway) needsOf(body any) wire.Request {
 	case *api.Batch:
 		batch := wire.Request{Owner: body.Owner, Ops: make([]wire.Op, len(body.Operations))}
 		for i, op := range body.Operations {
-			batch.Ops[i].Kind = kindOf(op)
+			batch.Ops[i].Kind, batch.Ops[i].Renew = kindOf(op), op.Renews()
 		}
 		return batch
 	case *api.PutItem:
 		return needsAtHome(wire.Put)(g.Templates.homeOf(body.Namespace))
 	case *api.GetItem:
-		return needsAtHome(wire.Get)(g.Templates.homeOf(body.Namespace))
+		return renewingIf(body.RefreshTTL, needsAtHome(wire.Get)(g.Templates.homeOf(body.Namespace)))
 	case *api.ItemName:
 		return needsAtHome(wire.EraseKey)(g.Templates.homeOf(body.Namespace))
 	case *api.SearchItems:
-		return needsAtHome(wire.Search)(g.Templates.homeOfPrefix(body.Prefix, false))
+		return renewingIf(body.RefreshTTL, needsAtHome(wire.Search)(g.Templates.homeOfPrefix(body.Prefix, false)))
 	case *api.ListItemNamespaces:
 		return needsAtHome(wire.ListNamespaces)(g.Templates.homeOfPrefix(body.Prefix, true))
 	}
@@ -54,6 +54,13 @@ func (g *gateway) needsOf(body any) wire.Request {
 
 func needs(owner string, kind wire.OpKind) wire.Request {
 	return wire.Request{Owner: owner, Ops: []wire.Op{{Kind: kind}}}
+}
+
+func renewingIf(refresh bool, read wire.Request) wire.Request {
+	for i := range read.Ops {
+		read.Ops[i].Renew = refresh
+	}
+	return read
 }
 
 // needsAtHome leaves a namespace that has no home to its handler, which refuses it.

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestACallBeyondItsKeyCostsNothing(t *testing.T) {
@@ -65,9 +64,6 @@ func TestOneCallersVersionsLockNobodyOut(t *testing.T) {
 
 func TestAForbiddenRenewalReachesNoEmbedder(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "the forbidden search was embedded") {
-		return
-	}
 	model, asked, letGo := heldModel(t)
 	close(letGo)
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Embedder: model}})
