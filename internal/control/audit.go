@@ -3,7 +3,10 @@ package control
 import (
 	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -15,6 +18,8 @@ const (
 	maxAudit        = 20_000
 	auditPage       = 1000
 	maxDetailsBytes = 1 << 10
+	// keptDetailsBytes fit in that beside a hash, even if quoting doubles them.
+	keptDetailsBytes = 448
 	// Operators follow a step by repeating its call. Repeats get one entry this often.
 	auditRepeatsEvery = time.Minute
 )
@@ -33,7 +38,7 @@ func (m *Machine) administer(call *wire.Call) wire.Reply {
 
 // audit records an operator's call and its outcome.
 func (m *Machine) audit(call *wire.Call, refusal *memory.Error) {
-	entry := wire.AuditEntry{At: m.time, By: call.By, Action: call.Verb, Details: details(m.redacted(*call)), Outcome: "ok"}
+	entry := wire.AuditEntry{At: m.time, By: call.By, Action: call.Verb, Details: m.details(m.redacted(*call)), Outcome: "ok"}
 	if refusal != nil {
 		entry.Outcome = string(refusal.Code)
 	}
@@ -70,8 +75,9 @@ func (m *Machine) spareEntry(key wire.KeyID) int {
 	return 0
 }
 
-// details is a call's arguments, without secrets or owners' names.
-func details(call wire.Call) []byte {
+// details is a call's arguments, without secrets or owners' names. Of long ones it keeps
+// the start, and a hash that tells different calls apart.
+func (m *Machine) details(call wire.Call) []byte {
 	call.Cluster, call.Verb, call.By, call.ID, call.NotAfter = 0, "", wire.Actor{}, 0, 0
 	if k := call.Key; k != nil {
 		call.Key = &wire.Key{ID: k.ID, KeySpec: wire.KeySpec{Name: k.Name, Roles: k.Roles}}
@@ -79,10 +85,15 @@ func details(call wire.Call) []byte {
 	if node := call.Node; node != nil {
 		call.Node = &wire.Member{ID: node.ID, Address: node.Address, Zone: node.Zone}
 	}
-	if text := wire.JSON(call); len(text) <= maxDetailsBytes {
+	text := wire.JSON(call)
+	switch {
+	case len(text) <= maxDetailsBytes:
 		return text
+	case !m.mended():
+		return []byte(`{"too_long":true}`)
 	}
-	return []byte(`{"too_long":true}`)
+	start := strings.ToValidUTF8(string(text[:keptDetailsBytes]), "")
+	return fmt.Appendf(nil, `{"too_long":true,"start":%s,"sha256":"%x"}`, wire.JSON(start), sha256.Sum256(text))
 }
 
 func (m *Machine) listAudit(after uint64) wire.Reply {

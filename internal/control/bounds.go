@@ -42,20 +42,17 @@ func vet(call *wire.Call) (_ wire.Call, size int, _ *memory.Error) {
 	return vetted, size, check(&vetted)
 }
 
-// makeRoom refuses a call that would add to something which is full. It takes
-// callers' names out of one that has no room for those alone.
-func (m *Machine) makeRoom(call *wire.Call) *memory.Error {
+// makeRoom refuses a call that would add to something which is full. It may take
+// something out of a call about a lease instead.
+func (m *Machine) makeRoom(call *wire.Call, leases *lease.Forecast) *memory.Error {
 	if m.recall(call.ID) != nil { // a repeat gets its first outcome
 		return nil
 	}
 	switch call.Verb {
-	case wire.GrantLease, wire.RenewLease:
-		if !m.leases.RoomForCallers(call.By.Key) {
-			call.Lease.Callers = nil
-		}
-		if call.Verb == wire.GrantLease && m.leases.Granted(call.Lease) == nil {
-			return m.leases.RoomFor(call.By.Key)
-		}
+	case wire.GrantLease:
+		return leases.Grant(call.Lease, call.By.Key)
+	case wire.RenewLease:
+		leases.Renew(call.Lease, call.By.Key)
 	case wire.CreateKey:
 		return roomIn("keys", m.keys.Live, maxKeysBytes, "revoke some, or confine them by shorter names")
 	case wire.SetPolicy:

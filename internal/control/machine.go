@@ -93,13 +93,21 @@ func (m *Machine) Apply(b kv.Batch, index uint64, e *wire.Entry) ([]wire.Reply, 
 
 // Query answers a call that changes nothing.
 func (m *Machine) Query(call *wire.Call) wire.Reply {
-	switch {
-	case !call.Verb.Reads():
-		return refuse(invalid("%.64q is no verb that only reads; send it through the log", call.Verb))
-	case m.cluster == nil:
-		return refuse(errUnfounded)
+	if err := m.MayQuery(call); err != nil {
+		return refuse(err)
 	}
 	return m.answer(call)
+}
+
+// MayQuery returns the refusal that Query would give before it looks for an answer.
+func (m *Machine) MayQuery(call *wire.Call) *memory.Error {
+	switch {
+	case !call.Verb.Reads():
+		return invalid("%.64q is no verb that only reads; send it through the log", call.Verb)
+	case m.cluster == nil:
+		return errUnfounded
+	}
+	return m.mayAnswer(call)
 }
 
 // View returns what nodes need to know, or nil until the cluster is founded.
@@ -109,8 +117,12 @@ func (m *Machine) View() *wire.View { return m.view }
 // Tick returns lease time.
 func (m *Machine) Tick() wire.Tick { return m.leases.Now }
 
+func (m *Machine) mayAnswer(call *wire.Call) *memory.Error {
+	return cmp.Or(m.admitActor(call.By), m.check(call), m.admitWhileRestoring(call.Verb))
+}
+
 func (m *Machine) answer(call *wire.Call) wire.Reply {
-	if err := cmp.Or(m.admitActor(call.By), m.check(call), m.admitWhileRestoring(call.Verb)); err != nil {
+	if err := m.mayAnswer(call); err != nil {
 		return refuse(err)
 	}
 	switch call.Verb {

@@ -82,11 +82,12 @@ func (q *Queue) Fill(cmd *wire.Command, m *Machine) (replies []func(wire.Reply))
 	for size := 0; len(q.reports) > 0 && size < commandBytes; q.reports = q.reports[1:] {
 		cmd.Reports, size = append(cmd.Reports, q.reports[0]), size+len(wire.JSON(q.reports[0]))
 	}
+	leases := m.leases.Forecast()
 	for size := 0; len(q.calls) > 0 && size < commandBytes; {
 		next := q.pop()
 		if size += next.bytes; m.cluster == nil {
 			next.reply(refuse(errUnfounded))
-		} else if err := m.makeRoom(&next.call); err != nil {
+		} else if err := m.makeRoom(&next.call, leases); err != nil {
 			next.reply(refuse(err))
 		} else {
 			cmd.Calls, replies = append(cmd.Calls, next.call), append(replies, next.reply)

@@ -85,7 +85,7 @@ func (m *Machine) sealStored() {
 	for i := range m.trail {
 		var call wire.Call
 		if entry := &m.trail[i]; json.Unmarshal(entry.Details, &call) == nil && call.Migration != nil && rekey.SpellsOwner(*call.Migration) {
-			entry.Details = details(m.redacted(call))
+			entry.Details = m.details(m.redacted(call))
 			m.save(layout.ControlAudit.Key(entry.Seq), entry)
 		}
 	}

@@ -22,9 +22,6 @@ func withAdmin(t *testing.T) (*cluster, wire.Actor) {
 }
 
 func TestAFewKeysLeaveALeaseForAGatewayAndTheNextKey(t *testing.T) {
-	if openbug.Reproduces(t, "another caller gets") {
-		return
-	}
 	c, quiet := withAdmin(t)
 	var nonce uint64
 	grantTo := func(actor wire.Actor, process string) wire.Call {
@@ -45,14 +42,30 @@ func TestAFewKeysLeaveALeaseForAGatewayAndTheNextKey(t *testing.T) {
 }
 
 func TestTheTrailKeepsEachActionWithLongArguments(t *testing.T) {
+	c, admin := withAdmin(t)
+	auditLongPolicies(t, c, admin)
+}
+
+func TestTheTrailKeepsEachActionWithLongArgumentsAtFloor3(t *testing.T) {
 	if openbug.Reproduces(t, "the entries for three policies") {
 		return
 	}
-	c, admin := withAdmin(t)
+	c, admin, _ := twoAdmins(t)
+	auditLongPolicies(t, c, admin)
+}
+
+func auditLongPolicies(t *testing.T, c *cluster, admin wire.Actor) {
 	for _, letter := range []string{"a", "b", "c"} {
 		call := policy(wire.SetPolicy, 60, 1)
 		call.By, call.Policy.Namespace = admin, memory.NewNamespace(strings.Repeat("x", 1000)+letter)
 		c.ok(call)
 	}
 	want(t, "the entries for three policies", len(c.ok(wire.Call{Verb: wire.ListAudit}).Audit), 3)
+}
+
+func TestTwoKeysWithOneNonceInOneCommandShareNoOrigin(t *testing.T) {
+	c, first, second := twoAdmins(t)
+	replies := c.lead(by(first, grant("p", 1)), by(second, grant("p", 1)))
+	c.ok(by(second, wire.Call{Verb: wire.ReleaseLease, Lease: &wire.LeaseRequest{ID: replies[1].Lease.Token.ID}}))
+	want(t, "the lease that the first key's repeat gets", c.lead(by(first, grant("p", 1)))[0].Lease.Token.ID, replies[0].Lease.Token.ID)
 }

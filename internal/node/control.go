@@ -18,7 +18,8 @@ const upFor = 2 * time.Second
 // calls and reports, and logs them with one command in flight at a time.
 type controlGroup struct {
 	*group
-	state *control.Machine
+	state   *control.Machine
+	answers sharedAnswers // of that state
 
 	next     wire.Command // the leader's own part of it
 	queue    control.Queue
@@ -45,7 +46,7 @@ type controlGroup struct {
 func (n *Node) openControl(roster wire.Roster) error {
 	c := &controlGroup{heardAt: map[wire.NodeID]time.Duration{}, leaders: map[wire.GroupID]wire.NodeID{}, loads: map[wire.GroupID]wire.ShardLoad{}}
 	c.leading, c.reports, c.wellAt = map[wire.NodeID][]wire.GroupID{}, map[wire.NodeID]wire.NodeReport{}, map[wire.NodeID]time.Duration{}
-	c.dated = map[*wire.Call]struct{}{}
+	c.dated, c.answers = map[*wire.Call]struct{}{}, sharedAnswers{}
 	c.group = n.newGroup(wire.ControlGroup, c)
 	if err := c.start(roster, n.syncer.diskCurrent); err != nil {
 		return err
@@ -56,6 +57,7 @@ func (n *Node) openControl(roster wire.Roster) error {
 }
 
 func (c *controlGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (applied, error) {
+	clear(c.answers)
 	b := c.node.store.Batch()
 	replies, err := c.state.Apply(b, index, e)
 	if err != nil {
@@ -69,6 +71,7 @@ func (c *controlGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (
 }
 
 func (c *controlGroup) load(r kv.Reader) (err error) {
+	clear(c.answers)
 	c.state, err = control.Load(r, c.node.cfg.StoreVersion)
 	return err
 }
@@ -159,7 +162,16 @@ func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.
 	case call.Verb.Reads():
 		c.confirm(now, func(confirmed bool) {
 			if confirmed {
-				reply(c.query(call, now))
+				reply(c.answer(call, now))
+			} else {
+				c.redirect(now, reply)
+			}
+		})
+	case call.Verb == wire.GrantLease && !c.replica.Ready():
+		// A grant is checked against the state, which lacks a former leader's last grants.
+		c.confirm(now, func(confirmed bool) {
+			if confirmed {
+				c.enqueue(call, c.node.host.Elapsed(), reply)
 			} else {
 				c.redirect(now, reply)
 			}

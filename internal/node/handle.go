@@ -120,10 +120,11 @@ func (n *Node) answerCall(from sender, call *wire.Call, now time.Duration, reply
 	case n.control == nil:
 		reply(wire.Reply{Err: n.withClockCause(errNotLeader), Leader: n.controlLeader(now)})
 	default:
+		answers := n.control.answers
 		n.control.call(call, now, func(r wire.Reply) {
 			r.Err = n.withClockCause(r.Err)
 			n.observeCall(call, now, r.Err)
-			reply(from.redact(r))
+			reply(answers.encoded(from.redact(r)))
 		})
 	}
 }

@@ -40,9 +40,6 @@ func grantOf(nonce uint64) wire.Call {
 func longLeases(cfg *node.Config) { cfg.LeasePeriod = time.Hour }
 
 func TestTwoKeysWithOneNonceLeaveTheReplicasAlike(t *testing.T) {
-	if openbug.Reproduces(t, node.ErrDiverged.Error()) {
-		return
-	}
 	c := newCurrentCluster(t, 3, longLeases)
 	_, keys := c.makeKeys(2)
 	c.callWith(keys[0], grantOf(7))
@@ -90,9 +87,6 @@ func (m *member) workOfCalls(key *wire.Credential, call wire.Call, times int) (b
 }
 
 func TestQuestionsToTheControlGroupHoldUpNoPut(t *testing.T) {
-	if openbug.Reproduces(t, "questions at once cost the loop") {
-		return
-	}
 	const leases, questions = 2000, 200
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.LeasePeriod, cfg.DigestEvery = time.Hour, time.Hour })
 	c.wait(5 * time.Second)

@@ -58,6 +58,10 @@ type origin struct {
 
 func (l *Lease) origin() origin { return origin{l.Nonce, l.Process, l.Versions} }
 
+func originOf(req *wire.LeaseRequest) origin {
+	return origin{req.Nonce, clip(req.Process), req.Versions}
+}
+
 // NewTable returns a table with no leases.
 func NewTable() *Table {
 	return &Table{
@@ -84,9 +88,7 @@ func (t *Table) Add(l *Lease) {
 func (t *Table) Get(id wire.LeaseID) *Lease { return t.live[id] }
 
 // Granted returns the live lease that an earlier copy of this request got, or nil.
-func (t *Table) Granted(req *wire.LeaseRequest) *Lease {
-	return t.granted[origin{req.Nonce, clip(req.Process), req.Versions}]
-}
+func (t *Table) Granted(req *wire.LeaseRequest) *Lease { return t.granted[originOf(req)] }
 
 // Grant makes a lease that lasts one period.
 func (t *Table) Grant(req *wire.LeaseRequest, key wire.KeyID) (*Lease, *memory.Error) {

@@ -18,7 +18,7 @@ var sealBugs = []bug{
 	{
 		name: "audit-keeps-old-patterns", promise: check.Gone,
 		mistake: "The fence leaves the owners' names that store version 2 put in the audit trail.",
-		edits:   []edit{{"control/seal.go", `entry.Details = details(m.redacted(call))`, ``}},
+		edits:   []edit{{"control/seal.go", `entry.Details = m.details(m.redacted(call))`, ``}},
 		test:    test{"control", "TestTheFenceSealsWhatVersion2Stored"},
 	},
 	{

@@ -1,0 +1,14 @@
+# Questions to the control group held up puts
+
+**How it showed.** With 2,000 leases and a raise under way, a flood of calls for the floor or the status held up other keys' puts for seconds.
+
+**Cause.** For each call the node's loop sorted, copied and encoded all leases.
+
+**Fix.** The leader builds and encodes each of these answers once, and gives it to all who ask until it next applies an entry, or 100 ms have passed.
+Each call is still confirmed, and held to its key.
+
+**Cost.** What a status has from check-ins, such as whether a node is up, may be 100 ms older. One answer still takes the loop for as long as before.
+
+**Not chosen.** Sharing answers between equal calls would miss those that differ in a field which their verb ignores.
+
+**Test.** `TestQuestionsToTheControlGroupHoldUpNoPut` in `internal/node`.
