@@ -34,7 +34,12 @@ func (s *shardGroup) askAboutPurges(now time.Duration) {
 // answerPurgeAsk also hurries a node that has given up all its shards. Its pass is
 // cheap, and it may be about to be removed.
 func (n *Node) answerPurgeAsk(to wire.NodeID, id wire.GroupID, ask *wire.PurgeAsk) {
-	n.send(to, wire.PurgeClaimTopic, id, n.purgeClaim(id, ask))
+	claim := n.purgeClaim(id, ask)
+	if claim.Absent == 0 {
+		n.send(to, wire.PurgeClaimTopic, id, claim)
+	} else { // it rests on the view, which is saved without a sync
+		n.afterSync(true, func() { n.send(to, wire.PurgeClaimTopic, id, claim) })
+	}
 	if p := &n.purger; len(*n.shards.Load()) == 0 && p.dueAt != 0 {
 		p.dueAt = 1
 	}

@@ -75,6 +75,37 @@ func TestANodeThatHasNotHeardOfAMoveIsNotCleared(t *testing.T) {
 	c.until("it says that it has nothing", func() bool { return cleared })
 }
 
+// A crash would take that map back, and leave the node open to a late one.
+func TestANodeIsNotClearedByAMapThatItHasNotSynced(t *testing.T) {
+	c := newCluster(t, 3, 3, 3)
+	slow := c.joinAndPurge()
+	answers := 0
+	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
+		if from == slow.id && letter.Topic == wire.PurgeClaimTopic {
+			answers++
+		}
+		return to == slow.id && letter.Topic == wire.BriefingTopic
+	}
+	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: 3}})
+	c.until("it is the learner", func() bool { return c.members[0].shard().Roster.Learner == slow.id })
+	c.joinAs(3)
+	slow.drain()
+	c.until("it has been asked", func() bool { return answers > 0 })
+
+	cleared := false
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		cleared = cleared || from == slow.id && absentAt(letter) != 0
+		return false
+	}
+	slow.stalls = always
+	if c.wait(20 * time.Second); cleared {
+		t.Fatal("it says that it has nothing, by a map that it has not synced")
+	}
+	slow.crash()
+	slow.start()
+	c.until("it says that it has nothing", func() bool { return cleared })
+}
+
 // An idle shard's logged time is old, and a replica's purge counts from when it left.
 func TestTheStepsOfAMoveAreStamped(t *testing.T) {
 	c, steps := newCluster(t, 3, 3, 3), 0
