@@ -17,25 +17,39 @@ import (
 // generation of a higher rank, before it reads anything that was meant for the other.
 //
 // A rejoin needs every member's answer, so a store that has replaced another outranks it at
-// all of them, whatever the clocks say. Mail from a binary before store version 4 names no
-// generation, and always counts.
+// all of them, whatever the clocks say. A move's newcomer needs only a majority's, so some
+// member may never meet it, or be met by it. Therefore mail also passes on all that its sender
+// has learned of other nodes, and no roster arrives ahead of its members' generations.
+//
+// Mail from a binary before store version 4 names no generation, and always counts.
 
-// generations holds the latest known of each node, this one included.
-type generations map[wire.NodeID]wire.Generation
+type generations struct {
+	latest   map[wire.NodeID]wire.Generation // this node's too
+	learned  []wire.NodeID                   // whose they were, in the order in which this process learned them
+	unsynced int                             // while there are any, no peer may rejoin
+}
+
+// A newsExchange is how far this process and one of a peer's have told each other what they have learned.
+type newsExchange struct {
+	incarnation uint64
+	told, heard uint64    // counts, of this node's and of the peer's
+	letterhead  [3]uint64 // what the current one was made from
+}
 
 func (n *Node) openGenerations() error {
-	n.generations = generations{}
+	g := &n.generations
+	g.latest = map[wire.NodeID]wire.Generation{}
 	err := n.read(func(r kv.Reader) error {
 		for key, value := range r.Scan(layout.Generations()) {
 			var known wire.Generation
 			if err := codec.Decode(value, &known); err != nil {
 				return err
 			}
-			n.generations[layout.NodeIn(key)] = known
+			g.learn(layout.NodeIn(key), known)
 		}
 		return nil
 	})
-	switch own, ok := n.generations[n.cfg.ID]; {
+	switch own, ok := g.latest[n.cfg.ID]; {
 	case err != nil:
 		return err
 	case !n.syncer.diskCurrent:
@@ -46,49 +60,80 @@ func (n *Node) openGenerations() error {
 	return nil
 }
 
+func (g *generations) learn(id wire.NodeID, latest wire.Generation) {
+	g.latest[id], g.learned = latest, append(g.learned, id)
+}
+
 // rankAbove goes by the clock, so that an empty store is seldom refused at first.
 func (n *Node) rankAbove(known wire.Generation) uint64 {
 	return max(known.Rank+1, uint64(max(n.host.Wall(), 0)))
 }
 
 func (n *Node) beginGeneration(rank uint64) error {
-	err := n.saveGeneration(n.cfg.ID, wire.Generation{Rank: rank, Nonce: uint64(n.random.Uint32() | 1)})
-	for id, p := range n.peers.byID {
-		p.SetLetterhead(n.letterhead(id))
-	}
-	return err
+	return n.saveGeneration(n.cfg.ID, wire.Generation{Rank: rank, Nonce: uint64(n.random.Uint32() | 1)})
 }
 
-func (n *Node) saveGeneration(id wire.NodeID, g wire.Generation) error {
-	n.generations[id] = g
-	n.afterSync(true, nil)
-	return n.save(layout.Generation(id), codec.Append(nil, &g))
+func (n *Node) saveGeneration(id wire.NodeID, latest wire.Generation) error {
+	g := &n.generations
+	g.learn(id, latest)
+	g.unsynced++
+	n.afterSync(true, func() { g.unsynced-- })
+	return n.save(layout.Generation(id), codec.Append(nil, &latest))
+}
+
+// renewLetterhead comes before each letter.
+func (n *Node) renewLetterhead(to wire.NodeID, p *peer) {
+	if basis := [3]uint64{uint64(len(n.generations.learned)), p.news.told, p.news.heard}; basis != p.news.letterhead {
+		p.news.letterhead = basis
+		p.SetLetterhead(n.letterhead(to))
+	}
 }
 
 func (n *Node) letterhead(to wire.NodeID) wire.Letter {
-	ends := &wire.Generations{From: n.generations[n.cfg.ID], To: n.generations[to]}
-	return wire.Letter{Topic: wire.GenerationTopic, Body: codec.Append(nil, ends)}
+	g, exchange := &n.generations, n.peer(to).news
+	head := &wire.Generations{From: g.latest[n.cfg.ID], To: g.latest[to], Learned: uint64(len(g.learned)), Heard: exchange.heard}
+	for _, id := range g.learned[exchange.told:] {
+		if id != n.cfg.ID && id != to {
+			head.News = append(head.News, wire.NodeGeneration{Node: id, Generation: g.latest[id]})
+		}
+	}
+	return wire.Letter{Topic: wire.GenerationTopic, Body: codec.Append(nil, head)}
+}
+
+// followNews begins anew with each process of a peer, since a crash may have taken back what the last was told.
+func (n *Node) followNews(mail *wire.Mail) {
+	exchange := &n.peer(mail.From).news
+	if exchange.incarnation != mail.FromIncarnation {
+		*exchange = newsExchange{incarnation: mail.FromIncarnation}
+	}
+	if len(mail.Letters) > 0 && mail.Letters[0].Topic != wire.GenerationTopic { // an older binary, which takes none
+		exchange.told = uint64(len(n.generations.learned))
+	}
 }
 
 // checkGenerations takes the beginning of a peer's mail, and reports whether the rest counts.
 func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now time.Duration) bool {
-	var ends wire.Generations
-	if codec.Decode(letterhead.Body, &ends) != nil {
+	g, exchange := &n.generations, &n.peer(from).news
+	var head wire.Generations
+	if codec.Decode(letterhead.Body, &head) != nil || head.Heard > uint64(len(g.learned)) {
 		return false
 	}
-	if ends.To.Supersedes(n.generations[n.cfg.ID]) {
-		n.stop(n.rejoinAbove(ends.To, now))
+	for _, news := range head.News {
+		if news.Rank > g.latest[news.Node].Rank {
+			n.stop(n.saveGeneration(news.Node, news.Generation))
+		}
 	}
-	switch known := n.generations[from]; {
-	case known.Supersedes(ends.From):
+	exchange.told, exchange.heard = max(exchange.told, head.Heard), max(exchange.heard, head.Learned)
+
+	if head.To.Supersedes(g.latest[n.cfg.ID]) {
+		n.stop(n.rejoinAbove(head.To, now))
+	}
+	switch known := g.latest[from]; {
+	case known.Supersedes(head.From):
 		n.sendLetter(from, n.letterhead(from))
 		return false
-	case known != ends.From:
-		p := n.peer(from)
-		n.stop(n.saveGeneration(from, ends.From))
-		p.SetLetterhead(n.letterhead(from))
-		p.generationsUnsynced++
-		n.afterSync(false, func() { p.generationsUnsynced-- })
+	case known != head.From:
+		n.stop(n.saveGeneration(from, head.From))
 	}
 	return true
 }

@@ -74,6 +74,66 @@ func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 	}
 }
 
+// A newcomer needs only a majority's answers, so it and some member may never have met.
+func TestFormerDirectoryLosesNoWriteBesideAStranger(t *testing.T) {
+	for name, story := range map[string]func(c *cluster) (m, stranger *member, comeBack func()){
+		"that joined the group later": func(c *cluster) (m, stranger *member, comeBack func()) {
+			m, stranger = c.members[2], c.joinAs(1)
+			c.wait(time.Second)
+			stranger.kill()
+			comeBack = m.leaveDirectory()
+			m.start()
+			m.awaitRejoin()
+			m.kill()
+			stranger.start()
+			c.members[1].drain()
+			c.members[1].kill()
+			return m, stranger, comeBack
+		},
+		"that was down when the other directory joined": func(c *cluster) (m, stranger *member, comeBack func()) {
+			m, stranger = c.joinAs(1), c.members[1]
+			c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+				return from == m.id && letter.Topic == wire.BeatBackTopic // so it stays the learner
+			}
+			c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: 3}})
+			m.awaitRejoin()
+			stranger.kill()
+			comeBack, c.loses = m.leaveDirectory(), nil
+			m.start()
+			c.members[2].drain()
+			c.members[2].kill()
+			m.kill()
+			stranger.start()
+			return m, stranger, comeBack
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, 1, 1, 1)
+			informed := c.awaitLead()
+			c.do(put("erased", time.Hour))
+			c.wait(time.Second)
+			m, stranger, comeBack := story(c)
+			c.wait(5 * time.Second)
+
+			stranger.crash()
+			m.start()
+			c.do(put("saved", time.Hour))
+			c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
+			informed.kill()
+			comeBack()
+			m.start()
+			stranger.start()
+			if c.wait(5 * time.Second); c.leader() != nil {
+				t.Fatal("the two replicas that lack the writes have elected one of them")
+			}
+			informed.start()
+			m.awaitRejoin()
+			c.expect("saved", 1)
+			c.expect("erased", 0)
+		})
+	}
+}
+
 // The leader counts on entries that only the other directory has.
 func TestFormerDirectoryTakesNoMailThatWasMeantForTheOther(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)

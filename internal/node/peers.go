@@ -36,8 +36,7 @@ type peer struct {
 	beatPending bool
 	heardAt     time.Duration // when it last answered one
 	mailAt      time.Duration // when it last sent anything
-
-	generationsUnsynced int // while there are any, it must not rejoin
+	news        newsExchange
 }
 
 func (n *Node) peer(id wire.NodeID) *peer {
@@ -53,7 +52,6 @@ func (n *Node) peer(id wire.NodeID) *peer {
 		}
 		n.peers.byID[id] = p
 		p.SetStoreVersion(n.cfg.StoreVersion)
-		p.SetLetterhead(n.letterhead(id))
 		p.SetCluster(n.cluster.Load())
 	}
 	return p
@@ -101,6 +99,7 @@ func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
 		return
 	}
 	p := n.peer(to)
+	n.renewLetterhead(to, p)
 	if err := p.Send(letter); err != nil {
 		n.cfg.Logger.Error("a message cannot be sent", "to", to, "topic", letter.Topic, "group", letter.Group, "error", err)
 	} else if !p.hasMail {
@@ -130,13 +129,14 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 		return
 	}
 	n.peer(mail.From).mailAt = now
+	n.followNews(mail)
 	current := true
 	for _, letter := range mail.Letters {
 		switch {
 		case n.err != nil || !n.heeds(mail, letter):
 		case letter.Topic == wire.GenerationTopic:
 			current = n.checkGenerations(mail.From, letter, now)
-		case letter.Topic == wire.AskTopic && n.peer(mail.From).generationsUnsynced > 0: // it asks again
+		case letter.Topic == wire.AskTopic && n.generations.unsynced > 0: // it asks again
 		case current:
 			n.open(mail.From, letter, now)
 		}

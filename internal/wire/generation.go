@@ -22,11 +22,33 @@ func (g Generation) Supersedes(other Generation) bool {
 	return g != Generation{} && g != other && g.Rank >= other.Rank
 }
 
-// Generations are the latest that the sender of a mail knows of its two ends.
-type Generations struct{ From, To Generation }
+// Generations are the latest that the sender of a mail knows of.
+type Generations struct {
+	From, To Generation
+	// News are those of other nodes, until the receiver says that it has them. Each
+	// process counts the generations that it learns of, and mail reaches only one process.
+	News    []NodeGeneration
+	Learned uint64 // the sender's count
+	Heard   uint64 // the receiver's count, as the sender has heard it
+}
+
+// A NodeGeneration says whose a generation is.
+type NodeGeneration struct {
+	Node NodeID
+	Generation
+}
+
+// Code is the binary form.
+func (g *NodeGeneration) Code(c *codec.Coder) {
+	codec.Uint(c, &g.Node)
+	g.Generation.Code(c)
+}
 
 // Code is the binary form.
 func (g *Generations) Code(c *codec.Coder) {
 	g.From.Code(c)
 	g.To.Code(c)
+	codec.Each(c, &g.News, (*NodeGeneration).Code)
+	codec.Uint(c, &g.Learned)
+	codec.Uint(c, &g.Heard)
 }

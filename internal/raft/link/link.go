@@ -42,8 +42,11 @@ func (l *Link) SetStoreVersion(version memory.Version) { l.next.StoreVersion = v
 // SetCluster marks all later mail as from this cluster.
 func (l *Link) SetCluster(cluster uint64) { l.next.Cluster = cluster }
 
-// SetLetterhead has all later mail that holds letters begin with this one.
-func (l *Link) SetLetterhead(letter wire.Letter) { l.head = []wire.Letter{letter} }
+// SetLetterhead has all later letters go in mail that begins with this one.
+func (l *Link) SetLetterhead(letter wire.Letter) {
+	l.Flush()
+	l.head = []wire.Letter{letter}
+}
 
 // Accept reports whether the mail's letters count. If it may be from a new
 // incarnation, it answers with the challenge.

@@ -22,9 +22,15 @@ var generationBugs = []bug{
 		test:    test{"node", "TestFormerDirectoryLosesNoWrite"},
 	},
 	{
+		name: "generation-not-passed-on", promise: check.Saved,
+		mistake: "A node knows only the generations of the peers that it has met.",
+		edits:   []edit{{"node/generation.go", `if news.Rank > g.latest[news.Node].Rank {`, `if false {`}},
+		test:    test{"node", "TestFormerDirectoryLosesNoWriteBesideAStranger"},
+	},
+	{
 		name: "generation-not-synced", promise: check.Saved,
 		mistake: "A node lets a peer rejoin before it has synced that peer's generation.",
-		edits:   []edit{{"node/peers.go", `.generationsUnsynced > 0:`, `.generationsUnsynced < 0:`}},
+		edits:   []edit{{"node/peers.go", `.generations.unsynced > 0:`, `.generations.unsynced < 0:`}},
 		test:    test{"node", "TestNoRejoinBeforeThePeersHaveSyncedTheGeneration"},
 	},
 }
