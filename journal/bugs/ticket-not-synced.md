@@ -5,6 +5,6 @@ ticket and get a new id, and the cluster would keep a member that never comes.
 
 **Cause and fix.** The directory was synced before the rename, and not after it. Now it is.
 
-**Cost.** One more sync at a start with `--join`.
+**Cost.** None: one sync has moved.
 
-**Test.** None: it takes a power loss between two system calls.
+**Test.** `TestAReplacedFileIsSyncedBeforeItsNameAndItsNameAfter` in `internal/io/host` checks the order of the calls. No test cuts the power there.

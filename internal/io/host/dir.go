@@ -25,6 +25,24 @@ func makeDir(dir string, sync func(path string) error) error {
 	return sync(parent)
 }
 
+// ReplaceFile writes a file, for its owner only. A power loss leaves the old contents
+// or the new, and afterwards the new.
+func ReplaceFile(path string, data []byte) error { return replaceFile(path, data, Sync) }
+
+func replaceFile(path string, data []byte, sync func(path string) error) error {
+	draft := path + ".new"
+	if err := os.WriteFile(draft, data, 0o600); err != nil {
+		return err
+	}
+	if err := sync(draft); err != nil {
+		return err
+	}
+	if err := os.Rename(draft, path); err != nil {
+		return err
+	}
+	return sync(filepath.Dir(path))
+}
+
 // Sync makes a file's contents durable, or the names in a directory.
 func Sync(path string) error {
 	f, err := os.Open(path)

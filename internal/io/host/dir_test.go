@@ -1,6 +1,7 @@
 package host
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,5 +22,21 @@ func TestEachNewDirectoryIsSyncedIntoItsParent(t *testing.T) {
 		if err := makeDir(filepath.Join(root, "lethe", "node"), sync); err != nil || !slices.Equal(durable, []string{"lethe", "node"}) {
 			t.Fatalf("the syncs covered %v: %v", durable, err)
 		}
+	}
+}
+
+func TestAReplacedFileIsSyncedBeforeItsNameAndItsNameAfter(t *testing.T) {
+	dir := t.TempDir()
+	path := filepath.Join(dir, "member.json")
+	var syncs []string
+	sync := func(synced string) error {
+		named, _ := os.ReadFile(path)
+		draft, _ := os.ReadFile(synced)
+		syncs = append(syncs, fmt.Sprintf("%s holds %q, the file %q", filepath.Base(synced), draft, named))
+		return nil
+	}
+	want := []string{`member.json.new holds "ticket", the file ""`, filepath.Base(dir) + ` holds "", the file "ticket"`}
+	if err := replaceFile(path, []byte("ticket"), sync); err != nil || !slices.Equal(syncs, want) {
+		t.Fatalf("the syncs were %q: %v", syncs, err)
 	}
 }

@@ -132,13 +132,7 @@ func load(cfg Config) (*Membership, error) {
 }
 
 func (s *Membership) save(dir string) error {
-	if err := server.WriteSynced(membershipFile(dir)+".new", string(wire.JSON(s))); err != nil {
-		return err
-	}
-	if err := os.Rename(membershipFile(dir)+".new", membershipFile(dir)); err != nil {
-		return err
-	}
-	return host.Sync(dir)
+	return host.ReplaceFile(membershipFile(dir), wire.JSON(s))
 }
 
 // listed reports whether the map has the node where it is.
