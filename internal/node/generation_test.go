@@ -154,6 +154,54 @@ func TestFormerDirectoryTakesNoMailThatWasMeantForTheOther(t *testing.T) {
 	m.awaitRejoin()
 }
 
+// pause sets the node's process aside, so that another can run under its id.
+func (m *member) pause() (resume func()) {
+	process, disk := m.node, m.disk
+	m.kill()
+	return func() { m.node, m.disk = process, disk }
+}
+
+// A machine that seemed dead is replaced, but has been running and promising the leader.
+func TestLeaseEndsWithThePromiseOfAReplacedProcess(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.digestEvery = time.Hour
+	c.keepLogs()
+	one, two, three := c.awaitLead(), c.members[1], c.members[2]
+	c.do(put("other", time.Hour))
+	c.wait(5 * time.Second)
+	only := func(a, b *member) func(from, to wire.NodeID) bool {
+		return func(from, to wire.NodeID) bool { return from+to != a.id+b.id }
+	}
+
+	resumeFormer := three.pause()
+	three.witness, c.severed = nil, only(two, three)
+	three.start()
+	c.wait(400 * time.Millisecond)
+	resumeReplacement := three.pause()
+
+	resumeFormer()
+	c.severed = only(one, three)
+	c.wait(2 * time.Second)
+
+	resumeReplacement()
+	c.severed = func(from, to wire.NodeID) bool { return from != three.id && to != three.id }
+	answered := false
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		answered = answered || from == one.id && letter.Topic == wire.AnswerTopic && letter.Group == c.target
+		return from == one.id && letter.Topic != wire.AnswerTopic && letter.Topic != wire.GenerationTopic
+	}
+	c.until("the leader has answered the replacement", func() bool { return answered })
+	c.severed = only(two, three)
+	c.until("the other two save a record", func() bool {
+		_, byTwo := two.try(put("k", time.Hour))
+		_, byThree := three.try(put("k", time.Hour))
+		return byTwo || byThree
+	})
+	if found, served := one.try(get("k")); served && found.Records.Len() == 0 {
+		t.Fatal("node 1 still serves under its lease, and misses a put that another leader has acknowledged")
+	}
+}
+
 // A crash would take the peer's knowledge back, and leave it open to the former directory.
 func TestNoRejoinBeforeThePeersHaveSyncedTheGeneration(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)

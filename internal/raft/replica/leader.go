@@ -208,6 +208,15 @@ func (r *Replica) Supported(from wire.NodeID, support wire.Support, sentAt, now 
 	r.publish()
 }
 
+// releasePromise is for a follower that rejoins. The process that it replaces may have run
+// on elsewhere until now, and promised long after this one's start.
+func (r *Replica) releasePromise(of wire.NodeID) {
+	if f := r.leader.follower(of); f != nil {
+		f.promisedAt = longAgo
+		r.publish()
+	}
+}
+
 func (r *Replica) tickLeader(now time.Duration) {
 	l := r.leader
 	r.sendAllHeld(now)

@@ -91,6 +91,7 @@ func (r *Replica) Answer(to wire.NodeID, ask *wire.Ask) {
 	answer := &wire.Answer{Round: ask.Round, Term: r.Term(), Last: r.log.Last(), Roster: r.Roster, Steady: r.mayChange()}
 	if r.leader != nil {
 		answer.Match = r.log.Position(r.progress(to).Match)
+		r.releasePromise(to)
 	}
 	r.env.Send(to, wire.AnswerTopic, answer)
 }

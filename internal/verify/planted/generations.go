@@ -28,6 +28,12 @@ var generationBugs = []bug{
 		test:    test{"node", "TestFormerDirectoryLosesNoWriteBesideAStranger"},
 	},
 	{
+		name: "replaced-process-promises", promise: check.Linearizable,
+		mistake: "A leader lets a follower rejoin, and still counts on the promise of the process before it.",
+		edits:   []edit{{"raft/replica/rejoin.go", `r.releasePromise(to)`, ``}},
+		test:    test{"node", "TestLeaseEndsWithThePromiseOfAReplacedProcess"},
+	},
+	{
 		name: "generation-not-synced", promise: check.Saved,
 		mistake: "A node lets a peer rejoin before it has synced that peer's generation.",
 		edits:   []edit{{"node/peers.go", `.generations.unsynced > 0:`, `.generations.unsynced < 0:`}},
