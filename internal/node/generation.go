@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -106,8 +107,18 @@ func (n *Node) followNews(mail *wire.Mail) {
 	if exchange.incarnation != mail.FromIncarnation {
 		*exchange = newsExchange{incarnation: mail.FromIncarnation}
 	}
-	if len(mail.Letters) > 0 && mail.Letters[0].Topic != wire.GenerationTopic { // an older binary, which takes none
-		exchange.told = uint64(len(n.generations.learned))
+	if len(mail.Letters) > 0 && mail.Letters[0].Topic != wire.GenerationTopic {
+		n.followOlderBinary(mail)
+		exchange.told = uint64(len(n.generations.learned)) // it takes none
+	}
+}
+
+// followOlderBinary ends the generation of a node that was rolled back and now rejoins,
+// since it cannot say on which store.
+func (n *Node) followOlderBinary(mail *wire.Mail) {
+	known := n.generations.latest[mail.From]
+	if known.Nonce != 0 && slices.ContainsFunc(mail.Letters, func(letter wire.Letter) bool { return letter.Topic == wire.AskTopic }) {
+		n.stop(n.saveGeneration(mail.From, wire.Generation{Rank: known.Rank + 1}))
 	}
 }
 

@@ -35,11 +35,19 @@ func (m *member) forgetGenerations() {
 	}
 }
 
+// nameNoGenerations has the node's mail look like that of a binary without them.
+func (m *member) nameNoGenerations() {
+	m.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
+		return (from == m.id || to == m.id) && letter.Topic == wire.GenerationTopic
+	}
+}
+
 func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 	for name, meanwhile := range map[string]func(m *member){
 		"as it was":                      func(*member) {},
 		"with a clock that was set back": func(m *member) { m.skew = -time.Hour },
 		"from before generations":        (*member).forgetGenerations,
+		"left for an older binary":       (*member).nameNoGenerations,
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 1, 1)
@@ -58,6 +66,7 @@ func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 			c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
 			informed.kill()
 			comeBack()
+			c.loses = nil
 			m.start()
 			behind.start()
 			if c.wait(5 * time.Second); c.leader() != nil {
@@ -237,10 +246,8 @@ func TestStoresFromBeforeGenerationsServeAtOnce(t *testing.T) {
 func TestMailWithoutAGenerationCounts(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.do(put("k", time.Hour))
-	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
-		return (from == 3 || to == 3) && letter.Topic == wire.GenerationTopic
-	}
 	older := c.members[2]
+	older.nameNoGenerations()
 	older.leaveDirectory()
 	older.start()
 	older.awaitRejoin()

@@ -8,7 +8,7 @@ type Generation struct {
 	// Rank orders a node's generations. It is zero for a store that was already running
 	// under a binary that had none, and so has not rejoined in this one.
 	Rank  uint64
-	Nonce uint64 // tells apart those of one rank; never zero
+	Nonce uint64 // tells apart those of one rank; zero if an older binary began it
 }
 
 // Code is the binary form.
