@@ -46,17 +46,22 @@ func TestCandidateThatCrashesLeadsNoTermTwice(t *testing.T) {
 	othersStand := func(from wire.NodeID, letter wire.Letter) bool {
 		return from != two.id && raftMessage(letter, c.target, raftpb.MsgPreVote) != nil
 	}
+	backers := map[wire.NodeID]bool{}
 	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
-		return othersStand(from, letter) || to == 3 && raftMessage(letter, c.target, raftpb.MsgApp) != nil
+		if m := raftMessage(letter, c.target, raftpb.MsgPreVoteResp); m != nil && !m.GetReject() {
+			backers[from] = true
+		}
+		return othersStand(from, letter) || from == one.id && claims(letter, c.target) ||
+			to == 3 && raftMessage(letter, c.target, raftpb.MsgApp) != nil
 	}
+	// The stall begins as the promises run out, since a node does not stand once it has noticed one.
+	c.wait(700 * time.Millisecond)
 	two.stalls = always
 	for i := range 10 {
 		one.submit(c.request(put(fmt.Sprint("never", i), time.Hour)))
 	}
-	c.wait(300 * time.Millisecond)
-	one.crash()
-	one.start()
-	c.wait(3 * time.Second)
+	c.until("node 2 has won the pre-vote", func() bool { return len(backers) == 2 })
+	c.wait(time.Second)
 
 	// Without its tail, it stands again. Node 3 does not hear what it commits.
 	one.crash()
