@@ -16,6 +16,7 @@ and 4% by retired names are refused, the log's own refusals included; after re-k
 
 **What failed.** Refusing every overlap at a re-key's start cannot work: `notes` to `notes/v1` retires `notes/v2`, and `{id}` to `acme:{id}` every other owner.
 The first oracle gave no verdict where an owner's name had returned to use. It now follows the present holder through each of their names.
+Two of 100,000 histories then showed that the proof went by the last time that an owner's retired name was live, though the namespace was retired by then.
 
 **Tests.** `shard.TestErasesAndPoliciesMeanWhatTheDocsSay` is the oracle: concrete records, derived ones and sealed owners, through up to six random re-keys.
 `internal/store/shard/proof_test.go` has the cases above.

@@ -133,6 +133,13 @@ func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
 	}
 }
 
+func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.keep("trial:ana", "chat/facts/1", "chat/2")
+	b.rekey("trial:{i}@>paid:{i}@ chat/facts>facts chat>talk paid:{i}@<trial:{i}@")
+	b.leadsTo(memory.Conflict, `["facts"] of "paid:ana"`, "trial:ana", eraseNamespace("chat"))
+}
+
 func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
 	b := newBench(t).fenceStore(memory.DerivedVersion)
 	b.rekey("chat/facts>facts")

@@ -232,10 +232,13 @@ func (o *owner) checkMeanings(calls []*Call) {
 	}
 }
 
-// changedSinceRetired reports whether an owner's name is retired, and rows have since
-// been moved into or out of a namespace. An erase by both may then mean either set.
+// changedSinceRetired reports whether an owner's name is retired, and rows have been moved
+// into or out of a namespace since both were last live. An erase by both may then mean either set.
 func (o *owner) changedSinceRetired(name string, ns memory.Namespace, e era) bool {
-	for ; e > 0 && !slices.Contains(o.called[e], name); e-- {
+	if slices.Contains(o.called[e], name) {
+		return false
+	}
+	for ; e > 0 && (!slices.Contains(o.called[e], name) || !o.isLive(ns, e)); e-- {
 		m := o.migrationOf(e)
 		from, to := m.from.probe().Namespace, m.to.probe().Namespace
 		if from != to && (ns.Covers(from) != ns.Covers(to) || from.Covers(ns) || to.Covers(ns)) {
