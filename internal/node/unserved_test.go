@@ -168,3 +168,33 @@ func TestOldDiskThatHadMissedAChildForgetsNoWrite(t *testing.T) {
 	leader.start()
 	c.expect("saved", 1)
 }
+
+// The former directory knows all places as unserved, and the other has served a child in them.
+func TestFormerDirectoryDoesNotVouchForAChildThatItMissed(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.awaitLead()
+	m := c.members[2]
+	m.kill()
+	for range 5 * c.logEntries {
+		c.do(put("k", time.Hour))
+	}
+	c.wait(time.Second)
+	m.start()
+	c.until("it has had a snapshot", func() bool { return m.shard().Snapshots > 0 })
+	c.wait(time.Second)
+	comeBack := m.leaveDirectory()
+	m.start()
+	c.split()
+	m.awaitRejoin()
+
+	comeBack()
+	c.outrunParent()
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		return letter.Group == child && letter.Topic == wire.AnswerTopic
+	}
+	m.start()
+	c.until("it has opened the child", func() bool { return m.shard().Group == child })
+	if !m.shard().Rejoining {
+		t.Fatal("the empty child may vote, though this node has served it")
+	}
+}
