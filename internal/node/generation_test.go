@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -80,6 +81,31 @@ func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 			c.expect("saved", 1)
 			c.expect("erased", 0)
 		})
+	}
+}
+
+// No disk that is up then shows that the id has run elsewhere, and a released store must serve at once.
+func TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite(t *testing.T) {
+	if openbug.Reproduces(t, "have elected one of them") {
+		return
+	}
+	c := newCluster(t, 1, 1, 1)
+	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	comeBack := m.leaveDirectory()
+	m.start()
+	m.awaitRejoin()
+	behind.kill()
+	c.do(put("saved", time.Hour))
+	informed.kill()
+	comeBack()
+	for _, upgraded := range []*member{m, behind} {
+		upgraded.forgetGenerations()
+		upgraded.start()
+	}
+	if c.wait(5 * time.Second); c.leader() != nil {
+		t.Fatal("the two replicas that lack the write have elected one of them")
 	}
 }
 

@@ -10,6 +10,7 @@ to confirm writes. Upgraded again on its former directory, it had the generation
 **Cost.** A node that has rejoined any group while it was rolled back rejoins once more at its next upgrade.
 
 **What is left.** A node that has never run with generations is known to have none. To doubt its store would keep released stores from
-serving at once after their upgrade. Only the checks on its own machine and by its ticket protect it.
+serving at once after their upgrade. Only the check of its ticket protects it.
+`TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` is expected to fail.
 
 **Test.** `TestFormerDirectoryLosesNoWrite` in `internal/node`.
