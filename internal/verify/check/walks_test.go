@@ -59,6 +59,20 @@ func walkTale(last ...int) *tale {
 	return h
 }
 
+// refusalTale puts the given keys after the first page, which shows d and c, and refuses the second.
+func refusalTale(keys ...string) *tale {
+	h := new(tale)
+	_, _, c, d := h.put("a"), h.put("b"), h.put("c"), h.put("d")
+	h.page("", "1", 0, d, c)
+	for _, key := range keys {
+		h.put(key)
+	}
+	h.page("1", "", c.Revision)
+	refused := &h.Calls[len(h.Calls)-1]
+	refused.Err, refused.Results = memory.NeedsFloor, nil
+	return h
+}
+
 // renewalTale renews a record 8 s into its 10 s, shows the given deadline, and gets it again.
 func renewalTale(shown, again check.Time, found bool) *tale {
 	h := new(tale)
@@ -85,6 +99,10 @@ func TestWalksAndRenewalsAreJudged(t *testing.T) {
 		"one that was not rewritten repeats": {walkTale(2, 3), 3, "repeats"},
 		"one that is new comes last":         {walkTale(2, 5), 3, "order"},
 		"one comes last in version 2":        {walkTale(2, 1), 2, "order"},
+		"version 2 refuses to pass over one": {refusalTale("a"), 2, ""},
+		"version 3 refuses to":               {refusalTale("a"), 3, "needs_floor"},
+		"it refuses without a write":         {refusalTale(), 2, "needs_floor"},
+		"it refuses for a new or shown one":  {refusalTale("e", "d"), 2, "needs_floor"},
 		"renewed":                            {renewalTale(18_000*ms, 16_000*ms, true), 3, ""},
 		"renewed, and gone in time":          {renewalTale(18_000*ms, 18_000*ms, false), 3, ""},
 		"not renewed":                        {renewalTale(10_000*ms, 9000*ms, true), 3, "a read that renews"},
