@@ -86,6 +86,10 @@ func (p *party) key(key string) *keyPast {
 	return p.keys[key]
 }
 
+func (p *party) hasErased() bool {
+	return slices.ContainsFunc([]string{"0", "1", "2"}, func(key string) bool { return p.key(key).erasedAt != 0 })
+}
+
 func (p *party) namespace() string { return fmt.Sprint("n", p.era) }
 
 // live returns its records by their contents.
@@ -229,11 +233,14 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 	_, o.isLive = o.after[content]
 	x.tell(p, "imports %s as %s/%s from file %d: %s", content, line.Namespace, line.Key, file, o.got)
 	if x.met[o.got]++; o.got == "name_retired" {
+		x.require(line.Namespace != ns(p.namespace()), "a name in use was called retired")
 		return
 	}
 	p.crossed = p.crossed || line.Namespace != ns(p.namespace())
 	refused, foreign := o.got == "conflict", l.Clusters[0] != wire.ClusterHash(p.hasher)
 	x.require(!refused || x.upgrades || p.crossed, "a line was refused, though both clusters keep pedigrees and have the same names")
+	inDoubt := p.crossed || p.hasErased() || o.past.newest != 0 || slices.Contains(l.Clusters, wire.ClusterHash(p.hasher))
+	x.require(!refused || inDoubt || line.Lifetime.Deadline <= p.now, "a live line was refused, though its key is new and its owner was never here")
 
 	x.checkSafety(o)
 	unopposed := o.isUnopposed()
@@ -272,7 +279,7 @@ func (x *exchange) checkSafety(o *offering) {
 		x.require(!o.isLive, "content came back")
 	case o.isLive:
 		x.require(s == nil || l.UpdatedAt > s.line.UpdatedAt || l.RenewedAt > s.line.RenewedAt, "content came back that nobody had kept alive")
-		x.require(o.written >= o.past.offered || x.upgrades || o.crossed, "content came in after newer content")
+		x.require(o.written >= o.past.offered || x.upgrades || o.crossed, "content came in after newer content") // floor 3 notes no expired line
 	}
 	for other, r := range o.before {
 		if _, stays := o.after[other]; !stays && other != o.content && r.ExpiresAt > o.now {
