@@ -15,7 +15,7 @@ renewal, an edit and a re-key each keep it while they change something else.
 **Fix.** From store version 4 a row keeps a pedigree: the record and time of the put that made its content, and the clusters that have held it.
 Content comes in once, and later lines only move its deadline. An expired line applies like any other. The evidence of an import says whether a
 local write has replaced the copy. What cannot be decided is refused with its cause. At floor 3 the leader waits for the owner's earlier writes,
-tries each import under both rules, and gives `needs_floor` where they differ.
+tries each import under both rules, and refuses a line where they differ.
 
 | Option | Why not |
 |---|---|
@@ -31,8 +31,7 @@ A later sweep showed that a memory which was moved back ran out for good while i
 A line also sums up the first names of its ancestors, if its source has re-keyed them. Otherwise what was made of an erased memory came back under them.
 
 **Still open.** The evidence of an import lies with its owner, so it is not found once the source has renamed the owner. The line would have to carry the
-former name, which a sealed re-key does not keep. A line from below floor 4 has nothing that ties it to a former name at all. And floor 3 cannot note an expired line;
-refusing every one would fail most imports of memories with lifetimes.
+former name, which a sealed re-key does not keep. What is left below floor 4 is in [another entry](re-keyed-lines-without-pedigrees.md).
 
 **Cost.** An overwritten or touched row is 10 bytes longer, and an imported one 43. Each imported record leaves a second key of evidence, and an expired
 line leaves one. At floor 3 a leader applies each import twice, and the owner's other writes wait for it to be logged. A line has about 140 bytes more. Editing another cluster's file and importing it a second time is refused.

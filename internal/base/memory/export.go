@@ -45,6 +45,8 @@ type Pedigree struct {
 	WrittenAt Time `json:"written_at"`
 	// Been are the clusters that have held the content, the latest first. A row leaves out its own.
 	Been []Hash `json:"been"`
+	// Rekeyed is set once a cluster has exported the content under a name that a re-key gave it.
+	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. No row has it.
 	Ancestors Hash `json:"ancestors,omitzero"`
 }
@@ -53,12 +55,12 @@ type Pedigree struct {
 func (p *Pedigree) Code(c *codec.Coder) {
 	codec.Int(c, &p.WrittenAt)
 	copied := p.Record != Hash{} || len(p.Been) > 0
-	rekeyed := p.Ancestors != Hash{}
-	if codec.Bools(c, &copied, &rekeyed); copied {
+	summed := p.Ancestors != Hash{}
+	if codec.Bools(c, &copied, &summed, &p.Rekeyed); copied {
 		codec.Fixed(c, p.Record[:])
 		CodeClusters(c, &p.Been)
 	}
-	if rekeyed {
+	if summed {
 		codec.Fixed(c, p.Ancestors[:])
 	}
 }

@@ -28,6 +28,7 @@ const clockError = 2 * time.Second
 type importing struct {
 	*eraseTimes
 	imports erase.Imports
+	exposed *exposure // nil until a line needs it
 }
 
 // beginImport readies a request that has lines, after indexErases. Its refusal is not remembered.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -22,8 +23,8 @@ const (
 var (
 	errOutdatedEdit   = memory.Errorf(memory.Conflict, "a re-key has renamed fields since the export, so this line may be no edit, but out of date; "+exportAnew)
 	errForeignEdit    = memory.Errorf(memory.Conflict, "this write is here already, and differs from the line by an edit or a re-key; to change it, "+exportAnew)
-	errOtherName      = memory.Errorf(memory.Conflict, "the memory has been here under another name, and may have been erased or have expired; re-key this cluster as the other was"+orForce)
-	errOtherAncestors = memory.Errorf(memory.Conflict, "its ancestors have been re-keyed, and an erase here may have met them under other names; re-key this cluster as the other was"+orForce)
+	errOtherName      = memory.Errorf(memory.Conflict, "the memory may have been here under another name, and have been erased or have expired; re-key this cluster as the other was"+orForce)
+	errOtherAncestors = memory.Errorf(memory.Conflict, "its ancestors may have been re-keyed, and erases here would know them by other names; re-key this cluster as the other was"+orForce)
 	errUnknownEnd     = memory.Errorf(memory.Conflict, "the memory has gone from here, and since policies have changed or the cluster was upgraded or restored, more than its deadline may have ended it; "+
 		"to import it as a new write, remove its origin and its times")
 )
@@ -82,7 +83,11 @@ func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 	strangeAncestors := im.hasStrangeAncestors(c)
 	beenHere, line := im.adoptPedigree(c), c.Line
 	if c.alive && im.holdsContent(c) {
-		return im.judgeDeadline(c)
+		verdict, refusal := im.judgeDeadline(c)
+		if verdict == wire.LineSaved && strangeAncestors && !(barrier.Lineage{Ancestors: im.originsOf(c.Ancestors)}).Includes(c.live.Lineage()) {
+			return "", errOtherAncestors
+		}
+		return verdict, refusal
 	}
 	written := min(writtenAt(line), line.UpdatedAt) // an edit is later than the write that it changes
 	switch {
@@ -96,7 +101,7 @@ func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 		return "", errOtherAncestors
 	case c.wasSeen():
 		return im.judgeSequel(c)
-	case beenHere, im.wasSavedElsewhere(c):
+	case beenHere, im.wasSavedElsewhere(c), im.mayBeErasedUnderOtherName(c):
 		return "", errOtherName
 	case im.mayBeOlderContent(c):
 		return "", errNoPedigree
@@ -198,6 +203,9 @@ func (im *importing) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 		c.followsLive() && current && moves:                                 // an edit of the deadline, or a touch in store version 2
 		if im.isErased(c, line.UpdatedAt) {
 			return wire.LineErased, nil
+		}
+		if !current {
+			line.RenewedAt = renewedAt // policies go on counting from it
 		}
 		return wire.LineSaved, nil
 	case moves && line.UpdatedAt != 0 && line.RenewedAt == renewedAt && c.isIntact() && live.Revision() > im.rules.RevisionBase:

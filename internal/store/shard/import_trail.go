@@ -21,6 +21,7 @@ func (r *reading) trailOf(h *hit) memory.Trail {
 	trail := memory.Trail{First: r.firstOf(r.reader, r.owner, h.Live), Clusters: append([]memory.Hash{here}, importsOf(r.reader, r.owner).From...)}
 	if p := pedigreeOf(h.Live, func() memory.Hash { return trail.First }); r.keepsPedigrees() && p.WrittenAt != 0 {
 		p.Record, p.Been = cmp.Or(p.Record, r.pedigreeRecord(r.owner, h.Name())), append([]memory.Hash{here}, p.Been...)
+		p.Rekeyed = p.Rekeyed || r.names().Origin(h.name) != h.name.Source()
 		if origins := h.Lineage().Ancestors; !slices.Equal(origins, r.ancestorsAs(*h)) {
 			p.Ancestors = sumOf(origins)
 		}

@@ -32,9 +32,13 @@ func (c *candidate) supersedes(live barrier.Live) bool {
 	return c.hasSameSource() && live.Revision() == c.imported.SavedAs || c.Line.UpdatedAt > live.Header().UpdatedAt
 }
 
-// It is no needs_floor: at that, the command line and the gateway of version 3 save the line with a plain put.
-var errMisjudged = memory.Errorf(memory.Conflict, "below store floor %[1]d this line could revive a memory, undo a change or be lost; "+
-	"upgrade every node, gateway and Go client of both clusters, run `lethe floor raise --fleet store %[1]d`, and export anew", memory.MendedVersion)
+// Neither is a needs_floor: at that, the command line and the gateway of version 3 save the line with a plain put.
+var (
+	errMisjudged = memory.Errorf(memory.Conflict, "below store floor %[1]d this line could revive a memory, undo a change or be lost; "+
+		"upgrade every node, gateway and Go client of both clusters, run `lethe floor raise --fleet store %[1]d`, and export anew", memory.MendedVersion)
+	errUnnoted = memory.Errorf(memory.Conflict, "the line has expired, and below store floor %[1]d nothing would keep out the write that it replaced; "+
+		"leave it out and import no older file, or upgrade and run `lethe floor raise --fleet store %[1]d`", memory.MendedVersion)
+)
 
 // TriesImport reports whether a request has lines that only a trial can keep from being misjudged.
 func (s *State) TriesImport(req *wire.Request) bool { return !s.keepsPedigrees() && req.Imports() }
@@ -47,8 +51,12 @@ func (im *importing) checkVersion3(op *wire.Op, verdict wire.Verdict) *memory.Er
 	c, looks := im.candidateOf(op), im.looks
 	right, refusal := im.judge(c)
 	im.looks = looks // the entry will not spend them
-	if im.misjudged = refusal != nil || c.latest && c.alive || (right == wire.LineSaved) != (verdict == wire.LineSaved); im.misjudged {
-		return errMisjudged
+	switch {
+	case refusal != nil, c.latest && c.alive, (right == wire.LineSaved) != (verdict == wire.LineSaved):
+		refusal = errMisjudged
+	case c.latest && c.Line.CreatedAt != 0 && c.Line.CreatedAt < c.Line.UpdatedAt:
+		refusal = errUnnoted
 	}
-	return nil
+	im.misjudged = refusal != nil
+	return refusal
 }

@@ -78,7 +78,7 @@ func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
 		if len(others) == memory.MaxTrailClusters {
 			others = []memory.Hash{memory.AnyCluster}
 		}
-		line.Pedigree = &memory.Pedigree{Record: p.Record, WrittenAt: p.WrittenAt, Been: others}
+		line.Pedigree = &memory.Pedigree{Record: p.Record, WrittenAt: p.WrittenAt, Been: others, Rekeyed: p.Rekeyed}
 		return slices.Contains(p.Been, here) || slices.Contains(p.Been, memory.AnyCluster)
 	}
 	return false
@@ -111,16 +111,24 @@ func sumOf(sources []memory.Source) (sum memory.Hash) {
 	return sum
 }
 
-// hasStrangeAncestors reports whether the line's exporter has re-keyed its ancestors otherwise
-// than this cluster, whose erases may then know them by other names.
+// hasStrangeAncestors reports whether the line's exporter may have re-keyed its ancestors otherwise
+// than this cluster, whose erases would then know them by other names.
 func (im *importing) hasStrangeAncestors(c *candidate) bool {
 	p := c.Line.Pedigree
-	if p == nil || p.Ancestors == (memory.Hash{}) {
+	if p == nil {
+		return im.hasUnknownAncestors(c)
+	} else if p.Ancestors == (memory.Hash{}) {
 		return false
 	}
-	origins := make([]memory.Source, len(c.Ancestors))
-	for i, ancestor := range c.Ancestors {
-		origins[i] = im.names().Origin(ancestor.Of(im.req.Owner))
+	return sumOf(im.originsOf(c.Ancestors)) != p.Ancestors
+}
+
+// originsOf returns what records were first called here, in order.
+func (im *importing) originsOf(sources []memory.Source) []memory.Source {
+	origins := make([]memory.Source, len(sources))
+	for i, source := range sources {
+		origins[i] = im.names().Origin(source.Of(im.req.Owner))
 	}
-	return sumOf(origins) != p.Ancestors
+	slices.SortFunc(origins, memory.Source.Compare)
+	return origins
 }

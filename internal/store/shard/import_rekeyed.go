@@ -1,0 +1,96 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Where a line or an earlier copy lacks a pedigree, nothing ties the names together that a
+// re-key at its source has given it. But a re-key keeps the times, and they can rule it out.
+
+// An exposure is the copies that the owner's last erase may have met.
+type exposure struct {
+	copies  []exposedCopy
+	tooMany bool // to look through in one entry
+}
+
+type exposedCopy struct {
+	erase.Imported
+	spared bool // it has been looked up, and is live
+}
+
+// mayBeErasedUnderOtherName reports whether a line whose name has had no import may be of the same record as such a copy, which has gone.
+func (im *importing) mayBeErasedUnderOtherName(c *candidate) bool {
+	line := c.Line
+	if c.imported != nil || line.Pedigree.WrittenAt != 0 && !line.Pedigree.Rekeyed || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
+		return false
+	}
+	if im.exposed == nil {
+		im.exposed = im.findExposure()
+	}
+	for i := range im.exposed.copies {
+		if earlier := &im.exposed.copies[i]; !earlier.spared && mayBeSameRecord(line, &earlier.Imported) {
+			if earlier.spared = im.isStillHere(&earlier.Imported); !earlier.spared {
+				return true
+			}
+		}
+	}
+	return im.exposed.tooMany
+}
+
+// mayBeSameRecord leaves two pedigrees to wasSavedElsewhere.
+func mayBeSameRecord(line *wire.Line, earlier *erase.Imported) bool {
+	switch {
+	case line.Pedigree.WrittenAt != 0 && earlier.WrittenAt != 0:
+		return false
+	case earlier.UpdatedAt == 0 || line.UpdatedAt == 0: // store version 2 gave no times
+		return earlier.Revision == line.Revision
+	}
+	return earliestContent(line) <= earlier.UpdatedAt && earlier.UpdatedAt <= line.UpdatedAt
+}
+
+func (im *importing) isStillHere(earlier *erase.Imported) bool {
+	if earlier.SavedAs == 0 {
+		return false
+	}
+	row := im.owner.Row(earlier.SavedAs)
+	if row == nil {
+		return false
+	}
+	_, fate := im.owner.Judge(row)
+	return fate == barrier.Alive
+}
+
+func (im *importing) findExposure() *exposure {
+	found, looks := new(exposure), 0
+	erasedAt := erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time)
+	if im.imports.First == 0 || erasedAt < im.imports.First {
+		return found
+	}
+	for _, earlier := range erase.AllImported(im.batch, im.owner.Place(), memory.Hash{}) {
+		if looks++; looks > maxLooks {
+			return &exposure{tooMany: true}
+		}
+		if earlier.Record != (memory.Hash{}) && earlier.Fate != erase.TooLate && earliestWrite(earlier.ExportedAt) <= erasedAt {
+			found.copies = append(found.copies, exposedCopy{Imported: earlier})
+		}
+	}
+	return found
+}
+
+// hasUnknownAncestors reports whether a line names an ancestor that is not live here and was never
+// imported, although its owner's records have been here before.
+func (im *importing) hasUnknownAncestors(c *candidate) bool {
+	if c.Line.Record == (memory.Hash{}) || im.imports.First == 0 && !im.hasBeenHere(c.Line) {
+		return false
+	}
+	return slices.ContainsFunc(c.Ancestors, func(ancestor memory.Source) bool {
+		name := ancestor.Of(im.req.Owner)
+		_, alive := im.live(name)
+		return !alive && (im.looks > maxLooks || im.lastImport(im.namesOf(name)) == nil)
+	})
+}

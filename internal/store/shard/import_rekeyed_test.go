@@ -1,0 +1,73 @@
+package shard_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAnErasedCopyStaysOutThoughItsSourceIsReKeyedAtFloor3(t *testing.T) {
+	for name, meanwhile := range map[string]func(a *site){
+		"nothing":    func(*site) {},
+		"a touch":    func(a *site) { a.ok("ana", touch("notes/1")) },
+		"an upgrade": (*site).raiseFloor, // so the second line has a pedigree, and the first had none
+	} {
+		for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+			t.Run(fmt.Sprint(name, " at floor ", floor), func(t *testing.T) {
+				a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, floor)
+				a.ok("ana", put("notes/1", "1", forever))
+				b.takes(a.file(), "saved")
+				pass(time.Minute, a, b)
+				meanwhile(a)
+				a.ok("ana", put("facts/1", "2", forever))
+				pass(time.Minute, a, b)
+				b.ok("ana", eraseNamespace("notes"))
+				a.rekey("notes", "archive", nil)
+				pass(time.Minute, a, b)
+				b.takes(a.file(), "conflict", "saved")
+				b.rekey("notes", "archive", nil)
+				b.takes(a.file(), "erased", "unchanged")
+			})
+		}
+	}
+}
+
+func TestAnEraseOfOtherRecordsRefusesNoNewLineWithoutAPedigree(t *testing.T) {
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever), put("notes/2", "2", forever))
+	file := a.file()
+	b.takes(file[:1], "saved")
+	b.ok("ana", put("other/1", "3", forever))
+	b.ok("ana", eraseNamespace("other"))
+	b.takes(file, "unchanged", "saved")
+}
+
+func TestAnEraseAmongTooManyCopiesRefusesANewLineWithoutAPedigree(t *testing.T) {
+	b := newSite(t, 1, memory.MendedVersion)
+	for batch := range uint64(33) {
+		var lines []wire.Op
+		for i := range uint64(1000) {
+			lines = append(lines, b.foreign(fmt.Sprint("notes/", batch, "-", i), batch*1000+i+1))
+		}
+		b.ok("ana", lines...)
+	}
+	b.ok("ana", on(wire.EraseKey, "notes/0-0"))
+	b.takes([]wire.Op{b.foreign("archive/0-0", 1)}, "conflict")
+}
+
+func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsAncestorIsReKeyedAtFloor3(t *testing.T) {
+	a, b, c := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.StrictVersion), newSite(t, 3, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	b.takes(a.file(), "saved")
+	fact := put("facts/1", "2", forever)
+	fact.Sources = []memory.Source{{Namespace: ns("notes"), Key: "1"}}
+	b.ok("ana", fact)
+	pass(time.Minute, a, b)
+	a.ok("ana", eraseNamespace("notes"))
+	b.rekey("notes", "archive", nil)
+	c.takes(b.file(), "saved", "saved")
+	a.takes(b.file(), "conflict", "conflict")
+}
