@@ -14,4 +14,7 @@ cursor lists the latest page's records too.
 
 **Cost.** A walk beside writers may fail where it missed nothing. A cursor grows by up to 5 bytes for each record of its page, and an older leader refuses it.
 
+An older node cannot read the longer cursor, so a walk fails if leadership passes to one. An export then starts again, as it does after a rewrite
+(`TestAnExportStartsAgainWhenAnOlderNodeRefusesItsCursor`). The checker at first excused every refused page; it now asks for a rewrite between the two.
+
 **Tests.** `TestBelowVersion3AWalkIsCompleteOrFails`, `TestBelowTheFloorAnExportFailsBesideFasterWriters`.

@@ -25,6 +25,11 @@ const maxDescents = 4
 var errOutrun = memory.Errorf(memory.NeedsFloor, "an owner is written to faster than it is exported, and below store floor 3 "+
 	"that could leave out live memories; pause the writers, or upgrade and run `lethe floor raise --fleet store 3`")
 
+// voidsCursors reports whether a walk below store floor 3 has met a rewrite, or a node of an older version.
+func voidsCursors(err error) bool {
+	return errors.Is(err, memory.NeedsFloor) || says(err, memory.InvalidRequest, "cursor is not one")
+}
+
 // A mark is where a page begins.
 type mark struct {
 	cursor string
@@ -48,7 +53,7 @@ func (e *Exporter) walk(ctx context.Context, owner string) error {
 	for marks, descents := []mark{head}, 0; descents <= maxDescents; {
 		at := marks[len(marks)-1]
 		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) exportPage { return e.inPlace(page, at, written) })
-		if errors.Is(err, memory.NeedsFloor) && at != head { // below store floor 3 a rewrite voids the cursors
+		if voidsCursors(err) && at != head {
 			marks, descents = marks[:1], descents+1
 			continue
 		} else if err != nil {

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strconv"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternway/lethe/client"
@@ -33,6 +34,24 @@ func TestBelowTheFloorAnExportFailsBesideFasterWriters(t *testing.T) {
 	})
 	if _, _, err := s.exportBesideFasterWriters(); !errors.Is(err, memory.NeedsFloor) {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestAnExportStartsAgainWhenAnOlderNodeRefusesItsCursor(t *testing.T) {
+	t.Parallel()
+	var refused atomic.Bool
+	s := newSite(t).through(func(w http.ResponseWriter, r *http.Request) bool {
+		body, _ := io.ReadAll(r.Body)
+		if r.Body = io.NopCloser(bytes.NewReader(body)); !bytes.Contains(body, []byte(`"cursor":"`)) || refused.Swap(true) {
+			return false
+		}
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(http.StatusBadRequest)
+		_, _ = w.Write(api.Append(nil, api.Failure{Error: memory.Errorf(memory.InvalidRequest, "cursor is not one that this kind of list returned; start again without it")}))
+		return true
+	}, nil)
+	if keys, _, err := s.exportBesideFasterWriters(); err != nil || keys != records || !refused.Load() {
+		t.Fatalf("it holds %d of %d records: %v", keys, records, err)
 	}
 }
 
