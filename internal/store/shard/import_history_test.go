@@ -238,9 +238,9 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 	}
 	p.crossed = p.crossed || line.Namespace != ns(p.namespace())
 	refused, foreign := o.got == "conflict", l.Clusters[0] != wire.ClusterHash(p.hasher)
-	x.require(!refused || x.upgrades || p.crossed, "a line was refused, though both clusters keep pedigrees and have the same names")
-	inDoubt := p.crossed || p.hasErased() || o.past.newest != 0 || slices.Contains(l.Clusters, wire.ClusterHash(p.hasher))
-	x.require(!refused || inDoubt || line.Lifetime.Deadline <= p.now, "a live line was refused, though its key is new and its owner was never here")
+	if refused {
+		x.checkRefusal(o)
+	}
 
 	x.checkSafety(o)
 	unopposed := o.isUnopposed()
@@ -265,6 +265,13 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 func (o *offering) isUnopposed() bool {
 	updatedAt := o.line.Line.UpdatedAt
 	return !o.crossed && o.past.erasedAt < min(o.written, updatedAt) && updatedAt >= o.past.updatedAt && o.written >= o.past.newest
+}
+
+// checkRefusal fails if nothing casts doubt on the line.
+func (x *exchange) checkRefusal(o *offering) {
+	x.require(x.upgrades || o.crossed, "a line was refused, though both clusters keep pedigrees and have the same names")
+	inDoubt := o.crossed || o.hasErased() || o.past.newest != 0 || slices.Contains(o.line.Line.Clusters, wire.ClusterHash(o.hasher))
+	x.require(inDoubt || o.line.Lifetime.Deadline <= o.now, "a live line was refused, though its key is new and its owner was never here")
 }
 
 // checkSafety fails if the line has revived or undone anything.
