@@ -1,7 +1,9 @@
 package node
 
 import (
+	"hash/crc32"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -47,4 +49,29 @@ func (all sharedAnswers) encoded(reply wire.Reply) any {
 		}
 	}
 	return reply
+}
+
+// maxStatusCalls bounds one key's calls for the status that a node has in hand. The
+// loop copies even a shared answer for each.
+const maxStatusCalls = 64
+
+var errTooManyStatuses = memory.Errorf(memory.Overloaded, "this key has %d calls for the status under way; ask less often", maxStatusCalls)
+
+// statusCalls counts them by key. Keys share slots.
+type statusCalls [256]atomic.Int64
+
+// admit returns the reply function of a call of any kind, or false if it is one for the status too many.
+func (s *statusCalls) admit(from sender, call any, reply func([]byte)) (func([]byte), bool) {
+	if c, ok := call.(*wire.Call); !ok || c.Verb != wire.GetStatus {
+		return reply, true
+	}
+	held := &s[crc32.ChecksumIEEE([]byte(from.Actor().Key))%uint32(len(s))]
+	if held.Add(1) > maxStatusCalls {
+		held.Add(-1)
+		return reply, false
+	}
+	return func(frame []byte) {
+		held.Add(-1)
+		reply(frame)
+	}, true
 }

@@ -70,6 +70,8 @@ func handleJSON[T any](n *Node, from sender, body []byte, reply func([]byte), an
 		reply(jsonRefusal(memory.Errorf(memory.TooLarge, "the call has %d bytes; the limit is %d", len(body), maxCallBytes)))
 	} else if err := json.Unmarshal(body, call); err != nil {
 		reply(jsonRefusal(memory.Errorf(memory.InvalidRequest, "malformed call: %v", err)))
+	} else if reply, ok := n.statuses.admit(from, call, reply); !ok {
+		reply(jsonRefusal(errTooManyStatuses))
 	} else if reply, ok := n.admitCall(from, len(body), reply); !ok {
 		reply(jsonRefusal(errOverloaded))
 	} else {

@@ -89,15 +89,16 @@ type Node struct {
 	leaveBy   time.Duration // in a planned stop, when it waits for batches no longer
 
 	// What reads use, off the loop.
-	view    atomic.Pointer[wire.View]
-	keyring atomic.Pointer[access.Keyring]
-	shards  atomic.Pointer[map[wire.GroupID]*shardGroup]
-	cluster atomic.Uint64 // from the view's map; zero before the first
-	tick    atomic.Uint64 // lease time, as last heard
-	clock   clock.Agreement
-	reads   *read.Server
-	load    load
-	stopped atomic.Bool
+	view     atomic.Pointer[wire.View]
+	keyring  atomic.Pointer[access.Keyring]
+	shards   atomic.Pointer[map[wire.GroupID]*shardGroup]
+	cluster  atomic.Uint64 // from the view's map; zero before the first
+	tick     atomic.Uint64 // lease time, as last heard
+	clock    clock.Agreement
+	reads    *read.Server
+	load     load
+	statuses statusCalls
+	stopped  atomic.Bool
 
 	generations generations
 

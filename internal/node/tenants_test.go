@@ -134,3 +134,25 @@ func TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter(t *testing.T) {
 	c.until("the batch is refused", func() bool { return resp.Err != nil })
 	c.do(put("k", time.Hour))
 }
+
+func TestOneKeysCallsForTheStatusAreBounded(t *testing.T) {
+	c := newCurrentCluster(t, 3, longLeases)
+	admin, _ := c.makeKeys(0)
+	leader, ask := c.controlLeader(), wire.Keyed(admin, wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.GetStatus}))
+	for range 2 {
+		served, refused := 0, 0
+		for range 200 {
+			leader.node.Handle(ask, func(frame []byte) {
+				if bytes.Contains(frame, []byte(memory.Overloaded)) {
+					refused++
+				} else {
+					served++
+				}
+			})
+		}
+		leader.until("each call is answered", func() bool { return served+refused == 200 })
+		if served != 64 {
+			t.Fatalf("%d of 200 calls at once were served, want 64", served)
+		}
+	}
+}
