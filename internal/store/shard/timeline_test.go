@@ -105,7 +105,9 @@ func (tl timeline) live(era int, scope memory.Name, deep bool) bool {
 		tl.searched[question] = slices.ContainsFunc(deepPaths, func(below string) bool {
 			in := memory.NewNamespace(append(scope.Namespace.Labels(), ns(below).Labels()...)...)
 			return slices.ContainsFunc(deepKeys, func(key string) bool {
-				return tl.existed(era, memory.Name{Owner: scope.Owner, Namespace: in, Key: strings.ReplaceAll(key+"/k", "/", ":")[1:]})
+				return slices.ContainsFunc(deepEnds, func(end string) bool {
+					return tl.existed(era, memory.Name{Owner: scope.Owner, Namespace: in, Key: strings.ReplaceAll(key+end, "/", ":")[1:]})
+				})
 			})
 		})
 	}
@@ -113,6 +115,9 @@ func (tl timeline) live(era int, scope memory.Name, deep bool) bool {
 }
 
 var deepPaths, deepKeys = paths(3, "z", "a", "b", "c"), append(paths(2, "z", "v", "w", "a", "b", "c"), paths(3, "v", "w")[7:]...)
+
+// deepEnds has one that no pattern spells out.
+var deepEnds = []string{"/k", "/q", "/k-old", "/q-old", "/q-old-old"}
 
 func (tl timeline) existed(era int, n memory.Name) bool {
 	for i := (era+1)/2 - 1; i >= 0; i-- {
