@@ -84,6 +84,7 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {
 			return false
 		}
+		h.proof.Blind = !req.Permit.MayRead()
 	}
 	if h.proof.Done {
 		return false

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -135,5 +136,29 @@ func TestAPolicyAndARekeyAreCheckedOneAfterTheOther(t *testing.T) {
 	c.until("all have answered", func() bool { return len(codes) == len(c.members)*len(calls) })
 	if !slices.Contains(codes, "") || !slices.Contains(codes, memory.Conflict) {
 		t.Errorf("got %q, want the policy set, and the re-key that it would not follow refused", codes)
+	}
+}
+
+func TestARefusedEraseNamesARecordOnlyToAKeyThatMayRead(t *testing.T) {
+	c := newCluster(t, 3, 3, 3)
+	secret := put("home", time.Hour)
+	secret.Namespace = memory.NewNamespace("chat", "facts", "diagnosis")
+	c.do(secret)
+	for _, m := range []wire.Migration{
+		{Name: "paid", Version: 1, From: wire.Pattern{Owner: new("a{id}")}, To: wire.Pattern{Owner: new("paid:{id}")}},
+		moving([]string{"chat", "facts"}, []string{"facts"}),
+	} {
+		c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: &m})
+		c.reach(wire.Committed, wire.Call{Verb: wire.CommitMigration, Name: m.Name})
+	}
+	admin, reader := c.confine("")
+	eraser := &wire.Credential{3}
+	c.callWith(admin, wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: eraser.ID(), Digest: eraser.Digest(), KeySpec: wire.KeySpec{Name: "eraser", Roles: []wire.Role{wire.EraseRole}}}})
+	c.wait(2 * time.Second)
+	for i, key := range []*wire.Credential{reader, eraser} {
+		err := c.sendWith(key, c.keyed(byte(i), c.owner, eraseChat)).Err
+		if err == nil || err.Code != memory.Conflict || strings.Contains(err.Message, "diagnosis") != (key == reader) {
+			t.Errorf("the key that may read (%v) got %v", key == reader, err)
+		}
 	}
 }

@@ -173,6 +173,9 @@ func (p Permit) MayReach(currentOwner string) *memory.Error {
 	return forbidden("a migration has moved this owner's name, and key %s is confined to other owners than the one that it leads to", p.key.ID)
 }
 
+// MayRead reports whether the key may be told the names of records.
+func (p Permit) MayRead() bool { return p.key == nil || slices.Contains(p.key.Roles, wire.ReadRole) }
+
 func (k *key) reaches(owner string) bool {
 	return (k.Owner == "" || owner == k.Owner) && strings.HasPrefix(owner, k.OwnerPrefix)
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -151,8 +152,12 @@ func (s *State) errInDoubt(req *wire.Request) func(record) *memory.Error {
 
 func errOldRule(harm string) func(record) *memory.Error {
 	return func(found record) *memory.Error {
-		return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase would %[2]s records that a migration has taken out of the namespace, "+
-			"some of them to %[3]s; nothing was erased. Erase by key or by narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`",
-			memory.StrictVersion, harm, found[0].Namespace)
+		where := ""
+		if found != nil {
+			where = fmt.Sprint(", some of them to ", found[0].Namespace)
+		}
+		return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase would %[2]s records that a migration has taken out of the namespace%[3]s; "+
+			"nothing was erased. Erase by key or by narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`",
+			memory.StrictVersion, harm, where)
 	}
 }

@@ -18,6 +18,8 @@ import (
 // It is made a slice at a time, and is good only if no put or touch of that owner and no entry
 // that MayRename lies between its first slice and the request in the log.
 type Proof struct {
+	// Blind keeps the names of records out of the Refusal, for a caller who may not read.
+	Blind bool
 	// Done says that the Refusal, or the lack of one, is final.
 	Done    bool
 	Refusal *memory.Error
@@ -67,7 +69,7 @@ func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 	p.begun = true
 	for budget := proofSlice; p.Refusal == nil && len(p.doubts) > 0 && budget > 0; {
 		d := &p.doubts[0]
-		switch settled, refusal := d.settle(o, &budget); {
+		switch settled, refusal := d.settle(o, &budget, p.Blind); {
 		case refusal != nil:
 			p.Refusal = wire.InOp(refusal, d.op, len(p.req.Ops))
 		case settled:
@@ -109,15 +111,18 @@ type doubt struct {
 	refusal func(found record) *memory.Error
 }
 
-func (d *doubt) settle(o *barrier.Owner, budget *int) (settled bool, _ *memory.Error) {
+func (d *doubt) settle(o *barrier.Owner, budget *int, blind bool) (settled bool, _ *memory.Error) {
 	if found, done := d.unless.next(o, budget); found != nil || !done {
 		return done, nil
 	}
 	found, done := d.against.next(o, budget)
-	if found != nil || d.against.fits == nil {
-		return true, d.refusal(found)
+	if found == nil && d.against.fits != nil {
+		return done, nil
 	}
-	return done, nil
+	if blind {
+		found = nil
+	}
+	return true, d.refusal(found)
 }
 
 // A record is a live name of one, and then one of each of its ancestors. An erase
