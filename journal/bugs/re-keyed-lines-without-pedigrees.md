@@ -7,7 +7,7 @@ And at floor 3, an older file brought in a value after its replacement had been 
 **Cause.** Evidence is found by name or by pedigree, and such a line shares neither with its copy. Floor 3 stores nothing for an expired line.
 
 **Fix.** A re-key keeps a record's times, and the evidence has those of each copy. Once an erase has followed an owner's first import, a line under a new name
-is refused if a copy that has gone fits between its creation and its last write. A pedigree says whether its content was ever re-keyed, so other lines need no search. If it was, is older than a restore, and this cluster never re-keyed its name, any erase since its put refuses it.
+is refused if a copy that has gone fits between its creation and its last write. A pedigree says whether its content was ever re-keyed, so other lines need no search. A line that may have been re-keyed, and is older than a restore, is refused after any erase since its put, unless this cluster has re-keyed that name too.
 A line without one is also refused if it is older than an erase, and names an ancestor that is unknown here.
 Floor 3 refuses an expired line that has replaced a write, so no import succeeds that the cluster then forgets.
 

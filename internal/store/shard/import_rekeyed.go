@@ -29,7 +29,7 @@ func (im *importing) mayBeErasedUnderOtherName(c *candidate) bool {
 	if c.imported != nil || line.Pedigree.WrittenAt != 0 && !line.Pedigree.Rekeyed || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
 		return false
 	}
-	if written := writtenAt(line); line.Pedigree.Rekeyed && len(c.names) == 1 && earliestWrite(written) <= im.importsKnownFrom() && im.mayBeErased(c, written) {
+	if written := earliestContent(line); len(c.names) == 1 && earliestWrite(written) <= memory.Time(im.rules.RevisionBase) && im.mayBeErased(c, written) {
 		return true // a restore may have lost the evidence of its copy
 	}
 	if im.exposed == nil {

@@ -73,24 +73,26 @@ func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsAncestorIsReKeyedAtFloor3(t
 }
 
 func TestAnErasedCopyStaysOutThoughARestoreLostItsImportAndItsSourceIsReKeyed(t *testing.T) {
-	k, a := newKept(t), newSite(t, 9, memory.MendedVersion)
-	b := &site{k.bench, hasher, "ana"}
-	b.storeVersion = memory.StoreVersion
-	b.raiseFloor()
-	b.ok("ana", put("other/1", "0", forever))
-	k.backUp()
-	pass(time.Minute, a, b)
-	a.ok("ana", put("notes/1", "1", forever))
-	b.takes(a.file(), "saved")
-	b.ok("ana", eraseNamespace("notes"))
-	pass(time.Minute, a, b)
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		k, a := newKept(t), newSite(t, 9, floor)
+		b := &site{k.bench, hasher, "ana"}
+		b.storeVersion = memory.StoreVersion
+		b.raiseFloor()
+		b.ok("ana", put("other/1", "0", forever))
+		k.backUp()
+		pass(time.Minute, a, b)
+		a.ok("ana", put("notes/1", "1", forever))
+		b.takes(a.file(), "saved")
+		b.ok("ana", eraseNamespace("notes"))
+		pass(time.Minute, a, b)
 
-	b.bench = k.restored().bench
-	b.storeVersion = memory.StoreVersion
-	a.rekey("notes", "archive", nil)
-	pass(time.Minute, a, b)
-	a.ok("ana", put("archive/2", "2", forever))
-	b.takes(a.file()[:1], "conflict")
-	b.rekey("notes", "archive", nil)
-	b.takes(a.file(), "erased", "saved")
+		b.bench = k.restored().bench
+		b.storeVersion = memory.StoreVersion
+		a.rekey("notes", "archive", nil)
+		pass(time.Minute, a, b)
+		a.ok("ana", put("archive/2", "2", forever))
+		b.takes(a.file()[:1], "conflict")
+		b.rekey("notes", "archive", nil)
+		b.takes(a.file(), "erased", "saved")
+	}
 }
