@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -166,23 +167,42 @@ func TestBatchReturnsWhatItErases(t *testing.T) {
 	same(t, takers.Wait(), nil)
 }
 
+// An awaited context tells when its call has been admitted, and waits for an answer.
+type awaited struct {
+	context.Context
+	tell func()
+}
+
+func (c awaited) Done() <-chan struct{} {
+	c.tell()
+	return c.Context.Done()
+}
+
 func TestCallsBeyondTheLimitAreRefusedUnsent(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, dev.Config{Nodes: 1})
 	u := newUser(t, cluster, client.Options{Timeout: time.Minute})
 	same(t, cluster.Nodes[0].Pause(), nil)
 	const limit, beyond = 12 << 10, 10
-	ended := make(chan error)
+	ended, waiting := make(chan error), make(chan struct{}, limit+beyond)
 	for range limit + beyond {
 		go func() {
-			_, err := u.Get(u.ctx, client.GetRequest{Owner: "ana", Key: "k"})
+			ctx := awaited{u.ctx, sync.OnceFunc(func() { waiting <- struct{}{} })}
+			_, err := u.Get(ctx, client.GetRequest{Owner: "ana", Key: "k"})
 			ended <- err
 		}()
 	}
 	for range beyond {
 		same(t, client.CodeOf(<-ended), client.ErrOverloaded)
 	}
-	time.Sleep(time.Second) // a call that is first sent after the pause finds a standing queue, and is refused
+	for range limit { // a call that began only after the pause could find a standing queue, and be refused for that
+		select {
+		case <-waiting:
+		case err := <-ended:
+			t.Fatalf("a call within the limit ended with %v", err)
+		}
+	}
+	same(t, len(waiting), 0)
 	same(t, cluster.Nodes[0].Resume(), nil)
 	for range limit {
 		same(t, <-ended, nil)
