@@ -191,6 +191,7 @@ func writeDirectory(t *testing.T, binary string) {
 		d.writeVersion3()
 	}
 	if version >= memory.MendedVersion {
+		d.writeProvedPolicy() // first, since a change of policies casts doubt on what has expired
 		d.writePedigrees()
 	}
 	erased, err := d.EraseNamespace(ctx, diarist, []string{"drafts"})
@@ -254,6 +255,7 @@ func (d diary) readDirectory(version memory.Version) {
 	}
 	if version >= memory.MendedVersion {
 		d.readPedigrees()
+		d.readProvedPolicy()
 	}
 
 	d.raise(memory.StoreFleet, memory.StoreVersion)
