@@ -71,6 +71,15 @@ var nameBugs = []bug{
 		test:    test{"node", "TestAnEraseIsProvedAgainstThePutsAheadOfIt"},
 	},
 	{
+		name: "get-retires-names-early", promise: check.Linearizable,
+		mistake: "A lone get takes a migration's new names for retired once its rollback begins, while other reads use them until it ends.",
+		edits: []edit{{"store/shard/read.go", `return r.checkName(nameOf(r.req, op))`, `name := nameOf(r.req, op)
+		if open := r.names().Open(); open != nil && r.work.Migration.Phase != wire.Move && len(r.req.Ops) == 1 && open.Side(name) == rekey.New {
+			return memory.Errorf(memory.NameRetired, "a migration has retired this name")
+		}
+		return r.checkName(name)`}},
+	},
+	{
 		name: "policy-follows-backwards", promise: check.Saved,
 		mistake: "A policy covers records that had left its namespace before it was set.",
 		edits:   []edit{{"control/names.go", `Commits: m.commits(),`, `Commits: 0,`}},
