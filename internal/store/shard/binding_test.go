@@ -7,11 +7,12 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func TestAPolicyOfVersion3TakesItsCensusOnce(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+// costlyHistory commits re-keys that make the census of the namespace n long, and counts its allocations.
+func (b *bench) costlyHistory() (commits int, census float64) {
 	story, path := "{i}@>t:{i}@", "n"
 	for i := range 12 {
 		story, path = fmt.Sprintf("%s %s>%[2]s/v%d", story, path, i), fmt.Sprintf("%s/v%d", path, i)
@@ -24,14 +25,33 @@ func TestAPolicyOfVersion3TakesItsCensusOnce(t *testing.T) {
 		renames = append(renames, wire.Rename{Migration: m, State: wire.NewNames})
 	}
 	h := must(rekey.NewHistory(renames))
-	census := testing.AllocsPerRun(1, func() { h.RetirementsByCensus(ns("n"), len(renames)) })
-	b.bindPolicy("n", 60, len(renames))
+	return len(renames), testing.AllocsPerRun(1, func() { h.RetirementsByCensus(ns("n"), len(renames)) })
+}
+
+func TestAPolicyOfVersion3TakesItsCensusOnce(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	commits, census := b.costlyHistory()
+	b.bindPolicy("n", 60, commits)
 	order := testing.AllocsPerRun(1, func() {
 		b.orders.Keys++
 		b.obey()
 	})
 	if order > census/2 {
 		t.Errorf("an order takes %v allocations, and the census %v", order, census)
+	}
+}
+
+func TestAPolicyOfVersion3TakesNoCensusAtAStart(t *testing.T) {
+	if openbug.Reproduces(t, "the policy adds") {
+		return
+	}
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	commits, census := b.costlyHistory()
+	without := testing.AllocsPerRun(1, b.reload)
+	b.bindPolicy("n", 60, commits)
+	b.fenceStore(memory.MendedVersion)
+	if added := testing.AllocsPerRun(1, b.reload) - without; added > census/2 {
+		t.Errorf("the policy adds %v allocations to a start, and its census takes %v", added, census)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -154,14 +155,24 @@ func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
 
 func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSize(t *testing.T) {
 	for _, floor := range []memory.Version{memory.DerivedVersion, memory.MendedVersion} {
-		b := newBench(t).fenceStore(floor)
-		b.keep("ana", "notes/n:oldest")
-		b.fill("ana", "notes", 1500, forever)
-		b.rekey("notes#n:{i}<episodic#note:{i}")
-		b.leadsTo(memory.Conflict, "rollback", "ana", eraseNamespace("episodic"))
-		b.leadsTo("", "", "ana", on(wire.EraseKey, "notes/n:oldest"))
-		b.leadsTo("", "", "ana", eraseNamespace("episodic"))
+		newBench(t).fenceStore(floor).eraseWhatARollbackLeft()
 	}
+}
+
+func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSizeAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "the namespace is empty, but a rollback") {
+		return
+	}
+	newBench(t).fenceStore(memory.StrictVersion).eraseWhatARollbackLeft()
+}
+
+func (b *bench) eraseWhatARollbackLeft() {
+	b.keep("ana", "notes/n:oldest")
+	b.fill("ana", "notes", 1500, forever)
+	b.rekey("notes#n:{i}<episodic#note:{i}")
+	b.leadsTo(memory.Conflict, "rollback", "ana", eraseNamespace("episodic"))
+	b.leadsTo("", "", "ana", on(wire.EraseKey, "notes/n:oldest"))
+	b.leadsTo("", "", "ana", eraseNamespace("episodic"))
 }
 
 func TestAProofCountsThePutsOfItsOwnBatch(t *testing.T) {
