@@ -48,6 +48,7 @@ func (c *cluster) fill(atOnce int, code memory.Code, call func(i int) wire.Call)
 		for _, reply := range c.lead(calls...) {
 			if reply.Err != nil {
 				want(c.t, reply.Err.Message, reply.Err.Code, code)
+				want(c.t, "the refusal says that it is not logged", reply.Unlogged, true)
 				return taken
 			}
 			taken++

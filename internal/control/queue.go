@@ -88,7 +88,7 @@ func (q *Queue) Fill(cmd *wire.Command, m *Machine) (replies []func(wire.Reply))
 		if size += next.bytes; m.cluster == nil {
 			next.reply(refuse(errUnfounded))
 		} else if err := m.makeRoom(&next.call, leases); err != nil {
-			next.reply(refuse(err))
+			next.reply(wire.Reply{Err: err, Unlogged: true})
 		} else {
 			cmd.Calls, replies = append(cmd.Calls, next.call), append(replies, next.reply)
 		}

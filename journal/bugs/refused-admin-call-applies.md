@@ -5,7 +5,8 @@
 **Cause.** A leader refuses some calls before it logs them, so nothing remembers the refusal under the call's id. The session took any refusal to hold for all its attempts.
 
 **Fix.** Such a refusal says that it is not logged. While another attempt is in doubt, the session goes on until the call's time is up, and then reports `outcome_unknown` with the refusal as its cause.
+The first fix missed the refusals for want of room, which the leader gives as it fills a command.
 
 **Cost.** After a lost attempt, such a refusal takes the whole timeout, and the operator repeats the command.
 
-**Test.** `session.TestARefusalThatIsNotLoggedSettlesNoOtherAttempt`.
+**Tests.** `session.TestARefusalThatIsNotLoggedSettlesNoOtherAttempt` and `control.TestAFullViewFitsAFrame`.
