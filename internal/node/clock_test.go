@@ -224,6 +224,20 @@ func TestTwoClocksCostNoBatchItsReads(t *testing.T) {
 	}
 }
 
+func TestTwoClocksEndABatchsReplyByARecordThatItsPreviewMissed(t *testing.T) {
+	c := twoClocks(t, -500*time.Millisecond, -1690*time.Millisecond)
+	c.syncTakes = 20 * time.Millisecond
+	leader := c.leader()
+	saved := leader.begin(c.request(put("k", 300*time.Millisecond))) // expired already by the later clock
+	var resp wire.Response
+	if err := codec.Decode(leader.exchange(c.request(get("k"), put("other", time.Hour))), &resp); err != nil || resp.Err != nil || saved() != "" {
+		t.Fatal(err, resp.Err)
+	}
+	if found := resp.Results[0].Records.Len(); found != 1 || resp.Validity != 0 {
+		t.Errorf("the reply has %d records, and is valid for %v", found, resp.Validity)
+	}
+}
+
 func TestTheEarlierOfTwoClocksLogsNoWriteThatAReadHasSettled(t *testing.T) {
 	const ms = time.Millisecond
 	c := twoClocks(t, 500*ms, 500*ms)
