@@ -67,10 +67,10 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
 	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
 	if s.state.MayRevive(req.wire()) {
-		erases := func(p *proposal) bool {
-			return p.request != nil && p.request.Erases() && s.state.Place(p.request.Owner) == h.place
+		matters := func(p *proposal) bool {
+			return p.request != nil && shard.TrialAwaits(req.wire(), p.request.wire()) && s.state.Place(p.request.Owner) == h.place
 		}
-		if waiting = s.awaitLast(erases, resume); waiting || !req.Erases() && !req.Imports() {
+		if waiting = s.awaitLast(matters, resume); waiting || !req.Erases() && !req.Imports() {
 			return waiting
 		}
 	}

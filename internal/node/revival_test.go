@@ -55,3 +55,18 @@ func TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord(t *testing.T) {
 		}
 	}
 }
+
+// Without that source, the trial would end before it came to the copy.
+func TestAStaleCopyIsRefusedBehindAWriteThatItsBatchNeeds(t *testing.T) {
+	c := withADerivedRecord(t, 3)
+	c.do(eraseTurn)
+	c.do(put("fact", time.Hour))
+	summary, change := put("summary", time.Hour), put("fact", time.Hour)
+	summary.Sources = []memory.Source{{Key: "next turn"}}
+	change.KeepSources, change.IfSourcesEpoch = true, new(uint64(0))
+	leader := c.awaitLead()
+	saved, changed := leader.begin(c.request(put("next turn", time.Hour))), leader.begin(c.request(summary, change))
+	if saved, changed := saved(), changed(); saved != "" || changed != memory.StaleEpoch {
+		t.Errorf("the source got %q, and the batch with the stale copy %q", saved, changed)
+	}
+}

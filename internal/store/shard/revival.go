@@ -57,3 +57,9 @@ func (s *State) MayRevive(req *wire.Request) bool {
 	return s.StoreFence() < memory.MendedVersion &&
 		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil })
 }
+
+// TrialAwaits reports whether that trial must follow a write of the same owner. An erase may
+// take the record. Any write may let a batch get past an operation at which its trial would end.
+func TrialAwaits(req, ahead *wire.Request) bool {
+	return ahead.Erases() || len(req.Ops) > 1 && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.IfSourcesEpoch != nil })
+}
