@@ -70,14 +70,21 @@ func (m *machine) zone() string { return fmt.Sprint("zone", (m.id-1)%3) }
 
 // membership tells a node where it belongs: among the founders, or whom to ask. A founder
 // that has lost its disk is started like a later node if the others may be gone.
+// That takes a node with a map, without which a real one refuses to join.
 func (w *world) membership(m *machine) (founders, contacts []wire.Member) {
-	if int(m.id) <= len(w.founders) && (!m.emptied || w.DrainEvery == 0) {
+	if int(m.id) <= len(w.founders) && (!m.emptied || w.DrainEvery == 0 || !slices.ContainsFunc(w.machines, (*machine).hasMap)) {
 		return w.founders, nil
 	}
 	for _, other := range w.machines {
 		contacts = append(contacts, wire.Member{ID: other.id, Address: other.name})
 	}
 	return nil, contacts
+}
+
+func (m *machine) hasMap() bool {
+	state := m.disk.Copy().Snapshot() // which no fault can fail
+	defer state.Close()
+	return state.Get(layout.NodeView.Key()) != nil
 }
 
 // drainNodes drains one node after another, and then keeps or removes it.
