@@ -6,6 +6,9 @@
 
 **Fix.** That route is checked as a POST is, whatever its method.
 
-**Cost.** None. A browser marks an image's request with `Sec-Fetch-Site` only over HTTPS or on loopback, so a gateway elsewhere still needs keys.
+**Cost.** None.
+
+**Still open.** A browser marks an image's request with `Sec-Fetch-Site` only over HTTPS or on loopback, so a gateway elsewhere still needs keys
+(`TestAPageOfAnotherOriginRenewsNoMemoryOverPlainHTTP`, expected to fail). To refuse by `User-Agent` would also refuse the programs that send a browser's.
 
 **Test.** `TestAPageOfAnotherOriginRenewsNoMemory` in `internal/edge/gateway`.

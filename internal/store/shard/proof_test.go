@@ -134,6 +134,21 @@ func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
 	}
 }
 
+// The proof gives up at any re-key that fills the namespace after the owner's name was retired, even one that only
+// brings its own records back.
+func TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt(t *testing.T) {
+	if openbug.Reproduces(t, "may mean more than one set of records") {
+		return
+	}
+	for _, undo := range []string{"archive>notes", "archive<notes"} {
+		b := newBench(t).fenceStore(memory.MendedVersion)
+		b.keep("trial:ana", "notes/1", "other/1")
+		b.rekey("trial:{i}@>paid:{i}@ notes>archive " + undo)
+		b.leadsTo("", "", "trial:ana", eraseNamespace("notes"))
+		b.holds("paid:ana", "other/1")
+	}
+}
+
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")

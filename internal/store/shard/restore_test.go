@@ -162,3 +162,23 @@ func TestARestoreKeepsATighterPolicyFromAnOlderBinarysPulse(t *testing.T) {
 		}
 	}
 }
+
+// The loose policy may as well have been set just after the pulse, in place of the tight one: two groups' clocks cannot
+// tell. To keep the tight one would then end memories that are meant to live.
+func TestARestoreKeepsATighterPolicyThatWasSetRightAfterAnother(t *testing.T) {
+	if openbug.Reproduces(t, "the tighter policy is dropped") {
+		return
+	}
+	tight := wire.Policy{Namespace: ns("turns"), MaxTTLSeconds: 60, Version: 2}
+	k := newKept(t)
+	k.backUp()
+	k.setPolicies(wire.Policy{Namespace: tight.Namespace, MaxTTLSeconds: 3600})
+	k.wait(wire.ClockSlack / 2)
+	k.task(wire.Task{Kind: wire.PulseTask, Stream: 1, Waiting: []wire.Policy{tight}})
+	k.orders.Fences.App = 2
+	k.obey()
+	k.ship()
+	if plan := k.task(wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.MendedVersion}).Plan; !slices.Contains(plan.Waiting, tight) {
+		t.Errorf("the tighter policy is dropped: the plan has %+v, and waits with %+v", plan.Policies, plan.Waiting)
+	}
+}
