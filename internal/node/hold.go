@@ -66,6 +66,9 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	req := h.by
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
 	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
+	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) || p.kind == wire.PolicyEntry }, resume) {
+		return true
+	}
 	if s.state.MayRevive(req.wire()) {
 		matters := func(p *proposal) bool {
 			return p.request != nil && shard.TrialAwaits(req.wire(), p.request.wire()) && s.state.Place(p.request.Owner) == h.place
@@ -73,9 +76,6 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 		if waiting = s.awaitLast(matters, resume); waiting || !req.Erases() && !req.Imports() {
 			return waiting
 		}
-	}
-	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) }, resume) {
-		return true
 	}
 	if !req.Erases() {
 		return s.awaitLast(func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }, resume)

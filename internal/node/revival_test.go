@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -68,5 +69,33 @@ func TestAStaleCopyIsRefusedBehindAWriteThatItsBatchNeeds(t *testing.T) {
 	saved, changed := leader.begin(c.request(put("next turn", time.Hour))), leader.begin(c.request(summary, change))
 	if saved, changed := saved(), changed(); saved != "" || changed != memory.StaleEpoch {
 		t.Errorf("the source got %q, and the batch with the stale copy %q", saved, changed)
+	}
+}
+
+// The trial ends at the lock, which the policy then frees.
+func TestAStaleCopyIsRefusedBehindAPolicyThatItsBatchNeeds(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		c, lock := withADerivedRecord(t, floor), inFacts(put("lock", time.Hour))
+		c.do(lock)
+		c.do(eraseTurn)
+		c.do(put("fact", time.Hour))
+		c.wait(5 * time.Second)
+		change := put("fact", time.Hour)
+		change.KeepSources, change.IfSourcesEpoch, lock.IfRevision = true, new(uint64(0)), new(uint64(0))
+
+		leader, logged := c.awaitLead(), false
+		c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+			lost := from == leader.id && letter.Group == c.target && bytes.Contains(letter.Body, []byte("max_ttl_seconds"))
+			logged = logged || lost
+			return lost
+		}
+		c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: lock.Namespace, MaxTTLSeconds: 2, Version: 1}})
+		c.until("the shard's leader logs the policy", func() bool { return logged })
+		changed := leader.begin(c.request(lock, change))
+		c.wait(50 * time.Millisecond)
+		c.loses = nil
+		if got := changed(); got != memory.StaleEpoch {
+			t.Errorf("at floor %d the batch with the stale copy got %q", floor, got)
+		}
 	}
 }
