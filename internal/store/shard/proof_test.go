@@ -149,6 +149,19 @@ func TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt(t *testing.T) {
 	}
 }
 
+// Patterns cannot rule out that an owner was called "r3:ana" before the first re-key, and the proof looks for no such
+// owner. Harsh seed 1000408756 meets this.
+func TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2(t *testing.T) {
+	if openbug.Reproduces(t, "it has belonged to different records") {
+		return
+	}
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.keep("ana", "notes/1", "notes/2")
+	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
+	b.leadsTo("", "", "r3:ana", on(wire.EraseKey, "notes/1"))
+	b.holds("r2:ana", "notes/2")
+}
+
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")
