@@ -142,21 +142,6 @@ func (c *Call) needs() memory.Version {
 	return 0
 }
 
-// revisesItsOwnPut reports whether a batch erases, then puts a record, and then puts that
-// again with if_sources_epoch. Only the log of store version 4 can refuse that as stale.
-func (c *Call) revisesItsOwnPut() bool {
-	erase := slices.IndexFunc(c.Ops, func(op Op) bool { return op.Kind.Erases() })
-	for i, op := range c.Ops {
-		saves := func(other Op) bool {
-			return other.Kind == wire.Put && other.Namespace == op.Namespace && other.Key == op.Key
-		}
-		if op.IfSourcesEpoch != nil && 0 <= erase && erase < i && slices.ContainsFunc(c.Ops[erase:i], saves) {
-			return true
-		}
-	}
-	return false
-}
-
 // checkNeedsFloor holds a call that names sources, or renews, to the store floor.
 func (j *judge) checkNeedsFloor(call *Call) {
 	needs := call.needs()
@@ -167,7 +152,7 @@ func (j *judge) checkNeedsFloor(call *Call) {
 	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
-	case j.mayPassOver(call), call.revisesItsOwnPut() && call.Start <= j.storeFloors.raised(memory.MendedVersion):
+	case j.mayPassOver(call):
 		j.excused[call] = true
 	case j.mayOverreach(call):
 		j.excused[call] = true
