@@ -12,6 +12,6 @@ That still let a batch through whose trial ended at an earlier operation, for wa
 
 **Not taken.** Having every such put wait for all of the owner's entries, as an import does. Every put through LangGraph's routes would take a commit of its own.
 
-**Cost.** Below floor 4, such a put behind an erase of its owner, or such a batch behind any write, waits for that commit, and so do the owner's writes behind it. This was not timed.
+**Cost.** Below floor 4, such a put behind an erase of its owner, or such a batch behind any write, waits for that commit, and so do the owner's writes behind it. A held erase or import now waits for the policies ahead of it as well. None of this was timed.
 
 **Tests.** `TestARetryIsTriedAgainstTheErasesAheadOfIt`, `TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord`, `TestAStaleCopyIsRefusedBehindAWriteThatItsBatchNeeds` and `TestAStaleCopyIsRefusedBehindAPolicyThatItsBatchNeeds`, in `internal/node`.
