@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/verify/openbug"
@@ -116,35 +115,4 @@ func TestALeaderTakesNoPutsFarAheadOfItsMajority(t *testing.T) {
 	}
 	second.turnEvery, third.turnEvery = 0, 0
 	c.do(put("later", time.Hour))
-}
-
-// A writer of short-lived rows has a few batches under way at all times. To refuse some is right.
-func TestOneWriterHoldsUpNoPurge(t *testing.T) {
-	if openbug.Reproduces(t, "is not purged") {
-		return
-	}
-	const within = 15 * time.Second
-	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = within, time.Hour })
-	c.do(put("k", time.Hour))
-	c.syncTakes = 200 * time.Millisecond
-	rows, embedding := 0, memory.VectorOf([]float32{1, 2, 3, 4})
-	write := func(d time.Duration) {
-		defer func(owner string) { c.owner = owner }(c.owner)
-		c.owner = "writer"
-		for end := c.now + d; c.now < end; c.wait(100 * time.Millisecond) {
-			batch := make([]wire.Op, 1000)
-			for i := range batch {
-				rows++
-				batch[i] = put(fmt.Sprint(rows), time.Second)
-				batch[i].Embedding = embedding
-			}
-			c.members[0].submit(c.request(batch...))
-		}
-	}
-	write(3 * time.Second)
-	receipt := c.eraseOwner()
-	write(within)
-	if receipt().At == 0 {
-		t.Errorf("another owner's erase is not purged after %v", within)
-	}
 }

@@ -41,6 +41,7 @@ type shardGroup struct {
 
 	sweepAt      time.Duration
 	cleanAt      time.Duration // when it last found nothing to sweep
+	hurriedAt    time.Duration // when it fell behind with that, or zero
 	deadRun      wire.RowRef   // of dead rows in the way of reads, or zero
 	sweptDeadRun bool          // with its last batch
 }

@@ -19,7 +19,8 @@ func (n *Node) sweepRows(now time.Duration) {
 		n.measureRoom(now)
 	}
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
-		return s.chore(s.nextSweep(now), now, &n.sweeper.busy, func(result *applied) {
+		e := s.nextSweep(now)
+		return s.chore(e, now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()
 			n.sweeper.nextAt = finished + n.sweeper.share.restAfter(result, finished-now, 1)
 			n.timers.wake(n.sweeper.nextAt)
@@ -28,6 +29,8 @@ func (n *Node) sweepRows(now time.Duration) {
 				if result != nil {
 					s.deadRun = result.DeadRun
 				}
+			} else if s.leftWork(result, e.Time) {
+				s.hurryIfBehind(result, finished)
 			}
 		})
 	})

@@ -75,7 +75,7 @@ func (v *Vitals) add(g *group, now time.Duration) {
 	}
 	// A sweep that finds nothing is seldom logged, so a new leader must first look for itself.
 	if now-s.tookOver > 2*sweepEvery {
-		v.SweepLag = max(v.SweepLag, min(v.Present.Sub(s.state.Swept()), now-s.cleanAt))
+		v.SweepLag = max(v.SweepLag, s.sweepLag(now))
 	}
 	if owedSince := s.shipper.owedSince; owedSince != 0 {
 		v.EvidenceLag = max(v.EvidenceLag, now-max(owedSince, s.tookOver))

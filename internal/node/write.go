@@ -88,6 +88,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		w.log(w.proposeStandIn, entry, now)
 	case w.previews(entry, now):
 	case s.held(req, now):
+	case s.refusesForRoom(req, now):
 	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
 	case !w.inTime():
 		req.refuse(errMayBeLate)

@@ -1,0 +1,114 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A writer of short-lived rows has a few batches under way at all times. To refuse some is right.
+func TestOneWriterHoldsUpNoPurge(t *testing.T) {
+	const within = 15 * time.Second
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = within, time.Hour })
+	c.do(put("k", time.Hour))
+	c.syncTakes = 200 * time.Millisecond
+	rows, embedding := 0, memory.VectorOf([]float32{1, 2, 3, 4})
+	write := func(d time.Duration) {
+		defer func(owner string) { c.owner = owner }(c.owner)
+		c.owner = "writer"
+		for end := c.now + d; c.now < end; c.wait(100 * time.Millisecond) {
+			batch := make([]wire.Op, 1000)
+			for i := range batch {
+				rows++
+				batch[i] = put(fmt.Sprint(rows), time.Second)
+				batch[i].Embedding = embedding
+			}
+			c.members[0].submit(c.request(batch...))
+		}
+	}
+	write(3 * time.Second)
+	receipt := c.eraseOwner()
+	write(within)
+	if receipt().At == 0 {
+		t.Errorf("another owner's erase is not purged after %v", within)
+	}
+}
+
+// Rows that were taken long ago come due together, so no refusal could help.
+func TestAMassExpiryHoldsUpNoPurge(t *testing.T) {
+	const within = 15 * time.Second
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = within, time.Hour })
+	c.do(put("k", time.Hour))
+	c.putIndexed(100_000, 10*time.Second)
+	c.wait(9 * time.Second)
+	c.syncTakes = 200 * time.Millisecond
+	c.until("the sweeper is behind", func() bool { return c.members[0].vitals().SweepLag > time.Second })
+	receipt := c.eraseOwner()
+	if c.wait(within); receipt().At == 0 {
+		t.Errorf("another owner's erase is not purged after %v", within)
+	}
+}
+
+// putIndexed has another owner save rows that a sweep must delete.
+func (c *cluster) putIndexed(rows int, lifetime time.Duration) {
+	defer func(owner string) { c.owner = owner }(c.owner)
+	c.owner = "writer"
+	for first := 0; first < rows; first += 1000 {
+		batch := make([]wire.Op, 1000)
+		for i := range batch {
+			batch[i] = put(fmt.Sprint(first+i), lifetime)
+			batch[i].Embedding = memory.VectorOf([]float32{1, 2, 3, 4})
+		}
+		if err := c.members[0].refusalOf(c.request(batch...)); err != nil {
+			c.Fatal(err)
+		}
+	}
+}
+
+func (m *member) refusalOf(frame []byte) *memory.Error {
+	m.Helper()
+	var resp wire.Response
+	if err := codec.Decode(m.exchange(frame), &resp); err != nil {
+		m.Fatal(err)
+	}
+	return resp.Err
+}
+
+// expectOnlyNewPutsRefused is for a leader without room. The earlier request has put "k".
+func (m *member) expectOnlyNewPutsRefused(earlier []byte, cause string) {
+	m.Helper()
+	if err := m.refusalOf(m.request(put("new", time.Hour))); err == nil || err.Code != memory.Overloaded || !strings.Contains(err.Message, cause) {
+		m.Fatalf("a put gets %v, want it refused for %q", err, cause)
+	}
+	for what, frame := range map[string][]byte{"a repeat": earlier, "a touch": m.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}})} {
+		m.submit(frame)
+		if err := m.refusalOf(frame); err != nil {
+			m.Errorf("%s gets %v", what, err)
+		}
+	}
+}
+
+func TestAShardThatCannotCatchUpRefusesOnlyNewPuts(t *testing.T) {
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = 2*time.Second, time.Hour })
+	m, earlier := c.members[0], c.request(put("k", time.Hour))
+	m.exchange(earlier)
+	c.putIndexed(150_000, 10*time.Second)
+	c.wait(9 * time.Second)
+	c.syncTakes = 200 * time.Millisecond
+	c.until("a put is refused", func() bool { return m.refusalOf(c.request(put("early", time.Hour))) != nil })
+	m.expectOnlyNewPutsRefused(earlier, "expired and erased")
+	c.expect("new", 0)
+	c.do(put("new", time.Hour))
+}
+
+func (m *member) vitals() (v *node.Vitals) {
+	m.node.Vitals(func(got *node.Vitals) { v = got })
+	m.until("the node has told its vitals", func() bool { return v != nil })
+	return v
+}
