@@ -71,7 +71,7 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	}
 	if s.state.MayRevive(req.wire()) {
 		matters := func(p *proposal) bool {
-			return p.request != nil && shard.TrialAwaits(req.wire(), p.request.wire()) && s.state.Place(p.request.Owner) == h.place
+			return p.request != nil && p.request.Erases() && s.state.Place(p.request.Owner) == h.place
 		}
 		if waiting = s.awaitLast(matters, resume); waiting || !req.Erases() && !req.Imports() {
 			return waiting

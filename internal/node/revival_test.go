@@ -26,6 +26,13 @@ func withADerivedRecord(t *testing.T, floor memory.Version) *cluster {
 
 var eraseTurn = wire.Op{Kind: wire.EraseKey, Key: "turn"}
 
+// staleCopy changes the "fact" that was read before any erase.
+func staleCopy() wire.Op {
+	change := put("fact", time.Hour)
+	change.KeepSources, change.IfSourcesEpoch = true, new(uint64(0))
+	return change
+}
+
 func TestARetryIsTriedAgainstTheErasesAheadOfIt(t *testing.T) {
 	for _, floor := range []memory.Version{2, 3} {
 		c := withADerivedRecord(t, floor)
@@ -44,13 +51,11 @@ func TestARetryIsTriedAgainstTheErasesAheadOfIt(t *testing.T) {
 func TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord(t *testing.T) {
 	for _, eraseHasApplied := range []bool{false, true} {
 		c := withADerivedRecord(t, 3)
-		change := put("fact", time.Hour)
-		change.KeepSources, change.IfSourcesEpoch = true, new(uint64(0))
 		leader := c.awaitLead()
 		if erased := leader.begin(c.request(eraseTurn)); eraseHasApplied {
 			_ = erased()
 		}
-		saved, changed := leader.begin(c.request(put("fact", time.Hour))), leader.begin(c.request(change))
+		saved, changed := leader.begin(c.request(put("fact", time.Hour))), leader.begin(c.request(staleCopy()))
 		if saved, changed := saved(), changed(); saved != "" || changed != memory.StaleEpoch {
 			t.Errorf("with the erase applied: %v, the new record got %q, and the stale copy %q", eraseHasApplied, saved, changed)
 		}
@@ -62,11 +67,10 @@ func TestAStaleCopyIsRefusedBehindAWriteThatItsBatchNeeds(t *testing.T) {
 	c := withADerivedRecord(t, 3)
 	c.do(eraseTurn)
 	c.do(put("fact", time.Hour))
-	summary, change := put("summary", time.Hour), put("fact", time.Hour)
+	summary := put("summary", time.Hour)
 	summary.Sources = []memory.Source{{Key: "next turn"}}
-	change.KeepSources, change.IfSourcesEpoch = true, new(uint64(0))
 	leader := c.awaitLead()
-	saved, changed := leader.begin(c.request(put("next turn", time.Hour))), leader.begin(c.request(summary, change))
+	saved, changed := leader.begin(c.request(put("next turn", time.Hour))), leader.begin(c.request(summary, staleCopy()))
 	if saved, changed := saved(), changed(); saved != "" || changed != memory.StaleEpoch {
 		t.Errorf("the source got %q, and the batch with the stale copy %q", saved, changed)
 	}
@@ -80,8 +84,7 @@ func TestAStaleCopyIsRefusedBehindAPolicyThatItsBatchNeeds(t *testing.T) {
 		c.do(eraseTurn)
 		c.do(put("fact", time.Hour))
 		c.wait(5 * time.Second)
-		change := put("fact", time.Hour)
-		change.KeepSources, change.IfSourcesEpoch, lock.IfRevision = true, new(uint64(0)), new(uint64(0))
+		lock.IfRevision = new(uint64(0))
 
 		leader, logged := c.awaitLead(), false
 		c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
@@ -91,11 +94,73 @@ func TestAStaleCopyIsRefusedBehindAPolicyThatItsBatchNeeds(t *testing.T) {
 		}
 		c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: lock.Namespace, MaxTTLSeconds: 2, Version: 1}})
 		c.until("the shard's leader logs the policy", func() bool { return logged })
-		changed := leader.begin(c.request(lock, change))
+		changed := leader.begin(c.request(lock, staleCopy()))
 		c.wait(50 * time.Millisecond)
 		c.loses = nil
 		if got := changed(); got != memory.StaleEpoch {
 			t.Errorf("at floor %d the batch with the stale copy got %q", floor, got)
 		}
 	}
+}
+
+// The source has expired when the batch is tried, and is alive again when it applies.
+func TestAStaleCopyIsRefusedBehindARenewalThatItsBatchNeeds(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		c := withADerivedRecord(t, floor)
+		c.do(eraseTurn)
+		c.do(put("fact", time.Hour))
+		c.do(put("next turn", 2*time.Second))
+		summary := put("summary", time.Hour)
+		summary.Sources = []memory.Source{{Key: "next turn"}}
+		c.wait(1900 * time.Millisecond)
+
+		leader := c.awaitLead()
+		c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+			return from == leader.id && letter.Group == c.target
+		}
+		renewed := leader.begin(c.request(renewing("next turn")))
+		c.wait(200 * time.Millisecond)
+		changed := leader.begin(c.request(summary, staleCopy()))
+		c.wait(50 * time.Millisecond)
+		c.loses = nil
+		if renewed, changed := renewed(), changed(); renewed != "" || changed != memory.StaleEpoch {
+			t.Errorf("at floor %d the renewal got %q, and the batch with the stale copy %q", floor, renewed, changed)
+		}
+	}
+}
+
+// The lock is alive by the clocks, which have stepped back, but not by the time of the entry ahead.
+func TestAStaleCopyIsRefusedBehindAWriteOfALaterTime(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		c, lock := withADerivedRecord(t, floor), put("lock", 3*time.Second)
+		c.do(eraseTurn)
+		c.do(put("fact", time.Hour))
+		c.do(lock)
+		lock.IfRevision = new(uint64(0))
+
+		leader := c.awaitLead()
+		c.wait(1500 * time.Millisecond)
+		c.stepClocks(2 * time.Second)
+		c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+			return from == leader.id && letter.Group == c.target
+		}
+		c.owner = "bo"
+		ahead := leader.begin(c.request(put("a", time.Hour)))
+		c.wait(10 * time.Millisecond)
+		c.owner = "ada"
+		c.stepClocks(-2 * time.Second)
+		changed := leader.begin(c.request(lock, staleCopy()))
+		c.wait(50 * time.Millisecond)
+		c.loses = nil
+		if ahead, changed := ahead(), changed(); ahead != "" || changed != memory.StaleEpoch {
+			t.Errorf("at floor %d the write ahead got %q, and the batch with the stale copy %q", floor, ahead, changed)
+		}
+	}
+}
+
+func (c *cluster) stepClocks(by time.Duration) {
+	for _, m := range c.members {
+		m.skew += by
+	}
+	c.wait(350 * time.Millisecond)
 }

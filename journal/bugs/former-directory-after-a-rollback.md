@@ -9,8 +9,10 @@ to confirm writes. Upgraded again on its former directory, it had the generation
 
 **Cost.** A node that has rejoined any group while it was rolled back rejoins once more at its next upgrade.
 
-**What is left.** A node that has never run with generations is known to have none. To doubt its store would keep released stores from
-serving at once after their upgrade. Only the check of its ticket protects it.
-`TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` is expected to fail.
+**What is left, and why no fix exists.** Take two histories under a released binary, in both of which node 2 is down while nodes 1 and 3 stay up.
+In one, nothing is written. In the other, node 3 moves to an empty directory before node 2 stops, confirms a write with node 1, and moves back.
+A released binary stores nothing of a peer's directory, so the disks and witnesses of nodes 2 and 3 are the same in both. Now those two are upgraded while node 1 is down.
+In the first history they must serve, since an upgrade may not need every node. In the second they must not. Nothing that they can read tells which it is.
+Only the check of a ticket protects such a node. `TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` is expected to fail.
 
 **Test.** `TestFormerDirectoryLosesNoWrite` in `internal/node`.

@@ -9,6 +9,6 @@ The Python and TypeScript clients also take that code to settle an earlier attem
 
 **Not taken.** Another code for the unlogged refusal: callers go by `stale_epoch` to drop the put.
 
-**Cost.** The message is that of `if_epoch`. If the only erase since that epoch is in the same batch, no older condition fits, and the batch gets `needs_floor`.
+**Cost.** The message is that of `if_epoch`. If the erase is in the same batch, no older condition fits, and the batch [gets `needs_floor`](trial-ends-before-the-copy.md).
 
 **Tests.** `TestARepeatOfARefusedRevivalGetsThatRefusal` and `TestNoStaleEpochComesFromATrialAlone`.

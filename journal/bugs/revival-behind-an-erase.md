@@ -7,11 +7,10 @@ applied, which brought the record back. A put with `if_sources_epoch` did the sa
 
 **Fix.** Such a put waits for its owner's erases in the log, as an erase waits for its proof. The trial [restates](refusal-of-a-trial-forgotten.md) the put of an absent record too.
 
-That still let a batch through whose trial ended at an earlier operation, for want of a source that was ahead in the log. So a batch with
-`if_sources_epoch` waits for all of its owner's writes. A policy ahead of it could end the trial early in the same way, so it waits for policies and re-keys too. Judging the rest of a failed trial instead would go by a state that the batch never sees.
+That still let a batch through [whose trial ended at an earlier operation](trial-ends-before-the-copy.md).
 
 **Not taken.** Having every such put wait for all of the owner's entries, as an import does. Every put through LangGraph's routes would take a commit of its own.
 
-**Cost.** Below floor 4, such a put behind an erase of its owner, or such a batch behind any write, waits for that commit, and so do the owner's writes behind it. A held erase or import now waits for the policies ahead of it as well. None of this was timed.
+**Cost.** Below floor 4, such a put behind an erase of its owner waits for that commit, and so do the owner's writes behind it. None of this was timed.
 
-**Tests.** `TestARetryIsTriedAgainstTheErasesAheadOfIt`, `TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord`, `TestAStaleCopyIsRefusedBehindAWriteThatItsBatchNeeds` and `TestAStaleCopyIsRefusedBehindAPolicyThatItsBatchNeeds`, in `internal/node`.
+**Tests.** `TestARetryIsTriedAgainstTheErasesAheadOfIt` and `TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord`, in `internal/node`.

@@ -24,6 +24,9 @@ func contentID(o *barrier.Owner, op *wire.Op) *wire.Request {
 	return &wire.Request{ID: o.Hasher.Text("content:" + string(name[:]) + string(op.Value)), Fingerprint: 1}
 }
 
+var errRecentlyErased = memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
+	"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute")
+
 // checkResent refuses a put whose like was applied and has just been erased.
 func (w *writing) checkResent() (*memory.Error, error) {
 	o, req := w.owner, w.req
@@ -41,10 +44,12 @@ func (w *writing) checkResent() (*memory.Error, error) {
 		}
 		written := first.response.Epoch
 		since := w.recentErases(o, written)
-		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) ||
-			w.refusesRevivals() && w.wouldRevive(nameOf(req, op), w.beforeWindow(written)) {
-			return memory.Errorf(memory.RecentlyErased, "this very record was erased within the last minute, and this put may be a late "+
-				"retry of the one that saved it; if it is meant, send it with an Idempotency-Key header, or wait a minute"), nil
+		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) {
+			return errRecentlyErased, nil
+		}
+		if (w.trial || w.StoreFence() >= memory.MendedVersion) && w.wouldRevive(nameOf(req, op), w.beforeWindow(written)) {
+			w.misjudged = w.trial
+			return errRecentlyErased, nil
 		}
 	}
 	return nil, nil

@@ -24,14 +24,10 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 		return nil
 	}
 	if _, alive := w.live(nameOf(w.req, op)); !alive {
-		w.restate(op) // a write ahead in the log may save it anew
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is gone, and may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}
-	if w.refusesRevivals() && w.wouldRevive(nameOf(w.req, op), *op.IfSourcesEpoch) {
-		if w.restate(op); w.trial && !w.restated {
-			return errRevivesOwn
-		}
+	if w.StoreFence() >= memory.MendedVersion && w.wouldRevive(nameOf(w.req, op), *op.IfSourcesEpoch) {
 		return memory.Errorf(memory.StaleEpoch,
 			"the record is a new one, and the old may have been erased with a source after epoch %d; read again and redo the work", *op.IfSourcesEpoch)
 	}

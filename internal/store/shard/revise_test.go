@@ -158,6 +158,36 @@ func TestNoStaleEpochComesFromATrialAlone(t *testing.T) {
 	}
 }
 
+// Here the log gets past the lock, since the entry applies later than it is tried.
+func TestATrialThatEndsEarlyLetsNoStaleCopyThrough(t *testing.T) {
+	lock := put("lock", `{}`, forever)
+	lock.IfRevision = new(uint64(0))
+	erase, anew := on(wire.EraseKey, "turns/1"), put("facts/a", `"fresh"`, forever)
+	for name, c := range map[string]struct {
+		before, batch []wire.Op
+		want          memory.Code
+	}{
+		"after an erase":         {[]wire.Op{erase, anew}, []wire.Op{lock, changed("facts/a")}, memory.StaleEpoch},
+		"saved anew in its own":  {[]wire.Op{erase}, []wire.Op{lock, anew, changed("facts/a")}, memory.StaleEpoch},
+		"erased in its own":      {nil, []wire.Op{lock, erase, anew, changed("facts/a")}, memory.NeedsFloor},
+		"of another record":      {[]wire.Op{erase}, []wire.Op{lock, changed("plain")}, ""},
+		"twice, beside an erase": {nil, []wire.Op{lock, erase, changed("plain"), changed("plain")}, ""},
+	} {
+		b := newBench(t).fenceStore(memory.StrictVersion)
+		b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")), put("lock", `{}`, memory.Lifetime{TTL: time.Second}))
+		for _, op := range c.before {
+			b.ok("ana", op)
+		}
+		var got memory.Code
+		if err := b.leadAhead(b.request("ana", c.batch...), 2*time.Second).Err; err != nil {
+			got = err.Code
+		}
+		if got != c.want {
+			t.Errorf("%s, the copy got %q, want %q", name, got, c.want)
+		}
+	}
+}
+
 func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))

@@ -14,10 +14,8 @@ import (
 // ancestors. Store version 4 refuses those; below it only the leader's trial can.
 
 // Callers take stale_epoch to hold for all their attempts, so only the log may give it.
-var errRevivesOwn = memory.Errorf(memory.NeedsFloor, "the batch erases a source, and puts with if_sources_epoch a record that it has saved anew; "+
+var errRevisesOwn = memory.Errorf(memory.NeedsFloor, "the batch erases, saves a record, and then puts that with if_sources_epoch; "+
 	"send the erase apart, or run `lethe floor raise --fleet store %d`", memory.MendedVersion)
-
-func (w *writing) refusesRevivals() bool { return w.trial || w.StoreFence() >= memory.MendedVersion }
 
 // wouldRevive reports whether the record that had a name at an epoch may have gone with
 // a source since: it is absent, or the one in its place began after the next erase.
@@ -25,19 +23,39 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 	if !w.owner.CascadeSince(epoch) {
 		return false
 	}
-	if live, alive := w.live(name); alive && !w.mayHaveBegunAfter(epoch, live) {
-		return false
-	}
-	w.misjudged = w.trial
-	return true
+	live, alive := w.live(name)
+	return !alive || w.mayHaveBegunAfter(epoch, live)
 }
 
-// restate gives a put that its trial refuses the condition that every version refuses
-// too, if there is one. Logged so, its refusal is remembered for its repeats.
-func (w *writing) restate(op *wire.Op) {
-	if w.trial && w.epoch > *op.IfSourcesEpoch {
-		op.IfEpoch, w.restated = op.IfSourcesEpoch, true
+// tryCopies judges the puts with IfSourcesEpoch before any operation runs, since the log may
+// get further than the trial. It gives a stale one the condition that every version refuses.
+// Logged so, its refusal is remembered for its repeats.
+func (w *writing) tryCopies() (_ Outcome, decided bool) {
+	if !w.trial || w.StoreFence() >= memory.MendedVersion {
+		return Outcome{}, false
 	}
+	// The entry will not do this work.
+	defer func(before meter) { w.meter = before }(w.meter)
+	w.meter.bounded = false
+
+	erased, savedAnew := false, map[memory.Source]bool{}
+	for i := range w.req.Ops {
+		op := &w.req.Ops[i]
+		switch name := nameOf(w.req, op); {
+		case op.Kind.Erases():
+			erased = true
+		case op.IfSourcesEpoch == nil:
+			if erased && op.Kind == wire.Put {
+				savedAnew[w.names().Origin(name)] = true
+			}
+		case w.wouldRevive(name, *op.IfSourcesEpoch):
+			op.IfEpoch = op.IfSourcesEpoch
+			return Outcome{restated: w.req}, true
+		case erased && savedAnew[w.names().Origin(name)]:
+			return Outcome{Response: wire.Refusal(errRevisesOwn), strict: true}, true
+		}
+	}
+	return Outcome{}, false
 }
 
 // mayHaveBegunAfter reports whether a record may be newer than the erase that ended an epoch.
@@ -56,10 +74,4 @@ func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
 func (s *State) MayRevive(req *wire.Request) bool {
 	return s.StoreFence() < memory.MendedVersion &&
 		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil })
-}
-
-// TrialAwaits reports whether that trial must follow a write of the same owner. An erase may
-// take the record. Any write may let a batch get past an operation at which its trial would end.
-func TrialAwaits(req, ahead *wire.Request) bool {
-	return ahead.Erases() || len(req.Ops) > 1 && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.IfSourcesEpoch != nil })
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -14,7 +15,10 @@ import (
 var megabyte = `"` + strings.Repeat("x", memory.MaxValueBytes-2) + `"`
 
 // lead answers a write as a leader does, which may try it first.
-func (b *bench) lead(req *wire.Request) *wire.Response {
+func (b *bench) lead(req *wire.Request) *wire.Response { return b.leadAhead(req, 0) }
+
+// leadAhead is lead for a request that applies some time later than it is tried.
+func (b *bench) leadAhead(req *wire.Request, by time.Duration) *wire.Response {
 	if b.state.NeedsTrial(req) {
 		batch, e := b.store.Batch(), writeEntry(req)
 		e.Time = b.tick()
@@ -26,6 +30,7 @@ func (b *bench) lead(req *wire.Request) *wire.Response {
 		req = new(wire.Request)
 		must(0, codec.Decode(e.Body, req))
 	}
+	b.wait(by)
 	return b.send(req)
 }
 

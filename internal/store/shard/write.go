@@ -32,6 +32,12 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
+	if w.misjudged {
+		return Outcome{Response: wire.Refusal(resent), strict: true}, v.Err()
+	}
+	if outcome, decided := w.tryCopies(); decided {
+		return outcome, v.Err()
+	}
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
@@ -42,9 +48,6 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if refusal := st.checkWork(req, o); refusal != nil {
 		st.meter.Reset()
 		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
-	}
-	if w.restated {
-		return Outcome{restated: req}, nil
 	}
 	if w.misjudged {
 		return Outcome{Response: wire.Refusal(response.Err), strict: true}, nil
@@ -74,7 +77,6 @@ type writing struct {
 	traced int // sources and ancestors so far
 
 	misjudged bool // a trial has refused what store version 3 could get wrong
-	restated  bool // and has changed the request, so that version 3 refuses it too
 
 	erases    *eraseTimes // nil unless it needs them
 	importing *importing  // nil unless it has lines

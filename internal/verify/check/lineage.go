@@ -142,6 +142,23 @@ func (c *Call) needs() memory.Version {
 	return 0
 }
 
+// revisesItsOwnPut reports whether a batch erases, puts a record without if_sources_epoch, and
+// then puts it with one. Below store floor 4 every such batch is refused.
+func (c *Call) revisesItsOwnPut() bool {
+	erased, saved := false, map[memory.Source]bool{}
+	for _, op := range c.Ops {
+		switch name := (memory.Source{Namespace: op.Namespace, Key: op.Key}); {
+		case op.Kind.Erases():
+			erased = true
+		case op.IfSourcesEpoch != nil && saved[name]:
+			return true
+		case op.IfSourcesEpoch == nil && op.Kind == wire.Put && erased:
+			saved[name] = true
+		}
+	}
+	return false
+}
+
 // checkNeedsFloor holds a call that names sources, or renews, to the store floor.
 func (j *judge) checkNeedsFloor(call *Call) {
 	needs := call.needs()
@@ -152,7 +169,7 @@ func (j *judge) checkNeedsFloor(call *Call) {
 	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
-	case j.mayPassOver(call):
+	case j.mayPassOver(call), call.revisesItsOwnPut() && call.Start <= j.storeFloors.raised(memory.MendedVersion):
 		j.excused[call] = true
 	case j.mayOverreach(call):
 		j.excused[call] = true

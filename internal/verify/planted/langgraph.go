@@ -48,7 +48,7 @@ var langGraphBugs = []bug{
 	{
 		name: "change-revives-what-was-saved-anew", promise: check.Gone,
 		mistake: "if_sources_epoch takes any live record of that name for the one that was read.",
-		edits:   []edit{{"store/shard/revival.go", `alive && !w.mayHaveBegunAfter(`, `alive || !w.mayHaveBegunAfter(`}},
+		edits:   []edit{{"store/shard/revival.go", `!alive || w.mayHaveBegunAfter(`, `!alive && w.mayHaveBegunAfter(`}},
 		test:    test{"store/shard", "TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew"},
 	},
 	{

@@ -1,0 +1,35 @@
+package check_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestOnlyABatchThatRevisesItsOwnPutMayNeedFloor4(t *testing.T) {
+	erase, put := check.Op{Kind: wire.EraseKey, Key: "source"}, check.Op{Kind: wire.Put, Key: "k"}
+	revise, other := check.Op{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64)}, check.Op{Kind: wire.Put, Key: "other"}
+	for name, c := range map[string]struct {
+		ops     []check.Op
+		floor   memory.Version
+		excused bool
+	}{
+		"at floor 3":            {[]check.Op{erase, put, revise}, 3, true},
+		"at floor 4":            {[]check.Op{erase, put, revise}, 4, false},
+		"without an erase":      {[]check.Op{put, revise}, 3, false},
+		"with the erase after":  {[]check.Op{put, erase, revise}, 3, false},
+		"with another's put":    {[]check.Op{erase, other, revise}, 3, false},
+		"without the condition": {[]check.Op{erase, put, put}, 3, false},
+		"with it on both puts":  {[]check.Op{erase, revise, revise}, 3, false},
+	} {
+		call := check.Call{Version: 1, Owner: "o", Start: ms, End: 2 * ms, Ops: c.ops, Err: memory.NeedsFloor}
+		report := check.Judge(&check.History{Calls: []check.Call{call}}, check.Options{StoreFloor: c.floor})
+		if strings.Contains(fmt.Sprint(report.Violations), "needs_floor") == c.excused {
+			t.Errorf("%s, the violations are %v", name, report.Violations)
+		}
+	}
+}
