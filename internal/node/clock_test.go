@@ -257,3 +257,30 @@ func TestTheEarlierOfTwoClocksLogsNoWriteThatAReadHasSettled(t *testing.T) {
 	})
 	c.expect("k", 0)
 }
+
+// The earlier of two clocks is wild when a lifetime begins. By its end all three are as fast as they may be.
+func TestTwoClocksCutNoLifetimeShort(t *testing.T) {
+	const ms, ttl = time.Millisecond, 20 * time.Second
+	renew, touch := get("k"), wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: ttl}}
+	renew.Renew = true
+	for _, ops := range [][]wire.Op{{put("k", ttl)}, {touch}, {renew}, {get("k"), {Kind: wire.EraseKey, Key: "other"}, put("k", ttl)}} {
+		c := twoClocks(t, -500*ms, -1690*ms)
+		c.do(put("k", ttl))
+		c.wait(5 * time.Second)
+		var resp wire.Response
+		leader, sent := c.leader(), c.now
+		if err := codec.Decode(leader.exchange(c.request(ops...)), &resp); err != nil || resp.Err != nil {
+			t.Fatal(err, resp.Err)
+		}
+		answered := c.now
+		if ops[0].Kind == wire.Get && sent+resp.Validity <= answered {
+			t.Errorf("%v: the reply took %v, and is valid for %v", ops[0].Kind, answered-sent, resp.Validity)
+		}
+		c.setClocks(500 * ms)
+		c.members[0].start()
+		c.wait(sent + ttl - 1200*ms - c.now)
+		c.expect("k", 1)
+		c.wait(answered + ttl - c.now)
+		c.expect("k", 0)
+	}
+}

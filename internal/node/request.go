@@ -23,8 +23,9 @@ type request struct {
 	needs     memory.Version // the first store version that can read it
 	looked    bool           // whether its names are new
 	fresh     *wire.Fresh
-	previewed bool // its reads, while the present was unsure
-	held      bool // it counts toward the node's load
+	previewed bool          // its reads, while the present was unsure
+	waited    time.Duration // for the same reason, before it counted as arrived
+	held      bool          // it counts toward the node's load
 }
 
 var (
@@ -58,7 +59,7 @@ func (n *Node) route(from sender, req *request) {
 		return
 	}
 	req.shard = (*n.shards.Load())[req.Shard]
-	switch s := req.shard; {
+	switch s, doubt := req.shard, n.clock.Doubt(); {
 	case n.stopped.Load():
 		req.refuse(errStopped)
 	case req.Cluster != n.cluster.Load():
@@ -70,6 +71,16 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(errNoReplica)
 	case req.Present == 0:
 		req.refuse(n.clock.Refusal())
+	case doubt > 0 && (req.Writes() || req.Renews()):
+		s.awaitDoubt(req, doubt)
+	default:
+		s.take(req)
+	}
+}
+
+// take begins the work on a request that has found its shard.
+func (s *shardGroup) take(req *request) {
+	switch n := s.node; {
 	case req.Erases():
 		s.count(req)
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
@@ -79,6 +90,9 @@ func (n *Node) route(from sender, req *request) {
 		if s.count(req); n.hold(req) {
 			n.post(func(now time.Duration) { s.write(req, now) })
 		}
+	case req.held: // and so on the loop
+		s.count(req)
+		s.serveLater(req)
 	default:
 		s.count(req)
 		s.read(req)
@@ -108,7 +122,7 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 }
 
 func (req *request) answer(resp *wire.Response) {
-	resp.Now = req.Present
+	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
 	req.observe(resp.Err)
 	if req.exchange != nil {
 		req.exchange.Respond(resp)

@@ -24,3 +24,9 @@ Each heartbeat's answer has one more short letter, and a node that starts while 
 
 **Tests.** `TestSteps`, `TestAStepOfAllClocksDestroysNothing`, `TestOneRestartDoesNotAcceptAStepForThePeers`, `TestRestartingEachNodeAcceptsAStep`,
 `TestMostNodesCannotStartAtAWrongTimeBesideOneThatRuns`.
+
+## Steps under 3 s
+
+The first form believed any step under 3 s at once. A cluster of one node, whose one clock may be off by any amount, then lost records up to 3 s early,
+and quick steps of 2 s each took any cluster as far as they liked. Now a sole clock may step only as far as a sound one, 1.2 s, and a step is measured from a time
+that follows the agreed one by at most a second each second. A clock that is slewed is therefore no step. The tests are `TestASoleClockStepsNoFurtherThanASoundOne` and `TestSteps`.

@@ -17,8 +17,7 @@ agreement, count with their drift. With three fresh samples both times are the m
 | Hide by the later time | It would be logged, and the next write would count its lifetime from there. |
 | Serve only if two clocks are close | Two sound clocks may be 1 s apart. |
 
-**Cost.** If the earlier of two clocks is the wild one, a record may go up to 1.2 s earlier than otherwise, where the mean took 0.6 s. No stamp can do better: two sound clocks
-look the same as a sound and a wild one. The checker allows as much as that clock was behind, in the seeds where it may have met no third.
+**Cost.** The earlier of two clocks may be the wild one, so [a write waits](early-expiry-with-few-clocks.md) for as long as they are apart.
 While two clocks are over 750 ms apart, a read of a record in its last moments is repeated until that has expired.
 The first form of this fix had [three faults of its own](unsure-of-the-present.md).
 

@@ -48,16 +48,18 @@ type sample struct {
 	takenAt time.Duration
 }
 
-// Agreement is one node's agreed present. Only Present, Latest and Refusal are safe for concurrent use.
+// Agreement is one node's agreed present. Only Present, Latest, Doubt and Refusal are safe for concurrent use.
 type Agreement struct {
 	samples   map[wire.NodeID]sample
 	peersLast map[wire.NodeID]sample // the agreements that they have told of, until it has one of its own
 	last      sample                 // the latest agreement that was believed
+	settled   memory.Time            // its origin, as far as that has lasted
 	step      *step                  // or nil
 
 	origin  atomic.Int64 // zero while there is no present
 	until   atomic.Int64 // when it is no longer fresh
 	latest  atomic.Int64 // the origin of Latest
+	unsure  atomic.Int64 // how far that is ahead
 	refusal atomic.Pointer[memory.Error]
 }
 
@@ -100,7 +102,7 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 	origin := agree(origins, max(len(origins)/2+1, min(len(clocks)/2+1, enoughClocks)), a.last.origin)
 	refusal := errNoMajority
 	if origin != 0 {
-		refusal = a.doubt(origin, now)
+		refusal = a.checkStep(origin, len(clocks), now)
 	}
 	if refusal != nil {
 		a.refusal.Store(refusal)
@@ -110,6 +112,7 @@ func (a *Agreement) Update(self wire.NodeID, peers []wire.NodeID, wall memory.Ti
 	atLeast, atMost := a.bounds(heard, now)
 	a.last = sample{min(max(origin, atLeast), atMost), now}
 	a.latest.Store(int64(max(a.last.origin, atLeast)))
+	a.unsure.Store(int64(max(atLeast.Sub(a.last.origin), 0)))
 	a.origin.Store(int64(a.last.origin))
 	a.until.Store(int64(now + freshFor))
 	a.refusal.Store(nil)
@@ -187,6 +190,10 @@ func (a *Agreement) Present(now time.Duration) memory.Time {
 func (a *Agreement) Latest(now time.Duration) memory.Time {
 	return memory.Time(a.latest.Load()).Add(now)
 }
+
+// Doubt is how far Latest is ahead of Present. After a wait of that length,
+// the present is surely not behind what every sound clock showed before the wait.
+func (a *Agreement) Doubt() time.Duration { return time.Duration(a.unsure.Load()) }
 
 // Refusal says why Present has returned zero.
 func (a *Agreement) Refusal() *memory.Error { return cmp.Or(a.refusal.Load(), errNoMajority) }

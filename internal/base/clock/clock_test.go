@@ -191,3 +191,16 @@ func TestAPlainlyWildClockLeavesNoDoubtAboutTheOthers(t *testing.T) {
 		}
 	}
 }
+
+// No round trip is quick enough for a sample, and the elapsed clock is as slow as it may be.
+func TestAWaitMakesUpForOldSamples(t *testing.T) {
+	a, peers := new(clock.Agreement), []wire.NodeID{2, 3}
+	look(a, 0, all(-clock.MaxError))
+	for truly := time.Second; truly < 10*time.Minute; truly += time.Second {
+		now, wall := truly-truly/1000, epoch.Add(truly-clock.MaxError)
+		a.Update(1, peers, wall, now, now)
+		if stamp := a.Present(now + a.Doubt()); wall.Sub(stamp) > 25*ms || a.Doubt() > clock.MaxSpread {
+			t.Fatalf("after %v and a wait of %v, a stamp is %v behind the slowest sound clock", truly, a.Doubt(), wall.Sub(stamp))
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 // longer than it is large, or is forgotten in a restart.
 
 // maxStep is more than the agreed time can move while only one clock is wild.
+// A sole clock has no others to move it, so its limit is MaxSpread.
 const maxStep = 3 * time.Second
 
 // A step is an agreement that is too far from the last one to be believed yet.
@@ -25,27 +26,35 @@ type step struct {
 }
 
 // apart reports whether more than a step and drift lie between two clocks.
-func (s sample) apart(origin memory.Time, now time.Duration) bool {
-	return origin.Sub(s.origin).Abs() > maxStep+maxDrift(now-s.takenAt)
+func (s sample) apart(origin memory.Time, limit, now time.Duration) bool {
+	return origin.Sub(s.origin).Abs() > limit+maxDrift(now-s.takenAt)
 }
 
-// doubt returns why an agreement cannot be believed yet, or nil.
-func (a *Agreement) doubt(origin memory.Time, now time.Duration) *memory.Error {
+// checkStep returns why an agreement of some clocks cannot be believed yet, or nil.
+func (a *Agreement) checkStep(origin memory.Time, clocks int, now time.Duration) *memory.Error {
+	limit := maxStep
+	if clocks == 1 {
+		limit = MaxSpread
+	}
 	if a.last.origin == 0 {
+		a.settled = origin
 		return a.contradiction(origin, now)
 	}
-	if !a.last.apart(origin, now) {
-		a.step = nil
+	// Small steps add up, unless they too have lasted for as long as they are large.
+	lasted := now - a.last.takenAt
+	settled := sample{nearest(a.last.origin, a.settled.Add(-lasted), a.settled.Add(lasted)), a.last.takenAt}
+	if !settled.apart(origin, limit, now) {
+		a.step, a.settled = nil, settled.origin
 		return nil
 	}
-	size := origin.Sub(a.last.origin)
-	if a.step == nil || a.step.apart(origin, now) {
+	size := origin.Sub(settled.origin)
+	if a.step == nil || a.step.apart(origin, limit, now) {
 		a.step = &step{sample{origin, now}, stepped(size, "this node")}
 	}
 	if now-a.step.takenAt <= size.Abs() {
 		return a.step.refusal
 	}
-	a.step = nil
+	a.step, a.settled = nil, origin
 	return nil
 }
 
@@ -53,7 +62,7 @@ func (a *Agreement) doubt(origin memory.Time, now time.Duration) *memory.Error {
 // Otherwise one crash during a step would accept it for all.
 func (a *Agreement) contradiction(origin memory.Time, now time.Duration) *memory.Error {
 	for _, peer := range slices.Sorted(maps.Keys(a.peersLast)) {
-		if r := a.peersLast[peer]; now-r.takenAt <= wildSampleLife && r.apart(origin, now) {
+		if r := a.peersLast[peer]; now-r.takenAt <= wildSampleLife && r.apart(origin, maxStep, now) {
 			return stepped(origin.Sub(r.origin), fmt.Sprint("node ", peer))
 		}
 	}

@@ -22,6 +22,8 @@ func TestSteps(t *testing.T) {
 		"lasting":             {{second, all(-10 * second), "back by 10s"}, {11 * second, all(-10 * second), "back by 10s"}, {12 * second, all(-10 * second), ""}},
 		"small":               {{second, all(3 * second), ""}},
 		"just large enough":   {{second, all(3100 * ms), "ahead by 3s"}},
+		"in quick parts":      {{100 * ms, all(2 * second), ""}, {200 * ms, all(4 * second), "ahead by 4s"}, {time.Minute, all(4 * second), ""}},
+		"in parts that last":  {{second, all(2 * second), ""}, {4 * second, all(4 * second), ""}, {7 * second, all(6 * second), ""}},
 		"of a majority":       {{second, errors{1: 0, 2: year, 3: year}, "ahead"}},
 		"of one clock":        {{second, errors{1: year, 2: 0, 3: 0}, ""}},
 		"followed by another": {{second, all(year), "ahead by 8760h"}, {time.Hour, all(time.Minute), "ahead by 1m"}},
@@ -36,6 +38,19 @@ func TestSteps(t *testing.T) {
 			if agreed != (m.refusal == "") || agreed && off != m.clocks[2] || !strings.Contains(a.Refusal().Message, m.refusal) {
 				t.Errorf("%s, after %v: off by %v, agreed %v, refusal %q", name, m.at, off, agreed, a.Refusal().Message)
 			}
+		}
+	}
+}
+
+func TestASoleClockStepsNoFurtherThanASoundOne(t *testing.T) {
+	for step, believed := range map[time.Duration]bool{2 * clock.MaxError: true, -2 * clock.MaxError: true, 1300 * ms: false, -1300 * ms: false} {
+		a := new(clock.Agreement)
+		a.Update(1, nil, epoch, 0, 0)
+		if a.Update(1, nil, epoch.Add(time.Second+step), time.Second, time.Second); (a.Present(time.Second) != 0) != believed {
+			t.Errorf("after a step of %v the present is %v", step, a.Present(time.Second))
+		}
+		if a.Update(1, nil, epoch.Add(3*time.Second+step), 3*time.Second, 3*time.Second); a.Present(3*time.Second) != epoch.Add(3*time.Second+step) {
+			t.Errorf("a step of %v is not taken after 2 s", step)
 		}
 	}
 }

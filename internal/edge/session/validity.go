@@ -39,7 +39,7 @@ func (j *dataJob) receiveContent(c *Call, f flight, response *wire.Response) err
 	}
 
 	longest := wire.MaxValidity
-	if c.writes { // the node renews a batch's until it answers
+	if c.writes || j.attempt.Renews() { // the node adds the time for which it has held the request
 		longest = c.now - f.sent + wire.MaxValidity
 	}
 	reply := Reply{response, f.sent + min(response.Validity, longest)}

@@ -233,3 +233,15 @@ func TestASlowScanAnswersFromOneSnapshot(t *testing.T) {
 		})
 	}
 }
+
+// A node that is unsure of the present holds such a read, and adds that time.
+func TestARenewingReadMayBeHeldBeyondTheLongestValidity(t *testing.T) {
+	w := newWorld(t)
+	w.data = func(a attempt) outcome {
+		a.Validity += time.Second
+		return serve(a, "held").delayed(time.Second)
+	}
+	r := request(wire.Get)
+	r.Ops[0].Renew = true
+	equal(w, "value", valueOf(w.expect(r, "")), "held")
+}

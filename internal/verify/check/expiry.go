@@ -18,9 +18,6 @@ const (
 	grace = 2 * second
 )
 
-// early is how long before its deadline a record may go.
-func (j *judge) early() Time { return clockError + Time(j.SlowClock.Microseconds()) }
-
 func (t Time) plus(d Time) Time {
 	if t == Never {
 		return Never
@@ -155,7 +152,7 @@ type window struct {
 // windowOf returns the window of an operation on r that applied within a span.
 func (o *owner) windowOf(op *Op, r *record, applied span) window {
 	earliest, latest := op.deadline(applied.from), op.deadline(applied.until)
-	w := window{opens: earliest.plus(-o.early()), closes: latest.plus(grace), shown: span{earliest, latest}}
+	w := window{opens: earliest.plus(-clockError), closes: latest.plus(grace), shown: span{earliest, latest}}
 	if op.TTL != 0 {
 		w.shown = span{w.opens, latest.plus(clockError)}
 	}
@@ -163,7 +160,7 @@ func (o *owner) windowOf(op *Op, r *record, applied span) window {
 		if l.maybe.until < applied.from {
 			continue
 		}
-		capped := applied.from + l.cap - o.early()
+		capped := applied.from + l.cap - clockError
 		w.shown.from = min(w.shown.from, capped)
 		if at := max(capped, l.maybe.from); at <= l.maybe.until {
 			w.opens = min(w.opens, at)

@@ -21,9 +21,6 @@ type Options struct {
 	// OldBinaries says that released binaries lead shards until the store floor is 3.
 	// Theirs answer the reads of a repeated batch from after its writes.
 	OldBinaries bool
-	// SlowClock is by how much a wild clock was further behind than a sound one can be, while a
-	// node may have had no third to outvote it. Records may go that much earlier, but no later.
-	SlowClock time.Duration
 }
 
 // A judge holds what the admin steps say, which is the same for all owners.

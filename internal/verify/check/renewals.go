@@ -57,7 +57,7 @@ func (op *Op) renewal(applied Time) *Op {
 
 // renewedWindowOf widens windowOf by every renewal that can have met the record alive.
 func (o *owner) renewedWindowOf(op *Op, r *record, applied span) window {
-	w, longest := o.windowOf(op, r, applied), op.renewal(applied.from-o.early())
+	w, longest := o.windowOf(op, r, applied), op.renewal(applied.from-clockError)
 	for _, by := range o.renewers {
 		if by.from > w.closes {
 			break

@@ -107,7 +107,7 @@ var savedBugs = []bug{
 		edits: []edit{{"base/clock/clock.go",
 			`atLeast, atMost := a.bounds(heard, now)`,
 			`atLeast, atMost := origins[len(origins)-1], origins[len(origins)-1]`}, {"base/clock/clock.go",
-			`refusal = a.doubt(origin, now)`,
+			`refusal = a.checkStep(origin, len(clocks), now)`,
 			`refusal = nil`}},
 	},
 	{

@@ -86,7 +86,7 @@ var goneBugs = []bug{
 		edits: []edit{{"base/clock/clock.go",
 			`atLeast, atMost := a.bounds(heard, now)`,
 			`atLeast, atMost := origins[0], origins[0]`}, {"base/clock/clock.go",
-			`refusal = a.doubt(origin, now)`,
+			`refusal = a.checkStep(origin, len(clocks), now)`,
 			`refusal = nil`}},
 	},
 	{
