@@ -59,12 +59,15 @@ func FuzzHandle(f *testing.F) {
 	}
 	for i, frame := range frames {
 		for version := range uint8(memory.StoreVersion) {
-			f.Add(frame, frames[(i+1)%len(frames)], version)
+			f.Add(frame, frames[(i+1)%len(frames)], version, false)
+			f.Add(frame, frames[(i+1)%len(frames)], version, true)
 		}
 	}
-	f.Fuzz(func(t *testing.T, first, second []byte, version uint8) {
+	f.Fuzz(func(t *testing.T, first, second []byte, version uint8, backsUp bool) {
 		c := newCluster(t, 1+memory.Version(version)%memory.StoreVersion)
-		c.setTarget() // whose evidence holds values of requests
+		if backsUp {
+			c.setTarget() // whose evidence holds values of requests
+		}
 		c.do(put("k1", time.Hour))
 		m := c.members[0]
 		for _, frame := range [][]byte{first, second, first, second} {

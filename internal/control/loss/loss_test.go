@@ -151,6 +151,17 @@ func TestBelowTheFloorAnUnfinishedDeclarationStillCounts(t *testing.T) {
 	}
 }
 
+// The fence has reached some shards, but an older command can still have gone through that node.
+func TestBesideAnOldNodeASilentOneCountsAsLost(t *testing.T) {
+	for _, old := range [][]wire.NodeID{nil, {6}} {
+		c := newCluster()
+		c.Members, c.old = append(c.Members, wire.Member{ID: 6}), old
+		if err := c.declare(5, c.without(4, 5)); errors.Is(err, memory.Unavailable) != (old != nil) || c.anyBarred(5) != (old == nil) {
+			t.Errorf("with the old nodes %v: got %v, and the nodes bar %v", old, err, c.barred)
+		}
+	}
+}
+
 // Each operator reaches the node that the other declares.
 func TestVotesThatAreNotKeptDoNotCount(t *testing.T) {
 	for _, fence := range []memory.Version{2, memory.StrictVersion} {
@@ -177,6 +188,7 @@ func TestVotesThatAreNotKeptDoNotCount(t *testing.T) {
 func TestRivalDeclarationsNeverEndAMajority(t *testing.T) {
 	t.Run("store version 3", func(t *testing.T) { raceRivals(t, false, (*cluster).anyBarred) })
 	// A declaration may take the other's node off the list, if only its own subject can have barred that.
+	// So the one that is lost may still bar the one that stays, but no survivor does.
 	t.Run("store version 4", func(t *testing.T) { raceRivals(t, true, (*cluster).barredByAThird) })
 }
 

@@ -67,11 +67,18 @@ func (w *world) runDeclareLost(lost *machine) {
 			steps = 1 + w.IntN(3)
 		}
 		told := false
+		var survey []loss.Answer
 		err := w.declare(lost, func(_ *machine, call wire.NodeCall) bool {
 			told = told || call.DeclareLost != 0
 			return steps != 0 || w.oneIn(3)
-		}, func([]loss.Answer) { steps -= min(max(steps, 0), 1) })
+		}, func(answers []loss.Answer) {
+			if steps -= min(max(steps, 0), 1); survey == nil {
+				survey = answers
+			}
+		})
 		switch {
+		case errors.Is(err, memory.BelowFloor) && !fewKeepVotes(survey), errors.Is(err, memory.Conflict) && !anyHears(survey, lost.id):
+			w.fail("declare-lost %s was refused without cause: %w", lost.name, err)
 		case told && err != nil && !errors.Is(err, memory.OutcomeUnknown):
 			w.fail("declare-lost told nodes to bar %s, and was refused: %w", lost.name, err)
 		case told && !rivalled:
@@ -100,6 +107,44 @@ func (w *world) runDeclareLost(lost *machine) {
 		}
 		w.sleep(w.between(0, pollEvery))
 	}
+}
+
+// fewKeepVotes reports whether the nodes of store version 2 are needed for a majority of the holders.
+func fewKeepVotes(survey []loss.Answer) bool {
+	newest, keeps, holds := new(wire.Map), map[wire.NodeID]bool{}, map[wire.NodeID]bool{}
+	for _, a := range survey {
+		if a.Reply != nil {
+			if keeps[a.Node.ID] = a.Reply.Loss != nil; a.Reply.Map != nil && a.Reply.Map.Version > newest.Version {
+				newest = a.Reply.Map
+			}
+		}
+	}
+	for _, a := range survey {
+		holds[a.Node.ID] = newest.Version == 0
+	}
+	for group := range newest.Groups {
+		for _, id := range group.Replicas {
+			holds[id] = true
+		}
+	}
+	margin := 0
+	for id, holder := range holds {
+		if holder && keeps[id] {
+			margin++
+		} else if holder {
+			margin--
+		}
+	}
+	return margin <= 0
+}
+
+func anyHears(survey []loss.Answer, id wire.NodeID) bool {
+	return slices.ContainsFunc(survey, func(a loss.Answer) bool {
+		if a.Reply != nil && a.Reply.Hears == nil {
+			return slices.ContainsFunc(a.Reply.Groups, func(g wire.GroupState) bool { return g.Leader == id })
+		}
+		return a.Reply != nil && *a.Reply.Hears
+	})
 }
 
 // declareOneMore aims at a node that a group cannot spare beside the lost one. If
