@@ -96,7 +96,7 @@ func (c *Client) Ping(ctx context.Context) error {
 }
 
 // ClusterID returns a string that tells this cluster from any other. It is no secret.
-func (c *Client) ClusterID() string { return c.link.session.Map().Hasher.Text("cluster id").String() }
+func (c *Client) ClusterID() string { return c.link.session.Map().ID() }
 
 // Close ends the calls under way and releases the leases, so that they hold up no
 // drain. If the cluster does not answer within two seconds they are left to

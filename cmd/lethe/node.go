@@ -120,7 +120,7 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	self, contacts, err := r.membership(ctx, stop, logger)
+	self, joined, err := r.membership(ctx, stop, logger)
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,9 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 			ID:           self.ID,
 			Founders:     r.Peers,
 			Address:      self.Address,
-			Contacts:     contacts,
+			Contacts:     joined.Contacts,
+			Seeds:        r.Joining.Join,
+			ClusterID:    joined.Cluster,
 			ReplaceAfter: r.Repair.ReplaceAfter,
 			Shards:       cmp.Or(r.Founding.Shards, shardsPerNode*len(r.Peers)),
 			LeasePeriod:  r.Founding.Lease,

@@ -34,21 +34,21 @@ func (f repairFlags) check() error {
 	return nil
 }
 
-// membership returns this node, and for one that has joined also the other members.
-func (r *NodeRunCmd) membership(ctx context.Context, stop context.CancelCauseFunc, logger *slog.Logger) (self wire.Member, contacts []wire.Member, err error) {
+// membership returns this node, and for one that has joined also what it knows of the cluster.
+func (r *NodeRunCmd) membership(ctx context.Context, stop context.CancelCauseFunc, logger *slog.Logger) (self wire.Member, joined join.Membership, err error) {
 	flags := r.Joining
 	if len(flags.Join) == 0 {
 		self, err = r.founder()
-		return self, nil, err
+		return self, joined, err
 	}
 	r.Peers = nil // which the environment may have set
 	self.Address = cmp.Or(flags.Advertise, r.Listen)
 	host, portText, _ := net.SplitHostPort(self.Address)
 	switch port, _ := strconv.ParseUint(portText, 10, 16); {
 	case r.Listen == "":
-		return self, nil, errors.New("--join needs --listen HOST:PORT")
+		return self, joined, errors.New("--join needs --listen HOST:PORT")
 	case host == "" || port == 0 || net.ParseIP(host).IsUnspecified():
-		return self, nil, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
+		return self, joined, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
 	}
 	membership, err := join.Take(ctx, join.Config{
 		Dir: r.Dir, WitnessDir: r.WitnessDir, Cluster: client.Options{Nodes: flags.Join, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
@@ -58,10 +58,10 @@ func (r *NodeRunCmd) membership(ctx context.Context, stop context.CancelCauseFun
 		err = fmt.Errorf("%w\nGive an admin key in LETHE_NODE_JOIN_KEY or, if the cluster has TLS, the nodes' directory in --tls", err)
 	}
 	if err != nil {
-		return self, nil, err
+		return self, joined, err
 	}
 	self.ID = membership.ID
-	return self, membership.Contacts, nil
+	return self, *membership, nil
 }
 
 func (r *NodeRunCmd) founder() (wire.Member, error) {

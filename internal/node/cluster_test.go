@@ -99,7 +99,7 @@ func (m *member) start() {
 	cfg.PurgeWithin = m.purgeWithin
 	cfg.OpenTarget = func(string) (backup.Bucket, error) { return m.bucket, nil }
 	if int(m.id) > len(m.founders) {
-		cfg.Founders, cfg.Contacts, cfg.Address = nil, m.founders, cmp.Or(m.movedTo, fmt.Sprint("node", m.id))
+		cfg.Founders, cfg.Contacts, cfg.Address = nil, m.founders, m.address()
 	}
 	if m.configure != nil {
 		m.configure(&cfg)
@@ -108,6 +108,8 @@ func (m *member) start() {
 	m.node = n
 	m.stop(err)
 }
+
+func (m *member) address() string { return cmp.Or(m.movedTo, fmt.Sprint("node", m.id)) }
 
 func (m *member) kill() { m.node, m.disk = nil, m.disk.Copy() }
 
@@ -140,10 +142,10 @@ func (m *member) Load() (uint64, bool) {
 }
 
 func (m *member) Send(to wire.NodeID, address string, frame []byte) {
-	if m.severed != nil && m.severed(m.id, to) {
-		return
-	}
-	if peer := m.members[to-1]; peer.node != nil && address == cmp.Or(peer.movedTo, address) {
+	for _, peer := range m.members {
+		if peer.node == nil || address != peer.address() || m.severed != nil && m.severed(m.id, peer.id) {
+			continue
+		}
 		frame := bytes.Clone(frame)
 		if mail := new(wire.Mail); m.loses != nil && codec.Decode(frame[1:], mail) == nil {
 			mail.Letters = slices.DeleteFunc(mail.Letters, func(letter wire.Letter) bool { return m.loses(m.id, to, letter) })

@@ -103,7 +103,11 @@ func (n *Node) member(id wire.NodeID) *wire.Member {
 
 // contact returns whom to ask, at each turn, for the control group's leader and
 // the view. Every fourth is any member, since the voters that it knows may be gone.
+// A node that is not where the map has it may know of others.
 func (n *Node) contact(turn int) wire.NodeID {
+	if found := n.detoured(); len(found) > 0 && n.random.IntN(2) == 0 {
+		return found[n.random.IntN(len(found))]
+	}
 	voters, members := n.identity.Control, slices.Concat(n.cfg.Founders, n.cfg.Contacts)
 	if view := n.view.Load(); view != nil {
 		voters, members = view.Map.ControlGroup().Holders(), view.Map.Members

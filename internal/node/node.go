@@ -38,8 +38,10 @@ type Config struct {
 	Founders []wire.Member
 	// A node that joined later has its own address instead, and the members that it
 	// has heard of, by id.
-	Address  string
-	Contacts []wire.Member
+	Address   string
+	Contacts  []wire.Member
+	Seeds     []string // where the operator says that some members are now
+	ClusterID string   // of the cluster that it joined
 
 	Shards       int           // at founding
 	LeasePeriod  time.Duration // at founding

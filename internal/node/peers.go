@@ -24,6 +24,8 @@ type peers struct {
 	clocks      []wire.NodeID // those of them that vote where it does, and so have a say in the time
 	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
 	confirmAfter time.Duration
+	detours      map[wire.NodeID]*detour
+	calledOutAt  time.Duration
 }
 
 // maxBodiesBytes is the largest buffer of messages that is added to.
@@ -36,17 +38,15 @@ type peer struct {
 	beatPending bool
 	heardAt     time.Duration // when it last answered one
 	mailAt      time.Duration // when it last sent anything
+	hailedAt    time.Duration
+	refuseAt    string // where the answer goes to the mail in hand, if its address is not believed
 	news        newsExchange
 }
 
 func (n *Node) peer(id wire.NodeID) *peer {
 	p := n.peers.byID[id]
 	if p == nil {
-		p = &peer{Link: link.New(n.cfg.ID, id, n.peers.incarnation, func(frame []byte) {
-			if member := n.member(id); member != nil {
-				n.host.Send(id, member.Address, frame)
-			}
-		})}
+		p = &peer{Link: link.New(n.cfg.ID, id, n.peers.incarnation, func(frame []byte) { n.deliver(id, frame) })}
 		if n.peers.byID == nil {
 			n.peers.byID = map[wire.NodeID]*peer{}
 		}
@@ -110,7 +110,9 @@ func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
 
 func (n *Node) flushMail(now time.Duration) {
 	n.beatForReads(now)
+	n.callOut(now)
 	for _, p := range n.peers.withMail {
+		n.hailIfUnheard(p, now)
 		p.Flush()
 		p.hasMail = false
 	}
@@ -119,7 +121,19 @@ func (n *Node) flushMail(now time.Duration) {
 
 // receive takes a peer's mail. What cannot be decoded is dropped, like lost mail.
 func (n *Node) receive(mail *wire.Mail, now time.Duration) {
-	if mail.From == n.cfg.ID || n.member(mail.From) == nil || !n.peer(mail.From).Accept(mail) {
+	if mail.From == n.cfg.ID {
+		return
+	}
+	if address := n.takeHail(mail, now); address != "" {
+		p := n.peer(mail.From)
+		p.Flush()
+		p.refuseAt = address
+		defer func() {
+			p.Flush()
+			p.refuseAt = ""
+		}()
+	}
+	if n.addressOf(mail.From) == "" || !n.peer(mail.From).Accept(mail) {
 		return
 	}
 	if n.isLost(mail.From) {
@@ -153,6 +167,9 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(r *wire.LastTime) { n.clock.ObserveLastTime(from, r.Time, r.SentAt, now) })
 	case wire.CheckInTopic:
 		decoded(letter, func(in *wire.CheckIn) { n.send(from, wire.BriefingTopic, 0, n.brief(from, in, now)) })
+		n.passOnDetours(from)
+	case wire.AddressTopic:
+		n.takeDetours(from, letter, now)
 	case wire.BriefingTopic:
 		decoded(letter, func(briefing *wire.Briefing) { n.briefed(from, briefing, now) })
 	case wire.PurgeAskTopic:

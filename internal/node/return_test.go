@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -54,9 +53,6 @@ func (c *cluster) eraseOwner() (receipt func() wire.Purge) {
 }
 
 func TestANodeWhosePeersWereAllReplacedReturnsAndPurges(t *testing.T) {
-	if openbug.Reproduces(t, "waited in vain until the node that returned has purged") {
-		return
-	}
 	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.ReplaceAfter, cfg.PurgeWithin = 5*time.Second, 10*time.Second })
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
@@ -80,9 +76,6 @@ func TestANodeWhosePeersWereAllReplacedReturnsAndPurges(t *testing.T) {
 }
 
 func TestAnOldDiskWhosePeersWereAllReplacedCatchesUp(t *testing.T) {
-	if openbug.Reproduces(t, "waited in vain until the old disk has caught up") {
-		return
-	}
 	c := newCurrentCluster(t, 3, nil)
 	c.do(put("before", time.Hour))
 	c.wait(time.Second)
@@ -104,9 +97,6 @@ func TestAnOldDiskWhosePeersWereAllReplacedCatchesUp(t *testing.T) {
 }
 
 func TestANewAddressAfterAPowerLossStopsNothing(t *testing.T) {
-	if openbug.Reproduces(t, "waited in vain until the control group has a leader again") {
-		return
-	}
 	c := newCurrentCluster(t, 3, nil)
 	c.do(put("k", time.Hour))
 	c.joinAs(memory.StoreVersion)

@@ -54,6 +54,7 @@ const (
 	RoomTopic                        // Room
 	LastTimeTopic                    // LastTime
 	GenerationTopic                  // Generations, which begin a mail
+	AddressTopic                     // Addresses
 )
 
 // A Letter is one message in a Mail.

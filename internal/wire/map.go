@@ -77,6 +77,9 @@ func (m *Map) Cluster() uint64 {
 	return binary.BigEndian.Uint64(id[:]) | 1
 }
 
+// ID is the cluster's name for people and files. It is no secret.
+func (m *Map) ID() string { return m.Hasher.Text("cluster id").String() }
+
 // ShardOf returns the shard that holds a place.
 func (m *Map) ShardOf(place memory.Hash) *Shard { return m.ShardAt(place.Point()) }
 

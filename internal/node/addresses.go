@@ -1,0 +1,201 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/raft/link"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Only the control group can change the map, and it may be waiting for the very node that the
+// map has wrong. So a node hails a peer that it does not hear: its mail says where it is. The
+// peer sends there until its map has another address, and tells those who check in.
+//
+// An address only routes mail. Links and generations still decide what counts.
+
+const (
+	// hailEvery is the pause between hails, and the silence before the first.
+	hailEvery = Lately / 2
+	// callOutEvery is the pause between hails that no other mail occasions.
+	callOutEvery = 2 * time.Second
+)
+
+// A detour is a peer's address, where that is not the listed one.
+type detour struct {
+	wire.NodeAddress
+	listed    string // when it was learned
+	firstHand bool
+}
+
+func (n *Node) clusterID() string {
+	if view := n.view.Load(); view != nil {
+		return view.Map.ID()
+	}
+	return n.cfg.ClusterID
+}
+
+func (n *Node) listedAddress(id wire.NodeID) string {
+	if member := n.member(id); member != nil {
+		return member.Address
+	}
+	return ""
+}
+
+// detourTo returns nil unless the node has a detour that still holds.
+func (n *Node) detourTo(id wire.NodeID) *detour {
+	d := n.peers.detours[id]
+	if d != nil && (d.listed != n.listedAddress(id) || n.isLost(id) || n.generations.latest[id].Supersedes(d.Generation)) {
+		delete(n.peers.detours, id)
+		return nil
+	}
+	return d
+}
+
+// detoured returns the nodes that have one, sorted.
+func (n *Node) detoured() []wire.NodeID {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(n.peers.detours)), func(id wire.NodeID) bool { return n.detourTo(id) == nil })
+}
+
+// addressOf returns where a node's mail goes, which is empty for a stranger.
+func (n *Node) addressOf(id wire.NodeID) string {
+	if p := n.peers.byID[id]; p != nil && p.refuseAt != "" {
+		return p.refuseAt
+	}
+	if d := n.detourTo(id); d != nil {
+		return d.Address
+	}
+	return n.listedAddress(id)
+}
+
+// deliver keeps to the operator's address of a founder too, which may be the only one that works from here.
+func (n *Node) deliver(to wire.NodeID, frame []byte) {
+	address := n.addressOf(to)
+	if address != "" {
+		n.host.Send(to, address, frame)
+	}
+	if founder := n.founder(to); founder != nil && founder.Address != address && founder == n.member(to) {
+		n.host.Send(to, founder.Address, frame)
+	}
+}
+
+func (n *Node) addressLetter(nodes ...wire.NodeAddress) wire.Letter {
+	return wire.Letter{Topic: wire.AddressTopic, Body: codec.Append(nil, &wire.Addresses{Cluster: n.clusterID(), Nodes: nodes})}
+}
+
+func (n *Node) hail() wire.Letter {
+	self := wire.NodeGeneration{Node: n.cfg.ID, Generation: n.generations.latest[n.cfg.ID]}
+	return n.addressLetter(wire.NodeAddress{NodeGeneration: self, Address: n.cfg.Address})
+}
+
+// hailIfUnheard adds to mail that is about to leave.
+func (n *Node) hailIfUnheard(p *peer, now time.Duration) {
+	if last := max(p.mailAt, p.hailedAt); last == 0 || now-last >= hailEvery {
+		p.hailedAt = now
+		_ = p.Send(n.hail())
+	}
+}
+
+// callOut hails those who would otherwise get no mail: the seeds, while the control group is
+// out of reach, and from its leader the silent members, who may know none of the present ones.
+func (n *Node) callOut(now time.Duration) {
+	if now-max(n.peers.calledOutAt, n.startedAt) < callOutEvery {
+		return
+	}
+	n.peers.calledOutAt = now
+	switch n.controlLeader(now) {
+	case 0:
+		for _, seed := range n.cfg.Seeds {
+			anyone := link.New(n.cfg.ID, 0, n.peers.incarnation, func(frame []byte) { n.host.Send(0, seed, frame) })
+			_ = anyone.Send(n.hail())
+			anyone.Flush()
+		}
+	case n.cfg.ID:
+		for _, member := range n.knownMap().Members {
+			if id := member.ID; id != n.cfg.ID && !n.hears(id, now) && !slices.Contains(n.peers.neighbours, id) {
+				n.sendHail(id, now)
+			}
+		}
+	}
+}
+
+func (n *Node) sendHail(to wire.NodeID, now time.Duration) {
+	n.peer(to).hailedAt = now
+	n.sendLetter(to, n.hail())
+}
+
+// passOnDetours lets two nodes meet that have both moved.
+func (n *Node) passOnDetours(to wire.NodeID) {
+	var nodes []wire.NodeAddress
+	for _, id := range n.detoured() {
+		if d := n.peers.detours[id]; d.firstHand && id != to {
+			nodes = append(nodes, d.NodeAddress)
+		}
+	}
+	if nodes != nil {
+		n.sendLetter(to, n.addressLetter(nodes...))
+	}
+}
+
+// addressesIn returns none that another cluster has sent.
+func (n *Node) addressesIn(letter wire.Letter) []wire.NodeAddress {
+	var said wire.Addresses
+	if letter.Topic != wire.AddressTopic || codec.Decode(letter.Body, &said) != nil || said.Cluster == "" || said.Cluster != n.clusterID() {
+		return nil
+	}
+	return said.Nodes
+}
+
+// takeHail comes before the link's check, whose answer needs the address. A sender that is
+// barred or superseded is not believed. If it is to be told so, takeHail returns where.
+func (n *Node) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
+	for _, letter := range mail.Letters {
+		said, id := n.addressesIn(letter), mail.From
+		if len(said) != 1 || said[0].Node != id || mail.To != n.cfg.ID && mail.To != 0 {
+			continue
+		}
+		switch {
+		case n.isLost(id):
+			return said[0].Address
+		case n.hears(id, now) && n.peer(id).news.incarnation != mail.FromIncarnation:
+			// A second process does not displace one that runs.
+		case n.generations.latest[id].Supersedes(said[0].Generation):
+			// It would rejoin above the other, and only a neighbour knows that one to be silent.
+			if slices.Contains(n.peers.neighbours, id) && now-n.startedAt >= Lately {
+				return said[0].Address
+			}
+		default:
+			if n.setDetour(said[0], true); mail.To == 0 {
+				n.sendHail(id, now)
+			}
+		}
+	}
+	return ""
+}
+
+func (n *Node) takeDetours(from wire.NodeID, letter wire.Letter, now time.Duration) {
+	for _, said := range n.addressesIn(letter) {
+		id := said.Node
+		if id != from && id != n.cfg.ID && !n.hears(id, now) && said.Address != n.addressOf(id) && !n.generations.latest[id].Supersedes(said.Generation) {
+			n.setDetour(said, false)
+		}
+	}
+}
+
+func (n *Node) setDetour(to wire.NodeAddress, firstHand bool) {
+	listed := n.listedAddress(to.Node)
+	if cmp.Or(to.Address, listed) == listed {
+		delete(n.peers.detours, to.Node)
+		return
+	}
+	if to.Address != n.addressOf(to.Node) {
+		n.cfg.Logger.Info("a node is not where this one has it listed", "peer", to.Node, "address", to.Address, "listed", listed)
+	}
+	if n.peers.detours == nil {
+		n.peers.detours = map[wire.NodeID]*detour{}
+	}
+	n.peers.detours[to.Node] = &detour{to, listed, firstHand}
+}

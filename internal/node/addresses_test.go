@@ -1,0 +1,187 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// newClusterOfFive has a record, and two nodes that joined and vote in the control group.
+func newClusterOfFive(t *testing.T) *cluster {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	c.joinAs(memory.StoreVersion)
+	c.joinAs(memory.StoreVersion)
+	c.until("the control group has five voters", func() bool { return len(c.controlState().Roster.Voters) == 5 })
+	c.wait(5 * time.Second)
+	return c
+}
+
+func (c *cluster) knownMap() *wire.Map {
+	return ask[wire.NodeReply](c.leader(), wire.NodeFrame, wire.NodeCall{Map: true}).Map
+}
+
+// awaitAddresses waits until the cluster serves, and its map has every node where it is.
+func (c *cluster) awaitAddresses() {
+	c.Helper()
+	c.until("the control group has a leader again", func() bool { return c.controlState().Serving })
+	c.expect("k", 1)
+	c.until("the map has the new addresses", func() bool {
+		return c.leader() != nil && !slices.ContainsFunc(c.knownMap().Members, func(m wire.Member) bool { return m.Address != c.members[m.ID-1].address() })
+	})
+}
+
+// tellsOnlyItself gives a founder that has moved its own address, and leaves the others' lists as they were.
+func (c *cluster) tellsOnlyItself(cfg *node.Config) {
+	if cfg.Founders = slices.Clone(cfg.Founders); cfg.Founders != nil {
+		cfg.Founders[cfg.ID-1].Address = c.members[cfg.ID-1].address()
+	}
+}
+
+func TestNodesOnNewAddressesFindEachOther(t *testing.T) {
+	for name, meanwhile := range map[string]func(c *cluster){
+		"two that joined": func(c *cluster) { c.members[3].movedTo, c.members[4].movedTo = "new4", "new5" },
+		"two that swap":   func(c *cluster) { c.members[3].movedTo, c.members[4].movedTo = "node5", "node4" },
+		"a founder":       func(c *cluster) { c.members[0].movedTo, c.configure = "new1", c.tellsOnlyItself },
+		"all, with one seed": func(c *cluster) {
+			former := slices.Clone(c.founders)
+			for _, m := range c.members {
+				if m.movedTo = fmt.Sprint("new", m.id); m.id <= 3 {
+					c.founders[m.id-1].Address = m.movedTo
+				}
+			}
+			c.configure = func(cfg *node.Config) {
+				if cfg.ID > 3 {
+					cfg.Contacts, cfg.Seeds = former, []string{"new2"}
+				}
+			}
+		},
+		"one with an empty store and a clock that is behind": func(c *cluster) {
+			m := c.members[4]
+			m.movedTo, m.disk, m.skew = "new5", memkv.New(), -time.Hour
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterOfFive(t)
+			id := c.knownMap().ID()
+			c.configure = func(cfg *node.Config) { cfg.ClusterID = id }
+			c.cutPower(func() { meanwhile(c) })
+			c.awaitAddresses()
+		})
+	}
+}
+
+// Nobody shares a group with it, and it owes no purge.
+func TestANodeThatHoldsNothingIsFound(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	away := c.joinAs(memory.StoreVersion)
+	away.drain()
+	c.wait(time.Second)
+	away.kill()
+	for _, founder := range c.members[:3] {
+		c.joinAs(memory.StoreVersion)
+		founder.remove()
+	}
+	away.start()
+	c.until("it knows the new members", func() bool {
+		return len(ask[wire.NodeReply](away, wire.NodeFrame, wire.NodeCall{Map: true}).Map.Members) == 7
+	})
+}
+
+// twin starts a second process with a node's id, at another address.
+func (m *member) twin(disk *memkv.Store, witness *uint64) *member {
+	twin := &member{cluster: m.cluster, id: m.id, binary: m.binary, disk: disk, witness: witness, movedTo: "elsewhere"}
+	m.members = append(m.members, twin)
+	twin.start()
+	return twin
+}
+
+func TestAFormerDirectoryElsewhereDisplacesNoNodeThatRuns(t *testing.T) {
+	c := newClusterOfFive(t)
+	m := c.members[4]
+	m.kill()
+	former, witness := m.disk, m.witness
+	m.disk, m.witness = memkv.New(), nil
+	m.start()
+	rejoins := func() bool {
+		return len(m.groups()) == 0 || slices.ContainsFunc(m.groups(), func(g wire.GroupState) bool { return g.Rejoining })
+	}
+	c.until("the node has rejoined", func() bool { return !rejoins() })
+
+	twin := m.twin(former, witness)
+	for range 100 {
+		if c.wait(100 * time.Millisecond); rejoins() || slices.ContainsFunc(twin.groups(), func(g wire.GroupState) bool { return g.Leader != 0 }) {
+			t.Fatalf("the node has %+v, and its former directory %+v", m.groups(), twin.groups())
+		}
+	}
+	c.awaitAddresses()
+}
+
+func TestAFormerDirectoryOnANewAddressLosesNoWrite(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
+	comeBack := m.leaveDirectory()
+	m.start()
+	m.awaitRejoin()
+	behind.crash()
+	c.do(put("k", time.Hour))
+	informed.kill()
+	comeBack()
+	m.movedTo, c.configure = "elsewhere", c.tellsOnlyItself
+	m.start()
+	behind.start()
+	if c.wait(10 * time.Second); c.leader() != nil {
+		t.Fatal("the two replicas that lack the write have elected one of them")
+	}
+	informed.start()
+	c.awaitAddresses()
+}
+
+func TestARemovedNodeOnANewAddressIsOnlyToldSo(t *testing.T) {
+	c := newClusterOfFive(t)
+	m := c.members[4]
+	m.kill()
+	m.remove()
+	c.wait(time.Second)
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		if to == m.id && !slices.Contains([]wire.Topic{wire.BarredTopic, wire.GenerationTopic, wire.AddressTopic}, letter.Topic) {
+			t.Fatalf("the removed node is sent a letter of topic %d", letter.Topic)
+		}
+		return false
+	}
+	m.movedTo = "elsewhere"
+	m.start()
+	c.until("it stops", func() bool { return m.node == nil })
+}
+
+func TestNoAddressIsTakenFromAnotherCluster(t *testing.T) {
+	for _, id := range []string{"", "another"} {
+		c := newClusterOfFive(t)
+		m := c.members[4]
+		m.kill()
+		m.movedTo, m.disk, m.witness = "elsewhere", memkv.New(), nil
+		c.configure = func(cfg *node.Config) { cfg.ClusterID, cfg.Seeds = id, []string{"node1"} }
+		m.start()
+		if c.wait(10 * time.Second); len(m.groups()) > 0 {
+			t.Fatalf("a node of cluster %q has been given %+v", id, m.groups())
+		}
+	}
+}
+
+// Its peers reach it by another way than the one that it knows itself by.
+func TestAFounderIsStillReachedWhereTheOperatorSays(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	c.configure = func(cfg *node.Config) {
+		cfg.Founders = slices.Clone(cfg.Founders)
+		cfg.Founders[cfg.ID-1].Address = "behind a proxy"
+	}
+	c.cutPower(func() {})
+	c.expect("k", 1)
+}
