@@ -5,8 +5,9 @@
 // AsyncLocalStorage, of which a process has one, so this module wraps that entry.
 
 import { AsyncLocalStorage } from "node:async_hooks";
-import { RunnableLambda, RunnableSequence } from "@langchain/core/runnables";
+import * as esBuild from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
+import commonJsBuild from "./commonjs.cjs";
 import { Run } from "./runs.js";
 
 const runs = new AsyncLocalStorage<Run>();
@@ -37,10 +38,13 @@ function wrap(target: object, name: string, around: (call: () => unknown) => unk
   };
 }
 
-for (const name of ["invoke", "batch"]) wrap(RunnableSequence.prototype, name, (call) => runs.run(currentRun(), call));
+// Each build has classes of its own, unless a bundler has chosen one for both.
+for (const sequence of new Set([esBuild.RunnableSequence, commonJsBuild.RunnableSequence]))
+  for (const name of ["invoke", "batch"]) wrap(sequence.prototype, name, (call) => runs.run(currentRun(), call));
 
-wrap(RunnableLambda.prototype, "transform", (call) => {
-  const [run, chunks] = [currentRun(), call() as AsyncGenerator];
-  for (const name of ["next", "return", "throw"]) wrap(chunks, name, (resume) => runs.run(run, resume));
-  return chunks;
-});
+for (const lambda of new Set([esBuild.RunnableLambda, commonJsBuild.RunnableLambda]))
+  wrap(lambda.prototype, "transform", (call) => {
+    const [run, chunks] = [currentRun(), call() as AsyncGenerator];
+    for (const name of ["next", "return", "throw"]) wrap(chunks, name, (resume) => runs.run(run, resume));
+    return chunks;
+  });
