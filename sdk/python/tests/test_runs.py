@@ -315,7 +315,6 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, so
     assert keys(store, home) == ["a", "b"]
 
 
-@pytest.mark.parametrize("store", ["endpoint"], indirect=True)
 def test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_anew(store, home, source):
     def node():
         store.get(home, "a")
@@ -329,10 +328,16 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_a
     assert store.get(home, "fact").value == {"n": 0}
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the put is not refused")
-@pytest.mark.parametrize("store", ["endpoint_at_floor_2"], indirect=True)
-def test_an_item_saved_anew_is_guarded_at_floor_2(store, home, source):
-    test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_anew(store, home, source)
+def test_an_item_that_another_has_changed_beside_a_delete_can_be_put(store, home, source):
+    def node():
+        store.get(home, "a")
+        item = store.get(home, "fact")
+        elsewhere(store.put, home, "fact", {"n": 0})
+        elsewhere(store.delete, home, "b")
+        store.put(home, "fact", item.value | {"n": 2})
+
+    chain(node, store=store).invoke({})
+    assert store.get(home, "fact").value == {"n": 2}
 
 
 @pytest.mark.parametrize("saves_to", ["ana", "bea"], ids=["one name", "two names"])

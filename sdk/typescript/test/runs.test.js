@@ -1,6 +1,6 @@
 // A graph's run beside erases, at store floors 2 and 3.
 
-import { dev, devAtFloor2, keys, newOwner, openBug, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, devAtFloor2, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { createRequire } from "node:module";
@@ -229,6 +229,25 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     await holds("a", "b");
   });
 
+  test(`floor ${floor}: nor once another has saved it anew, though another's change is no obstacle`, async () => {
+    for (const erased of ["1", "another"]) {
+      const { owner, home, read } = await newUser();
+      const source = { namespace: ["chat"], key: "1" };
+      await lethe.put({ owner, ...source, value: "I drink tea", ttlSeconds: 60 });
+      const fact = { owner, namespace: ["memories", "{owner}"], key: "fact", ttlSeconds: 60 };
+      await lethe.put({ ...fact, value: { n: 1 }, derivedFrom: [source] });
+      const node = async (given) => {
+        await read(given);
+        await lethe.eraseKey({ owner, ...source, key: erased });
+        await lethe.put({ ...fact, value: { n: 0 } });
+        await given.put(home, "fact", { n: 2 });
+      };
+      const run = chain([node], { store }).invoke({});
+      await (erased === source.key ? assert.rejects(run, StaleEpochError) : run);
+      assert.deepEqual((await store.get(home, "fact")).value, { n: erased === source.key ? 0 : 2 });
+    }
+  });
+
   test(`floor ${floor}: a batch that deletes and then puts starts the item afresh`, async () => {
     const { owner, home, read } = await newUser();
     const [turn, fact] = ["chat", "{owner}"].map((label) => ({ namespace: ["memories", label], key: "k" }));
@@ -356,8 +375,8 @@ test("only a run that has read another owner pays a read", async (t) => {
   assert.deepEqual([await requests(), await requests(home), await requests(shared)], [1, 1, 2]);
 });
 
-openBug("a sequence of the CommonJS build is one run", /Missing expected rejection/, async () => {
-  const { RunnableSequence } = createRequire(import.meta.url)("@langchain/core/runnables");
+test("a sequence of the CommonJS build is one run", async () => {
+  const { RunnableLambda, RunnableSequence } = createRequire(import.meta.url)("@langchain/core/runnables");
   const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[3].endpoint, version: 2 })), newOwner()];
   const steps = [
     () => store.search(["memories", owner]),
@@ -365,4 +384,10 @@ openBug("a sequence of the CommonJS build is one run", /Missing expected rejecti
     () => store.put(["memories", owner], "summary", {}),
   ];
   await assert.rejects(RunnableSequence.from(steps).invoke({}), StaleEpochError);
+  const streams = RunnableLambda.from(async function* () {
+    for (const step of steps) yield { result: await step() };
+  });
+  await assert.rejects(async () => {
+    for await (const chunk of await streams.stream({})) assert.ok(chunk);
+  }, StaleEpochError);
 });

@@ -166,11 +166,7 @@ export class Batch {
     const { client } = this.settings;
     let ownerId = await this.#identify(owner, unguarded);
     for (let tries = 1; ; tries++) {
-      const [epoch, asked, operations] = [
-        this.guard.epochOf(owner),
-        ownerId,
-        this.guard.appliedTo(owner, ownerId, unguarded),
-      ];
+      const operations = this.guard.appliedTo(owner, ownerId, unguarded);
       try {
         const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
           if (error instanceof OutcomeUnknownError && error.results) return error.results;
@@ -182,11 +178,19 @@ export class Batch {
       } catch (error) {
         this.#mayHaveWritten ||= error instanceof OutcomeUnknownError;
         if (error instanceof ConflictError) ownerId = await this.#identify(owner, unguarded);
-        else if (error instanceof StaleEpochError) this.guard.catchUp(owner, await client.list({ owner, limit: 100 }));
+        else if (error instanceof StaleEpochError) await this.#catchUp(owner, unguarded);
         else throw error;
-        if ((this.guard.epochOf(owner) === epoch && ownerId === asked) || tries === MAX_CATCH_UPS) throw error;
+        const next = this.guard.appliedTo(owner, ownerId, unguarded);
+        if (conditionsOf(next) === conditionsOf(operations) || tries === MAX_CATCH_UPS) throw error;
       }
     }
+  }
+
+  async #catchUp(owner: string, operations: t.Operation[]): Promise<void> {
+    const { client } = this.settings;
+    this.guard.catchUp(owner, await client.list({ owner, limit: 100 }));
+    for (const put of this.guard.inDoubt(owner, operations))
+      this.guard.lookAgain(owner, put, await client.get({ owner, namespace: put.namespace, key: put.key }));
   }
 
   #get(owner: string, found: t.Found): Answer {
@@ -329,6 +333,9 @@ export class Batch {
 }
 
 const isWrite = (op: t.Operation) => "put" in op || "erase" in op;
+
+const conditionsOf = (operations: t.Operation[]) =>
+  JSON.stringify(operations.map((op) => "put" in op && [op.put.ifOwnerEpoch, op.put.ifOwnerId]));
 
 function selectionOf(op: t.Operation): t.Selection {
   return "list" in op ? op.list : "search" in op ? op.search : {};

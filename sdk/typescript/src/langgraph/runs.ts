@@ -5,6 +5,18 @@ import type * as t from "../types.js";
 
 const MAX_BASIS = 1024;
 
+type PutOf = Extract<t.Operation, { put: unknown }>["put"];
+
+/** An item as a run last saw it. */
+interface Item {
+  /** The epoch. */
+  readAt: number;
+  /** The last epoch at which it is known not to have been erased. */
+  livedAt: number;
+  createdAt: number;
+  revision: number;
+}
+
 /** What a run knows of one owner. */
 interface Reading {
   /** The epoch of its first read. */
@@ -15,9 +27,8 @@ interface Reading {
   revision: number;
   /** The epochs that the run's own deletes made. */
   deletes: Set<number>;
-  /** The epoch at which each item was last seen. */
-  items: Map<string, number>;
-  /** And first seen, also if it was deleted since. */
+  items: Map<string, Item>;
+  /** The first epoch of each, also once it is deleted. */
   seen: Map<string, t.Basis>;
 }
 
@@ -31,6 +42,8 @@ function basisOf({ seen }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> {
 }
 
 const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
+
+const copiedBy = (put: PutOf, reading?: Reading) => (put.keepSources ? reading?.items.get(nameOf(put)) : undefined);
 
 export class Run {
   readonly #byId = new Map<string | undefined, Reading>();
@@ -60,10 +73,10 @@ export class Guard {
     if (ownerId) this.#byId.set(ownerId, reading);
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
     for (const memory of memories) {
-      const [name, { namespace, key }] = [nameOf(memory), memory];
-      reading.items.set(name, epoch);
+      const [name, { namespace, key, revision }] = [nameOf(memory), memory];
+      reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: memory.createdAt.getTime(), revision });
       reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
-      if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, memory.revision);
+      if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }
   }
 
@@ -85,19 +98,18 @@ export class Guard {
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
     return operations.map((op, i) => {
       if (!("put" in op)) return op;
-      const lastSeen = op.put.keepSources ? reading?.items.get(nameOf(op.put)) : undefined;
-      const epochs = reading && { ifOwnerEpoch: reading.epoch, ifSourcesEpoch: lastSeen };
+      const item = copiedBy(op.put, reading);
+      const epochs = reading && {
+        ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? Infinity),
+        ifSourcesEpoch: item?.readAt,
+      };
       const forAll = i === first && { ifOwnerId: ownerId, ...(reading && basisOf(reading)) };
       return { put: { ...op.put, ...epochs, ...forAll } };
     });
   }
 
   // Below store floor 3 any erase fails ifOwnerEpoch. So the run moves its epoch past
-  // the erases that it can prove were not of the whole owner.
-
-  epochOf(owner: string): number | undefined {
-    return this.#owners.get(owner)?.epoch;
-  }
+  // the erases that it can prove were not of the whole owner, nor of an item that it puts back.
 
   wrote(owner: string, op: t.Operation, result: unknown): void {
     const reading = this.#owners.get(owner);
@@ -106,8 +118,10 @@ export class Guard {
       reading.items.delete(nameOf(op.erase));
       reading.deletes.add((result as t.Erased).epoch);
     } else if ("put" in op && op.put.ifOwnerEpoch !== undefined) {
-      reading.epoch = Math.max(reading.epoch, (result as t.Written).epoch);
-      reading.revision = Math.max(reading.revision, (result as t.Written).revision);
+      const { epoch, revision } = result as t.Written;
+      reading.epoch = Math.max(reading.epoch, epoch);
+      reading.revision = Math.max(reading.revision, revision);
+      Object.assign(copiedBy(op.put, reading) ?? {}, { livedAt: epoch, revision });
     }
     while (reading.deletes.has(reading.epoch + 1)) reading.epoch++;
   }
@@ -117,5 +131,19 @@ export class Guard {
     const reading = this.#owners.get(owner)!;
     if (newest.memories.some(({ revision }) => revision <= reading.revision))
       reading.epoch = Math.max(reading.epoch, newest.epoch);
+  }
+
+  /** The puts of items that an erase which the run has got past may have taken. */
+  inDoubt(owner: string, operations: t.Operation[]): PutOf[] {
+    const reading = this.#owners.get(owner)!;
+    const puts = operations.flatMap((op) => ("put" in op ? [op.put] : []));
+    return puts.filter((put) => (copiedBy(put, reading)?.livedAt ?? Infinity) < reading.epoch);
+  }
+
+  /** An item that was saved anew has another createdAt. */
+  lookAgain(owner: string, put: PutOf, { memory, epoch }: t.Found): void {
+    const item = copiedBy(put, this.#owners.get(owner));
+    if (item && memory && (memory.createdAt.getTime() === item.createdAt || memory.revision === item.revision))
+      item.livedAt = Math.max(item.livedAt, epoch);
   }
 }

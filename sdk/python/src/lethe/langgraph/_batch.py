@@ -131,6 +131,11 @@ class Batch:
         self.guard.identify(owner, found.owner_id)
         return found.owner_id
 
+    def _catch_up(self, owner: str, ops: list[Operation]) -> Plan[None]:
+        self.guard.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
+        for put in self.guard.in_doubt(owner, ops):
+            self.guard.look_again(owner, put, (yield from _calls.get(self.session, owner, put.namespace, put.key)))
+
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Splits what is too much for one batch. The writes, which come last, part only if they alone are too much."""
         if len(ops) <= _MAX_LIMIT:
@@ -153,7 +158,7 @@ class Batch:
                 if isinstance(error, ConflictError):
                     owner_id = yield from self._identify(owner, ops)
                 else:
-                    self.guard.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
+                    yield from self._catch_up(owner, ops)
                 refused, guarded, tries = guarded, self.guard.applied_to(owner, owner_id, ops), tries + 1
                 if guarded == refused or tries == _MAX_CATCH_UPS:
                     raise

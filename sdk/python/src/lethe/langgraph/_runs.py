@@ -3,6 +3,7 @@
 import threading
 from collections.abc import Iterable
 from dataclasses import dataclass, field, replace
+from datetime import datetime
 from typing import Any
 
 from .._client import Lethe
@@ -14,6 +15,16 @@ _MAX_BASIS = 1024
 
 
 @dataclass(slots=True)
+class _Item:
+    """An item as a run last saw it."""
+
+    read_at: int  # the epoch
+    lived_at: int  # the last epoch at which it is known not to have been erased
+    created_at: datetime
+    revision: int
+
+
+@dataclass(slots=True)
 class _Reading:
     """What a run knows of one owner."""
 
@@ -21,8 +32,11 @@ class _Reading:
     epoch: int  # the owner was not erased between that one and this
     revision: int = 0  # it was given out no later than that epoch
     deletes: set[int] = field(default_factory=set)  # the epochs that the run's own made
-    items: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the epoch at which each was last seen
-    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # and first seen, also if it was deleted since
+    items: dict[tuple[Labels, str], _Item] = field(default_factory=dict)
+    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the first epoch of each, also once deleted
+
+    def copied_by(self, put: Put) -> _Item | None:
+        return self.items.get((tuple(put.namespace), put.key)) if put.keep_sources else None
 
     def basis(self) -> list[Basis]:
         """Of too many items, the first of each namespace stands for the others. Only a re-key can part them."""
@@ -60,7 +74,8 @@ class Guard:
                 reading.first, reading.epoch, reading.revision = epoch, epoch, 0
             for memory in memories:
                 name = memory.namespace, memory.key
-                reading.items[name], reading.seen[name] = epoch, min(epoch, reading.seen.get(name, epoch))
+                reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision)
+                reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
 
@@ -83,9 +98,10 @@ class Guard:
         with self._lock:
             reading = self._owners.get(owner)
             for i, put in puts:
-                if reading:
-                    last_seen = reading.items.get((tuple(put.namespace), put.key)) if put.keep_sources else None
-                    put = replace(put, if_owner_epoch=reading.epoch, if_sources_epoch=last_seen)
+                if reading and (item := reading.copied_by(put)):
+                    put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
+                elif reading:
+                    put = replace(put, if_owner_epoch=reading.epoch)
                 if i == puts[0][0]:  # the batch fails as a whole
                     basis = reading.basis() if reading else []
                     if len(basis) > _MAX_BASIS:
@@ -95,7 +111,7 @@ class Guard:
         return guarded
 
     # Below store floor 3 any erase fails if_owner_epoch. So the run moves its epoch past
-    # the erases that it can prove were not of the whole owner.
+    # the erases that it can prove were not of the whole owner, nor of an item that it puts back.
 
     def wrote(self, owner: str, op: Operation, result: Any) -> None:
         with self._lock:
@@ -107,6 +123,8 @@ class Guard:
             elif isinstance(op, Put) and op.if_owner_epoch is not None:
                 reading.epoch = max(reading.epoch, result.epoch)
                 reading.revision = max(reading.revision, result.revision)
+                if item := reading.copied_by(op):
+                    item.lived_at, item.revision = result.epoch, result.revision
             while reading.epoch + 1 in reading.deletes:
                 reading.epoch += 1
 
@@ -116,3 +134,17 @@ class Guard:
             reading = self._owners[owner]
             if any(memory.revision <= reading.revision for memory in newest):
                 reading.epoch = max(reading.epoch, newest.epoch)
+
+    def in_doubt(self, owner: str, ops: list[Operation]) -> list[Put]:
+        """The puts of items that an erase which the run has got past may have taken."""
+        with self._lock:
+            reading = self._owners[owner]
+            puts = [op for op in ops if isinstance(op, Put)]
+            return [put for put in puts if (item := reading.copied_by(put)) and item.lived_at < reading.epoch]
+
+    def look_again(self, owner: str, put: Put, found: Found) -> None:
+        """An item that was saved anew has another created_at."""
+        with self._lock:
+            item, now = self._owners[owner].copied_by(put), found.memory
+            if item and now and (now.created_at == item.created_at or now.revision == item.revision):
+                item.lived_at = max(item.lived_at, found.epoch)
