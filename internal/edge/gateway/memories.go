@@ -59,13 +59,13 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 	if err != nil {
 		return api.Namespaces{}, err // the call may go on, and must not rely on this
 	}
-	c.rely(result.Validity, stillListed(result.Namespaces, slices.Equal, func(ctx context.Context, cursor string) ([][]string, string, client.Validity, error) {
-		page := request
-		if cursor != "" {
-			page.Cursor, page.Offset, page.Limit = cursor, 0, client.MaxLimit
-		}
-		again, err := c.client.Namespaces(ctx, page, client.ValidFor(client.MaxValidity))
-		return again.Namespaces, again.Cursor, again.Validity, err
+	c.rely(result.Validity, stillListed(result.Namespaces, slices.Equal, func(ctx context.Context) ([][]string, client.Validity, error) {
+		again, err := c.client.Namespaces(ctx, request, client.ValidFor(client.MaxValidity))
+		return again.Namespaces, again.Validity, err
+	}, func(ctx context.Context, name []string) (bool, client.Validity, error) {
+		below := client.NamespacesRequest{Owner: request.Owner, Prefix: name, Suffix: request.Suffix, MaxDepth: request.MaxDepth, Limit: client.MaxLimit}
+		found, err := c.client.Namespaces(ctx, below, client.ValidFor(client.MaxValidity))
+		return slices.ContainsFunc(found.Namespaces, func(other []string) bool { return slices.Equal(name, other) }), found.Validity, err
 	}))
 	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID}, nil
 }
@@ -74,13 +74,12 @@ func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
 	request := client.OwnersRequest{Limit: orZero(body.Limit), Cursor: body.Cursor}
 	result, err := c.client.Owners(ctx, request, c.options()...)
 	same := func(a, b string) bool { return a == b }
-	c.rely(result.Validity, stillListed(result.Owners, same, func(ctx context.Context, cursor string) ([]string, string, client.Validity, error) {
-		page := request
-		if cursor != "" {
-			page = client.OwnersRequest{Cursor: cursor, Limit: client.MaxLimit}
-		}
-		again, err := c.client.Owners(ctx, page, client.ValidFor(client.MaxValidity))
-		return again.Owners, again.Cursor, again.Validity, err
+	c.rely(result.Validity, stillListed(result.Owners, same, func(ctx context.Context) ([]string, client.Validity, error) {
+		again, err := c.client.Owners(ctx, request, client.ValidFor(client.MaxValidity))
+		return again.Owners, again.Validity, err
+	}, func(ctx context.Context, owner string) (bool, client.Validity, error) {
+		found, err := c.client.Namespaces(ctx, client.NamespacesRequest{Owner: owner, Limit: 1}, client.ValidFor(client.MaxValidity))
+		return len(found.Namespaces) > 0, found.Validity, err
 	}))
 	return api.Owners{Owners: result.Owners, Cursor: cursor(result.Cursor)}, err
 }

@@ -106,25 +106,27 @@ func (c *call) batchLives(batch *client.BatchResult) (all []recheck) {
 	return all
 }
 
-// A relisting makes a listing of names again or, given its cursor, reads as many as it may after that.
-type relisting[Name any] func(_ context.Context, cursor string) (_ []Name, next string, _ client.Validity, _ error)
-
-// stillListed takes the names that a listing has shown. New ones may have pushed some of them onto the next page.
-func stillListed[Name any](shown []Name, equal func(a, b Name) bool, list relisting[Name]) recheck {
-	return func(ctx context.Context) (validities []client.Validity, _ bool) {
-		missing, cursor := slices.Clone(shown), ""
-		for range 2 {
-			listed, next, validity, err := list(ctx, cursor)
-			if err != nil {
+// stillListed takes the names that a listing has shown, a function that makes it again, and one that
+// looks for a single name. Others may have come or gone, and so have moved that one off the page.
+func stillListed[Name any](shown []Name, equal func(a, b Name) bool,
+	list func(context.Context) ([]Name, client.Validity, error), find func(context.Context, Name) (bool, client.Validity, error),
+) recheck {
+	return func(ctx context.Context) ([]client.Validity, bool) {
+		listed, validity, err := list(ctx)
+		if err != nil {
+			return nil, false
+		}
+		validities := []client.Validity{validity}
+		for _, name := range shown {
+			if slices.ContainsFunc(listed, func(other Name) bool { return equal(name, other) }) {
+				continue
+			}
+			found, validity, err := find(ctx, name)
+			if err != nil || !found {
 				return nil, false
 			}
-			missing = slices.DeleteFunc(missing, func(name Name) bool {
-				return slices.ContainsFunc(listed, func(other Name) bool { return equal(name, other) })
-			})
-			if validities, cursor = append(validities, validity), next; len(missing) == 0 || cursor == "" {
-				break
-			}
+			validities = append(validities, validity)
 		}
-		return validities, len(missing) == 0
+		return validities, true
 	}
 }

@@ -1,10 +1,13 @@
 package gateway
 
 import (
+	"archive/zip"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -70,23 +73,41 @@ func headOf(t *testing.T, dial func() line, path, body string) (response *http.R
 
 func TestASlowClientGetsAPageOfNamesUnlessOneHasGone(t *testing.T) {
 	t.Parallel()
-	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	checkSlowPageOfNames(t, serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()}))
+}
+
+// There namespaces have no cursor.
+func TestASlowClientGetsAPageOfNamesAtFloor2(t *testing.T) {
+	t.Parallel()
+	stored, err := zip.OpenReader("../../io/server/testdata/store-2.zip")
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stored.Close()
+	dir := t.TempDir()
+	if err := os.CopyFS(filepath.Join(dir, "node-1"), stored); err != nil {
+		t.Fatal(err)
+	}
+	checkSlowPageOfNames(t, serve(t, Options{Nodes: devtest.Start(t, dev.Config{Dir: dir, Nodes: 1, Shards: 1}).Addresses(), Version: 2, Sidecar: true}))
+}
+
+func checkSlowPageOfNames(t *testing.T, c *caller) {
 	long := func(i int) string { return fmt.Sprintf("%q", fmt.Sprint("n", i, strings.Repeat(`"`, 4000))) } // twice as long in JSON
 	for first := 0; first < client.MaxLimit; first += 100 {
 		var puts []string
 		for i := range 100 {
 			puts = append(puts, fmt.Sprintf(`{"put": {"namespace": [%s], "key": "k", "value": 1, "ttl_seconds": 600}}`, long(first+i)))
 		}
-		c.ok(api.PathBatch, fmt.Sprintf(`{"owner": "ana", "operations": [%s]}`, strings.Join(puts, ",")))
+		c.ok(api.PathBatch, fmt.Sprintf(`{"owner": "many", "operations": [%s]}`, strings.Join(puts, ",")))
 	}
 	for _, change := range []struct {
 		path, body string
 		whole      bool
 	}{
-		{api.PathPut, `{"owner": "ana", "namespace": ["a new first one"], "key": "k", "value": 1, "ttl_seconds": 600}`, true},
-		{api.PathErase, fmt.Sprintf(`{"owner": "ana", "scope": "namespace", "namespace": [%s]}`, long(0)), false},
+		{api.PathPut, `{"owner": "many", "namespace": ["a new first one"], "key": "k", "value": 1, "ttl_seconds": 600}`, true},
+		{api.PathErase, fmt.Sprintf(`{"owner": "many", "scope": "namespace", "namespace": [%s]}`, long(0)), false},
 	} {
-		response := headOf(t, func() line { return c.dial(nil) }, api.PathNamespaces, `{"owner": "ana", "limit": 1000}`) //nolint:bodyclose // with its line
+		response := headOf(t, func() line { return c.dial(nil) }, api.PathNamespaces, `{"owner": "many", "limit": 1000}`) //nolint:bodyclose // with its line
 		c.ok(change.path, change.body)
 		time.Sleep(2 * client.MaxValidity)
 		if body, err := io.ReadAll(response.Body); (err == nil) != change.whole {
