@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -78,7 +80,12 @@ func (c *Client) Import(ctx context.Context, owner string, lines []Line, options
 
 // importBy is refused if the map lacks a rename that concerns the owner.
 func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, lines []Line, options []CallOption) ([]LineResult, error) {
-	former, places, err := c.formerTraces(ctx, known, owner)
+	names, err := rekey.NewHistory(known.OwnerRenames)
+	if err != nil {
+		return nil, err
+	}
+	places := names.FormerPlaces(known.Placer(), owner)
+	former, err := c.formerTraces(ctx, owner, places)
 	if err != nil {
 		return nil, err
 	}
@@ -92,19 +99,42 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 			return nil, wire.InOp(err, i, len(lines))
 		}
 		ops[i].Line = &wire.Line{
-			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: places,
+			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: len(places),
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
 		}
+		if err := ops[i].Line.CheckFormerOwners(); err != nil {
+			return nil, wire.InOp(err, i, len(lines))
+		}
+	}
+	if err := c.giveNotice(ctx, wire.Notices(known.Placer(), owner, names.Root(owner), names.OtherNames(owner), ops), options); err != nil {
+		return nil, err
 	}
 	results, err := c.sendLines(ctx, owner, ops, options)
 	if errors.Is(err, ErrNeedsFloor) && (&wire.Request{Ops: ops}).Needs() > memory.StrictVersion {
-		for i := range ops { // at store floor 3 they go as that version exported them
-			ops[i].Line = new(*ops[i].Line)
-			ops[i].Line.Pedigree = nil
+		for i := range ops {
+			ops[i].Line = ops[i].Line.InVersion3()
 		}
 		return c.sendLines(ctx, owner, ops, options)
 	}
 	return results, err
+}
+
+var errNoNotice = memory.Errorf(ErrConflict, "the other cluster has renamed the owner, and below store floor %[1]d this one cannot tie their names together; "+
+	"re-key it as the other was, or upgrade and run `lethe floor raise --fleet store %[1]d`", memory.MendedVersion)
+
+// giveNotice does not fail in doubt, since no line has been sent yet.
+func (c *Client) giveNotice(ctx context.Context, notices map[string][]wire.Op, options []CallOption) error {
+	for _, former := range slices.Sorted(maps.Keys(notices)) {
+		switch _, err := c.sendLines(ctx, former, notices[former], append(slices.Clip(options), IdempotencyKey(""))); {
+		case errors.Is(err, ErrNeedsFloor):
+			return errNoNotice
+		case errors.Is(err, ErrOutcomeUnknown):
+			return memory.Errorf(ErrUnavailable, "the owner's former name could not be looked up, or that waits for the backup target; try again")
+		case err != nil:
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Client) sendLines(ctx context.Context, owner string, ops []wire.Op, options []CallOption) ([]LineResult, error) {
@@ -125,21 +155,16 @@ func lineResults(_ *Client, _ []wire.Op, reply session.Reply) ([]LineResult, err
 }
 
 // formerTraces asks about the erases and imports of the owners who had this name before.
-func (c *Client) formerTraces(ctx context.Context, known *wire.Map, owner string) (sum wire.Traces, count int, _ error) {
-	names, err := rekey.NewHistory(known.OwnerRenames)
-	if err != nil {
-		return sum, 0, err
-	}
-	places := names.FormerPlaces(known.Placer(), owner)
+func (c *Client) formerTraces(ctx context.Context, owner string, places []memory.Hash) (sum wire.Traces, _ error) {
 	for _, place := range places {
 		op := operation{owner: owner, Op: wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: place}}}
 		traces, err := one(ctx, c, op, nil, answer.traces)
 		if err != nil {
-			return sum, 0, err
+			return sum, err
 		}
 		sum.Erased, sum.Imported, sum.Revision = max(sum.Erased, traces.Erased), max(sum.Imported, traces.Imported), max(sum.Revision, traces.Revision)
 	}
-	return sum, len(places), nil
+	return sum, nil
 }
 
 func (a answer) traces() (traces wire.Traces, err error) {

@@ -22,16 +22,32 @@ type Line struct {
 	// led to, which may lie in other shards.
 	Former       Traces
 	FormerPlaces int
+
+	// GoesTo makes it one of Notices, which saves nothing. It is the place that the line itself is for.
+	GoesTo memory.Hash
 }
 
 // Copies reports whether the line is a copy of an earlier write.
 func (l *Line) Copies() bool { return l.Record != memory.Hash{} || l.UpdatedAt != 0 }
 
+func (l *Line) isMended() bool { return l.Pedigree != nil || len(l.FormerOwners) > 0 || l.IsNotice() }
+
+// InVersion3 returns the line as that store version would have exported it.
+func (l *Line) InVersion3() *Line {
+	older := new(*l)
+	older.Pedigree, older.FormerOwners = nil, nil
+	return older
+}
+
 // Code is the binary form.
 func (l *Line) Code(c *codec.Coder) {
 	codec.Fixed(c, l.Record[:])
 	codec.Uint(c, &l.Revision)
-	l.Trail.Code(c)
+	notice := l.IsNotice()
+	if l.CodeWith(c, &notice); notice {
+		codec.Fixed(c, l.GoesTo[:])
+		c.Require(l.IsNotice())
+	}
 	codec.Int(c, &l.CreatedAt)
 	codec.Int(c, &l.UpdatedAt)
 	codec.Int(c, &l.RenewedAt)
@@ -55,6 +71,21 @@ func (l *Line) check() *memory.Error {
 		return memory.Errorf(memory.InvalidRequest, "origin's pedigree is not one that an export gave, or the line lacks updated_at; keep both as they were")
 	case l.CreatedAt > l.UpdatedAt:
 		return memory.Errorf(memory.InvalidRequest, "created_at is later than updated_at")
+	default:
+		return l.CheckFormerOwners()
+	}
+	return nil
+}
+
+// CheckFormerOwners refuses those that no notices can be sent for.
+func (l *Line) CheckFormerOwners() *memory.Error {
+	if len(l.FormerOwners) > memory.MaxFormerOwners {
+		return memory.Errorf(memory.InvalidRequest, "origin has %d former_owners, and the limit is %d; remove those that were never imported here", len(l.FormerOwners), memory.MaxFormerOwners)
+	}
+	for _, owner := range l.FormerOwners {
+		if err := memory.CheckText("a name in former_owners", owner); err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -80,7 +80,7 @@ func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
-		case op.Line != nil && op.Line.Pedigree != nil:
+		case op.Line != nil && op.Line.isMended():
 			return memory.MendedVersion
 		case op.Line != nil, op.revises(), op.Renew, op.walks() && (op.Kind != List || r.Writes()):
 			needs = memory.StrictVersion

@@ -34,6 +34,9 @@ type Trail struct {
 	Clusters []Hash `json:"clusters,omitzero"`
 	// Pedigree is nil if the content was written below store floor 4, and may have been touched there.
 	Pedigree *Pedigree `json:"pedigree,omitzero"`
+	// FormerOwners are the other names that re-keys have given its owner, in any cluster that has held it.
+	// They need store floor 4.
+	FormerOwners []string `json:"former_owners,omitzero"`
 }
 
 // A Pedigree says which put made a record's content. Touches, renewals, re-keys and
@@ -49,21 +52,34 @@ type Pedigree struct {
 	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. No row has it.
 	Ancestors Hash `json:"ancestors,omitzero"`
+	// FormerOwners are those of the line that a row was saved from. Only rows have them.
+	FormerOwners []string `json:"former_owners,omitzero"`
 }
 
 // Code is the binary form.
 func (p *Pedigree) Code(c *codec.Coder) {
 	codec.Int(c, &p.WrittenAt)
 	copied := p.Record != Hash{} || len(p.Been) > 0
-	summed := p.Ancestors != Hash{}
-	if codec.Bools(c, &copied, &summed, &p.Rekeyed); copied {
+	summed, renamed := p.Ancestors != Hash{}, len(p.FormerOwners) > 0
+	if codec.Bools(c, &copied, &summed, &p.Rekeyed, &renamed); copied {
 		codec.Fixed(c, p.Record[:])
 		CodeClusters(c, &p.Been)
 	}
 	if summed {
 		codec.Fixed(c, p.Ancestors[:])
 	}
+	if renamed {
+		codeOwners(c, &p.FormerOwners)
+	}
 }
+
+func codeOwners(c *codec.Coder, owners *[]string) {
+	codec.Each(c, owners, func(owner *string, c *codec.Coder) { codec.String(c, owner) })
+	c.Require(len(*owners) > 0)
+}
+
+// MaxFormerOwners bounds those of a line, since each costs an import one request.
+const MaxFormerOwners = 64
 
 // MaxTrailClusters bounds a Trail's Clusters, and a Pedigree's.
 const MaxTrailClusters = 16
@@ -72,19 +88,31 @@ const MaxTrailClusters = 16
 var AnyCluster Hash
 
 // Code is the binary form.
-func (t *Trail) Code(c *codec.Coder) {
+func (t *Trail) Code(c *codec.Coder) { t.CodeWith(c, new(bool)) }
+
+// CodeWith also codes a flag of store version 4.
+func (t *Trail) CodeWith(c *codec.Coder, flag *bool) {
 	codec.Fixed(c, t.First[:])
-	const withPedigree = 1 << 6 // in the count, which store version 3 then refuses
-	count := uint64(len(t.Clusters))
+	const withPedigree, withMore = 1 << 6, 1 << 5 // in the count, which store version 3 then refuses
+	count, renamed := uint64(len(t.Clusters)), len(t.FormerOwners) > 0
 	if t.Pedigree != nil {
 		count |= withPedigree
 	}
+	if renamed || *flag {
+		count |= withMore
+	}
 	codec.Uint(c, &count)
-	if codeHashes(c, &t.Clusters, count&^withPedigree); count&withPedigree != 0 {
+	if codeHashes(c, &t.Clusters, count&^(withPedigree|withMore)); count&withPedigree != 0 {
 		if c.Decoding() {
 			t.Pedigree = new(Pedigree)
 		}
 		t.Pedigree.Code(c)
+	}
+	if count&withMore != 0 {
+		if codec.Bools(c, &renamed, flag); renamed {
+			codeOwners(c, &t.FormerOwners)
+		}
+		c.Require(renamed || *flag)
 	}
 }
 

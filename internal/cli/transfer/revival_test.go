@@ -245,3 +245,21 @@ func TestAnImportWaitsForTheIndexOfManyErases(t *testing.T) {
 	}
 	s.imports(exportOfVersion2(t), Imported{Erased: 1, Unchanged: 2})
 }
+
+func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners(t *testing.T) {
+	t.Parallel()
+	a, b, fresh, ctx := newSite(t), newSite(t), newSite(t), devtest.Context(t)
+	a.must(a.Put(ctx, client.PutRequest{Owner: "ana", Key: "1", Value: []byte(`1`), Lifetime: client.Lifetime{UntilErased: true}}))
+	older := a.export()
+	b.imports(older, Imported{Imported: 1})
+	b.must(b.EraseOwner(ctx, "ana"))
+	a.renameOwners("{id}", "acme:{id}")
+	newer := a.export()
+	b.imports(newer, Imported{Refused: 1})
+	b.renameOwners("{id}", "acme:{id}")
+	b.imports(newer, Imported{Erased: 1})
+
+	fresh.imports(newer, Imported{Imported: 1})
+	fresh.must(fresh.EraseOwner(ctx, "acme:ana"))
+	fresh.imports(older, Imported{Refused: 1})
+}

@@ -28,7 +28,8 @@ const clockError = 2 * time.Second
 type importing struct {
 	*eraseTimes
 	imports erase.Imports
-	exposed *exposure // nil until a line needs it
+	exposed *exposure            // nil until a line needs it
+	closed  map[memory.Hash]bool // by scope, as far as looked up
 }
 
 // beginImport readies a request that has lines, after indexErases. Its refusal is not remembered.
@@ -36,9 +37,11 @@ func (w *writing) beginImport() *memory.Error {
 	if !w.req.Imports() {
 		return nil
 	}
-	w.importing = &importing{eraseTimes: w.erases, imports: importsOf(w.batch, w.owner)}
+	w.importing = &importing{eraseTimes: w.erases, imports: importsOf(w.batch, w.owner), closed: map[memory.Hash]bool{}}
 	formers := len(w.names().FormerRoots(w.req.Owner))
-	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Copies() && op.Line.FormerPlaces < formers }) {
+	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool {
+		return op.Line != nil && op.Line.Copies() && !op.Line.IsNotice() && op.Line.FormerPlaces < formers
+	}) {
 		return memory.Errorf(memory.Conflict, "a migration has just given this name to another owner; send the lines again")
 	}
 	return nil
@@ -46,6 +49,9 @@ func (w *writing) beginImport() *memory.Error {
 
 // line saves or skips one line.
 func (im *importing) line(op *wire.Op, result *wire.Result) *memory.Error {
+	if op.Line.IsNotice() {
+		return im.takeNotice(op.Line)
+	}
 	if err := cmp.Or(im.checkName(nameOf(im.req, op)), im.checkClock(op.Line)); err != nil {
 		return err
 	}

@@ -271,7 +271,19 @@ func (o *offering) isUnopposed() bool {
 func (x *exchange) checkRefusal(o *offering) {
 	x.require(x.upgrades || o.crossed, "a line was refused, though both clusters keep pedigrees and have the same names")
 	inDoubt := o.crossed || o.hasErased() || o.past.newest != 0 || slices.Contains(o.line.Line.Clusters, wire.ClusterHash(o.hasher))
-	x.require(inDoubt || o.line.Lifetime.Deadline <= o.now, "a live line was refused, though its key is new and its owner was never here")
+	x.require(inDoubt || o.mayBeCopyThatWent() || o.line.Lifetime.Deadline <= o.now, "a live line was refused, though its key is new and its owner was never here")
+}
+
+// mayBeCopyThatWent reports whether, for all that floor 3 tells, the line is a touch and a re-key of a
+// copy that is no longer here as it came.
+func (o *offering) mayBeCopyThatWent() bool {
+	for content, s := range o.stays {
+		_, live := o.before[content]
+		if l := o.line.Line; s.line != nil && (!live || s.touchedAt != 0 || s.barred) && l.CreatedAt <= s.line.UpdatedAt && s.line.UpdatedAt < l.UpdatedAt {
+			return true
+		}
+	}
+	return false
 }
 
 // checkSafety fails if the line has revived or undone anything.

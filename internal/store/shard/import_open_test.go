@@ -9,38 +9,33 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The evidence lies with the owner's old name, perhaps in another shard. A line cannot give that name, since a
-// sealed re-key has destroyed it. So the shard that judges is in the state of a new cluster's, which must take the
-// line. Only an index over all shards, from a source's owners to those here, could tell the two apart.
-func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwner(t *testing.T) {
+// A line of store version 3 gives no former names, so it is that of an owner who was always called so.
+func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwnerAtFloor3(t *testing.T) {
 	if openbug.Reproduces(t, "the erased memory is back") {
-		return
-	}
-	a, b := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion)
-	a.ok("ana", put("notes/1", "1", forever))
-	b.takes(a.file(), "saved")
-	b.ok("ana", wire.Op{Kind: wire.EraseOwner})
-	a.run(wire.Migration{Name: "m", Version: 1, From: wire.Pattern{Owner: new("ana")}, To: wire.Pattern{Owner: new("acme:ana")}}, wire.Check, wire.Move, wire.Commit)
-	a.owner, b.owner = "acme:ana", "acme:ana"
-	pass(time.Minute, a, b)
-	if b.offer(a.file()[0]); len(b.all()) > 0 {
-		t.Error("the erased memory is back")
-	}
-}
-
-// Nothing in a line without a pedigree ties it to its former name, and only an erase sends an import looking. To look
-// for every line, a shard would read all of an owner's evidence for each batch, and refuse the large owners.
-func TestAnExpiredCopyStaysOutThoughItsSourceIsReKeyedAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the expired memory is back") {
 		return
 	}
 	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
 	a.ok("ana", put("notes/1", "1", forever))
 	b.takes(a.file(), "saved")
-	b.ok("ana", touchFor("notes/1", ttl(time.Second)))
-	a.rekey("notes", "archive", nil)
+	b.ok("ana", wire.Op{Kind: wire.EraseOwner})
+	a.renameOwner("acme:ana")
 	pass(time.Minute, a, b)
+	b.owner = a.owner
 	if b.offer(a.file()[0]); len(b.all()) > 0 {
+		t.Error("the erased memory is back")
+	}
+}
+
+// Such a line can only be held against all of the owner's copies, which are too many for one entry.
+func TestAnExpiredCopyOfALargeOwnerStaysOutThoughItsSourceIsReKeyedAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "the expired memory is back") {
+		return
+	}
+	b := siteWithManyCopies(t)
+	b.ok("ana", touchFor("notes/0-0", ttl(time.Second)))
+	b.wait(time.Minute)
+	rekeyed := b.foreign("archive/0-0", 1)
+	if rekeyed.Line.UpdatedAt = dawn.Add(time.Hour - time.Minute); b.offer(rekeyed) == "saved" {
 		t.Error("the expired memory is back")
 	}
 }
@@ -56,6 +51,23 @@ func TestAReplacedValueOfVersion2StaysOutAfterItsExpiredReplacementAtFloor3(t *t
 	newer.Lifetime = memory.Lifetime{Deadline: dawn}
 	b.takes([]wire.Op{newer}, "expired")
 	if b.offer(older); len(b.all()) > 0 {
+		t.Error("the replaced value is live")
+	}
+}
+
+// A refusal stores nothing, so the older line meets a cluster that has never heard of the newer.
+func TestAReplacedValueStaysOutAfterItsExpiredReplacementWasRefusedAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "the replaced value is live") {
+		return
+	}
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.StrictVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	older := a.file()
+	a.ok("ana", put("notes/1", "2", ttl(time.Second)))
+	newer := a.file()
+	pass(time.Minute, a, b)
+	b.takes(newer, "conflict")
+	if b.offer(older[0]); len(b.all()) > 0 {
 		t.Error("the replaced value is live")
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -16,10 +17,12 @@ type site struct {
 	*bench
 	hasher memory.Hasher
 	owner  string
+
+	ownerRenames []wire.Rename
 }
 
 func newSite(t testing.TB, id byte, floor memory.Version) *site {
-	s := &site{&bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: memory.StoreVersion}, memory.Hasher{Key: memory.Hash{id}}, "ana"}
+	s := &site{&bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: memory.StoreVersion}, memory.Hasher{Key: memory.Hash{id}}, "ana", nil}
 	s.reload()
 	s.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: wire.Everywhere, Hasher: s.hasher, Fences: memory.Versions{App: 1, Store: floor}}))
 	s.wait(time.Hour)
@@ -54,9 +57,16 @@ func (s *site) file() (lines []wire.Op) {
 
 // offer sends a line as a client and a leader would, and returns its verdict or the code of its refusal.
 func (s *site) offer(line wire.Op) string {
+	names := must(rekey.NewHistory(s.ownerRenames))
+	for former, notices := range wire.Notices(s.hasher, s.owner, names.Root(s.owner), names.OtherNames(s.owner), []wire.Op{line}) {
+		if resp := s.send(s.request(former, notices...)); resp.Err != nil {
+			return string(resp.Err.Code)
+		}
+	}
+	line.Line = new(*line.Line)
+	line.Line.FormerPlaces = len(names.FormerRoots(s.owner)) // where no story leaves traces
 	if s.state.StoreFence() < memory.MendedVersion {
-		line.Line = new(*line.Line)
-		line.Line.Pedigree = nil
+		line.Line = line.Line.InVersion3()
 	}
 	req := s.request(s.owner, line)
 	if s.state.NeedsTrial(req) {

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"math"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -12,10 +13,10 @@ import (
 // Where a line or an earlier copy lacks a pedigree, nothing ties the names together that a
 // re-key at its source has given it. But a re-key keeps the times, and they can rule it out.
 
-// An exposure is the copies that the owner's last erase may have met.
+// An exposure is the copies that the owner has had.
 type exposure struct {
 	copies  []exposedCopy
-	tooMany bool // to look through in one entry
+	tooMany bool // to look through in one entry, though an erase may have met one
 }
 
 type exposedCopy struct {
@@ -23,8 +24,8 @@ type exposedCopy struct {
 	spared bool // it has been looked up, and is live
 }
 
-// mayBeErasedUnderOtherName reports whether a line whose name has had no import may be of the same record as such a copy, which has gone.
-func (im *importing) mayBeErasedUnderOtherName(c *candidate) bool {
+// mayHaveGoneUnderOtherName reports whether a line whose name has had no import may be of the same record as such a copy, which has gone.
+func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 	line := c.Line
 	if c.imported != nil || line.Pedigree.WrittenAt != 0 && !line.Pedigree.Rekeyed || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
 		return false
@@ -50,6 +51,8 @@ func mayBeSameRecord(line *wire.Line, earlier *erase.Imported) bool {
 	switch {
 	case line.Pedigree.WrittenAt != 0 && earlier.WrittenAt != 0:
 		return false
+	case line.ExportedAt != 0 && line.ExportedAt == earlier.ExportedAt: // one read has shown both
+		return false
 	case earlier.UpdatedAt == 0 || line.UpdatedAt == 0: // store version 2 gave no times
 		return earlier.Revision == line.Revision
 	}
@@ -68,17 +71,20 @@ func (im *importing) isStillHere(earlier *erase.Imported) bool {
 	return fate == barrier.Alive
 }
 
+// Scopes are spread evenly, so the first sampledCopies show if there are far too many.
+const sampledCopies = 256
+
 func (im *importing) findExposure() *exposure {
 	found, looks := new(exposure), 0
 	erasedAt := erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time)
-	if im.imports.First == 0 || erasedAt < im.imports.First {
+	if im.imports.First == 0 {
 		return found
 	}
-	for _, earlier := range erase.AllImported(im.batch, im.owner.Place(), memory.Hash{}) {
-		if looks++; looks > maxLooks {
-			return &exposure{tooMany: true}
+	for scope, earlier := range erase.AllImported(im.batch, im.owner.Place(), memory.Hash{}) {
+		if looks++; looks > maxLooks || looks == sampledCopies && scope.Point() < math.MaxUint32/(2*maxLooks)*sampledCopies {
+			return &exposure{tooMany: erasedAt >= im.imports.First}
 		}
-		if earlier.Record != (memory.Hash{}) && earlier.Fate != erase.TooLate && earliestWrite(earlier.ExportedAt) <= erasedAt {
+		if earlier.Record != (memory.Hash{}) && earlier.Fate != erase.TooLate {
 			found.copies = append(found.copies, exposedCopy{Imported: earlier})
 		}
 	}

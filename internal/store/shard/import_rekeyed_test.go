@@ -45,7 +45,7 @@ func TestAnEraseOfOtherRecordsRefusesNoNewLineWithoutAPedigree(t *testing.T) {
 	b.takes(file, "unchanged", "saved")
 }
 
-func TestAnEraseAmongTooManyCopiesRefusesANewLineWithoutAPedigree(t *testing.T) {
+func siteWithManyCopies(t *testing.T) *site {
 	b := newSite(t, 1, memory.MendedVersion)
 	for batch := range uint64(33) {
 		var lines []wire.Op
@@ -54,6 +54,11 @@ func TestAnEraseAmongTooManyCopiesRefusesANewLineWithoutAPedigree(t *testing.T) 
 		}
 		b.ok("ana", lines...)
 	}
+	return b
+}
+
+func TestAnEraseAmongTooManyCopiesRefusesANewLineWithoutAPedigree(t *testing.T) {
+	b := siteWithManyCopies(t)
 	b.ok("ana", on(wire.EraseKey, "notes/0-0"))
 	b.takes([]wire.Op{b.foreign("archive/0-0", 1)}, "conflict")
 }
@@ -75,7 +80,7 @@ func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsAncestorIsReKeyedAtFloor3(t
 func TestAnErasedCopyStaysOutThoughARestoreLostItsImportAndItsSourceIsReKeyed(t *testing.T) {
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
 		k, a := newKept(t), newSite(t, 9, floor)
-		b := &site{k.bench, hasher, "ana"}
+		b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
 		b.storeVersion = memory.StoreVersion
 		b.raiseFloor()
 		b.ok("ana", put("other/1", "0", forever))
@@ -94,5 +99,20 @@ func TestAnErasedCopyStaysOutThoughARestoreLostItsImportAndItsSourceIsReKeyed(t 
 		b.takes(a.file()[:1], "conflict")
 		b.rekey("notes", "archive", nil)
 		b.takes(a.file(), "erased", "saved")
+	}
+}
+
+func TestAnExpiredCopyStaysOutThoughItsSourceIsReKeyedAtFloor3(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, floor)
+		a.ok("ana", put("notes/1", "1", forever))
+		b.takes(a.file(), "saved")
+		b.ok("ana", touchFor("notes/1", ttl(time.Second)))
+		a.rekey("notes", "archive", nil)
+		pass(time.Minute, a, b)
+		a.ok("ana", put("facts/1", "2", forever))
+		b.takes(a.file(), "conflict", "saved")
+		b.rekey("notes", "archive", nil)
+		b.takes(a.file(), "changed", "unchanged")
 	}
 }

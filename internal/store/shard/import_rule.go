@@ -101,8 +101,10 @@ func (im *importing) judgeForeign(c *candidate) (wire.Verdict, *memory.Error) {
 		return "", errOtherAncestors
 	case c.wasSeen():
 		return im.judgeSequel(c)
-	case beenHere, im.wasSavedElsewhere(c), im.mayBeErasedUnderOtherName(c):
+	case beenHere, im.wasSavedElsewhere(c), im.mayHaveGoneUnderOtherName(c):
 		return "", errOtherName
+	case im.cameUnderOtherName(c):
+		return "", errLaterOwner
 	case im.mayBeOlderContent(c):
 		return "", errNoPedigree
 	}

@@ -179,7 +179,7 @@ func TestALineUnderAnotherNameIsANewMemory(t *testing.T) {
 
 func TestARestoreKeepsPedigrees(t *testing.T) {
 	k, a := newKept(t), newSite(t, 9, memory.MendedVersion)
-	b := &site{k.bench, hasher, "ana"}
+	b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
 	b.storeVersion = memory.StoreVersion
 	b.raiseFloor()
 	a.ok("ana", put("a/kept", "1", forever), put("a/ended", "2", forever))

@@ -19,7 +19,13 @@ import (
 func (r *reading) trailOf(h *hit) memory.Trail {
 	here := wire.ClusterHash(r.rules.Hasher)
 	trail := memory.Trail{First: r.firstOf(r.reader, r.owner, h.Live), Clusters: append([]memory.Hash{here}, importsOf(r.reader, r.owner).From...)}
-	if p := pedigreeOf(h.Live, func() memory.Hash { return trail.First }); r.keepsPedigrees() && p.WrittenAt != 0 {
+	if !r.keepsPedigrees() {
+		return trail
+	}
+	p := pedigreeOf(h.Live, func() memory.Hash { return trail.First })
+	formers := slices.Sorted(slices.Values(append(r.names().OtherNames(h.name.Owner), p.FormerOwners...)))
+	trail.FormerOwners, p.FormerOwners = slices.DeleteFunc(slices.Compact(formers), func(name string) bool { return name == h.name.Owner }), nil
+	if p.WrittenAt != 0 {
 		p.Record, p.Been = cmp.Or(p.Record, r.pedigreeRecord(r.owner, h.Name())), append([]memory.Hash{here}, p.Been...)
 		p.Rekeyed = p.Rekeyed || r.names().Origin(h.name) != h.name.Source()
 		if origins := h.Lineage().Ancestors; !slices.Equal(origins, r.ancestorsAs(*h)) {

@@ -70,7 +70,9 @@ func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
 	case p == nil && line.Record == memory.Hash{}: // made by hand, and taken at its word
 		line.Pedigree = &memory.Pedigree{Record: im.pedigreeOfCopy(c, memory.Hash{}), WrittenAt: line.UpdatedAt}
 	case p == nil:
-		line.Pedigree = new(memory.Pedigree)
+		if line.Pedigree = new(memory.Pedigree); len(line.Clusters) > 0 && !isRenamedInFile(c, line.Clusters[0]) {
+			line.Pedigree.FormerOwners = line.FormerOwners
+		}
 	case p.Record != im.pedigreeRecord(im.owner, c.names[0]) && isRenamedInFile(c, p.Been[0]):
 		line.Pedigree = &memory.Pedigree{Record: im.pedigreeOfCopy(c, p.Record), WrittenAt: p.WrittenAt}
 	default:
@@ -78,7 +80,7 @@ func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
 		if len(others) == memory.MaxTrailClusters {
 			others = []memory.Hash{memory.AnyCluster}
 		}
-		line.Pedigree = &memory.Pedigree{Record: p.Record, WrittenAt: p.WrittenAt, Been: others, Rekeyed: p.Rekeyed}
+		line.Pedigree = &memory.Pedigree{Record: p.Record, WrittenAt: p.WrittenAt, Been: others, Rekeyed: p.Rekeyed, FormerOwners: line.FormerOwners}
 		return slices.Contains(p.Been, here) || slices.Contains(p.Been, memory.AnyCluster)
 	}
 	return false

@@ -1,0 +1,112 @@
+package shard_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func (s *site) renameOwner(to string) {
+	m := wire.Migration{Name: to, Version: 1, From: wire.Pattern{Owner: new(s.owner)}, To: wire.Pattern{Owner: &to}}
+	s.run(m, wire.Check, wire.Move, wire.Commit)
+	s.owner, s.ownerRenames = to, append(s.ownerRenames, wire.Rename{Migration: m, State: wire.NewNames})
+}
+
+// takesAs is takes for the file of an owner with this name.
+func (s *site) takesAs(owner string, file []wire.Op, want ...string) {
+	s.Helper()
+	defer func(before string) { s.owner = before }(s.owner)
+	s.owner = owner
+	s.takes(file, want...)
+}
+
+func mendedSites(t *testing.T) (a, b, c *site) {
+	a, b, c = newSite(t, 9, memory.MendedVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	return a, b, c
+}
+
+func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwner(t *testing.T) {
+	a, b, c := mendedSites(t)
+	b.takes(a.file(), "saved")
+	b.ok("ana", wire.Op{Kind: wire.EraseOwner})
+	a.renameOwner("acme:ana")
+	pass(time.Minute, a, b, c)
+	a.ok("acme:ana", put("notes/2", "2", forever))
+	b.takesAs("acme:ana", a.file(), "conflict", "conflict") // the new one would collide with the re-key here
+
+	c.owner = "acme:ana"
+	c.takes(a.file(), "saved", "saved")
+	c.takes(a.file(), "unchanged", "unchanged")
+	b.takesAs("acme:ana", c.file(), "conflict", "conflict")
+
+	b.renameOwner("acme:ana")
+	b.takes(a.file(), "erased", "saved")
+}
+
+func TestAnErasedCopyStaysOutUnderItsOwnersOtherNames(t *testing.T) {
+	a, b, c := mendedSites(t)
+	older := a.file()
+	c.takes(older, "saved")
+	a.renameOwner("acme:ana")
+	b.owner = "acme:ana"
+	b.takes(a.file(), "saved")
+	b.ok("acme:ana", wire.Op{Kind: wire.EraseOwner})
+	b.takesAs("ana", older, "conflict")
+	b.takesAs("ana", []wire.Op{ofVersion2(older[0])}, "conflict")
+	c.renameOwner("globex:ana")
+	b.takesAs("globex:ana", c.file(), "conflict")
+
+	a.renameOwner("paid:ana")
+	b.takesAs("paid:ana", a.file(), "conflict")
+	b.renameOwner("paid:ana")
+	b.takes(a.file(), "erased")
+}
+
+func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsOwnerIsRenamed(t *testing.T) {
+	a, b, _ := mendedSites(t)
+	b.takes(a.file(), "saved")
+	fact := put("facts/1", "2", forever)
+	fact.Sources = []memory.Source{{Namespace: ns("notes"), Key: "1"}}
+	b.ok("ana", fact)
+	a.ok("ana", eraseNamespace("notes"))
+	b.renameOwner("acme:ana")
+	a.takesAs("acme:ana", b.file(), "conflict", "conflict")
+}
+
+func TestARenameKeepsTheOwnersOfTwoClustersApart(t *testing.T) {
+	for _, renamedFirst := range []bool{false, true} {
+		a, b, c := mendedSites(t)
+		c.ok("ana", put("notes/1", "2", forever))
+		a.renameOwner("acme:ana")
+		if renamedFirst {
+			b.takesAs("acme:ana", a.file(), "saved")
+		}
+		if b.takes(c.file(), "saved"); !renamedFirst {
+			b.takesAs("acme:ana", a.file(), "saved")
+		}
+	}
+}
+
+func TestARestoreKeepsAFormerNameClosed(t *testing.T) {
+	for _, backedUp := range []bool{false, true} {
+		k := newKept(t)
+		a, _, _ := mendedSites(t)
+		b := &site{bench: k.bench, hasher: hasher, owner: "acme:ana"}
+		b.storeVersion = memory.StoreVersion
+		b.raiseFloor()
+		k.backUp()
+		older := a.file()
+		a.renameOwner("acme:ana")
+		b.takes(a.file(), "saved")
+		if b.ok("acme:ana", wire.Op{Kind: wire.EraseOwner}); backedUp {
+			k.backUp()
+		}
+		b.bench = k.restored().bench
+		b.storeVersion = memory.StoreVersion
+		b.takesAs("ana", older, "conflict")
+		b.takes(a.file(), "erased")
+	}
+}
