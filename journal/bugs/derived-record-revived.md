@@ -15,8 +15,9 @@ tries the put first, [after the erases ahead of it](revival-behind-an-erase.md).
 **Cost.** Below floor 4 the leader applies these puts twice. A put is also refused if its record was deleted and saved anew while an
 unrelated erase took a derived one.
 
-**Still open.** At floor 2 a gateway sends `if_sources_epoch` in version 2's terms, and cannot learn when an erase was. To refuse after
-every erase would fail the puts of any run beside a delete.
+**At floor 2** a gateway cannot learn when an erase was, but there `if_owner_epoch` counts every erase. So `LetheStore` gives a put the last epoch at which it knew the item to live.
+If that is refused, it gets the item, and moves that epoch on only if `created_at` is the same. This costs a get after a delete, and refuses the put of an item that another has deleted and saved anew.
+Later floors pay nothing. A caller that sends only `if_sources_epoch` has floor 2's weaker condition, as documented.
 
 **Not taken.** Sending the `created_at` that was read, or remembering that a put kept sources: each is a new form, which the leader's
 trial could not use below the floor.

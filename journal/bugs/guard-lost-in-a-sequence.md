@@ -10,9 +10,9 @@ stream anew for each chunk, so each of those was a run.
 
 **Not taken.** Following the callback managers, as Python does: without a handler, TypeScript makes none.
 
-**Cost.** Three more wrapped methods, of the ES build only. The inputs of one `batch` of a sequence share a run.
+The CommonJS build has classes of its own. A `.cts` module requires it, so a bundler follows that too, which it would not do for `createRequire`.
 
-**Still open.** The CommonJS build has classes of its own. Requiring it too would load LangChain twice in every program, and fail in a bundle; that was not coded.
-"a sequence of the CommonJS build is one run" is expected to fail.
+**Cost.** Three more wrapped methods in each build. The inputs of one `batch` of a sequence share a run. Loading both builds took the import of the store from 372 to 390 ms
+to 449 to 588 ms, and from 75 to 87 MiB, in three runs each on a busy machine.
 
-**Test.** "nor can a sequence of graphs, or a function that streams", in `runs.test.js`.
+**Tests.** "nor can a sequence of graphs, or a function that streams" and "a sequence of the CommonJS build is one run", in `runs.test.js`.

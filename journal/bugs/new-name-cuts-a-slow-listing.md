@@ -4,11 +4,10 @@
 
 **Cause.** [The gateway](slow-client-gets-erased.md) made the listing again. The new name had pushed the last one off the page, which passed for its erasure. So it was with owners.
 
-**Fix.** A name that is missing is looked for on the next page too, of up to 1,000.
+**Fix.** Each name that is missing is looked for by itself.
 
-**Not taken.** Following the cursor to its end: one erased owner would cost a listing of the whole cluster.
+**What failed.** Looking on the next page. Below store floor 3 namespaces have no cursor, and a name can move further than a page, or back before an `offset`.
 
-**Cost.** One more listing, if a name is missing. The connection still ends if more than that page has come in between, if names before an `offset` have gone,
-or below store floor 3, where namespaces have no cursor. The client then reads again.
+**Cost.** One more read for each name that has left the page. The first that has gone ends the search.
 
-**Test.** `gateway.TestASlowClientGetsAPageOfNamesUnlessOneHasGone`.
+**Tests.** `TestASlowClientGetsAPageOfNamesUnlessOneHasGone` and `TestASlowClientGetsAPageOfNamesAtFloor2`, in `gateway`.

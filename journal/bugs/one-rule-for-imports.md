@@ -30,8 +30,7 @@ In one, a source's later revision was an older write, which that source had itse
 A later sweep showed that a memory which was moved back ran out for good while its source renewed it. What counts now is who gave the last deadline, not where the put was.
 A line also sums up the first names of its ancestors, if its source has re-keyed them. Otherwise what was made of an erased memory came back under them.
 
-**Still open.** The evidence of an import lies with its owner, so it is not found once the source has renamed the owner. The line would have to carry the
-former name, which a sealed re-key does not keep. What is left below floor 4 is in [another entry](re-keyed-lines-without-pedigrees.md).
+A source that renames the owner has [its own entry](source-renames-the-owner.md), and so has [what is left below floor 4](re-keyed-lines-without-pedigrees.md).
 
 **Cost.** An overwritten or touched row is 10 bytes longer, and an imported one 43. Each imported record leaves a second key of evidence, and an expired
 line leaves one. At floor 3 a leader applies each import twice, and the owner's other writes wait for it to be logged. A line has about 140 bytes more. Editing another cluster's file and importing it a second time is refused.

@@ -6,8 +6,8 @@ And at floor 3, an older file brought in a value after its replacement had been 
 
 **Cause.** Evidence is found by name or by pedigree, and such a line shares neither with its copy. Floor 3 stores nothing for an expired line.
 
-**Fix.** A re-key keeps a record's times, and the evidence has those of each copy. Once an erase has followed an owner's first import, a line under a new name
-is refused if a copy that has gone fits between its creation and its last write. A pedigree says whether its content was ever re-keyed, so other lines need no search. A line that may have been re-keyed, and is older than a restore, is refused after any erase since its put, unless this cluster has re-keyed that name too.
+**Fix.** A re-key keeps a record's times, and the evidence has those of each copy. A line under a new name
+is refused if a copy that has gone, by an erase or a deadline, fits between its creation and its last write. A pedigree says whether its content was ever re-keyed, so other lines need no search. A line that may have been re-keyed, and is older than a restore, is refused after any erase since its put, unless this cluster has re-keyed that name too.
 A line without one is also refused if it is older than an erase, and names an ancestor that is unknown here.
 Floor 3 refuses an expired line that has replaced a write, so no import succeeds that the cluster then forgets.
 
@@ -18,9 +18,13 @@ Floor 3 refuses an expired line that has replaced a write, so no import succeeds
 | Keep a second key of evidence, by `created_at` | Floor 3 cannot store it, and that is where the old copies came in. |
 | Log an expired line with a deadline just ahead, to leave evidence at floor 3 | It would be live for an instant, and its verdict would be `saved`. |
 
-**Still open.** A copy that expired here, with no erase, is not looked for: each batch would read all of the owner's evidence. A line of version 2, or of a record that was made anew, does not show that it replaced another.
+**Still open.** An owner with more than 32,768 keys of evidence is not searched. After an erase such lines are refused. Without one they come in, since to refuse them would stop every large import from floor 3 half way.
 
-**Cost.** After such an erase, a batch with new names reads up to 32,768 keys of evidence. An owner who has more gets those lines refused. At floor 3, an import fails
-if a memory that was ever rewritten has expired since the export.
+**No fix at floor 3 for an older file after an expired replacement.** Version 3 stores nothing for a line that has expired, and no version stores anything for one that it refuses. So a cluster that was offered the replacement
+has the same bytes as one that never was, and there the older line must come in. A trace would have to be an entry that version 3 applies alike, and that has only two which leave one. A saved line leaves a row, which lives for at least a microsecond
+of logged time, and a next leader with a slower clock could show or touch it. An erase takes what was derived from the name, and fails other writers' `if_epoch`. Neither was built.
+
+**Cost.** A batch with new names and no pedigrees reads the owner's evidence: up to 32,768 keys, or 256 if those show that there are far more. A touched line is also refused, rarely, because another record's copy has gone that was written within its span;
+the model met that in none of its first 1,000 histories, and in at least one of 3,000. At floor 3, an import fails if a memory that was ever rewritten has expired since the export.
 
 **Tests.** `import_rekeyed_test.go`, and `TestAtFloor3AnExpiredReplacementIsRefused`.
