@@ -41,7 +41,7 @@ var errRetiredMeanwhile = memory.Errorf(memory.OutcomeUnknown, "a migration reti
 // refusesReach reports whether a write's name leads beyond its key, and if so refuses
 // it. That is confirmed as a read is, since a former leader's names may be out of date.
 func (s *shardGroup) refusesReach(req *request) bool {
-	refusal := s.state.CheckReach(req.wire(), req.Permit)
+	refusal := cmp.Or(s.state.CheckReach(req.wire(), req.Permit), s.state.CheckReuse(req.wire(), req.Permit, req.Present))
 	if refusal == nil {
 		return false
 	}

@@ -130,11 +130,22 @@ func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
 func withAReusedName(t *testing.T) *cluster {
 	c := newCluster(t, 2)
 	c.rollBack(sale)
+	c.reuseName()
+	c.outwaitRepeats()
+	return c
+}
+
+func (c *cluster) reuseName() {
 	next := wire.Migration{Name: "next", Version: 3, From: wire.Pattern{Owner: new("initech:{id}")}, To: sale.To}
 	c.until("the name is reused", func() bool {
 		return c.call(wire.Call{Verb: wire.StartMigration, Migration: &next}).Migration.State == wire.Moved
 	})
-	return c
+}
+
+func (c *cluster) outwaitRepeats() {
+	for range 23 {
+		c.wait(30 * time.Second)
+	}
 }
 
 func TestAReusedNameLeadsAConfinedKeyToNoFormerHolder(t *testing.T) {
@@ -181,10 +192,71 @@ func TestARecallCountsNoErasesOfAFormerHolder(t *testing.T) {
 }
 
 func TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
-	if openbug.Reproduces(t, "the key can tell") {
-		return
-	}
 	if used, unused := recallAtFormerHolder(t); used.Results[0].Revision != unused.Results[0].Revision {
 		t.Error("the key can tell which idempotency key the other tenant has used")
 	}
+}
+
+// The name led to acme's owner when the erase was first sent, and now leads to initech's.
+func TestSoonAfterANameIsReusedNoRepeatAppliesAndNoGuessIsAnswered(t *testing.T) {
+	c := newCluster(t, 2)
+	c.until("the records have moved", func() bool {
+		return c.call(wire.Call{Verb: wire.StartMigration, Migration: &sale}).Migration.State == wire.Moved
+	})
+	erase := wire.Op{Kind: wire.EraseKey, Key: "k"}
+	if resp := c.sendWith(new(wire.Credential), c.keyed(1, "globex:bo", erase)); resp.Err != nil {
+		t.Fatal(resp.Err)
+	}
+	c.rollBack(sale)
+	c.reuseName()
+	admin, globex := c.confine("globex:")
+	for range 2 {
+		for id := byte(1); id <= 2; id++ {
+			repeat := c.keyed(id, "globex:bo", erase)
+			recall := c.keyed(3, "globex:bo", wire.Op{Kind: wire.Recall, Row: wire.RowRef{Place: c.hasher.Owner("acme:bo")}, Key: string(repeat.ID[:])})
+			for _, req := range []*wire.Request{repeat, recall} {
+				if err := c.sendWith(globex, req).Err; err == nil || err.Code != memory.Unavailable || strings.Contains(err.Message, "acme") {
+					t.Errorf("the confined key got %v", err)
+				}
+			}
+			if resp := c.sendWith(admin, recall); resp.Err != nil || (resp.Results[0].Revision != 0) != (id == 1) {
+				t.Errorf("a key for both owners got %+v", resp)
+			}
+		}
+		c.members[0].kill()
+		c.members[0].start()
+		c.wait(5 * time.Second)
+	}
+}
+
+// guessByWriting has globex write under an idempotency key that acme has used.
+func guessByWriting(t *testing.T, floor memory.Version) {
+	c := withAReusedName(t)
+	node := c.members[0]
+	node.kill()
+	node.binary = memory.StoreVersion
+	node.start()
+	c.until("the floor is raised", func() bool {
+		return floor == 2 || c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: floor}).Floor.Floor == floor
+	})
+	c.outwaitRepeats()
+	admin, globex := c.confine("globex:")
+	if resp := c.sendWith(admin, c.keyed(1, "acme:bo", put("k", time.Hour))); resp.Err != nil {
+		t.Fatal(resp.Err)
+	}
+	if resp := c.sendWith(globex, c.keyed(1, "globex:bo", put("k", time.Hour))); resp.Err != nil {
+		t.Errorf("the key can tell which idempotency key the other tenant has used: %v", resp.Err)
+	}
+}
+
+func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
+	guessByWriting(t, 2)
+	guessByWriting(t, memory.MendedVersion)
+}
+
+func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolderAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "the key can tell") {
+		return
+	}
+	guessByWriting(t, 3)
 }

@@ -18,9 +18,7 @@ Tying `GetTraces` to the name's places does not suffice either. Store version 2 
 tenant's. Its traces need a key for that tenant. A `Recall` there stays allowed, since each keyed write needs it, but it holds up no erase. Its
 reply also held that place's epoch, so polling it counted and dated the other tenant's erases. It now holds none (`TestARecallCountsNoErasesOfAFormerHolder`).
 
-**Still open.** That `Recall` tells whether an idempotency key that the caller guesses was used there lately
-(`TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder`). A remembered outcome does not say under which name it was made. Always answering no would
-let a repeat apply a second time, to the name's new holder, and always answering yes would fail every keyed write. Neither was coded.
+That `Recall` also confirmed guessed idempotency keys, which has [a file of its own](guessed-idempotency-keys.md).
 
 **Cost.** No entry or message changes. After a rename out of a key's owners, the old name gets `forbidden` where it got `name_retired`.
 Resolving a name costs nothing until a migration has renamed owners; this was not timed.

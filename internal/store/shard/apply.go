@@ -134,6 +134,7 @@ func (st *step) amend(change func(*rules)) error {
 	}
 	change(&amended)
 	amended.sealOwners()
+	amended.dateOwnersNames(st.time)
 	st.rules = &amended
 	return cmp.Or(st.checkBinary(), amended.compile(st.id))
 }

@@ -71,6 +71,9 @@ func (st *step) switchNames(before wire.RenameState) error {
 			// rows than it has so far.
 			st.endPolicies(r, func(barrier.Policy) bool { return true })
 		}
+		if r.mapping.RenamesOwners() {
+			r.OwnersNamedBy, r.ownersSeenNamedBy = 0, st.time
+		}
 		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names})
 	})
 }

@@ -30,10 +30,8 @@ func (s *State) checkFormerHolder(req *wire.Request, permit access.Permit) *memo
 	if len(req.Ops) == 0 || req.Ops[0].Kind != wire.GetTraces {
 		return nil
 	}
-	for _, root := range s.names().FormerRoots(req.Owner) {
-		if holder, live := s.names().HolderOf(root); live && s.rules.Hasher.Owner(root) == req.Ops[0].Row.Place {
-			return permit.MayReach(holder)
-		}
+	if holder, live := s.formerHolder(req.Owner, req.Ops[0].Row.Place); live {
+		return permit.MayReach(holder)
 	}
 	return nil
 }

@@ -18,9 +18,10 @@ import (
 // are not outdated, and to a place in its range that the caller may reach. It is the
 // only way to a read.
 type Admission struct {
-	state *State
-	req   *wire.Request
-	place memory.Hash
+	state  *State
+	req    *wire.Request
+	permit access.Permit
+	place  memory.Hash
 
 	rewrites *Rewrites
 }
@@ -34,7 +35,7 @@ func (s *State) Admit(req *wire.Request, permit access.Permit) (Admission, *wire
 	if refusal = cmp.Or(refusal, s.CheckReach(req, permit)); refusal != nil {
 		return Admission{}, s.refusal(place, refusal)
 	}
-	return Admission{state: s, req: req, place: place}, nil
+	return Admission{state: s, req: req, permit: permit, place: place}, nil
 }
 
 // Place is the one that the request is about.
@@ -56,11 +57,17 @@ var ErrBulky = memory.Errorf(memory.Overloaded, "the reply is larger than there 
 // Results of its writes empty. Slow, which may be nil, is asked after each scan. If it
 // reports true, the content would lapse before it arrived, so the Result is Ranked.
 func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow func() bool) Found {
+	recalls := a.req.Ops[0].Kind == wire.Recall
+	if recalls {
+		if refusal := a.state.CheckReuse(a.req, a.permit, present); refusal != nil {
+			return Found{Response: wire.Refusal(refusal)}
+		}
+	}
 	m := spareReadings.Get().(*readingMemory)
 	defer m.release()
 	o := m.barrier.Begin(r, &a.state.rules.barrier, a.state.time, present, a.place)
 	place, v, rd := a.place, o.View(), &m.reading
-	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, slow: slow, most: most, rewrites: a.rewrites}
+	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, present: present, slow: slow, most: most, rewrites: a.rewrites}
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
@@ -71,7 +78,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 		return Found{Response: wire.Refusal(refusal)}
 	}
 	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, FirstDeadline: v.FirstDeadline()}
-	if a.req.Ops[0].Kind == wire.Recall { // a name's former place may be another tenant's
+	if recalls { // a name's former place may be another tenant's
 		resp.Epoch = 0
 	}
 	if rd.dead >= deadRunRows {
@@ -86,13 +93,14 @@ const deadRunRows = 64
 // A reading is the reads of one request.
 type reading struct {
 	*State
-	reader kv.Reader // for what is no row
-	view   *barrier.View
-	owner  *barrier.Owner
-	req    *wire.Request
-	slow   func() bool
-	bytes  int // of the records so far
-	most   int
+	reader  kv.Reader // for what is no row
+	view    *barrier.View
+	owner   *barrier.Owner
+	req     *wire.Request
+	present memory.Time // zero unless the request only reads
+	slow    func() bool
+	bytes   int // of the records so far
+	most    int
 
 	// While a migration is open.
 	twins  rekey.Twins

@@ -97,6 +97,9 @@ func (st *step) recall(place memory.Hash, req *wire.Request) (*memo, error) {
 
 // reportRemembered answers a Recall.
 func (r *reading) reportRemembered(op *wire.Op, result *wire.Result) {
+	if r.leftForGood(r.req.Owner, op.Row.Place, r.present) {
+		return
+	}
 	var id memory.Hash
 	if copy(id[:], op.Key); r.work.Windows.find(r.reader, op.Row.Place, id, r.time) != nil {
 		result.Revision = 1
@@ -114,8 +117,9 @@ func (st *step) checkFormerPlaces(req *wire.Request) (Outcome, error) {
 	if !st.strict() && !st.trial {
 		return Outcome{}, nil
 	}
+	asksAll := st.StoreFence() == memory.StrictVersion // as the replicas of that version do
 	for _, place := range st.formerPlaces(req.Owner) {
-		if st.rules.Range.Contains(place) {
+		if st.rules.Range.Contains(place) && (asksAll || !st.leftForGood(req.Owner, place, st.time)) {
 			if m, err := st.recall(place, req); err != nil || m != nil {
 				return inDoubt(wire.UsedBeforeRename), err
 			}

@@ -52,6 +52,11 @@ type rules struct {
 	RevisionBase   uint64                      `json:"revision_base,omitempty"`
 	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
 
+	// These are no earlier than the last change of owners' names. The first is set from store
+	// version 4 on. Until then each replica goes by what it has seen since its start.
+	OwnersNamedBy     memory.Time `json:"owners_named_by,omitzero"`
+	ownersSeenNamedBy memory.Time
+
 	// Compiled from the above.
 	barrier barrier.Rules
 	mapping *rekey.Mapping
@@ -101,6 +106,7 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 	}
 	s.time = memory.Time(binary.BigEndian.Uint64(storedTime))
 	s.latestNotAfter = memory.Time(binary.BigEndian.Uint64(storedTime[8:]))
+	s.rules.ownersSeenNamedBy = s.time
 	return s, nil
 }
 
