@@ -6,9 +6,12 @@
 
 **Fix.** That route is checked as a POST is, whatever its method.
 
-**Cost.** None.
+A browser marks an image's request with `Sec-Fetch-Site` only over HTTPS or on loopback. Elsewhere the gateway goes by what a page cannot change:
+a `User-Agent` that begins with `Mozilla/`, beside an `Accept-Language`. Such a GET may renew only with a key, a `Lethe-Process` header or a `Referer` of the
+gateway's own origin. A foreign page can send none of these.
 
-**Still open.** A browser marks an image's request with `Sec-Fetch-Site` only over HTTPS or on loopback, so a gateway elsewhere still needs keys
-(`TestAPageOfAnotherOriginRenewsNoMemoryOverPlainHTTP`, expected to fail). To refuse by `User-Agent` would also refuse the programs that send a browser's.
+**Cost.** A program that sends both of a browser's headers, and no key, must add `Lethe-Process`.
 
-**Test.** `TestAPageOfAnotherOriginRenewsNoMemory` in `internal/edge/gateway`.
+**Not chosen.** The `User-Agent` alone would refuse PowerShell. To ask every caller for a header would refuse curl and the stock clients.
+
+**Tests.** `TestAPageOfAnotherOriginRenewsNoMemory` and `TestAPageOfAnotherOriginRenewsNoMemoryOverPlainHTTP` in `internal/edge/gateway`.

@@ -6,6 +6,7 @@ import (
 	"net/url"
 	"os"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -30,6 +31,9 @@ func (g guard) check(r *http.Request) error {
 	if g.origins.Check(asItActs(r)) != nil {
 		return memory.Errorf(memory.Forbidden, "a browser may not call this gateway from another origin; call it from a server")
 	}
+	if mayRenewForAPage(r) {
+		return memory.Errorf(memory.Forbidden, "this call renews a memory, and may be that of a web page of another origin; send it with a key or a %s header", api.HeaderProcess)
+	}
 	if g.anyHost {
 		return nil
 	}
@@ -49,4 +53,18 @@ func asItActs(r *http.Request) *http.Request {
 	post := *r
 	post.Method = http.MethodPost
 	return &post
+}
+
+// mayRenewForAPage is for plain HTTP to another machine, where a browser does not say where a GET comes from.
+// A page cannot hide that a browser sends it, add a header of ours, or name another origin as its Referer.
+func mayRenewForAPage(r *http.Request) bool {
+	if r.URL.Path != api.PathItems || r.Method != http.MethodGet && r.Method != http.MethodHead {
+		return false
+	}
+	renews, _ := strconv.ParseBool(r.URL.Query().Get("refresh_ttl"))
+	byBrowser := strings.HasPrefix(r.UserAgent(), "Mozilla/") && r.Header["Accept-Language"] != nil // PowerShell sends only the first
+	originChecked := r.Header.Get("Sec-Fetch-Site") != "" || r.Header.Get("Origin") != ""
+	page, err := url.Parse(r.Referer())
+	ownPage := err == nil && page.Host != "" && page.Host == r.Host
+	return renews && byBrowser && !originChecked && !ownPage && keyOf(r) == "" && r.Header.Get(api.HeaderProcess) == ""
 }
