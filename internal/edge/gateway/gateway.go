@@ -8,7 +8,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
-	"net"
 	"net/http"
 	"time"
 
@@ -74,7 +73,7 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 		Options:   options,
 		guard:     newGuard(options),
 		metrics:   newMetrics(),
-		intake:    newIntake(cmp.Or(options.MemoryBytes, 1<<30)),
+		intake:    newIntake(cmp.Or(options.MemoryBytes, 1<<30), options.HTTPS != nil),
 		places:    ration.NewPlaces(maxRequests),
 		connected: make(chan struct{}),
 	}
@@ -85,10 +84,10 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 	server.ErrorLog = slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn)
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go ration.Patrol(ctx, g.intake.connections, g.intake.bodies, g.intake.replies)
+	go ration.Patrol(ctx, g.intake.connections, g.intake.heads, g.intake.parts, g.intake.bodies, g.intake.replies)
 	failed := make(chan error, 1)
 	go func() {
-		failed <- server.Serve(g.secured(lingeringListener{listener}))
+		failed <- server.Serve(headListener{lingeringListener{listener}, g.HTTPS, g.intake.heads})
 		stop()
 	}()
 
@@ -107,13 +106,6 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 		return serving
 	}
 	return err
-}
-
-func (g *gateway) secured(listener net.Listener) net.Listener {
-	if g.HTTPS == nil {
-		return listener
-	}
-	return tls.NewListener(listener, g.HTTPS)
 }
 
 // connect tries until a node answers or ctx ends.

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -40,16 +39,23 @@ var errNoRoomForBody = memory.Errorf(memory.Overloaded, "this gateway has too ma
 // An intake bounds what clients hold of a gateway while it waits for them.
 type intake struct {
 	connections, bodies, replies *ration.Room
+	heads, parts                 *ration.Room   // heavy heads, and the starts of bodies that are arriving
 	bodyBytes                    int64          // the size of bodies
 	visitors                     sync.Map       // net.Conn to *visitor
 	open                         sync.WaitGroup // counts the visitors
 }
 
-func newIntake(memoryBytes int64) *intake {
+func newIntake(memoryBytes int64, secure bool) *intake {
+	connectionBytes := int64(ration.HTTPConnectionBytes)
+	if secure {
+		connectionBytes = ration.TLSConnectionBytes
+	}
 	// A body or a reply is copied several times on its way.
 	bodyBytes := max(memoryBytes/16, api.MaxBodyBytes)
 	return &intake{
-		connections: ration.NewRoom(ration.Connections(memoryBytes)), bodies: ration.NewRoom(bodyBytes), replies: ration.NewRoom(memoryBytes / 16),
+		connections: ration.NewRoom(ration.Connections(memoryBytes, connectionBytes)),
+		heads:       ration.NewRoom(memoryBytes / 16), parts: ration.NewRoom(memoryBytes / 16),
+		bodies: ration.NewRoom(bodyBytes), replies: ration.NewRoom(memoryBytes / 16),
 		bodyBytes: bodyBytes,
 	}
 }
@@ -86,12 +92,8 @@ func (in *intake) server(handler http.Handler) *http.Server {
 }
 
 func (in *intake) welcome(ctx context.Context, conn net.Conn) context.Context {
-	socket := conn
-	if secured, ok := conn.(*tls.Conn); ok {
-		socket = secured.NetConn() // TLS would wait to say goodbye
-	}
-	v := &visitor{socket: socket.(*lingeringConn)}
-	v.cutOff = func() { _ = v.socket.Conn.Close() }
+	socket := conn.(*headConn).socket // TLS would wait to say goodbye
+	v := &visitor{socket: socket, cutOff: socket.cutOff}
 	in.open.Add(1)
 	if v.connection = in.connections.Take(1, 0, v.cutOff); v.connection == nil {
 		v.cutOff()
@@ -106,12 +108,15 @@ func (in *intake) follow(conn net.Conn, state http.ConnState) {
 	switch v := stored.(*visitor); state {
 	case http.StateActive:
 		v.busy = true
+		conn.(*headConn).serving.Store(true)
 		v.socket.Serving(true)
 	case http.StateIdle:
 		v.busy = false
+		conn.(*headConn).endRequest()
 		v.socket.Serving(false)
 		v.connection.Await(idleLimit + headerLimit)
 	case http.StateClosed:
+		conn.(*headConn).endRequest()
 		v.connection.Await(transferLimit)
 		v.socket.linger(!v.busy)
 		v.connection.Release()
@@ -196,15 +201,25 @@ func (x *exchange) receive(body io.Reader, length int64, buffer *bytes.Buffer, l
 	if length > limit {
 		return skip(body, &http.MaxBytesError{Limit: limit})
 	}
-	if n, err := buffer.ReadFrom(io.LimitReader(body, ration.SmallBytes+1)); err != nil || n <= ration.SmallBytes {
-		return err
-	}
 	if length >= 0 {
 		limit = length
+	}
+	if _, err := buffer.ReadFrom(io.LimitReader(body, ration.TinyBytes+1)); err != nil || buffer.Len() <= ration.TinyBytes {
+		return err
+	}
+	start := x.intake.parts.Take(2*min(limit, ration.SmallBytes), roomPatience, x.cutOff) // the buffer doubles
+	if start == nil {
+		return skip(body, errNoRoomForBody)
+	}
+	start.Await(transferLimit)
+	defer start.Release()
+	if _, err := buffer.ReadFrom(io.LimitReader(body, ration.SmallBytes-ration.TinyBytes)); err != nil || buffer.Len() <= ration.SmallBytes {
+		return err
 	}
 	if x.body = x.intake.bodies.Take(limit, roomPatience, x.cutOff); x.body == nil {
 		return skip(body, errNoRoomForBody)
 	}
+	start.Release()
 	x.body.Await(transferLimit)
 	defer x.body.Serve()
 	buffer.Grow(max(int(length)-buffer.Len(), 0) + bytes.MinRead)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/ration"
 )
 
 // A socket that is closed with input unread, or gets more afterwards, is reset. That drops the
@@ -30,16 +31,20 @@ func (l lingeringListener) Accept() (net.Conn, error) {
 // A lingeringConn keeps its socket after Close, until linger.
 type lingeringConn struct {
 	*arrival.Conn
-	closed atomic.Bool
-	gate   atomic.Pointer[func() bool] // while a reply that can lapse is being sent
+	handshake ration.Handshake
+	closed    atomic.Bool
+	gate      atomic.Pointer[func() bool] // while a reply that can lapse is being sent
 }
 
 func (c *lingeringConn) Read(buffer []byte) (int, error) {
 	if c.closed.Load() {
 		return 0, net.ErrClosed
 	}
-	return c.Conn.Read(buffer)
+	return c.handshake.Read(func() (int, error) { return c.Conn.Read(buffer) })
 }
+
+// cutOff ends the connection at once.
+func (c *lingeringConn) cutOff() { _ = c.Conn.Close() }
 
 func (c *lingeringConn) Close() error {
 	if c.closed.Swap(true) {

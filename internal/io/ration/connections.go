@@ -6,8 +6,16 @@ import (
 	"syscall"
 )
 
-// connectionBytes is about what a busy connection costs in stacks and buffers.
-const connectionBytes = 64 << 10
+// The memory that a process must have for each connection: about three times what a
+// client can make one hold without a share of any Room.
+const (
+	PlainConnectionBytes = 64 << 10
+	HTTPConnectionBytes  = 96 << 10
+	TLSConnectionBytes   = 192 << 10
+)
+
+// TinyBytes is the most of a request that a connection may hold without any share, while it waits for the rest.
+const TinyBytes = 4 << 10
 
 const (
 	// ownFiles is enough for a store's open files and a call to each of 1,000 nodes.
@@ -25,7 +33,7 @@ func descriptors() (own, connections uint64) {
 }
 
 // Connections returns how many a process with that much memory should accept.
-func Connections(memoryBytes int64) int64 {
+func Connections(memoryBytes, connectionBytes int64) int64 {
 	_, connections := descriptors()
 	return int64(min(uint64(memoryBytes/connectionBytes), connections))
 }

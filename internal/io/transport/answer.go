@@ -36,6 +36,7 @@ type answerer struct {
 	ended  func() // is called once it is closed
 
 	connection *ration.Share
+	readBuffer *ration.Share // once it is more than tiny
 	rations    *rations
 	mayMail    bool
 
@@ -110,15 +111,14 @@ func (a *answerer) take(call uint64, size int) error {
 		a.connection.Await(transferLimit)
 	}
 	var share *ration.Share
-	if size > ration.SmallBytes {
-		a.beforeWait()
+	if size > ration.SmallBytes || size > max(ration.TinyBytes, a.frames.Buffered()) && !a.isMail(call) {
 		if share = a.makeRoom(call, size); share == nil {
 			return a.refuse(call, size)
 		}
 		defer share.Release()
 		share.Await(transferLimit)
 	}
-	frame, err := a.frames.body(size)
+	frame, err := a.frames.body(size, func(bytes int) bool { return a.isMail(call) || a.mayBuffer(bytes) })
 	if err != nil {
 		return err
 	}
@@ -137,10 +137,29 @@ func (a *answerer) take(call uint64, size int) error {
 func (a *answerer) isMail(call uint64) bool { return call == oneWay && a.mayMail }
 
 func (a *answerer) makeRoom(call uint64, size int) *ration.Share {
-	if a.isMail(call) {
+	room := a.rations.calls
+	if size <= ration.SmallBytes {
+		room = a.rations.parts
+		if share := room.Take(int64(size), 0, a.cutOff); share != nil {
+			return share
+		}
+	}
+	if a.beforeWait(); a.isMail(call) {
 		return a.rations.mail.Take(int64(size), mailPatience, a.cutOff)
 	}
-	return a.rations.calls.Take(int64(size), callPatience, a.cutOff)
+	return room.Take(int64(size), callPatience, a.cutOff)
+}
+
+func (a *answerer) mayBuffer(bytes int) bool {
+	if bytes <= ration.TinyBytes {
+		return true
+	}
+	larger := a.rations.readBuffers.Take(int64(bytes), 0, nil)
+	if larger != nil {
+		a.readBuffer.Release()
+		a.readBuffer = larger
+	}
+	return larger != nil
 }
 
 // refuse passes over a frame, so that the connection's other calls go on.

@@ -64,13 +64,14 @@ func parseHeader(header []byte) (call uint64, size int, err error) {
 	return call, size, nil
 }
 
-// body returns the frame that follows a header. It is the caller's to keep.
-func (r *frameReader) body(size int) (frame []byte, err error) {
+// body returns the frame that follows a header. It is the caller's to keep. The read
+// buffer grows only to a size that mayGrow allows.
+func (r *frameReader) body(size int, mayGrow func(bytes int) bool) (frame []byte, err error) {
 	// Appending what has arrived spares clearing the memory first.
 	arrived, _ := r.Peek(min(size, r.Buffered()))
 	frame = append(frame, arrived...)
 	_, _ = r.Discard(len(arrived))
-	if len(frame) < size && r.Size() < maxReadBuffer {
+	if len(frame) < size && r.Size() < maxReadBuffer && mayGrow(4*r.Size()) {
 		r.Reader = bufio.NewReaderSize(r.source, 4*r.Size()) // the old one is empty
 	}
 	for len(frame) < size {

@@ -9,7 +9,7 @@ import (
 func (r *frameReader) next() (call uint64, frame []byte, err error) {
 	call, size, err := r.header()
 	if err == nil {
-		frame, err = r.body(size)
+		frame, err = r.body(size, func(int) bool { return true })
 	}
 	return call, frame, err
 }

@@ -7,6 +7,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"github.com/lanternway/lethe/internal/io/ration"
 )
 
 // errWouldWait is temporary, so TLS keeps what it has read of a record and can go on later.
@@ -49,8 +51,9 @@ func (p blockingPort) close()       { _ = p.Close() }
 
 // An inbound is an incoming connection, below its TLS if it has any.
 type inbound struct {
-	net.Conn      // as it was accepted; TLS asks it for addresses and deadlines
-	waits    bool // whether Read does; it belongs to the reader
+	net.Conn       // as it was accepted; TLS asks it for addresses and deadlines
+	waits     bool // whether Read does; it belongs to the reader
+	handshake ration.Handshake
 
 	mu      sync.Mutex
 	port    port // changes at most once, before any frame is handled
@@ -68,7 +71,9 @@ func newInbound(socket net.Conn) *inbound {
 	return &inbound{Conn: socket, waits: true, port: blockingPort{quiet(socket)}}
 }
 
-func (in *inbound) Read(buf []byte) (int, error) { return in.port.read(buf, in.waits) }
+func (in *inbound) Read(buf []byte) (int, error) {
+	return in.handshake.Read(func() (int, error) { return in.port.read(buf, in.waits) })
+}
 
 // Write is for TLS. After the handshake it only collects records, since a write that
 // stopped halfway would end TLS, and one system call can then take many.

@@ -16,11 +16,21 @@ const (
 
 // rations are what all of a server's connections may hold together. Mail has its
 // own, so that no client is ever in the way of replication.
-type rations struct{ connections, calls, mail, replies *ration.Room }
+type rations struct {
+	connections, calls, mail, replies *ration.Room
+	parts                             *ration.Room // small calls whose end has not arrived
+	readBuffers                       *ration.Room // nobody is put out of it; a connection does without
+}
 
-func newRations(memoryBytes int64) *rations {
+func newRations(memoryBytes int64, secure bool) *rations {
+	connectionBytes := int64(ration.PlainConnectionBytes)
+	if secure {
+		connectionBytes = ration.TLSConnectionBytes
+	}
 	return &rations{
-		connections: ration.NewRoom(ration.Connections(memoryBytes)),
+		connections: ration.NewRoom(ration.Connections(memoryBytes, connectionBytes)),
+		parts:       ration.NewRoom(memoryBytes / 32),
+		readBuffers: ration.NewRoom(memoryBytes / 32),
 		calls:       ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
 		mail:        ration.NewRoom(max(memoryBytes/16, wire.MaxMailBytes)),
 		replies:     ration.NewRoom(max(memoryBytes/16, 2*wire.MaxRequestBytes)),
@@ -28,5 +38,5 @@ func newRations(memoryBytes int64) *rations {
 }
 
 func (r *rations) all() []*ration.Room {
-	return []*ration.Room{r.connections, r.calls, r.mail, r.replies}
+	return []*ration.Room{r.connections, r.calls, r.mail, r.replies, r.parts}
 }

@@ -59,7 +59,7 @@ func (h Handler) greet(*tls.ConnectionState) Receiver {
 // proportion to the process's memory.
 func ServeTLS(listener net.Listener, l *loop.Loop, config *tls.Config, memoryBytes int64, greet func(*tls.ConnectionState) Receiver) *Server {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes), turns: newTurns(), loop: l, cancel: cancel}
+	s := &Server{listener: listener, tls: config, greet: greet, rations: newRations(memoryBytes, config != nil), turns: newTurns(), loop: l, cancel: cancel}
 	s.running.Go(func() { ration.Patrol(ctx, s.rations.all()...) })
 	s.running.Go(func() { s.accept(ctx) })
 	return s
@@ -125,7 +125,8 @@ func (s *Server) open(ctx context.Context, socket *inbound) *answerer {
 	var state *tls.ConnectionState
 	var stream io.Reader = socket
 	if s.tls != nil {
-		if socket.tls = acceptTLS(ctx, socket, s.tls); socket.tls == nil {
+		socket.handshake.During(func() { socket.tls = acceptTLS(ctx, socket, s.tls) })
+		if socket.tls == nil {
 			a.connection.Release()
 			return nil
 		}
@@ -137,6 +138,7 @@ func (s *Server) open(ctx context.Context, socket *inbound) *answerer {
 	forget := context.AfterFunc(ctx, a.hangUp)
 	a.ended = func() {
 		forget()
+		a.readBuffer.Release()
 		a.connection.Release()
 		s.running.Done()
 	}

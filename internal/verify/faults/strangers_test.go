@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,7 +20,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/certs"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -44,6 +44,16 @@ func (c *cluster) hold(count int, dial func() (net.Conn, error), data []byte) {
 
 func plainly(address string) func() (net.Conn, error) {
 	return func() (net.Conn, error) { return net.DialTimeout("tcp", address, time.Second) }
+}
+
+func (c *cluster) securely(node string) func() (net.Conn, error) {
+	trust, err := certs.Load(c.Certs("ca.crt"))
+	if err != nil {
+		c.Fatal(err)
+	}
+	return func() (net.Conn, error) {
+		return tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", node, trust.ToNodes())
+	}
 }
 
 // peakMB is the most memory that a running process has had.
@@ -71,9 +81,6 @@ func (c *cluster) staysWithin(p *dev.Process, mb int, wave func()) {
 }
 
 func TestShortHeaderLinesTakeNoGatewayPastItsMemory(t *testing.T) {
-	if openbug.Reproduces(t, "gateway-1 is past its --memory-mb") {
-		return
-	}
 	const memoryMB = 256
 	c := newCluster(t)
 	c.start(dev.Config{Nodes: 1, Gateways: 1, GatewayArgs: []string{fmt.Sprint("--memory-mb=", memoryMB)}})
@@ -86,23 +93,65 @@ func TestShortHeaderLinesTakeNoGatewayPastItsMemory(t *testing.T) {
 }
 
 func TestHalfSentFramesTakeNoNodePastItsMemory(t *testing.T) {
-	if openbug.Reproduces(t, "node-1 is past its --memory-mb") {
-		return
-	}
 	const memoryMB, frameBytes = 128, 64 << 10
 	c := newCluster(t)
 	c.Cluster = devtest.Start(t, dev.Config{Nodes: 1, Secure: true, NodeArgs: func(wire.NodeID) []string { return []string{fmt.Sprint("--memory-mb=", memoryMB)} }})
-	trust, err := certs.Load(c.Certs("ca.crt"))
-	if err != nil {
-		t.Fatal(err)
-	}
 	frame := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, frameBytes), 1)
 	frame = append(frame, bytes.Repeat([]byte{1}, frameBytes)...)
 	frames, node := bytes.Repeat(frame, 4), c.Nodes[0]
-	dial := func() (net.Conn, error) {
-		return tls.DialWithDialer(&net.Dialer{Timeout: 5 * time.Second}, "tcp", node.Address, trust.ToNodes())
+	c.staysWithin(node, memoryMB, func() { c.hold(1950, c.securely(node.Address), frames[:len(frames)-1]) })
+}
+
+// Each crowd is more than the process takes, and each of its connections holds all that it may.
+func TestNoCrowdOfStalledCallersTakesAProcessPastItsMemory(t *testing.T) {
+	const memoryMB = 256
+	flag := []string{fmt.Sprint("--memory-mb=", memoryMB)}
+	frame := func(size int) []byte {
+		return append(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(nil, uint32(size)), 1), bytes.Repeat([]byte{1}, size)...)
 	}
-	c.staysWithin(node, memoryMB, func() { c.hold(1950, dial, frames[:len(frames)-1]) })
+	const post = "POST /v1/memories/get HTTP/1.1\r\nHost: localhost\r\n"
+	lines := func(size int) (head string) {
+		for i := int64(0); len(head) < size; i++ {
+			head += strconv.FormatInt(i, 36) + ":\n"
+		}
+		return head
+	}
+	record := append([]byte{22, 3, 1, 0x40, 0}, make([]byte, 0x4000)...)
+	hello := slices.Concat(record[:5], []byte{1, 0, 0xff, 0xff}, record[9:], record, record, record[:0x4000])
+	for name, crowd := range map[string]struct {
+		gateway, secure, raw bool
+		data                 string
+	}{
+		"whole frames":          {data: string(bytes.Repeat(frame(64<<10), 4))},
+		"whole frames with TLS": {secure: true, data: string(bytes.Repeat(frame(64<<10), 4))},
+		"half frames":           {data: string(bytes.Repeat(frame(64<<10), 4)[:250<<10])},
+		"half handshakes":       {secure: true, raw: true, data: string(hello)},
+		"half bodies":           {gateway: true, data: post + "Content-Length: 65536\r\n\r\n" + strings.Repeat(" ", 65535)},
+		"lines before a body":   {gateway: true, data: post + lines(3900) + "Content-Length: 9\r\n\r\n"},
+		"lines behind a call":   {gateway: true, data: post + "\r\n" + post + lines(3900)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			c.Cluster = devtest.Start(t, dev.Config{Nodes: 1, Gateways: 1, Secure: crowd.secure, GatewayArgs: flag, NodeArgs: func(wire.NodeID) []string { return flag }})
+			p := c.Nodes[0]
+			if crowd.gateway {
+				p = c.Gateways[0]
+			}
+			dial := plainly(p.Address)
+			if crowd.secure && !crowd.raw {
+				dial = c.securely(p.Address)
+			}
+			c.hold(4200, dial, []byte(crowd.data))
+			time.Sleep(2 * time.Second)
+			peak := c.peakMB(p)
+			if t.Log(peak, "MB"); peak > memoryMB {
+				t.Errorf("%s is past its --memory-mb of %d, at %d MB", p.Name, memoryMB, peak)
+			}
+			if !crowd.secure {
+				c.save(c.dial(), "ada", "k", noise(50_000))
+			}
+		})
+	}
 }
 
 func TestIdleConnectionsToTheMetricsPortStopNoNode(t *testing.T) {
