@@ -3,7 +3,6 @@ package sim
 import (
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -59,8 +58,7 @@ func (c *client) Send(address string, frame []byte, done func([]byte, error)) {
 		req.Lease.LastTick = math.MaxUint64
 		frame = req.Frame()
 	}
-	at := slices.IndexFunc(c.world.machines, func(m *machine) bool { return m.name == address })
-	c.world.sendCall(c, c.world.machines[at], frame, done)
+	c.world.sendCall(c, c.world.machineAt(address), frame, done)
 }
 
 func (c *client) Alarm(after time.Duration) {

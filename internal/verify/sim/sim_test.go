@@ -38,6 +38,8 @@ func TestSlice(t *testing.T) {
 	}
 }
 
+func TestChangedAddresses(t *testing.T) { sweep(t, sim.Seeds(sim.FirstMovingSeed, 30)) }
+
 func TestSeedsThatOnceFailed(t *testing.T) {
 	text, err := os.ReadFile("testdata/failed-seeds.txt")
 	if err != nil {
