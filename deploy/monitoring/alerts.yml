@@ -58,6 +58,20 @@ groups:
         annotations:
           summary: A node serves nothing, because no majority of its peers agree on the time, or their clocks have stepped.
           description: Check their clocks, and that it can reach them. `lethe node status` names the cause.
+      - alert: LetheDiskFilling
+        expr: lethe_node_disk_spare_bytes < 2^30 or predict_linear(lethe_node_disk_spare_bytes[6h], 86400) < 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's disk has under 1 GiB to spare, or will be full within a day.
+          description: Enlarge the disk, add nodes, or erase records.
+      - alert: LetheDiskFull
+        expr: min_over_time(lethe_node_disk_spare_bytes[1m]) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: A node's disk has room only for erases and purges.
+          description: Re-keys and moves to it wait. Puts are refused once a second replica is full or down; until then this node may fill up and stop. Enlarge the disk, or erase records.
       - alert: LetheExpiryLag
         expr: lethe_node_expiry_lag_seconds > 900
         for: 5m

@@ -13,6 +13,7 @@ tests:
       - {series: 'lethe_node_replicas{job="lethe-well", state="leading"}', values: 4x30}
       - {series: 'lethe_node_clock_offset_seconds{job="lethe-well"}', values: 0.2x30}
       - {series: 'lethe_node_clock_agreed{job="lethe-well"}', values: 1x30}
+      - {series: 'lethe_node_disk_spare_bytes{job="lethe-well"}', values: 4000000000-1000000x30}
       - {series: 'lethe_node_expiry_lag_seconds{job="lethe-well"}', values: 600x30}
       - {series: 'lethe_node_purge_within_seconds{job="lethe-well"}', values: 86400x30}
       - {series: 'lethe_node_purge_age_seconds{job="lethe-well"}', values: 60000x30}
@@ -43,6 +44,7 @@ tests:
       - {series: 'lethe_node_replicas{job="lethe-ill", state="leading"}', values: 4x30}
       - {series: 'lethe_node_clock_offset_seconds{job="lethe-ill"}', values: -0.3x30}
       - {series: 'lethe_node_clock_agreed{job="lethe-ill"}', values: 0x30}
+      - {series: 'lethe_node_disk_spare_bytes{job="lethe-ill"}', values: 50000000000-2000000000x25 0x4}
       - {series: 'lethe_node_expiry_lag_seconds{job="lethe-ill"}', values: 1000x30}
       - {series: 'lethe_node_purge_within_seconds{job="lethe-ill"}', values: 86400x30}
       - {series: 'lethe_node_purge_age_seconds{job="lethe-ill"}', values: 80000x30}
@@ -74,6 +76,8 @@ tests:
           - {labels: '{job="lethe-ill", alertname="LetheReplicaRejoining"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheClockOffset"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheNoAgreedTime"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheDiskFilling"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheDiskFull"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheExpiryLag"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LethePurgeLate"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LethePurgeOverdue"}', value: 1}

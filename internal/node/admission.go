@@ -10,6 +10,9 @@ import (
 
 // wantOfRoom returns why the shard's leader takes no puts now, or nil. It runs for every put, so it must be quick.
 func (s *shardGroup) wantOfRoom(now time.Duration) *memory.Error {
+	if s.outOfSpace(now) {
+		return errDisksFull
+	}
 	if s.outrunsSweeper(now) {
 		return errUnswept
 	}
@@ -21,6 +24,7 @@ func (s *shardGroup) wantOfRoom(now time.Duration) *memory.Error {
 func (s *shardGroup) refusesForRoom(req *request, now time.Duration) bool {
 	want := s.wantOfRoom(now)
 	if want == nil || !slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }) {
+		s.node.space.logged += int64(len(req.body))
 		return false
 	}
 	s.refuseIfLeading(req, want, now)

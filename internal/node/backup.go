@@ -46,6 +46,10 @@ func (job *copyJob) step(began time.Duration) {
 		job.end(nil, began, job.release)
 		return
 	}
+	if job.snapshot == nil && s.outOfSpace(began) {
+		s.node.timers.add(began+TickEvery, job.step)
+		return
+	}
 	var e *wire.Entry
 	var done bool
 	s.node.atTarget(job.Location, func(b backup.Bucket) (err error) {
@@ -60,6 +64,7 @@ func (job *copyJob) step(began time.Duration) {
 		case e == nil:
 			s.node.timers.add(now+min(backupRest*(now-began), time.Second), job.step)
 		default:
+			s.node.space.logged += int64(len(e.Body))
 			job.log(e, now, job.step)
 		}
 	})

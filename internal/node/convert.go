@@ -13,8 +13,7 @@ import (
 const (
 	roomEvery = time.Second
 	// A replica that is silent for this long holds nothing up, as with any other entry.
-	roomLasts    = 5 * roomEvery
-	reserveBytes = 64 << 20 // beyond that copy, for the logs
+	roomLasts = 5 * roomEvery
 )
 
 // A conversion is what a replica knows of the room for one.
@@ -39,7 +38,7 @@ func (n *Node) measureRoom(now time.Duration) {
 			}
 			places := s.state.Range()
 			n.host.Go(func() {
-				needed, free := n.store.Size(places)+reserveBytes, n.keys.Free()
+				needed, free := n.store.Size(places), n.store.Spare()
 				n.post(func(now time.Duration) { g.tellRoom(needed, free, now) })
 			})
 		}
@@ -47,7 +46,7 @@ func (n *Node) measureRoom(now time.Duration) {
 }
 
 func (g *group) tellRoom(needed, free uint64, now time.Duration) {
-	n, said := g.node, &wire.Room{Enough: free >= needed}
+	n, said := g.node, &wire.Room{Enough: free > needed}
 	if before, known := g.conversion.rooms[n.cfg.ID]; !said.Enough && (!known || before.enough) {
 		n.cfg.Logger.Warn("a shard's conversion waits for free space on this node's disk; make room",
 			"shard", g.id, "needed_bytes", needed, "free_bytes", free)

@@ -32,6 +32,7 @@ type incoming struct {
 	transfer uint64
 	places   wire.Range
 	next     uint64
+	bytes    uint64 // staged
 	heardAt  time.Duration
 	whole    bool // it is with Raft, or being unpacked
 	accepted bool
@@ -44,7 +45,7 @@ func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration
 		return
 	}
 	in := g.snapshots.incoming
-	if (in == nil || !in.whole) && g.postpones(chunk, now) {
+	if (in == nil || !in.whole) && (g.postpones(chunk, now) || !g.hasSpaceFor(chunk)) {
 		return
 	}
 	if in == nil || in.transfer != chunk.Transfer {
@@ -56,7 +57,7 @@ func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration
 		g.snapshots.incoming = in
 	}
 	if in.heardAt = now; chunk.Seq == in.next && !in.whole {
-		in.next++
+		in.next, in.bytes = in.next+1, in.bytes+uint64(len(chunk.Pairs))
 		g.node.stop(g.node.save(layout.StagedChunk(g.id, chunk.Seq), chunk.Pairs))
 		if chunk.Message != nil && g.node.err == nil {
 			g.offerSnapshot(in, chunk.Message, now)
@@ -65,6 +66,22 @@ func (g *group) takeChunk(from wire.NodeID, chunk *wire.Chunk, now time.Duration
 	if chunk.Seq < in.next {
 		g.Send(from, wire.ChunkAckTopic, &wire.Chunk{Transfer: chunk.Transfer, Seq: chunk.Seq})
 	}
+}
+
+// hasSpaceFor reports whether the disk can take a chunk, and then unpack all that is staged.
+// A replica that has rows learns only by the snapshot which of them to free, so it need spare nothing.
+func (g *group) hasSpaceFor(chunk *wire.Chunk) bool {
+	s, isShard := g.machine.(*shardGroup)
+	if !isShard {
+		return true
+	}
+	needed, sp := uint64(len(chunk.Pairs)), &g.node.space
+	for _, other := range g.node.groups {
+		if in := other.snapshots.incoming; in != nil && (other != g || in.transfer == chunk.Transfer) {
+			needed += in.bytes
+		}
+	}
+	return needed < sp.spare || s.state.Founded() && needed < sp.free/2
 }
 
 // offerSnapshot gives Raft the message that the chunks belong to. If Raft wants

@@ -37,6 +37,9 @@ func (n *Node) moveRows(now time.Duration) {
 	}
 
 	n.mover.next(n, now, func(s *shardGroup) bool {
+		if order.Phase == wire.Move && s.anyLacksSpace() { // it leaves a copy of each row in quarantine
+			return false
+		}
 		return s.chore(s.state.NextMigrate(batch), now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })
 	})
 }

@@ -117,6 +117,7 @@ type Node struct {
 	sweeper       roundRobin
 	purger        purger
 	writer        writer
+	space         space
 	copying       int           // shards that it is backing up or restoring
 	copyAt        time.Duration // when the next step of a copy to a newcomer is due
 	timers        timers
@@ -147,6 +148,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	// A write in the log takes several times its own size.
 	n.load.maxBytes = max(cfg.CacheBytes/4, 2*wire.MaxRequestBytes)
+	n.openSpace()
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
@@ -191,6 +193,7 @@ func (n *Node) Tick() {
 		n.dropReplicas(now)
 		n.beatAll(now)
 		n.measureIfDue(now)
+		n.measureSpace(now)
 		n.checkInIfDue(now)
 		n.tickPurge(now)
 	})

@@ -160,11 +160,14 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	switch letter.Topic {
 	case wire.BeatTopic:
+		n.tellSpare(from, now)
 		decoded(letter, func(beat *wire.Beat) { n.answerBeat(from, beat, now) })
 	case wire.BeatBackTopic:
 		decoded(letter, func(back *wire.BeatBack) { n.beatAnswered(from, back, now) })
 	case wire.LastTimeTopic:
 		decoded(letter, func(r *wire.LastTime) { n.clock.ObserveLastTime(from, r.Time, r.SentAt, now) })
+	case wire.SpareTopic:
+		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
 	case wire.CheckInTopic:
 		decoded(letter, func(in *wire.CheckIn) { n.send(from, wire.BriefingTopic, 0, n.brief(from, in, now)) })
 		n.passOnDetours(from)

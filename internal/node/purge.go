@@ -25,12 +25,17 @@ const (
 	spreadsOver = 8
 )
 
+// Only a pass frees all that is dead. So while the disk is full, passes do not spread their
+// work, and the next is due after this long, or as long as the last one took.
+const fullPassRest = 10 * time.Second
+
 // followersNeed is the pause before step 2, unless the deadline leaves less.
 func (n *Node) followersNeed() time.Duration { return min(30*time.Second, n.purgeShare(waitsUpTo)) }
 
 type purger struct {
 	dueAt    memory.Time
 	waitsTil time.Duration // of the step that waits, or zero
+	restsTil time.Duration // if the disk is full
 	running  *pass
 	done     *pass // the last since the process started
 }
@@ -63,7 +68,7 @@ func (n *Node) tickPurge(now time.Duration) {
 	case present == 0:
 	case p.dueAt == 0:
 		n.stop(n.resumePurges(present))
-	case p.running == nil && present >= p.dueAt:
+	case p.running == nil && (present >= p.dueAt || n.space.full() && now >= p.restsTil):
 		if p.waited(now, n.purgeShare(waitsUpTo), n.allShards(func(s *shardGroup) bool {
 			return present.Sub(s.state.Swept()) < 2*n.purgeShare(sweepsEvery)
 		})) {
@@ -112,7 +117,7 @@ func (n *Node) schedulePass(last memory.Time) error {
 }
 
 func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
-	p := &pass{began: present}
+	p := &pass{began: present, trimAt: now}
 	for _, g := range n.groups {
 		// The control group's log too: an operator's call may have named an owner.
 		p.trims = append(p.trims, trim{g, g.replica.Log().Applied()})
@@ -153,12 +158,17 @@ func (n *Node) finishPass(p *pass, now time.Duration) {
 }
 
 func (n *Node) rewriteFiles(p *pass) {
+	spread := n.purgeShare(spreadsOver) / 2
+	if n.space.full() {
+		spread = 0
+	}
 	n.host.Go(func() {
-		err := n.keys.Purge(n.purgeShare(spreadsOver) / 2)
-		n.post(func(time.Duration) {
+		err := n.keys.Purge(spread)
+		n.post(func(now time.Duration) {
 			if n.stop(err); n.err == nil {
 				n.cfg.Logger.Info("purged", "through", p.through())
 				n.purger.running, n.purger.done = nil, p
+				n.purger.restsTil = now + max(fullPassRest, now-p.trimAt)
 				n.stop(n.schedulePass(p.began))
 			}
 		})

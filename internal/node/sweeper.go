@@ -48,7 +48,7 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 		switch {
 		case s.mayConvert(now):
 			e = shard.Convert(rows)
-		case e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.node.purgeShare(sweepsEvery):
+		case e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.logsCleanEvery():
 			e = shard.Sweep(rows) // only to log that nothing is left
 		case e == nil:
 			s.cleanAt, s.sweepAt = now, now+sweepEvery
@@ -58,6 +58,14 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 		return shard.SweepDeadRun(s.deadRun, rows)
 	}
 	return e
+}
+
+// logsCleanEvery is short while a replica needs room, since rows lapse only by the logged time.
+func (s *shardGroup) logsCleanEvery() time.Duration {
+	if s.anyLacksSpace() {
+		return min(s.node.purgeShare(sweepsEvery), fullPassRest/2)
+	}
+	return s.node.purgeShare(sweepsEvery)
 }
 
 // noteDeadRun keeps to one run of dead rows at a time. Reads will meet the others again.

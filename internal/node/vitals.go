@@ -31,6 +31,8 @@ type Vitals struct {
 
 	Obstacle string // why the node is not ready, if it is not
 
+	SpareBytes uint64 // that its disk can take before it counts as full
+
 	ReplicaLag  uint64        // in log entries; the control group counts too
 	SweepLag    time.Duration // since no expired or erased row was left
 	EvidenceLag time.Duration // for which the backup target has been owed something
@@ -47,6 +49,7 @@ type Vitals struct {
 func (n *Node) Vitals(done func(*Vitals)) {
 	n.post(func(now time.Duration) {
 		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
+		v.SpareBytes = n.space.spare
 		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
 		n.stop(n.loadJSON(layout.NodeLastPurge.Key(), &v.LastPurge))
 		for _, g := range n.groups {

@@ -58,7 +58,7 @@ func (n *Node) writeBack(now time.Duration) {
 			if w.job == job {
 				n.finishJob()
 			}
-			if job.OfPass() && ended < w.hurryAt {
+			if job.OfPass() && ended < w.hurryAt && !n.space.full() {
 				w.resumeAt = min(ended+passRest*(ended-now), w.hurryAt)
 				n.timers.wake(w.resumeAt)
 			}

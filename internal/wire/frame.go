@@ -69,7 +69,7 @@ const (
 	NotLeader   memory.Code = "not_leader"   // try the reply's Leader, or another replica
 	Misrouted   memory.Code = "misrouted"    // fetch the map and try again
 	LeaseLapsed memory.Code = "lease_lapsed" // take a new lease and try again
-	RateLimited memory.Code = "rate_limited" // the key is past its rate; the caller gets Overloaded
+	RateLimited memory.Code = "rate_limited" // the key is past its rate, or the disks are full; the caller gets Overloaded at once
 	TooLate     memory.Code = "too_late"     // NotAfter has passed, and the id is not remembered
 )
 

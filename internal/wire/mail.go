@@ -55,6 +55,7 @@ const (
 	LastTimeTopic                    // LastTime
 	GenerationTopic                  // Generations, which begin a mail
 	AddressTopic                     // Addresses
+	SpareTopic                       // Spare
 )
 
 // A Letter is one message in a Mail.

@@ -7,3 +7,15 @@ type Room struct{ Enough bool }
 
 // Code is the binary form.
 func (r *Room) Code(c *codec.Coder) { codec.Bools(c, &r.Enough) }
+
+// A Spare says how much more a node's disk can take, beyond what its erases and purges need.
+type Spare struct {
+	Bytes  uint64
+	Needed bool // it has lately been full while one of its groups had no well majority without it
+}
+
+// Code is the binary form.
+func (s *Spare) Code(c *codec.Coder) {
+	codec.Uint(c, &s.Bytes)
+	codec.Bools(c, &s.Needed)
+}

@@ -25,7 +25,7 @@ func (b *backlog) beginFlush() {
 // Behind implements kv.Store. It leaves a quarter of a memtable for the commits under way.
 func (s *Store) Behind() bool {
 	b := &s.backlog
-	return b.stalled.Load() || b.flushing.Load() && b.written.Load() > b.memTableBytes*3/4
+	return b.stalled.Load() || b.flushing.Load() && b.written.Load() > b.memTableBytes*3/4 || s.log.count() > maxFiles
 }
 
 // memTableBytes is an eighth of the cache. But one drain should not fill a memtable, or a

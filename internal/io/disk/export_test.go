@@ -30,3 +30,9 @@ func AwaitReserve(s *Store) {
 		s.reserver.mu.Unlock()
 	}
 }
+
+// HoldShedding keeps the commit log from shrinking until release is called.
+func HoldShedding(s *Store) (release func()) {
+	s.shedding.Lock()
+	return s.shedding.Unlock
+}

@@ -138,6 +138,12 @@ func (l *commitLog) listed() []logFile {
 	return slices.Clone(l.files)
 }
 
+func (l *commitLog) count() int {
+	l.listing.RLock()
+	defer l.listing.RUnlock()
+	return len(l.files)
+}
+
 var errRemoved = errors.New("that part of the commit log has been removed")
 
 // read fills data from a position.

@@ -12,10 +12,15 @@ import (
 //
 // The log of tails is as long as write-back's round, and would otherwise take every row
 // into Pebble a second time. So more files are kept for it.
+//
+// A file can go only once its entries have been copied, so the log shrinks as the disk fills.
 const (
 	keptFiles       = 16
 	maxKeptFiles    = 40
 	maxWaitingFiles = 6
+	freePerLogged   = 4 // bytes of free space, for each that the log keeps
+	// Past this many, shedding has fallen behind, and writes wait for it.
+	maxFiles = maxKeptFiles + maxWaitingFiles + 2
 )
 
 // ShedLog deletes every file of the commit log that has been written to, once
@@ -25,7 +30,16 @@ func (s *Store) ShedLog() error {
 }
 
 func (s *Store) shedOldFiles() error {
-	return s.await(func() error { return s.shed(s.filesToKeep(), maxWaitingFiles) })
+	return s.await(func() error {
+		affordable := s.filesAffordable()
+		waiting := min(maxWaitingFiles, affordable/4)
+		return s.shed(min(s.filesToKeep(), affordable-waiting), waiting)
+	})
+}
+
+// filesAffordable counts the newest, which is always kept.
+func (s *Store) filesAffordable() int {
+	return int(min(max(s.Free()/freePerLogged/uint64(s.log.fileBytes), 1), maxFiles))
 }
 
 func (s *Store) filesToKeep() int {

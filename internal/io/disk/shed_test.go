@@ -1,6 +1,7 @@
 package disk_test
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -30,4 +31,39 @@ func TestMoreFilesAreKeptOnlyForTheLogOfTails(t *testing.T) {
 		}
 		must(t, store.Close())
 	}
+}
+
+// fillLogFiles writes entries that are each more than a file, and drops them.
+func fillLogFiles(t *testing.T, store *disk.Store, files uint64) {
+	for index := range files {
+		b := store.Batch()
+		b.AppendEntry(1, index+1, make([]byte, 300<<10))
+		b.DropEntries(1, index, index+1)
+		must(t, b.Commit())
+		must(t, store.Sync())
+	}
+}
+
+func TestTheCommitLogShrinksAsTheDiskFills(t *testing.T) {
+	d := smallDisk{vfs.NewMem(), new(atomic.Int64), new(atomic.Int64)}
+	d.free.Store(4 << 20) // less than the files that it usually keeps
+	store := open(t, d)
+	for range 30 {
+		fillLogFiles(t, store, 1)
+		must(t, disk.ShedOldFiles(store))
+	}
+	must(t, store.Close())
+}
+
+func TestWritesWaitWhileTheCommitLogIsPastItsBound(t *testing.T) {
+	store := open(t, vfs.NewMem())
+	release := disk.HoldShedding(store)
+	if fillLogFiles(t, store, 50); !store.Behind() {
+		t.Error("the store is not behind")
+	}
+	release()
+	if must(t, disk.ShedOldFiles(store)); store.Behind() {
+		t.Error("the store is still behind")
+	}
+	must(t, store.Close())
 }

@@ -30,6 +30,7 @@ var (
 	replicaLag  = newGauge("lethe_node_replica_lag_entries", "Applied log entries that a voter lacks, in the worst group that this node leads.")
 	expiryLag   = newGauge("lethe_node_expiry_lag_seconds", "Time since no expired or erased row awaited deletion, in the worst shard that this node leads.")
 	evidenceLag = newGauge("lethe_node_evidence_lag_seconds", "Time for which erases have waited for the backup target, in the worst shard that this node leads.")
+	diskSpare   = newGauge("lethe_node_disk_spare_bytes", "Free space beyond what erases and purges need. At 0 the node takes no new shard, and a majority of such nodes no puts.")
 	purgeAge    = newGauge("lethe_node_purge_age_seconds", "Time since the start of this node's last complete purge pass.")
 	purgeWithin = newGauge("lethe_node_purge_within_seconds", "This node's --purge-within.")
 )
@@ -107,6 +108,7 @@ func (m *Node) Collect(out chan<- prometheus.Metric) {
 	s.set(replicas, float64(v.Replicas-v.Leading-v.Rejoining), "following")
 	s.set(replicaLag, float64(v.ReplicaLag))
 	s.set(evidenceLag, v.EvidenceLag.Seconds())
+	s.set(diskSpare, float64(v.SpareBytes))
 	s.set(purgeWithin, v.PurgeWithin.Seconds())
 	if s.set(clockAgreed, oneIf(v.Present != 0)); v.Present == 0 {
 		return

@@ -3,34 +3,43 @@
 package faults_test
 
 import (
-	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/io/server"
 )
 
 // The operator makes no room: the node's own reserve must do.
 func TestANodeThatHasFilledItsDiskStartsAndPurges(t *testing.T) {
 	const rows = 100
 	c := newCluster(t)
-	c.mountMemory(server.StoreDir(c.nodeDir(1)), 800)
+	c.mountMemory(c.nodeDir(1), 800)
 	memories, node := c.start(dev.Config{Nodes: 1, Shards: 1}, "--memory-mb=256"), c.Nodes[0]
 	var puts []client.Operation
 	for key := range rows {
 		puts = append(puts, client.PutRequest{Key: fmt.Sprint(key), Value: fmt.Appendf(nil, `"%4000s"`, ""), Lifetime: client.Lifetime{UntilErased: true}})
 	}
-	running, stop := context.WithCancel(t.Context())
-	go func() { <-node.Exited(); stop() }()
 	saved := 0
-	for running.Err() == nil {
-		if _, err := memories.Batch(running, fmt.Sprint(saved), puts); err == nil {
+	for full := false; !full; {
+		_, err := memories.Batch(t.Context(), fmt.Sprint(saved), puts)
+		if c.expectAllRunning(); err == nil {
 			saved++
 		}
+		full = refusedForDisk(err)
+	}
+	// Puts cannot fill the disk, but another program can. It takes whatever the node frees, until that stops.
+	other, err := os.Create(filepath.Join(c.nodeDir(1), "other"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer other.Close()
+	for block := make([]byte, 64<<10); node.Running(); {
+		_, _ = other.Write(block)
 	}
 	if !strings.Contains(node.Output(), "the disk is full") {
 		t.Fatalf("the node has stopped for another cause:\n%s", node.Output())

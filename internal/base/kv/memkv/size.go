@@ -25,6 +25,9 @@ func (s *Store) Free() uint64 {
 	return math.MaxUint64 - s.taken
 }
 
+// Spare implements kv.Store.
+func (s *Store) Spare() uint64 { return s.Free() }
+
 // SetFree sets what Free returns. No write fails for it.
 func (s *Store) SetFree(bytes uint64) {
 	s.mu.Lock()

@@ -1,0 +1,152 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A store must write before it can free anything, and replicas fill together. So a node keeps
+// back what erases and purges need, and tells the leaders how much it can spare beyond that.
+// They log only a part of it before they hear again.
+const (
+	// A node that can spare more says nothing, and measures seldom.
+	ampleBytes        = 4 << 30
+	measureAmpleEvery = time.Second
+	// A write takes up to three times its size at first, and other leaders have heard the same.
+	sparePerLogged = 8
+	// Replicas that have filled together free their garbage at different moments. This covers a round of passes.
+	filledTogetherFor = 45 * time.Second
+	warnOfFullEvery   = time.Minute
+)
+
+// The code ends a call at once. Calls that waited for room would keep reads and erases out of their gateway.
+var errDisksFull = memory.Errorf(wire.RateLimited,
+	"the disks of this shard's nodes are nearly full, so it takes no puts; erase records or let them expire, or give the nodes more space")
+
+// space is what a node knows of its own disk, and of its peers'.
+type space struct {
+	free, spare uint64
+	measuring   bool
+	measureAt   time.Duration
+	neededTil   time.Duration
+	warnAt      time.Duration
+
+	logged int64                     // bytes, by this node as a leader
+	tight  map[wire.NodeID]allowance // those that have lately had less than ampleBytes
+}
+
+type allowance struct {
+	upTo    int64 // of space.logged
+	needed  bool
+	heardAt time.Duration
+}
+
+func (sp *space) full() bool { return sp.spare == 0 }
+
+// lacks reports whether a node has no room for more.
+func (sp *space) lacks(id wire.NodeID) bool {
+	allowed, tight := sp.tight[id]
+	return tight && sp.logged >= allowed.upTo
+}
+
+func (n *Node) openSpace() {
+	n.space.tight = map[wire.NodeID]allowance{}
+	n.spaceMeasured(n.keys.Free(), n.store.Spare(), n.startedAt)
+}
+
+func (n *Node) measureSpace(now time.Duration) {
+	sp := &n.space
+	maps.DeleteFunc(sp.tight, func(id wire.NodeID, a allowance) bool { return id != n.cfg.ID && now-a.heardAt > silentAfter })
+	if sp.measuring || now < sp.measureAt {
+		return
+	}
+	sp.measuring = true
+	n.host.Go(func() {
+		free, spare := n.keys.Free(), n.store.Spare()
+		n.post(func(now time.Duration) { n.spaceMeasured(free, spare, now) })
+	})
+}
+
+func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
+	sp := &n.space
+	sp.free, sp.spare, sp.measuring = free, spare, false
+	if sp.full() {
+		n.noteNeed(now)
+	}
+	if n.noteSpare(n.cfg.ID, sp.report(now), now); spare >= ampleBytes {
+		sp.measureAt = now + measureAmpleEvery
+	}
+	if sp.full() && now >= sp.warnAt {
+		sp.warnAt = now + warnOfFullEvery
+		n.cfg.Logger.Warn("the disk is nearly full: re-keys and moves to this node wait, and so do puts where it is needed for a majority; erase records, or make room")
+	}
+}
+
+func (sp *space) report(now time.Duration) *wire.Spare {
+	return &wire.Spare{Bytes: sp.spare, Needed: now < sp.neededTil}
+}
+
+// tellSpare answers a heartbeat.
+func (n *Node) tellSpare(to wire.NodeID, now time.Duration) {
+	if n.space.spare < ampleBytes {
+		n.send(to, wire.SpareTopic, 0, n.space.report(now))
+	}
+}
+
+func (n *Node) noteSpare(of wire.NodeID, spare *wire.Spare, now time.Duration) {
+	sp := &n.space
+	if spare.Bytes >= ampleBytes {
+		delete(sp.tight, of)
+		return
+	}
+	// The writes in hand may have yet to reach that disk.
+	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Needed, now}
+}
+
+// anyLacksSpace is for work that can wait, and so should fill no replica's disk.
+func (g *group) anyLacksSpace() bool {
+	return slices.ContainsFunc(g.replica.Voters, g.node.space.lacks)
+}
+
+// outOfSpace reports whether more rows could stop a node that this group, or another, cannot do without.
+func (g *group) outOfSpace(now time.Duration) bool {
+	sp := &g.node.space
+	if !g.anyLacksSpace() {
+		return false
+	}
+	_, well := g.countVoters(now)
+	return !g.isMajority(well) || slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return sp.lacks(id) && sp.tight[id].needed })
+}
+
+// noteNeed finds out whether a group would stop with this node.
+func (n *Node) noteNeed(now time.Duration) {
+	for _, g := range n.groups {
+		if heard, well := g.countVoters(now); g.replica.Votes(n.cfg.ID) && g.isMajority(heard) && !g.isMajority(well) {
+			lasts := 2 * replica.BeatEvery
+			if heard-well > 1 {
+				lasts = filledTogetherFor
+			}
+			n.space.neededTil = max(n.space.neededTil, now+lasts)
+		}
+	}
+}
+
+// countVoters returns how many have been heard lately, and how many of those have room.
+func (g *group) countVoters(now time.Duration) (heard, well int) {
+	n := g.node
+	for _, id := range g.replica.Voters {
+		if id == n.cfg.ID || now-n.peer(id).heardAt <= silentAfter {
+			if heard++; !n.space.lacks(id) {
+				well++
+			}
+		}
+	}
+	return heard, well
+}
+
+func (g *group) isMajority(voters int) bool { return voters > len(g.replica.Voters)/2 }
