@@ -151,7 +151,7 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 		case letter.Topic == wire.GenerationTopic:
 			current = n.checkGenerations(mail.From, letter, now)
 		case letter.Topic == wire.AskTopic && n.generations.unsynced > 0: // it asks again
-		case current:
+		case current || letter.Topic == wire.BarredTopic: // the sender follows no news of a node that it has barred
 			n.open(mail.From, letter, now)
 		}
 	}
