@@ -118,6 +118,11 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 		return err
 	}
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
+	if err := bundle.CheckExpiry(); err != nil && len(r.Peers) == 1 && r.Joining.Join == nil {
+		return fmt.Errorf("--tls: %w", err) // it has no other clock
+	} else if err != nil {
+		logger.Warn("by this machine's clock the certificate has expired; the time of the other nodes decides", "cause", err)
+	}
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	self, joined, err := r.membership(ctx, stop, logger)

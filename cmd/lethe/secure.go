@@ -58,7 +58,10 @@ func (f *listenFlags) load(role access.Standing, address string) (*certs.Bundle,
 	if f.TLS == "" {
 		return nil, f.mayExpose(address, "give --tls (see `lethe certs`)")
 	}
-	bundle, err := certs.Load(f.TLS)
+	bundle, err := certs.LoadUndated(f.TLS)
+	if err == nil && role != access.Node {
+		err = bundle.CheckExpiry()
+	}
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("--tls: %w", err)

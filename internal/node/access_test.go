@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"encoding/json"
 	"testing"
 	"time"
 
@@ -39,10 +40,30 @@ func TestOnlyANodeMayMail(t *testing.T) {
 	c := newCluster(t, 1, 1, 1)
 	c.wait(time.Second)
 	frame := codec.Append([]byte{byte(wire.PeerFrame)}, &wire.Mail{From: 2, To: 1})
-	for standing, taken := range map[access.Standing]int{access.Stranger: 0, access.Gateway: 0, access.Node: 1} {
+	for standing, taken := range map[access.Standing]int{access.Stranger: 0, access.Gateway: 0, access.OutOfDate: 0, access.Node: 1} {
 		c.queue = nil
 		if c.members[0].node.HandleAs(standing, frame, nil); len(c.queue) != taken {
 			t.Errorf("standing %d: the node took %d letters", standing, len(c.queue))
 		}
 	}
+}
+
+func TestAPeerWhoseCertificateIsUndatedOnlyHelpsToRejoin(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	m := c.members[2]
+	c.cutPower(func() { m.standing = access.Undated })
+	c.do(put("later", time.Hour))
+	c.until("the node has the time", func() bool { return m.node.Present() != 0 })
+	goal := c.leader().shard().Applied
+	if c.wait(5 * time.Second); m.shard().Applied >= goal {
+		t.Fatal("the node has taken entries")
+	}
+	var reply wire.Reply
+	m.node.HandleAs(access.Undated, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{}), wire.ReplyFunc(func(frame []byte) { _ = json.Unmarshal(frame, &reply) }))
+	if reply.Err == nil || reply.Err.Code != memory.Unavailable {
+		t.Fatalf("a call got %+v", reply)
+	}
+	m.standing = access.Node
+	c.until("the node has caught up", func() bool { return m.shard().Applied >= goal })
 }

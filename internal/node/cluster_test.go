@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -66,6 +67,8 @@ type member struct {
 	mayStop bool
 	skew    time.Duration // of its wall clock
 	movedTo string        // its only address, once that has changed
+	// What it takes the senders of mail for.
+	standing access.Standing
 	// A slow member takes mail at once, but works it off in one turn for each turnEvery.
 	turnEvery, turnAt time.Duration
 	stalls            func() bool // whether a sync that begins now will never end; may be nil
@@ -151,7 +154,7 @@ func (m *member) Send(to wire.NodeID, address string, frame []byte) {
 			mail.Letters = slices.DeleteFunc(mail.Letters, func(letter wire.Letter) bool { return m.loses(m.id, to, letter) })
 			frame = codec.Append([]byte{frame[0]}, mail)
 		}
-		peer.Go(func() { peer.node.Handle(frame, nil) })
+		peer.Go(func() { peer.node.HandleAs(peer.standing, frame, nil) })
 	}
 }
 

@@ -28,10 +28,17 @@ const (
 	Gateway
 	// Node may do everything, as it could by writing the log.
 	Node
+	// Undated has the nodes' certificate, which is out of date by the clock of a node that
+	// has yet to agree on the time. It may only help that node to do so, and to rejoin.
+	Undated
+	// OutOfDate has any other certificate of the cluster that is not valid now. It may do nothing.
+	OutOfDate
 )
 
+var errOutOfDate = memory.Errorf(memory.Unavailable, "by the node's time, the caller's certificate has expired or is not yet valid; renew it, or check the node's clock")
+
 // MayMail reports whether the connection may speak for a storage node.
-func (s Standing) MayMail() bool { return s == Plain || s == Node }
+func (s Standing) MayMail() bool { return s == Plain || s == Node || s == Undated }
 
 // A Caller is the sender of one frame. The zero Caller may do nothing.
 type Caller struct {
@@ -60,6 +67,8 @@ func (r *Keyring) identify(s Standing, credential *wire.Credential) (Caller, *me
 	switch {
 	case s == Plain && r.Revision == 0:
 		return Caller{almighty: "anyone, before the first key"}, nil
+	case s == Undated || s == OutOfDate:
+		return Caller{}, errOutOfDate
 	case credential != nil:
 		if k := r.byDigest[credential.Digest()]; k != nil {
 			return Caller{key: k}, nil

@@ -6,12 +6,15 @@
 package certs
 
 import (
+	"cmp"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/control/access"
 )
@@ -33,13 +36,24 @@ const (
 // nil Bundle means no TLS, and its methods return nil.
 type Bundle struct {
 	authority   []byte
+	authorities chain
 	roots       *x509.CertPool
 	certificate []tls.Certificate
+	own         chain // that certificate
 }
 
 // Load reads a role's directory, or only an authority's certificate. It returns
 // nil for an empty path.
 func Load(path string) (*Bundle, error) {
+	b, err := LoadUndated(path)
+	if err == nil {
+		err = b.CheckExpiry()
+	}
+	return b, err
+}
+
+// LoadUndated is Load for a storage node, which does not trust its machine's clock.
+func LoadUndated(path string) (*Bundle, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -51,18 +65,41 @@ func Load(path string) (*Bundle, error) {
 		path = filepath.Join(path, authorityFile)
 	}
 	if err == nil {
-		b.authority, err = os.ReadFile(path)
-	}
-	if err == nil && !b.roots.AppendCertsFromPEM(b.authority) {
-		err = fmt.Errorf("%s holds no certificate", path)
+		err = b.readAuthority(path)
 	}
 	if err == nil && b.certificate != nil {
-		_, err = b.certificate[0].Leaf.Verify(x509.VerifyOptions{Roots: b.roots})
+		if b.own, err = x509.ParseCertificates(slices.Concat(b.certificate[0].Certificate...)); err == nil {
+			err = b.verifyEver(b.own)
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w; give ca.crt, or the directory node or gateway, from `lethe certs`", err)
 	}
 	return b, nil
+}
+
+func (b *Bundle) readAuthority(path string) (err error) {
+	if b.authority, err = os.ReadFile(path); err != nil {
+		return err
+	}
+	for block, rest := pem.Decode(b.authority); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil {
+			b.authorities = append(b.authorities, authority)
+			b.roots.AddCert(authority)
+		}
+	}
+	if b.authorities == nil {
+		return fmt.Errorf("%s holds no certificate", path)
+	}
+	return nil
+}
+
+// CheckExpiry judges the holder's own certificate by the machine's clock.
+func (b *Bundle) CheckExpiry() error {
+	if b == nil || b.own == nil {
+		return nil
+	}
+	return b.verifyFrom(b.own, time.Now())
 }
 
 // Standing returns what nodes will take the holder for.
@@ -76,17 +113,6 @@ func (b *Bundle) Standing() access.Standing {
 	return standingOf(b.certificate[0].Leaf)
 }
 
-// StandingOf returns what the other end of a connection has proved.
-func StandingOf(state *tls.ConnectionState) access.Standing {
-	switch {
-	case state == nil:
-		return access.Plain
-	case len(state.VerifiedChains) == 0:
-		return access.Stranger
-	}
-	return standingOf(state.VerifiedChains[0][0])
-}
-
 func standingOf(leaf *x509.Certificate) access.Standing {
 	switch {
 	case slices.Contains(leaf.DNSNames, nodeName):
@@ -97,12 +123,23 @@ func standingOf(leaf *x509.Certificate) access.Standing {
 	return access.Stranger
 }
 
-// ToNodes returns the settings for calling storage nodes.
+// ToNodes returns the settings for calling storage nodes. A caller has only its
+// machine's clock, by which their certificate must not have expired.
 func (b *Bundle) ToNodes() *tls.Config {
 	if b == nil {
 		return nil
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: b.roots, ServerName: nodeName, Certificates: b.certificate}
+	return b.toNodes(func(c chain) error { return b.verifyFrom(c, time.Now()) })
+}
+
+func (b *Bundle) toNodes(verify func(chain) error) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, ServerName: nodeName, Certificates: b.certificate,
+		InsecureSkipVerify: true, // the usual check goes by the machine's clock alone, so this one takes its place
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return cmp.Or(verify(state.PeerCertificates), state.PeerCertificates[0].VerifyHostname(nodeName))
+		},
+	}
 }
 
 // ToGateways returns the settings for HTTPS. A gateway may have a public certificate.
@@ -118,7 +155,7 @@ func (b *Bundle) ToGateways() *tls.Config {
 	return &tls.Config{RootCAs: roots}
 }
 
-// AsNode returns the settings that a storage node listens with.
+// AsNode returns the settings that a storage node serves its metrics with.
 func (b *Bundle) AsNode() *tls.Config {
 	if b == nil {
 		return nil

@@ -10,13 +10,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -29,14 +29,19 @@ func must(t *testing.T, errs ...error) {
 
 // renewed returns a copy of the nodes' certificate that is valid only from the given time.
 func renewed(t *testing.T, cluster *dev.Cluster, from time.Time) (dir string) {
+	return dated(t, cluster.Certs(""), "node", from, from.AddDate(1, 0, 0))
+}
+
+// dated returns a copy of a role's directory with other dates.
+func dated(t *testing.T, all, role string, from, until time.Time) (dir string) {
 	dir = t.TempDir()
-	must(t, os.CopyFS(dir, os.DirFS(cluster.Certs("node"))))
+	must(t, os.CopyFS(dir, os.DirFS(filepath.Join(all, role))))
 	path := filepath.Join(dir, "tls.crt")
-	authority, err := tls.LoadX509KeyPair(cluster.Certs("ca.crt"), cluster.Certs("ca.key"))
+	authority, err := tls.LoadX509KeyPair(filepath.Join(all, "ca.crt"), filepath.Join(all, "ca.key"))
 	must(t, err)
 	node, err := tls.LoadX509KeyPair(path, filepath.Join(dir, "tls.key"))
 	must(t, err)
-	node.Leaf.NotBefore = from
+	node.Leaf.NotBefore, node.Leaf.NotAfter = from, until
 	signed, err := x509.CreateCertificate(rand.Reader, node.Leaf, authority.Leaf, node.Leaf.PublicKey, authority.PrivateKey)
 	must(t, err, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: signed}), 0o600))
 	return dir
@@ -45,9 +50,6 @@ func renewed(t *testing.T, cluster *dev.Cluster, from time.Time) (dir string) {
 // A test cannot set the machine's clock back. So the true time is three days ahead of it, by the
 // nodes' clock files, and node 3 comes back without its file, and with yesterday's certificate.
 func TestOneWrongClockAfterAPowerLossStopsNoSecureCluster(t *testing.T) {
-	if openbug.Reproduces(t, "certificate has expired or is not yet valid") {
-		return
-	}
 	const ahead = 72 * time.Hour
 	clocks := t.TempDir()
 	clockOf := func(id wire.NodeID) string { return filepath.Join(clocks, fmt.Sprint(id)) }
@@ -80,5 +82,50 @@ func TestOneWrongClockAfterAPowerLossStopsNoSecureCluster(t *testing.T) {
 			t.Fatal("the record is lost")
 		}
 		return err
+	})
+}
+
+func TestANodeWithAClockYearsAheadRejoinsAndAnExpiredOneDoesNot(t *testing.T) {
+	clock := filepath.Join(t.TempDir(), "clock")
+	cluster := devtest.Start(t, dev.Config{Secure: true, Shards: 1})
+	c := devtest.Dial(t, cluster, cluster.AsNode())
+	put := func() error {
+		_, err := c.Put(t.Context(), client.PutRequest{Owner: "ada", Key: "k", Value: []byte("1"), Lifetime: client.Lifetime{UntilErased: true}})
+		return err
+	}
+	awaitEnd := func(node *dev.Process, says string) {
+		t.Helper()
+		devtest.Eventually(t, func() error {
+			if node.Running() || !strings.Contains(node.Output(), says) {
+				return fmt.Errorf("%s has not ended with %q: %s", node.Name, says, node.Output())
+			}
+			return nil
+		})
+	}
+	cutPower := func() {
+		for _, node := range cluster.Nodes {
+			node.Kill()
+			must(t, node.ForgetWitness())
+		}
+	}
+	cutPower()
+	first, second, wild := cluster.Nodes[0], cluster.Nodes[1], cluster.Nodes[2]
+	must(t, os.WriteFile(clock, []byte("300000h"), 0o600), wild.Start("--clock-file", clock), first.Start(), second.Start())
+	devtest.Eventually(t, put)
+
+	expired := dated(t, cluster.Certs(""), "node", time.Now().Add(-2*time.Hour), time.Now().Add(-time.Hour))
+	second.Kill()
+	must(t, second.Start("--tls", expired))
+	awaitEnd(second, "a peer refuses this node's certificate")
+	devtest.Eventually(t, put) // with the vote of the node whose clock is wrong
+
+	// Without a time they let each other in, but only to agree on one.
+	cutPower()
+	must(t, first.Start("--tls", expired), second.Start("--tls", expired))
+	devtest.Eventually(t, func() error {
+		if output := first.Output() + second.Output(); !strings.Contains(output, "by the time that the nodes agree on: x509: certificate has expired") {
+			return errors.New(output)
+		}
+		return nil
 	})
 }

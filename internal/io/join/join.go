@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/server"
 	"github.com/lanternway/lethe/internal/io/transport"
@@ -25,10 +26,12 @@ import (
 )
 
 const (
-	// A new node waits firstTry for the cluster. One that has its id starts after
-	// laterTry whatever the answer, since the cluster may be waiting for it.
-	firstTry = 30 * time.Second
+	// A new node says after each firstTry why it still waits. One that has its id starts
+	// after laterTry whatever the answer, since the cluster may be waiting for it.
+	firstTry = 5 * time.Second
 	laterTry = time.Second
+	// searchLimit is how long a new node waits for any node to answer.
+	searchLimit = 30 * time.Second
 )
 
 // Config is what the operator says of the node.
@@ -85,10 +88,12 @@ func Take(ctx context.Context, cfg Config) (*Membership, error) {
 		if err := membership.save(cfg.Dir); err != nil {
 			return nil, err
 		}
-		if err := membership.announce(ctx, cfg, firstTry); err != nil {
+		if err := membership.joinFirst(ctx, cfg); err != nil {
 			return nil, fmt.Errorf("cannot join the cluster at %v: %w", cfg.Cluster.Nodes, err)
 		}
 		cfg.Logger.Info("joined the cluster", "node", membership.ID)
+	} else if _, err := certs.Load(cfg.Cluster.TLS); errors.Is(err, certs.ErrDates) {
+		return membership, nil // a client goes by the machine's clock, but the node's mail does not
 	} else if err := membership.announce(ctx, cfg, laterTry); passing(err) {
 		go new(*membership).keepAnnouncing(ctx, cfg)
 	} else if err != nil {

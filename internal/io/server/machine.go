@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/loop"
@@ -16,14 +17,18 @@ import (
 // A machine is the real node.Host.
 type machine struct {
 	*turns
-	peers *transport.Pool
-	via   map[wire.NodeID]string
-	skew  clockSkew
+	peers  *transport.Pool
+	via    map[wire.NodeID]string
+	skew   clockSkew
+	agreed agreedTime
+	judge  *certs.Judge
 }
 
-func newMachine(l *loop.Loop, store *disk.Store, faults Faults) *machine {
+func newMachine(l *loop.Loop, store *disk.Store, faults Faults, bundle *certs.Bundle) *machine {
 	m := &machine{turns: newTurns(l, store), peers: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
 	m.skew.refresh()
+	m.judge = bundle.NewJudge(func() time.Time { return m.Wall().UTC() }, m.agreed.now)
+	m.peers.TLS, m.peers.Ended = m.judge.ToNodes(), m.judge.NoteEnd
 	return m
 }
 
@@ -41,5 +46,9 @@ func (m *machine) Send(to wire.NodeID, address string, frame []byte) {
 
 // loop drives the node until it fails or, once ctx has ended, has handed over.
 func (m *machine) loop(ctx context.Context, n *node.Node) error {
-	return m.drive(ctx, n, m.skew.refresh)
+	m.agreed.node.Store(n)
+	return m.drive(ctx, n, func() {
+		m.skew.refresh()
+		m.reviewCertificates(n)
+	})
 }

@@ -65,7 +65,7 @@ func TestPurgeWaitsForTheSnapshotOfABackup(t *testing.T) {
 	events, err := loop.New(2)
 	must(err)
 	defer events.Close()
-	m := newMachine(events, store, Faults{})
+	m := newMachine(events, store, Faults{}, nil)
 	n, err := node.Open(node.Config{
 		ID: 1, Founders: []wire.Member{{ID: 1, Address: address}}, Address: address, Shards: 1, LeasePeriod: 10 * time.Second,
 		StoreVersion: memory.StoreVersion, PurgeWithin: time.Second, Logger: slog.New(slog.DiscardHandler),

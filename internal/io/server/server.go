@@ -87,8 +87,7 @@ func serve(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
-	m := newMachine(events, store, cfg.Faults)
-	m.peers.TLS = cfg.TLS.ToNodes()
+	m := newMachine(events, store, cfg.Faults, cfg.TLS)
 
 	// The node runs apart, because a failed disk may never let it return.
 	stopped := make(chan error, 1)
@@ -101,9 +100,9 @@ func serve(ctx context.Context, cfg Config) error {
 		if cfg.Metrics != nil {
 			cfg.Metrics.Watch(n)
 		}
-		calls := transport.ServeTLS(listener, events, cfg.TLS.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
-			standing := certs.StandingOf(state)
-			return m.describing(func(frame []byte, sender wire.Exchange) { n.HandleAs(standing, frame, sender) })
+		calls := transport.ServeTLS(listener, events, m.judge.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
+			visitor := m.judge.Visitor(state)
+			return m.describing(func(frame []byte, sender wire.Exchange) { n.HandleAs(visitor.Standing(), frame, sender) })
 		})
 		cfg.Node.Logger.Info("listening", "address", listener.Addr().String(), "dir", cfg.Dir)
 		if err = m.loop(ctx, n); err == nil {

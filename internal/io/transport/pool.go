@@ -28,6 +28,8 @@ const redialAfter = 100 * time.Millisecond
 type Pool struct {
 	// TLS, if it is set before the first call, secures every connection.
 	TLS *tls.Config
+	// Ended, if it is set by then too, is told why each connection has ended.
+	Ended func(cause error)
 
 	idlePeriod time.Duration
 	ctx        context.Context
@@ -95,6 +97,9 @@ func (p *Pool) open(address string) *conn {
 	p.running.Go(func() {
 		defer end(nil)
 		err := c.run(ctx, address, p.TLS)
+		if p.Ended != nil {
+			p.Ended(err)
+		}
 		if c.socket == nil && p.failedAgain(address) {
 			c.fail(err)
 			select {
@@ -138,6 +143,15 @@ func (p *Pool) failedAgain(address string) bool {
 	again := time.Since(p.failedAt[address]) < 2*redialAfter
 	p.failedAt[address] = time.Now()
 	return again
+}
+
+// Redial ends the present connections, and fails the calls under way.
+func (p *Pool) Redial() {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, c := range p.conns {
+		c.end(errStale)
+	}
 }
 
 // Close closes the connections and fails the calls under way.

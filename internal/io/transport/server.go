@@ -132,7 +132,7 @@ func (s *Server) open(ctx context.Context, socket *inbound) *answerer {
 		}
 		stream, state = socket.tls, new(socket.tls.ConnectionState())
 	}
-	a.frames, a.handle, a.mayMail = newFrameReader(stream), s.greet(state), state == nil || len(state.VerifiedChains) > 0
+	a.frames, a.handle, a.mayMail = newFrameReader(stream), s.greet(state), state == nil || len(state.PeerCertificates) > 0
 
 	s.running.Add(1)
 	forget := context.AfterFunc(ctx, a.hangUp)

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -25,6 +26,9 @@ func secure(ctx context.Context, socket net.Conn, config *tls.Config) (net.Conn,
 	secured := tls.Client(socket, config)
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = socket.Close()
+		if invalid, ok := errors.AsType[x509.CertificateInvalidError](err); ok && invalid.Reason == x509.Expired {
+			return nil, fmt.Errorf("TLS: %w", err)
+		}
 		return nil, fmt.Errorf("TLS: %w; both ends need --tls, from one run of `lethe certs`", err)
 	}
 	return secured, nil

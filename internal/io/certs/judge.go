@@ -1,0 +1,154 @@
+package certs
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/lanternway/lethe/internal/control/access"
+)
+
+// A Judge checks certificates for a storage node, by the time that the nodes have agreed on.
+// The machine's clock may be anything, but the node needs its peers to find that out. So until
+// then it lets in whatever the authority has signed, and afterwards it judges those again.
+//
+// A nil Judge means no TLS.
+type Judge struct {
+	bundle *Bundle
+	wall   func() time.Time
+	agreed func() (time.Time, bool) // false only until there has been one
+
+	mu        sync.Mutex
+	undated   map[string]chain // of the peers that were dialled before then
+	refusal   error            // a peer's, of this node's certificate
+	ownJudged bool
+}
+
+// NewJudge returns nil for a nil Bundle.
+func (b *Bundle) NewJudge(wall func() time.Time, agreed func() (time.Time, bool)) *Judge {
+	if b == nil {
+		return nil
+	}
+	return &Judge{bundle: b, wall: wall, agreed: agreed, undated: map[string]chain{}}
+}
+
+// ToNodes returns the settings for sending mail.
+func (j *Judge) ToNodes() *tls.Config {
+	if j == nil {
+		return nil
+	}
+	return j.bundle.toNodes(func(c chain) error {
+		if now, ok := j.agreed(); ok {
+			return j.bundle.verifyAt(c, now)
+		}
+		err := j.bundle.verifyEver(c)
+		if err == nil {
+			j.mu.Lock()
+			defer j.mu.Unlock()
+			j.undated[string(c[0].Raw)] = c
+		}
+		return err
+	})
+}
+
+// AsNode returns the settings that the node listens with. Each connection needs a Visitor.
+func (j *Judge) AsNode() *tls.Config {
+	if j == nil {
+		return nil
+	}
+	config := j.bundle.AsNode()
+	config.ClientAuth, config.VerifyConnection = tls.RequestClientCert, func(state tls.ConnectionState) error {
+		if len(state.PeerCertificates) == 0 {
+			return nil
+		}
+		if now, ok := j.agreed(); ok {
+			return j.bundle.verifyAt(state.PeerCertificates, now)
+		}
+		return j.bundle.verifyEver(state.PeerCertificates)
+	}
+	return config
+}
+
+// NoteEnd takes the cause for which a connection to a peer has ended.
+func (j *Judge) NoteEnd(cause error) {
+	if alert, ok := errors.AsType[*net.OpError](cause); ok && j != nil && alert.Op == "remote error" {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.refusal = cause
+	}
+}
+
+// Review reports whether the node has dialled a peer that the agreed time now rules out. It fails if
+// the node has started with a certificate that is out of date: by that time, or else by both its
+// own clock and a peer's word.
+func (j *Judge) Review() (redial bool, err error) {
+	if j == nil {
+		return false, nil
+	}
+	now, agreed := j.agreed()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if !agreed {
+		if j.refusal != nil {
+			if j.refusal, err = nil, j.bundle.verifyAt(j.bundle.own, j.wall()); err != nil {
+				return false, fmt.Errorf("a peer refuses this node's certificate, and by this machine's clock: %w", err)
+			}
+		}
+		return false, nil
+	}
+	if !j.ownJudged {
+		if j.ownJudged, err = true, j.bundle.verifyAt(j.bundle.own, now); err != nil {
+			return false, fmt.Errorf("this node's certificate, by the time that the nodes agree on: %w", err)
+		}
+	}
+	for _, c := range j.undated {
+		redial = redial || j.bundle.verifyAt(c, now) != nil
+	}
+	clear(j.undated)
+	return redial, nil
+}
+
+// A Visitor is the other end of one incoming connection, for one goroutine at a time.
+type Visitor struct {
+	judge    *Judge
+	chain    chain // until it has been judged by the agreed time
+	standing access.Standing
+}
+
+// Visitor takes a connection that AsNode has let in, whose state is nil without TLS.
+func (j *Judge) Visitor(state *tls.ConnectionState) *Visitor {
+	switch {
+	case state == nil:
+		return &Visitor{standing: access.Plain}
+	case len(state.PeerCertificates) == 0:
+		return &Visitor{standing: access.Stranger}
+	}
+	v := &Visitor{judge: j, chain: state.PeerCertificates}
+	if _, ok := j.agreed(); !ok {
+		v.judgeBy(j.wall())
+		if v.standing == access.OutOfDate && standingOf(v.chain[0]) == access.Node {
+			v.standing = access.Undated
+		}
+	}
+	return v
+}
+
+func (v *Visitor) judgeBy(now time.Time) {
+	if v.standing = standingOf(v.chain[0]); v.judge.bundle.verifyAt(v.chain, now) != nil {
+		v.standing = access.OutOfDate
+	}
+}
+
+// Standing returns what the connection has proved by now.
+func (v *Visitor) Standing() access.Standing {
+	if v.chain != nil {
+		if now, ok := v.judge.agreed(); ok {
+			v.judgeBy(now)
+			v.chain = nil
+		}
+	}
+	return v.standing
+}

@@ -1,0 +1,122 @@
+package certs_test
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/io/certs"
+)
+
+func newCerts(t *testing.T) (dir string) {
+	dir = t.TempDir()
+	_, err := certs.Make(dir, nil)
+	must(t, err)
+	return dir
+}
+
+func load(t *testing.T, path ...string) *certs.Bundle {
+	bundle, err := certs.LoadUndated(filepath.Join(path...))
+	must(t, err)
+	return bundle
+}
+
+// shake returns the server's side of a handshake, and the error of either.
+func shake(t *testing.T, client, server *tls.Config) (*tls.ConnectionState, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer listener.Close()
+	out, err := net.Dial("tcp", listener.Addr().String())
+	must(t, err)
+	defer out.Close()
+	in, err := listener.Accept()
+	must(t, err)
+	defer in.Close()
+	dialled, accepted := make(chan error), tls.Server(in, server)
+	go func() { dialled <- tls.Client(out, client).Handshake() }()
+	err = errors.Join(accepted.Handshake(), <-dialled)
+	return new(accepted.ConnectionState()), err
+}
+
+// anyServer presents a certificate, and asks nothing of the other end.
+func anyServer(b *certs.Bundle) *tls.Config {
+	return &tls.Config{Certificates: b.AsNode().Certificates, InsecureSkipVerify: true}
+}
+
+func TestDatesAreJudgedByTheAgreedTime(t *testing.T) {
+	dir, now := newCerts(t), time.Now()
+	node, gateway := load(t, dir, "node"), load(t, dir, "gateway")
+	expired := load(t, dated(t, dir, "node", now.Add(-3*time.Hour), now.Add(-time.Hour)))
+	behind, ahead := time.Unix(0, 0), now.AddDate(30, 0, 0)
+	for name, test := range map[string]struct {
+		peer          *certs.Bundle
+		wall          time.Time
+		before, after access.Standing
+	}{
+		"a right clock":                {node, now, access.Node, access.Node},
+		"a clock that is behind":       {node, behind, access.Undated, access.Node},
+		"a clock that is ahead":        {node, ahead, access.Undated, access.Node},
+		"a gateway":                    {gateway, ahead, access.OutOfDate, access.Gateway},
+		"expired":                      {expired, now, access.Undated, access.OutOfDate},
+		"expired, but not by the wall": {expired, now.Add(-2 * time.Hour), access.Node, access.OutOfDate},
+	} {
+		t.Run(name, func(t *testing.T) {
+			agreed, refused := false, test.after == access.OutOfDate
+			judge := node.NewJudge(func() time.Time { return test.wall }, func() (time.Time, bool) { return now, agreed })
+			state, err := shake(t, anyServer(test.peer), judge.AsNode())
+			must(t, err)
+			if _, err = shake(t, judge.ToNodes(), anyServer(test.peer)); (err != nil) != (test.peer == gateway) {
+				t.Errorf("a dial without a time: %v", err)
+			}
+			visitor := judge.Visitor(state)
+			before := visitor.Standing()
+			if agreed = true; before != test.before || visitor.Standing() != test.after {
+				t.Errorf("the standing goes from %d to %d", before, visitor.Standing())
+			}
+			if redial, err := judge.Review(); err != nil || test.peer != gateway && redial != refused {
+				t.Errorf("the review says %v, %v", redial, err)
+			}
+			if _, err := shake(t, anyServer(test.peer), judge.AsNode()); errors.Is(err, certs.ErrDates) != refused {
+				t.Errorf("a caller, once there is a time: %v", err)
+			}
+			if _, err := shake(t, judge.ToNodes(), anyServer(test.peer)); errors.Is(err, certs.ErrDates) != refused {
+				t.Errorf("a dial, once there is a time: %v", err)
+			}
+		})
+	}
+}
+
+func TestNoOtherAuthorityPassesWithoutATime(t *testing.T) {
+	node, foreign := load(t, newCerts(t), "node"), anyServer(load(t, newCerts(t), "node"))
+	foreign.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &foreign.Certificates[0], nil }
+	judge := node.NewJudge(time.Now, func() (time.Time, bool) { return time.Time{}, false })
+	for name, ends := range map[string][2]*tls.Config{
+		"a caller": {foreign, judge.AsNode()}, "a peer": {judge.ToNodes(), foreign}, "a client's node": {node.ToNodes(), foreign},
+	} {
+		if _, err := shake(t, ends[0], ends[1]); err == nil {
+			t.Errorf("%s of another cluster has passed", name)
+		}
+	}
+}
+
+// To a machine whose clock is behind, all certificates are from the future.
+func TestAGatewayWithAClockThatIsBehindStartsAndCalls(t *testing.T) {
+	dir, now := newCerts(t), time.Now()
+	from, until := now.AddDate(1, 0, 0), now.AddDate(2, 0, 0)
+	gateway, err := certs.Load(dated(t, dir, "gateway", from, until))
+	must(t, err)
+	_, err = shake(t, gateway.ToNodes(), anyServer(load(t, dated(t, dir, "node", from, until))))
+	must(t, err)
+
+	from, until = now.Add(-2*time.Hour), now.Add(-time.Hour)
+	if _, err := certs.Load(dated(t, dir, "gateway", from, until)); !errors.Is(err, certs.ErrDates) {
+		t.Errorf("an expired certificate loads with %v", err)
+	}
+	if _, err := shake(t, gateway.ToNodes(), anyServer(load(t, dated(t, dir, "node", from, until)))); !errors.Is(err, certs.ErrDates) {
+		t.Errorf("a call to a node with an expired certificate: %v", err)
+	}
+}

@@ -1,0 +1,76 @@
+package join_test
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+)
+
+func must(t *testing.T, errs ...error) {
+	t.Helper()
+	if err := errors.Join(errs...); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func awaitEnd(t *testing.T, p *dev.Process, says string) {
+	t.Helper()
+	devtest.Eventually(t, func() error {
+		if p.Running() || !strings.Contains(p.Output(), says) {
+			return fmt.Errorf("it has not ended with %q: %s", says, p.Output())
+		}
+		return nil
+	})
+}
+
+func TestAFirstJoinOutlastsAnOutageButNotAMistake(t *testing.T) {
+	cluster, ctx := devtest.Start(t, dev.Config{Shards: 1}), devtest.Context(t)
+	key, err := cluster.NewKey(ctx)
+	must(t, err)
+	newcomer, err := cluster.Spare(4)
+	must(t, err)
+	astray, err := cluster.Spare(5)
+	must(t, err)
+	defer newcomer.Kill()
+	defer astray.Kill()
+	devtest.Eventually(t, func() error {
+		for _, address := range cluster.Addresses() {
+			if _, err := (client.Options{APIKey: "wrong"}).Node(ctx, address); !errors.Is(err, client.ErrUnauthenticated) {
+				return fmt.Errorf("%s has yet to hear of the key: %w", address, err)
+			}
+		}
+		return nil
+	})
+	must(t, newcomer.Start("--join-key", "wrong"))
+	awaitEnd(t, newcomer, "Give an admin key")
+
+	// The one that is left has no agreed time either, as after a power loss.
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	must(t, cluster.Nodes[0].Start(), newcomer.Start("--join-key", key))
+	devtest.Eventually(t, func() error { // so that it would be the first to give up
+		if must(t, newcomer.Err()); !strings.Contains(newcomer.Output(), "cannot join the cluster yet") {
+			return errors.New("the node has not said why it waits")
+		}
+		return nil
+	})
+	must(t, astray.Start("--join", cluster.Nodes[1].Address))
+	awaitEnd(t, astray, "cannot join the cluster at")
+	if !newcomer.Running() {
+		t.Fatalf("the node has given up: %s", newcomer.Output())
+	}
+
+	must(t, cluster.Nodes[1].Start(), cluster.Nodes[2].Start())
+	devtest.Eventually(t, func() error {
+		if must(t, newcomer.Err()); !strings.Contains(newcomer.Output(), `msg="joined the cluster" node=4`) {
+			return errors.New(newcomer.Output())
+		}
+		return nil
+	})
+}
