@@ -90,7 +90,7 @@ func (m *Machine) checkPolicy(p *wire.Policy) *memory.Error {
 		return errPolicyInDoubt
 	case !m.strict() && !known && before.Overcovers(ns):
 		return errPolicyNeedsFloor(memory.StrictVersion, "would also cover records that a migration has taken out of the namespace")
-	case !m.strict() && !known && after.Forgets(ns, 0):
+	case !m.strict() && !known && (before.Forgets(ns, 0) || after.Forgets(ns, 0)):
 		return errPolicyNeedsFloor(memory.StrictVersion, "would miss records that a migration has taken out of the namespace")
 	case !m.mended() && (!before.CensusAgrees(ns) || after != before && !after.CensusAgrees(ns)):
 		return errPolicyNeedsFloor(memory.MendedVersion, "might not cover what its namespace means after so many migrations")

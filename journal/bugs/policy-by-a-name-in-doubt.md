@@ -9,7 +9,7 @@ another namespace had not ended after 3 minutes. Each shard did that on its loop
 for their own owner. Below floor 4, a leader takes a policy only if the census agrees with the proof within a budget. A shard keeps either answer until it restarts.
 
 **Cost.** Below floor 4, some policies get `needs_floor` after long histories. A costly policy that version 3 accepted still takes its census once for each shard at each start of a node,
-until it is deleted and set again at floor 4.
+until the floor is 4 (`census-at-each-start.md`).
 
 **What failed.** One proof for all owners refused about one namespace in ten that was in use after five years, since re-keys for some owners make the answer differ. Calling a namespace live
 if any owner uses it passed those, and the oracle then found policies that missed the other owners' records.

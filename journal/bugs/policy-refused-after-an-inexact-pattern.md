@@ -15,6 +15,4 @@ The same histories with odder patterns then had 3 such refusals, and 2,000 of th
 **What failed.** The witness alone left 34 of the 70: most were retired for some owners, and needed the source. The odder patterns first seemed to show erases and policies
 that missed records. That was the oracle: its search for live names tried only keys that end in `k`, all of which those re-keys had moved.
 
-**Still open.** Prefixes cannot always show that a namespace is retired for the owners that one re-key selected, while it is in use for the rest.
-
-**Tests.** `TestANamespaceThatAnInexactPatternFillsTakesAPolicy`, and the oracle's limit on such refusals. `TestANamespaceInUseTakesAPolicyAfterAnyRekeys` is expected to fail.
+**Tests.** `TestANamespaceThatAnInexactPatternFillsTakesAPolicy`, and the oracle's limit on such refusals. What is still refused is in `policy-proved-for-typical-owners.md`.

@@ -16,7 +16,7 @@ type spelling struct {
 }
 
 // spellings has one for each label, since a policy does not say which is an owner.
-func (p Policy) spellings(names *Names, h *rekey.History) (all []spelling) {
+func (p *compiledPolicy) spell(names *Names, h *rekey.History) (all []spelling) {
 	if p.Namespace.HasOwnerLabel() {
 		return nil
 	}

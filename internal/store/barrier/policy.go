@@ -74,6 +74,7 @@ type compiledPolicy struct {
 	has   func(live memory.Name) bool
 
 	spellings []spelling // of a Bound policy only
+	censuses  []Census   // that it rests on
 }
 
 type endedPolicy struct {
@@ -86,8 +87,8 @@ type endedPolicy struct {
 func (p Policy) compile(names *Names, h *rekey.History) compiledPolicy {
 	compiled := compiledPolicy{Policy: p, scope: h.Reach(p.Namespace, true)}
 	if p.Bound {
-		cover := p.cover(names, h, p.Namespace)
-		compiled.has, compiled.spellings = cover.Has, p.spellings(names, h)
+		cover := compiled.cover(names, h, p.Namespace)
+		compiled.has, compiled.spellings = cover.Has, compiled.spell(names, h)
 	} else {
 		compiled.has = func(live memory.Name) bool { return hadNameIn(h.Lasting(), p.Namespace, live) }
 	}
@@ -102,7 +103,7 @@ type binding struct {
 }
 
 // cover takes one of the histories that the names have had.
-func (p Policy) cover(names *Names, h *rekey.History, ns memory.Namespace) rekey.Cover {
+func (p *compiledPolicy) cover(names *Names, h *rekey.History, ns memory.Namespace) rekey.Cover {
 	key := binding{ns, min(p.Commits, len(h.Lasting().Past())), p.Proved}
 	retirements, known := names.retirements.Load(key)
 	if !known {
@@ -113,7 +114,11 @@ func (p Policy) cover(names *Names, h *rekey.History, ns memory.Namespace) rekey
 		}
 		names.retirements.Store(key, retirements)
 	}
-	return h.Cover(ns, p.Commits, retirements.(rekey.Retirements))
+	past := retirements.(rekey.Retirements)
+	if !p.Proved && key.commits > 0 {
+		p.censuses = append(p.censuses, Census{ns, key.commits, past.ForAll})
+	}
+	return h.Cover(ns, p.Commits, past)
 }
 
 func (p *compiledPolicy) covers(row *Row) bool {

@@ -37,7 +37,7 @@ type rule struct {
 // Cover returns that of a policy which was set after a number of commits. It follows
 // every later migration that is not rolled back, and the Retirements of its namespace.
 func (h *History) Cover(ns memory.Namespace, commits int, past Retirements) Cover {
-	c := Cover{own: ns, followed: h.follow(ns, commits, past.forAll), open: h.Open()}
+	c := Cover{own: ns, followed: h.follow(ns, commits, past.ForAll), open: h.Open()}
 	if past.forSome != nil {
 		c.perhaps, c.indeed = h.follow(ns, math.MaxInt, past.forSome), h.retiredWith(ns, commits, past.forSome)
 	}

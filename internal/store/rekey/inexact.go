@@ -36,7 +36,8 @@ func (p *proof) sourceOf(a area, i int) (source area, ok bool) {
 		s.to.owner.match(p.asOf(i, wholeOwner(p.owner)).Owner, &b)
 	}
 	for at := range s.to.labels {
-		if label := a.label(at); label.whole && !s.to.labels[at].match(label.text, &b) {
+		label, to := a.label(at), &s.to.labels[at]
+		if label.whole && !to.match(label.text, &b) || to.known(&b) && to.render(&b) == "" {
 			return source, false
 		}
 	}

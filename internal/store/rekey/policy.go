@@ -22,36 +22,18 @@ func spellings(ns memory.Namespace) []memory.Namespace {
 
 func (h *History) committed() *History { return h.asOf(len(h.Lasting().Past())) }
 
-// VouchesForPolicy reports whether a new policy's Retirements are proved: for all owners
-// at once, or else for a typical one of each kind.
+// VouchesForPolicy reports whether a new policy's Retirements are proved for every owner.
 func (h *History) VouchesForPolicy(ns memory.Namespace) bool {
 	h = h.committed()
 	for _, ns := range spellings(ns) {
+		q := h.inquire(ns)
 		for i, b := range h.bearings(ns) {
-			if b == undecided && slices.ContainsFunc(h.typicalOwners(), func(owner string) bool { return h.bearingFor(owner, i, ns) == undecided }) {
+			if k := h.amongRows(i); b == undecided && (q.settle(q.selectedBy(k), k, q.examples) == undecided || q.work < 0) {
 				return false
 			}
 		}
 	}
 	return true
-}
-
-// typicalOwners returns the live names of an owner whom no pattern singles out, and of
-// one for each migration of rows that selects some.
-func (h *History) typicalOwners() (owners []string) {
-	add := func(owner string, stage int) {
-		current, live := h.owners.follow(wholeOwner(owner), stage, len(h.owners.steps))
-		if live && h.owners.live(wholeOwner(owner), stage) && !slices.Contains(owners, current.Owner) {
-			owners = append(owners, current.Owner)
-		}
-	}
-	add(anyText, 0)
-	for _, s := range h.rows {
-		if s.from.owner != nil {
-			add(s.from.example().Owner, s.ownerStage)
-		}
-	}
-	return owners
 }
 
 // maxCensus bounds the work, in steps that names take, for the census of a new policy.
@@ -87,7 +69,7 @@ func (h *History) KeepsPolicy(shorter *History, ns memory.Namespace) bool {
 // Overcovers reports whether store version 2's policy on a namespace may cover records
 // that have left it while it stayed live.
 func (h *History) Overcovers(ns memory.Namespace) bool {
-	return slices.ContainsFunc(h.committed().bearings(ns), func(b bearing) bool { return b == outlived || b == undecided }) && escapes(h.Lasting().Past(), ns)
+	return slices.ContainsFunc(h.committed().bearings(ns), func(b bearing) bool { return b == outlived || b == undecided }) && escapes(h.Lasting().Past(), ns, ns)
 }
 
 // Forgets reports whether store version 2's policy on a namespace may lose records at a step
@@ -105,23 +87,26 @@ func (h *History) Forgets(ns memory.Namespace, commits int) bool {
 			return earlier.takesOut(ns) && earlier.from.key != nil && earlier.mayLoseTo(s.Mapping)
 		}
 		_, overlaps := s.to.matchLabels(ns, new(bindings))
-		if overlaps && !s.owners && (s.namespaces || slices.ContainsFunc(steps[:i], leftSomeKeys)) && escapes(steps[:i+1], claimed) {
-			return true
+		if overlaps && !s.owners && (s.namespaces || slices.ContainsFunc(steps[:i], leftSomeKeys)) && escapes(steps[:i+1], claimed, ns) {
+			return escapes(steps, ns, ns) // or all are back, under names that it knows
 		}
 	}
 	return false
 }
 
-// escapes reports whether a record that has been in a namespace may be outside it after some steps.
-func escapes(steps []step, ns memory.Namespace) bool {
+// escapes reports whether a record that has been in a part of a namespace may be outside the whole after some steps.
+func escapes(steps []step, part, ns memory.Namespace) bool {
 	own, followed := areaOf(ns), new(trail)
+	left := func(ns memory.Namespace) bool {
+		return slices.ContainsFunc(steps, func(s step) bool { return s.takesOut(ns) })
+	}
 	for _, s := range steps {
-		var left *memory.Namespace
-		if s.movesOut(ns) {
-			left = &ns
+		var leaving *memory.Namespace
+		if s.movesOut(part) {
+			leaving = &part
 		}
-		if followed = followed.through(s.Mapping, left); followed.step != nil {
-			return slices.ContainsFunc(steps, func(s step) bool { return s.takesOut(ns) })
+		if followed = followed.through(s.Mapping, leaving); followed.step != nil {
+			return left(part) && left(ns)
 		}
 	}
 	return slices.ContainsFunc(followed.rules, func(r rule) bool { return r.covered && !own.includes(&r.area) })

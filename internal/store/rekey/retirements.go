@@ -13,7 +13,7 @@ import (
 
 // Retirements are the steps, counted as in Lasting().Past(), that have retired a namespace.
 type Retirements struct {
-	forAll  []int // of the owners that they selected
+	ForAll  []int // of the owners that they selected
 	forSome []int // or for none; each owner needs a proof of their own
 }
 
@@ -22,7 +22,7 @@ func (h *History) Retirements(ns memory.Namespace, commits int) (r Retirements) 
 	for i, b := range h.asOf(commits).bearings(ns) {
 		switch b {
 		case retiring:
-			r.forAll = append(r.forAll, i)
+			r.ForAll = append(r.ForAll, i)
 		case undecided:
 			r.forSome = append(r.forSome, i)
 		default:
@@ -49,7 +49,7 @@ func (h *History) asOf(commits int) *History {
 type bearing int
 
 const (
-	aside     bearing = iota // it took nothing out of the namespace
+	aside     bearing = iota // it took nothing out of the namespace that can still live
 	outlived                 // the namespace has been live since
 	retiring                 // it emptied the namespace for good
 	undecided                // the proof found neither
@@ -57,15 +57,11 @@ const (
 
 // bearings returns, for each step, the one that it has for all the owners whom it selects.
 func (h *History) bearings(ns memory.Namespace) []bearing {
-	all := make([]bearing, len(h.all))
+	all, q := make([]bearing, len(h.all)), h.inquire(ns)
 	for i, s := range h.all {
-		if !s.movesOut(ns) {
-			continue
+		if k := h.amongRows(i); s.movesOut(ns) {
+			all[i], _ = q.prove(q.selectedBy(k), k, proofWork/8*len(h.rows)) // what it leaves open is proved case by case
 		}
-		p := newProof(chain{steps: h.rows}, s.from.example().Owner)
-		p.unsure = func(other int) bool { return !h.rows[other].selectsAllOrNone(s) }
-		p.work /= 8 // what it leaves open is proved owner by owner
-		all[i] = p.bearing(h.amongRows(i), ns)
 	}
 	return all
 }
@@ -81,7 +77,12 @@ func (h *History) bearingFor(owner string, i int, ns memory.Namespace) bearing {
 	if !p.selects(k, owner) {
 		return aside
 	}
-	return p.bearing(k, ns)
+	if b := p.bearing(k, ns); b != undecided {
+		return b
+	}
+	// The policy was taken on for what the owner's case proved.
+	q := h.inquire(ns)
+	return q.settle(q.selectedBy(k), k, func(_ ownerCase, step int) []string { return []string{p.asOf(step, wholeOwner(owner)).Owner} })
 }
 
 // amongRows takes the index of a migration of rows among all to that among its own kind.
@@ -101,17 +102,30 @@ func (p *proof) bearing(k int, ns memory.Namespace) bearing {
 			return outlived
 		}
 	}
+	if p.diesOut(areaOf(ns).within(p.steps[k].fromRows), k) {
+		return aside
+	}
 	return undecided
 }
 
-// selectsAllOrNone reports whether the step treats alike all the owners whom another selects.
-func (s step) selectsAllOrNone(other step) bool {
-	selector := s.from.owner
-	if selector == nil || s.bindsOwner() {
-		return selector == nil
+// diesOut reports whether no record that is in an area at a stage can outlast the later
+// steps. Each has checked that none is at its new names.
+func (p *proof) diesOut(a area, stage int) bool {
+	for i := stage; i < len(p.steps); i++ {
+		switch s := p.steps[i]; {
+		case !s.meets(&a):
+		case p.unsure(i):
+			return false
+		case !p.selects(i, p.owner):
+		case s.Side(p.asOf(i, a.generic(p.owner))) == New:
+			return true
+		case s.exactRows && s.fromRows.includes(&a):
+			a = area{}.within(s.image(a))
+		case s.fromRows.meets(&a):
+			return false
+		}
 	}
-	return selector.match(anyText, new(bindings)) || s.ownerStage == other.ownerStage &&
-		(selector.excludes(other.from.owner) || selector.match(other.from.example().Owner, new(bindings)))
+	return false
 }
 
 // retiredWith returns a test of whether one of some steps took a record out of a namespace,
@@ -139,7 +153,7 @@ func (h *History) retiredWith(ns memory.Namespace, commits int, steps []int) fun
 // RetirementsByCensus is Retirements for a policy of store version 3. It can be wrong,
 // and after renames of owners its cost can grow exponentially.
 func (h *History) RetirementsByCensus(ns memory.Namespace, commits int) Retirements {
-	return Retirements{forAll: countRetirements(h.asOf(commits).all, ns, new(math.MaxInt))}
+	return Retirements{ForAll: countRetirements(h.asOf(commits).all, ns, new(math.MaxInt))}
 }
 
 func countRetirements(steps []step, ns memory.Namespace, work *int) (retirements []int) {

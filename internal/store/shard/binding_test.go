@@ -42,17 +42,38 @@ func TestAPolicyOfVersion3TakesItsCensusOnce(t *testing.T) {
 }
 
 func TestAPolicyOfVersion3TakesNoCensusAtAStart(t *testing.T) {
+	newBench(t).startWithCostlyPolicy(memory.MendedVersion)
+}
+
+func TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3(t *testing.T) {
 	if openbug.Reproduces(t, "the policy adds") {
 		return
 	}
-	b := newBench(t).fenceStore(memory.StrictVersion)
-	commits, census := b.costlyHistory()
+	newBench(t).startWithCostlyPolicy(memory.StrictVersion)
+}
+
+func (b *bench) startWithCostlyPolicy(floor memory.Version) {
+	commits, census := b.fenceStore(memory.StrictVersion).costlyHistory()
 	without := testing.AllocsPerRun(1, b.reload)
 	b.bindPolicy("n", 60, commits)
-	b.fenceStore(memory.MendedVersion)
+	b.fenceStore(floor)
 	if added := testing.AllocsPerRun(1, b.reload) - without; added > census/2 {
-		t.Errorf("the policy adds %v allocations to a start, and its census takes %v", added, census)
+		b.Errorf("the policy adds %v allocations to a start, and its census takes %v", added, census)
 	}
+}
+
+func TestAStoredCensusCapsWhatItDid(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.keep("ana", "notes/1", "chat/facts/1")
+	b.rekey("notes>archive chat/facts>facts")
+	b.orders.Policies = wire.Policies{
+		Revision: 1, Active: []wire.Policy{{Namespace: ns("notes"), MaxTTLSeconds: 30}, {Namespace: ns("chat"), MaxTTLSeconds: 30}},
+		Bindings: []wire.Binding{{Namespace: ns("notes"), Commits: 2}, {Namespace: ns("chat"), Commits: 2}},
+	}
+	b.obey()
+	b.fenceStore(memory.MendedVersion).reload()
+	b.wait(time.Minute)
+	b.holds("ana", "facts/1")
 }
 
 // Version 3 takes chat for retired here, and caps what has been in it.

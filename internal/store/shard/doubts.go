@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
@@ -73,6 +74,22 @@ func (s *State) doubtNamespace(req *wire.Request, ns memory.Namespace) (doubts [
 	}
 	return doubts
 }
+
+// doubtSize gives the true cause where the log of store version 3 would give up its own
+// search for what a rollback has left, and refuse as if it had found something.
+func (s *State) doubtSize(o *barrier.Owner, req *wire.Request, op *wire.Op) []doubt {
+	if s.StoreFence() != memory.StrictVersion || op.Kind != wire.EraseNamespace {
+		return nil
+	}
+	m := s.meaning(req, op.Namespace)
+	if !slices.ContainsFunc(m.Withdrawn, func(era rekey.Era) bool { _, sure := o.HoldsFurther(op.Namespace, era); return !sure }) {
+		return nil
+	}
+	return []doubt{{unless: s.searchShown(op.Namespace, m.Era), refusal: func(record) *memory.Error { return errTooManyToSearch }}}
+}
+
+var errTooManyToSearch = memory.Errorf(memory.NeedsFloor, "the namespace is empty, and below store floor %[1]d this owner has too many records to show that a rollback "+
+	"has left none of it elsewhere; nothing was erased. Erase by key, or run `lethe floor raise --fleet store %[1]d`", memory.MendedVersion)
 
 // doubtSpelling is checkOwnerLabel for records that are gone, and have left others
 // that were derived from them.

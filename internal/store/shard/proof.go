@@ -96,7 +96,7 @@ func (p *Proof) raiseDoubts(s *State, o *barrier.Owner) {
 				return
 			}
 		}
-		for _, d := range slices.Concat(s.doubtMeaning(p.req, op), s.doubtSpelling(p.req, op)) {
+		for _, d := range slices.Concat(s.doubtMeaning(p.req, op), s.doubtSize(o, p.req, op), s.doubtSpelling(p.req, op)) {
 			d.op, d.unless.puts, d.against.puts = i, puts, puts
 			p.doubts = append(p.doubts, d)
 		}

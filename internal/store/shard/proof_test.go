@@ -134,19 +134,23 @@ func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
 	}
 }
 
-// The proof gives up at any re-key that fills the namespace after the owner's name was retired, even one that only
-// brings its own records back.
 func TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt(t *testing.T) {
-	if openbug.Reproduces(t, "may mean more than one set of records") {
-		return
+	for _, away := range []string{"trial:{i}@>paid:{i}@ notes>archive ", "notes>archive trial:{i}@>paid:{i}@ ", "notes>archive archive<notes trial:{i}@>paid:{i}@ "} {
+		for _, undo := range []string{"archive>notes", "archive<notes"} {
+			b := newBench(t).fenceStore(memory.MendedVersion)
+			b.keep("trial:ana", "notes/1", "other/1")
+			b.rekey(away + undo)
+			b.leadsTo("", "", "trial:ana", eraseNamespace("notes"))
+			b.holds("paid:ana", "other/1")
+		}
 	}
-	for _, undo := range []string{"archive>notes", "archive<notes"} {
-		b := newBench(t).fenceStore(memory.MendedVersion)
-		b.keep("trial:ana", "notes/1", "other/1")
-		b.rekey("trial:{i}@>paid:{i}@ notes>archive " + undo)
-		b.leadsTo("", "", "trial:ana", eraseNamespace("notes"))
-		b.holds("paid:ana", "other/1")
-	}
+}
+
+func TestANamespaceThatCameBackWithOtherRecordsIsInDoubt(t *testing.T) {
+	b := newBench(t).fenceStore(memory.MendedVersion)
+	b.keep("trial:ana", "notes/1", "other/1")
+	b.rekey("trial:{i}@>paid:{i}@ notes>archive other>archive/other archive>notes")
+	b.leadsTo(memory.Conflict, "List", "trial:ana", eraseNamespace("notes"))
 }
 
 // Patterns cannot rule out that an owner was called "r3:ana" before the first re-key, and the proof looks for no such
@@ -160,6 +164,15 @@ func TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2(t *testing.T) 
 	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
 	b.leadsTo("", "", "r3:ana", on(wire.EraseKey, "notes/1"))
 	b.holds("r2:ana", "notes/2")
+}
+
+// The shard of ana holds the same here as in the test above, and the other owner may be on any.
+func TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.keep("ana", "notes/1", "notes/2")
+	b.keep("r3:ana", "notes/1")
+	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
+	b.leadsTo(memory.Conflict, "different records", "r3:ana", on(wire.EraseKey, "notes/1"))
 }
 
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
@@ -188,10 +201,18 @@ func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSize(t *testing.T) {
 }
 
 func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSizeAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the namespace is empty, but a rollback") {
+	if openbug.Reproduces(t, "has too many records") {
 		return
 	}
 	newBench(t).fenceStore(memory.StrictVersion).eraseWhatARollbackLeft()
+}
+
+func TestAnEraseThatFloor3CannotApplyIsToldWhichFloorCan(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.fill("ana", "notes", 1500, forever)
+	b.rekey("notes#n:{i}<episodic#note:{i}")
+	b.leadsTo(memory.NeedsFloor, "store 4", "ana", eraseNamespace("episodic"))
+	b.fenceStore(memory.MendedVersion).leadsTo("", "", "ana", eraseNamespace("episodic"))
 }
 
 func (b *bench) eraseWhatARollbackLeft() {

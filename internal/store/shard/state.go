@@ -56,6 +56,8 @@ type rules struct {
 	// version 4 on. Until then each replica goes by what it has seen since its start.
 	OwnersNamedBy     memory.Time `json:"owners_named_by,omitzero"`
 	ownersSeenNamedBy memory.Time
+	// Censuses spare a start their cost. Store version 3 has no place for them.
+	Censuses []barrier.Census `json:"censuses,omitempty"`
 
 	// Compiled from the above.
 	barrier barrier.Rules
@@ -127,8 +129,12 @@ func (r *rules) compile(id wire.GroupID) error {
 	if err != nil {
 		return err
 	}
+	names.Recall(r.Censuses)
 	r.barrier = barrier.Rules{Shard: id, Range: r.Range, Hasher: r.Hasher, Names: names, RevisionBase: r.RevisionBase}.WithPolicies(r.Policies, r.Ended)
 	r.barrier.Strict = r.Fences.Store.Version >= memory.StrictVersion
+	if r.Fences.Store.Version >= memory.MendedVersion {
+		r.Censuses = r.barrier.Censuses()
+	}
 	if r.Migration != nil {
 		var invalid *memory.Error
 		if r.mapping, invalid = rekey.Compile(*r.Migration); invalid != nil {

@@ -55,16 +55,8 @@ func (tl timeline) then(r wire.Rename) timeline {
 	m, _ := rekey.Compile(r.Migration)
 	during, after := make([][]memory.Name, len(firstNames)), make([][]memory.Name, len(firstNames))
 	for line, names := range tl.now() {
-		if names == nil {
-			continue
-		}
-		switch twin, ok := m.Twin(names[0]); {
-		case m.Side(names[0]) == rekey.Neither:
-			during[line], after[line] = names, names
-		case m.Side(names[0]) == rekey.Old && ok:
-			if during[line], after[line] = []memory.Name{names[0], twin}, names; r.State == wire.NewNames {
-				after[line] = during[line][1:]
-			}
+		if names != nil {
+			during[line], after[line] = rename(names[0], m, r.State)
 		}
 	}
 	next := timeline{append(slices.Clip(tl.eras), during), append(slices.Clip(tl.renames), r), append(slices.Clip(tl.mappings), m), map[string]bool{}}
@@ -72,6 +64,23 @@ func (tl timeline) then(r wire.Rename) timeline {
 		next.eras = append(next.eras, after)
 	}
 	return next
+}
+
+// rename returns a line's names while a re-key is open, and after it.
+func rename(n memory.Name, m *rekey.Mapping, end wire.RenameState) (during, after []memory.Name) {
+	side := m.Side(n)
+	if side == rekey.Neither {
+		during = []memory.Name{n}
+		return during, during
+	}
+	twin, ok := m.Twin(n)
+	if side == rekey.New || !ok {
+		return nil, nil
+	}
+	if during = []memory.Name{n, twin}; end == wire.NewNames {
+		return during, during[1:]
+	}
+	return during, during[:1]
 }
 
 func (tl timeline) present() int         { return len(tl.eras) - 1 }
@@ -102,7 +111,7 @@ func (tl timeline) live(era int, scope memory.Name, deep bool) bool {
 	}
 	question := fmt.Sprint(era, scope)
 	if _, known := tl.searched[question]; !known {
-		tl.searched[question] = slices.ContainsFunc(deepPaths, func(below string) bool {
+		tl.searched[question] = tl.arrived(era, scope) || slices.ContainsFunc(deepPaths, func(below string) bool {
 			in := memory.NewNamespace(append(scope.Namespace.Labels(), ns(below).Labels()...)...)
 			return slices.ContainsFunc(deepKeys, func(key string) bool {
 				return slices.ContainsFunc(deepEnds, func(end string) bool {
@@ -113,6 +122,26 @@ func (tl timeline) live(era int, scope memory.Name, deep bool) bool {
 	}
 	return tl.searched[question]
 }
+
+// arrived takes first names with more keys than the lines have forward, since re-keys may
+// have nested them deeper than any search goes.
+func (tl timeline) arrived(era int, scope memory.Name) bool {
+	called := tl.holder(scope.Owner, era)
+	return called != nil && slices.ContainsFunc(shortPaths, func(path string) bool {
+		return slices.ContainsFunc(deepKeys, func(key string) bool {
+			names := []memory.Name{{Owner: called[0], Namespace: ns(path), Key: strings.ReplaceAll(key+"/k", "/", ":")[1:]}}
+			for i := 0; names != nil && 2*i < era; i++ {
+				during, after := rename(names[0], tl.mappings[i], tl.renames[i].State)
+				if names = after; era == 2*i+1 {
+					names = during
+				}
+			}
+			return slices.ContainsFunc(names, func(n memory.Name) bool { return reaches(scope, n) })
+		})
+	})
+}
+
+var shortPaths = paths(1, "z", "a", "b", "c")
 
 var deepPaths, deepKeys = paths(3, "z", "a", "b", "c"), append(paths(2, "z", "v", "w", "a", "b", "c"), paths(3, "v", "w")[7:]...)
 

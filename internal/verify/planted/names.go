@@ -80,6 +80,12 @@ var nameBugs = []bug{
 		return r.checkName(name)`}},
 	},
 	{
+		name: "policy-proved-for-some-owners", promise: check.Gone,
+		mistake: "A policy's proof leaves out the owners whom a later re-key selects too.",
+		edits:   []edit{{"store/rekey/cases.go", `return []string{q.everyone.owners[i], anyText}`, `return []string{anyText}`}},
+		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
+	},
+	{
 		name: "policy-follows-backwards", promise: check.Saved,
 		mistake: "A policy covers records that had left its namespace before it was set.",
 		edits:   []edit{{"control/names.go", `Commits: m.commits(),`, `Commits: 0,`}},

@@ -1,0 +1,24 @@
+# Erases that got a false `conflict`
+
+## A namespace that came back to its own records
+
+**How it showed.** After `trial:{id}` went to `paid:{id}`, and `notes` to `archive` and back, an erase of `trial:ana`'s `notes` got `conflict`.
+
+**Cause.** The proof gave up at any re-key that filled the namespace after the owner's name was retired.
+
+**Fix.** It asks what such a re-key can bring, leaving out the lines that the namespace had when both names were last live. Only other lines refuse the erase. It costs one more proof for such an erase.
+
+**Tests.** `TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt`, `TestANamespaceThatCameBackWithOtherRecordsIsInDoubt`, and the oracle.
+
+## An owner's size at floor 3 (open)
+
+Version 3 refuses the erase of an empty namespace that a rollback has left while it applies the entry, if 1,024 rows do not settle it. Its replicas may be in the group, so that cannot change below floor 4.
+No other entry has the same effect. One at the withdrawn release's version aims at another era, and a namespace's erase cannot share an entry with a put that would fill it.
+The leader now answers `needs_floor` with the true cause, where the log claimed that records lived on (`TestAnEraseThatFloor3CannotApplyIsToldWhichFloorCan`).
+
+## An owner's name that version 2 may have shared (open)
+
+After `{id}` to `r2:{id}`, and a rollback of `r2:{id}` to `r3:{id}`, the name `r3:ana` was ana's, and may before have been that of the owner who is now `r2:r3:ana`. Version 2 does not check that.
+That owner's place is on any shard, so ana's shard and the control group hold the same whether or not the owner exists. One answer must do for both, and only `conflict` is safe
+(`TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2`). A fix needs the leader to ask another shard, which has not been tried. The refusal outlasts a raise of the floor, and comes with a restore,
+since a history does not say which of its re-keys were checked.
