@@ -41,8 +41,9 @@ type policy struct {
 	wire.Policy
 	began, ended moment
 	deleted      bool
-	named        moment // when its namespace got a policy, and has had one since
-	asked        moment // when the first of those was set, however long it then waited
+	calls        []*Step
+	asked        Time // when its namespace first got a policy, and has had one since
+	binding      binding
 }
 
 // readPolicies follows the changes of each namespace's policy. A change may
@@ -54,7 +55,7 @@ func (j *judge) readPolicies() {
 		if step.Call.Policy == nil || step.Call.Verb != wire.SetPolicy && !deleted || step.wasRefused() {
 			continue
 		}
-		change := &policy{Policy: *step.Call.Policy, began: moment{step.Start, Never}, ended: moment{Never, Never}, asked: moment{step.Start, Never}, deleted: deleted}
+		change := &policy{Policy: *step.Call.Policy, began: moment{step.Start, Never}, ended: moment{Never, Never}, asked: step.Start, deleted: deleted}
 		if !deleted {
 			change.began.earliest = max(step.Start, j.floors.asked(change.Version))
 		}
@@ -64,9 +65,7 @@ func (j *judge) readPolicies() {
 		} else {
 			changes = append(changes, change)
 		}
-		if step.Reply.Policy != nil {
-			change.asked.latest = min(change.asked.latest, step.End)
-		}
+		change.calls = append(change.calls, step)
 		if status := step.Reply.Policy; status != nil && status.State != wire.PolicyWaiting {
 			change.began.latest = min(change.began.latest, step.End)
 		}
@@ -79,11 +78,10 @@ func (j *judge) readPolicies() {
 		if first, has := named[p.Namespace]; p.deleted {
 			delete(named, p.Namespace)
 		} else {
-			if p.named = p.began; has {
-				p.named = moment{min(first.named.earliest, p.began.earliest), min(first.named.latest, p.began.latest)}
-				p.asked = moment{min(first.asked.earliest, p.asked.earliest), min(first.asked.latest, p.asked.latest)}
+			if p.binding = unbound; has {
+				p.asked, p.binding = first.asked, first.binding
 			}
-			named[p.Namespace] = p
+			p.binding, named[p.Namespace] = j.bind(p.binding, p), p
 		}
 	}
 	j.policies = slices.DeleteFunc(changes, func(p *policy) bool { return p.deleted })

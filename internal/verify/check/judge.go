@@ -51,6 +51,7 @@ func Judge(h *History, opts Options) *Report {
 		j.judgeOwner(name, owners[name])
 	}
 	j.checkService()
+	j.checkAdmissions()
 	return &j.report
 }
 

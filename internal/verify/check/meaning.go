@@ -1,7 +1,7 @@
 package check
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -35,22 +35,24 @@ func (in rules) verdict(old, strict bool) (maybe, surely bool) {
 // probeText stands for any text in a name that is tried out.
 const probeText = "\x00probe"
 
+// probe returns a text that fits the template.
+func (t *template) probe() string {
+	variables := map[string]string{}
+	if t != nil {
+		for _, name := range t.names {
+			variables[name] = probeText
+		}
+	}
+	return t.fill(probeText, variables)
+}
+
 // probe returns a row's name that fits the pattern.
 func (p *pattern) probe() memory.Name {
-	fill := func(t *template) string {
-		variables := map[string]string{}
-		if t != nil {
-			for _, name := range t.names {
-				variables[name] = probeText
-			}
-		}
-		return t.fill(probeText, variables)
-	}
 	var labels []string
 	for _, label := range p.labels {
-		labels = append(labels, fill(label))
+		labels = append(labels, label.probe())
 	}
-	return memory.Name{Namespace: memory.NewNamespace(labels...), Key: fill(p.key)}
+	return memory.Name{Namespace: memory.NewNamespace(labels...), Key: p.key.probe()}
 }
 
 // isLive reports whether some name in or below a namespace is live in an era.
@@ -159,16 +161,57 @@ func (o *owner) follows(ns memory.Namespace, r *record, set, e era) bool {
 	return false
 }
 
+// A binding is when a policy got its meaning by the rule of store version 3, if it did.
+type binding struct {
+	moment
+	fixed  bool // no later call can change the moment
+	surely Time // by when the store must have fixed it, or Never
+}
+
+var unbound = binding{moment: moment{Never, math.MinInt64}, surely: Never}
+
+// bind notes the calls for one of a namespace's policies. The first that takes effect from
+// store floor 3 on binds it, and one that was made from then on must mean what it did then.
+func (j *judge) bind(b binding, p *policy) binding {
+	asked, raised := j.storeFloors.asked(memory.StrictVersion), j.storeFloors.raised(memory.StrictVersion)
+	for _, call := range p.calls {
+		ordered := moment{max(call.Start, j.floors.asked(p.Version)), Never}
+		if call.Reply.Policy != nil {
+			ordered.latest = max(call.End, j.floors.raised(p.Version))
+		}
+		if asked == Never || ordered.latest < asked {
+			continue
+		}
+		if b.earliest = min(b.earliest, max(call.Start, asked)); b.surely == Never && !b.fixed {
+			b.latest = max(b.latest, ordered.latest)
+		}
+		if ordered.earliest > raised && ordered.latest <= p.ended.earliest {
+			b.surely = min(b.surely, ordered.latest)
+			b.latest = min(b.latest, ordered.latest)
+		}
+		if call.Start > raised && call.Reply.Policy != nil && p.asked > raised {
+			b.latest, b.fixed = min(b.latest, call.End), true
+		}
+	}
+	return b
+}
+
 // caps reports whether a policy may cover a record in an era, and whether it must.
 func (o *owner) caps(p *policy, r *record, e era) (maybe, surely bool) {
-	old, set := anyWithin(o.namesOf(r, e).lasting, p.Namespace), o.erasOf(p.asked.earliest, p.asked.latest)
-	in := o.rulesDuring(p.named.earliest, p.ended.latest)
-	if o.rulesDuring(p.asked.earliest, Never).old {
-		set.last = e // it may have been bound at any time since
-	}
+	bound := p.binding
+	old, set := anyWithin(o.namesOf(r, e).lasting, p.Namespace), o.erasOf(bound.earliest, bound.latest)
+	in := rules{o.mayBeBelow(memory.StrictVersion, p.began.earliest), bound.earliest != Never}
 	maybe, _ = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.first, e))
 	_, surely = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.last, e))
 	return maybe, surely
+}
+
+// sides returns the pattern that a migration has retired, and the one that it has kept.
+func (m *migration) sides() (retired, kept *pattern) {
+	if m.outcome == wire.Committed {
+		return &m.from, &m.to
+	}
+	return &m.to, &m.from
 }
 
 // reused returns the first migration that gave retired names of the owner's rows to
@@ -186,10 +229,8 @@ func (o *owner) reused(among func(*migration) bool) *migration {
 			return had.standing == retired && gets.standing == live && had.origin != gets.origin && displaced != newSide
 		}
 		takesFrom := func(earlier *migration) bool {
-			name, successor := earlier.from.probe(), earlier.to.probe()
-			if earlier.outcome != wire.Committed {
-				name, successor = successor, name
-			}
+			left, kept := earlier.sides()
+			name, successor := left.probe(), kept.probe()
 			// A namespace that has gone as a whole has taken the keys that m gives out along.
 			return takes(name) || name.Namespace != successor.Namespace && takes(memory.Name{Namespace: name.Namespace, Key: m.to.probe().Key})
 		}
@@ -207,45 +248,12 @@ func (o *owner) checkMeanings(calls []*Call) {
 	if m := o.reused(strict); m != nil {
 		o.violate(m.began.latest, []Promise{Gone}, "migration %q gave retired names to other records", m.Name)
 	}
-	reused := o.reused(func(*migration) bool { return true }) != nil
-	for _, call := range calls {
-		during := o.erasOf(call.Start, call.End)
-		doubtful := func(op Op) bool {
-			for e := during.first; e <= during.last; e++ {
-				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
-				if op.Kind.Erases() && (standing > retired || standing == retired && reused) ||
-					op.Kind == wire.EraseNamespace && (o.withdrawnFromAny(op.Namespace, e) || o.changedSinceRetired(call.Owner, op.Namespace, e)) {
-					return true
-				}
-			}
-			return false
-		}
-		if call.Err == memory.Conflict && slices.ContainsFunc(call.Ops, doubtful) {
-			o.excused[call] = true
-			o.count(EraseRefused)
-		}
-	}
+	o.excuseDoubts(calls)
 	for _, erase := range o.erases {
 		if v := o.missedBy(erase); v != nil {
 			o.violate(erase.end, []Promise{Gone}, "an erase of an empty namespace was acknowledged, though a rollback had taken a live record out of it").cite(v, erase)
 		}
 	}
-}
-
-// changedSinceRetired reports whether an owner's name is retired, and rows have been moved
-// into or out of a namespace since both were last live. An erase by both may then mean either set.
-func (o *owner) changedSinceRetired(name string, ns memory.Namespace, e era) bool {
-	if slices.Contains(o.called[e], name) {
-		return false
-	}
-	for ; e > 0 && (!slices.Contains(o.called[e], name) || !o.isLive(ns, e)); e-- {
-		m := o.migrationOf(e)
-		from, to := m.from.probe().Namespace, m.to.probe().Namespace
-		if from != to && (ns.Covers(from) != ns.Covers(to) || from.Covers(ns) || to.Covers(ns)) {
-			return true
-		}
-	}
-	return false
 }
 
 // missedBy returns a version that lived through an erase which covered nothing, and

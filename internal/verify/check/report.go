@@ -173,6 +173,11 @@ func (r *Report) String() string {
 	for _, c := range Cases {
 		lines = append(lines, fmt.Sprintf("%9d %s", r.Hard[c], c))
 	}
+	for _, c := range nameRefusals {
+		if r.Hard[c] > 0 {
+			lines = append(lines, fmt.Sprintf("%9d %s", r.Hard[c], c))
+		}
+	}
 	for _, v := range r.Violations {
 		lines = append(lines, v.String())
 	}

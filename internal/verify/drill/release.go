@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/io/host"
-	"github.com/lanternway/lethe/internal/verify/workload"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -150,8 +148,7 @@ func (d *drill) capLifetimes(ctx context.Context, version memory.Version) error 
 		return d.rollOut(ctx, version)
 	}
 	_, err := d.pursue(ctx, wire.Call{Verb: wire.SetPolicy, Policy: &policy}, answered)
-	near := func(k workload.Rekey) bool { return k.IsNear(policy.Namespace) }
-	if errors.Is(err, memory.NeedsFloor) && d.storeFloor < memory.MendedVersion && slices.ContainsFunc(d.fleet.names().Rekeys, near) {
+	if errors.Is(err, memory.NeedsFloor) { // the checker demands the cause
 		d.say("Release %d: its policy needs a higher store floor after these re-keys.", version)
 		return d.rollOut(ctx, version)
 	} else if err != nil {

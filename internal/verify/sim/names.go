@@ -1,11 +1,9 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/workload"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -46,22 +44,4 @@ func (w *world) eraseWithdrawn() {
 	if call := a.EraseWithdrawn(w.releases); call != nil {
 		w.perform(a, call)
 	}
-}
-
-const policyRefused Case = "policies refused for what their namespace might mean"
-
-// mayRefusePolicy reports whether the re-keys so far give cause. Only store version 4
-// binds a policy as it is set, and knows every namespace that is in use.
-func (w *world) mayRefusePolicy(p *wire.Policy, code memory.Code) bool {
-	near := slices.ContainsFunc(w.releases.Rekeys, func(k workload.Rekey) bool { return k.IsNear(p.Namespace) })
-	reused := slices.ContainsFunc(w.releases.Rekeys, func(k workload.Rekey) bool { return k.Reuses })
-	if w.StoreFloor >= memory.MendedVersion || !near {
-		return false
-	}
-	return code == memory.NeedsFloor || code == memory.Conflict && (reused || p.Version > w.fleet.version)
-}
-
-// mayStrandPolicy reports whether the latest re-key is near a policy that may not be bound.
-func (w *world) mayStrandPolicy() bool {
-	return w.StoreFloor < memory.MendedVersion && slices.ContainsFunc(w.policies, w.releases.Rekeys[len(w.releases.Rekeys)-1].IsNear)
 }

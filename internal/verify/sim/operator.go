@@ -118,7 +118,8 @@ func (w *world) start(call wire.Call) bool {
 		return true
 	}
 	w.changeReleases(func(r *workload.Releases) { justly = r.Refuse() })
-	if !justly && !w.mayStrandPolicy() || reply.Err.Code != memory.Conflict {
+	// The checker demands the cause.
+	if !justly && w.StoreFloor >= memory.MendedVersion || reply.Err.Code != memory.Conflict {
 		w.fail("%s was refused: %w", wire.JSON(call), reply.Err)
 	}
 	w.openRekey = ""
@@ -202,9 +203,8 @@ func (w *world) changePolicy() {
 		call.Policy = new(w.records.DrawPolicy(w.releases, w.Rand, w.fleet.version+pick[memory.Version](w.dice, 0, 0, 1)))
 		w.policies = append(w.policies, call.Policy.Namespace)
 	}
-	if err := w.ask(call).Err; err != nil && w.mayRefusePolicy(call.Policy, err.Code) {
-		w.count(policyRefused)
-		return
+	if err := w.ask(call).Err; err != nil && call.Verb == wire.SetPolicy && (err.Code == memory.NeedsFloor || err.Code == memory.Conflict) {
+		return // the checker demands the cause
 	}
 	if call.Policy.Version > w.fleet.version {
 		w.must(call)

@@ -35,12 +35,6 @@ type Rekey struct {
 	Reuses bool `json:"reuses"`
 }
 
-// IsNear reports whether the re-key moves rows from or to a namespace, one above it or one below.
-func (k *Rekey) IsNear(ns memory.Namespace) bool {
-	near := func(l Layout) bool { return ns.Covers(l.Namespace) || l.Namespace.Covers(ns) }
-	return k.Shelf >= 0 && (near(k.From) || near(k.To))
-}
-
 // A Layout is how the names on a shelf begin, and how its values' fields end.
 type Layout struct {
 	Owner     string           `json:"owner"`

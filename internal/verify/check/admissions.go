@@ -1,0 +1,234 @@
+package check
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// This file says which policies and re-keys may be refused for what names mean. It tries
+// each in a model of the migrations that the control group can have known.
+
+// The causes, as they are counted.
+const (
+	NameReused     Case = "re-keys refused for giving a retired name to other records"
+	PolicyStranded Case = "re-keys and policies refused since the policy would not follow its records"
+	OldRuleWrong   Case = "policies refused since store version 2 would cap other records"
+	CensusInDoubt  Case = "policies and re-keys refused since store version 3 could misjudge a namespace"
+	ReusedBefore   Case = "policies and re-keys refused where store version 2 had reused a name"
+)
+
+var nameRefusals = []Case{EraseRefused, NameReused, PolicyStranded, OldRuleWrong, CensusInDoubt, ReusedBefore}
+
+// checkAdmissions demands a cause for each such refusal.
+func (j *judge) checkAdmissions() {
+	for _, step := range j.steps {
+		var cause Case
+		switch call, err := &step.Call, step.Reply.Err; {
+		case err == nil || err.Code != memory.Conflict && err.Code != memory.NeedsFloor:
+			continue
+		case call.Verb == wire.SetPolicy:
+			cause = j.causeForPolicy(step)
+		case call.Verb == wire.StartMigration && call.Migration != nil:
+			cause = j.causeForRekey(step)
+		default:
+			continue
+		}
+		if cause == "" {
+			j.violate(step.End, []Promise{Available}, "%s got %s, though the migrations so far give no cause", step.Call.Verb, step.Reply.Err.Code).cite(step)
+		} else {
+			j.count(cause)
+		}
+	}
+}
+
+func (j *judge) mayBeBelow(floor memory.Version, at Time) bool {
+	return at <= j.storeFloors.raised(floor)
+}
+
+func (j *judge) causeForPolicy(step *Step) Case {
+	p, needsFloor := step.Call.Policy, step.Reply.Err.Code == memory.NeedsFloor
+	if !j.mayBeBelow(memory.MendedVersion, step.Start) {
+		if needsFloor {
+			return ""
+		}
+		return j.reusedAt(p.Namespace, step)
+	}
+	committed, open := j.commitsDuring(step)
+	for n := len(committed); n <= len(committed)+len(open); n++ {
+		past := slices.Concat(committed, open)[:n]
+		switch m := j.model(past); {
+		case needsFloor && j.mayBeBelow(memory.StrictVersion, step.Start) && m.oldRuleErrs(p.Namespace):
+			return OldRuleWrong
+		case needsFloor && m.mayDefeatCensus(p.Namespace):
+			return CensusInDoubt
+		case !needsFloor && n > len(committed) && step.Start <= j.floors.raised(p.Version) && m.lastTakesAPart(p.Namespace):
+			return PolicyStranded
+		}
+	}
+	return j.reusedAt(p.Namespace, step)
+}
+
+func (j *judge) causeForRekey(step *Step) Case {
+	if step.Reply.Err.Code != memory.Conflict {
+		return ""
+	}
+	spec := *step.Call.Migration
+	next := &migration{Migration: spec, from: newPattern(spec.From, spec.From), to: newPattern(spec.To, spec.From), outcome: wire.Committed}
+	earlier := slices.DeleteFunc(slices.Clone(j.active), func(m *migration) bool { return m.ended.earliest > step.End })
+	if j.model(append(earlier, next)).lastReuses() {
+		return NameReused
+	}
+	committed, _ := j.commitsDuring(step)
+	m := j.model(append(committed, next))
+	for _, p := range j.policies {
+		if p.calls[0].Start > step.End || p.ended.latest < step.Start {
+			continue
+		}
+		waits := step.Start <= j.floors.raised(p.Version) && j.mayBeBelow(memory.MendedVersion, p.calls[0].Start)
+		switch {
+		case p.binding.surely < step.Start:
+		case waits && m.lastTakesAPart(p.Namespace), m.lastClaims(p.Namespace):
+			return PolicyStranded
+		case waits && j.mayBeBelow(memory.MendedVersion, step.Start) && m.mayDefeatCensus(p.Namespace):
+			return CensusInDoubt
+		}
+	}
+	return j.reusedAt(next.to.probe().Namespace, step)
+}
+
+// reusedAt returns ReusedBefore if a migration has put records in, above or below a namespace
+// that no later version would have, and otherwise nothing.
+func (j *judge) reusedAt(ns memory.Namespace, step *Step) Case {
+	for i, m := range j.active {
+		if m.began.earliest <= step.End && j.mayBeBelow(memory.StrictVersion, m.began.earliest) && !m.renamesOwners() &&
+			areNear(m.to.probe().Namespace, ns) && j.model(j.active[:i+1]).lastReuses() {
+			return ReusedBefore
+		}
+	}
+	return ""
+}
+
+func areNear(a, b memory.Namespace) bool { return a.Covers(b) || b.Covers(a) }
+
+// commitsDuring returns the migrations that were committed before a step, and those that may have been under way.
+func (j *judge) commitsDuring(step *Step) (committed, open []*migration) {
+	for _, m := range j.migrations {
+		over := m.ended.latest < step.Start || m.outcome == wire.Refused && m.began.latest < step.Start
+		if over && m.outcome == wire.Committed {
+			committed = append(committed, m)
+		} else if !over && m.began.earliest <= step.End {
+			open = append(open, &migration{Migration: m.Migration, from: m.from, to: m.to, outcome: wire.Committed})
+		}
+	}
+	return committed, open
+}
+
+// A model is some migrations, as they are to an owner whom none selects and to one whom each does.
+type model []*owner
+
+func (j *judge) model(migrations []*migration) (m model) {
+	then := &judge{active: migrations, eraBegins: make([]moment, 2*len(migrations)+1), layouts: j.layouts}
+	firsts := []string{probeText}
+	for i, selecting := range migrations {
+		if first := then.firstOwner(selecting.from.owner.probe(), openEra(i).before()); selecting.from.owner != nil && !slices.Contains(firsts, first) {
+			firsts = append(firsts, first)
+		}
+	}
+	for _, first := range firsts {
+		m = append(m, &owner{judge: then, called: then.ownerNames(first), meanings: map[nameInEra]meaning{}})
+	}
+	return m
+}
+
+func (m model) end() era { return era(len(m[0].eraBegins) - 1) }
+
+// anyLine reports whether something holds for a record that may be there after all the migrations.
+func (m model) anyLine(ns memory.Namespace, holds func(*owner, *record) bool) bool {
+	return slices.ContainsFunc(m, func(o *owner) bool {
+		return slices.ContainsFunc(o.lines(ns), func(r *record) bool { return len(o.namesOf(r, m.end()).live) > 0 && holds(o, r) })
+	})
+}
+
+// oldRuleErrs reports whether a record has left a namespace that has been live since, or that version 2 no longer knows it by.
+func (m model) oldRuleErrs(ns memory.Namespace) bool {
+	return m.anyLine(ns, func(o *owner, r *record) bool {
+		left := o.wasIn(ns, r, 0, m.end()) && !o.wasIn(ns, r, m.end(), m.end())
+		return left && (!o.follows(ns, r, m.end(), m.end()) || !anyWithin(o.namesOf(r, m.end()).lasting, ns))
+	})
+}
+
+// lastTakesAPart reports whether a policy covers other records if it is set after the last migration, and not before.
+func (m model) lastTakesAPart(ns memory.Namespace) bool {
+	return m.anyLine(ns, func(o *owner, r *record) bool {
+		return o.follows(ns, r, m.end().before(), m.end()) != o.follows(ns, r, m.end(), m.end())
+	})
+}
+
+// lastClaims reports whether the last migration takes the names by which version 2 knows a record that has left a namespace.
+func (m model) lastClaims(ns memory.Namespace) bool {
+	return m.anyLine(ns, func(o *owner, r *record) bool {
+		return anyWithin(o.namesOf(r, m.end().before()).lasting, ns) && !anyWithin(o.namesOf(r, m.end()).lasting, ns)
+	})
+}
+
+// longHistory is a number of commits below which no census of a namespace takes long.
+const longHistory = 12
+
+// mayDefeatCensus reports whether version 3's example owners may not do for a namespace that rows have been moved out of.
+// They do unless a migration on the way to or from it selects owners, and is not alone; or the history is long.
+func (m model) mayDefeatCensus(ns memory.Namespace) bool {
+	left, selecting, ways, linked := false, false, []memory.Namespace{ns}, map[*migration]bool{}
+	for i := 0; i < len(ways); i++ {
+		for _, other := range m[0].active {
+			from, to := other.from.probe().Namespace, other.to.probe().Namespace
+			if from != to && !linked[other] && (areNear(from, ways[i]) || areNear(to, ways[i])) {
+				linked[other], ways, selecting = true, append(ways, from, to), selecting || other.from.owner != nil
+				left = left || from != ns && from.Covers(ns) || ns.Covers(from) && !ns.Covers(to)
+			}
+		}
+	}
+	renamed := slices.ContainsFunc(m[0].active, (*migration).renamesOwners)
+	return left && selecting && (len(linked) > 1 || renamed) || len(linked) > 0 && renamed && len(m[0].active) > longHistory
+}
+
+// lastReuses reports whether the last migration gives retired names to other records, or moves any into
+// a retired namespace without being the repeat or the undoing of an earlier one.
+func (m model) lastReuses() bool {
+	last, before := m[0].migrationOf(m.end()), m.end().before()
+	if last.renamesOwners() {
+		return m[0].takesOwnersName(last, before)
+	}
+	var places []memory.Namespace
+	goesBack := false
+	for _, earlier := range m[0].active[:before/2] {
+		retired, successor := earlier.sides()
+		places = append(places, retired.probe().Namespace)
+		goesBack = goesBack || retired.isLike(&last.to) && successor.isLike(&last.from)
+	}
+	return slices.ContainsFunc(m, func(o *owner) bool {
+		revives := func(ns memory.Namespace) bool { return !o.isLive(ns, before) && o.isLive(ns, m.end()) }
+		return !goesBack && slices.ContainsFunc(places, revives) || o.reused(func(other *migration) bool { return other == last }) != nil
+	})
+}
+
+func (p *pattern) isLike(other *pattern) bool {
+	return p.probe() == other.probe() && p.owner.probe() == other.owner.probe()
+}
+
+// takesOwnersName reports whether a migration gives an owner's name that is retired in an era to another owner.
+func (j *judge) takesOwnersName(next *migration, e era) bool {
+	names := []string{next.to.owner.probe()}
+	if len(next.to.owner.names) > 0 { // whether some owner happens to have had one of those is for its check
+		names = nil
+		for _, m := range j.active[:e/2] {
+			names = append(names, m.from.owner.probe(), m.to.owner.probe())
+		}
+	}
+	return slices.ContainsFunc(names, func(name string) bool {
+		twin, side := next.twin(memory.Name{Owner: name})
+		now := j.ownerNames(j.firstOwner(name, e))[e]
+		return side == newSide && !slices.Contains(now, name) && !slices.Contains(now, twin.Owner)
+	})
+}
