@@ -12,7 +12,7 @@ import (
 // A leader logs an erase only with a shard.Proof, which must still be true when the entry
 // applies. So the erase waits for the entries ahead of it that could make it false, and
 // the owner's other writes wait for the erase to be logged. Orders never wait: a proof
-// that they overtake is made again. An import that is tried before it is logged waits likewise,
+// that they overtake is made again. An import or a filter that is tried before it is logged waits likewise,
 // and so does a put that could revive what the erases ahead of it take.
 
 // A hold is one erase's turn with its owner.
@@ -28,7 +28,7 @@ type hold struct {
 
 // held reports whether a write cannot be logged now. It then begins again later, or is answered.
 func (s *shardGroup) held(req *request, now time.Duration) bool {
-	takesTurn := req.Erases() || s.state.TriesImport(req.wire()) || s.state.MayRevive(req.wire())
+	takesTurn := req.Erases() || s.state.TriesImport(req.wire()) || s.state.MayRevive(req.wire()) || s.state.RehearsesFilter(req.wire())
 	if len(s.holds) == 0 && !takesTurn {
 		return false
 	}
@@ -69,6 +69,10 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) || p.kind == wire.PolicyEntry }, resume) {
 		return true
 	}
+	ofOwner := func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }
+	if s.state.RehearsesFilter(req.wire()) && s.awaitLast(ofOwner, resume) {
+		return true
+	}
 	if s.state.MayRevive(req.wire()) {
 		matters := func(p *proposal) bool {
 			return p.request != nil && p.request.Erases() && s.state.Place(p.request.Owner) == h.place
@@ -78,7 +82,7 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 		}
 	}
 	if !req.Erases() {
-		return s.awaitLast(func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }, resume)
+		return s.awaitLast(ofOwner, resume)
 	}
 	if h.proof == nil || h.term != s.term || !h.proof.Stands(s.state) {
 		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -110,15 +109,34 @@ func TestQuestionsToTheControlGroupHoldUpNoPut(t *testing.T) {
 
 // There every replica runs a batch's reads on its loop, those of the older binary too.
 func TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter(t *testing.T) {
-	if openbug.Reproduces(t, "the leader has logged a batch") {
-		return
-	}
 	c := newCluster(t, 2, 2, 2)
 	for i := range 10 {
-		large := put(fmt.Sprint(i), time.Hour)
-		large.Value = []byte(`{"text":"` + strings.Repeat("x", 1_000_000) + `"}`)
-		c.do(large)
+		c.do(megabytePut(i))
 	}
+	c.expectCostlyBatchRefused(c.awaitLead())
+}
+
+func TestBelowTheFloorAFilterIsTriedOnThePutsThatWaitAheadOfIt(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	leader := c.awaitLead()
+	c.syncTakes = 50 * time.Millisecond
+	for i := range 10 {
+		leader.submit(c.request(megabytePut(i)))
+	}
+	c.expectCostlyBatchRefused(leader)
+	cheap := wire.Op{Kind: wire.List, Limit: 100, Filter: []byte(`{"kind": 1}`)}
+	if resp := c.sendWith(new(wire.Credential), c.keyed(1, c.owner, append(slices.Repeat([]wire.Op{get("none")}, 13), cheap, put("k", time.Hour))...)); resp.Err != nil {
+		t.Errorf("a batch with a cheap filter got %v", resp.Err)
+	}
+}
+
+func megabytePut(key int) wire.Op {
+	large := put(fmt.Sprint(key), time.Hour)
+	large.Value = []byte(`{"text":"` + strings.Repeat("x", 1_000_000) + `"}`)
+	return large
+}
+
+func (c *cluster) expectCostlyBatchRefused(leader *member) {
 	filter := map[string]any{}
 	for i := range 256 {
 		filter[fmt.Sprint("field", i)] = map[string]int{"$ne": 0}
@@ -126,11 +144,11 @@ func TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter(t *testing.T) {
 	batch := append(slices.Repeat([]wire.Op{get("none")}, 13), wire.Op{Kind: wire.List, Limit: 100, Filter: wire.JSON(filter)}, put("k", time.Hour))
 	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
 		if letter.Topic == wire.RaftTopic && bytes.Contains(letter.Body, []byte("field255")) {
-			t.Fatal("the leader has logged a batch whose filter looks at each of 10 MB 256 times")
+			c.Fatal("the leader has logged a batch whose filter looks at each of 10 MB 256 times")
 		}
 		return false
 	}
-	resp := c.awaitLead().submit(c.request(batch...))
+	resp := leader.submit(c.request(batch...))
 	c.until("the batch is refused", func() bool { return resp.Err != nil })
 	c.do(put("k", time.Hour))
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -18,28 +19,31 @@ func (s *Server) HasRoomFor(req *Request) bool {
 // The state and the snapshot, which it closes, are from just before its entry.
 func (s *Server) Complete(req *Request, state *shard.State, snapshot packed.Snapshot, outcome *shard.Outcome, done func(_ *wire.Response, corrupt error)) {
 	answer := func(resp *wire.Response, corrupt error) { done(resp, cmp.Or(snapshot.Close(), corrupt)) }
+	var run func(most int, p *pace)
+	run = func(most int, p *pace) {
+		from, spend := packed.Reader(snapshot), search.Pace(nil)
+		if p != nil {
+			from, spend = p.reader(from), p.spend
+		}
+		resp, corrupt := state.Complete(most, from, spend, &req.Request, outcome)
+		switch {
+		case p != nil && p.late:
+			answer(wire.Refusal(errUnread), nil)
+		case p != nil && p.overrun:
+			req.length = huge
+			s.offLoop(req, func(p *pace) { run(most, p) })
+		case corrupt == nil && resp.Err == shard.ErrBulky:
+			// It waits however long the line is, since a refusal would lose its reads.
+			s.runIn(s.bulky, req, func(p *pace) { run(wire.MaxRecordsBytes, p) })
+		default:
+			answer(resp, corrupt)
+		}
+	}
 	s.offLoop(req, func(p *pace) {
 		if outcome.Response.Err != nil {
 			answer(outcome.Response, nil)
-			return
-		}
-		var from packed.Reader = snapshot
-		if p != nil {
-			from = p.reader(from)
-		}
-		resp, corrupt := state.Complete(usualReplyBytes, from, &req.Request, outcome)
-		switch {
-		case p != nil && p.overrun:
-			req.length = huge
-			s.Complete(req, state, snapshot, outcome, done)
-		case corrupt == nil && resp.Err == shard.ErrBulky:
-			// It waits however long the line is, since a refusal would lose its reads.
-			s.bulky.add(req.Owner, s.host.Elapsed(), func(in *line) {
-				answer(state.Complete(wire.MaxRecordsBytes, snapshot, &req.Request, outcome))
-				s.bulky.leave(in, s.host.Elapsed())
-			})
-		default:
-			answer(resp, corrupt)
+		} else {
+			run(usualReplyBytes, p)
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -39,13 +38,6 @@ func (req *Request) likelyLength() length {
 // ErrNoLane refuses a read that would wait too long for its turn.
 var ErrNoLane = memory.Errorf(memory.Overloaded, "the node has too many searches and other long reads waiting; send fewer")
 
-// A read is huge once it has passed both of these. Time alone would not tell it
-// from a small one on a busy machine.
-const (
-	hugeKeys = 8 << 10
-	hugeTime = 20 * time.Millisecond
-)
-
 func (s *Server) openLanes(cores int) {
 	// A small node on a large machine has memory for the replies of fewer lanes.
 	cores = min(cores, max(int(s.replyRoom/usualReplyBytes), 4))
@@ -63,51 +55,15 @@ func (s *Server) backedUp(req *Request) bool {
 func (s *Server) offLoop(req *Request, f func(*pace)) {
 	if req.length == short {
 		s.host.Go(func() { f(nil) })
-		return
+	} else {
+		s.runIn(s.lanes[req.length], req, f)
 	}
-	lanes := s.lanes[req.length]
+}
+
+func (s *Server) runIn(lanes *lanes, req *Request, f func(*pace)) {
 	lanes.add(req.Owner, s.host.Elapsed(), func(in *line) {
-		p := &pace{server: s, lanes: lanes, line: in, began: s.host.Elapsed()}
+		p := s.newPace(req, lanes, in)
 		f(p)
 		p.lanes.leave(p.line, s.host.Elapsed())
 	})
-}
-
-// A pace watches a read in a lane. When the read proves huge it changes
-// lanes. If none is free it has overrun: it cuts the scans short, and nothing that
-// it returned may be used.
-type pace struct {
-	server  *Server
-	lanes   *lanes
-	line    *line
-	began   time.Duration
-	keys    int
-	overrun bool
-}
-
-// reader returns one that keeps to the pace.
-func (p *pace) reader(r packed.Reader) packed.Reader { return &countedReader{r, p.step} }
-
-func (p *pace) step() (more bool) {
-	if p.keys++; p.keys >= hugeKeys && p.keys%256 == 0 {
-		p.review()
-	}
-	return !p.overrun
-}
-
-func (p *pace) review() {
-	wide := p.server.lanes[huge]
-	if p.lanes == wide {
-		return
-	}
-	now := p.server.host.Elapsed()
-	if now-p.began < hugeTime {
-		return
-	}
-	if in := wide.enter(p.line.owner); in == nil {
-		p.overrun = true
-	} else {
-		p.lanes.leave(p.line, now)
-		p.lanes, p.line = wide, in
-	}
 }

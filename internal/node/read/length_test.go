@@ -76,3 +76,19 @@ func TestATurnsReadsInOneBatchAreShort(t *testing.T) {
 		t.Error("the longest list takes no lane")
 	}
 }
+
+func TestAHugeReadEndsWhenNobodyWaitsForIt(t *testing.T) {
+	m := new(treadmill)
+	n := NewServer(m, nil, 0, 2)
+	n.offLoop(&Request{length: long}, func(p *pace) {
+		for p.spend(1<<20) && m.now < time.Hour {
+			m.now += time.Millisecond
+		}
+		if !p.late || m.now.Round(time.Second) != longestRead {
+			t.Errorf("the read went on for %s", m.now)
+		}
+	})
+	if m.job(); n.lanes[long].running+n.lanes[huge].running != 0 {
+		t.Error("the read kept its lane")
+	}
+}

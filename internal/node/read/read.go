@@ -115,6 +115,8 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 	case found.NeedsTime:
 		// Hiding an expired row is final only once the log says that it has expired.
 		req.Node.AdvanceTime(func() { s.serveLater(req, leads) })
+	case p != nil && p.late:
+		req.Node.Refuse(errTooLong)
 	case resp == nil:
 		req.length++
 		s.serveLater(req, leads)
@@ -163,7 +165,7 @@ func (s *Shard) readLong(t *try) shard.Found {
 
 	began := s.server.host.Elapsed()
 	hinted.Reader = p.reader(snapshot)
-	found := t.admission.Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
+	found := t.admission.WithPace(p.spend).Read(s.server.replyBytes(t), hinted, t.Present, s.slow(t))
 	found, good := settle(found, p.overrun, snapshot)
 	if good {
 		keepSketches()

@@ -192,14 +192,27 @@ func (d dialect) beyond(bound gjson.Result, above, orEqual bool) test {
 	}
 }
 
+// A Pace is told of each stretch of a read's work beforehand, in bytes to look at. Once it
+// reports false the read ends early, and its result must not be used. Nil allows all.
+type Pace func(bytes int) (more bool)
+
+// Allows asks the Pace.
+func (p Pace) Allows(bytes int) bool { return p == nil || p(bytes) }
+
+// testWeight is how much more it costs to test a field than to pass over it.
+const testWeight = 8
+
 // Match reports whether a value, which is valid JSON, meets every condition.
-func (f *Filter) Match(value []byte) bool {
+func (f *Filter) Match(value []byte) bool { return f.MatchAt(nil, value) }
+
+// MatchAt is Match at a pace. Each condition passes over the value once for each level of its path.
+func (f *Filter) MatchAt(pace Pace, value []byte) bool {
 	if f == nil {
 		return true
 	}
 	root := gjson.Parse(unsafe.String(unsafe.SliceData(value), len(value)))
 	for _, c := range f.conditions {
-		if f.anyAt(root, c.path, c.passes) == c.negated {
+		if f.anyAt(pace, root, c.path, c.passes) == c.negated {
 			return false
 		}
 	}
@@ -209,8 +222,8 @@ func (f *Filter) Match(value []byte) bool {
 // anyAt reports whether a field at a path passes a test. A dot in the path may
 // lead into an object or be part of a name. Of fields with one name the last
 // counts, as it does for the JSON parsers that callers use.
-func (d dialect) anyAt(object gjson.Result, path string, passes test) bool {
-	if !object.IsObject() {
+func (d dialect) anyAt(pace Pace, object gjson.Result, path string, passes test) bool {
+	if !object.IsObject() || !pace.Allows(len(object.Raw)) {
 		return false
 	}
 	type step struct {
@@ -226,7 +239,7 @@ func (d dialect) anyAt(object gjson.Result, path string, passes test) bool {
 		steps = append(slices.DeleteFunc(steps, func(s step) bool { return len(s.name) == len(name) }), step{name, field})
 	}
 	for _, s := range steps {
-		if s.name == path && passes(s.field) || s.name != path && d.anyAt(s.field, path[len(s.name)+1:], passes) {
+		if s.name == path && pace.Allows(testWeight*len(s.field.Raw)) && passes(s.field) || s.name != path && d.anyAt(pace, s.field, path[len(s.name)+1:], passes) {
 			return true
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -30,7 +31,16 @@ func (st *step) checkReads(o *barrier.Owner, req *wire.Request) *memory.Error {
 	if st.strict() {
 		return nil
 	}
+	if st.trial {
+		r.pace = st.meter.examine
+	}
 	return r.rehearse()
+}
+
+// RehearsesFilter reports whether every replica may run a filter of the request on its loop.
+// The leader's trial tells what that costs only if it sees the owner's earlier writes.
+func (s *State) RehearsesFilter(req *wire.Request) bool {
+	return !s.strict() && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Filter != nil })
 }
 
 // rehearse returns the refusal that the reads would get, as entries did before
@@ -58,11 +68,11 @@ func (r *reading) rehearse() *memory.Error {
 // Complete returns the response to a request whose writes have been applied, with
 // the Results of its reads. The State and the reader are from just before its entry.
 // Like Admission.Read, it may refuse with ErrBulky.
-func (s *State) Complete(most int, r packed.Reader, req *wire.Request, applied *Outcome) (*wire.Response, error) {
+func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.Request, applied *Outcome) (*wire.Response, error) {
 	resp := *applied.Response
 	resp.Results = slices.Clone(resp.Results)
 	v := barrier.Read(r, &s.rules.barrier, s.time, 0)
-	rd := reading{State: s, reader: r, view: v, owner: v.Owner(resp.Place), req: req, most: most}
+	rd := reading{State: s, reader: r, view: v, owner: v.Owner(resp.Place), req: req, most: most, pace: pace}
 	resp.Epoch = rd.owner.Epoch()
 	var first footprint
 	if applied.repeat {

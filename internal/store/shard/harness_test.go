@@ -112,7 +112,7 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 	}
 	outcome := r.apply(present, e)
 	if resp = outcome.Response; resp.Err == nil && req.Reads() {
-		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, req, &outcome))
+		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, nil, req, &outcome))
 	}
 	if err := snapshot.Close(); err != nil {
 		r.Fatal(err)

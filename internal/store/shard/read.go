@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -24,6 +25,13 @@ type Admission struct {
 	place  memory.Hash
 
 	rewrites *Rewrites
+	pace     search.Pace
+}
+
+// WithPace has the read's scans keep to a pace.
+func (a Admission) WithPace(pace search.Pace) Admission {
+	a.pace = pace
+	return a
 }
 
 // Admit takes a request that has passed Check, or returns its refusal.
@@ -67,7 +75,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	defer m.release()
 	o := m.barrier.Begin(r, &a.state.rules.barrier, a.state.time, present, a.place)
 	place, v, rd := a.place, o.View(), &m.reading
-	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, present: present, slow: slow, most: most, rewrites: a.rewrites}
+	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, present: present, slow: slow, most: most, rewrites: a.rewrites, pace: a.pace}
 	results, refusal := rd.run()
 	switch {
 	case rd.err() != nil:
@@ -99,6 +107,7 @@ type reading struct {
 	req     *wire.Request
 	present memory.Time // zero unless the request only reads
 	slow    func() bool
+	pace    search.Pace
 	bytes   int // of the records so far
 	most    int
 

@@ -23,8 +23,16 @@ type selection struct {
 	page   page
 }
 
+// scanBytes is what any scan counts for, since one of embeddings may touch no stored key.
+const scanBytes = 32 << 10
+
+var errCutShort = memory.Errorf(memory.Overloaded, "the read was cut short")
+
 // scan runs a List, Search or ListNamespaces.
 func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
+	if !r.pace.Allows(scanBytes + len(op.Filter) + len(op.Query)) {
+		return errCutShort
+	}
 	s := &r.selection
 	*s = selection{reading: r, op: op, scope: op.Namespace, walk: walk{next: barrier.Newest}}
 	parse := search.ParseFilter
@@ -127,7 +135,7 @@ func (s *selection) match(row *barrier.Row) (h hit, ok bool) {
 		return h, ok
 	}
 	h.value = valueAs(s.owner, h.Live, h.name)
-	return h, s.filter.Match(h.value)
+	return h, s.filter.MatchAt(s.pace, h.value)
 }
 
 func (s *selection) fits(n memory.Name) bool {

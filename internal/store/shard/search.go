@@ -110,7 +110,10 @@ func (s *State) Naming() any { return s.names() }
 func (s *selection) byText(scale *search.Scale, keep int) []search.Hit {
 	return scale.Text(s.op.Query, func(yield func(uint64, []byte) bool) {
 		for h := range s.hits() {
-			if !h.Header().Unindexed && !yield(h.Revision(), h.Value()) {
+			if h.Header().Unindexed {
+				continue
+			}
+			if value := h.Value(); !s.pace.Allows(len(value)) || !yield(h.Revision(), value) {
 				return
 			}
 		}

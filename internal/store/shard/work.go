@@ -39,12 +39,18 @@ var (
 type meter struct {
 	packed.Batch
 	keys, bytes int
+	examined    int // by the scans of a trial, in bytes
 	backlog     int // the owner's, before the request
 	bounded     bool
 }
 
 func (m *meter) overrun() bool {
-	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes)
+	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || max(m.bytes, m.examined) > maxWorkBytes)
+}
+
+func (m *meter) examine(bytes int) (within bool) {
+	m.examined += bytes
+	return !m.overrun()
 }
 
 func (m *meter) spend(key, value []byte) (within bool) {

@@ -11,15 +11,11 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // Each list would take many minutes. Its caller hangs up, and sends nothing more.
 func TestAbandonedReadsKeepNoLane(t *testing.T) {
-	if openbug.Reproduces(t, "another owner's search") {
-		return
-	}
 	const levels = 190
 	t.Setenv("GOMAXPROCS", "2") // the node's, for its number of lanes
 	c := newCluster(t)

@@ -1,0 +1,75 @@
+package read
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
+)
+
+// A read is huge once it has passed both of these. Time alone would not tell it
+// from a small one on a busy machine.
+const (
+	hugeBytes = hugeKeys * keyBytes
+	hugeTime  = 20 * time.Millisecond
+)
+
+const (
+	hugeKeys    = 8 << 10
+	keyBytes    = 1 << 10 // what a stored key counts for
+	reviewBytes = 256 * keyBytes
+)
+
+// longestRead is as long as a session waits for a scan by default. A node does not hear that a caller has gone.
+const longestRead = time.Minute
+
+var (
+	errTooLong = memory.Errorf(memory.TooLarge, "the read did not end within %s; narrow its namespace, simplify its filter, or send fewer in a batch", longestRead)
+	errUnread  = memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but %s", errTooLong.Message)
+)
+
+// A pace watches a read in a lane. When the read proves huge it changes lanes. If none
+// is free, or its time is up, it has overrun: it cuts the scans short, and nothing that
+// it returned may be used.
+type pace struct {
+	server          *Server
+	lanes           *lanes
+	line            *line
+	began, endsBy   time.Duration
+	bytes, reviewAt int
+	overrun, late   bool
+}
+
+func (s *Server) newPace(req *Request, lanes *lanes, in *line) *pace {
+	return &pace{server: s, lanes: lanes, line: in, began: s.host.Elapsed(), endsBy: req.Arrived + longestRead, reviewAt: hugeBytes}
+}
+
+// reader returns one that keeps to the pace.
+func (p *pace) reader(r packed.Reader) packed.Reader {
+	return &countedReader{r, func() bool { return p.spend(keyBytes) }}
+}
+
+func (p *pace) spend(bytes int) (more bool) {
+	if p.bytes += bytes; p.bytes >= p.reviewAt && !p.overrun {
+		p.reviewAt = p.bytes + reviewBytes
+		p.review(p.server.host.Elapsed())
+	}
+	return !p.overrun
+}
+
+func (p *pace) review(now time.Duration) {
+	if now > p.endsBy {
+		p.overrun, p.late = true, true
+		return
+	}
+	wide := p.server.lanes[huge]
+	if p.lanes == wide || now-p.began < hugeTime {
+		return
+	}
+	if in := wide.enter(p.line.owner); in == nil {
+		p.overrun = true
+	} else {
+		p.lanes.leave(p.line, now)
+		p.lanes, p.line = wide, in
+	}
+}
