@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -75,9 +77,17 @@ func (m *Machine) spareEntry(key wire.KeyID) int {
 	return 0
 }
 
-// details is a call's arguments, without secrets or owners' names. Of long ones it keeps
-// the start, and a hash that tells different calls apart.
+// details is a call's arguments as the trail stores them.
 func (m *Machine) details(call wire.Call) []byte {
+	text := argumentsOf(call)
+	if len(text) > maxDetailsBytes && !m.mended() {
+		return []byte(tooLong + "}")
+	}
+	return shortened(text)
+}
+
+// argumentsOf leaves out secrets.
+func argumentsOf(call wire.Call) []byte {
 	call.Cluster, call.Verb, call.By, call.ID, call.NotAfter = 0, "", wire.Actor{}, 0, 0
 	if k := call.Key; k != nil {
 		call.Key = &wire.Key{ID: k.ID, KeySpec: wire.KeySpec{Name: k.Name, Roles: k.Roles}}
@@ -85,15 +95,42 @@ func (m *Machine) details(call wire.Call) []byte {
 	if node := call.Node; node != nil {
 		call.Node = &wire.Member{ID: node.ID, Address: node.Address, Zone: node.Zone}
 	}
-	text := wire.JSON(call)
-	switch {
-	case len(text) <= maxDetailsBytes:
+	return wire.JSON(call)
+}
+
+const tooLong = `{"too_long":true`
+
+// shortened keeps of long arguments the start, and a hash that tells different calls apart.
+func shortened(text []byte) []byte {
+	if len(text) <= maxDetailsBytes {
 		return text
-	case !m.mended():
-		return []byte(`{"too_long":true}`)
 	}
 	start := strings.ToValidUTF8(string(text[:keptDetailsBytes]), "")
-	return fmt.Appendf(nil, `{"too_long":true,"start":%s,"sha256":"%x"}`, wire.JSON(start), sha256.Sum256(text))
+	return fmt.Appendf(nil, `%s,"start":%s,"sha256":"%x"}`, tooLong, wire.JSON(start), sha256.Sum256(text))
+}
+
+// Below store floor 4 replicas drop long arguments, but store and compare the actor's name as it was
+// logged. So the leader puts the shortened ones there, behind a byte that their JSON cannot hold.
+const behindName = "\t"
+
+func (m *Machine) carryArguments(call *wire.Call) {
+	if m.mended() || call.By == (wire.Actor{}) || !call.Verb.Administers() || len(argumentsOf(m.redacted(*call))) <= maxDetailsBytes {
+		return
+	}
+	shown := *call
+	if shown.Migration != nil { // also below floor 3, since nothing will take an owner's name out later
+		shown.Migration = new(rekey.Redact(*shown.Migration))
+	}
+	call.By.Name += behindName + string(shortened(argumentsOf(shown)))
+}
+
+// unpacked undoes carryArguments.
+func unpacked(entry wire.AuditEntry) wire.AuditEntry {
+	at := strings.LastIndex(entry.By.Name, behindName)
+	if carried := []byte(entry.By.Name[at+1:]); at >= 0 && bytes.HasPrefix(entry.Details, []byte(tooLong)) && json.Valid(carried) {
+		entry.By.Name, entry.Details = entry.By.Name[:at], carried
+	}
+	return entry
 }
 
 func (m *Machine) listAudit(after uint64) wire.Reply {
@@ -101,5 +138,9 @@ func (m *Machine) listAudit(after uint64) wire.Reply {
 	if found {
 		at++
 	}
-	return wire.Reply{Audit: slices.Clone(m.trail[at:min(at+auditPage, len(m.trail))])}
+	page := slices.Clone(m.trail[at:min(at+auditPage, len(m.trail))])
+	for i := range page {
+		page[i] = unpacked(page[i])
+	}
+	return wire.Reply{Audit: page}
 }

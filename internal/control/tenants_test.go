@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/lease"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -47,20 +46,25 @@ func TestTheTrailKeepsEachActionWithLongArguments(t *testing.T) {
 }
 
 func TestTheTrailKeepsEachActionWithLongArgumentsAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the entries for three policies") {
-		return
-	}
 	c, admin, _ := twoAdmins(t)
 	auditLongPolicies(t, c, admin)
 }
 
 func auditLongPolicies(t *testing.T, c *cluster, admin wire.Actor) {
-	for _, letter := range []string{"a", "b", "c"} {
+	for _, letter := range []string{"a", "b", "c", "c"} {
 		call := policy(wire.SetPolicy, 60, 1)
 		call.By, call.Policy.Namespace = admin, memory.NewNamespace(strings.Repeat("x", 1000)+letter)
-		c.ok(call)
+		if err := c.lead(call)[0].Err; err != nil {
+			t.Fatal(err)
+		}
 	}
-	want(t, "the entries for three policies", len(c.ok(wire.Call{Verb: wire.ListAudit}).Audit), 3)
+	trail := c.ok(wire.Call{Verb: wire.ListAudit}).Audit
+	want(t, "the entries for three policies", len(trail), 3)
+	for _, entry := range trail {
+		if details := string(entry.Details); entry.By != admin || !strings.Contains(details, "xxx") || !strings.Contains(details, "sha256") {
+			t.Errorf("an entry is by %+v, with %s", entry.By, details)
+		}
+	}
 }
 
 func TestTwoKeysWithOneNonceInOneCommandShareNoOrigin(t *testing.T) {
