@@ -1,9 +1,7 @@
 package node
 
 import (
-	"hash/crc32"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -57,21 +55,40 @@ const maxStatusCalls = 64
 
 var errTooManyStatuses = memory.Errorf(memory.Overloaded, "this key has %d calls for the status under way; ask less often", maxStatusCalls)
 
-// statusCalls counts them by key. Keys share slots.
-type statusCalls [256]atomic.Int64
+// statusCalls counts them by key.
+type statusCalls struct {
+	mu    sync.Mutex
+	byKey map[wire.KeyID]int
+}
+
+// count reports false, and counts nothing, if the key would have too many.
+func (s *statusCalls) count(key wire.KeyID, more int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch held := s.byKey[key] + more; {
+	case held > maxStatusCalls:
+		return false
+	case held == 0:
+		delete(s.byKey, key)
+	case s.byKey == nil:
+		s.byKey = map[wire.KeyID]int{key: held}
+	default:
+		s.byKey[key] = held
+	}
+	return true
+}
 
 // admit returns the reply function of a call of any kind, or false if it is one for the status too many.
 func (s *statusCalls) admit(from sender, call any, reply func([]byte)) (func([]byte), bool) {
 	if c, ok := call.(*wire.Call); !ok || c.Verb != wire.GetStatus {
 		return reply, true
 	}
-	held := &s[crc32.ChecksumIEEE([]byte(from.Actor().Key))%uint32(len(s))]
-	if held.Add(1) > maxStatusCalls {
-		held.Add(-1)
+	key := from.Actor().Key
+	if !s.count(key, 1) {
 		return reply, false
 	}
 	return func(frame []byte) {
-		held.Add(-1)
+		s.count(key, -1)
 		reply(frame)
 	}, true
 }

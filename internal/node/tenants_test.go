@@ -120,7 +120,7 @@ func TestBelowTheFloorAFilterIsTriedOnThePutsThatWaitAheadOfIt(t *testing.T) {
 	c := newCluster(t, 2, 2, 2)
 	leader := c.awaitLead()
 	c.syncTakes = 50 * time.Millisecond
-	for i := range 10 {
+	for i := range 3 {
 		leader.submit(c.request(megabytePut(i)))
 	}
 	c.expectCostlyBatchRefused(leader)
@@ -144,12 +144,14 @@ func (c *cluster) expectCostlyBatchRefused(leader *member) {
 	batch := append(slices.Repeat([]wire.Op{get("none")}, 13), wire.Op{Kind: wire.List, Limit: 100, Filter: wire.JSON(filter)}, put("k", time.Hour))
 	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
 		if letter.Topic == wire.RaftTopic && bytes.Contains(letter.Body, []byte("field255")) {
-			c.Fatal("the leader has logged a batch whose filter looks at each of 10 MB 256 times")
+			c.Fatal("the leader has logged a batch whose filter looks at each megabyte 256 times")
 		}
 		return false
 	}
 	resp := leader.submit(c.request(batch...))
-	c.until("the batch is refused", func() bool { return resp.Err != nil })
+	if c.until("the batch is refused", func() bool { return resp.Err != nil }); resp.Err.Code != memory.TooLarge {
+		c.Errorf("the batch got %v", resp.Err)
+	}
 	c.do(put("k", time.Hour))
 }
 
@@ -172,5 +174,69 @@ func TestOneKeysCallsForTheStatusAreBounded(t *testing.T) {
 		if served != 64 {
 			t.Fatalf("%d of 200 calls at once were served, want 64", served)
 		}
+	}
+}
+
+// So many keys would share a count, if those were kept by a hash.
+func TestNoKeysCallsForTheStatusDenyAnothers(t *testing.T) {
+	c := newCurrentCluster(t, 3, longLeases)
+	admin, _ := c.makeKeys(0)
+	var keys []*wire.Credential
+	for i := range 60 {
+		key := new(wire.Credential)
+		_, _ = c.random.Read(key[:])
+		spec := wire.KeySpec{Name: fmt.Sprint("operator", i), Roles: wire.Roles, Rate: 1_000_000}
+		c.callWith(admin, wire.Call{Verb: wire.CreateKey, Key: &wire.Key{ID: key.ID(), Digest: key.Digest(), KeySpec: spec}})
+		keys = append(keys, key)
+	}
+	c.wait(2 * time.Second)
+	leader, answered, refused := c.controlLeader(), 0, 0
+	for _, key := range keys {
+		for range 64 {
+			leader.node.Handle(wire.Keyed(key, wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.GetStatus})), func(frame []byte) {
+				if answered++; bytes.HasPrefix(frame, []byte(`{"error"`)) {
+					refused++
+				}
+			})
+		}
+	}
+	if leader.until("each call is answered", func() bool { return answered == 64*len(keys) }); refused > 0 {
+		t.Errorf("%d calls were refused, though no key had more than 64", refused)
+	}
+}
+
+// The former leader has logged the first key's grant, and the new one has not applied it when the second key asks.
+func TestANewLeaderGrantsNoLeaseBeforeItHasAppliedTheLastOnes(t *testing.T) {
+	c := newCurrentCluster(t, 3, longLeases)
+	_, keys := c.makeKeys(2)
+	grant := grantOf(7)
+	grant.Cluster = c.id
+	var granted [2]*wire.Grant
+	send := func(to *member, key int) {
+		to.node.Handle(wire.Keyed(keys[key], wire.JSONFrame(wire.ControlFrame, grant)), func(frame []byte) {
+			if reply := (wire.Reply{}); json.Unmarshal(frame, &reply) == nil && reply.Err == nil {
+				granted[key] = reply.Lease
+			}
+		})
+	}
+	former := c.controlLeader()
+	c.severed = func(_, to wire.NodeID) bool { return to == former.id }
+	send(former, 0)
+	c.wait(200 * time.Millisecond)
+	former.kill()
+	c.severed, c.syncTakes = nil, 100*time.Millisecond
+	c.until("the second key has a lease", func() bool {
+		for _, m := range c.members {
+			if m != former {
+				send(m, 1)
+			}
+		}
+		return granted[1] != nil
+	})
+	c.syncTakes = 0
+	c.wait(2 * time.Second)
+	first := c.callWith(keys[0], grant).Lease.Token.ID
+	if first > granted[1].Token.ID {
+		t.Errorf("the first key's repeat got lease %d, which is newer than the second key's %d", first, granted[1].Token.ID)
 	}
 }
