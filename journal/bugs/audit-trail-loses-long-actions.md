@@ -6,6 +6,11 @@
 
 **Fix.** From store floor 4 the entry also has their first 448 bytes and their SHA-256, both taken after secrets and owners' names are left out.
 
-**Cost.** The trail is replicated state, so below that floor it is as it was.
+Below that floor every replica must store what the older binary stores. The leader cannot shorten the arguments, since they take effect. But the actor's
+name has no effect, and is stored and compared as it was logged. So the leader appends the shortened arguments to it, and the listing moves them back.
 
-**Test.** `TestTheTrailKeepsEachActionWithLongArguments` in `internal/control`.
+**Cost.** While an older binary leads the control group, it lists such entries with that text behind the key's name.
+
+**Not chosen.** A second, short call for the trail alone would be recorded as refused, and would keep repeats from sharing an entry.
+
+**Tests.** `TestTheTrailKeepsEachActionWithLongArguments` and `TestTheTrailKeepsEachActionWithLongArgumentsAtFloor3` in `internal/control`.

@@ -10,8 +10,10 @@ Each call is still confirmed, and held to its key. A node takes at most 64 calls
 **What failed.** Sharing alone passed the first test. On real nodes, 2,000 calls for the status still held a put up for 2.1 to 2.7 s, since the loop copies
 each reply. Moving the callers to a process of their own changed little. With the bound it was 0.6 and 1.0 s, on a busy machine.
 
+The first bound kept 256 counts by a hash of the key, so one key could use up another's. Each key now has its own.
+
 **Cost.** A 65th call gets `overloaded`. What a status has from check-ins, such as whether a node is up, may be 100 ms older. One answer still takes the loop for as long as before.
 
 **Not chosen.** Sharing answers between equal calls would miss those that differ in a field which their verb ignores.
 
-**Tests.** `TestQuestionsToTheControlGroupHoldUpNoPut` and `TestOneKeysCallsForTheStatusAreBounded` in `internal/node`.
+**Tests.** `TestQuestionsToTheControlGroupHoldUpNoPut`, `TestOneKeysCallsForTheStatusAreBounded` and `TestNoKeysCallsForTheStatusDenyAnothers` in `internal/node`.

@@ -14,4 +14,4 @@ takes no grant until it has applied its predecessor's entries. No entry applies 
 64 bits, so two keys could search for a collision.
 
 **Tests.** `TestTwoKeysWithOneNonceLeaveTheReplicasAlike` in `internal/node`, and `TestTwoKeysWithOneNonceInOneCommandShareNoOrigin` in
-`internal/control`. The new leader's wait has no test of its own.
+`internal/control`. `TestANewLeaderGrantsNoLeaseBeforeItHasAppliedTheLastOnes`, in `internal/node`, shows the new leader's wait.
