@@ -45,7 +45,7 @@ type meter struct {
 }
 
 func (m *meter) overrun() bool {
-	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || max(m.bytes, m.examined) > maxWorkBytes)
+	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes || m.examined > maxWorkBytes)
 }
 
 func (m *meter) examine(bytes int) (within bool) {
