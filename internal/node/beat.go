@@ -41,8 +41,21 @@ func (n *Node) claims(to wire.NodeID) (claims []wire.Claim) {
 
 func (n *Node) beat(to wire.NodeID, claims []wire.Claim, now time.Duration) {
 	p := n.peer(to)
+	if !p.beatPending {
+		p.askedAt = now
+	}
 	p.beatAt, p.beatPending = now, true
 	n.send(to, wire.BeatTopic, 0, &wire.Beat{SentAt: now, Claims: claims})
+}
+
+// unreached returns the neighbours that have answered no heartbeat for as long as a node counts as up.
+func (n *Node) unreached(now time.Duration) (silent []wire.NodeID) {
+	for _, id := range n.peers.neighbours {
+		if p := n.peer(id); p.beatPending && now-p.askedAt > upFor {
+			silent = append(silent, id)
+		}
+	}
+	return silent
 }
 
 func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"encoding/json"
 	"reflect"
 	"slices"
 	"time"
@@ -28,7 +27,9 @@ const reportEvery = time.Second
 type checkIn struct {
 	leader    wire.NodeID // of the control group, or zero while it is being looked for
 	turn      int         // of the voter to try next
+	beside    int         // likewise of the neighbour
 	briefedAt time.Duration
+	heardAt   time.Duration // the last briefing that was the leader's own
 	sentAt    time.Duration
 
 	reported   wire.NodeReport // without log indexes and counts, which always change
@@ -38,7 +39,8 @@ type checkIn struct {
 
 func (n *Node) checkInIfDue(now time.Duration) {
 	c, every := &n.checkIn, n.checkInEvery()
-	if now-c.briefedAt > every+2*wire.TickPeriod {
+	patience := every + 2*wire.TickPeriod
+	if now-c.briefedAt > patience {
 		c.leader = 0
 	}
 	// The gap is rounded to the nearest beat.
@@ -53,6 +55,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	}
 
 	in, report := n.describe(now)
+	report.Unbriefed = to != n.cfg.ID && now-c.heardAt > patience
 	bare := report
 	bare.Leads = slices.Clone(report.Leads)
 	for i := range bare.Leads {
@@ -71,6 +74,26 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	} else {
 		n.send(to, wire.CheckInTopic, 0, in)
 	}
+	if report.Unbriefed {
+		in.Report = wire.JSON(report)
+		n.checkInBeside(to, in, report.Unreached)
+	}
+}
+
+// checkInBeside goes round a leader that may be out of reach, by a neighbour that answers.
+func (n *Node) checkInBeside(leader wire.NodeID, in *wire.CheckIn, unreached []wire.NodeID) {
+	others := slices.DeleteFunc(slices.Clone(n.peers.neighbours), func(id wire.NodeID) bool { return id == leader || slices.Contains(unreached, id) })
+	if c := &n.checkIn; len(others) > 0 {
+		c.beside++
+		n.send(others[c.beside%len(others)], wire.CheckInTopic, 0, in)
+	}
+}
+
+// takePassedCheckIn is for one that another node has answered.
+func (n *Node) takePassedCheckIn(passed *wire.PassedCheckIn, now time.Duration) {
+	if n.control != nil && n.control.replica.Ready() && !n.isLost(passed.Node) {
+		n.control.checkedIn(passed.Node, &passed.CheckIn, now)
+	}
 }
 
 func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
@@ -80,7 +103,7 @@ func (n *Node) describe(now time.Duration) (*wire.CheckIn, wire.NodeReport) {
 	}
 	report := wire.NodeReport{
 		Node: n.cfg.ID, Address: n.cfg.Address, StoreVersion: n.cfg.StoreVersion, Lost: n.identity.Lost,
-		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.syncer.stalled},
+		Moved: n.movesEnded(), Troubles: wire.Troubles{ClockStep: n.clock.Step(), DiskStalled: n.syncer.stalled, Unreached: n.unreached(now)},
 	}
 	for _, g := range n.groups {
 		if s, ok := g.machine.(*shardGroup); ok && g.replica.Leading() {
@@ -104,16 +127,15 @@ func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wir
 			briefing.Keys = wire.JSON(view.Keys)
 		}
 	}
-	if n.control == nil {
-		return briefing
+	if n.control != nil {
+		briefing.Leader = n.control.replica.Leader(now)
 	}
-	briefing.Leader = n.control.replica.Leader(now)
-	if n.control.replica.Ready() {
-		var report *wire.NodeReport
-		if json.Unmarshal(in.Report, &report) != nil {
-			report = nil
-		}
-		n.control.checkedIn(from, in, report, now)
+	switch leader := n.controlLeader(now); {
+	case n.control != nil && n.control.replica.Ready():
+		n.control.checkedIn(from, in, now)
+		n.control.noteWell(from, now)
+	case leader != 0 && leader != n.cfg.ID && leader != from:
+		n.send(leader, wire.PassedCheckInTopic, 0, &wire.PassedCheckIn{Node: from, CheckIn: *in})
 	}
 	return briefing
 }
@@ -121,6 +143,9 @@ func (n *Node) brief(from wire.NodeID, in *wire.CheckIn, now time.Duration) *wir
 func (n *Node) briefed(from wire.NodeID, briefing *wire.Briefing, now time.Duration) {
 	if c := &n.checkIn; briefing.Leader != 0 || from == c.leader {
 		c.leader, c.briefedAt = briefing.Leader, now
+	}
+	if from == briefing.Leader {
+		n.checkIn.heardAt = now
 	}
 	n.stop(n.learn(briefing.Tick, n.viewIn(briefing)))
 }

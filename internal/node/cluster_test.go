@@ -47,6 +47,7 @@ type cluster struct {
 	bucket      backup.Bucket                                       // the backup target
 	loses       func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
 	severed     func(from, to wire.NodeID) bool                     // whether whole frames are lost; may be nil
+	sees        func(frame []byte)                                  // each frame that is delivered; may be nil
 	configure   func(*node.Config)                                  // at each node's start; may be nil
 }
 
@@ -153,6 +154,9 @@ func (m *member) Send(to wire.NodeID, address string, frame []byte) {
 		if mail := new(wire.Mail); m.loses != nil && codec.Decode(frame[1:], mail) == nil {
 			mail.Letters = slices.DeleteFunc(mail.Letters, func(letter wire.Letter) bool { return m.loses(m.id, to, letter) })
 			frame = codec.Append([]byte{frame[0]}, mail)
+		}
+		if m.sees != nil {
+			m.sees(frame)
 		}
 		peer.Go(func() { peer.node.HandleAs(peer.standing, frame, nil) })
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/json"
 	"slices"
 	"time"
 
@@ -40,7 +41,7 @@ type controlGroup struct {
 	leading map[wire.NodeID][]wire.GroupID // at each node's last check-in
 	loads   map[wire.GroupID]wire.ShardLoad
 	reports map[wire.NodeID]wire.NodeReport // the latest, with only its losses and troubles
-	wellAt  map[wire.NodeID]time.Duration   // when it was last heard with a disk that works
+	wellAt  map[wire.NodeID]time.Duration   // see noteWell
 }
 
 func (n *Node) openControl(roster wire.Roster) error {
@@ -217,6 +218,7 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 	describe := func(node *wire.NodeStatus) {
 		if node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID; node.Up {
 			node.Troubles = c.reports[node.ID].Troubles
+			node.Unreached = slices.DeleteFunc(c.unreachedBy(node.ID, now), func(id wire.NodeID) bool { return !up(id) })
 		}
 	}
 	if reply.Node != nil {
@@ -238,24 +240,40 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 }
 
 // checkedIn takes a node's heartbeat, and logs its report if that holds news.
-func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, report *wire.NodeReport, now time.Duration) {
+func (c *controlGroup) checkedIn(from wire.NodeID, in *wire.CheckIn, now time.Duration) {
 	c.heardAt[from], c.leading[from] = now, in.Leading
-	if !c.reports[from].DiskStalled {
-		c.wellAt[from] = now
-	}
 	for _, id := range in.Leading {
 		c.leaders[id] = from
 	}
 	for _, load := range in.Loads {
 		c.loads[load.Shard] = load
 	}
-	if report == nil || c.state.View() == nil {
+	var report *wire.NodeReport
+	if json.Unmarshal(in.Report, &report) != nil || report == nil || c.state.View() == nil {
 		return
 	}
-	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles}
+	c.reports[from] = wire.NodeReport{Lost: report.Lost, Troubles: report.Troubles, Unbriefed: report.Unbriefed}
 	report.Lost = c.confirmedLosses(report)
 	if news := c.state.News(report); news != nil {
 		c.queue.AddReport(*news)
 		c.hurry(now)
 	}
+}
+
+// noteWell follows a check-in that came directly. A node is well, and so is not
+// replaced, while the answers to those reach it and its disk works.
+func (c *controlGroup) noteWell(id wire.NodeID, now time.Duration) {
+	if report := c.reports[id]; !report.DiskStalled && !report.Unbriefed {
+		c.wellAt[id] = now
+	}
+}
+
+// unreachedBy returns the nodes that do not answer one: its neighbours, and this leader.
+func (c *controlGroup) unreachedBy(id wire.NodeID, now time.Duration) []wire.NodeID {
+	report, self := c.reports[id], c.node.cfg.ID
+	unreached := slices.Clone(report.Unreached)
+	if report.Unbriefed && now-max(c.wellAt[id], c.planner.since) > upFor && !slices.Contains(unreached, self) {
+		unreached = append(unreached, self)
+	}
+	return unreached
 }

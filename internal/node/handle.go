@@ -36,8 +36,8 @@ func (n *Node) Handle(frame []byte, reply func(frame []byte)) {
 }
 
 // HandleAs is Handle for a connection that may have TLS, and may share its goroutine.
-func (n *Node) HandleAs(standing access.Standing, frame []byte, exchange wire.Exchange) {
-	credential, frame := wire.Unkeyed(frame)
+func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Exchange) {
+	credential, frame := wire.Unkeyed(whole)
 	if len(frame) == 0 {
 		return
 	}
@@ -54,7 +54,9 @@ func (n *Node) HandleAs(standing access.Standing, frame []byte, exchange wire.Ex
 	case wire.MapFrame:
 		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerMap)
 	case wire.ControlFrame:
-		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerCall)
+		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), func(from sender, call *wire.Call, now time.Duration, reply func(any)) {
+			n.answerCall(from, call, wire.Passed{Standing: uint8(standing), Frame: whole}, now, reply)
+		})
 	case wire.NodeFrame:
 		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerNodeCall)
 	default:
@@ -115,7 +117,7 @@ func (n *Node) answerMap(from sender, req *wire.MapRequest, now time.Duration, r
 	}
 }
 
-func (n *Node) answerCall(from sender, call *wire.Call, now time.Duration, reply func(any)) {
+func (n *Node) answerCall(from sender, call *wire.Call, asSent wire.Passed, now time.Duration, reply func(any)) {
 	call.By = from.Actor()
 	switch refusal := from.MayCall(call.Verb); {
 	case refusal != nil:
@@ -124,7 +126,9 @@ func (n *Node) answerCall(from sender, call *wire.Call, now time.Duration, reply
 		reply(wire.Reply{Err: errStranger})
 	case n.control == nil:
 		reply(wire.Reply{Err: n.withClockCause(errNotLeader), Leader: n.controlLeader(now)})
+	case n.passOn(from, call, asSent, now, reply):
 	default:
+		call.PassOn = false
 		answers := n.control.answers
 		n.control.call(call, now, func(r wire.Reply) {
 			r.Err = n.withClockCause(r.Err)

@@ -110,6 +110,7 @@ type Node struct {
 	thrift        replica.Thrift
 	lateAt        time.Duration // when a follower that writes wait for will be late
 	checkIn       checkIn
+	passing       passing
 	deltas        deltas
 	rest          rest
 	gauges        gauges
@@ -195,6 +196,7 @@ func (n *Node) Tick() {
 		n.measureIfDue(now)
 		n.measureSpace(now)
 		n.checkInIfDue(now)
+		n.dropPassedCalls(now)
 		n.tickPurge(now)
 	})
 }

@@ -36,6 +36,7 @@ type peer struct {
 	hasMail     bool
 	beatAt      time.Duration
 	beatPending bool
+	askedAt     time.Duration // when the first of those that are pending was sent
 	heardAt     time.Duration // when it last answered one
 	mailAt      time.Duration // when it last sent anything
 	hailedAt    time.Duration
@@ -175,6 +176,12 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		n.takeDetours(from, letter, now)
 	case wire.BriefingTopic:
 		decoded(letter, func(briefing *wire.Briefing) { n.briefed(from, briefing, now) })
+	case wire.PassedCheckInTopic:
+		decoded(letter, func(in *wire.PassedCheckIn) { n.takePassedCheckIn(in, now) })
+	case wire.PassedCallTopic:
+		decoded(letter, func(call *wire.Passed) { n.takePassedCall(from, call, now) })
+	case wire.PassedReplyTopic:
+		decoded(letter, n.takePassedReply)
 	case wire.PurgeAskTopic:
 		decoded(letter, func(ask *wire.PurgeAsk) {
 			n.answerPurgeAsk(from, letter.Group, ask)

@@ -32,6 +32,7 @@ type NodeReport struct {
 	Leads        []ShardReport  `json:"leads,omitempty"` // the shards that it leads
 	Moved        []MoveEnd      `json:"moved,omitempty"`
 	Troubles                    // for the status; they are never logged
+	Unbriefed    bool           `json:"unbriefed,omitempty"` // the leader's answers do not reach it; nor is this
 }
 
 // A View is what every node needs of the control group's state. It is never
@@ -115,6 +116,9 @@ type Call struct {
 	// one which arrives late cannot undo a later call.
 	ID       uint64      `json:"id,omitempty"`
 	NotAfter memory.Time `json:"not_after,omitempty"`
+
+	// PassOn asks a node that does not lead to pass the call on to the one that does. It is never logged.
+	PassOn bool `json:"pass_on,omitempty"`
 }
 
 // A LeaseRequest names a lease and its holder.

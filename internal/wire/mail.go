@@ -37,25 +37,28 @@ type Topic uint8
 
 // The topics, with their bodies. A node skips one that it does not know.
 const (
-	RaftTopic       Topic = 1 + iota // a raftpb.Message
-	BeatTopic                        // Beat
-	BeatBackTopic                    // BeatBack
-	AskTopic                         // Ask
-	AnswerTopic                      // Answer
-	ChunkTopic                       // Chunk
-	ChunkAckTopic                    // Chunk, without its data
-	DigestTopic                      // Digest
-	CheckInTopic                     // CheckIn
-	BriefingTopic                    // Briefing
-	BarredTopic                      // none: the receiver has been declared lost
-	PurgeAskTopic                    // PurgeAsk
-	PurgeClaimTopic                  // PurgeClaim
-	RosterTopic                      // Roster
-	RoomTopic                        // Room
-	LastTimeTopic                    // LastTime
-	GenerationTopic                  // Generations, which begin a mail
-	AddressTopic                     // Addresses
-	SpareTopic                       // Spare
+	RaftTopic          Topic = 1 + iota // a raftpb.Message
+	BeatTopic                           // Beat
+	BeatBackTopic                       // BeatBack
+	AskTopic                            // Ask
+	AnswerTopic                         // Answer
+	ChunkTopic                          // Chunk
+	ChunkAckTopic                       // Chunk, without its data
+	DigestTopic                         // Digest
+	CheckInTopic                        // CheckIn
+	BriefingTopic                       // Briefing
+	BarredTopic                         // none: the receiver has been declared lost
+	PurgeAskTopic                       // PurgeAsk
+	PurgeClaimTopic                     // PurgeClaim
+	RosterTopic                         // Roster
+	RoomTopic                           // Room
+	LastTimeTopic                       // LastTime
+	GenerationTopic                     // Generations, which begin a mail
+	AddressTopic                        // Addresses
+	SpareTopic                          // Spare
+	PassedCallTopic                     // Passed
+	PassedReplyTopic                    // Passed
+	PassedCheckInTopic                  // PassedCheckIn
 )
 
 // A Letter is one message in a Mail.

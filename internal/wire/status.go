@@ -41,8 +41,9 @@ type NodeStatus struct {
 
 // Troubles keep a node that is up from doing its share.
 type Troubles struct {
-	ClockStep   string `json:"clock_step,omitempty"` // describes a step of the clocks
-	DiskStalled bool   `json:"disk_stalled,omitempty"`
+	ClockStep   string   `json:"clock_step,omitempty"` // describes a step of the clocks
+	DiskStalled bool     `json:"disk_stalled,omitempty"`
+	Unreached   []NodeID `json:"unreached,omitempty"` // nodes that do not answer it; a status has only those that are up
 }
 
 // ShardStatus is one shard.

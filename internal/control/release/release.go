@@ -26,6 +26,7 @@ func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	j.clocks()
 	j.shards()
 	j.nodes()
+	j.links()
 	for _, fleet := range memory.Fleets {
 		j.fleet(fleet)
 	}
@@ -93,6 +94,23 @@ func (j *judge) nodes() {
 	if len(down) > 0 {
 		j.find(wire.Wait, about(down, "Node %s is down.", "%d nodes are down: %s."),
 			"Stop no other node until every replica is back, or has been rebuilt elsewhere.")
+	}
+}
+
+// links names each pair once, since a fault in either direction leaves both without answers.
+func (j *judge) links() {
+	var pairs []string
+	named := map[string]bool{}
+	for _, node := range j.Nodes {
+		for _, other := range node.Unreached {
+			if pair := fmt.Sprintf("%d and %d", min(node.ID, other), max(node.ID, other)); !named[pair] {
+				pairs, named[pair] = append(pairs, pair), true
+			}
+		}
+	}
+	if len(pairs) > 0 {
+		j.find(wire.Wait, about(pairs, "Nodes %s get no answers from each other.", "%d pairs of nodes get no answers from each other: %s."),
+			"Check the network between them, in both directions. Stop no other node until then.")
 	}
 }
 

@@ -2,6 +2,7 @@ package session
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -19,6 +20,9 @@ type controlJob struct {
 	call  wire.Call
 	reply *wire.Reply
 	relay relay
+
+	answers  int // that its attempts have had
+	passedOn int // the last attempt that asked for it
 }
 
 func (j *controlJob) route(c *Call) *group {
@@ -37,6 +41,11 @@ func (j *controlJob) appendFrame(buf []byte, c *Call) []byte {
 			j.call.NotAfter = min(j.call.NotAfter, j.relay.notAfter(c))
 		}
 	}
+	// A node that has not answered may be the leader. One attempt at a time goes round it, since it may only be busy.
+	underWay := func(f flight) bool { return f.attempt == j.passedOn && c.now < f.resendAt }
+	if j.call.PassOn = j.answers < c.attempts-1 && !slices.ContainsFunc(c.flights, underWay); j.call.PassOn {
+		j.passedOn = c.attempts
+	}
 	return append(buf, wire.JSONFrame(wire.ControlFrame, &j.call)...)
 }
 
@@ -45,6 +54,7 @@ func (j *controlJob) receive(c *Call, f flight, data []byte) error {
 	if err := json.Unmarshal(data, &reply); err != nil {
 		return err
 	}
+	j.answers++
 	if reply.Err != nil && isPassing(reply.Err.Code) {
 		c.refused(f, reply.Err, reply.Leader)
 		return nil

@@ -17,7 +17,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/host"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -72,9 +71,6 @@ func (c *cluster) mostAreServed() bool {
 
 // The node leads the control group, and a fifth of the shards. The nodes all reach each other.
 func TestOneUnreachableNodeCostsOnlyItsOwnShards(t *testing.T) {
-	if openbug.Reproduces(t, "most owners are not served") {
-		return
-	}
 	c := newCluster(t)
 	c.start(dev.Config{Nodes: 5, Shards: 20})
 	for range 10 { // a try counts only if no election has spared the caller
@@ -90,4 +86,21 @@ func TestOneUnreachableNodeCostsOnlyItsOwnShards(t *testing.T) {
 		return
 	}
 	t.Error("the control group keeps no leader")
+}
+
+func TestAdminCallsGoRoundAnUnreachableLeader(t *testing.T) {
+	c := newCluster(t)
+	c.Cluster = devtest.Start(t, dev.Config{Secure: true})
+	defer c.cutOff(c.Nodes[c.controlGroup().Leader-1])()
+	admin := devtest.Dial(t, c.Cluster, c.AsNode())
+	if _, err := admin.RaiseFloor(c.Context(), client.AppFleet, 2, true); err != nil {
+		t.Fatal(err)
+	}
+	devtest.Eventually(t, func() error {
+		status, err := admin.Status(c.Context())
+		if err == nil && status.Floors.App != 2 {
+			err = fmt.Errorf("the floor is %d", status.Floors.App)
+		}
+		return err
+	})
 }
