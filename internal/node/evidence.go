@@ -28,6 +28,7 @@ type shipper struct {
 	shipped uint64 // of that stream; the log may not say so yet
 	waiting []*awaitedNote
 	owed    shard.Owed
+	overdue overdue
 
 	busy, logging bool
 	retryAt       time.Duration
@@ -74,7 +75,11 @@ func (s *shardGroup) journal() backup.Journal {
 
 // noteFor returns the note that the answer to an applied request must wait for, or zero.
 func (s *shardGroup) noteFor(req *wire.Request, outcome *shard.Outcome) uint64 {
-	if j := s.journal(); outcome.Response.Err == nil && outcome.Note < j.Last.Note && s.owes(s.state, req) {
+	j := s.journal()
+	if outcome.Note >= j.Last.Note {
+		return outcome.Note
+	}
+	if s.isOverdue(req, outcome.Response) || outcome.Response.Err == nil && s.owes(s.state, req) {
 		return j.Last.Note
 	}
 	return outcome.Note
@@ -199,6 +204,7 @@ func (s *shardGroup) shipmentEnded(shipment *backup.Shipment, err error, now tim
 		return
 	}
 	sh.shipped, sh.owedSince = max(sh.shipped, shipment.Last.Note), 0
+	sh.overdue.shipped(sh.stream, sh.shipped)
 	s.settleNotes()
 }
 

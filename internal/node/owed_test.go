@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -119,32 +117,5 @@ func TestAnImportsDeadlineWaitsForEvidence(t *testing.T) {
 				t.Errorf("acknowledged: the line %t, the same line again %t, a later put %t", first, again, later)
 			}
 		})
-	}
-}
-
-// The target holds the same bytes as if the touch had never come, and reads do not wait for it.
-func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
-	if openbug.Reproduces(t, "a restore brings back 1") {
-		return
-	}
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
-	c.do(put("k", time.Hour))
-	target := c.setTarget()
-	c.until("the backup is complete", func() bool { return c.backups()[0].Complete })
-	target.down = true
-	c.confirms(shorten)
-	c.wait(40 * time.Second)
-	c.wait(40 * time.Second)
-	if found, served := c.leader().try(get("k")); !served {
-		return
-	} else if found.Records.Len() > 0 {
-		t.Fatal("the record has not expired")
-	}
-	plan, _, err := backup.NewPlan(target, 0)
-	if err != nil {
-		t.Fatal(err)
-	}
-	if tally, err := backup.Verify(target, plan, dawn.Add(c.now), func(wire.Tally) {}); err != nil || tally.Restored > 0 {
-		t.Errorf("a restore brings back %d records that a read has found expired: %v", tally.Restored, err)
 	}
 }

@@ -70,6 +70,8 @@ func (req *request) Finish(resp *wire.Response) {
 		s.node.post(func(time.Duration) { s.noteDeadRun(deadRun) })
 	}
 	switch {
+	case resp.Err == nil && s.isOverdue(req.wire(), resp):
+		req.refuse(errOverdue)
 	case resp.Err == nil && req.Renews():
 		s.renewRead(req, resp)
 	case resp.Err == nil && req.Ops[0].Kind == wire.GetPurge:

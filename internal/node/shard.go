@@ -105,6 +105,7 @@ func (s *shardGroup) adopt(next *shard.State, commit func() error) error {
 	err := s.reads.Commit(next, commit)
 	if err == nil {
 		s.state = next
+		s.shipper.overdue.adopted(next)
 	}
 	return err
 }

@@ -205,7 +205,9 @@ func (w *write) answerAt(at time.Duration, resp *wire.Response) {
 	if note := w.note; note != 0 {
 		w.note = 0
 		w.shard.awaitNote(w.stream, note, func(unconfirmed *memory.Error) {
-			if unconfirmed != nil {
+			if unconfirmed != nil && resp.Err != nil && resp.Err.Code != memory.OutcomeUnknown {
+				resp = wire.Refusal(errRefusalOverdue)
+			} else if unconfirmed != nil {
 				resp = wire.Refusal(unconfirmed)
 			}
 			w.answerAt(at, resp)

@@ -1,0 +1,168 @@
+package shard
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A deadline that was brought forward, or a new policy, ends records whether or not the
+// backup target has its note. Until it has, a restore would bring them back. So no answer
+// may show that they have gone.
+
+// Overdue is an index of those notes. Like Owed it is a cache, and its zero value is ready.
+type Overdue struct {
+	stream        wire.Stream
+	shipped, read uint64 // it has the notes after the one, up to the other
+	byPlace       map[memory.Hash][]owedDeadline
+	count         int
+	rest          owedDeadline // the earliest of those beyond maxOverdue, and their last note
+	policies      map[barrier.Policy]uint64
+}
+
+type owedDeadline struct {
+	note uint64
+	at   memory.Time
+}
+
+const maxOverdue = 1 << 16
+
+// MayBeOverdue reports whether the target may lack such a note, for all that the log says.
+func (s *State) MayBeOverdue() bool {
+	j := &s.work.Journal
+	return j.Shortened > j.Shipped || j.Held != nil
+}
+
+// HasShippedRules reports whether the target has the shard's policies, if there is a target.
+func (s *State) HasShippedRules() bool { return s.Founded() && s.work.Journal.Held == nil }
+
+// Shipped forgets the notes up to one that the target has, and returns the last such note.
+func (o *Overdue) Shipped(stream wire.Stream, note uint64) uint64 {
+	if o.stream != stream || note >= o.read && note > o.shipped {
+		*o = Overdue{stream: stream, shipped: note, read: note}
+	}
+	if note <= o.shipped {
+		return o.shipped
+	}
+	for place, owed := range o.byPlace {
+		left := slices.DeleteFunc(owed, func(d owedDeadline) bool { return d.note <= note })
+		if o.count, o.byPlace[place] = o.count-len(owed)+len(left), left; len(left) == 0 {
+			delete(o.byPlace, place)
+		}
+	}
+	maps.DeleteFunc(o.policies, func(_ barrier.Policy, last uint64) bool { return last <= note })
+	if o.shipped = note; o.rest.note <= note {
+		o.rest = owedDeadline{}
+	}
+	return note
+}
+
+// Lacks reports whether the journal of s has notes that are not indexed yet.
+func (o *Overdue) Lacks(s *State) bool { return o.read < s.work.Journal.Last.Note }
+
+// CatchUp indexes some of them. It leaves out the policies of an earlier State that HasShippedRules, or nil.
+// The reader may be newer than s, and then lacks the notes that have been shipped since.
+func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) {
+	j := &s.work.Journal
+	if o.byPlace == nil {
+		o.byPlace, o.policies = map[memory.Hash][]owedDeadline{}, map[barrier.Policy]uint64{}
+	}
+	for end := min(j.Last.Note, o.read+owedPerCall); o.read < end; o.read++ {
+		note, err := j.Note(r, o.read+1)
+		switch {
+		case err != nil:
+			return
+		case note.Deadline != 0:
+			o.addDeadline(o.read+1, note)
+		case note.Era != nil && j.Held != nil && note.Era.Policies.Revision > j.Held.Policies:
+			for _, p := range barrier.PoliciesOf(note.Era.Policies) {
+				if earlier == nil || !slices.Contains(earlier.rules.Policies, p) {
+					o.policies[p] = o.read + 1
+				}
+			}
+		}
+	}
+}
+
+func (o *Overdue) addDeadline(number uint64, note backup.Note) {
+	switch {
+	case o.count < maxOverdue:
+		o.count, o.byPlace[note.Place] = o.count+1, append(o.byPlace[note.Place], owedDeadline{number, note.Deadline})
+	case o.rest.note == 0 || note.Deadline < o.rest.at:
+		o.rest = owedDeadline{number, note.Deadline}
+	default:
+		o.rest.note = number
+	}
+}
+
+// Concerns reports whether a response may show that such a note has ended a record. The
+// shard that answers is that of the index, or was split off from it.
+func (o *Overdue) Concerns(answering *State, req *wire.Request, resp *wire.Response) bool {
+	passed := func(d owedDeadline) bool { return d.note != 0 && d.at <= answering.time }
+	ended := passed(o.rest) || slices.ContainsFunc(o.byPlace[resp.Place], passed)
+	if req.Ops[0].Kind == wire.ListOwners {
+		for _, owed := range o.byPlace {
+			ended = ended || slices.ContainsFunc(owed, passed)
+		}
+	}
+	for i := range req.Ops {
+		if scope, shows := absenceShown(req, resp, i); shows && (ended || o.mayCap(answering, scope)) {
+			return true
+		}
+	}
+	return false
+}
+
+// ShowsAbsence reports whether a response can tell that any record is not there.
+func ShowsAbsence(req *wire.Request, resp *wire.Response) bool {
+	for i := range req.Ops {
+		if _, shows := absenceShown(req, resp, i); shows {
+			return true
+		}
+	}
+	return false
+}
+
+// absenceShown returns where an operation may have found a record missing. Without a key, that includes all below.
+func absenceShown(req *wire.Request, resp *wire.Response, i int) (_ memory.Source, shows bool) {
+	op := &req.Ops[i]
+	named := memory.Source{Namespace: op.Namespace, Key: op.Key}
+	if resp.Err != nil {
+		if len(op.Sources) > 0 {
+			named = memory.Source{}
+		}
+		return named, op.Kind.Writes() && (resp.Err.Code == memory.NotFound || resp.Err.Code == memory.RevisionMismatch)
+	}
+	switch op.Kind {
+	case wire.Get, wire.Locate:
+		return named, resp.Results[i].Records.Len() == 0
+	case wire.List, wire.Search, wire.ListNamespaces, wire.ListOwners:
+		return named, true
+	default:
+		return named, false
+	}
+}
+
+// mayCap takes each label of a policy's namespace for one that may spell an owner.
+func (o *Overdue) mayCap(s *State, scope memory.Source) bool {
+	overlaps := func(capped memory.Namespace) bool {
+		return slices.ContainsFunc(s.names().Reach(scope.Namespace, false), func(read memory.Namespace) bool {
+			return capped.Covers(read) || read.Covers(capped) && (scope.Key == "" || read != scope.Namespace)
+		})
+	}
+	for p := range o.policies {
+		reach := s.names().Reach(p.Namespace, true)
+		for at := range p.Namespace.Labels() {
+			reach = append(reach, s.names().Reach(p.Namespace.WithOwnerLabel(at), true)...)
+		}
+		if slices.ContainsFunc(reach, overlaps) {
+			return true
+		}
+	}
+	return false
+}
