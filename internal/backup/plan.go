@@ -38,6 +38,9 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	if slices.ContainsFunc(kept, func(k wire.Backup) bool { return k.Time == backup && !k.Complete }) {
 		return nil, nil, fmt.Errorf("backup %s is being deleted", backup)
 	}
+	if err := s.checkBases(backup); err != nil {
+		return nil, nil, err
+	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
 	logged, beforePulse := revisions{}, uint64(0)
@@ -67,6 +70,9 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	}
 	if last.Ordered.Revision == 0 { // it may be an older binary's, which does not say
 		last.Ordered.Revision, last.Ordered.Active = beforePulse, logged[beforePulse]
+		if err := last.checkOrder(plan, logged); err != nil {
+			return nil, nil, err
+		}
 	}
 	if last.Time != 0 {
 		last.addTo(plan, logged)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -40,17 +41,42 @@ type revisions map[uint64][]wire.Policy
 // the whole raise.
 func (p *pulse) addTo(plan *wire.RestorePlan, logged revisions) {
 	plan.Target = p.Target
-	maps.DeleteFunc(logged, func(revision uint64, _ []wire.Policy) bool { return revision <= p.Ordered.Revision })
+	logged = logged.after(p.Ordered.Revision)
 	for _, ordered := range p.Ordered.Active {
 		if p.Ordered.Revision > plan.Policies.Revision && capOf(plan.Policies.Active, ordered.Namespace) != ordered.MaxTTLSeconds {
 			p.addPolicy(plan, ordered)
 		}
 	}
 	for _, waiting := range p.Waiting {
-		if waiting.Version > plan.Fences.App || !logged.change(waiting.Namespace, capOf(p.Ordered.Active, waiting.Namespace)) {
+		if !p.isOutdated(waiting, plan, logged) {
 			p.addPolicy(plan, waiting)
 		}
 	}
+}
+
+// isOutdated reports whether the later revisions have taken a waiting policy's place.
+func (p *pulse) isOutdated(waiting wire.Policy, plan *wire.RestorePlan, later revisions) bool {
+	return waiting.Version <= plan.Fences.App && later.change(waiting.Namespace, capOf(p.Ordered.Active, waiting.Namespace))
+}
+
+// checkOrder is for a pulse that does not say which revisions it follows. One that seems to
+// replace a waiting policy may as well have come before it, unless that policy was logged too.
+func (p *pulse) checkOrder(plan *wire.RestorePlan, logged revisions) error {
+	later := logged.after(p.Ordered.Revision)
+	for _, waiting := range p.Waiting {
+		gives := func(active []wire.Policy) bool { return capOf(active, waiting.Namespace) == waiting.MaxTTLSeconds }
+		if p.isOutdated(waiting, plan, later) && !slices.ContainsFunc(slices.Collect(maps.Values(later)), gives) {
+			return fmt.Errorf("the cluster was lost as the policy of %s changed twice, and the target does not show which change came last. To restore without the policies "+
+				"that were waiting, delete the object %q at the target; then set those again that should hold: %s", waiting.Namespace, pulseName, wire.JSON(p.Waiting))
+		}
+	}
+	return nil
+}
+
+func (r revisions) after(revision uint64) revisions {
+	later := maps.Clone(r)
+	maps.DeleteFunc(later, func(its uint64, _ []wire.Policy) bool { return its <= revision })
+	return later
 }
 
 // addPolicy keeps what the policy's namespace meant when it was set.

@@ -78,12 +78,31 @@ func restorableUpTo(b Bucket, l lineage) (map[uint64]memory.Time, error) {
 	return limits, nil
 }
 
+// checkBases refuses a backup that a restore without a recorded base may have passed over.
+// Only the operator can know that it has not, and says so by an object of any content.
+func (s *source) checkBases(backup memory.Time) error {
+	for _, stream := range s.successors {
+		names, err := s.bucket.List(streamPrefix(stream))
+		if err != nil {
+			return err
+		}
+		word := baseName(stream) + "-from-" + backup.UTC().Format(timeLayout)
+		if !slices.Contains(names, baseName(stream)) && !slices.Contains(names, word) {
+			return fmt.Errorf("store version 2 or 3 has restored a cluster from this target, and did not record from which backup. If that was older than backup %s, "+
+				"records that have expired there would come back. Restore one that the restored cluster took or, if it was restored from this one or a later one, "+
+				"create an empty file %s at the target", backup, word)
+		}
+	}
+	return nil
+}
+
 // A source is a backup that is being read.
 type source struct {
 	bucket Bucket
 	manifest
-	own, last *journals // of the backup's stream, and of the target's last
-	later     []Note    // of the clusters that were restored from this one
+	own, last  *journals // of the backup's stream, and of the target's last
+	successors []uint64  // the streams of the clusters that were restored from this one
+	later      []Note    // theirs
 }
 
 // openSource takes the stream of the restore that has claimed the target, or zero.
@@ -111,7 +130,8 @@ func openSource(b Bucket, backup memory.Time, claim uint64) (s *source, err erro
 		return nil, fmt.Errorf("a cluster was restored from the older backup %s, so nothing shows which records of backup %s have expired there; "+
 			"restore that older one, or one that the restored cluster took", limit, backup)
 	}
-	successors := slices.Concat(l.Streams[at+1:], []uint64{claim})
+	s.successors = l.Streams[at+1:]
+	successors := slices.Concat(s.successors, []uint64{claim})
 	for i, stream := range l.Streams[at:] {
 		if s.last, err = openJournals(b, stream, successors[i]); err != nil {
 			return nil, err

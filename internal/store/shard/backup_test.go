@@ -35,7 +35,11 @@ func (k *kept) useTarget(stream, after uint64) {
 	if after != 0 {
 		k.task(wire.Task{Kind: wire.PlanTask, Stream: stream})
 	}
-	k.task(wire.Task{Kind: wire.OwnTask, Stream: stream, After: after})
+	own := wire.Task{Kind: wire.OwnTask, Stream: stream, After: after}
+	if after != 0 {
+		own.Base = k.now // it has passed over no backup
+	}
+	k.task(own)
 	k.orderBackup(func(o *wire.BackupOrder) { o.Stream.ID = stream })
 }
 

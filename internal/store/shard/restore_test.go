@@ -1,7 +1,9 @@
 package shard_test
 
 import (
+	"fmt"
 	"math"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -9,7 +11,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -76,11 +77,22 @@ func TestAnUpgradedClusterClosesTheBackupsThatVersion3PassedOver(t *testing.T) {
 }
 
 func TestABackupThatVersion3PassedOverRevivesNothing(t *testing.T) {
-	if openbug.Reproduces(t, `ana holds ["a/1"]`) {
-		return
+	n, base, newer := restoredByVersion3(t)
+	if _, err := n.restore(newer, wire.Everywhere, math.MaxInt); err == nil || !strings.Contains(err.Error(), "did not record from which backup") {
+		t.Fatalf("a restore of the newer backup: %v", err)
 	}
-	n, _, newer := restoredByVersion3(t)
-	n.revivesNothingFrom(newer)
+	_, err := n.restore(base, wire.Everywhere, math.MaxInt)
+	word := regexp.MustCompile(`create an empty file (\S+) `).FindStringSubmatch(fmt.Sprint(err))
+	if word == nil || n.target.Put(word[1], []byte{}) != nil {
+		t.Fatalf("a restore of the older backup: %v", err)
+	}
+	must(n.restore(base, wire.Everywhere, math.MaxInt)).holds("ana")
+	if _, err := n.restore(newer, wire.Everywhere, math.MaxInt); err == nil {
+		t.Error("the word for the older backup has opened the newer one")
+	}
+	n.putAll("a/2")
+	n.backUp()
+	n.restored().holds("ana", "a/2")
 }
 
 func TestARestoreThatStoreVersion2BeganTakesTheTarget(t *testing.T) {
@@ -165,10 +177,7 @@ func TestARestoreKeepsATighterPolicyFromAnOlderBinarysPulse(t *testing.T) {
 
 // The loose policy may as well have been set just after the pulse, in place of the tight one: two groups' clocks cannot
 // tell. To keep the tight one would then end memories that are meant to live.
-func TestARestoreKeepsATighterPolicyThatWasSetRightAfterAnother(t *testing.T) {
-	if openbug.Reproduces(t, "the tighter policy is dropped") {
-		return
-	}
+func TestARestoreDropsNoTighterPolicyThatWasSetRightAfterAnother(t *testing.T) {
 	tight := wire.Policy{Namespace: ns("turns"), MaxTTLSeconds: 60, Version: 2}
 	k := newKept(t)
 	k.backUp()
@@ -178,7 +187,14 @@ func TestARestoreKeepsATighterPolicyThatWasSetRightAfterAnother(t *testing.T) {
 	k.orders.Fences.App = 2
 	k.obey()
 	k.ship()
-	if plan := k.task(wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.MendedVersion}).Plan; !slices.Contains(plan.Waiting, tight) {
-		t.Errorf("the tighter policy is dropped: the plan has %+v, and waits with %+v", plan.Policies, plan.Waiting)
+	restore := wire.Task{Kind: wire.PlanTask, Rehearsal: true, Floor: memory.MendedVersion}
+	if _, err := k.tryTask(k.target, restore); err == nil || !strings.Contains(err.Error(), string(wire.JSON(tight))) {
+		t.Fatalf("the restore must name the policy that it cannot keep: %v", err)
+	}
+	if err := k.target.Delete("pulse"); err != nil {
+		t.Fatal(err)
+	}
+	if plan := k.task(restore).Plan; len(plan.Policies.Active) != 1 || len(plan.Waiting) > 0 {
+		t.Errorf("without the pulse the plan has %+v, and waits with %+v", plan.Policies, plan.Waiting)
 	}
 }

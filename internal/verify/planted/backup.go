@@ -104,7 +104,7 @@ var backupBugs = []bug{
 	{
 		name: "restore-drops-a-due-policy", promise: check.Gone,
 		mistake: "A restore takes a policy whose floor was being raised for one that the shards have logged.",
-		edits:   []edit{{"backup/pulse.go", `|| !logged.change(waiting.Namespace, capOf(p.Ordered.Active, waiting.Namespace)) {`, `{`}},
+		edits:   []edit{{"backup/pulse.go", `if !p.isOutdated(waiting, plan, logged) {`, `if waiting.Version > plan.Fences.App {`}},
 		test:    test{"store/shard", "TestARestoreKeepsEachPolicyThatNoShardHadLogged"},
 	},
 	{
