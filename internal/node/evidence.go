@@ -147,6 +147,7 @@ func (s *shardGroup) reportDelay(now time.Duration) {
 	if sh.owedSince != 0 && now >= max(sh.owedSince, s.tookOver)+evidencePatience {
 		delay = fmt.Sprintf("erases wait for the target, as node %d cannot send their evidence: %s", s.node.cfg.ID, sh.cause())
 	}
+	sh.overdue.lasting.Store(delay != "")
 	if delay == sh.reported || sh.reporting || delay != "" && now < sh.reportedAt+evidencePatience {
 		return
 	}

@@ -24,6 +24,8 @@ type overdue struct {
 	mu    sync.Mutex
 	index shard.Overdue
 	clear atomic.Pointer[shard.State] // the last whose policies the target had, or nil
+
+	lasting atomic.Bool // the target has been away for evidencePatience, so callers are to stop trying
 }
 
 func (o *overdue) adopted(next *shard.State) {

@@ -23,6 +23,9 @@ func (c *cluster) codeOf(owner string, ops ...wire.Op) memory.Code {
 	if resp.Err == nil {
 		return ""
 	}
+	if resp.Err.Code == memory.Unavailable && !resp.Settled {
+		return "try again" // so the caller would never learn the cause
+	}
 	return resp.Err.Code
 }
 

@@ -71,7 +71,7 @@ func (req *request) Finish(resp *wire.Response) {
 	}
 	switch {
 	case resp.Err == nil && s.isOverdue(req.wire(), resp):
-		req.refuse(errOverdue)
+		req.answer(&wire.Response{Err: errOverdue, Settled: s.shipper.overdue.lasting.Load()})
 	case resp.Err == nil && req.Renews():
 		s.renewRead(req, resp)
 	case resp.Err == nil && req.Ops[0].Kind == wire.GetPurge:
