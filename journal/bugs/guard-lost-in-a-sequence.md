@@ -11,6 +11,7 @@ stream anew for each chunk, so each of those was a run.
 **Not taken.** Following the callback managers, as Python does: without a handler, TypeScript makes none.
 
 The CommonJS build has classes of its own. A `.cts` module requires it, so a bundler follows that too, which it would not do for `createRequire`.
+A bare `require` broke every ES bundle, which cannot load that build. A failure is now passed over. That was tried with esbuild, in both formats.
 
 **Cost.** Three more wrapped methods in each build. The inputs of one `batch` of a sequence share a run. Loading both builds took the import of the store from 372 to 390 ms
 to 449 to 588 ms, and from 75 to 87 MiB, in three runs each on a busy machine.

@@ -391,3 +391,14 @@ test("a sequence of the CommonJS build is one run", async () => {
     for await (const chunk of await streams.stream({})) assert.ok(chunk);
   }, StaleEpochError);
 });
+
+test("the store loads where nothing can be required, as in an ES bundle", async () => {
+  const program = `
+    const { prototype } = require("node:module"), load = prototype.require;
+    prototype.require = function (name) {
+      if (name.startsWith("@langchain/")) throw new Error("Dynamic require is not supported");
+      return load.call(this, name);
+    };
+    import("@lanternway/lethe/langgraph");`;
+  await promisify(execFile)(process.execPath, ["--input-type=commonjs", "--eval", program]);
+});

@@ -7,7 +7,7 @@
 import { AsyncLocalStorage } from "node:async_hooks";
 import * as esBuild from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
-import commonJsBuild from "./commonjs.cjs";
+import commonJs from "./commonjs.cjs";
 import { Run } from "./runs.js";
 
 const runs = new AsyncLocalStorage<Run>();
@@ -37,6 +37,8 @@ function wrap(target: object, name: string, around: (call: () => unknown) => unk
     return around(() => method.apply(this, args));
   };
 }
+
+const commonJsBuild = commonJs.runnables ?? esBuild;
 
 // Each build has classes of its own, unless a bundler has chosen one for both.
 for (const sequence of new Set([esBuild.RunnableSequence, commonJsBuild.RunnableSequence]))
