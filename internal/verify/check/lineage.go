@@ -143,17 +143,24 @@ func (c *Call) needs() memory.Version {
 }
 
 // revisesItsOwnPut reports whether a batch erases, puts a record without if_sources_epoch, and
-// then puts it with one. Below store floor 4 every such batch is refused.
-func (c *Call) revisesItsOwnPut() bool {
-	erased, saved := false, map[memory.Source]bool{}
+// then puts it with one, under either name of a migration. Below store floor 4 every such batch is refused.
+func (j *judge) revisesItsOwnPut(c *Call) bool {
+	erased, saved, during := false, map[memory.Name]bool{}, j.erasOf(c.Start, c.End)
 	for _, op := range c.Ops {
-		switch name := (memory.Source{Namespace: op.Namespace, Key: op.Key}); {
+		switch name := (memory.Name{Owner: c.Owner, Namespace: op.Namespace, Key: op.Key}); {
 		case op.Kind.Erases():
 			erased = true
 		case op.IfSourcesEpoch != nil && saved[name]:
 			return true
 		case op.IfSourcesEpoch == nil && op.Kind == wire.Put && erased:
 			saved[name] = true
+			for e := during.first; e <= during.last; e++ {
+				if e.isOpen() {
+					if twin, side := j.migrationOf(e).twin(name); side != neither {
+						saved[twin] = true
+					}
+				}
+			}
 		}
 	}
 	return false
@@ -169,7 +176,7 @@ func (j *judge) checkNeedsFloor(call *Call) {
 	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
-	case j.mayPassOver(call), call.revisesItsOwnPut() && call.Start <= j.storeFloors.raised(memory.MendedVersion):
+	case j.mayPassOver(call), j.revisesItsOwnPut(call) && call.Start <= j.storeFloors.raised(memory.MendedVersion):
 		j.excused[call] = true
 	case j.mayOverreach(call):
 		j.excused[call] = true
