@@ -10,10 +10,11 @@ stream is then listed as incomplete, and refused with the cause. Older binaries 
 
 **Cost.** Those backups are of no more use, though they stay until their retention ends. A restored cluster reads one more object at each pulse.
 
-**Still open.** Restores by versions 2 and 3 left no such record. Their control group does remember the backup, so each pulse writes the record if it is missing
+**Older binaries.** Restores by versions 2 and 3 left no such record. Their control group does remember the backup, so each pulse writes the record if it is missing
 (`TestAnUpgradedClusterClosesTheBackupsThatVersion3PassedOver`). If the cluster is lost before its upgrade, the target has nothing that names its base:
-the cut is the same for every backup. `TestABackupThatVersion3PassedOverRevivesNothing` is expected to fail.
+the cut is the same for every backup. So every backup from before that restore is refused, the sound ones too, until the operator creates the file that the refusal names (`TestABackupThatVersion3PassedOverRevivesNothing`).
+That cluster's own backups need no such word, and it begins one as it opens.
 
-**Not taken.** Refusing every earlier stream's backup where the record is missing would refuse the sound ones of each target that those versions restored from.
+**Not taken.** Allowing the oldest backup that is left. The base may have been deleted since, and version 2 leaves no mark of that.
 
 **Test.** `TestABackupThatARestorePassedOverIsRefused` in `internal/store/shard`.

@@ -11,8 +11,9 @@ namespace. From store floor 4 on the control group takes them all, and orders th
 An older binary's pulse has no ordered policies. Every logged revision then counted as later, so a policy that tightened an active one was still dropped
 (`TestARestoreKeepsATighterPolicyFromAnOlderBinarysPulse`). What a shard had logged before the pulse now counts as ordered.
 
-**Still open.** If the active policy was logged less than `ClockSlack` before such a pulse, or after it, the tighter one is dropped
-(`TestARestoreKeepsATighterPolicyThatWasSetRightAfterAnother`, expected to fail). The target looks the same as if the active one had replaced it.
+If the active policy was logged less than `ClockSlack` before such a pulse, or after it, the target looks the same as if it had replaced the tighter one. Either guess is wrong in one history,
+so that restore is refused. It lists the waiting policies, and goes through once the pulse is deleted (`TestARestoreDropsNoTighterPolicyThatWasSetRightAfterAnother`).
+A new binary's pulse looks like an old one until a first policy is ordered, and is then refused alike.
 
 **Cost.** A larger pulse. A cluster below floor 4 refuses this one kind of restore; a new cluster is at floor 4.
 

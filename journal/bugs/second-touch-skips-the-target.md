@@ -14,7 +14,6 @@ its effect, so this holds at every store floor.
 node, every put and touch of the shard waits. With nothing unshipped a write pays one comparison.
 
 **Not taken.** Waiting for the shard's last shortened deadline misses erases and policies, and lets one touch hold up the whole shard for the
-outage. Looking through the notes while the entry applies would count against the request's work, and so change what old logs mean. Reads and renewals
-still do not wait: they acknowledge nothing, and an unconfirmed erase must hide at once.
+outage. Looking through the notes while the entry applies would count against the request's work, and so change what old logs mean. Reads have [a rule of their own](seen-expired-in-an-outage.md).
 
 **Test.** `TestADeadlineWaitsForEarlierEvidenceOfItsRecord` in `internal/node`, and beside it those for re-keys and imports.
