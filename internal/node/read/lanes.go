@@ -81,6 +81,13 @@ func (l *lanes) enter(owner string) *line {
 	return in
 }
 
+// othersWait reports whether another owner needs only a free lane.
+func (l *lanes) othersWait(in *line) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(l.turns) > 1 || len(l.turns) == 1 && l.turns[0] != in
+}
+
 func (l *lanes) leave(in *line, now time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -92,3 +92,21 @@ func TestAHugeReadEndsWhenNobodyWaitsForIt(t *testing.T) {
 		t.Error("the read kept its lane")
 	}
 }
+
+func TestAHugeReadGivesOthersTheirTurnEverMoreSeldom(t *testing.T) {
+	m := new(treadmill)
+	n, req := NewServer(m, nil, 0, 2), &Request{length: huge}
+	for _, turn := range []time.Duration{2 * time.Second, 4 * time.Second} {
+		began, served := m.now, false
+		n.offLoop(req, func(p *pace) {
+			n.offLoop(&Request{Request: wire.Request{Owner: "other"}, length: huge}, func(*pace) { served = true })
+			for p.spend(1 << 20) {
+				m.now += time.Millisecond
+			}
+		})
+		m.job()
+		if m.job(); !served || (m.now-began).Round(time.Second) != turn {
+			t.Fatalf("another owner has waited for %s, want %s", m.now-began, turn)
+		}
+	}
+}

@@ -20,6 +20,10 @@ const (
 	reviewBytes = 256 * keyBytes
 )
 
+// While other owners wait, a huge read starts again behind them after firstTurn. Each
+// next turn is twice as long, so one that can end does.
+const firstTurn = 2 * time.Second
+
 // longestRead is as long as a session waits for a scan by default. A node does not hear that a caller has gone.
 const longestRead = time.Minute
 
@@ -35,13 +39,14 @@ type pace struct {
 	server          *Server
 	lanes           *lanes
 	line            *line
-	began, endsBy   time.Duration
+	req             *Request
+	began           time.Duration
 	bytes, reviewAt int
 	overrun, late   bool
 }
 
 func (s *Server) newPace(req *Request, lanes *lanes, in *line) *pace {
-	return &pace{server: s, lanes: lanes, line: in, began: s.host.Elapsed(), endsBy: req.Arrived + longestRead, reviewAt: hugeBytes}
+	return &pace{server: s, lanes: lanes, line: in, req: req, began: s.host.Elapsed(), reviewAt: hugeBytes}
 }
 
 // reader returns one that keeps to the pace.
@@ -58,18 +63,19 @@ func (p *pace) spend(bytes int) (more bool) {
 }
 
 func (p *pace) review(now time.Duration) {
-	if now > p.endsBy {
+	switch wide := p.server.lanes[huge]; {
+	case now > p.req.Arrived+longestRead:
 		p.overrun, p.late = true, true
-		return
-	}
-	wide := p.server.lanes[huge]
-	if p.lanes == wide || now-p.began < hugeTime {
-		return
-	}
-	if in := wide.enter(p.line.owner); in == nil {
-		p.overrun = true
-	} else {
-		p.lanes.leave(p.line, now)
-		p.lanes, p.line = wide, in
+	case p.lanes == wide:
+		if p.overrun = now-p.began > firstTurn<<p.req.turns && wide.othersWait(p.line); p.overrun {
+			p.req.turns++
+		}
+	case now-p.began >= hugeTime:
+		if in := wide.enter(p.line.owner); in == nil {
+			p.overrun = true
+		} else {
+			p.lanes.leave(p.line, now)
+			p.lanes, p.line = wide, in
+		}
 	}
 }

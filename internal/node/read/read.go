@@ -33,6 +33,7 @@ type Request struct {
 	Node    Node
 
 	length length // as far as is known
+	turns  int    // in the lanes of huge reads, that it has used up
 	held   bool   // it has left the goroutine that it arrived on
 }
 
@@ -118,7 +119,7 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 	case p != nil && p.late:
 		req.Node.Refuse(errTooLong)
 	case resp == nil:
-		req.length++
+		req.length = min(req.length+1, huge)
 		s.serveLater(req, leads)
 	case resp.Err == shard.ErrBulky:
 		s.serveBulky(req, leads, t.mostBytes)
