@@ -15,9 +15,9 @@ const (
 	hurriesAfter = 32
 	refusesAfter = 16 // of hurrying
 
-	// A write may wait behind one round.
-	roundWork       = 100 * time.Millisecond
-	maxRoundBatches = 256
+	// A write may wait behind one round, whose rows may be colder than the last.
+	roundWork    = 100 * time.Millisecond
+	maxRoundRows = 16 << 10
 )
 
 var errUnswept = memory.Errorf(memory.Overloaded,
@@ -47,8 +47,8 @@ func (s *shardGroup) hurryIfBehind(last *applied, now time.Duration) {
 
 // sweepRound logs as many batches like the last as make a round, once that has finished applying.
 func (s *shardGroup) sweepRound(last *applied, now time.Duration) {
-	batches := min(1+int(roundWork/max(last.took, 1)), maxRoundBatches)
 	rows := min(max(last.Rows, shard.SweepRows), maxGrowth*shard.SweepRows)
+	batches := min(1+int(roundWork/max(last.took, 1)), maxRoundRows/rows)
 	s.node.timers.add(now, func(now time.Duration) {
 		waiting := 0
 		for range batches {
