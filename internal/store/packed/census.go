@@ -31,6 +31,8 @@ type census struct {
 const (
 	// Segments may have one byte of garbage for so many that are live.
 	livePerGarbage = 12
+	// While a mass erase is written back, they may gain one more for so many.
+	livePerRewritten = 4
 	// One move appends no more than these parts of the live bytes, and of the disk's free space.
 	moveOfLive, moveOfFree = 16, 4
 )
@@ -117,6 +119,7 @@ type weights struct {
 	mu      sync.Mutex
 	counted []weight // by the last census: each has the bytes of all owners up to its own
 	since   []weight // each has how much one owner has grown
+	dearest int64
 }
 
 type weight struct {
@@ -128,8 +131,18 @@ func (w *weights) follow(job *Job) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.since = append(w.since, job.grown...); job.census != nil {
-		w.counted, w.since = job.census.weights, nil
+		w.counted, w.since, w.dearest = job.census.weights, nil, 0
+		for _, cost := range job.census.cost {
+			w.dearest = max(w.dearest, cost)
+		}
 	}
+}
+
+// dearestMove returns the most that emptying one segment would append.
+func (w *weights) dearestMove() uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return uint64(w.dearest)
 }
 
 func (w *weights) of(places wire.Range) uint64 {

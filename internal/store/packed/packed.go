@@ -146,8 +146,8 @@ func (s *Store) Size(places wire.Range) uint64 {
 // Spare returns how many more bytes the disk can take, if the tails are still to be written back and garbage freed.
 // It is safe for concurrent use, and may read the disk.
 func (s *Store) Spare() uint64 {
-	// Garbage grows by a census's interval past its share, and a segment is copied before it goes.
-	garbage := s.weights.of(wire.Everywhere) * 3 / (2 * livePerGarbage)
-	needed := garbage + uint64(s.tails.bytes.Load()) + 2*uint64(s.sizes.segment)
+	// A page that loses a row is written anew, and so is the rest of its segment, before anything is free.
+	garbage := s.weights.of(wire.Everywhere) / livePerRewritten
+	needed := garbage + uint64(s.tails.bytes.Load()) + 2*max(s.weights.dearestMove(), uint64(s.sizes.segment))
 	return max(s.keys.Spare(), needed) - needed
 }

@@ -14,10 +14,11 @@ import (
 // A yard is a Store with segments of 256 KiB, whose peak on disk is measured.
 type yard struct {
 	*Store
-	disk   *memkv.Store
-	random *rand.Rand
-	now    memory.Time
-	peak   int64
+	disk     *memkv.Store
+	random   *rand.Rand
+	now      memory.Time
+	peak     int64
+	capacity int64 // of its disk, or zero for an endless one
 }
 
 func newYard() *yard {
@@ -40,6 +41,9 @@ func (y *yard) size() (total int64) {
 
 func (y *yard) job() {
 	now := y.now
+	if y.capacity > 0 {
+		y.disk.SetFree(uint64(max(y.capacity-y.size(), 0)))
+	}
 	must(0, y.NextJob(func(memory.Hash) memory.Time { return now }).Commit())
 	if y.peak = max(y.peak, y.size()); y.HasLitter() {
 		must(0, y.RemoveLitter())
@@ -120,6 +124,41 @@ func TestAScrubNeedsLittleRoom(t *testing.T) {
 			}
 			y.wantPeak(t, before, 125)
 		})
+	}
+}
+
+// changeInTurns gives write-back no time to catch up.
+func (y *yard) changeInTurns(owners int, rows uint64, change func(b Batch, owner int, revision uint64)) {
+	for first := uint64(1); first <= rows; first += 200 {
+		for owner := range owners {
+			b := y.Batch()
+			for revision := first; revision < first+200; revision++ {
+				change(b, owner, revision)
+			}
+			must(0, b.Commit())
+			y.step()
+		}
+	}
+	y.Scrub()
+	y.settle()
+}
+
+// Nearly every page loses a row, and so must be written anew.
+func TestAMassDeleteFitsADiskThatHasNothingToSpare(t *testing.T) {
+	for owners, rows := range map[int]uint64{16: 4000, 256: 600} { // of a large owner, each move rewrites the head
+		y := newYard()
+		y.changeInTurns(owners, rows, func(b Batch, owner int, revision uint64) { y.put(b, owner, revision, memory.UntilErased, 40) })
+		y.disk.SetFree(1 << 30)
+		before, keptBack := y.size(), 1<<30-int64(y.Spare())
+		y.capacity, y.peak = before+keptBack, 0
+		y.changeInTurns(owners, rows, func(b Batch, owner int, revision uint64) {
+			if revision%4 == 1 {
+				b.DeleteRow(ownerNumber(owner), revision)
+			}
+		})
+		if y.Passing() || y.peak > y.capacity {
+			t.Errorf("%d KiB grew to %d on a disk of %d; the Scrub has ended: %t", before>>10, y.peak>>10, y.capacity>>10, !y.Passing())
+		}
 	}
 }
 
