@@ -15,9 +15,12 @@ such calls would use up a gateway's places.
 **Tried, and failed.** Refusing only while a majority is full. Under a flood, two nodes ended a purge pass a second before the third, took 100 MB or more, and the third stopped.
 So a node that was full together with another stays needed for 45 s.
 
-**Cost.** A node cannot use an eighth of its data's size and some hundreds of MB: disks of 700 MB took 400 MB of small values, or 280 MB of large ones. With less than 4 GiB to spare it measures ten times a second.
+Keeping back an eighth of the data. With half of each owner's rows erased, segments grew by a quarter before they shrank, and disks of 700 MB came within 10 MB of their end.
+Giving the collector 64 turns for each other job hardly lowered that peak (126% for 128%). With a quarter kept back, and twice the dearest move, 59 MB stayed free.
+
+**Cost.** A node cannot use a quarter of its data's size and some hundreds of MB: disks of 700 MB took 359 MB of small values, or 260 MB of large ones. With less than 4 GiB to spare it measures ten times a second.
 
 **Left as it is.** One node that is full beside a well majority still fills up and stops. Touches pass, and each copies its value until a pass frees the old one.
 
-**Tests.** `internal/node/space_test.go` and `internal/io/disk/shed_test.go`; on real disks `internal/verify/faults/room_test.go`.
+**Tests.** `internal/node/space_test.go`, `TestAMassDeleteFitsADiskThatHasNothingToSpare` in `internal/store/packed`, and `internal/io/disk/shed_test.go`; on real disks `internal/verify/faults/room_test.go`.
 `TestANodeThatHasFilledItsDiskStartsAndPurges` filled its disk with puts, which no longer can; now it puts until they are refused, and another file takes the rest.
