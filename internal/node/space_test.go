@@ -144,6 +144,9 @@ func TestARekeyWaitsForSpaceOnEveryReplica(t *testing.T) {
 	if c.wait(20 * time.Second); c.call(start).Migration.State == wire.Moved {
 		t.Fatal("the rows have been moved")
 	}
+	if status := c.status(); status.Release.Signal != wire.Wait || !status.Nodes[2].DiskFull || status.Nodes[0].DiskFull {
+		t.Errorf("the status says %+v of %+v", status.Release, status.Nodes)
+	}
 	c.setFree(endless, c.members[2])
 	c.reach(wire.Moved, start)
 }

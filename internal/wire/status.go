@@ -43,6 +43,7 @@ type NodeStatus struct {
 type Troubles struct {
 	ClockStep   string   `json:"clock_step,omitempty"` // describes a step of the clocks
 	DiskStalled bool     `json:"disk_stalled,omitempty"`
+	DiskFull    bool     `json:"disk_full,omitempty"` // it has room only for erases and purges
 	Unreached   []NodeID `json:"unreached,omitempty"` // nodes that do not answer it; a status has only those that are up
 }
 

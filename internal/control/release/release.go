@@ -79,13 +79,20 @@ func (j *judge) shards() {
 }
 
 func (j *judge) nodes() {
-	var down, stalled []wire.NodeID
+	var down, stalled, full []wire.NodeID
 	for _, node := range j.Nodes {
-		if !node.Up && node.Groups > 0 {
+		switch {
+		case !node.Up && node.Groups > 0:
 			down = append(down, node.ID)
-		} else if node.DiskStalled {
+		case node.DiskStalled:
 			stalled = append(stalled, node.ID)
+		case node.DiskFull && node.Groups > 0:
+			full = append(full, node.ID)
 		}
+	}
+	if len(full) > 0 {
+		j.find(wire.Wait, about(full, "The disk of node %s is nearly full.", "The disks of %d nodes are nearly full: %s."),
+			"Re-keys and moves wait, and puts may be refused. Erase records, or make room.")
 	}
 	if len(stalled) > 0 {
 		j.find(wire.Wait, about(stalled, "The disk of node %s does not finish its syncs.", "The disks of %d nodes do not finish their syncs: %s."),
