@@ -50,14 +50,7 @@ func (s *shardGroup) held(req *request, now time.Duration) bool {
 	if h.proof == nil || h.proof.Refusal == nil {
 		return false
 	}
-	// As with a read, a former leader could go by names that have since changed.
-	s.confirm(req.Arrived, func(confirmed bool) {
-		if confirmed {
-			req.refuse(h.proof.Refusal)
-		} else {
-			s.redirect(req, now)
-		}
-	})
+	s.refuseIfLeading(req, h.proof.Refusal, now)
 	return true
 }
 
