@@ -24,6 +24,7 @@ func TestADeafNodeIsShownAndReplaced(t *testing.T) {
 		t.Error("the signal is go beside a deaf node")
 	}
 	c.until("the deaf node is replaced", func() bool { return !slices.Contains(c.status().Shards[0].Replicas, deaf) })
+	c.until("it holds up no release", func() bool { return c.status().Release.Signal == wire.Go })
 }
 
 // Two nodes cannot reach each other. Both reach the third, so every group keeps its leader.

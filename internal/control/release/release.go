@@ -107,10 +107,13 @@ func (j *judge) nodes() {
 // links names each pair once, since a fault in either direction leaves both without answers.
 func (j *judge) links() {
 	var pairs []string
-	named := map[string]bool{}
+	named, holds := map[string]bool{}, map[wire.NodeID]bool{}
+	for _, node := range j.Nodes {
+		holds[node.ID] = node.Groups > 0
+	}
 	for _, node := range j.Nodes {
 		for _, other := range node.Unreached {
-			if pair := fmt.Sprintf("%d and %d", min(node.ID, other), max(node.ID, other)); !named[pair] {
+			if pair := fmt.Sprintf("%d and %d", min(node.ID, other), max(node.ID, other)); holds[node.ID] && holds[other] && !named[pair] {
 				pairs, named[pair] = append(pairs, pair), true
 			}
 		}
