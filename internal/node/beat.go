@@ -91,7 +91,8 @@ func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Dura
 
 func (n *Node) updateClock() {
 	votes := func(g *group) bool { return g.replica.Votes(n.cfg.ID) }
-	if len(n.peers.clocks) == 0 && !slices.ContainsFunc(n.groups, votes) {
+	clocks := n.clocksToCompare()
+	if len(clocks) == 0 && !slices.ContainsFunc(n.groups, votes) {
 		return // it has no one to compare with yet, and only a sole voter may trust itself
 	}
 	before := n.host.Elapsed()
@@ -102,7 +103,7 @@ func (n *Node) updateClock() {
 	wall := n.host.Wall()
 	now := n.host.Elapsed()
 	was := n.clockFault(now)
-	n.clock.Update(n.cfg.ID, n.peers.clocks, wall, before, now)
+	n.clock.Update(n.cfg.ID, clocks, wall, before, now)
 	if fault := n.clockFault(now); fault != "" && fault != was {
 		n.cfg.Logger.Warn("the node has no agreed time, and serves nothing", "cause", fault)
 	}

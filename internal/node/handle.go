@@ -46,10 +46,13 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 		n.handleRequest(n.identify(standing, credential), body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
-			if standing == access.Undated {
-				mail.Letters = slices.DeleteFunc(mail.Letters, needsDates)
-			}
-			n.post(func(now time.Duration) { n.receive(mail, now) })
+			n.post(func(now time.Duration) {
+				if standing == access.Undated {
+					n.receiveUndated(mail, now)
+				} else {
+					n.receive(mail, now)
+				}
+			})
 		}
 	case wire.MapFrame:
 		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerMap)

@@ -22,6 +22,7 @@ type peers struct {
 	bodies      []byte        // of the Raft messages in that mail
 	neighbours  []wire.NodeID // those that share a group with this node, sorted
 	clocks      []wire.NodeID // those of them that vote where it does, and so have a say in the time
+	undated     []wire.NodeID // see undated.go
 	// confirmAfter is the arrival of the latest read that waits for a heartbeat.
 	confirmAfter time.Duration
 	detours      map[wire.NodeID]*detour
@@ -73,7 +74,7 @@ func (n *Node) meetPeers() {
 		slices.Sort(ids)
 		return slices.DeleteFunc(slices.Compact(ids), func(id wire.NodeID) bool { return id == n.cfg.ID || n.isLost(id) })
 	}
-	n.peers.neighbours, n.peers.clocks = others(members), others(voters)
+	n.peers.neighbours, n.peers.clocks = others(append(members, n.peers.undated...)), others(voters)
 	for p := range maps.Values(n.peers.byID) {
 		p.SetCluster(n.cluster.Load())
 	}

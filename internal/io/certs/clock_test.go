@@ -17,6 +17,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/io/transport"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -113,18 +114,61 @@ func TestANodeWithAClockYearsAheadRejoinsAndAnExpiredOneDoesNot(t *testing.T) {
 	must(t, os.WriteFile(clock, []byte("300000h"), 0o600), wild.Start("--clock-file", clock), first.Start(), second.Start())
 	devtest.Eventually(t, put)
 
-	expired := dated(t, cluster.Certs(""), "node", time.Now().Add(-2*time.Hour), time.Now().Add(-time.Hour))
+	expiredWhileDown := func() string {
+		until := time.Now().Add(2 * time.Second)
+		time.Sleep(time.Until(until))
+		return dated(t, cluster.Certs(""), "node", until.Add(-time.Hour), until)
+	}
 	second.Kill()
-	must(t, second.Start("--tls", expired))
+	must(t, second.Start("--tls", expiredWhileDown()))
 	awaitEnd(second, "a peer refuses this node's certificate")
 	devtest.Eventually(t, put) // with the vote of the node whose clock is wrong
 
 	// Without a time they let each other in, but only to agree on one.
 	cutPower()
+	expired := expiredWhileDown()
 	must(t, first.Start("--tls", expired), second.Start("--tls", expired))
 	devtest.Eventually(t, func() error {
 		if output := first.Output() + second.Output(); !strings.Contains(output, "by the time that the nodes agree on: x509: certificate has expired") {
 			return errors.New(output)
+		}
+		return nil
+	})
+}
+
+// With it, its holder could answer for both of the other clocks.
+func TestALoneNodeKnowsFromItsStoreWhatHasExpired(t *testing.T) {
+	cluster := devtest.Start(t, dev.Config{Secure: true, Shards: 1})
+	put := client.PutRequest{Owner: "ada", Key: "k", Value: []byte("1"), Lifetime: client.Lifetime{UntilErased: true}}
+	_, err := devtest.Dial(t, cluster, cluster.AsNode()).Put(devtest.Context(t), put)
+	must(t, err)
+	for _, node := range cluster.Nodes {
+		node.Kill()
+	}
+	expired := dated(t, cluster.Certs(""), "node", time.Now().Add(-2*time.Hour), time.Now().Add(-time.Hour))
+	call := func(node *dev.Process, certs string) error {
+		pool, done := transport.NewPool(), make(chan error, 1)
+		defer pool.Close()
+		pool.TLS = load(t, certs).ToNodes()
+		pool.Call(node.Address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{}), func(_ []byte, err error) { done <- err })
+		return <-done
+	}
+	var refusing *dev.Process
+	for _, node := range cluster.Nodes { // a majority have the put
+		must(t, node.Start())
+		devtest.Eventually(t, func() error { return call(node, cluster.Certs("node")) })
+		if call(node, expired) != nil {
+			refusing = node
+		}
+		node.Kill()
+	}
+	if refusing == nil {
+		t.Fatal("each node lets in a certificate that had expired before its last entry")
+	}
+	_ = refusing.Start("--tls", expired)
+	devtest.Eventually(t, func() error {
+		if refusing.Running() || !strings.Contains(refusing.Output(), "by its store and this machine's clock") {
+			return errors.New(refusing.Output())
 		}
 		return nil
 	})

@@ -13,7 +13,7 @@ import (
 
 // A Judge checks certificates for a storage node, by the time that the nodes have agreed on.
 // The machine's clock may be anything, but the node needs its peers to find that out. So until
-// then it lets in whatever the authority has signed, and afterwards it judges those again.
+// then it lets in whatever has not surely expired, and afterwards it judges those again.
 //
 // A nil Judge means no TLS.
 type Judge struct {
@@ -22,6 +22,7 @@ type Judge struct {
 	agreed func() (time.Time, bool) // false only until there has been one
 
 	mu        sync.Mutex
+	passed    time.Time        // by the node's own certificate and its store
 	undated   map[string]chain // of the peers that were dialled before then
 	refusal   error            // a peer's, of this node's certificate
 	ownJudged bool
@@ -32,7 +33,30 @@ func (b *Bundle) NewJudge(wall func() time.Time, agreed func() (time.Time, bool)
 	if b == nil {
 		return nil
 	}
-	return &Judge{bundle: b, wall: wall, agreed: agreed, undated: map[string]chain{}}
+	return &Judge{bundle: b, wall: wall, agreed: agreed, passed: b.own[0].NotBefore, undated: map[string]chain{}}
+}
+
+// NotePassed takes a time that the node's store shows to have come.
+func (j *Judge) NotePassed(t time.Time) {
+	if j == nil {
+		return
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if t.After(j.passed) {
+		j.passed = t
+	}
+}
+
+// verifyUndated refuses what has expired both by the machine's clock and by a time that has
+// passed. Its holder could otherwise pose as most of the clocks, and turn the time back.
+func (j *Judge) verifyUndated(c chain) error {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.bundle.verifyFrom(c, j.passed) == nil {
+		return nil
+	}
+	return j.bundle.verifyFrom(c, j.wall())
 }
 
 // ToNodes returns the settings for sending mail.
@@ -44,7 +68,7 @@ func (j *Judge) ToNodes() *tls.Config {
 		if now, ok := j.agreed(); ok {
 			return j.bundle.verifyAt(c, now)
 		}
-		err := j.bundle.verifyEver(c)
+		err := j.verifyUndated(c)
 		if err == nil {
 			j.mu.Lock()
 			defer j.mu.Unlock()
@@ -67,7 +91,7 @@ func (j *Judge) AsNode() *tls.Config {
 		if now, ok := j.agreed(); ok {
 			return j.bundle.verifyAt(state.PeerCertificates, now)
 		}
-		return j.bundle.verifyEver(state.PeerCertificates)
+		return j.verifyUndated(state.PeerCertificates)
 	}
 	return config
 }
@@ -83,12 +107,17 @@ func (j *Judge) NoteEnd(cause error) {
 
 // Review reports whether the node has dialled a peer that the agreed time now rules out. It fails if
 // the node has started with a certificate that is out of date: by that time, or else by both its
-// own clock and a peer's word.
+// own clock and its store or a peer's word.
 func (j *Judge) Review() (redial bool, err error) {
 	if j == nil {
 		return false, nil
 	}
 	now, agreed := j.agreed()
+	if !agreed {
+		if err := j.verifyUndated(j.bundle.own); err != nil {
+			return false, fmt.Errorf("this node's certificate, by its store and this machine's clock: %w", err)
+		}
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if !agreed {

@@ -120,3 +120,27 @@ func TestAGatewayWithAClockThatIsBehindStartsAndCalls(t *testing.T) {
 		t.Errorf("a call to a node with an expired certificate: %v", err)
 	}
 }
+
+func TestWithoutATimeOnlyWhatHasSurelyExpiredIsRefused(t *testing.T) {
+	dir, now := newCerts(t), time.Now()
+	peer := load(t, dated(t, dir, "node", now.Add(-time.Hour), now.Add(time.Hour)))
+	later := now.Add(2 * time.Hour)
+	for name, test := range map[string]struct {
+		wall, logged, ownFrom time.Time
+		refused               bool
+	}{
+		"by the clock alone":                   {later, now, now, false},
+		"by the store alone":                   {now, later, now, false},
+		"by the clock and the store":           {later, later, now, true},
+		"by the clock and its own certificate": {later, time.Time{}, later, true},
+	} {
+		own := load(t, dated(t, dir, "node", test.ownFrom, later.Add(time.Hour)))
+		judge := own.NewJudge(func() time.Time { return test.wall }, func() (time.Time, bool) { return time.Time{}, false })
+		judge.NotePassed(test.logged)
+		_, in := shake(t, anyServer(peer), judge.AsNode())
+		_, out := shake(t, judge.ToNodes(), anyServer(peer))
+		if (in != nil) != test.refused || (out != nil) != test.refused {
+			t.Errorf("expired %s: a caller gets %v, and a dial %v", name, in, out)
+		}
+	}
+}

@@ -100,6 +100,7 @@ func serve(ctx context.Context, cfg Config) error {
 		if cfg.Metrics != nil {
 			cfg.Metrics.Watch(n)
 		}
+		m.judge.NotePassed(n.LoggedTime().UTC())
 		calls := transport.ServeTLS(listener, events, m.judge.AsNode(), cfg.MemoryBytes, func(state *tls.ConnectionState) transport.Receiver {
 			visitor := m.judge.Visitor(state)
 			return m.describing(func(frame []byte, sender wire.Exchange) { n.HandleAs(visitor.Standing(), frame, sender) })
