@@ -50,7 +50,14 @@ func Path(folder, dataDir string, id wire.NodeID) (string, error) {
 
 // latestPath returns the file that says which witness a node at an address has last run with.
 // The address tells it from nodes of the same id in other clusters.
-func latestPath(folder, address string, id wire.NodeID) string { return pathOf(folder, address, id) }
+func latestPath(folder, address string, id wire.NodeID) string {
+	return pathOf(folder, address, id) + latestSuffix
+}
+
+const latestSuffix = "-latest"
+
+// nameOf returns what that file holds.
+func nameOf(path string) uint64 { return xxhash.Sum64String(filepath.Base(path)) }
 
 func pathOf(folder, name string, id wire.NodeID) string {
 	sum := sha256.Sum256([]byte(name))
@@ -72,6 +79,7 @@ func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
+	left := leftByOlderBinary(path, id)
 	w, err := Open(path)
 	if err != nil {
 		return nil, err
@@ -80,11 +88,10 @@ func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := xxhash.Sum64String(filepath.Base(path))
-	if last, ok := latest.Load(); ok && last != name {
+	if last, ok := latest.Load(); left || ok && last != nameOf(path) {
 		w.page.next.Store(0)
 	}
-	latest.Store(name)
+	latest.Store(nameOf(path))
 	return w, nil
 }
 

@@ -1,0 +1,53 @@
+package witness
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAWitnessThatAnOlderBinaryHasLeftIsVoid(t *testing.T) {
+	type run struct {
+		dir, address string // no address for an older binary
+		id           wire.NodeID
+	}
+	own, other := t.TempDir(), t.TempDir()
+	for name, test := range map[string]struct {
+		runs    []run
+		vouches bool
+	}{
+		"the only one":                {[]run{{own, "", 3}}, true},
+		"the later one":               {[]run{{other, "", 3}, {own, "", 3}}, true},
+		"the earlier one":             {[]run{{own, "", 3}, {other, "", 3}}, false},
+		"beside another id":           {[]run{{own, "", 3}, {other, "", 13}}, true},
+		"beside a newer cluster":      {[]run{{own, "", 3}, {other, "there", 3}}, true},
+		"upgraded, beside an old one": {[]run{{own, "here", 3}, {other, "", 3}}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			must := func(err error) {
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			folder := t.TempDir()
+			for i, r := range test.runs {
+				path, err := Path(folder, r.dir, r.id)
+				must(err)
+				w, err := Open(path)
+				if r.address != "" {
+					w, err = Take(folder, r.dir, r.address, r.id)
+				}
+				must(err)
+				w.Store(7)
+				must(os.Chtimes(path, time.Time{}, time.Now().Add(time.Duration(i-10)*time.Minute)))
+			}
+			w, err := Take(folder, own, "here", 3)
+			must(err)
+			if _, ok := w.Load(); ok != test.vouches {
+				t.Errorf("it vouches: %v", ok)
+			}
+		})
+	}
+}
