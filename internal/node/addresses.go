@@ -153,6 +153,7 @@ func (n *Node) addressesIn(letter wire.Letter) []wire.NodeAddress {
 // barred or superseded is not believed. If it is to be told so, takeHail returns where.
 func (n *Node) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
 	for _, letter := range mail.Letters {
+		n.suggestJoining(mail, letter, now)
 		said, id := n.addressesIn(letter), mail.From
 		if len(said) != 1 || said[0].Node != id || mail.To != n.cfg.ID && mail.To != 0 {
 			continue
@@ -174,6 +175,18 @@ func (n *Node) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
 		}
 	}
 	return ""
+}
+
+// suggestJoining is all that a founder on an empty disk can do about a stranger's hail, which may be another cluster's.
+func (n *Node) suggestJoining(mail *wire.Mail, letter wire.Letter, now time.Duration) {
+	var said wire.Addresses
+	if letter.Topic != wire.AddressTopic || n.clusterID() != "" || mail.To != n.cfg.ID || n.member(mail.From) != nil ||
+		n.peers.suggested || now-n.startedAt < 2*callOutEvery || codec.Decode(letter.Body, &said) != nil || len(said.Nodes) != 1 {
+		return
+	}
+	n.peers.suggested = true
+	n.cfg.Logger.Warn("this node has an empty store, and a cluster that it does not know takes it for a member; "+
+		"if the other nodes of --peers were replaced, start it with --id, --listen and --join", "join", said.Nodes[0].Address)
 }
 
 func (n *Node) takeDetours(from wire.NodeID, letter wire.Letter, now time.Duration) {

@@ -2,7 +2,9 @@ package node_test
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -184,4 +186,17 @@ func TestAFounderIsStillReachedWhereTheOperatorSays(t *testing.T) {
 	}
 	c.cutPower(func() {})
 	c.expect("k", 1)
+}
+
+func TestAFounderOnAnEmptyDiskWhosePeersAreGoneSaysWhatToDo(t *testing.T) {
+	c := newClusterOfFive(t)
+	c.members[1].remove()
+	c.members[2].remove()
+	var log strings.Builder
+	c.configure = func(cfg *node.Config) { cfg.Logger = slog.New(slog.NewTextHandler(&log, nil)) }
+	c.members[0].leaveDirectory()
+	c.members[0].start()
+	if c.wait(20 * time.Second); strings.Count(log.String(), `--join" join=node`) != 1 {
+		t.Fatalf("it has logged: %s", &log)
+	}
 }

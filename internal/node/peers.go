@@ -27,6 +27,7 @@ type peers struct {
 	confirmAfter time.Duration
 	detours      map[wire.NodeID]*detour
 	calledOutAt  time.Duration
+	suggested    bool // see suggestJoining
 }
 
 // maxBodiesBytes is the largest buffer of messages that is added to.
