@@ -183,6 +183,29 @@ func TestVotesThatAreNotKeptDoNotCount(t *testing.T) {
 	}
 }
 
+// A later declaration may not reach the one node that has barred it.
+func TestANodeThatIsBarredAfterTheSurveyStaysListed(t *testing.T) {
+	c := newCluster()
+	c.mended = true
+	var late wire.NodeCall
+	_ = c.declare(4, func(to wire.NodeID, call wire.NodeCall) *wire.NodeReply {
+		if call.DeclareLost != 0 {
+			late = call
+			return nil
+		}
+		return c.without(4)(to, call)
+	})
+	err := c.declare(2, func(to wire.NodeID, call wire.NodeCall) *wire.NodeReply {
+		if to == 1 && call.Loss.Ballot > 0 && !c.anyBarred(4) {
+			c.answer(1, late)
+		}
+		return c.without(2)(to, call)
+	})
+	if !c.anyBarred(4) || !slices.Equal(c.votes[3].Nodes, []wire.NodeID{2, 4}) {
+		t.Errorf("got %v, with %v barred and the votes %v", err, c.barred, c.votes)
+	}
+}
+
 // Operators declare nodes 4 and 5 at once, and the shard can spare only one. Their
 // calls take turns at random, and some are lost, repeated or arrive much later.
 func TestRivalDeclarationsNeverEndAMajority(t *testing.T) {
