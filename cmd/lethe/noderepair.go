@@ -76,16 +76,17 @@ func (f peersFlags) find(ctx context.Context, as client.Options) (peers, error) 
 // everyone adds to some nodes the members that any of them knows, but none that was removed.
 func everyone(ctx context.Context, as client.Options, some peers) peers {
 	known := &wire.Map{}
-	for _, a := range askEach(ctx, some, as.NodeWithMap) {
+	answers := askEach(ctx, some, as.NodeWithMap)
+	for _, a := range answers {
 		if a.State != nil && a.State.Map != nil && a.State.Map.Version > known.Version {
 			known = a.State.Map
 		}
 	}
 	all := peers(slices.Clone(known.Members))
-	for _, given := range some {
+	for n, given := range some {
 		if i := slices.IndexFunc(all, func(m wire.Member) bool { return m.ID == given.ID }); i < 0 {
 			all = append(all, given)
-		} else if all[i].Ticket == 0 {
+		} else if all[i].Ticket == 0 || answers[n].State != nil { // without the control group, the map misses a move
 			all[i].Address = given.Address
 		}
 	}

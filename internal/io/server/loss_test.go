@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -68,4 +69,42 @@ func TestRefusedDeclareLostChangesNothing(t *testing.T) {
 	r.lethe(declare(first), true, fmt.Sprintf("knows nodes [%d] as lost", first.ID))
 	_, err = client.Options{}.DeclareLost(ctx, second.Address, first.ID)
 	r.must(err)
+}
+
+// Only the control group could put the new addresses in the map, and it waits for the dead node.
+func TestDeclareLostReachesNodesThatHaveMoved(t *testing.T) {
+	t.Parallel()
+	r := &rig{Cluster: devtest.Start(t, dev.Config{Shards: 1}), t: t}
+	peers, ctx := r.Peers(), devtest.Context(t)
+	for range 2 {
+		_, err := r.Join(ctx)
+		r.must(err)
+	}
+	devtest.Eventually(t, func() error {
+		for _, p := range r.Nodes {
+			state, err := client.Options{}.NodeWithMap(ctx, p.Address)
+			if err != nil || state.Map == nil || len(state.Map.Control) < 5 {
+				return errors.Join(err, fmt.Errorf("%s knows of no five voters", p.Name))
+			}
+		}
+		return nil
+	})
+	r.killAll()
+	for _, p := range r.Nodes {
+		r.must(p.ForgetWitness())
+	}
+	r.must(errors.Join(r.Nodes[0].Start(), r.Nodes[1].Start()))
+	for _, p := range r.Nodes[3:] {
+		spare, err := r.Spare(p.ID)
+		r.must(err)
+		p.Address, peers = spare.Address, fmt.Sprint(peers, ",", p.ID, "=", spare.Address)
+		r.must(p.Start("--listen", p.Address))
+	}
+	for _, p := range slices.Concat(r.Nodes[:2], r.Nodes[3:]) {
+		devtest.Eventually(t, func() error {
+			_, err := p.State(ctx)
+			return err
+		})
+	}
+	r.lethe("node declare-lost 3 --yes --peers "+peers, true, "knows nodes [3] as lost")
 }
