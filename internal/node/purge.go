@@ -25,9 +25,12 @@ const (
 	spreadsOver = 8
 )
 
-// Only a pass frees all that is dead. So while the disk is full, passes do not spread their
-// work, and the next is due after this long, or as long as the last one took.
-const fullPassRest = 10 * time.Second
+// Only a pass frees all that is dead. So while the disk has less than scantBytes to spare, the next is
+// due after fullPassRest, or as long as the last one took. On a full disk it does not spread its work.
+const (
+	scantBytes   = 64 << 20
+	fullPassRest = 10 * time.Second
+)
 
 // followersNeed is the pause before step 2, unless the deadline leaves less.
 func (n *Node) followersNeed() time.Duration { return min(30*time.Second, n.purgeShare(waitsUpTo)) }
@@ -68,7 +71,7 @@ func (n *Node) tickPurge(now time.Duration) {
 	case present == 0:
 	case p.dueAt == 0:
 		n.stop(n.resumePurges(present))
-	case p.running == nil && (present >= p.dueAt || n.space.full() && now >= p.restsTil):
+	case p.running == nil && (present >= p.dueAt || n.space.spare < scantBytes && now >= p.restsTil):
 		if p.waited(now, n.purgeShare(waitsUpTo), n.allShards(func(s *shardGroup) bool {
 			return present.Sub(s.state.Swept()) < 2*n.purgeShare(sweepsEvery)
 		})) {

@@ -131,6 +131,21 @@ func TestAFullNodeFreesWhatHasExpiredAtOnce(t *testing.T) {
 	}
 }
 
+func TestANodeWithLittleToSpareFreesWhatIsErasedAtOnce(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	for i := range 1000 {
+		c.do(putOfSize(fmt.Sprint(i), 4000))
+	}
+	m := c.members[2]
+	c.setFree(50<<20, m)
+	before := m.storedBytes()
+	c.do(wire.Op{Kind: wire.EraseOwner})
+	c.wait(50 * time.Second)
+	if c.wait(50 * time.Second); m.vitals().SpareBytes == 0 || before < 4_000_000 || m.storedBytes() > before/10 {
+		t.Errorf("with %d bytes to spare, %d of %d are left", m.vitals().SpareBytes, m.storedBytes(), before)
+	}
+}
+
 func TestARekeyWaitsForSpaceOnEveryReplica(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)
 	op := put("k", time.Hour)

@@ -18,6 +18,8 @@ So a node that was full together with another stays needed for 45 s.
 Keeping back an eighth of the data. With half of each owner's rows erased, segments grew by a quarter before they shrank, and disks of 700 MB came within 10 MB of their end.
 Giving the collector 64 turns for each other job hardly lowered that peak (126% for 128%). With a quarter kept back, and twice the dearest move, 59 MB stayed free.
 
+Starting passes only at no spare room at all: a node that was left with 1 MB kept its erased rows until more puts came. They now start below 64 MiB.
+
 **Cost.** A node cannot use a quarter of its data's size and some hundreds of MB: disks of 700 MB took 359 MB of small values, or 260 MB of large ones. With less than 4 GiB to spare it measures ten times a second.
 
 **Left as it is.** One node that is full beside a well majority still fills up and stops. Touches pass, and each copies its value until a pass frees the old one.
