@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 )
 
 const loopback = "127.0.0.1"
@@ -30,6 +31,10 @@ func (r *reservations) take(address string) error {
 		return err
 	}
 	*r = append(*r, marker)
+	// A child that is being started has a copy of the socket, which Close would leave listening.
+	if raw, err := probe.(*net.TCPListener).SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { _ = syscall.Shutdown(int(fd), syscall.SHUT_RDWR) })
+	}
 	return probe.Close()
 }
 
