@@ -16,7 +16,10 @@ var importBugs = []bug{
 	{
 		name: "import-saves-a-line-twice", promise: check.Gone,
 		mistake: "A line is saved again after its record has expired, which leaves no evidence.",
-		edits:   []edit{{"store/shard/import.go", `c.imported = im.lastImport(c.names)`, "if _, alive := im.live(c.names[0]); alive {\nc.imported = im.lastImport(c.names)\n}"}},
+		edits: []edit{
+			{"store/shard/import.go", `c.imported = im.lastImport(c.names)`, "if _, alive := im.live(c.names[0]); alive {\nc.imported = im.lastImport(c.names)\n}"},
+			{"store/shard/import_rekeyed.go", `if im.imports.First == 0 {`, `if im.imports.First == 0 || erasedAt < im.imports.First {`}, // or the search of all copies finds it
+		},
 	},
 	{
 		name: "import-forgets-other-names", promise: check.Gone,
