@@ -89,7 +89,7 @@ func (g *group) start(roster wire.Roster, diskCurrent bool) (err error) {
 	}
 	cfg := replica.Config{Self: n.cfg.ID, Group: g.id, Roster: roster, DiskCurrent: diskCurrent, QuorumReads: n.cfg.QuorumReads}
 	if g.id != wire.ControlGroup { // whose entries mostly ride on heartbeats
-		cfg.Thrift = &n.thrift
+		cfg.Thrift, cfg.Budget = &n.thrift, n.budget
 	}
 	if g.replica, err = replica.Open(cfg, g, n.keys, n.startedAt); err != nil {
 		return err

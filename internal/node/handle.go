@@ -46,7 +46,7 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 		n.handleRequest(n.identify(standing, credential), body, exchange)
 	case wire.PeerFrame:
 		if mail := new(wire.Mail); standing.MayMail() && codec.Decode(body, mail) == nil {
-			n.post(func(now time.Duration) {
+			n.postMail(len(body), func(now time.Duration) {
 				if standing == access.Undated {
 					n.receiveUndated(mail, now)
 				} else {
@@ -184,6 +184,7 @@ func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)
 		if s, ok := g.machine.(*shardGroup); ok && !s.state.Founded() {
 			group.Serving = false
 		}
+		group.Behind = !r.KeepsUp(now)
 		group.Rejoining, group.WaitsFor = r.Rejoining()
 		group.Rejoining = group.Rejoining || r.MayBearForgotten()
 		state.Groups = append(state.Groups, group)

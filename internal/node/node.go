@@ -108,6 +108,8 @@ type Node struct {
 	syncer        syncer
 	peers         peers
 	thrift        replica.Thrift
+	budget        *replica.Budget
+	inbox         inbox
 	lateAt        time.Duration // when a follower that writes wait for will be late
 	checkIn       checkIn
 	passing       passing
@@ -150,6 +152,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	// A write in the log takes several times its own size.
 	n.load.maxBytes = max(cfg.CacheBytes/4, 2*wire.MaxRequestBytes)
 	n.openSpace()
+	n.budget = replica.NewBudget(n.replicationBytes())
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
 	n.peers.incarnation = n.random.Uint64() | 1
@@ -214,6 +217,7 @@ func (n *Node) Flush() error {
 			n.timers.fire(now)
 			n.moveRows(now)
 			n.sweepRows(now)
+			n.budget.CatchUp(now, func(id wire.GroupID) { n.group(id).touch() })
 		}
 		if n.err == nil {
 			n.awaitRoom()

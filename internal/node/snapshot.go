@@ -42,6 +42,10 @@ type outgoing struct {
 func (g *group) sendSnapshot(m *raftpb.Message) {
 	to, now := wire.NodeID(m.GetTo()), g.node.host.Elapsed()
 	g.endSnapshots(func(out *outgoing) bool { return out.to == to })
+	if !g.node.maySendSnapshot(to) {
+		g.replica.SnapshotSent(to, false) // Raft asks again after its next heartbeat
+		return
+	}
 	g.keepLogFor(to, m.GetSnapshot().GetMetadata().GetIndex(), now)
 	// More may have been applied since Raft asked.
 	m.Snapshot, _ = g.replica.Log().Snapshot()

@@ -32,6 +32,13 @@ func (m *Mail) Code(c *codec.Coder) {
 	codec.Each(c, &m.Letters, (*Letter).Code)
 }
 
+// MailFits reports whether a frame of mail may join those that wait in a queue. Otherwise it is
+// lost. Any frame fits a short queue, and small ones, which heartbeats are, fit for longer.
+func MailFits(size, waiting, limit int) bool {
+	const small = 16 << 10
+	return waiting <= limit || size <= small && waiting <= 2*limit
+}
+
 // Topic says what a Letter's body is.
 type Topic uint8
 

@@ -53,7 +53,7 @@ func stopHazard(id wire.NodeID, group *wire.Shard, cluster *wire.Map, accounts m
 			return fmt.Sprintf("node %d does not answer", voter)
 		case !accounts[voter].Clock:
 			return fmt.Sprintf("node %d does not know the time", voter)
-		case replica == nil || replica.Rejoining || replica.Applied+wire.NearEntries < leader.Applied:
+		case replica == nil || replica.Rejoining || replica.Behind || replica.Applied+wire.NearEntries < leader.Applied:
 			return fmt.Sprintf("node %d is still catching up", voter)
 		}
 	}

@@ -36,3 +36,6 @@ func divide(memoryBytes int64) budget {
 // logFileBytes sizes the commit log to outlast Raft's entries at modest rates, and the log of
 // tails, which grows with the owners' share. A restart reads all of it.
 func (b budget) logFileBytes() int64 { return min(max(b.owners/16, 8<<20), 32<<20) }
+
+// outboxBytes bounds the mail that waits for one peer's socket. As much again may be being written.
+func (b budget) outboxBytes() int { return int(min(max(b.owners/8, 2<<20), 16<<20)) }

@@ -88,6 +88,7 @@ func serve(ctx context.Context, cfg Config) error {
 		return err
 	}
 	m := newMachine(events, store, cfg.Faults, cfg.TLS)
+	m.peers.MailBytes = shares.outboxBytes()
 
 	// The node runs apart, because a failed disk may never let it return.
 	stopped := make(chan error, 1)

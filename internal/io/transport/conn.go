@@ -25,6 +25,7 @@ var (
 // it is free, and passes what it cannot finish to the connection's own goroutines.
 type conn struct {
 	company                *company
+	mailBytes              int // the Pool's
 	end                    context.CancelCauseFunc
 	wakeWriter, wakeReader chan struct{} // pass a role on
 
@@ -89,6 +90,8 @@ func (c *conn) queue(frame []byte, done func([]byte, error), check bool) error {
 		return c.failure
 	case len(frame) > frameLimit(call):
 		return wire.ErrFrameTooLarge
+	case done == nil && c.mailBytes > 0 && !wire.MailFits(len(frame), c.queuedBytes(), c.mailBytes):
+		return errQueueFull
 	case c.queuedBytes()+len(frame) > maxQueuedBytes, done != nil && len(c.pending) >= maxPendingCalls:
 		return errQueueFull
 	case done != nil:

@@ -30,6 +30,8 @@ type Pool struct {
 	TLS *tls.Config
 	// Ended, if it is set by then too, is told why each connection has ended.
 	Ended func(cause error)
+	// MailBytes, if it is set before the first call, bounds the one-way frames that wait for each address.
+	MailBytes int
 
 	idlePeriod time.Duration
 	ctx        context.Context
@@ -93,7 +95,7 @@ func (p *Pool) open(address string) *conn {
 	p.sweeping.Do(func() { p.running.Go(p.sweep) })
 	ctx, end := context.WithCancelCause(p.ctx)
 	c := newConn(&p.company, end)
-	p.conns[address] = c
+	c.mailBytes, p.conns[address] = p.MailBytes, c
 	p.running.Go(func() {
 		defer end(nil)
 		err := c.run(ctx, address, p.TLS)

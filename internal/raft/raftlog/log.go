@@ -39,14 +39,16 @@ type Header struct {
 type slot struct {
 	term   uint64
 	end    int           // bytes in the log up to and including this entry
-	cached *raftpb.Entry // until it is applied
+	cached *raftpb.Entry // until it is applied, if there is room
 }
 
 // A Log implements raft.Storage. Its writes go into the caller's batch; if that
 // fails to commit, the Log must not be used again.
 type Log struct {
 	Header  Header
+	Cache   *Cache           // set before the first append, if at all
 	base    wire.LogPosition // the entry before the first that is kept
+	baseEnd int              // and its slot's end
 	store   kv.Store
 	group   wire.GroupID
 	slots   []slot
@@ -121,11 +123,24 @@ func (l *Log) each(lo, hi uint64, use func(*raftpb.Entry) error) error {
 func (l *Log) at(index uint64) *slot { return &l.slots[index-l.base.Index-1] }
 
 func (l *Log) push(entry, cached *raftpb.Entry) {
-	end := len(entry.GetData())
-	if len(l.slots) > 0 {
-		end += l.slots[len(l.slots)-1].end
-	}
+	end := l.end(l.base.Index+uint64(len(l.slots))) + len(entry.GetData())
 	l.slots = append(l.slots, slot{entry.GetTerm(), end, cached})
+}
+
+func (l *Log) end(index uint64) int {
+	if index == l.base.Index {
+		return l.baseEnd
+	}
+	return l.at(index).end
+}
+
+// Size measures the entries that the log has after one index, up to another.
+func (l *Log) Size(after, through uint64) (entries, bytes int) {
+	after, through = max(after, l.base.Index), min(through, l.Last().Index)
+	if after >= through {
+		return 0, 0
+	}
+	return int(through - after), l.end(through) - l.end(after)
 }
 
 // Position returns the entry at an index, with term zero if the log lacks it.
@@ -155,11 +170,12 @@ func (l *Log) Append(b kv.Batch, entries []*raftpb.Entry) {
 	}
 	first := entries[0].GetIndex()
 	l.drop(b, first+uint64(len(entries)), l.Last().Index)
+	l.Cache.release(l.slots[first-l.base.Index-1:])
 	l.slots = l.slots[:first-l.base.Index-1]
 	for _, entry := range entries {
 		l.scratch = append(appendEntryHead(l.scratch[:0], entry), entry.GetData()...)
 		b.AppendEntry(l.group, entry.GetIndex(), l.scratch)
-		l.push(entry, entry)
+		l.push(entry, l.Cache.keep(entry))
 	}
 	if cap(l.scratch) > maxScratchBytes {
 		l.scratch = nil
@@ -175,7 +191,7 @@ func (l *Log) drop(b kv.Batch, first, last uint64) {
 // MarkApplied goes into the batch that holds the entry's effects.
 func (l *Log) MarkApplied(b kv.Batch, index uint64) {
 	if l.applied = index; index > l.base.Index {
-		l.at(index).cached = nil
+		l.Cache.release(l.slots[index-l.base.Index-1:][:1])
 	}
 	if l.appliedKey == nil {
 		l.appliedKey = layout.LogApplied(l.group)
@@ -189,6 +205,7 @@ func (l *Log) MarkApplied(b kv.Batch, index uint64) {
 // Restart empties the log, in the batch that installs the state as of a position.
 func (l *Log) Restart(b kv.Batch, at wire.LogPosition) {
 	l.drop(b, l.base.Index+1, l.Last().Index)
+	l.Cache.release(l.slots)
 	l.base, l.slots = at, nil
 	l.SaveHeader(b)
 	l.MarkApplied(b, at.Index)
@@ -197,6 +214,7 @@ func (l *Log) Restart(b kv.Batch, at wire.LogPosition) {
 // Delete removes the log from the store. It must not be written to again.
 func (l *Log) Delete(b kv.Batch) {
 	l.drop(b, l.base.Index+1, l.Last().Index)
+	l.Cache.release(l.slots)
 	b.Delete(layout.LogHeader(l.group))
 	b.Delete(layout.LogApplied(l.group))
 }
@@ -239,7 +257,7 @@ func (l *Log) cut(count int) error {
 	b := l.store.Batch()
 	base := l.Position(l.base.Index + uint64(count))
 	l.drop(b, l.base.Index+1, base.Index)
-	l.base, l.slots = base, l.slots[count:]
+	l.base, l.baseEnd, l.slots = base, l.end(base.Index), l.slots[count:]
 	l.SaveHeader(b)
 	return b.Commit()
 }

@@ -55,11 +55,12 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 		return wire.Support{}, false
 	}
 	r.learnCommit(from, claim)
+	r.chase.follow(claim.Applied, r.log.Applied(), now)
 	status := r.raft.BasicStatus()
 	support := wire.Support{
 		Group: r.Group, ClaimTerm: claim.Term, Term: status.GetTerm(), Commit: status.GetCommit(),
 		Promised: claim.InTouch && claim.Term == status.GetTerm(),
-		CanLead:  r.canLead() && !r.behind,
+		CanLead:  r.canLead() && !r.behind && r.appliesInTime(now),
 	}
 	if support.Promised {
 		r.promise(from, now)

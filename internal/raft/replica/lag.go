@@ -36,5 +36,31 @@ func (r *Replica) Follower(id wire.NodeID) (has uint64, heardAt time.Duration, o
 // group could do without another voter.
 func (r *Replica) KeepsUp(now time.Duration) bool {
 	return r.rejoin == nil && !r.installing && !r.MayBearForgotten() &&
-		r.Leader(now) != 0 && r.log.Applied()+wire.NearEntries >= r.election.leaderApplied
+		r.Leader(now) != 0 && r.log.Applied()+wire.NearEntries >= r.election.leaderApplied &&
+		(r.leader != nil || r.appliesInTime(now))
 }
+
+// nearTime is how far a follower may be behind its leader in applying. A count of entries
+// says little, since one may be a thousand times the work of another.
+const nearTime = 2 * time.Second
+
+// A chase measures that, by one of the leader's claims at a time.
+type chase struct {
+	goal      uint64 // what the leader had applied
+	setAt     time.Duration
+	reachedAt time.Duration // when the last goal that it has reached was set
+}
+
+func (c *chase) follow(leaderApplied, applied uint64, now time.Duration) {
+	if applied >= c.goal {
+		*c = chase{goal: leaderApplied, setAt: now, reachedAt: c.setAt}
+	}
+}
+
+func (r *Replica) appliesInTime(now time.Duration) bool {
+	c := r.chase
+	return now-c.reachedAt < nearTime || r.log.Applied() >= c.goal && now-c.setAt < nearTime
+}
+
+// Unapplied weighs the entries that the replica has yet to apply, in bytes.
+func (r *Replica) Unapplied() int { return r.weight(r.log.Applied(), r.log.Last().Index) }

@@ -63,6 +63,7 @@ type Config struct {
 	DiskCurrent bool    // the disk is known to be as the last process left it
 	QuorumReads bool    // take no leader lease
 	Thrift      *Thrift // the node's; without one, every append leaves at once
+	Budget      *Budget // the node's; without one, only Raft's bounds hold
 }
 
 // A Replica belongs to its node's loop. Only ServesAt is safe elsewhere.
@@ -92,6 +93,14 @@ type Replica struct {
 
 	synced    uint64          // the log's end at the latest sync
 	committed []*raftpb.Entry // that are yet to be applied
+	chase     chase
+
+	// Its part in the Budget.
+	taken    int // bytes of appends, since the last advance
+	backlog  int
+	withheld *raftpb.Message // the latest acknowledgement
+	inLine   bool
+	feeding  bool // Raft may read stored entries for an append
 
 	servesUntil atomic.Int64
 }
@@ -106,7 +115,10 @@ func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, err
 		return nil, err
 	}
 	r := &Replica{Config: cfg, Preferred: l.Header.Roster.Voters[0], env: env, store: store, log: l}
-	r.Roster = l.Header.Roster
+	r.Roster, r.chase = l.Header.Roster, chase{setAt: longAgo, reachedAt: longAgo}
+	if cfg.Budget != nil {
+		l.Cache = &cfg.Budget.cache
+	}
 	r.forgetPromises(now)
 	if cfg.DiskCurrent && l.Header.Vouched {
 		return r, r.startRaft()
@@ -119,7 +131,7 @@ var quiet = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 func (r *Replica) startRaft() (err error) {
 	r.raft, err = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.Self),
-		Storage:                   r.log,
+		Storage:                   pacedLog{r.log, r},
 		Applied:                   r.log.Applied(),
 		AsyncStorageWrites:        true,
 		PreVote:                   true,
@@ -128,7 +140,7 @@ func (r *Replica) startRaft() (err error) {
 		// transfer that hangs.
 		HeartbeatTick:    1,
 		ElectionTick:     int(promiseFor / BeatEvery),
-		MaxSizePerMsg:    1 << 20,
+		MaxSizePerMsg:    maxAppendBytes,
 		MaxInflightMsgs:  512,
 		MaxInflightBytes: 8 << 20,
 		// A small entry may be much work, and Advance can stop only between these steps.
@@ -151,6 +163,8 @@ func (r *Replica) Log() *raftlog.Log { return r.log }
 // Close ends the replica's part in its group.
 func (r *Replica) Close() {
 	r.raft, r.rejoin, r.leader, r.election, r.committed = nil, nil, nil, election{}, nil
+	r.withheld = nil
+	r.account()
 	r.publish()
 }
 
@@ -183,7 +197,7 @@ func (r *Replica) Tick(now time.Duration) error {
 
 // Step takes a peer's Raft message.
 func (r *Replica) Step(m *raftpb.Message, now time.Duration) {
-	if r.raft == nil || r.installing || r.fromEarlierStint(m) || !r.admits(m, now) {
+	if r.raft == nil || r.installing || r.fromEarlierStint(m) || !r.admits(m, now) || !r.affords(m) {
 		return
 	}
 	deposed := r.leader != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() > r.leader.term
@@ -213,6 +227,7 @@ func (r *Replica) SnapshotSent(to wire.NodeID, delivered bool) {
 // But a follower that is far behind catches up over many calls, or its node would
 // miss the heartbeats of the groups that it leads.
 func (r *Replica) Advance(now time.Duration) error {
+	defer r.account()
 	r.behind = false
 	if err := r.applyCommitted(true, now); err != nil {
 		return fmt.Errorf("group %d: %w", r.Group, err)
@@ -316,8 +331,11 @@ func (r *Replica) deliver(messages []*raftpb.Message) {
 		switch {
 		case r.raft == nil: // closed
 		case wire.NodeID(m.GetTo()) != r.Self:
-			r.markStint(m)
-			r.env.SendRaft(m)
+			if r.markStint(m); m.GetType() == raftpb.MsgAppResp && !m.GetReject() {
+				r.acknowledge(m)
+			} else {
+				r.env.SendRaft(m)
+			}
 		case m.GetType() == raftpb.MsgPreVoteResp && r.election.campaigns == 0:
 			// It has promised while its own pre-vote waited for a sync.
 		default:

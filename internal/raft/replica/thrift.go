@@ -89,10 +89,7 @@ func (r *Replica) hold(m *raftpb.Message, now time.Duration) (held bool) {
 	if f == nil {
 		return false
 	}
-	size, end := 0, f.sent
-	for _, entry := range m.GetEntries() {
-		size += len(entry.GetData())
-	}
+	size, end := dataBytes(m), f.sent
 	if f.held != nil {
 		end = endOf(f.held)
 	}
