@@ -16,6 +16,9 @@ func (s *shardGroup) wantOfRoom(now time.Duration) *memory.Error {
 	if s.outrunsSweeper(now) {
 		return errUnswept
 	}
+	if s.backlogged(now) {
+		return errBacklog
+	}
 	return nil
 }
 

@@ -62,6 +62,7 @@ type applied struct {
 type proposal struct {
 	id      uint64
 	kind    wire.EntryKind
+	at      time.Duration
 	request *request // of a WriteEntry
 	// before, if set, runs just before the entry applies.
 	before func(e *wire.Entry)
@@ -169,7 +170,7 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 	}
 	g.noteTerm(now)
 	g.proposed++
-	e.Proposal, p.id, p.kind = g.proposed, g.proposed, e.Kind
+	e.Proposal, p.id, p.kind, p.at = g.proposed, g.proposed, e.Kind, now
 	if !g.replica.Propose(codec.Append(make([]byte, 0, len(e.Body)+32), e)) {
 		return false
 	}

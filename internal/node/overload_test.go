@@ -10,7 +10,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -65,9 +64,6 @@ func liveMB() int {
 }
 
 func TestASlowFollowerKeepsWithinItsMemory(t *testing.T) {
-	if openbug.Reproduces(t, "the slow follower holds") {
-		return
-	}
 	c := newSmallCluster(t)
 	slow := c.members[2]
 	slow.turnEvery = 100 * time.Millisecond
@@ -81,9 +77,6 @@ func TestASlowFollowerKeepsWithinItsMemory(t *testing.T) {
 }
 
 func TestNoNodeCanStopBesideAFollowerWithABacklog(t *testing.T) {
-	if openbug.Reproduces(t, "the leader may stop") {
-		return
-	}
 	c := newSmallCluster(t)
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
 		return to == 3 && letter.Group == c.target && (letter.Topic == wire.RaftTopic || letter.Topic == wire.ChunkTopic)
@@ -100,12 +93,14 @@ func TestNoNodeCanStopBesideAFollowerWithABacklog(t *testing.T) {
 	if len(placement.StopHazards(1, accounts[1].Map, accounts)) == 0 {
 		t.Errorf("the leader may stop, although a follower has %d MB to apply", behindMB)
 	}
+	c.loses = nil
+	c.until("the leader may stop", func() bool {
+		accounts[3] = new(ask[wire.NodeReply](c.members[2], wire.NodeFrame, wire.NodeCall{}))
+		return len(placement.StopHazards(1, accounts[1].Map, accounts)) == 0
+	})
 }
 
 func TestALeaderTakesNoPutsFarAheadOfItsMajority(t *testing.T) {
-	if openbug.Reproduces(t, "the leader still takes puts") {
-		return
-	}
 	c := newSmallCluster(t)
 	second, third := c.members[1], c.members[2]
 	second.turnEvery, third.turnEvery = 100*time.Millisecond, 100*time.Millisecond
@@ -114,5 +109,8 @@ func TestALeaderTakesNoPutsFarAheadOfItsMajority(t *testing.T) {
 		t.Errorf("the leader still takes puts, although each follower has %d MB or more to apply", backlog)
 	}
 	second.turnEvery, third.turnEvery = 0, 0
+	for i := 0; c.hasher.Owner(c.owner).Point() > 1<<24; i++ { // a split of the busy shard leaves this owner in it
+		c.owner = fmt.Sprint("later", i)
+	}
 	c.do(put("later", time.Hour))
 }

@@ -12,28 +12,37 @@ import (
 // every entry that it lacks, however long that takes and whoever wants to trim. Otherwise it
 // would need another snapshot, which would be just as slow.
 type receiver struct {
-	id      wire.NodeID
-	has     uint64 // or will have, by the snapshot
-	heardAt time.Duration
+	id        wire.NodeID
+	has       uint64 // or will have, by the snapshot
+	heardAt   time.Duration
+	leastLack int // in bytes, since it has had the snapshot
 }
+
+// A receiver that has lost this much ground applies more slowly than its group writes. It
+// would never catch up, and the leader's log would fill its disk.
+const lostGroundBytes = 64 << 20
 
 // A voter has caught up once it lacks no more than this part of the entries that a log keeps.
 const caughtUpPart = 8
 
 func (g *group) keepLogFor(id wire.NodeID, index uint64, now time.Duration) {
 	g.snapshots.receivers = slices.DeleteFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id })
-	g.snapshots.receivers = append(g.snapshots.receivers, receiver{id, index, now})
+	g.snapshots.receivers = append(g.snapshots.receivers, receiver{id, index, now, math.MaxInt})
 }
 
-// followReceivers lets go of those that have caught up, left or fallen silent.
+// followReceivers lets go of those that have caught up, left, fallen silent or lost ground.
 func (g *group) followReceivers(now time.Duration) {
 	left := g.snapshots.receivers[:0]
 	for _, r := range g.snapshots.receivers {
 		has, heardAt, follows := g.replica.Follower(r.id)
 		caughtUp := has >= r.has && has+uint64(g.node.cfg.LogEntries/caughtUpPart) >= g.replica.Log().Applied() && !g.replica.Joining(r.id)
+		_, lack := g.replica.Log().Size(has, g.replica.Log().Applied())
+		if has >= r.has {
+			r.leastLack = min(r.leastLack, lack)
+		}
 		r.has, r.heardAt = max(r.has, has), max(r.heardAt, heardAt)
 		silent := now-r.heardAt > max(giveUpAfter, g.node.followersNeed())
-		if follows && !caughtUp && !silent {
+		if follows && !caughtUp && !silent && lack-r.leastLack < lostGroundBytes {
 			left = append(left, r)
 		}
 	}

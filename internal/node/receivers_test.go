@@ -58,3 +58,18 @@ func TestNoLogIsKeptForADeadNewcomer(t *testing.T) {
 		t.Errorf("the leader keeps %d entries", kept)
 	}
 }
+
+func TestNoLogIsKeptForANewcomerThatLosesGround(t *testing.T) {
+	c, _, _ := startSlowCopy(t, 0)
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		return to == 4 && letter.Topic == wire.RaftTopic && len(letter.Body) > 512<<10
+	}
+	const writes = 100
+	for range writes {
+		c.do(putOfSize("k", 1000<<10))
+		c.wait(100 * time.Millisecond)
+	}
+	if kept := c.awaitLead().shard().LogLength; kept >= writes {
+		t.Errorf("the leader keeps %d entries", kept)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -40,4 +41,19 @@ func (n *Node) maySendSnapshot(to wire.NodeID) bool {
 		}
 	}
 	return transfers < max(2*maxIncoming, n.replicationBytes()/4/maxChunkBytes)
+}
+
+// Followers that are far behind in applying withhold their acknowledgements. So whichever
+// replica of a majority is the slow one, it shows as a queue in the leader's own log.
+const (
+	longestQueue = time.Second
+	// A shorter one than this is no backlog, however long it stands.
+	leastQueueBytes = 64 << 10
+)
+
+var errBacklog = memory.Errorf(memory.Overloaded, "the shard's replicas are behind in applying its writes; try again shortly")
+
+// backlogged leaves a stalled disk aside, since the node then hands over.
+func (g *group) backlogged(now time.Duration) bool {
+	return len(g.proposals) > 0 && now-g.proposals[0].at-g.node.syncingFor(now) > longestQueue && g.replica.Unapplied() > leastQueueBytes
 }

@@ -23,9 +23,11 @@ func TestLogMatchesAModel(t *testing.T) {
 			}
 		}
 		store, term := memkv.New(), uint64(1)
+		const room = 500 // for a few entries
 		open := func() *raftlog.Log {
 			l, err := raftlog.Open(store, 7, wire.Roster{Voters: []wire.NodeID{1, 2, 3}})
 			must(err)
+			l.Cache = &raftlog.Cache{Free: room}
 			return l
 		}
 		write := func(f func(kv.Batch)) {
@@ -67,6 +69,10 @@ func TestLogMatchesAModel(t *testing.T) {
 				}
 			},
 			"": func(t *rapid.T) {
+				count, size := l.Size(l.Applied(), math.MaxUint64)
+				if uint64(count) != last()-l.Applied() || size != 2*count || l.Cache.Free < 0 || count == 0 && l.Cache.Free != room {
+					t.Fatalf("%d entries of %d bytes are unapplied, and the cache has %d free", count, size, l.Cache.Free)
+				}
 				if want := (wire.LogPosition{Term: model[last()].GetTerm(), Index: last()}); l.Last() != want {
 					t.Fatalf("the log ends at %v, want %v", l.Last(), want)
 				}

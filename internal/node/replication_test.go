@@ -1,0 +1,163 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// heavyWrite is a batch of which a slow member applies one in a turn.
+func (c *cluster) heavyWrite() []byte {
+	defer func(owner string) { c.owner = owner }(c.owner)
+	c.owner = fmt.Sprint("writer", c.requests%200)
+	batch := make([]wire.Op, 512)
+	for i := range batch {
+		batch[i] = putOfSize(fmt.Sprint(i), 200)
+	}
+	return c.request(batch...)
+}
+
+// outpace has node 1 take four times what a slow member applies, until a write is refused or the time is up.
+func (c *cluster) outpace(limit time.Duration) (refusal *memory.Error) {
+	for end := c.now + limit; refusal == nil && c.now < end; {
+		resp := c.members[0].submit(c.heavyWrite())
+		c.wait(node.TickEvery)
+		refusal = resp.Err
+	}
+	return refusal
+}
+
+func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
+	c := newSmallCluster(t)
+	leader, earlier := c.members[0], c.request(put("k", time.Hour))
+	leader.exchange(earlier)
+	c.members[1].turnEvery, c.members[2].turnEvery = 100*time.Millisecond, 100*time.Millisecond
+	if refusal := c.outpace(10 * time.Second); refusal == nil {
+		t.Fatal("no put is refused")
+	}
+
+	logged := c.heavyWrite() // as soon as there is room again
+	for taken := false; !taken; {
+		resp := leader.submit(logged)
+		c.wait(node.TickEvery)
+		taken = resp.Err == nil
+	}
+	c.outpace(10 * time.Second)
+	answers := map[string]*wire.Response{
+		"a repeat":                       leader.submit(earlier),
+		"a repeat of a write that waits": leader.submit(logged),
+		"a touch":                        leader.submit(c.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}})),
+		"an erase":                       leader.submit(c.request(eraseKey("k"))),
+	}
+	refused := leader.submit(c.request(put("new", time.Hour)))
+	c.wait(10 * time.Second)
+	if refused.Err == nil || refused.Err.Code != memory.Overloaded {
+		t.Errorf("a put gets %v", refused.Err)
+	}
+	for what, resp := range answers {
+		if resp.Err != nil || resp.Results == nil {
+			t.Errorf("%s gets %+v", what, resp)
+		}
+	}
+	c.expect("new", 0)
+	c.do(put("new", time.Hour))
+}
+
+func TestOneSlowFollowerRefusesNothing(t *testing.T) {
+	c := newSmallCluster(t)
+	slow := c.members[2]
+	slow.turnEvery = 100 * time.Millisecond
+	if refusal := c.outpace(6 * time.Second); refusal != nil {
+		t.Errorf("a put gets %v", refusal)
+	}
+	if slow.vitals().Obstacle == "" {
+		t.Error("the slow follower is ready")
+	}
+	slow.turnEvery = 0
+	c.until("it has caught up", func() bool { return slow.vitals().Obstacle == "" })
+}
+
+// newManyShards has the caches of the smallest nodes, and node 3 is down while each shard gets a megabyte.
+func newManyShards(t *testing.T, logEntries int) *cluster {
+	const shards = 32
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) {
+		cfg.Shards, cfg.CacheBytes, cfg.LogEntries, cfg.DigestEvery = shards, 4<<20, logEntries, time.Hour
+	})
+	c.wait(5 * time.Second)
+	c.members[2].kill()
+	c.wait(3 * time.Second)
+	for shard := range wire.GroupID(shards) {
+		c.aimAt(shard + 1)
+		for i := range 8 {
+			c.do(putOfSize(fmt.Sprint(i), 128<<10))
+		}
+	}
+	return c
+}
+
+// aimAt picks an owner of a shard for the requests to come.
+func (c *cluster) aimAt(shard wire.GroupID) {
+	shards := ask[wire.NodeReply](c.members[0], wire.NodeFrame, wire.NodeCall{Map: true}).Map
+	c.target = shard
+	for i := 0; shards.ShardAt(c.hasher.Owner(c.owner).Point()).ID != shard; i++ {
+		c.owner = fmt.Sprint("owner", i)
+	}
+}
+
+func TestLeadersSendAReturningNodeLittleAtATime(t *testing.T) {
+	for way, logEntries := range map[string]int{"entries": 0, "snapshots": 2} {
+		t.Run(way, func(t *testing.T) {
+			c := newManyShards(t, logEntries)
+			back, sent, delayed := c.members[2], 0, map[wire.GroupID]bool{}
+			c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+				if to == back.id && len(letter.Body) > 64<<10 {
+					sent, delayed[letter.Group] = sent+len(letter.Body), true
+				}
+				return to == back.id && delayed[letter.Group]
+			}
+			back.start()
+			c.until("something is sent", func() bool { return sent > 0 })
+			if c.wait(400 * time.Millisecond); sent > 6<<20 {
+				t.Errorf("%d MB are under way", sent>>20)
+			}
+			c.loses = nil
+			c.until("it has caught up", func() bool { return back.vitals().Obstacle == "" })
+		})
+	}
+}
+
+func TestAFollowerWhoseDiskHangsTakesFewEntries(t *testing.T) {
+	c := newSmallCluster(t)
+	hung := c.members[2]
+	hung.stalls = always
+	before := hung.shard().LogLength
+	for range 64 {
+		c.do(putOfSize("k", 128<<10))
+	}
+	log, err := raftlog.Open(hung.disk, c.target, wire.Roster{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if taken := uint64(log.Len()) - before; taken > 24 {
+		t.Errorf("it holds %d entries that it cannot sync", taken)
+	}
+}
+
+func TestABusyLoopHoldsLittleMail(t *testing.T) {
+	c := newSmallCluster(t)
+	mail := &wire.Mail{From: 1, To: 3, Letters: []wire.Letter{{Topic: wire.RaftTopic, Body: make([]byte, 1<<20)}}}
+	for range smallestNodeMB {
+		c.members[2].node.Handle(codec.Append([]byte{byte(wire.PeerFrame)}, mail), nil)
+	}
+	if len(c.queue) > 8 {
+		t.Errorf("%d MB of mail wait for the loop", len(c.queue))
+	}
+	c.members[1].kill()
+	c.do(put("k", time.Hour))
+}
