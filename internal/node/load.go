@@ -3,29 +3,38 @@ package node
 import (
 	"hash/crc32"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
-// maxHeldRequests bounds those that a node has taken and not yet answered.
-const maxHeldRequests = 16 << 10
+// decodedOpBytes is what each operation of a request takes in memory, besides its part of the body.
+const decodedOpBytes = int(unsafe.Sizeof(wire.Op{}))
 
 var errOverloaded = memory.Errorf(memory.Overloaded, "the node has too many requests in hand; try again shortly")
 
 // load counts the requests that were not answered at once.
 type load struct {
-	maxBytes        int64
-	requests, bytes atomic.Int64
+	maxRequests, maxBytes int64
+	requests, bytes       atomic.Int64
 	// byOwner is in bytes, with each request weighed as its part of the limit too.
 	// Owners share slots.
 	byOwner [1024]atomic.Int64
 }
 
+// fit sizes the load for a node's caches. A request takes over 2 KiB however small it is,
+// and a write in the log several times its own size.
+func (l *load) fit(cacheBytes int64) {
+	l.maxRequests = min(max(cacheBytes/(4<<10), 2<<10), 16<<10)
+	l.maxBytes = max(cacheBytes/4, 2*wire.MaxRequestBytes)
+}
+
 // admitFor is admit for an owner's request. Once the node is a quarter full it
 // refuses the owners who hold much of that, and keeps the rest for the others.
 func (l *load) admitFor(owner string, size int, reply func([]byte)) (func([]byte), bool) {
-	held, weight := &l.byOwner[crc32.ChecksumIEEE([]byte(owner))%uint32(len(l.byOwner))], int64(size)+l.maxBytes/maxHeldRequests
-	if held.Load() > l.maxBytes/64 && (l.requests.Load() > maxHeldRequests/4 || l.bytes.Load() > l.maxBytes/4) {
+	held, weight := &l.byOwner[crc32.ChecksumIEEE([]byte(owner))%uint32(len(l.byOwner))], int64(size)+l.maxBytes/l.maxRequests
+	if held.Load() > l.maxBytes/64 && (l.requests.Load() > l.maxRequests/4 || l.bytes.Load() > l.maxBytes/4) {
 		return reply, false
 	}
 	release, ok := l.admit(size, func(frame []byte) {
@@ -46,7 +55,7 @@ func (l *load) admit(size int, reply func([]byte)) (func([]byte), bool) {
 		l.requests.Add(-1)
 		l.bytes.Add(-int64(size))
 	}
-	if requests, bytes := l.requests.Add(1), l.bytes.Add(int64(size)); requests > maxHeldRequests || bytes > l.maxBytes {
+	if requests, bytes := l.requests.Add(1), l.bytes.Add(int64(size)); requests > l.maxRequests || bytes > l.maxBytes {
 		release()
 		return reply, false
 	}

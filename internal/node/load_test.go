@@ -7,7 +7,8 @@ import (
 
 func TestANoisyOwnerLeavesRoomForTheOthers(t *testing.T) {
 	for _, size := range []int{10, 1 << 20} {
-		l := &load{maxBytes: 64 << 20}
+		l := new(load)
+		l.fit(256 << 20)
 		var replies []func([]byte)
 		admit := func(owner string) bool {
 			reply, ok := l.admitFor(owner, size, func([]byte) {})

@@ -152,6 +152,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	// A write in the log takes several times its own size.
 	n.load.maxBytes = max(cfg.CacheBytes/4, 2*wire.MaxRequestBytes)
 	n.openSpace()
+	n.load.fit(cfg.CacheBytes)
 	n.budget = replica.NewBudget(n.replicationBytes())
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})

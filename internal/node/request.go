@@ -138,7 +138,7 @@ func (n *Node) hold(req *request) bool {
 	if !req.held {
 		reply := req.exchange.Later()
 		req.exchange = nil
-		if req.reply, req.held = n.load.admitFor(req.Owner, len(req.body), reply); !req.held {
+		if req.reply, req.held = n.load.admitFor(req.Owner, len(req.body)+len(req.Ops)*decodedOpBytes, reply); !req.held {
 			req.refuse(errOverloaded)
 		}
 	}
