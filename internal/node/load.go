@@ -65,4 +65,8 @@ func (l *load) admit(size int, reply func([]byte)) (func([]byte), bool) {
 	}, true
 }
 
+func (l *load) crowded() bool {
+	return l.requests.Load() > l.maxRequests/2 || l.bytes.Load() > l.maxBytes/2
+}
+
 func (l *load) idle() bool { return l.requests.Load() == 0 }

@@ -47,6 +47,8 @@ func (n *Node) maySendSnapshot(to wire.NodeID) bool {
 // replica of a majority is the slow one, it shows as a queue in the leader's own log.
 const (
 	longestQueue = time.Second
+	// While the node has little room for requests, what is left is for erases and the like.
+	longestCrowdedQueue = 100 * time.Millisecond
 	// A shorter one than this is no backlog, however long it stands.
 	leastQueueBytes = 64 << 10
 )
@@ -55,5 +57,9 @@ var errBacklog = memory.Errorf(memory.Overloaded, "the shard's replicas are behi
 
 // backlogged leaves a stalled disk aside, since the node then hands over.
 func (g *group) backlogged(now time.Duration) bool {
-	return len(g.proposals) > 0 && now-g.proposals[0].at-g.node.syncingFor(now) > longestQueue && g.replica.Unapplied() > leastQueueBytes
+	if len(g.proposals) == 0 {
+		return false
+	}
+	waited := now - g.proposals[0].at - g.node.syncingFor(now)
+	return (waited > longestQueue || waited > longestCrowdedQueue && g.node.load.crowded()) && g.replica.Unapplied() > leastQueueBytes
 }

@@ -23,32 +23,21 @@ func (c *cluster) heavyWrite() []byte {
 	return c.request(batch...)
 }
 
-// outpace has node 1 take four times what a slow member applies, until a write is refused or the time is up.
-func (c *cluster) outpace(limit time.Duration) (refusal *memory.Error) {
-	for end := c.now + limit; refusal == nil && c.now < end; {
-		resp := c.members[0].submit(c.heavyWrite())
-		c.wait(node.TickEvery)
-		refusal = resp.Err
-	}
-	return refusal
-}
-
 func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
 	c := newSmallCluster(t)
 	leader, earlier := c.members[0], c.request(put("k", time.Hour))
 	leader.exchange(earlier)
 	c.members[1].turnEvery, c.members[2].turnEvery = 100*time.Millisecond, 100*time.Millisecond
-	if refusal := c.outpace(10 * time.Second); refusal == nil {
-		t.Fatal("no put is refused")
-	}
-
-	logged := c.heavyWrite() // as soon as there is room again
-	for taken := false; !taken; {
-		resp := leader.submit(logged)
-		c.wait(node.TickEvery)
-		taken = resp.Err == nil
-	}
-	c.outpace(10 * time.Second)
+	var logged []byte
+	c.until("a put is refused", func() bool {
+		leader.submit(c.heavyWrite())
+		frame := c.request(put("small", time.Hour))
+		resp := leader.submit(frame)
+		if c.wait(0); resp.Err == nil {
+			logged = frame
+		}
+		return resp.Err != nil
+	})
 	answers := map[string]*wire.Response{
 		"a repeat":                       leader.submit(earlier),
 		"a repeat of a write that waits": leader.submit(logged),
@@ -73,8 +62,11 @@ func TestOneSlowFollowerRefusesNothing(t *testing.T) {
 	c := newSmallCluster(t)
 	slow := c.members[2]
 	slow.turnEvery = 100 * time.Millisecond
-	if refusal := c.outpace(6 * time.Second); refusal != nil {
-		t.Errorf("a put gets %v", refusal)
+	for range 200 {
+		resp := c.members[0].submit(c.heavyWrite())
+		if c.wait(node.TickEvery); resp.Err != nil {
+			t.Fatalf("a put gets %v", resp.Err)
+		}
 	}
 	if slow.vitals().Obstacle == "" {
 		t.Error("the slow follower is ready")
