@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -28,34 +29,38 @@ func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
 	leader, earlier := c.members[0], c.request(put("k", time.Hour))
 	leader.exchange(earlier)
 	c.members[1].turnEvery, c.members[2].turnEvery = 100*time.Millisecond, 100*time.Millisecond
-	var logged []byte
+	var (
+		key     string
+		refusal *memory.Error
+		answers map[string]*wire.Response
+	)
+	logged := earlier
 	c.until("a put is refused", func() bool {
 		leader.submit(c.heavyWrite())
-		frame := c.request(put("small", time.Hour))
+		key = fmt.Sprint(c.now)
+		frame := c.request(put(key, time.Hour))
 		resp := leader.submit(frame)
-		if c.wait(0); resp.Err == nil {
-			logged = frame
+		answers = map[string]*wire.Response{
+			"a repeat":                       leader.submit(earlier),
+			"a repeat of a write that waits": leader.submit(logged),
+			"a touch":                        leader.submit(c.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}})),
+			"an erase":                       leader.submit(c.request(eraseKey("other"))),
 		}
-		return resp.Err != nil
+		c.wait(0)
+		logged, refusal = frame, resp.Err
+		return refusal != nil
 	})
-	answers := map[string]*wire.Response{
-		"a repeat":                       leader.submit(earlier),
-		"a repeat of a write that waits": leader.submit(logged),
-		"a touch":                        leader.submit(c.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}})),
-		"an erase":                       leader.submit(c.request(eraseKey("k"))),
+	if refusal.Code != memory.Overloaded || !strings.Contains(refusal.Message, "behind in applying") {
+		t.Errorf("a put gets %v", refusal)
 	}
-	refused := leader.submit(c.request(put("new", time.Hour)))
 	c.wait(10 * time.Second)
-	if refused.Err == nil || refused.Err.Code != memory.Overloaded {
-		t.Errorf("a put gets %v", refused.Err)
-	}
 	for what, resp := range answers {
 		if resp.Err != nil || resp.Results == nil {
 			t.Errorf("%s gets %+v", what, resp)
 		}
 	}
-	c.expect("new", 0)
-	c.do(put("new", time.Hour))
+	c.expect(key, 0)
+	c.do(put(key, time.Hour))
 }
 
 func TestOneSlowFollowerRefusesNothing(t *testing.T) {
