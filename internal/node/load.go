@@ -27,7 +27,7 @@ type load struct {
 // and a write in the log several times its own size.
 func (l *load) fit(cacheBytes int64) {
 	l.maxRequests = min(max(cacheBytes/(4<<10), 2<<10), 16<<10)
-	l.maxBytes = max(cacheBytes/4, 2*wire.MaxRequestBytes)
+	l.maxBytes = max(cacheBytes/4, 4<<20)
 }
 
 // admitFor is admit for an owner's request. Once the node is a quarter full it
@@ -49,13 +49,13 @@ func (l *load) admitFor(owner string, size int, reply func([]byte)) (func([]byte
 }
 
 // admit returns the reply function of a request that will be answered later, or
-// false if the node has too many.
+// false if the node has too many. The last may pass maxBytes, so that one of any size can be taken.
 func (l *load) admit(size int, reply func([]byte)) (func([]byte), bool) {
 	release := func() {
 		l.requests.Add(-1)
 		l.bytes.Add(-int64(size))
 	}
-	if requests, bytes := l.requests.Add(1), l.bytes.Add(int64(size)); requests > l.maxRequests || bytes > l.maxBytes {
+	if requests, bytes := l.requests.Add(1), l.bytes.Add(int64(size)); requests > l.maxRequests || bytes-int64(size) > l.maxBytes {
 		release()
 		return reply, false
 	}

@@ -26,22 +26,27 @@ func (c *cluster) heavyWrite() []byte {
 
 func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
 	c := newSmallCluster(t)
-	leader, earlier := c.members[0], c.request(put("k", time.Hour))
-	leader.exchange(earlier)
+	leader, earlier := c.members[0], make([][]byte, 100) // by owner, so that none is noisy
+	for i := range earlier {
+		c.owner = fmt.Sprint("owner", i)
+		earlier[i] = c.request(put("k", time.Hour))
+		leader.exchange(earlier[i])
+	}
 	c.members[1].turnEvery, c.members[2].turnEvery = 100*time.Millisecond, 100*time.Millisecond
 	var (
 		key     string
 		refusal *memory.Error
 		answers map[string]*wire.Response
 	)
-	logged := earlier
+	logged, round := earlier[0], 0
 	c.until("a put is refused", func() bool {
 		leader.submit(c.heavyWrite())
-		key = fmt.Sprint(c.now)
+		round = (round + 1) % len(earlier)
+		c.owner, key = fmt.Sprint("owner", round), fmt.Sprint(c.now)
 		frame := c.request(put(key, time.Hour))
 		resp := leader.submit(frame)
 		answers = map[string]*wire.Response{
-			"a repeat":                       leader.submit(earlier),
+			"a repeat":                       leader.submit(earlier[round]),
 			"a repeat of a write that waits": leader.submit(logged),
 			"a touch":                        leader.submit(c.request(wire.Op{Kind: wire.Touch, Key: "k", Lifetime: memory.Lifetime{TTL: time.Hour}})),
 			"an erase":                       leader.submit(c.request(eraseKey("other"))),
