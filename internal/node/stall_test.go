@@ -39,3 +39,16 @@ func TestANodeWhoseDiskHangsGivesWayAndIsReplaced(t *testing.T) {
 		return slices.Contains(voters, spare.id) && !slices.Contains(voters, hung.id)
 	})
 }
+
+func TestReadsGoOnWhileTwoOfThreeDisksHang(t *testing.T) {
+	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c.wait(5 * time.Second)
+	leader := c.awaitLead()
+	c.do(put("k", time.Hour))
+	leader.stalls, c.members[leader.id%3].stalls = always, always
+	leader.submit(c.request(put("other", time.Hour)))
+	c.wait(10 * time.Second)
+	if result, served := leader.try(get("k")); !served || result.Records.Len() != 1 {
+		t.Errorf("the leader serves no read: %v", result)
+	}
+}

@@ -66,6 +66,7 @@ const (
 	PassedCallTopic                     // Passed
 	PassedReplyTopic                    // Passed
 	PassedCheckInTopic                  // PassedCheckIn
+	StrawTopic                          // Straw
 )
 
 // A Letter is one message in a Mail.

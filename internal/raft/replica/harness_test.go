@@ -195,6 +195,8 @@ func (m *member) Send(to wire.NodeID, _ wire.Topic, body codec.Codable) {
 		switch body := body.(type) {
 		case *wire.Ask:
 			peer.Answer(m.Self, body)
+		case *wire.Straw:
+			peer.TakeStraw(m.Self, body, m.group.now)
 		case *wire.Roster:
 			if to != m.group.deaf {
 				m.group.must(peer.Compare(m.Self, body))

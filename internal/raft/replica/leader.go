@@ -52,6 +52,7 @@ type follower struct {
 	confirmedAt time.Duration // it was in this term at some time after this
 	promisedAt  time.Duration // and promised at some time after this
 	wellSince   time.Duration // it has been able to lead since then; never if it is not
+	winsUntil   time.Duration // by a straw poll
 	feed
 }
 
@@ -228,9 +229,12 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.raft.Tick()
 		l.successor = wire.NodeID(r.raft.BasicStatus().LeadTransferee)
 	}
-	if r.leaving || r.diskStalled() {
+	switch {
+	case r.leaving:
 		r.handOver(now)
-	} else if r.Preferred != r.Self {
+	case r.diskStalled():
+		r.giveWay(now)
+	case r.Preferred != r.Self:
 		wait := settleFor
 		if r.Answering {
 			wait += answersFor

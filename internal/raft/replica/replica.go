@@ -81,7 +81,8 @@ type Replica struct {
 	rejoin     *rejoin       // nil once the log is known to be current
 	election   election
 	invitation invitation
-	leader     *leadership // nil unless Raft leads
+	backers    map[wire.NodeID]time.Duration // until when, in a straw poll
+	leader     *leadership                   // nil unless Raft leads
 	leaving    bool
 	installing bool // a snapshot, until it is synced; Raft's work waits meanwhile
 	behind     bool // the last Advance left committed entries for the next

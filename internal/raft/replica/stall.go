@@ -1,17 +1,77 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
 
 // A leader whose disk hangs still hears and answers, so nothing would replace it, though
-// it can apply no write. It hands over instead, to a voter that can lead.
+// it can apply no write. It hands over instead. But it cannot vote, and a successor that
+// fails to win would end the reads that it still serves. So there is a straw poll first:
+//
+//  1. The leader asks each follower that could lead whether it would win.
+//  2. That one asks the other voters, which answer once they have synced, as for a vote.
+//  3. With a majority that leaves the leader out, it says so.
 const (
 	// A replica whose sync has taken slowSync does not offer to lead.
 	slowSync = time.Second
-	// StalledSync is when a leader gives way. It is well above slowSync, so that when all
-	// disks stall together no follower still offers to, and reads go on.
+	// StalledSync is when a leader gives way.
 	StalledSync = 3 * time.Second
+	// An answer in a straw poll counts for this long.
+	strawLasts = time.Second
 )
 
 func (r *Replica) diskKeepsUp() bool { return r.Syncing < slowSync }
 
 func (r *Replica) diskStalled() bool { return r.Syncing >= StalledSync }
+
+// giveWay runs at each tick of a leader whose disk has stalled.
+func (r *Replica) giveWay(now time.Duration) {
+	l := r.leader
+	for i := range l.followers {
+		if f := &l.followers[i]; f.votes && r.fit(f, now) {
+			r.sendStraw(f.id, wire.WouldYouWin)
+		}
+	}
+	r.transfer(now, func(f *follower) bool { return now < f.winsUntil })
+}
+
+func (r *Replica) sendStraw(to wire.NodeID, step wire.StrawStep) {
+	r.env.Send(to, wire.StrawTopic, &wire.Straw{Step: step})
+}
+
+// TakeStraw takes a step of a straw poll.
+func (r *Replica) TakeStraw(from wire.NodeID, straw *wire.Straw, now time.Duration) {
+	if r.raft == nil || !r.diskKeepsUp() && r.leader == nil {
+		return
+	}
+	switch leader := r.Leader(now); straw.Step {
+	case wire.WouldYouWin:
+		for _, id := range r.Voters {
+			if id != from && id != r.Self {
+				r.sendStraw(id, wire.WouldYouVote)
+			}
+		}
+	case wire.WouldYouVote:
+		r.env.AfterSync(true, func() { r.sendStraw(from, wire.WouldVote) })
+	case wire.WouldVote:
+		if r.backers == nil {
+			r.backers = map[wire.NodeID]time.Duration{}
+		}
+		r.backers[from] = now + strawLasts
+		votes := 0
+		for _, id := range r.Voters {
+			if id == r.Self || now < r.backers[id] {
+				votes++
+			}
+		}
+		if 2*votes > len(r.Voters) && leader != 0 && leader != r.Self {
+			r.env.AfterSync(true, func() { r.sendStraw(leader, wire.WouldWin) })
+		}
+	case wire.WouldWin:
+		if r.leader != nil && r.leader.follower(from) != nil {
+			r.leader.follower(from).winsUntil = now + strawLasts
+		}
+	}
+}

@@ -59,6 +59,38 @@ func TestAStallOfAllDisksChangesNoLeader(t *testing.T) {
 	}
 }
 
+func TestALeaderWhoseDiskHangsKeepsServingIfNoOtherCanWin(t *testing.T) {
+	for name, fault := range map[string]func(*group){
+		"a second disk hangs": func(g *group) { g.members[3].slowDisk, g.members[3].Syncing = true, time.Minute },
+		"an idle disk hangs":  func(g *group) { g.members[3].slowDisk = true },
+		"a follower is away":  func(g *group) { g.isolate(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			fault(g)
+			g.stall(time.Minute, 1)
+			g.wantServing(1)
+
+			g.heal()
+			g.members[3].Syncing = 0
+			g.members[3].finishSync()
+			g.run(2 * time.Second)
+			if serving := g.serving(); len(serving) != 1 || serving[0] == 1 || !g.write(serving[0], "served") {
+				t.Fatalf("with two sound disks, nodes %v serve, and no write gets through", serving)
+			}
+		})
+	}
+}
+
+func TestALeaderWhoseDiskHangsGivesWayToAMajorityThatItDoesNotHear(t *testing.T) {
+	g := newGroup(t)
+	g.sever(1, 3)
+	g.stall(replica.StalledSync+time.Second, 1)
+	if g.wantServing(2); !g.write(2, "served") {
+		t.Error("no write gets through")
+	}
+}
+
 func TestADiskThatKeepsStallingLosesItsLeadershipOnce(t *testing.T) {
 	g := newGroup(t)
 	term := g.members[1].Term()
