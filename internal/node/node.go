@@ -149,10 +149,8 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, keys: keys, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
-	// A write in the log takes several times its own size.
-	n.load.maxBytes = max(cfg.CacheBytes/4, 2*wire.MaxRequestBytes)
-	n.openSpace()
 	n.load.fit(cfg.CacheBytes)
+	n.openSpace()
 	n.budget = replica.NewBudget(n.replicationBytes())
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
