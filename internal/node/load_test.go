@@ -3,6 +3,8 @@ package node
 import (
 	"fmt"
 	"testing"
+
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func TestANoisyOwnerLeavesRoomForTheOthers(t *testing.T) {
@@ -29,6 +31,19 @@ func TestANoisyOwnerLeavesRoomForTheOthers(t *testing.T) {
 		}
 		if !l.idle() || !admit("noisy") {
 			t.Errorf("requests of %d bytes: the load outlasts the replies", size)
+		}
+	}
+}
+
+func TestASmallNodeHoldsFewRequests(t *testing.T) {
+	for size, most := range map[int]int{10: 4096, 1 << 20: 8, wire.MaxRequestBytes: 1} {
+		l, held := new(load), -1
+		l.fit(4 << 20)
+		for ok := true; ok; held++ {
+			_, ok = l.admit(size, nil)
+		}
+		if held == 0 || held > most {
+			t.Errorf("it holds %d requests of %d bytes", held, size)
 		}
 	}
 }

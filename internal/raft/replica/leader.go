@@ -38,10 +38,11 @@ type leadership struct {
 	changedAt uint64 // the index of the last that it has applied
 	// gaveUpLease is set by a transfer. The successor may campaign at any later
 	// time and gets votes despite promises, so it holds for the rest of the term.
-	gaveUpLease bool
-	successor   wire.NodeID // while a transfer runs
-	mustProbe   bool        // some follower lags
-	hurried     bool        // see Hurry
+	gaveUpLease   bool
+	successor     wire.NodeID // while a transfer runs
+	mustProbe     bool        // some follower lags
+	hurried       bool        // see Hurry
+	appliedLately [3]uint64   // at the last ticks, oldest first
 }
 
 type follower struct {
@@ -77,6 +78,9 @@ func (r *Replica) noteRole(now time.Duration) {
 	}
 	if leads && r.leader == nil {
 		r.leader = &leadership{term: status.GetTerm(), since: now, inTouch: true}
+		for i := range r.leader.appliedLately {
+			r.leader.appliedLately[i] = r.log.Last().Index
+		}
 		r.enlist(now)
 	}
 }
@@ -221,6 +225,7 @@ func (r *Replica) releasePromise(of wire.NodeID) {
 func (r *Replica) tickLeader(now time.Duration) {
 	l := r.leader
 	r.sendAllHeld(now)
+	l.appliedLately = [...]uint64{l.appliedLately[1], l.appliedLately[2], r.log.Applied()}
 	if l.inTouch = now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter; !l.inTouch {
 		r.oweLog()
 	}
@@ -281,16 +286,18 @@ func (r *Replica) transfer(now time.Duration, suitable func(*follower) bool) {
 	}
 }
 
-// fit reports whether a follower is well, and could have the whole log in a moment.
+// fit reports whether a follower is well, and could have the whole log in a moment. In a busy
+// group none is ever near the log's end, since its appends wait for a heartbeat and a sync.
 func (r *Replica) fit(f *follower, now time.Duration) bool {
 	const nearEntries = 256
+	l := r.leader
 	if f.wellSince == never || now-f.heardAt > 3*BeatEvery {
 		return false
 	}
 	progress := r.progress(f.id)
-	near := progress.State == tracker.StateReplicate && progress.Match+nearEntries >= r.log.Last().Index
+	near := progress.State == tracker.StateReplicate && progress.Match+nearEntries >= l.appliedLately[0]
 	// It may have it all, and its acknowledgement be lost. An idle group would never ask again.
-	r.leader.mustProbe = r.leader.mustProbe || !near
+	l.mustProbe = l.mustProbe || !near
 	return near
 }
 

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -35,9 +34,6 @@ func (c *cluster) save(memories *client.Client, owner, key string, value []byte)
 
 // Nothing is written once the node is back.
 func TestAReturningNodeKeepsWithinItsMemory(t *testing.T) {
-	if openbug.Reproduces(t, "is past its --memory-mb") {
-		return
-	}
 	const memoryMB, shards = 128, 64
 	c := newCluster(t)
 	memories := c.start(dev.Config{Shards: shards}, fmt.Sprint("--memory-mb=", memoryMB))

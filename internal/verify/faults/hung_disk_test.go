@@ -76,6 +76,30 @@ func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
 	us.verify()
 }
 
+func TestReadsGoOnWhileTwoDisksHang(t *testing.T) {
+	c := newCluster(t)
+	hangs := []func() func(){c.hangingDisk(1), c.hangingDisk(2)}
+	cl := c.start(dev.Config{Shards: 12}, "--lease-period=1m") // no lease can be renewed meanwhile
+	us := startUsers(t, cl, 60, 50*time.Millisecond)
+	us.awaitServed()
+
+	var resumes []func()
+	for _, hang := range hangs {
+		resumes = append(resumes, hang())
+	}
+	time.Sleep(6 * time.Second) // twice as long as a leader takes to give way
+	for i := range 60 {
+		if _, err := cl.Get(t.Context(), client.GetRequest{Owner: fmt.Sprint("reader", i), Key: "any"}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, resume := range resumes {
+		resume()
+	}
+	us.awaitServed()
+	us.verify()
+}
+
 func TestAStallOfAllDisksRestartsNobody(t *testing.T) {
 	c := newCluster(t)
 	hangs := []func() func(){c.hangingDisk(1), c.hangingDisk(2), c.hangingDisk(3)}
