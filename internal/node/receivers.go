@@ -42,7 +42,7 @@ func (g *group) followReceivers(now time.Duration) {
 		}
 		r.has, r.heardAt = max(r.has, has), max(r.heardAt, heardAt)
 		silent := now-r.heardAt > max(giveUpAfter, g.node.followersNeed())
-		if follows && !caughtUp && !silent && lack-r.leastLack < lostGroundBytes {
+		if follows && !caughtUp && lack-r.leastLack < lostGroundBytes && !silent {
 			left = append(left, r)
 		}
 	}

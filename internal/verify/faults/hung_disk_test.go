@@ -79,7 +79,7 @@ func TestALeaderWhoseDiskHangsGivesWay(t *testing.T) {
 func TestReadsGoOnWhileTwoDisksHang(t *testing.T) {
 	c := newCluster(t)
 	hangs := []func() func(){c.hangingDisk(1), c.hangingDisk(2)}
-	cl := c.start(dev.Config{Shards: 12}, "--lease-period=1m") // no lease can be renewed meanwhile
+	cl := c.start(dev.Config{Shards: 12, Lease: time.Minute}) // no lease can be renewed meanwhile
 	us := startUsers(t, cl, 60, 50*time.Millisecond)
 	us.awaitServed()
 
