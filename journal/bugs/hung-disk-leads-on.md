@@ -6,7 +6,7 @@ It led the control group too, so no new process got a lease. The status said `go
 **Cause.** A sync is asynchronous, so the loop went on renewing leases. Nothing looked at how long the sync had been running.
 
 **Fix.** The node tells its replicas. From 1 s on a replica does not offer to lead. From 3 s on a leader hands over, as in a planned stop, which needs a follower that offers.
-The gap between the two keeps a stall of all disks from causing an election that nobody could finish: each follower has stopped offering by the time its leader looks.
+It first [makes sure that the follower would win](handover-to-a-node-that-cannot-win.md).
 The stall travels in the check-in for the status, and counts as silence for `--replace-after`.
 
 | Not chosen | Why |

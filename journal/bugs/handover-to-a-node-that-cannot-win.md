@@ -1,0 +1,16 @@
+# A leader whose disk hung handed over to a node that could not win
+
+**How it showed.** With two of three disks hung, reads stopped after 3 s. With all three hung they went on. One hung disk beside a dead node did the same.
+
+**Cause.** A vote waits for a sync. The leader chose any follower that offered to lead, and gave up its term for an election in which only that one could vote.
+
+**Fix.** A straw poll comes first, in a new topic of mail. The follower asks the other voters, which answer after a sync, and tells the leader if they are a majority without it.
+
+| Not chosen | Why |
+|---|---|
+| Count the followers that offer to lead | The leader may not hear a follower that the other one does. One that is behind can vote, but does not offer. |
+| Count a silent follower as well | It may be dead. |
+
+**Cost.** The handover comes a heartbeat and two syncs later. Nodes before store version 4 skip the poll, so beside them a leader whose disk hangs keeps its groups, as those versions do.
+
+**Tests.** `replica.TestALeaderWhoseDiskHangsKeepsServingIfNoOtherCanWin`, `node.TestReadsGoOnWhileTwoOfThreeDisksHang`, and on frozen devices `faults.TestReadsGoOnWhileTwoDisksHang`.
