@@ -5,6 +5,8 @@
 **Cause.** A vote waits for a sync. The leader chose any follower that offered to lead, and gave up its term for an election in which only that one could vote.
 
 **Fix.** A straw poll comes first, in a new topic of mail. The follower asks the other voters, which answer after a sync, and tells the leader if they are a majority without it.
+On real devices the reads still stopped, because a shard went back to its preferred leader during the stall. Such a handover, and a move's, now waits while the leader's sync is over 100 ms old.
+One that has begun when the disks hang still ends that shard's reads.
 
 | Not chosen | Why |
 |---|---|

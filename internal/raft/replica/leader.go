@@ -244,7 +244,7 @@ func (r *Replica) tickLeader(now time.Duration) {
 		if r.Answering {
 			wait += answersFor
 		}
-		r.transfer(now, func(f *follower) bool { return f.id == r.Preferred && now-f.wellSince >= wait })
+		r.offer(now, func(f *follower) bool { return f.id == r.Preferred && now-f.wellSince >= wait })
 	}
 }
 

@@ -27,7 +27,7 @@ func (r *Replica) Pursue(move *wire.Relocation, present memory.Time, now time.Du
 	next := step(r.Roster, move)
 	switch {
 	case !next.Votes(r.Self):
-		r.transfer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) })
+		r.offer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) })
 	case !next.Votes(r.Learner) || r.fit(r.leader.follower(r.Learner), now):
 		e := wire.JSONEntry(wire.RosterEntry, wire.RosterChange{From: r.Roster, To: next})
 		e.Time = present

@@ -26,6 +26,13 @@ func (r *Replica) diskKeepsUp() bool { return r.Syncing < slowSync }
 
 func (r *Replica) diskStalled() bool { return r.Syncing >= StalledSync }
 
+// offer is a transfer that can wait. It may need this replica's vote, and so waits while a sync is overdue.
+func (r *Replica) offer(now time.Duration, suitable func(*follower) bool) {
+	if r.Syncing < BeatEvery {
+		r.transfer(now, suitable)
+	}
+}
+
 // giveWay runs at each tick of a leader whose disk has stalled.
 func (r *Replica) giveWay(now time.Duration) {
 	l := r.leader

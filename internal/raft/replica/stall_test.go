@@ -82,6 +82,18 @@ func TestALeaderWhoseDiskHangsKeepsServingIfNoOtherCanWin(t *testing.T) {
 	}
 }
 
+func TestNoPreferredLeaderTakesOverWhileTwoDisksHang(t *testing.T) {
+	g := newGroup(t)
+	g.run(5 * time.Second)
+	g.members[1].slowDisk, g.members[3].slowDisk = true, true
+	g.members[1].Syncing, g.members[1].Preferred = replica.StalledSync/2, 2
+	g.run(time.Second)
+	g.wantServing(1)
+	g.endStall()
+	g.run(time.Second)
+	g.wantServing(2)
+}
+
 func TestALeaderWhoseDiskHangsGivesWayToAMajorityThatItDoesNotHear(t *testing.T) {
 	g := newGroup(t)
 	g.sever(1, 3)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -82,6 +83,14 @@ func TestReadsGoOnWhileTwoDisksHang(t *testing.T) {
 	cl := c.start(dev.Config{Shards: 12, Lease: time.Minute}) // no lease can be renewed meanwhile
 	us := startUsers(t, cl, 60, 50*time.Millisecond)
 	us.awaitServed()
+	devtest.Eventually(t, func() error { // a handover that is under way needs two disks
+		for _, node := range c.Nodes {
+			if _, metrics := c.probe(node.ID, "/metrics"); !regexp.MustCompile(`state="leading"} [45]\n`).MatchString(metrics) {
+				return fmt.Errorf("%s does not lead its third of the shards", node.Name)
+			}
+		}
+		return nil
+	})
 
 	var resumes []func()
 	for _, hang := range hangs {
