@@ -231,8 +231,10 @@ func (o *owner) reused(among func(*migration) bool) *migration {
 		takesFrom := func(earlier *migration) bool {
 			left, kept := earlier.sides()
 			name, successor := left.probe(), kept.probe()
-			// A namespace that has gone as a whole has taken the keys that m gives out along.
-			return takes(name) || name.Namespace != successor.Namespace && takes(memory.Name{Namespace: name.Namespace, Key: m.to.probe().Key})
+			// A namespace that has gone as a whole has taken the keys that m gives out along, unless it has come back.
+			given := memory.Name{Namespace: name.Namespace, Key: m.to.probe().Key}
+			gone := name.Namespace != successor.Namespace && o.rowMeaning(given, e.before()).current.Namespace != name.Namespace
+			return takes(name) || gone && takes(given)
 		}
 		if among(m) && slices.ContainsFunc(o.active[:i], takesFrom) {
 			return m

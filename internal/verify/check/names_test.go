@@ -170,3 +170,22 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameHasTwoMeanings(t *testing.T) {
 		}
 	}
 }
+
+func TestANamespaceThatCameBackHasTakenNoKeysAlong(t *testing.T) {
+	reuses := func(releases ...[]check.Step) bool {
+		put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
+		history := &check.History{Steps: script(slices.Concat(releases...)...), Calls: []check.Call{put}}
+		return check.Judge(history, check.Options{StoreFloor: memory.StrictVersion}).Broken[check.Gone] > 0
+	}
+	away := release("away", pattern("{id}", "a"), pattern("{id}", "c"), wire.Committed)
+	if reuses(away,
+		release("back", pattern("{id}", "c"), pattern("{id}", "a"), wire.Committed),
+		release("prefix", pattern("{id}", "a"), pattern("x:{id}", "a"), wire.Committed),
+		release("another", pattern("x:{id}", "a"), pattern("y:{id}", "a"), wire.Committed),
+	) {
+		t.Error("a false alarm")
+	}
+	if !reuses(away, release("into", pattern("{id}", "b"), pattern("y:{id}", "a"), wire.Committed)) {
+		t.Error("a re-key may move memories into a retired namespace")
+	}
+}
