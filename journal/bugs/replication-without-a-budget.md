@@ -23,7 +23,11 @@ A node held 16,384 requests and 16 MiB of them whatever its memory, and did not 
 | Keep the mail's ration until the loop has taken the frame | Small frames have no share, and a connection that waits holds up heartbeats too. |
 
 **Cost.** A slow follower now lacks entries that it used to store. If the other follower or the leader dies, the shard waits until it has caught up; before, it waited only if the slow one was elected.
-A leader that is itself slow refuses its own shards' puts, and does not hand over. Each cached entry is copied once. A small node refuses large writes sooner.
+Each cached entry is copied once. A small node refuses large writes sooner.
+With three nodes on three shared cores and 64 writers, the old and new binaries took turns at 5,252, 5,573 and 4,391 puts a second against 4,364, 7,425 and 4,644, which is within that machine's noise.
+
+**Open.** A leader that is itself slow refuses its shards' puts, and does not hand over. No fix was tried. Under plain overload a leader's followers look well too, since it sets their pace,
+so the obvious rule would pass leadership round and round.
 
 **Tests.** In `node`: `overload_test.go`, `replication_test.go`, `TestNoLogIsKeptForANewcomerThatLosesGround` and `TestASmallNodeHoldsFewRequests`. `transport.TestMailForAReceiverThatDoesNotReadIsSoonDropped`.
 On real processes, `faults.TestAReturningNodeKeepsWithinItsMemory`.
