@@ -222,6 +222,18 @@ func TestTheCheckFindsARetiredNameThatLooksNew(t *testing.T) {
 	}
 }
 
+func TestTheCheckFindsARetiredKeyInANamespaceThatCameBack(t *testing.T) {
+	for saved, collisions := range map[string]int{"a/b/z:1": 0, "a/b/y:1": 1} {
+		b := newBench(t).fenceStore(memory.MendedVersion)
+		b.keep("ana", "a/1", saved)
+		b.rekey("a#{i}<a/b#x:{i} a#{i}>a/b#x:{i}")
+		next := wire.Migration{Name: "keys", Version: 2, From: sketched("a/b#x:{i}"), To: sketched("#y:{i}")}
+		if found := b.run(next, wire.Check).Collisions; int(found) != collisions {
+			t.Errorf("%d collisions with a record that was %s", found, saved)
+		}
+	}
+}
+
 func TestAPolicyCoversWhatItsNameMeantAndFollowsThat(t *testing.T) {
 	for name, story := range map[string]struct {
 		policy  string

@@ -49,6 +49,7 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 		{renamed + "a>c", "a", wire.EraseNamespace, "o", "a", 0},
 		{renamed + "a>c c>a", "a", wire.EraseNamespace, "o", "a", 0},
 		{renamed + "a>c c<a", "a", wire.EraseNamespace, "o", "a", 0},
+		{"a>c " + renamed + "c>a", "a", wire.EraseNamespace, "o", "a", 0},
 		{renamed + "a>c d>c/d c>a", "a", wire.EraseNamespace, "o", "a", 1},
 		// Only store version 2 lets b be used again.
 		{"a<b c>b", "a", wire.EraseKey, "o", "b", 1},

@@ -232,8 +232,10 @@ func (o *owner) reused(among func(*migration) bool) *migration {
 			left, kept := earlier.sides()
 			name, successor := left.probe(), kept.probe()
 			// A namespace that has gone as a whole has taken the keys that m gives out along, unless it has come back.
+			// It has if m finds its records there, though perhaps under only some keys.
 			given := memory.Name{Namespace: name.Namespace, Key: m.to.probe().Key}
-			gone := name.Namespace != successor.Namespace && o.rowMeaning(given, e.before()).current.Namespace != name.Namespace
+			source, _ := o.twin(given, e)
+			gone := !slices.Contains([]memory.Namespace{successor.Namespace, source.Namespace, o.rowMeaning(given, e.before()).current.Namespace}, name.Namespace)
 			return takes(name) || gone && takes(given)
 		}
 		if among(m) && slices.ContainsFunc(o.active[:i], takesFrom) {

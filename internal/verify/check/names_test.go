@@ -185,6 +185,14 @@ func TestANamespaceThatCameBackHasTakenNoKeysAlong(t *testing.T) {
 	) {
 		t.Error("a false alarm")
 	}
+	// It is back for only some keys. Whether a record in a/b had one of the others is for the migration's check.
+	if reuses(
+		release("withdrawn", pattern("{id}", "a"), pattern("x:{id}", "a", "b"), wire.RolledBack),
+		release("repeated", pattern("{id}", "a"), pattern("x:{id}", "a", "b"), wire.Committed),
+		release("keys", pattern("x:{id}", "a", "b"), pattern("y:{id}", "a", "b"), wire.Committed),
+	) {
+		t.Error("a false alarm after a repeat")
+	}
 	if !reuses(away, release("into", pattern("{id}", "b"), pattern("y:{id}", "a"), wire.Committed)) {
 		t.Error("a re-key may move memories into a retired namespace")
 	}
