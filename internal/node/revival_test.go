@@ -164,3 +164,31 @@ func (c *cluster) stepClocks(by time.Duration) {
 	}
 	c.wait(350 * time.Millisecond)
 }
+
+// The first put's condition allows for the batch's own erase, so it saves the record anew.
+func TestAStaleCopyIsRefusedBehindAPutOfItsBatchThatExpectsTheErase(t *testing.T) {
+	for floor, want := range map[memory.Version]memory.Code{memory.StrictVersion: memory.NeedsFloor, memory.MendedVersion: memory.StaleEpoch} {
+		c, anew := withADerivedRecord(t, floor), put("fact", time.Hour)
+		anew.IfSourcesEpoch = new(uint64(1))
+		leader := c.awaitLead()
+		if got := leader.begin(c.request(eraseTurn, anew, staleCopy()))(); got != want {
+			t.Errorf("at floor %d the batch with the stale copy got %q", floor, got)
+		}
+		if got := leader.begin(c.request(eraseTurn, anew, anew))(); got != "" {
+			t.Errorf("at floor %d the batch without it got %q", floor, got)
+		}
+	}
+}
+
+// A line that fails its condition is skipped, and the batch goes on.
+func TestAStaleCopyIsRefusedBehindAStaleLine(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		c, line := withADerivedRecord(t, floor), staleCopy()
+		c.do(eraseTurn)
+		c.do(put("fact", time.Hour))
+		line.Key, line.Line = "other", &wire.Line{UpdatedAt: dawn.Add(c.now)}
+		if got := c.awaitLead().begin(c.request(line, staleCopy()))(); got != memory.StaleEpoch {
+			t.Errorf("at floor %d the batch with the stale copy got %q", floor, got)
+		}
+	}
+}

@@ -12,6 +12,9 @@ owner's entry with a later time.
 trial already waits. What the batch's own erases may do is judged by its shape: erase, put, and a guarded put of the same record gets `needs_floor`.
 The same order closes a sibling, a trial that ended because the owner's erases were still to be indexed.
 
+A review of that found two more. The first stale copy ended the judging, though a line of an import that fails is skipped and the batch goes on.
+And a put whose own condition allowed for the batch's erase was not taken for one that saves the record anew. Now every copy is judged.
+
 **Cost.** Below floor 4, a batch of that shape is refused even if its erase takes nothing. Other batches no longer wait for the owner's puts.
 
-**Tests.** `shard.TestATrialThatEndsEarlyLetsNoStaleCopyThrough`, and the four `TestAStaleCopyIsRefusedBehindA…` in `internal/node`.
+**Tests.** `shard.TestATrialThatEndsEarlyLetsNoStaleCopyThrough`, and the six `TestAStaleCopyIsRefusedBehindA…` in `internal/node`.

@@ -31,8 +31,6 @@ type Outcome struct {
 
 	repeat bool // the request had been applied before
 	strict bool // the Response is a refusal that came with store version 3
-
-	restated *wire.Request // by a trial, to be logged in place of the original
 }
 
 // A step is one entry being applied. It changes its own copy of the state.
@@ -44,6 +42,8 @@ type step struct {
 	meter meter
 	fresh *wire.Fresh
 	trial bool // it is only being tried
+
+	restated *wire.Request // by a trial, to be logged in place of the original
 }
 
 // Apply applies the entry at this index of the log. The batch must be empty,

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -28,34 +30,35 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 }
 
 // tryCopies judges the puts with IfSourcesEpoch before any operation runs, since the log may
-// get further than the trial. It gives a stale one the condition that every version refuses.
+// get further than the trial. It gives each stale one the condition that every version refuses.
 // Logged so, its refusal is remembered for its repeats.
-func (w *writing) tryCopies() (_ Outcome, decided bool) {
+func (w *writing) tryCopies() *memory.Error {
 	if !w.trial || w.StoreFence() >= memory.MendedVersion {
-		return Outcome{}, false
+		return nil
 	}
 	// The entry will not do this work.
 	defer func(before meter) { w.meter = before }(w.meter)
 	w.meter.bounded = false
 
-	erased, savedAnew := false, map[memory.Source]bool{}
+	// Of the puts after an erase, the laxest condition under each name. A record that one saves anew passes for the old.
+	erased, laxest := false, map[memory.Source]uint64{}
 	for i := range w.req.Ops {
 		op := &w.req.Ops[i]
-		switch name := nameOf(w.req, op); {
-		case op.Kind.Erases():
-			erased = true
-		case op.IfSourcesEpoch == nil:
-			if erased && op.Kind == wire.Put {
-				savedAnew[w.names().Origin(name)] = true
+		if erased = erased || op.Kind.Erases(); op.Kind != wire.Put {
+			continue
+		}
+		name, epoch := nameOf(w.req, op), *cmp.Or(op.IfSourcesEpoch, new(uint64(math.MaxUint64)))
+		if op.IfSourcesEpoch != nil && w.wouldRevive(name, epoch) {
+			op.IfEpoch, w.restated = op.IfSourcesEpoch, w.req
+		} else if erased {
+			origin := w.names().Origin(name)
+			if epoch < laxest[origin] {
+				return errRevisesOwn
 			}
-		case w.wouldRevive(name, *op.IfSourcesEpoch):
-			op.IfEpoch = op.IfSourcesEpoch
-			return Outcome{restated: w.req}, true
-		case erased && savedAnew[w.names().Origin(name)]:
-			return Outcome{Response: wire.Refusal(errRevisesOwn), strict: true}, true
+			laxest[origin] = epoch
 		}
 	}
-	return Outcome{}, false
+	return nil
 }
 
 // mayHaveBegunAfter reports whether a record may be newer than the erase that ended an epoch.

@@ -166,8 +166,8 @@ func (s *State) NeedsTrial(req *wire.Request) bool {
 func (s *State) Try(b packed.Batch, e *wire.Entry) (*wire.Response, error) {
 	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
 	outcome, err := st.write(e.Body)
-	if outcome.restated != nil {
-		e.Body = codec.Append(nil, outcome.restated)
+	if st.restated != nil {
+		e.Body = codec.Append(nil, st.restated)
 	}
 	if err != nil || !outcome.strict {
 		return nil, err

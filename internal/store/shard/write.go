@@ -35,8 +35,8 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if w.misjudged {
 		return Outcome{Response: wire.Refusal(resent), strict: true}, v.Err()
 	}
-	if outcome, decided := w.tryCopies(); decided {
-		return outcome, v.Err()
+	if refusal := w.tryCopies(); refusal != nil {
+		return Outcome{Response: wire.Refusal(refusal), strict: true}, v.Err()
 	}
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()

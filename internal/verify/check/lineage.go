@@ -142,22 +142,23 @@ func (c *Call) needs() memory.Version {
 	return 0
 }
 
-// revisesItsOwnPut reports whether a batch erases, puts a record without if_sources_epoch, and
-// then puts it with one, under either name of a migration. Below store floor 4 every such batch is refused.
+// revisesItsOwnPut reports whether a batch erases, puts a record, and then puts it with if_sources_epoch, where the first
+// put had none or a later one. Either name of a migration counts. Below store floor 4 every such batch is refused.
 func (j *judge) revisesItsOwnPut(c *Call) bool {
-	erased, saved, during := false, map[memory.Name]bool{}, j.erasOf(c.Start, c.End)
+	erased, saved, during := false, map[memory.Name][]*uint64{}, j.erasOf(c.Start, c.End)
 	for _, op := range c.Ops {
+		isLaxer := func(epoch *uint64) bool { return epoch == nil || *epoch > *op.IfSourcesEpoch }
 		switch name := (memory.Name{Owner: c.Owner, Namespace: op.Namespace, Key: op.Key}); {
 		case op.Kind.Erases():
 			erased = true
-		case op.IfSourcesEpoch != nil && saved[name]:
+		case op.IfSourcesEpoch != nil && slices.ContainsFunc(saved[name], isLaxer):
 			return true
-		case op.IfSourcesEpoch == nil && op.Kind == wire.Put && erased:
-			saved[name] = true
+		case op.Kind == wire.Put && erased:
+			saved[name] = append(saved[name], op.IfSourcesEpoch)
 			for e := during.first; e <= during.last; e++ {
 				if e.isOpen() {
 					if twin, side := j.migrationOf(e).twin(name); side != neither {
-						saved[twin] = true
+						saved[twin] = append(saved[twin], op.IfSourcesEpoch)
 					}
 				}
 			}

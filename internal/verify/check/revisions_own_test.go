@@ -13,6 +13,7 @@ import (
 func TestOnlyABatchThatRevisesItsOwnPutMayNeedFloor4(t *testing.T) {
 	erase, put := check.Op{Kind: wire.EraseKey, Key: "source"}, check.Op{Kind: wire.Put, Key: "k"}
 	revise, other := check.Op{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64)}, check.Op{Kind: wire.Put, Key: "other"}
+	later := check.Op{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64(1))}
 	for name, c := range map[string]struct {
 		ops     []check.Op
 		floor   memory.Version
@@ -25,6 +26,8 @@ func TestOnlyABatchThatRevisesItsOwnPutMayNeedFloor4(t *testing.T) {
 		"with another's put":    {[]check.Op{erase, other, revise}, 3, false},
 		"without the condition": {[]check.Op{erase, put, put}, 3, false},
 		"with it on both puts":  {[]check.Op{erase, revise, revise}, 3, false},
+		"after a later epoch":   {[]check.Op{erase, later, revise}, 3, true},
+		"after an earlier one":  {[]check.Op{erase, revise, later}, 3, false},
 	} {
 		call := check.Call{Version: 1, Owner: "o", Start: ms, End: 2 * ms, Ops: c.ops, Err: memory.NeedsFloor}
 		report := check.Judge(&check.History{Calls: []check.Call{call}}, check.Options{StoreFloor: c.floor})
