@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
@@ -63,7 +64,9 @@ type proposal struct {
 	id      uint64
 	kind    wire.EntryKind
 	at      time.Duration
+	time    memory.Time
 	request *request // of a WriteEntry
+	renewer *request // of a RenewEntry
 	// before, if set, runs just before the entry applies.
 	before func(e *wire.Entry)
 	// done gets nil if the term ended first. The entry may then still apply.
@@ -170,7 +173,7 @@ func (g *group) propose(e *wire.Entry, now time.Duration, p proposal) bool {
 	}
 	g.noteTerm(now)
 	g.proposed++
-	e.Proposal, p.id, p.kind, p.at = g.proposed, g.proposed, e.Kind, now
+	e.Proposal, p.id, p.kind, p.at, p.time = g.proposed, g.proposed, e.Kind, now, e.Time
 	if !g.replica.Propose(codec.Append(make([]byte, 0, len(e.Body)+32), e)) {
 		return false
 	}

@@ -21,6 +21,8 @@ type hold struct {
 	place   memory.Hash
 	waiting bool       // the erase has more to wait for
 	behind  []*request // in order
+	// An import waits for the owner's renewals too, so further ones wait for it.
+	renewals []func(now time.Duration)
 
 	proof *shard.Proof
 	term  uint64 // in which that began
@@ -64,6 +66,10 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	}
 	ofOwner := func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }
 	if s.state.RehearsesFilter(req.wire()) && s.awaitLast(ofOwner, resume) {
+		return true
+	}
+	renews := func(p *proposal) bool { return p.renewer != nil && s.state.Place(p.renewer.Owner) == h.place }
+	if s.state.TriesImport(req.wire()) && s.awaitLast(renews, resume) {
 		return true
 	}
 	if s.state.MayRevive(req.wire()) {
@@ -129,6 +135,9 @@ func (s *shardGroup) resume(h *hold, now time.Duration) {
 		return
 	}
 	delete(s.holds, h.place)
+	for _, renew := range h.renewals {
+		renew(now)
+	}
 	for i, req := range h.behind {
 		if s.write(req, now); s.holds[h.place] != nil {
 			next := s.holds[h.place]

@@ -51,6 +51,10 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 		done(nil)
 		return
 	}
+	if h := s.holds[s.state.Place(req.Owner)]; h != nil && s.state.TriesImport(h.by.wire()) {
+		h.renewals = append(h.renewals, func(now time.Duration) { s.renew(req, renewal, now, done) })
+		return
+	}
 	next := func(result *applied) {
 		switch {
 		case result == nil:
@@ -64,7 +68,7 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 	}
 	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {
 		done(wire.Refusal(s.node.clock.Refusal()))
-	} else if !s.propose(e, now, proposal{done: next}) {
+	} else if !s.propose(e, now, proposal{renewer: req, done: next}) {
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
 	}
 }

@@ -149,6 +149,9 @@ func (s *shardGroup) try(req *request, e *wire.Entry) bool {
 	if !s.state.NeedsTrial(req.wire()) {
 		return true
 	}
+	for i := range s.proposals { // it will apply at the latest time ahead of it
+		e.Time = max(e.Time, s.proposals[i].time)
+	}
 	b := s.node.store.Batch()
 	refusal, err := s.state.Try(b, e)
 	if err = discard(b, err); err != nil {
