@@ -16,7 +16,7 @@ The released binary refused it everything.
 **Cost.** A removed node whose clock is outside the certificate's dates is ignored, but runs until it is stopped.
 
 **What cannot be closed.** A certificate that expired after the node's last entry. Two peers with it who say that it is earlier look the same whether they lie or the node's
-clock is ahead, and in the second case the node must believe them. Nodes that lie are outside the fault model.
+clock is ahead, and in the second case the node must believe them. Nodes that lie are outside the fault model. `TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired` is expected to fail.
 
 **An option that failed.** To drop the map's mail and no more. A node with a wild clock and an empty disk then never got a time.
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/io/certs"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func newCerts(t *testing.T) (dir string) {
@@ -141,6 +142,24 @@ func TestWithoutATimeOnlyWhatHasSurelyExpiredIsRefused(t *testing.T) {
 		_, out := shake(t, judge.ToNodes(), anyServer(peer))
 		if (in != nil) != test.refused || (out != nil) != test.refused {
 			t.Errorf("expired %s: a caller gets %v, and a dial %v", name, in, out)
+		}
+	}
+}
+
+// The node's clock is right. The holder has answered for both other clocks, so the agreed time is its word.
+func TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired(t *testing.T) {
+	if openbug.Reproduces(t, "counts as a node") {
+		return
+	}
+	dir, now := newCerts(t), time.Now()
+	stopped := now.Add(-2 * time.Hour)
+	expired, agreed := load(t, dated(t, dir, "node", now.Add(-3*time.Hour), now.Add(-time.Hour))), false
+	judge := load(t, dir, "node").NewJudge(time.Now, func() (time.Time, bool) { return stopped, agreed })
+	judge.NotePassed(stopped)
+	if state, err := shake(t, anyServer(expired), judge.AsNode()); err == nil {
+		visitor := judge.Visitor(state)
+		if agreed = true; visitor.Standing() == access.Node {
+			t.Fatal("the expired certificate counts as a node")
 		}
 	}
 }
