@@ -64,18 +64,16 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) || p.kind == wire.PolicyEntry }, resume) {
 		return true
 	}
-	ofOwner := func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }
+	isOwners := func(other *request) bool { return other != nil && s.state.Place(other.Owner) == h.place }
+	ofOwner := func(p *proposal) bool { return isOwners(p.request) }
 	if s.state.RehearsesFilter(req.wire()) && s.awaitLast(ofOwner, resume) {
 		return true
 	}
-	renews := func(p *proposal) bool { return p.renewer != nil && s.state.Place(p.renewer.Owner) == h.place }
-	if s.state.TriesImport(req.wire()) && s.awaitLast(renews, resume) {
+	if s.state.TriesImport(req.wire()) && s.awaitLast(func(p *proposal) bool { return isOwners(p.renewer) }, resume) {
 		return true
 	}
 	if s.state.MayRevive(req.wire()) {
-		matters := func(p *proposal) bool {
-			return p.request != nil && p.request.Erases() && s.state.Place(p.request.Owner) == h.place
-		}
+		matters := func(p *proposal) bool { return ofOwner(p) && p.request.Erases() }
 		if waiting = s.awaitLast(matters, resume); waiting || !req.Erases() && !req.Imports() {
 			return waiting
 		}
@@ -94,8 +92,7 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	}
 	// Other erases only take records away, but an earlier attempt has the answer.
 	matters := func(p *proposal) bool {
-		other := p.request
-		return other != nil && (slices.ContainsFunc(other.Ops, saves) || other.ID == req.ID) && s.state.Place(other.Owner) == h.place
+		return ofOwner(p) && (slices.ContainsFunc(p.request.Ops, saves) || p.request.ID == req.ID)
 	}
 	if !s.awaitLast(matters, resume) {
 		s.reads.Prove(req.Owner, h.proof, req.Present, func(err error) {
