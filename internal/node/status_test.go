@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/control/placement"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -76,4 +77,34 @@ func TestAFloorRisesThoughAShardsLeaderCannotReachTheControlGroups(t *testing.T)
 	c.wait(5 * time.Second)
 	c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 2})
 	c.until("the floor has risen", func() bool { return c.status().Floors.App == 2 })
+}
+
+// The shard is idle, so a replica that gets no entries is not behind.
+func TestNoNodeCanStopIfTheOthersCannotReachEachOther(t *testing.T) {
+	for name, severed := range map[string]func(from, to, a, b wire.NodeID) bool{
+		"a cut":       func(from, to, a, b wire.NodeID) bool { return from == a && to == b },
+		"a deaf node": func(_, to, a, _ wire.NodeID) bool { return to == a },
+	} {
+		c := newCurrentCluster(t, 3, nil)
+		c.wait(10 * time.Second)
+		stays := c.leader().id
+		a, b := stays%3+1, (stays+1)%3+1
+		hazards := func(id wire.NodeID) []string {
+			accounts := map[wire.NodeID]*wire.NodeReply{}
+			for _, m := range c.members {
+				accounts[m.id] = new(ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{Map: true}))
+			}
+			return placement.StopHazards(id, accounts[id].Map, accounts)
+		}
+		c.severed = func(from, to wire.NodeID) bool { return severed(from, to, a, b) }
+		c.wait(10 * time.Second)
+		if len(hazards(stays)) == 0 {
+			t.Errorf("beside %s, node %d may stop", name, stays)
+		}
+		if said := hazards(a); len(said) > 0 {
+			t.Errorf("beside %s, its own end may not stop: %v", name, said)
+		}
+		c.severed = nil
+		c.until("all is well", func() bool { return len(hazards(stays)) == 0 })
+	}
 }

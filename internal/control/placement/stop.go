@@ -44,6 +44,7 @@ func stopHazard(id wire.NodeID, group *wire.Shard, cluster *wire.Map, accounts m
 	case len(leader.Roster.Voters) < Replication:
 		return "the cluster has too few nodes to do without one"
 	}
+	stays := func(other wire.NodeID) bool { return other != id && slices.Contains(leader.Roster.Voters, other) }
 	for _, voter := range leader.Roster.Voters {
 		switch replica := replicaAt(voter); {
 		case voter == id:
@@ -55,6 +56,8 @@ func stopHazard(id wire.NodeID, group *wire.Shard, cluster *wire.Map, accounts m
 			return fmt.Sprintf("node %d does not know the time", voter)
 		case replica == nil || replica.Rejoining || replica.Behind || replica.Applied+wire.NearEntries < leader.Applied:
 			return fmt.Sprintf("node %d is still catching up", voter)
+		case slices.ContainsFunc(accounts[voter].Unreached, stays):
+			return fmt.Sprintf("node %d gets no answers from another node that would stay", voter)
 		}
 	}
 	return ""
