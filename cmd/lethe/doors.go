@@ -35,8 +35,11 @@ type doorFlags struct {
 	LanggraphOwner []gateway.Template `group:"LangGraph and MCP" sep:"none" placeholder:"TEMPLATE" help:"Where a LangGraph namespace has its owner, such as 'memories/{owner}'. Repeat it for more; the first that fits wins."`
 	DefaultTTL     lifetimeFlag       `group:"LangGraph and MCP" placeholder:"30d" help:"The lifetime of what is saved there without one, or until-erased (default: refuse it)."`
 	MCPOwner       string             `group:"LangGraph and MCP" placeholder:"OWNER" help:"The one owner whose memories /mcp serves (default: the one in the header Lethe-Owner)."`
-	MCPForgetAll   bool               `group:"LangGraph and MCP" help:"On /mcp, also offer the tool that erases all of an owner's memories."`
+	// Off for the reason given at MCPCmd.ForgetAll, which also says what it gains and when to turn it on.
+	MCPForgetAll bool `group:"LangGraph and MCP" help:"On /mcp, also offer the tool that erases all of an owner's memories."`
 
+	// Fuses searches, which raised recall from 0.654 to 0.703 (docs/search.md, journal/text-search.md). It is off because memories
+	// then go to a service that no erase reaches, and puts fail when it does. Turn it on with an embedder that keeps nothing.
 	EmbedURL   string `group:"Embedding" and:"embed" placeholder:"URL" help:"Send the text of puts and searches that have no embedding to this OpenAI-compatible API, such as http://127.0.0.1:11434/v1. Its key is read from LETHE_EMBED_API_KEY."`
 	EmbedModel string `group:"Embedding" and:"embed" placeholder:"NAME" help:"The model to ask it for."`
 }

@@ -42,8 +42,10 @@ func (c *FloorShowCmd) Run(ctx context.Context) error {
 // FloorRaiseCmd is `lethe floor raise`.
 type FloorRaiseCmd struct {
 	Version memory.Version `arg:"" help:"The lowest version that may still run."`
-	Evict   bool           `help:"Refuse the renewals of older leases, rather than wait for their processes to stop."`
-	Wait    bool           `help:"Return once the floor has risen, and show meanwhile who holds it up."`
+	// Ends the wait for old processes within a lease; the gain was not measured. It is off because those then get only errors, and
+	// lose the outcome of their last writes (journal/drill.md). Turn it on for one that cannot be upgraded or stopped.
+	Evict bool `help:"Refuse the renewals of older leases, rather than wait for their processes to stop."`
+	Wait  bool `help:"Return once the floor has risen, and show meanwhile who holds it up."`
 	FleetFlags
 }
 

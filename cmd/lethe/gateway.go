@@ -21,14 +21,18 @@ type GatewayCmd struct {
 	Listen          string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: ${default})."`
 	Nodes           []string       `required:"" placeholder:"HOST:PORT" help:"Some storage nodes. Any one that is up leads to the rest."`
 	ProtocolVersion memory.Version `placeholder:"N" help:"Run no request above this app version."`
-	Sidecar         bool           `help:"Serve one caller: a request that declares no version runs at --protocol-version."`
-	Name            string         `help:"What to call this process when it holds up a drain (default: its host and pid)."`
-	AllowHost       []string       `placeholder:"NAME" help:"Without TLS, also answer to this host name, as from a proxy."`
-	MemoryMB        int64          `name:"memory-mb" default:"1024" help:"The memory that the gateway keeps within, whatever its callers send."`
-	Secure          listenFlags    `embed:""`
-	HTTPSCert       string         `name:"https-cert" and:"https" type:"path" placeholder:"FILE" help:"Show callers this certificate, in place of the one in --tls."`
-	HTTPSKey        string         `name:"https-key" and:"https" type:"path" placeholder:"FILE" help:"Its private key."`
-	Doors           doorFlags      `embed:""`
+	// Gives a version to a caller that cannot declare one; the gain was not measured. It is off because a shared gateway would
+	// then pass old callers for new ones. Turn it on where a gateway is deployed with its one caller. No journal entry covers it.
+	Sidecar bool   `help:"Serve one caller: a request that declares no version runs at --protocol-version."`
+	Name    string `help:"What to call this process when it holds up a drain (default: its host and pid)."`
+	// Lets a proxy pass its own host name; the gain was not measured. It is off because a foreign page could otherwise reach a gateway
+	// by a name that it controls. Turn it on behind a proxy, without TLS. journal/bugs/foreign-page-renews-a-memory.md has a like case.
+	AllowHost []string    `placeholder:"NAME" help:"Without TLS, also answer to this host name, as from a proxy."`
+	MemoryMB  int64       `name:"memory-mb" default:"1024" help:"The memory that the gateway keeps within, whatever its callers send."`
+	Secure    listenFlags `embed:""`
+	HTTPSCert string      `name:"https-cert" and:"https" type:"path" placeholder:"FILE" help:"Show callers this certificate, in place of the one in --tls."`
+	HTTPSKey  string      `name:"https-key" and:"https" type:"path" placeholder:"FILE" help:"Its private key."`
+	Doors     doorFlags   `embed:""`
 }
 
 const minGatewayMB = 256

@@ -15,7 +15,9 @@ import (
 type MCPCmd struct {
 	Owner      string       `short:"o" required:"" help:"Whose memories the model works with."`
 	DefaultTTL lifetimeFlag `placeholder:"30d" help:"The lifetime of what is saved without one, or until-erased (default: the model must choose)."`
-	ForgetAll  bool         `help:"Also offer the tool that erases all of the owner's memories."`
+	// Lets a model carry out "forget me" in one call; the gain was not measured. It is off because one mistaken or planted call
+	// erases the owner for good. Turn it on where a person confirms each call. No journal entry covers it.
+	ForgetAll bool `help:"Also offer the tool that erases all of the owner's memories."`
 	RemoteFlags
 }
 

@@ -75,6 +75,7 @@ func (c *MigrateCommitCmd) Run(ctx context.Context) error {
 // MigrateRollbackCmd is `lethe migrate rollback`.
 type MigrateRollbackCmd struct {
 	MigrationFlags
+	// Off for the reason given at FloorRaiseCmd.Evict, which also says what it gains and when to turn it on.
 	Evict bool `help:"Refuse the renewals of leases at or above the migration's version, rather than wait for their processes to stop."`
 	Wait  bool `help:"Return once it is rolled back, and show progress meanwhile."`
 }

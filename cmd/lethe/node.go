@@ -52,15 +52,22 @@ type NodeRunCmd struct {
 	Founding foundingFlags `embed:""`
 	Repair   repairFlags   `embed:""`
 
-	MemoryMB      int64         `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
-	ShardMB       uint32        `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: 512)."`
-	Purge         purgeFlags    `embed:""`
-	QuorumReads   bool          `help:"Confirm every read with a quorum rather than a leader lease."`
-	LogEntries    uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
-	DigestEvery   time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
-	WitnessDir    string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
-	MetricsListen string        `placeholder:"HOST:PORT" help:"Serve Prometheus metrics there, at /metrics, with the probes /healthz and /readyz; with --tls, over HTTPS."`
-	ProfileListen string        `placeholder:"HOST:PORT" help:"Serve Go's profiles there, under /debug/pprof/."`
+	MemoryMB int64      `name:"memory-mb" default:"1024" help:"The memory that the node keeps within, whatever the size of its data."`
+	ShardMB  uint32     `name:"shard-mb" placeholder:"N" help:"The size on disk above which a shard that this node leads splits (default: 512)."`
+	Purge    purgeFlags `embed:""`
+	// With this, no leader relies on its clock's rate to know that it still leads. That gain was not measured. It is off because
+	// read p99 then stayed within 10 ms only up to 596-1,418 turns/s, against 4,032-8,025 with leases (journal/leader-leases.md).
+	// Turn it on where a machine's clock can stand still or run far too slowly while the node goes on.
+	QuorumReads bool          `help:"Confirm every read with a quorum rather than a leader lease."`
+	LogEntries  uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
+	DigestEvery time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
+	WitnessDir  string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
+	// Gives alerts and probes; that gain was not measured. It is off because the port takes no key, and counting takes 1.1 to 1.2%
+	// of the CPU (docs/monitoring.md). Turn it on in production, on a private network. See journal/bugs/metrics-port-takes-descriptors.md.
+	MetricsListen string `placeholder:"HOST:PORT" help:"Serve Prometheus metrics there, at /metrics, with the probes /healthz and /readyz; with --tls, over HTTPS."`
+	// Shows where CPU and memory go, as in journal/speed.md; that gain was not measured. It is off because the port takes no key,
+	// and a profile slows the node. Turn it on while you look into one node's speed.
+	ProfileListen string `placeholder:"HOST:PORT" help:"Serve Go's profiles there, under /debug/pprof/."`
 
 	ClockFile string                 `hidden:"" help:"For drills: a file with an offset for the wall clock, such as -500ms."`
 	Via       map[wire.NodeID]string `hidden:"" help:"For drills: ID=ADDRESS sends that peer's mail through a relay."`

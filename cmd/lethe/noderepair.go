@@ -208,8 +208,10 @@ func (d *DeclareLostCmd) Run(ctx context.Context) error {
 // NodeDiscardCmd is `lethe node discard`. It is not a flag of `lethe node`, where
 // it could stay in a service's command line and wipe the disk at every start.
 type NodeDiscardCmd struct {
-	Dir   string `required:"" help:"The node's data directory."`
-	Force bool   `help:"Discard a store in which the node found no damage."`
+	Dir string `required:"" help:"The node's data directory."`
+	// Rebuilds a node whose damage it cannot see; the gain was not measured. It is off because a sound store may be a shard's last
+	// good copy (journal/disk-failures.md). Turn it on for one node at a time, while all others are well.
+	Force bool `help:"Discard a store in which the node found no damage."`
 }
 
 // Help gives the condition under which no data is lost.

@@ -14,9 +14,11 @@ import (
 
 // RestoreCmd is `lethe restore`.
 type RestoreCmd struct {
-	Target    locationArg `arg:"" help:"The lost cluster's backup target, which this cluster takes over."`
-	Backup    *time.Time  `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
-	Rehearsal bool        `help:"Only read the target, and leave it to its cluster. Later erases there do not reach this copy."`
+	Target locationArg `arg:"" help:"The lost cluster's backup target, which this cluster takes over."`
+	Backup *time.Time  `placeholder:"TIME" help:"The backup, as listed (default: the newest that is complete)."`
+	// Tries a backup while its cluster runs; the gain was not measured. It is off because a copy that takes no claim on the target
+	// (journal/backup-fencing.md) keeps what is erased later. Turn it on for a trial, and delete the copy afterwards.
+	Rehearsal bool `help:"Only read the target, and leave it to its cluster. Later erases there do not reach this copy."`
 	RemoteFlags
 }
 

@@ -49,8 +49,10 @@ func (f *AccessFlags) options(options client.Options) client.Options {
 
 // listenFlags say how a server is protected.
 type listenFlags struct {
-	TLS      string `name:"tls" env:"LETHE_TLS" placeholder:"DIR" help:"This role's directory from 'lethe certs'. With it, every caller needs TLS and an API key."`
-	Insecure bool   `env:"LETHE_INSECURE" help:"Listen beyond loopback without --tls. Whoever can reach a storage node can then read and erase everything."`
+	TLS string `name:"tls" env:"LETHE_TLS" placeholder:"DIR" help:"This role's directory from 'lethe certs'. With it, every caller needs TLS and an API key."`
+	// Lets a cluster span machines without certificates; what that saves was not measured. It is off because nodes then trust
+	// whoever reaches them (journal/keys.md). Turn it on only for a trial, or on a network that nobody else can reach.
+	Insecure bool `env:"LETHE_INSECURE" help:"Listen beyond loopback without --tls. Whoever can reach a storage node can then read and erase everything."`
 }
 
 // load returns the certificates of a process that is to listen at an address.

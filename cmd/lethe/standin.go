@@ -26,6 +26,8 @@ func (StandinCmd) Help() string {
 
 type standinFlags struct {
 	AccessFlags
+	// Lets crews run on other machines, as in journal/scale.md; the gain was not measured. It is off because they check no caller.
+	// Turn it on for a run across machines, on a network that nobody else can reach.
 	Insecure bool `env:"LETHE_INSECURE" help:"Listen beyond loopback. The director and the crews trust whoever reaches them."`
 }
 

@@ -55,9 +55,11 @@ type Config struct {
 	Cores        int           // that the node may use; they bound its long reads
 	PurgeWithin  time.Duration // how soon dead rows leave the files; 0 is a day
 	ReplaceAfter time.Duration // how long a node may be silent; 0 is five minutes
-	AlwaysLooks  bool          // take no leader's word that a name is new, so that state hashes check it
-	Logger       *slog.Logger
-	Observer     Observer // may be nil
+	// It is off because followers then read the disk for each put: 6.2 reads a turn, against 3.8 (journal/segments.md).
+	// Turn it on in tests, on some replicas only, as the simulator does. What it catches was not measured.
+	AlwaysLooks bool // take no leader's word that a name is new, so that state hashes check it
+	Logger      *slog.Logger
+	Observer    Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
 }

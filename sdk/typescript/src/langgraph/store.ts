@@ -23,13 +23,19 @@ export interface StoreOptions {
   ttl?: {
     /** In minutes, and Infinity means "until erased". Without it each put needs a ttl, which a graph's cannot give. */
     defaultTtl?: number;
+    // Keeps what is in use; the gain was not measured. It is off because a read is then a logged write, and a memory that is
+    // read never expires (journal/paging-and-renewal.md). Turn it on where a lifetime should count from the last use.
     /** Starts an item's lifetime over whenever it is read. */
     refreshOnRead?: boolean;
   };
   /** Embeds items and queries. Without it a query is a text search. */
   index?: IndexConfig;
+  // Raised recall to 0.703, from 0.421 by embedding alone (docs/search.md, journal/text-search.md). It is off because callers
+  // of a LangGraph store expect cosines. Turn it on unless they compare scores with a threshold.
   /** With an index, ranks by text and embedding together. Scores are then not cosines. */
   fuse?: boolean;
+  // Lets code that searches across users run unchanged; the gain was not measured. It is off because such a search reads
+  // everyone's memories, one owner at a time. Turn it on in tests and tools. No journal entry covers it.
   /** Lets a prefix that names no owner read every owner, if the cluster has at most this many. */
   scanOwners?: number;
 }

@@ -64,11 +64,19 @@ class LetheStore(BaseStore):
             scan_owners: Lets a prefix that names no owner read every owner, if the cluster has at most this many.
         """
         self.client = client if isinstance(client, Lethe) else Lethe(client)
+        # Refreshing keeps what is in use; the gain was not measured. It is off because a read is then a logged write,
+        # and a memory that is read never expires (journal/paging-and-renewal.md). Turn it on to count lifetimes from
+        # the last use.
         self.ttl_config = {"refresh_on_read": False, **(ttl or {})}
         self.index_config = index
         self.embeddings = ensure_embeddings(index.get("embed")) if index else None
         self._templates = Templates(owner)
+        # Fusing raised recall to 0.703, from 0.421 by embedding alone (docs/search.md, journal/text-search.md). It is
+        # off because callers of a LangGraph store expect cosines. Turn it on unless they compare scores with a
+        # threshold.
         self._fuse = fuse
+        # Scanning lets code that searches across users run unchanged; the gain was not measured. It is off because it
+        # reads everyone's memories, one owner at a time. Turn it on in tests and tools. No journal entry covers it.
         self._scan_owners = scan_owners
 
     def batch(self, ops: Iterable[Op]) -> list[Result]:
