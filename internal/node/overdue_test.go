@@ -43,13 +43,17 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 		c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace(label), MaxTTLSeconds: seconds, Version: 1}})
 	}
 	for name, story := range map[string]struct {
-		end    func(*cluster)
-		spared string // is added to the name of an owner who can still list another namespace
+		end      func(*cluster)
+		spared   string // is added to the name of an owner who can still list another namespace
+		uncapped string // that namespace
 	}{
-		"a touch":                  {touch, " too"},
-		"a touch and a split":      {func(c *cluster) { touch(c); c.split() }, " too"},
-		"a touch and a new leader": {func(c *cluster) { touch(c); c.leader().kill() }, " too"},
-		"a policy":                 {func(c *cluster) { capFor(c, "notes", 60) }, ""},
+		"a touch":                  {touch, " too", "other"},
+		"a touch and a split":      {func(c *cluster) { touch(c); c.split() }, " too", "other"},
+		"a touch and a new leader": {func(c *cluster) { touch(c); c.leader().kill() }, " too", "other"},
+		"a policy":                 {func(c *cluster) { capFor(c, "notes", 60) }, "", "other"},
+		"a re-key into a policy": {func(c *cluster) {
+			c.call(wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"brief"}))})
+		}, "", "more"},
 	} {
 		for _, version := range []memory.Version{memory.DerivedVersion, memory.StoreVersion} {
 			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
@@ -57,6 +61,7 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 				c.do(in("notes", put("k", time.Hour)))
 				c.do(in("other", put("k", time.Hour)))
 				capFor(c, "other", 3600)
+				capFor(c, "brief", 60)
 				target := c.setTarget()
 				c.until("the backup is complete", func() bool { return c.backups()[0].Complete })
 				target.down = true
@@ -80,7 +85,7 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 						t.Errorf("%s gets %q, want %q", what, code, want.code)
 					}
 				}
-				if code := c.codeOf(c.owner+story.spared, in("other", list)); code != "" && code != wire.Misrouted {
+				if code := c.codeOf(c.owner+story.spared, in(story.uncapped, list)); code != "" && code != wire.Misrouted {
 					t.Errorf("a list that nothing has changed gets %s", code)
 				}
 
@@ -96,4 +101,38 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAWriteThatShowsAnAbsenceWaitsForItsEvidence(t *testing.T) {
+	create, line := in("notes", put("k", 0)), in("notes", put("k", 0))
+	create.Lifetime, create.IfRevision = memory.Lifetime{Deadline: memory.UntilErased}, new(uint64)
+	for name, op := range map[string]*wire.Op{"a put of what is absent": &create, "an imported line": &line} {
+		c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+		c.do(in("notes", put("k", time.Hour)))
+		target := c.setTarget()
+		c.wait(time.Second)
+		target.down = true
+		c.confirms(in("notes", shorten))
+		c.wait(40 * time.Second)
+		c.wait(40 * time.Second)
+		line.Lifetime, line.Line = create.Lifetime, &wire.Line{UpdatedAt: dawn.Add(c.now)}
+		if c.confirms(*op) {
+			t.Errorf("%s shows that the record has gone, and a restore would bring it back", name)
+		}
+	}
+}
+
+func TestAPutThatAReKeyHasCappedWaitsForItsEvidence(t *testing.T) {
+	c, kept := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion), in("notes", put("k", time.Hour))
+	c.do(kept)
+	c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("brief"), MaxTTLSeconds: 60, Version: 1}})
+	target := c.setTarget()
+	c.until("the backup is complete", func() bool { return c.backups()[0].Complete })
+	target.down = true
+	c.call(wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"brief"}))})
+	if c.wait(10 * time.Second); c.confirms(kept) {
+		t.Error("the put is acknowledged with a cap that a restore would not know")
+	}
+	target.down = false
+	c.until("the put is acknowledged", func() bool { return c.confirms(kept) })
 }

@@ -19,4 +19,7 @@ With the target up that is as long as one shipment takes. While a shard has unsh
 
 **What failed.** At first the refusal was one that a session retries. A real client tried for 10 s, and then named a follower's refusal as the cause. It is now final once the target has been away for 3 s.
 
-**Test.** `TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored` in `internal/node`.
+A tester of this fix then found two gaps on real processes. A re-key into a capped namespace ends records though no policy changes, so all policies now count once a re-key has taken a step that the target lacks.
+And a put with `if_revision: 0` shows an absence by succeeding, as an imported line's verdict does.
+
+**Tests.** `TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored`, `TestAWriteThatShowsAnAbsenceWaitsForItsEvidence` and `TestAPutThatAReKeyHasCappedWaitsForItsEvidence` in `internal/node`.

@@ -11,8 +11,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A deadline that was brought forward, or a new policy, ends records whether or not the
-// backup target has its note. Until it has, a restore would bring them back. So no answer
+// A deadline that was brought forward, a new policy, or a re-key into a policy ends records whether
+// or not the backup target has its note. Until it has, a restore would bring them back. So no answer
 // may show that they have gone.
 
 // Overdue is an index of those notes. Like Owed it is a cache, and its zero value is ready.
@@ -40,6 +40,18 @@ func (s *State) MayBeOverdue() bool {
 
 // HasShippedRules reports whether the target has the shard's policies, if there is a target.
 func (s *State) HasShippedRules() bool { return s.Founded() && s.work.Journal.Held == nil }
+
+// mayCapAnew reports whether an era's policies may cover records that they do not at the target.
+func (s *State) mayCapAnew(era *backup.Era) bool {
+	held := s.work.Journal.Held
+	return s.owesNames() || held != nil && era.Policies.Revision > held.Policies
+}
+
+// owesNames reports whether a re-key has taken a step since the target last had the rules.
+func (s *State) owesNames() bool {
+	held := s.work.Journal.Held
+	return held != nil && held.Migration.Step != s.work.Migration.Step
+}
 
 // Shipped forgets the notes up to one that the target has, and returns the last such note.
 func (o *Overdue) Shipped(stream wire.Stream, note uint64) uint64 {
@@ -79,9 +91,9 @@ func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) {
 			return
 		case note.Deadline != 0:
 			o.addDeadline(o.read+1, note)
-		case note.Era != nil && j.Held != nil && note.Era.Policies.Revision > j.Held.Policies:
+		case note.Era != nil && s.mayCapAnew(note.Era):
 			for _, p := range barrier.PoliciesOf(note.Era.Policies) {
-				if earlier == nil || !slices.Contains(earlier.rules.Policies, p) {
+				if earlier == nil || s.owesNames() || !slices.Contains(earlier.rules.Policies, p) {
 					o.policies[p] = o.read + 1
 				}
 			}
@@ -143,6 +155,8 @@ func absenceShown(req *wire.Request, resp *wire.Response, i int) (_ memory.Sourc
 		return named, resp.Results[i].Records.Len() == 0
 	case wire.List, wire.Search, wire.ListNamespaces, wire.ListOwners:
 		return named, true
+	case wire.Put:
+		return named, op.Line != nil || op.IfRevision != nil && *op.IfRevision == 0
 	default:
 		return named, false
 	}

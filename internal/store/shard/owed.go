@@ -79,9 +79,9 @@ func (o *Owed) catchUp(r kv.Reader, s *State, shipped uint64) error {
 }
 
 func (o *Owed) add(number uint64, note backup.Note, s *State) {
-	switch held := s.work.Journal.Held; {
+	switch {
 	case note.Era != nil:
-		if held != nil && note.Era.Policies.Revision > held.Policies {
+		if s.mayCapAnew(note.Era) {
 			added := slices.DeleteFunc(barrier.PoliciesOf(note.Era.Policies), func(p barrier.Policy) bool { return slices.Contains(o.policies, p) })
 			o.policies, o.lastEra = append(o.policies, added...), number
 		}
