@@ -10,10 +10,13 @@ stream anew for each chunk, so each of those was a run.
 
 **Not taken.** Following the callback managers, as Python does: without a handler, TypeScript makes none.
 
-The CommonJS build has classes of its own. A `.cts` module requires it, so a bundler follows that too, which it would not do for `createRequire`.
-A bare `require` broke every ES bundle, which cannot load that build. A failure is now passed over. That was tried with esbuild, in both formats.
+That was too narrow. Two testers found the same in a branch, a map, a retry, fallbacks, a tool that yields and any `transform`. Now every class that LangChain
+exports has its `invoke` and `transform` wrapped. In Python a tester found it only in a sequence's `batch`, for steps that get no config.
 
-**Cost.** Three more wrapped methods in each build. The inputs of one `batch` of a sequence share a run. Loading both builds took the import of the store from 372 to 390 ms
+The CommonJS build has classes of its own. We first required it from a module that bundlers follow. That broke ES bundles twice: they cannot load that build,
+and with a newer LangSmith they cannot even resolve it. Now only a program that requires the store gets that module. That was tried with esbuild, in both formats.
+
+**Cost.** The inputs of one `batch` of a sequence share a run. Loading both builds took the import of the store from 372 to 390 ms
 to 449 to 588 ms, and from 75 to 87 MiB, in three runs each on a busy machine.
 
-**Tests.** "nor can a sequence of graphs, or a function that streams" and "a sequence of the CommonJS build is one run", in `runs.test.js`.
+**Tests.** `test_a_batch_of_a_sequence_is_a_run_also_for_steps_that_get_no_config`; "nor can the parts of…", "nor can a sequence of graphs, or a function that streams" and "a sequence of the CommonJS build is one run", in `runs.test.js`.

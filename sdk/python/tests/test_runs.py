@@ -16,6 +16,7 @@ from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
+from langchain_core.runnables import RunnablePassthrough
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.config import get_store
@@ -226,6 +227,62 @@ def test_each_of_langmems_background_jobs_is_a_run(store, owner):
             assert len(keys(store, ("memories", owner))) == saved
 
 
+def job(call):
+    """Gives what a ReflectionExecutor runs."""
+    return SimpleNamespace(namespace=(), invoke=lambda _: call())
+
+
+@pytest.mark.parametrize("config", [None, {"configurable": {"user": "ana"}}])
+def test_a_job_is_held_to_the_run_that_submitted_it(store, home, owner, config):
+    with ReflectionExecutor(job(lambda: store.put(home, "summary", {})), store=store) as executor:
+        read, save = lambda: store.search(home), lambda: executor.submit({}, config).result()
+        with pytest.raises(StaleEpochError):
+            chain(read, lambda: store.client.erase_owner(owner), save).invoke({})
+        chain(read, save).invoke({})
+    assert keys(store, home) == ["summary"]
+
+
+def test_jobs_that_share_a_config_do_not_share_a_run(store, home, owner):
+    config = {"configurable": {}}
+
+    def summarize():
+        store.search(home)
+        store.client.erase_owner(owner)
+        elsewhere(second.submit, {}, config).result()
+        store.put(home, "summary", {})
+
+    with (
+        ReflectionExecutor(job(summarize), store=store) as first,
+        ReflectionExecutor(job(lambda: store.put(home, "later", {})), store=store) as second,
+        pytest.raises(StaleEpochError),
+    ):
+        first.submit({}, config).result()
+    assert keys(store, home) == ["later"]
+
+
+def test_the_store_works_in_a_jobs_callback(store, home):
+    attached = threading.Event()
+    with ReflectionExecutor(job(attached.wait), store=store) as executor:
+        executor.submit({}, {"configurable": {}}).add_done_callback(lambda _: store.put(home, "done", {}))
+        attached.set()
+    assert keys(store, home) == ["a", "b", "done"]
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_batch_of_a_sequence_is_a_run_also_for_steps_that_get_no_config(store, home, owner, awaited):
+    read = RunnablePassthrough(lambda _: store.search(home))
+    erase = RunnablePassthrough(lambda _: store.client.erase_owner(owner))
+    save = RunnablePassthrough(lambda _: store.put(home, "summary", {}))
+
+    def batch(steps):
+        return asyncio.run(steps.abatch([{}])) if awaited else steps.batch([{}])
+
+    with pytest.raises(StaleEpochError):
+        batch(read | erase | save)
+    batch(read | save)
+    assert keys(store, home) == ["summary"]
+
+
 def test_ordinary_deletes_fail_no_put(store, home):
     def consolidate():
         for item in store.search(home):
@@ -315,12 +372,15 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, so
     assert keys(store, home) == ["a", "b"]
 
 
-def test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_anew(store, home, source):
+@pytest.mark.parametrize("reads_again", [False, True])
+def test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_anew(store, home, source, reads_again):
     def node():
         store.get(home, "a")
         item = store.get(home, "fact")
         store.client.erase_key(*source)
         elsewhere(store.put, home, "fact", {"n": 0})
+        if reads_again:
+            store.search(home)
         store.put(home, "fact", item.value)
 
     with pytest.raises(StaleEpochError):

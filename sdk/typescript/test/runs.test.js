@@ -3,11 +3,12 @@
 import { dev, devAtFloor2, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
+import { readFile } from "node:fs/promises";
 import { createRequire } from "node:module";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { setContextVariable } from "@langchain/core/context";
-import { RunnableLambda } from "@langchain/core/runnables";
+import { RunnableBranch, RunnableLambda, RunnableMap } from "@langchain/core/runnables";
 import { tool } from "@langchain/core/tools";
 import {
   Annotation,
@@ -153,6 +154,47 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     }
   });
 
+  const graphOf = (...steps) => chain(steps, { store });
+  const fails = () => Promise.reject(new Error("the model is away"));
+  const wholes = {
+    "a branch": (first, last) =>
+      RunnableBranch.from([[graphOf(first).pipe(() => true), graphOf(last).pipe(() => true)], fails]).invoke({}),
+    "a map": (first, last) => {
+      let done;
+      const ready = new Promise((resolve) => (done = resolve));
+      return RunnableMap.from({ first: graphOf(first, done), last: graphOf(() => ready, last) }).invoke({});
+    },
+    "a retry": (first, last) => {
+      const attempts = [graphOf(last), graphOf(first, fails)];
+      return RunnableLambda.from((input) => attempts.pop().invoke(input))
+        .withRetry({ stopAfterAttempt: 2 })
+        .invoke({});
+    },
+    "a batch with fallbacks": (first, last) =>
+      graphOf(first, fails)
+        .withFallbacks([graphOf(last)])
+        .batch([{}]),
+    "a tool that yields": (first, last) => {
+      async function* call() {
+        yield await first(store);
+        await last(store);
+      }
+      return tool(call, { name: "tool", schema: { type: "object" } }).invoke({});
+    },
+    "a graph's transform": async (first, last) => {
+      for await (const chunk of graphOf(first, last).transform(ReadableStream.from([{}]), {})) assert.ok(chunk);
+    },
+  };
+  for (const [name, call] of Object.entries(wholes)) {
+    test(`floor ${floor}: nor can the parts of ${name}`, async () => {
+      const { read, erase, save, holds } = await newUser();
+      await assert.rejects(call((given) => read(given).then(erase), save));
+      await holds();
+      await call(read, save);
+      await holds("summary");
+    });
+  }
+
   test(`floor ${floor}: nor can a graph of LangGraph's CommonJS build`, async () => {
     const { read, erase, save, holds } = await newUser();
     const { entrypoint, task } = createRequire(import.meta.url)("@langchain/langgraph");
@@ -230,7 +272,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   });
 
   test(`floor ${floor}: nor once another has saved it anew, though another's change is no obstacle`, async () => {
-    for (const erased of ["1", "another"]) {
+    for (const [erased, readsAgain] of [["1"], ["1", true], ["another"], ["another", true]]) {
       const { owner, home, read } = await newUser();
       const source = { namespace: ["chat"], key: "1" };
       await lethe.put({ owner, ...source, value: "I drink tea", ttlSeconds: 60 });
@@ -240,6 +282,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
         await read(given);
         await lethe.eraseKey({ owner, ...source, key: erased });
         await lethe.put({ ...fact, value: { n: 0 } });
+        if (readsAgain) await read(given);
         await given.put(home, "fact", { n: 2 });
       };
       const run = chain([node], { store }).invoke({});
@@ -401,4 +444,19 @@ test("the store loads where nothing can be required, as in an ES bundle", async 
     };
     import("@lanternway/lethe/langgraph");`;
   await promisify(execFile)(process.execPath, ["--input-type=commonjs", "--eval", program]);
+});
+
+test("an ES program's bundle gets no CommonJS build, which may not resolve", async () => {
+  const folder = new URL(".", import.meta.resolve("@lanternway/lethe/langgraph"));
+  const imported = ["./store.js"];
+  for (const name of imported) {
+    assert.doesNotMatch(name, /\.cjs$/);
+    const text = await readFile(new URL(name, folder), "utf8");
+    for (const [, next] of text.matchAll(/from "(\.\/[^"]+)"/g)) if (!imported.includes(next)) imported.push(next);
+  }
+  assert.ok(imported.includes("./current.js"));
+});
+
+test("a CommonJS program gets the same store", () => {
+  assert.equal(createRequire(import.meta.url)("@lanternway/lethe/langgraph").LetheStore, LetheStore);
 });

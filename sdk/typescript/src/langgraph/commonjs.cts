@@ -1,11 +1,5 @@
-// LangChain's CommonJS build, by a require that bundlers follow too.
+// What a CommonJS program gets. It names LangChain's CommonJS build, so that the program's bundle has the guard on that too.
 
-let runnables: typeof import("@langchain/core/runnables") | undefined;
-try {
-  // eslint-disable-next-line @typescript-eslint/no-require-imports
-  runnables = require("@langchain/core/runnables");
-} catch {
-  // An ES bundle cannot load that build, so its program has none to guard.
-}
-
-export = { runnables };
+/* eslint-disable @typescript-eslint/no-require-imports */
+require("./current.js").follow({ ...require("@langchain/core/runnables"), ...require("@langchain/core/tools") });
+module.exports = require("./store.js");

@@ -1,13 +1,14 @@
 // Which run a call belongs to.
 //
 // No part of a config is new for each outermost run and reaches all of its parts: a tool does not get the graph's writer,
-// and a graph's queue sends its nodes' operations on with no config at all. But every runnable enters LangChain's
+// and a graph's queue sends its nodes' operations on with no config at all. But every part enters LangChain's
 // AsyncLocalStorage, of which a process has one, so this module wraps that entry.
 
 import { AsyncLocalStorage } from "node:async_hooks";
-import * as esBuild from "@langchain/core/runnables";
+import { createRequire } from "node:module";
+import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
-import commonJs from "./commonjs.cjs";
+import * as tools from "@langchain/core/tools";
 import { Run } from "./runs.js";
 
 const runs = new AsyncLocalStorage<Run>();
@@ -26,7 +27,7 @@ const enter = storage.run.bind(storage);
 storage.run = (trace: object | undefined, ...rest) =>
   runs.getStore() || !isRunnable(trace) ? enter(trace, ...rest) : runs.run(new Run(), () => enter(trace, ...rest));
 
-// Two runnables enter it for each of their parts, and never as a whole: a sequence, and a function that streams.
+// Many runnables enter it for each of their parts, or for each chunk, and never as a whole. So their calls begin the run too.
 
 type Method = (this: unknown, ...args: unknown[]) => unknown;
 
@@ -38,15 +39,38 @@ function wrap(target: object, name: string, around: (call: () => unknown) => unk
   };
 }
 
-const commonJsBuild = commonJs.runnables ?? esBuild;
+const inRun = (call: () => unknown) => runs.run(currentRun(), call);
 
-// Each build has classes of its own, unless a bundler has chosen one for both.
-for (const sequence of new Set([esBuild.RunnableSequence, commonJsBuild.RunnableSequence]))
-  for (const name of ["invoke", "batch"]) wrap(sequence.prototype, name, (call) => runs.run(currentRun(), call));
+function eachChunkInRun(call: () => unknown): AsyncGenerator {
+  const [run, chunks] = [currentRun(), call() as AsyncGenerator];
+  for (const name of ["next", "return", "throw"]) wrap(chunks, name, (resume) => runs.run(run, resume));
+  return chunks;
+}
 
-for (const lambda of new Set([esBuild.RunnableLambda, commonJsBuild.RunnableLambda]))
-  wrap(lambda.prototype, "transform", (call) => {
-    const [run, chunks] = [currentRun(), call() as AsyncGenerator];
-    for (const name of ["next", "return", "throw"]) wrap(chunks, name, (resume) => runs.run(run, resume));
-    return chunks;
-  });
+const followed = new WeakSet<object>();
+
+type Build = typeof runnables & typeof tools;
+
+/** Wraps the classes of one build of LangChain, once. */
+export function follow(build: Build): void {
+  if (followed.has(build.Runnable)) return;
+  followed.add(build.Runnable);
+  for (const kind of new Set<unknown>(Object.values(build))) {
+    const prototype = (kind as { prototype?: object }).prototype ?? {};
+    if (kind !== build.Runnable && !(prototype instanceof build.Runnable)) continue;
+    if (Object.hasOwn(prototype, "invoke")) wrap(prototype, "invoke", inRun);
+    if (Object.hasOwn(prototype, "transform")) wrap(prototype, "transform", eachChunkInRun);
+  }
+  // Any other batch makes one call for each input, and so one run.
+  for (const kind of [build.RunnableSequence, build.RunnableWithFallbacks, build.RunnableRetry])
+    wrap(kind.prototype, "batch", inRun);
+}
+
+follow({ ...runnables, ...tools });
+try {
+  // The CommonJS build has classes of its own. Bundlers do not follow this require; they follow that of commonjs.cts.
+  const load = createRequire(import.meta.url);
+  follow({ ...load("@langchain/core/runnables"), ...load("@langchain/core/tools") } as Build);
+} catch {
+  // A bundle cannot load that build.
+}

@@ -17,6 +17,10 @@ interface Item {
   revision: number;
 }
 
+/** An item that was saved anew has another createdAt. */
+const livesOnAs = (item: Item, memory: t.Memory) =>
+  memory.createdAt.getTime() === item.createdAt || memory.revision === item.revision;
+
 /** What a run knows of one owner. */
 interface Reading {
   /** The epoch of its first read. */
@@ -74,7 +78,10 @@ export class Guard {
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
     for (const memory of memories) {
       const [name, { namespace, key, revision }] = [nameOf(memory), memory];
-      reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: memory.createdAt.getTime(), revision });
+      const item = reading.items.get(name);
+      // If an erase may have taken the one that it knows, the run may still put that one back.
+      if (!item || epoch <= item.livedAt || livesOnAs(item, memory))
+        reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: memory.createdAt.getTime(), revision });
       reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }
@@ -140,10 +147,8 @@ export class Guard {
     return puts.filter((put) => (copiedBy(put, reading)?.livedAt ?? Infinity) < reading.epoch);
   }
 
-  /** An item that was saved anew has another createdAt. */
   lookAgain(owner: string, put: PutOf, { memory, epoch }: t.Found): void {
     const item = copiedBy(put, this.#owners.get(owner));
-    if (item && memory && (memory.createdAt.getTime() === item.createdAt || memory.revision === item.revision))
-      item.livedAt = Math.max(item.livedAt, epoch);
+    if (item && memory && livesOnAs(item, memory)) item.livedAt = Math.max(item.livedAt, epoch);
   }
 }

@@ -2,20 +2,27 @@
 
 LangGraph has no object that is new for each outermost run and reaches all of its parts: a RunControl or a callback
 manager may serve many runs, and a tool's own config replaces the one that it would inherit. But each part gets its
-callbacks from get_child of the run above it, so this module wraps that method.
+callbacks from get_child of the run above it, so this module wraps that method. Two things give their parts no
+callbacks, and are wrapped too: a sequence's batch, and LangMem's executor.
 """
 
+import contextlib
 import functools
 import threading
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextvars import ContextVar
 from typing import Any
 
 from langchain_core.callbacks import AsyncParentRunManager, BaseCallbackHandler, ParentRunManager
+from langchain_core.runnables import RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
 from ._runs import Run
 
+_JOBS_RUN = "__lethe_run"
+
 _lock = threading.Lock()
+_batch_run: ContextVar[Run | None] = ContextVar("lethe_batch_run", default=None)
 
 
 class _Carrier(BaseCallbackHandler):
@@ -33,19 +40,16 @@ def _carried(handlers: Iterable[BaseCallbackHandler]) -> Run | None:
     return next((handler.run for handler in handlers if isinstance(handler, _Carrier)), None)
 
 
+def _current_config() -> RunnableConfig:
+    config = var_child_runnable_config.get()
+    return config if isinstance(config, dict) else {}  # LangMem leaves a marker there after a job
+
+
 def current_run() -> Run:
     """Outside any runnable, each call is a run of its own."""
-    config = var_child_runnable_config.get() or {}
-    if run := _carried(getattr(config.get("callbacks"), "inheritable_handlers", ())):
-        return run
-    # LangMem's executor starts no runnable for a job, but gives each a new Runtime, in a config that it may use again.
-    configurable = config.get("configurable", {})
-    if runtime := configurable.get("__pregel_runtime"):
-        with _lock:
-            job, run = configurable.get("__lethe_job", (None, None))
-            if job is not runtime:
-                _, run = configurable["__lethe_job"] = runtime, Run()
-    return run or Run()
+    config = _current_config()
+    carried = _carried(getattr(config.get("callbacks"), "inheritable_handlers", ()))
+    return carried or config.get("configurable", {}).get(_JOBS_RUN) or _batch_run.get() or Run()
 
 
 def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
@@ -61,5 +65,41 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
     return wrapper
 
 
+@contextlib.contextmanager
+def _as_one_run() -> Iterator[None]:
+    token = _batch_run.set(current_run())
+    try:
+        yield
+    finally:
+        _batch_run.reset(token)
+
+
+def _awaited_as_one_run(abatch: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(abatch)
+    async def wrapper(*args: Any, **kwargs: Any) -> Any:
+        with _as_one_run():
+            return await abatch(*args, **kwargs)
+
+    return wrapper
+
+
+def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
+    @functools.wraps(submit)
+    def wrapper(executor: Any, payload: Any, /, config: RunnableConfig | None = None, **kwargs: Any) -> Any:
+        if config := config or _current_config():  # a copy, since the caller may use its own again
+            config = {**config, "configurable": {**config.get("configurable", {}), _JOBS_RUN: current_run()}}
+        return submit(executor, payload, config, **kwargs)
+
+    return wrapper
+
+
 for _manager in ParentRunManager, AsyncParentRunManager:
     _manager.get_child = _handing_down(_manager.get_child)  # type: ignore[method-assign]
+
+RunnableSequence.batch = _as_one_run()(RunnableSequence.batch)  # type: ignore[method-assign]
+RunnableSequence.abatch = _awaited_as_one_run(RunnableSequence.abatch)  # type: ignore[method-assign]
+
+with contextlib.suppress(ImportError):
+    from langmem.reflection import LocalReflectionExecutor  # type: ignore[import-untyped]
+
+    LocalReflectionExecutor.submit = _giving_jobs_the_run(LocalReflectionExecutor.submit)

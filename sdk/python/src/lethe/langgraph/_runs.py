@@ -23,6 +23,10 @@ class _Item:
     created_at: datetime
     revision: int
 
+    def lives_on_as(self, memory: Memory) -> bool:
+        """An item that was saved anew has another created_at."""
+        return memory.created_at == self.created_at or memory.revision == self.revision
+
 
 @dataclass(slots=True)
 class _Reading:
@@ -74,7 +78,10 @@ class Guard:
                 reading.first, reading.epoch, reading.revision = epoch, epoch, 0
             for memory in memories:
                 name = memory.namespace, memory.key
-                reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision)
+                known = reading.items.get(name)
+                # If an erase may have taken the one that it knows, the run may still put that one back.
+                if not known or epoch <= known.lived_at or known.lives_on_as(memory):
+                    reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision)
                 reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
@@ -143,8 +150,7 @@ class Guard:
             return [put for put in puts if (item := reading.copied_by(put)) and item.lived_at < reading.epoch]
 
     def look_again(self, owner: str, put: Put, found: Found) -> None:
-        """An item that was saved anew has another created_at."""
         with self._lock:
             item, now = self._owners[owner].copied_by(put), found.memory
-            if item and now and (now.created_at == item.created_at or now.revision == item.revision):
+            if item and now and item.lives_on_as(now):
                 item.lived_at = max(item.lived_at, found.epoch)
