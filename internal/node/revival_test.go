@@ -167,7 +167,7 @@ func (c *cluster) stepClocks(by time.Duration) {
 
 // The first put's condition allows for the batch's own erase, so it saves the record anew.
 func TestAStaleCopyIsRefusedBehindAPutOfItsBatchThatExpectsTheErase(t *testing.T) {
-	for floor, want := range map[memory.Version]memory.Code{memory.StrictVersion: memory.NeedsFloor, memory.MendedVersion: memory.StaleEpoch} {
+	for floor, want := range map[memory.Version]memory.Code{memory.StrictVersion: memory.Conflict, memory.MendedVersion: memory.StaleEpoch} {
 		c, anew := withADerivedRecord(t, floor), put("fact", time.Hour)
 		anew.IfSourcesEpoch = new(uint64(1))
 		leader := c.awaitLead()

@@ -169,7 +169,7 @@ func TestATrialThatEndsEarlyLetsNoStaleCopyThrough(t *testing.T) {
 	}{
 		"after an erase":         {[]wire.Op{erase, anew}, []wire.Op{lock, changed("facts/a")}, memory.StaleEpoch},
 		"saved anew in its own":  {[]wire.Op{erase}, []wire.Op{lock, anew, changed("facts/a")}, memory.StaleEpoch},
-		"erased in its own":      {nil, []wire.Op{lock, erase, anew, changed("facts/a")}, memory.NeedsFloor},
+		"erased in its own":      {nil, []wire.Op{lock, erase, anew, changed("facts/a")}, memory.Conflict},
 		"of another record":      {[]wire.Op{erase}, []wire.Op{lock, changed("plain")}, ""},
 		"twice, beside an erase": {nil, []wire.Op{lock, erase, changed("plain"), changed("plain")}, ""},
 	} {

@@ -16,7 +16,8 @@ import (
 // ancestors. Store version 4 refuses those; below it only the leader's trial can.
 
 // Callers take stale_epoch to hold for all their attempts, so only the log may give it.
-var errRevisesOwn = memory.Errorf(memory.NeedsFloor, "the batch erases, saves a record, and then puts that with if_sources_epoch; "+
+// They take needs_floor to mean floor 2, and send the batch again without its conditions.
+var errRevisesOwn = memory.Errorf(memory.Conflict, "the batch erases, saves a record, and then puts that with if_sources_epoch; "+
 	"send the erase apart, or run `lethe floor raise --fleet store %d`", memory.MendedVersion)
 
 // wouldRevive reports whether the record that had a name at an epoch may have gone with

@@ -173,11 +173,13 @@ func (j *judge) checkNeedsFloor(call *Call) {
 	switch {
 	case needs != 0 && call.Err == "" && call.End < j.storeFloors.asked(needs):
 		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
+	case call.Err == memory.Conflict && j.revisesItsOwnPut(call) && call.Start <= j.storeFloors.raised(memory.MendedVersion):
+		j.excused[call] = true
 	case call.Err != memory.NeedsFloor:
 	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
-	case j.mayPassOver(call), j.revisesItsOwnPut(call) && call.Start <= j.storeFloors.raised(memory.MendedVersion):
+	case j.mayPassOver(call):
 		j.excused[call] = true
 	case j.mayOverreach(call):
 		j.excused[call] = true

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func TestOnlyABatchThatRevisesItsOwnPutMayNeedFloor4(t *testing.T) {
+func TestOnlyABatchThatRevisesItsOwnPutIsRefusedBelowFloor4(t *testing.T) {
 	erase, put := check.Op{Kind: wire.EraseKey, Key: "source"}, check.Op{Kind: wire.Put, Key: "k"}
 	revise, other := check.Op{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64)}, check.Op{Kind: wire.Put, Key: "other"}
 	later := check.Op{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64(1))}
@@ -29,10 +29,15 @@ func TestOnlyABatchThatRevisesItsOwnPutMayNeedFloor4(t *testing.T) {
 		"after a later epoch":   {[]check.Op{erase, later, revise}, 3, true},
 		"after an earlier one":  {[]check.Op{erase, revise, later}, 3, false},
 	} {
-		call := check.Call{Version: 1, Owner: "o", Start: ms, End: 2 * ms, Ops: c.ops, Err: memory.NeedsFloor}
-		report := check.Judge(&check.History{Calls: []check.Call{call}}, check.Options{StoreFloor: c.floor})
-		if strings.Contains(fmt.Sprint(report.Violations), "needs_floor") == c.excused {
-			t.Errorf("%s, the violations are %v", name, report.Violations)
+		violations := func(code memory.Code) string {
+			call := check.Call{Version: 1, Owner: "o", Start: ms, End: 2 * ms, Ops: c.ops, Err: code}
+			return fmt.Sprint(check.Judge(&check.History{Calls: []check.Call{call}}, check.Options{StoreFloor: c.floor, MinServed: 1}).Violations)
+		}
+		if got := violations(memory.Conflict); strings.Contains(got, "must be served") == c.excused {
+			t.Errorf("%s, the violations of a conflict are %v", name, got)
+		}
+		if got := violations(memory.NeedsFloor); !strings.Contains(got, "needs_floor") {
+			t.Errorf("%s, needs_floor passes, after which a client drops the condition: %v", name, got)
 		}
 	}
 }
