@@ -40,6 +40,14 @@ func TestARetiredNameIsNotGivenToOtherRecords(t *testing.T) {
 	want(t, "the repeated undo", c.ok(named(wire.GetMigration, "again")).Migration.State, wire.Committed)
 }
 
+func TestAMigrationIsNotedAsVettedFromFloor4On(t *testing.T) {
+	for floor := memory.DerivedVersion; floor <= memory.MendedVersion; floor++ {
+		c := foundAt(t, floor)
+		c.ok(moving("a", "b", 2))
+		want(t, "vetted", c.View().Orders.Migration.Vetted, floor == memory.MendedVersion)
+	}
+}
+
 func TestBelowTheFloorWrongNamesAreRefusedBeforeTheLog(t *testing.T) {
 	c := foundAt(t, memory.DerivedVersion)
 	c.migrate(moving("notes/facts", "facts", 1), wire.CommitMigration)

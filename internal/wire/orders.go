@@ -77,7 +77,8 @@ const (
 // A Rename is a migration that is, or once was, active.
 type Rename struct {
 	Migration
-	State RenameState `json:"state"`
+	State  RenameState `json:"state"`
+	Vetted bool        `json:"vetted,omitzero"` // as in its MigrationOrder
 }
 
 // A Phase is one pass of a migration over a shard.
@@ -108,6 +109,9 @@ type MigrationOrder struct {
 	Phase Phase  `json:"phase"`
 	// DryRun makes Check count without closing any name. Abandon follows.
 	DryRun bool `json:"dry_run,omitempty"`
+	// Vetted says that every shard's Check looks for records which have had the new
+	// names. That is so from store floor 3 on, but is noted only from 4.
+	Vetted bool `json:"vetted,omitzero"`
 
 	// Pacing is up to the shard's leader, and may change within a step.
 	Paused        bool `json:"paused,omitempty"`

@@ -20,5 +20,6 @@ The leader now answers `needs_floor` with the true cause, where the log claimed 
 
 After `{id}` to `r2:{id}`, and a rollback of `r2:{id}` to `r3:{id}`, the name `r3:ana` was ana's, and may before have been that of the owner who is now `r2:r3:ana`. Version 2 does not check that.
 That owner's place is on any shard, so ana's shard and the control group hold the same whether or not the owner exists. One answer must do for both, and only `conflict` is safe
-(`TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2`). A fix needs the leader to ask another shard, which has not been tried. The refusal outlasts a raise of the floor, and comes with a restore,
-since a history does not say which of its re-keys were checked.
+(`TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2`). A fix needs the leader to ask another shard, which has not been tried. No operation spans shards today,
+and one owner's erase would then wait for another's shard. The refusal outlasts a raise of the floor. It also comes with a restore or an upgrade for
+re-keys that were made at floor 3, since version 3 has no place to say that it checked them. [Those from floor 4 on](owners-name-doubted-after-a-restore.md) are trusted.

@@ -26,6 +26,7 @@ type step struct {
 	name       string
 	state      wire.RenameState
 	version    memory.Version
+	vetted     bool
 	ownerStage int
 	rivals     []int // the later steps that might claim a name which this one retired
 }

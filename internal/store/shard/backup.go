@@ -132,7 +132,7 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 		r.PolicyRevision, r.Policies = plan.Policies.Revision, barrier.PoliciesOf(plan.Policies)
 		if len(plan.Renames) > 0 {
 			order := plan.Order(len(plan.Renames) - 1)
-			r.Migration = &order.Migration
+			r.Migration, r.Vetted = &order.Migration, order.Vetted
 			st.work.Migration = migrate.Run{Progress: wire.Progress{Seq: order.Seq, Step: order.Step, Done: true}, Phase: order.Phase}
 		}
 	})

@@ -285,7 +285,9 @@ func nextOrder(last *wire.MigrationOrder, m wire.Migration, phase wire.Phase) *w
 }
 
 func (b *bench) begin(m wire.Migration, phase wire.Phase) (accepted bool) {
-	b.orders.Migration = nextOrder(b.orders.Migration, m, phase)
+	last := b.orders.Migration
+	b.orders.Migration = nextOrder(last, m, phase)
+	b.orders.Migration.Vetted = phase == wire.Check && b.orders.Fences.Store >= memory.MendedVersion || phase != wire.Check && last != nil && last.Vetted
 	return b.obey()
 }
 

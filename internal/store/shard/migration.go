@@ -32,7 +32,7 @@ func (st *step) beginPhase(order *wire.MigrationOrder) error {
 	}
 	if order.Seq != run.Seq {
 		run.Begin(order)
-		return st.amend(func(r *rules) { r.Migration = &order.Migration })
+		return st.amend(func(r *rules) { r.Migration, r.Vetted = &order.Migration, order.Vetted })
 	}
 	before := run.Names()
 	run.Begin(order)
@@ -74,7 +74,7 @@ func (st *step) switchNames(before wire.RenameState) error {
 		if r.mapping.RenamesOwners() {
 			r.OwnersNamedBy, r.ownersSeenNamedBy = 0, st.time
 		}
-		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names})
+		r.Renames = append(slices.Clip(earlier), wire.Rename{Migration: *r.Migration, State: names, Vetted: r.Vetted})
 	})
 }
 

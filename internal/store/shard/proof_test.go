@@ -175,6 +175,47 @@ func TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2(t *testing.T) {
 	b.leadsTo(memory.Conflict, "different records", "r3:ana", on(wire.EraseKey, "notes/1"))
 }
 
+func TestAnOwnersNameThatPassedOnAtFloor4IsInNoDoubtAfterAnUpgrade(t *testing.T) {
+	for _, story := range []string{"r2:{i}@<r3:{i}@", "r2:{i}@>r3:{i}@ r3:{i}@>r2:{i}@"} {
+		b := newBench(t).fenceStore(memory.DerivedVersion)
+		b.keep("ana", "notes/1", "notes/2")
+		b.rekey("{i}@>r2:{i}@")
+		b.fenceStore(memory.MendedVersion).rekey(story)
+		b.reload()
+		b.leadsTo("", "", "r3:ana", on(wire.EraseKey, "notes/1"))
+		b.holds("r2:ana", "notes/2")
+	}
+}
+
+func TestAnOwnersNameThatPassedOnAtFloor4IsInNoDoubtAfterARestore(t *testing.T) {
+	for _, phases := range [][]wire.Phase{{wire.Commit}, nil} { // the backup is taken after the re-key, or during it
+		k := newKept(t)
+		k.fenceStore(memory.MendedVersion).keep("ana", "notes/1", "notes/2")
+		k.rekey("{i}@>r2:{i}@")
+		passing := wire.Migration{Name: "passing", Version: 2, From: sketched("r2:{i}@"), To: sketched("r3:{i}@")}
+		k.run(passing, append([]wire.Phase{wire.Check, wire.Move}, phases...)...)
+		k.backUp()
+		n := k.restored()
+		n.orders.Migration = &wire.MigrationOrder{Seq: 2, Step: 2} // a restore counts anew
+		if phases == nil {
+			n.run(passing, wire.Commit)
+		}
+		n.rekey("r3:{i}@>r4:{i}@")
+		n.leadsTo("", "", "r3:ana", on(wire.EraseKey, "notes/1"))
+		n.holds("r4:ana", "notes/2")
+	}
+}
+
+// The check at floor 4 finds nobody who has lost the name before.
+func TestAnOwnersNameThatPassedOnAtFloor2StaysInDoubtAfterARepeatAtFloor4(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.keep("ana", "notes/1")
+	b.keep("r3:ana", "notes/1")
+	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
+	b.fenceStore(memory.MendedVersion).rekey("r2:{i}@<r3:{i}@")
+	b.leadsTo(memory.Conflict, "different records", "r3:ana", on(wire.EraseKey, "notes/1"))
+}
+
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")

@@ -47,6 +47,7 @@ type rules struct {
 	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
 	Renames        []wire.Rename               `json:"renames,omitempty"`
 	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
+	Vetted         bool                        `json:"vetted,omitzero"`     // of that migration
 	Holders        purge.Ledger                `json:"holders"`
 	SplitChild     *SplitChild                 `json:"heir,omitempty"`
 	RevisionBase   uint64                      `json:"revision_base,omitempty"`

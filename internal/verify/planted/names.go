@@ -59,6 +59,12 @@ var nameBugs = []bug{
 		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
 	},
 	{
+		name: "unvetted-rekey-trusted", promise: check.Gone,
+		mistake: "An erase by an owner's retired name overlooks whom store version 2 took that name from.",
+		edits:   []edit{{"store/rekey/history.go", `vetted: rename.Vetted`, `vetted: true`}},
+		test:    test{"store/shard", "TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2"},
+	},
+	{
 		name: "proof-skips-derived-records", promise: check.Saved,
 		mistake: "An erase's proof looks at no record that is only derived from its namespace.",
 		edits:   []edit{{"store/shard/doubts.go", `, derivedFrom(memory.Source{Namespace: ns})}`, `}`}},
