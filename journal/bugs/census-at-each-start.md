@@ -6,6 +6,12 @@
 
 **Fix.** From store floor 4 a shard stores it with its rules. That adds a few numbers for each such policy.
 
-**Still open.** At floor 3 the stored rules must equal those of a version 3 replica, and the census must give the answers that it always has.
+At floor 3 the stored rules must equal those of a version 3 replica. So there a node keeps the answer among its own keys, which are in no snapshot or state hash, and which version 3 ignores.
+It writes them when the rules change, and with the first entry after a start.
 
-**Tests.** `TestAPolicyOfVersion3TakesNoCensusAtAStart`, `TestAStoredCensusCapsWhatItDid`. `TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3` is expected to fail.
+**Cost.** One small key for each such policy, which stays on the node. At floor 3 the census is still taken when the policy is ordered, and at a node's first start on this binary, as version 3 does at every start.
+
+**What failed.** Making the census cheap. It must give the answers that it always has, and the proof of version 4 gives others (`TestAPolicyOfVersion4KnowsALiveNamespace`). It already remembers each
+question, but asks about a namespace for each subset of the nestings: 595 questions after 13 re-keys.
+
+**Tests.** `TestAPolicyOfVersion3TakesNoCensusAtAStart`, `TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3`, `TestANodeKeepsACensusThatItHadToTakeAtAStart`, `TestAStoredCensusCapsWhatItDid`.

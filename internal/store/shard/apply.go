@@ -66,6 +66,7 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 		st.State.work = new(st.work)
 	}
 	st.store(b, s)
+	st.justLoaded = false
 	return st.State, outcome, nil
 }
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -46,9 +46,6 @@ func TestAPolicyOfVersion3TakesNoCensusAtAStart(t *testing.T) {
 }
 
 func TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the policy adds") {
-		return
-	}
 	newBench(t).startWithCostlyPolicy(memory.StrictVersion)
 }
 
@@ -62,8 +59,28 @@ func (b *bench) startWithCostlyPolicy(floor memory.Version) {
 	}
 }
 
-func TestAStoredCensusCapsWhatItDid(t *testing.T) {
+// A shard comes without the node's keys from a binary of version 3, and from a snapshot.
+func TestANodeKeepsACensusThatItHadToTakeAtAStart(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
+	commits, census := b.costlyHistory()
+	b.bindPolicy("n", 60, commits)
+	batch := b.store.Batch()
+	batch.DeleteSpan(layout.Censuses())
+	must(0, batch.Commit())
+	first := testing.AllocsPerRun(1, b.reload)
+	b.keep("t:ana", "other/1")
+	if second := testing.AllocsPerRun(1, b.reload); first-second < census/2 {
+		t.Errorf("the first start takes %v allocations, the second %v, and the census %v", first, second, census)
+	}
+}
+
+func TestAStoredCensusCapsWhatItDid(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		newBench(t).fenceStore(memory.StrictVersion).capByStoredCensus(floor)
+	}
+}
+
+func (b *bench) capByStoredCensus(floor memory.Version) {
 	b.keep("ana", "notes/1", "chat/facts/1")
 	b.rekey("notes>archive chat/facts>facts")
 	b.orders.Policies = wire.Policies{
@@ -71,7 +88,7 @@ func TestAStoredCensusCapsWhatItDid(t *testing.T) {
 		Bindings: []wire.Binding{{Namespace: ns("notes"), Commits: 2}, {Namespace: ns("chat"), Commits: 2}},
 	}
 	b.obey()
-	b.fenceStore(memory.MendedVersion).reload()
+	b.fenceStore(floor).reload()
 	b.wait(time.Minute)
 	b.holds("ana", "facts/1")
 }

@@ -34,6 +34,7 @@ type State struct {
 	latestNotAfter memory.Time
 	work           *work
 	rules          *rules // nil until the shard is founded
+	justLoaded     bool   // no entry has applied since
 }
 
 // rules are the orders that the shard has logged.
@@ -99,7 +100,8 @@ func Load(r kv.Reader, id wire.GroupID, binaryVersion memory.Version) (*State, e
 	if fenced := s.checkBinary(); fenced != nil {
 		return nil, fenced
 	}
-	err = errors.Join(err, json.Unmarshal(r.Get(layout.ShardWork(id)), s.work), s.rules.compile(id))
+	s.justLoaded = true
+	err = errors.Join(err, json.Unmarshal(r.Get(layout.ShardWork(id)), s.work), s.rules.recallCensuses(r), s.rules.compile(id))
 	storedTime := r.Get(layout.ShardTime(id))
 	if len(storedTime) != 16 {
 		err = errors.Join(err, errors.New("it has no logged time"))
@@ -122,6 +124,9 @@ func (s *State) store(b kv.Batch, before *State) {
 	}
 	if s.rules != before.rules {
 		b.Set(layout.ShardRules(s.id), wire.JSON(s.rules))
+	}
+	if s.rules != before.rules || before.justLoaded {
+		s.rules.keepCensuses(b)
 	}
 }
 

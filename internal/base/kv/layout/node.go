@@ -2,11 +2,13 @@ package layout
 
 import (
 	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A node's key is NodeSpace and one of these parts.
 const (
+	censusPart              = 'C' // commits, namespace: what a policy of store version 3 takes to have retired that
 	generationPart          = 'G' // node: its latest generation
 	NodeAPIKeys    NodePart = 'K' // the API keys of the last view
 	NodeLossVote   NodePart = 'L' // its vote on accepting a loss
@@ -39,6 +41,14 @@ func Generations() kv.Span { return kv.Under(kv.In(NodeSpace).Byte(generationPar
 
 // NodeIn takes a Generation key apart.
 func NodeIn(key []byte) wire.NodeID { return wire.NodeID(lastNumber(key)) }
+
+// Census is the key of that of a namespace, after a number of commits.
+func Census(commits int, ns memory.Hash) []byte {
+	return kv.In(NodeSpace).Byte(censusPart).Uint64(uint64(commits)).Bytes(ns[:])
+}
+
+// Censuses spans them.
+func Censuses() kv.Span { return kv.Under(kv.In(NodeSpace).Byte(censusPart)) }
 
 func staged(id wire.GroupID) kv.Key { return kv.In(NodeSpace).Byte(stagedPart).Uint64(uint64(id)) }
 
