@@ -216,6 +216,21 @@ func TestAnOwnersNameThatPassedOnAtFloor2StaysInDoubtAfterARepeatAtFloor4(t *tes
 	b.leadsTo(memory.Conflict, "different records", "r3:ana", on(wire.EraseKey, "notes/1"))
 }
 
+// When trial:ana was last live, notes/1 was what had been drafts/1, and not the record that has come back to it.
+func TestAKeyThatWentBackSinceItsOwnersNameWasRetiredIsInDoubt(t *testing.T) {
+	for between, code := range map[string]memory.Code{"drafts>notes": memory.Conflict, "drafts>other": ""} {
+		b := newBench(t).fenceStore(memory.DerivedVersion)
+		b.keep("trial:ana", "notes/1")
+		b.rekey("notes>archive " + between + " trial:{i}@>paid:{i}@ archive>notes")
+		b.fenceStore(memory.MendedVersion).leadsTo(code, "", "trial:ana", on(wire.EraseKey, "notes/1"))
+		if code != "" {
+			b.holds("paid:ana", "notes/1")
+			b.leadsTo("", "", "paid:ana", on(wire.EraseKey, "notes/1"))
+		}
+		b.holds("paid:ana")
+	}
+}
+
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")
