@@ -153,7 +153,7 @@ func TestNoStaleEpochComesFromATrialAlone(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 	err := b.lead(b.request("ana", on(wire.EraseKey, "turns/1"), put("facts/a", `"fresh"`, forever), changed("facts/a"))).Err
-	if err == nil || err.Code != memory.NeedsFloor {
+	if err == nil || err.Code != memory.Conflict {
 		t.Errorf("a batch that revives what it has erased got %v", err)
 	}
 }
@@ -231,6 +231,32 @@ func TestAPutFailsIfANamespaceOfItsBasisWasErased(t *testing.T) {
 	b.run(renaming("notes", "archive"), wire.Check, wire.Move, wire.Commit)
 	b.ok("ana", eraseNamespace("archive"))
 	b.refused(memory.StaleEpoch, b.request("ana", basedOn("notes/a/1", read)))
+}
+
+// The caller cannot know that the two names are one record, so it gives no if_sources_epoch.
+func TestACopyUnderAnotherNameOfItsBasisIsHeldToItsSources(t *testing.T) {
+	copied, other := put("kept/a", `"copy"`, forever), put("kept/b", `"new"`, forever)
+	copied.KeepSources, other.KeepSources = true, true
+	other.BasedOn = []wire.Basis{{Source: source("facts/a")}} // a batch's first put names them for all
+	erase := on(wire.EraseKey, "turns/1")
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		for _, phases := range [][]wire.Phase{{wire.Check, wire.Move}, {wire.Check, wire.Move, wire.Commit}} {
+			b := newBench(t).fenceStore(floor)
+			b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
+			b.run(renaming("facts", "kept"), phases...)
+			gets := func(want memory.Code, ops ...wire.Op) {
+				t.Helper()
+				if err := b.lead(b.request("ana", ops...)).Err; err == nil && want != "" || err != nil && err.Code != want {
+					t.Errorf("at floor %d after %v, got %v, want %q", floor, phases, err, want)
+				}
+			}
+			gets("", other, copied)
+			gets(memory.StaleEpoch, erase, other, copied)
+			gets("", erase)
+			gets(memory.StaleEpoch, other, copied)
+			gets("", other)
+		}
+	}
 }
 
 func TestNoNumberOfDeletesFailsAPutOrHidesAnErase(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -28,6 +29,39 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 	}
 	live, alive := w.live(name)
 	return !alive || w.mayHaveBegunAfter(epoch, live)
+}
+
+// guardRenamedCopies gives IfSourcesEpoch to each put that keeps the sources of a record which
+// the request is based on under another name. Its caller cannot tell that they are one.
+func (w *writing) guardRenamedCopies() {
+	if !w.trial && w.StoreFence() < memory.MendedVersion || !w.mayCopyRenamed(w.req) {
+		return
+	}
+	erases, bases := w.req.Erases(), map[memory.Source][]wire.Basis{}
+	for i := range w.req.Ops {
+		for _, basis := range w.req.Ops[i].BasedOn {
+			if !erases && !w.owner.CascadeSince(basis.Epoch) {
+				continue
+			}
+			if name, status := w.names().Resolve(basis.Of(w.req.Owner)); status != rekey.Gone {
+				origin := w.names().Origin(name)
+				bases[origin] = append(bases[origin], basis)
+			}
+		}
+	}
+	for i := 0; i < len(w.req.Ops) && len(bases) > 0; i++ {
+		op := &w.req.Ops[i]
+		name := nameOf(w.req, op)
+		for _, basis := range bases[w.names().Origin(name)] {
+			if op.KeepSources && basis.Source != name.Source() && (op.IfSourcesEpoch == nil || basis.Epoch < *op.IfSourcesEpoch) {
+				op.IfSourcesEpoch, w.restated = &basis.Epoch, w.req
+			}
+		}
+	}
+}
+
+func (s *State) mayCopyRenamed(req *wire.Request) bool {
+	return len(s.rules.Renames) > 0 && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return len(op.BasedOn) > 0 })
 }
 
 // tryCopies judges the puts with IfSourcesEpoch before any operation runs, since the log may
@@ -77,5 +111,5 @@ func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
 // MayRevive reports whether a request needs that trial, once the owner's erases have applied.
 func (s *State) MayRevive(req *wire.Request) bool {
 	return s.StoreFence() < memory.MendedVersion &&
-		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil })
+		(s.mayCopyRenamed(req) || slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil }))
 }

@@ -35,6 +35,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if w.misjudged {
 		return Outcome{Response: wire.Refusal(resent), strict: true}, v.Err()
 	}
+	w.guardRenamedCopies()
 	if refusal := w.tryCopies(); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal), strict: true}, v.Err()
 	}
