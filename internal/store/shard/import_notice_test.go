@@ -110,3 +110,17 @@ func TestARestoreKeepsAFormerNameClosed(t *testing.T) {
 		b.takes(a.file(), "erased")
 	}
 }
+
+func TestALineWithoutAPedigreeBringsItsNotices(t *testing.T) {
+	a, b, c := newSite(t, 9, memory.StrictVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	a.ok("ana", put("notes/1", "2", forever))
+	b.takes(a.file(), "saved")
+	b.ok("ana", wire.Op{Kind: wire.EraseOwner})
+	pass(time.Minute, a, b, c)
+	a.ok("ana", touchFor("notes/1", forever))
+	a.raiseFloor()
+	a.renameOwner("acme:ana")
+	b.takesAs("acme:ana", a.file(), "conflict")
+	c.takesAs("acme:ana", a.file(), "saved")
+}

@@ -16,7 +16,10 @@ var errNoPedigree = memory.Errorf(memory.Conflict, "the memory was written below
 
 // earliestContent is when a line's content was put at the earliest.
 func earliestContent(line *wire.Line) memory.Time {
-	return cmp.Or(line.Pedigree.WrittenAt, line.CreatedAt, line.UpdatedAt)
+	if p := line.Pedigree; p != nil && p.WrittenAt != 0 {
+		return p.WrittenAt
+	}
+	return cmp.Or(line.CreatedAt, line.UpdatedAt)
 }
 
 // latestLiveContent is when a live record without a pedigree got its content at the latest. An edit
