@@ -204,6 +204,9 @@ func (n *Node) setDetour(to wire.NodeAddress, firstHand bool) {
 		delete(n.peers.detours, to.Node)
 		return
 	}
+	if to.Rank == 0 && listed != "" {
+		return // it may be a machine that the node left before generations; see rejoinIfMoved
+	}
 	if to.Address != n.addressOf(to.Node) {
 		n.cfg.Logger.Info("a node is not where this one has it listed", "peer", to.Node, "address", to.Address, "listed", listed)
 	}

@@ -145,6 +145,57 @@ func TestAFormerDirectoryOnANewAddressLosesNoWrite(t *testing.T) {
 	c.awaitAddresses()
 }
 
+// Neither disk has a generation, so only the address shows that the node has left.
+func TestAFormerMachineFromBeforeGenerationsIsNotBelieved(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
+	c.wait(time.Second)
+	comeBack := m.leaveDirectory()
+	m.movedTo, c.founders[2].Address = "elsewhere", "elsewhere"
+	c.cutPower(m.start)
+	m.awaitRejoin()
+	behind.kill()
+	c.do(put("k", time.Hour))
+	informed.kill()
+	comeBack()
+	m.movedTo, c.founders, c.configure = "", slices.Clone(c.founders), c.tellsOnlyItself
+	for _, upgraded := range []*member{m, behind} {
+		upgraded.forgetGenerations()
+		upgraded.start()
+	}
+	if c.wait(10 * time.Second); c.leader() != nil {
+		t.Fatal("the two replicas that lack the write have elected one of them")
+	}
+	informed.start()
+	c.expect("k", 1)
+}
+
+func TestAStoreFromBeforeGenerationsIsFoundOnANewAddress(t *testing.T) {
+	for _, movesAtUpgrade := range []bool{true, false} {
+		c := newCurrentCluster(t, 3, nil)
+		c.do(put("k", time.Hour))
+		c.wait(time.Second)
+		for _, m := range c.members {
+			m.kill()
+			m.forgetGenerations()
+		}
+		c.members[0].start()
+		c.members[1].start()
+		m := c.members[2]
+		if !movesAtUpgrade {
+			m.start()
+			c.wait(time.Second)
+			m.kill()
+		}
+		m.movedTo, c.configure = "elsewhere", c.tellsOnlyItself
+		m.start()
+		c.awaitAddresses()
+		m.awaitRejoin()
+		c.members[0].kill()
+		c.expect("k", 1)
+	}
+}
+
 func TestARemovedNodeOnANewAddressIsOnlyToldSo(t *testing.T) {
 	c := newClusterOfFive(t)
 	m := c.members[4]

@@ -137,6 +137,7 @@ func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now ti
 	exchange.told, exchange.heard = max(exchange.told, head.Heard), max(exchange.heard, head.Learned)
 
 	if head.To.Supersedes(g.latest[n.cfg.ID]) {
+		n.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
 		n.stop(n.rejoinAbove(head.To, now))
 	}
 	switch known := g.latest[from]; {
@@ -149,8 +150,17 @@ func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now ti
 	return true
 }
 
+// rejoinIfMoved gives a rank to a store that has none, since peers believe a new address only with one.
+func (n *Node) rejoinIfMoved() error {
+	own, listed := n.generations.latest[n.cfg.ID], n.knownMap().Member(n.cfg.ID)
+	if own.Rank > 0 || listed == nil || listed.Address == n.cfg.Address {
+		return nil
+	}
+	n.cfg.Logger.Info("this store is from before store version 4 and has a new address; its replicas rejoin", "former", listed.Address)
+	return n.rejoinAbove(own, n.startedAt)
+}
+
 func (n *Node) rejoinAbove(latest wire.Generation, now time.Duration) (err error) {
-	n.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
 	for _, g := range n.groups {
 		g.endSnapshots(func(*outgoing) bool { return true })
 		g.touch()

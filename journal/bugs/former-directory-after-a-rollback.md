@@ -9,15 +9,20 @@ to confirm writes. Upgraded again on its former directory, it had the generation
 
 **Cost.** A node that has rejoined any group while it was rolled back rejoins once more at its next upgrade.
 
-**On one machine there is a trace.** A released binary leaves a witness for each directory. At its first start on a witness, the new binary therefore looks for a later one
-of the same id that only a released binary has used, and then rejoins (`internal/io/witness/older.go`). Before that, a node that ran store version 3 on two directories and was upgraded
-on the first lost a confirmed put and undid an erase, on real processes. The later witness may be another cluster's, which costs one needless rejoin. After a rollback
-this is not done, since such a neighbour would cost one at every start.
+**Where there is a trace, the node rejoins.** Another witness of its id, or another address, shows that it may have run elsewhere:
+see [the upgrade on a former directory or machine](upgrade-on-a-former-directory-or-machine.md).
 
-**What is left, and why no fix exists.** Take two histories under a released binary, in both of which node 2 is down while nodes 1 and 3 stay up.
-In one, nothing is written. In the other, node 3 moves to an empty machine, node 2 answers its rejoin and stops, and node 3 confirms a write with node 1, and moves back.
-A released binary stores nothing of a peer's directory, so the disks and witnesses of nodes 2 and 3 are the same in both. Now those two are upgraded while node 1 is down.
+**What is left.**
+
+| Case | Why it is open |
+|---|---|
+| A former machine, at the address that the peer has for the node: the address moved with the node, or the peer's list is the old one | No fix exists if the two that meet both ran a released binary when the node left; see below. If only the node did, the peer could note its rejoin. That is not built: every released node that rejoins any group beside an upgraded peer would wait for all peers at its own upgrade. |
+| A directory that the new binary has run on, and that was left during a rollback of both the node and the peer | The other witness shows it, but looks like another cluster's. To heed it would cost such a node a rejoin at every start. |
+
+For the first, take two histories under a released binary, in both of which node 2 is down while nodes 1 and 3 stay up.
+In one, nothing is written. In the other, node 3 moves to an empty machine and keeps its address, node 2 answers its rejoin and stops, and node 3 confirms a write with node 1, and moves back.
+A released binary stores nothing of a peer's directory, so the disks, witnesses and flags of nodes 2 and 3 are the same in both. Now those two are upgraded while node 1 is down.
 In the first history they must serve, since an upgrade may not need every node. In the second they must not. Nothing that they can read tells which it is.
 Only the check of a ticket protects such a node. `TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` is expected to fail.
 
-**Tests.** `TestFormerDirectoryLosesNoWrite` in `internal/node`, and `TestAWitnessThatAnOlderBinaryHasLeftIsVoid` in `internal/io/witness`.
+**Test.** `TestFormerDirectoryLosesNoWrite` in `internal/node`.

@@ -5,37 +5,26 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // leftByOlderBinary reports whether a binary before store version 4, which does not record its
-// latest witness, has run with this one and later with another of the same id. That may
-// be another cluster's, which costs one needless rejoin.
-func leftByOlderBinary(path string, id wire.NodeID) bool {
-	own, err := os.Stat(path)
-	if err != nil {
-		return false
-	}
+// latest witness, may have left this one for another of the same id. Nothing orders the two: on tmpfs
+// their times are those of their first use. The other may be another cluster's, which costs one needless rejoin.
+func leftByOlderBinary(path string, id wire.NodeID) (left bool) {
 	folder, suffix := filepath.Dir(path), fmt.Sprint("-node", id)
 	files, _ := os.ReadDir(folder) // what cannot be read is no sign
-	var later []uint64
-	recorded := map[uint64]bool{}
 	for _, file := range files {
 		switch name := file.Name(); {
-		case strings.HasSuffix(name, suffix+latestSuffix):
-			if next := peek(filepath.Join(folder, name)); next > 0 {
-				recorded[next-1] = true
-			}
-		case strings.HasSuffix(name, suffix):
-			if info, err := file.Info(); err == nil && info.ModTime().After(own.ModTime()) && peek(filepath.Join(folder, name)) > 0 {
-				later = append(later, nameOf(name))
-			}
+		case strings.HasSuffix(name, suffix+latestSuffix) && peek(filepath.Join(folder, name)) == nameOf(path)+1:
+			return false
+		case strings.HasSuffix(name, suffix) && name != filepath.Base(path):
+			left = true
 		}
 	}
-	return !recorded[nameOf(path)] && slices.ContainsFunc(later, func(name uint64) bool { return !recorded[name] })
+	return left
 }
 
 // peek returns a page's first word, or zero.

@@ -2,6 +2,7 @@ package witness
 
 import (
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -19,10 +20,10 @@ func TestAWitnessThatAnOlderBinaryHasLeftIsVoid(t *testing.T) {
 		vouches bool
 	}{
 		"the only one":                {[]run{{own, "", 3}}, true},
-		"the later one":               {[]run{{other, "", 3}, {own, "", 3}}, true},
 		"the earlier one":             {[]run{{own, "", 3}, {other, "", 3}}, false},
+		"the one made later":          {[]run{{other, "", 3}, {own, "", 3}, {other, "", 3}}, false},
 		"beside another id":           {[]run{{own, "", 3}, {other, "", 13}}, true},
-		"beside a newer cluster":      {[]run{{own, "", 3}, {other, "there", 3}}, true},
+		"left for another address":    {[]run{{own, "", 3}, {other, "", 3}, {other, "there", 3}}, false},
 		"upgraded, beside an old one": {[]run{{own, "here", 3}, {other, "", 3}}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -31,8 +32,12 @@ func TestAWitnessThatAnOlderBinaryHasLeftIsVoid(t *testing.T) {
 					t.Fatal(err)
 				}
 			}
-			folder := t.TempDir()
-			for i, r := range test.runs {
+			folder, paths := t.TempDir(), []string{}
+			made := func(path string) time.Time {
+				paths = append(paths, path)
+				return time.Unix(int64(1+slices.Index(paths, path)), 0)
+			}
+			for _, r := range test.runs {
 				path, err := Path(folder, r.dir, r.id)
 				must(err)
 				w, err := Open(path)
@@ -41,7 +46,7 @@ func TestAWitnessThatAnOlderBinaryHasLeftIsVoid(t *testing.T) {
 				}
 				must(err)
 				w.Store(7)
-				must(os.Chtimes(path, time.Time{}, time.Now().Add(time.Duration(i-10)*time.Minute)))
+				must(os.Chtimes(path, time.Time{}, made(path))) // on tmpfs, a write to a mapped page leaves it so
 			}
 			w, err := Take(folder, own, "here", 3)
 			must(err)
