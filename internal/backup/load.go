@@ -148,7 +148,10 @@ func (l *Loader) nextItem(p *partReader) error {
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
 	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
-	case it.isEvidence() || l.owner.prove(&it.record, &l.tally):
+	case it.isEvidence():
+		l.add(it)
+	case l.owner.prove(&it.record, &l.tally):
+		it.kind = itemOf(it.record).kind // it may have got a renewal's lifetime
 		l.add(it)
 	}
 	return nil

@@ -56,7 +56,7 @@ type chapter struct {
 	*era
 	ended     memory.Time
 	erases    erase.Dossier
-	deadlines map[memory.Hash]memory.Time // the earliest that each name was given
+	deadlines map[memory.Hash]Note // of the earliest that each name was given
 }
 
 // A history is what happened to one owner after its backup.
@@ -125,10 +125,10 @@ func asDeadlines(notes []Note) (settled []Note) {
 
 func (c *chapter) shorten(note Note) {
 	if c.deadlines == nil {
-		c.deadlines = map[memory.Hash]memory.Time{}
+		c.deadlines = map[memory.Hash]Note{}
 	}
-	if known, ok := c.deadlines[note.Scope]; !ok || note.Deadline < known {
-		c.deadlines[note.Scope] = note.Deadline
+	if known, ok := c.deadlines[note.Scope]; !ok || note.Deadline < known.Deadline {
+		c.deadlines[note.Scope] = note
 	}
 }
 
@@ -164,14 +164,15 @@ func (h *history) prove(record *barrier.Carried, tally *wire.Tally) (alive bool)
 }
 
 // erased holds the record against a chapter's evidence, under every name that it
-// and its ancestors had then. If it lives on, it has the earliest deadline that it was given.
+// and its ancestors had then. If it lives on, it has the earliest deadline that it was given,
+// and renews for the lifetime that came with that.
 func (h *history) erased(record *barrier.Carried, c *chapter) bool {
 	if c.erases.Found == 0 && c.deadlines == nil {
 		return false
 	}
 	for _, name := range c.rules.Names.Aliases(record.Name) {
-		if deadline, ok := c.deadlines[erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key)]; ok {
-			record.ExpiresAt = min(record.ExpiresAt, deadline)
+		if note, ok := c.deadlines[erase.Scope(c.rules.Hasher, h.place, name.Namespace, name.Key)]; ok && note.Deadline < record.ExpiresAt {
+			record.ExpiresAt, record.Renewal.TTL = note.Deadline, note.Deadline.Sub(note.Time)
 		}
 	}
 	return c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch)
