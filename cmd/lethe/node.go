@@ -133,6 +133,9 @@ func (r *NodeRunCmd) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	self, joined, err := r.membership(ctx, stop, logger)
+	if errors.Is(err, context.Canceled) {
+		return nil // a planned stop
+	}
 	if err != nil {
 		return err
 	}
