@@ -22,6 +22,8 @@ const (
 	hailEvery = Lately / 2
 	// callOutEvery is the pause between hails that no other mail occasions.
 	callOutEvery = 2 * time.Second
+	// foundersMeetWithin is how long an empty founder hears nobody before it doubts that it is one.
+	foundersMeetWithin = 10 * time.Second
 )
 
 // A detour is a peer's address, where that is not the listed one.
@@ -29,6 +31,7 @@ type detour struct {
 	wire.NodeAddress
 	listed    string // when it was learned
 	firstHand bool
+	successor uint64 // the incarnation that has hailed from there while another was heard
 }
 
 func (n *Node) clusterID() string {
@@ -82,6 +85,17 @@ func (n *Node) deliver(to wire.NodeID, frame []byte) {
 	}
 }
 
+// fromSecondProcess reports whether mail is from another process than the one that is heard.
+func (n *Node) fromSecondProcess(mail *wire.Mail, now time.Duration) bool {
+	return n.hears(mail.From, now) && n.peer(mail.From).news.incarnation != mail.FromIncarnation
+}
+
+// fromFormerMachine is for a founder that has moved. Its listed address gets its mail too, so whatever runs there could pass the link's challenge.
+func (n *Node) fromFormerMachine(mail *wire.Mail, now time.Duration) bool {
+	d := n.detourTo(mail.From)
+	return d != nil && d.successor != mail.FromIncarnation && n.fromSecondProcess(mail, now)
+}
+
 func (n *Node) addressLetter(nodes ...wire.NodeAddress) wire.Letter {
 	return wire.Letter{Topic: wire.AddressTopic, Body: codec.Append(nil, &wire.Addresses{Cluster: n.clusterID(), Nodes: nodes})}
 }
@@ -101,17 +115,23 @@ func (n *Node) hailIfUnheard(p *peer, now time.Duration) {
 
 // callOut hails those who would otherwise get no mail: the seeds, while the control group is
 // out of reach, and from its leader the silent members, who may know none of the present ones.
+// A silent founder is also hailed where the map has it, since the operator's list may be stale.
 func (n *Node) callOut(now time.Duration) {
 	if now-max(n.peers.calledOutAt, n.startedAt) < callOutEvery {
 		return
 	}
 	n.peers.calledOutAt = now
+	n.suggestJoiningIfAlone(now)
+	for _, founder := range n.cfg.Founders {
+		id, mapped := founder.ID, n.knownMap().Member(founder.ID)
+		if mapped != nil && id != n.cfg.ID && mapped.Address != n.addressOf(id) && !n.hears(id, now) && !n.isLost(id) {
+			n.hailAnyoneAt(mapped.Address)
+		}
+	}
 	switch n.controlLeader(now) {
 	case 0:
 		for _, seed := range n.cfg.Seeds {
-			anyone := link.New(n.cfg.ID, 0, n.peers.incarnation, func(frame []byte) { n.host.Send(0, seed, frame) })
-			_ = anyone.Send(n.hail())
-			anyone.Flush()
+			n.hailAnyoneAt(seed)
 		}
 	case n.cfg.ID:
 		for _, member := range n.knownMap().Members {
@@ -120,6 +140,13 @@ func (n *Node) callOut(now time.Duration) {
 			}
 		}
 	}
+}
+
+// hailAnyoneAt shows no link's challenge there, so whoever answers is believed only by its own hail.
+func (n *Node) hailAnyoneAt(address string) {
+	anyone := link.New(n.cfg.ID, 0, n.peers.incarnation, func(frame []byte) { n.host.Send(0, address, frame) })
+	_ = anyone.Send(n.hail())
+	anyone.Flush()
 }
 
 func (n *Node) sendHail(to wire.NodeID, now time.Duration) {
@@ -161,8 +188,11 @@ func (n *Node) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
 		switch {
 		case n.isLost(id):
 			return said[0].Address
-		case n.hears(id, now) && n.peer(id).news.incarnation != mail.FromIncarnation:
-			// A second process does not displace one that runs.
+		case n.fromSecondProcess(mail, now):
+			// It does not displace one that runs, which it can only have followed at that one's address.
+			if d := n.detourTo(id); d != nil && d.Address == said[0].Address {
+				d.successor = mail.FromIncarnation
+			}
 		case n.generations.latest[id].Supersedes(said[0].Generation):
 			// It would rejoin above the other, and only a neighbour knows that one to be silent.
 			if slices.Contains(n.peers.neighbours, id) && now-n.startedAt >= Lately {
@@ -189,6 +219,16 @@ func (n *Node) suggestJoining(mail *wire.Mail, letter wire.Letter, now time.Dura
 		"if the other nodes of --peers were replaced, start it with --id, --listen and --join", "join", said.Nodes[0].Address)
 }
 
+// suggestJoiningIfAlone is for one on a new address too. Its hails name no cluster, so nobody answers them.
+func (n *Node) suggestJoiningIfAlone(now time.Duration) {
+	if n.clusterID() != "" || len(n.cfg.Founders) < 2 || n.peers.suggested || now-n.startedAt < foundersMeetWithin || n.hearsAnyone(now) {
+		return
+	}
+	n.peers.suggested = true
+	n.cfg.Logger.Warn("this node has an empty store, and hears none of the other nodes of --peers; " +
+		"if their cluster already runs, and this node's address is new or they were replaced, start it with --id, --listen and --join")
+}
+
 func (n *Node) takeDetours(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	for _, said := range n.addressesIn(letter) {
 		id := said.Node
@@ -213,5 +253,5 @@ func (n *Node) setDetour(to wire.NodeAddress, firstHand bool) {
 	if n.peers.detours == nil {
 		n.peers.detours = map[wire.NodeID]*detour{}
 	}
-	n.peers.detours[to.Node] = &detour{to, listed, firstHand}
+	n.peers.detours[to.Node] = &detour{NodeAddress: to, listed: listed, firstHand: firstHand}
 }

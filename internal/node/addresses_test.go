@@ -125,6 +125,55 @@ func TestAFormerDirectoryElsewhereDisplacesNoNodeThatRuns(t *testing.T) {
 	c.awaitAddresses()
 }
 
+// The others' lists still have the former machine, so their mail goes there too.
+func TestAFormerMachineAtTheListedAddressDisplacesNoFounderThatRuns(t *testing.T) {
+	for _, rebooted := range []bool{true, false} {
+		c := newCurrentCluster(t, 3, nil)
+		m := c.members[2]
+		m.kill()
+		former := &member{cluster: c, id: m.id, binary: m.binary, disk: m.disk.Copy(), witness: m.witness}
+		m.movedTo, m.witness, c.configure = "elsewhere", nil, c.tellsOnlyItself
+		m.start()
+		m.awaitRejoin()
+		c.wait(time.Second)
+		c.members[1].kill()
+		c.do(put("k", time.Hour))
+
+		if rebooted {
+			former.witness = nil
+		}
+		c.members, c.configure = append(c.members, former), nil
+		former.start()
+		for i := range 100 {
+			if i == 50 { // its own next process need not wait to be believed
+				m.kill()
+				c.configure = c.tellsOnlyItself
+				m.start()
+			}
+			if c.wait(100 * time.Millisecond); m.shard().Rejoining || c.leader() == nil {
+				t.Fatalf("after %d steps the node has %+v, and its former machine %+v", i, m.shard(), former.shard())
+			}
+		}
+	}
+}
+
+// The third has no detour to pass on, since its list is right.
+func TestFoundersWithStaleListsFindEachOtherByTheMap(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	c.configure = c.tellsOnlyItself
+	c.cutPower(func() { c.members[1].movedTo, c.members[2].movedTo = "new2", "new3" })
+	c.awaitAddresses()
+	c.wait(5 * time.Second)
+	c.configure = func(cfg *node.Config) {
+		if c.tellsOnlyItself(cfg); cfg.ID == 1 {
+			cfg.Founders[1].Address, cfg.Founders[2].Address = "new2", "new3"
+		}
+	}
+	c.cutPower(func() {})
+	c.awaitAddresses()
+}
+
 func TestAFormerDirectoryOnANewAddressLosesNoWrite(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)
 	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
@@ -249,5 +298,24 @@ func TestAFounderOnAnEmptyDiskWhosePeersAreGoneSaysWhatToDo(t *testing.T) {
 	c.members[0].start()
 	if c.wait(20 * time.Second); strings.Count(log.String(), `--join" join=node`) != 1 {
 		t.Fatalf("it has logged: %s", &log)
+	}
+}
+
+func TestAFounderOnAnEmptyDiskAndANewAddressSaysWhatToDo(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	var log strings.Builder
+	c.configure = func(cfg *node.Config) {
+		c.tellsOnlyItself(cfg)
+		cfg.Logger = slog.New(slog.NewTextHandler(&log, nil))
+	}
+	m := c.members[2]
+	m.leaveDirectory()
+	m.movedTo = "elsewhere"
+	m.start()
+	if c.wait(20 * time.Second); strings.Count(log.String(), "--id, --listen and --join") != 1 {
+		t.Errorf("it has logged: %s", &log)
+	}
+	if fault := ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{}).ClockFault; !strings.Contains(fault, "hears none of its peers") {
+		t.Errorf("its status says %q", fault)
 	}
 }

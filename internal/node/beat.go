@@ -114,5 +114,8 @@ func (n *Node) clockFault(now time.Duration) string {
 	if n.clock.Present(now) != 0 {
 		return ""
 	}
+	if len(n.peers.clocks) > 0 && !n.hearsAnyone(now) {
+		return "the node hears none of its peers, and so has no agreed time; check that they run and have its address"
+	}
 	return n.clock.Refusal().Message
 }

@@ -136,7 +136,7 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 			p.refuseAt = ""
 		}()
 	}
-	if n.addressOf(mail.From) == "" || !n.peer(mail.From).Accept(mail) {
+	if n.addressOf(mail.From) == "" || n.fromFormerMachine(mail, now) || !n.peer(mail.From).Accept(mail) {
 		return
 	}
 	if n.isLost(mail.From) {
