@@ -10,7 +10,7 @@ import (
 
 // replicationBytes is the measure of all that the node holds for replication. Its replicas
 // share a Budget of that size, and this file bounds what lies outside them.
-func (n *Node) replicationBytes() int { return int(min(n.cfg.CacheBytes/4, 32<<20)) }
+func (n *Node) replicationBytes() int { return int(min(n.cfg.CacheBytes/8, 32<<20)) }
 
 // The inbox is the mail that waits for the loop.
 type inbox struct{ bytes atomic.Int64 }

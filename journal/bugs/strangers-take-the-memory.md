@@ -12,6 +12,6 @@ The report's cases now peak at 173, 183 and 46 MiB.
 **What failed.** Weighing a head only before the next read let the server parse the 4 KiB in its buffer first. Crowds with 3,900 bytes of lines still took 432 and 524 MiB.
 So the server gets 32 lines at a time.
 
-**Cost.** By default 5,461 connections with TLS, and 10,922 at a gateway without, in place of 16,384. During a flood, a request of 4 to 64 KiB can get `overloaded`. Speed was not measured.
+**Cost.** By default 3,276 connections with TLS, and 10,922 at a gateway without, in place of 16,384. During a flood, a request of 4 to 64 KiB can get `overloaded`. Speed was not measured.
 
 **Tests.** `TestShortHeaderLinesTakeNoGatewayPastItsMemory`, `TestHalfSentFramesTakeNoNodePastItsMemory` and `TestNoCrowdOfStalledCallersTakesAProcessPastItsMemory`, in `internal/verify/faults`.

@@ -1,5 +1,7 @@
-// Package spare decides whether a buffer is worth keeping for its next use.
+// Package spare decides how a buffer grows, and whether it is worth keeping for its next use.
 package spare
+
+import "slices"
 
 const (
 	smallBytes = 256 << 10
@@ -14,4 +16,13 @@ func Emptied(buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:0]
+}
+
+// Append doubles a buffer that is full. The built-in adds only a quarter, and so leaves
+// five times a burst's size in garbage.
+func Append(buffer, data []byte) []byte {
+	if len(data) > cap(buffer)-len(buffer) {
+		buffer = slices.Grow(buffer, max(len(data), len(buffer)))
+	}
+	return append(buffer, data...)
 }

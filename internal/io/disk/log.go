@@ -59,7 +59,7 @@ func (l *commitLog) append(data []byte) (at position, unsynced int) {
 		l.frame = append(l.frame, make([]byte, frameHeader)...)
 	}
 	at = l.next + position(len(l.frame))
-	l.frame = append(l.frame, data...)
+	l.frame = spare.Append(l.frame, data)
 	return at, len(l.frame)
 }
 

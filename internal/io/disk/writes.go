@@ -42,7 +42,7 @@ func hashOf(key []byte) uint64 { return maphash.Bytes(keySeed, key) }
 func (ws *writes) add(k kind, hash uint64, key, value []byte) {
 	ws.data = binary.AppendUvarint(binary.AppendUvarint(append(ws.data, byte(k)), uint64(len(key))), uint64(len(value)))
 	start := len(ws.data)
-	ws.data = append(append(ws.data, key...), value...)
+	ws.data = spare.Append(append(ws.data, key...), value)
 	ws.list = append(ws.list, write{hash, uint32(start), uint32(start + len(key)), uint32(len(ws.data)), k})
 }
 

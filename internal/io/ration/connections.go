@@ -11,7 +11,7 @@ import (
 const (
 	PlainConnectionBytes = 64 << 10
 	HTTPConnectionBytes  = 96 << 10
-	TLSConnectionBytes   = 192 << 10
+	TLSConnectionBytes   = 320 << 10 // its buffer for records grows to about 90 KiB
 )
 
 // TinyBytes is the most of a request that a connection may hold without any share, while it waits for the rest.

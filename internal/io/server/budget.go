@@ -18,7 +18,7 @@ type budget struct {
 
 func divide(memoryBytes int64) budget {
 	usable := max(memoryBytes-programBytes, memoryBytes*3/4)
-	b := budget{store: usable / 8, heap: usable * 95 / 100}
+	b := budget{store: usable / 8, heap: usable * 7 / 8} // Go's limit is soft, so bursts need the rest
 	live := int64(baseHeapBytes)
 	if disk.OffHeap {
 		b.heap -= b.store
