@@ -73,6 +73,9 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	if last := n.clock.LastTime(now); last != 0 {
 		n.send(from, wire.LastTimeTopic, 0, &wire.LastTime{SentAt: beat.SentAt, Time: last})
 	}
+	if n.syncer.stalled {
+		n.send(from, wire.StalledTopic, 0, &wire.Stalled{})
+	}
 	n.send(from, wire.BeatBackTopic, 0, back)
 }
 

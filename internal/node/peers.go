@@ -41,6 +41,7 @@ type peer struct {
 	askedAt     time.Duration // when the first of those that are pending was sent
 	heardAt     time.Duration // when it last answered one
 	mailAt      time.Duration // when it last sent anything
+	stalledAt   time.Duration // when it last said that its disk has stalled
 	hailedAt    time.Duration
 	refuseAt    string // where the answer goes to the mail in hand, if its address is not believed
 	news        newsExchange
@@ -169,6 +170,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(back *wire.BeatBack) { n.beatAnswered(from, back, now) })
 	case wire.LastTimeTopic:
 		decoded(letter, func(r *wire.LastTime) { n.clock.ObserveLastTime(from, r.Time, r.SentAt, now) })
+	case wire.StalledTopic:
+		n.peer(from).stalledAt = now
 	case wire.SpareTopic:
 		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
 	case wire.CheckInTopic:

@@ -31,6 +31,7 @@ func (g *group) keepLogFor(id wire.NodeID, index uint64, now time.Duration) {
 }
 
 // followReceivers lets go of those that have caught up, left, fallen silent or lost ground.
+// One whose disk has stalled counts as silent.
 func (g *group) followReceivers(now time.Duration) {
 	left := g.snapshots.receivers[:0]
 	for _, r := range g.snapshots.receivers {
@@ -40,7 +41,9 @@ func (g *group) followReceivers(now time.Duration) {
 		if has >= r.has {
 			r.leastLack = min(r.leastLack, lack)
 		}
-		r.has, r.heardAt = max(r.has, has), max(r.heardAt, heardAt)
+		if r.has = max(r.has, has); !g.node.peerStalled(r.id, now) {
+			r.heardAt = max(r.heardAt, heardAt)
+		}
 		silent := now-r.heardAt > max(giveUpAfter, g.node.followersNeed())
 		if follows && !caughtUp && lack-r.leastLack < lostGroundBytes && !silent {
 			left = append(left, r)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -71,5 +72,28 @@ func TestNoLogIsKeptForANewcomerThatLosesGround(t *testing.T) {
 	}
 	if kept := c.awaitLead().shard().LogLength; kept >= writes {
 		t.Errorf("the leader keeps %d entries", kept)
+	}
+}
+
+// It takes a snapshot into memory and answers every heartbeat, but acknowledges nothing.
+func TestNoLogIsKeptForAFollowerWhoseDiskHangs(t *testing.T) {
+	for name, hangsAt := range map[string]int{"before it falls behind": 0, "under its snapshot": 1} {
+		c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.PurgeWithin = 8 * time.Second })
+		hung, chunks := c.members[c.awaitLead().id%3], 0
+		hung.stalls = func() bool { return chunks >= hangsAt }
+		behindUntil := c.now + 10*time.Second
+		c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+			if to == hung.id && letter.Group == c.target && letter.Topic == wire.ChunkTopic {
+				chunks++
+			}
+			return to == hung.id && letter.Group == c.target && c.now < behindUntil
+		}
+		c.putAndErase(40 * time.Second)
+		if kept := c.awaitLead().shard().LogLength; kept > 2*40 {
+			t.Errorf("when it hangs %s, the leader keeps %d entries", name, kept)
+		}
+		hung.crash()
+		hung.start()
+		c.until("it has caught up", func() bool { return hung.shard().Applied >= c.awaitLead().shard().Applied })
 	}
 }

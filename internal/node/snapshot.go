@@ -42,7 +42,7 @@ type outgoing struct {
 func (g *group) sendSnapshot(m *raftpb.Message) {
 	to, now := wire.NodeID(m.GetTo()), g.node.host.Elapsed()
 	g.endSnapshots(func(out *outgoing) bool { return out.to == to })
-	if !g.node.maySendSnapshot(to) {
+	if !g.node.maySendSnapshot(to) || g.node.peerStalled(to, now) {
 		g.replica.SnapshotSent(to, false) // Raft asks again after its next heartbeat
 		return
 	}

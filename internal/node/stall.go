@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // syncingFor returns how long the running sync has taken. It is safe for concurrent use.
@@ -17,6 +18,12 @@ func (n *Node) syncingFor(now time.Duration) time.Duration {
 // DiskStalled reports whether a sync has taken so long that the node gives way as a leader.
 // It is safe for concurrent use, since the loop too waits for such a disk in the end.
 func (n *Node) DiskStalled() bool { return n.syncingFor(n.host.Elapsed()) >= replica.StalledSync }
+
+// peerStalled reports whether a peer has lately said so of its own disk.
+func (n *Node) peerStalled(id wire.NodeID, now time.Duration) bool {
+	at := n.peer(id).stalledAt
+	return at != 0 && now-at < upFor
+}
 
 // noteStall tells the replicas how the disk is, and the operator when that changes.
 func (n *Node) noteStall(now time.Duration) {

@@ -67,6 +67,7 @@ const (
 	PassedReplyTopic                    // Passed
 	PassedCheckInTopic                  // PassedCheckIn
 	StrawTopic                          // Straw
+	StalledTopic                        // Stalled
 )
 
 // A Letter is one message in a Mail.
@@ -285,3 +286,9 @@ func (b *Briefing) Code(c *codec.Coder) {
 	codec.Bytes(c, &b.Map)
 	codec.Bytes(c, &b.Keys)
 }
+
+// Stalled comes with the answer to a heartbeat while the sender's disk has stalled.
+type Stalled struct{}
+
+// Code is the binary form.
+func (*Stalled) Code(*codec.Coder) {}
