@@ -88,7 +88,8 @@ func (s *State) doubtSize(o *barrier.Owner, req *wire.Request, op *wire.Op) []do
 	return []doubt{{unless: s.searchShown(op.Namespace, m.Era), refusal: func(record) *memory.Error { return errTooManyToSearch }}}
 }
 
-var errTooManyToSearch = memory.Errorf(memory.NeedsFloor, "the namespace is empty, and below store floor %[1]d this owner has too many records to show that a rollback "+
+// Clients would take needs_floor for floor 2, and send a batch again in its terms.
+var errTooManyToSearch = memory.Errorf(memory.Conflict, "the namespace is empty, and below store floor %[1]d this owner has too many records to show that a rollback "+
 	"has left none of it elsewhere; nothing was erased. Erase by key, or run `lethe floor raise --fleet store %[1]d`", memory.MendedVersion)
 
 // doubtSpelling is checkOwnerLabel for records that are gone, and have left others

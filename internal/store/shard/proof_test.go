@@ -231,6 +231,43 @@ func TestAKeyThatWentBackSinceItsOwnersNameWasRetiredIsInDoubt(t *testing.T) {
 	}
 }
 
+func TestANamespaceStaysRetiredForListsThoughItsParentComesBack(t *testing.T) {
+	for story, words := range map[string]string{
+		"b/b>x b>z z>b":         `use ["x"]`,
+		"b/b>x b>z x>y z>b y>w": `use ["w"]`,
+		"b>d b>e e>b":           `use ["d", "b"]`,
+		"b/b>x b>z x>z/b z>b":   "", // it is live again
+		"b>z z>b":               "",
+	} {
+		for floor := memory.DerivedVersion; floor <= memory.MendedVersion; floor++ {
+			b := newBench(t).fenceStore(floor)
+			b.rekey(story)
+			err := b.send(b.request("ana", list("b/b", 10))).Err
+			if (err == nil) != (words == "") || err != nil && (err.Code != memory.NameRetired || !strings.Contains(err.Message, words)) {
+				t.Errorf("after %s at floor %d: got %v, want %q", story, floor, err, words)
+			}
+		}
+	}
+}
+
+func TestABatchAppliesAsInVersion2ThoughItListsANamespaceWhoseParentCameBack(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.rekey("b/b>x b>z z>b")
+	b.leadsTo("", "", "ana", list("b/b", 10), put("other/1", `{}`, forever))
+	b.holds("ana", "other/1")
+}
+
+func TestARetiredNamespaceCanBeErasedThoughItsParentCameBack(t *testing.T) {
+	if openbug.Reproduces(t, "it has belonged to different records") {
+		return
+	}
+	b := newBench(t).fenceStore(memory.MendedVersion)
+	b.keep("ana", "b/b/1")
+	b.rekey("b/b>x b>z z>b")
+	b.leadsTo("", "", "ana", eraseNamespace("b/b"))
+	b.holds("ana")
+}
+
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")
@@ -267,7 +304,8 @@ func TestAnEraseThatFloor3CannotApplyIsToldWhichFloorCan(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.fill("ana", "notes", 1500, forever)
 	b.rekey("notes#n:{i}<episodic#note:{i}")
-	b.leadsTo(memory.NeedsFloor, "store 4", "ana", eraseNamespace("episodic"))
+	// Not needs_floor, which a client takes for floor 2, and answers by sending a batch again without its conditions.
+	b.leadsTo(memory.Conflict, "store 4", "ana", eraseNamespace("episodic"))
 	b.fenceStore(memory.MendedVersion).leadsTo("", "", "ana", eraseNamespace("episodic"))
 }
 
