@@ -102,7 +102,7 @@ func (h *History) retiredNamespace(owner string, ns memory.Namespace, caller mem
 	owner, status := h.ResolveOwner(owner)
 	rows := h.rowsOf(owner)
 	expected, until, vacated := rows.vacated(memory.Name{Owner: owner, Namespace: ns, Key: anyText}, caller)
-	if status == Gone || !vacated || until < len(h.rows) && !(proves && newProof(rows, owner).leftAlone(ns, until-1)) {
+	if status == Gone || !vacated || until < len(h.rows) && (!proves || !newProof(rows, owner).leftAlone(ns, until-1)) {
 		return ns, false
 	}
 	moved, status := rows.resolve(expected, until)
