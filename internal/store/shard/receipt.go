@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -29,7 +31,12 @@ func (r *reading) checkReceipt(op *wire.Op) *memory.Error {
 	if evidence.Time != op.ErasedAt || uint64(evidence.Time) < r.rules.RevisionBase {
 		return errNoErase
 	}
-	if owner := r.req.Owner; owner != "" && (r.Place(owner) != place || !r.owner.Aimed(evidence, op.Namespace, op.Key)) {
+	owner := r.req.Owner
+	if owner == "" {
+		return nil
+	}
+	// The name may have passed to another owner since.
+	if r.Place(owner) != place && !slices.Contains(r.formerPlaces(owner), place) || !r.owner.Aimed(evidence, op.Namespace, op.Key) {
 		return errOtherErase
 	}
 	return nil

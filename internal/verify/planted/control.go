@@ -112,8 +112,8 @@ var controlBugs = []bug{
 		name: "receipt-of-any-scope", promise: check.Gone,
 		mistake: "The receipt of one key's erase passes for that of its owner's.",
 		edits: []edit{{"store/shard/receipt.go",
-			`r.Place(owner) != place ||`,
-			`r.Place(owner) != place || false &&`}},
+			`r.formerPlaces(owner), place) ||`,
+			`r.formerPlaces(owner), place) || false &&`}},
 		sign: sign{"a forged receipt verified", "a forged receipt was answered"},
 	},
 }
