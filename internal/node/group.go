@@ -113,7 +113,7 @@ func (g *group) touch() {
 
 func (g *group) tick(now time.Duration) {
 	g.touch()
-	g.replica.Answering = g.answersBatches()
+	g.replica.Answering, g.replica.Timeless = g.answersBatches(), g.node.clock.Present(now) == 0
 	g.node.stop(g.replica.Tick(now))
 	g.preventReplay()
 	g.tickSnapshots(now)

@@ -159,10 +159,21 @@ func (j *Judge) Visitor(state *tls.ConnectionState) *Visitor {
 	if _, ok := j.agreed(); !ok {
 		v.judgeBy(j.wall())
 		if v.standing == access.OutOfDate && standingOf(v.chain[0]) == access.Node {
-			v.standing = access.Undated
+			v.standing = j.standingOutsideDates(v.chain)
 		}
 	}
 	return v
+}
+
+// standingOutsideDates is for a node's certificate that the machine's clock rules out. If nothing
+// says that it has expired, it is from the future, which shows only that this clock is behind.
+func (j *Judge) standingOutsideDates(c chain) access.Standing {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.bundle.verifyFrom(c, j.passed) == nil && j.bundle.verifyFrom(c, j.wall()) == nil {
+		return access.Node
+	}
+	return access.Undated
 }
 
 func (v *Visitor) judgeBy(now time.Time) {

@@ -59,7 +59,7 @@ func TestDatesAreJudgedByTheAgreedTime(t *testing.T) {
 		before, after access.Standing
 	}{
 		"a right clock":                {node, now, access.Node, access.Node},
-		"a clock that is behind":       {node, behind, access.Undated, access.Node},
+		"a clock that is behind":       {node, behind, access.Node, access.Node},
 		"a clock that is ahead":        {node, ahead, access.Undated, access.Node},
 		"a gateway":                    {gateway, ahead, access.OutOfDate, access.Gateway},
 		"expired":                      {expired, now, access.Undated, access.OutOfDate},
@@ -88,6 +88,18 @@ func TestDatesAreJudgedByTheAgreedTime(t *testing.T) {
 				t.Errorf("a dial, once there is a time: %v", err)
 			}
 		})
+	}
+}
+
+func TestAClockThatIsBehindDoesNotVouchForWhatTheStoreShowsExpired(t *testing.T) {
+	dir, now := newCerts(t), time.Now()
+	expired := load(t, dated(t, dir, "node", now.Add(-3*time.Hour), now.Add(-time.Hour)))
+	judge := load(t, dir, "node").NewJudge(func() time.Time { return time.Unix(0, 0) }, func() (time.Time, bool) { return time.Time{}, false })
+	judge.NotePassed(now)
+	state, err := shake(t, anyServer(expired), judge.AsNode())
+	must(t, err)
+	if standing := judge.Visitor(state).Standing(); standing != access.Undated {
+		t.Errorf("its standing is %d", standing)
 	}
 }
 

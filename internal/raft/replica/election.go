@@ -60,7 +60,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 	support := wire.Support{
 		Group: r.Group, ClaimTerm: claim.Term, Term: status.GetTerm(), Commit: status.GetCommit(),
 		Promised: claim.InTouch && claim.Term == status.GetTerm(),
-		CanLead:  r.canLead() && !r.behind && r.appliesInTime(now),
+		CanLead:  r.wouldTakeOver(now),
 	}
 	if support.Promised {
 		r.promise(from, now)
@@ -91,6 +91,12 @@ func (r *Replica) learnCommit(from wire.NodeID, claim wire.Claim) {
 
 func (r *Replica) canLead() bool {
 	return r.rejoin == nil && !r.leaving && !r.installing && r.diskKeepsUp()
+}
+
+// wouldTakeOver is stricter. A voter without a time may have the only log that can win, so it
+// campaigns, and then hands over. A learner's answer only lets it become a voter.
+func (r *Replica) wouldTakeOver(now time.Duration) bool {
+	return r.canLead() && !r.behind && r.appliesInTime(now) && (!r.Timeless || !r.Votes(r.Self))
 }
 
 // Leader returns who leads as far as this replica knows, or zero.

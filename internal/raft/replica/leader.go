@@ -21,7 +21,10 @@ const (
 	outOfTouchAfter = promiseFor
 	// The preferred leader gets its group back once it has been well for settleFor.
 	settleFor = 3 * time.Second
-	// It waits up to answersFor more for a moment when the leader is not Answering.
+	// A leader without a time gives way to a follower that has had one for timedFor.
+	// Nodes that start together get theirs less far apart.
+	timedFor = time.Second
+	// The preferred leader waits up to answersFor more for a moment when the leader is not Answering.
 	answersFor = 10 * time.Second
 )
 
@@ -239,6 +242,8 @@ func (r *Replica) tickLeader(now time.Duration) {
 		r.handOver(now)
 	case r.diskStalled():
 		r.giveWay(now)
+	case r.Timeless:
+		r.offer(now, func(f *follower) bool { return now-f.wellSince >= timedFor })
 	case r.Preferred != r.Self:
 		wait := settleFor
 		if r.Answering {
