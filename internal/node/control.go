@@ -209,12 +209,14 @@ func (c *controlGroup) hurry(now time.Duration) {
 	}
 }
 
+func (c *controlGroup) up(id wire.NodeID, now time.Duration) bool {
+	heardAt, heard := c.heardAt[id]
+	return heard && now-heardAt < upFor
+}
+
 func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 	reply := c.state.Query(call)
-	up := func(id wire.NodeID) bool {
-		heardAt, heard := c.heardAt[id]
-		return heard && now-heardAt < upFor
-	}
+	up := func(id wire.NodeID) bool { return c.up(id, now) }
 	describe := func(node *wire.NodeStatus) {
 		if node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID; node.Up {
 			node.Troubles = c.reports[node.ID].Troubles

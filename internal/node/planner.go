@@ -25,6 +25,7 @@ type planner struct {
 	dueAt   time.Duration
 	running bool
 	pauses  map[wire.GroupID]pause
+	cuts    cuts
 }
 
 // A pause says until when a shard is left alone. A new leader does not keep its
@@ -35,7 +36,7 @@ func (c *controlGroup) planMoves(now time.Duration) {
 	n, p := c.node, &c.planner
 	if now-p.lastAt > upFor || p.pauses == nil {
 		// Silence counts only while this node was there to hear.
-		p.since, p.pauses = now, map[wire.GroupID]pause{}
+		p.since, p.pauses, p.cuts = now, map[wire.GroupID]pause{}, cuts{}
 	}
 	if p.lastAt = now; p.running || now < p.dueAt || c.state.View() == nil {
 		return
@@ -66,6 +67,7 @@ func (c *controlGroup) facts(now time.Duration) placement.Facts {
 	since, wellAt, pauses := p.since, maps.Clone(c.wellAt), maps.Clone(p.pauses)
 	return placement.Facts{
 		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: maps.Clone(c.loads), Seed: c.node.random.Uint64(),
+		Cuts: c.noteCuts(now),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
 			if at, heard := wellAt[id]; heard && now-at < upFor {
 				return true, 0

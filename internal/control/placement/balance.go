@@ -118,7 +118,7 @@ func (p *plan) relieve(sources []*node, target *node, teams []team, mean float64
 		if peers > 0 {
 			gain /= 2 // there is room for few
 		}
-		if gain > best.gain && peers <= target.peerLimit() {
+		if gain > best.gain && peers <= target.peerLimit() && !slices.ContainsFunc(voters, func(n *node) bool { return p.cutFor(g, n) > 0 }) {
 			best.group, best.voters, best.gain = g, voters, gain
 		}
 	}

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -25,19 +26,36 @@ func (p *plan) size(g *group) int {
 }
 
 // keeps reports whether a voter, or a newcomer that is to become one, may stay.
-func (g *group) keeps(n *node) bool { return n.stays() && (g.held.has(n) || n.silent < giveUpAfter) }
+// Not every cut stops a move, so a newcomer gives way only to a node that has none.
+func (p *plan) keeps(g *group, n *node) bool {
+	better := func(other *node) bool { return !g.voters.has(other) && p.cutFor(g, other) == 0 }
+	return n.stays() && (g.held.has(n) || n.silent < GiveUpAfter) && (p.cutFor(g, n) < GiveUpAfter || !slices.ContainsFunc(p.usable, better))
+}
+
+// cutFor returns how long a node that would be new to a group has been cut from one that holds it.
+func (p *plan) cutFor(g *group, n *node) (longest time.Duration) {
+	if len(p.Cuts) == 0 || g.held.has(n) {
+		return 0
+	}
+	for _, holder := range g.held {
+		if holder.up {
+			longest = max(longest, p.Cuts[Between(n.ID, holder.ID)])
+		}
+	}
+	return longest
+}
 
 // mend replaces the voters that are gone or draining, and brings the group to its size.
 func (p *plan) mend(g *group) {
 	size := p.size(g)
-	if !p.open(g) || len(g.voters) == size && !slices.ContainsFunc(g.voters, func(n *node) bool { return !g.keeps(n) }) {
+	if !p.open(g) || len(g.voters) == size && !slices.ContainsFunc(g.voters, func(n *node) bool { return !p.keeps(g, n) }) {
 		return
 	}
 	// A move that is under way may be holding the very place that it now waits for.
 	if g.Move == nil && !g.sender().free() {
 		return
 	}
-	voters := slices.DeleteFunc(slices.Clone(g.voters), func(n *node) bool { return !g.keeps(n) })
+	voters := slices.DeleteFunc(slices.Clone(g.voters), func(n *node) bool { return !p.keeps(g, n) })
 	for len(voters) > size {
 		worst := slices.MaxFunc(voters, func(a, b *node) int {
 			return cmp.Or(cmp.Compare(a.silent, b.silent), voters.inZone(a.Zone)-voters.inZone(b.Zone), cmp.Compare(a.ID, b.ID))
@@ -80,7 +98,7 @@ func (p *plan) spreadOverZones(g *group) {
 		return cmp.Or(g.voters.inZone(a.Zone)-g.voters.inZone(b.Zone), cmp.Compare(a.replicas, b.replicas))
 	})
 	i := slices.Index(g.voters, crowded)
-	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil {
+	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil && p.cutFor(g, n) == 0 {
 		if voters := g.voters.with(i, n); voters.crowding() < g.voters.crowding() {
 			p.order(g, voters)
 		}
@@ -100,13 +118,14 @@ func (p *plan) recruit(g *group, voters team) *node {
 	type rank struct {
 		crowding, busy, copies, excessPeers int
 		load                                float64
+		cut                                 time.Duration
 	}
 	var best *node
 	var lowest rank
 	trial := append(slices.Clone(voters), nil)
 	for _, n := range p.usable {
-		r := rank{crowding: voters.inZone(n.Zone), load: n.replicas}
-		if voters.has(n) || best != nil && r.crowding > lowest.crowding {
+		r := rank{cut: min(p.cutFor(g, n), GiveUpAfter), crowding: voters.inZone(n.Zone), load: n.replicas}
+		if voters.has(n) || best != nil && r.cut == lowest.cut && r.crowding > lowest.crowding {
 			continue
 		}
 		if !g.held.has(n) {
@@ -115,7 +134,7 @@ func (p *plan) recruit(g *group, voters team) *node {
 		if trial[len(voters)] = n; g.ID != wire.ControlGroup {
 			r.excessPeers = max(trial.mostPeers()-maxPeers, 0)
 		}
-		if best == nil || cmp.Or(r.crowding-lowest.crowding, r.copies-lowest.copies, r.excessPeers-lowest.excessPeers,
+		if best == nil || cmp.Or(cmp.Compare(r.cut, lowest.cut), r.crowding-lowest.crowding, r.copies-lowest.copies, r.excessPeers-lowest.excessPeers,
 			r.busy-lowest.busy, cmp.Compare(r.load, lowest.load)) < 0 {
 			best, lowest = n, r
 		}

@@ -21,8 +21,8 @@ const (
 	movesPerNode = 2
 	// maxOrders bounds one plan's work, and the size of its log entry.
 	maxOrders = 64
-	// A newcomer that is silent for giveUpAfter loses its place to another.
-	giveUpAfter = 30 * time.Second
+	// A newcomer that is silent, or cut from one of its group's nodes, for GiveUpAfter loses its place to another.
+	GiveUpAfter = 30 * time.Second
 )
 
 // Facts are what a plan is made from.
@@ -31,11 +31,18 @@ type Facts struct {
 	// Health tells whether a node is up, and for how long it has been silent if not, or zero.
 	Health       func(wire.NodeID) (up bool, silent time.Duration)
 	ReplaceAfter time.Duration
+	Cuts         map[Link]time.Duration // for how long two nodes that are up have had no answers from each other
 	Loads        map[wire.GroupID]wire.ShardLoad
 	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
 	Rested func(wire.GroupID) (replicas, leader bool)
 	Seed   uint64 // differs from plan to plan, so that each looks at other nodes
 }
+
+// A Link is two nodes, in either order.
+type Link struct{ low, high wire.NodeID }
+
+// Between returns the link of two nodes.
+func Between(a, b wire.NodeID) Link { return Link{min(a, b), max(a, b)} }
 
 // Plan returns the moves to begin now.
 func Plan(facts Facts) []wire.MoveOrder {
