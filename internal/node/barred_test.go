@@ -2,6 +2,8 @@ package node_test
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,4 +25,23 @@ func TestALostNodeOnAnEmptyDiskIsTurnedAway(t *testing.T) {
 	lost.disk, lost.mayStop = memkv.New(), true
 	lost.start()
 	c.until("it is turned away", func() bool { return errors.Is(lost.stopped, node.ErrDeclaredLost) })
+}
+
+func TestTheStatusBlamesNoNetworkForAnUnfinishedDeclaration(t *testing.T) {
+	for subject := range 3 {
+		for _, step := range []int{1, 2} {
+			c := newClusterOf(t, 3)
+			m := c.members[subject]
+			m.kill()
+			c.wait(5 * time.Second)
+			if err := c.members[(subject+step)%3].forceLoss(m.id); err != nil {
+				t.Fatal(err)
+			}
+			m.start()
+			c.wait(15 * time.Second)
+			if said := fmt.Sprint(c.status().Release); strings.Contains(said, "network") || !strings.Contains(said, fmt.Sprintf("`declare-lost` of node %d", m.id)) {
+				t.Errorf("one node has barred node %d, and the status says %s", m.id, said)
+			}
+		}
+	}
 }

@@ -221,6 +221,7 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 		if node.Up, node.LeadsControl = up(node.ID), node.ID == c.node.cfg.ID; node.Up {
 			node.Troubles = c.reports[node.ID].Troubles
 			node.Unreached = slices.DeleteFunc(c.unreachedBy(node.ID, now), func(id wire.NodeID) bool { return !up(id) })
+			node.Barred = slices.DeleteFunc(slices.Clone(c.reports[node.ID].Lost), c.state.View().Map.IsLost)
 		}
 	}
 	if reply.Node != nil {

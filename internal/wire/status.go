@@ -37,6 +37,8 @@ type NodeStatus struct {
 	LeadsControl bool           `json:"control_leader"` // filled in by the node that answers
 	Up           bool           `json:"up"`             // likewise
 	Troubles                    // likewise
+	// Barred are the nodes that it alone, or a minority, takes for lost. It is filled in likewise.
+	Barred []NodeID `json:"barred,omitempty"`
 }
 
 // Troubles keep a node that is up from doing its share.

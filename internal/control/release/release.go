@@ -26,6 +26,7 @@ func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	j.clocks()
 	j.shards()
 	j.nodes()
+	j.bars()
 	j.links()
 	for _, fleet := range memory.Fleets {
 		j.fleet(fleet)
@@ -104,16 +105,32 @@ func (j *judge) nodes() {
 	}
 }
 
+func (j *judge) bars() {
+	var barred []wire.NodeID
+	for _, node := range j.Nodes {
+		barred = append(barred, node.Barred...)
+	}
+	if barred = slices.Compact(slices.Sorted(slices.Values(barred))); len(barred) > 0 {
+		j.find(wire.Wait, about(barred, "The `declare-lost` of node %s is unfinished: only some nodes have barred it.", "The `declare-lost` of %d nodes is unfinished: %s."),
+			"Stop such a node if it runs, and repeat the command. Stop no other node until then.")
+	}
+}
+
 // links names each pair once, since a fault in either direction leaves both without answers.
+// A bar does too, and is no fault of the network.
 func (j *judge) links() {
 	var pairs []string
+	pairOf := func(a, b wire.NodeID) string { return fmt.Sprintf("%d and %d", min(a, b), max(a, b)) }
 	named, holds := map[string]bool{}, map[wire.NodeID]bool{}
 	for _, node := range j.Nodes {
 		holds[node.ID] = node.Groups > 0
+		for _, other := range node.Barred {
+			named[pairOf(node.ID, other)] = true
+		}
 	}
 	for _, node := range j.Nodes {
 		for _, other := range node.Unreached {
-			if pair := fmt.Sprintf("%d and %d", min(node.ID, other), max(node.ID, other)); holds[node.ID] && holds[other] && !named[pair] {
+			if pair := pairOf(node.ID, other); holds[node.ID] && holds[other] && !named[pair] {
 				pairs, named[pair] = append(pairs, pair), true
 			}
 		}
