@@ -21,7 +21,7 @@ const (
 	movesPerNode = 2
 	// maxOrders bounds one plan's work, and the size of its log entry.
 	maxOrders = 64
-	// A newcomer that is silent, or cut from one of its group's nodes, for GiveUpAfter loses its place to another.
+	// GiveUpAfter is when a newcomer that is silent, or cut from one of its group's nodes, loses its place to another.
 	GiveUpAfter = 30 * time.Second
 )
 
