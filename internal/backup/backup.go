@@ -60,6 +60,9 @@ type Bucket interface {
 // ErrChanged is the failure of a Swap.
 var ErrChanged = errors.New("another writer has changed the object")
 
+// ErrSilent is the failure of a call that was waited for in vain. The next is likely to take as long.
+var ErrSilent = errors.New("the target has not answered")
+
 // The ways in which an object can be of no use.
 var (
 	ErrMissing = errors.New("is missing")

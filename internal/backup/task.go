@@ -158,7 +158,7 @@ func indexes(b Bucket, parts []wire.Part) ([]index, error) {
 // deleteBackups returns nil only once the target has no content of them, and takes none.
 func deleteBackups(b Bucket, stream uint64, upTo memory.Time) error {
 	err := markDeleted(b, stream, upTo)
-	if err != nil && deleteFolders(b, stream, upTo) == nil { // a full target has room for the mark only now
+	if err != nil && !errors.Is(err, ErrSilent) && deleteFolders(b, stream, upTo) == nil { // a full target has room for the mark only now
 		err = markDeleted(b, stream, upTo)
 	}
 	if err == nil {

@@ -23,7 +23,7 @@ func TestACallToAHungDirectoryEnds(t *testing.T) {
 		t.Fatal(err)
 	}
 	d := &directory{path: dir, watchdog: &watchdog{patience: time.Millisecond}}
-	if _, err := d.Get(backup.LineageName); err == nil || !strings.Contains(err.Error(), "has not answered") {
+	if _, err := d.Get(backup.LineageName); !errors.Is(err, backup.ErrSilent) || !strings.Contains(err.Error(), "has not answered") {
 		t.Errorf("got %v", err)
 	}
 	if writer, err := os.OpenFile(pipe, os.O_WRONLY, 0); err != nil || writer.Close() != nil { // lets the call go

@@ -81,7 +81,15 @@ func (s *s3) put(client *minio.Client, name string, data []byte, opts minio.PutO
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	opts.DisableMultipart, opts.SendContentMd5 = true, true
-	return client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), opts)
+	written, err := client.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), opts)
+	return written, orSilence(err)
+}
+
+func orSilence(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return fmt.Errorf("%w: %w", backup.ErrSilent, err)
+	}
+	return err
 }
 
 func (s *s3) Swap(name string, old, data []byte) error {
@@ -132,7 +140,7 @@ func (s *s3) get(name string) (object []byte, etag string, _ error) {
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, "", nil
 	} else if err != nil {
-		return nil, "", err
+		return nil, "", orSilence(err)
 	}
 	defer body.Close()
 	object, err = io.ReadAll(body)

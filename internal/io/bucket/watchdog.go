@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternway/lethe/internal/backup"
 )
 
 // callTimeout is how long a target may keep a call waiting. Callers try again
@@ -57,5 +59,5 @@ func (w *watchdog) run(call func(progress func()) error) error {
 }
 
 func (w *watchdog) silence() error {
-	return fmt.Errorf("the target has not answered for %v", w.patience)
+	return fmt.Errorf("%w for %v", backup.ErrSilent, w.patience)
 }
