@@ -14,6 +14,8 @@ const (
 	MaxDepth         = 32
 	MaxAncestors     = 1024
 	MaxAncestorBytes = 64 << 10 // their names together
+	// MaxCopiedAncestorBytes is for a copy, whose ancestors come by the names that re-keys have given them.
+	MaxCopiedAncestorBytes = 1 << 20
 )
 
 // A Source names a record that another of the same owner is derived from.

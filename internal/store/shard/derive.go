@@ -22,7 +22,7 @@ func (w *writing) trace(op *wire.Op) (lineage barrier.Lineage, _ *memory.Error) 
 	if !op.Derives() {
 		return lineage, nil
 	}
-	self := w.names().Origin(nameOf(w.req, op))
+	self, kept := w.names().Origin(nameOf(w.req, op)), 0
 	for i, source := range slices.Concat(op.Sources, op.Ancestors) {
 		name := source.Of(w.req.Owner)
 		if err := w.checkName(name); err != nil {
@@ -42,6 +42,8 @@ func (w *writing) trace(op *wire.Op) (lineage barrier.Lineage, _ *memory.Error) 
 		}
 		if origin != self { // a record that is revised gets no deeper for it
 			inherited.Depth++
+		} else {
+			kept = max(kept, len(inherited.Ancestors))
 		}
 		lineage.Depth = max(lineage.Depth, inherited.Depth)
 		lineage.Ancestors = append(append(lineage.Ancestors, origin), inherited.Ancestors...)
@@ -49,7 +51,10 @@ func (w *writing) trace(op *wire.Op) (lineage barrier.Lineage, _ *memory.Error) 
 	// An erase reaches the record itself anyway.
 	slices.SortFunc(lineage.Ancestors, memory.Source.Compare)
 	lineage.Ancestors = slices.DeleteFunc(slices.Compact(lineage.Ancestors), func(s memory.Source) bool { return s == self })
-	return lineage, checkLineage(lineage)
+	if w.StoreFence() >= memory.MendedVersion && (op.Line != nil && op.Line.Copies() || len(lineage.Ancestors) == kept) {
+		return lineage, checkLineage(lineage, memory.MaxCopiedAncestorBytes)
+	}
+	return lineage, checkLineage(lineage, memory.MaxAncestorBytes)
 }
 
 func (w *writing) spend(names int) *memory.Error {
@@ -68,15 +73,15 @@ func (w *writing) live(name memory.Name) (barrier.Live, bool) {
 	return barrier.Live{}, false
 }
 
-func checkLineage(lineage barrier.Lineage) *memory.Error {
+func checkLineage(lineage barrier.Lineage, mostBytes int) *memory.Error {
 	const remedy = "derive it from fewer or earlier records"
 	switch {
 	case lineage.Depth > memory.MaxDepth:
 		return memory.Errorf(memory.TooLarge, "the record would be derived through more than %d generations; %s", memory.MaxDepth, remedy)
 	case len(lineage.Ancestors) > memory.MaxAncestors:
 		return memory.Errorf(memory.TooLarge, "the record would have more than %d ancestors; %s", memory.MaxAncestors, remedy)
-	case len(lineage.Encode()) > memory.MaxAncestorBytes:
-		return memory.Errorf(memory.TooLarge, "the names of the record's ancestors would take more than %d bytes; %s", memory.MaxAncestorBytes, remedy)
+	case len(lineage.Encode()) > mostBytes:
+		return memory.Errorf(memory.TooLarge, "the names of the record's ancestors would take more than %d bytes; %s", mostBytes, remedy)
 	}
 	return nil
 }
