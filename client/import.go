@@ -89,7 +89,7 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 	if err != nil {
 		return nil, err
 	}
-	ops := make([]wire.Op, len(lines))
+	ops, formers := make([]wire.Op, len(lines)), 0
 	for i, line := range lines {
 		its, err := line.fill(&ops[i])
 		if its != "" && its != owner {
@@ -104,6 +104,9 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 		}
 		if err := ops[i].Line.CheckFormerOwners(); err != nil {
 			return nil, wire.InOp(err, i, len(lines))
+		}
+		if formers += len(ops[i].Line.FormerOwners); formers > memory.MaxFormerOwnersInBatch {
+			return nil, memory.Errorf(ErrTooLarge, "the lines have more than %d former_owners, counting repeats; send fewer lines at once", memory.MaxFormerOwnersInBatch)
 		}
 	}
 	if err := c.giveNotice(ctx, wire.Notices(known.Placer(), owner, names.Root(owner), names.OtherNames(owner), ops), options); err != nil {

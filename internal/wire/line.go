@@ -79,8 +79,9 @@ func (l *Line) check() *memory.Error {
 
 // CheckFormerOwners refuses those that no notices can be sent for.
 func (l *Line) CheckFormerOwners() *memory.Error {
-	if len(l.FormerOwners) > memory.MaxFormerOwners {
-		return memory.Errorf(memory.InvalidRequest, "origin has %d former_owners, and the limit is %d; remove those that were never imported here", len(l.FormerOwners), memory.MaxFormerOwners)
+	if !memory.FormerOwnersFit(l.FormerOwners) {
+		return memory.Errorf(memory.InvalidRequest, "origin has more than %d former_owners, or %d bytes of them; remove those that were never imported here",
+			memory.MaxFormerOwners, memory.MaxFormerOwnerBytes)
 	}
 	for _, owner := range l.FormerOwners {
 		if err := memory.CheckText("a name in former_owners", owner); err != nil {

@@ -52,7 +52,7 @@ type Pedigree struct {
 	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. No row has it.
 	Ancestors Hash `json:"ancestors,omitzero"`
-	// FormerOwners are those of the line that a row was saved from. Only rows have them.
+	// FormerOwners are those of the line that a row was saved from, or of the rows that it was made of. Only rows have them.
 	FormerOwners []string `json:"former_owners,omitzero"`
 }
 
@@ -78,8 +78,21 @@ func codeOwners(c *codec.Coder, owners *[]string) {
 	c.Require(len(*owners) > 0)
 }
 
-// MaxFormerOwners bounds those of a line, since each costs an import one request.
-const MaxFormerOwners = 64
+// Limits on former owners. Each costs an import one request, and a notice for each line.
+const (
+	MaxFormerOwners        = 1000      // of a line or a row
+	MaxFormerOwnerBytes    = 256 << 10 // their names together
+	MaxFormerOwnersInBatch = 64_000    // counting repeats
+)
+
+// FormerOwnersFit reports whether one line may have them all.
+func FormerOwnersFit(owners []string) bool {
+	size := 0
+	for _, owner := range owners {
+		size += len(owner)
+	}
+	return len(owners) <= MaxFormerOwners && size <= MaxFormerOwnerBytes
+}
 
 // MaxTrailClusters bounds a Trail's Clusters, and a Pedigree's.
 const MaxTrailClusters = 16

@@ -263,3 +263,20 @@ func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners(t *testing.T) {
 	fresh.must(fresh.EraseOwner(ctx, "acme:ana"))
 	fresh.imports(older, Imported{Refused: 1})
 }
+
+func TestLinesWithManyFormerOwnersAreSentInParts(t *testing.T) {
+	t.Parallel()
+	a, b, ctx := newSite(t), newSite(t), devtest.Context(t)
+	formers := strings.Repeat(`"cy",`, memory.MaxFormerOwners-1) + `"di"`
+	lines := slices.Repeat([]client.Line{{
+		PutRequest: client.PutRequest{Key: "1", Value: []byte(`1`), Lifetime: client.Lifetime{UntilErased: true}},
+		Origin:     client.Origin{Trail: client.Trail{FormerOwners: slices.Repeat([]string{"cy"}, memory.MaxFormerOwners)}},
+	}}, 65)
+	if _, err := b.Import(ctx, "ana", lines); !errors.Is(err, client.ErrTooLarge) {
+		t.Errorf("one request with them all got %v", err)
+	}
+	for i := range lines {
+		a.must(a.Put(ctx, client.PutRequest{Owner: "ana", Key: fmt.Sprint(i), Value: []byte(`1`), Lifetime: client.Lifetime{UntilErased: true}}))
+	}
+	b.imports(strings.ReplaceAll(a.export(), `"clusters":`, `"former_owners":[`+formers+`],"clusters":`), Imported{Imported: len(lines)})
+}

@@ -1,10 +1,13 @@
 package shard_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -12,6 +15,12 @@ func (s *site) renameOwner(to string) {
 	m := wire.Migration{Name: to, Version: 1, From: wire.Pattern{Owner: new(s.owner)}, To: wire.Pattern{Owner: &to}}
 	s.run(m, wire.Check, wire.Move, wire.Commit)
 	s.owner, s.ownerRenames = to, append(s.ownerRenames, wire.Rename{Migration: m, State: wire.NewNames})
+}
+
+func (s *site) renameOwnerAndBack(to string) {
+	m := wire.Migration{Name: to, Version: 1, From: wire.Pattern{Owner: new(s.owner)}, To: wire.Pattern{Owner: &to}}
+	s.run(m, wire.Check, wire.Move, wire.Audit, wire.Restore)
+	s.ownerRenames = append(s.ownerRenames, wire.Rename{Migration: m, State: wire.OldNames})
 }
 
 // takesAs is takes for the file of an owner with this name.
@@ -123,4 +132,67 @@ func TestALineWithoutAPedigreeBringsItsNotices(t *testing.T) {
 	a.renameOwner("acme:ana")
 	b.takesAs("acme:ana", a.file(), "conflict")
 	c.takesAs("acme:ana", a.file(), "saved")
+}
+
+func TestWhatAThirdClusterMadeOfAnErasedMemoryStaysOutThoughItsOwnerIsRenamed(t *testing.T) {
+	from := func(path, source string) wire.Op {
+		op := put(path, "2", forever)
+		op.Sources = []memory.Source{{Namespace: ns("notes"), Key: source}}
+		return op
+	}
+	named := put("notes/2", "2", forever)
+	named.Ancestors = from("notes/2", "1").Sources
+	for story, writes := range map[string][]wire.Op{
+		"derived":     {from("notes/2", "1")},
+		"twice":       {from("notes/2", "1"), from("notes/3", "2"), touchFor("notes/3", forever)},
+		"outlived":    {from("notes/2", "1"), touchFor("notes/1", ttl(time.Second))},
+		"by ancestor": {named},
+		"overwritten": {put("notes/1", "2", forever)},
+	} {
+		t.Run(story, func(t *testing.T) {
+			a, b, c := mendedSites(t)
+			b.takes(a.file(), "saved")
+			a.renameOwner("bea")
+			c.owner = "bea"
+			c.takes(a.file(), "saved")
+			for _, op := range writes {
+				c.ok("bea", op)
+			}
+			pass(time.Minute, a, b, c)
+			b.ok("ana", wire.Op{Kind: wire.EraseOwner})
+			file := c.file()
+			b.takesAs("bea", file, slices.Repeat([]string{"conflict"}, len(file))...)
+			b.renameOwner("bea")
+			b.takes(file, slices.Repeat([]string{"erased"}, len(file))...)
+		})
+	}
+}
+
+func TestAnOwnerWhoWasOftenRenamedMoves(t *testing.T) {
+	a, b, c := mendedSites(t)
+	c.takes(a.file(), "saved")
+	c.ok("ana", wire.Op{Kind: wire.EraseOwner})
+	for i := range 70 {
+		a.renameOwner(fmt.Sprint("ana", i))
+	}
+	file := a.file()
+	if err := shard.Check(a.request(a.owner, file...)); err != nil {
+		t.Fatal(err)
+	}
+	b.takesAs(a.owner, file, "saved")
+	c.takesAs(a.owner, file, "conflict")
+}
+
+func TestAMemoryInheritsNoMoreFormerOwnersThanALineMayHave(t *testing.T) {
+	a, b, _ := mendedSites(t)
+	a.ok("ana", put("notes/2", "2", forever))
+	fact := put("facts/1", "3", forever)
+	for _, line := range a.file() {
+		for i := range 600 {
+			line.Line.FormerOwners = append(line.Line.FormerOwners, fmt.Sprint(line.Key, "-", i))
+		}
+		b.ok("ana", line)
+		fact.Sources = append(fact.Sources, memory.Source{Namespace: line.Namespace, Key: line.Key})
+	}
+	b.refused(memory.TooLarge, b.request("ana", fact))
 }

@@ -61,6 +61,37 @@ func (w *writing) descend(op *wire.Op, replaced barrier.Live, record *memory.Rec
 	}
 }
 
+// inheritFormerOwners gives a put's record those of its sources, and of the record that it replaces. Another
+// cluster may have erased that content under one of them. They lie in rows, so that they go with the owner's.
+func (w *writing) inheritFormerOwners(op *wire.Op, replaced *memory.Pedigree, record *memory.Record) *memory.Error {
+	if op.Kind != wire.Put || !w.keepsPedigrees() || op.Line != nil && op.Line.Pedigree != nil {
+		return nil
+	}
+	var owners []string
+	if replaced != nil {
+		owners = replaced.FormerOwners
+	}
+	if op.Derives() && importsOf(w.batch, w.owner).First != 0 {
+		for _, source := range slices.Concat(op.Sources, op.Ancestors) {
+			live, alive := w.live(source.Of(w.req.Owner))
+			if !alive {
+				continue
+			}
+			if p := live.Pedigree(); p != nil && !slices.Equal(p.FormerOwners, owners) {
+				owners = slices.Compact(slices.Sorted(slices.Values(append(owners, p.FormerOwners...))))
+			}
+			if !memory.FormerOwnersFit(owners) {
+				return memory.Errorf(memory.TooLarge, "the record's sources were imported with more than %d former_owners, or %d bytes of them; name fewer sources",
+					memory.MaxFormerOwners, memory.MaxFormerOwnerBytes)
+			}
+		}
+	}
+	if len(owners) > 0 {
+		record.Pedigree = &memory.Pedigree{WrittenAt: w.time, FormerOwners: owners}
+	}
+	return nil
+}
+
 // adoptPedigree gives a line from elsewhere the pedigree that its row would store, and
 // reports whether its content says that it has been here.
 func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
