@@ -7,4 +7,5 @@ of an owner who was renamed later. Two of three nodes panicked as the entry appl
 
 **Fix.** It accepts a line without one. That costs nothing, and nothing else was tried.
 
-**Test.** `shard.TestALineWithoutAPedigreeBringsItsNotices`.
+**Tests.** `shard.TestALineWithoutAPedigreeBringsItsNotices`. The request fuzzer ran below the floors of imports, and the model of exchanges renamed no owner.
+`shard.FuzzImport` and `shard.TestNoticesChangeNoExchange` now reach such lines, and each fails without the fix.

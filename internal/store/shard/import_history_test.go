@@ -22,7 +22,16 @@ var (
 // Clusters write, touch, renew, erase, re-key, edit, export, and import any file that has been
 // made so far. Every put has a value of its own, so the model follows contents and knows nothing
 // of pedigrees or evidence. A third of the histories begin at store floor 3.
-func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) {
+func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) { checkExchanges(t, false) }
+
+// A rename that was rolled back leaves the owner another name, so each line from there brings a notice.
+func TestNoticesChangeNoExchange(t *testing.T) {
+	if met := checkExchanges(t, true); met["notice without a pedigree"] < 10 {
+		t.Errorf("only %d notices lacked a pedigree", met["notice without a pedigree"])
+	}
+}
+
+func checkExchanges(t *testing.T, withNotices bool) map[string]int {
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
 		x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), written: map[string]memory.Time{}, met: met, upgrades: seed%3 == 0}
@@ -30,7 +39,10 @@ func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) {
 			floor := map[bool]memory.Version{false: memory.MendedVersion, true: memory.StrictVersion}[x.upgrades]
 			x.parties = append(x.parties, &party{site: newSite(t, id+1, floor), name: string('A' + id), keys: map[string]*keyPast{}, stays: map[string]*stay{}})
 		}
-		for range 120 {
+		for step := range 120 {
+			if p := x.parties[step/20%len(x.parties)]; withNotices && step%20 == 0 {
+				p.renameOwnerAndBack(fmt.Sprint("ana", step))
+			}
 			x.step()
 		}
 	}
@@ -40,6 +52,7 @@ func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) {
 			t.Errorf("only %d lines %s", met[hard], hard)
 		}
 	}
+	return met
 }
 
 type exchange struct {
@@ -232,6 +245,12 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 	_, o.wasLive = o.before[content]
 	_, o.isLive = o.after[content]
 	x.tell(p, "imports %s as %s/%s from file %d: %s", content, line.Namespace, line.Key, file, o.got)
+	if len(l.FormerOwners) > 0 && o.got == "needs_floor" {
+		x.require(p.state.StoreFence() < memory.MendedVersion, "a notice was refused at its floor")
+		return
+	} else if len(l.FormerOwners) > 0 && l.Pedigree == nil {
+		x.met["notice without a pedigree"]++
+	}
 	if x.met[o.got]++; o.got == "name_retired" {
 		x.require(line.Namespace != ns(p.namespace()), "a name in use was called retired")
 		return

@@ -69,19 +69,26 @@ func (s *site) offer(line wire.Op) string {
 		line.Line = line.Line.InVersion3()
 	}
 	req := s.request(s.owner, line)
-	if s.state.NeedsTrial(req) {
-		e, batch := writeEntry(req), s.store.Batch()
-		e.Time = s.now
-		refusal := must(s.state.Try(batch, e))
-		if batch.Reset(); must(refusal, batch.Commit()) != nil {
-			return string(refusal.Err.Code)
-		}
+	if refusal := s.trial(req); refusal != nil {
+		return string(refusal.Err.Code)
 	}
 	resp := s.send(req)
 	if resp.Err != nil {
 		return string(resp.Err.Code)
 	}
 	return string(resp.Results[0].Report)
+}
+
+// trial returns the refusal that a leader would give before it logs a request, or nil.
+func (s *site) trial(req *wire.Request) *wire.Response {
+	if !s.state.NeedsTrial(req) {
+		return nil
+	}
+	e, batch := writeEntry(req), s.store.Batch()
+	e.Time = s.now
+	refusal := must(s.state.Try(batch, e))
+	batch.Reset()
+	return must(refusal, batch.Commit())
 }
 
 // takes imports a file, once the clocks are alike, and checks what becomes of each line.
