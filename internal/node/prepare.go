@@ -68,6 +68,7 @@ func (v *evaluation) abandon() {
 type preparation struct {
 	result      evaluation
 	tasks       int    // off the loop
+	queued      bool   // one of those has yet to begin
 	warmThrough uint64 // the entries up to this index have had their reads
 
 	waiting uint64 // the index of the last entry that had to
@@ -84,28 +85,32 @@ func readsRows(raw *raftpb.Entry) (e *wire.Entry, _ bool) {
 // Prepare implements replica.Env.
 func (g *group) Prepare(raw *raftpb.Entry) bool {
 	s, isShard := g.machine.(*shardGroup)
-	if !isShard || s.prepare(raw) {
+	if !isShard {
 		return true
 	}
-	p, now := &s.preparation, g.node.host.Elapsed()
-	if p.waiting != raw.GetIndex() {
+	p := &s.preparation
+	e, reads := readsRows(raw)
+	deferred := reads && p.tasks == 0 && p.result.index != raw.GetIndex() && s.defersRewrite(e) // until a later tick
+	if !deferred && s.prepare(raw.GetIndex(), e, reads) {
+		return true
+	}
+	now := g.node.host.Elapsed()
+	if p.waiting != raw.GetIndex() || deferred || p.queued { // neither is a sign of a disk that hangs
 		p.waiting, p.since = raw.GetIndex(), now
 	}
 	return now-p.since > maxPreparation
 }
 
-func (s *shardGroup) prepare(raw *raftpb.Entry) (ready bool) {
-	p, index := &s.preparation, raw.GetIndex()
-	if p.tasks > 0 && index > p.warmThrough {
-		return true // the loop has overtaken them
-	}
-	e, reads := readsRows(raw)
+func (s *shardGroup) prepare(index uint64, e *wire.Entry, reads bool) (ready bool) {
+	p := &s.preparation
 	switch {
+	case p.tasks > 0 && index > p.warmThrough:
+		return true // the loop has overtaken them
 	case p.tasks > 0:
 		return false
 	case !reads || p.result.index == index:
 		return true
-	case e.Kind == wire.WriteEntry && s.node.store.Crowded():
+	case (e.Kind == wire.WriteEntry || e.Kind == wire.RenewEntry) && s.node.store.Crowded():
 		s.node.writer.awaitedBy(s.group)
 		return false
 	case index <= p.warmThrough:
@@ -115,7 +120,7 @@ func (s *shardGroup) prepare(raw *raftpb.Entry) (ready bool) {
 		return true
 	}
 	s.draftOffLoop(index, e, true)
-	if e.Kind == wire.WriteEntry {
+	if e.Kind == wire.WriteEntry && touchWeight(e) == 0 {
 		s.readAhead(index + 1)
 	}
 	return false
@@ -131,7 +136,7 @@ func (s *shardGroup) readAhead(first uint64) {
 	entries, _ := log.Entries(first, end, aheadBytes) // they follow the applied one, so the log has them
 	for _, raw := range entries {
 		e, reads := readsRows(raw)
-		if !reads || e.Kind != wire.WriteEntry || raw.GetType() != raftpb.EntryNormal || len(e.Body) > aheadBytes {
+		if !reads || e.Kind != wire.WriteEntry || raw.GetType() != raftpb.EntryNormal || len(e.Body) > aheadBytes || touchWeight(e) > 0 {
 			return
 		}
 		result := s.node.draft(s.state, s.node.store.DraftInMemory(), raw.GetIndex(), e)
@@ -143,19 +148,30 @@ func (s *shardGroup) readAhead(first uint64) {
 }
 
 func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry, isNext bool) {
-	n, p, state := s.node, &s.preparation, s.state
+	n, p, state, weight := s.node, &s.preparation, s.state, touchWeight(e)
 	p.tasks, p.warmThrough = p.tasks+1, index
-	n.host.Go(func() {
-		result := n.draft(state, n.store.DraftOffLoop(), index, e)
-		n.post(func(time.Duration) {
-			if isNext && s.state == state {
-				p.result = result
-			} else {
-				result.abandon()
-			}
-			if p.tasks--; p.tasks == 0 {
-				s.touch()
-			}
+	end := func(result evaluation) {
+		if isNext && s.state == state {
+			p.result = result
+		} else {
+			result.abandon()
+		}
+		if p.tasks--; p.tasks == 0 {
+			s.touch()
+		}
+		if weight > 0 {
+			n.timers.add(0, func(time.Duration) { n.endDraft(weight) }) // once it has applied
+		}
+	}
+	p.queued = true
+	n.awaitDraft(weight, func() {
+		if p.queued = false; s.state != state {
+			end(evaluation{})
+			return
+		}
+		n.host.Go(func() {
+			result := n.draft(state, n.store.DraftOffLoop(), index, e)
+			n.post(func(time.Duration) { end(result) })
 		})
 	})
 }

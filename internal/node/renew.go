@@ -46,17 +46,37 @@ func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
 // renew logs a renewal's entries one at a time. It calls done on the loop, with nil
 // if all have applied.
 func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
-	e := renewal.Next()
-	if e == nil {
+	n, weight, kept := s.node, renewal.MostRewritten(), renewal.ReplyBytes()
+	switch {
+	case weight == 0:
 		done(nil)
 		return
+	case len(s.rewrites.owners) > 0 && n.waitingReplies > n.replicationBytes():
+		done(wire.Refusal(errNoTurnToRenew))
+		return
 	}
+	n.waitingReplies += kept
+	s.awaitTurn(s.state.Place(req.Owner), weight, now, renewalPatience, func(t *turn, now time.Duration) {
+		switch n.waitingReplies -= kept; {
+		case t != nil:
+			s.renewNext(req, renewal, t, now, done)
+		case s.replica.Leading():
+			done(wire.Refusal(errNoTurnToRenew))
+		default:
+			done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
+		}
+	})
+}
+
+func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, t *turn, now time.Duration, done func(refusal *wire.Response)) {
+	e := renewal.Next()
 	if h := s.holds[s.state.Place(req.Owner)]; h != nil && s.state.TriesImport(h.by.wire()) {
+		t.end()
 		h.renewals = append(h.renewals, func(now time.Duration) { s.renew(req, renewal, now, done) })
 		return
 	}
 	next := func(result *applied) {
-		switch {
+		switch t.end(); {
 		case result == nil:
 			done(wire.Refusal(errNotLeader))
 		case result.Response.Err != nil:
@@ -67,8 +87,10 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 		}
 	}
 	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {
+		t.end()
 		done(wire.Refusal(s.node.clock.Refusal()))
 	} else if !s.propose(e, now, proposal{renewer: req, done: next}) {
+		t.end()
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
 	}
 }

@@ -26,6 +26,9 @@ type request struct {
 	previewed bool          // its reads, while the present was unsure
 	waited    time.Duration // for the same reason, before it counted as arrived
 	held      bool          // it counts toward the node's load
+
+	turn       *turn // of its touches
+	missedTurn bool
 }
 
 var (
@@ -124,6 +127,9 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 func (req *request) answer(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
 	req.observe(resp.Err)
+	if t := req.turn; t != nil { // which has not ended if it was never logged
+		t.shard.node.post(func(time.Duration) { t.end() })
+	}
 	if req.exchange != nil {
 		req.exchange.Respond(resp)
 	} else {

@@ -24,6 +24,7 @@ type shardGroup struct {
 
 	preparation preparation
 	logged      loggedWrites
+	rewrites    rewrites
 
 	answering map[batchID]bool      // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
@@ -50,6 +51,7 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	s := &shardGroup{answering: map[batchID]bool{}, holds: map[memory.Hash]*hold{}}
 	s.logged.byOwner = map[memory.Hash][]*write{}
 	s.logged.review()
+	s.rewrites.waiting = map[memory.Hash][]waiter{}
 	s.reads = n.reads.NewShard()
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
@@ -68,6 +70,9 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 	b, next, outcome, err := result.batch, result.next, result.Outcome, result.err
 	if err != nil {
 		return applied{}, discard(b, err)
+	}
+	if s.term != 0 {
+		s.node.space.rewritten += max(b.Written()-len(e.Body), 0)
 	}
 	mark(b)
 	if outcome.Child != nil {

@@ -38,10 +38,15 @@ type space struct {
 
 	logged int64                     // bytes, by this node as a leader
 	tight  map[wire.NodeID]allowance // those that have lately had less than ampleBytes
+
+	loan      loan
+	rewriting int // the most that the rewrites may write whose turns have not ended
+	rewritten int // by its entries as a leader, and so lately that no report may show it
 }
 
 type allowance struct {
 	upTo    int64 // of space.logged
+	leeway  uint64
 	needed  bool
 	heardAt time.Duration
 }
@@ -62,6 +67,7 @@ func (n *Node) openSpace() {
 func (n *Node) measureSpace(now time.Duration) {
 	sp := &n.space
 	maps.DeleteFunc(sp.tight, func(id wire.NodeID, a allowance) bool { return id != n.cfg.ID && now-a.heardAt > silentAfter })
+	sp.rewritten = sp.rewritten * 3 / 4
 	if sp.measuring || now < sp.measureAt {
 		return
 	}
@@ -75,7 +81,7 @@ func (n *Node) measureSpace(now time.Duration) {
 func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 	sp := &n.space
 	sp.free, sp.spare, sp.measuring = free, spare, false
-	if sp.full() {
+	if n.reviewLoan(); sp.full() {
 		n.noteNeed(now)
 	}
 	if n.noteSpare(n.cfg.ID, sp.report(now), now); spare >= ampleBytes {
@@ -88,7 +94,7 @@ func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 }
 
 func (sp *space) report(now time.Duration) *wire.Spare {
-	return &wire.Spare{Bytes: sp.spare, Needed: now < sp.neededTil}
+	return &wire.Spare{Bytes: sp.spare, Leeway: sp.leeway(), Needed: now < sp.neededTil}
 }
 
 // tellSpare answers a heartbeat.
@@ -105,7 +111,7 @@ func (n *Node) noteSpare(of wire.NodeID, spare *wire.Spare, now time.Duration) {
 		return
 	}
 	// The writes in hand may have yet to reach that disk.
-	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Needed, now}
+	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Leeway, spare.Needed, now}
 }
 
 // anyLacksSpace is for work that can wait, and so should fill no replica's disk.
@@ -114,19 +120,21 @@ func (g *group) anyLacksSpace() bool {
 }
 
 // outOfSpace reports whether more rows could stop a node that this group, or another, cannot do without.
-func (g *group) outOfSpace(now time.Duration) bool {
+func (g *group) outOfSpace(now time.Duration) bool { return g.outOf(g.node.space.lacks, now) }
+
+func (g *group) outOf(lacks func(wire.NodeID) bool, now time.Duration) bool {
 	sp := &g.node.space
-	if !g.anyLacksSpace() {
+	if !slices.ContainsFunc(g.replica.Voters, lacks) {
 		return false
 	}
-	_, well := g.countVoters(now)
-	return !g.isMajority(well) || slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return sp.lacks(id) && sp.tight[id].needed })
+	_, well := g.countVoters(lacks, now)
+	return !g.isMajority(well) || slices.ContainsFunc(g.replica.Voters, func(id wire.NodeID) bool { return lacks(id) && sp.tight[id].needed })
 }
 
 // noteNeed finds out whether a group would stop with this node.
 func (n *Node) noteNeed(now time.Duration) {
 	for _, g := range n.groups {
-		if heard, well := g.countVoters(now); g.replica.Votes(n.cfg.ID) && g.isMajority(heard) && !g.isMajority(well) {
+		if heard, well := g.countVoters(n.space.lacks, now); g.replica.Votes(n.cfg.ID) && g.isMajority(heard) && !g.isMajority(well) {
 			lasts := 2 * replica.BeatEvery
 			if heard-well > 1 {
 				lasts = filledTogetherFor
@@ -137,11 +145,11 @@ func (n *Node) noteNeed(now time.Duration) {
 }
 
 // countVoters returns how many have been heard lately, and how many of those have room.
-func (g *group) countVoters(now time.Duration) (heard, well int) {
+func (g *group) countVoters(lacks func(wire.NodeID) bool, now time.Duration) (heard, well int) {
 	n := g.node
 	for _, id := range g.replica.Voters {
 		if id == n.cfg.ID || now-n.peer(id).heardAt <= silentAfter {
-			if heard++; !n.space.lacks(id) {
+			if heard++; !lacks(id) {
 				well++
 			}
 		}

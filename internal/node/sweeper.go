@@ -19,6 +19,9 @@ func (n *Node) sweepRows(now time.Duration) {
 		n.measureRoom(now)
 	}
 	n.sweeper.next(n, now, func(s *shardGroup) bool {
+		if s.reviewWaits(now) {
+			return false
+		}
 		e := s.nextSweep(now)
 		return s.chore(e, now, &n.sweeper.busy, func(result *applied) {
 			finished := n.host.Elapsed()

@@ -87,6 +87,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case w.mayNotRun(entry):
 		w.log(w.proposeStandIn, entry, now)
 	case w.previews(entry, now):
+	case w.awaitsTurn(now):
 	case s.held(req, now):
 	case s.refusesForRoom(req, now):
 	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
@@ -171,7 +172,7 @@ func (w *write) answer(resp *wire.Response) {
 // applied answers a write whose entry a majority has synced.
 func (w *write) applied(result *applied) {
 	defer w.endReadErase()
-	if result == nil {
+	if w.turn.end(); result == nil {
 		w.answer(wire.Refusal(errUnknown))
 		return
 	}

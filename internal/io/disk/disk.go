@@ -142,7 +142,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 		// rewrites all of the level below. Let several flushes share it.
 		L0CompactionThreshold: 8,
 	}
-	o.Experimental.SpanPolicyFunc = keepValuesInline
+	o.Experimental.SpanPolicyFunc = s.spanPolicy
 	o.Experimental.CompactionScheduler = newScheduler()
 	o.TargetFileSizes[0] = int64(o.MemTableSize / 4)
 	// The other levels inherit these. A block holds about one page of a list.

@@ -2,6 +2,9 @@ package disk
 
 import (
 	"runtime"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
@@ -10,6 +13,13 @@ import (
 func Flush(s *Store) error {
 	s.drain()
 	return s.await(s.db.Flush)
+}
+
+// Tables returns those of all levels.
+func Tables(s *Store) []pebble.SSTableInfo {
+	levels, err := s.db.SSTables()
+	s.blow(err)
+	return slices.Concat(levels...)
 }
 
 // KnownAbsent reports whether a get of the key would be answered by the filter.

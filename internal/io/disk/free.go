@@ -15,8 +15,10 @@ func (s *Store) Free() uint64 {
 func (s *Store) Spare() uint64 {
 	memTable, tables := s.backlog.memTableBytes, s.db.Metrics().Total().TablesSize
 	// A compaction has its output beside its input. The largest is of level 0 and the next, until the last level outgrows those.
-	compacting := min(tables, 16*memTable+128<<20+tables/8)
+	compacting := min(tables, s.largestOfLevel0()+tables/8)
 	// Flushes come before a file of the log can go.
 	needed := uint64(compacting + 2*memTable + 2*int64(s.log.fileBytes))
 	return max(s.Free(), needed) - needed
 }
+
+func (s *Store) largestOfLevel0() int64 { return 16*s.backlog.memTableBytes + 128<<20 }

@@ -25,9 +25,7 @@ var Comparer = func() *pebble.Comparer {
 
 // keepValuesInline stops Pebble from taking the later keys of a run for old
 // versions of the first, whose values it would store apart.
-func keepValuesInline([]byte) (policy pebble.SpanPolicy, end []byte, err error) {
-	return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, nil, nil
-}
+var keepValuesInline = pebble.SpanPolicy{DisableValueSeparationBySuffix: true}
 
 // first puts an iterator that is bounded by the span on its first key.
 func first(it *pebble.Iterator, span kv.Span) bool {

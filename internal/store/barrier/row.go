@@ -9,10 +9,10 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// maxInlineBytes is the largest value that lies in its row. Larger ones would
+// MaxInlineBytes is the largest value that lies in its row. Larger ones would
 // slow the scans that pass over them.
 const (
-	maxInlineBytes      = 8 << 10
+	MaxInlineBytes      = 8 << 10
 	maxKeyedInlineBytes = 2 << 10
 )
 

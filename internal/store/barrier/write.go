@@ -101,7 +101,7 @@ func (l Live) Rename(name memory.Name, value []byte) {
 }
 
 func (o *Owner) setValue(row *Row, value []byte) {
-	if len(value) > maxInlineBytes || len(value) > maxKeyedInlineBytes && o.isKeyed(row.revision) {
+	if len(value) > MaxInlineBytes || len(value) > maxKeyedInlineBytes && o.isKeyed(row.revision) {
 		o.batch.Set(o.key(layout.ValuePart, row.revision), value)
 		row.flags, row.inline = row.flags|valueApart, nil
 		return

@@ -25,6 +25,7 @@ type batch struct {
 	record  record
 	own     map[memory.Hash]tail
 	indexed int // bytes of the record
+	set     int // bytes of keys and their values
 
 	states  []stateWrite
 	cleared bool // erase states may have gone with a span
@@ -71,6 +72,7 @@ func (b *batch) Scan(span kv.Span) iter.Seq2[[]byte, []byte] {
 
 func (b *batch) Set(key, value []byte) {
 	b.Batch.Set(key, value)
+	b.set += len(key) + len(value)
 	if place, ok := stateKey(key); ok {
 		b.states = append(b.states, stateWrite{place, bytes.Clone(value)})
 	}
@@ -101,6 +103,8 @@ func (b *batch) DropRows(places wire.Range) {
 	b.dropped = true
 	b.record.add(&change{kind: rangeDropped, places: places})
 }
+
+func (b *batch) Written() int { return b.set + len(b.record) }
 
 // ownerAt also returns the batch's own changes to that owner.
 func (b *batch) ownerAt(place memory.Hash) (*owner, []run) {
@@ -140,7 +144,7 @@ func (b *batch) forget() {
 	if cap(b.record) > maxSpareBytes {
 		b.record, b.states = nil, nil
 	}
-	b.record, b.own, b.indexed, b.states, b.cleared, b.dropped = b.record[:0], nil, 0, b.states[:0], false, false
+	b.record, b.own, b.indexed, b.set, b.states, b.cleared, b.dropped = b.record[:0], nil, 0, 0, b.states[:0], false, false
 }
 
 func (b *batch) Commit() error {

@@ -71,6 +71,8 @@ type Batch interface {
 	// DropRows deletes all rows of a range of places. The batch may then neither read nor
 	// set rows.
 	DropRows(places wire.Range)
+	// Written returns the bytes of the keys and rows that it sets.
+	Written() int
 }
 
 // Options size a Store. Zero is the default.

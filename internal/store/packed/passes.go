@@ -59,6 +59,14 @@ func (s *Store) Scrub() {
 // Passing reports whether a Reclaim or a Scrub is under way.
 func (s *Store) Passing() bool { return s.passes.asked != nil || s.retired.anyOf(s.passes.owed) }
 
+// Tidy starts to write all tails back, and to collect the garbage of segments.
+func (s *Store) Tidy() { s.writeBack.flushTo, s.passes.censusIn = s.log.end.index, 0 }
+
+// Tidying reports whether any such work is left. It waits for the snapshots that can read an emptied segment.
+func (s *Store) Tidying() bool {
+	return s.log.first < s.writeBack.flushTo || s.passes.wantsCollecting() || len(s.retired.all()) > 0
+}
+
 // Pause holds back the Jobs of those two, or lets them go on.
 func (s *Store) Pause(paused bool) { s.passes.paused = paused }
 

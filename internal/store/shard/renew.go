@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -75,6 +76,18 @@ func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
 		})
 	}
 	return r
+}
+
+// ReplyBytes is the size of the reply that it holds back.
+func (r *Renewal) ReplyBytes() int { return r.resp.RecordBytes() }
+
+// MostRewritten returns about the most that the next entry may write, or zero if there is none.
+// A row may hold a value that the reply leaves out, and its quarantined copy holds one of any size.
+func (r *Renewal) MostRewritten() int {
+	if len(r.waiting) == 0 {
+		return 0
+	}
+	return min(len(r.waiting), renewRows)*barrier.MaxInlineBytes + r.ReplyBytes()
 }
 
 // Next returns the next entry to log, or nil once all are renewed.

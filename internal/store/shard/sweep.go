@@ -35,6 +35,9 @@ func (s *State) NextSweep(r kv.Reader, present memory.Time, rows int) *wire.Entr
 // Sweep returns the entry for a batch of housekeeping, whether or not there is any.
 func Sweep(rows int) *wire.Entry { return wire.JSONEntry(wire.SweepEntry, sweepBatch{Rows: rows}) }
 
+// Reviewing reports whether sweeps file the rows anew, after a change of policies.
+func (s *State) Reviewing() bool { return s.work.Reviewing }
+
 // Converting reports whether the shard has store version 3, and rows that version 2 has written.
 func (s *State) Converting() bool { return s.work.Converting && !s.Closed() }
 

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A rewrite adds no data, but its old copy is garbage until the store gets to it. So a full node
+// lends rewrites a part of what it keeps back. Once that is gone it is cramped: leaders log no
+// more, it applies none as a follower, and it frees its garbage. What that does not bring back was
+// no garbage, and it then lends a part of the rest. So no lack of space stops rewrites for good.
+const (
+	freePerLent = 8
+	// Other leaders have heard the same.
+	leewayPerRewritten = 4
+)
+
+// A loan is what a node has lent of its disk.
+type loan struct {
+	of       uint64 // the free space before it
+	tidying  tidying
+	relieved bool // the node has not been cramped all through that
+}
+
+type tidying uint8
+
+const (
+	notTidying tidying = iota
+	tidyingRows
+	tidyingKeys
+)
+
+func (sp *space) cramped() bool { return sp.full() && sp.free < sp.loan.of-sp.loan.of/freePerLent }
+
+// leeway is how much rewrites may take.
+func (sp *space) leeway() uint64 {
+	if sp.cramped() {
+		return 0
+	}
+	return sp.spare + (sp.free-min(sp.spare, sp.free))/freePerLent + 1
+}
+
+// reviewLoan follows each measurement.
+func (n *Node) reviewLoan() {
+	sp, l := &n.space, &n.space.loan
+	if !sp.full() || sp.free > l.of {
+		l.of = sp.free
+	}
+	l.relieved = l.relieved || !sp.cramped()
+	switch {
+	case l.tidying == notTidying && sp.cramped():
+		l.tidying, l.relieved = tidyingRows, false
+		n.store.Tidy()
+	case l.tidying == tidyingRows && !n.store.Tidying():
+		l.tidying = tidyingKeys
+		n.host.Go(func() {
+			err := n.keys.Purge(0)
+			free := n.keys.Free()
+			n.post(func(time.Duration) {
+				if n.stop(err); !l.relieved {
+					l.of = free
+				}
+				l.tidying, sp.free = notTidying, free
+			})
+		})
+	}
+}
+
+// lacksLeeway reports whether a node has no room for more rewrites.
+func (sp *space) lacksLeeway(id wire.NodeID) bool {
+	allowed, tight := sp.tight[id]
+	return tight && uint64(sp.rewriting+sp.rewritten)*leewayPerRewritten >= allowed.leeway
+}
+
+// outOfLeeway counts the leader as needed, since it must apply what it logs.
+func (g *group) outOfLeeway(now time.Duration) bool {
+	sp := &g.node.space
+	return sp.lacksLeeway(g.node.cfg.ID) || g.outOf(sp.lacksLeeway, now)
+}
+
+func (s *shardGroup) reviewWaits(now time.Duration) bool {
+	return s.state.Reviewing() && s.outOfLeeway(now)
+}
+
+// defersRewrite reports whether a follower leaves an entry until it has freed its garbage.
+func (s *shardGroup) defersRewrite(e *wire.Entry) bool {
+	return s.term == 0 && s.node.space.cramped() &&
+		(e.Kind == wire.RenewEntry || e.Kind == wire.MigrateEntry || e.Kind == wire.SweepEntry && s.state.Reviewing() || touchWeight(e) > 0)
+}

@@ -1,0 +1,254 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func touch(key string) wire.Op {
+	return wire.Op{Kind: wire.Touch, Key: key, Lifetime: memory.Lifetime{TTL: time.Hour}}
+}
+
+func answered(resp *wire.Response) bool { return resp.Err != nil || len(resp.Results) > 0 }
+
+// A slowPurger is a member's Host. While it holds, the node does not hear that a purge has ended.
+type slowPurger struct {
+	*member
+	holds, purged bool
+	held          []func()
+}
+
+type slowlyPurged struct {
+	kv.Store
+	host *slowPurger
+}
+
+func (d slowlyPurged) Purge(spread time.Duration) error {
+	d.host.purged = d.host.holds
+	return d.Store.Purge(spread)
+}
+
+func (p *slowPurger) Post(f func()) {
+	if p.purged {
+		p.purged, p.held = false, append(p.held, func() { p.member.Post(f) })
+	} else {
+		p.member.Post(f)
+	}
+}
+
+func newSlowlyPurgingCluster(t *testing.T) (c *cluster, hosts []*slowPurger) {
+	c = newCurrentCluster(t, 3, nil)
+	for _, m := range c.members {
+		m.kill()
+		host := &slowPurger{member: m}
+		cfg := node.Config{ID: m.id, Founders: c.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, DigestEvery: time.Second}
+		n, err := node.Open(cfg, host, slowlyPurged{m.disk, host}, m)
+		m.node, hosts = n, append(hosts, host)
+		m.stop(err)
+	}
+	return c, hosts
+}
+
+// cramp takes half of what full disks keep back, as garbage would. They cannot free it until release is called.
+func (c *cluster) cramp(hosts ...*slowPurger) (release func()) {
+	for _, free := range []uint64{nearlyFull, nearlyFull / 2} {
+		for _, host := range hosts {
+			host.disk.SetFree(free)
+			host.holds = free < nearlyFull
+		}
+		c.wait(4 * time.Second)
+	}
+	return func() {
+		for _, host := range hosts {
+			host.holds, c.queue = false, append(c.queue, host.held...)
+		}
+		c.wait(time.Second)
+	}
+}
+
+func TestTouchesAndRenewalsWaitWhileFullDisksFreeTheirGarbage(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	c.do(put("other", time.Hour))
+	leader, earlier := c.awaitLead(), c.request(touch("k"))
+	leader.exchange(earlier)
+	release := c.cramp(hosts...)
+	for _, op := range []wire.Op{touch("k"), renewing("k")} {
+		if err := leader.refusalOf(c.request(op)); err == nil || !strings.Contains(err.Message, "disk") {
+			t.Errorf("%+v gets %v", op, err)
+		}
+	}
+	if err := leader.refusalOf(earlier); err != nil {
+		t.Errorf("a repeat gets %v", err)
+	}
+	c.expect("k", 1)
+	c.do(wire.Op{Kind: wire.EraseKey, Key: "other"})
+
+	release() // which frees nothing
+	for _, op := range []wire.Op{touch("k"), renewing("k")} {
+		if err := leader.refusalOf(c.request(op)); err != nil {
+			t.Errorf("afterwards %+v gets %v", op, err)
+		}
+	}
+}
+
+func TestARollbackWaitsWhileFullDisksFreeTheirGarbage(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	op := put("k", time.Hour)
+	op.Namespace = memory.NewNamespace("notes")
+	c.do(op)
+	c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: &wire.Migration{
+		Name: "prefs", Version: 2, From: wire.Pattern{Namespace: &[]string{"notes"}}, To: wire.Pattern{Namespace: &[]string{"prefs"}},
+	}})
+	release := c.cramp(hosts...)
+	rollBack := wire.Call{Verb: wire.RollBackMigration, Name: "prefs", Evict: true}
+	c.call(rollBack)
+	if c.wait(30 * time.Second); c.call(rollBack).Migration.State == wire.RolledBack {
+		t.Fatal("the rows have been written again")
+	}
+	release()
+	c.reach(wire.RolledBack, rollBack)
+}
+
+func TestAPolicysReviewWaitsWhileFullDisksFreeTheirGarbage(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	const rows = 1000 // which take several batches
+	op := put("", time.Hour)
+	op.Namespace = memory.NewNamespace("notes")
+	for i := range rows {
+		op.Key = fmt.Sprint(i)
+		c.do(op)
+	}
+	filed := func() (count int) {
+		snapshot := hosts[0].disk.Snapshot()
+		for range snapshot.Scan(kv.Under(kv.In(layout.ExpirySpace))) {
+			count++
+		}
+		hosts[0].stop(snapshot.Close())
+		return count
+	}
+	release := c.cramp(hosts...)
+	c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: op.Namespace, Version: 1, MaxTTLSeconds: 600}})
+	if c.wait(20 * time.Second); filed() != 0 {
+		t.Fatalf("%d rows have been written again", filed())
+	}
+	release()
+	c.until("all rows are filed anew", func() bool { return filed() == rows })
+}
+
+func TestOneFullFollowerPutsOffItsTouchesAndHoldsNoneUp(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	leader := c.awaitLead()
+	follower := hosts[int(leader.id)%3]
+	release := c.cramp(follower)
+	if err := leader.refusalOf(c.request(touch("k"))); err != nil {
+		t.Fatal(err)
+	}
+	touched := leader.shard().Applied
+	if c.wait(5 * time.Second); follower.shard().Applied >= touched {
+		t.Error("it has applied the touch")
+	}
+	if release(); follower.shard().Applied < touched {
+		t.Error("it has not caught up")
+	}
+}
+
+func TestABurstOfTouchesCannotOutrunTheNewsOfAFullDisk(t *testing.T) {
+	const free, each = nearlyFull, 500 << 10
+	c := newCurrentCluster(t, 3, nil)
+	c.do(putOfSize("k", each))
+	leader := c.awaitLead()
+	c.setFree(free, c.members...)
+	var answers []*wire.Response
+	for range free / each {
+		answers = append(answers, leader.submit(c.request(touch("k"))))
+	}
+	c.wait(200 * time.Millisecond)
+	taken := len(slices.DeleteFunc(answers, func(resp *wire.Response) bool { return len(resp.Results) == 0 })) * each
+	if taken == 0 || taken > free/8 {
+		t.Errorf("with %d bytes free, %d were copied at once", free, taken)
+	}
+}
+
+func TestBatchesOfTouchesWaitBeforeTheLogAndOwnersTakeTurns(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	var batch []wire.Op
+	for i := range 25 {
+		c.do(put(fmt.Sprint(i), time.Hour))
+		batch = append(batch, touch(fmt.Sprint(i)))
+	}
+	flooder := c.owner
+	c.owner = "light"
+	c.do(put("k", time.Hour))
+	leader, light := c.awaitLead(), c.request(touch("k"))
+	c.owner, c.syncTakes = flooder, 100*time.Millisecond
+	var answers []*wire.Response
+	for range 150 {
+		answers = append(answers, leader.submit(c.request(batch...)))
+	}
+	if err := leader.refusalOf(light); err != nil {
+		t.Errorf("another owner's touch gets %v", err)
+	}
+	c.until("all are answered", func() bool { return !slices.ContainsFunc(answers, func(r *wire.Response) bool { return !answered(r) }) })
+	refused := slices.DeleteFunc(answers, func(resp *wire.Response) bool { return resp.Err == nil || resp.Err.Code != memory.Overloaded })
+	if len(refused) < 50 || len(refused) == 150 {
+		t.Errorf("%d of 150 were refused, though each may copy 25 MiB, and a second has ten syncs", len(refused))
+	}
+}
+
+// Each draft holds a copy of its values.
+func TestTouchesAreNotReadAhead(t *testing.T) {
+	c := newCluster(t, 3)
+	for i := range 8 {
+		c.do(largePut(fmt.Sprint(i), time.Hour))
+	}
+	w, answers := restartWatched(c, 0), 0
+	w.hung = true
+	c.wait(200 * time.Millisecond)
+	idle := len(w.tasks)
+	for i := range 8 {
+		w.begin(touch(fmt.Sprint(i)), &answers)
+	}
+	if c.wait(200 * time.Millisecond); len(w.tasks)-idle > 2 {
+		t.Errorf("%d tasks have begun", len(w.tasks)-idle)
+	}
+	w.resume()
+	c.until("the touches are answered", func() bool { return answers == 8 })
+}
+
+func TestShardsDraftLargeTouchesOneAtATime(t *testing.T) {
+	const owners = 16
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.Shards = 4 })
+	shards := c.status().Shards
+	visit := func(i int) {
+		c.owner = fmt.Sprint("owner", i)
+		c.target = shards[slices.IndexFunc(shards, func(s wire.ShardStatus) bool { return s.Range.Contains(c.hasher.Owner(c.owner)) })].ID
+	}
+	for i := range owners {
+		visit(i)
+		c.do(largePut("k", time.Hour))
+	}
+	w, answers := restartWatched(c, 4<<20), 0
+	w.hung = true
+	c.wait(200 * time.Millisecond)
+	idle := len(w.tasks)
+	for i := range owners {
+		visit(i)
+		w.begin(touch("k"), &answers)
+	}
+	if c.wait(200 * time.Millisecond); len(w.tasks)-idle != 1 {
+		t.Errorf("%d tasks have begun", len(w.tasks)-idle)
+	}
+	w.resume()
+	c.until("the touches are answered", func() bool { return answers == owners })
+}
