@@ -116,7 +116,7 @@ func (s *shardGroup) pollForTurns(now time.Duration) {
 // awaitsTurn reports whether a write has touches that have had no turn. It then begins again, or is answered.
 func (w *write) awaitsTurn(now time.Duration) bool {
 	s, req := w.shard, w.request
-	weight := req.MostRewritten()
+	weight := min(req.MostRewritten(), loggedRewriteBytes) // more would be refused as too much work
 	switch {
 	case weight == 0 || req.turn != nil:
 		return false

@@ -22,7 +22,7 @@ Starting passes only at no spare room at all: a node that was left with 1 MB kep
 
 **Cost.** A node cannot use a quarter of its data's size and some hundreds of MB: disks of 700 MB took 359 MB of small values, or 260 MB of large ones. With less than 4 GiB to spare it measures ten times a second.
 
-**Left as it is.** One node that is full beside a well majority still fills up and stops. Touches pass, and each copies its value until a pass frees the old one.
+**Left as it is.** One node that is full beside a well majority still fills up and stops. Touches passed, and [filled the disks](rewrites-escape-every-bound.md).
 
 **Tests.** `internal/node/space_test.go`, `TestAMassDeleteFitsADiskThatHasNothingToSpare` in `internal/store/packed`, and `internal/io/disk/shed_test.go`; on real disks `internal/verify/faults/room_test.go`.
 `TestANodeThatHasFilledItsDiskStartsAndPurges` filled its disk with puts, which no longer can; now it puts until they are refused, and another file takes the rest.

@@ -56,6 +56,43 @@ func TestFullDisksRefusePutsAndLetErasesMakeRoom(t *testing.T) {
 	c.save(memories, "ada", "k", noise(200_000))
 }
 
+func TestTouchesDoNotFillWhatFullDisksKeepBack(t *testing.T) {
+	const owners, callers = 60, 16
+	c := newCluster(t)
+	for id := range wire.NodeID(3) {
+		c.mountMemory(c.nodeDir(id+1), 450)
+	}
+	memories := c.start(dev.Config{Shards: 6}, "--memory-mb=256")
+	saved := 0
+	for refusals := 0; refusals < 10; {
+		_, err := memories.Put(t.Context(), client.PutRequest{Owner: fmt.Sprint(saved % owners), Key: fmt.Sprint(saved), Value: noise(500_000), Lifetime: forever})
+		if c.expectAllRunning(); err == nil {
+			saved, refusals = saved+1, 0
+		} else if time.Sleep(200 * time.Millisecond); refusedForDisk(err) {
+			refusals++
+		}
+	}
+	var touched atomic.Int64
+	var touchers sync.WaitGroup
+	touching, stop := context.WithCancel(t.Context())
+	defer touchers.Wait()
+	defer stop()
+	for caller := range callers {
+		touchers.Go(func() {
+			for i := caller; touching.Err() == nil; i = (i + callers) % saved {
+				if _, err := memories.Touch(touching, client.TouchRequest{Owner: fmt.Sprint(i % owners), Key: fmt.Sprint(i), Lifetime: forever}); err == nil {
+					touched.Add(1)
+				}
+			}
+		})
+	}
+	for end := time.Now().Add(90 * time.Second); touched.Load() < 1500; c.watchDisks(5 * time.Second) { // more than a disk holds
+		if time.Now().After(end) {
+			t.Fatalf("only %d touches have passed", touched.Load())
+		}
+	}
+}
+
 func refusedForDisk(err error) bool {
 	return client.CodeOf(err) == client.ErrOverloaded && strings.Contains(err.Error(), "disk")
 }

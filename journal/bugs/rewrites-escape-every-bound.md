@@ -1,0 +1,27 @@
+# Work that rewrites rows filled nearly full disks, and outgrew a node's memory
+
+**How it showed.** Once puts were refused, touches of large values, renewing reads, a rollback or a new policy each filled the disks to the end within seconds.
+Up to all three nodes stopped, and most could not start again. On roomy disks, ten seconds of batched touches took nodes to 3.4 times `--memory-mb`, and left other owners unserved for 100 s.
+
+**Who found it.** A tester of the limits (touches), one of the core (renewals), and one of the operator's commands (the rollback and the policy).
+
+**Cause.** Every bound weighed an entry by its own bytes. These entries are tiny, and write up to 32 MiB. A start then failed because one compaction of level 0 spanned all owners, and its output was larger than the reserve.
+
+**Fix.** No entry's effect or stored form changes. The message about spare room, which is not yet released, has one more field.
+
+- A full node lends such work an eighth of its free space. Then leaders log no more, it applies none as a follower, and it frees its garbage at once (`node/leeway.go`).
+  What that does not bring back was no garbage, so it lends an eighth of the rest, and the work never waits for good.
+- Touches and renewals are weighed by the most that they may write, and wait before the log, where owners take turns (`node/rewrites.go`).
+- A node drafts touches within one budget, and reads none ahead (`node/drafts.go`).
+- On a tight disk each table keeps to a sixteenth of the owners, and so does each compaction (`io/disk/slices.go`).
+
+**Tried, and failed.** One compaction at a time on a tight disk: a store that had been filled with garbage opened in 2 of 5 runs. With slices it did in 5 of 5, on a smaller disk.
+Refusing a touch after a wait of 1 s: touches must pass behind a backlog, as `TestABacklogOfTheMajorityRefusesOnlyNewPuts` showed.
+
+**Cost.** COST
+A shard has at most 21 touches in its log, or one larger batch, however small their values are. A tight disk gets more and smaller tables.
+
+**Left as it is.** A follower's backlog is still weighed by its entries' bytes. One that is far behind applies what it holds without pause if it comes to lead, or before it takes a snapshot.
+Slices do not help a disk that was filled before this change, or by one owner. One batch of touches needs several times its values in memory.
+
+**Tests.** `internal/node/rewrites_test.go` and `internal/io/disk/slices_test.go`; on real disks `TestTouchesDoNotFillWhatFullDisksKeepBack` in `internal/verify/faults`.
