@@ -78,12 +78,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case s.refusesReach(req):
 	case present == 0:
 		req.refuse(s.node.clock.Refusal())
-	case req.Reads() && !s.node.reads.HasRoomFor(&req.Request):
-		req.refuse(read.ErrNoLane)
-	case req.Reads() && s.answering[w.batch]:
-		req.refuse(errAnswering)
-	case req.Reads() && s.node.leaveBy != 0:
-		req.refuse(errStopping)
+	case req.Reads() && w.refusesReads():
 	case w.mayNotRun(entry):
 		w.log(w.proposeStandIn, entry, now)
 	case w.previews(entry, now):
@@ -96,6 +91,21 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	default:
 		w.log(w.propose, entry, now)
 	}
+}
+
+// refusesReads reports whether the node cannot run a batch's reads now, and then answers it.
+func (w *write) refusesReads() bool {
+	switch s := w.shard; {
+	case !s.node.reads.HasRoomFor(&w.Request):
+		w.refuse(read.ErrNoLane)
+	case s.answering[w.batch]:
+		w.refuse(errAnswering)
+	case s.node.leaveBy != 0:
+		w.refuse(errStopping)
+	default:
+		return false
+	}
+	return true
 }
 
 // log proposes a write in one way or the other, or else answers it.
