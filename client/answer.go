@@ -100,6 +100,7 @@ func (a answer) memories() ([]Memory, error) {
 		m.Owner, m.Namespace, m.Key = r.Owner, labels.of(r.Namespace, len(memories)-i), r.Key
 		m.Value, m.Revision, m.Unindexed, m.Score = r.Value, r.Revision, r.Unindexed, r.Score
 		m.CreatedAt, m.UpdatedAt, m.Expiry = r.CreatedAt.UTC(), r.UpdatedAt.UTC(), expiryOf(r.ExpiresAt)
+		m.Derived, m.FirstRevision = r.Derived, r.First
 		if r.OwnDeadline != 0 {
 			m.OwnExpiry = new(expiryOf(r.OwnDeadline))
 		}

@@ -14,7 +14,7 @@ import (
 // Each record is valid as it is yielded, however slow the loop: a page that has
 // lapsed is read again. The pages are not one snapshot. A record that is live
 // throughout is yielded, and one that is rewritten before its turn comes last.
-// None is yielded twice, unless a re-key renames it and it is rewritten too.
+// None is yielded twice.
 func (c *Client) All(ctx context.Context, r ListRequest, options ...CallOption) iter.Seq2[Memory, error] {
 	return func(yield func(Memory, error) bool) {
 		r, first := r, r.Cursor
@@ -31,14 +31,14 @@ func (c *Client) All(ctx context.Context, r ListRequest, options ...CallOption) 
 			list, err := c.List(ctx, next, options...)
 			return page[Memory]{slices.DeleteFunc(list.Memories, done.has), list.Cursor, list.Validity}, err
 		}, func(m Memory, err error) bool {
-			done.revisions[m.Revision], done.records[identityOf(m)] = true, true
+			done.revisions[m.Revision], done.revisions[firstRevision(m)], done.records[identityOf(m)] = true, true, true
 			return yield(m, err)
 		})
 	}
 }
 
-// yielded is what a walk has handed on. A re-key keeps a record's revision, and a
-// write keeps its identity.
+// yielded is what a walk has handed on. Nothing changes a record's first revision, but older
+// nodes do not tell it. There a re-key keeps its revision, and a write keeps its identity.
 type yielded struct {
 	revisions map[uint64]bool
 	records   map[identity]bool
@@ -53,8 +53,10 @@ func identityOf(m Memory) identity {
 	return identity{strings.Join(m.Namespace, "\xff") + "\xff" + m.Key, m.CreatedAt.UnixMicro()}
 }
 
+func firstRevision(m Memory) uint64 { return cmp.Or(m.FirstRevision, m.Revision) }
+
 func (y *yielded) has(m Memory) bool {
-	return y.revisions[m.Revision] || y.records[identityOf(m)]
+	return y.revisions[m.Revision] || y.revisions[firstRevision(m)] || y.records[identityOf(m)]
 }
 
 // AllOwners yields every owner that has a live record, under the same terms as All.

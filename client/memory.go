@@ -25,6 +25,8 @@ type Memory struct {
 	MoreEmbeddings [][]float32 // likewise
 	Score          float64     // only in search results
 	Ancestors      []Source    // all that it is derived from; in a get, and beside embeddings
+	Derived        bool        // it has ancestors, which the read does not show
+	FirstRevision  uint64      // in a list, the one that it began with, if it has been rewritten
 	ForExport      *ForExport  // beside embeddings, from store floor 3 on
 	OwnExpiry      *Expiry     // whatever the policies; only below store floor 3, from a node of version 4 or later
 }

@@ -23,6 +23,30 @@ func TestWalksAndRenewals(t *testing.T) {
 	t.Run("namespaces do not shift under a cursor", c.namespacesDoNotShift)
 }
 
+func TestAllRepeatsNothingThatIsReKeyedAndRewritten(t *testing.T) {
+	t.Parallel()
+	u := newUser(t, devtest.Start(t, dev.Config{}), client.Options{Version: 2})
+	want := []string{"a", "b", "c", "d"}
+	putAll := func(namespace string) {
+		for _, key := range slices.Concat(want, want) {
+			u.put(namespace+"/"+key, "1")
+		}
+	}
+	putAll("notes")
+	var got []string
+	for m, err := range u.All(u.ctx, client.ListRequest{Owner: u.owner, Limit: 1}) {
+		same(t, err, nil)
+		if got = append(got, m.Key); len(got) == 2 {
+			diary := client.Migration{Name: "diary", Version: 2, From: client.Pattern{Namespace: &[]string{"notes"}}, To: client.Pattern{Namespace: &[]string{"diary"}}}
+			reaches(t, "moved", func(m *client.MigrationStatus) string { return string(m.State) }, func() (*client.MigrationStatus, error) {
+				return u.StartMigration(u.ctx, diary, client.MigrationOptions{})
+			})
+			putAll("diary")
+		}
+	}
+	same(t, slices.Sorted(slices.Values(got)), want)
+}
+
 // A pager keeps each of an owner's records in a namespace of its own.
 type pager struct{ *client.Client }
 

@@ -20,7 +20,8 @@ func (r *RecordReader) Next(record *memory.Record) bool {
 	if r.left == 0 || r.failed {
 		return false
 	}
-	r.left, record.Ancestors, record.ForExport, record.OwnDeadline = r.left-1, nil, nil, 0 // decoding sets the rest
+	r.left--
+	record.Ancestors, record.ForExport, record.OwnDeadline, record.Derived, record.First = nil, nil, 0, false, 0 // decoding sets the rest
 	if size := record.DecodePlain(r.rest); size > 0 {
 		r.rest = r.rest[size:]
 		return true

@@ -61,7 +61,7 @@ func (s *site) contents(owner string) (all []client.Memory) {
 	s.t.Helper()
 	for m, err := range s.All(s.t.Context(), client.ListRequest{Owner: owner, WithEmbeddings: true}) {
 		s.must(nil, err)
-		m.Revision, m.ForExport.ReadAt, m.ForExport.Trail = 0, time.Time{}, client.Trail{}
+		m.Revision, m.FirstRevision, m.ForExport.ReadAt, m.ForExport.Trail = 0, 0, time.Time{}, client.Trail{}
 		all = append(all, m)
 	}
 	return all

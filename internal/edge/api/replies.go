@@ -19,8 +19,10 @@ type Memory struct {
 	Score          *float64        `json:"score,omitzero"`     // in a search
 	Embedding      []float32       `json:"embedding,omitzero"` // if asked for
 	MoreEmbeddings [][]float32     `json:"more_embeddings,omitzero"`
-	Ancestors      []Source        `json:"ancestors,omitzero"`  // likewise, or in a get
-	ForExport      *ForExport      `json:"for_export,omitzero"` // beside embeddings, from store floor 3 on
+	Ancestors      []Source        `json:"ancestors,omitzero"`      // likewise, or in a get
+	Derived        bool            `json:"derived,omitzero"`        // it has ancestors, which are not shown
+	FirstRevision  uint64          `json:"first_revision,omitzero"` // in a list, if it has been rewritten
+	ForExport      *ForExport      `json:"for_export,omitzero"`     // beside embeddings, from store floor 3 on
 }
 
 // Written answers a Put or Touch.

@@ -141,6 +141,9 @@ func (l Live) Revision() uint64 { return l.row.revision }
 // First is the revision that it was created with.
 func (l Live) First() uint64 { return l.row.First() }
 
+// Derived reports whether the record has ancestors.
+func (l Live) Derived() bool { return l.row.flags&derived != 0 }
+
 // Epoch is the owner's epoch when the record was written.
 func (l Live) Epoch() uint64 { return l.row.epoch }
 

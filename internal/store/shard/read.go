@@ -244,15 +244,23 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	if op.WithEmbeddings || op.Kind == wire.Get {
 		ancestors = r.ancestorsAs(*h)
 	}
+	// A rehearsal must count the same bytes in every binary.
+	mended := !r.rehearsal && min(r.binary, r.req.Lease.Versions.Store) >= memory.MendedVersion
 	// Where shards do not renew, a gateway touches, and must not take a policy's deadline for the record's.
-	withOwnDeadline := !r.strict() && min(r.binary, r.req.Lease.Versions.Store) >= memory.MendedVersion
-	if encoded := h.Encoded(); encoded != nil && !withOwnDeadline && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name() {
+	withOwnDeadline := mended && !r.strict()
+	derived := mended && len(ancestors) == 0 && h.Derived()
+	withFirst := mended && op.Kind == wire.List && h.First() != h.Revision()
+	plain := !withOwnDeadline && !derived && !withFirst && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name()
+	if encoded := h.Encoded(); encoded != nil && plain {
 		result.Records.AddEncoded(encoded)
 		r.bytes += len(encoded)
 		return
 	}
 	record := h.Header()
-	record.Name, record.Value, record.Score, record.Ancestors = h.name, h.value, h.score, ancestors
+	record.Name, record.Value, record.Score, record.Ancestors, record.Derived = h.name, h.value, h.score, ancestors, derived
+	if withFirst {
+		record.First = h.First()
+	}
 	if withOwnDeadline {
 		record.OwnDeadline = h.OwnDeadline()
 	}

@@ -1,7 +1,9 @@
 import asyncio
+import contextlib
 import json
 import os
 import signal
+import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -64,6 +66,32 @@ def test_an_erase_waits_out_the_validity(lethe, owner):
     found = lethe.get(owner, [], "k", valid_for=2)
     lethe.erase_owner(owner)
     assert found.validity.lapsed
+
+
+def test_replies_that_lapse_put_off_the_timeout_only_once(connect, proxy, owner):
+    proxy.faults = [lambda forward: (forward(), time.sleep(0.8))[0]] * 8
+    with pytest.raises(UnavailableError):
+        connect(proxy.url, timeout=1).get(owner, [], "k")
+    assert len(proxy.seen) <= 3
+
+
+@pytest.mark.parametrize("head", [b"X-Slow: ", b"Content-Length: 1000\r\n\r\n"], ids=["headers", "body"])
+def test_a_call_gives_up_on_a_reply_that_trickles(connect, owner, head):
+    def trickle():
+        with server.accept()[0] as link, contextlib.suppress(ConnectionError):
+            link.recv(1 << 16)
+            link.sendall(b"HTTP/1.1 200 OK\r\n" + head)
+            for _ in range(500):
+                link.sendall(b"x")
+                time.sleep(0.02)
+            return "it waited to the end"
+        return "it hung up"
+
+    with socket.create_server(("127.0.0.1", 0)) as server, ThreadPoolExecutor() as pool:
+        outcome = pool.submit(trickle)
+        with pytest.raises(UnavailableError):
+            connect(f"http://127.0.0.1:{server.getsockname()[1]}", timeout=1).get(owner, [], "k")
+        assert outcome.result() == "it hung up"
 
 
 def test_a_reply_without_validity_is_not_trusted(connect, proxy, owner):

@@ -85,6 +85,21 @@ def test_all_completes_beside_writes(lethe, other, owner):
     assert sorted(walked) == KEYS
 
 
+def test_all_repeats_nothing_that_is_re_keyed_and_rewritten(own_cluster, connect, owner):
+    endpoint = own_cluster.endpoints[0]
+    lethe = connect(endpoint, version=2)
+    lethe.batch(owner, [Put(["notes"], key, {}, ttl=600) for key in KEYS * 2])
+    walk = lethe.all(owner, page_size=5)
+    walked = [next(walk).key for _ in range(6)]
+    patterns = '--from={"namespace": ["notes"]}', '--to={"namespace": ["diary"]}'
+    operate(endpoint, "migrate", "start", "diary", "--version=2", *patterns, "--wait")
+    operate(endpoint, "floor", "raise", "2", "--wait")
+    operate(endpoint, "migrate", "commit", "diary", "--wait")
+    with Lethe(endpoint, version=2) as writer:
+        writer.batch(owner, [Put(["diary"], key, {}, ttl=600) for key in KEYS * 2])
+    assert sorted(walked + [memory.key for memory in walk]) == KEYS
+
+
 def test_all_fails_when_its_name_is_retired(own_cluster, connect, owner):
     endpoint = own_cluster.endpoints[0]
     with Lethe(endpoint, version=2) as writer:

@@ -5,13 +5,14 @@ import contextlib
 import os
 import signal
 import threading
+import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
-from conftest import rename
+from conftest import migrate, rename
 from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
@@ -386,6 +387,78 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_a
     with pytest.raises(StaleEpochError):
         chain(node, store=store).invoke({})
     assert store.get(home, "fact").value == {"n": 0}
+
+
+def expire(store, owner, key):
+    name = owner, ["memories", "{owner}"], key
+    store.client.touch(*name, ttl=0.05)
+    while store.client.get(*name):
+        time.sleep(0.02)
+
+
+@pytest.mark.parametrize("by_search", [False, True])
+@pytest.mark.parametrize("anew", [False, True])
+def test_a_run_cannot_put_back_a_derived_item_that_has_expired(store, home, owner, source, by_search, anew):
+    def node():
+        store.search(home) if by_search else [store.get(home, key) for key in ("a", "fact")]
+        for key in "a", "fact":
+            expire(store, owner, key)
+        if anew:
+            elsewhere(store.put, home, "fact", {"n": 0})
+            store.search(home)
+        store.put(home, "a", {"text": "coffee"})
+        with pytest.raises(StaleEpochError):
+            store.put(home, "fact", {"n": 2})
+        store.delete(home, "fact")
+        store.put(home, "fact", {"n": 3})
+
+    chain(node, store=store).invoke({})
+    assert keys(store, home) == ["a", "b", "fact"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run knows an item only by the name that it read")
+def test_the_copy_of_an_expired_item_under_its_other_name_goes_with_its_source(own_cluster):
+    def node():
+        item = store.get(("ana", "old"), "fact")
+        lethe.touch("ana", ["{owner}", "old"], "fact", ttl=0.05)
+        while lethe.get("ana", ["{owner}", "old"], "fact"):
+            time.sleep(0.02)
+        with contextlib.suppress(StaleEpochError):
+            store.put(("ana", "new"), "fact", item.value)
+
+    lethe = Lethe(own_cluster.endpoints[0], version=2)
+    with LetheStore(lethe, owner="{owner}", ttl={"default_ttl": 5}) as store:
+        lethe.put("ana", ["chat"], "1", "I drink tea", ttl=60)
+        lethe.put("ana", ["{owner}", "old"], "fact", {"n": 1}, ttl=600, derived_from=[(["chat"], "1")])
+        patterns = '--from={"namespace": ["{label}", "old"]}', '--to={"namespace": ["{label}", "new"]}'
+        migrate(own_cluster.endpoints[0], "start", "new", "--version=2", *patterns)
+        chain(node, store=store).invoke({})
+        lethe.erase_key("ana", ["chat"], "1")
+        assert not lethe.list("ana").memories
+
+
+def test_a_batch_may_put_a_derived_item_twice(store, home, source):
+    def node():
+        store.search(home)
+        store.batch([PutOp(home, "fact", {"n": n}) for n in (2, 3)])
+        store.put(home, "fact", {"n": 4})
+
+    chain(node, store=store).invoke({})
+    assert store.get(home, "fact").value == {"n": 4}
+    store.client.erase_key(*source)
+    assert keys(store, home) == ["a", "b"]
+
+
+def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, owner):
+    def node():
+        store.search(home)
+        store.batch([PutOp(home, "a", None), PutOp(home, "fact", {"n": 2})])
+
+    stored = ["memories", "{owner}"]
+    store.client.put(owner, stored, "fact", {"n": 1}, ttl=60, derived_from=[(stored, "a")])
+    with pytest.raises(StaleEpochError):
+        chain(node, store=store).invoke({})
+    assert keys(store, home) == ["a", "b", "fact"]
 
 
 def test_an_item_that_another_has_changed_beside_a_delete_can_be_put(store, home, source):

@@ -38,10 +38,12 @@ export class Lethe {
     options?: t.CallOptions,
   ): AsyncGenerator<t.Memory<V>, void> {
     const { pageSize = 200, ...selection } = request;
-    // A memory that is rewritten meanwhile may come again. A re-key keeps its revision, and a write its identity.
+    // A memory that is rewritten meanwhile may come again. Older nodes do not tell its first revision,
+    // but a re-key keeps its revision, and a write its identity.
     const yielded = new Set<number | string>();
     const identity = ({ namespace, key, createdAt }: t.Memory) => JSON.stringify([namespace, key, createdAt]);
-    const isDue = (memory: t.Memory) => !yielded.has(memory.revision) && !yielded.has(identity(memory));
+    const marks = (memory: t.Memory) => [memory.revision, memory.firstRevision ?? memory.revision, identity(memory)];
+    const isDue = (memory: t.Memory) => !marks(memory).some((mark) => yielded.has(mark));
     for (;;) {
       // A first page that lapsed half way could not be read again without newer memories, so it holds just one.
       const limit = selection.cursor ? pageSize : 1;
@@ -49,7 +51,7 @@ export class Lethe {
       const ahead = page.memories.filter(isDue).reverse();
       while (ahead.length > 0 && !page.validity.lapsed) {
         const memory = ahead.pop()!;
-        yielded.add(memory.revision).add(identity(memory));
+        for (const mark of marks(memory)) yielded.add(mark);
         yield memory;
       }
       if (ahead.length > 0) options = { signal: options?.signal, validForMs: MAX_VALIDITY_MS };

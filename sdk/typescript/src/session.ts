@@ -117,9 +117,10 @@ export class Session {
         // An erase is acknowledged once the validities before it have run out, so
         // nothing slow may come between this look at the clock and the caller.
         if (!outcome.validity.lapsed) return outcome.result;
-        if (++lapses === MAX_LAPSES) throw final(lapseError(), inDoubt);
+        const extended = deadline > budget; // once, as the cause may be a long pause
+        if (++lapses === MAX_LAPSES || (extended && began.ms >= deadline)) throw final(lapseError(), inDoubt);
         headers[VALID_FOR] = wholeMs(lapses > 1 ? MAX_VALIDITY_MS : 3 * sent.ms);
-        deadline = Math.max(deadline, began.ms + Math.min(budget, 1000)); // the cause may be a long pause
+        if (!extended) deadline = Math.max(deadline, began.ms + Math.min(budget, 1000));
         continue;
       }
 

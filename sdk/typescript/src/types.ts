@@ -137,6 +137,10 @@ export interface Memory<V = unknown> {
   moreEmbeddings?: number[][];
   /** All that it is derived from. Set by a get, and beside embeddings. */
   ancestors?: Name[];
+  /** Set if it has ancestors, shown or not. */
+  derived?: true;
+  /** Set by a list, if it has been rewritten. */
+  firstRevision?: number;
 }
 
 export interface Read {

@@ -51,6 +51,8 @@ function memory<V>(body: Json): Memory<V> {
   if (body.embedding !== undefined) result.embedding = body.embedding as number[];
   if (body.more_embeddings !== undefined) result.moreEmbeddings = body.more_embeddings as number[][];
   if (body.ancestors !== undefined) result.ancestors = body.ancestors as Name[];
+  if (body.derived || body.ancestors) result.derived = true;
+  if (body.first_revision !== undefined) result.firstRevision = body.first_revision as number;
   return result;
 }
 

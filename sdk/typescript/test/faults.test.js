@@ -106,6 +106,14 @@ test("a batch that lapses writes once", async (t) => {
   assert.deepEqual(await keysOf(owner), []);
 });
 
+test("replies that lapse put off the timeout only once", async (t) => {
+  const late = (forward) => forward().then((reply) => new Promise((resolve) => setTimeout(resolve, 800, reply)));
+  const { url, seen } = await proxy(t, endpoint, Array(8).fill(late));
+  const get = new Lethe({ endpoint: url, timeoutMs: 1000 }).get({ owner: newOwner(), namespace: [], key: "k" });
+  await assert.rejects(get, { code: "unavailable" });
+  assert.ok(seen.length <= 3, `${seen.length} attempts`);
+});
+
 test("a write in doubt stays in doubt", async (t) => {
   for (const first of [() => {}, refuse(503, "outcome_unknown"), () => [502, {}, "Bad Gateway"]]) {
     const { url } = await proxy(t, endpoint, [first, refuse(403, "below_floor")]);

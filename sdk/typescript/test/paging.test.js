@@ -110,6 +110,21 @@ test("all fails when its name is retired", async () => {
   }, NameRetiredError);
 });
 
+test("all repeats nothing that is re-keyed and rewritten", async () => {
+  const owner = await filled(["jottings"]);
+  const walk = lethe.all({ owner, pageSize: 5 });
+  const walked = [];
+  while (walked.length < 6) walked.push((await walk.next()).value.key);
+  const patterns = ['--from={"namespace": ["jottings"]}', '--to={"namespace": ["journal"]}'];
+  await operate("migrate", "start", "journal", "--version=2", ...patterns, "--wait");
+  await operate("floor", "raise", "2", "--wait");
+  await operate("migrate", "commit", "journal", "--wait");
+  const puts = KEYS.map((key) => ({ put: { namespace: ["journal"], key, value: {}, ttlSeconds: 600 } }));
+  await lethe.batch({ owner, operations: [...puts, ...puts] });
+  for await (const { key } of walk) walked.push(key);
+  assert.deepEqual(walked.sort(), KEYS);
+});
+
 test("namespaces past one page, below store floor 3", async (t) => {
   const client = new Lethe({ endpoint: (await devAtFloor2((end) => t.after(end))).endpoint, version: 2 });
   const store = new LetheStore({ client, owner: "{owner}", ttl: { defaultTtl: 5 } });

@@ -291,6 +291,37 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     }
   });
 
+  test(`floor ${floor}: nor once it has expired, though a plain item may be put back`, async () => {
+    for (const [bySearch, anew] of [[], [true], [false, true], [true, true]]) {
+      const { owner, home, holds } = await newUser();
+      const [a, b, fact] = ["a", "b", "fact"].map((key) => ({ namespace: ["memories", "{owner}"], key }));
+      await lethe.put({ owner, ...fact, value: { n: 1 }, ttlSeconds: 60, derivedFrom: [b] });
+      const node = async (given) => {
+        await (bySearch ? given.search(home) : Promise.all([given.get(home, "a"), given.get(home, "fact")]));
+        for (const name of [a, fact]) {
+          await lethe.touch({ owner, ...name, ttlSeconds: 0.05 });
+          while ((await lethe.get({ owner, ...name })).memory);
+        }
+        if (anew) await lethe.put({ owner, ...fact, value: { n: 0 }, ttlSeconds: 60 }).then(() => given.search(home));
+        await given.put(home, "a", { text: "coffee" });
+        await assert.rejects(given.put(home, "fact", { n: 2 }), StaleEpochError);
+        await given.delete(home, "fact");
+        await given.put(home, "fact", { n: 3 });
+      };
+      await chain([node], { store }).invoke({});
+      await holds("a", "b", "fact");
+    }
+  });
+
+  test(`floor ${floor}: nor in the batch that deletes its source`, async () => {
+    const { owner, home, read, holds } = await newUser();
+    const [a, fact] = ["a", "fact"].map((key) => ({ namespace: ["memories", "{owner}"], key }));
+    await lethe.put({ owner, ...fact, value: { n: 1 }, ttlSeconds: 60, derivedFrom: [a] });
+    const operations = Object.entries({ a: null, fact: {} }).map(([key, value]) => ({ namespace: home, key, value }));
+    await assert.rejects(chain([read, () => store.batch(operations)], { store }).invoke({}), StaleEpochError);
+    await holds("a", "b", "fact");
+  });
+
   test(`floor ${floor}: a batch that deletes and then puts starts the item afresh`, async () => {
     const { owner, home, read } = await newUser();
     const [turn, fact] = ["chat", "{owner}"].map((label) => ({ namespace: ["memories", label], key: "k" }));

@@ -291,7 +291,8 @@ class Walk:
         self._session, self._owner, self._op = session, owner, op
         self._page: Page | None = None
         self._ahead: deque[Memory] = deque()
-        # A memory that is rewritten meanwhile may come again. A re-key keeps its revision, and a write its identity.
+        # A memory that is rewritten meanwhile may come again. Older nodes do not tell its first revision,
+        # but a re-key keeps its revision, and a write its identity.
         self._revisions: set[int] = set()
         self._identities: set[object] = set()
         self._valid_for: float | None = None
@@ -300,7 +301,7 @@ class Walk:
         """Gives the next memory, or None if that takes a call of fill."""
         if not self._ahead or self._page is None or self._page.validity.lapsed:
             return None
-        self._revisions.add(self._ahead[0].revision)
+        self._revisions |= _revisions(self._ahead[0])
         self._identities.add(_identity(self._ahead[0]))
         return self._ahead.popleft()
 
@@ -319,7 +320,11 @@ class Walk:
         return True
 
     def _is_due(self, memory: Memory) -> bool:
-        return memory.revision not in self._revisions and _identity(memory) not in self._identities
+        return self._revisions.isdisjoint(_revisions(memory)) and _identity(memory) not in self._identities
+
+
+def _revisions(memory: Memory) -> set[int]:
+    return {memory.revision, memory.first_revision or memory.revision}
 
 
 def _identity(memory: Memory) -> object:

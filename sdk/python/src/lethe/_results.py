@@ -31,6 +31,10 @@ class Memory:
     """Likewise, if it has several."""
     ancestors: tuple[tuple[tuple[str, ...], str], ...] = ()
     """The namespace and key of all that it is derived from. Set by a get, and beside embeddings."""
+    derived: bool = False
+    """Whether it has ancestors, shown or not."""
+    first_revision: int | None = None
+    """Set by a list, if it has been rewritten."""
 
 
 @dataclass(slots=True)
@@ -139,6 +143,8 @@ def memory(body: Json) -> Memory:
         body.get("embedding"),
         body.get("more_embeddings"),
         tuple((tuple(each["namespace"]), each["key"]) for each in body["ancestors"]) if "ancestors" in body else (),
+        "derived" in body or "ancestors" in body,
+        body.get("first_revision"),
     )
 
 

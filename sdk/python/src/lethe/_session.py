@@ -156,7 +156,7 @@ class Session:
         # A silent gateway must leave time to ask another.
         patience = budget if len(self._endpoints) == 1 else budget / 3
         deadline = elapsed() + budget
-        in_doubt, failures, lapses = False, 0, 0
+        in_doubt, extended, failures, lapses = False, False, 0, 0
         ruled_out: set[int] = set()  # the gateways that cannot serve this call
         while True:
             endpoint, sent = self._next_gateway(self._current, ruled_out), elapsed()
@@ -178,10 +178,11 @@ class Session:
                     # nothing slow may come between this look at the clock and the caller.
                     if not validity.lapsed:
                         return result
-                    if (lapses := lapses + 1) == _MAX_LAPSES:
+                    if (lapses := lapses + 1) == _MAX_LAPSES or (extended and elapsed() >= deadline):
                         raise _final(lapse_error(), in_doubt)
                     headers[_VALID_FOR] = _milliseconds(MAX_VALIDITY if lapses > 1 else 3 * (elapsed() - sent))
-                    deadline = max(deadline, elapsed() + min(budget, 1))  # the cause may be a long pause
+                    if not extended and (later := elapsed() + min(budget, 1)) > deadline:
+                        deadline, extended = later, True  # the cause may be a long pause
                     continue
             else:
                 error, unsure, fault = _judge(reply, url)

@@ -6,7 +6,9 @@ import {
   InvalidRequestError,
   LetheError,
   NeedsFloorError,
+  NotFoundError,
   OutcomeUnknownError,
+  RevisionMismatchError,
   StaleEpochError,
   TooLargeError,
 } from "../errors.js";
@@ -18,6 +20,7 @@ import { OWNER, type Scope, type Templates } from "./templates.js";
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
 const MAX_ROUNDS = 4;
 const MAX_CATCH_UPS = 16;
+const GONE = "a derived item has gone, so its copy would have no sources; delete the item first to start it afresh";
 
 export interface Settings {
   client: Lethe;
@@ -161,12 +164,12 @@ export class Batch {
     );
   }
 
-  /** Sends again what was refused for a rename or, below store floor 3, for another run's delete. */
+  /** Sends again what was refused for a rename, another's change or, below store floor 3, another's delete. */
   async #sendGuarded(owner: string, unguarded: t.Operation[]): Promise<unknown[]> {
     const { client } = this.settings;
     let ownerId = await this.#identify(owner, unguarded);
-    for (let tries = 1; ; tries++) {
-      const operations = this.guard.appliedTo(owner, ownerId, unguarded);
+    for (let tries = 1, contended = false; ; tries++) {
+      const operations = this.guard.appliedTo(owner, ownerId, unguarded, contended);
       try {
         const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
           if (error instanceof OutcomeUnknownError && error.results) return error.results;
@@ -177,12 +180,25 @@ export class Batch {
         return results;
       } catch (error) {
         this.#mayHaveWritten ||= error instanceof OutcomeUnknownError;
+        // The only source that a put names, here or in a gateway, is its own item.
+        if (error instanceof NotFoundError) throw new StaleEpochError(GONE, { cause: error });
+        contended ||= error instanceof RevisionMismatchError;
         if (error instanceof ConflictError) ownerId = await this.#identify(owner, unguarded);
         else if (error instanceof StaleEpochError) await this.#catchUp(owner, unguarded);
+        else if (error instanceof RevisionMismatchError) await this.#checkCopies(owner, operations);
         else throw error;
-        const next = this.guard.appliedTo(owner, ownerId, unguarded);
+        const next = this.guard.appliedTo(owner, ownerId, unguarded, contended);
         if (conditionsOf(next) === conditionsOf(operations) || tries === MAX_CATCH_UPS) throw error;
       }
+    }
+  }
+
+  /** A derived item with another revision may only have been changed. */
+  async #checkCopies(owner: string, refused: t.Operation[]): Promise<void> {
+    for (const op of refused) {
+      if (!("put" in op) || op.put.ifRevision === undefined) continue;
+      const found = await this.settings.client.get({ owner, namespace: op.put.namespace, key: op.put.key });
+      if (!this.guard.livesOn(owner, op.put, found)) throw new StaleEpochError(GONE);
     }
   }
 
@@ -335,7 +351,7 @@ export class Batch {
 const isWrite = (op: t.Operation) => "put" in op || "erase" in op;
 
 const conditionsOf = (operations: t.Operation[]) =>
-  JSON.stringify(operations.map((op) => "put" in op && [op.put.ifOwnerEpoch, op.put.ifOwnerId]));
+  JSON.stringify(operations.map((op) => "put" in op && [op.put.ifOwnerEpoch, op.put.ifOwnerId, op.put.ifRevision]));
 
 function selectionOf(op: t.Operation): t.Selection {
   return "list" in op ? op.list : "search" in op ? op.search : {};

@@ -15,11 +15,18 @@ interface Item {
   livedAt: number;
   createdAt: number;
   revision: number;
+  derived?: true;
 }
 
 /** An item that was saved anew has another createdAt. */
 const livesOnAs = (item: Item, memory: t.Memory) =>
   memory.createdAt.getTime() === item.createdAt || memory.revision === item.revision;
+
+/** A derived item that has expired has no sources left to keep, so its copy must replace a live one. */
+function holdTo(item: Item | undefined, { namespace, key }: t.Name, contended: boolean) {
+  if (!item?.derived) return {};
+  return contended ? { derivedFrom: [{ namespace, key }] } : { ifRevision: item.revision };
+}
 
 /** What a run knows of one owner. */
 interface Reading {
@@ -77,11 +84,11 @@ export class Guard {
     if (ownerId) this.#byId.set(ownerId, reading);
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
     for (const memory of memories) {
-      const [name, { namespace, key, revision }] = [nameOf(memory), memory];
+      const [name, { namespace, key, revision, derived }] = [nameOf(memory), memory];
       const item = reading.items.get(name);
-      // If an erase may have taken the one that it knows, the run may still put that one back.
-      if (!item || epoch <= item.livedAt || livesOnAs(item, memory))
-        reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: memory.createdAt.getTime(), revision });
+      // If the one that it knows was derived, or may have been erased, the run may still put that one back.
+      if (!item || (epoch <= item.livedAt && !item.derived) || livesOnAs(item, memory))
+        reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: +memory.createdAt, revision, derived });
       reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }
@@ -100,7 +107,7 @@ export class Guard {
   }
 
   /** Makes a batch's puts depend on what the run has read, and on whom identify found. */
-  appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[]): t.Operation[] {
+  appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], contended: boolean): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
     return operations.map((op, i) => {
@@ -111,8 +118,13 @@ export class Guard {
         ifSourcesEpoch: item?.readAt,
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...(reading && basisOf(reading)) };
-      return { put: { ...op.put, ...epochs, ...forAll } };
+      return { put: { ...op.put, ...epochs, ...holdTo(item, op.put, contended), ...forAll } };
     });
+  }
+
+  livesOn(owner: string, put: PutOf, { memory }: t.Found): boolean {
+    const item = copiedBy(put, this.#owners.get(owner));
+    return !item || (!!memory && livesOnAs(item, memory));
   }
 
   // Below store floor 3 any erase fails ifOwnerEpoch. So the run moves its epoch past

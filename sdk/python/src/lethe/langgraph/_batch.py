@@ -16,7 +16,9 @@ from .._errors import (
     InvalidRequestError,
     LetheError,
     NeedsFloorError,
+    NotFoundError,
     OutcomeUnknownError,
+    RevisionMismatchError,
     StaleEpochError,
     TooLargeError,
 )
@@ -29,6 +31,7 @@ from ._templates import OWNER, Labels, Scope, Templates
 _MAX_LIMIT = 1000  # of a page, and of the operations in a batch
 _MAX_ROUNDS = 4
 _MAX_CATCH_UPS = 16
+_GONE = "a derived item has gone, so its copy would have no sources; delete the item first to start it afresh"
 
 Step = tuple[str, Operation]  # with its owner
 
@@ -136,6 +139,14 @@ class Batch:
         for put in self.guard.in_doubt(owner, ops):
             self.guard.look_again(owner, put, (yield from _calls.get(self.session, owner, put.namespace, put.key)))
 
+    def _check_copies(self, owner: str, refused: list[Operation]) -> Plan[None]:
+        """A derived item with another revision may only have been changed."""
+        for put in refused:
+            if isinstance(put, Put) and put.if_revision is not None:
+                found = yield from _calls.get(self.session, owner, put.namespace, put.key)
+                if not self.guard.lives_on(owner, put, found):
+                    raise StaleEpochError(_GONE)
+
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Splits what is too much for one batch. The writes, which come last, part only if they alone are too much."""
         if len(ops) <= _MAX_LIMIT:
@@ -148,18 +159,24 @@ class Batch:
         return (yield from self._send_split(owner, ops[:cut])) + (yield from self._send_split(owner, ops[cut:]))
 
     def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
-        """Sends again what was refused for a rename or, below store floor 3, for another run's delete."""
+        """Sends again what was refused for a rename, another's change or, below store floor 3, another's delete."""
         owner_id = yield from self._identify(owner, ops)
-        guarded, tries = self.guard.applied_to(owner, owner_id, ops), 0
+        guarded, tries, contended = self.guard.applied_to(owner, owner_id, ops, contended=False), 0, False
         while True:
             try:
                 results = yield from _calls.batch(self.session, owner, guarded, valid_for=self.valid_for)
-            except (ConflictError, StaleEpochError) as error:
+            except NotFoundError as error:  # the only source that a put names, here or in a gateway, is its own item
+                raise StaleEpochError(_GONE) from error
+            except (ConflictError, RevisionMismatchError, StaleEpochError) as error:
                 if isinstance(error, ConflictError):
                     owner_id = yield from self._identify(owner, ops)
+                elif isinstance(error, RevisionMismatchError):
+                    yield from self._check_copies(owner, guarded)
+                    contended = True
                 else:
                     yield from self._catch_up(owner, ops)
-                refused, guarded, tries = guarded, self.guard.applied_to(owner, owner_id, ops), tries + 1
+                refused, tries = guarded, tries + 1
+                guarded = self.guard.applied_to(owner, owner_id, ops, contended=contended)
                 if guarded == refused or tries == _MAX_CATCH_UPS:
                     raise
                 continue

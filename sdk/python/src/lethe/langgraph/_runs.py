@@ -22,10 +22,19 @@ class _Item:
     lived_at: int  # the last epoch at which it is known not to have been erased
     created_at: datetime
     revision: int
+    derived: bool
 
     def lives_on_as(self, memory: Memory) -> bool:
         """An item that was saved anew has another created_at."""
         return memory.created_at == self.created_at or memory.revision == self.revision
+
+    def hold(self, put: Put, *, contended: bool) -> Put:
+        """A derived item that has expired has no sources left to keep, so its copy must replace a live one."""
+        if not self.derived:
+            return put
+        if contended:
+            return replace(put, derived_from=[(put.namespace, put.key)])
+        return replace(put, if_revision=self.revision)
 
 
 @dataclass(slots=True)
@@ -79,9 +88,9 @@ class Guard:
             for memory in memories:
                 name = memory.namespace, memory.key
                 known = reading.items.get(name)
-                # If an erase may have taken the one that it knows, the run may still put that one back.
-                if not known or epoch <= known.lived_at or known.lives_on_as(memory):
-                    reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision)
+                # If the one that it knows was derived, or may have been erased, the run may still put that one back.
+                if not known or (epoch <= known.lived_at and not known.derived) or known.lives_on_as(memory):
+                    reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision, memory.derived)
                 reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
@@ -98,7 +107,7 @@ class Guard:
             if reading := self._by_id.get(owner_id):
                 self._owners[owner] = reading
 
-    def applied_to(self, owner: str, owner_id: str | None, ops: list[Operation]) -> list[Operation]:
+    def applied_to(self, owner: str, owner_id: str | None, ops: list[Operation], *, contended: bool) -> list[Operation]:
         """Makes a batch's puts depend on what the run has read, and on whom identify found."""
         guarded = list(ops)
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
@@ -107,6 +116,7 @@ class Guard:
             for i, put in puts:
                 if reading and (item := reading.copied_by(put)):
                     put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
+                    put = item.hold(put, contended=contended)
                 elif reading:
                     put = replace(put, if_owner_epoch=reading.epoch)
                 if i == puts[0][0]:  # the batch fails as a whole
@@ -116,6 +126,11 @@ class Guard:
                     put = replace(put, if_owner_id=owner_id, based_on=basis)
                 guarded[i] = put
         return guarded
+
+    def lives_on(self, owner: str, put: Put, found: Found) -> bool:
+        with self._lock:
+            item = self._owners[owner].copied_by(put)
+            return not item or (found.memory is not None and item.lives_on_as(found.memory))
 
     # Below store floor 3 any erase fails if_owner_epoch. So the run moves its epoch past
     # the erases that it can prove were not of the whole owner, nor of an item that it puts back.
