@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"os"
 
 	"github.com/lanternway/lethe/internal/cli/show"
@@ -32,7 +31,7 @@ func (c *ExportCmd) Run(ctx context.Context) error {
 			}
 		}}
 		if stdoutIsTerminal() {
-			exporter.Out = safeWriter{os.Stdout}
+			exporter.Escape = show.SafeLines
 		}
 		if c.Owner != nil {
 			err = exporter.Owner(ctx, *c.Owner)
@@ -53,12 +52,4 @@ func (c *ExportCmd) Run(ctx context.Context) error {
 
 func describeExport(counts transfer.Exported) string {
 	return show.Count(counts.Memories, "memory", "memories") + " of " + show.Count(counts.Owners, "owner", "owners")
-}
-
-// A safeWriter takes whole lines.
-type safeWriter struct{ io.Writer }
-
-func (w safeWriter) Write(lines []byte) (int, error) {
-	_, err := io.WriteString(w.Writer, show.SafeLines(string(lines)))
-	return len(lines), err
 }

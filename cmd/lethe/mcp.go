@@ -31,7 +31,9 @@ func (c *MCPCmd) Run(ctx context.Context) error {
 		tools := &toolbox.Toolbox{
 			Owner: c.Owner, DefaultLifetime: c.DefaultTTL.Lifetime, ForgetAll: c.ForgetAll,
 			Store: func(ctx context.Context, path string, body any, prepare func([]byte) error) error {
-				return out.Send(ctx, remote.Request{Path: path, Body: body}, prepare)
+				shown, err := out.Show(ctx, remote.Request{Path: path, Body: body}, prepare)
+				toolbox.Rely(ctx, shown.Check)
+				return err
 			},
 		}
 		return tools.ServeStream(ctx, input, os.Stdout)

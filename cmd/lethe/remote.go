@@ -15,6 +15,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/cli/show"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/outlet"
 )
 
 // RemoteFlags are those of every command that talks to a gateway.
@@ -83,11 +84,11 @@ func stdoutIsTerminal() bool {
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-// ask makes one call, and prints its reply if that is still valid once rendered.
+// ask makes one call, and prints its reply for as long as that may be shown.
 func ask[Reply any](ctx context.Context, c console, path string, body any, words func(io.Writer, *Reply)) (*Reply, error) {
 	var reply *Reply
 	var out []byte
-	err := c.Send(ctx, remote.Request{Path: path, Body: body}, func(data []byte) error {
+	shown, err := c.Show(ctx, remote.Request{Path: path, Body: body}, func(data []byte) error {
 		reply = new(Reply)
 		if err := json.Unmarshal(data, reply); err != nil {
 			return err
@@ -95,8 +96,12 @@ func ask[Reply any](ctx context.Context, c console, path string, body any, words
 		out = c.render(reply, func(w io.Writer) { words(w, reply) })
 		return nil
 	})
-	if err == nil {
-		_, err = os.Stdout.Write(out)
+	if err != nil {
+		return reply, err
+	}
+	sent, err := outlet.Write(ctx, os.Stdout, out, func(int) error { return shown.Check(ctx) })
+	if err != nil && sent > 0 {
+		fmt.Println() // so that the refusal has a line of its own
 	}
 	return reply, err
 }

@@ -24,6 +24,8 @@ type reply struct {
 	date       time.Time
 }
 
+func (r *reply) lapsed() bool { return r.lapses && host.Elapsed() >= r.validUntil }
+
 // exchange is one round trip. Version 0 declares none.
 func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Version) (reply, error) {
 	request, err := g.newRequest(ctx, req, version)

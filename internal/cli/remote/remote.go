@@ -17,7 +17,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/certs"
-	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -93,26 +92,32 @@ func Call[Reply any](ctx context.Context, g *Gateway, path string, body any) (re
 // on it and hands nothing on. If the reply has lapsed by then, Send reads again.
 // What the last prepare made is valid when Send returns nil.
 func (g *Gateway) Send(ctx context.Context, req Request, prepare func(reply []byte) error) error {
+	_, err := g.Show(ctx, req, prepare)
+	return err
+}
+
+// Show is Send for a reply that will go to a reader, who may be slow.
+func (g *Gateway) Show(ctx context.Context, req Request, prepare func(reply []byte) error) (Shown, error) {
 	if err := g.stamp(ctx, &req); err != nil {
-		return err
+		return Shown{}, err
 	}
 	for range maxLapses {
 		reply, err := g.exchangeAboveFloor(ctx, req)
 		if g.noteChange(req, err); err != nil {
-			return err
+			return Shown{}, err
 		}
 		if err := prepare(reply.body); err != nil {
-			return err
+			return Shown{}, err
 		}
-		if !reply.lapses || host.Elapsed() < reply.validUntil {
-			return nil
+		if !reply.lapsed() {
+			return Shown{g, req.Path, reply}, nil
 		}
 		if req.writes() {
-			return memory.Errorf(memory.OutcomeUnknown, "the batch was applied, but its reads lapsed on the way; read again")
+			return Shown{}, memory.Errorf(memory.OutcomeUnknown, "the batch was applied, but its reads lapsed on the way; read again")
 		}
 		req.Validity = wire.MaxValidity
 	}
-	return ErrLapsed
+	return Shown{}, ErrLapsed
 }
 
 // ErrLapsed means that every reply was too old to be trusted on arrival.

@@ -14,7 +14,8 @@ import (
 type Exporter struct {
 	Gateway  *remote.Gateway
 	Out      io.Writer
-	Progress func(Exported) // called after each page; may be nil
+	Progress func(Exported)           // called after each page; may be nil
+	Escape   func(line string) string // may be nil
 	Exported
 
 	cluster      string

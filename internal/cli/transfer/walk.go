@@ -1,11 +1,13 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
@@ -19,7 +21,7 @@ import (
 // list, so the export goes down from there again until one page reaches what it has written.
 
 // maxDescents is how often it does that before it concludes that the writers are
-// faster. It then takes the rest in the order of a plain walk, which always ends.
+// faster. It then finds the rest by a plain walk.
 const maxDescents = 4
 
 var errOutrun = memory.Errorf(memory.NeedsFloor, "an owner is written to faster than it is exported, and below store floor 3 "+
@@ -40,9 +42,9 @@ var head = mark{top: math.MaxUint64}
 
 // An exportPage has either lines to write, or older memories that must be written first.
 type exportPage struct {
-	older *mark
-	lines []byte
-	count int
+	older      *mark
+	lines      []line
+	validUntil time.Duration
 	// It is from below store floor 3, where older nodes pass over what is rewritten before the next.
 	mayMiss bool
 }
@@ -65,14 +67,25 @@ func (e *Exporter) walk(ctx context.Context, owner string) error {
 			}
 			continue
 		}
-		if err := e.write(page); err != nil || at == head {
+		if err := e.write(ctx, page.lines, page.validUntil); err != nil || at == head {
 			return err
 		}
 		marks, written = marks[:len(marks)-1], at.top
 	}
+	return e.writeRest(ctx, owner, written)
+}
+
+// writeRest writes the memories above a revision. A plain walk always ends, but runs newest
+// first. So it keeps only their names, and they are got again as they are written.
+func (e *Exporter) writeRest(ctx context.Context, owner string, written uint64) error {
+	var rest []line
 	for at := &head; at != nil; {
-		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) exportPage {
-			out := e.linesOf(page, written, head.top)
+		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) (out exportPage) {
+			for i := range page.Memories {
+				if m := &page.Memories[i]; m.Revision > written {
+					out.lines = append(out.lines, line{Sighting: remote.SightingOf(m, page.Epoch)})
+				}
+			}
 			if page.Cursor != nil {
 				out.older, out.mayMiss = &mark{cursor: *page.Cursor}, page.Memories[0].ForExport == nil
 			}
@@ -80,13 +93,16 @@ func (e *Exporter) walk(ctx context.Context, owner string) error {
 		})
 		if page.mayMiss {
 			return errOutrun
-		} else if err == nil {
-			err = e.write(page)
-		}
-		if err != nil {
+		} else if err != nil {
 			return err
 		}
-		at = page.older
+		rest, at = append(rest, page.lines...), page.older
+	}
+	slices.SortFunc(rest, func(a, b line) int { return cmp.Compare(a.Revision, b.Revision) })
+	for lines := range slices.Chunk(rest, exportPageSize) {
+		if err := e.write(ctx, slices.Clone(lines), 0); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -98,36 +114,20 @@ func (e *Exporter) inPlace(page *api.Page, at mark, written uint64) exportPage {
 			return exportPage{older: &mark{*page.Cursor, last - 1}}
 		}
 	}
-	return e.linesOf(page, written, at.top)
-}
-
-func (e *Exporter) linesOf(page *api.Page, above, top uint64) (out exportPage) {
+	var out exportPage
 	for _, m := range slices.Backward(page.Memories) {
-		if above < m.Revision && m.Revision <= top {
-			out.lines, out.count = api.AppendLine(out.lines, api.LineOf(e.cluster, &m, page.Epoch)), out.count+1
+		if written < m.Revision && m.Revision <= at.top {
+			out.lines = append(out.lines, e.lineOf(&m, page.Epoch))
 		}
 	}
 	return out
 }
 
-func (e *Exporter) write(page exportPage) error {
-	if _, err := e.Out.Write(page.lines); err != nil {
-		return err
-	}
-	if page.count > 0 && !e.ownerCounted {
-		e.Owners, e.ownerCounted = e.Owners+1, true
-	}
-	if e.Memories += page.count; e.Progress != nil {
-		e.Progress(e.Exported)
-	}
-	return nil
-}
-
 // read prepares a page while it is valid, and asks for smaller ones if it cannot.
-func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(*api.Page) exportPage) (out exportPage, err error) {
+func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(*api.Page) exportPage) (out exportPage, _ error) {
 	for {
 		list := &api.List{Selection: api.Selection{Owner: owner, Limit: new(e.pageSize), WithEmbeddings: true}, Cursor: cursor}
-		err = e.Gateway.Send(ctx, remote.Request{Path: api.PathList, Body: list, Validity: wire.MaxValidity}, func(reply []byte) error {
+		shown, err := e.Gateway.Show(ctx, remote.Request{Path: api.PathList, Body: list, Validity: wire.MaxValidity}, func(reply []byte) error {
 			var page api.Page
 			if err := json.Unmarshal(reply, &page); err != nil {
 				return err
@@ -135,7 +135,7 @@ func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(
 			out = prepare(&page)
 			return nil
 		})
-		if !errors.Is(err, remote.ErrLapsed) || e.pageSize == 1 {
+		if out.validUntil = shown.ValidUntil(); !errors.Is(err, remote.ErrLapsed) || e.pageSize == 1 {
 			return out, err
 		}
 		e.pageSize = max(1, e.pageSize/4)

@@ -2,13 +2,17 @@ package transfer
 
 import (
 	"bytes"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
+
+	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -22,6 +26,34 @@ func TestAnExportEndsBesideFasterWriters(t *testing.T) {
 	t.Parallel()
 	if keys, owners, err := newSite(t).exportBesideFasterWriters(); err != nil || keys != records || owners != 1 {
 		t.Fatalf("it holds %d of %d records, of %d owners: %v", keys, records, owners, err)
+	}
+}
+
+func TestAnExportThatWritersOutrunIsStillOldestFirst(t *testing.T) {
+	t.Parallel()
+	s := newSite(t)
+	addPages := func(count int) {
+		for range count {
+			var puts []client.Operation
+			for range exportPageSize {
+				puts = append(puts, client.PutRequest{Key: rand.Text(), Value: []byte("{}"), Lifetime: client.Lifetime{UntilErased: true}})
+			}
+			s.must(s.Batch(t.Context(), "ana", puts))
+		}
+	}
+	addPages(2)
+	var revisions []uint64
+	e := Exporter{Gateway: s.gateway, Out: writerFunc(func(page []byte) (int, error) {
+		for text := range bytes.Lines(page) {
+			revisions = append(revisions, gjson.GetBytes(text, "origin.revision").Uint())
+		}
+		if len(revisions) < 20*exportPageSize {
+			addPages(2)
+		}
+		return len(page), nil
+	})}
+	if err := e.Owner(devtest.Context(t), "ana"); err != nil || !slices.IsSorted(revisions) || revisions[len(revisions)-1] != uint64(len(revisions)) {
+		t.Fatalf("its %d lines are out of order, or have a gap: %v", len(revisions), err)
 	}
 }
 

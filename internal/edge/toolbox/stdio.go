@@ -31,13 +31,13 @@ func CountMessages(data []byte) int {
 	return 1
 }
 
-// headerArrived carries a message's time through the SDK, which has no other room for it.
-const headerArrived = "Arrived"
+// These carry a message's time and id through the SDK, which has no other room for them.
+const headerArrived, headerCall = "Arrived", "Call"
 
 // ServeStream serves until the input ends. The context of each call to the Store
 // has the time at which its message arrived.
 func (t *Toolbox) ServeStream(ctx context.Context, in *arrival.File, out io.WriteCloser) error {
-	server := t.Server()
+	server, s := t.Server(), &stream{in: in, out: out}
 	server.AddReceivingMiddleware(func(next mcp.MethodHandler) mcp.MethodHandler {
 		return func(ctx context.Context, method string, request mcp.Request) (mcp.Result, error) {
 			if extra := request.GetExtra(); extra != nil {
@@ -46,11 +46,14 @@ func (t *Toolbox) ServeStream(ctx context.Context, in *arrival.File, out io.Writ
 					return nil, err
 				}
 				ctx = arrival.With(ctx, arrival.Request{Arrived: time.Duration(arrived)})
+				if b, ok := s.bases.Load(extra.Header.Get(headerCall)); ok {
+					ctx = context.WithValue(ctx, basisKey{}, b)
+				}
 			}
 			return next(ctx, method, request)
 		}
 	})
-	return server.Run(ctx, &stream{in: in, out: out})
+	return server.Run(ctx, s)
 }
 
 // A stream is a transport of one message or batch to a line. The SDK's own would end
@@ -60,6 +63,7 @@ type stream struct {
 	incoming chan jsonrpc.Message
 	ended    context.Context // its cause is that of the input's end
 	end      context.CancelCauseFunc
+	bases    sync.Map // from the callKey of each unanswered call to its *basis
 
 	mu      sync.Mutex
 	out     io.WriteCloser
@@ -69,7 +73,7 @@ type stream struct {
 // A batch is answered in one line, once all its calls have been.
 type batch struct {
 	calls   int
-	replies [][]byte
+	replies []reply
 }
 
 func (s *stream) Connect(context.Context) (mcp.Connection, error) {
@@ -116,7 +120,10 @@ func (s *stream) take(line []byte) error {
 	arrived := strconv.FormatInt(int64(s.in.Arrived()), 10)
 	for _, message := range messages {
 		if request, ok := message.(*jsonrpc.Request); ok {
-			request.Extra = &mcp.RequestExtra{Header: http.Header{headerArrived: {arrived}}}
+			request.Extra = &mcp.RequestExtra{Header: http.Header{headerArrived: {arrived}, headerCall: {callKey(request.ID)}}}
+			if request.IsCall() {
+				s.bases.LoadOrStore(callKey(request.ID), new(basis))
+			}
 		}
 		select {
 		case s.incoming <- message:
@@ -185,23 +192,25 @@ func (s *stream) Read(ctx context.Context) (jsonrpc.Message, error) {
 	}
 }
 
-func (s *stream) Write(_ context.Context, message jsonrpc.Message) error {
+func (s *stream) Write(ctx context.Context, message jsonrpc.Message) error {
 	line, err := jsonrpc.EncodeMessage(message)
 	if err != nil {
 		return err
 	}
+	replies, inBatch := []reply{{line: line}}, false
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if reply, ok := message.(*jsonrpc.Response); ok && s.batches[reply.ID] != nil {
-		b := s.batches[reply.ID]
-		delete(s.batches, reply.ID)
-		if b.replies = append(b.replies, line); len(b.replies) < b.calls {
-			return nil
+	if response, ok := message.(*jsonrpc.Response); ok {
+		replies[0].id, replies[0].basis = response.ID, s.takeBasis(response.ID)
+		if b := s.batches[response.ID]; b != nil {
+			delete(s.batches, response.ID)
+			if b.replies = append(b.replies, replies[0]); len(b.replies) < b.calls {
+				return nil
+			}
+			replies, inBatch = b.replies, true
 		}
-		line = fmt.Appendf(nil, "[%s]", bytes.Join(b.replies, []byte(",")))
 	}
-	_, err = s.out.Write(append(line, '\n'))
-	return err
+	return s.send(context.WithoutCancel(ctx), replies, inBatch)
 }
 
 func (s *stream) Close() error {

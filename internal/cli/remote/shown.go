@@ -1,0 +1,121 @@
+package remote
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// ErrWithdrawn means that the rest of some output may no longer be shown.
+var ErrWithdrawn = memory.Errorf(memory.Unavailable, "a memory was erased or expired while the output waited for its reader, so that is cut short; ask again")
+
+// A Shown is a reply whose reader may take longer than any validity lasts.
+type Shown struct {
+	gateway *Gateway
+	path    string
+	reply
+}
+
+// ValidUntil is when the reply lapses, on host.Elapsed.
+func (s *Shown) ValidUntil() time.Duration { return s.validUntil }
+
+// Check returns nil if the reply's memories may be shown at the moment of its return.
+// Once the reply has lapsed, it gets them again.
+func (s *Shown) Check(ctx context.Context) error {
+	if !s.lapsed() || s.path != api.PathGet && s.path != api.PathList && s.path != api.PathSearch {
+		return nil
+	}
+	var body struct {
+		api.Page
+		Memory *api.Memory `json:"memory"`
+	}
+	if err := json.Unmarshal(s.body, &body); err != nil {
+		return err
+	}
+	var all []Sighting
+	if body.Memory != nil {
+		body.Memories = append(body.Memories, *body.Memory)
+	}
+	for i := range body.Memories {
+		all = append(all, SightingOf(&body.Memories[i], body.Epoch))
+	}
+	for range maxLapses {
+		validUntil := host.Elapsed() + wire.MaxValidity
+		for rest := all; len(rest) > 0; {
+			now, until, err := s.gateway.GetAgain(ctx, rest, false)
+			if err != nil {
+				return err
+			}
+			for _, each := range now {
+				if !each.Stands {
+					return ErrWithdrawn
+				}
+			}
+			rest, validUntil = rest[len(now):], min(validUntil, until)
+		}
+		if s.validUntil = validUntil; !s.lapsed() {
+			return nil
+		}
+	}
+	return ErrLapsed
+}
+
+// A Sighting is what it takes to tell whether a memory that was read may still be shown.
+type Sighting struct {
+	api.Name
+	Revision  uint64
+	epoch     uint64
+	expiresAt *time.Time
+	bytes     int
+}
+
+// SightingOf takes a memory, and the epoch of its read.
+func SightingOf(m *api.Memory, epoch uint64) Sighting {
+	const bytesPerFloat = 12 // in JSON
+	return Sighting{m.Name, m.Revision, epoch, m.ExpiresAt, len(m.Value) + bytesPerFloat*len(m.Embedding)*(1+len(m.MoreEmbeddings))}
+}
+
+// stands judges a memory that has been written since by whether anything can have ended it.
+func (s *Sighting) stands(now *api.Found, date time.Time) bool {
+	latest := date.Add(time.Second) // a date is cut to seconds
+	return now.Memory != nil && (now.Memory.Revision == s.Revision || now.Epoch == s.epoch && (s.expiresAt == nil || latest.Before(*s.expiresAt)))
+}
+
+// An Again is what has the name of a Sighting now.
+type Again struct {
+	api.Found
+	Stands bool // what was read before may still be shown
+}
+
+// GetAgain takes so many memories, or fewer if they are large.
+const againOps, againBytes = 100, 1 << 20
+
+// GetAgain gets the first few of one owner's memories, and says when that lapses, on host.Elapsed.
+func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings bool) (now []Again, validUntil time.Duration, _ error) {
+	batch := &api.Batch{Owner: seen[0].Owner}
+	for i, size := 0, 0; i < min(len(seen), againOps) && size < againBytes; i++ {
+		get := &api.Get{Name: api.Name{Namespace: seen[i].Namespace, Key: seen[i].Key}, WithEmbeddings: withEmbeddings}
+		batch.Operations, size = append(batch.Operations, api.Operation{Get: get}), size+seen[i].bytes
+	}
+	var found api.Results[api.Found]
+	shown, err := g.Show(ctx, Request{Path: api.PathBatch, Body: batch, Validity: wire.MaxValidity}, func(reply []byte) error {
+		found.Results = nil
+		return json.Unmarshal(reply, &found)
+	})
+	if err != nil {
+		return nil, 0, err
+	}
+	if len(found.Results) != len(batch.Operations) {
+		return nil, 0, fmt.Errorf("%s gave %d results for %d gets", g.Endpoint, len(found.Results), len(batch.Operations))
+	}
+	for i := range found.Results {
+		now = append(now, Again{found.Results[i], seen[i].stands(&found.Results[i], shown.date)})
+	}
+	return now, shown.validUntil, nil
+}

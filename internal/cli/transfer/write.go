@@ -1,0 +1,98 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/lanternway/lethe/internal/cli/remote"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/outlet"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A line is a memory on its way to an export.
+type line struct {
+	remote.Sighting
+	text  []byte // what is left to write; nil until the memory has been got
+	begun bool
+}
+
+func (e *Exporter) lineOf(m *api.Memory, epoch uint64) line {
+	text := api.AppendLine(nil, api.LineOf(e.cluster, m, epoch))
+	if e.Escape != nil {
+		text = []byte(e.Escape(string(text)))
+	}
+	return line{Sighting: remote.SightingOf(m, epoch), text: text}
+}
+
+// A line whose memory goes when it is half written ends the export. So a validity is renewed early, between lines.
+const lineTime = wire.MaxValidity / 3
+
+var errRenew = errors.New("the lines must be renewed")
+
+// write hands on lines that are valid until a time. If its reader takes longer, it
+// gets their memories again, and leaves out those that have gone.
+func (e *Exporter) write(ctx context.Context, lines []line, validUntil time.Duration) (err error) {
+	for valid := len(lines); len(lines) > 0; {
+		var text []byte
+		for i := range lines[:valid] {
+			text = append(text, lines[i].text...)
+		}
+		var sent int
+		sent, err = outlet.Write(ctx, e.Out, text, func(sent int) error {
+			if left := validUntil - host.Elapsed(); left <= 0 || left < lineTime && sent > 0 && text[sent-1] == '\n' {
+				return errRenew
+			}
+			return nil
+		})
+		if lines = e.advance(lines, sent); err != nil && !errors.Is(err, errRenew) {
+			return err
+		}
+		if len(lines) > 0 {
+			if lines, valid, validUntil, err = e.renew(ctx, lines); err != nil {
+				return err
+			}
+		}
+	}
+	if e.Progress != nil {
+		e.Progress(e.Exported)
+	}
+	return nil
+}
+
+// advance counts the lines that have been sent, and returns the others.
+func (e *Exporter) advance(lines []line, sent int) []line {
+	for ; sent > 0; lines = lines[1:] {
+		first := &lines[0]
+		if sent < len(first.text) {
+			first.text, first.begun = first.text[sent:], true
+			break
+		}
+		if sent, e.Memories = sent-len(first.text), e.Memories+1; !e.ownerCounted {
+			e.Owners, e.ownerCounted = e.Owners+1, true
+		}
+	}
+	return lines
+}
+
+// renew makes the first few lines valid again, and says how many and until when.
+func (e *Exporter) renew(ctx context.Context, lines []line) (renewed []line, valid int, validUntil time.Duration, _ error) {
+	seen := make([]remote.Sighting, len(lines))
+	for i := range lines {
+		seen[i] = lines[i].Sighting
+	}
+	now, validUntil, err := e.Gateway.GetAgain(ctx, seen, true)
+	for i, again := range now {
+		switch was := lines[i]; {
+		case again.Stands && was.text != nil:
+			renewed = append(renewed, was)
+		case was.begun:
+			return nil, 0, 0, remote.ErrWithdrawn
+		case again.Memory != nil:
+			renewed = append(renewed, e.lineOf(again.Memory, again.Epoch))
+		}
+	}
+	return append(renewed, lines[len(now):]...), len(renewed), validUntil, err
+}
