@@ -130,6 +130,46 @@ func TestBelowTheFloorAFilterIsTriedOnThePutsThatWaitAheadOfIt(t *testing.T) {
 	}
 }
 
+// filterBatch has a list that passes over each value so many times, and enough reads to be rehearsed.
+func (c *cluster) filterBatch(id byte, conditions int) *wire.Request {
+	filter := map[string]any{}
+	for i := range conditions {
+		filter[fmt.Sprint("field", i)] = map[string]int{"$ne": 0}
+	}
+	list := wire.Op{Kind: wire.List, Limit: 100, Filter: wire.JSON(filter)}
+	return c.keyed(id, c.owner, append(slices.Repeat([]wire.Op{get("none")}, 13), list, put("k", time.Hour))...)
+}
+
+func TestBelowTheFloorATrialExaminesFewMegabytes(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	c.do(megabytePut(0))
+	if err := c.sendWith(new(wire.Credential), c.filterBatch(1, 5)).Err; err == nil || err.Code != memory.TooLarge {
+		t.Errorf("five conditions over a megabyte got %v", err)
+	}
+	lists := slices.Repeat([]wire.Op{{Kind: wire.List, Limit: 1, Namespace: memory.NewNamespace("none")}}, 500)
+	if err := c.sendWith(new(wire.Credential), c.keyed(2, c.owner, append(lists, put("k", time.Hour))...)).Err; err != nil {
+		t.Errorf("many plain lists got %v", err)
+	}
+}
+
+func TestBelowTheFloorAKeyRestsAfterACostlyTrial(t *testing.T) {
+	c := newCluster(t, 2, 2, 2)
+	c.do(megabytePut(0))
+	other, tenant := c.confine(c.owner)
+	expect := func(key *wire.Credential, req *wire.Request, want memory.Code) {
+		t.Helper()
+		if err := c.sendWith(key, req).Err; (err == nil) != (want == "") || err != nil && err.Code != want {
+			t.Fatalf("got %v, want %q", err, want)
+		}
+	}
+	expect(tenant, c.filterBatch(1, 256), memory.TooLarge)
+	expect(tenant, c.filterBatch(2, 256), memory.Overloaded)
+	expect(tenant, c.keyed(3, c.owner, get("none"), put("k", time.Hour)), "")
+	expect(other, c.filterBatch(4, 1), "")
+	c.wait(time.Second)
+	expect(tenant, c.filterBatch(5, 1), "")
+}
+
 func megabytePut(key int) wire.Op {
 	large := put(fmt.Sprint(key), time.Hour)
 	large.Value = []byte(`{"text":"` + strings.Repeat("x", 1_000_000) + `"}`)

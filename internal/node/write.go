@@ -85,7 +85,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case w.awaitsTurn(now):
 	case s.held(req, now):
 	case s.refusesForRoom(req, now):
-	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry):
+	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry, now):
 	case !w.inTime():
 		req.refuse(errMayBeLate)
 	default:
@@ -155,22 +155,32 @@ func (s *shardGroup) look(req *request) (done bool) {
 	return done
 }
 
+// A key rests for several times as long as its filters may have kept the loop.
+const restPerExaminedByte = 120 * time.Nanosecond
+
+var errResting = memory.Errorf(memory.Overloaded, "below store floor 3 the filters of batches with writes are costly, and this key has sent too many; send its scans apart from its writes")
+
 // try reports whether a request may be logged, and otherwise answers it.
-func (s *shardGroup) try(req *request, e *wire.Entry) bool {
+func (s *shardGroup) try(req *request, e *wire.Entry, now time.Duration) bool {
 	if !s.state.NeedsTrial(req.wire()) {
 		return true
+	}
+	if s.state.RehearsesFilter(req.wire()) && req.Permit.Resting(now) {
+		req.refuse(errResting)
+		return false
 	}
 	for i := range s.proposals { // it will apply at the latest time ahead of it
 		e.Time = max(e.Time, s.proposals[i].time)
 	}
 	b := s.node.store.Batch()
-	refusal, err := s.state.Try(b, e)
+	trial, err := s.state.Try(b, e)
+	req.Permit.Rest(now, time.Duration(trial.Examined)*restPerExaminedByte)
 	if err = discard(b, err); err != nil {
 		s.node.failRead(req, err, errStopped)
-	} else if refusal != nil {
-		req.answer(refusal)
+	} else if trial.Refusal != nil {
+		req.answer(trial.Refusal)
 	}
-	return err == nil && refusal == nil
+	return err == nil && trial.Refusal == nil
 }
 
 // answer ends a write that has been proposed.

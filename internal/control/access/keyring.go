@@ -18,7 +18,8 @@ type Keyring struct {
 
 type key struct {
 	wire.Key
-	paidUntil atomic.Int64 // the elapsed time at which its use so far is within its rate
+	paidUntil  atomic.Int64 // the elapsed time at which its use so far is within its rate
+	restsUntil atomic.Int64 // likewise, for its costly work on the node's loop
 }
 
 // With returns the keyring at another revision. Keys keep what they have used.

@@ -41,7 +41,7 @@ func (s *Server) replyBytes(t *try) int {
 
 // inBulkyLane runs f when it is the request's turn, or reports false.
 func (s *Server) inBulkyLane(req *Request, f func(*pace)) (admitted bool) {
-	return s.bulky.queue(req.Owner, s.host.Elapsed(), func(in *line) {
+	return s.bulky.queue(req.party(), s.host.Elapsed(), func(in *line) {
 		p := s.newPace(req, s.bulky, in)
 		f(p)
 		p.lanes.leave(p.line, s.host.Elapsed())

@@ -99,7 +99,7 @@ func (s *Shard) serveCold(req *Request, leads replica.Leadership, place memory.H
 		}
 	}
 	host, lanes := s.server.host, s.server.lanes[short]
-	if !lanes.queue(req.Owner, host.Elapsed(), func(in *line) {
+	if !lanes.queue(party{owner: req.Owner}, host.Elapsed(), func(in *line) {
 		serveAll(true)
 		lanes.leave(in, host.Elapsed())
 	}) {

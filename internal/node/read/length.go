@@ -35,6 +35,8 @@ func (req *Request) likelyLength() length {
 	return short
 }
 
+func (req *Request) party() party { return party{req.Permit.KeyID(), req.Owner} }
+
 // ErrNoLane refuses a read that would wait too long for its turn.
 var ErrNoLane = memory.Errorf(memory.Overloaded, "the node has too many searches and other long reads waiting; send fewer")
 
@@ -48,7 +50,7 @@ func (s *Server) openLanes(cores int) {
 
 // backedUp reports whether a request's reads would wait too long for a lane.
 func (s *Server) backedUp(req *Request) bool {
-	return req.length != short && s.lanes[req.length].backedUp(req.Owner, s.host.Elapsed())
+	return req.length != short && s.lanes[req.length].backedUp(req.party(), s.host.Elapsed())
 }
 
 // offLoop runs a request's reads: long ones when it is their turn, and with a pace.
@@ -61,7 +63,7 @@ func (s *Server) offLoop(req *Request, f func(*pace)) {
 }
 
 func (s *Server) runIn(lanes *lanes, req *Request, f func(*pace)) {
-	lanes.add(req.Owner, s.host.Elapsed(), func(in *line) {
+	lanes.add(req.party(), s.host.Elapsed(), func(in *line) {
 		p := s.newPace(req, lanes, in)
 		f(p)
 		p.lanes.leave(p.line, s.host.Elapsed())

@@ -110,3 +110,21 @@ func TestAHugeReadGivesOthersTheirTurnEverMoreSeldom(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadOfFewButCostlyBytesLeavesItsLane(t *testing.T) {
+	for name, step := range map[string]struct {
+		bytes int
+		takes time.Duration
+	}{"text that is slow to fold": {1 << 20, time.Second}, "large embeddings": {keyBytes, 200 * time.Microsecond}} {
+		m := new(treadmill)
+		n := NewServer(m, nil, 0, 2)
+		n.offLoop(&Request{length: long}, func(p *pace) {
+			for p.spend(step.bytes) && n.lanes[long].running > 0 {
+				m.now += step.takes
+			}
+		})
+		if m.job(); m.now > time.Second {
+			t.Errorf("a search of %s kept an ordinary lane for %s", name, m.now)
+		}
+	}
+}

@@ -16,7 +16,7 @@ func (s *Shard) LookCached(req *wire.Request) (fresh *wire.Fresh, hit bool) {
 // Look does it in a lane. An error only means that the replicas will look for themselves.
 func (s *Shard) Look(req *wire.Request, done func(*wire.Fresh)) {
 	host, lanes := s.server.host, s.server.lanes[short]
-	lanes.add(req.Owner, host.Elapsed(), func(in *line) {
+	lanes.add(party{owner: req.Owner}, host.Elapsed(), func(in *line) {
 		fresh := s.look(req)
 		lanes.leave(in, host.Elapsed())
 		done(fresh)

@@ -14,6 +14,10 @@ const (
 	hugeTime  = 20 * time.Millisecond
 )
 
+// Some bytes cost far more than others, as those of large embeddings or of text that is
+// slow to fold. So a read is also huge once it has passed reviewBytes and this.
+const costlyTime = 200 * time.Millisecond
+
 const (
 	hugeKeys    = 8 << 10
 	keyBytes    = 1 << 10 // what a stored key counts for
@@ -46,7 +50,7 @@ type pace struct {
 }
 
 func (s *Server) newPace(req *Request, lanes *lanes, in *line) *pace {
-	return &pace{server: s, lanes: lanes, line: in, req: req, began: s.host.Elapsed(), reviewAt: hugeBytes}
+	return &pace{server: s, lanes: lanes, line: in, req: req, began: s.host.Elapsed(), reviewAt: reviewBytes}
 }
 
 // reader returns one that keeps to the pace.
@@ -70,8 +74,8 @@ func (p *pace) review(now time.Duration) {
 		if p.overrun = now-p.began > firstTurn<<p.req.turns && wide.othersWait(p.line); p.overrun {
 			p.req.turns++
 		}
-	case now-p.began >= hugeTime:
-		if in := wide.enter(p.line.owner); in == nil {
+	case now-p.began >= hugeTime && p.bytes >= hugeBytes, now-p.began >= costlyTime:
+		if in := wide.enter(p.req.party()); in == nil {
 			p.overrun = true
 		} else {
 			p.lanes.leave(p.line, now)

@@ -10,7 +10,7 @@ import (
 // Prove makes the next slice of a proof in a lane, unless it no longer stands.
 func (s *Shard) Prove(owner string, p *shard.Proof, present memory.Time, done func(error)) {
 	host, lanes := s.server.host, s.server.lanes[short]
-	lanes.add(owner, host.Elapsed(), func(in *line) {
+	lanes.add(party{owner: owner}, host.Elapsed(), func(in *line) {
 		err := s.prove(p, present)
 		lanes.leave(in, host.Elapsed())
 		done(err)

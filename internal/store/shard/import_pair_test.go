@@ -86,7 +86,7 @@ func (s *site) trial(req *wire.Request) *wire.Response {
 	}
 	e, batch := writeEntry(req), s.store.Batch()
 	e.Time = s.now
-	refusal := must(s.state.Try(batch, e))
+	refusal := must(s.state.Try(batch, e)).Refusal
 	batch.Reset()
 	return must(refusal, batch.Commit())
 }

@@ -30,7 +30,11 @@ var errCutShort = memory.Errorf(memory.Overloaded, "the read was cut short")
 
 // scan runs a List, Search or ListNamespaces.
 func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
-	if !r.pace.Allows(scanBytes + len(op.Filter) + len(op.Query)) {
+	bytes := len(op.Filter) + len(op.Query)
+	if !r.rehearsal { // which ranks nothing, and whose keys are counted apart
+		bytes += scanBytes
+	}
+	if !r.pace.Allows(bytes) {
 		return errCutShort
 	}
 	s := &r.selection
@@ -41,6 +45,10 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	}
 	if s.filter, err = parse(op.Filter); err != nil {
 		return err
+	}
+	// What a scan has found still matches, unless a re-key has renamed its fields since.
+	if op.Only != nil && !r.rehearsal && !slices.ContainsFunc(r.rules.Renames, renamesFields) {
+		s.filter = nil
 	}
 	switch op.Kind {
 	case wire.List:
@@ -57,6 +65,8 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	}
 	return err
 }
+
+func renamesFields(r wire.Rename) bool { return len(r.Fields) > 0 }
 
 // retiredScope is the refusal for a page that is empty because its
 // namespace is retired. One that finds records, in namespaces below, gets none.

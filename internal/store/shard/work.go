@@ -18,6 +18,7 @@ import (
 const (
 	maxWorkKeys  = 128 << 10 // that one request reads, writes or deletes
 	maxWorkBytes = 64 << 20
+	maxExamined  = 4 << 20 // a filter takes some 15 ms over a megabyte of short fields
 
 	// Every row that is judged is held against each of its owner's erases that wait for
 	// the sweeper. So for each backlogPerKey of those, a key counts once more. And once
@@ -31,6 +32,8 @@ const (
 var (
 	errTooMuchWork = memory.Errorf(memory.TooLarge, "applying the request would read or write more than %d stored keys or %d MiB; "+
 		"send the batch in parts, and its scans apart from its writes", maxWorkKeys, maxWorkBytes>>20)
+	errCostlyFilter = memory.Errorf(memory.TooLarge, "below store floor 3, the filters of a batch with writes may examine %d MiB, counted for each condition; "+
+		"send its scans apart from its writes", maxExamined>>20)
 	errBacklog = memory.Errorf(memory.Overloaded, "the records of this owner's earlier erases are still being deleted; try again shortly")
 )
 
@@ -45,7 +48,7 @@ type meter struct {
 }
 
 func (m *meter) overrun() bool {
-	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes || m.examined > maxWorkBytes)
+	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes || m.examined > maxExamined)
 }
 
 func (m *meter) examine(bytes int) (within bool) {
@@ -146,6 +149,8 @@ func (st *step) checkWork(req *wire.Request, o *barrier.Owner) *memory.Error {
 	overrun, backlog := st.meter.overrun(), st.meter.backlog
 	st.meter.bounded = false
 	switch {
+	case st.meter.examined > maxExamined:
+		return errCostlyFilter
 	case overrun && (isLoneErase(req) || backlog >= backlogPerKey),
 		(st.strict() || st.trial) && backlog >= maxBacklog && o.Backlog() > backlog:
 		return errBacklog
@@ -161,16 +166,22 @@ func (s *State) NeedsTrial(req *wire.Request) bool {
 	return s.TriesImport(req) || s.MayRevive(req) || !s.strict() && (len(req.Ops) > 1 || req.Erases() || len(s.formerPlaces(req.Owner)) > 0)
 }
 
-// Try applies a WriteEntry to a batch that the caller then resets, and returns the
-// refusal that only a later store version would give it, or nil. It may restate the entry instead.
-func (s *State) Try(b packed.Batch, e *wire.Entry) (*wire.Response, error) {
+// A Trial is what came of trying an entry.
+type Trial struct {
+	Refusal  *wire.Response // one that only a later store version would give it, or nil
+	Examined int            // by its filters, in bytes
+}
+
+// Try applies a WriteEntry to a batch that the caller then resets. It may restate the entry.
+func (s *State) Try(b packed.Batch, e *wire.Entry) (Trial, error) {
 	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
 	outcome, err := st.write(e.Body)
 	if st.restated != nil {
 		e.Body = codec.Append(nil, st.restated)
 	}
-	if err != nil || !outcome.strict {
-		return nil, err
+	trial := Trial{Examined: min(st.meter.examined, maxExamined)}
+	if err == nil && outcome.strict {
+		trial.Refusal = outcome.Response
 	}
-	return outcome.Response, nil
+	return trial, err
 }

@@ -22,7 +22,7 @@ func (b *bench) leadAhead(req *wire.Request, by time.Duration) *wire.Response {
 	if b.state.NeedsTrial(req) {
 		batch, e := b.store.Batch(), writeEntry(req)
 		e.Time = b.tick()
-		refusal := must(b.state.Try(batch, e))
+		refusal := must(b.state.Try(batch, e)).Refusal
 		batch.Reset()
 		if must(0, batch.Commit()); refusal != nil {
 			return refusal

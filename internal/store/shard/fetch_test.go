@@ -1,0 +1,54 @@
+package shard_test
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestTheFetchAfterAScanDoesNotFilterAgain(t *testing.T) {
+	newBench(t).expectCheapFetch()
+}
+
+func TestTheFetchAfterAScanDoesNotFilterAgainThoughFieldsWereOnceReKeyed(t *testing.T) {
+	if openbug.Reproduces(t, "the fetch has filtered again") {
+		return
+	}
+	b := newBench(t)
+	b.run(notesToEpisodic, wire.Check, wire.Move, wire.Commit)
+	b.expectCheapFetch()
+}
+
+func TestTheFetchAfterAScanShowsNothingThatAReKeyOfFieldsHasUnmatched(t *testing.T) {
+	b := newBench(t)
+	fetch := wire.Op{Kind: wire.List, Limit: 1, Filter: []byte(`{"text": "tea"}`)}
+	fetch.Only = []uint64{b.ok("ada", put("notes/1", `{"text": "tea"}`, forever)).Revision}
+	b.run(notesToEpisodic, wire.Check, wire.Move, wire.Commit)
+	if got := records(b.ok("ada", fetch)); len(got) > 0 {
+		t.Errorf("it shows %s", got[0].Value)
+	}
+}
+
+func (b *bench) expectCheapFetch() {
+	value := `{"n": 1, "text": "` + strings.Repeat("x", 500_000) + `"}`
+	found := []uint64{b.ok("ada", put("large/1", value, forever)).Revision}
+	for _, op := range []wire.Op{{Kind: wire.List}, {Kind: wire.Search, Query: "x"}} {
+		op.Limit, op.Filter, op.Only = 1, []byte(`{"n": 1}`), found
+		req, examined := b.request("ada", op), 0
+		anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
+		permit, _ := anyone.Permit(req, 0)
+		admission, _ := b.state.Admit(req, permit)
+		b.view(func(r packed.Reader) {
+			read := admission.WithPace(func(bytes int) bool { examined += bytes; return true }).Read(wire.MaxRecordsBytes, r, b.now, nil)
+			if len(records(read.Response.Results[0])) != 1 {
+				b.Error("the fetch has missed its record")
+			} else if examined >= len(value) {
+				b.Errorf("the fetch has filtered again, over %d bytes", examined)
+			}
+		})
+	}
+}
