@@ -171,13 +171,13 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	for _, note := range l.owner.erases {
 		l.queued = append(l.queued, item{kind: evidenceItem, place: owner.place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
 	}
-	l.queueShortened(p.notes[owner.place])
+	l.queueShortened(asDeadlines(p.notes[owner.place]))
 	return nil
 }
 
 // queueShortened keeps out the lines that are older than a write which brought their
-// record's deadline forward. They may have been imported since the backup, and the
-// evidence of that is lost.
+// record's deadline forward, or gave it a source that may have been erased. They may have
+// been imported since the backup, and the evidence of that is lost.
 func (l *Loader) queueShortened(notes []Note) {
 	l.shortened = map[memory.Hash]bool{}
 	for _, note := range slices.Backward(notes) {
