@@ -284,3 +284,20 @@ func TestTwoClocksCutNoLifetimeShort(t *testing.T) {
 		c.expect("k", 0)
 	}
 }
+
+// Meanwhile the caller would try the node that is down, and then be in doubt.
+func TestTwoClocksDelayNoRefusalForTheFloor(t *testing.T) {
+	revise := put("k", time.Hour)
+	revise.KeepSources = true
+	c := withADerivedRecord(t, 2)
+	c.wait(2 * time.Second)
+	c.members[0].kill()
+	c.restartOthers(-500*time.Millisecond, 500*time.Millisecond)
+	c.wait(5 * time.Second)
+	for _, op := range []wire.Op{revise, renewing("k")} {
+		leader, sent := c.leader(), c.now
+		if got := leader.begin(c.request(op))(); got != memory.NeedsFloor || c.now-sent > 200*time.Millisecond {
+			t.Errorf("a %v got %q after %v", op.Kind, got, c.now-sent)
+		}
+	}
+}

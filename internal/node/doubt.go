@@ -9,24 +9,30 @@ import "time"
 
 // awaitDoubt goes on with a request as if it had arrived after the wait.
 func (s *shardGroup) awaitDoubt(req *request, doubt time.Duration) {
-	n := s.node
+	wait := func() { s.node.timers.add(req.Arrived+doubt, func(now time.Duration) { s.takeAnew(req, now) }) }
 	s.onLoop(req, func(now time.Duration) {
-		if !s.replica.Leading() {
+		switch {
+		case !s.replica.Leading():
 			s.redirect(req, now)
-			return
+		case s.state.Founded() && s.state.CheckNeeds(req.needs) != nil:
+			s.refuseUnfenced(req, now, wait) // or the caller would try other nodes meanwhile, and be in doubt
+		default:
+			wait()
 		}
-		n.timers.add(req.Arrived+doubt, func(now time.Duration) {
-			req.waited, req.Arrived = now-req.Arrived, now
-			switch req.Present = n.clock.Present(now); {
-			case n.group(s.id) != s.group:
-				req.refuse(errNoReplica)
-			case req.Present == 0:
-				req.refuse(n.clock.Refusal())
-			default:
-				s.take(req)
-			}
-		})
 	})
+}
+
+func (s *shardGroup) takeAnew(req *request, now time.Duration) {
+	n := s.node
+	req.waited, req.Arrived = now-req.Arrived, now
+	switch req.Present = n.clock.Present(now); {
+	case n.group(s.id) != s.group:
+		req.refuse(errNoReplica)
+	case req.Present == 0:
+		req.refuse(n.clock.Refusal())
+	default:
+		s.take(req)
+	}
 }
 
 // validityFromSend adds the wait to a validity, since the caller counts from its send on a clock that may run slower.

@@ -49,16 +49,25 @@ func (s *shardGroup) takeIfFenced(req *request, now time.Duration) {
 		s.write(req, now) // which refuses it in a shard that has no fence yet
 		return
 	}
+	s.refuseUnfenced(req, now, func() {
+		if req.Writes() {
+			s.node.post(func(now time.Duration) { s.write(req, now) })
+		} else {
+			s.serveLater(req)
+		}
+	})
+}
+
+// refuseUnfenced calls otherwise if the fence has come meanwhile.
+func (s *shardGroup) refuseUnfenced(req *request, now time.Duration, otherwise func()) {
 	s.confirm(req.Arrived, func(confirmed bool) {
 		switch refusal := s.state.RefuseUnfenced(req.wire(), req.needs); {
 		case !confirmed:
 			s.redirect(req, now)
 		case refusal != nil:
 			req.answer(refusal)
-		case !req.Writes():
-			s.serveLater(req)
 		default:
-			s.node.post(func(now time.Duration) { s.write(req, now) })
+			otherwise()
 		}
 	})
 }

@@ -21,7 +21,9 @@ A reader that polls can see that the write applied only after the wait. Counted 
 | Mark such rows, and have readers wait out their last second | It needs a new row, entry, backup and export, and cannot work below store floor 4. |
 | Let erases skip the wait | A put that follows one in the log would be stamped before that erase was sent. |
 
+Harsh seed 1002000045 then showed that `needs_floor` came only after the wait. Its caller had tried the node that was down by then, and got `outcome_unknown`. That refusal now comes first.
+
 **Cost.** While a node hears fewer than three fresh clocks, its writes and renewing reads take longer by the distance between the two: 1.15 s in the case above.
 A released Go client or gateway takes no read's reply after 750 ms, so its renewing reads are `unavailable` while that distance is greater.
 
-**Tests.** `TestTwoClocksCutNoLifetimeShort`, `TestAWaitMakesUpForOldSamples`, `TestARenewingReadMayBeHeldBeyondTheLongestValidity`. The checker allows 1 s in every seed again.
+**Tests.** `TestTwoClocksCutNoLifetimeShort`, `TestAWaitMakesUpForOldSamples`, `TestTwoClocksDelayNoRefusalForTheFloor`, `TestARenewingReadMayBeHeldBeyondTheLongestValidity`. The checker allows 1 s in every seed again.

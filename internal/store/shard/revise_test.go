@@ -188,6 +188,12 @@ func TestATrialThatEndsEarlyLetsNoStaleCopyThrough(t *testing.T) {
 	}
 }
 
+func TestABatchThatPutsUnderARetiredNameIsRefusedForThat(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	b.run(renaming("facts", "kept"), wire.Check, wire.Move, wire.Commit)
+	b.leadsTo(memory.NameRetired, "retired", "ana", on(wire.EraseKey, "turns/1"), put("facts/a", `{}`, forever), changed("kept/a"))
+}
+
 func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))

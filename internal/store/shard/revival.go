@@ -83,6 +83,9 @@ func (w *writing) tryCopies() *memory.Error {
 			continue
 		}
 		name, epoch := nameOf(w.req, op), *cmp.Or(op.IfSourcesEpoch, new(uint64(math.MaxUint64)))
+		if _, status := w.names().Resolve(name); status != rekey.Live && op.Line == nil {
+			return nil // the log refuses the batch for that name
+		}
 		if op.IfSourcesEpoch != nil && w.wouldRevive(name, epoch) {
 			op.IfEpoch, w.restated = op.IfSourcesEpoch, w.req
 		} else if erased {
