@@ -143,8 +143,8 @@ func (c *cluster) filterBatch(id byte, conditions int) *wire.Request {
 func TestBelowTheFloorATrialExaminesFewMegabytes(t *testing.T) {
 	c := newCluster(t, 2, 2, 2)
 	c.do(megabytePut(0))
-	if err := c.sendWith(new(wire.Credential), c.filterBatch(1, 5)).Err; err == nil || err.Code != memory.TooLarge {
-		t.Errorf("five conditions over a megabyte got %v", err)
+	if err := c.sendWith(new(wire.Credential), c.filterBatch(1, 17)).Err; err == nil || err.Code != memory.TooLarge {
+		t.Errorf("17 conditions over a megabyte got %v", err)
 	}
 	lists := slices.Repeat([]wire.Op{{Kind: wire.List, Limit: 1, Namespace: memory.NewNamespace("none")}}, 500)
 	if err := c.sendWith(new(wire.Credential), c.keyed(2, c.owner, append(lists, put("k", time.Hour))...)).Err; err != nil {
@@ -166,7 +166,7 @@ func TestBelowTheFloorAKeyRestsAfterACostlyTrial(t *testing.T) {
 	expect(tenant, c.filterBatch(2, 256), memory.Overloaded)
 	expect(tenant, c.keyed(3, c.owner, get("none"), put("k", time.Hour)), "")
 	expect(other, c.filterBatch(4, 1), "")
-	c.wait(time.Second)
+	c.wait(3 * time.Second)
 	expect(tenant, c.filterBatch(5, 1), "")
 }
 

@@ -18,7 +18,7 @@ import (
 const (
 	maxWorkKeys  = 128 << 10 // that one request reads, writes or deletes
 	maxWorkBytes = 64 << 20
-	maxExamined  = 4 << 20 // a filter takes some 15 ms over a megabyte of short fields
+	maxExamined  = 16 << 20 // a filter takes some 15 ms over a megabyte of short fields
 
 	// Every row that is judged is held against each of its owner's erases that wait for
 	// the sweeper. So for each backlogPerKey of those, a key counts once more. And once
