@@ -12,15 +12,16 @@ from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
-from conftest import migrate, rename
+from conftest import dev, migrate, rename
 from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
-from langchain_core.runnables import RunnablePassthrough
+from langchain_core.retrievers import BaseRetriever
+from langchain_core.runnables import RunnableBranch, RunnablePassthrough
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
-from langgraph.config import get_store
+from langgraph.config import get_config, get_store
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.runtime import RunControl
@@ -228,13 +229,41 @@ def test_each_of_langmems_background_jobs_is_a_run(store, owner):
             assert len(keys(store, ("memories", owner))) == saved
 
 
+@pytest.mark.parametrize("awaited", [False, True])
+@pytest.mark.parametrize("outer", [lambda m: m, lambda m: RunnableBranch((bool, m), m)], ids=["alone", "in a branch"])
+def test_a_call_of_langmems_manager_is_a_run(store, owner, outer, awaited):
+    model = Extractor(meanwhile=[lambda: store.client.erase_owner(owner)])
+    manager = outer(create_memory_store_manager(model, namespace=("memories", owner), store=store))
+    talk = {"messages": [{"role": "user", "content": "I like tea"}]}
+    for saved in range(2):  # the first call meets the erase
+        with contextlib.suppress(StaleEpochError):
+            asyncio.run(manager.ainvoke(talk)) if awaited else manager.invoke(talk)
+        assert len(keys(store, ("memories", owner))) == saved
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_a_retriever_is_a_run(store, home, owner, awaited):
+    class Summarizer(BaseRetriever):
+        def _get_relevant_documents(self, query):
+            store.search(home)
+            store.client.erase_owner(owner)
+            store.put(home, "summary", {})
+            return []
+
+    with pytest.raises(StaleEpochError):
+        asyncio.run(Summarizer().ainvoke("tea")) if awaited else Summarizer().invoke("tea")
+
+
 def job(call):
     """Gives what a ReflectionExecutor runs."""
     return SimpleNamespace(namespace=(), invoke=lambda _: call())
 
 
-@pytest.mark.parametrize("config", [None, {"configurable": {"user": "ana"}}])
+@pytest.mark.parametrize("config", [None, {"configurable": {"user": "ana"}}, "an earlier run's"])
 def test_a_job_is_held_to_the_run_that_submitted_it(store, home, owner, config):
+    if isinstance(config, str):
+        config = {}
+        chain(lambda: config.update(get_config())).invoke({})
     with ReflectionExecutor(job(lambda: store.put(home, "summary", {})), store=store) as executor:
         read, save = lambda: store.search(home), lambda: executor.submit({}, config).result()
         with pytest.raises(StaleEpochError):
@@ -459,6 +488,54 @@ def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, own
     with pytest.raises(StaleEpochError):
         chain(node, store=store).invoke({})
     assert keys(store, home) == ["a", "b", "fact"]
+
+
+@pytest.fixture(scope="module")
+def moving(tmp_path_factory):
+    """Gives a store in which the namespaces "old" and "new" are one."""
+    with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1") as cluster:
+        names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
+        migrate(cluster.endpoints[0], "start", "move", "--version=4", *names)
+        with LetheStore(cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}) as store:
+            yield store
+
+
+@pytest.mark.parametrize("deleted", ["old", "new"])
+def test_a_run_starts_an_item_afresh_under_its_other_name(moving, owner, deleted):
+    moving.put((owner, "old"), "k", {"n": 1})
+    moving.client.put(owner, [], "summary", 1, ttl=60, derived_from=[(["{owner}", "old"], "k")])
+    read, delete = lambda: moving.get((owner, "old"), "k"), lambda: moving.delete((owner, deleted), "k")
+    chain(read, delete, lambda: moving.put((owner, "new"), "k", {"n": 2})).invoke({})
+    assert moving.get((owner, "new"), "k").value == {"n": 2}
+
+
+@pytest.mark.parametrize("others", [0, 1100])
+def test_a_run_cannot_put_an_erased_item_back_under_its_other_name(moving, owner, others):
+    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    moving.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
+    moving.batch([PutOp((owner, "old"), str(i), {}) for i in range(others)])
+
+    def node():
+        moving.get((owner, "old"), "fact")
+        moving.search((owner, "old"), limit=others + 1)
+        moving.put((owner, "new"), "first", {})
+        moving.client.erase_key(owner, ["chat"], "1")
+        with pytest.raises(StaleEpochError):
+            moving.put((owner, "new"), "fact", {})
+
+    chain(node).invoke({})
+
+
+def test_a_deleted_item_still_stands_for_its_namespace(endpoint, owner):
+    with LetheStore(endpoint, owner="{owner}", ttl={"default_ttl": 5}) as store:
+        store.put((owner, "read"), "k", {})
+        read, delete = lambda: store.get((owner, "read"), "k"), lambda: store.delete((owner, "read"), "k")
+        erase, save = (
+            lambda: store.client.erase_namespace(owner, ["{owner}", "read"]),
+            lambda: store.put((owner,), "s", {}),
+        )
+        with pytest.raises(StaleEpochError):
+            chain(read, erase, delete, save).invoke({})
 
 
 def test_an_item_that_another_has_changed_beside_a_delete_can_be_put(store, home, source):

@@ -8,7 +8,8 @@ import { createRequire } from "node:module";
 import { after, test } from "node:test";
 import { promisify } from "node:util";
 import { setContextVariable } from "@langchain/core/context";
-import { RunnableBranch, RunnableLambda, RunnableMap } from "@langchain/core/runnables";
+import { BaseRetriever } from "@langchain/core/retrievers";
+import { Runnable, RunnableBranch, RunnableLambda, RunnableMap } from "@langchain/core/runnables";
 import { tool } from "@langchain/core/tools";
 import {
   Annotation,
@@ -156,6 +157,10 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
 
   const graphOf = (...steps) => chain(steps, { store });
   const fails = () => Promise.reject(new Error("the model is away"));
+  const inTurn = (first, last) =>
+    graphOf(first)
+      .invoke({})
+      .then(() => graphOf(last).invoke({}));
   const wholes = {
     "a branch": (first, last) =>
       RunnableBranch.from([[graphOf(first).pipe(() => true), graphOf(last).pipe(() => true)], fails]).invoke({}),
@@ -180,6 +185,18 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
         await last(store);
       }
       return tool(call, { name: "tool", schema: { type: "object" } }).invoke({});
+    },
+    "a retriever": (first, last) => {
+      class Both extends BaseRetriever {
+        _getRelevantDocuments = () => inTurn(first, last).then(() => []);
+      }
+      return new Both().invoke("tea");
+    },
+    "a program's own runnable": (first, last) => {
+      class Both extends Runnable {
+        invoke = (input) => this._callWithConfig(() => inTurn(first, last), input);
+      }
+      return new Both().invoke({});
     },
     "a graph's transform": async (first, last) => {
       for await (const chunk of graphOf(first, last).transform(ReadableStream.from([{}]), {})) assert.ok(chunk);
@@ -436,6 +453,33 @@ for (const [items, namespaces] of [
     }
   });
 }
+
+test("a run knows an item under both names of its namespace", async (t) => {
+  const { endpoint } = await dev((cleanUp) => t.after(cleanUp));
+  const [lethe, stored] = [new Lethe({ endpoint }), (label) => ["memories", "{owner}", label]];
+  const pattern = (label) => JSON.stringify({ namespace: ["memories", "{{owner}}", label] });
+  await migrate(endpoint, "start", "move", "--version=4", `--from=${pattern("old")}`, `--to=${pattern("new")}`);
+  const store = storeOn(lethe);
+  async function derived() {
+    const [owner, source] = [newOwner(), { namespace: ["chat"], key: "1" }];
+    const [item, at] = [{ namespace: stored("old"), key: "k" }, (label) => ["memories", owner, label]];
+    const save = (name, derivedFrom) => lethe.put({ owner, ...name, value: {}, ttlSeconds: 60, derivedFrom });
+    await save(source);
+    await save(item, [source]);
+    await save({ namespace: [], key: "summary" }, [item]);
+    const [read, put] = [() => store.get(at("old"), "k"), () => store.put(at("new"), "k", {})];
+    return { at, read, put, erase: () => lethe.eraseKey({ owner, ...source }) };
+  }
+  for (const deleted of ["old", "new"]) {
+    const { at, read, put } = await derived();
+    await chain([read, () => store.delete(at(deleted), "k"), put]).invoke({});
+    assert.ok(await read());
+  }
+  const { at, read, put, erase } = await derived();
+  await store.batch(Array.from({ length: 1100 }, (_, i) => ({ namespace: at("old"), key: `${i}`, value: {} })));
+  const run = chain([() => store.search(at("old"), { limit: 1101 }), read, erase, put]).invoke({});
+  await assert.rejects(run, StaleEpochError);
+});
 
 test("only a run that has read another owner pays a read", async (t) => {
   const { url, seen } = await proxy(t, clusters[3].endpoint);

@@ -6,6 +6,7 @@
 
 import { AsyncLocalStorage } from "node:async_hooks";
 import { createRequire } from "node:module";
+import * as retrievers from "@langchain/core/retrievers";
 import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
@@ -49,7 +50,7 @@ function eachChunkInRun(call: () => unknown): AsyncGenerator {
 
 const followed = new WeakSet<object>();
 
-type Build = typeof runnables & typeof tools;
+type Build = typeof retrievers & typeof runnables & typeof tools;
 
 /** Wraps the classes of one build of LangChain, once. */
 export function follow(build: Build): void {
@@ -61,16 +62,18 @@ export function follow(build: Build): void {
     if (Object.hasOwn(prototype, "invoke")) wrap(prototype, "invoke", inRun);
     if (Object.hasOwn(prototype, "transform")) wrap(prototype, "transform", eachChunkInRun);
   }
+  wrap(build.Runnable.prototype, "_callWithConfig", inRun); // which a program's own runnables use
   // Any other batch makes one call for each input, and so one run.
   for (const kind of [build.RunnableSequence, build.RunnableWithFallbacks, build.RunnableRetry])
     wrap(kind.prototype, "batch", inRun);
 }
 
-follow({ ...runnables, ...tools });
+follow({ ...retrievers, ...runnables, ...tools });
 try {
   // The CommonJS build has classes of its own. Bundlers do not follow this require; they follow that of commonjs.cts.
   const load = createRequire(import.meta.url);
-  follow({ ...load("@langchain/core/runnables"), ...load("@langchain/core/tools") } as Build);
+  const parts = ["retrievers", "runnables", "tools"].map((part) => load(`@langchain/core/${part}`) as object);
+  follow(Object.assign({}, ...parts) as Build);
 } catch {
   // A bundle cannot load that build.
 }

@@ -4,6 +4,7 @@ import type { Lethe } from "../client.js";
 import type * as t from "../types.js";
 
 const MAX_BASIS = 1024;
+const ANY_KEY = "(deleted)";
 
 type PutOf = Extract<t.Operation, { put: unknown }>["put"];
 
@@ -39,8 +40,30 @@ interface Reading {
   /** The epochs that the run's own deletes made. */
   deletes: Set<number>;
   items: Map<string, Item>;
-  /** The first epoch of each, also once it is deleted. */
+  /** The first epoch of each. */
   seen: Map<string, t.Basis>;
+  /** It has deleted them, and not read them since. */
+  afresh: Set<string>;
+}
+
+function see({ seen }: Reading, basis: t.Basis): void {
+  const name = nameOf(basis);
+  seen.set(name, { ...basis, epoch: Math.min(basis.epoch, seen.get(name)?.epoch ?? Infinity) });
+}
+
+/** No put is a copy of a deleted item, under any name. But its namespace has been read. */
+function forget(reading: Reading, name: string): void {
+  const basis = reading.seen.get(name);
+  reading.items.delete(name);
+  reading.seen.delete(name);
+  reading.afresh.add(name);
+  if (basis) see(reading, { ...basis, key: ANY_KEY });
+}
+
+/** If the basis is cut, the shard cannot tell which derived item a put under another name is a copy of. */
+function unnamedSince({ seen, items }: Reading): number | undefined {
+  const derived = seen.size > MAX_BASIS ? [...items.values()].filter((item) => item.derived) : [];
+  return derived.length > 0 ? derived.reduce((first, item) => Math.min(first, item.readAt), Infinity) : undefined;
 }
 
 /** Of too many items, the first of each namespace stands for the others. Only a re-key can part them. */
@@ -79,7 +102,13 @@ export class Guard {
   read(owner: string, { epoch, ownerId }: t.Read, memories: readonly t.Memory[]): void {
     const start = { first: epoch, epoch, revision: 0 };
     const known = this.#byId.get(ownerId) ?? this.#owners.get(owner);
-    const reading: Reading = known ?? { ...start, deletes: new Set(), items: new Map(), seen: new Map() };
+    const reading: Reading = known ?? {
+      ...start,
+      deletes: new Set(),
+      items: new Map(),
+      seen: new Map(),
+      afresh: new Set(),
+    };
     this.#owners.set(owner, reading);
     if (ownerId) this.#byId.set(ownerId, reading);
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
@@ -89,7 +118,8 @@ export class Guard {
       // If the one that it knows was derived, or may have been erased, the run may still put that one back.
       if (!item || (epoch <= item.livedAt && !item.derived) || livesOnAs(item, memory))
         reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: +memory.createdAt, revision, derived });
-      reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
+      see(reading, { namespace, key, epoch });
+      reading.afresh.delete(name);
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }
   }
@@ -110,15 +140,17 @@ export class Guard {
   appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], contended: boolean): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
+    const unnamed = reading && unnamedSince(reading);
     return operations.map((op, i) => {
       if (!("put" in op)) return op;
+      const keepSources = reading?.afresh.has(nameOf(op.put)) ? undefined : op.put.keepSources;
       const item = copiedBy(op.put, reading);
       const epochs = reading && {
         ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? Infinity),
-        ifSourcesEpoch: item?.readAt,
+        ifSourcesEpoch: item?.readAt ?? (keepSources ? unnamed : undefined),
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...(reading && basisOf(reading)) };
-      return { put: { ...op.put, ...epochs, ...holdTo(item, op.put, contended), ...forAll } };
+      return { put: { ...op.put, keepSources, ...epochs, ...holdTo(item, op.put, contended), ...forAll } };
     });
   }
 
@@ -134,7 +166,7 @@ export class Guard {
     const reading = this.#owners.get(owner);
     if (!reading) return;
     if ("erase" in op) {
-      reading.items.delete(nameOf(op.erase));
+      forget(reading, nameOf(op.erase));
       reading.deletes.add((result as t.Erased).epoch);
     } else if ("put" in op && op.put.ifOwnerEpoch !== undefined) {
       const { epoch, revision } = result as t.Written;

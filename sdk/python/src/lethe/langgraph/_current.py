@@ -2,18 +2,20 @@
 
 LangGraph has no object that is new for each outermost run and reaches all of its parts: a RunControl or a callback
 manager may serve many runs, and a tool's own config replaces the one that it would inherit. But each part gets its
-callbacks from get_child of the run above it, so this module wraps that method. Two things give their parts no
-callbacks, and are wrapped too: a sequence's batch, and LangMem's executor.
+callbacks from get_child of the run above it, so this module wraps that method. Some things call the store
+without those callbacks, and are wrapped too: a sequence's batch, a retriever, and LangMem's manager and executor.
 """
 
 import contextlib
 import functools
+import inspect
 import threading
 from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
-from typing import Any
+from typing import Any, cast
 
 from langchain_core.callbacks import AsyncParentRunManager, BaseCallbackHandler, ParentRunManager
+from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
@@ -22,7 +24,7 @@ from ._runs import Run
 _JOBS_RUN = "__lethe_run"
 
 _lock = threading.Lock()
-_batch_run: ContextVar[Run | None] = ContextVar("lethe_batch_run", default=None)
+_wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
 
 
 class _Carrier(BaseCallbackHandler):
@@ -45,11 +47,15 @@ def _current_config() -> RunnableConfig:
     return config if isinstance(config, dict) else {}  # LangMem leaves a marker there after a job
 
 
-def current_run() -> Run:
-    """Outside any runnable, each call is a run of its own."""
-    config = _current_config()
-    carried = _carried(getattr(config.get("callbacks"), "inheritable_handlers", ()))
-    return carried or config.get("configurable", {}).get(_JOBS_RUN) or _batch_run.get() or Run()
+def _run_of(config: RunnableConfig) -> Run | None:
+    jobs: Run | None = config.get("configurable", {}).get(_JOBS_RUN)
+    return jobs or _carried(getattr(config.get("callbacks"), "inheritable_handlers", ()))
+
+
+def current_run(given: object = None) -> Run:
+    """Outside any runnable, a call belongs to the run of the config that it was given, or is one of its own."""
+    own = _run_of(_current_config()) or _wrapped_run.get()
+    return own or (isinstance(given, dict) and _run_of(cast(RunnableConfig, given))) or Run()
 
 
 def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
@@ -66,40 +72,50 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
 
 
 @contextlib.contextmanager
-def _as_one_run() -> Iterator[None]:
-    token = _batch_run.set(current_run())
+def _in_run(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Iterator[None]:
+    """The arguments are a runnable, its input, and perhaps a config."""
+    token = _wrapped_run.set(current_run(args[2] if len(args) > 2 else kwargs.get("config")))
     try:
         yield
     finally:
-        _batch_run.reset(token)
+        _wrapped_run.reset(token)
 
 
-def _awaited_as_one_run(abatch: Callable[..., Any]) -> Callable[..., Any]:
-    @functools.wraps(abatch)
-    async def wrapper(*args: Any, **kwargs: Any) -> Any:
-        with _as_one_run():
-            return await abatch(*args, **kwargs)
+def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
+    def called(*args: Any, **kwargs: Any) -> Any:
+        with _in_run(args, kwargs):
+            return method(*args, **kwargs)
 
-    return wrapper
+    async def awaited(*args: Any, **kwargs: Any) -> Any:
+        with _in_run(args, kwargs):
+            return await method(*args, **kwargs)
+
+    return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
+
+
+def _wrap(kind: type, wrapper: Callable[[Callable[..., Any]], Callable[..., Any]], *names: str) -> None:
+    for name in names:
+        setattr(kind, name, wrapper(getattr(kind, name)))
 
 
 def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(submit)
     def wrapper(executor: Any, payload: Any, /, config: RunnableConfig | None = None, **kwargs: Any) -> Any:
         if config := config or _current_config():  # a copy, since the caller may use its own again
-            config = {**config, "configurable": {**config.get("configurable", {}), _JOBS_RUN: current_run()}}
+            config = {**config, "configurable": {**config.get("configurable", {}), _JOBS_RUN: current_run(config)}}
         return submit(executor, payload, config, **kwargs)
 
     return wrapper
 
 
-for _manager in ParentRunManager, AsyncParentRunManager:
-    _manager.get_child = _handing_down(_manager.get_child)  # type: ignore[method-assign]
-
-RunnableSequence.batch = _as_one_run()(RunnableSequence.batch)  # type: ignore[method-assign]
-RunnableSequence.abatch = _awaited_as_one_run(RunnableSequence.abatch)  # type: ignore[method-assign]
+_wrap(ParentRunManager, _handing_down, "get_child")
+_wrap(AsyncParentRunManager, _handing_down, "get_child")
+_wrap(RunnableSequence, _as_one_run, "batch", "abatch")
+_wrap(BaseRetriever, _as_one_run, "invoke", "ainvoke")
 
 with contextlib.suppress(ImportError):
+    from langmem.knowledge.extraction import MemoryStoreManager  # type: ignore[import-untyped]
     from langmem.reflection import LocalReflectionExecutor  # type: ignore[import-untyped]
 
-    LocalReflectionExecutor.submit = _giving_jobs_the_run(LocalReflectionExecutor.submit)
+    _wrap(MemoryStoreManager, _as_one_run, "invoke", "ainvoke")
+    _wrap(LocalReflectionExecutor, _giving_jobs_the_run, "submit")

@@ -12,6 +12,7 @@ from .._results import Found, Memory, Namespaces, Page
 from ._templates import Labels
 
 _MAX_BASIS = 1024
+_ANY_KEY = "(deleted)"
 
 
 @dataclass(slots=True)
@@ -46,7 +47,23 @@ class _Reading:
     revision: int = 0  # it was given out no later than that epoch
     deletes: set[int] = field(default_factory=set)  # the epochs that the run's own made
     items: dict[tuple[Labels, str], _Item] = field(default_factory=dict)
-    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the first epoch of each, also once deleted
+    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the first epoch of each
+    afresh: set[tuple[Labels, str]] = field(default_factory=set)  # it has deleted them, and not read them since
+
+    def see(self, name: tuple[Labels, str], epoch: int) -> None:
+        self.seen[name] = min(epoch, self.seen.get(name, epoch))
+
+    def forget(self, name: tuple[Labels, str]) -> None:
+        """No put is a copy of a deleted item, under any name. But its namespace has been read."""
+        self.items.pop(name, None)
+        self.afresh.add(name)
+        if name in self.seen:
+            self.see((name[0], _ANY_KEY), self.seen.pop(name))
+
+    def unnamed_since(self) -> int | None:
+        """If the basis is cut, the shard cannot tell which derived item a put under another name is a copy of."""
+        cut = len(self.seen) > _MAX_BASIS
+        return min((item.read_at for item in self.items.values() if item.derived), default=None) if cut else None
 
     def copied_by(self, put: Put) -> _Item | None:
         return self.items.get((tuple(put.namespace), put.key)) if put.keep_sources else None
@@ -91,7 +108,8 @@ class Guard:
                 # If the one that it knows was derived, or may have been erased, the run may still put that one back.
                 if not known or (epoch <= known.lived_at and not known.derived) or known.lives_on_as(memory):
                     reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision, memory.derived)
-                reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
+                reading.see(name, epoch)
+                reading.afresh.discard(name)
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
 
@@ -113,12 +131,19 @@ class Guard:
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
         with self._lock:
             reading = self._owners.get(owner)
+            unnamed = reading.unnamed_since() if reading else None
             for i, put in puts:
                 if reading and (item := reading.copied_by(put)):
                     put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
                     put = item.hold(put, contended=contended)
                 elif reading:
-                    put = replace(put, if_owner_epoch=reading.epoch)
+                    keeps = put.keep_sources and (tuple(put.namespace), put.key) not in reading.afresh
+                    put = replace(
+                        put,
+                        if_owner_epoch=reading.epoch,
+                        keep_sources=keeps,
+                        if_sources_epoch=unnamed if keeps else None,
+                    )
                 if i == puts[0][0]:  # the batch fails as a whole
                     basis = reading.basis() if reading else []
                     if len(basis) > _MAX_BASIS:
@@ -140,7 +165,7 @@ class Guard:
             if not (reading := self._owners.get(owner)):
                 return
             if isinstance(op, EraseKey):
-                reading.items.pop((tuple(op.namespace), op.key), None)
+                reading.forget((tuple(op.namespace), op.key))
                 reading.deletes.add(result.epoch)
             elif isinstance(op, Put) and op.if_owner_epoch is not None:
                 reading.epoch = max(reading.epoch, result.epoch)
