@@ -18,7 +18,10 @@ Up to all three nodes stopped, and most could not start again. On roomy disks, t
 **Tried, and failed.** One compaction at a time on a tight disk: a store that had been filled with garbage opened in 2 of 5 runs. With slices it did in 5 of 5, on a smaller disk.
 Refusing a touch after a wait of 1 s: touches must pass behind a backlog, as `TestABacklogOfTheMajorityRefusesOnlyNewPuts` showed.
 
-**Cost.** On full disks, 8 callers touched values of 500 KB about 50 times a second in place of 110, and some calls took a second (one run each, on shared cores).
+**Afterwards,** on real processes, none of the four kinds stopped a node. At ten times the load, batched touches took nodes of 256 MB to 307 (878 before), and all were served 14 s after its end (101 s).
+A lone node that overwrites had filled started again in 2 of 2 runs, and in 0 of 2 before.
+
+**Cost.** On full disks, 8 callers touched values of 500 KB 31 to 96 times a second, in place of 97 to 140, and some calls took a second (spans of 5 s in two runs, and one before, on shared cores).
 A shard has at most 21 touches in its log, or one larger batch, however small their values are. A tight disk gets more and smaller tables.
 
 **Left as it is.** A follower's backlog is still weighed by its entries' bytes. One that is far behind applies what it holds without pause if it comes to lead, or before it takes a snapshot.
