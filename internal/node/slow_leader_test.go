@@ -4,17 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // The other two could serve this load, as in TestOneSlowFollowerRefusesNothing.
 func TestASlowLeaderGivesWayBeforeItRefusesForLong(t *testing.T) {
-	if openbug.Reproduces(t, "puts are still refused") {
-		return
-	}
 	c := newSmallCluster(t)
 	c.members[0].turnEvery = 300 * time.Millisecond
 	var answers []*wire.Response
@@ -33,5 +30,22 @@ func TestASlowLeaderGivesWayBeforeItRefusesForLong(t *testing.T) {
 	}
 	if !served {
 		t.Error("no put is served")
+	}
+}
+
+// The Go client would refuse such a leader's puts itself, and never let the queue grow to where the leader does.
+func TestASlowLeaderGivesWayThoughItsCallersHoldBack(t *testing.T) {
+	c := newSmallCluster(t)
+	slow := c.members[0]
+	slow.turnEvery = 200 * time.Millisecond
+	c.until("the slow leader has given way", func() bool {
+		var resp wire.Response
+		if err := codec.Decode(slow.exchange(c.request(putOfSize("k", 128<<10))), &resp); err != nil || resp.Err != nil && resp.Err.Code == memory.Overloaded {
+			t.Fatalf("a put gets %v, %v", resp.Err, err)
+		}
+		return resp.Err != nil
+	})
+	if c.wait(5 * time.Second); c.leader() == nil || c.leader() == slow {
+		t.Error("no other node leads")
 	}
 }

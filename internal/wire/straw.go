@@ -14,6 +14,8 @@ const (
 	WouldYouVote                      // that one to another voter
 	WouldVote
 	WouldWin
+	// Strained is no part of a poll. A follower adds it to its answer to a claim, and older binaries ignore it.
+	Strained
 )
 
 // Code is the binary form.

@@ -26,8 +26,7 @@ A node held 16,384 requests and 16 MiB of them whatever its memory, and did not 
 Each cached entry is copied once. A small node refuses large writes sooner.
 With three nodes on three shared cores and 64 writers, the old and new binaries took turns at 5,252, 5,573 and 4,391 puts a second against 4,364, 7,425 and 4,644, which is within that machine's noise.
 
-**Open.** A leader that is itself slow refuses its shards' puts, and does not hand over. No fix was tried. Under plain overload a leader's followers look well too, since it sets their pace,
-so the obvious rule would pass leadership round and round.
+A leader that is itself slow then refused its shards' puts, which has [a fix of its own](slow-leader.md).
 
 **Tests.** In `node`: `overload_test.go`, `replication_test.go`, `TestNoLogIsKeptForANewcomerThatLosesGround` and `TestASmallNodeHoldsFewRequests`. `transport.TestMailForAReceiverThatDoesNotReadIsSoonDropped`.
 On real processes, `faults.TestAReturningNodeKeepsWithinItsMemory`.

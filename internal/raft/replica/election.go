@@ -62,6 +62,9 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 		Promised: claim.InTouch && claim.Term == status.GetTerm(),
 		CanLead:  r.wouldTakeOver(now),
 	}
+	if r.strained(now) {
+		r.sendStraw(from, wire.Strained)
+	}
 	if support.Promised {
 		r.promise(from, now)
 		r.election.leaderApplied = claim.Applied

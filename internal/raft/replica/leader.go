@@ -49,14 +49,15 @@ type leadership struct {
 }
 
 type follower struct {
-	id          wire.NodeID
-	votes       bool
-	commit      uint64
-	heardAt     time.Duration
-	confirmedAt time.Duration // it was in this term at some time after this
-	promisedAt  time.Duration // and promised at some time after this
-	wellSince   time.Duration // it has been able to lead since then; never if it is not
-	winsUntil   time.Duration // by a straw poll
+	id            wire.NodeID
+	votes         bool
+	commit        uint64
+	heardAt       time.Duration
+	confirmedAt   time.Duration // it was in this term at some time after this
+	promisedAt    time.Duration // and promised at some time after this
+	wellSince     time.Duration // it has been able to lead since then; never if it is not
+	winsUntil     time.Duration // by a straw poll
+	strainedUntil time.Duration // by its own word
 	feed
 }
 
@@ -249,7 +250,9 @@ func (r *Replica) tickLeader(now time.Duration) {
 		if r.Answering {
 			wait += answersFor
 		}
-		r.offer(now, func(f *follower) bool { return f.id == r.Preferred && now-f.wellSince >= wait })
+		r.offer(now, func(f *follower) bool {
+			return f.id == r.Preferred && now-f.wellSince >= wait && (!f.strained(now) || r.strained(now))
+		})
 	}
 }
 

@@ -76,6 +76,10 @@ func (r *Replica) TakeStraw(from wire.NodeID, straw *wire.Straw, now time.Durati
 		if 2*votes > len(r.Voters) && leader != 0 && leader != r.Self {
 			r.env.AfterSync(true, func() { r.sendStraw(leader, wire.WouldWin) })
 		}
+	case wire.Strained:
+		if r.leader != nil && r.leader.follower(from) != nil {
+			r.leader.follower(from).strainedUntil = now + settleFor
+		}
 	case wire.WouldWin:
 		if r.leader != nil && r.leader.follower(from) != nil {
 			r.leader.follower(from).winsUntil = now + strawLasts
