@@ -32,7 +32,9 @@ func (a answer) get() (GetResult, error) {
 
 func (a answer) list() (ListResult, error) {
 	memories, err := a.memories()
-	return ListResult{memories, encodeCursor(a.Cursor), a.reply.Epoch, a.validity, a.reply.Place}, err
+	result := ListResult{Memories: memories, Cursor: encodeCursor(a.Cursor), Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place}
+	copy(result.Layout[:], a.Report)
+	return result, err
 }
 
 func (a answer) search() (SearchResult, error) {

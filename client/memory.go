@@ -106,6 +106,7 @@ type ListResult struct {
 	Epoch    uint64
 	Validity Validity
 	OwnerID  OwnerID
+	Layout   [16]byte // beside embeddings; pages that differ in it go by other re-keys, and must not be mixed in one copy
 }
 
 // A SearchRequest ranks an owner's records by their words, by the cosine

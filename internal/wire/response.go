@@ -119,7 +119,7 @@ type Result struct {
 	Ranked []uint64
 	Scores []float64 // of a Search: one for each of Ranked
 
-	Report []byte // of a GetPurge: a Purge
+	Report []byte // of a GetPurge: a Purge; of a List with embeddings that is not Ranked: its layout
 
 	// Of a write.
 	Revision  uint64

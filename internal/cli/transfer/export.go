@@ -2,9 +2,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
@@ -21,6 +24,18 @@ type Exporter struct {
 	cluster      string
 	pageSize     int
 	ownerCounted bool
+	layout       memory.Hash // that its pages have had
+	gotAgain     bool        // a line of this owner's has been made or left out by a get, which tells no layout
+}
+
+var errOtherLayout = errors.New("a re-key has changed the names that it sees, and one file must not mix two layouts; export anew")
+
+// checkLayout passes a page that has none, which is from an older node or gateway.
+func (e *Exporter) checkLayout(page *api.Page) error {
+	if e.layout = cmp.Or(e.layout, page.Layout); e.layout != cmp.Or(page.Layout, e.layout) {
+		return errOtherLayout
+	}
+	return nil
 }
 
 // Exported counts what an Exporter has written.
@@ -61,6 +76,11 @@ func (e *Exporter) Owner(ctx context.Context, owner string) error {
 		}
 		e.cluster = nodes.Cluster
 	}
-	e.pageSize, e.ownerCounted = exportPageSize, false
-	return e.walk(ctx, owner)
+	e.pageSize, e.ownerCounted, e.gotAgain = exportPageSize, false, false
+	if err := e.walk(ctx, owner); err != nil || !e.gotAgain {
+		return err
+	}
+	e.pageSize = 1
+	_, err := e.read(ctx, owner, "", func(*api.Page) exportPage { return exportPage{} }) // for its layout
+	return err
 }

@@ -133,7 +133,7 @@ func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(
 				return err
 			}
 			out = prepare(&page)
-			return nil
+			return e.checkLayout(&page)
 		})
 		if out.validUntil = shown.ValidUntil(); !errors.Is(err, remote.ErrLapsed) || e.pageSize == 1 {
 			return out, err

@@ -85,8 +85,10 @@ func (e *Exporter) renew(ctx context.Context, lines []line) (renewed []line, val
 	}
 	now, validUntil, err := e.Gateway.GetAgain(ctx, seen, true)
 	for i, again := range now {
-		switch was := lines[i]; {
-		case again.Stands && was.text != nil:
+		was := lines[i]
+		stands := again.Stands && was.text != nil
+		switch e.gotAgain = e.gotAgain || !stands; {
+		case stands:
 			renewed = append(renewed, was)
 		case was.begun:
 			return nil, 0, 0, remote.ErrWithdrawn

@@ -45,6 +45,7 @@ type Page struct {
 	Cursor   *string     `json:"cursor"` // nil at the end
 	Epoch    uint64      `json:"epoch"`
 	OwnerID  memory.Hash `json:"owner_id,omitzero"`
+	Layout   memory.Hash `json:"layout,omitzero"` // beside embeddings; the same in pages that go by the same re-keys
 }
 
 // Hits answers a Search.

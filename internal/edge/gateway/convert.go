@@ -119,7 +119,7 @@ func found(r *client.GetResult) *api.Found {
 }
 
 func page(r *client.ListResult) *api.Page {
-	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID}
+	reply := &api.Page{Memories: make([]api.Memory, len(r.Memories)), Cursor: cursor(r.Cursor), Epoch: r.Epoch, OwnerID: r.OwnerID, Layout: r.Layout}
 	for i := range r.Memories {
 		reply.Memories[i] = memoryOf(&r.Memories[i])
 	}

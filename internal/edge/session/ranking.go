@@ -61,11 +61,11 @@ func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
 			if fetched.Records.Len() != len(result.Ranked) {
 				return nil
 			}
-			result.Records, result.Ranked, result.Scores, result.Report = scored(fetched.Records, result.Scores), nil, nil, nil
+			result.Records, result.Ranked, result.Scores, result.Report = scored(fetched.Records, result.Scores), nil, nil, fetched.Report
 		case result.Records.Len() > 0 && !slices.Equal(identities(*result), identities(fetched)):
 			return nil
 		case result.Records.Len() > 0:
-			result.Records = scored(fetched.Records, scoresOf(&r.followUp[i], result.Records))
+			result.Records, result.Report = scored(fetched.Records, scoresOf(&r.followUp[i], result.Records)), fetched.Report
 		}
 	}
 	return &answer

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"fmt"
+
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/migrate"
@@ -116,6 +118,18 @@ func (s *State) taken(live ...memory.Name) (problem string) {
 func (s *State) errUnmovable(problem string) *memory.Error {
 	return memory.Errorf(memory.Conflict,
 		"migration %q covers this record, and %s; change it, or wait until the migration ends", s.rules.Migration.Name, problem)
+}
+
+// layout stands for the re-keys whose new names the caller is shown. It is alike in all shards that have come as far.
+func (r *reading) layout() []byte {
+	count, last := 0, ""
+	for i := range r.rules.Renames {
+		if m := &r.rules.Renames[i]; m.State == wire.NewNames || m.State == wire.BothNames && r.req.Lease.Versions.App >= m.Version {
+			count, last = count+1, m.Name
+		}
+	}
+	sum := r.rules.Hasher.Text(fmt.Sprint("layout ", count, " ", last))
+	return sum[:]
 }
 
 // shownAs picks which of a record's live names a scan shows: the one that fits

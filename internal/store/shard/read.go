@@ -239,13 +239,17 @@ type hit struct {
 	score float64
 }
 
+// mended reports whether the reply may hold what store version 4 adds. A rehearsal must count the same bytes in every binary.
+func (r *reading) mended() bool {
+	return !r.rehearsal && min(r.binary, r.req.Lease.Versions.Store) >= memory.MendedVersion
+}
+
 func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	var ancestors []memory.Source
 	if op.WithEmbeddings || op.Kind == wire.Get {
 		ancestors = r.ancestorsAs(*h)
 	}
-	// A rehearsal must count the same bytes in every binary.
-	mended := !r.rehearsal && min(r.binary, r.req.Lease.Versions.Store) >= memory.MendedVersion
+	mended := r.mended()
 	// Where shards do not renew, a gateway touches, and must not take a policy's deadline for the record's.
 	withOwnDeadline := mended && !r.strict()
 	derived := mended && len(ancestors) == 0 && h.Derived()

@@ -52,7 +52,9 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	}
 	switch op.Kind {
 	case wire.List:
-		err = s.list(result)
+		if err = s.list(result); op.WithEmbeddings && result.Ranked == nil && r.mended() {
+			result.Report = r.layout()
+		}
 	case wire.Search:
 		return s.search(result)
 	default:
