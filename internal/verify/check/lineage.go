@@ -142,6 +142,11 @@ func (c *Call) needs() memory.Version {
 	return 0
 }
 
+func (c *Call) erasesAndRevises() bool {
+	return slices.ContainsFunc(c.Ops, func(op Op) bool { return op.Kind.Erases() }) &&
+		slices.ContainsFunc(c.Ops, func(op Op) bool { return op.IfSourcesEpoch != nil })
+}
+
 // revisesItsOwnPut reports whether a batch erases, puts a record, and then puts it with if_sources_epoch, where the first
 // put had none or a later one. Either name of a migration counts. Below store floor 4 every such batch is refused.
 func (j *judge) revisesItsOwnPut(c *Call) bool {

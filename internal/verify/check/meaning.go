@@ -238,11 +238,28 @@ func (o *owner) reused(among func(*migration) bool) *migration {
 			gone := !slices.Contains([]memory.Namespace{successor.Namespace, source.Namespace, o.rowMeaning(given, e.before()).current.Namespace}, name.Namespace)
 			return takes(name) || gone && takes(given)
 		}
-		if among(m) && slices.ContainsFunc(o.active[:i], takesFrom) {
+		if among(m) && (slices.ContainsFunc(o.active[:i], takesFrom) || slices.ContainsFunc(o.pastNames(m, e), takes)) {
 			return m
 		}
 	}
 	return nil
+}
+
+// pastNames returns those that records have had which surely lived while a migration began.
+func (o *owner) pastNames(m *migration, open era) (names []memory.Name) {
+	for _, r := range o.records {
+		for _, v := range r.versions {
+			if v.end >= m.began.earliest || v.lastSeen == nil || v.lastSeen.Start <= m.began.latest {
+				continue
+			}
+			for e := o.erasOf(v.start, v.end).last; e < open; e++ {
+				for _, f := range o.namesOf(r, e).live {
+					names = append(names, memory.Name{Namespace: f.Namespace, Key: f.Key})
+				}
+			}
+		}
+	}
+	return names
 }
 
 // checkMeanings demands that no name was given a second meaning from store version 3

@@ -41,3 +41,13 @@ func TestOnlyABatchThatRevisesItsOwnPutIsRefusedBelowFloor4(t *testing.T) {
 		}
 	}
 }
+
+func TestOneSuchRefusalAtFloor4IsAViolation(t *testing.T) {
+	ops := []check.Op{{Kind: wire.EraseKey, Key: "source"}, {Kind: wire.Put, Key: "k"}, {Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64)}}
+	history := &check.History{Calls: []check.Call{{Version: 1, Owner: "o", Start: ms, End: 2 * ms, Ops: ops, Err: memory.Conflict}}}
+	for floor, want := range map[memory.Version]bool{3: false, 4: true} {
+		if got := check.Judge(history, check.Options{StoreFloor: floor}).Violations; strings.Contains(fmt.Sprint(got), "without a cause") != want {
+			t.Errorf("at floor %d the violations are %v", floor, got)
+		}
+	}
+}

@@ -21,6 +21,9 @@ func (j *judge) checkService() {
 		if call.Err == memory.ExpiryRequired && slices.ContainsFunc(call.Ops, lacksExpiry) {
 			j.test(Saved, NoExpiryRefused)
 		}
+		if call.Err == memory.Conflict && call.erasesAndRevises() && !j.isExpected(call) {
+			j.violate(call.End, []Promise{Linearizable}, "a batch that erases and revises got conflict without a cause").cite(call)
+		}
 		cutOff := call.End == Never && call.Start+recovery > j.finish
 		if cutOff || troubles[""].overlap(call) || troubles[call.Process].overlap(call) {
 			continue
