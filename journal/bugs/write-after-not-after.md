@@ -16,4 +16,7 @@ Logging the time before each read would also do, but a read must cost no Raft me
 
 **Cost.** One atomic load for each read. A write whose time falls within 1.2 s of a change of leader is refused.
 
+**Beside a released leader.** A tester's check saw this twice more in upgrades from version 3, each time as an older node regained touch. That is its cause 2, by inference.
+The read is answered by that node alone, so only its upgrade mends it.
+
 **Tests.** `node/notafter_test.go`, `replica.TestALeaderThatRegainsTouchFirstAppliesWhatItHasLogged`.
