@@ -15,7 +15,7 @@ import (
 // map has wrong. So a node hails a peer that it does not hear: its mail says where it is. The
 // peer sends there until its map has another address, and tells those who check in.
 //
-// An address only routes mail. Links and generations still decide what counts.
+// believe.go says which hails are believed. Links and generations still decide what counts.
 
 const (
 	// hailEvery is the pause between hails, and the silence before the first.
@@ -96,20 +96,23 @@ func (n *Node) fromFormerMachine(mail *wire.Mail, now time.Duration) bool {
 	return d != nil && d.successor != mail.FromIncarnation && n.fromSecondProcess(mail, now)
 }
 
-func (n *Node) addressLetter(nodes ...wire.NodeAddress) wire.Letter {
-	return wire.Letter{Topic: wire.AddressTopic, Body: codec.Append(nil, &wire.Addresses{Cluster: n.clusterID(), Nodes: nodes})}
+func (n *Node) addressLetter(said wire.Addresses) wire.Letter {
+	said.Cluster = n.clusterID()
+	return wire.Letter{Topic: wire.AddressTopic, Body: codec.Append(nil, &said)}
 }
 
-func (n *Node) hail() wire.Letter {
+func (n *Node) hail(doubts wire.NodeID) wire.Letter {
 	self := wire.NodeGeneration{Node: n.cfg.ID, Generation: n.generations.latest[n.cfg.ID]}
-	return n.addressLetter(wire.NodeAddress{NodeGeneration: self, Address: n.cfg.Address})
+	return n.addressLetter(wire.Addresses{
+		Nodes: []wire.NodeAddress{{NodeGeneration: self, Address: n.cfg.Address}}, Doubts: doubts, RejoinedFor: n.generations.rejoinedFor,
+	})
 }
 
 // hailIfUnheard adds to mail that is about to leave.
 func (n *Node) hailIfUnheard(p *peer, now time.Duration) {
 	if last := max(p.mailAt, p.hailedAt); last == 0 || now-last >= hailEvery {
 		p.hailedAt = now
-		_ = p.Send(n.hail())
+		_ = p.Send(n.hail(0))
 	}
 }
 
@@ -125,13 +128,13 @@ func (n *Node) callOut(now time.Duration) {
 	for _, founder := range n.cfg.Founders {
 		id, mapped := founder.ID, n.knownMap().Member(founder.ID)
 		if mapped != nil && id != n.cfg.ID && mapped.Address != n.addressOf(id) && !n.hears(id, now) && !n.isLost(id) {
-			n.hailAnyoneAt(mapped.Address)
+			n.hailAnyoneAt(mapped.Address, 0)
 		}
 	}
 	switch n.controlLeader(now) {
 	case 0:
 		for _, seed := range n.cfg.Seeds {
-			n.hailAnyoneAt(seed)
+			n.hailAnyoneAt(seed, 0)
 		}
 	case n.cfg.ID:
 		for _, member := range n.knownMap().Members {
@@ -143,15 +146,15 @@ func (n *Node) callOut(now time.Duration) {
 }
 
 // hailAnyoneAt shows no link's challenge there, so whoever answers is believed only by its own hail.
-func (n *Node) hailAnyoneAt(address string) {
+func (n *Node) hailAnyoneAt(address string, doubts wire.NodeID) {
 	anyone := link.New(n.cfg.ID, 0, n.peers.incarnation, func(frame []byte) { n.host.Send(0, address, frame) })
-	_ = anyone.Send(n.hail())
+	_ = anyone.Send(n.hail(doubts))
 	anyone.Flush()
 }
 
 func (n *Node) sendHail(to wire.NodeID, now time.Duration) {
 	n.peer(to).hailedAt = now
-	n.sendLetter(to, n.hail())
+	n.sendLetter(to, n.hail(0))
 }
 
 // passOnDetours lets two nodes meet that have both moved.
@@ -163,17 +166,16 @@ func (n *Node) passOnDetours(to wire.NodeID) {
 		}
 	}
 	if nodes != nil {
-		n.sendLetter(to, n.addressLetter(nodes...))
+		n.sendLetter(to, n.addressLetter(wire.Addresses{Nodes: nodes}))
 	}
 }
 
 // addressesIn returns none that another cluster has sent.
-func (n *Node) addressesIn(letter wire.Letter) []wire.NodeAddress {
-	var said wire.Addresses
+func (n *Node) addressesIn(letter wire.Letter) (said wire.Addresses) {
 	if letter.Topic != wire.AddressTopic || codec.Decode(letter.Body, &said) != nil || said.Cluster == "" || said.Cluster != n.clusterID() {
-		return nil
+		return wire.Addresses{}
 	}
-	return said.Nodes
+	return said
 }
 
 // takeHail comes before the link's check, whose answer needs the address. A sender that is
@@ -181,25 +183,31 @@ func (n *Node) addressesIn(letter wire.Letter) []wire.NodeAddress {
 func (n *Node) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
 	for _, letter := range mail.Letters {
 		n.suggestJoining(mail, letter, now)
-		said, id := n.addressesIn(letter), mail.From
-		if len(said) != 1 || said[0].Node != id || mail.To != n.cfg.ID && mail.To != 0 {
+		hail, id := n.addressesIn(letter), mail.From
+		if len(hail.Nodes) != 1 || hail.Nodes[0].Node != id || mail.To != n.cfg.ID && mail.To != 0 {
 			continue
 		}
+		said := hail.Nodes[0]
 		switch {
 		case n.isLost(id):
-			return said[0].Address
+			return said.Address
 		case n.fromSecondProcess(mail, now):
 			// It does not displace one that runs, which it can only have followed at that one's address.
-			if d := n.detourTo(id); d != nil && d.Address == said[0].Address {
+			if d := n.detourTo(id); d != nil && d.Address == said.Address {
 				d.successor = mail.FromIncarnation
 			}
-		case n.generations.latest[id].Supersedes(said[0].Generation):
+		case n.generations.latest[id].Supersedes(said.Generation):
 			// It would rejoin above the other, and only a neighbour knows that one to be silent.
 			if slices.Contains(n.peers.neighbours, id) && now-n.startedAt >= Lately {
-				return said[0].Address
+				return said.Address
 			}
 		default:
-			if n.setDetour(said[0], true); mail.To == 0 {
+			if hail.Doubts == n.cfg.ID {
+				n.rejoinFor(mail, now)
+			}
+			if !n.believes(said, hail.RejoinedFor) {
+				n.doubt(said, now)
+			} else if n.setDetour(said, true); mail.To == 0 {
 				n.sendHail(id, now)
 			}
 		}
@@ -230,10 +238,14 @@ func (n *Node) suggestJoiningIfAlone(now time.Duration) {
 }
 
 func (n *Node) takeDetours(from wire.NodeID, letter wire.Letter, now time.Duration) {
-	for _, said := range n.addressesIn(letter) {
+	for _, said := range n.addressesIn(letter).Nodes {
 		id := said.Node
 		if id != from && id != n.cfg.ID && !n.hears(id, now) && said.Address != n.addressOf(id) && !n.generations.latest[id].Supersedes(said.Generation) {
-			n.setDetour(said, false)
+			if n.believes(said, nil) {
+				n.setDetour(said, false)
+			} else {
+				n.hailAnyoneAt(said.Address, 0)
+			}
 		}
 	}
 }
@@ -243,9 +255,6 @@ func (n *Node) setDetour(to wire.NodeAddress, firstHand bool) {
 	if cmp.Or(to.Address, listed) == listed {
 		delete(n.peers.detours, to.Node)
 		return
-	}
-	if to.Rank == 0 && listed != "" {
-		return // it may be a machine that the node left before generations; see rejoinIfMoved
 	}
 	if to.Address != n.addressOf(to.Node) {
 		n.cfg.Logger.Info("a node is not where this one has it listed", "peer", to.Node, "address", to.Address, "listed", listed)

@@ -219,6 +219,51 @@ func TestAFormerMachineFromBeforeGenerationsIsNotBelieved(t *testing.T) {
 	c.expect("k", 1)
 }
 
+// The former store has a rank, and the peer knows of none that supersedes it.
+func TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor(t *testing.T) {
+	for name, missed := range map[string]func(behind *member){
+		"before its upgrade": (*member).forgetGenerations,
+		"during a rollback":  (*member).forgetMeetings,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCurrentCluster(t, 3, nil)
+			informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
+			c.wait(time.Second)
+			comeBack := m.leaveDirectory()
+			m.movedTo, c.founders[2].Address = "elsewhere", "elsewhere"
+			behind.nameNoGenerations()
+			c.cutPower(m.start)
+			m.awaitRejoin()
+			behind.kill()
+			c.do(put("k", time.Hour))
+			informed.kill()
+			comeBack()
+			missed(behind)
+			m.movedTo, c.configure, c.loses = "", c.tellsOnlyItself, nil
+			m.start()
+			behind.start()
+			if c.wait(10 * time.Second); c.leader() != nil {
+				t.Fatal("the two replicas that lack the write have elected one of them")
+			}
+			informed.start()
+			c.expect("k", 1)
+		})
+	}
+}
+
+func TestANodeThatWasMetMovesWithoutARejoin(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	for _, m := range c.members {
+		m.kill()
+	}
+	c.members[2].movedTo, c.configure = "elsewhere", c.tellsOnlyItself
+	c.members[1].start()
+	c.members[2].start()
+	c.expect("k", 1)
+}
+
 func TestAStoreFromBeforeGenerationsIsFoundOnANewAddress(t *testing.T) {
 	for _, movesAtUpgrade := range []bool{true, false} {
 		c := newCurrentCluster(t, 3, nil)

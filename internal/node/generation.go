@@ -25,9 +25,10 @@ import (
 // Mail from a binary before store version 4 names no generation, and always counts.
 
 type generations struct {
-	latest   map[wire.NodeID]wire.Generation // this node's too
-	learned  []wire.NodeID                   // whose they were, in the order in which this process learned them
-	unsynced int                             // while there are any, no peer may rejoin
+	latest      map[wire.NodeID]wire.Generation // this node's too
+	learned     []wire.NodeID                   // whose they were, in the order in which this process learned them
+	unsynced    int                             // while there are any, no peer may rejoin
+	rejoinedFor []uint64                        // see believe.go
 }
 
 // A newsExchange is how far this process and one of a peer's have told each other what they have learned.
@@ -147,17 +148,8 @@ func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now ti
 	case known != head.From:
 		n.stop(n.saveGeneration(from, head.From))
 	}
+	n.stop(n.noteMeeting(from, head.From))
 	return true
-}
-
-// rejoinIfMoved gives a rank to a store that has none, since peers believe a new address only with one.
-func (n *Node) rejoinIfMoved() error {
-	own, listed := n.generations.latest[n.cfg.ID], n.knownMap().Member(n.cfg.ID)
-	if own.Rank > 0 || listed == nil || listed.Address == n.cfg.Address {
-		return nil
-	}
-	n.cfg.Logger.Info("this store is from before store version 4 and has a new address; its replicas rejoin", "former", listed.Address)
-	return n.rejoinAbove(own, n.startedAt)
 }
 
 func (n *Node) rejoinAbove(latest wire.Generation, now time.Duration) (err error) {

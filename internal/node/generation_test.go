@@ -1,6 +1,8 @@
 package node_test
 
 import (
+	"encoding/json"
+	"errors"
 	"testing"
 	"time"
 
@@ -32,6 +34,19 @@ func (m *member) forgetGenerations() {
 	b := m.disk.Batch()
 	b.DeleteSpan(layout.Generations())
 	if err := b.Commit(); err != nil {
+		m.Fatal(err)
+	}
+	m.forgetMeetings()
+}
+
+// forgetMeetings does to a stopped node's identity what the start of such a binary does.
+func (m *member) forgetMeetings() {
+	var identity map[string]json.RawMessage
+	b := m.disk.Batch()
+	err := json.Unmarshal(b.Get(layout.NodeIdentity.Key()), &identity)
+	delete(identity, "met")
+	b.Set(layout.NodeIdentity.Key(), wire.JSON(identity))
+	if err := errors.Join(err, b.Commit()); err != nil {
 		m.Fatal(err)
 	}
 }

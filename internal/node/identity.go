@@ -22,7 +22,8 @@ type identity struct {
 	Control []wire.NodeID `json:"control"` // the founding voters; none at a node that joined later
 	Lost    []wire.NodeID `json:"lost,omitempty"`
 	// A binary before store version 4 drops the rest at its start, since it would not keep it true.
-	Unserved []wire.Range `json:"unserved,omitempty"` // see unserved.go
+	Unserved []wire.Range            `json:"unserved,omitempty"` // see unserved.go
+	Met      map[wire.NodeID]meeting `json:"met,omitempty"`      // see believe.go
 }
 
 // loadIdentity also returns the last view that the node saved, if any.

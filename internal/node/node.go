@@ -177,9 +177,6 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 		err = n.useView(view)
 	}
 	if err == nil {
-		err = n.rejoinIfMoved()
-	}
-	if err == nil {
 		err = n.startSyncer()
 	}
 	if err != nil {

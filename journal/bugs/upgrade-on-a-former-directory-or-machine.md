@@ -11,17 +11,16 @@ while node 2 was down. It was then started on the new binary where it had been b
 **Fix.** A store from before generations is trusted only where nothing suggests that its node has run elsewhere.
 
 - At the new binary's first start on a witness, any other witness of that id voids it (`internal/io/witness/older.go`).
-- A generation of rank zero is reached only at its listed address (`setDetour`). A store of rank zero that its own map has at another address
-  rejoins, which gives it a rank (`rejoinIfMoved`).
+- At an unlisted address, a peer believes only [a store that it has watched](former-machine-with-a-rank.md).
 
-**Cost.** One rejoin, which waits for every peer: at the upgrade if the folder has another witness of the id, even a stale one or another cluster's, and at an upgraded
-store's first change of address. No form changes.
+**Cost.** One rejoin, which waits for every peer: at the upgrade if the folder has another witness of the id, even a stale one or another cluster's.
 
 **Options that failed.**
 
 | Option | Why not |
 |---|---|
 | Void only the earlier of two witnesses | The first fix. Nothing orders them. |
+| Believe any store with a rank, and have one without rejoin when it moves | The second fix. A former machine may have a rank. |
 | Tell a rank zero at an unlisted address that it is superseded | By reasoning: a founder behind a proxy has not moved, and would rejoin. A former machine would also displace the node's real store. |
 
 [Two cases remain](former-directory-after-a-rollback.md).

@@ -1,0 +1,59 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// That no known generation supersedes a store proves little: its node may have left it while this
+// one ran a binary that kept none. So a store is believed at an unlisted address only if this node has
+// watched it: it has met that very generation, or the generation began after this process asked for one.
+// Any store that has replaced it since has needed this node's answer, and supersedes it.
+//
+// Any other is doubted, which has it rejoin. Until then it never sees the link's challenge.
+
+// A meeting is the generation whose mail last counted. It is part of the identity, so a rollback forgets it.
+type meeting struct {
+	Generation wire.Generation `json:"generation"`
+	Listed     string          `json:"listed"` // if that changes, the node has moved unwatched
+}
+
+func (n *Node) noteMeeting(id wire.NodeID, generation wire.Generation) error {
+	met := meeting{generation, n.listedAddress(id)}
+	if n.identity.Met[id] == met {
+		return nil
+	}
+	if n.identity.Met == nil {
+		n.identity.Met = map[wire.NodeID]meeting{}
+	}
+	n.identity.Met[id] = met
+	return n.saveIdentity()
+}
+
+// believes takes a stranger's word, since a binary without generations answers no stranger's rejoin.
+func (n *Node) believes(said wire.NodeAddress, rejoinedFor []uint64) bool {
+	listed := n.listedAddress(said.Node)
+	return listed == "" || cmp.Or(said.Address, listed) == listed ||
+		n.identity.Met[said.Node] == meeting{said.Generation, listed} || slices.Contains(rejoinedFor, n.peers.incarnation)
+}
+
+// doubt first leaves time to meet the node at its listed address, which may be a proxy's.
+func (n *Node) doubt(said wire.NodeAddress, now time.Duration) {
+	if now-n.startedAt >= Lately {
+		n.hailAnyoneAt(said.Address, said.Node)
+	}
+}
+
+// rejoinFor answers a doubt, unless the peer reaches this node anyway, or has had no time to.
+func (n *Node) rejoinFor(mail *wire.Mail, now time.Duration) {
+	g := &n.generations
+	if now-n.startedAt < Lately || n.hears(mail.From, now) || slices.Contains(g.rejoinedFor, mail.FromIncarnation) {
+		return
+	}
+	n.cfg.Logger.Info("a peer has this node at another address, and does not know its store; its replicas rejoin", "peer", mail.From)
+	g.rejoinedFor = append(g.rejoinedFor, mail.FromIncarnation)
+	n.stop(n.rejoinAbove(g.latest[n.cfg.ID], now))
+}
