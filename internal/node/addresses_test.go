@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
@@ -221,25 +222,34 @@ func TestAFormerMachineFromBeforeGenerationsIsNotBelieved(t *testing.T) {
 
 // The former store has a rank, and the peer knows of none that supersedes it.
 func TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor(t *testing.T) {
-	for name, missed := range map[string]func(behind *member){
-		"before its upgrade": (*member).forgetGenerations,
-		"during a rollback":  (*member).forgetMeetings,
-	} {
+	for name, upgradedBefore := range map[string]bool{"before its upgrade": false, "during a rollback": true} {
 		t.Run(name, func(t *testing.T) {
 			c := newCurrentCluster(t, 3, nil)
 			informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
 			c.wait(time.Second)
+			known := behind.disk.Copy()
 			comeBack := m.leaveDirectory()
 			m.movedTo, c.founders[2].Address = "elsewhere", "elsewhere"
-			behind.nameNoGenerations()
-			c.cutPower(m.start)
+			for _, each := range c.members {
+				each.kill()
+				each.start()
+			}
 			m.awaitRejoin()
 			behind.kill()
 			c.do(put("k", time.Hour))
 			informed.kill()
 			comeBack()
-			missed(behind)
-			m.movedTo, c.configure, c.loses = "", c.tellsOnlyItself, nil
+			b := behind.disk.Batch()
+			if key := layout.Generation(m.id); upgradedBefore {
+				b.Set(key, known.Batch().Get(key))
+			} else {
+				b.Delete(key)
+			}
+			if err := b.Commit(); err != nil {
+				t.Fatal(err)
+			}
+			behind.forgetMeetings()
+			m.movedTo, c.configure = "", c.tellsOnlyItself
 			m.start()
 			behind.start()
 			if c.wait(10 * time.Second); c.leader() != nil {
