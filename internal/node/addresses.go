@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/link"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -31,7 +32,7 @@ type detour struct {
 	wire.NodeAddress
 	listed    string // when it was learned
 	firstHand bool
-	successor uint64 // the incarnation that has hailed from there while another was heard
+	process   uint64 // the incarnation that has last hailed from there
 }
 
 func (n *Node) clusterID() string {
@@ -93,7 +94,15 @@ func (n *Node) fromSecondProcess(mail *wire.Mail, now time.Duration) bool {
 // fromFormerMachine is for a founder that has moved. Its listed address gets its mail too, so whatever runs there could pass the link's challenge.
 func (n *Node) fromFormerMachine(mail *wire.Mail, now time.Duration) bool {
 	d := n.detourTo(mail.From)
-	return d != nil && d.successor != mail.FromIncarnation && n.fromSecondProcess(mail, now)
+	if d == nil || d.process == mail.FromIncarnation {
+		return false
+	}
+	// Its rejoin could not end without those, and would void a store that may only be pausing. An older binary never hails.
+	absent := func(id wire.NodeID) bool {
+		at := n.peer(id).seenAt
+		return id != mail.From && (at == 0 || now-at >= Lately)
+	}
+	return n.fromSecondProcess(mail, now) || d.firstHand && mail.StoreVersion >= memory.MendedVersion && slices.ContainsFunc(n.peers.neighbours, absent)
 }
 
 func (n *Node) addressLetter(said wire.Addresses) wire.Letter {
@@ -188,14 +197,15 @@ func (n *Node) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
 			continue
 		}
 		said := hail.Nodes[0]
+		if d := n.detourTo(id); d != nil && d.Address == said.Address {
+			d.process = mail.FromIncarnation
+		}
 		switch {
 		case n.isLost(id):
 			return said.Address
 		case n.fromSecondProcess(mail, now):
 			// It does not displace one that runs, which it can only have followed at that one's address.
-			if d := n.detourTo(id); d != nil && d.Address == said.Address {
-				d.successor = mail.FromIncarnation
-			}
+		case said.Address == n.listedAddress(id) && said.Generation != n.identity.Met[id].Generation && n.fromFormerMachine(mail, now):
 		case n.generations.latest[id].Supersedes(said.Generation):
 			// It would rejoin above the other, and only a neighbour knows that one to be silent.
 			if slices.Contains(n.peers.neighbours, id) && now-n.startedAt >= Lately {
@@ -207,7 +217,7 @@ func (n *Node) takeHail(mail *wire.Mail, now time.Duration) (refuseAt string) {
 			}
 			if !n.believes(said, hail.RejoinedFor) {
 				n.doubt(said, now)
-			} else if n.setDetour(said, true); mail.To == 0 {
+			} else if n.setDetour(said, mail.FromIncarnation); mail.To == 0 {
 				n.sendHail(id, now)
 			}
 		}
@@ -242,7 +252,7 @@ func (n *Node) takeDetours(from wire.NodeID, letter wire.Letter, now time.Durati
 		id := said.Node
 		if id != from && id != n.cfg.ID && !n.hears(id, now) && said.Address != n.addressOf(id) && !n.generations.latest[id].Supersedes(said.Generation) {
 			if n.believes(said, nil) {
-				n.setDetour(said, false)
+				n.setDetour(said, 0)
 			} else {
 				n.hailAnyoneAt(said.Address, 0)
 			}
@@ -250,7 +260,8 @@ func (n *Node) takeDetours(from wire.NodeID, letter wire.Letter, now time.Durati
 	}
 }
 
-func (n *Node) setDetour(to wire.NodeAddress, firstHand bool) {
+// setDetour gets no process for an address that a third node has passed on.
+func (n *Node) setDetour(to wire.NodeAddress, process uint64) {
 	listed := n.listedAddress(to.Node)
 	if cmp.Or(to.Address, listed) == listed {
 		delete(n.peers.detours, to.Node)
@@ -259,8 +270,5 @@ func (n *Node) setDetour(to wire.NodeAddress, firstHand bool) {
 	if to.Address != n.addressOf(to.Node) {
 		n.cfg.Logger.Info("a node is not where this one has it listed", "peer", to.Node, "address", to.Address, "listed", listed)
 	}
-	if n.peers.detours == nil {
-		n.peers.detours = map[wire.NodeID]*detour{}
-	}
-	n.peers.detours[to.Node] = &detour{NodeAddress: to, listed: listed, firstHand: firstHand}
+	n.peers.detours[to.Node] = &detour{NodeAddress: to, listed: listed, firstHand: process != 0, process: process}
 }

@@ -158,6 +158,74 @@ func TestAFormerMachineAtTheListedAddressDisplacesNoFounderThatRuns(t *testing.T
 	}
 }
 
+// Its rejoin could not end without node 2, but would void the store that serves.
+func TestAFormerMachineDisplacesNoFounderWhileAPeerIsDown(t *testing.T) {
+	for name, fault := range map[string]func(m *member){
+		"a pause": func(m *member) {
+			resume := m.pause()
+			m.wait(3 * time.Second)
+			resume()
+		},
+		"a restart": func(m *member) {
+			m.kill()
+			m.wait(3 * time.Second)
+			m.start()
+		},
+		"a peer's restart": func(m *member) {
+			resume := m.pause()
+			m.members[0].kill()
+			m.members[0].start()
+			m.wait(3 * time.Second)
+			resume()
+		},
+	} {
+		for _, rebooted := range []bool{true, false} {
+			t.Run(fmt.Sprint(name, ", rebooted: ", rebooted), func(t *testing.T) {
+				c := newCurrentCluster(t, 3, nil)
+				m := c.members[2]
+				m.kill()
+				former := &member{cluster: c, id: m.id, binary: m.binary, disk: m.disk.Copy(), witness: m.witness}
+				m.movedTo, m.witness, c.configure = "elsewhere", nil, c.tellsOnlyItself
+				m.start()
+				m.awaitRejoin()
+				c.wait(time.Second)
+				c.members[1].kill()
+				c.do(put("k", time.Hour))
+				if rebooted {
+					former.witness = nil
+				}
+				c.members, c.configure = append(c.members, former), nil
+				former.start()
+				c.wait(3 * time.Second)
+
+				c.configure = c.tellsOnlyItself
+				fault(m)
+				c.wait(3 * time.Second)
+				c.expect("k", 1)
+
+				// Once the rejoin can end, the former machine may take over.
+				m.kill()
+				c.members[1].start()
+				c.wait(5 * time.Second)
+				former.awaitRejoin()
+				c.members[0].kill()
+				c.expect("k", 1)
+			})
+		}
+	}
+}
+
+func TestFoundersGoBackToTheirListedAddressesTogether(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	c.configure = c.tellsOnlyItself
+	for _, prefix := range []string{"new", "node"} {
+		c.cutPower(func() { c.members[1].movedTo, c.members[2].movedTo = prefix+"2", prefix+"3" })
+		c.awaitAddresses()
+		c.wait(5 * time.Second)
+	}
+}
+
 // The third has no detour to pass on, since its list is right.
 func TestFoundersWithStaleListsFindEachOtherByTheMap(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)
@@ -259,6 +327,30 @@ func TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor(t *testing.T) 
 			c.expect("k", 1)
 		})
 	}
+}
+
+func TestAFormerMachineFromBeforeGenerationsTakesOverWithARejoin(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	m := c.members[2]
+	c.wait(time.Second)
+	comeBack := m.leaveDirectory()
+	m.movedTo, c.founders[2].Address = "elsewhere", "elsewhere"
+	c.cutPower(m.start)
+	m.awaitRejoin()
+	c.do(put("k", time.Hour))
+	comeBack()
+	m.movedTo, c.configure = "", c.tellsOnlyItself
+	for _, upgraded := range c.members {
+		upgraded.kill()
+		upgraded.forgetGenerations()
+	}
+	for _, upgraded := range c.members {
+		upgraded.start()
+	}
+	c.wait(10 * time.Second)
+	m.awaitRejoin()
+	c.members[0].kill()
+	c.expect("k", 1)
 }
 
 func TestANodeThatWasMetMovesWithoutARejoin(t *testing.T) {

@@ -58,6 +58,14 @@ func (n *Node) unreached(now time.Duration) (silent []wire.NodeID) {
 	return silent
 }
 
+// unproven adds those that have yet to answer this process, on which no planned stop may rely.
+func (n *Node) unproven(now time.Duration) []wire.NodeID {
+	silent := n.unreached(now)
+	return slices.DeleteFunc(slices.Clone(n.peers.neighbours), func(id wire.NodeID) bool {
+		return n.peer(id).heardAt != 0 && !slices.Contains(silent, id)
+	})
+}
+
 func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) {
 	back := &wire.BeatBack{SentAt: beat.SentAt, Wall: n.host.Wall()}
 	for _, claim := range beat.Claims {

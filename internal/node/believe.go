@@ -19,10 +19,14 @@ import (
 type meeting struct {
 	Generation wire.Generation `json:"generation"`
 	Listed     string          `json:"listed"` // if that changes, the node has moved unwatched
+	Detour     string          `json:"detour,omitempty"`
 }
 
 func (n *Node) noteMeeting(id wire.NodeID, generation wire.Generation) error {
-	met := meeting{generation, n.listedAddress(id)}
+	met := meeting{Generation: generation, Listed: n.listedAddress(id)}
+	if d := n.peers.detours[id]; d != nil && d.process == n.peer(id).news.incarnation && d.listed == met.Listed {
+		d.Generation, met.Detour = generation, d.Address
+	}
 	if n.identity.Met[id] == met {
 		return nil
 	}
@@ -33,11 +37,22 @@ func (n *Node) noteMeeting(id wire.NodeID, generation wire.Generation) error {
 	return n.saveIdentity()
 }
 
+// recallDetours keeps a former machine at the listed address from being the first that this process meets.
+func (n *Node) recallDetours() {
+	n.peers.detours = map[wire.NodeID]*detour{}
+	for id, met := range n.identity.Met {
+		if met.Detour != "" {
+			at := wire.NodeAddress{NodeGeneration: wire.NodeGeneration{Node: id, Generation: met.Generation}, Address: met.Detour}
+			n.peers.detours[id] = &detour{NodeAddress: at, listed: met.Listed, firstHand: true}
+		}
+	}
+}
+
 // believes takes a stranger's word, since a binary without generations answers no stranger's rejoin.
 func (n *Node) believes(said wire.NodeAddress, rejoinedFor []uint64) bool {
-	listed := n.listedAddress(said.Node)
+	listed, met := n.listedAddress(said.Node), n.identity.Met[said.Node]
 	return listed == "" || cmp.Or(said.Address, listed) == listed ||
-		n.identity.Met[said.Node] == meeting{said.Generation, listed} || slices.Contains(rejoinedFor, n.peers.incarnation)
+		met.Generation == said.Generation && met.Listed == listed || slices.Contains(rejoinedFor, n.peers.incarnation)
 }
 
 // doubt first leaves time to meet the node at its listed address, which may be a proxy's.

@@ -170,7 +170,7 @@ func (n *Node) answerNodeCall(from sender, call *wire.NodeCall, now time.Duratio
 }
 
 func (n *Node) tellState(call *wire.NodeCall, now time.Duration, reply func(any)) {
-	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0, ClockFault: n.clockFault(now), Unreached: n.unreached(now)}
+	state := wire.NodeReply{Node: n.cfg.ID, Clock: n.clock.Present(now) != 0, ClockFault: n.clockFault(now), Unreached: n.unproven(now)}
 	if view := n.view.Load(); call.Map && view != nil {
 		state.Map = view.Map
 	}

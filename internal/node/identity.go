@@ -44,6 +44,7 @@ func (n *Node) loadIdentity() (view *wire.View, err error) {
 	case n.identity.ID != n.cfg.ID:
 		return nil, fmt.Errorf("the directory belongs to node %d, not to node %d", n.identity.ID, n.cfg.ID)
 	}
+	n.recallDetours()
 	return view, n.saveIdentity()
 }
 

@@ -40,7 +40,8 @@ type peer struct {
 	beatPending bool
 	askedAt     time.Duration // when the first of those that are pending was sent
 	heardAt     time.Duration // when it last answered one
-	mailAt      time.Duration // when it last sent anything
+	mailAt      time.Duration // when it last sent anything that its link let through
+	seenAt      time.Duration // or did not
 	stalledAt   time.Duration // when it last said that its disk has stalled
 	hailedAt    time.Duration
 	refuseAt    string // where the answer goes to the mail in hand, if its address is not believed
@@ -127,6 +128,9 @@ func (n *Node) flushMail(now time.Duration) {
 func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 	if mail.From == n.cfg.ID {
 		return
+	}
+	if slices.Contains(n.peers.neighbours, mail.From) {
+		n.peer(mail.From).seenAt = now
 	}
 	if address := n.takeHail(mail, now); address != "" {
 		p := n.peer(mail.From)

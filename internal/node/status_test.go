@@ -89,13 +89,7 @@ func TestNoNodeCanStopIfTheOthersCannotReachEachOther(t *testing.T) {
 		c.wait(10 * time.Second)
 		stays := c.leader().id
 		a, b := stays%3+1, (stays+1)%3+1
-		hazards := func(id wire.NodeID) []string {
-			accounts := map[wire.NodeID]*wire.NodeReply{}
-			for _, m := range c.members {
-				accounts[m.id] = new(ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{Map: true}))
-			}
-			return placement.StopHazards(id, accounts[id].Map, accounts)
-		}
+		hazards := c.stopHazards
 		c.severed = func(from, to wire.NodeID) bool { return severed(from, to, a, b) }
 		c.wait(10 * time.Second)
 		if len(hazards(stays)) == 0 {
@@ -107,4 +101,31 @@ func TestNoNodeCanStopIfTheOthersCannotReachEachOther(t *testing.T) {
 		c.severed = nil
 		c.until("all is well", func() bool { return len(hazards(stays)) == 0 })
 	}
+}
+
+func (c *cluster) stopHazards(id wire.NodeID) []string {
+	accounts := map[wire.NodeID]*wire.NodeReply{}
+	for _, m := range c.members {
+		accounts[m.id] = new(ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{Map: true}))
+	}
+	return placement.StopHazards(id, accounts[id].Map, accounts)
+}
+
+func TestANodeThatHasJustStartedNamesItsCut(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.wait(10 * time.Second)
+	stays := c.leader().id
+	a, b := c.members[stays%3], c.members[(stays+1)%3]
+	c.severed = func(from, to wire.NodeID) bool { return from != stays && to != stays }
+	a.kill()
+	b.kill()
+	a.start()
+	b.start()
+	for range 50 {
+		if c.wait(100 * time.Millisecond); len(c.stopHazards(stays)) == 0 {
+			t.Fatalf("node %d may stop", stays)
+		}
+	}
+	c.severed = nil
+	c.until("all is well", func() bool { return len(c.stopHazards(stays)) == 0 })
 }

@@ -55,7 +55,7 @@ func (n *Node) takeStrangers(briefing *wire.Briefing) {
 	}
 	for _, m := range delta.Members {
 		if !m.Lost && m.ID != n.cfg.ID && n.addressOf(m.ID) == "" {
-			n.setDetour(wire.NodeAddress{NodeGeneration: wire.NodeGeneration{Node: m.ID, Generation: n.generations.latest[m.ID]}, Address: m.Address}, false)
+			n.setDetour(wire.NodeAddress{NodeGeneration: wire.NodeGeneration{Node: m.ID, Generation: n.generations.latest[m.ID]}, Address: m.Address}, 0)
 		}
 	}
 }

@@ -6,6 +6,9 @@
 
 **Fix.** A node's account names the neighbours that do not answer it, as its check-ins do. A stop waits while two voters that would stay are apart. Either end of the cut may still stop.
 
+A tester of membership then found that a node named a cut only 2 s after its start, by when it had caught up. So a rolling upgrade was allowed that stop, 4 of 4 on real processes.
+The account now also names the neighbours that have yet to answer this process.
+
 **Cost.** None was measured. A released node gives no such list, so a cut between two of those is not seen.
 
-**Test.** `TestNoNodeCanStopIfTheOthersCannotReachEachOther`.
+**Tests.** `TestNoNodeCanStopIfTheOthersCannotReachEachOther` and `TestANodeThatHasJustStartedNamesItsCut`.

@@ -8,9 +8,12 @@ been refused. It then outranked the running store, which had to rejoin.
 
 **Fix.** While a peer is heard on a detour, mail from another process of its id is dropped, unless that process has hailed from the same address (`fromFormerMachine`).
 
-**Cost.** A founder that leaves its detour for yet another address is believed only after 1.5 s of silence. A peer that starts while both processes run may still
-meet the former first. That one then takes the id, with a rejoin.
+A second tester found that this lasted only until the real node paused or restarted, or node 1 restarted, 6 of 6. So such mail is now also dropped while any other neighbour is silent,
+since its rejoin could not end then. A detour is kept in the identity, so it outlasts the process.
+
+**Cost.** A founder that leaves its detour for yet another address is believed only after 1.5 s of silence. One that goes back to its listed address with another store or after a reboot waits until the peer hears
+all its neighbours, or its list is corrected. If all are up and the real node pauses, the former machine still takes the id, with a rejoin.
 
 **Option that failed.** Send to the listed address only while the peer is silent. By reasoning: a founder behind a proxy is reached only there, and would be lost each time that it was heard.
 
-**Test.** `TestAFormerMachineAtTheListedAddressDisplacesNoFounderThatRuns` in `internal/node`.
+**Tests.** `TestAFormerMachineAtTheListedAddressDisplacesNoFounderThatRuns`, `TestAFormerMachineDisplacesNoFounderWhileAPeerIsDown` and `TestFoundersGoBackToTheirListedAddressesTogether` in `internal/node`.

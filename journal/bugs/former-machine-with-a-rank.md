@@ -12,6 +12,7 @@ Nodes 1 and 3 then confirmed a put and an erase. Node 2 was upgraded, believed t
 - a generation that began after this process had asked for one.
 
 It asks any other store to rejoin, in a hail that shows no link's challenge. This replaces both rules about rank zero.
+By those, a founder that went back on purpose to a machine which it had left under a released binary was neither believed nor made to rejoin, as the same tester found.
 
 **Cost.** A store that a peer has not met rejoins once for that peer, which waits for all. That includes a healthy node, if it has moved and the peer returns on an old disk or with a stale list.
 Neither side acts in its first 1.5 s, so a node that starts on an unlisted address after a reboot is found that much later. The hail and the identity have new fields, in store version 4.
@@ -25,4 +26,4 @@ Neither side acts in its first 1.5 s, so a node that starts on an unlisted addre
 | Believe a generation that began in the sender's process | A former machine may have run all along, cut off. |
 | Believe a rank that is later than the receiver's upgrade | It rests on the clocks. |
 
-**Tests.** `TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor` and `TestANodeThatWasMetMovesWithoutARejoin` in `internal/node`.
+**Tests.** `TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor`, `TestAFormerMachineFromBeforeGenerationsTakesOverWithARejoin` and `TestANodeThatWasMetMovesWithoutARejoin` in `internal/node`.
