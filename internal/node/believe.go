@@ -56,8 +56,10 @@ func (n *Node) believes(said wire.NodeAddress, rejoinedFor []uint64) bool {
 }
 
 // doubt first leaves time to meet the node at its listed address, which may be a proxy's.
+// It pauses, since two that doubt each other would answer each other without end.
 func (n *Node) doubt(said wire.NodeAddress, now time.Duration) {
-	if now-n.startedAt >= Lately {
+	if p := n.peer(said.Node); now-n.startedAt >= Lately && now-p.doubtedAt >= hailEvery/2 {
+		p.doubtedAt = now
 		n.hailAnyoneAt(said.Address, said.Node)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/base/spare"
 	"github.com/lanternway/lethe/internal/raft/link"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
@@ -35,6 +36,7 @@ const maxBodiesBytes = 2 << 20
 
 type peer struct {
 	*link.Link
+	binary      memory.Version // as its last mail said
 	hasMail     bool
 	beatAt      time.Duration
 	beatPending bool
@@ -44,6 +46,7 @@ type peer struct {
 	seenAt      time.Duration // or did not
 	stalledAt   time.Duration // when it last said that its disk has stalled
 	hailedAt    time.Duration
+	doubtedAt   time.Duration
 	refuseAt    string // where the answer goes to the mail in hand, if its address is not believed
 	news        newsExchange
 }
@@ -150,7 +153,7 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 		}
 		return
 	}
-	n.peer(mail.From).mailAt = now
+	n.peer(mail.From).mailAt, n.peer(mail.From).binary = now, mail.StoreVersion
 	n.followNews(mail)
 	current := true
 	for _, letter := range mail.Letters {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -15,7 +16,8 @@ type receiver struct {
 	id        wire.NodeID
 	has       uint64 // or will have, by the snapshot
 	heardAt   time.Duration
-	leastLack int // in bytes, since it has had the snapshot
+	dueAt     time.Duration // if not zero, when it must have acknowledged the snapshot
+	leastLack int           // in bytes, since it has had the snapshot
 }
 
 // A receiver that has lost this much ground applies more slowly than its group writes. It
@@ -27,8 +29,30 @@ const caughtUpPart = 8
 
 func (g *group) keepLogFor(id wire.NodeID, index uint64, now time.Duration) {
 	g.snapshots.receivers = slices.DeleteFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id })
-	g.snapshots.receivers = append(g.snapshots.receivers, receiver{id, index, now, math.MaxInt})
+	g.snapshots.receivers = append(g.snapshots.receivers, receiver{id: id, has: index, heardAt: now, leastLack: math.MaxInt})
 }
+
+// A binary before store version 4 does not say that its disk has stalled, so it gets only
+// so long to unpack a snapshot. A newcomer paces that work.
+const (
+	unpacksChunkWithin = 100 * time.Millisecond
+	newcomerNeeds      = time.Minute
+)
+
+// awaitInstall follows the last chunk.
+func (g *group) awaitInstall(id wire.NodeID, chunks uint64, now time.Duration) {
+	i := slices.IndexFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id })
+	if i < 0 || g.node.peer(id).binary >= memory.MendedVersion {
+		return
+	}
+	takes := time.Duration(chunks) * unpacksChunkWithin
+	if g.replica.Joining(id) {
+		takes = copyShare*takes + newcomerNeeds
+	}
+	g.snapshots.receivers[i].dueAt = now + takes + g.node.receiverPatience()
+}
+
+func (n *Node) receiverPatience() time.Duration { return max(giveUpAfter, n.followersNeed()) }
 
 // followReceivers lets go of those that have caught up, left, fallen silent or lost ground.
 // One whose disk has stalled counts as silent.
@@ -39,12 +63,12 @@ func (g *group) followReceivers(now time.Duration) {
 		caughtUp := has >= r.has && has+uint64(g.node.cfg.LogEntries/caughtUpPart) >= g.replica.Log().Applied() && !g.replica.Joining(r.id)
 		_, lack := g.replica.Log().Size(has, g.replica.Log().Applied())
 		if has >= r.has {
-			r.leastLack = min(r.leastLack, lack)
+			r.leastLack, r.dueAt = min(r.leastLack, lack), 0
 		}
 		if r.has = max(r.has, has); !g.node.peerStalled(r.id, now) {
 			r.heardAt = max(r.heardAt, heardAt)
 		}
-		silent := now-r.heardAt > max(giveUpAfter, g.node.followersNeed())
+		silent := now-r.heardAt > g.node.receiverPatience() || r.dueAt != 0 && now > r.dueAt
 		if follows && !caughtUp && lack-r.leastLack < lostGroundBytes && !silent {
 			left = append(left, r)
 		}

@@ -97,3 +97,23 @@ func TestNoLogIsKeptForAFollowerWhoseDiskHangs(t *testing.T) {
 		c.until("it has caught up", func() bool { return hung.shard().Applied >= c.awaitLead().shard().Applied })
 	}
 }
+
+func TestNoLogIsKeptForAnOlderBinaryWhoseDiskHangs(t *testing.T) {
+	c := newClusterWith(t, func(cfg *node.Config) { cfg.PurgeWithin = 8 * time.Second }, 3, 3, 3)
+	hung := c.members[2]
+	c.awaitLead()
+	hung.stalls = always
+	behindUntil := c.now + 10*time.Second
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		return letter.Topic == wire.StalledTopic || to == hung.id && letter.Group == c.target && c.now < behindUntil
+	}
+	for range 3 {
+		c.putAndErase(20 * time.Second)
+		if kept := c.awaitLead().shard().LogLength; kept > 2*60 {
+			t.Fatalf("the leader keeps %d entries", kept)
+		}
+	}
+	hung.crash()
+	hung.start()
+	c.until("it has caught up", func() bool { return hung.shard().Applied >= c.awaitLead().shard().Applied })
+}

@@ -104,6 +104,7 @@ func (g *group) chunkTaken(from wire.NodeID, ack *wire.Chunk, now time.Duration)
 		})
 	} else {
 		g.endSnapshots(func(other *outgoing) bool { return other == out })
+		g.awaitInstall(from, ack.Seq, now)
 		g.replica.SnapshotSent(from, true)
 	}
 }

@@ -17,13 +17,14 @@ By those, a founder that went back on purpose to a machine which it had left und
 **Cost.** A store that a peer has not met rejoins once for that peer, which waits for all. That includes a healthy node, if it has moved and the peer returns on an old disk or with a stale list.
 Neither side acts in its first 1.5 s, so a node that starts on an unlisted address after a reboot is found that much later. The hail and the identity have new fields, in store version 4.
 
-**Options that fail,** by reasoning unless a test is named.
+**Options that fail,** by reasoning unless a test or seed is named.
 
 | Option | Why not |
 |---|---|
 | Believe a generation that the receiver knows | It may have been rolled back since, as in the test's second case, or have it from a third node that missed the successor too. |
 | Believe one that outranks a known one | The successor may have begun under a released binary, and have rank zero. |
 | Believe a generation that began in the sender's process | A former machine may have run all along, cut off. |
+| Answer each hail with a doubt | Two nodes flooded each other, in the simulator's seeds 5000000000 and 5000000027. |
 | Believe a rank that is later than the receiver's upgrade | It rests on the clocks. |
 
 **Tests.** `TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor`, `TestAFormerMachineFromBeforeGenerationsTakesOverWithARejoin` and `TestANodeThatWasMetMovesWithoutARejoin` in `internal/node`.

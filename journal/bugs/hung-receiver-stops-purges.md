@@ -6,11 +6,14 @@
 
 **Fix.** A node says with each such answer that its disk has stalled, in a new topic of mail. It then counts as silent, and is sent no snapshot.
 
+The same tester then hung a follower that still ran a released binary, which does not say so, with the same result. Such a receiver now gets only so long to acknowledge a snapshot:
+as long as it may be silent, and 100 ms for each chunk. A newcomer gets 500 ms for each, and a minute more.
+
 | Considered | Why not |
 |---|---|
-| Let go of a receiver that has acknowledged nothing for some time | A large snapshot takes longer to unpack than any fixed time, and would be sent again and again. |
+| Give every receiver only so long | A node that is merely slow would be sent its snapshot again and again. |
 | A stalled node answers no heartbeat | Its promises keep reads going while another replica is down. |
 
-**Cost.** None was measured. A node before store version 4 does not say it, and still has this effect until it is stopped or replaced.
+**Cost.** None was measured. A hung node before store version 4 is sent a snapshot again after each such wait, and so is one that unpacks more slowly than that.
 
-**Test.** `TestNoLogIsKeptForAFollowerWhoseDiskHangs`.
+**Tests.** `TestNoLogIsKeptForAFollowerWhoseDiskHangs` and `TestNoLogIsKeptForAnOlderBinaryWhoseDiskHangs`.
