@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -229,34 +228,55 @@ func TestSoonAfterANameIsReusedNoRepeatAppliesAndNoGuessIsAnswered(t *testing.T)
 	}
 }
 
-// guessByWriting has globex write under an idempotency key that acme has used.
-func guessByWriting(t *testing.T, floor memory.Version) {
-	c := withAReusedName(t)
+func (c *cluster) raiseFloorWith(key *wire.Credential, floor memory.Version) {
+	c.until("the floor is raised", func() bool {
+		return floor == 2 || c.callWith(key, wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: floor}).Floor.Floor == floor
+	})
+	c.outwaitRepeats()
+}
+
+// withAKeyToGuess has acme write under idempotency key 1, at a store floor.
+func withAKeyToGuess(t *testing.T, floor memory.Version) (c *cluster, admin, globex *wire.Credential) {
+	c = withAReusedName(t)
 	node := c.members[0]
 	node.kill()
 	node.binary = memory.StoreVersion
 	node.start()
-	c.until("the floor is raised", func() bool {
-		return floor == 2 || c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: floor}).Floor.Floor == floor
-	})
-	c.outwaitRepeats()
-	admin, globex := c.confine("globex:")
-	if resp := c.sendWith(admin, c.keyed(1, "acme:bo", put("k", time.Hour))); resp.Err != nil {
-		t.Fatal(resp.Err)
+	admin, globex = c.confine("globex:")
+	c.raiseFloorWith(admin, floor)
+	if err := c.putWith(admin, 1, "acme:bo"); err != nil {
+		t.Fatal(err)
 	}
-	if resp := c.sendWith(globex, c.keyed(1, "globex:bo", put("k", time.Hour))); resp.Err != nil {
-		t.Errorf("the key can tell which idempotency key the other tenant has used: %v", resp.Err)
-	}
+	return c, admin, globex
+}
+
+func (c *cluster) putWith(key *wire.Credential, id byte, owner string) *memory.Error {
+	return c.sendWith(key, c.keyed(id, owner, put("k", time.Hour))).Err
 }
 
 func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
-	guessByWriting(t, 2)
-	guessByWriting(t, memory.MendedVersion)
+	for _, floor := range []memory.Version{2, memory.MendedVersion} {
+		c, _, globex := withAKeyToGuess(t, floor)
+		if err := c.putWith(globex, 1, "globex:bo"); err != nil {
+			t.Errorf("at floor %d the key can tell which idempotency key the other tenant has used: %v", floor, err)
+		}
+	}
 }
 
 func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolderAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the key can tell") {
-		return
+	c, admin, globex := withAKeyToGuess(t, 3)
+	used, unused := c.putWith(globex, 1, "globex:bo"), c.putWith(globex, 2, "globex:bo")
+	if used == nil || unused == nil || used.Error() != unused.Error() {
+		t.Fatalf("the key can tell which idempotency key the other tenant has used: %v, against %v", used, unused)
 	}
-	guessByWriting(t, 3)
+	if used.Code != memory.Forbidden || strings.Contains(used.Message, "acme") {
+		t.Errorf("the key was told: %v", used)
+	}
+	if err := cmp.Or(c.putWith(admin, 3, "globex:bo"), c.sendWith(globex, c.keyed(4, "globex:bo", get("k"))).Err); err != nil {
+		t.Errorf("a write with a key for both owners, or a read, got %v", err)
+	}
+	c.raiseFloorWith(admin, memory.MendedVersion)
+	if err := c.putWith(globex, 2, "globex:bo"); err != nil {
+		t.Errorf("at floor 4 its write got %v", err)
+	}
 }

@@ -117,9 +117,8 @@ func (st *step) checkFormerPlaces(req *wire.Request) (Outcome, error) {
 	if !st.strict() && !st.trial {
 		return Outcome{}, nil
 	}
-	asksAll := st.StoreFence() == memory.StrictVersion // as the replicas of that version do
 	for _, place := range st.formerPlaces(req.Owner) {
-		if st.rules.Range.Contains(place) && (asksAll || !st.leftForGood(req.Owner, place, st.time)) {
+		if st.rules.Range.Contains(place) && (st.asksFormerHolders() || !st.leftForGood(req.Owner, place, st.time)) {
 			if m, err := st.recall(place, req); err != nil || m != nil {
 				return inDoubt(wire.UsedBeforeRename), err
 			}
