@@ -114,11 +114,12 @@ func (n *Node) followNews(mail *wire.Mail) {
 	}
 }
 
-// followOlderBinary ends the generation of a node that was rolled back and now rejoins,
-// since it cannot say on which store.
+// followOlderBinary ends the generation of a node that rejoins under an older binary, since it
+// cannot say on which store. One that has had none yet would get rank zero at its upgrade.
 func (n *Node) followOlderBinary(mail *wire.Mail) {
 	known := n.generations.latest[mail.From]
-	if known.Nonce != 0 && slices.ContainsFunc(mail.Letters, func(letter wire.Letter) bool { return letter.Topic == wire.AskTopic }) {
+	ended := known.Rank > 0 && known.Nonce == 0
+	if !ended && slices.ContainsFunc(mail.Letters, func(letter wire.Letter) bool { return letter.Topic == wire.AskTopic }) {
 		n.stop(n.saveGeneration(mail.From, wire.Generation{Rank: known.Rank + 1}))
 	}
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -64,6 +66,16 @@ func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 		"with a clock that was set back": func(m *member) { m.skew = -time.Hour },
 		"from before generations":        (*member).forgetGenerations,
 		"left for an older binary":       (*member).nameNoGenerations,
+		"left before its first upgrade": func(m *member) {
+			m.nameNoGenerations()
+			for _, each := range m.members {
+				each.kill()
+				if each.forgetGenerations(); each != m {
+					each.start()
+				}
+			}
+			m.awaitLead()
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, 1, 1, 1)
@@ -281,6 +293,46 @@ func TestStoresFromBeforeGenerationsServeAtOnce(t *testing.T) {
 			m.start()
 		}
 		c.expect("k", 1)
+	}
+}
+
+func TestARestartOfAnOlderBinaryCostsNoRejoinAtItsUpgrade(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	older := c.members[2]
+	older.nameNoGenerations()
+	for _, m := range c.members {
+		m.kill()
+		m.forgetGenerations()
+		m.start()
+	}
+	c.wait(5 * time.Second)
+	c.members[0].kill()
+	older.kill()
+	older.forgetGenerations()
+	c.loses = nil
+	older.start()
+	c.expect("k", 1)
+}
+
+func TestOtherWitnessesCountOnlyWhileAnOlderBinaryCanRun(t *testing.T) {
+	for floor, rejoins := range map[memory.Version]bool{memory.StrictVersion: true, memory.MendedVersion: false} {
+		c := newCluster(t, floor, floor, floor)
+		c.do(put("k", time.Hour))
+		c.wait(time.Second)
+		m := c.members[2]
+		m.kill()
+		m.binary = memory.StoreVersion
+		c.configure = func(cfg *node.Config) {
+			cfg.HeedOtherWitnesses = func() error {
+				m.witness = nil
+				return nil
+			}
+		}
+		if m.start(); m.shard().Rejoining != rejoins {
+			t.Errorf("at floor %d it rejoins: %v", floor, !rejoins)
+		}
 	}
 }
 

@@ -62,6 +62,8 @@ type Config struct {
 	Observer    Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
+	// HeedOtherWitnesses voids the witness if this id may have run from another directory since. It may be nil.
+	HeedOtherWitnesses func() error
 }
 
 // A Host is a node's world. Its methods are safe for concurrent use.
@@ -161,6 +163,9 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	n.peers.incarnation = n.random.Uint64() | 1
 
 	view, err := n.loadIdentity()
+	if err == nil {
+		err = n.heedOtherWitnesses(view)
+	}
 	if err == nil {
 		err = n.openSyncer(witness)
 	}

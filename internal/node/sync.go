@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -37,6 +38,15 @@ type syncer struct {
 	current []func() // waiting for the sync that runs
 	beganAt atomic.Pointer[time.Duration]
 	stalled bool // at the last tick
+}
+
+// heedOtherWitnesses stands in for generations while a binary without them may run.
+// A lone node has nobody to catch up from, and needs its witness to show a damaged store.
+func (n *Node) heedOtherWitnesses(stored *wire.View) error {
+	if n.cfg.HeedOtherWitnesses == nil || stored != nil && (stored.Orders.Fences.Store >= memory.MendedVersion || len(stored.Map.Members) == 1) {
+		return nil
+	}
+	return n.cfg.HeedOtherWitnesses()
 }
 
 func (n *Node) openSyncer(witness Witness) error {

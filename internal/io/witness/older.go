@@ -10,21 +10,36 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// leftByOlderBinary reports whether a binary before store version 4, which does not record its
-// latest witness, may have left this one for another of the same id. Nothing orders the two: on tmpfs
-// their times are those of their first use. The other may be another cluster's, which costs one needless rejoin.
-func leftByOlderBinary(path string, id wire.NodeID) (left bool) {
-	folder, suffix := filepath.Dir(path), fmt.Sprint("-node", id)
+// othersSuffix names the file that sums up the other witnesses of an id, as one last saw them.
+const othersSuffix = "-others"
+
+// HeedOthers voids the witness if another of the same id has had a start since the last call. A binary
+// before store version 4 leaves no other sign of a run from another directory. That witness may
+// be another cluster's, which costs one needless rejoin.
+func (w *Witness) HeedOthers(id wire.NodeID) error {
+	seen, err := Open(w.path + othersSuffix)
+	if err != nil {
+		return err
+	}
+	others := w.sumOfOthers(id)
+	if last, _ := seen.Load(); others != 0 && others != last {
+		w.page.next.Store(0)
+	}
+	seen.Store(others)
+	return nil
+}
+
+// sumOfOthers goes by the high bits of their counts, which each start draws anew. Their
+// times of change say nothing: on tmpfs those are of their first use.
+func (w *Witness) sumOfOthers(id wire.NodeID) (sum uint64) {
+	folder, suffix := filepath.Dir(w.path), fmt.Sprint("-node", id)
 	files, _ := os.ReadDir(folder) // what cannot be read is no sign
 	for _, file := range files {
-		switch name := file.Name(); {
-		case strings.HasSuffix(name, suffix+latestSuffix) && peek(filepath.Join(folder, name)) == nameOf(path)+1:
-			return false
-		case strings.HasSuffix(name, suffix) && name != filepath.Base(path):
-			left = true
+		if path := filepath.Join(folder, file.Name()); strings.HasSuffix(path, suffix) && path != w.path {
+			sum += nameOf(path) ^ peek(path)>>32
 		}
 	}
-	return left
+	return sum
 }
 
 // peek returns a page's first word, or zero.

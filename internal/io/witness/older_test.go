@@ -19,12 +19,15 @@ func TestAWitnessThatAnOlderBinaryHasLeftIsVoid(t *testing.T) {
 		runs    []run
 		vouches bool
 	}{
-		"the only one":                {[]run{{own, "", 3}}, true},
-		"the earlier one":             {[]run{{own, "", 3}, {other, "", 3}}, false},
-		"the one made later":          {[]run{{other, "", 3}, {own, "", 3}, {other, "", 3}}, false},
-		"beside another id":           {[]run{{own, "", 3}, {other, "", 13}}, true},
-		"left for another address":    {[]run{{own, "", 3}, {other, "", 3}, {other, "there", 3}}, false},
-		"upgraded, beside an old one": {[]run{{own, "here", 3}, {other, "", 3}}, true},
+		"the only one":                   {[]run{{own, "", 3}}, true},
+		"the earlier one":                {[]run{{own, "", 3}, {other, "", 3}}, false},
+		"the one made later":             {[]run{{other, "", 3}, {own, "", 3}, {other, "", 3}}, false},
+		"beside another id":              {[]run{{own, "", 3}, {other, "", 13}}, true},
+		"left for another address":       {[]run{{own, "", 3}, {other, "", 3}, {other, "there", 3}}, false},
+		"upgraded, beside an old one":    {[]run{{other, "", 3}, {own, "here", 3}}, true},
+		"rolled back, beside an old one": {[]run{{other, "", 3}, {own, "here", 3}, {own, "", 3}}, true},
+		"left during a rollback":         {[]run{{own, "here", 3}, {other, "", 3}}, false},
+		"left for a former directory":    {[]run{{other, "", 3}, {own, "here", 3}, {other, "", 3}}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			must := func(err error) {
@@ -37,19 +40,22 @@ func TestAWitnessThatAnOlderBinaryHasLeftIsVoid(t *testing.T) {
 				paths = append(paths, path)
 				return time.Unix(int64(1+slices.Index(paths, path)), 0)
 			}
-			for _, r := range test.runs {
+			for i, r := range test.runs {
 				path, err := Path(folder, r.dir, r.id)
 				must(err)
 				w, err := Open(path)
 				if r.address != "" {
 					w, err = Take(folder, r.dir, r.address, r.id)
+					must(err)
+					err = w.HeedOthers(r.id)
 				}
 				must(err)
-				w.Store(7)
+				w.Store(uint64(i+1) << 48)                      // as a start does
 				must(os.Chtimes(path, time.Time{}, made(path))) // on tmpfs, a write to a mapped page leaves it so
 			}
 			w, err := Take(folder, own, "here", 3)
 			must(err)
+			must(w.HeedOthers(3))
 			if _, ok := w.Load(); ok != test.vouches {
 				t.Errorf("it vouches: %v", ok)
 			}

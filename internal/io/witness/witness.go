@@ -21,7 +21,10 @@ import (
 
 // A Witness is a small file, mapped into memory so that a Store is one
 // instruction, which no kill can tear.
-type Witness struct{ page *page }
+type Witness struct {
+	page *page
+	path string
+}
 
 type page struct {
 	// next is the count plus one, or zero if there is none.
@@ -51,10 +54,8 @@ func Path(folder, dataDir string, id wire.NodeID) (string, error) {
 // latestPath returns the file that says which witness a node at an address has last run with.
 // The address tells it from nodes of the same id in other clusters.
 func latestPath(folder, address string, id wire.NodeID) string {
-	return pathOf(folder, address, id) + latestSuffix
+	return pathOf(folder, address, id) + "-latest"
 }
-
-const latestSuffix = "-latest"
 
 // nameOf returns what that file holds.
 func nameOf(path string) uint64 { return xxhash.Sum64String(filepath.Base(path)) }
@@ -79,7 +80,6 @@ func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	left := leftByOlderBinary(path, id)
 	w, err := Open(path)
 	if err != nil {
 		return nil, err
@@ -88,7 +88,7 @@ func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	if last, ok := latest.Load(); left || ok && last != nameOf(path) {
+	if last, ok := latest.Load(); ok && last != nameOf(path) {
 		w.page.next.Store(0)
 	}
 	latest.Store(nameOf(path))
@@ -102,7 +102,7 @@ func Forget(folder, dataDir, address string, id wire.NodeID) error {
 		return err
 	}
 	// RemoveAll does not mind if there is none.
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(latestPath(folder, address, id)))
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+othersSuffix), os.RemoveAll(latestPath(folder, address, id)))
 }
 
 // Open maps the file at path for the rest of the process's life. It makes the
@@ -143,7 +143,7 @@ func open(path string, boot [sha256.Size]byte) (*Witness, error) {
 		p.next.Store(0)
 		p.boot = boot
 	}
-	return &Witness{p}, nil
+	return &Witness{p, path}, nil
 }
 
 // Load returns the last count that was stored since the machine booted.
