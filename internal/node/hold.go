@@ -12,7 +12,7 @@ import (
 // A leader logs an erase only with a shard.Proof, which must still be true when the entry
 // applies. So the erase waits for the entries ahead of it that could make it false, and
 // the owner's other writes wait for the erase to be logged. Orders never wait: a proof
-// that they overtake is made again. An import or a filter that is tried before it is logged waits likewise,
+// that they overtake is made again. An import or a filter that is tried or proved before it is logged waits likewise,
 // and so does a put that could revive what the erases ahead of it take.
 
 // A hold is one erase's turn with its owner.
@@ -30,7 +30,8 @@ type hold struct {
 
 // held reports whether a write cannot be logged now. It then begins again later, or is answered.
 func (s *shardGroup) held(req *request, now time.Duration) bool {
-	takesTurn := req.Erases() || s.state.TriesImport(req.wire()) || s.state.MayRevive(req.wire()) || s.state.RehearsesFilter(req.wire())
+	proves := req.Erases() || s.searchesCopies(req)
+	takesTurn := proves || s.state.TriesImport(req.wire()) || s.state.MayRevive(req.wire()) || s.state.RehearsesFilter(req.wire())
 	if len(s.holds) == 0 && !takesTurn {
 		return false
 	}
@@ -45,7 +46,7 @@ func (s *shardGroup) held(req *request, now time.Duration) bool {
 	case h == nil:
 		h = &hold{by: req, place: place}
 	}
-	if h.waiting = s.awaitProof(h, now); h.waiting {
+	if h.waiting = s.awaitProof(h, proves, now); h.waiting {
 		s.holds[place] = h
 		return true
 	}
@@ -56,8 +57,19 @@ func (s *shardGroup) held(req *request, now time.Duration) bool {
 	return true
 }
 
+// searchesCopies reports whether a request is an import that needs a proof.
+func (s *shardGroup) searchesCopies(req *request) bool {
+	if !shard.MaySearchCopies(req.wire()) {
+		return false
+	}
+	b := s.node.store.Batch()
+	many := shard.HasManyCopies(b, s.state.Place(req.Owner))
+	s.node.stop(discard(b, nil))
+	return many
+}
+
 // awaitProof takes an erase one step toward its proof, and reports false once none is left.
-func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
+func (s *shardGroup) awaitProof(h *hold, proves bool, now time.Duration) (waiting bool) {
 	req := h.by
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
 	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
@@ -79,7 +91,9 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 		}
 	}
 	if !req.Erases() {
-		return s.awaitLast(ofOwner, resume)
+		if waiting = s.awaitLast(ofOwner, resume); waiting || !proves {
+			return waiting
+		}
 	}
 	if h.proof == nil || h.term != s.term || !h.proof.Stands(s.state) {
 		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -114,4 +115,34 @@ func TestAtFloor3RenewalsAndAnImportTakeTurns(t *testing.T) {
 		}
 	}
 	c.expect("k", 1)
+}
+
+func TestALeaderSearchesALargeOwnersCopies(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		c := newCluster(t, floor)
+		m := c.members[0]
+		m.kill()
+		m.binary, c.digestEvery = memory.StoreVersion, time.Hour
+		m.start()
+		c.expect("k", 0)
+		line := func(key string, revision uint64) wire.Op {
+			op := put(key, time.Hour)
+			op.Line = &wire.Line{Record: memory.Hash{1}, Revision: revision, UpdatedAt: dawn.Add(time.Duration(revision) * time.Microsecond)}
+			return op
+		}
+		for batch := range uint64(33) {
+			var lines []wire.Op
+			for i := range uint64(1000) {
+				lines = append(lines, line(fmt.Sprint(batch*1000+i+1), batch*1000+i+1))
+			}
+			if refusal := m.begin(c.request(lines...))(); refusal != "" {
+				t.Fatalf("at floor %d a large import got %s", floor, refusal)
+			}
+		}
+		c.do(wire.Op{Kind: wire.Touch, Key: "1", Lifetime: memory.Lifetime{TTL: time.Second}})
+		c.wait(2 * time.Second)
+		if rekeyed, other := m.begin(c.request(line("rekeyed", 1)))(), m.begin(c.request(line("new", 40_000)))(); rekeyed != memory.Conflict || other != "" {
+			t.Errorf("at floor %d the expired copy got %q under a new name, and a new line %q", floor, rekeyed, other)
+		}
+	}
 }

@@ -26,20 +26,6 @@ func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwnerAtFloor3(t *testing.T
 	}
 }
 
-// Such a line can only be held against all of the owner's copies, which are too many for one entry.
-func TestAnExpiredCopyOfALargeOwnerStaysOutThoughItsSourceIsReKeyedAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the expired memory is back") {
-		return
-	}
-	b := siteWithManyCopies(t)
-	b.ok("ana", touchFor("notes/0-0", ttl(time.Second)))
-	b.wait(time.Minute)
-	rekeyed := b.foreign("archive/0-0", 1)
-	if rekeyed.Line.UpdatedAt = dawn.Add(time.Hour - time.Minute); b.offer(rekeyed) == "saved" {
-		t.Error("the expired memory is back")
-	}
-}
-
 // Store version 3 keeps no evidence of a line that has expired, and a line of version 2 does not show that it
 // replaced another. To refuse them all would fail every such file in which one memory has run out.
 func TestAReplacedValueOfVersion2StaysOutAfterItsExpiredReplacementAtFloor3(t *testing.T) {

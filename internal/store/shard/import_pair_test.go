@@ -69,6 +69,9 @@ func (s *site) offer(line wire.Op) string {
 		line.Line = line.Line.InVersion3()
 	}
 	req := s.request(s.owner, line)
+	if refusal := s.prove(req); refusal != nil {
+		return string(refusal.Code)
+	}
 	if refusal := s.trial(req); refusal != nil {
 		return string(refusal.Err.Code)
 	}

@@ -16,7 +16,7 @@ import (
 // An exposure is the copies that the owner has had.
 type exposure struct {
 	copies  []exposedCopy
-	tooMany bool // to look through in one entry, though an erase may have met one
+	tooMany bool // to look through in one entry, though an erase may have met one; without one, see copySearch
 }
 
 type exposedCopy struct {
@@ -38,7 +38,7 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 	}
 	for i := range im.exposed.copies {
 		if earlier := &im.exposed.copies[i]; !earlier.spared && mayBeSameRecord(line, &earlier.Imported) {
-			if earlier.spared = im.isStillHere(&earlier.Imported); !earlier.spared {
+			if earlier.spared = isStillHere(im.owner, &earlier.Imported); !earlier.spared {
 				return true
 			}
 		}
@@ -59,15 +59,20 @@ func mayBeSameRecord(line *wire.Line, earlier *erase.Imported) bool {
 	return earliestContent(line) <= earlier.UpdatedAt && earlier.UpdatedAt <= line.UpdatedAt
 }
 
-func (im *importing) isStillHere(earlier *erase.Imported) bool {
+// wasCopy reports whether evidence is that of a line from another cluster which had not expired.
+func wasCopy(earlier *erase.Imported) bool {
+	return earlier.Record != memory.Hash{} && earlier.Fate != erase.TooLate
+}
+
+func isStillHere(o *barrier.Owner, earlier *erase.Imported) bool {
 	if earlier.SavedAs == 0 {
 		return false
 	}
-	row := im.owner.Row(earlier.SavedAs)
+	row := o.Row(earlier.SavedAs)
 	if row == nil {
 		return false
 	}
-	_, fate := im.owner.Judge(row)
+	_, fate := o.Judge(row)
 	return fate == barrier.Alive
 }
 
@@ -84,7 +89,7 @@ func (im *importing) findExposure() *exposure {
 		if looks++; looks > maxLooks || looks == sampledCopies && scope.Point() < math.MaxUint32/(2*maxLooks)*sampledCopies {
 			return &exposure{tooMany: erasedAt >= im.imports.First}
 		}
-		if earlier.Record != (memory.Hash{}) && earlier.Fate != erase.TooLate {
+		if wasCopy(&earlier) {
 			found.copies = append(found.copies, exposedCopy{Imported: earlier})
 		}
 	}

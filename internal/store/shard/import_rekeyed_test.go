@@ -63,6 +63,41 @@ func TestAnEraseAmongTooManyCopiesRefusesANewLineWithoutAPedigree(t *testing.T) 
 	b.takes([]wire.Op{b.foreign("archive/0-0", 1)}, "conflict")
 }
 
+// Such a line can only be held against all of the owner's copies, which are too many for one entry.
+func TestAnExpiredCopyOfALargeOwnerStaysOutThoughItsSourceIsReKeyedAtFloor3(t *testing.T) {
+	b := siteWithManyCopies(t)
+	b.ok("ana", touchFor("notes/0-0", ttl(time.Second)))
+	b.wait(time.Minute)
+	rekeyed := b.foreign("archive/0-0", 1)
+	if rekeyed.Line.UpdatedAt = dawn.Add(time.Hour - time.Minute); b.offer(rekeyed) == "saved" {
+		t.Error("the expired memory is back")
+	}
+	b.takes([]wire.Op{b.foreign("archive/new", 40_000)}, "saved")
+}
+
+func TestACopyThatRunsOutDuringALargeImportStopsNoTouchedLine(t *testing.T) {
+	b, source := newSite(t, 1, memory.MendedVersion), memory.Hash{7}
+	line := func(key string, createdAt, updatedAt, exportedAt time.Duration) wire.Op {
+		op := put("notes/"+key, "1", forever)
+		op.Line = &wire.Line{
+			Record: wire.RecordID(source.String(), memory.Name{Owner: "ana", Namespace: op.Namespace, Key: key}), Revision: 1, Trail: memory.Trail{Clusters: []memory.Hash{source}},
+			CreatedAt: dawn.Add(createdAt), UpdatedAt: dawn.Add(updatedAt), ExportedAt: dawn.Add(exportedAt),
+		}
+		return op
+	}
+	for batch := range 33 {
+		var lines []wire.Op
+		for i := range 1000 {
+			lines = append(lines, line(fmt.Sprint(batch, "-", i), time.Minute, time.Minute, 10*time.Minute))
+		}
+		b.ok("ana", lines...)
+	}
+	b.ok("ana", touchFor("notes/0-0", ttl(time.Second)))
+	b.wait(time.Minute)
+	touchedBeforeItsExport, touchedSince := line("a", 0, 5*time.Minute, 11*time.Minute), line("b", 0, 20*time.Minute, 30*time.Minute)
+	b.takes([]wire.Op{touchedBeforeItsExport, touchedSince}, "saved", "conflict")
+}
+
 func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsAncestorIsReKeyedAtFloor3(t *testing.T) {
 	a, b, c := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.StrictVersion), newSite(t, 3, memory.MendedVersion)
 	a.ok("ana", put("notes/1", "1", forever))

@@ -14,6 +14,7 @@ import (
 
 // A Proof is a leader's case for logging a request's erases: patterns show that they take
 // nothing which their names do not mean, and the owner's rows that they miss nothing.
+// That of an import is a copySearch.
 //
 // It is made a slice at a time, and is good only if no put or touch of that owner and no entry
 // that MayRename lies between its first slice and the request in the log.
@@ -28,6 +29,7 @@ type Proof struct {
 	basis  basis
 	begun  bool
 	doubts []doubt
+	copies *copySearch
 }
 
 // A basis is all in a State that decides what an erase covers.
@@ -50,7 +52,7 @@ func (s *State) MayRename(kind wire.EntryKind) bool {
 
 // NewProof returns one that has yet to be made, or nil if the request needs none.
 func (s *State) NewProof(req *wire.Request) *Proof {
-	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !spellsOwner(req) {
+	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !spellsOwner(req) && !MaySearchCopies(req) {
 		return nil
 	}
 	return &Proof{req: req, basis: s.basis()}
@@ -65,8 +67,19 @@ func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 	// A repeat gets its first result from the log, which must still know it by then.
 	if !p.begun && s.work.Windows.find(r, o.Place(), p.req.ID, max(s.time, present).Add(notAfterSlack)) == nil {
 		p.raiseDoubts(s, o)
+		p.copies = s.newCopySearch(r, o, p.req, max(s.time, present))
 	}
 	p.begun = true
+	if p.copies != nil && p.Refusal == nil {
+		now := max(s.time, present) // by which copies have run out when the entry applies
+		o = barrier.Read(r, &s.rules.barrier, now, now).Owner(o.Place())
+		var done bool
+		if done, p.Refusal = p.copies.slice(r, o, len(p.req.Ops)); done {
+			p.copies = nil
+		}
+		p.Done = p.Refusal != nil || done && len(p.doubts) == 0
+		return o.Err()
+	}
 	for budget := proofSlice; p.Refusal == nil && len(p.doubts) > 0 && budget > 0; {
 		d := &p.doubts[0]
 		switch settled, refusal := d.settle(o, &budget, p.Blind); {

@@ -1,0 +1,122 @@
+package shard
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A copySearch is mayHaveGoneUnderOtherName for an owner with too many copies for one entry. It is part of a Proof.
+type copySearch struct {
+	lines []searchedLine
+	from  memory.Hash
+	looks int
+	found *memory.Error
+}
+
+type searchedLine struct {
+	wire.Line
+	op int
+	// settledBy, unless zero, is a time from which any export has shown the line's record as the line does.
+	settledBy memory.Time
+}
+
+// keysPerCopyRow is how many keys of evidence cost as much as one row.
+const keysPerCopyRow = 16
+
+// MaySearchCopies reports whether a request has lines that may need a Proof; see HasManyCopies.
+func MaySearchCopies(req *wire.Request) bool {
+	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return mayBeRekeyed(op.Line) })
+}
+
+func mayBeRekeyed(line *wire.Line) bool {
+	return line != nil && line.Record != memory.Hash{} && (line.Pedigree == nil || line.Pedigree.Rekeyed)
+}
+
+// HasManyCopies is true long before an owner has too many for one entry, so imports that wait in the log do not matter.
+func HasManyCopies(r kv.Reader, place memory.Hash) bool {
+	count := 0
+	for range erase.AllImported(r, place, memory.Hash{}) {
+		if count++; count == sampledCopies {
+			return true
+		}
+	}
+	return false
+}
+
+// newCopySearch returns nil unless a line that has not expired comes under a new name.
+func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Request, now memory.Time) *copySearch {
+	var lines []searchedLine
+	for i := range req.Ops {
+		op := &req.Ops[i]
+		if !mayBeRekeyed(op.Line) || op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, now)) <= now || !s.hasNewName(r, o, req, op) {
+			continue
+		}
+		line := searchedLine{Line: *op.Line, op: i}
+		line.Pedigree = cmp.Or(line.Pedigree, new(memory.Pedigree))
+		// Through a third cluster, a write can reach an export long after its time.
+		if line.UpdatedAt != 0 && len(line.Clusters) == 1 && slices.Equal(line.Clusters, importsOf(r, o).From) {
+			line.settledBy = line.UpdatedAt.Add(notAfterSlack)
+		}
+		lines = append(lines, line)
+	}
+	if lines == nil {
+		return nil
+	}
+	return &copySearch{lines: lines}
+}
+
+// hasNewName reports whether another cluster exported a line under a name that has had no import here.
+func (s *State) hasNewName(r packed.Reader, o *barrier.Owner, req *wire.Request, op *wire.Op) bool {
+	c := &candidate{Op: *op, names: s.names().Past().Names(nameOf(req, op))}
+	for range s.importsUnder(r, o, c.names[0]) {
+		return false
+	}
+	ours := func(name memory.Name) bool {
+		return wire.RecordID(wire.ClusterID(s.rules.Hasher), name) == op.Line.Record
+	}
+	return !slices.ContainsFunc(c.names, ours) && (len(op.Line.Clusters) == 0 || !isRenamedInFile(c, op.Line.Clusters[0]))
+}
+
+// fits rules out more than an entry does, since some copy is likely to run out during a long import.
+func (l *searchedLine) fits(earlier *erase.Imported) bool {
+	shownOtherwise := l.settledBy != 0 && l.settledBy < earlier.ExportedAt && l.UpdatedAt != earlier.UpdatedAt
+	return !shownOtherwise && mayBeSameRecord(&l.Line, earlier)
+}
+
+// slice reports whether the search is over. It leaves an owner whom the entry can search to that entry.
+func (c *copySearch) slice(r packed.Reader, o *barrier.Owner, ops int) (done bool, refusal *memory.Error) {
+	budget := proofSlice * keysPerCopyRow
+	for scope, earlier := range erase.AllImported(r, o.Place(), c.from) {
+		if budget--; budget < 0 {
+			c.from = scope
+			return false, nil
+		}
+		if i := c.firstFitting(&earlier); i >= 0 {
+			if budget -= keysPerCopyRow; !isStillHere(o, &earlier) {
+				c.found = wire.InOp(errOtherName, c.lines[i].op, ops)
+			}
+		}
+		if c.looks++; c.looks > maxLooks && c.found != nil {
+			return true, c.found
+		}
+	}
+	return true, nil
+}
+
+func (c *copySearch) firstFitting(earlier *erase.Imported) int {
+	if c.found == nil && wasCopy(earlier) {
+		for i := range c.lines {
+			if c.lines[i].fits(earlier) {
+				return i
+			}
+		}
+	}
+	return -1
+}
