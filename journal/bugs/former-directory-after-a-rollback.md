@@ -12,17 +12,21 @@ to confirm writes. Upgraded again on its former directory, it had the generation
 **Where there is a trace, the node rejoins.** Another witness of its id, or another address, shows that it may have run elsewhere:
 see [the upgrade on a former directory or machine](upgrade-on-a-former-directory-or-machine.md).
 
-**What is left.**
+**Two more cases,** which a fixer found by reasoning and then showed on real processes.
 
-| Case | Why it is open |
-|---|---|
-| A former machine, at the address that the peer has for the node: the address moved with the node, or the peer's list is the old one | No fix exists if the two that meet both ran a released binary when the node left; see below. If only the node did, the peer could note its rejoin. That is not built: every released node that rejoins any group beside an upgraded peer would wait for all peers at its own upgrade. |
-| A directory that the new binary has run on, and that was left during a rollback of both the node and the peer | The other witness shows it, but looks like another cluster's. To heed it would cost such a node a rejoin at every start. |
+| The node left | Fix | Cost |
+|---|---|---|
+| Its machine, on a released binary, beside an upgraded peer. Its address moved with it. | The peer notes that rejoin too, though it knows no generation of the node. | A released node that rejoins any group beside an upgraded peer, if only as a move's newcomer, rejoins at its own upgrade. |
+| A directory that the new binary had run on, during a rollback of both itself and the peer | Below floor 4, each start sums up the other witnesses of its id, by the bits of their counts that a start draws anew. A new sum voids the witness. | If two clusters share a witness folder and an id, a start in one costs the other a rejoin, until floor 4. A lone node is exempt. |
 
-For the first, take two histories under a released binary, in both of which node 2 is down while nodes 1 and 3 stay up.
+A rolling upgrade and a rollback, by themselves, cause neither.
+
+**What is left** is a former machine, at the address that the peer has for the node, if that peer ran a released binary when the node left. No fix exists.
+Take two histories under a released binary, in both of which node 2 is down while nodes 1 and 3 stay up.
 In one, nothing is written. In the other, node 3 moves to an empty machine and keeps its address, node 2 answers its rejoin and stops, and node 3 confirms a write with node 1, and moves back.
 A released binary stores nothing of a peer's directory, so the disks, witnesses and flags of nodes 2 and 3 are the same in both. Now those two are upgraded while node 1 is down.
 In the first history they must serve, since an upgrade may not need every node. In the second they must not. Nothing that they can read tells which it is.
 Only the check of a ticket protects such a node. `TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` is expected to fail.
 
-**Test.** `TestFormerDirectoryLosesNoWrite` in `internal/node`.
+**Tests.** `TestFormerDirectoryLosesNoWrite`, `TestARestartOfAnOlderBinaryCostsNoRejoinAtItsUpgrade` and `TestOtherWitnessesCountOnlyWhileAnOlderBinaryCanRun` in `internal/node`.
+`TestAWitnessThatAnOlderBinaryHasLeftIsVoid` in `internal/io/witness`.

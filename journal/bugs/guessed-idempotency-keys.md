@@ -14,12 +14,13 @@ The first must not apply again, and the second must look like no request at all.
 
 **Cost.** Those 11 minutes, only for confined keys under a name that came from another tenant. Below floor 4 they follow each restart too.
 
-**Still open at floor 3.** If one shard holds both places, version 3's replicas ask the former one when they apply the write, so a write still confirms a guess
-(`TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolderAtFloor3`). The leader could log it under another id, but a leader of version 3 would then apply its repeat
-again once the former place had forgotten the first. It could refuse all such writes, but that tenant would have none until the floor rose. Neither was coded.
+**At floor 3.** If one shard holds both places, version 3's replicas ask the former one when they apply the write, however late. So there the leader refuses
+every write of such a key with `forbidden`, whatever its id, and names the two ways on: a key for both owners, or floor 4. That costs the tenant its writes and erases under those names until then.
+By reasoning, nothing milder is sound. Logged under another id, the write would be applied again by a leader of version 3 once the former place had forgotten the guess.
+A refusal only while the former place remembers something would show when its holder writes.
 
 **Not chosen.** The control group knows when a migration started, but an erase by the retired name reaches the former place until later than that.
 The time at which a shard reached floor 3 bounds most reuses, but not that of an owner without rows.
 
-**Tests.** `TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder`, `TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder` and
+**Tests.** `TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder`, `TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder`, the same `AtFloor3`, and
 `TestSoonAfterANameIsReusedNoRepeatAppliesAndNoGuessIsAnswered`, in `internal/node`.

@@ -18,11 +18,12 @@ Floor 3 refuses an expired line that has replaced a write, so no import succeeds
 | Keep a second key of evidence, by `created_at` | Floor 3 cannot store it, and that is where the old copies came in. |
 | Log an expired line with a deadline just ahead, to leave evidence at floor 3 | It would be live for an instant, and its verdict would be `saved`. |
 
-**Still open.** An owner with more than 32,768 keys of evidence is not searched. After an erase such lines are refused. Without one they come in, since to refuse them would stop every large import from floor 3 half way.
+**An owner with more than 32,768 keys of evidence** is too large for an entry. After an erase such lines are refused. Without one, [the leader searches](expired-copy-of-a-large-owner.md).
 
 **No fix at floor 3 for an older file after an expired replacement.** Version 3 stores nothing for a line that has expired, and no version stores anything for one that it refuses. So a cluster that was offered the replacement
-has the same bytes as one that never was, and there the older line must come in. A trace would have to be an entry that version 3 applies alike, and that has only two which leave one. A saved line leaves a row, which lives for at least a microsecond
-of logged time, and a next leader with a slower clock could show or touch it. An erase takes what was derived from the name, and fails other writers' `if_epoch`. Neither was built.
+has the same bytes as one that never was, and there the older line must come in. A trace would have to be an entry that version 3 applies alike, and that has only two which leave one. An erase takes what was derived from the name, and fails other writers' `if_epoch`.
+The other is a saved line. That was tried on a shard in process, with a deadline one microsecond after its entry. The older line then stayed out, but two things broke.
+A read by a clock that was 1 s behind, as a next leader's may be, showed the expired value. And version 3's evidence cannot say that a line came too late, so a later export of a memory that its source had renewed was refused, at floor 4 too.
 
 **Cost.** A batch with new names and no pedigrees reads the owner's evidence: up to 32,768 keys, or 256 if those show that there are far more. A touched line is also refused, rarely, because another record's copy has gone that was written within its span;
 the model met that in none of its first 1,000 histories, and in at least one of 3,000. At floor 3, an import fails if a memory that was ever rewritten has expired since the export.

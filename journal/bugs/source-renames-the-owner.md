@@ -20,9 +20,11 @@ One entry does both, so two imports cannot pass each other. The closure is noted
 **Cost.** One more write for each batch and unknown former name, and the first waits for the backup target. Each such row and line is longer by those names. A confined key needs them too.
 A cluster below floor 4 refuses such lines until it has the same re-key.
 
-**Still open, with no fix.** A file from below floor 4 has no former names. Let B import A's `ana`, and erase her. In one history A renames `ana` to `x`; in another it renames `cy`, who was never exported,
-and whose record has the same revision and times. B's bytes and the line for `x` can be the same, and it must stay out in the first and come in in the second. B could only refuse every new owner of a source
-after any erase, and search all its shards to know that. A new binary at floor 3 could list the names, but version 3 refuses a line with a field that it does not know, and both must read each other's files there.
+**Still open, with no fix.** A file from below floor 4 has no former names. Let owners move one by one: B imports A's `ana`, with her record `profile`, and erases her.
+In one history A touches that record, and renames `ana` to `x`. In the other, A has another owner `x`, whose own `profile` is older than ana's last put, and is put anew.
+B keeps no value of ana's, and on two shards in process the line for `x` had the same bytes in both. It must stay out in the first and come in in the second.
+A refusal would be sound, but the second is an ordinary move with no re-key in it: one erase would stop every later owner who has such a record. B would also have to search all its shards for each new owner.
+A new binary at floor 3 could list the names, but version 3 refuses a line with a field that it does not know, and both must read each other's files there.
 `TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwnerAtFloor3` is expected to fail.
 
 **Tests.** `import_notice_test.go`, and `TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners` on real nodes.

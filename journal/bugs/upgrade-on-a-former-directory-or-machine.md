@@ -23,7 +23,7 @@ while node 2 was down. It was then started on the new binary where it had been b
 | Believe any store with a rank, and have one without rejoin when it moves | The second fix. A former machine may have a rank. |
 | Tell a rank zero at an unlisted address that it is superseded | By reasoning: a founder behind a proxy has not moved, and would rejoin. A former machine would also displace the node's real store. |
 
-[Two cases remain](former-directory-after-a-rollback.md).
+[One case remains](former-directory-after-a-rollback.md).
 
 **Tests.** `TestAWitnessThatAnOlderBinaryHasLeftIsVoid` in `internal/io/witness`. `TestAFormerMachineFromBeforeGenerationsIsNotBelieved` and
 `TestAStoreFromBeforeGenerationsIsFoundOnANewAddress` in `internal/node`.
