@@ -18,7 +18,7 @@ the copy's export is of the same record only if their times are equal.
 | Index the copies that have gone, by time | It would lack those of floor 3. |
 
 **Cost.** Each batch with new names reads all the owner's evidence, while that owner's writes wait, so the whole import is quadratic. That is so for lines without a pedigree, and for those whose source has re-keyed them.
-COSTS
+One owner of 100,000 memories took 33.5 s against 16.4 s before, in one run each of one node on two shared cores. Holding every copy against every line took 80 s, so most are now ruled out for the whole batch.
 
 **Tests.** `TestAnExpiredCopyOfALargeOwnerStaysOutThoughItsSourceIsReKeyedAtFloor3` and `TestACopyThatRunsOutDuringALargeImportStopsNoTouchedLine` in `internal/store/shard`.
 `TestALeaderSearchesALargeOwnersCopies` in `internal/node`.

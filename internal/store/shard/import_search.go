@@ -15,6 +15,9 @@ import (
 // A copySearch is mayHaveGoneUnderOtherName for an owner with too many copies for one entry. It is part of a Proof.
 type copySearch struct {
 	lines []searchedLine
+	// A copy that was written before all the lines fits none, if it is also older than all their content, or was exported once all had settled.
+	firstWrite, firstContent, lastSettled memory.Time
+
 	from  memory.Hash
 	looks int
 	found *memory.Error
@@ -69,7 +72,13 @@ func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Reque
 	if lines == nil {
 		return nil
 	}
-	return &copySearch{lines: lines}
+	c := &copySearch{lines: lines, firstWrite: memory.UntilErased, firstContent: memory.UntilErased}
+	for i := range lines {
+		line := &lines[i]
+		c.firstWrite, c.firstContent = min(c.firstWrite, line.UpdatedAt), min(c.firstContent, earliestContent(&line.Line))
+		c.lastSettled = max(c.lastSettled, cmp.Or(line.settledBy, memory.UntilErased))
+	}
+	return c
 }
 
 // hasNewName reports whether another cluster exported a line under a name that has had no import here.
@@ -111,7 +120,8 @@ func (c *copySearch) slice(r packed.Reader, o *barrier.Owner, ops int) (done boo
 }
 
 func (c *copySearch) firstFitting(earlier *erase.Imported) int {
-	if c.found == nil && wasCopy(earlier) {
+	before := earlier.UpdatedAt != 0 && earlier.UpdatedAt < c.firstWrite && (earlier.UpdatedAt < c.firstContent || c.lastSettled < earlier.ExportedAt)
+	if c.found == nil && !before && wasCopy(earlier) {
 		for i := range c.lines {
 			if c.lines[i].fits(earlier) {
 				return i
