@@ -13,4 +13,14 @@ The data is new, the owners are drawn with Zipf's 0.99, and every answer is chec
 | Put p99 when only putting, ms | 7.36, 5.46, 6.80, 7.12 | 6.24, 6.89, 7.47, 7.63 |
 
 No answer was wrong or missing. The medians are 4% lower for turns and 2% for puts, which is within what the runs of one commit differ by.
+
+The same again after the bounds on memory, disk and reads, without the latencies:
+
+| Each run, in order | `0a752e6` | `df96159` |
+|---|---|---|
+| Turns per CPU-second | 887, 989, 974, 964 | 908, 840, 900, 830 |
+| Puts per CPU-second | 3,136, 3,338, 2,825, 3,157 | 3,173, 3,116, 3,055, 3,109 |
+
+No answer was wrong. The medians are 10% lower for turns, in the clients and the servers alike, and 1% for puts. The cause was not looked for.
+
 These runs have no purge, backup or re-key in them.
