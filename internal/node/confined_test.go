@@ -272,6 +272,10 @@ func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolderAtFloor3(t *testing.T) {
 	if used.Code != memory.Forbidden || strings.Contains(used.Message, "acme") {
 		t.Errorf("the key was told: %v", used)
 	}
+	recall := wire.Op{Kind: wire.Recall, Row: wire.RowRef{Place: c.hasher.Owner("acme:bo")}}
+	if err := c.sendWith(globex, c.keyed(5, "globex:bo", recall)).Err; err == nil || err.Error() != used.Error() {
+		t.Errorf("what a client asks before its write got %v", err)
+	}
 	if err := cmp.Or(c.putWith(admin, 3, "globex:bo"), c.sendWith(globex, c.keyed(4, "globex:bo", get("k"))).Err); err != nil {
 		t.Errorf("a write with a key for both owners, or a read, got %v", err)
 	}

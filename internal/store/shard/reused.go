@@ -58,7 +58,7 @@ func (s *State) CheckReuse(req *wire.Request, permit access.Permit, present memo
 	if !s.Founded() {
 		return nil
 	}
-	lasting := s.asksFormerHolders() && req.Writes()
+	lasting := s.asksFormerHolders() && s.rules.Range.Contains(s.Place(req.Owner)) // the Recall before a write gets its refusal
 	if !lasting && present > s.reuseSettlesAt() {
 		return nil
 	}
