@@ -4,16 +4,18 @@
 
 **Cause.** The SDKs find what a put is a copy of by its name, so this put had no `if_sources_epoch`. They know nothing of re-keys.
 
-**Fix.** The shard does. A run's puts already name all that it has read, in `based_on`. A put that keeps sources takes the epoch of a basis that is the same record under another name.
-At floor 3 the leader writes that condition into the entry.
+**Fix.** The shard does. A run's puts already name all that it has read, in `based_on`. A put's `if_sources_epoch` is lowered to the epoch of a basis that is the same record under another name.
+A run that holds a derived item gives each put that condition, with an epoch later than any. If it has read too many items to name, it gives that of its first derived one.
+At floor 3 the leader writes the lowered condition into the entry.
 
-**What failed.** A tester of this fix found two things. The SDKs kept a deleted item in `based_on`, so a run that deleted an item and put it afresh under its other name was refused, and the item was lost.
-A deleted item now stands only for its namespace. And of more than 1,024 items a run names only some; it then sends the condition itself, if any of them was derived.
+**What failed.** At first the shard guarded every put that keeps sources. A tester found that a run which deleted an item, and put it afresh under its other name, was then refused.
+Next the SDKs hid a deleted item's key, and sent its puts without `keep_sources`. Another tester found that this stripped later sources, and missed an erase under a key pattern. It is undone.
 
 **Not taken.** The condition on every put of a run. New items would be refused after any erase that took a derived memory.
 
-**Cost.** At floor 3, once anything has been re-keyed, a run's puts are tried before they are logged. This was not timed.
+**Cost.** At floor 3 the puts of a run that holds a derived item are tried before they are logged. This was not timed.
+In a re-key such a run can still be refused an item that it has deleted and puts under its other name, if any derived memory was erased since.
 
-**Limit.** Floor 2 has no `based_on`.
+**Limit.** Floor 2 has no `based_on`, and older gateways do not say which items are derived.
 
 **Tests.** `TestACopyUnderAnotherNameOfItsBasisIsHeldToItsSources`, the tests of `test_runs.py` that end in `under_its_other_name`, and "a run knows an item under both names…".

@@ -239,10 +239,11 @@ func TestAPutFailsIfANamespaceOfItsBasisWasErased(t *testing.T) {
 	b.refused(memory.StaleEpoch, b.request("ana", basedOn("notes/a/1", read)))
 }
 
-// The caller cannot know that the two names are one record, so it gives no if_sources_epoch.
+// The caller cannot know that the two names are one record, so its if_sources_epoch is later than any.
 func TestACopyUnderAnotherNameOfItsBasisIsHeldToItsSources(t *testing.T) {
 	copied, other := put("kept/a", `"copy"`, forever), put("kept/b", `"new"`, forever)
 	copied.KeepSources, other.KeepSources = true, true
+	copied.IfSourcesEpoch, other.IfSourcesEpoch = new(uint64(1<<52)), new(uint64(1<<52))
 	other.BasedOn = []wire.Basis{{Source: source("facts/a")}} // a batch's first put names them for all
 	erase := on(wire.EraseKey, "turns/1")
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {

@@ -31,10 +31,10 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 	return !alive || w.mayHaveBegunAfter(epoch, live)
 }
 
-// guardRenamedCopies gives IfSourcesEpoch to each put that keeps the sources of a record which
-// the request is based on under another name. Its caller cannot tell that they are one.
+// guardRenamedCopies lowers a put's IfSourcesEpoch to the epoch of a basis that is the same
+// record under another name. Its caller cannot tell that they are one.
 func (w *writing) guardRenamedCopies() {
-	if !w.trial && w.StoreFence() < memory.MendedVersion || !w.mayCopyRenamed(w.req) {
+	if !w.trial && w.StoreFence() < memory.MendedVersion || len(w.rules.Renames) == 0 {
 		return
 	}
 	erases, bases := w.req.Erases(), map[memory.Source][]wire.Basis{}
@@ -53,15 +53,11 @@ func (w *writing) guardRenamedCopies() {
 		op := &w.req.Ops[i]
 		name := nameOf(w.req, op)
 		for _, basis := range bases[w.names().Origin(name)] {
-			if op.KeepSources && basis.Source != name.Source() && (op.IfSourcesEpoch == nil || basis.Epoch < *op.IfSourcesEpoch) {
+			if op.IfSourcesEpoch != nil && basis.Source != name.Source() && basis.Epoch < *op.IfSourcesEpoch {
 				op.IfSourcesEpoch, w.restated = &basis.Epoch, w.req
 			}
 		}
 	}
-}
-
-func (s *State) mayCopyRenamed(req *wire.Request) bool {
-	return len(s.rules.Renames) > 0 && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return len(op.BasedOn) > 0 })
 }
 
 // tryCopies judges the puts with IfSourcesEpoch before any operation runs, since the log may
@@ -114,5 +110,5 @@ func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
 // MayRevive reports whether a request needs that trial, once the owner's erases have applied.
 func (s *State) MayRevive(req *wire.Request) bool {
 	return s.StoreFence() < memory.MendedVersion &&
-		(s.mayCopyRenamed(req) || slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil }))
+		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil })
 }

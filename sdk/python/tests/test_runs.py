@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import signal
 import threading
@@ -19,6 +20,7 @@ from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
 from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import RunnableBranch, RunnablePassthrough
+from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.config import get_config, get_store
@@ -524,6 +526,74 @@ def test_a_run_cannot_put_an_erased_item_back_under_its_other_name(moving, owner
             moving.put((owner, "new"), "fact", {})
 
     chain(node).invoke({})
+
+
+def test_an_item_that_the_run_once_deleted_keeps_its_later_sources(store, home, owner, source):
+    def node():
+        store.get(home, "a")
+        store.delete(home, "a")
+        store.client.put(owner, ["memories", "{owner}"], "a", {}, ttl=60, derived_from=[source[1:]])
+        store.put(home, "a", {"changed": True})
+
+    chain(node).invoke({})
+    store.client.erase_key(*source)
+    assert keys(store, home) == ["b"]
+
+
+def test_a_run_cannot_put_its_copy_over_an_item_that_has_lost_its_sources(store, home, owner, source):
+    def node():
+        item = store.get(home, "fact")
+        store.client.put(owner, ["memories", "{owner}"], "fact", {"n": 0}, ttl=60)
+        store.put(home, "fact", item.value)
+
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
+
+
+def test_a_deleted_item_stands_for_its_namespace_under_both_names(own_cluster):
+    old, new = ({"namespace": ["{label}", side], "key": side + ":{id}"} for side in ("old", "new"))
+    with LetheStore(own_cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}) as store:
+        store.put(("ana", "old"), "old:1", {})
+        patterns = f"--from={json.dumps(old)}", f"--to={json.dumps(new)}"
+        migrate(own_cluster.endpoints[0], "start", "move", "--version=4", *patterns)
+
+        def node():
+            store.get(("ana", "old"), "old:1")
+            store.delete(("ana", "old"), "old:1")
+            store.client.erase_namespace("ana", ["{owner}", "new"])
+            store.put(("ana",), "summary", {})
+
+        with pytest.raises(StaleEpochError):
+            chain(node).invoke({})
+
+
+def test_below_floor_3_a_put_waits_for_the_runs_own_delete(proxy, endpoint_at_floor_2, owner):
+    proxy.target = endpoint_at_floor_2.removeprefix("http://")
+    deleted, looked = threading.Event(), threading.Event()
+
+    def hold_reply(forward):
+        reply = forward()
+        deleted.set()
+        looked.wait(60)
+        time.sleep(0.2)  # for a put that does not wait to give up
+        return reply
+
+    def node():
+        store.search((owner,))
+        proxy.faults += [hold_reply, lambda forward: forward(), lambda forward: (forward(), looked.set())[0]]
+        with ContextThreadPoolExecutor() as pool:
+            pool.submit(store.delete, (owner,), "only")
+            deleted.wait(60)
+            store.put((owner,), "merged", {})
+
+    with LetheStore(Lethe(proxy.url, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
+        store.put((owner,), "only", {})
+        chain(node).invoke({})
+        assert keys(store, (owner,)) == ["merged"]
+
+
+def test_a_config_may_have_none_for_its_configurable():
+    assert (RunnablePassthrough() | RunnablePassthrough()).batch([1], {"configurable": None}) == [1]
 
 
 def test_a_deleted_item_still_stands_for_its_namespace(endpoint, owner):

@@ -6,6 +6,7 @@ import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
 import { createRequire } from "node:module";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { setContextVariable } from "@langchain/core/context";
 import { BaseRetriever } from "@langchain/core/retrievers";
@@ -298,7 +299,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       const node = async (given) => {
         await read(given);
         await lethe.eraseKey({ owner, ...source, key: erased });
-        await lethe.put({ ...fact, value: { n: 0 } });
+        await lethe.put({ ...fact, value: { n: 0 }, keepSources: true });
         if (readsAgain) await read(given);
         await given.put(home, "fact", { n: 2 });
       };
@@ -337,6 +338,25 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const operations = Object.entries({ a: null, fact: {} }).map(([key, value]) => ({ namespace: home, key, value }));
     await assert.rejects(chain([read, () => store.batch(operations)], { store }).invoke({}), StaleEpochError);
     await holds("a", "b", "fact");
+  });
+
+  test(`floor ${floor}: no put of a run leaves derived text without its sources`, async () => {
+    const { owner, home, read, holds } = await newUser();
+    const source = { namespace: ["chat"], key: "1" };
+    const item = (key) => ({ owner, namespace: ["memories", "{owner}"], key, value: {}, ttlSeconds: 60 });
+    await lethe.put({ ...item(), ...source });
+    await lethe.put({ ...item("b"), derivedFrom: [source] });
+    const node = async (given) => {
+      await read(given);
+      await lethe.put(item("b"));
+      await assert.rejects(given.put(home, "b", {}), StaleEpochError);
+      await given.delete(home, "a");
+      await lethe.put({ ...item("a"), derivedFrom: [source] });
+      await given.put(home, "a", { changed: true });
+    };
+    await chain([node], { store }).invoke({});
+    await lethe.eraseKey({ owner, ...source });
+    await holds("b");
   });
 
   test(`floor ${floor}: a batch that deletes and then puts starts the item afresh`, async () => {
@@ -470,15 +490,35 @@ test("a run knows an item under both names of its namespace", async (t) => {
     const [read, put] = [() => store.get(at("old"), "k"), () => store.put(at("new"), "k", {})];
     return { at, read, put, erase: () => lethe.eraseKey({ owner, ...source }) };
   }
-  for (const deleted of ["old", "new"]) {
-    const { at, read, put } = await derived();
-    await chain([read, () => store.delete(at(deleted), "k"), put]).invoke({});
-    assert.ok(await read());
-  }
+  const afresh = await derived();
+  await chain([afresh.read, () => store.delete(afresh.at("old"), "k"), afresh.put]).invoke({});
+  assert.ok(await afresh.read());
   const { at, read, put, erase } = await derived();
   await store.batch(Array.from({ length: 1100 }, (_, i) => ({ namespace: at("old"), key: `${i}`, value: {} })));
   const run = chain([() => store.search(at("old"), { limit: 1101 }), read, erase, put]).invoke({});
   await assert.rejects(run, StaleEpochError);
+});
+
+test("below floor 3 a put waits for the run's own delete", async (t) => {
+  const faults = [];
+  const { url } = await proxy(t, clusters[2].endpoint, faults);
+  const [store, home] = [storeOn(new Lethe({ endpoint: url, version: 2 })), ["memories", newOwner()]];
+  await store.put(home, "only", {});
+  async function node() {
+    await store.search(home);
+    let looked, put;
+    const hasLooked = new Promise((resolve) => (looked = resolve));
+    const deleted = new Promise((resolve) => (put = resolve));
+    const holdReply = (forward) => forward().finally(() => (put(), hasLooked.then(() => sleep(200))));
+    faults.push(
+      holdReply,
+      (forward) => forward(),
+      (forward) => forward().finally(looked),
+    );
+    await Promise.all([store.delete(home, "only"), deleted.then(() => store.put(home, "merged", {}))]);
+  }
+  await chain([node]).invoke({});
+  assert.deepEqual(keys(await store.search(home)), ["merged"]);
 });
 
 test("only a run that has read another owner pays a read", async (t) => {

@@ -166,18 +166,13 @@ export class Batch {
 
   /** Sends again what was refused for a rename, another's change or, below store floor 3, another's delete. */
   async #sendGuarded(owner: string, unguarded: t.Operation[]): Promise<unknown[]> {
-    const { client } = this.settings;
     let ownerId = await this.#identify(owner, unguarded);
     for (let tries = 1, contended = false; ; tries++) {
       const operations = this.guard.appliedTo(owner, ownerId, unguarded, contended);
       try {
-        const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
-          if (error instanceof OutcomeUnknownError && error.results) return error.results;
-          throw error;
-        });
-        this.#mayHaveWritten ||= operations.some(isWrite);
-        operations.forEach((op, i) => this.guard.wrote(owner, op, results[i]));
-        return results;
+        const sent = this.#sendNoted(owner, operations);
+        if (operations.some((op) => "erase" in op)) this.guard.deleting.add(sent);
+        return await sent.finally(() => this.guard.deleting.delete(sent));
       } catch (error) {
         this.#mayHaveWritten ||= error instanceof OutcomeUnknownError;
         // The only source that a put names, here or in a gateway, is its own item.
@@ -193,6 +188,17 @@ export class Batch {
     }
   }
 
+  async #sendNoted(owner: string, operations: t.Operation[]): Promise<unknown[]> {
+    const { client } = this.settings;
+    const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
+      if (error instanceof OutcomeUnknownError && error.results) return error.results;
+      throw error;
+    });
+    this.#mayHaveWritten ||= operations.some(isWrite);
+    operations.forEach((op, i) => this.guard.wrote(owner, op, results[i]));
+    return results;
+  }
+
   /** A derived item with another revision may only have been changed. */
   async #checkCopies(owner: string, refused: t.Operation[]): Promise<void> {
     for (const op of refused) {
@@ -205,6 +211,7 @@ export class Batch {
   async #catchUp(owner: string, operations: t.Operation[]): Promise<void> {
     const { client } = this.settings;
     this.guard.catchUp(owner, await client.list({ owner, limit: 100 }));
+    await Promise.allSettled(this.guard.deleting); // the erase may be one of those
     for (const put of this.guard.inDoubt(owner, operations))
       this.guard.lookAgain(owner, put, await client.get({ owner, namespace: put.namespace, key: put.key }));
   }

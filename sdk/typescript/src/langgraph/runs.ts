@@ -4,7 +4,6 @@ import type { Lethe } from "../client.js";
 import type * as t from "../types.js";
 
 const MAX_BASIS = 1024;
-const ANY_KEY = "(deleted)";
 
 type PutOf = Extract<t.Operation, { put: unknown }>["put"];
 
@@ -40,30 +39,8 @@ interface Reading {
   /** The epochs that the run's own deletes made. */
   deletes: Set<number>;
   items: Map<string, Item>;
-  /** The first epoch of each. */
+  /** The first epoch of each, also once it is deleted. */
   seen: Map<string, t.Basis>;
-  /** It has deleted them, and not read them since. */
-  afresh: Set<string>;
-}
-
-function see({ seen }: Reading, basis: t.Basis): void {
-  const name = nameOf(basis);
-  seen.set(name, { ...basis, epoch: Math.min(basis.epoch, seen.get(name)?.epoch ?? Infinity) });
-}
-
-/** No put is a copy of a deleted item, under any name. But its namespace has been read. */
-function forget(reading: Reading, name: string): void {
-  const basis = reading.seen.get(name);
-  reading.items.delete(name);
-  reading.seen.delete(name);
-  reading.afresh.add(name);
-  if (basis) see(reading, { ...basis, key: ANY_KEY });
-}
-
-/** If the basis is cut, the shard cannot tell which derived item a put under another name is a copy of. */
-function unnamedSince({ seen, items }: Reading): number | undefined {
-  const derived = seen.size > MAX_BASIS ? [...items.values()].filter((item) => item.derived) : [];
-  return derived.length > 0 ? derived.reduce((first, item) => Math.min(first, item.readAt), Infinity) : undefined;
 }
 
 /** Of too many items, the first of each namespace stands for the others. Only a re-key can part them. */
@@ -73,6 +50,14 @@ function basisOf({ seen }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> {
   if (items.length > MAX_BASIS)
     items = [...new Map(items.map((item) => [JSON.stringify(item.namespace), item])).values()];
   return items.length > MAX_BASIS ? { ifEpoch: earliest } : items.length > 0 ? { basedOn: items } : {};
+}
+
+/** For a put that may be the copy of a derived item under another name. The shard finds that in a whole basis. */
+function sourcesEpochOf({ seen, items }: Reading): number | undefined {
+  const derived = [...items.values()].filter((item) => item.derived);
+  if (derived.length === 0) return undefined;
+  const last = Number.MAX_SAFE_INTEGER;
+  return seen.size > MAX_BASIS ? derived.reduce((first, item) => Math.min(first, item.readAt), last) : last;
 }
 
 const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
@@ -94,6 +79,8 @@ export class Guard {
   /** By name. A renamed owner's names share one. */
   readonly #owners = new Map<string, Reading>();
   readonly #byId: Map<string | undefined, Reading>;
+  /** Its batches with deletes that are under way. */
+  readonly deleting = new Set<Promise<unknown>>();
 
   constructor(byId: Map<string | undefined, Reading>) {
     this.#byId = byId;
@@ -102,13 +89,7 @@ export class Guard {
   read(owner: string, { epoch, ownerId }: t.Read, memories: readonly t.Memory[]): void {
     const start = { first: epoch, epoch, revision: 0 };
     const known = this.#byId.get(ownerId) ?? this.#owners.get(owner);
-    const reading: Reading = known ?? {
-      ...start,
-      deletes: new Set(),
-      items: new Map(),
-      seen: new Map(),
-      afresh: new Set(),
-    };
+    const reading: Reading = known ?? { ...start, deletes: new Set(), items: new Map(), seen: new Map() };
     this.#owners.set(owner, reading);
     if (ownerId) this.#byId.set(ownerId, reading);
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
@@ -116,10 +97,10 @@ export class Guard {
       const [name, { namespace, key, revision, derived }] = [nameOf(memory), memory];
       const item = reading.items.get(name);
       // If the one that it knows was derived, or may have been erased, the run may still put that one back.
-      if (!item || (epoch <= item.livedAt && !item.derived) || livesOnAs(item, memory))
+      const same = item && livesOnAs(item, memory) && (derived || !item.derived);
+      if (!item || (epoch <= item.livedAt && !item.derived) || same)
         reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: +memory.createdAt, revision, derived });
-      see(reading, { namespace, key, epoch });
-      reading.afresh.delete(name);
+      reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }
   }
@@ -140,23 +121,22 @@ export class Guard {
   appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], contended: boolean): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
-    const unnamed = reading && unnamedSince(reading);
+    const ofUnknown = reading && first >= 0 ? sourcesEpochOf(reading) : undefined;
     return operations.map((op, i) => {
       if (!("put" in op)) return op;
-      const keepSources = reading?.afresh.has(nameOf(op.put)) ? undefined : op.put.keepSources;
       const item = copiedBy(op.put, reading);
       const epochs = reading && {
         ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? Infinity),
-        ifSourcesEpoch: item?.readAt ?? (keepSources ? unnamed : undefined),
+        ifSourcesEpoch: item?.readAt ?? (op.put.keepSources ? ofUnknown : undefined),
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...(reading && basisOf(reading)) };
-      return { put: { ...op.put, keepSources, ...epochs, ...holdTo(item, op.put, contended), ...forAll } };
+      return { put: { ...op.put, ...epochs, ...holdTo(item, op.put, contended), ...forAll } };
     });
   }
 
   livesOn(owner: string, put: PutOf, { memory }: t.Found): boolean {
     const item = copiedBy(put, this.#owners.get(owner));
-    return !item || (!!memory && livesOnAs(item, memory));
+    return !item || (!!memory?.derived && livesOnAs(item, memory));
   }
 
   // Below store floor 3 any erase fails ifOwnerEpoch. So the run moves its epoch past
@@ -166,7 +146,7 @@ export class Guard {
     const reading = this.#owners.get(owner);
     if (!reading) return;
     if ("erase" in op) {
-      forget(reading, nameOf(op.erase));
+      reading.items.delete(nameOf(op.erase));
       reading.deletes.add((result as t.Erased).epoch);
     } else if ("put" in op && op.put.ifOwnerEpoch !== undefined) {
       const { epoch, revision } = result as t.Written;

@@ -31,6 +31,7 @@ from ._templates import OWNER, Labels, Scope, Templates
 _MAX_LIMIT = 1000  # of a page, and of the operations in a batch
 _MAX_ROUNDS = 4
 _MAX_CATCH_UPS = 16
+_MAX_WAIT = 10  # seconds, for a delete whose task may have been cancelled
 _GONE = "a derived item has gone, so its copy would have no sources; delete the item first to start it afresh"
 
 Step = tuple[str, Operation]  # with its owner
@@ -136,6 +137,9 @@ class Batch:
 
     def _catch_up(self, owner: str, ops: list[Operation]) -> Plan[None]:
         self.guard.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
+        under_way, began = self.guard.deleting.copy(), elapsed()  # the erase may be one of those
+        while under_way & self.guard.deleting and elapsed() - began < _MAX_WAIT:
+            yield 0.02
         for put in self.guard.in_doubt(owner, ops):
             self.guard.look_again(owner, put, (yield from _calls.get(self.session, owner, put.namespace, put.key)))
 
@@ -164,7 +168,7 @@ class Batch:
         guarded, tries, contended = self.guard.applied_to(owner, owner_id, ops, contended=False), 0, False
         while True:
             try:
-                results = yield from _calls.batch(self.session, owner, guarded, valid_for=self.valid_for)
+                return (yield from self._send_noted(owner, guarded))
             except NotFoundError as error:  # the only source that a put names, here or in a gateway, is its own item
                 raise StaleEpochError(_GONE) from error
             except (ConflictError, RevisionMismatchError, StaleEpochError) as error:
@@ -179,15 +183,19 @@ class Batch:
                 guarded = self.guard.applied_to(owner, owner_id, ops, contended=contended)
                 if guarded == refused or tries == _MAX_CATCH_UPS:
                     raise
-                continue
+
+    def _send_noted(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
+        with self.guard.sending(ops):
+            try:
+                results = yield from _calls.batch(self.session, owner, ops, valid_for=self.valid_for)
             except OutcomeUnknownError as error:
                 if error.results is None:
                     raise
                 results = error.results
             self._has_written |= ops[-1].writes
-            for op, result in zip(guarded, results, strict=True):
+            for op, result in zip(ops, results, strict=True):
                 self.guard.wrote(owner, op, result)
-            return results
+        return results
 
     def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:
         newest, best = List(filter=op.filter), Search(filter=op.filter, query=op.query)

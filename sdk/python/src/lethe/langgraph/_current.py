@@ -48,7 +48,7 @@ def _current_config() -> RunnableConfig:
 
 
 def _run_of(config: RunnableConfig) -> Run | None:
-    jobs: Run | None = config.get("configurable", {}).get(_JOBS_RUN)
+    jobs: Run | None = (config.get("configurable") or {}).get(_JOBS_RUN)
     return jobs or _carried(getattr(config.get("callbacks"), "inheritable_handlers", ()))
 
 
@@ -102,7 +102,7 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
     @functools.wraps(submit)
     def wrapper(executor: Any, payload: Any, /, config: RunnableConfig | None = None, **kwargs: Any) -> Any:
         if config := config or _current_config():  # a copy, since the caller may use its own again
-            config = {**config, "configurable": {**config.get("configurable", {}), _JOBS_RUN: current_run(config)}}
+            config = {**config, "configurable": {**(config.get("configurable") or {}), _JOBS_RUN: current_run(config)}}
         return submit(executor, payload, config, **kwargs)
 
     return wrapper

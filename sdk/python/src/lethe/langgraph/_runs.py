@@ -1,7 +1,8 @@
 """What one run of a graph has read, so that it cannot save it again after an erase."""
 
+import contextlib
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field, replace
 from datetime import datetime
 from typing import Any
@@ -12,7 +13,7 @@ from .._results import Found, Memory, Namespaces, Page
 from ._templates import Labels
 
 _MAX_BASIS = 1024
-_ANY_KEY = "(deleted)"
+_LAST_EPOCH = 2**53 - 1
 
 
 @dataclass(slots=True)
@@ -47,26 +48,15 @@ class _Reading:
     revision: int = 0  # it was given out no later than that epoch
     deletes: set[int] = field(default_factory=set)  # the epochs that the run's own made
     items: dict[tuple[Labels, str], _Item] = field(default_factory=dict)
-    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the first epoch of each
-    afresh: set[tuple[Labels, str]] = field(default_factory=set)  # it has deleted them, and not read them since
-
-    def see(self, name: tuple[Labels, str], epoch: int) -> None:
-        self.seen[name] = min(epoch, self.seen.get(name, epoch))
-
-    def forget(self, name: tuple[Labels, str]) -> None:
-        """No put is a copy of a deleted item, under any name. But its namespace has been read."""
-        self.items.pop(name, None)
-        self.afresh.add(name)
-        if name in self.seen:
-            self.see((name[0], _ANY_KEY), self.seen.pop(name))
-
-    def unnamed_since(self) -> int | None:
-        """If the basis is cut, the shard cannot tell which derived item a put under another name is a copy of."""
-        cut = len(self.seen) > _MAX_BASIS
-        return min((item.read_at for item in self.items.values() if item.derived), default=None) if cut else None
+    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the first epoch of each, also once deleted
 
     def copied_by(self, put: Put) -> _Item | None:
         return self.items.get((tuple(put.namespace), put.key)) if put.keep_sources else None
+
+    def sources_epoch(self) -> int | None:
+        """For a put that may copy a derived item under another name. The shard finds that in a whole basis."""
+        first = min((item.read_at for item in self.items.values() if item.derived), default=None)
+        return first if first is None or len(self.seen) > _MAX_BASIS else _LAST_EPOCH
 
     def basis(self) -> list[Basis]:
         """Of too many items, the first of each namespace stands for the others. Only a re-key can part them."""
@@ -92,6 +82,7 @@ class Guard:
     def __init__(self, by_id: dict[str | None, _Reading], lock: threading.Lock) -> None:
         self._owners: dict[str, _Reading] = {}  # by name; a renamed owner's names share one
         self._by_id, self._lock = by_id, lock
+        self.deleting: set[object] = set()  # a token for each of its batches with deletes that is under way
 
     def read(self, owner: str, reply: Found | Page | Namespaces, memories: Iterable[Memory]) -> None:
         epoch = reply.epoch
@@ -106,10 +97,10 @@ class Guard:
                 name = memory.namespace, memory.key
                 known = reading.items.get(name)
                 # If the one that it knows was derived, or may have been erased, the run may still put that one back.
-                if not known or (epoch <= known.lived_at and not known.derived) or known.lives_on_as(memory):
+                same = known and known.lives_on_as(memory) and known.derived <= memory.derived
+                if not known or (epoch <= known.lived_at and not known.derived) or same:
                     reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision, memory.derived)
-                reading.see(name, epoch)
-                reading.afresh.discard(name)
+                reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
 
@@ -131,19 +122,14 @@ class Guard:
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
         with self._lock:
             reading = self._owners.get(owner)
-            unnamed = reading.unnamed_since() if reading else None
+            of_unknown = reading.sources_epoch() if reading and puts else None
             for i, put in puts:
                 if reading and (item := reading.copied_by(put)):
                     put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
                     put = item.hold(put, contended=contended)
                 elif reading:
-                    keeps = put.keep_sources and (tuple(put.namespace), put.key) not in reading.afresh
-                    put = replace(
-                        put,
-                        if_owner_epoch=reading.epoch,
-                        keep_sources=keeps,
-                        if_sources_epoch=unnamed if keeps else None,
-                    )
+                    sources_epoch = of_unknown if put.keep_sources else None
+                    put = replace(put, if_owner_epoch=reading.epoch, if_sources_epoch=sources_epoch)
                 if i == puts[0][0]:  # the batch fails as a whole
                     basis = reading.basis() if reading else []
                     if len(basis) > _MAX_BASIS:
@@ -155,17 +141,27 @@ class Guard:
     def lives_on(self, owner: str, put: Put, found: Found) -> bool:
         with self._lock:
             item = self._owners[owner].copied_by(put)
-            return not item or (found.memory is not None and item.lives_on_as(found.memory))
+            return not item or (found.memory is not None and found.memory.derived and item.lives_on_as(found.memory))
 
     # Below store floor 3 any erase fails if_owner_epoch. So the run moves its epoch past
     # the erases that it can prove were not of the whole owner, nor of an item that it puts back.
+
+    @contextlib.contextmanager
+    def sending(self, ops: list[Operation]) -> Iterator[None]:
+        token = object()
+        if any(isinstance(op, EraseKey) for op in ops):
+            self.deleting.add(token)
+        try:
+            yield
+        finally:
+            self.deleting.discard(token)
 
     def wrote(self, owner: str, op: Operation, result: Any) -> None:
         with self._lock:
             if not (reading := self._owners.get(owner)):
                 return
             if isinstance(op, EraseKey):
-                reading.forget((tuple(op.namespace), op.key))
+                reading.items.pop((tuple(op.namespace), op.key), None)
                 reading.deletes.add(result.epoch)
             elif isinstance(op, Put) and op.if_owner_epoch is not None:
                 reading.epoch = max(reading.epoch, result.epoch)
