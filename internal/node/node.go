@@ -64,6 +64,8 @@ type Config struct {
 	OpenTarget func(location string) (backup.Bucket, error)
 	// HeedOtherWitnesses voids the witness if this id may have run from another directory since. It may be nil.
 	HeedOtherWitnesses func() error
+	// VoidedCount returns what the witness held, if this start has voided it. It may be nil.
+	VoidedCount func() *uint64
 }
 
 // A Host is a node's world. Its methods are safe for concurrent use.

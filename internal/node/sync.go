@@ -31,6 +31,7 @@ type syncer struct {
 	witness     Witness
 	count       uint64
 	diskCurrent bool // as found at the start
+	diskBehind  bool // likewise; neither is set if there was no witness
 
 	needed  bool     // there are log writes that no sync has begun to cover
 	next    []func() // waiting for those
@@ -52,16 +53,21 @@ func (n *Node) heedOtherWitnesses(stored *wire.View) error {
 func (n *Node) openSyncer(witness Witness) error {
 	s := &n.syncer
 	s.witness = witness
+	witnessed, ok := witness.Load()
+	voided := n.cfg.VoidedCount != nil && n.cfg.VoidedCount() != nil
+	if voided {
+		witnessed, ok = *n.cfg.VoidedCount(), true
+	}
 	err := n.read(func(r kv.Reader) error {
 		if stored := r.Get(layout.NodeSyncCount.Key()); len(stored) == 8 {
 			s.count = binary.BigEndian.Uint64(stored)
-			witnessed, ok := witness.Load()
 			s.diskCurrent = ok && s.count-witnessed <= 1 // one sync may have been under way
 			// Or the last start found it current, and was killed before it had told the witness.
 			s.diskCurrent = s.diskCurrent || ok && bytes.Equal(r.Get(layout.NodeStartCount.Key()), countBytes(witnessed))
 		}
 		return nil
 	})
+	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent, s.diskCurrent && !voided
 	// A random start, so that no other copy of the disk fits the counts to come. A
 	// current disk needs one too: a copy may share its count and lack its last writes,
 	// which were never acknowledged and now will be.
@@ -72,7 +78,6 @@ func (n *Node) openSyncer(witness Witness) error {
 	if !s.diskCurrent {
 		return n.forgetUnserved()
 	}
-	witnessed, _ := witness.Load()
 	return n.save(layout.NodeStartCount.Key(), countBytes(witnessed))
 }
 
@@ -94,9 +99,9 @@ func (n *Node) startSyncer() error {
 // ErrBehindWitness stops a node that has no peer to bring back what its disk has lost.
 var ErrBehindWitness = errors.New("the store lacks writes that this node has confirmed: it is damaged, or an old copy")
 
-// checkWitness deals with a disk that a valid witness does not vouch for.
+// checkWitness deals with a disk that its witness contradicts.
 func (n *Node) checkWitness() error {
-	if _, valid := n.syncer.witness.Load(); !valid || n.syncer.diskCurrent {
+	if !n.syncer.diskBehind {
 		return nil
 	}
 	if slices.ContainsFunc(n.groups, func(g *group) bool { return slices.Equal(g.replica.Voters, []wire.NodeID{n.cfg.ID}) }) {

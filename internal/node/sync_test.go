@@ -44,3 +44,38 @@ func TestASoleVoterThatIsBehindItsWitnessDoesNotOpen(t *testing.T) {
 	c.awaitLead()
 	c.expect("k", 1)
 }
+
+func (m *member) voidWitness() {
+	count := m.witness
+	m.witness, m.configure = nil, func(cfg *node.Config) { cfg.VoidedCount = func() *uint64 { return count } }
+}
+
+func TestASoleVoterThatIsBehindAVoidedWitnessDoesNotOpen(t *testing.T) {
+	c := newCluster(t, 1)
+	c.awaitLead()
+	m := c.members[0]
+	old := m.disk.Copy()
+	c.do(put("k", time.Hour))
+	m.kill()
+	latest := m.disk
+	m.voidWitness()
+	m.disk, m.mayStop = old, true
+	if m.start(); !errors.Is(m.stopped, node.ErrBehindWitness) {
+		t.Fatalf("on an old copy it got %v", m.stopped)
+	}
+	m.disk, m.mayStop = latest, false
+	m.start()
+	c.expect("k", 1)
+}
+
+func TestAVoidedWitnessVouchesForNothing(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	m := c.members[2]
+	m.kill()
+	m.voidWitness()
+	if m.start(); !m.shard().Rejoining {
+		t.Fatal("the node does not rejoin")
+	}
+}

@@ -23,7 +23,7 @@ func (w *Witness) HeedOthers(id wire.NodeID) error {
 	}
 	others := w.sumOfOthers(id)
 	if last, _ := seen.Load(); others != 0 && others != last {
-		w.page.next.Store(0)
+		w.void()
 	}
 	seen.Store(others)
 	return nil

@@ -22,8 +22,9 @@ import (
 // A Witness is a small file, mapped into memory so that a Store is one
 // instruction, which no kill can tear.
 type Witness struct {
-	page *page
-	path string
+	page   *page
+	path   string
+	voided *uint64
 }
 
 type page struct {
@@ -89,7 +90,7 @@ func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
 		return nil, err
 	}
 	if last, ok := latest.Load(); ok && last != nameOf(path) {
-		w.page.next.Store(0)
+		w.void()
 	}
 	latest.Store(nameOf(path))
 	return w, nil
@@ -143,7 +144,7 @@ func open(path string, boot [sha256.Size]byte) (*Witness, error) {
 		p.next.Store(0)
 		p.boot = boot
 	}
-	return &Witness{p, path}, nil
+	return &Witness{page: p, path: path}, nil
 }
 
 // Load returns the last count that was stored since the machine booted.
@@ -151,6 +152,16 @@ func (w *Witness) Load() (count uint64, ok bool) {
 	next := w.page.next.Load()
 	return max(next, 1) - 1, next > 0
 }
+
+func (w *Witness) void() {
+	if count, ok := w.Load(); ok {
+		w.voided = &count
+	}
+	w.page.next.Store(0)
+}
+
+// Voided returns the count that this process has voided, or nil. It vouches for nothing, but still shows a disk that is behind it.
+func (w *Witness) Voided() *uint64 { return w.voided }
 
 // Store sets the count.
 func (w *Witness) Store(count uint64) { w.page.next.Store(count + 1) }
