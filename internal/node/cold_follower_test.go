@@ -1,0 +1,37 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+)
+
+// lagOfABusyFollower writes to one owner after another, while a follower's turns are long.
+func lagOfABusyFollower(t *testing.T, owners int) uint64 {
+	c := newSmallCluster(t)
+	leader, busy := c.members[0], c.members[2]
+	c.owner = "owner0"
+	c.do(put("kept", time.Hour))
+	c.wait(time.Second)
+	busy.turnEvery = 100 * time.Millisecond
+	for range 10 * time.Second / node.TickEvery {
+		for range 8 {
+			c.owner = fmt.Sprint("owner", c.requests%uint64(owners))
+			leader.submit(c.request(put("k", time.Hour)))
+		}
+		c.wait(node.TickEvery)
+	}
+	return leader.shard().Applied - busy.shard().Applied
+}
+
+func TestABusyFollowerKeepsUpWithWritesToColdOwners(t *testing.T) {
+	if openbug.Reproduces(t, "with cold owners it lacks") {
+		return
+	}
+	if warm, cold := lagOfABusyFollower(t, 1), lagOfABusyFollower(t, 1e6); cold > 2*warm+500 {
+		t.Fatalf("with cold owners it lacks %d entries, and with a warm one %d", cold, warm)
+	}
+}

@@ -1,0 +1,31 @@
+# A busy follower stays behind for as long as the load lasts
+
+**Open.** No data is lost and no answer is wrong, but `can-stop` refuses to stop its peers meanwhile.
+
+**How it showed.** A tester of the core saw a node catch up only after 75 s and 82 s, where the promise check allows 60 s (`hung+backup`, seed 1019; `upgrade3+tls+doors`, seed 1016).
+In a repeat of each, the first held. The second took 65 s in one round, and in another had not caught up after 185 s. Five nodes and their clients shared three cores of a machine with a load of about 80.
+
+**Cause.** It was node 2 each time. As the only node of its zone it holds a replica of every shard, so it has the most to apply. A shard commits at the pace of its faster majority, so nothing waits for it.
+
+An entry whose rows are not cached is evaluated off the loop, and its shard goes on only in a later turn. Up to 16 small writes are read ahead, and a re-key's batches are not.
+So a shard applies at most 17 such entries a turn, and a busy node's turns are long: node 2 took about 110 a second.
+
+A third run sampled why its shards waited while they were behind. It caught up in 29 s.
+
+| Waited for | Share |
+|---|---|
+| An evaluation off the loop | 87% |
+| Write-back | 9% |
+| Entries from the leader | 2% |
+| The same, while it withheld an acknowledgement | None |
+| A snapshot, a sync or its next turn | 2% |
+
+So [the replication budget](replication-without-a-budget.md) was not the cause there. A follower that took 26 snapshots in another run (`return`, seed 1007) was not traced.
+
+| Attempt | Result |
+|---|---|
+| Read 256 entries ahead, also past a re-key's batches | The test passes with 256. On real processes node 2 still took 67 s, and waited mostly for write-back instead. It lacks CPU. |
+| Have a follower that is behind read on the loop | Not built. A slow disk would then hold up the shards that it leads. |
+| Have leaders slow down for it | Not built. One slow node would slow all its shards. |
+
+**Test.** `TestABusyFollowerKeepsUpWithWritesToColdOwners` is expected to fail. After 10 s its follower lacks 1,551 entries, against 64 with a cached owner.
