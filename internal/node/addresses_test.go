@@ -353,6 +353,21 @@ func TestAFormerMachineFromBeforeGenerationsTakesOverWithARejoin(t *testing.T) {
 	c.expect("k", 1)
 }
 
+// Otherwise declare-lost, which listens for as long, would find that it hears nobody.
+func TestARebootedNodeOnANewAddressIsFoundAtOnce(t *testing.T) {
+	c := newClusterOfFive(t)
+	m := c.members[4]
+	c.cutPower(func() { m.movedTo = "elsewhere" })
+	heard := false
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		heard = heard || from == m.id && letter.Topic == wire.BeatBackTopic
+		return false
+	}
+	if c.wait(node.Lately / 2); !heard {
+		t.Fatal("it has answered no heartbeat")
+	}
+}
+
 func TestANodeThatWasMetMovesWithoutARejoin(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)
 	c.do(put("k", time.Hour))

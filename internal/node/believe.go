@@ -55,19 +55,32 @@ func (n *Node) believes(said wire.NodeAddress, rejoinedFor []uint64) bool {
 		met.Generation == said.Generation && met.Listed == listed || slices.Contains(rejoinedFor, n.peers.incarnation)
 }
 
-// doubt first leaves time to meet the node at its listed address, which may be a proxy's.
-// It pauses, since two that doubt each other would answer each other without end.
+// doubt pauses, since two that doubt each other would answer each other without end.
 func (n *Node) doubt(said wire.NodeAddress, now time.Duration) {
-	if p := n.peer(said.Node); now-n.startedAt >= Lately && now-p.doubtedAt >= hailEvery/2 {
+	if p := n.peer(said.Node); p.doubtedAt == 0 || now-p.doubtedAt >= hailEvery/2 {
 		p.doubtedAt = now
 		n.hailAnyoneAt(said.Address, said.Node)
 	}
 }
 
-// rejoinFor answers a doubt, unless the peer reaches this node anyway, or has had no time to.
+// A doubter is a peer's process that does not believe this node.
+type doubter struct {
+	incarnation uint64
+	since       time.Duration
+}
+
+// rejoinFor answers a doubt. A node that serves first leaves the peer time to reach it at its
+// listed address, which may be a proxy's.
 func (n *Node) rejoinFor(mail *wire.Mail, now time.Duration) {
-	g := &n.generations
-	if now-n.startedAt < Lately || n.hears(mail.From, now) || slices.Contains(g.rejoinedFor, mail.FromIncarnation) {
+	g, p := &n.generations, n.peer(mail.From)
+	if p.doubter.incarnation != mail.FromIncarnation {
+		p.doubter = doubter{mail.FromIncarnation, now}
+	}
+	serves := slices.ContainsFunc(n.groups, func(each *group) bool {
+		rejoining, _ := each.replica.Rejoining()
+		return !rejoining
+	})
+	if serves && now-p.doubter.since < Lately || n.hears(mail.From, now) || slices.Contains(g.rejoinedFor, mail.FromIncarnation) {
 		return
 	}
 	n.cfg.Logger.Info("a peer has this node at another address, and does not know its store; its replicas rejoin", "peer", mail.From)

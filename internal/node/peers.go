@@ -47,6 +47,7 @@ type peer struct {
 	stalledAt   time.Duration // when it last said that its disk has stalled
 	hailedAt    time.Duration
 	doubtedAt   time.Duration
+	doubter     doubter
 	refuseAt    string // where the answer goes to the mail in hand, if its address is not believed
 	news        newsExchange
 }

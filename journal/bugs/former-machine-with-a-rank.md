@@ -15,7 +15,7 @@ It asks any other store to rejoin, in a hail that shows no link's challenge. Thi
 By those, a founder that went back on purpose to a machine which it had left under a released binary was neither believed nor made to rejoin, as the same tester found.
 
 **Cost.** A store that a peer has not met rejoins once for that peer, which waits for all. That includes a healthy node, if it has moved and the peer returns on an old disk or with a stale list.
-Neither side acts in its first 1.5 s, so a node that starts on an unlisted address after a reboot is found that much later. The hail and the identity have new fields, in store version 4.
+Unless it is rejoining anyway, it first waits 1.5 s to be reached at its listed address. The hail and the identity have new fields, in store version 4.
 
 **Options that fail,** by reasoning unless a test or seed is named.
 
@@ -25,6 +25,7 @@ Neither side acts in its first 1.5 s, so a node that starts on an unlisted addre
 | Believe one that outranks a known one | The successor may have begun under a released binary, and have rank zero. |
 | Believe a generation that began in the sender's process | A former machine may have run all along, cut off. |
 | Answer each hail with a doubt | Two nodes flooded each other, in the simulator's seeds 5000000000 and 5000000027. |
+| Have every node wait 1.5 s from its start | `TestDeclareLostReachesNodesThatHaveMoved` failed now and then, since rebooted nodes were found too late. |
 | Believe a rank that is later than the receiver's upgrade | It rests on the clocks. |
 
-**Tests.** `TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor`, `TestAFormerMachineFromBeforeGenerationsTakesOverWithARejoin` and `TestANodeThatWasMetMovesWithoutARejoin` in `internal/node`.
+**Tests.** `TestAFormerMachineIsNotBelievedByAPeerThatMissedItsSuccessor`, `TestAFormerMachineFromBeforeGenerationsTakesOverWithARejoin`, `TestARebootedNodeOnANewAddressIsFoundAtOnce` and `TestANodeThatWasMetMovesWithoutARejoin` in `internal/node`.
