@@ -10,6 +10,9 @@
 
 **Tried.** A bound of 4 MiB alone: 32 trials of 60 ms still ran back to back, and 4 of 192 puts got `outcome_unknown`. It also refused twenty scans of 1,000 ordinary records, which `TestNoScanHoldsUpTheLog` wants served.
 
+**Open.** A tester of this fix still had up to a quarter of another key's searches refused, since one value takes a second to fold and is one step. Eight times the patience for a key that waits behind
+another did not end that: 7 of 35 were refused. `TestASearchAsksItsPaceWithinAValueThatIsSlowToFold` is expected to fail.
+
 **Cost.** At floor 2, a batch with writes, over a dozen reads and a filter that examines 16 to 64 MiB now gets `too_large`. One key's such batches may examine 8 MiB a second on each node.
 On a busy machine a middling read may start again in the lanes of huge ones. A read still waits for a turn that is under way: in one run of each script, up to 3.6 s and 7.0 s, and none was refused.
 

@@ -52,3 +52,22 @@ func (b *bench) expectCheapFetch() {
 		})
 	}
 }
+
+// A read leaves its lane only when it asks its pace, and this value takes a second to fold.
+func TestASearchAsksItsPaceWithinAValueThatIsSlowToFold(t *testing.T) {
+	if openbug.Reproduces(t, "in one step") {
+		return
+	}
+	b := newBench(t)
+	b.ok("ada", put("large/1", `"`+strings.Repeat("\ufdfa", 300_000)+`"`, forever))
+	req, longest := b.request("ada", wire.Op{Kind: wire.Search, Query: "tea", Limit: 1}), 0
+	anyone, _ := new(access.Keyring).Identify(access.Plain, nil)
+	permit, _ := anyone.Permit(req, 0)
+	admission, _ := b.state.Admit(req, permit)
+	b.view(func(r packed.Reader) {
+		admission.WithPace(func(bytes int) bool { longest = max(longest, bytes); return true }).Read(wire.MaxRecordsBytes, r, b.now, nil)
+	})
+	if longest > 256<<10 {
+		t.Errorf("it folds %d bytes in one step", longest)
+	}
+}
