@@ -10,6 +10,7 @@ import (
 // lends rewrites a part of what it keeps back. Once that is gone it is cramped: leaders log no
 // more, it applies none as a follower, and it frees its garbage. What that does not bring back was
 // no garbage, and it then lends a part of the rest. So no lack of space stops rewrites for good.
+// Renewals may take as much again meanwhile, so that other rewrites do not stop them.
 const (
 	freePerLent = 8
 	// Other leaders have heard the same.
@@ -31,11 +32,16 @@ const (
 	tidyingKeys
 )
 
-func (sp *space) cramped() bool { return sp.full() && sp.free < sp.loan.of-sp.loan.of/freePerLent }
+// hasLent reports whether so many times the loan is gone.
+func (sp *space) hasLent(times uint64) bool {
+	return sp.full() && sp.free < sp.loan.of-times*sp.loan.of/freePerLent
+}
+
+func (sp *space) cramped() bool { return sp.hasLent(1) }
 
 // leeway is how much rewrites may take.
 func (sp *space) leeway() uint64 {
-	if sp.cramped() {
+	if sp.hasLent(2) {
 		return 0
 	}
 	return sp.spare + (sp.free-min(sp.spare, sp.free))/freePerLent + 1
@@ -68,19 +74,20 @@ func (n *Node) reviewLoan() {
 }
 
 // lacksLeeway reports whether a node has no room for more rewrites.
-func (sp *space) lacksLeeway(id wire.NodeID) bool {
+func (sp *space) lacksLeeway(kind rewriteKind, id wire.NodeID) bool {
 	allowed, tight := sp.tight[id]
-	return tight && uint64(sp.rewriting+sp.rewritten)*leewayPerRewritten >= allowed.leeway
+	return tight && (allowed.cramped && kind != renewalRewrite ||
+		uint64(sp.rewriting[kind]+sp.rewritten[kind])*leewayPerRewritten >= allowed.leeway)
 }
 
 // outOfLeeway counts the leader as needed, since it must apply what it logs.
-func (g *group) outOfLeeway(now time.Duration) bool {
-	sp := &g.node.space
-	return sp.lacksLeeway(g.node.cfg.ID) || g.outOf(sp.lacksLeeway, now)
+func (g *group) outOfLeeway(kind rewriteKind, now time.Duration) bool {
+	lacks := func(id wire.NodeID) bool { return g.node.space.lacksLeeway(kind, id) }
+	return lacks(g.node.cfg.ID) || g.outOf(lacks, now)
 }
 
 func (s *shardGroup) reviewWaits(now time.Duration) bool {
-	return s.state.Reviewing() && s.outOfLeeway(now)
+	return s.state.Reviewing() && s.outOfLeeway(otherRewrite, now)
 }
 
 // defersRewrite reports whether a follower leaves an entry until it has freed its garbage.

@@ -40,7 +40,7 @@ func (n *Node) moveRows(now time.Duration) {
 		if order.Phase == wire.Move && s.anyLacksSpace() { // it leaves a copy of each row in quarantine
 			return false
 		}
-		if order.Phase == wire.Restore && s.outOfLeeway(now) { // a batch is small, and the node logs one at a time
+		if order.Phase == wire.Restore && s.outOfLeeway(otherRewrite, now) { // a batch is small, and the node logs one at a time
 			return false
 		}
 		return s.chore(s.state.NextMigrate(batch), now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })

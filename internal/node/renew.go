@@ -47,16 +47,17 @@ func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
 // if all have applied.
 func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
 	n, weight, kept := s.node, renewal.MostRewritten(), renewal.ReplyBytes()
+	line := &s.rewrites[renewalRewrite]
 	switch {
 	case weight == 0:
 		done(nil)
 		return
-	case len(s.rewrites.owners) > 0 && n.waitingReplies > n.replicationBytes():
+	case len(line.owners) > 0 && n.waitingReplies > n.replicationBytes():
 		done(wire.Refusal(errNoTurnToRenew))
 		return
 	}
 	n.waitingReplies += kept
-	s.awaitTurn(s.state.Place(req.Owner), weight, now, renewalPatience, func(t *turn, now time.Duration) {
+	line.awaitTurn(s.state.Place(req.Owner), func() int { return weight }, now, renewalPatience, func(t *turn, now time.Duration) {
 		switch n.waitingReplies -= kept; {
 		case t != nil:
 			s.renewNext(req, renewal, t, now, done)

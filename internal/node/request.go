@@ -128,7 +128,7 @@ func (req *request) answer(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
 	req.observe(resp.Err)
 	if t := req.turn; t != nil { // which has not ended if it was never logged
-		t.shard.node.post(func(time.Duration) { t.end() })
+		t.of.shard.node.post(func(time.Duration) { t.end() })
 	}
 	if req.exchange != nil {
 		req.exchange.Respond(resp)

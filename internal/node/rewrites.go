@@ -3,7 +3,6 @@ package node
 import (
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -27,8 +26,19 @@ var (
 	errNoTurnToRenew = memory.Errorf(memory.Unavailable, noTurn) // clients soon give up on a read that is overloaded
 )
 
-// rewrites are those of one shard's leader.
+// Renewals have their own line and their own part of the disks, since a record may expire while one waits.
+type rewriteKind uint8
+
+const (
+	otherRewrite rewriteKind = iota
+	renewalRewrite
+	rewriteKinds
+)
+
+// rewrites are those of one kind at one shard's leader.
 type rewrites struct {
+	shard   *shardGroup
+	kind    rewriteKind
 	weight  int                      // of the turns that have not ended
 	owners  []memory.Hash            // that wait, in the order in which they take turns
 	waiting map[memory.Hash][]waiter // by the owner's place
@@ -36,14 +46,14 @@ type rewrites struct {
 }
 
 type waiter struct {
-	weight int
+	weight func() int
 	until  time.Duration
 	then   func(t *turn, now time.Duration)
 }
 
 // A turn lasts until its entry has applied, or will not be logged.
 type turn struct {
-	shard  *shardGroup
+	of     *rewrites
 	weight int
 }
 
@@ -52,45 +62,42 @@ func (t *turn) end() {
 	if t == nil || t.weight == 0 {
 		return
 	}
-	s := t.shard
-	s.rewrites.weight -= t.weight
-	s.node.space.rewriting -= t.weight
-	if t.weight = 0; len(s.rewrites.owners) > 0 {
-		s.node.timers.add(0, s.giveTurns)
+	r, n := t.of, t.of.shard.node
+	r.weight -= t.weight
+	n.space.rewriting[r.kind] -= t.weight
+	if t.weight = 0; len(r.owners) > 0 {
+		n.timers.add(0, r.giveTurns)
 	}
 }
 
 // takeTurn returns nil if there is none now.
-func (s *shardGroup) takeTurn(weight int, now time.Duration) *turn {
-	r := &s.rewrites
-	if r.weight > 0 && r.weight+weight > loggedRewriteBytes || s.outOfLeeway(now) {
+func (r *rewrites) takeTurn(weight int, now time.Duration) *turn {
+	if r.weight > 0 && r.weight+weight > loggedRewriteBytes || r.shard.outOfLeeway(r.kind, now) {
 		return nil
 	}
 	r.weight += weight
-	s.node.space.rewriting += weight
-	return &turn{s, weight}
+	r.shard.node.space.rewriting[r.kind] += weight
+	return &turn{r, weight}
 }
 
 // awaitTurn calls then, perhaps at once. It passes nil if the wait was too long, or the node leads no more.
-func (s *shardGroup) awaitTurn(place memory.Hash, weight int, now, patience time.Duration, then func(*turn, time.Duration)) {
-	r := &s.rewrites
+func (r *rewrites) awaitTurn(place memory.Hash, weight func() int, now, patience time.Duration, then func(*turn, time.Duration)) {
 	if len(r.waiting[place]) == 0 {
 		r.owners = append(r.owners, place)
 	}
 	r.waiting[place] = append(r.waiting[place], waiter{weight, now + patience, then})
-	s.giveTurns(now)
+	r.giveTurns(now)
 }
 
-func (s *shardGroup) giveTurns(now time.Duration) {
-	r := &s.rewrites
+func (r *rewrites) giveTurns(now time.Duration) {
 	for len(r.owners) > 0 {
 		place := r.owners[0]
 		line := r.waiting[place]
 		first := line[0]
 		var t *turn
-		if now < first.until && s.replica.Leading() {
-			if t = s.takeTurn(first.weight, now); t == nil {
-				s.pollForTurns(now)
+		if now < first.until && r.shard.replica.Leading() {
+			if t = r.takeTurn(first.weight(), now); t == nil {
+				r.pollForTurns(now)
 				return
 			}
 		}
@@ -103,39 +110,12 @@ func (s *shardGroup) giveTurns(now time.Duration) {
 	}
 }
 
-func (s *shardGroup) pollForTurns(now time.Duration) {
-	if r := &s.rewrites; !r.polling {
+func (r *rewrites) pollForTurns(now time.Duration) {
+	if !r.polling {
 		r.polling = true
-		s.node.timers.add(now+TickEvery, func(now time.Duration) {
+		r.shard.node.timers.add(now+TickEvery, func(now time.Duration) {
 			r.polling = false
-			s.giveTurns(now)
+			r.giveTurns(now)
 		})
 	}
-}
-
-// awaitsTurn reports whether a write has touches that have had no turn. It then begins again, or is answered.
-func (w *write) awaitsTurn(now time.Duration) bool {
-	s, req := w.shard, w.request
-	weight := min(req.MostRewritten(), loggedRewriteBytes) // more would be refused as too much work
-	switch {
-	case weight == 0 || req.turn != nil:
-		return false
-	case req.missedTurn:
-		s.refuseIfLeading(req, errNoTurnToTouch, now)
-	default:
-		s.awaitTurn(w.place, weight, now, touchPatience, func(t *turn, now time.Duration) {
-			req.turn, req.missedTurn = t, t == nil
-			s.write(req, now)
-		})
-	}
-	return true
-}
-
-// touchWeight returns the most that an entry's touches may write.
-func touchWeight(e *wire.Entry) int {
-	var req wire.Request
-	if e.Kind != wire.WriteEntry || codec.Decode(e.Body, &req) != nil {
-		return 0
-	}
-	return req.MostRewritten()
 }

@@ -60,7 +60,11 @@ func newSlowlyPurgingCluster(t *testing.T) (c *cluster, hosts []*slowPurger) {
 
 // cramp takes half of what full disks keep back, as garbage would. They cannot free it until release is called.
 func (c *cluster) cramp(hosts ...*slowPurger) (release func()) {
-	for _, free := range []uint64{nearlyFull, nearlyFull / 2} {
+	return c.crampTo(nearlyFull/2, hosts...)
+}
+
+func (c *cluster) crampTo(left uint64, hosts ...*slowPurger) (release func()) {
+	for _, free := range []uint64{nearlyFull, left} {
 		for _, host := range hosts {
 			host.disk.SetFree(free)
 			host.holds = free < nearlyFull
@@ -182,11 +186,7 @@ func TestABurstOfTouchesCannotOutrunTheNewsOfAFullDisk(t *testing.T) {
 
 func TestBatchesOfTouchesWaitBeforeTheLogAndOwnersTakeTurns(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)
-	var batch []wire.Op
-	for i := range 25 {
-		c.do(put(fmt.Sprint(i), time.Hour))
-		batch = append(batch, touch(fmt.Sprint(i)))
-	}
+	batch := c.touchesOf(putOfSize("", 600<<10))
 	flooder := c.owner
 	c.owner = "light"
 	c.do(put("k", time.Hour))
@@ -202,7 +202,73 @@ func TestBatchesOfTouchesWaitBeforeTheLogAndOwnersTakeTurns(t *testing.T) {
 	c.until("all are answered", func() bool { return !slices.ContainsFunc(answers, func(r *wire.Response) bool { return !answered(r) }) })
 	refused := slices.DeleteFunc(answers, func(resp *wire.Response) bool { return resp.Err == nil || resp.Err.Code != memory.Overloaded })
 	if len(refused) < 50 || len(refused) == 150 {
-		t.Errorf("%d of 150 were refused, though each may copy 25 MiB, and a second has ten syncs", len(refused))
+		t.Errorf("%d of 150 were refused, though each copies 15 MiB, and a second has ten syncs", len(refused))
+	}
+}
+
+// touchesOf puts 25 records like one, and returns a batch that touches them.
+func (c *cluster) touchesOf(op wire.Op) (batch []wire.Op) {
+	for i := range 25 {
+		op.Key = fmt.Sprint(i)
+		c.do(op)
+		batch = append(batch, touch(op.Key))
+	}
+	return batch
+}
+
+// servedIn submits a batch many times at once, and returns how many are served in some time.
+func (c *cluster) servedIn(wait time.Duration, times int, batch []wire.Op) int {
+	var answers []*wire.Response
+	leader := c.awaitLead()
+	for range times {
+		answers = append(answers, leader.submit(c.request(batch...)))
+	}
+	c.wait(wait)
+	return len(slices.DeleteFunc(answers, func(resp *wire.Response) bool { return len(resp.Results) == 0 }))
+}
+
+func TestBatchesOfSmallTouchesShareTheLog(t *testing.T) {
+	for _, bytes := range []int{1, 10 << 10} { // in the row, and apart
+		c := newCurrentCluster(t, 3, nil)
+		batch := c.touchesOf(putOfSize("", bytes))
+		c.syncTakes = 100 * time.Millisecond
+		if served := c.servedIn(time.Second, 64, batch); served != 64 {
+			t.Errorf("with values of %d bytes, ten syncs serve %d of 64", bytes, served)
+		}
+	}
+}
+
+func TestTouchesWeighThePutsAheadOfThem(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	c.syncTakes = 100 * time.Millisecond
+	c.awaitLead().submit(c.request(putOfSize("k", 1000<<10)))
+	if served := c.servedIn(350*time.Millisecond, 200, []wire.Op{touch("k")}); served == 0 || served > 4*32 {
+		t.Errorf("%d MB were copied within four syncs", served)
+	}
+}
+
+func TestARenewalDoesNotWaitForItsOwnersTouches(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	c.do(put("k", time.Hour))
+	batch := slices.Repeat([]wire.Op{touch("large")}, 25)
+	c.do(putOfSize("large", 600<<10))
+	c.syncTakes = 100 * time.Millisecond
+	c.servedIn(100*time.Millisecond, 50, batch)
+	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestRenewalsGoOnWhenTouchesHaveUsedUpTheLoan(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	c.crampTo(nearlyFull*13/16, hosts...)
+	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err != nil {
+		t.Error(err)
+	}
+	if c.awaitLead().refusalOf(c.request(touch("k"))) == nil {
+		t.Error("a touch has passed")
 	}
 }
 

@@ -24,7 +24,8 @@ type shardGroup struct {
 
 	preparation preparation
 	logged      loggedWrites
-	rewrites    rewrites
+	rewrites    [rewriteKinds]rewrites
+	puts        putTally
 
 	answering map[batchID]bool      // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place
@@ -51,7 +52,9 @@ func (n *Node) openShard(id wire.GroupID, roster wire.Roster, diskCurrent bool) 
 	s := &shardGroup{answering: map[batchID]bool{}, holds: map[memory.Hash]*hold{}}
 	s.logged.byOwner = map[memory.Hash][]*write{}
 	s.logged.review()
-	s.rewrites.waiting = map[memory.Hash][]waiter{}
+	for kind := range rewriteKinds {
+		s.rewrites[kind] = rewrites{shard: s, kind: kind, waiting: map[memory.Hash][]waiter{}}
+	}
 	s.reads = n.reads.NewShard()
 	s.group = n.newGroup(id, s)
 	if err := s.start(roster, diskCurrent); err != nil {
@@ -72,7 +75,11 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 		return applied{}, discard(b, err)
 	}
 	if s.term != 0 {
-		s.node.space.rewritten += max(b.Written()-len(e.Body), 0)
+		kind := otherRewrite
+		if e.Kind == wire.RenewEntry {
+			kind = renewalRewrite
+		}
+		s.node.space.rewritten[kind] += max(b.Written()-len(e.Body), 0)
 	}
 	mark(b)
 	if outcome.Child != nil {

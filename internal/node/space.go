@@ -40,13 +40,14 @@ type space struct {
 	tight  map[wire.NodeID]allowance // those that have lately had less than ampleBytes
 
 	loan      loan
-	rewriting int // the most that the rewrites may write whose turns have not ended
-	rewritten int // by its entries as a leader, and so lately that no report may show it
+	rewriting [rewriteKinds]int // the most that the rewrites may write whose turns have not ended
+	rewritten [rewriteKinds]int // by its entries as a leader, and so lately that no report may show it
 }
 
 type allowance struct {
 	upTo    int64 // of space.logged
 	leeway  uint64
+	cramped bool
 	needed  bool
 	heardAt time.Duration
 }
@@ -67,7 +68,9 @@ func (n *Node) openSpace() {
 func (n *Node) measureSpace(now time.Duration) {
 	sp := &n.space
 	maps.DeleteFunc(sp.tight, func(id wire.NodeID, a allowance) bool { return id != n.cfg.ID && now-a.heardAt > silentAfter })
-	sp.rewritten = sp.rewritten * 3 / 4
+	for kind, bytes := range sp.rewritten {
+		sp.rewritten[kind] = bytes * 3 / 4
+	}
 	if sp.measuring || now < sp.measureAt {
 		return
 	}
@@ -94,7 +97,7 @@ func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 }
 
 func (sp *space) report(now time.Duration) *wire.Spare {
-	return &wire.Spare{Bytes: sp.spare, Leeway: sp.leeway(), Needed: now < sp.neededTil}
+	return &wire.Spare{Bytes: sp.spare, Leeway: sp.leeway(), Cramped: sp.cramped(), Needed: now < sp.neededTil}
 }
 
 // tellSpare answers a heartbeat.
@@ -111,7 +114,7 @@ func (n *Node) noteSpare(of wire.NodeID, spare *wire.Spare, now time.Duration) {
 		return
 	}
 	// The writes in hand may have yet to reach that disk.
-	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Leeway, spare.Needed, now}
+	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Leeway, spare.Cramped, spare.Needed, now}
 }
 
 // anyLacksSpace is for work that can wait, and so should fill no replica's disk.

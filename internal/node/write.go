@@ -129,6 +129,7 @@ func (w *write) propose(e *wire.Entry, now time.Duration) (proposed bool) {
 	}})
 	if proposed {
 		s.logged.add(w)
+		*s.puts.of(w.place) += w.putBytes()
 	}
 	return proposed
 }

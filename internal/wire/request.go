@@ -60,11 +60,14 @@ func (r *Request) Renews() bool {
 	return r.has(func(op *Op) bool { return op.Renew })
 }
 
+// MostTouched is how many bytes one touch may copy.
+const MostTouched = memory.MaxValueBytes + memory.MaxEmbeddingsBytes
+
 // MostRewritten returns how many bytes its touches may copy, whose records it does not carry.
 func (r *Request) MostRewritten() (bytes int) {
 	for i := range r.Ops {
 		if r.Ops[i].Kind == Touch {
-			bytes += memory.MaxValueBytes + memory.MaxEmbeddingsBytes
+			bytes += MostTouched
 		}
 	}
 	return bytes

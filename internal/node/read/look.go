@@ -2,6 +2,7 @@ package read
 
 import (
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -15,25 +16,41 @@ func (s *Shard) LookCached(req *wire.Request) (fresh *wire.Fresh, hit bool) {
 
 // Look does it in a lane. An error only means that the replicas will look for themselves.
 func (s *Shard) Look(req *wire.Request, done func(*wire.Fresh)) {
+	lookInLane(s, req, nil, (*shard.State).Look, done)
+}
+
+// WeighCached is shard.State.WeighTouches on memory alone, for the node's loop.
+func (s *Shard) WeighCached(req *wire.Request) (bytes int, hit bool) {
+	hit = s.onCached(s.state.Place(req.Owner), func(r packed.Reader) { bytes = s.state.WeighTouches(r, req) })
+	return bytes, hit
+}
+
+// Weigh does it in a lane.
+func (s *Shard) Weigh(req *wire.Request, done func(bytes int)) {
+	lookInLane(s, req, req.MostRewritten(), (*shard.State).WeighTouches, done)
+}
+
+// lookInLane passes done what look returns, or else unknown.
+func lookInLane[T any](s *Shard, req *wire.Request, unknown T, look func(*shard.State, packed.Reader, *wire.Request) T, done func(T)) {
 	host, lanes := s.server.host, s.server.lanes[short]
 	lanes.add(party{owner: req.Owner}, host.Elapsed(), func(in *line) {
-		fresh := s.look(req)
+		found := unknown
+		if state, snapshot := s.viewOf(req.Owner); snapshot != nil {
+			if result := look(state, snapshot, req); snapshot.Close() == nil {
+				found = result
+			}
+		}
 		lanes.leave(in, host.Elapsed())
-		done(fresh)
+		done(found)
 	})
 }
 
-func (s *Shard) look(req *wire.Request) *wire.Fresh {
+// viewOf returns no snapshot if the shard does not hold the owner.
+func (s *Shard) viewOf(owner string) (*shard.State, packed.Snapshot) {
 	s.mu.RLock()
-	state := s.state
-	if !state.WantsLook(req) {
-		s.mu.RUnlock()
-		return nil
+	defer s.mu.RUnlock()
+	if !s.state.MayLookAt(owner) {
+		return nil, nil
 	}
-	snapshot := s.server.store.SnapshotOf(state.Place(req.Owner))
-	s.mu.RUnlock()
-	if fresh := state.Look(snapshot, req); snapshot.Close() == nil {
-		return fresh
-	}
-	return nil
+	return s.state, s.server.store.SnapshotOf(s.state.Place(owner))
 }

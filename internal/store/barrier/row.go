@@ -166,6 +166,12 @@ func (l Live) Embedding() memory.Vector {
 	return l.owner.apart(layout.EmbeddingPart, l.row.revision)
 }
 
+// ContentBytes is the size of what a row holds beside its header, dead or alive.
+func (o *Owner) ContentBytes(row *Row) int {
+	content := Live{owner: o, row: row}
+	return len(content.Value()) + len(content.Embedding()) + len(row.lineage) + len(row.pedigree)
+}
+
 // Header is the record without its value and embedding.
 func (l Live) Header() memory.Record { return l.row.header(l.expiresAt) }
 

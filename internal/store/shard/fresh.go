@@ -19,7 +19,12 @@ import (
 
 // WantsLook reports whether Look could spare the replicas anything.
 func (s *State) WantsLook(req *wire.Request) bool {
-	return s.strict() && !s.Closed() && s.rules.Range.Contains(s.Place(req.Owner)) && slices.ContainsFunc(req.Ops, isPlainPut)
+	return s.strict() && s.MayLookAt(req.Owner) && slices.ContainsFunc(req.Ops, isPlainPut)
+}
+
+// MayLookAt reports whether the shard is open, and holds an owner.
+func (s *State) MayLookAt(owner string) bool {
+	return !s.Closed() && s.rules.Range.Contains(s.Place(owner))
 }
 
 func isPlainPut(op wire.Op) bool { return op.Kind == wire.Put && op.Line == nil }
@@ -27,6 +32,9 @@ func isPlainPut(op wire.Op) bool { return op.Kind == wire.Put && op.Line == nil 
 // Look returns what to log beside a request if none of its puts' names has a row, and
 // otherwise nil. The reader goes with the State.
 func (s *State) Look(r packed.Reader, req *wire.Request) *wire.Fresh {
+	if !s.WantsLook(req) {
+		return nil
+	}
 	v := barrier.Read(r, &s.rules.barrier, s.time, 0)
 	o, fresh := v.Owner(s.Place(req.Owner)), true
 	for i := range req.Ops {
