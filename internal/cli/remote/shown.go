@@ -4,16 +4,16 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // ErrWithdrawn means that the rest of some output may no longer be shown.
-var ErrWithdrawn = memory.Errorf(memory.Unavailable, "a memory was erased or expired while the output waited for its reader, so that is cut short; ask again")
+var ErrWithdrawn = memory.Errorf(memory.Unavailable, "the output waited for its reader, and is cut short: a memory was erased or has expired, or was rewritten and the earlier value may have been; ask again")
 
 // A Shown is a reply whose reader may take longer than any validity lasts.
 type Shown struct {
@@ -45,25 +45,19 @@ func (s *Shown) Check(ctx context.Context) error {
 	for i := range body.Memories {
 		all = append(all, SightingOf(&body.Memories[i], body.Epoch))
 	}
-	for range maxLapses {
-		validUntil := host.Elapsed() + wire.MaxValidity
-		for rest := all; len(rest) > 0; {
-			now, until, err := s.gateway.GetAgain(ctx, rest, false)
-			if err != nil {
-				return err
-			}
-			for _, each := range now {
-				if !each.Stands {
-					return ErrWithdrawn
-				}
-			}
-			rest, validUntil = rest[len(now):], min(validUntil, until)
-		}
-		if s.validUntil = validUntil; !s.lapsed() {
-			return nil
-		}
+	if len(all) == 0 {
+		return nil
 	}
-	return ErrLapsed
+	// In one request, since all must be valid at the same moment.
+	now, validUntil, err := s.gateway.GetAgain(ctx, all, false)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(now, func(each Again) bool { return !each.Stands }) {
+		return ErrWithdrawn
+	}
+	s.validUntil = validUntil
+	return nil
 }
 
 // A Sighting is what it takes to tell whether a memory that was read may still be shown.
@@ -72,7 +66,7 @@ type Sighting struct {
 	Revision  uint64
 	epoch     uint64
 	expiresAt *time.Time
-	bytes     int
+	Bytes     int // about, in a reply
 }
 
 // SightingOf takes a memory, and the epoch of its read.
@@ -93,15 +87,12 @@ type Again struct {
 	Stands bool // what was read before may still be shown
 }
 
-// GetAgain takes so many memories, or fewer if they are large.
-const againOps, againBytes = 100, 1 << 20
-
-// GetAgain gets the first few of one owner's memories, and says when that lapses, on host.Elapsed.
+// GetAgain gets some of one owner's memories, and says when that lapses, on host.Elapsed.
 func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings bool) (now []Again, validUntil time.Duration, _ error) {
 	batch := &api.Batch{Owner: seen[0].Owner}
-	for i, size := 0, 0; i < min(len(seen), againOps) && size < againBytes; i++ {
+	for i := range seen {
 		get := &api.Get{Name: api.Name{Namespace: seen[i].Namespace, Key: seen[i].Key}, WithEmbeddings: withEmbeddings}
-		batch.Operations, size = append(batch.Operations, api.Operation{Get: get}), size+seen[i].bytes
+		batch.Operations = append(batch.Operations, api.Operation{Get: get})
 	}
 	var found api.Results[api.Found]
 	shown, err := g.Show(ctx, Request{Path: api.PathBatch, Body: batch, Validity: wire.MaxValidity}, func(reply []byte) error {

@@ -9,7 +9,6 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/outlet"
-	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A line is a memory on its way to an export.
@@ -27,8 +26,8 @@ func (e *Exporter) lineOf(m *api.Memory, epoch uint64) line {
 	return line{Sighting: remote.SightingOf(m, epoch), text: text}
 }
 
-// A line whose memory goes when it is half written ends the export. So a validity is renewed early, between lines.
-const lineTime = wire.MaxValidity / 3
+// renewBytes is how much is got again at once.
+const renewBytes = 1 << 20
 
 var errRenew = errors.New("the lines must be renewed")
 
@@ -40,6 +39,9 @@ func (e *Exporter) write(ctx context.Context, lines []line, validUntil time.Dura
 		for i := range lines[:valid] {
 			text = append(text, lines[i].text...)
 		}
+		// A line whose memory goes when it is half written ends the export. So a validity is renewed
+		// early, between lines: in the last third of what the way here has left of it.
+		lineTime := (validUntil - host.Elapsed()) / 3
 		var sent int
 		sent, err = outlet.Write(ctx, e.Out, text, func(sent int) error {
 			if left := validUntil - host.Elapsed(); left <= 0 || left < lineTime && sent > 0 && text[sent-1] == '\n' {
@@ -79,9 +81,9 @@ func (e *Exporter) advance(lines []line, sent int) []line {
 
 // renew makes the first few lines valid again, and says how many and until when.
 func (e *Exporter) renew(ctx context.Context, lines []line) (renewed []line, valid int, validUntil time.Duration, _ error) {
-	seen := make([]remote.Sighting, len(lines))
-	for i := range lines {
-		seen[i] = lines[i].Sighting
+	var seen []remote.Sighting
+	for i, size := 0, 0; i < min(len(lines), e.pageSize) && size < renewBytes; i++ {
+		seen, size = append(seen, lines[i].Sighting), size+lines[i].Bytes
 	}
 	now, validUntil, err := e.Gateway.GetAgain(ctx, seen, true)
 	for i, again := range now {

@@ -1,0 +1,41 @@
+package remote
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+// From far away, the first of several replies would lapse before the last had come.
+func TestALapsedListIsCheckedInOneRequest(t *testing.T) {
+	m := api.Memory{Revision: 1, Value: slices.Repeat([]byte("1"), 4000)}
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == api.PathBatch {
+			calls.Add(1)
+		}
+		var batch api.Batch
+		_ = json.NewDecoder(r.Body).Decode(&batch) // a wrong count of results fails the check
+		w.Header().Set("Content-Type", "application/json")
+		w.Header().Set(api.HeaderValidFor, "600000")
+		_ = json.NewEncoder(w).Encode(api.Results[api.Found]{Results: slices.Repeat([]api.Found{{Memory: &m}}, len(batch.Operations))})
+	}))
+	defer server.Close()
+	g, err := New(Options{Endpoint: server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, err := json.Marshal(api.Page{Memories: slices.Repeat([]api.Memory{m}, 1000)})
+	if err != nil {
+		t.Fatal(err)
+	}
+	shown := Shown{g, api.PathList, reply{body: page, lapses: true}}
+	if err := shown.Check(t.Context()); err != nil || calls.Load() != 1 {
+		t.Errorf("it took %d requests: %v", calls.Load(), err)
+	}
+}

@@ -1,0 +1,40 @@
+package transfer
+
+import (
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+func TestRepliesWithLittleValidityLeftStillYieldManyLines(t *testing.T) {
+	t.Parallel()
+	const memories = 50
+	var renewals atomic.Int64
+	s := newSite(t).through(nil, func(r *http.Response) error {
+		if r.Request.URL.Path == api.PathBatch {
+			renewals.Add(1)
+		}
+		if r.Header.Get(api.HeaderValidFor) != "" {
+			r.Header.Set(api.HeaderValidFor, "240") // as if it had come a long way
+		}
+		return nil
+	})
+	for i := range memories {
+		value := []byte(strconv.Quote(strings.Repeat("x", 3000)))
+		s.must(s.Put(t.Context(), client.PutRequest{Owner: "ana", Key: strconv.Itoa(i), Value: value, Lifetime: client.Lifetime{UntilErased: true}}))
+	}
+	device, err := os.OpenFile(os.DevNull, os.O_WRONLY, 0) // written in parts, as a pipe is
+	s.must(nil, err)
+	defer device.Close()
+	e := Exporter{Gateway: s.gateway, Out: device}
+	if err := e.Owner(devtest.Context(t), "ana"); err != nil || e.Memories != memories || renewals.Load() > memories/2 {
+		t.Errorf("%d lines took %d renewals: %v", e.Memories, renewals.Load(), err)
+	}
+}
