@@ -10,11 +10,14 @@ import (
 // lends rewrites a part of what it keeps back. Once that is gone it is cramped: leaders log no
 // more, it applies none as a follower, and it frees its garbage. What that does not bring back was
 // no garbage, and it then lends a part of the rest. So no lack of space stops rewrites for good.
-// Renewals may take as much again meanwhile, so that other rewrites do not stop them.
+// Renewals may slowly take as much again, so that other rewrites do not stop them. After that
+// small ones trickle, since an open snapshot can keep the garbage for longer than a record lives.
 const (
 	freePerLent = 8
 	// Other leaders have heard the same.
 	leewayPerRewritten = 4
+	leewayPerSlowed    = 16
+	leewayPerTrickle   = 256
 )
 
 // A loan is what a node has lent of its disk.
@@ -32,18 +35,18 @@ const (
 	tidyingKeys
 )
 
-// hasLent reports whether so many times the loan is gone.
-func (sp *space) hasLent(times uint64) bool {
-	return sp.full() && sp.free < sp.loan.of-times*sp.loan.of/freePerLent
-}
-
-func (sp *space) cramped() bool { return sp.hasLent(1) }
-
-// leeway is how much rewrites may take.
-func (sp *space) leeway() uint64 {
-	if sp.hasLent(2) {
+// loansGone is how many times the loan is gone.
+func (sp *space) loansGone() uint8 {
+	if !sp.full() || sp.free >= sp.loan.of {
 		return 0
 	}
+	return uint8((sp.loan.of - sp.free) / (sp.loan.of/freePerLent + 1))
+}
+
+func (sp *space) cramped() bool { return sp.loansGone() > 0 }
+
+// leeway is how much rewrites may take, unless the node is cramped.
+func (sp *space) leeway() uint64 {
 	return sp.spare + (sp.free-min(sp.spare, sp.free))/freePerLent + 1
 }
 
@@ -73,11 +76,22 @@ func (n *Node) reviewLoan() {
 	}
 }
 
+func (a allowance) leewayFor(kind rewriteKind) uint64 {
+	switch {
+	case a.loans == 0:
+		return a.leeway
+	case a.loans == 1 && kind != otherRewrite:
+		return a.leeway / leewayPerSlowed
+	case a.loans < freePerLent-1 && kind == smallRenewal:
+		return a.leeway / leewayPerTrickle
+	}
+	return 0
+}
+
 // lacksLeeway reports whether a node has no room for more rewrites.
 func (sp *space) lacksLeeway(kind rewriteKind, id wire.NodeID) bool {
 	allowed, tight := sp.tight[id]
-	return tight && (allowed.cramped && kind != renewalRewrite ||
-		uint64(sp.rewriting[kind]+sp.rewritten[kind])*leewayPerRewritten >= allowed.leeway)
+	return tight && uint64(sp.rewriting[kind]+sp.rewritten[kind])*leewayPerRewritten >= allowed.leewayFor(kind)
 }
 
 // outOfLeeway counts the leader as needed, since it must apply what it logs.

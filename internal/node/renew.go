@@ -47,7 +47,7 @@ func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
 // if all have applied.
 func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Duration, done func(refusal *wire.Response)) {
 	n, weight, kept := s.node, renewal.MostRewritten(), renewal.ReplyBytes()
-	line := &s.rewrites[renewalRewrite]
+	line := &s.rewrites[renewalOf(weight)]
 	switch {
 	case weight == 0:
 		done(nil)

@@ -26,14 +26,25 @@ var (
 	errNoTurnToRenew = memory.Errorf(memory.Unavailable, noTurn) // clients soon give up on a read that is overloaded
 )
 
-// Renewals have their own line and their own part of the disks, since a record may expire while one waits.
+// Each kind has its own line and its own part of the disks, since a record may expire while its renewal waits.
 type rewriteKind uint8
 
 const (
 	otherRewrite rewriteKind = iota
-	renewalRewrite
+	largeRenewal
+	smallRenewal
 	rewriteKinds
 )
+
+// smallRenewalBytes covers ten small records.
+const smallRenewalBytes = 96 << 10
+
+func renewalOf(bytes int) rewriteKind {
+	if bytes <= smallRenewalBytes {
+		return smallRenewal
+	}
+	return largeRenewal
+}
 
 // rewrites are those of one kind at one shard's leader.
 type rewrites struct {

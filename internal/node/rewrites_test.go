@@ -79,14 +79,15 @@ func (c *cluster) crampTo(left uint64, hosts ...*slowPurger) (release func()) {
 	}
 }
 
-func TestTouchesAndRenewalsWaitWhileFullDisksFreeTheirGarbage(t *testing.T) {
+func TestTouchesAndLargeRenewalsWaitWhileFullDisksFreeTheirGarbage(t *testing.T) {
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
+	c.do(largePut("large", time.Hour))
 	c.do(put("other", time.Hour))
 	leader, earlier := c.awaitLead(), c.request(touch("k"))
 	leader.exchange(earlier)
 	release := c.cramp(hosts...)
-	for _, op := range []wire.Op{touch("k"), renewing("k")} {
+	for _, op := range []wire.Op{touch("k"), renewing("large")} {
 		if err := leader.refusalOf(c.request(op)); err == nil || !strings.Contains(err.Message, "disk") {
 			t.Errorf("%+v gets %v", op, err)
 		}
@@ -98,7 +99,7 @@ func TestTouchesAndRenewalsWaitWhileFullDisksFreeTheirGarbage(t *testing.T) {
 	c.do(wire.Op{Kind: wire.EraseKey, Key: "other"})
 
 	release() // which frees nothing
-	for _, op := range []wire.Op{touch("k"), renewing("k")} {
+	for _, op := range []wire.Op{touch("k"), renewing("large")} {
 		if err := leader.refusalOf(c.request(op)); err != nil {
 			t.Errorf("afterwards %+v gets %v", op, err)
 		}
@@ -262,13 +263,36 @@ func TestARenewalDoesNotWaitForItsOwnersTouches(t *testing.T) {
 
 func TestRenewalsGoOnWhenTouchesHaveUsedUpTheLoan(t *testing.T) {
 	c, hosts := newSlowlyPurgingCluster(t)
-	c.do(put("k", time.Hour))
+	c.do(largePut("k", time.Hour))
 	c.crampTo(nearlyFull*13/16, hosts...)
 	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err != nil {
 		t.Error(err)
 	}
 	if c.awaitLead().refusalOf(c.request(touch("k"))) == nil {
 		t.Error("a touch has passed")
+	}
+}
+
+// An open snapshot keeps the garbage for as long as a backup takes.
+func TestSmallRenewalsTrickleWhileGarbageCannotBeFreed(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	c.do(putOfSize("4 KiB", 4<<10))
+	c.do(largePut("large", time.Hour))
+	c.cramp(hosts...)
+	c.servedIn(100*time.Millisecond, 1, []wire.Op{renewing("large")})
+	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err != nil {
+		t.Error(err)
+	}
+	if taken := c.servedIn(time.Second, 500, []wire.Op{renewing("4 KiB")}) * 4 << 10; taken == 0 || taken > nearlyFull/1000 {
+		t.Errorf("with %d bytes free, a second took %d", nearlyFull/2, taken)
+	}
+	for _, host := range hosts {
+		host.disk.SetFree(nearlyFull / 10)
+	}
+	c.wait(4 * time.Second)
+	if err := c.awaitLead().refusalOf(c.request(renewing("k"))); err == nil || !strings.Contains(err.Message, "disk") {
+		t.Errorf("with a tenth left it gets %v", err)
 	}
 }
 

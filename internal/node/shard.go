@@ -77,7 +77,7 @@ func (s *shardGroup) apply(index uint64, e *wire.Entry, mark func(kv.Batch)) (ap
 	if s.term != 0 {
 		kind := otherRewrite
 		if e.Kind == wire.RenewEntry {
-			kind = renewalRewrite
+			kind = renewalOf(b.Written())
 		}
 		s.node.space.rewritten[kind] += max(b.Written()-len(e.Body), 0)
 	}

@@ -47,7 +47,7 @@ type space struct {
 type allowance struct {
 	upTo    int64 // of space.logged
 	leeway  uint64
-	cramped bool
+	loans   uint8
 	needed  bool
 	heardAt time.Duration
 }
@@ -97,7 +97,7 @@ func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 }
 
 func (sp *space) report(now time.Duration) *wire.Spare {
-	return &wire.Spare{Bytes: sp.spare, Leeway: sp.leeway(), Cramped: sp.cramped(), Needed: now < sp.neededTil}
+	return &wire.Spare{Bytes: sp.spare, Leeway: sp.leeway(), Loans: sp.loansGone(), Needed: now < sp.neededTil}
 }
 
 // tellSpare answers a heartbeat.
@@ -114,7 +114,7 @@ func (n *Node) noteSpare(of wire.NodeID, spare *wire.Spare, now time.Duration) {
 		return
 	}
 	// The writes in hand may have yet to reach that disk.
-	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Leeway, spare.Cramped, spare.Needed, now}
+	sp.tight[of] = allowance{sp.logged + int64(spare.Bytes/sparePerLogged) - n.load.bytes.Load(), spare.Leeway, spare.Loans, spare.Needed, now}
 }
 
 // anyLacksSpace is for work that can wait, and so should fill no replica's disk.

@@ -22,7 +22,7 @@ Refusing a touch after a wait of 1 s: touches must pass behind a backlog, as `Te
 A lone node that overwrites had filled started again in 2 of 2 runs, and in 0 of 2 before.
 
 **Cost.** On full disks, 8 callers touched values of 500 KB 31 to 96 times a second, in place of 97 to 140, and some calls took a second (spans of 5 s in two runs, and one before, on shared cores).
-A shard has at most 21 touches in its log, or one larger batch, however small their values are. A tight disk gets more and smaller tables.
+A shard has at most 21 touches in its log, or one larger batch, however small their values are ([since mended](touches-starve-renewals.md)). A tight disk gets more and smaller tables.
 
 **Left as it is.** A follower's backlog is still weighed by its entries' bytes. One that is far behind applies what it holds without pause if it comes to lead, or before it takes a snapshot.
 Slices do not help a disk that was filled before this change, or by one owner. One batch of touches needs several times its values in memory.

@@ -9,7 +9,7 @@ import (
 const (
 	// To weigh a record is to read it. After so much, the other touches count as the largest.
 	weighedBytes = 1 << 20
-	// About what a touch writes beside its record's name and content.
+	// About what a touch writes beside its record's content, and the name that the request carries.
 	touchBytes = 256
 )
 
