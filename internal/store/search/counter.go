@@ -9,6 +9,7 @@ import (
 	"unsafe"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -20,6 +21,7 @@ type counter struct {
 	terms    map[string]int32 // their numbers
 	sieve    sieve
 	known    map[string]int32 // the term of each word as it was written, or noTerm
+	pace     Pace
 
 	// Of the value that is being counted.
 	length uint32
@@ -205,7 +207,7 @@ func (c *counter) unusualRun(text string) (rest string) {
 			break
 		}
 	}
-	run := a.normal(text[:size])
+	run := c.inPieces(text[:size], a.normal)
 	for start, r := range run {
 		if start > 0 && a.kind(r) == mark {
 			continue
@@ -223,12 +225,39 @@ func (c *counter) unusualRun(text string) (rest string) {
 func (c *counter) word(word string) {
 	term, ok := c.known[word]
 	if !ok {
-		term = c.number(stem(fold(word)))
+		term = c.number(stem(c.inPieces(word, fold)))
 		if len(c.known) < maxKnownWords && len(word) <= maxStemmedBytes {
 			c.known[strings.Clone(word)] = term
 		}
 	}
 	c.add(term)
+}
+
+// Unicode's normal forms can take a second for one value, and a value can be one word.
+const pieceBytes, pieceWeight = 16 << 10, 4
+
+// inPieces converts a run at the counter's pace, and stops short once that ends.
+func (c *counter) inPieces(run string, convert func(string) string) string {
+	if isASCII(run) {
+		return convert(run)
+	}
+	var pieces []string
+	for run != "" {
+		end := min(len(run), pieceBytes)
+		for end < len(run) && !c.beginsPiece(run[end:]) {
+			end++
+		}
+		if !c.pace.Allows(pieceWeight * end) {
+			break
+		}
+		pieces, run = append(pieces, convert(run[:end])), run[end:]
+	}
+	return strings.Join(pieces, "")
+}
+
+// beginsPiece reports whether a text is converted in the same way whatever comes before it.
+func (c *counter) beginsPiece(text string) bool {
+	return utf8.RuneStart(text[0]) && c.alphabet.kind(firstRune(text)) != mark && norm.NFKC.PropertiesString(text).BoundaryBefore()
 }
 
 func (c *counter) number(text string) int32 {

@@ -22,11 +22,17 @@ const maxPostings = 1 << 16
 // of the scan. Of too many, the weaker are dropped on the way, and if one of those
 // might have been among the best after all, the values are scanned again.
 func (s *Scale) Text(query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
+	return s.TextAt(nil, query, values, keep)
+}
+
+// TextAt is Text at a pace, which is told of the text that is slow to compare.
+func (s *Scale) TextAt(pace Pace, query string, values iter.Seq2[uint64, []byte], keep int) []Hit {
 	terms := queryTerms(query)
 	if len(terms) == 0 || keep <= 0 {
 		return nil
 	}
 	counter, stats := newCounter(terms), &s.statistics
+	counter.pace = pace
 	if s.fixed {
 		return stats.weights().rank(counter, values, keep)
 	}

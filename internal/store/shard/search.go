@@ -108,7 +108,7 @@ func (s *State) Naming() any { return s.names() }
 
 // byText takes each value in its stored layout: another differs only in the names of fields.
 func (s *selection) byText(scale *search.Scale, keep int) []search.Hit {
-	return scale.Text(s.op.Query, func(yield func(uint64, []byte) bool) {
+	return scale.TextAt(s.pace, s.op.Query, func(yield func(uint64, []byte) bool) {
 		offer := func(revision uint64, value []byte) bool { return s.pace.Allows(len(value)) && yield(revision, value) }
 		for h := range s.hits() {
 			if !h.Header().Unindexed && !offer(h.Revision(), h.Value()) {
