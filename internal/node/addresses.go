@@ -25,6 +25,8 @@ const (
 	callOutEvery = 2 * time.Second
 	// foundersMeetWithin is how long an empty founder hears nobody before it doubts that it is one.
 	foundersMeetWithin = 10 * time.Second
+	// longestPause is the silence on a detour after which a founder may have gone back to its listed address.
+	longestPause = 10 * time.Second
 )
 
 // A detour is a peer's address, where that is not the listed one.
@@ -32,7 +34,8 @@ type detour struct {
 	wire.NodeAddress
 	listed    string // when it was learned
 	firstHand bool
-	process   uint64 // the incarnation that has last hailed from there
+	process   uint64        // the incarnation that has last hailed from there
+	heardAt   time.Duration // when that one last sent anything
 }
 
 func (n *Node) clusterID() string {
@@ -102,7 +105,8 @@ func (n *Node) fromFormerMachine(mail *wire.Mail, now time.Duration) bool {
 		at := n.peer(id).seenAt
 		return id != mail.From && (at == 0 || now-at >= Lately)
 	}
-	return n.fromSecondProcess(mail, now) || d.firstHand && mail.StoreVersion >= memory.MendedVersion && slices.ContainsFunc(n.peers.neighbours, absent)
+	mayPause := d.firstHand && now-max(d.heardAt, n.startedAt) < longestPause
+	return n.fromSecondProcess(mail, now) || mayPause && mail.StoreVersion >= memory.MendedVersion && slices.ContainsFunc(n.peers.neighbours, absent)
 }
 
 func (n *Node) addressLetter(said wire.Addresses) wire.Letter {

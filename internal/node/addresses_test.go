@@ -12,6 +12,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -212,6 +213,51 @@ func TestAFormerMachineDisplacesNoFounderWhileAPeerIsDown(t *testing.T) {
 				c.expect("k", 1)
 			})
 		}
+	}
+}
+
+func TestAFormerMachineDisplacesNoFounderThatPausesLong(t *testing.T) {
+	if openbug.Reproduces(t, "has voided the store that served") {
+		return
+	}
+	c := newCurrentCluster(t, 3, nil)
+	m := c.members[2]
+	m.kill()
+	former := &member{cluster: c, id: m.id, binary: m.binary, disk: m.disk.Copy(), witness: m.witness}
+	m.movedTo, m.witness, c.configure = "elsewhere", nil, c.tellsOnlyItself
+	m.start()
+	m.awaitRejoin()
+	c.wait(time.Second)
+	c.members[1].kill()
+	c.members, c.configure = append(c.members, former), nil
+	former.start()
+	resume := m.pause()
+	c.wait(15 * time.Second)
+	former.kill()
+	resume()
+	if c.wait(5 * time.Second); m.shard().Rejoining {
+		t.Fatal("the former machine has voided the store that served")
+	}
+}
+
+// Without that, neither survivor could declare the third lost.
+func TestAFounderIsHeardBackAtItsListedAddressWhileAPeerIsGone(t *testing.T) {
+	c := newCurrentCluster(t, 3, nil)
+	m, heard := c.members[2], false
+	m.kill()
+	m.movedTo, c.configure = "elsewhere", c.tellsOnlyItself
+	m.start()
+	m.awaitRejoin()
+	c.wait(time.Second)
+	c.members[1].kill()
+	c.cutPower(func() { m.movedTo = "" })
+	c.wait(15 * time.Second)
+	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
+		heard = heard || from == 1 && to == m.id && letter.Topic == wire.BeatBackTopic
+		return false
+	}
+	if c.wait(2 * time.Second); !heard {
+		t.Fatal("node 1 does not answer it")
 	}
 }
 

@@ -145,6 +145,9 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 			p.refuseAt = ""
 		}()
 	}
+	if d := n.detourTo(mail.From); d != nil && d.process == mail.FromIncarnation {
+		d.heardAt = now
+	}
 	if n.addressOf(mail.From) == "" || n.fromFormerMachine(mail, now) || !n.peer(mail.From).Accept(mail) {
 		return
 	}

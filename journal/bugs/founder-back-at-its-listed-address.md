@@ -1,0 +1,15 @@
+# A founder that went back to its listed address was ignored for ever
+
+**How it showed.** A tester of membership found it on real processes. Founder 3 had moved, and the others' `--peers` had stayed. After a power loss it got its listed
+address back, and node 2 never returned. Nothing was served, and `declare-lost 2` failed at both survivors. A cut between nodes 1 and 2 had the same effect. No data was lost.
+
+**Cause.** A regression from [the fix for a former machine](former-machine-at-the-listed-address.md). Node 1 dropped node 3's mail while node 2 was absent, and could bar node 2 only once it heard node 3.
+
+**Fix.** That mail is dropped only until the process on the detour has been silent for 10 s, counted from the receiver's start at the earliest.
+A node that stays away longer has probably rebooted, and then needs every peer anyway.
+
+**Cost.** Such a founder waits up to 10 s. A former machine can again displace a node that pauses for longer, which is a known issue.
+
+**Option not taken.** Do not count a neighbour as absent once this node has voted for its loss. That leaves the cut.
+
+**Test.** `TestAFounderIsHeardBackAtItsListedAddressWhileAPeerIsGone` in `internal/node`.
