@@ -43,6 +43,8 @@ func (d *DevCmd) Run(ctx context.Context) error {
 	starting, cancel := context.WithTimeout(ctx, devStartLimit)
 	defer cancel()
 	cluster, err := dev.Start(starting, dev.Config{
+		SharedWitnesses: true,
+
 		Dir: d.Dir, Nodes: *cmp.Or(d.Nodes, new(int)), Gateways: d.Gateways, Listen: d.Listen, Lease: d.Founding.Lease, Shards: d.Founding.Shards,
 		GatewayArgs: d.Doors.args(), ReplaceAfter: d.Repair.ReplaceAfter,
 		NodeArgs: d.nodeArgs,

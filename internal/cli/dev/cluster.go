@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -35,6 +36,9 @@ type Config struct {
 	ReplaceAfter time.Duration // the node's default if zero
 
 	Secure bool // TLS, with certificates made in Dir
+	// SharedWitnesses leaves the nodes' witnesses in the machine's default folder, where a later run of
+	// any binary finds them. Below store floor 4, a start in another cluster voids them there.
+	SharedWitnesses bool
 
 	NodeArgs    func(id wire.NodeID) []string // more flags for a node; may be nil
 	GatewayArgs []string                      // more flags for every gateway
@@ -49,6 +53,8 @@ type Cluster struct {
 	Dir      string     // absolute
 	Nodes    []*Process // Nodes[i] has id i+1
 	Gateways []*Process
+	// WitnessDir is the nodes' --witness-dir until Close. It is empty with SharedWitnesses.
+	WitnessDir string
 
 	config Config
 	lock   io.Closer
@@ -95,6 +101,9 @@ func New(cfg Config) (_ *Cluster, err error) {
 	if err == nil && cfg.Secure {
 		_, err = certs.Make(c.Certs(""), nil)
 	}
+	if err == nil && !cfg.SharedWitnesses {
+		c.WitnessDir, err = os.MkdirTemp(witness.DefaultFolder(), "lethe-cluster-")
+	}
 	if err != nil {
 		c.ports.release()
 		return nil, errors.Join(err, c.lock.Close())
@@ -125,6 +134,9 @@ func New(cfg Config) (_ *Cluster, err error) {
 
 func (c *Cluster) nodeArgs(id wire.NodeID) (args []string) {
 	cfg := &c.config
+	if c.WitnessDir != "" {
+		args = append(args, "--witness-dir="+c.WitnessDir)
+	}
 	if cfg.Secure {
 		args = append(args, "--tls", c.Certs("node"))
 	}
@@ -250,7 +262,7 @@ func (c *Cluster) Close() error {
 		err = cmp.Or(err, p.ForgetWitness())
 	}
 	c.ports.release()
-	return errors.Join(err, c.lock.Close())
+	return errors.Join(err, os.RemoveAll(c.WitnessDir), c.lock.Close())
 }
 
 // publish writes processes.json. The caller holds c.mu.

@@ -221,6 +221,11 @@ func (p *Process) Stop() error {
 	return p.Err()
 }
 
+// WitnessPath returns the file of a node's witness.
+func (p *Process) WitnessPath() (string, error) {
+	return witness.Path(p.cluster.WitnessDir, p.Dir, p.ID)
+}
+
 // ForgetWitness takes from a stopped node what a reboot would: its means to show
 // that its disk is current.
 func (p *Process) ForgetWitness() error {
@@ -228,7 +233,7 @@ func (p *Process) ForgetWitness() error {
 	if err := os.MkdirAll(p.Dir, 0o700); err != nil {
 		return err
 	}
-	return witness.Forget("", p.Dir, p.Address, p.ID)
+	return witness.Forget(p.cluster.WitnessDir, p.Dir, p.Address, p.ID)
 }
 
 // URL returns a gateway's endpoint.

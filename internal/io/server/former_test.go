@@ -8,7 +8,6 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -17,7 +16,6 @@ func (r *rig) runElsewhere(p *dev.Process, flags ...string) {
 	r.t.Helper()
 	p.Kill()
 	dir := r.t.TempDir()
-	r.t.Cleanup(func() { r.must(witness.Forget("", dir, p.Address, p.ID)) })
 	r.must(p.Start(append(flags, "--dir", dir, "--id", fmt.Sprint(p.ID))...))
 	r.restart()
 	p.Kill()

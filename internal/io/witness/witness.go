@@ -63,10 +63,11 @@ func nameOf(path string) uint64 { return xxhash.Sum64String(filepath.Base(path))
 
 func pathOf(folder, name string, id wire.NodeID) string {
 	sum := sha256.Sum256([]byte(name))
-	return filepath.Join(cmp.Or(folder, defaultFolder()), fmt.Sprintf("lethe-%x-node%d", sum[:12], id))
+	return filepath.Join(cmp.Or(folder, DefaultFolder()), fmt.Sprintf("lethe-%x-node%d", sum[:12], id))
 }
 
-func defaultFolder() string {
+// DefaultFolder is what an empty folder stands for.
+func DefaultFolder() string {
 	const memory = "/dev/shm"
 	if info, err := os.Stat(memory); err == nil && info.IsDir() {
 		return memory

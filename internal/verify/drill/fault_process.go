@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/io/host"
-	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/verify/check"
 )
 
@@ -53,7 +52,7 @@ func (b *blow) losePower(ctx context.Context) (string, error) {
 }
 
 func dropWitness(node *dev.Process) error {
-	path, err := witness.Path("", node.Dir, node.ID)
+	path, err := node.WitnessPath()
 	if err != nil {
 		return err
 	}
