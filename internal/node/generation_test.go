@@ -136,6 +136,31 @@ func TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite(t *testing.T) {
 	}
 }
 
+// To the peer it looks like a rollback of the store that it has met.
+func TestAFormerMachineOnAnOlderBinaryLosesNoWrite(t *testing.T) {
+	if openbug.Reproduces(t, "have elected one of them") {
+		return
+	}
+	c := newCluster(t, 1, 1, 1)
+	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	comeBack := m.leaveDirectory()
+	m.start()
+	m.awaitRejoin()
+	behind.kill()
+	c.do(put("saved", time.Hour))
+	informed.kill()
+	comeBack()
+	m.forgetGenerations()
+	m.nameNoGenerations()
+	m.start()
+	behind.start()
+	if c.wait(5 * time.Second); c.leader() != nil {
+		t.Fatal("the two replicas that lack the write have elected one of them")
+	}
+}
+
 // A newcomer needs only a majority's answers, so it and some member may never have met.
 func TestFormerDirectoryLosesNoWriteBesideAStranger(t *testing.T) {
 	for name, story := range map[string]func(c *cluster) (m, stranger *member, comeBack func()){
@@ -325,7 +350,7 @@ func TestOtherWitnessesCountOnlyWhileAnOlderBinaryCanRun(t *testing.T) {
 		m.kill()
 		m.binary = memory.StoreVersion
 		c.configure = func(cfg *node.Config) {
-			cfg.HeedOtherWitnesses = func() error {
+			cfg.HeedOtherWitnesses = func(uint64) error {
 				m.witness = nil
 				return nil
 			}

@@ -62,8 +62,9 @@ type Config struct {
 	Observer    Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
-	// HeedOtherWitnesses voids the witness if this id may have run from another directory since. It may be nil.
-	HeedOtherWitnesses func() error
+	// HeedOtherWitnesses voids the witness if this id may have run from another directory since, and that of
+	// a directory of which the store is a copy. It may be nil.
+	HeedOtherWitnesses func(storedCount uint64) error
 	// VoidedCount returns what the witness held, if this start has voided it. It may be nil.
 	VoidedCount func() *uint64
 }

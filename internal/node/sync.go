@@ -47,7 +47,17 @@ func (n *Node) heedOtherWitnesses(stored *wire.View) error {
 	if n.cfg.HeedOtherWitnesses == nil || stored != nil && (stored.Orders.Fences.Store >= memory.MendedVersion || len(stored.Map.Members) == 1) {
 		return nil
 	}
-	return n.cfg.HeedOtherWitnesses()
+	return n.read(func(r kv.Reader) error {
+		count, _ := storedSyncCount(r)
+		return n.cfg.HeedOtherWitnesses(count)
+	})
+}
+
+func storedSyncCount(r kv.Reader) (count uint64, ok bool) {
+	if stored := r.Get(layout.NodeSyncCount.Key()); len(stored) == 8 {
+		return binary.BigEndian.Uint64(stored), true
+	}
+	return 0, false
 }
 
 func (n *Node) openSyncer(witness Witness) error {
@@ -59,8 +69,8 @@ func (n *Node) openSyncer(witness Witness) error {
 		witnessed, ok = *n.cfg.VoidedCount(), true
 	}
 	err := n.read(func(r kv.Reader) error {
-		if stored := r.Get(layout.NodeSyncCount.Key()); len(stored) == 8 {
-			s.count = binary.BigEndian.Uint64(stored)
+		if count, stored := storedSyncCount(r); stored {
+			s.count = count
 			s.diskCurrent = ok && s.count-witnessed <= 1 // one sync may have been under way
 			// Or the last start found it current, and was killed before it had told the witness.
 			s.diskCurrent = s.diskCurrent || ok && bytes.Equal(r.Get(layout.NodeStartCount.Key()), countBytes(witnessed))

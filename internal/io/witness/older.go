@@ -29,18 +29,39 @@ func (w *Witness) HeedOthers(id wire.NodeID) error {
 	return nil
 }
 
-// sumOfOthers goes by the high bits of their counts, which each start draws anew. Their
-// times of change say nothing: on tmpfs those are of their first use.
+// VoidOriginal voids the witness of the directory that a store with this count was copied from.
+// A binary before store version 4 would believe it there, though the node has gone on here.
+func (w *Witness) VoidOriginal(id wire.NodeID, count uint64) {
+	for _, path := range w.others(id) {
+		if start := startIn(path); start != 0 && start == count>>32 {
+			if original, err := Open(path); err == nil { // another user's is out of reach
+				original.void()
+			}
+		}
+	}
+}
+
 func (w *Witness) sumOfOthers(id wire.NodeID) (sum uint64) {
+	for _, path := range w.others(id) {
+		sum += nameOf(path) ^ startIn(path)
+	}
+	return sum
+}
+
+func (w *Witness) others(id wire.NodeID) (paths []string) {
 	folder, suffix := filepath.Dir(w.path), fmt.Sprint("-node", id)
 	files, _ := os.ReadDir(folder) // what cannot be read is no sign
 	for _, file := range files {
 		if path := filepath.Join(folder, file.Name()); strings.HasSuffix(path, suffix) && path != w.path {
-			sum += nameOf(path) ^ peek(path)>>32
+			paths = append(paths, path)
 		}
 	}
-	return sum
+	return paths
 }
+
+// startIn returns the high bits of a witness's count, which each start draws anew. Its
+// time of change says nothing: on tmpfs that is of its first use.
+func startIn(path string) uint64 { return peek(path) >> 32 }
 
 // peek returns a page's first word, or zero.
 func peek(path string) uint64 {

@@ -62,3 +62,22 @@ func TestAWitnessThatAnOlderBinaryHasLeftIsVoid(t *testing.T) {
 		})
 	}
 }
+
+func TestACopyVoidsOnlyTheWitnessOfItsOriginal(t *testing.T) {
+	folder := t.TempDir()
+	take := func(address string, count uint64) *Witness {
+		w, err := Take(folder, t.TempDir(), address, 3)
+		if err != nil {
+			t.Fatal(err)
+		}
+		w.Store(count)
+		return w
+	}
+	original, stranger, copied := take("here", 1<<48+9), take("there", 2<<48+7), take("here", 1<<48+7)
+	copied.VoidOriginal(3, 1<<48+7)
+	for w, vouches := range map[*Witness]bool{original: false, stranger: true, copied: true} {
+		if count, ok := w.Load(); ok != vouches {
+			t.Errorf("the witness with the count %x vouches: %v", count, ok)
+		}
+	}
+}
