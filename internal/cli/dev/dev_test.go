@@ -143,6 +143,17 @@ func TestSameDirBringsDataBack(t *testing.T) {
 	}
 }
 
+func TestClustersKeepTheirWitnessesApart(t *testing.T) {
+	t.Parallel()
+	for range 2 {
+		c := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
+		found, err := filepath.Glob(filepath.Join(c.WitnessDir, "*-node1"))
+		if must(t, err); len(found) != 1 {
+			t.Fatalf("the folder %q has the witnesses %v", c.WitnessDir, found)
+		}
+	}
+}
+
 func TestDirKnowsItsNodes(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()

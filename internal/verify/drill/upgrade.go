@@ -126,7 +126,8 @@ func (u *upgrade) rollNode(ctx context.Context, node *dev.Process, binary string
 // replicas has matched a hash. The first of a roll has only the other binary's to match.
 func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) error {
 	defer u.beginIncident(plannedRestart, "")()
-	if node.Running() {
+	planned := node.Running()
+	if planned {
 		if err := node.Stop(); err != nil {
 			return err
 		}
@@ -139,6 +140,9 @@ func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) er
 	node.Argv[0] = binary
 	if err := cmp.Or(node.Start(), u.whole(ctx)); err != nil {
 		return err
+	}
+	if planned && strings.Contains(node.Output(), "disk_known_current=false") {
+		return fmt.Errorf("%s had to rejoin after a planned stop; see %s", node.Name, node.LogPath)
 	}
 	// A leader of store version 1 hashes no idle shard, so give each one entries to apply.
 	stir := &wire.Policy{Namespace: memory.NewNamespace("upgrade drill"), MaxTTLSeconds: 3600, Version: 1}
