@@ -26,7 +26,7 @@ const (
 	// foundersMeetWithin is how long an empty founder hears nobody before it doubts that it is one.
 	foundersMeetWithin = 10 * time.Second
 	// longestPause is the silence on a detour after which a founder may have gone back to its listed address.
-	longestPause = 10 * time.Second
+	longestPause = 5 * time.Second
 )
 
 // A detour is a peer's address, where that is not the listed one.

@@ -12,9 +12,9 @@ A second tester found that this lasted only until the real node paused or restar
 since its rejoin could not end then. A detour is kept in the identity, so it outlasts the process.
 
 **Cost.** A founder that leaves its detour for yet another address is believed only after 1.5 s of silence. One that goes back to its listed address with another store or after a reboot waits until the peer hears
-all its neighbours, or [for 10 s](founder-back-at-its-listed-address.md). If all are up and the real node pauses, the former machine still takes the id, with a rejoin.
+all its neighbours, or [for 5 s](founder-back-at-its-listed-address.md). If all are up and the real node pauses, the former machine still takes the id, with a rejoin.
 
-**What is left.** After 10 s of silence the former machine takes the id even while a peer is down. `TestAFormerMachineDisplacesNoFounderThatPausesLong` is expected to fail.
+**What is left.** After 5 s of silence the former machine takes the id even while a peer is down. `TestAFormerMachineDisplacesNoFounderThatPausesLong` is expected to fail.
 Ignoring it without a bound was tried, and shut out a founder that had really gone back.
 
 **Option that failed.** Send to the listed address only while the peer is silent. By reasoning: a founder behind a proxy is reached only there, and would be lost each time that it was heard.

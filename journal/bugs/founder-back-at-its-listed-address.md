@@ -5,10 +5,10 @@ address back, and node 2 never returned. Nothing was served, and `declare-lost 2
 
 **Cause.** A regression from [the fix for a former machine](former-machine-at-the-listed-address.md). Node 1 dropped node 3's mail while node 2 was absent, and could bar node 2 only once it heard node 3.
 
-**Fix.** That mail is dropped only until the process on the detour has been silent for 10 s, counted from the receiver's start at the earliest.
-A node that stays away longer has probably rebooted, and then needs every peer anyway.
+**Fix.** That mail is dropped only until the process on the detour has been silent for 5 s, counted from the receiver's start at the earliest.
+The bound is short since going back is documented, and running a former machine is a mistake. With 10 s, the tester's `declare-lost`, 6 s after the start, still needed its repeat.
 
-**Cost.** Such a founder waits up to 10 s. A former machine can again displace a node that pauses for longer, which is a known issue.
+**Cost.** Such a founder waits up to 5 s, and a `declare-lost` in that time must be repeated. A former machine can again displace a node that pauses for longer, which is a known issue.
 
 **Option not taken.** Do not count a neighbour as absent once this node has voted for its loss. That leaves the cut.
 
