@@ -247,8 +247,8 @@ func TestAFounderIsHeardBackAtItsListedAddressWhileAPeerIsGone(t *testing.T) {
 	m.kill()
 	m.movedTo, c.configure = "elsewhere", c.tellsOnlyItself
 	m.start()
-	m.awaitRejoin()
-	c.wait(time.Second)
+	c.wait(5 * time.Second)
+	c.do(put("k", time.Hour)) // its sync covers the detour
 	c.members[1].kill()
 	c.cutPower(func() { m.movedTo = "" })
 	c.wait(15 * time.Second)
