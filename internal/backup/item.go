@@ -25,20 +25,22 @@ type item struct {
 	imports  erase.Imports
 	scope    memory.Hash
 	imported erase.Imported
+	sealed   []byte
 }
 
 type itemKind uint8
 
 const (
-	ownerItem     itemKind = 1 + iota // epoch, revision
-	evidenceItem                      // epoch, evidence
-	recordItem                        // record
-	derivedItem                       // record, with its lineage
-	renewedItem                       // record, with its lineage and its renewal
-	importsItem                       // imports
-	importedItem                      // scope, imported
-	pedigreedItem                     // record, with its lineage, its renewal and its pedigree
-	sequelItem                        // scope, imported with its sequel
+	ownerItem        itemKind = 1 + iota // epoch, revision
+	evidenceItem                         // epoch, evidence
+	recordItem                           // record
+	derivedItem                          // record, with its lineage
+	renewedItem                          // record, with its lineage and its renewal
+	importsItem                          // imports
+	importedItem                         // scope, imported
+	pedigreedItem                        // record, with its lineage, its renewal and its pedigree
+	sequelItem                           // scope, imported with its sequel
+	formerOwnersItem                     // sealed
 )
 
 func (it *item) isEvidence() bool {
@@ -94,6 +96,8 @@ func (it *item) Code(c *codec.Coder) {
 		if it.imported.CodeWithoutSequel(c); it.kind == sequelItem {
 			it.imported.Sequel.Code(c)
 		}
+	case formerOwnersItem:
+		codec.Bytes(c, &it.sealed)
 	default:
 		c.Require(false)
 	}
@@ -125,6 +129,8 @@ func Store(b kv.Batch, v *barrier.View, items []byte) (err error) {
 			b.Set(layout.Imports(it.place), codec.Append(nil, &it.imports))
 		case importedItem, sequelItem:
 			b.Set(layout.Imported(it.place, it.scope), codec.Append(nil, &it.imported))
+		case formerOwnersItem:
+			b.Set(layout.FormerOwners(it.place), it.sealed)
 		case recordItem, derivedItem, renewedItem, pedigreedItem:
 			v.Adopt(it.place, &it.record)
 		}

@@ -148,6 +148,10 @@ func (l *Loader) nextItem(p *partReader) error {
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
 	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
+	case it.kind == formerOwnersItem:
+		if !l.owner.erasedWhole(l.plan.Places) {
+			l.add(it)
+		}
 	case it.isEvidence():
 		l.add(it)
 	case l.owner.prove(&it.record, &l.tally):

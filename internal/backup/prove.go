@@ -178,6 +178,12 @@ func (h *history) erased(record *barrier.Carried, c *chapter) bool {
 	return c.rules.Erased(c.erases, record.Name, record.Lineage, record.Epoch)
 }
 
+// erasedWhole reports whether the owner has been erased since the backup.
+func (h *history) erasedWhole(hasher memory.Hasher) bool {
+	whole := erase.Scope(hasher, h.place, memory.Namespace{}, "")
+	return slices.ContainsFunc(h.erases, func(note Note) bool { return note.Scope == whole })
+}
+
 // names reports whether an erase can still reach the record by each of its ancestors.
 func (e *era) names(record *barrier.Carried) bool {
 	_, whole := e.rules.Names.Ancestors(record.Owner, record.Lineage)

@@ -93,6 +93,9 @@ func (w *Writer) fill() (done bool) {
 			if imports := (item{kind: importsItem}); codec.Decode(w.reader.Get(layout.Imports(o.Place())), &imports.imports) == nil {
 				w.add(imports)
 				w.imported = new(memory.Hash)
+				if sealed := w.reader.Get(layout.FormerOwners(o.Place())); sealed != nil {
+					w.add(item{kind: formerOwnersItem, sealed: sealed})
+				}
 			}
 		}
 		if w.imported != nil && !w.fillImported() {

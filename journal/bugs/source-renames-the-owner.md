@@ -6,7 +6,7 @@ So it was the other way round: import `acme:ana`, erase her, and import a file f
 **Cause.** The evidence of an import lies at its owner's place, and the two names lead to different places, as a rule in different shards.
 
 **Fix.** An earlier attempt held that a sealed re-key has destroyed the former name. It has not: whoever has one name can open the other, and the exporting shard does so to find the place.
-So a line lists its owner's `former_owners`, and a row that is saved from it keeps them for its next export. Before it sends lines, the client gives notice under each such name that its cluster
+So a line lists its owner's `former_owners`, and a cluster that saves it [keeps them](former-owners-lost-in-a-third-cluster.md) for its next export. Before it sends lines, the client gives notice under each such name that its cluster
 does not know as the owner's. That shard refuses if the name has had an import from the same clusters, an erase that may cover the line, or a notice for another place. Otherwise it closes the name to those clusters' lines.
 One entry does both, so two imports cannot pass each other. The closure is noted at the backup target.
 
@@ -17,7 +17,7 @@ One entry does both, so two imports cannot pass each other. The closure is noted
 | Refuse only the lines that have been here | The others would fill the new name, and the re-key that is the way on would collide. |
 | An index by the source's `owner_id` | Every import of every owner would write to a second shard, and copies from before floor 4 are not in it. |
 
-**Cost.** One more write for each batch and unknown former name, and the first waits for the backup target. Each such row and line is longer by those names. A confined key needs them too.
+**Cost.** One more write for each batch and unknown former name, and the first waits for the backup target. Each such line is longer by those names. A confined key needs them too.
 A cluster below floor 4 refuses such lines until it has the same re-key.
 
 **Still open, with no fix.** A file from below floor 4 has no former names. Let owners move one by one: B imports A's `ana`, with her record `profile`, and erases her.

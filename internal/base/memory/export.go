@@ -52,35 +52,34 @@ type Pedigree struct {
 	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. No row has it.
 	Ancestors Hash `json:"ancestors,omitzero"`
-	// FormerOwners are those of the line that a row was saved from, or of the rows that it was made of. Only rows have them.
-	FormerOwners []string `json:"former_owners,omitzero"`
 }
 
 // Code is the binary form.
 func (p *Pedigree) Code(c *codec.Coder) {
 	codec.Int(c, &p.WrittenAt)
 	copied := p.Record != Hash{} || len(p.Been) > 0
-	summed, renamed := p.Ancestors != Hash{}, len(p.FormerOwners) > 0
-	if codec.Bools(c, &copied, &summed, &p.Rekeyed, &renamed); copied {
+	summed := p.Ancestors != Hash{}
+	if codec.Bools(c, &copied, &summed, &p.Rekeyed); copied {
 		codec.Fixed(c, p.Record[:])
 		CodeClusters(c, &p.Been)
 	}
 	if summed {
 		codec.Fixed(c, p.Ancestors[:])
 	}
-	if renamed {
-		codeOwners(c, &p.FormerOwners)
-	}
 }
 
-func codeOwners(c *codec.Coder, owners *[]string) {
-	codec.Each(c, owners, func(owner *string, c *codec.Coder) { codec.String(c, owner) })
-	c.Require(len(*owners) > 0)
+// An OwnerList is the names of one or more owners.
+type OwnerList []string
+
+// Code is the binary form.
+func (l *OwnerList) Code(c *codec.Coder) {
+	codec.Each(c, (*[]string)(l), func(owner *string, c *codec.Coder) { codec.String(c, owner) })
+	c.Require(len(*l) > 0)
 }
 
 // Limits on former owners. Each costs an import one request, and a notice for each line.
 const (
-	MaxFormerOwners        = 1000      // of a line or a row
+	MaxFormerOwners        = 1000      // of a line or an owner
 	MaxFormerOwnerBytes    = 256 << 10 // their names together
 	MaxFormerOwnersInBatch = 64_000    // counting repeats
 )
@@ -123,7 +122,7 @@ func (t *Trail) CodeWith(c *codec.Coder, flag *bool) {
 	}
 	if count&withMore != 0 {
 		if codec.Bools(c, &renamed, flag); renamed {
-			codeOwners(c, &t.FormerOwners)
+			(*OwnerList)(&t.FormerOwners).Code(c)
 		}
 		c.Require(renamed || *flag)
 	}

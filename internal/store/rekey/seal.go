@@ -102,7 +102,7 @@ func sealText(hasher memory.Hasher, name, twin string) *string {
 	s := seal{hasher: hasher, hash: hasher.Owner(name)}
 	if twin != name {
 		padding := bytes.Repeat([]byte{0xff}, padTo-len(twin)%padTo) // which is in no UTF-8
-		s.twin = s.crypt(name, hasher.Owner(twin), append([]byte(twin), padding...))
+		s.twin = crypt(hasher, name, hasher.Owner(twin), append([]byte(twin), padding...))
 	}
 	packed := slices.Concat(hasher.Key[:], s.hash[:], []byte{s.hintOf(name)}, s.twin)
 	return new(sealedPrefix + base64.RawURLEncoding.EncodeToString(packed) + "}")
@@ -137,13 +137,13 @@ func (s *seal) matches(name string) bool {
 	return s.hintOf(name) == s.hint && s.hasher.Owner(name) == s.hash || name == s.opaque
 }
 
-// crypt encrypts or decrypts. The twin's hash is the nonce, so that no two texts
+// crypt encrypts or decrypts. The plain text's hash is the nonce, so that no two texts
 // share a key stream, and yet sealing needs no randomness.
-func (s *seal) crypt(name string, twin memory.Hash, text []byte) []byte {
-	key := s.hasher.Text(name)
+func crypt(hasher memory.Hasher, name string, nonce memory.Hash, text []byte) []byte {
+	key := hasher.Text(name)
 	block, _ := aes.NewCipher(key[:]) // a hash has the size of a key
 	out := make([]byte, len(text))
-	cipher.NewCTR(block, twin[:]).XORKeyStream(out, text)
+	cipher.NewCTR(block, nonce[:]).XORKeyStream(out, text)
 	return out
 }
 
@@ -156,9 +156,30 @@ func (s *seal) open(other *template, name string) string {
 	case other.seal.hash == s.hash:
 		return name
 	}
-	twin, _, _ := bytes.Cut(other.seal.crypt(name, s.hash, other.seal.twin), []byte{0xff})
+	twin, _, _ := bytes.Cut(crypt(other.seal.hasher, name, s.hash, other.seal.twin), []byte{0xff})
 	return string(twin)
 }
 
 // sealed reports whether the pattern is for one owner, whom it does not name.
 func (p *pattern) sealed() bool { return p.owner != nil && p.owner.seal != nil }
+
+// SealUnder encrypts a text, so that it takes an owner's name to read it.
+func SealUnder(places memory.Hasher, owner string, text []byte) []byte {
+	hasher := textHasher(places)
+	nonce := hasher.Text(owner + "\xff" + string(text))
+	return append(nonce[:], crypt(hasher, owner, nonce, text)...)
+}
+
+// OpenUnder undoes SealUnder, and reports false for another name or for damage.
+func OpenUnder(places memory.Hasher, owner string, sealed []byte) (text []byte, ok bool) {
+	const size = len(memory.Hash{})
+	if len(sealed) < size {
+		return nil, false
+	}
+	text = crypt(textHasher(places), owner, memory.Hash(sealed), sealed[size:])
+	return text, bytes.Equal(SealUnder(places, owner, text), sealed)
+}
+
+func textHasher(places memory.Hasher) memory.Hasher {
+	return memory.Hasher{Key: places.Text("sealed texts")}
+}

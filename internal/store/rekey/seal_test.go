@@ -125,3 +125,18 @@ func TestAReusedNameStaysAmbiguousOnceSealed(t *testing.T) {
 		}
 	}
 }
+
+func TestASealedTextOpensOnlyUnderItsOwner(t *testing.T) {
+	sealed := rekey.SealUnder(hasher, "beatrice", []byte("anastasia"))
+	if text, ok := rekey.OpenUnder(hasher, "beatrice", sealed); !ok || string(text) != "anastasia" || strings.Contains(string(sealed), "anastasia") {
+		t.Errorf("%q opens as %q, %v", sealed, text, ok)
+	}
+	if _, ok := rekey.OpenUnder(hasher, "cy", sealed); ok {
+		t.Error("another name opens it")
+	}
+	for n := range sealed {
+		if _, ok := rekey.OpenUnder(hasher, "beatrice", sealed[:n]); ok {
+			t.Errorf("its first %d bytes open", n)
+		}
+	}
+}

@@ -28,6 +28,7 @@ func (w *writing) erase(op *wire.Op) {
 	case wire.EraseOwner:
 		w.noteErase(record(erase.Scope(o.Hasher, o.Place(), memory.Namespace{}, "")), false)
 		o.EraseOwner()
+		w.forgetFormerOwners()
 	case wire.EraseNamespace:
 		at := w.aim(name.Namespace)
 		scope := record(erase.NamespaceScope(o.Hasher, o.Place(), name.Namespace, at))

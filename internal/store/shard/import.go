@@ -30,6 +30,7 @@ type importing struct {
 	imports erase.Imports
 	exposed *exposure            // nil until a line needs it
 	closed  map[memory.Hash]bool // by scope, as far as looked up
+	formers map[string]bool      // the former owners of the lines that were saved
 }
 
 // beginImport readies a request that has lines, after indexErases. Its refusal is not remembered.
@@ -37,7 +38,7 @@ func (w *writing) beginImport() *memory.Error {
 	if !w.req.Imports() {
 		return nil
 	}
-	w.importing = &importing{eraseTimes: w.erases, imports: importsOf(w.batch, w.owner), closed: map[memory.Hash]bool{}}
+	w.importing = &importing{eraseTimes: w.erases, imports: importsOf(w.batch, w.owner), closed: map[memory.Hash]bool{}, formers: map[string]bool{}}
 	formers := len(w.names().FormerRoots(w.req.Owner))
 	if slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool {
 		return op.Line != nil && op.Line.Copies() && !op.Line.IsNotice() && op.Line.FormerPlaces < formers
@@ -84,6 +85,7 @@ func (im *importing) line(op *wire.Op, result *wire.Result) *memory.Error {
 		}
 		if op.Line.Copies() && !c.ours {
 			im.noteImport(op, c, erase.LeftAlone, result.Revision)
+			im.noteFormerOwners(c.formerOwners)
 		}
 	}
 	return nil
@@ -120,9 +122,10 @@ type candidate struct {
 	found    memory.Record   // if it leaves that unchanged
 
 	// From store version 4 on.
-	live   barrier.Live // under its name
-	alive  bool
-	latest bool // it has expired, and would have been saved otherwise
+	live         barrier.Live // under its name
+	alive        bool
+	latest       bool     // it has expired, and would have been saved otherwise
+	formerOwners []string // none unless it is from elsewhere, and has the name that its exporter gave it
 }
 
 // candidateOf copies a line, so that judging may change it.

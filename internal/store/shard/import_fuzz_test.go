@@ -65,7 +65,7 @@ func garbled(rng *rand.Rand, op wire.Op, here *site) wire.Op {
 		case 3:
 			line.Pedigree = anyOf(rng, nil, p)
 		case 4:
-			*anyOf(rng, &line.FormerOwners, &p.FormerOwners) = anyOf(rng, nil, []string{"ana"}, []string{"cy", "bea", "cy"})
+			line.FormerOwners = anyOf(rng, nil, []string{"ana"}, []string{"cy", "bea", "cy"})
 		case 5:
 			line.Revision, line.Renewal = anyOf[uint64](rng, 0, line.Revision, math.MaxUint64), anyOf(rng, 0, 1, time.Duration(math.MaxInt64))
 		case 6:

@@ -142,12 +142,15 @@ func TestWhatAThirdClusterMadeOfAnErasedMemoryStaysOutThoughItsOwnerIsRenamed(t 
 	}
 	named := put("notes/2", "2", forever)
 	named.Ancestors = from("notes/2", "1").Sources
+	dated := from("notes/2", "1")
 	for story, writes := range map[string][]wire.Op{
-		"derived":     {from("notes/2", "1")},
-		"twice":       {from("notes/2", "1"), from("notes/3", "2"), touchFor("notes/3", forever)},
-		"outlived":    {from("notes/2", "1"), touchFor("notes/1", ttl(time.Second))},
-		"by ancestor": {named},
-		"overwritten": {put("notes/1", "2", forever)},
+		"by a dated line":        {dated},
+		"by an expired ancestor": {touchFor("notes/1", ttl(time.Second)), named},
+		"derived":                {from("notes/2", "1")},
+		"twice":                  {from("notes/2", "1"), from("notes/3", "2"), touchFor("notes/3", forever)},
+		"outlived":               {from("notes/2", "1"), touchFor("notes/1", ttl(time.Second))},
+		"by ancestor":            {named},
+		"overwritten":            {put("notes/1", "2", forever)},
 	} {
 		t.Run(story, func(t *testing.T) {
 			a, b, c := mendedSites(t)
@@ -156,6 +159,12 @@ func TestWhatAThirdClusterMadeOfAnErasedMemoryStaysOutThoughItsOwnerIsRenamed(t 
 			c.owner = "bea"
 			c.takes(a.file(), "saved")
 			for _, op := range writes {
+				switch story {
+				case "by a dated line":
+					op.Line = &wire.Line{UpdatedAt: c.now}
+				case "by an expired ancestor":
+					pass(2*time.Second, a, b, c)
+				}
 				c.ok("bea", op)
 			}
 			pass(time.Minute, a, b, c)
@@ -183,16 +192,97 @@ func TestAnOwnerWhoWasOftenRenamedMoves(t *testing.T) {
 	c.takesAs(a.owner, file, "conflict")
 }
 
-func TestAMemoryInheritsNoMoreFormerOwnersThanALineMayHave(t *testing.T) {
+func TestAnOwnerKeepsNoMoreFormerOwnersThanALineMayHave(t *testing.T) {
 	a, b, _ := mendedSites(t)
 	a.ok("ana", put("notes/2", "2", forever))
-	fact := put("facts/1", "3", forever)
-	for _, line := range a.file() {
+	file := a.file()
+	for _, line := range file {
 		for i := range 600 {
 			line.Line.FormerOwners = append(line.Line.FormerOwners, fmt.Sprint(line.Key, "-", i))
 		}
-		b.ok("ana", line)
-		fact.Sources = append(fact.Sources, memory.Source{Namespace: line.Namespace, Key: line.Key})
 	}
-	b.refused(memory.TooLarge, b.request("ana", fact))
+	b.refused(memory.TooLarge, b.request("ana", file...))
+	b.ok("ana", file[0])
+	b.refused(memory.TooLarge, b.request("ana", file[1]))
+	if got := b.file(); len(got) != 1 || len(got[0].Line.FormerOwners) != 600 {
+		t.Errorf("the export has %d lines, or other former owners than the one that was saved", len(got))
+	}
+}
+
+func TestFormerOwnersAddNoWorkToADerivedPut(t *testing.T) {
+	allocations := func(formers int) float64 {
+		a, b, _ := mendedSites(t)
+		a.ok("ana", put("notes/2", "2", forever))
+		fact := put("facts/1", "3", forever)
+		for first, line := range a.file() {
+			for i := range formers {
+				line.Line.FormerOwners = append(line.Line.FormerOwners, fmt.Sprint("ana", first+i))
+			}
+			b.ok("ana", line)
+			fact.Sources = append(fact.Sources, memory.Source{Namespace: line.Namespace, Key: line.Key})
+		}
+		return testing.AllocsPerRun(10, func() { b.ok("ana", fact) })
+	}
+	if few, many := allocations(1), allocations(999); many > 1.5*few {
+		t.Errorf("a put takes %v allocations if its sources came with one former owner, and %v with 999", few, many)
+	}
+}
+
+func TestFormerOwnersAreKeptUntilTheOwnerIsErased(t *testing.T) {
+	for story, tt := range map[string]struct {
+		erase            wire.Op
+		before, restored bool
+		want             []string
+	}{
+		"a namespace":                  {erase: eraseNamespace("notes"), want: []string{"ana"}},
+		"a namespace, and a restore":   {erase: eraseNamespace("notes"), restored: true, want: []string{"ana"}},
+		"the owner":                    {erase: wire.Op{Kind: wire.EraseOwner}},
+		"the owner, before the backup": {erase: wire.Op{Kind: wire.EraseOwner}, before: true, restored: true},
+		"the owner, after the backup":  {erase: wire.Op{Kind: wire.EraseOwner}, restored: true},
+	} {
+		t.Run(story, func(t *testing.T) {
+			k := newKept(t)
+			a, _, _ := mendedSites(t)
+			b := &site{bench: k.bench, hasher: hasher, owner: "bea"}
+			b.storeVersion = memory.StoreVersion
+			b.raiseFloor()
+			a.renameOwner("bea")
+			b.takes(a.file(), "saved")
+			k.backUp()
+			if b.ok("bea", tt.erase); tt.before {
+				k.backUp()
+			}
+			if tt.restored {
+				b.bench = k.restored().bench
+				b.storeVersion = memory.StoreVersion
+			}
+			b.ok("bea", put("facts/1", "2", forever))
+			if got := b.file()[0].Line.FormerOwners; !slices.Equal(got, tt.want) {
+				t.Errorf("the former owners are %q, and should be %q", got, tt.want)
+			}
+		})
+	}
+}
+
+func TestFormerOwnersOutliveARenameHere(t *testing.T) {
+	a, b, _ := mendedSites(t)
+	a.renameOwner("bea")
+	b.owner = "bea"
+	b.takes(a.file(), "saved")
+	b.renameOwner("cy")
+	if got := b.file()[0].Line.FormerOwners; !slices.Equal(got, []string{"ana", "bea"}) {
+		t.Errorf("the former owners are %q", got)
+	}
+}
+
+func TestAnOwnerWithFormerOwnersAndOwnMemoriesMovesOnAndBack(t *testing.T) {
+	a, b, c := mendedSites(t)
+	a.renameOwner("bea")
+	b.owner, c.owner = "bea", "bea"
+	b.takes(a.file(), "saved")
+	b.ok("bea", put("notes/2", "2", forever))
+	c.takes(b.file(), "saved", "saved")
+	c.ok("bea", put("notes/3", "3", forever))
+	b.takes(c.file(), "unchanged", "unchanged", "saved")
+	a.takes(c.file(), "unchanged", "saved", "saved")
 }

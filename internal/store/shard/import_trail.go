@@ -23,8 +23,7 @@ func (r *reading) trailOf(h *hit) memory.Trail {
 		return trail
 	}
 	p := pedigreeOf(h.Live, func() memory.Hash { return trail.First })
-	formers := slices.Sorted(slices.Values(append(r.names().OtherNames(h.name.Owner), p.FormerOwners...)))
-	trail.FormerOwners, p.FormerOwners = slices.DeleteFunc(slices.Compact(formers), func(name string) bool { return name == h.name.Owner }), nil
+	trail.FormerOwners = r.formerOwnersOf(h.name.Owner)
 	if p.WrittenAt != 0 {
 		p.Record, p.Been = cmp.Or(p.Record, r.pedigreeRecord(r.owner, h.Name())), append([]memory.Hash{here}, p.Been...)
 		p.Rekeyed = p.Rekeyed || r.names().Origin(h.name) != h.name.Source()

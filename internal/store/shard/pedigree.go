@@ -61,37 +61,6 @@ func (w *writing) descend(op *wire.Op, replaced barrier.Live, record *memory.Rec
 	}
 }
 
-// inheritFormerOwners gives a put's record those of its sources, and of the record that it replaces. Another
-// cluster may have erased that content under one of them. They lie in rows, so that they go with the owner's.
-func (w *writing) inheritFormerOwners(op *wire.Op, replaced *memory.Pedigree, record *memory.Record) *memory.Error {
-	if op.Kind != wire.Put || !w.keepsPedigrees() || op.Line != nil && op.Line.Pedigree != nil {
-		return nil
-	}
-	var owners []string
-	if replaced != nil {
-		owners = replaced.FormerOwners
-	}
-	if op.Derives() && importsOf(w.batch, w.owner).First != 0 {
-		for _, source := range slices.Concat(op.Sources, op.Ancestors) {
-			live, alive := w.live(source.Of(w.req.Owner))
-			if !alive {
-				continue
-			}
-			if p := live.Pedigree(); p != nil && !slices.Equal(p.FormerOwners, owners) {
-				owners = slices.Compact(slices.Sorted(slices.Values(append(owners, p.FormerOwners...))))
-			}
-			if !memory.FormerOwnersFit(owners) {
-				return memory.Errorf(memory.TooLarge, "the record's sources were imported with more than %d former_owners, or %d bytes of them; name fewer sources",
-					memory.MaxFormerOwners, memory.MaxFormerOwnerBytes)
-			}
-		}
-	}
-	if len(owners) > 0 {
-		record.Pedigree = &memory.Pedigree{WrittenAt: w.time, FormerOwners: owners}
-	}
-	return nil
-}
-
 // adoptPedigree gives a line from elsewhere the pedigree that its row would store, and
 // reports whether its content says that it has been here.
 func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
@@ -102,7 +71,7 @@ func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
 		line.Pedigree = &memory.Pedigree{Record: im.pedigreeOfCopy(c, memory.Hash{}), WrittenAt: line.UpdatedAt}
 	case p == nil:
 		if line.Pedigree = new(memory.Pedigree); len(line.Clusters) > 0 && !isRenamedInFile(c, line.Clusters[0]) {
-			line.Pedigree.FormerOwners = line.FormerOwners
+			c.formerOwners = line.FormerOwners
 		}
 	case p.Record != im.pedigreeRecord(im.owner, c.names[0]) && isRenamedInFile(c, p.Been[0]):
 		line.Pedigree = &memory.Pedigree{Record: im.pedigreeOfCopy(c, p.Record), WrittenAt: p.WrittenAt}
@@ -111,7 +80,8 @@ func (im *importing) adoptPedigree(c *candidate) (beenHere bool) {
 		if len(others) == memory.MaxTrailClusters {
 			others = []memory.Hash{memory.AnyCluster}
 		}
-		line.Pedigree = &memory.Pedigree{Record: p.Record, WrittenAt: p.WrittenAt, Been: others, Rekeyed: p.Rekeyed, FormerOwners: line.FormerOwners}
+		line.Pedigree = &memory.Pedigree{Record: p.Record, WrittenAt: p.WrittenAt, Been: others, Rekeyed: p.Rekeyed}
+		c.formerOwners = line.FormerOwners
 		return slices.Contains(p.Been, here) || slices.Contains(p.Been, memory.AnyCluster)
 	}
 	return false

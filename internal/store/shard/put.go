@@ -40,11 +40,10 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 
 	var revision uint64
 	var replaced *barrier.Row
-	var elder *memory.Pedigree
 	if row := w.findReplaced(op, record.Name); row != nil {
 		if live, alive := o.Reap(row); alive {
 			old := live.Header()
-			revision, record.CreatedAt, elder = old.Revision, old.CreatedAt, live.Pedigree()
+			revision, record.CreatedAt = old.Revision, old.CreatedAt
 			if op.Kind == wire.Touch {
 				record.Value, record.Embedding, record.Unindexed = valueAs(o, live, record.Name), live.Embedding(), old.Unindexed
 				lineage = live.Lineage()
@@ -60,7 +59,7 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			}
 		}
 	}
-	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage), w.inheritFormerOwners(op, elder, &record)); err != nil {
+	if err := cmp.Or(checkRevision(op, revision), w.layOut(&record), w.checkMovable(lineage)); err != nil {
 		return err
 	}
 	w.date(op, &record)

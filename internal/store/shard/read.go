@@ -118,6 +118,8 @@ type reading struct {
 	rewrites  *Rewrites // or nil
 	selection selection // of the Op in hand, if that scans
 
+	formers map[string][]string // by owner, as far as an export has looked them up
+
 	rehearsal bool
 	corrupt   error
 

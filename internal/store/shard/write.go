@@ -107,5 +107,8 @@ func (w *writing) run() ([]wire.Result, *memory.Error) {
 		}
 		result.Epoch = w.owner.Epoch()
 	}
+	if err := w.saveFormerOwners(); err != nil {
+		return nil, err
+	}
 	return results, nil
 }

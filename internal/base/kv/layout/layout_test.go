@@ -180,3 +180,9 @@ func TestSpansHoldTheirKeysAndNoNeighbours(t *testing.T) {
 		}
 	}
 }
+
+func TestTheKeyThatVersion4Added(t *testing.T) {
+	if key := layout.FormerOwners(place); string(key) != "o"+string(place[:])+"z\x00" || layout.IsEraseState(key) {
+		t.Errorf("the key is %q", key)
+	}
+}

@@ -10,19 +10,20 @@ import (
 // comment lists before the colon. Revisions are inverted, so the newest comes
 // first. The rows lie next to the erase state, which every read needs.
 const (
-	eraseStatePart              = 'a' // : epochs, the last revision, pending erases
-	RowPart        RevisionPart = 'b' // revision: the row
-	evidencePart                = 'e' // epoch: the evidence of one erase
-	cascadePart                 = 'f' // epoch: how many derived records went with that erase
-	auditPart                   = 'g' // epoch, hash of a scope: its last erase since, as a rollback's audit has found it
-	namePart                    = 'i' // hash of the stored name: its revision
-	namespacePart               = 'n' // hash of a prefix of the stored namespace, revision: nothing
-	QuarantinePart RevisionPart = 'q' // revision: the row as it was before it moved
-	descendantPart              = 'r' // hash of an ancestor, revision: nothing
-	ValuePart      RevisionPart = 'v' // revision: a value too large to lie in its row
-	EmbeddingPart  RevisionPart = 'w' // revision: the embedding
-	lastErasePart               = 'x' // hash of a scope: when it was last erased
-	importedPart                = 'y' // hash of a name: the last line that was imported under it
+	eraseStatePart                = 'a' // : epochs, the last revision, pending erases
+	RowPart          RevisionPart = 'b' // revision: the row
+	evidencePart                  = 'e' // epoch: the evidence of one erase
+	cascadePart                   = 'f' // epoch: how many derived records went with that erase
+	auditPart                     = 'g' // epoch, hash of a scope: its last erase since, as a rollback's audit has found it
+	namePart                      = 'i' // hash of the stored name: its revision
+	namespacePart                 = 'n' // hash of a prefix of the stored namespace, revision: nothing
+	QuarantinePart   RevisionPart = 'q' // revision: the row as it was before it moved
+	descendantPart                = 'r' // hash of an ancestor, revision: nothing
+	ValuePart        RevisionPart = 'v' // revision: a value too large to lie in its row
+	EmbeddingPart    RevisionPart = 'w' // revision: the embedding
+	lastErasePart                 = 'x' // hash of a scope: when it was last erased
+	importedPart                  = 'y' // hash of a name: the last line that was imported under it
+	formerOwnersPart              = 'z' // zero: the owner's names in other clusters, sealed
 )
 
 // placeEnd is where the part lies.
@@ -87,6 +88,9 @@ func ImportedFrom(place, scope memory.Hash) kv.Span {
 
 // Imports holds the times of an owner's first and last import.
 func Imports(place memory.Hash) []byte { return owner(place).Byte(importedPart).Byte(0) }
+
+// FormerOwners holds the former names that an owner's imports have brought.
+func FormerOwners(place memory.Hash) []byte { return owner(place).Byte(formerOwnersPart).Byte(0) }
 
 // Owners spans all keys of the owners in a range.
 func Owners(r wire.Range) kv.Span { return places(kv.In(OwnerSpace), r) }
