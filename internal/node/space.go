@@ -84,6 +84,7 @@ func (n *Node) measureSpace(now time.Duration) {
 func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 	sp := &n.space
 	sp.free, sp.spare, sp.measuring = free, spare, false
+	n.store.SetTight(sp.full())
 	if n.reviewLoan(); sp.full() {
 		n.noteNeed(now)
 	}

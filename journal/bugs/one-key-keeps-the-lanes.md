@@ -10,15 +10,12 @@
 
 **Tried.** A bound of 4 MiB alone: 32 trials of 60 ms still ran back to back, and 4 of 192 puts got `outcome_unknown`. It also refused twenty scans of 1,000 ordinary records, which `TestNoScanHoldsUpTheLog` wants served.
 
-**Open.** A tester of this fix still had up to a quarter of another key's searches refused, since one value takes a second to fold and is one step. Eight times the patience for a key that waits behind
-another did not end that: 7 of 35 were refused. `TestASearchAsksItsPaceWithinAValueThatIsSlowToFold` is expected to fail.
-
 **Cost.** At floor 2, a batch with writes, over a dozen reads and a filter that examines 16 to 64 MiB now gets `too_large`. One key's such batches may examine 8 MiB a second on each node.
 On a busy machine a middling read may start again in the lanes of huge ones. A read still waits for a turn that is under way: in one run of each script, up to 3.6 s and 7.0 s, and none was refused.
 
-**Found again,** by a tester of that fix: one value took a second to fold, and a read was reviewed only between values. So 6 of the other key's 26 searches were still refused.
+**Found again,** by a tester of that fix: one value took a second to fold, and a read was reviewed only between values. So 6 of the other key's 26 searches were still refused. Eight times the patience did not end that (7 of 35).
 Such text is now converted in pieces of 16 KiB, and the read's pace hears of each. None of 35 was refused, in one run; the slowest took 3.1 s.
-It counts fivefold, also toward a trial's 16 MiB at floor 2. A run of nothing but marks is not parted. The tests are in `internal/store/search/pieces_test.go`.
+It counts fivefold, also toward a trial's 16 MiB at floor 2. A run of nothing but marks is not parted. The tests are `TestASearchAsksItsPaceWithinAValueThatIsSlowToFold` in `internal/store/shard`, and `internal/store/search/pieces_test.go`.
 
 **Tests.** `TestAReadOfFewButCostlyBytesLeavesItsLane` and `TestAKeysManyOwnersTakeOneTurnAndAreRefusedAlone` in `internal/node/read`, and
 `TestBelowTheFloorATrialExaminesFewMegabytes` and `TestBelowTheFloorAKeyRestsAfterACostlyTrial` in `internal/node`.

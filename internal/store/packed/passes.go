@@ -32,7 +32,7 @@ const (
 //	            for Scrub, clearing, then counting and moving until no owed segment is left
 type passes struct {
 	collecting, asked *pass // or nil
-	paused            bool
+	paused, tight     bool
 	passedOver        int // times that the asked one was, since its last Job
 
 	counted  bool  // a census has found, since the start, that no segment is missing
@@ -70,7 +70,13 @@ func (s *Store) Tidying() bool {
 // Pause holds back the Jobs of those two, or lets them go on.
 func (s *Store) Pause(paused bool) { s.passes.paused = paused }
 
-func (s *Store) wantsPass() bool { return s.passes.wantsCollecting() || s.wantsAsked() }
+// SetTight says whether the disk is short of room. A pass copies before it frees, so on such a
+// disk all passes wait while a snapshot keeps a segment that they have emptied.
+func (s *Store) SetTight(tight bool) { s.passes.tight = tight }
+
+func (s *Store) wantsPass() bool {
+	return (s.passes.wantsCollecting() || s.wantsAsked()) && (!s.passes.tight || !s.retired.anyPinned())
+}
 
 func (ps *passes) wantsCollecting() bool { return ps.collecting != nil || ps.censusIn <= 0 }
 

@@ -94,6 +94,18 @@ func (r *retired) anyOf(segments map[uint32]bool) bool {
 	return slices.ContainsFunc(r.segments, func(segment uint32) bool { return segments[segment] })
 }
 
+// anyPinned reports whether a snapshot keeps any of them.
+func (r *retired) anyPinned() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for p := range r.pins {
+		if slices.ContainsFunc(r.segments, p.holds) {
+			return true
+		}
+	}
+	return false
+}
+
 // litter returns the segments that no snapshot can read.
 func (r *retired) litter() []uint32 {
 	r.mu.Lock()

@@ -177,6 +177,26 @@ func TestAScrubMakesNoSecondCopyBesideASnapshot(t *testing.T) {
 	}
 }
 
+func TestOnATightDiskCollectingMakesNoSecondCopyBesideASnapshot(t *testing.T) {
+	y := newYard()
+	before, snapshot := y.fill(), y.Snapshot()
+	y.SetTight(true)
+	for owner := range yardOwners { // as renewing lists would
+		b := y.Batch()
+		for revision := range uint64(yardRows / 4) {
+			y.put(b, owner, 1+revision, memory.UntilErased, 200)
+		}
+		must(0, b.Commit())
+	}
+	y.Tidy()
+	y.settle()
+	y.wantPeak(t, before, 145) // writing those back takes 140
+	must(0, snapshot.Close())
+	if y.settle(); y.Tidying() || y.Passing() {
+		t.Fatal("the work has not ended")
+	}
+}
+
 func TestAScrubEndsBesideABusyOwner(t *testing.T) {
 	const rows = 10_000
 	for name, write := range map[string]func(y *yard, b Batch, n uint64){
