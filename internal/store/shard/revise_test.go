@@ -262,6 +262,15 @@ func TestACopyUnderAnotherNameOfItsBasisIsHeldToItsSources(t *testing.T) {
 			gets("", erase)
 			gets(memory.StaleEpoch, other, copied)
 			gets("", other)
+
+			// Only a condition that the caller has set is lowered, and only by another name.
+			anew := copied
+			anew.IfSourcesEpoch, anew.BasedOn = new(uint64(0)), []wire.Basis{{Source: source("facts/a"), Epoch: 1}}
+			gets(memory.StaleEpoch, anew)
+			anew.IfSourcesEpoch, anew.BasedOn = copied.IfSourcesEpoch, []wire.Basis{{Source: source("kept/a")}}
+			gets("", anew)
+			anew.IfSourcesEpoch = nil
+			gets("", other, anew)
 		}
 	}
 }

@@ -567,7 +567,8 @@ def test_a_deleted_item_stands_for_its_namespace_under_both_names(own_cluster):
             chain(node).invoke({})
 
 
-def test_below_floor_3_a_put_waits_for_the_runs_own_delete(proxy, endpoint_at_floor_2, owner):
+@pytest.mark.parametrize("own_client", [False, True])
+def test_below_floor_3_a_put_waits_for_the_runs_own_delete(proxy, endpoint_at_floor_2, owner, own_client):
     proxy.target = endpoint_at_floor_2.removeprefix("http://")
     deleted, looked = threading.Event(), threading.Event()
 
@@ -580,16 +581,70 @@ def test_below_floor_3_a_put_waits_for_the_runs_own_delete(proxy, endpoint_at_fl
 
     def node():
         store.search((owner,))
+        deleter.search((owner,))
         proxy.faults += [hold_reply, lambda forward: forward(), lambda forward: (forward(), looked.set())[0]]
         with ContextThreadPoolExecutor() as pool:
-            pool.submit(store.delete, (owner,), "only")
+            pool.submit(deleter.delete, (owner,), "only")
             deleted.wait(60)
             store.put((owner,), "merged", {})
 
-    with LetheStore(Lethe(proxy.url, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
+    store, second = (LetheStore(Lethe(proxy.url, version=2), owner="{owner}", ttl={"default_ttl": 5}) for _ in "12")
+    deleter = second if own_client else store
+    with store, second:
         store.put((owner,), "only", {})
         chain(node).invoke({})
         assert keys(store, (owner,)) == ["merged"]
+
+
+def test_a_run_that_has_read_many_items_saves_after_it_deletes_a_source(endpoint, owner):
+    with LetheStore(endpoint, owner="{owner}", ttl={"default_ttl": 5}) as store:
+        store.batch([PutOp((owner,), str(i), {}) for i in range(1100)])
+        store.client.put(owner, ["{owner}"], "fact", {}, ttl=60, derived_from=[(["{owner}"], "0")])
+        read, delete = lambda: store.search((owner,), limit=1101), lambda: store.delete((owner,), "0")
+        chain(read, delete, lambda: store.put((owner,), "merged", {})).invoke({})
+        assert store.get((owner,), "merged")
+
+
+def test_an_item_that_was_read_as_plain_and_then_as_derived_is_derived(store, home, owner, source):
+    def node():
+        store.get(home, "a")
+        elsewhere(store.delete, home, "a")
+        store.client.put(owner, ["memories", "{owner}"], "a", {}, ttl=60, derived_from=[source[1:]])
+        item = store.get(home, "a")
+        elsewhere(store.delete, home, "a")
+        store.put(home, "a", item.value)
+
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run does not know which sources its copy had")
+def test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources(store, home, owner, source):
+    def node():
+        item = store.get(home, "fact")
+        other = ["memories", "{owner}"], "a"
+        store.client.put(owner, ["memories", "{owner}"], "fact", {"n": 0}, ttl=60, derived_from=[other])
+        store.client.erase_key(*source)
+        with contextlib.suppress(StaleEpochError):
+            store.put(home, "fact", item.value)
+
+    chain(node).invoke({})
+    assert store.get(home, "fact").value == {"n": 0}
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the shard does not know which items a run has deleted")
+@pytest.mark.parametrize(("read", "deleted"), [(["k", "sum"], ("old", "k")), (["sum"], ("new", "sum"))])
+def test_a_run_that_holds_a_derived_item_starts_one_afresh_under_its_other_name(moving, owner, read, deleted):
+    def node():
+        for key in read:
+            moving.get((owner, "old"), key)
+        moving.delete((owner, deleted[0]), deleted[1])
+        moving.put((owner, "new"), deleted[1], {})
+
+    moving.put((owner, "old"), "k", {})
+    for key, source in ("sum", "k"), ("profile", "sum"):
+        moving.client.put(owner, ["{owner}", "old"], key, {}, ttl=60, derived_from=[(["{owner}", "old"], source)])
+    chain(node).invoke({})
 
 
 def test_a_config_may_have_none_for_its_configurable():

@@ -499,6 +499,26 @@ test("a run knows an item under both names of its namespace", async (t) => {
   await assert.rejects(run, StaleEpochError);
 });
 
+test("a run that has read many items saves after it deletes a source, but no derived item that has gone", async () => {
+  const [lethe, owner] = [new Lethe({ endpoint: clusters[3].endpoint, version: 2 }), newOwner()];
+  const [store, home, namespace] = [storeOn(lethe), ["memories", owner], ["memories", "{owner}"]];
+  const derive = (key, source) =>
+    lethe.put({ owner, namespace, key, value: {}, ttlSeconds: 60, derivedFrom: [{ namespace, key: source }] });
+  await store.batch(Array.from({ length: 1100 }, (_, i) => ({ namespace: home, key: `${i}`, value: {} })));
+  await derive("fact", "0");
+  async function node() {
+    await store.search(home, { limit: 1101 });
+    await lethe.eraseKey({ owner, namespace, key: "1" });
+    await derive("1", "2");
+    await store.get(home, "1");
+    await lethe.eraseKey({ owner, namespace, key: "1" });
+    await assert.rejects(store.put(home, "1", {}), StaleEpochError);
+    await store.delete(home, "0");
+    await store.put(home, "merged", {});
+  }
+  await chain([node]).invoke({});
+});
+
 test("below floor 3 a put waits for the run's own delete", async (t) => {
   const faults = [];
   const { url } = await proxy(t, clusters[2].endpoint, faults);

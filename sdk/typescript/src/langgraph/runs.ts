@@ -43,21 +43,25 @@ interface Reading {
   seen: Map<string, t.Basis>;
 }
 
-/** Of too many items, the first of each namespace stands for the others. Only a re-key can part them. */
-function basisOf({ seen }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> {
-  let items = [...seen.values()].sort((a, b) => b.epoch - a.epoch);
-  const earliest = items.at(-1)?.epoch;
-  if (items.length > MAX_BASIS)
-    items = [...new Map(items.map((item) => [JSON.stringify(item.namespace), item])).values()];
-  return items.length > MAX_BASIS ? { ifEpoch: earliest } : items.length > 0 ? { basedOn: items } : {};
-}
-
-/** For a put that may be the copy of a derived item under another name. The shard finds that in a whole basis. */
-function sourcesEpochOf({ seen, items }: Reading): number | undefined {
-  const derived = [...items.values()].filter((item) => item.derived);
-  if (derived.length === 0) return undefined;
-  const last = Number.MAX_SAFE_INTEGER;
-  return seen.size > MAX_BASIS ? derived.reduce((first, item) => Math.min(first, item.readAt), last) : last;
+/**
+ * Also gives the ifSourcesEpoch of a put that may copy a derived item under another name. The shard finds that item in the
+ * basis. Of too many items, the first of each namespace stands for the plain ones, and if need be for all. Only a re-key
+ * can part them.
+ */
+function basisOf({ seen, items }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> & { ofUnknown?: number } {
+  let basedOn = [...seen.values()].sort((a, b) => b.epoch - a.epoch);
+  const [earliest, derived] = [basedOn.at(-1)?.epoch, [...items].filter(([, item]) => item.derived)];
+  let ofUnknown = derived.length > 0 ? Number.MAX_SAFE_INTEGER : undefined;
+  if (basedOn.length > MAX_BASIS) {
+    const firsts = [...new Map(basedOn.map((item) => [JSON.stringify(item.namespace), item])).values()];
+    basedOn = [...new Set([...firsts, ...derived.map(([name]) => seen.get(name)!)])];
+    if (basedOn.length > MAX_BASIS) {
+      basedOn = firsts;
+      for (const [, item] of derived) ofUnknown = Math.min(ofUnknown!, item.readAt);
+    }
+  }
+  if (basedOn.length > MAX_BASIS) return { ifEpoch: earliest, ofUnknown };
+  return basedOn.length > 0 ? { basedOn, ofUnknown } : {};
 }
 
 const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
@@ -67,9 +71,10 @@ const copiedBy = (put: PutOf, reading?: Reading) => (put.keepSources ? reading?.
 export class Run {
   readonly #byId = new Map<string | undefined, Reading>();
   readonly #guards = new Map<Lethe, Guard>();
+  readonly #deleting = new Set<Promise<unknown>>();
 
   through(client: Lethe): Guard {
-    if (!this.#guards.has(client)) this.#guards.set(client, new Guard(this.#byId));
+    if (!this.#guards.has(client)) this.#guards.set(client, new Guard(this.#byId, this.#deleting));
     return this.#guards.get(client)!;
   }
 }
@@ -79,10 +84,12 @@ export class Guard {
   /** By name. A renamed owner's names share one. */
   readonly #owners = new Map<string, Reading>();
   readonly #byId: Map<string | undefined, Reading>;
-  /** Its batches with deletes that are under way. */
-  readonly deleting = new Set<Promise<unknown>>();
 
-  constructor(byId: Map<string | undefined, Reading>) {
+  /** The set has the run's batches with deletes that are under way. */
+  constructor(
+    byId: Map<string | undefined, Reading>,
+    readonly deleting: Set<Promise<unknown>>,
+  ) {
     this.#byId = byId;
   }
 
@@ -100,6 +107,7 @@ export class Guard {
       const same = item && livesOnAs(item, memory) && (derived || !item.derived);
       if (!item || (epoch <= item.livedAt && !item.derived) || same)
         reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: +memory.createdAt, revision, derived });
+      else if (derived && !item.derived) Object.assign(item, { createdAt: +memory.createdAt, revision, derived }); // it may put back either
       reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }
@@ -121,7 +129,7 @@ export class Guard {
   appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], contended: boolean): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
-    const ofUnknown = reading && first >= 0 ? sourcesEpochOf(reading) : undefined;
+    const { ofUnknown, ...basis } = reading && first >= 0 ? basisOf(reading) : {};
     return operations.map((op, i) => {
       if (!("put" in op)) return op;
       const item = copiedBy(op.put, reading);
@@ -129,7 +137,7 @@ export class Guard {
         ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? Infinity),
         ifSourcesEpoch: item?.readAt ?? (op.put.keepSources ? ofUnknown : undefined),
       };
-      const forAll = i === first && { ifOwnerId: ownerId, ...(reading && basisOf(reading)) };
+      const forAll = i === first && { ifOwnerId: ownerId, ...basis };
       return { put: { ...op.put, ...epochs, ...holdTo(item, op.put, contended), ...forAll } };
     });
   }

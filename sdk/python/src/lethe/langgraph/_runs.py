@@ -53,15 +53,19 @@ class _Reading:
     def copied_by(self, put: Put) -> _Item | None:
         return self.items.get((tuple(put.namespace), put.key)) if put.keep_sources else None
 
-    def sources_epoch(self) -> int | None:
-        """For a put that may copy a derived item under another name. The shard finds that in a whole basis."""
-        first = min((item.read_at for item in self.items.values() if item.derived), default=None)
-        return first if first is None or len(self.seen) > _MAX_BASIS else _LAST_EPOCH
+    def basis(self) -> tuple[list[Basis], int | None]:
+        """Also gives the if_sources_epoch of a put that may copy a derived item under another name.
 
-    def basis(self) -> list[Basis]:
-        """Of too many items, the first of each namespace stands for the others. Only a re-key can part them."""
-        items = sorted(((*name, epoch) for name, epoch in self.seen.items()), key=lambda item: -item[2])
-        return list(items if len(items) <= _MAX_BASIS else {item[0]: item for item in items}.values())
+        The shard finds that item in the basis. Of too many items, the first of each namespace stands for the plain
+        ones, and if need be for all. Only a re-key can part them.
+        """
+        items: list[Basis] = sorted(((*name, epoch) for name, epoch in self.seen.items()), key=lambda item: -item[2])
+        derived = {(*name, self.seen[name]): item.read_at for name, item in self.items.items() if item.derived}
+        if len(items) > _MAX_BASIS:
+            firsts = list({item[0]: item for item in items}.values())
+            if len(items := list(dict.fromkeys([*firsts, *derived]))) > _MAX_BASIS:
+                return firsts, min(derived.values(), default=None)
+        return items, _LAST_EPOCH if derived else None
 
 
 class Run:
@@ -71,18 +75,19 @@ class Run:
         self._by_id: dict[str | None, _Reading] = {}
         self._guards: dict[Lethe, Guard] = {}
         self._lock = threading.Lock()
+        self._deleting: set[object] = set()
 
     def through(self, client: Lethe) -> "Guard":
-        return self._guards.setdefault(client, Guard(self._by_id, self._lock))
+        return self._guards.setdefault(client, Guard(self._by_id, self._lock, self._deleting))
 
 
 class Guard:
     """A run as one client sees it. Another may lead to another cluster, so they share owners by id, not by name."""
 
-    def __init__(self, by_id: dict[str | None, _Reading], lock: threading.Lock) -> None:
+    def __init__(self, by_id: dict[str | None, _Reading], lock: threading.Lock, deleting: set[object]) -> None:
         self._owners: dict[str, _Reading] = {}  # by name; a renamed owner's names share one
         self._by_id, self._lock = by_id, lock
-        self.deleting: set[object] = set()  # a token for each of its batches with deletes that is under way
+        self.deleting = deleting  # a token for each of the run's batches with deletes that is under way
 
     def read(self, owner: str, reply: Found | Page | Namespaces, memories: Iterable[Memory]) -> None:
         epoch = reply.epoch
@@ -100,6 +105,8 @@ class Guard:
                 same = known and known.lives_on_as(memory) and known.derived <= memory.derived
                 if not known or (epoch <= known.lived_at and not known.derived) or same:
                     reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision, memory.derived)
+                elif memory.derived and not known.derived:  # it may put back either
+                    known.created_at, known.revision, known.derived = memory.created_at, memory.revision, True
                 reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
@@ -122,7 +129,7 @@ class Guard:
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
         with self._lock:
             reading = self._owners.get(owner)
-            of_unknown = reading.sources_epoch() if reading and puts else None
+            basis, of_unknown = reading.basis() if reading and puts else ([], None)
             for i, put in puts:
                 if reading and (item := reading.copied_by(put)):
                     put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
@@ -131,7 +138,6 @@ class Guard:
                     sources_epoch = of_unknown if put.keep_sources else None
                     put = replace(put, if_owner_epoch=reading.epoch, if_sources_epoch=sources_epoch)
                 if i == puts[0][0]:  # the batch fails as a whole
-                    basis = reading.basis() if reading else []
                     if len(basis) > _MAX_BASIS:
                         basis, put = [], replace(put, if_epoch=min(epoch for *_, epoch in basis))
                     put = replace(put, if_owner_id=owner_id, based_on=basis)
