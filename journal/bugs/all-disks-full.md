@@ -26,3 +26,5 @@ Starting passes only at no spare room at all: a node that was left with 1 MB kep
 
 **Tests.** `internal/node/space_test.go`, `TestAMassDeleteFitsADiskThatHasNothingToSpare` in `internal/store/packed`, and `internal/io/disk/shed_test.go`; on real disks `internal/verify/faults/room_test.go`.
 `TestANodeThatHasFilledItsDiskStartsAndPurges` filled its disk with puts, which no longer can; now it puts until they are refused, and another file takes the rest.
+
+**Found by.** A stress test of `0a752e6`.

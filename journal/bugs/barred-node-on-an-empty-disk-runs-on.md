@@ -7,3 +7,5 @@
 **Fix.** That word counts whatever the mail begins with. A node is barred for ever, so it cannot be stale. It costs nothing.
 
 **Test.** `TestALostNodeOnAnEmptyDiskIsTurnedAway` in `internal/node`.
+
+**Found by.** The fixer of addresses.

@@ -15,3 +15,5 @@ It writes them when the rules change, and with the first entry after a start.
 question, but asks about a namespace for each subset of the nestings: 595 questions after 13 re-keys.
 
 **Tests.** `TestAPolicyOfVersion3TakesNoCensusAtAStart`, `TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3`, `TestANodeKeepsACensusThatItHadToTakeAtAStart`, `TestAStoredCensusCapsWhatItDid`.
+
+**Found by.** Work on the fixes for names.

@@ -16,3 +16,5 @@ One of over 2 s can do its work up to three times while others wait. Speed was n
 
 **Tests.** `TestAbandonedReadsKeepNoLane` and `TestACostlyReadKeepsNoLargeOwnerWaiting` in `internal/verify/faults`, `TestAHugeReadEndsWhenNobodyWaitsForIt` and `TestAHugeReadGivesOthersTheirTurnEverMoreSeldom` in `internal/node/read`, and
 `TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter` and `TestBelowTheFloorAFilterIsTriedOnThePutsThatWaitAheadOfIt` in `internal/node`.
+
+**Found by.** A review of the guards of `0a752e6`.

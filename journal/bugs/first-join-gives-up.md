@@ -10,3 +10,5 @@ A wrong key still ends it at once. An address at which no node answers still end
 **Cost.** None. If every node in `--join` is down for those 30 s, that cannot be told from a wrong address.
 
 **Test.** `TestAFirstJoinOutlastsAnOutageButNotAMistake` in `internal/io/join`.
+
+**Found by.** The check of the promises, on real processes.

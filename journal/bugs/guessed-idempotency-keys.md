@@ -24,3 +24,5 @@ The time at which a shard reached floor 3 bounds most reuses, but not that of an
 
 **Tests.** `TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder`, `TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder`, the same `AtFloor3`, and
 `TestSoonAfterANameIsReusedNoRepeatAppliesAndNoGuessIsAnswered`, in `internal/node`.
+
+**Found by.** Work on the fixes for confined keys.

@@ -16,3 +16,5 @@ One that has begun when the disks hang still ends that shard's reads.
 **Cost.** The handover comes a heartbeat and two syncs later. Nodes before store version 4 skip the poll, so beside them a leader whose disk hangs keeps its groups, as those versions do.
 
 **Tests.** `replica.TestALeaderWhoseDiskHangsKeepsServingIfNoOtherCanWin`, `node.TestReadsGoOnWhileTwoOfThreeDisksHang`, and on frozen devices `faults.TestReadsGoOnWhileTwoDisksHang`.
+
+**Found by.** Work on the fix for hung disks.

@@ -15,3 +15,5 @@ it changes stored state, and expired rows have the same deadline.
 **Cost.** While a shard hurries, its writes may wait behind about 100 ms of sweeping. A refusal hits all of the shard's writers, not only the one at fault.
 
 **Tests.** `TestOneWriterHoldsUpNoPurge`, `TestAMassExpiryHoldsUpNoPurge` and `TestAShardThatCannotCatchUpRefusesOnlyNewPuts` in `internal/node`.
+
+**Found by.** A stress test of `0a752e6`.

@@ -7,3 +7,5 @@
 **Cost.** Those memories are read twice, and their names are held in memory. One that is rewritten once more after the walk has its new value in its earlier place.
 
 **Test.** `transfer.TestAnExportThatWritersOutrunIsStillOldestFirst`.
+
+**Found by.** A tester of the clients, by reading.

@@ -25,3 +25,5 @@ No answer was wrong. In one run of each binary with a slow leader, all was answe
 **Weighed and not built.** To have a strained node say that it cannot lead. That needs no new word, but under overload no planned stop or stalled disk would find a successor.
 
 **Tests.** `TestASlowLeaderGivesWayBeforeItRefusesForLong` in `internal/node`, and `strain_test.go` in `internal/raft/replica`.
+
+**Found by.** The fixer of the budget for replication.

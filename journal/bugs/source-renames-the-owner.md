@@ -28,3 +28,5 @@ A new binary at floor 3 could list the names, but version 3 refuses a line with 
 `TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwnerAtFloor3` is expected to fail.
 
 **Tests.** `import_notice_test.go`, and `TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners` on real nodes.
+
+**Found by.** Work on the fixes for imports.

@@ -23,3 +23,5 @@ An admin call that the leader refuses without logging it ends as `outcome_unknow
 A released client's status and admin calls still need the leader.
 
 **Tests.** `TestOneUnreachableNodeCostsOnlyItsOwnShards`, `TestAdminCallsGoRoundAnUnreachableLeader`, `TestALeaseIsKeptWithoutAWayToTheLeader`, and those in `internal/node/passon_test.go`.
+
+**Found by.** A stress test of `0a752e6`.

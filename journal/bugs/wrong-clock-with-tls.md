@@ -20,3 +20,5 @@ could not tell a wrong clock from an expired certificate. That changes no answer
 one restart with a clock that is a minute off. That one gets no agreed time, but the leader keeps its own from its samples, and serves only if the other takes its entries.
 
 **Tests.** `clock_test.go` and `judge_test.go` in `internal/io/certs`, and `TestAPeerWhoseCertificateIsUndatedOnlyHelpsToRejoin` in `internal/node`.
+
+**Found by.** The check of the promises of `0a752e6`.
