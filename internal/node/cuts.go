@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/control/placement"
@@ -19,8 +20,8 @@ type cut struct{ since, lastAt time.Duration }
 // noteCuts takes in the latest reports, and returns how long each cut has lasted.
 func (c *controlGroup) noteCuts(now time.Duration) map[placement.Link]time.Duration {
 	known := c.planner.cuts
-	for id, report := range c.reports {
-		for _, other := range report.Unreached {
+	for id := range c.reports {
+		for _, other := range c.unreachedBy(id, now) {
 			if !c.up(id, now) || !c.up(other, now) {
 				continue
 			}
@@ -42,6 +43,16 @@ func (c *controlGroup) noteCuts(now time.Duration) map[placement.Link]time.Durat
 		}
 	}
 	return lasted
+}
+
+// aside returns the nodes that are heard, and whose disks work, but that this leader's answers miss.
+func (c *controlGroup) aside(now time.Duration) (nodes []wire.NodeID) {
+	for _, m := range c.state.View().Map.Members {
+		if c.up(m.ID, now) && !c.reports[m.ID].DiskStalled && slices.Contains(c.unreachedBy(m.ID, now), c.node.cfg.ID) {
+			nodes = append(nodes, m.ID)
+		}
+	}
+	return nodes
 }
 
 // forgetMended drops the cuts that would still be reported if they had lasted.

@@ -29,7 +29,13 @@ func (p *plan) size(g *group) int {
 // Not every cut stops a move, so a newcomer gives way only to a node that has none.
 func (p *plan) keeps(g *group, n *node) bool {
 	better := func(other *node) bool { return !g.voters.has(other) && p.cutFor(g, other) == 0 }
-	return n.stays() && (g.held.has(n) || n.silent < GiveUpAfter) && (p.cutFor(g, n) < GiveUpAfter || !slices.ContainsFunc(p.usable, better))
+	return g.waitsItsTurn(n) || n.stays() && (g.held.has(n) || n.silent < GiveUpAfter) && (p.cutFor(g, n) < GiveUpAfter || !slices.ContainsFunc(p.usable, better))
+}
+
+// waitsItsTurn reports whether a holder that is aside stays until another has been replaced. To replace
+// both at once might take the control group's leader, which cannot join a group whose majority it does not reach.
+func (g *group) waitsItsTurn(n *node) bool {
+	return n.aside && g.active.has(n) && slices.ContainsFunc(g.held, func(other *node) bool { return !other.aside && !other.usable() })
 }
 
 // cutFor returns how long a node that would be new to a group has been cut from one that holds it.
@@ -37,10 +43,8 @@ func (p *plan) cutFor(g *group, n *node) (longest time.Duration) {
 	if len(p.Cuts) == 0 || g.held.has(n) {
 		return 0
 	}
-	for _, holder := range g.held {
-		if holder.up {
-			longest = max(longest, p.Cuts[Between(n.ID, holder.ID)])
-		}
+	for _, holder := range g.active {
+		longest = max(longest, p.Cuts[Between(n.ID, holder.ID)])
 	}
 	return longest
 }
@@ -87,6 +91,17 @@ func (p *plan) mend(g *group) {
 		voters[0], voters[kept] = voters[kept], voters[0] // the newcomer inherits the lead
 	}
 	p.order(g, voters)
+}
+
+// leadFromWithinReach gives a moving shard to a holder that is up, if one that is aside may be leading it.
+// That one cannot reach the control group's leader, which may be the only newcomer to be had.
+func (p *plan) leadFromWithinReach(g *group) {
+	if g.ID == wire.ControlGroup || g.Move == nil || !p.open(g) || !slices.ContainsFunc(g.active, func(n *node) bool { return n.aside }) {
+		return
+	}
+	if i := slices.IndexFunc(g.voters, func(n *node) bool { return n.up && g.held.has(n) }); i > 0 {
+		p.order(g, g.voters.with(0, g.voters[i]).with(i, g.voters[0]))
+	}
 }
 
 // spreadOverZones takes a voter out of a zone that has more than its share.

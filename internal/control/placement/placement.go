@@ -32,6 +32,7 @@ type Facts struct {
 	Health       func(wire.NodeID) (up bool, silent time.Duration)
 	ReplaceAfter time.Duration
 	Cuts         map[Link]time.Duration // for how long two nodes that are up have had no answers from each other
+	Aside        []wire.NodeID          // are not up only because the leader's answers miss them, so they may still vote and lead
 	Loads        map[wire.GroupID]wire.ShardLoad
 	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
 	Rested func(wire.GroupID) (replicas, leader bool)
@@ -49,6 +50,7 @@ func Plan(facts Facts) []wire.MoveOrder {
 	p := survey(facts)
 	for _, g := range p.groups {
 		p.mend(g)
+		p.leadFromWithinReach(g)
 	}
 	for _, g := range p.groups {
 		p.spreadOverZones(g)
@@ -72,6 +74,7 @@ type plan struct {
 type node struct {
 	*wire.Member
 	up, gone bool
+	aside    bool
 	silent   time.Duration
 
 	shards   []*group
@@ -89,6 +92,7 @@ type peer struct {
 type group struct {
 	*wire.Shard
 	held                     team // by the map's last word
+	active                   team // those of them that take part
 	voters                   team // the preferred leader first
 	weight, heat             float64
 	ordered                  bool // by this plan
@@ -102,6 +106,7 @@ func survey(facts Facts) *plan {
 		n := &node{Member: &facts.Map.Members[i]}
 		n.up, n.silent = facts.Health(n.ID)
 		n.up, n.gone = n.up && !n.Lost, n.Lost || !n.up && n.silent > facts.ReplaceAfter
+		n.aside = !n.up && !n.Lost && slices.Contains(facts.Aside, n.ID)
 		if nodes[n.ID] = n; n.stays() {
 			p.staying++
 		}
@@ -121,11 +126,12 @@ func survey(facts Facts) *plan {
 	scale := newScale(facts)
 	for shard := range facts.Map.Groups {
 		g := &group{Shard: shard, held: teamOf(shard.Replicas), voters: teamOf(shard.Destined())}
+		g.active = p.active(g.held)
 		g.weight, g.heat = scale.weigh(facts.Loads[g.ID])
 		g.mayMove, g.mayChangeLeader = facts.Rested(g.ID)
 		p.groups = append(p.groups, g)
 		g.count(1)
-		if g.Move != nil && g.held.hasMajority() {
+		if g.Move != nil && g.hasMajority() {
 			g.occupy()
 		}
 	}
@@ -183,9 +189,22 @@ func (g *group) occupy() {
 	}
 }
 
+// active returns the holders that are up, and those aside that one of them reaches.
+func (p *plan) active(held team) team {
+	return slices.DeleteFunc(slices.Clone(held), func(n *node) bool {
+		reaches := func(other *node) bool {
+			_, cut := p.Cuts[Between(n.ID, other.ID)]
+			return other.up && !cut
+		}
+		return !n.up && (!n.aside || !slices.ContainsFunc(held, reaches))
+	})
+}
+
+func (g *group) hasMajority() bool { return 2*len(g.active) > len(g.held) }
+
 // open reports whether the group can take an order from this plan.
 func (p *plan) open(g *group) bool {
-	return len(p.orders) < maxOrders && !g.ordered && g.Split == nil && g.held.hasMajority()
+	return len(p.orders) < maxOrders && !g.ordered && g.Split == nil && g.hasMajority()
 }
 
 // calm reports whether the group is open, and nothing is wrong or under way in it.

@@ -16,16 +16,6 @@ type team []*node
 
 func (t team) has(n *node) bool { return slices.Contains(t, n) }
 
-func (t team) hasMajority() bool {
-	up := 0
-	for _, n := range t {
-		if n.up {
-			up++
-		}
-	}
-	return 2*up > len(t)
-}
-
 // with returns a copy that has another node in one place.
 func (t team) with(i int, n *node) team {
 	next := slices.Clone(t)
