@@ -15,6 +15,7 @@ func (o *owner) excuseDoubts(calls []*Call) {
 	reused := o.reused(func(*migration) bool { return true }) != nil
 	for _, call := range calls {
 		during := o.erasOf(call.Start, call.End)
+		o.byFormerName[call] = !slices.Contains(o.called[during.last], call.Owner)
 		doubtful := func(op Op) bool {
 			for e := during.first; op.Kind.Erases() && e <= during.last; e++ {
 				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
