@@ -63,7 +63,7 @@ func (s *shardGroup) searchesCopies(req *request) bool {
 		return false
 	}
 	b := s.node.store.Batch()
-	many := shard.HasManyCopies(b, s.state.Place(req.Owner))
+	many := shard.SearchesCopies(b, s.state.Place(req.Owner), req.wire())
 	s.node.stop(discard(b, nil))
 	return many
 }

@@ -31,13 +31,33 @@ func TestNoticesChangeNoExchange(t *testing.T) {
 	}
 }
 
+// The histories above re-key all parties at once if lines may lack pedigrees. Here a source re-keys
+// alone and often, and the other party imports its files in any order.
+func TestASourceThatReKeysAloneRevivesNothing(t *testing.T) {
+	met := map[string]int{}
+	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
+		x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 2)), written: map[string]memory.Time{}, met: met, upgrades: true, oneWay: true}
+		for id := range byte(2) {
+			x.join(memory.StrictVersion + memory.Version(seed>>id%2))
+		}
+		for step := range 120 {
+			if x.step(); step%15 == 14 {
+				x.rekey(x.parties[0])
+			}
+		}
+	}
+	if t.Log(met); met["must stay out"] < 10 {
+		t.Errorf("only %d lines must stay out", met["must stay out"])
+	}
+}
+
 func checkExchanges(t *testing.T, withNotices bool) map[string]int {
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
 		x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), written: map[string]memory.Time{}, met: met, upgrades: seed%3 == 0}
-		for id := range 2 + byte(seed%2) {
+		for range 2 + seed%2 {
 			floor := map[bool]memory.Version{false: memory.MendedVersion, true: memory.StrictVersion}[x.upgrades]
-			x.parties = append(x.parties, &party{site: newSite(t, id+1, floor), name: string('A' + id), keys: map[string]*keyPast{}, stays: map[string]*stay{}})
+			x.join(floor)
 		}
 		for step := range 120 {
 			if p := x.parties[step/20%len(x.parties)]; withNotices && step%20 == 0 {
@@ -61,10 +81,16 @@ type exchange struct {
 	rng      *rand.Rand
 	parties  []*party
 	upgrades bool
+	oneWay   bool // only the first party re-keys and exports, and only the last imports
 	files    [][]wire.Op
 	written  map[string]memory.Time // each content's put or edit
 	story    []string
 	met      map[string]int
+}
+
+func (x *exchange) join(floor memory.Version) {
+	id := byte(len(x.parties))
+	x.parties = append(x.parties, &party{site: newSite(x.t, id+1, floor), name: string('A' + id), keys: map[string]*keyPast{}, stays: map[string]*stay{}})
 }
 
 // A party is a site, and what the model has seen there.
@@ -138,6 +164,9 @@ func (x *exchange) step() {
 		x.pass(15 * time.Second)
 	}
 	p, key := x.parties[x.rng.IntN(len(x.parties))], fmt.Sprint(x.rng.IntN(3))
+	if x.oneWay && p == x.parties[1] {
+		p.era = x.rng.IntN(x.parties[0].era + 1) // its copies lie under any of the source's names
+	}
 	path, lifetime := p.namespace()+"/"+key, []memory.Lifetime{forever, ttl(10500 * time.Millisecond), ttl(45500 * time.Millisecond), ttl(60500 * time.Millisecond)}[x.rng.IntN(4)]
 	var held *stay
 	if found := records(p.ok("ana", on(wire.Get, path))); len(found) > 0 {
@@ -165,7 +194,7 @@ func (x *exchange) step() {
 		x.tell(p, "renews all")
 	case draw < 39:
 		x.erase(p, []wire.Op{on(wire.EraseKey, path), on(wire.EraseKey, path), eraseNamespace(p.namespace()), {Kind: wire.EraseOwner}}[x.rng.IntN(4)])
-	case draw < 40:
+	case draw < 40 && !x.oneWay:
 		x.rekey(p)
 	case draw < 44 && held != nil:
 		file := slices.DeleteFunc(p.file(), func(line wire.Op) bool { return line.Key != key || line.Namespace != ns(p.namespace()) })
@@ -178,12 +207,21 @@ func (x *exchange) step() {
 		p.raiseFloor()
 		x.tell(p, "raises its floor")
 	case draw < 68:
+		if x.oneWay {
+			p = x.parties[0]
+		}
 		x.files = append(x.files, p.file())
 		x.tell(p, "exports file %d", len(x.files)-1)
 	case len(x.files) > 0:
+		if x.oneWay {
+			p = x.parties[1]
+		}
 		n := max(x.rng.IntN(len(x.files)), x.rng.IntN(2)*(len(x.files)-1))
 		for _, line := range x.files[n] {
-			x.offer(p, n, line)
+			// The model follows one copy of a content, and without a pedigree a live one keeps no second out.
+			if held, live := p.live()[string(line.Value)]; !x.oneWay || !live || held.Namespace == line.Namespace {
+				x.offer(p, n, line)
+			}
 		}
 	}
 }
@@ -217,7 +255,7 @@ func (x *exchange) erase(p *party, op wire.Op) {
 func (x *exchange) rekey(p *party) {
 	for _, other := range x.parties {
 		next := fmt.Sprint("n", other.era+1)
-		if (other == p || x.upgrades) && !other.crossed {
+		if (other == p || x.upgrades && !x.oneWay) && !other.crossed {
 			other.rekey(other.namespace(), next, nil)
 			other.era++
 			x.tell(other, "re-keys to %s", next)
@@ -255,7 +293,7 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 		x.require(line.Namespace != ns(p.namespace()), "a name in use was called retired")
 		return
 	}
-	p.crossed = p.crossed || line.Namespace != ns(p.namespace())
+	p.crossed = p.crossed || x.oneWay || line.Namespace != ns(p.namespace())
 	refused, foreign := o.got == "conflict", l.Clusters[0] != wire.ClusterHash(p.hasher)
 	if refused {
 		x.checkRefusal(o)
@@ -298,7 +336,7 @@ func (x *exchange) checkRefusal(o *offering) {
 func (o *offering) mayBeCopyThatWent() bool {
 	for content, s := range o.stays {
 		_, live := o.before[content]
-		if l := o.line.Line; s.line != nil && (!live || s.touchedAt != 0 || s.barred) && l.CreatedAt <= s.line.UpdatedAt && s.line.UpdatedAt < l.UpdatedAt {
+		if l := o.line.Line; s.line != nil && (!live || s.touchedAt != 0 || s.barred) && l.CreatedAt <= s.line.UpdatedAt && (s.line.UpdatedAt < l.UpdatedAt || l.ExportedAt < s.line.ExportedAt) {
 			return true
 		}
 	}

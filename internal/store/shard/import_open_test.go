@@ -57,3 +57,59 @@ func TestAReplacedValueStaysOutAfterItsExpiredReplacementWasRefusedAtFloor3(t *t
 		t.Error("the replaced value is live")
 	}
 }
+
+// The two lines share no field, and could be those of two records in one file.
+func TestAnErasedCopyOfVersion2StaysOutThoughItIsTouchedAndReKeyed(t *testing.T) {
+	if openbug.Reproduces(t, "the erased memory is back") {
+		return
+	}
+	b := newSite(t, 1, memory.MendedVersion)
+	b.takes([]wire.Op{ofVersion2(b.foreign("notes/1", 1))}, "saved")
+	b.ok("ana", eraseNamespace("notes"))
+	if b.offer(ofVersion2(b.foreign("archive/1", 2))); len(b.all()) > 0 {
+		t.Error("the erased memory is back")
+	}
+}
+
+// The third cluster's line is an older write in a later export, as on a later page of one file.
+func TestAnErasedCopyStaysOutOfAThirdClustersFileThoughItsSourceTouchedAndReKeyedIt(t *testing.T) {
+	if openbug.Reproduces(t, "the erased memory is back") {
+		return
+	}
+	a, b, c := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.StrictVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	c.takes(a.file(), "saved")
+	a.ok("ana", touch("notes/1"))
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	pass(time.Minute, a, b, c)
+	if b.offer(c.file()[0]); len(b.all()) > 0 {
+		t.Error("the erased memory is back")
+	}
+}
+
+// All that is left is an erase of a name which the line has never had.
+func TestAnErasedCopyStaysOutOfAnOlderFileThoughARestoreLostItsImport(t *testing.T) {
+	if openbug.Reproduces(t, "the erased memory is back") {
+		return
+	}
+	k, a := newKept(t), newSite(t, 9, memory.MendedVersion)
+	b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
+	b.storeVersion = memory.StoreVersion
+	b.raiseFloor()
+	b.ok("ana", put("other/1", "0", forever))
+	k.backUp()
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", forever))
+	older := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	pass(time.Minute, a, b)
+	b.bench = k.restored().bench
+	b.storeVersion = memory.StoreVersion
+	if b.offer(older[0]) == "saved" {
+		t.Error("the erased memory is back")
+	}
+}

@@ -1,9 +1,13 @@
 package shard
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/kv"
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -27,10 +31,10 @@ type exposedCopy struct {
 // mayHaveGoneUnderOtherName reports whether a line whose name has had no import may be of the same record as such a copy, which has gone.
 func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 	line := c.Line
-	if c.imported != nil || line.Pedigree.WrittenAt != 0 && !line.Pedigree.Rekeyed || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
+	if c.imported != nil || hasFirstName(line) && !precedesUntracedCopy(im.batch, im.owner.Place(), line) || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
 		return false
 	}
-	if written := earliestContent(line); len(c.names) == 1 && earliestWrite(written) <= memory.Time(im.rules.RevisionBase) && im.mayBeErased(c, written) {
+	if written := earliestContent(line); !hasFirstName(line) && len(c.names) == 1 && earliestWrite(written) <= memory.Time(im.rules.RevisionBase) && im.mayBeErased(c, written) {
 		return true // a restore may have lost the evidence of its copy
 	}
 	if im.exposed == nil {
@@ -48,15 +52,62 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 
 // mayBeSameRecord leaves two pedigrees to wasSavedElsewhere.
 func mayBeSameRecord(line *wire.Line, earlier *erase.Imported) bool {
+	olderFile := line.ExportedAt < earlier.ExportedAt // never so within one file, whose pages are read in order
 	switch {
-	case line.Pedigree.WrittenAt != 0 && earlier.WrittenAt != 0:
+	case line.Pedigree.WrittenAt != 0 && earlier.WrittenAt != 0, hasFirstName(line) && !olderFile:
 		return false
 	case line.ExportedAt != 0 && line.ExportedAt == earlier.ExportedAt: // one read has shown both
 		return false
-	case earlier.UpdatedAt == 0 || line.UpdatedAt == 0: // store version 2 gave no times
-		return earlier.Revision == line.Revision
+	case line.UpdatedAt == 0: // store version 2 gave no times
+		return line.Revision == earlier.Revision || olderFile && line.Revision < earlier.Revision
+	case earlier.UpdatedAt == 0:
+		return line.Revision == earlier.Revision || line.Revision > earlier.Revision && earliestContent(line) <= earlier.Dated
 	}
-	return earliestContent(line) <= earlier.UpdatedAt && earlier.UpdatedAt <= line.UpdatedAt
+	existed := earliestUpdate(line) <= earlier.UpdatedAt && earliestContent(line) <= max(earlier.UpdatedAt, earlier.ExportedAt)
+	return existed && (earlier.UpdatedAt <= line.UpdatedAt || olderFile)
+}
+
+// earliestUpdate is the least updated_at that the line's content can have had. An edit keeps that of the write which it changes.
+func earliestUpdate(line *wire.Line) memory.Time {
+	return min(earliestContent(line), cmp.Or(line.CreatedAt, line.UpdatedAt))
+}
+
+// hasFirstName reports whether a pedigree shows that no re-key had met the line by its export.
+func hasFirstName(line *wire.Line) bool {
+	p := line.Pedigree
+	return p != nil && p.WrittenAt != 0 && !p.Rekeyed
+}
+
+// untracedScope is no name's. Its evidence has the latest export of a copy without a pedigree.
+var untracedScope = memory.Hash{15: 1}
+
+// lastUntracedExport goes by the last import if that evidence is missing, as below store floor 4.
+func lastUntracedExport(r kv.Reader, place memory.Hash) (at memory.Time, noted bool) {
+	var evidence erase.Imported
+	if stored := r.Get(layout.Imported(place, untracedScope)); stored != nil && codec.Decode(stored, &evidence) == nil {
+		return evidence.ExportedAt, true
+	}
+	var imports erase.Imports
+	if stored := r.Get(layout.Imports(place)); stored != nil && codec.Decode(stored, &imports) == nil && imports.Last != 0 {
+		at = imports.Last.Add(clockError)
+	}
+	return at, false
+}
+
+// precedesUntracedCopy reports whether a later file may have brought a line's record under a later name, and left no pedigree.
+func precedesUntracedCopy(r kv.Reader, place memory.Hash, line *wire.Line) bool {
+	at, _ := lastUntracedExport(r, place)
+	return line.Record != memory.Hash{} && line.ExportedAt < at
+}
+
+func (im *importing) noteUntraced(imported *erase.Imported) {
+	at, noted := lastUntracedExport(im.batch, im.owner.Place())
+	if wasCopy(imported) && imported.WrittenAt == 0 && imported.ExportedAt > at {
+		at, noted = imported.ExportedAt, false
+	}
+	if !noted {
+		im.batch.Set(layout.Imported(im.owner.Place(), untracedScope), codec.Append(nil, &erase.Imported{ExportedAt: at}))
+	}
 }
 
 // wasCopy reports whether evidence is that of a line from another cluster which had not expired.

@@ -151,3 +151,94 @@ func TestAnExpiredCopyStaysOutThoughItsSourceIsReKeyedAtFloor3(t *testing.T) {
 		b.takes(a.file(), "changed", "unchanged")
 	}
 }
+
+// The copy of either file goes, and the other file follows. Either cluster may raise its floor at any step.
+func TestACopyThatWentStaysOutInEveryOrderOfTwoFiles(t *testing.T) {
+	between := map[string][]wire.Op{"nothing": nil, "a touch": {touchFor("notes/1", ttl(time.Hour))}}
+	ends := map[string]func(path string) wire.Op{
+		"erased":  func(path string) wire.Op { return on(wire.EraseKey, path) },
+		"expired": func(path string) wire.Op { return touchFor(path, ttl(time.Second)) },
+	}
+	for write, ops := range between {
+		for how, end := range ends {
+			for n := range 2 * 4 * 4 {
+				first, sourceRises, rises := n%2, n/2%4, n/8
+				a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.StrictVersion)
+				reach := func(s *site, step, rises int) {
+					if pass(2*time.Minute, a, b); step == rises {
+						s.raiseFloor()
+					}
+				}
+				reach(a, 0, sourceRises)
+				a.ok("ana", put("notes/1", "1", forever))
+				files := [][]wire.Op{a.file()}
+				reach(a, 1, sourceRises)
+				for _, op := range ops {
+					a.ok("ana", op)
+				}
+				a.rekey("notes", "archive", nil)
+				reach(a, 2, sourceRises)
+				files = append(files, a.file())
+
+				reach(b, 0, rises)
+				b.takes(files[first], "saved")
+				reach(b, 1, rises)
+				b.ok("ana", end([]string{"notes/1", "archive/1"}[first]))
+				reach(b, 2, rises)
+				if got := b.offer(files[1-first][0]); got != "conflict" {
+					t.Errorf("with %s between, file %d's copy %s, and floors raised at steps %d and %d, the other line got %s", write, first, how, sourceRises, rises, got)
+				}
+			}
+		}
+	}
+}
+
+func TestAnExpiredCopyOfALargeOwnerStaysOutOfAnOlderFile(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		a, b := newSite(t, 9, floor), newSite(t, 1, memory.StrictVersion)
+		a.ok("ana", put("notes/1", "1", forever))
+		older := a.file()
+		pass(time.Hour, a, b)
+		a.ok("ana", touch("notes/1"))
+		a.rekey("notes", "archive", nil)
+		b.takes(a.file(), "saved")
+		b.raiseFloor()
+		for batch := range 33 {
+			var lines []wire.Op
+			for i := range 1000 {
+				line := b.foreign(fmt.Sprint("fill/", batch, "-", i), 1)
+				line.Line.Clusters = older[0].Line.Clusters[:1]
+				lines = append(lines, line)
+			}
+			b.ok("ana", lines...)
+		}
+		b.ok("ana", touchFor("archive/1", ttl(time.Second)))
+		b.wait(time.Minute)
+		b.takes(older, "conflict")
+	}
+}
+
+func TestAnErasedCopyStaysOutThoughItsSourceLeavesVersion2AndTouchesAndReKeysIt(t *testing.T) {
+	for first := range 2 {
+		a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+		a.ok("ana", put("notes/1", "1", forever))
+		lines := []wire.Op{ofVersion2(a.file()[0])}
+		a.ok("ana", touch("notes/1"))
+		a.rekey("notes", "archive", nil)
+		lines = append(lines, a.file()...)
+		pass(time.Minute, a, b)
+		b.takes(lines[first:][:1], "saved")
+		b.ok("ana", eraseNamespace([]string{"notes", "archive"}[first]))
+		b.takes(lines[1-first:][:1], "conflict")
+	}
+}
+
+// Its later pages may have older writes, which the source has imported.
+func TestACopyThatGoesDuringAMoveStopsNoLaterPage(t *testing.T) {
+	b := newSite(t, 1, memory.MendedVersion)
+	first, second := b.foreign("notes/1", 1), b.foreign("notes/2", 2)
+	second.Line.UpdatedAt = dawn
+	b.takes([]wire.Op{first}, "saved")
+	b.ok("ana", on(wire.EraseKey, "notes/1"))
+	b.takes([]wire.Op{second}, "saved")
+}

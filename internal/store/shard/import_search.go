@@ -26,24 +26,27 @@ type copySearch struct {
 type searchedLine struct {
 	wire.Line
 	op int
-	// settledBy, unless zero, is a time from which any export has shown the line's record as the line does.
+	// settledBy, unless zero, is a time from which no export has shown an earlier write of the line's record.
 	settledBy memory.Time
 }
 
 // keysPerCopyRow is how many keys of evidence cost as much as one row.
 const keysPerCopyRow = 16
 
-// MaySearchCopies reports whether a request has lines that may need a Proof; see HasManyCopies.
+// MaySearchCopies reports whether a request has lines that may need a Proof; see SearchesCopies.
 func MaySearchCopies(req *wire.Request) bool {
-	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return mayBeRekeyed(op.Line) })
+	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Line != nil && op.Line.Record != memory.Hash{} })
 }
 
-func mayBeRekeyed(line *wire.Line) bool {
-	return line != nil && line.Record != memory.Hash{} && (line.Pedigree == nil || line.Pedigree.Rekeyed)
+func mayBeRekeyed(r kv.Reader, place memory.Hash, line *wire.Line) bool {
+	return line != nil && line.Record != memory.Hash{} && (!hasFirstName(line) || precedesUntracedCopy(r, place, line))
 }
 
-// HasManyCopies is true long before an owner has too many for one entry, so imports that wait in the log do not matter.
-func HasManyCopies(r kv.Reader, place memory.Hash) bool {
+// SearchesCopies is true of such lines long before their owner has too many copies for one entry, so imports that wait in the log do not matter.
+func SearchesCopies(r kv.Reader, place memory.Hash, req *wire.Request) bool {
+	if !slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return mayBeRekeyed(r, place, op.Line) }) {
+		return false
+	}
 	count := 0
 	for range erase.AllImported(r, place, memory.Hash{}) {
 		if count++; count == sampledCopies {
@@ -58,7 +61,7 @@ func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Reque
 	var lines []searchedLine
 	for i := range req.Ops {
 		op := &req.Ops[i]
-		if !mayBeRekeyed(op.Line) || op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, now)) <= now || !s.hasNewName(r, o, req, op) {
+		if !mayBeRekeyed(r, o.Place(), op.Line) || op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, now)) <= now || !s.hasNewName(r, o, req, op) {
 			continue
 		}
 		line := searchedLine{Line: *op.Line, op: i}
@@ -75,7 +78,7 @@ func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Reque
 	c := &copySearch{lines: lines, firstWrite: memory.UntilErased, firstContent: memory.UntilErased}
 	for i := range lines {
 		line := &lines[i]
-		c.firstWrite, c.firstContent = min(c.firstWrite, line.UpdatedAt), min(c.firstContent, earliestContent(&line.Line))
+		c.firstWrite, c.firstContent = min(c.firstWrite, line.UpdatedAt), min(c.firstContent, earliestUpdate(&line.Line))
 		c.lastSettled = max(c.lastSettled, cmp.Or(line.settledBy, memory.UntilErased))
 	}
 	return c
@@ -95,7 +98,7 @@ func (s *State) hasNewName(r packed.Reader, o *barrier.Owner, req *wire.Request,
 
 // fits rules out more than an entry does, since some copy is likely to run out during a long import.
 func (l *searchedLine) fits(earlier *erase.Imported) bool {
-	shownOtherwise := l.settledBy != 0 && l.settledBy < earlier.ExportedAt && l.UpdatedAt != earlier.UpdatedAt
+	shownOtherwise := l.settledBy != 0 && l.settledBy < earlier.ExportedAt && earlier.UpdatedAt != 0 && earlier.UpdatedAt < l.UpdatedAt
 	return !shownOtherwise && mayBeSameRecord(&l.Line, earlier)
 }
 
