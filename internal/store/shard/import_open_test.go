@@ -113,3 +113,13 @@ func TestAnErasedCopyStaysOutOfAnOlderFileThoughARestoreLostItsImport(t *testing
 		t.Error("the erased memory is back")
 	}
 }
+
+// The leader's search takes only new names, since it cannot tell which other lines would be saved.
+func TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *testing.T) {
+	if openbug.Reproduces(t, "the erased memory is back") {
+		return
+	}
+	if b := siteWithManyCopies(t); b.offer(threeFiles(b)[0]) == "saved" {
+		t.Error("the erased memory is back")
+	}
+}

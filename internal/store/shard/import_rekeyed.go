@@ -25,29 +25,30 @@ type exposure struct {
 
 type exposedCopy struct {
 	erase.Imported
-	spared bool // it has been looked up, and is live
+	lookedUp, live bool
+	createdAt      memory.Time // of its record, if that is live
 }
 
-// mayHaveGoneUnderOtherName reports whether a line whose name has had no import may be of the same record as such a copy, which has gone.
+// mayHaveGoneUnderOtherName reports whether a line with new content may be of the same record as such a copy, which has gone.
 func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 	line := c.Line
-	if c.imported != nil || hasFirstName(line) && !precedesUntracedCopy(im.batch, im.owner.Place(), line) || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
+	knownName := c.imported != nil || hasFirstName(line) // then only a later file can have had another
+	if knownName && !precedesUntracedCopy(im.batch, im.owner.Place(), line) || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
 		return false
 	}
-	if written := earliestContent(line); !hasFirstName(line) && len(c.names) == 1 && earliestWrite(written) <= memory.Time(im.rules.RevisionBase) && im.mayBeErased(c, written) {
+	if written := earliestContent(line); !knownName && len(c.names) == 1 && earliestWrite(written) <= memory.Time(im.rules.RevisionBase) && im.mayBeErased(c, written) {
 		return true // a restore may have lost the evidence of its copy
 	}
 	if im.exposed == nil {
 		im.exposed = im.findExposure()
 	}
 	for i := range im.exposed.copies {
-		if earlier := &im.exposed.copies[i]; !earlier.spared && mayBeSameRecord(line, &earlier.Imported) {
-			if earlier.spared = isStillHere(im.owner, &earlier.Imported); !earlier.spared {
-				return true
-			}
+		earlier := &im.exposed.copies[i]
+		if (!knownName || line.ExportedAt < earlier.ExportedAt) && mayBeSameRecord(line, &earlier.Imported) && earlier.endedContentOf(im.owner, line) {
+			return true
 		}
 	}
-	return im.exposed.tooMany
+	return im.exposed.tooMany && c.imported == nil
 }
 
 // mayBeSameRecord leaves two pedigrees to wasSavedElsewhere.
@@ -115,16 +116,17 @@ func wasCopy(earlier *erase.Imported) bool {
 	return earlier.Record != memory.Hash{} && earlier.Fate != erase.TooLate
 }
 
-func isStillHere(o *barrier.Owner, earlier *erase.Imported) bool {
-	if earlier.SavedAs == 0 {
-		return false
+// endedContentOf reports whether a copy that fits a line has gone, or is a later write of the line's record and so may have replaced it.
+func (e *exposedCopy) endedContentOf(o *barrier.Owner, line *wire.Line) bool {
+	if !e.lookedUp && e.SavedAs != 0 {
+		if row := o.Row(e.SavedAs); row != nil {
+			if live, fate := o.Judge(row); fate == barrier.Alive {
+				e.live, e.createdAt = true, live.Header().CreatedAt
+			}
+		}
 	}
-	row := o.Row(earlier.SavedAs)
-	if row == nil {
-		return false
-	}
-	_, fate := o.Judge(row)
-	return fate == barrier.Alive
+	e.lookedUp = true
+	return !e.live || e.createdAt == line.CreatedAt && e.UpdatedAt > line.UpdatedAt
 }
 
 // Scopes are spread evenly, so the first sampledCopies show if there are far too many.

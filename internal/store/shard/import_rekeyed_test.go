@@ -242,3 +242,24 @@ func TestACopyThatGoesDuringAMoveStopsNoLaterPage(t *testing.T) {
 	b.ok("ana", on(wire.EraseKey, "notes/1"))
 	b.takes([]wire.Op{second}, "saved")
 }
+
+// threeFiles has imported the first and the last of them, and erased the last one's copy. It returns the second.
+func threeFiles(b *site) []wire.Op {
+	a := newSite(b.TB, 9, memory.StrictVersion)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", forever))
+	b.takes(a.file(), "saved")
+	a.ok("ana", put("notes/1", "2", forever))
+	second := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	return second
+}
+
+func TestAnErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		b := newSite(t, 1, floor)
+		b.takes(threeFiles(b), "conflict")
+	}
+}

@@ -110,10 +110,12 @@ func (c *copySearch) slice(r packed.Reader, o *barrier.Owner, ops int) (done boo
 			c.from = scope
 			return false, nil
 		}
-		if i := c.firstFitting(&earlier); i >= 0 {
-			if budget -= keysPerCopyRow; !isStillHere(o, &earlier) {
-				c.found = wire.InOp(errOtherName, c.lines[i].op, ops)
-			}
+		exposed := exposedCopy{Imported: earlier}
+		if i := c.firstEnded(o, &exposed); i >= 0 {
+			c.found = wire.InOp(errOtherName, c.lines[i].op, ops)
+		}
+		if exposed.lookedUp {
+			budget -= keysPerCopyRow
 		}
 		if c.looks++; c.looks > maxLooks && c.found != nil {
 			return true, c.found
@@ -122,11 +124,11 @@ func (c *copySearch) slice(r packed.Reader, o *barrier.Owner, ops int) (done boo
 	return true, nil
 }
 
-func (c *copySearch) firstFitting(earlier *erase.Imported) int {
+func (c *copySearch) firstEnded(o *barrier.Owner, earlier *exposedCopy) int {
 	before := earlier.UpdatedAt != 0 && earlier.UpdatedAt < c.firstWrite && (earlier.UpdatedAt < c.firstContent || c.lastSettled < earlier.ExportedAt)
-	if c.found == nil && !before && wasCopy(earlier) {
+	if c.found == nil && !before && wasCopy(&earlier.Imported) {
 		for i := range c.lines {
-			if c.lines[i].fits(earlier) {
+			if line := &c.lines[i]; line.fits(&earlier.Imported) && earlier.endedContentOf(o, &line.Line) {
 				return i
 			}
 		}
