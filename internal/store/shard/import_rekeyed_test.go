@@ -263,3 +263,32 @@ func TestAnErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *testing.T) 
 		b.takes(threeFiles(b), "conflict")
 	}
 }
+
+func TestATouchInAnOlderFileRevivesNoCopyThatWasErasedUnderItsLaterName(t *testing.T) {
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", ttl(time.Minute)))
+	b.takes(a.file(), "saved")
+	a.ok("ana", touchFor("notes/1", forever))
+	second := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	pass(time.Hour, a, b)
+	b.takes(second, "conflict")
+}
+
+func TestAnOlderFileMakesNoClusterForgetLaterContent(t *testing.T) {
+	a, b := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", ttl(time.Minute)))
+	b.takes(a.file(), "saved")
+	a.ok("ana", touchFor("notes/1", ttl(time.Hour)))
+	older := a.file()
+	a.rekey("notes", "archive", nil)
+	a.ok("ana", put("archive/1", "2", forever))
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	pass(2*time.Hour, a, b)
+	b.takes(older, "expired")
+	a.rekey("archive", "attic", nil)
+	b.takes(a.file(), "conflict")
+}

@@ -234,6 +234,8 @@ func (im *importing) judgeSequel(c *candidate) (wire.Verdict, *memory.Error) {
 		return wire.LineChanged, nil
 	case !im.ranOut(last) || min(line.Pedigree.WrittenAt, last.WrittenAt) == 0 && !c.hasSameSource():
 		return "", errUnknownEnd
+	case im.mayHaveGoneUnderOtherName(c):
+		return "", errOtherName
 	}
 	return wire.LineSaved, nil
 }
