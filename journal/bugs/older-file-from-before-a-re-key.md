@@ -14,10 +14,10 @@ Import the second file, erase the copy or let it expire, and import the first. T
 |---|---|---|
 | The older line has a pedigree from before the re-key, and the copy came without one | Reasoning | Such a line is searched for too. One key for each owner has the latest export of a copy without a pedigree, so other imports search nothing. |
 | One file is of version 2, and the other later | Reasoning | The order of revisions counts, not only their equality. |
-| The content is an edit, which is later than its `updated_at` | The model, seed 284 | The copy's export bounds it. |
-| A later line had replaced the copy, and is live | The model, seed 362 | A live, later copy with the line's `created_at` refuses it. |
-| A third file had brought in the older name | The model, seed 873 | New content or a touch under a known name is held against copies from later exports. |
-| At floor 4, an expired older line set a pedigree's evidence back | The model, seed 1218 | That evidence only moves forward. |
+| The content is an edit, which is later than its `updated_at` | The model | The copy's export bounds it. |
+| A later line had replaced the copy, and is live | The model | A live, later copy with the line's `created_at` refuses it. |
+| A third file had brought in the older name | The model | New content or a touch under a known name is held against copies from later exports. |
+| At floor 4, an expired older line set a pedigree's evidence back | The model | That evidence only moves forward. |
 
 **Cost.** An older file without pedigrees is refused where its times fit a later copy that has gone, though that was another record or another source's.
 Batches that change memories under known names may now read the owner's evidence too, up to 32,768 keys. This was not timed.

@@ -168,11 +168,18 @@ func (x *exchange) step() {
 		p.era = x.rng.IntN(x.parties[0].era + 1) // its copies lie under any of the source's names
 	}
 	path, lifetime := p.namespace()+"/"+key, []memory.Lifetime{forever, ttl(10500 * time.Millisecond), ttl(45500 * time.Millisecond), ttl(60500 * time.Millisecond)}[x.rng.IntN(4)]
+	if x.oneWay && x.rng.IntN(4) > 0 {
+		lifetime = forever // so that old files stay live
+	}
 	var held *stay
 	if found := records(p.ok("ana", on(wire.Get, path))); len(found) > 0 {
 		held = p.stays[string(found[0].Value)]
 	}
-	switch draw := x.rng.IntN(100); {
+	draw := x.rng.IntN(100)
+	if x.oneWay && draw >= 20 && draw < 36 { // in place of renewals, the source touches and the other erases
+		draw = map[bool]int{true: 19, false: 38}[p == x.parties[0]]
+	}
+	switch {
 	case draw < 12:
 		p.ok("ana", put(path, x.newContent(p, key, held), lifetime))
 		p.key(key).updatedAt, p.key(key).ownWrites[p.now] = p.now, true
