@@ -171,13 +171,17 @@ func (x *exchange) step() {
 	if x.oneWay && x.rng.IntN(4) > 0 {
 		lifetime = forever // so that old files stay live
 	}
-	var held *stay
-	if found := records(p.ok("ana", on(wire.Get, path))); len(found) > 0 {
-		held = p.stays[string(found[0].Value)]
-	}
 	draw := x.rng.IntN(100)
 	if x.oneWay && draw >= 20 && draw < 36 { // in place of renewals, the source touches and the other erases
 		draw = map[bool]int{true: 19, false: 38}[p == x.parties[0]]
+	}
+	x.act(p, key, path, lifetime, draw)
+}
+
+func (x *exchange) act(p *party, key, path string, lifetime memory.Lifetime, draw int) {
+	var held *stay
+	if found := records(p.ok("ana", on(wire.Get, path))); len(found) > 0 {
+		held = p.stays[string(found[0].Value)]
 	}
 	switch {
 	case draw < 12:
@@ -220,15 +224,19 @@ func (x *exchange) step() {
 		x.files = append(x.files, p.file())
 		x.tell(p, "exports file %d", len(x.files)-1)
 	case len(x.files) > 0:
-		if x.oneWay {
-			p = x.parties[1]
-		}
-		n := max(x.rng.IntN(len(x.files)), x.rng.IntN(2)*(len(x.files)-1))
-		for _, line := range x.files[n] {
-			// The model follows one copy of a content, and without a pedigree a live one keeps no second out.
-			if held, live := p.live()[string(line.Value)]; !x.oneWay || !live || held.Namespace == line.Namespace {
-				x.offer(p, n, line)
-			}
+		x.importFile(p)
+	}
+}
+
+func (x *exchange) importFile(p *party) {
+	if x.oneWay {
+		p = x.parties[1]
+	}
+	n := max(x.rng.IntN(len(x.files)), x.rng.IntN(2)*(len(x.files)-1))
+	for _, line := range x.files[n] {
+		// The model follows one copy of a content, and without a pedigree a live one keeps no second out.
+		if held, live := p.live()[string(line.Value)]; !x.oneWay || !live || held.Namespace == line.Namespace {
+			x.offer(p, n, line)
 		}
 	}
 }
