@@ -13,3 +13,5 @@ Afterwards the list was whole at 80 and 150 ms, and the export took 4.3 s (4.1 s
 **Cost.** A check is one reply as large as the list's. From far away, a long line has less time to be finished before its memory must be got again.
 
 **Tests.** `TestALapsedListIsCheckedInOneRequest` in `internal/cli/remote`, and `TestRepliesWithLittleValidityLeftStillYieldManyLines` in `internal/cli/transfer`.
+
+A tester of this fix found that the one large check passed a confined key's rate. It now rests and asks again, up to ten times (`TestACheckWaitsOutAKeysRate`).

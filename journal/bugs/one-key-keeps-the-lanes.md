@@ -19,3 +19,5 @@ It counts fivefold, also toward a trial's 16 MiB at floor 2. A run of nothing bu
 
 **Tests.** `TestAReadOfFewButCostlyBytesLeavesItsLane` and `TestAKeysManyOwnersTakeOneTurnAndAreRefusedAlone` in `internal/node/read`, and
 `TestBelowTheFloorATrialExaminesFewMegabytes` and `TestBelowTheFloorAKeyRestsAfterACostlyTrial` in `internal/node`.
+
+A tester of the pieces found that a search missed Hangul compatibility jamo on the edge of one. An edge is now also judged by the decomposition (`TestPiecesGiveWhatTheWholeDoes`).

@@ -3,12 +3,14 @@ package remote
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -87,6 +89,9 @@ type Again struct {
 	Stands bool // what was read before may still be shown
 }
 
+// Each get counts against the key's rate, which a second's rest renews.
+const maxRests = 10
+
 // GetAgain gets some of one owner's memories, and says when that lapses, on host.Elapsed.
 func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings bool) (now []Again, validUntil time.Duration, _ error) {
 	batch := &api.Batch{Owner: seen[0].Owner}
@@ -95,10 +100,16 @@ func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings 
 		batch.Operations = append(batch.Operations, api.Operation{Get: get})
 	}
 	var found api.Results[api.Found]
-	shown, err := g.Show(ctx, Request{Path: api.PathBatch, Body: batch, Validity: wire.MaxValidity}, func(reply []byte) error {
-		found.Results = nil
-		return json.Unmarshal(reply, &found)
-	})
+	ask := func() (Shown, error) {
+		return g.Show(ctx, Request{Path: api.PathBatch, Body: batch, Validity: wire.MaxValidity}, func(reply []byte) error {
+			found.Results = nil
+			return json.Unmarshal(reply, &found)
+		})
+	}
+	shown, err := ask()
+	for rests := 0; errors.Is(err, memory.Overloaded) && rests < maxRests && host.Sleep(ctx, time.Second) == nil; rests++ {
+		shown, err = ask()
+	}
 	if err != nil {
 		return nil, 0, err
 	}

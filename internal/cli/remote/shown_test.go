@@ -39,3 +39,26 @@ func TestALapsedListIsCheckedInOneRequest(t *testing.T) {
 		t.Errorf("it took %d requests: %v", calls.Load(), err)
 	}
 }
+
+// A check is the command's own cost, and may pass a key's rate.
+func TestACheckWaitsOutAKeysRate(t *testing.T) {
+	var calls atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		if r.URL.Path == api.PathBatch && calls.Add(1) == 1 {
+			w.WriteHeader(http.StatusTooManyRequests)
+			_, _ = w.Write([]byte(`{"error": {"code": "overloaded", "message": "past its rate"}}`))
+			return
+		}
+		w.Header().Set(api.HeaderValidFor, "600000")
+		_ = json.NewEncoder(w).Encode(api.Results[api.Found]{Results: make([]api.Found, 1)})
+	}))
+	defer server.Close()
+	g, err := New(Options{Endpoint: server.URL})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, _, err := g.GetAgain(t.Context(), make([]Sighting, 1), false); err != nil {
+		t.Error(err)
+	}
+}

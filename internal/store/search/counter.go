@@ -257,7 +257,12 @@ func (c *counter) inPieces(run string, convert func(string) string) string {
 
 // beginsPiece reports whether a text is converted in the same way whatever comes before it.
 func (c *counter) beginsPiece(text string) bool {
-	return utf8.RuneStart(text[0]) && c.alphabet.kind(firstRune(text)) != mark && norm.NFKC.PropertiesString(text).BoundaryBefore()
+	if !utf8.RuneStart(text[0]) || c.alphabet.kind(firstRune(text)) == mark {
+		return false
+	}
+	first := norm.NFKC.PropertiesString(text)
+	parts := first.Decomposition() // some jamo join what comes before only once they are decomposed
+	return first.BoundaryBefore() && (parts == nil || norm.NFKC.Properties(parts).BoundaryBefore())
 }
 
 func (c *counter) number(text string) int32 {

@@ -17,7 +17,7 @@ func TestThePaceCanEndAValueThatIsSlowToFold(t *testing.T) {
 
 func TestPiecesGiveWhatTheWholeDoes(t *testing.T) {
 	c := newCounter(nil)
-	for _, unit := range []string{"É\u0323ß\u00ad", "е\u0308и\u0306", "\ufdfa\u064e", "ｶﾞ", "\u1100\u1161\u11a8", "ก\u0e48ำ"} {
+	for _, unit := range []string{"É\u0323ß\u00ad", "е\u0308и\u0306", "\ufdfa\u064e", "ｶﾞ", "\u1100\u1161\u11a8", "ก\u0e48ำ", "ㄱㅏ", "가ㄳ", "ﾡￂ"} {
 		for shift := range 9 {
 			run := strings.Repeat("x", shift) + strings.Repeat(unit, 2*pieceBytes/len(unit))
 			if c.inPieces(run, fold) != fold(run) || c.inPieces(run, c.alphabet.normal) != c.alphabet.normal(run) {

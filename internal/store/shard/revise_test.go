@@ -266,7 +266,7 @@ func TestACopyUnderAnotherNameOfItsBasisIsHeldToItsSources(t *testing.T) {
 			// Only a condition that the caller has set is lowered, and only by another name.
 			anew := copied
 			anew.IfSourcesEpoch, anew.BasedOn = new(uint64(0)), []wire.Basis{{Source: source("facts/a"), Epoch: 1}}
-			gets(memory.StaleEpoch, anew)
+			gets(memory.StaleEpoch, erase, anew)
 			anew.IfSourcesEpoch, anew.BasedOn = copied.IfSourcesEpoch, []wire.Basis{{Source: source("kept/a")}}
 			gets("", anew)
 			anew.IfSourcesEpoch = nil

@@ -30,7 +30,7 @@ from langgraph.runtime import RunControl
 from langgraph.store.base import PutOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
-from lethe import Lethe, StaleEpochError
+from lethe import Lethe, Put, StaleEpochError
 from lethe.langgraph import LetheStore
 
 
@@ -603,6 +603,51 @@ def test_a_run_that_has_read_many_items_saves_after_it_deletes_a_source(endpoint
         read, delete = lambda: store.search((owner,), limit=1101), lambda: store.delete((owner,), "0")
         chain(read, delete, lambda: store.put((owner,), "merged", {})).invoke({})
         assert store.get((owner,), "merged")
+
+
+def test_an_item_that_a_run_deletes_through_a_second_client_can_be_put(store, home, source, request):
+    def node():
+        store.get(home, "fact")
+        second.delete(home, "fact")
+        store.put(home, "fact", {"n": 2})
+
+    client = Lethe(request.getfixturevalue(request.node.callspec.params["store"]), version=2)
+    with LetheStore(client, owner="memories/{owner}") as second:
+        chain(node).invoke({})
+    assert store.get(home, "fact").value == {"n": 2}
+
+
+def with_many_facts(store, owner):
+    """Gives the steps of a run that reads 1,100 derived items, and erases their source."""
+    store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    for half in "ab":
+        facts = [Put(["{owner}", "old"], f"{half}{i}", {}, ttl=60, derived_from=[(["chat"], "1")]) for i in range(550)]
+        store.client.batch(owner, facts)
+    return lambda: store.search((owner, "old"), limit=1100), lambda: store.client.erase_key(owner, ["chat"], "1")
+
+
+def test_a_run_that_holds_too_many_derived_items_to_name_puts_none_back(moving, owner):
+    with pytest.raises(StaleEpochError):
+        chain(*with_many_facts(moving, owner), lambda: moving.put((owner, "new"), "a7", {})).invoke({})
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="a put may name only 1,024 of the items that were read")
+def test_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one(moving, owner):
+    chain(*with_many_facts(moving, owner), lambda: moving.put((owner,), "summary", {})).invoke({})
+
+
+def test_no_number_of_reads_lets_a_run_put_back_what_was_erased(store, home, owner, source):
+    def node():
+        item = store.get(home, "a")
+        store.client.put(owner, ["memories", "{owner}"], "a", item.value, ttl=60, derived_from=[source[1:]])
+        store.client.erase_key(*source)
+        store.client.put(owner, ["memories", "{owner}"], "a", {}, ttl=60, derived_from=[(["memories", "{owner}"], "b")])
+        store.get(home, "a")
+        store.get(home, "a")
+        store.put(home, "a", item.value)
+
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
 
 
 def test_an_item_that_was_read_as_plain_and_then_as_derived_is_derived(store, home, owner, source):

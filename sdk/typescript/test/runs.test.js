@@ -359,6 +359,15 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     await holds("b");
   });
 
+  test(`floor ${floor}: an item that a run deletes through a second client can be put`, async () => {
+    const { owner, home, read, holds } = await newUser();
+    const namespace = ["memories", "{owner}"];
+    await lethe.put({ owner, namespace, key: "b", value: {}, ttlSeconds: 60, derivedFrom: [{ namespace, key: "a" }] });
+    const second = storeOn(new Lethe({ endpoint, version: 2 }));
+    await chain([read, () => second.delete(home, "b"), () => store.put(home, "b", {})], { store }).invoke({});
+    await holds("a", "b");
+  });
+
   test(`floor ${floor}: a batch that deletes and then puts starts the item afresh`, async () => {
     const { owner, home, read } = await newUser();
     const [turn, fact] = ["chat", "{owner}"].map((label) => ({ namespace: ["memories", label], key: "k" }));
@@ -514,6 +523,11 @@ test("a run that has read many items saves after it deletes a source, but no der
     await lethe.eraseKey({ owner, namespace, key: "1" });
     await assert.rejects(store.put(home, "1", {}), StaleEpochError);
     await store.delete(home, "0");
+    await derive("3", "4");
+    await store.delete(home, "4");
+    await derive("3", "5");
+    for (let reads = 0; reads < 2; reads++) await store.get(home, "3");
+    await assert.rejects(store.put(home, "3", {}), StaleEpochError);
     await store.put(home, "merged", {});
   }
   await chain([node]).invoke({});

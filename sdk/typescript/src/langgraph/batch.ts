@@ -141,10 +141,12 @@ export class Batch {
   /** Finds out whether a put goes to an owner whom the run has read under another name. */
   async #identify(owner: string, operations: t.Operation[]): Promise<string | undefined> {
     const put = operations.find((op) => "put" in op)?.put;
-    if (!put || !this.guard.hasReadOthers(owner)) return undefined;
-    const found = await this.settings.client.get({ owner, namespace: put.namespace, key: put.key });
-    this.guard.identify(owner, found);
-    return found.ownerId;
+    const name = put ?? operations.find((op) => "erase" in op)?.erase;
+    if (!name || !this.guard.hasReadOthers(owner)) return undefined;
+    const asked = this.settings.client.get({ owner, namespace: name.namespace, key: name.key });
+    const found = await (put ? asked : asked.catch(() => undefined)); // a delete works where a get may not
+    if (found) this.guard.identify(owner, found);
+    return found?.ownerId;
   }
 
   /** Splits what is too much for one batch. The writes, which come last, part only if they alone are too much. */

@@ -107,7 +107,7 @@ export class Guard {
       const same = item && livesOnAs(item, memory) && (derived || !item.derived);
       if (!item || (epoch <= item.livedAt && !item.derived) || same)
         reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: +memory.createdAt, revision, derived });
-      else if (derived && !item.derived) Object.assign(item, { createdAt: +memory.createdAt, revision, derived }); // it may put back either
+      else item.derived ||= derived; // it may put back either
       reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }

@@ -22,7 +22,7 @@ from .._errors import (
     StaleEpochError,
     TooLargeError,
 )
-from .._operations import Get, List, Operation, Put, Search
+from .._operations import EraseKey, Get, List, Operation, Put, Search
 from .._results import Found, Memory, Namespaces, Page
 from .._session import BodyTooLargeError, Plan, Session, lapse_error
 from ._runs import Guard
@@ -127,11 +127,16 @@ class Batch:
         return results
 
     def _identify(self, owner: str, ops: list[Operation]) -> Plan[str | None]:
-        """Finds out whether a put goes to an owner whom the run has read under another name."""
-        put = next((op for op in ops if isinstance(op, Put)), None)
-        if not put or not self.guard.has_read_others(owner):
+        """Finds out whether a write goes to an owner whom the run has read under another name."""
+        writes = sorted((op for op in ops if isinstance(op, Put | EraseKey)), key=lambda op: isinstance(op, EraseKey))
+        if not writes or not self.guard.has_read_others(owner):
             return None
-        found = yield from _calls.get(self.session, owner, put.namespace, put.key)
+        try:
+            found = yield from _calls.get(self.session, owner, writes[0].namespace, writes[0].key)
+        except LetheError:
+            if isinstance(writes[0], Put):
+                raise
+            return None  # a delete works where a get may not, as by a retired name
         self.guard.identify(owner, found.owner_id)
         return found.owner_id
 

@@ -105,8 +105,8 @@ class Guard:
                 same = known and known.lives_on_as(memory) and known.derived <= memory.derived
                 if not known or (epoch <= known.lived_at and not known.derived) or same:
                     reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision, memory.derived)
-                elif memory.derived and not known.derived:  # it may put back either
-                    known.created_at, known.revision, known.derived = memory.created_at, memory.revision, True
+                else:
+                    known.derived |= memory.derived  # it may put back either
                 reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
