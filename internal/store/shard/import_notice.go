@@ -18,7 +18,8 @@ import (
 var (
 	errFormerOwner = memory.Errorf(memory.Conflict, "the other cluster has renamed the owner, whose memories may have been here under a name in origin's former_owners; "+
 		"re-key this cluster as the other was, or remove former_owners if that was someone else")
-	errLaterOwner = memory.Errorf(memory.Conflict, "the other cluster has renamed the owner, whose memories have come here under their other name; export anew"+orForce)
+	errLaterOwner = memory.Errorf(memory.Conflict, "the other cluster has renamed the owner, whose memories have come here under their other name; "+
+		"export anew, or, if that was someone else, remove former_owners from every line and import the file into an empty cluster"+orForce)
 )
 
 func (im *importing) takeNotice(line *wire.Line) *memory.Error {

@@ -123,3 +123,66 @@ func TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *t
 		t.Error("the erased memory is back")
 	}
 }
+
+// A line does not say in which of its clusters a former name was the owner's, so its notice counts for them all.
+func TestAClusterThatMergedRenamedOwnersMovesWhole(t *testing.T) {
+	if openbug.Reproduces(t, `got ["conflict"]`) {
+		return
+	}
+	forEachMerge(t, func(to *site, files []ownersFile) {
+		for _, file := range files {
+			to.takesAs(file.owner, file.lines, "saved")
+		}
+	})
+}
+
+func TestAClusterThatMergedRenamedOwnersMovesWithoutFormerOwners(t *testing.T) {
+	forEachMerge(t, func(to *site, files []ownersFile) {
+		for _, file := range files {
+			file.lines[0].Line.FormerOwners = nil
+			to.takesAs(file.owner, file.lines, "saved")
+		}
+	})
+}
+
+type ownersFile struct {
+	owner string
+	lines []wire.Op
+}
+
+// forEachMerge gives move an empty cluster, and the export of one that has acme:ana and another who is or was ana, in either order.
+func forEachMerge(t *testing.T, move func(to *site, files []ownersFile)) {
+	ownAna := func(merged, _ *site) string {
+		merged.ok("ana", put("notes/1", "2", forever))
+		return "ana"
+	}
+	for name, addOther := range map[string]func(merged, second *site) (owner string){
+		"its own": ownAna,
+		"a second source's": func(merged, second *site) string {
+			second.ok("ana", put("notes/1", "2", forever))
+			second.renameOwner("beta:ana")
+			merged.takesAs("beta:ana", second.file(), "saved")
+			return "beta:ana"
+		},
+		"its own and no copy left": func(merged, second *site) string {
+			merged.ok("acme:ana", eraseNamespace("notes"))
+			merged.ok("acme:ana", put("facts/1", "3", forever))
+			return ownAna(merged, second)
+		},
+	} {
+		for first, order := range []string{"before", "after"} {
+			t.Run(name+"/"+order, func(t *testing.T) {
+				source, merged, second := mendedSites(t)
+				source.renameOwner("acme:ana")
+				merged.takesAs("acme:ana", source.file(), "saved")
+				owners := []string{addOther(merged, second), "acme:ana"}
+				var files []ownersFile
+				for _, owner := range []string{owners[first], owners[1-first]} {
+					merged.owner = owner
+					files = append(files, ownersFile{owner, merged.file()})
+				}
+				move(newSite(t, 4, memory.MendedVersion), files)
+			})
+		}
+	}
+}
