@@ -104,8 +104,13 @@ func (s *shardGroup) reviewWaits(now time.Duration) bool {
 	return s.state.Reviewing() && s.outOfLeeway(otherRewrite, now)
 }
 
-// defersRewrite reports whether a follower leaves an entry until it has freed its garbage.
+// defersRewrite reports whether a follower leaves an entry until it has freed its garbage. One that its
+// group needs goes on rather than stop all commits, for as long as leaders let renewals trickle.
 func (s *shardGroup) defersRewrite(e *wire.Entry) bool {
-	return s.term == 0 && s.node.space.cramped() &&
+	sp := &s.node.space
+	if s.replica.Withholds() && sp.loansGone() < freePerLent-1 && s.node.host.Elapsed() < sp.neededTil {
+		return false
+	}
+	return s.term == 0 && sp.cramped() &&
 		(e.Kind == wire.RenewEntry || e.Kind == wire.MigrateEntry || e.Kind == wire.SweepEntry && s.state.Reviewing() || touchWeight(e) > 0)
 }

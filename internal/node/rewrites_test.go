@@ -11,6 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -150,6 +151,34 @@ func TestAPolicysReviewWaitsWhileFullDisksFreeTheirGarbage(t *testing.T) {
 	c.until("all rows are filed anew", func() bool { return filed() == rows })
 }
 
+// Followers that put them all off would withhold their acknowledgements in the end.
+func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	c.cramp(hosts...)
+	for served, rounds := 0, 0; served < 20_000; rounds++ {
+		if served += c.servedIn(100*time.Millisecond, 100, []wire.Op{renewing("k")}); rounds == 2000 {
+			t.Fatalf("only %d renewals were served", served)
+		}
+	}
+	if err := c.awaitLead().refusalOf(c.request(eraseKey("k"))); err != nil {
+		t.Error(err)
+	}
+}
+
+// An open snapshot keeps the garbage for as long as a backup takes.
+func TestASmallTouchPassesWhileGarbageCannotBeFreed(t *testing.T) {
+	if openbug.Reproduces(t, "the touch is refused") {
+		return
+	}
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	c.cramp(hosts...)
+	if c.servedIn(20*time.Second, 1, []wire.Op{touch("k")}) == 0 {
+		t.Error("the touch is refused")
+	}
+}
+
 func TestOneFullFollowerPutsOffItsTouchesAndHoldsNoneUp(t *testing.T) {
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
@@ -197,8 +226,10 @@ func TestBatchesOfTouchesWaitBeforeTheLogAndOwnersTakeTurns(t *testing.T) {
 	for range 150 {
 		answers = append(answers, leader.submit(c.request(batch...)))
 	}
-	if err := leader.refusalOf(light); err != nil {
-		t.Errorf("another owner's touch gets %v", err)
+	c.wait(200 * time.Millisecond) // until the batches are weighed, and in line
+	resp := leader.submit(light)
+	if c.wait(time.Second); len(resp.Results) == 0 {
+		t.Errorf("another owner's touch is not served within a second: %v", resp.Err)
 	}
 	c.until("all are answered", func() bool { return !slices.ContainsFunc(answers, func(r *wire.Response) bool { return !answered(r) }) })
 	refused := slices.DeleteFunc(answers, func(resp *wire.Response) bool { return resp.Err == nil || resp.Err.Code != memory.Overloaded })

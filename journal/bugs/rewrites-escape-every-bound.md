@@ -28,3 +28,8 @@ A shard has at most 21 touches in its log, or one larger batch, however small th
 Slices do not help a disk that was filled before this change, or by one owner. One batch of touches needs several times its values in memory.
 
 **Tests.** `internal/node/rewrites_test.go` and `internal/io/disk/slices_test.go`; on real disks `TestTouchesDoNotFillWhatFullDisksKeepBack` in `internal/verify/faults`.
+
+**A trickle that stopped erases.** A tester sent 1,000 small renewals a second beside a backup. Leaders logged them, and cramped followers put them off until they withheld their acknowledgements,
+so erases stalled for 5 to 21 s. A follower that is needed now applies them rather than withhold, down to the last eighth of its loan (`TestNoTrickleOfRenewalsStopsErasesOnFullDisks`).
+
+**Open.** Touches and large renewals still wait for such a snapshot: 42 s in one run. `TestASmallTouchPassesWhileGarbageCannotBeFreed` is expected to fail.

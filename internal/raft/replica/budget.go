@@ -77,6 +77,9 @@ func (r *Replica) account() {
 	r.acknowledge(nil)
 }
 
+// Withholds reports whether the replica keeps an acknowledgement back.
+func (r *Replica) Withholds() bool { return r.withheld != nil }
+
 // acknowledge sends an acknowledgement, or the one that it has withheld. While the node is far
 // behind in applying, a replica that has a part in that withholds them. Its leader then
 // soon stops sending, and commits no faster than a majority applies.
