@@ -240,6 +240,35 @@ func TestAFormerMachineDisplacesNoFounderThatPausesLong(t *testing.T) {
 	}
 }
 
+func TestAFormerMachineDisplacesNoFounderAtAPeerThatHasRestarted(t *testing.T) {
+	for _, restarts := range []int{1, 2} {
+		c := newCurrentCluster(t, 3, nil)
+		m := c.members[2]
+		m.kill()
+		former := &member{cluster: c, id: m.id, binary: m.binary, disk: m.disk.Copy(), witness: m.witness}
+		m.movedTo, m.witness, c.configure = "elsewhere", nil, c.tellsOnlyItself
+		m.start()
+		m.awaitRejoin()
+		for range restarts {
+			c.do(put("k", time.Hour))
+			c.members[0].kill()
+			c.members[0].start()
+			c.wait(6 * time.Second)
+		}
+		c.members[1].kill()
+		c.members, c.configure = append(c.members, former), nil
+		former.start()
+		c.wait(3 * time.Second)
+		resume := m.pause()
+		c.wait(3 * time.Second)
+		former.kill()
+		resume()
+		if c.wait(5 * time.Second); m.shard().Rejoining {
+			t.Errorf("after %d restarts, the former machine has voided the store that served", restarts)
+		}
+	}
+}
+
 // Without that, neither survivor could declare the third lost.
 func TestAFounderIsHeardBackAtItsListedAddressWhileAPeerIsGone(t *testing.T) {
 	c := newCurrentCluster(t, 3, nil)

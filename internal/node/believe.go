@@ -24,7 +24,11 @@ type meeting struct {
 
 func (n *Node) noteMeeting(id wire.NodeID, generation wire.Generation) error {
 	met := meeting{Generation: generation, Listed: n.listedAddress(id)}
-	if d := n.peers.detours[id]; d != nil && d.process == n.peer(id).news.incarnation && d.listed == met.Listed {
+	d, process := n.peers.detours[id], n.peer(id).news.incarnation
+	if d != nil && d.firstHand && d.process == 0 && d.Generation == generation {
+		d.process = process // of a recalled detour: a peer that has not missed this node never hails it
+	}
+	if d != nil && d.process == process && d.listed == met.Listed {
 		d.Generation, met.Detour = generation, d.Address
 	}
 	if n.identity.Met[id] == met {
