@@ -67,6 +67,10 @@ type Config struct {
 	HeedOtherWitnesses func(storedCount uint64) error
 	// VoidedCount returns what the witness held, if this start has voided it. It may be nil.
 	VoidedCount func() *uint64
+	// CountElsewhere is what the witness of another directory holds, if the node has last run from that one.
+	CountElsewhere *uint64
+	// Arrival keeps the count with which a store last came to another directory, and went on there. It may be nil.
+	Arrival Witness
 }
 
 // A Host is a node's world. Its methods are safe for concurrent use.

@@ -30,8 +30,9 @@ type Witness interface {
 type syncer struct {
 	witness     Witness
 	count       uint64
-	diskCurrent bool // as found at the start
-	diskBehind  bool // likewise; neither is set if there was no witness
+	diskCurrent bool    // as found at the start
+	diskBehind  bool    // likewise; neither is set if there was no witness
+	arrivedWith *uint64 // the disk's count, if it is not that of this directory's witness
 
 	needed  bool     // there are log writes that no sync has begun to cover
 	next    []func() // waiting for those
@@ -68,16 +69,19 @@ func (n *Node) openSyncer(witness Witness) error {
 	if voided {
 		witnessed, ok = *n.cfg.VoidedCount(), true
 	}
+	var movedHere, leftBehind bool
 	err := n.read(func(r kv.Reader) error {
 		if count, stored := storedSyncCount(r); stored {
-			s.count = count
-			s.diskCurrent = ok && s.count-witnessed <= 1 // one sync may have been under way
-			// Or the last start found it current, and was killed before it had told the witness.
-			s.diskCurrent = s.diskCurrent || ok && bytes.Equal(r.Get(layout.NodeStartCount.Key()), countBytes(witnessed))
+			s.diskCurrent = ok && fits(r, count, witnessed)
+			movedHere = n.cfg.CountElsewhere != nil && fits(r, count, *n.cfg.CountElsewhere)
+			leftBehind = voided && n.wentOnFrom(count)
+			if !s.diskCurrent {
+				s.arrivedWith = &count
+			}
 		}
 		return nil
 	})
-	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent, s.diskCurrent && !voided
+	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent && !movedHere || leftBehind, s.diskCurrent && !voided
 	// A random start, so that no other copy of the disk fits the counts to come. A
 	// current disk needs one too: a copy may share its count and lack its last writes,
 	// which were never acknowledged and now will be.
@@ -89,6 +93,21 @@ func (n *Node) openSyncer(witness Witness) error {
 		return n.forgetUnserved()
 	}
 	return n.save(layout.NodeStartCount.Key(), countBytes(witnessed))
+}
+
+// fits reports whether a store with this count is the one that a witness has last seen. One sync may have
+// been under way. Or the last start found it current, and was killed before it had told the witness.
+func fits(r kv.Reader, count, witnessed uint64) bool {
+	return count-witnessed <= 1 || bytes.Equal(r.Get(layout.NodeStartCount.Key()), countBytes(witnessed))
+}
+
+// wentOnFrom reports whether a copy of the store with this count has run since.
+func (n *Node) wentOnFrom(count uint64) bool {
+	if n.cfg.Arrival == nil {
+		return false
+	}
+	arrived, ok := n.cfg.Arrival.Load()
+	return ok && arrived == count
 }
 
 func countBytes(count uint64) []byte { return binary.BigEndian.AppendUint64(nil, count) }
@@ -103,6 +122,9 @@ func (n *Node) startSyncer() error {
 		return err
 	}
 	n.syncer.witness.Store(n.syncer.count)
+	if count := n.syncer.arrivedWith; count != nil && n.cfg.Arrival != nil {
+		n.cfg.Arrival.Store(*count) // only now has this disk another count
+	}
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/server"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func (d diary) must(err error) {
@@ -59,6 +61,83 @@ func TestALoneNodeThatHasLostItsLatestWritesStops(t *testing.T) {
 	d.must(os.Remove(note))
 	d.must(p.Start())
 	d.counts(diarist, "notes", 10)
+}
+
+// goOnInACopy leaves a stopped node with 10 notes in its original directory and 20 in a copy.
+func (d diary) goOnInACopy(p *dev.Process) (original, copied string) {
+	d.fill(diarist, "notes", 10, untilErased)
+	p.Kill()
+	original, copied = p.Dir, p.Dir+"-copy"
+	d.must(os.CopyFS(copied, os.DirFS(original)))
+	d.startOn(p, copied)
+	d.fill(diarist, "notes", 20, untilErased)
+	p.Kill()
+	return original, copied
+}
+
+func (d diary) startOn(p *dev.Process, dir string) {
+	d.must(p.Start("--dir=" + dir))
+}
+
+func (d diary) refusesOn(p *dev.Process, dir string) {
+	d.startOn(p, dir)
+	for !strings.Contains(p.Output(), "msg=listening") {
+		select {
+		case <-p.Exited():
+			expect(d.T, p.Output(), p.Err(), false, "lacks writes")
+			return
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	d.Fatal("the node serves the directory that it had left")
+}
+
+func TestALoneNodeServesItsCurrentCopyAtTheOriginalsPath(t *testing.T) {
+	d, p := loneNode(t)
+	original, copied := d.goOnInACopy(p)
+	d.must(os.RemoveAll(original))
+	d.must(os.Rename(copied, original))
+	d.startOn(p, original)
+	d.counts(diarist, "notes", 20)
+}
+
+func TestALoneNodeRefusesTheOriginalOfACopyThatHasRun(t *testing.T) {
+	d, p := loneNode(t)
+	original, copied := d.goOnInACopy(p)
+	d.refusesOn(p, original)
+	d.startOn(p, copied)
+	d.counts(diarist, "notes", 20)
+
+	p.Kill()
+	d.must(os.Remove(filepath.Join(server.StoreDir(original), "behind")))
+	d.startOn(p, original) // on purpose
+	d.counts(diarist, "notes", 10)
+}
+
+func TestALoneNodeServesAfterAnotherClusterHasHadItsAddress(t *testing.T) {
+	d, p := loneNode(t)
+	d.fill(diarist, "notes", 10, untilErased)
+	p.Kill()
+	d.runAnotherCluster(p)
+	d.must(p.Start())
+	d.counts(diarist, "notes", 10)
+}
+
+func (d diary) runAnotherCluster(p *dev.Process) {
+	d.startOn(p, p.Dir+"-other")
+	d.Client = devtest.Dial(d.T, d.cluster, client.Options{Timeout: devtest.Patience})
+	d.fill(diarist, "notes", 1, untilErased)
+	p.Kill()
+}
+
+func TestALoneNodeRefusesItsOriginalThoughAnotherClusterRanBetween(t *testing.T) {
+	if openbug.Reproduces(t, "serves the directory that it had left") {
+		return
+	}
+	d, p := loneNode(t)
+	original, _ := d.goOnInACopy(p)
+	d.runAnotherCluster(p)
+	d.refusesOn(p, original)
 }
 
 func TestALoneNodeBeginsAnewOnAnEmptyDirectory(t *testing.T) {

@@ -25,6 +25,11 @@ type Witness struct {
 	page   *page
 	path   string
 	voided *uint64
+
+	// Elsewhere is the count of the other directory that the node has last run from, or nil.
+	Elsewhere *uint64
+	// Arrival keeps the count with which a store was last started at this address in a directory that was new to it.
+	Arrival *Witness
 }
 
 type page struct {
@@ -58,7 +63,9 @@ func latestPath(folder, address string, id wire.NodeID) string {
 	return pathOf(folder, address, id) + "-latest"
 }
 
-// nameOf returns what that file holds.
+const arrivalSuffix = "-arrival"
+
+// nameOf returns what the file at latestPath holds.
 func nameOf(path string) uint64 { return xxhash.Sum64String(filepath.Base(path)) }
 
 func pathOf(folder, name string, id wire.NodeID) string {
@@ -90,11 +97,24 @@ func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
+	if w.Arrival, err = Open(latest.path + arrivalSuffix); err != nil {
+		return nil, err
+	}
 	if last, ok := latest.Load(); ok && last != nameOf(path) {
 		w.void()
+		w.Elsewhere = w.countOfOther(id, last)
 	}
 	latest.Store(nameOf(path))
 	return w, nil
+}
+
+func (w *Witness) countOfOther(id wire.NodeID, name uint64) *uint64 {
+	for _, path := range w.others(id) {
+		if next := peek(path); next != 0 && nameOf(path) == name {
+			return new(next - 1)
+		}
+	}
+	return nil
 }
 
 // Forget takes a stopped node's witness from it, as a reboot would.
@@ -103,8 +123,9 @@ func Forget(folder, dataDir, address string, id wire.NodeID) error {
 	if err != nil {
 		return err
 	}
+	latest := latestPath(folder, address, id)
 	// RemoveAll does not mind if there is none.
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+othersSuffix), os.RemoveAll(latestPath(folder, address, id)))
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+othersSuffix), os.RemoveAll(latest), os.RemoveAll(latest+arrivalSuffix))
 }
 
 // Open maps the file at path for the rest of the process's life. It makes the

@@ -45,7 +45,7 @@ var savedBugs = []bug{
 		name: "witness-always-trusted", promise: check.Saved,
 		mistake: "Any disk passes for current, whatever the witness says.",
 		edits: []edit{{"node/sync.go",
-			`s.diskCurrent = ok && s.count-witnessed <= 1`,
+			`s.diskCurrent = ok && fits(r, count, witnessed)`,
 			`_, _, s.diskCurrent = ok, witnessed, true`}},
 		sign: lostLog,
 	},
