@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -79,6 +80,57 @@ func TestMovesEndBesideACutFromTheControlLeader(t *testing.T) {
 					}
 				}
 			})
+		}
+	}
+}
+
+// newCutCluster has ten shards, node 1 as the control group's leader, and one link cut both ways.
+func newCutCluster(t *testing.T, nodes int, a, b wire.NodeID) *cluster {
+	c := newCurrentCluster(t, nodes, func(cfg *node.Config) { cfg.ReplaceAfter, cfg.Shards = 10*time.Second, 10 })
+	c.wait(10 * time.Second)
+	if control, _ := c.controlRoles(); control.id != 1 {
+		t.Fatalf("node %d leads the control group", control.id)
+	}
+	c.severed = func(from, to wire.NodeID) bool { return from == a && to == b || from == b && to == a }
+	c.wait(4 * time.Second)
+	return c
+}
+
+func drainBesideACut(t *testing.T, leaving, peer wire.NodeID) {
+	c := newCutCluster(t, 5, leaving, peer)
+	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: leaving}})
+	c.wait(45 * time.Second)
+	c.wait(45 * time.Second)
+	if n := c.status().Nodes[leaving-1]; n.Groups+n.OwesPurges > 0 {
+		t.Errorf("cut from node %d, node %d is in %d groups, and owes %d purges", peer, leaving, n.Groups, n.OwesPurges)
+	}
+}
+
+// The control group's leader holds two of the node's shards, and leads neither at first.
+func TestAShardThatACutNodeLeavesGetsALeaderThatReachesIt(t *testing.T) {
+	drainBesideACut(t, 4, 1)
+}
+
+func TestADrainEndsThoughTheNodeIsCutFromAShardsLeader(t *testing.T) {
+	if openbug.Reproduces(t, "is in 0 groups, and owes") {
+		return
+	}
+	drainBesideACut(t, 3, 1)
+	drainBesideACut(t, 3, 2)
+}
+
+func TestARepairEndsThoughTheOnlySpareIsCutFromAHolder(t *testing.T) {
+	if openbug.Reproduces(t, "stays on [2 3 4], moving to [2 3 1]") {
+		return
+	}
+	const spare, cut, dead = 1, 3, 4
+	c := newCutCluster(t, 4, spare, cut)
+	c.members[dead-1].kill()
+	c.wait(45 * time.Second)
+	c.wait(45 * time.Second)
+	for _, shard := range c.status().Shards {
+		if slices.Contains(shard.Replicas, dead) && !slices.Contains(shard.Replicas, spare) {
+			t.Errorf("shard %d stays on %v, moving to %v", shard.ID, shard.Replicas, shard.MovingTo)
 		}
 	}
 }

@@ -99,7 +99,18 @@ func (p *plan) leadFromWithinReach(g *group) {
 	if g.ID == wire.ControlGroup || g.Move == nil || !p.open(g) || !slices.ContainsFunc(g.active, func(n *node) bool { return n.aside }) {
 		return
 	}
-	if i := slices.IndexFunc(g.voters, func(n *node) bool { return n.up && g.held.has(n) }); i > 0 {
+	mayLead := func(n *node) bool { return n.up && g.held.has(n) }
+	// Only the leader asks a node that has left for its purge, so one that reaches all holders is best.
+	i := slices.IndexFunc(g.voters, func(n *node) bool {
+		return mayLead(n) && !slices.ContainsFunc(g.active, func(other *node) bool {
+			_, cut := p.Cuts[Between(n.ID, other.ID)]
+			return cut
+		})
+	})
+	if i < 0 {
+		i = slices.IndexFunc(g.voters, mayLead)
+	}
+	if i > 0 {
 		p.order(g, g.voters.with(0, g.voters[i]).with(i, g.voters[0]))
 	}
 }
