@@ -8,7 +8,7 @@ Import the second file, erase the copy or let it expire, and import the first. T
 **Why the model missed it.** It re-keyed all clusters at once whenever lines could lack pedigrees, so no such line ever came under a strange name.
 `TestASourceThatReKeysAloneRevivesNothing` now lets a source re-key alone, at each pair of floors. The model also allows a refusal of a line from an older file than a copy that went.
 
-**Fix.** A line also fits a later write that came in a later export. The pages of one file are read and imported in order, so a move never meets that.
+**Fix.** A line also fits a later write that came in a later export. The pages of one file are read and imported in order, so a move never meets that, unless it is [imported in parts](file-imported-in-parts.md).
 
 | Sibling | Found by | Fix |
 |---|---|---|
@@ -35,4 +35,4 @@ These were argued, and no fix was run. In the first three, the line and the evid
 | A restore has lost the copy's import | Any import of older memories after a restore and an erase. A note of each import at the backup's target would tell them apart. |
 | The name has had an import, and the owner has over 16,000 to 32,000 copies | None. The leader's search would first have to judge each line, or it would refuse a file that is imported twice. |
 
-**Tests.** `TestACopyThatWentStaysOutInEveryOrderOfTwoFiles` and those after it in `import_rekeyed_test.go`. The open cases are the last four in `import_open_test.go`.
+**Tests.** `TestACopyThatWentStaysOutInEveryOrderOfTwoFiles` and those after it in `import_rekeyed_test.go`. The open cases are four marked tests in `import_open_test.go`.

@@ -30,7 +30,7 @@ type importing struct {
 	imports erase.Imports
 	exposed *exposure            // nil until a line needs it
 	closed  map[memory.Hash]bool // by scope, as far as looked up
-	formers map[string]bool      // the former owners of the lines that were saved
+	formers map[string]bool      // the former owners that its lines have brought
 }
 
 // beginImport readies a request that has lines, after indexErases. Its refusal is not remembered.
@@ -79,6 +79,9 @@ func (im *importing) line(op *wire.Op, result *wire.Result) *memory.Error {
 		im.end(op, c)
 	case verdict != wire.LineSaved:
 		result.Revision, result.ExpiresAt = c.found.Revision, c.found.ExpiresAt
+		if im.imports.First != 0 && (verdict == wire.LineUnchanged || verdict == wire.LineChanged) {
+			im.noteFormerOwners(c.formerOwners) // an earlier file may have brought the record without them
+		}
 	default:
 		if err := im.put(&c.Op, result); err != nil {
 			return err

@@ -286,3 +286,31 @@ func TestAnOwnerWithFormerOwnersAndOwnMemoriesMovesOnAndBack(t *testing.T) {
 	b.takes(c.file(), "unchanged", "unchanged", "saved")
 	a.takes(c.file(), "unchanged", "saved", "saved")
 }
+
+func TestASkippedLineBringsItsFormerOwners(t *testing.T) {
+	for verdict, meanwhile := range map[string]wire.Op{
+		"unchanged": put("facts/1", "2", forever),
+		"changed":   put("notes/1", "2", forever),
+		"erased":    {Kind: wire.EraseOwner},
+	} {
+		t.Run(verdict, func(t *testing.T) {
+			a, b, m := newSite(t, 9, memory.StrictVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.MendedVersion)
+			a.ok("ana", put("notes/1", "1", forever))
+			b.takes(a.file(), "saved")
+			a.renameOwner("bea")
+			m.owner = "bea"
+			m.takes(a.file(), "saved")
+			pass(time.Minute, a, b, m)
+			m.ok("bea", meanwhile)
+			a.raiseFloor()
+			m.takes(a.file(), verdict)
+			b.ok("ana", wire.Op{Kind: wire.EraseOwner})
+			m.ok("bea", put("facts/2", "3", forever))
+			want := "conflict"
+			if verdict == "erased" { // the names went with the owner
+				want = "saved"
+			}
+			b.takesAs("bea", m.file()[:1], want)
+		})
+	}
+}

@@ -1,6 +1,8 @@
 package shard_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -184,5 +186,40 @@ func forEachMerge(t *testing.T, move func(to *site, files []ownersFile)) {
 				move(newSite(t, 4, memory.MendedVersion), files)
 			})
 		}
+	}
+}
+
+// An earlier page of one file looks like an older file, from before a touch and a re-key.
+func TestAFileOfVersion3IsImportedWholeAfterAPartOfIt(t *testing.T) {
+	if openbug.Reproduces(t, `got ["conflict"]`) {
+		return
+	}
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever), put("facts/1", "1", forever))
+	pass(time.Minute, a, b)
+	a.ok("ana", put("facts/1", "2", forever))
+	pass(time.Minute, a, b)
+	firstPage := a.file()[:1]
+	pass(time.Second, a, b)
+	b.takes(a.file()[1:], "saved")
+	b.takes(firstPage, "saved")
+}
+
+// Each record that is read with its embedding carries the whole list.
+func TestManyFormerOwnersDoNotSwellReadsWithEmbeddings(t *testing.T) {
+	if openbug.Reproduces(t, "the reply would hold more than") {
+		return
+	}
+	a, b, _ := mendedSites(t)
+	file := a.file()
+	for i := range memory.MaxFormerOwners {
+		file[0].Line.FormerOwners = append(file[0].Line.FormerOwners, fmt.Sprintf("%0255d", i))
+	}
+	b.takes(file, "saved")
+	b.ok("ana", put("facts/1", "2", forever))
+	get := on(wire.Get, "facts/1")
+	get.WithEmbeddings = true
+	if resp := b.send(b.request("ana", slices.Repeat([]wire.Op{get}, 300)...)); resp.Err != nil {
+		t.Error(resp.Err)
 	}
 }
