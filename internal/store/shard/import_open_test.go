@@ -223,3 +223,17 @@ func TestManyFormerOwnersDoNotSwellReadsWithEmbeddings(t *testing.T) {
 		t.Error(resp.Err)
 	}
 }
+
+// The copy that has gone was written between the line's first write and its last, so it may be the same record.
+func TestAFileOfVersion3IsImportedWholeThoughAMemoryRunsOutMeanwhile(t *testing.T) {
+	if openbug.Reproduces(t, `got ["conflict"]`) {
+		return
+	}
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	a.ok("ana", put("turns/1", "1", ttl(time.Minute)))
+	a.ok("ana", put("notes/1", "2", forever))
+	b.takes(a.file()[:1], "saved")
+	pass(time.Hour, a, b)
+	b.takes(a.file(), "saved") // the next page
+}
