@@ -24,7 +24,7 @@ func (s *State) WantsLook(req *wire.Request) bool {
 
 // MayLookAt reports whether the shard is open, and holds an owner.
 func (s *State) MayLookAt(owner string) bool {
-	return !s.Closed() && s.rules.Range.Contains(s.Place(owner))
+	return s.Founded() && !s.Closed() && s.rules.Range.Contains(s.Place(owner))
 }
 
 func isPlainPut(op wire.Op) bool { return op.Kind == wire.Put && op.Line == nil }
