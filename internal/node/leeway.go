@@ -107,8 +107,11 @@ func (s *shardGroup) reviewWaits(now time.Duration) bool {
 // defersRewrite reports whether a follower leaves an entry until it has freed its garbage. One that its
 // group needs goes on rather than stop all commits, for as long as leaders let renewals trickle.
 func (s *shardGroup) defersRewrite(e *wire.Entry) bool {
-	sp := &s.node.space
-	if s.replica.Withholds() && sp.loansGone() < freePerLent-1 && s.node.host.Elapsed() < sp.neededTil {
+	sp, last := &s.node.space, uint8(freePerLent/2) // it may have put off any number of large touches
+	if e.Kind == wire.RenewEntry {
+		last = freePerLent - 1
+	}
+	if s.replica.Withholds() && sp.loansGone() < last && s.node.host.Elapsed() < sp.neededTil {
 		return false
 	}
 	return s.term == 0 && sp.cramped() &&

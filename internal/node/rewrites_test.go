@@ -179,6 +179,39 @@ func TestASmallTouchPassesWhileGarbageCannotBeFreed(t *testing.T) {
 	}
 }
 
+// behindWithTouches leaves a shard with its leader, and a follower that has put off many touches.
+func behindWithTouches(t *testing.T, left uint64) (erase *memory.Error) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	leader := c.awaitLead()
+	c.crampTo(left, hosts[int(leader.id)%3])
+	for range 100 {
+		c.servedIn(50*time.Millisecond, 100, []wire.Op{touch("k")})
+	}
+	c.members[(int(leader.id)+1)%3].kill()
+	c.wait(5 * time.Second)
+	answer := leader.submit(c.request(eraseKey("k")))
+	if c.wait(20 * time.Second); len(answer.Results) == 0 {
+		return memory.Errorf(memory.Unavailable, "the erase is not served")
+	}
+	return nil
+}
+
+func TestANeededFollowerAppliesTheTouchesThatItHasPutOff(t *testing.T) {
+	if err := behindWithTouches(t, nearlyFull*3/4); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestErasesGoOnThoughANeededFollowerHasNoRoomForItsTouches(t *testing.T) {
+	if openbug.Reproduces(t, "the erase is not served") {
+		return
+	}
+	if err := behindWithTouches(t, nearlyFull/4); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestOneFullFollowerPutsOffItsTouchesAndHoldsNoneUp(t *testing.T) {
 	c, hosts := newSlowlyPurgingCluster(t)
 	c.do(put("k", time.Hour))
