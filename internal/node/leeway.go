@@ -107,7 +107,7 @@ func (s *shardGroup) reviewWaits(now time.Duration) bool {
 // defersRewrite reports whether a follower leaves an entry until it has freed its garbage. One that its
 // group needs goes on rather than stop all commits, for as long as leaders let renewals trickle.
 func (s *shardGroup) defersRewrite(e *wire.Entry) bool {
-	sp, last := &s.node.space, uint8(freePerLent/2) // it may have put off any number of large touches
+	sp, last := &s.node.space, uint8(2) // it may have put off any number of large touches
 	if e.Kind == wire.RenewEntry {
 		last = freePerLent - 1
 	}
