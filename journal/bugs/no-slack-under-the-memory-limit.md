@@ -16,3 +16,5 @@ So a starved node can still pass its limit while it catches up.
 **Cost.** Fewer TLS connections, and more collections. Nodes of 512 MB or less also have smaller caches. Speed was not measured for this alone.
 
 **Tests.** `TestHalfSentFramesTakeNoNodePastItsMemory`, `TestAReturningNodeKeepsWithinItsMemory`, `TestStalledClientsAreInNobodysWay`, all unchanged.
+
+**Still seen.** At a load of 134, the last of these reached 268 MB of 256 once, with 600 unread values. It passed in five other full runs.
