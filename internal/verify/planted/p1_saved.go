@@ -54,7 +54,7 @@ var savedBugs = []bug{
 		mistake: "A node that restarts on a current disk goes on with its sync count, which an older copy shares.",
 		edits: []edit{{"node/sync.go",
 			`s.count = n.random.Uint64()`,
-			`if !s.diskCurrent { s.count = n.random.Uint64() }`}},
+			`if s.count = witnessed; !s.diskCurrent { s.count = n.random.Uint64() }`}},
 		test: test{"node", "TestCopyFromBeforeARestartIsNotCurrent"},
 	},
 	{
