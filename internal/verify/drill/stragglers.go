@@ -160,8 +160,15 @@ func (u *upgrade) forgetSource(ctx context.Context) error {
 			_, _, err := c.insist(ctx, step)
 			if kind == wire.EraseKey && errors.Is(err, memory.Conflict) {
 				// The fleet may have erased it first. A name that version 2 has reused is in doubt only while it has no record.
-				if _, _, err = c.insist(ctx, func(p *workload.Process) *workload.Call { return p.Chain(c.names, owner) }); err == nil {
-					_, _, err = c.insist(ctx, step)
+				look := func(p *workload.Process) *workload.Call { // so that the checker sees it, if it has one
+					call := step(p)
+					call.Ops[0].Kind = wire.Get
+					return call
+				}
+				for _, next := range []draw{look, func(p *workload.Process) *workload.Call { return p.Chain(c.names, owner) }, step} {
+					if _, _, err = c.insist(ctx, next); err != nil {
+						break
+					}
 				}
 			}
 			if err != nil {
