@@ -51,10 +51,10 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	heal := cutOff()
 	term.expect(1, "lethe erase -o user2 -n a -k 2", "outcome_unknown", "no read returns", "waits for the backup target")
 	term.expect(1, "lethe get -o user2 -n a -k 2")
-	term.expect(0, "lethe put -o user1 -k lost --ttl 1h 1 && lethe get -o user1 -k lost")
+	term.expect(0, "lethe put -o user3 -k lost --ttl 1h 1 && lethe get -o user3 -k lost")
 	heal()
 	devtest.Eventually(t, func() error {
-		if erased := term.exec("", "bash", "-c", "lethe erase -o user1 -k lost && lethe erase -o user2 -n a -k 2"); erased.code != 0 {
+		if erased := term.exec("", "bash", "-c", "lethe erase -o user3 -k lost && lethe erase -o user2 -n a -k 2"); erased.code != 0 {
 			return errors.New(erased.stderr)
 		}
 		return nil
@@ -88,7 +88,10 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	if err := term.cluster.Start(devtest.Context(t)); err != nil {
 		t.Fatal(err)
 	}
-	term.expect(0, "for i in $(seq 0 19); do lethe list -o user$i 2>&1 & done | grep -c 'is being restored'", "20")
+	lists := term.expect(0, "for i in $(seq 0 19); do lethe list -o user$i 2>&1 & done; wait").stdout
+	if strings.Count(lists, "is being restored") != 20 {
+		t.Fatalf("half way through the restore, 20 lists got:\n%s", lists)
+	}
 	repair()
 	term.expect(0, "lethe restore "+target, "569 memories live")
 	if after := term.expect(0, export).stdout; after != before {

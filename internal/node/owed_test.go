@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -70,6 +71,19 @@ func TestADeadlineWaitsForEarlierEvidenceOfItsRecord(t *testing.T) {
 				c.until("the put is acknowledged", func() bool { return c.confirms(again) })
 			})
 		}
+	}
+}
+
+func TestADeadlineWaitsForNoEvidenceThatHasArrived(t *testing.T) {
+	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	target := c.setTarget()
+	c.do(wire.Op{Kind: wire.EraseOwner})
+	if target.down = true; !c.confirms(put("k", time.Hour)) {
+		t.Error("a put waits for the evidence of an acknowledged erase")
+	}
+	c.wait(2 * node.TickEvery) // the log now says that it has arrived
+	if c.leader().kill(); !c.confirms(put("k", time.Hour)) {
+		t.Error("under the next leader, a put waits for that evidence")
 	}
 }
 

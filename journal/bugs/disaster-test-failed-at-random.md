@@ -1,0 +1,13 @@
+# The test of a disaster failed now and then, in two places
+
+**Found by** CI, and by running `TestDisasterWithADirectory` several hundred times.
+
+**A put waited for the target,** in 2 of 40 runs. The test erased an owner, cut the target off, and expected a put of that owner to pass.
+Leaders are spread 3 s after a cluster starts, which fell just after the erase. A leader logs what it has shipped at its next tick, so the new one could not know,
+and [held the put](../../docs/backup.md) until the target was back. That is safe, and a crash does the same.
+Logging the shipment before the erase's answer would end it, at one more commit for each erase, and was not tried.
+The test now puts to an owner that it has not erased. `TestADeadlineWaitsForNoEvidenceThatHasArrived` holds the old case without the race.
+
+**Lists were not told of the restore,** once. Just after the restoring node's restart, all 20 lists ended within 0.6 s, and the test threw their words away.
+**The cause is not known.** 250 more runs, 420 more restarts with the command, and 72 with a request every 3 ms did not repeat it.
+Nothing in the lease, the keys or the shard's replay was found that could answer so soon. The test now prints the answers.
