@@ -29,7 +29,8 @@ type hold struct {
 }
 
 // held reports whether a write cannot be logged now. It then begins again later, or is answered.
-func (s *shardGroup) held(req *request, now time.Duration) bool {
+func (w *write) held(e *wire.Entry, now time.Duration) bool {
+	s, req := w.shard, w.request
 	proves := req.Erases() || s.searchesCopies(req)
 	takesTurn := proves || s.state.TriesImport(req.wire()) || s.state.MayRevive(req.wire()) || s.state.RehearsesFilter(req.wire())
 	if len(s.holds) == 0 && !takesTurn {
@@ -53,7 +54,12 @@ func (s *shardGroup) held(req *request, now time.Duration) bool {
 	if h.proof == nil || h.proof.Refusal == nil {
 		return false
 	}
-	s.refuseIfLeading(req, h.proof.Refusal, now)
+	if e.Body = shard.RefusedBody(req.wire(), h.proof.Refusal); e.Body == nil {
+		s.refuseIfLeading(req, h.proof.Refusal, now)
+	} else {
+		w.refusal, e.Fresh = h.proof.Refusal, nil
+		w.log(w.propose, e, now)
+	}
 	return true
 }
 

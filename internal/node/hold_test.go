@@ -162,3 +162,39 @@ func TestARefusedEraseNamesARecordOnlyToAKeyThatMayRead(t *testing.T) {
 		}
 	}
 }
+
+// Once the namespace holds a record, a new erase of it would pass.
+func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
+	for _, version := range []memory.Version{2, 3, memory.StoreVersion} {
+		c := newCluster(t, version, version, version)
+		for _, m := range c.members {
+			m.kill()
+			m.binary = memory.StoreVersion
+			m.start()
+		}
+		note := put("home", time.Hour)
+		note.Namespace = memory.NewNamespace("notes")
+		c.do(note)
+		c.rollBack(moving([]string{"notes"}, []string{"facts"}))
+
+		erase := c.keyed(1, c.owner, inFacts(wire.Op{Kind: wire.EraseNamespace}))
+		if err := c.sendWith(nil, erase).Err; err == nil || err.Code != memory.Conflict || !strings.Contains(err.Message, "a rollback") {
+			t.Fatalf("at floor %d the erase got %v", version, err)
+		}
+		c.do(inFacts(put("trip", time.Hour)))
+		if err := c.sendWith(nil, erase).Err; err == nil || err.Code != memory.Conflict {
+			t.Errorf("at floor %d its repeat got %v", version, err)
+		}
+		c.leader().kill()
+		if err := c.sendWith(nil, erase).Err; err == nil || err.Code != memory.Conflict {
+			t.Errorf("at floor %d the next leader answered its repeat with %v", version, err)
+		}
+		if found := c.do(inFacts(get("trip"))); found.Records.Len() != 1 {
+			t.Errorf("at floor %d a refused erase has taken a later record", version)
+		}
+		c.do(erase.Ops[0])
+		if found := c.do(inFacts(get("trip"))); found.Records.Len() != 0 {
+			t.Errorf("at floor %d a new erase has left the record", version)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -23,6 +24,7 @@ type write struct {
 	stream    wire.Stream
 	note      uint64
 	readErase bool
+	refusal   *memory.Error // of its proof, if that is all that its entry holds
 }
 
 // A batch that reads and erases is answered only when the owner's earlier replies
@@ -83,7 +85,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 		w.log(w.proposeStandIn, entry, now)
 	case w.previews(entry, now):
 	case w.awaitsTurn(now):
-	case s.held(req, now):
+	case w.held(entry, now):
 	case s.refusesForRoom(req, now):
 	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry, now):
 	case !w.inTime():
@@ -201,6 +203,9 @@ func (w *write) applied(result *applied) {
 		result.Response = &wire.Response{Err: errRetiredMeanwhile, Place: result.Response.Place}
 	}
 	n, resp := w.shard.node, result.Response
+	if meant := shard.StandsFor(resp.Err); meant != resp.Err {
+		resp.Err = cmp.Or(w.refusal, meant)
+	}
 	w.stream, w.note = w.shard.state.Journal().Stream, w.shard.noteFor(w.wire(), &result.Outcome)
 
 	// An erase has hidden its records by now, but is confirmed only once every

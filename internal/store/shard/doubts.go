@@ -12,8 +12,8 @@ import (
 )
 
 // This file says what a Proof must settle. A live name that shows a record means just
-// what it shows, so every record can be erased. These refusals are not logged, so they
-// may hold names.
+// what it shows, so every record can be erased. The words of these refusals are not
+// logged, so they may hold names.
 
 // doubtMeaning returns the ways in which migrations may have made an erase wrong.
 func (s *State) doubtMeaning(req *wire.Request, op *wire.Op) []doubt {

@@ -1,0 +1,38 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// Only the leader knows that a Proof has refused an erase. Unless the log remembers it, a repeat or a late
+// copy could pass once the owner's records have changed. So a put with an impossible lifetime is logged under
+// the erase's id. Every store version refuses and remembers that, and no checked request has one.
+var impossibleLifetimes = map[memory.Code]memory.Lifetime{
+	memory.Conflict:       {TTL: -1},
+	memory.InvalidRequest: {TTL: 1, Deadline: 1},
+}
+
+// RefusedBody returns the body of a WriteEntry that has the log remember a refusal of a request.
+// It is nil for a refusal that settles nothing, as when the request must wait for a floor.
+func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
+	lifetime, settles := impossibleLifetimes[refusal.Code]
+	if !settles || !req.Erases() {
+		return nil
+	}
+	refused := *req
+	refused.Ops = []wire.Op{{Kind: wire.Put, Lifetime: lifetime}}
+	return codec.Append(nil, &refused)
+}
+
+// StandsFor returns the refusal that the outcome of a RefusedBody stands for, and any other as it is.
+func StandsFor(logged *memory.Error) *memory.Error {
+	for code, lifetime := range impossibleLifetimes {
+		if logged != nil && *logged == *lifetime.Check() {
+			return memory.Errorf(code, "the first attempt was refused, since the erase's name could have meant other records; nothing was erased. "+
+				"Send it as a new request to learn which")
+		}
+	}
+	return logged
+}
