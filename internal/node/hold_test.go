@@ -175,26 +175,30 @@ func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
 		note := put("home", time.Hour)
 		note.Namespace = memory.NewNamespace("notes")
 		c.do(note)
-		c.rollBack(moving([]string{"notes"}, []string{"facts"}))
+		toFacts := moving([]string{"notes"}, []string{"facts"})
+		toFacts.Version, toFacts.From.Key, toFacts.To.Key = 2, new("{id}"), new("note:{id}")
+		c.rollBack(toFacts)
 
 		erase := c.keyed(1, c.owner, inFacts(wire.Op{Kind: wire.EraseNamespace}))
-		if err := c.sendWith(nil, erase).Err; err == nil || err.Code != memory.Conflict || !strings.Contains(err.Message, "a rollback") {
+		if err := c.sendWith(new(wire.Credential), erase).Err; err == nil || err.Code != memory.Conflict || !strings.Contains(err.Message, "a rollback") {
 			t.Fatalf("at floor %d the erase got %v", version, err)
 		}
 		c.do(inFacts(put("trip", time.Hour)))
-		if err := c.sendWith(nil, erase).Err; err == nil || err.Code != memory.Conflict {
+		if err := c.sendWith(new(wire.Credential), erase).Err; err == nil || err.Code != memory.Conflict {
 			t.Errorf("at floor %d its repeat got %v", version, err)
 		}
-		c.leader().kill()
-		if err := c.sendWith(nil, erase).Err; err == nil || err.Code != memory.Conflict {
-			t.Errorf("at floor %d the next leader answered its repeat with %v", version, err)
+		leader := c.awaitLead()
+		leader.kill()
+		leader.start()
+		if err := c.sendWith(new(wire.Credential), erase).Err; err == nil || err.Code != memory.Conflict {
+			t.Errorf("at floor %d, after a restart, its repeat got %v", version, err)
 		}
 		if found := c.do(inFacts(get("trip"))); found.Records.Len() != 1 {
 			t.Errorf("at floor %d a refused erase has taken a later record", version)
 		}
-		c.do(erase.Ops[0])
-		if found := c.do(inFacts(get("trip"))); found.Records.Len() != 0 {
-			t.Errorf("at floor %d a new erase has left the record", version)
+		want := map[memory.Version]memory.Code{2: memory.NeedsFloor}[version] // its rule would take the note too
+		if got := c.codeOf(c.owner, erase.Ops...); got != want {
+			t.Errorf("at floor %d a new erase got %q", version, got)
 		}
 	}
 }
