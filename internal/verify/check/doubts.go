@@ -15,11 +15,11 @@ func (o *owner) excuseDoubts(calls []*Call) {
 	reused := o.reused(func(*migration) bool { return true }) != nil
 	for _, call := range calls {
 		during := o.erasOf(call.Start, call.End)
-		o.byFormerName[call] = !slices.Contains(o.called[during.last], call.Owner)
 		doubtful := func(op Op) bool {
 			for e := during.first; op.Kind.Erases() && e <= during.last; e++ {
 				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
 				if standing > retired || reused && (standing == retired || o.leavesFormerHolder(call, &op, e)) ||
+					op.Kind == wire.EraseKey && o.passedOnSinceRetired(scopeOf(call, &op), e) ||
 					op.Kind == wire.EraseNamespace && (o.isLive(op.Namespace, e) && o.withdrawnFromAny(op.Namespace, e) || o.changedSinceRetired(call, op.Namespace, e)) {
 					return true
 				}
@@ -72,6 +72,25 @@ func (o *owner) putBy(t Time) (records []*record) {
 		}
 	}
 	return records
+}
+
+// passedOnSinceRetired reports whether a migration has given out a key since its owner's name was last live,
+// and another record may have had that key.
+func (o *owner) passedOnSinceRetired(s scope, e era) bool {
+	row, then, given := s.row(), e, false
+	for ; then > 0 && !slices.Contains(o.called[then], s.owner); then-- {
+		_, side := o.twin(row, then)
+		given = given || then.isOpen() && side == newSide
+	}
+	for at := era(0); given && at < e; at++ {
+		if was := o.rowMeaning(row, at); was.standing != void && was.origin != o.rowMeaning(row, e).origin {
+			// A record that a migration would have collided with cannot be there, but may have been meant.
+			if len(o.namesOf(&record{origin: was.origin}, e).live) > 0 || at == then && was.origin != row {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // changedSinceRetired reports whether a call's owner's name is retired, and a namespace has changed

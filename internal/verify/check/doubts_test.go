@@ -51,6 +51,14 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 		{renamed + "a>c c<a", "a", wire.EraseNamespace, "o", "a", 0},
 		{"a>c " + renamed + "c>a", "a", wire.EraseNamespace, "o", "a", 0},
 		{renamed + "a>c d>c/d c>a", "a", wire.EraseNamespace, "o", "a", 1},
+		{"a<c " + renamed + "a>c c>c/d", "a", wire.EraseKey, "o", "c/d", 1},
+		{"a<c " + renamed + "a>c c>c/d", "a", wire.EraseKey, "new:o", "c/d", 0},
+		{"a<c " + renamed + "a>c c>c/d", "a", wire.EraseKey, "o", "c", 0},
+		{"a<c a>c c>c/d " + renamed, "a", wire.EraseKey, "o", "c/d", 0},
+		{renamed + "a>a/b a/b>a/c", "a", wire.EraseKey, "o", "a/c", 1},
+		{renamed + "a>c", "a", wire.EraseKey, "o", "c", 0},
+		{renamed + "a>c", "a", wire.EraseKey, "o", "a", 0},
+		{renamed + "a>c c>a", "a", wire.EraseKey, "o", "a", 0},
 		// Only store version 2 lets b be used again.
 		{"a<b c>b", "a", wire.EraseKey, "o", "b", 1},
 		{"a<b c>b", "a", wire.EraseNamespace, "o", "b", 1},
@@ -67,6 +75,17 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 		report := check.Judge(&history, check.Options{StoreFloor: memory.DerivedVersion, MinServed: 1})
 		if report.Hard[check.EraseRefused] != c.excused || report.Broken[check.Available] != 1-c.excused {
 			t.Errorf("%+v: %d refusals are excused, and %v is broken", c, report.Hard[check.EraseRefused], report.Broken)
+		}
+	}
+}
+
+func TestARetiredOwnersNameAloneExcusesNoBatchThatErasesAndRevises(t *testing.T) {
+	for ns, inDoubt := range map[string]bool{"c/d": true, "c": false, "other": false} {
+		ops := []check.Op{{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64)}, {Kind: wire.EraseKey, Namespace: path(ns), Key: "k"}}
+		batch := check.Call{Version: 1, Owner: "o", Start: 20_000 * ms, End: 20_001 * ms, Ops: ops, Err: memory.Conflict}
+		history := check.History{Steps: script(told("a<c {id}@>new:{id}@ a>c c>c/d")...), Calls: []check.Call{batch}}
+		if report := check.Judge(&history, check.Options{StoreFloor: memory.MendedVersion}); (report.Broken[check.Linearizable] == 0) != inDoubt {
+			t.Errorf("with an erase in %s, the violations are %v", ns, report.Violations)
 		}
 	}
 }

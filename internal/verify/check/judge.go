@@ -41,7 +41,6 @@ type judge struct {
 
 	crashes, powerLosses []Time
 	excused              map[*Call]bool // failures that only their owner's names explain
-	byFormerName         map[*Call]bool // it may have named its owner by a retired name
 }
 
 // Judge returns the verdict on a history, which it does not change.
@@ -58,7 +57,7 @@ func Judge(h *History, opts Options) *Report {
 
 func newJudge(h *History, opts Options) *judge {
 	opts.MinServed, opts.Recovery = cmp.Or(opts.MinServed, 0.99), cmp.Or(opts.Recovery, 5*time.Second)
-	j := &judge{History: h, Options: opts, origin: Never, layouts: map[layout]*layout{}, excused: map[*Call]bool{}, byFormerName: map[*Call]bool{}}
+	j := &judge{History: h, Options: opts, origin: Never, layouts: map[layout]*layout{}, excused: map[*Call]bool{}}
 	j.report.Add(&Report{Calls: len(h.Calls)})
 	for i := range h.Calls {
 		call := &h.Calls[i]

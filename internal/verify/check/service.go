@@ -21,8 +21,7 @@ func (j *judge) checkService() {
 		if call.Err == memory.ExpiryRequired && slices.ContainsFunc(call.Ops, lacksExpiry) {
 			j.test(Saved, NoExpiryRefused)
 		}
-		// By a former name the erase itself may be in doubt, which counts below unless it is excused.
-		if call.Err == memory.Conflict && call.erasesAndRevises() && !j.isExpected(call) && !j.byFormerName[call] {
+		if call.Err == memory.Conflict && call.erasesAndRevises() && !j.isExpected(call) {
 			j.violate(call.End, []Promise{Linearizable}, "a batch that erases and revises got conflict without a cause").cite(call)
 		}
 		cutOff := call.End == Never && call.Start+recovery > j.finish
