@@ -148,7 +148,7 @@ func (u *upgrade) renewSome(ctx context.Context) error {
 func (u *upgrade) forgetSource(ctx context.Context) error {
 	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
 		for _, kind := range []wire.OpKind{wire.EraseKey, wire.Get} {
-			step := func(p *workload.Process) *workload.Call {
+			_, _, err := c.insist(ctx, func(p *workload.Process) *workload.Call {
 				call := p.Chain(c.names, owner)
 				op := call.Ops[0]
 				if kind == wire.Get {
@@ -156,21 +156,7 @@ func (u *upgrade) forgetSource(ctx context.Context) error {
 				}
 				call.Ops = []wire.Op{{Kind: kind, Namespace: op.Namespace, Key: op.Key}}
 				return call
-			}
-			_, _, err := c.insist(ctx, step)
-			if kind == wire.EraseKey && errors.Is(err, memory.Conflict) {
-				// The fleet may have erased it first. A name that version 2 has reused is in doubt only while it has no record.
-				look := func(p *workload.Process) *workload.Call { // so that the checker sees it, if it has one
-					call := step(p)
-					call.Ops[0].Kind = wire.Get
-					return call
-				}
-				for _, next := range []draw{look, func(p *workload.Process) *workload.Call { return p.Chain(c.names, owner) }, step} {
-					if _, _, err = c.insist(ctx, next); err != nil {
-						break
-					}
-				}
-			}
+			})
 			if err != nil {
 				return err
 			}

@@ -29,12 +29,17 @@ func (p *Process) revise(op *wire.Op, owner string) {
 }
 
 // Chain returns a batch that saves a few of an owner's records, to last a day, each
-// derived from the one before.
+// derived from the one before. All but the first are hot. The first has a key that no other
+// record has, so whatever names were reused, an erase of it can mean no other and must succeed.
 func (p *Process) Chain(r *Releases, owner int) *Call {
 	call := &Call{}
 	var sources []memory.Source
+	records := []Record{p.world.record(owner, 0)}
+	records[0].Key = p.world.mark + "0" // re-keys count from 1
 	for key := range min(hotKeys, p.world.keys(owner)) {
-		record := p.world.record(owner, key)
+		records = append(records, p.world.record(owner, key))
+	}
+	for _, record := range records {
 		name := r.aliases(record.Name, p.Version).usual
 		op := p.put(record, name, memory.Lifetime{TTL: day})
 		op.Sources, sources = sources, []memory.Source{name.Source()}

@@ -114,3 +114,16 @@ func TestStandardTurn(t *testing.T) {
 		t.Errorf("a turn is %v, not %v", kinds, want)
 	}
 }
+
+// An erase by a reused name is in doubt only if another record can have had it.
+func TestNoOtherRecordEverHasTheKeyOfAChainsFirst(t *testing.T) {
+	for _, w := range worlds(1) {
+		p, r := w.Process("p", 1), &Releases{}
+		first := p.Chain(r, 0).Ops[0]
+		for i := range w.Records() {
+			if other := p.Load(r, i).Ops[0]; other.Key == first.Key {
+				t.Fatalf("%s has the key %q too", other.Namespace, first.Key)
+			}
+		}
+	}
+}
