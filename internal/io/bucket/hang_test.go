@@ -1,7 +1,11 @@
 package bucket
 
 import (
+	"bufio"
+	"context"
 	"errors"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -11,6 +15,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/minio/minio-go/v7"
 
 	"github.com/lanternway/lethe/internal/backup"
 )
@@ -78,4 +84,47 @@ func TestOnePageOfAListingHasTheLimitOfAnyCall(t *testing.T) {
 			t.Errorf("after %v: %v", took, err)
 		}
 	})
+}
+
+// fallsSilent returns a store, in memory, that says no more to any request than its method's text.
+func fallsSilent(t *testing.T, says map[string]string) *s3 {
+	dial := func(context.Context, string, string) (net.Conn, error) {
+		near, far := net.Pipe()
+		go func() {
+			defer far.Close()
+			if req, err := http.ReadRequest(bufio.NewReader(far)); err == nil {
+				_, _ = io.WriteString(far, says[req.Method])
+				_, _ = io.Copy(io.Discard, far) // until the caller gives up
+			}
+		}()
+		return near, nil
+	}
+	transport := storeOnly{&http.Transport{DialContext: dial, DisableKeepAlives: true}}
+	client, err := minio.NewCore("store.test", &minio.Options{Region: "here", MaxRetries: tries, Transport: transport})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &s3{client: *client, once: client.Client, bucket: "backups"}
+}
+
+// A deletion begins with a Swap, and tries nothing more after ErrSilent.
+func TestASwapSaysThatAnS3StoreIsSilent(t *testing.T) {
+	const missing = "HTTP/1.1 404 Not Found\r\nContent-Length: 37\r\n\r\n<Error><Code>NoSuchKey</Code></Error>"
+	for name, c := range map[string]struct {
+		says   map[string]string
+		silent bool
+	}{
+		"at the read":            {nil, true},
+		"within the read's body": {map[string]string{"GET": "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\n{"}, true},
+		"at the write":           {map[string]string{"GET": missing}, true},
+		"never, but it is full":  {map[string]string{"GET": missing, "PUT": "HTTP/1.1 507 Insufficient Storage\r\nContent-Length: 0\r\n\r\n"}, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			began := time.Now()
+			err := fallsSilent(t, c.says).Swap("mark", nil, []byte("1"))
+			if took := time.Since(began); err == nil || errors.Is(err, backup.ErrSilent) != c.silent || took > callTimeout {
+				t.Errorf("%s, after %v: %v", name, took, err)
+			}
+		})
+	}
 }

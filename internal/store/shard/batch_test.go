@@ -89,6 +89,31 @@ func TestAnOlderClientIsNotSentAFailedRead(t *testing.T) {
 	}
 }
 
+// A replica on a released binary rehearses the same entry, without the fields that store version 4 adds to a record.
+func TestARehearsalCountsNoFieldOfVersion4(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.ok("ada", put("notes/n", `1`, ttl(time.Hour)), put("big", megabyte, forever))
+	b.ok("ada", put("notes/n", `2`, ttl(time.Hour)))
+	reads := append([]wire.Op{list("notes", 5), on(wire.Get, "filler")}, slices.Repeat([]wire.Op{on(wire.Get, "big")}, 23)...)
+	fill := func(size int) { b.ok("ada", put("filler", `"`+strings.Repeat("x", size)+`"`, forever)) }
+	const guess = 1 << 19
+	fill(guess)
+	room := wire.MaxRecordsBytes
+	for _, op := range reads {
+		result := b.ok("ada", op)
+		room -= result.Records.Size()
+	}
+	for excess, refused := range []bool{false, true} {
+		fill(guess + room + excess)
+		for _, b.storeVersion = range []memory.Version{memory.DerivedVersion, memory.MendedVersion} {
+			resp := b.send(b.request("ada", append(reads, put("k", `1`, forever))...))
+			if (resp.Err != nil) != refused || refused && resp.Err.Code != memory.TooLarge {
+				t.Errorf("%d bytes over the limit, a caller of store version %d gets %v", excess, b.storeVersion, resp.Err)
+			}
+		}
+	}
+}
+
 func TestAReadThatFailsBesideWritesFailsAlone(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	b.ok("ada", put("big", megabyte, forever), put("notes/n", `1`, forever))
