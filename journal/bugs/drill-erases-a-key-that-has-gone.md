@@ -8,4 +8,4 @@
 
 **Tried first.** Saving the record again after a `conflict`. The fleet could erase that one too.
 
-**Test.** `workload.TestNoOtherRecordEverHasTheKeyOfAChainsFirst`, and `.ci/upgrade`.
+**Test.** `workload.TestAChainsFirstNameIsNeverInDoubt`, and `.ci/upgrade`.

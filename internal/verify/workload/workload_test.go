@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -115,15 +116,30 @@ func TestStandardTurn(t *testing.T) {
 	}
 }
 
-// An erase by a reused name is in doubt only if another record can have had it.
-func TestNoOtherRecordEverHasTheKeyOfAChainsFirst(t *testing.T) {
-	for _, w := range worlds(1) {
-		p, r := w.Process("p", 1), &Releases{}
-		first := p.Chain(r, 0).Ops[0]
-		for i := range w.Records() {
-			if other := p.Load(r, i).Ops[0]; other.Key == first.Key {
-				t.Fatalf("%s has the key %q too", other.Namespace, first.Key)
+// The drill demands that an erase of it succeeds, even if it has gone.
+func TestAChainsFirstNameIsNeverInDoubt(t *testing.T) {
+	reused := 0
+	for seed := range uint64(1000) {
+		w := New(Config{Seed: seed})
+		r, renames := release(w, rand.New(rand.NewPCG(seed, 0)), 12)
+		history, err := rekey.NewHistory(renames)
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		p := w.Process("p", 99)
+		chain := p.Chain(r, 0)
+		others, proved := history.VouchesForKey(memory.Name{Owner: chain.Owner, Namespace: chain.Ops[0].Namespace, Key: chain.Ops[0].Key})
+		if !proved {
+			t.Errorf("seed %d: it has no proof", seed)
+		}
+		reused += len(others)
+		for key := range w.Keys {
+			if name := r.aliases(w.record(0, key).Name, p.Version).usual.Name; slices.Contains(others, name) {
+				t.Errorf("seed %d: it may mean %v too", seed, name)
 			}
 		}
+	}
+	if reused < 10 {
+		t.Errorf("only %d had been used before", reused)
 	}
 }
