@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/brake"
 	"github.com/lanternway/lethe/internal/io/ration"
 )
 
@@ -26,6 +27,7 @@ type replyRoom struct {
 // inRoom runs a call, and again with more room for as long as its reply needs it.
 func (g *gateway) inRoom(w http.ResponseWriter, c *call, handle func() (any, error)) (any, error) {
 	for {
+		brake.Wait()
 		c.validity, c.rechecks = nil, nil
 		reply, err := handle()
 		if !errors.Is(err, client.ErrReplyTooLarge) || c.room.step+1 == len(replySizes) {

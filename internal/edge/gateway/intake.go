@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/brake"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -80,6 +81,7 @@ func (in *intake) server(handler http.Handler) *http.Server {
 			x := &exchange{ResponseWriter: w, intake: in, visitor: r.Context().Value(visitorKey{}).(*visitor)}
 			x.connection.Serve()
 			defer x.end()
+			brake.Wait()
 			handler.ServeHTTP(x, r.WithContext(arrival.With(r.Context(), x.socket.Request(workAllowance))))
 		}),
 		ConnContext:       in.welcome,

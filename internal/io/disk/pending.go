@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/io/brake"
 )
 
 // Past the first of each pair of sizes the work starts in the background, and
@@ -20,6 +21,9 @@ const (
 	drainAt, maxPendingBytes = 128 << 10, 2 << 20
 	syncAt, maxUnsyncedBytes = 2 << 20, 32 << 20
 )
+
+// A large commit is copied several times. The small ones, such as votes, never wait for the collector.
+const largeCommitBytes = 64 << 10
 
 // pending holds commits until they are many, or a scan or a snapshot needs them
 // in Pebble, and then hands them over as one. Most entries set the same few keys,
@@ -141,6 +145,9 @@ func (p *pending) mayChange(place kv.Place) bool {
 
 // commit logs some writes and makes them visible.
 func (s *Store) commit(ws *writes) {
+	if len(ws.data) > largeCommitBytes {
+		brake.Wait()
+	}
 	p := &s.pending
 	p.mu.Lock()
 	at, unsynced := s.log.append(ws.data)
@@ -190,7 +197,7 @@ func (s *Store) drain() {
 
 	if end != p.mark.drained {
 		p.mark.drained = end
-		b := s.db.NewBatch()
+		b := s.db.NewBatchWithSize(len(p.leaving.data) + 1<<10) // with the mark; growing would leave as much again in garbage
 		s.blow(p.leaving.copyTo(b))
 		s.hand(b)
 	}

@@ -6,6 +6,21 @@ import (
 	"github.com/lanternway/lethe/internal/io/disk"
 )
 
+// Below 112 MB the binary's own pages come on top.
+func TestANodeAtItsHeapsLimitIsWithinItsMemory(t *testing.T) {
+	const besideBytes = 44 << 20 // as measured: 36 MiB of the binary, 3 of threads, and 5 of Pebble's beside its cache
+	for mb := int64(112); mb <= 4096; mb++ {
+		b := divide(mb << 20)
+		all := besideBytes + b.heap + b.heap/16
+		if disk.OffHeap {
+			all += b.store
+		}
+		if all > mb<<20 {
+			t.Fatalf("%d MB are divided as %+v, which comes to %d", mb, b, all>>20)
+		}
+	}
+}
+
 func TestEveryBudgetLeavesTheCollectorRoom(t *testing.T) {
 	for mb := int64(64); mb <= 4096; mb++ {
 		b := divide(mb << 20)

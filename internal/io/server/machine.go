@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/brake"
 	"github.com/lanternway/lethe/internal/io/certs"
 	"github.com/lanternway/lethe/internal/io/disk"
 	"github.com/lanternway/lethe/internal/io/host"
@@ -35,7 +36,13 @@ func newMachine(l *loop.Loop, store *disk.Store, faults Faults, bundle *certs.Bu
 func (*machine) Elapsed() time.Duration { return host.Elapsed() }
 func (m *machine) Wall() memory.Time    { return host.Wall().Add(m.skew.offset()) }
 func (*machine) Random(b []byte)        { host.Random(b) }
-func (*machine) Go(f func())            { go f() }
+
+func (*machine) Go(f func()) {
+	go func() {
+		brake.Wait()
+		f()
+	}()
+}
 
 func (m *machine) Send(to wire.NodeID, address string, frame []byte) {
 	if detour, ok := m.via[to]; ok {

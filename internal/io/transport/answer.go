@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/brake"
 	"github.com/lanternway/lethe/internal/io/loop"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/wire"
@@ -105,6 +106,9 @@ func (a *answerer) beforeWait() {
 
 // take reads the rest of a frame, and has it handled.
 func (a *answerer) take(call uint64, size int) error {
+	if size > ration.TinyBytes || !a.isMail(call) { // heartbeats go on
+		brake.Wait()
+	}
 	if size > a.frames.Buffered() {
 		a.turn.end()
 		a.flush()
@@ -185,7 +189,12 @@ func (a *answerer) Later() func([]byte) {
 	if call != oneWay {
 		a.out.owe()
 	}
-	return func(frame []byte) { a.reply(call, true, request, len(frame), copying(frame)) }
+	return func(frame []byte) {
+		if len(frame) > keptBufferBytes {
+			brake.Wait()
+		}
+		a.reply(call, true, request, len(frame), copying(frame))
+	}
 }
 
 // StepAside implements wire.Exchange.

@@ -56,6 +56,9 @@ func TestAReturningNodeKeepsWithinItsMemory(t *testing.T) {
 		}
 		return c.behind(away, c.Nodes[0])
 	})
+	for _, node := range c.Nodes {
+		t.Log(node.Name, c.peakMB(node), "MB")
+	}
 }
 
 // behind returns nil once a node has applied as much of each shard as another.
