@@ -9,7 +9,7 @@ soft: while the collector's threads waited for a core, the loop added up to 30 M
 **Fix.** A TLS connection counts 320 KiB. The heap gets seven eighths. The buffers of a commit double as they grow, and a small node's budget for replication is half as large.
 
 **Result.** At a load of 80 to 110: 97 to 113 MB with half-sent frames (4 runs), 189 to 201 of 256 (3), and 113 to 139 while catching up (9), where that test allows 140.
-So a starved node can still pass its limit while it catches up.
+So a starved node can still pass its limit while it catches up: [the root](collector-gives-up.md) was found later.
 
 **What failed.** The smaller heap and the doubling alone. One run of four still reached 142.
 
