@@ -15,7 +15,7 @@ import (
 // CertsCmd is `lethe certs`.
 type CertsCmd struct {
 	Dir   string   `arg:"" help:"Where to write them. An authority that is there is kept, so this also renews."`
-	Hosts []string `placeholder:"NAME" help:"The names and addresses by which clients reach the gateways, besides loopback."`
+	Hosts []string `placeholder:"NAME" help:"The names and addresses by which clients reach the gateways, besides loopback (default: those of the last run)."`
 }
 
 // Run makes the certificates.

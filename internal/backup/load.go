@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -31,6 +32,9 @@ type Load struct {
 
 // A Loader reads a range of places from a backup, whatever shards they were in.
 type Loader struct {
+	// Version2 keeps out what a replica of that store version could not read: renewals, and the evidence of imports.
+	Version2 bool
+
 	plan   *wire.RestorePlan
 	places wire.Range
 	from   memory.Hash
@@ -155,6 +159,9 @@ func (l *Loader) nextItem(p *partReader) error {
 	case it.isEvidence():
 		l.add(it)
 	case l.owner.prove(&it.record, &l.tally):
+		if l.Version2 {
+			it.record.Renewal = barrier.Renewal{}
+		}
 		it.kind = itemOf(it.record).kind // it may have got a renewal's lifetime
 		l.add(it)
 	}
@@ -175,7 +182,9 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	for _, note := range l.owner.erases {
 		l.queued = append(l.queued, item{kind: evidenceItem, place: owner.place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
 	}
-	l.queueShortened(asDeadlines(p.notes[owner.place]))
+	if !l.Version2 {
+		l.queueShortened(asDeadlines(p.notes[owner.place]))
+	}
 	return nil
 }
 

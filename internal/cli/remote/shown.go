@@ -89,8 +89,16 @@ type Again struct {
 	Stands bool // what was read before may still be shown
 }
 
-// Each get counts against the key's rate, which a second's rest renews.
 const maxRests = 10
+
+// Patiently asks again while it gets Overloaded. A second's rest renews a key's rate.
+func Patiently[T any](ctx context.Context, ask func() (T, error)) (T, error) {
+	answer, err := ask()
+	for rests := 0; errors.Is(err, memory.Overloaded) && rests < maxRests && host.Sleep(ctx, time.Second) == nil; rests++ {
+		answer, err = ask()
+	}
+	return answer, err
+}
 
 // GetAgain gets some of one owner's memories, and says when that lapses, on host.Elapsed.
 func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings bool) (now []Again, validUntil time.Duration, _ error) {
@@ -100,16 +108,12 @@ func (g *Gateway) GetAgain(ctx context.Context, seen []Sighting, withEmbeddings 
 		batch.Operations = append(batch.Operations, api.Operation{Get: get})
 	}
 	var found api.Results[api.Found]
-	ask := func() (Shown, error) {
+	shown, err := Patiently(ctx, func() (Shown, error) {
 		return g.Show(ctx, Request{Path: api.PathBatch, Body: batch, Validity: wire.MaxValidity}, func(reply []byte) error {
 			found.Results = nil
 			return json.Unmarshal(reply, &found)
 		})
-	}
-	shown, err := ask()
-	for rests := 0; errors.Is(err, memory.Overloaded) && rests < maxRests && host.Sleep(ctx, time.Second) == nil; rests++ {
-		shown, err = ask()
-	}
+	})
 	if err != nil {
 		return nil, 0, err
 	}

@@ -127,13 +127,16 @@ func (e *Exporter) inPlace(page *api.Page, at mark, written uint64) exportPage {
 func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(*api.Page) exportPage) (out exportPage, _ error) {
 	for {
 		list := &api.List{Selection: api.Selection{Owner: owner, Limit: new(e.pageSize), WithEmbeddings: true}, Cursor: cursor}
-		shown, err := e.Gateway.Show(ctx, remote.Request{Path: api.PathList, Body: list, Validity: wire.MaxValidity}, func(reply []byte) error {
+		take := func(reply []byte) error {
 			var page api.Page
 			if err := json.Unmarshal(reply, &page); err != nil {
 				return err
 			}
 			out = prepare(&page)
 			return e.checkLayout(&page)
+		}
+		shown, err := remote.Patiently(ctx, func() (remote.Shown, error) {
+			return e.Gateway.Show(ctx, remote.Request{Path: api.PathList, Body: list, Validity: wire.MaxValidity}, take)
 		})
 		if out.validUntil = shown.ValidUntil(); !errors.Is(err, remote.ErrLapsed) || e.pageSize == 1 {
 			return out, err

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 )
@@ -30,7 +31,7 @@ var hostName = regexp.MustCompile(`^(\*\.)?[\w-]+(\.[\w-]+)*$`)
 
 // Make writes an authority into dir, unless one is there, and new certificates
 // into dir/node and dir/gateway. The gateway's is for the hosts and for loopback.
-// It returns when they expire.
+// Without hosts, it is for those of the one that it replaces. It returns when they expire.
 func Make(dir string, hosts []string) (expiry time.Time, err error) {
 	now := time.Now()
 	expiry = now.AddDate(0, 0, certificateDays)
@@ -41,7 +42,10 @@ func Make(dir string, hosts []string) (expiry time.Time, err error) {
 		}
 	}
 	gateway := leaf(gatewayName)
-	for _, host := range append([]string{"localhost", "127.0.0.1", "::1"}, hosts...) {
+	if len(hosts) == 0 {
+		hosts = hostsOf(filepath.Join(dir, "gateway", certificateFile))
+	}
+	for _, host := range slices.Compact(slices.Sorted(slices.Values(append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)))) {
 		switch ip := net.ParseIP(host); {
 		case ip != nil:
 			gateway.IPAddresses = append(gateway.IPAddresses, ip)
@@ -56,6 +60,23 @@ func Make(dir string, hosts []string) (expiry time.Time, err error) {
 		return expiry, err
 	}
 	return expiry, errors.Join(issue(filepath.Join(dir, "node"), leaf(nodeName), authority), issue(filepath.Join(dir, "gateway"), gateway, authority))
+}
+
+// hostsOf returns none if there is no certificate to read.
+func hostsOf(path string) (hosts []string) {
+	text, _ := os.ReadFile(path)
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil
+	}
+	certificate, err := x509.ParseCertificate(block.Bytes)
+	if err != nil {
+		return nil
+	}
+	for _, ip := range certificate.IPAddresses {
+		hosts = append(hosts, ip.String())
+	}
+	return append(hosts, slices.DeleteFunc(certificate.DNSNames, func(name string) bool { return name == gatewayName })...)
 }
 
 func loadOrMakeAuthority(dir string, now time.Time) (*tls.Certificate, error) {

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 func must(t *testing.T, errs ...error) {
@@ -73,4 +74,38 @@ func TestAFirstJoinOutlastsAnOutageButNotAMistake(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func TestAMemberRestartsThoughItsKeyHasBeenRevoked(t *testing.T) {
+	cluster, ctx := devtest.Start(t, dev.Config{Shards: 1}), devtest.Context(t)
+	secret, err := cluster.NewKey(ctx)
+	must(t, err)
+	admin := devtest.Dial(t, cluster, client.Options{APIKey: secret})
+	joinKey, status, err := admin.CreateKey(ctx, client.KeySpec{Name: "join", Roles: wire.Roles})
+	must(t, err)
+	member, err := cluster.Spare(4)
+	must(t, err)
+	defer member.Kill()
+	run := func() {
+		must(t, member.Start("--join-key", joinKey))
+		devtest.Eventually(t, func() error {
+			if must(t, member.Err()); !strings.Contains(member.Output(), "msg=listening") {
+				return errors.New(member.Output())
+			}
+			return nil
+		})
+	}
+	run()
+	_, err = admin.RevokeKey(ctx, status.ID)
+	must(t, err)
+	devtest.Eventually(t, func() error {
+		for _, address := range cluster.Addresses() {
+			if _, err := (client.Options{APIKey: joinKey}).Node(ctx, address); !errors.Is(err, client.ErrUnauthenticated) {
+				return fmt.Errorf("the key still works at %s: %w", address, err)
+			}
+		}
+		return nil
+	})
+	member.Kill()
+	run()
 }

@@ -153,6 +153,10 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 	defer cancel()
 	cfg.Cluster.Timeout = limit
 	c, err := client.Dial(ctx, cfg.Cluster)
+	if errors.Is(err, client.ErrUnauthenticated) && s.Cluster != "" {
+		cfg.Cluster.APIKey = "" // revoked since; a member needs one only to move
+		c, err = client.Dial(ctx, cfg.Cluster)
+	}
 	if err != nil {
 		return err
 	}

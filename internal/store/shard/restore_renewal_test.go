@@ -1,9 +1,11 @@
 package shard_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -30,5 +32,23 @@ func TestARestoreShortensALifetimeWithItsDeadline(t *testing.T) {
 				t.Errorf("at floor %d a renewal gave %s %v, and its last touch a minute", floor, path, left)
 			}
 		}
+	}
+}
+
+// A renewal would make the row longer, and the evidence of imports is further keys.
+func TestARestoreBelowFloor3StoresOnlyWhatVersion2Reads(t *testing.T) {
+	k := newKept(t)
+	k.ok("ana", put("n/timed", "1", ttl(time.Hour)))
+	k.backUp()
+	sizes := func() (all []int) {
+		for _, p := range k.restored().dump(layout.Owners(wire.Everywhere)) {
+			all = append(all, len(p.Value))
+		}
+		return all
+	}
+	plain := sizes()
+	k.ok("ana", touchFor("n/timed", ttl(50*time.Minute)))
+	if shortened := sizes(); len(plain) == 0 || !slices.Equal(shortened, plain) {
+		t.Errorf("the restore of a shortened record stores values of %v bytes, and that of the others %v", shortened, plain)
 	}
 }
