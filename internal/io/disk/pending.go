@@ -197,7 +197,7 @@ func (s *Store) drain() {
 
 	if end != p.mark.drained {
 		p.mark.drained = end
-		b := s.db.NewBatchWithSize(len(p.leaving.data) + 1<<10) // with the mark; growing would leave as much again in garbage
+		b := s.newBatch(len(p.leaving.data))
 		s.blow(p.leaving.copyTo(b))
 		s.hand(b)
 	}
@@ -207,6 +207,9 @@ func (s *Store) drain() {
 	p.leaving.reset()
 	p.any.Store(p.end != end)
 }
+
+// newBatch has room for writes of that size and the mark. Growing would leave as much again in garbage.
+func (s *Store) newBatch(size int) *pebble.Batch { return s.db.NewBatchWithSize(size + 1<<10) }
 
 // hand gives Pebble a batch with the mark, and closes it. The caller holds handing.
 func (s *Store) hand(b *pebble.Batch) {

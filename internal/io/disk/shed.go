@@ -2,6 +2,7 @@ package disk
 
 import (
 	"cmp"
+	"encoding/binary"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 )
@@ -98,19 +99,22 @@ func (s *Store) moveEntries(ws *writes, at position) {
 	s.pending.handing.Lock()
 	defer s.pending.handing.Unlock()
 	var moved []entryRef
-	b := s.db.NewBatch()
+	var live []write
+	size := 0
 	for _, w := range ws.list {
 		if !ws.setsEntry(w) {
 			continue
 		}
 		if ref, ok := s.entries.find(ws.key(w)); ok && ref.at == at+position(w.keyEnd) {
-			s.blow(ws.copyTo(b, w))
-			moved = append(moved, ref)
+			moved, live, size = append(moved, ref), append(live, w), size+int(w.end-w.start)+binary.MaxVarintLen64
 		}
 	}
 	if len(moved) == 0 {
-		s.blow(b.Close())
 		return
+	}
+	b := s.newBatch(size)
+	for _, w := range live {
+		s.blow(ws.copyTo(b, w))
 	}
 	s.hand(b)
 	s.entries.forget(moved)

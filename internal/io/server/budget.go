@@ -4,7 +4,7 @@ import "github.com/lanternway/lethe/internal/io/disk"
 
 const (
 	programBytes     = 48 << 20 // the binary's own pages, its threads, and what Pebble takes beside its cache
-	leastUsableBytes = 64 << 20
+	leastUsableBytes = 80 << 20 // with less, a busy follower reloads its owners too often to keep up
 	baseHeapBytes    = 26 << 20 // buffers and the runtime's own, whatever the caches hold
 	minOwnersBytes   = 4 << 20
 	liveTenths       = 6 // of the heap, at most
@@ -18,7 +18,7 @@ type budget struct {
 }
 
 func divide(memoryBytes int64) budget {
-	usable := max(memoryBytes-programBytes, min(memoryBytes*3/4, leastUsableBytes))
+	usable := max(memoryBytes-programBytes, min(memoryBytes*5/6, leastUsableBytes))
 	b := budget{store: usable / 8, heap: usable * 7 / 8} // Go's limit is soft, so bursts need the rest
 	live := int64(baseHeapBytes)
 	if disk.OffHeap {
