@@ -56,3 +56,12 @@ func (op *Op) codeOwnerID(c *codec.Coder) {
 		codec.Fixed(c, op.IfOwnerID[:])
 	}
 }
+
+// LastEpoch is later than any owner's, and still exact as a JSON number.
+const LastEpoch = 1<<53 - 1
+
+// AsksOtherNames reports whether a put wants to be refused if a basis of its request is its record under another
+// name. It asks by a condition that cannot fail, which older gateways and nodes take too.
+func (op *Op) AsksOtherNames() bool {
+	return op.Kind == Put && op.IfEpoch != nil && *op.IfEpoch == LastEpoch
+}

@@ -3,6 +3,7 @@ package shard_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -240,37 +241,33 @@ func TestAPutFailsIfANamespaceOfItsBasisWasErased(t *testing.T) {
 }
 
 // The caller cannot know that the two names are one record, so its if_sources_epoch is later than any.
-func TestACopyUnderAnotherNameOfItsBasisIsHeldToItsSources(t *testing.T) {
+func TestAPutThatAsksIsToldOfItsBasisUnderAnotherName(t *testing.T) {
 	copied, other := put("kept/a", `"copy"`, forever), put("kept/b", `"new"`, forever)
-	copied.KeepSources, other.KeepSources = true, true
-	copied.IfSourcesEpoch, other.IfSourcesEpoch = new(uint64(1<<52)), new(uint64(1<<52))
-	other.BasedOn = []wire.Basis{{Source: source("facts/a")}} // a batch's first put names them for all
+	copied.IfEpoch, other.IfEpoch = new(uint64(wire.LastEpoch)), new(uint64(wire.LastEpoch))
+	// A batch's first put names them for all.
+	other.BasedOn = []wire.Basis{{Source: source("kept/b")}, {Source: source("turns/1")}, {Source: source("facts/a")}}
 	erase := on(wire.EraseKey, "turns/1")
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
 		for _, phases := range [][]wire.Phase{{wire.Check, wire.Move}, {wire.Check, wire.Move, wire.Commit}} {
 			b := newBench(t).fenceStore(floor)
 			b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 			b.run(renaming("facts", "kept"), phases...)
-			gets := func(want memory.Code, ops ...wire.Op) {
+			tells := func(pairs string, ops ...wire.Op) {
 				t.Helper()
-				if err := b.lead(b.request("ana", ops...)).Err; err == nil && want != "" || err != nil && err.Code != want {
-					t.Errorf("at floor %d after %v, got %v, want %q", floor, phases, err, want)
+				err := b.lead(b.request("ana", ops...)).Err
+				if err == nil && pairs != "" || err != nil && (err.Code != memory.Conflict || !strings.HasSuffix(err.Message, "as operation=memory: "+pairs)) {
+					t.Errorf("at floor %d after %v, got %v, want %q", floor, phases, err, pairs)
 				}
 			}
-			gets("", other, copied)
-			gets(memory.StaleEpoch, erase, other, copied)
-			gets("", erase)
-			gets(memory.StaleEpoch, other, copied)
-			gets("", other)
+			tells("2=3", other, copied)
+			tells("3=3 4=3", erase, other, copied, copied)
+			tells("", erase)
+			tells("2=3", other, copied) // though the record has gone
+			tells("", other)
 
-			// Only a condition that the caller has set is lowered, and only by another name.
-			anew := copied
-			anew.IfSourcesEpoch, anew.BasedOn = new(uint64(0)), []wire.Basis{{Source: source("facts/a"), Epoch: 1}}
-			gets(memory.StaleEpoch, erase, anew)
-			anew.IfSourcesEpoch, anew.BasedOn = copied.IfSourcesEpoch, []wire.Basis{{Source: source("kept/a")}}
-			gets("", anew)
-			anew.IfSourcesEpoch = nil
-			gets("", other, anew)
+			unasked := copied
+			unasked.IfEpoch = nil
+			tells("", other, unasked)
 		}
 	}
 }

@@ -2,8 +2,10 @@ package shard
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -31,33 +33,45 @@ func (w *writing) wouldRevive(name memory.Name, epoch uint64) bool {
 	return !alive || w.mayHaveBegunAfter(epoch, live)
 }
 
-// guardRenamedCopies lowers a put's IfSourcesEpoch to the epoch of a basis that is the same
-// record under another name. Its caller cannot tell that they are one.
-func (w *writing) guardRenamedCopies() {
-	if !w.trial && w.StoreFence() < memory.MendedVersion || len(w.rules.Renames) == 0 {
-		return
+// maxOtherNames bounds a refusal, which is remembered. The caller's next attempt learns of the rest.
+const maxOtherNames = 100
+
+// checkOtherNames refuses the puts that ask for it if a basis is their record under another name,
+// and says which. Their caller cannot tell that the two are one, and so what a put may be a copy of.
+func (w *writing) checkOtherNames() *memory.Error {
+	if !w.trial && w.StoreFence() < memory.MendedVersion || !w.mayHaveOtherNames(w.req) {
+		return nil
 	}
-	erases, bases := w.req.Erases(), map[memory.Source][]wire.Basis{}
+	var bases []wire.Basis
 	for i := range w.req.Ops {
-		for _, basis := range w.req.Ops[i].BasedOn {
-			if !erases && !w.owner.CascadeSince(basis.Epoch) {
-				continue
-			}
-			if name, status := w.names().Resolve(basis.Of(w.req.Owner)); status != rekey.Gone {
-				origin := w.names().Origin(name)
-				bases[origin] = append(bases[origin], basis)
+		bases = append(bases, w.req.Ops[i].BasedOn...)
+	}
+	byOrigin := map[memory.Source][]int{}
+	for i, basis := range bases {
+		if name, status := w.names().Resolve(basis.Of(w.req.Owner)); status != rekey.Gone {
+			origin := w.names().Origin(name)
+			byOrigin[origin] = append(byOrigin[origin], i)
+		}
+	}
+	var pairs []string
+	for i := range w.req.Ops {
+		if op := &w.req.Ops[i]; op.AsksOtherNames() && len(pairs) < maxOtherNames {
+			name := nameOf(w.req, op)
+			for _, j := range byOrigin[w.names().Origin(name)] {
+				if bases[j].Source != name.Source() && len(pairs) < 2*maxOtherNames {
+					pairs = append(pairs, fmt.Sprintf("%d=%d", i+1, j+1))
+				}
 			}
 		}
 	}
-	for i := 0; i < len(w.req.Ops) && len(bases) > 0; i++ {
-		op := &w.req.Ops[i]
-		name := nameOf(w.req, op)
-		for _, basis := range bases[w.names().Origin(name)] {
-			if op.IfSourcesEpoch != nil && basis.Source != name.Source() && basis.Epoch < *op.IfSourcesEpoch {
-				op.IfSourcesEpoch, w.restated = &basis.Epoch, w.req
-			}
-		}
+	if len(pairs) == 0 {
+		return nil
 	}
+	return memory.Errorf(memory.Conflict, "based_on has memories under other names than they are put by, as operation=memory: %s", strings.Join(pairs, " "))
+}
+
+func (s *State) mayHaveOtherNames(req *wire.Request) bool {
+	return len(s.rules.Renames) > 0 && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.AsksOtherNames() })
 }
 
 // tryCopies judges the puts with IfSourcesEpoch before any operation runs, since the log may
@@ -66,6 +80,9 @@ func (w *writing) guardRenamedCopies() {
 func (w *writing) tryCopies() *memory.Error {
 	if !w.trial || w.StoreFence() >= memory.MendedVersion {
 		return nil
+	}
+	if refusal := w.checkOtherNames(); refusal != nil {
+		return refusal
 	}
 	// The entry will not do this work.
 	defer func(before meter) { w.meter = before }(w.meter)
@@ -109,6 +126,6 @@ func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
 
 // MayRevive reports whether a request needs that trial, once the owner's erases have applied.
 func (s *State) MayRevive(req *wire.Request) bool {
-	return s.StoreFence() < memory.MendedVersion &&
-		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil })
+	return s.StoreFence() < memory.MendedVersion && (s.mayHaveOtherNames(req) ||
+		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil }))
 }

@@ -35,14 +35,13 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if w.misjudged {
 		return Outcome{Response: wire.Refusal(resent), strict: true}, v.Err()
 	}
-	w.guardRenamedCopies()
 	if refusal := w.tryCopies(); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal), strict: true}, v.Err()
 	}
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
-	if response.Err = cmp.Or(resent, st.checkReads(o, req)); response.Err == nil {
+	if response.Err = cmp.Or(resent, st.checkReads(o, req), w.checkOtherNames()); response.Err == nil {
 		response.Results, response.Err = w.run()
 	}
 	rows := st.meter.keys / keysPerRow

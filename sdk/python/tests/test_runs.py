@@ -19,7 +19,7 @@ from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
 from langchain_core.retrievers import BaseRetriever
-from langchain_core.runnables import RunnableBranch, RunnablePassthrough
+from langchain_core.runnables import Runnable, RunnableBranch, RunnablePassthrough
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
@@ -27,7 +27,7 @@ from langgraph.config import get_config, get_store
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.runtime import RunControl
-from langgraph.store.base import PutOp
+from langgraph.store.base import PutOp, SearchOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
 from lethe import Lethe, Put, StaleEpochError
@@ -256,6 +256,40 @@ def test_a_retriever_is_a_run(store, home, owner, awaited):
         asyncio.run(Summarizer().ainvoke("tea")) if awaited else Summarizer().invoke("tea")
 
 
+class Untraced(Runnable):
+    """Calls its graphs in turn, without telling LangChain."""
+
+    def __init__(self, *graphs):
+        self.graphs = graphs
+
+    def invoke(self, input, config=None):
+        return [graph.invoke(input, config) for graph in self.graphs]
+
+    async def ainvoke(self, input, config=None):
+        return [await graph.ainvoke(input, config) for graph in self.graphs]
+
+    def stream(self, input, config=None):
+        for graph in self.graphs:
+            yield graph.invoke(input, config)
+
+
+UNFOLLOWED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only invoke and ainvoke are wrapped")
+
+
+@pytest.mark.parametrize("method", ["invoke", "ainvoke", pytest.param("stream", marks=UNFOLLOWED)])
+def test_a_runnable_of_a_programs_own_class_is_a_run(store, home, owner, method):
+    def call(*nodes):
+        result = getattr(Untraced(*map(chain, nodes)), method)({})
+        return asyncio.run(result) if method == "ainvoke" else list(result)
+
+    read, save = lambda: store.search(home), lambda: store.put(home, "summary", {})
+    with contextlib.suppress(StaleEpochError):
+        call(read, lambda: store.client.erase_owner(owner), save)
+    assert keys(store, home) == []
+    call(read, save)
+    assert keys(store, home) == ["summary"]
+
+
 def job(call):
     """Gives what a ReflectionExecutor runs."""
     return SimpleNamespace(namespace=(), invoke=lambda _: call())
@@ -447,7 +481,6 @@ def test_a_run_cannot_put_back_a_derived_item_that_has_expired(store, home, owne
     assert keys(store, home) == ["a", "b", "fact"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run knows an item only by the name that it read")
 def test_the_copy_of_an_expired_item_under_its_other_name_goes_with_its_source(own_cluster):
     def node():
         item = store.get(("ana", "old"), "fact")
@@ -540,14 +573,181 @@ def test_an_item_that_the_run_once_deleted_keeps_its_later_sources(store, home, 
     assert keys(store, home) == ["b"]
 
 
-def test_a_run_cannot_put_its_copy_over_an_item_that_has_lost_its_sources(store, home, owner, source):
+STORED = ["memories", "{owner}"]
+READS = {
+    "get": lambda store, home: store.get(home, "fact"),
+    "list": lambda store, home: store.search(home),
+    "search": lambda store, home: store.search(home, query="tea"),
+    "beside a write": lambda store, home: store.batch([SearchOp(home), PutOp(home, "a", {})]),
+}
+
+
+def rederive(store, owner, *sources):
+    store.client.put(owner, STORED, "fact", {"n": 0}, ttl=60, derived_from=[(STORED, key) for key in sources])
+
+
+def ancestors(store, owner):
+    return sorted(key for _, key in store.client.get(owner, STORED, "fact").memory.ancestors)
+
+
+@pytest.mark.parametrize("read", READS.values(), ids=READS)
+@pytest.mark.parametrize("reads_again", [False, True])
+@pytest.mark.parametrize("sources", ["", "a"], ids=["made plain", "given another source"])
+def test_a_copy_has_the_sources_that_were_read_and_the_present(store, home, owner, source, read, reads_again, sources):
     def node():
-        item = store.get(home, "fact")
-        store.client.put(owner, ["memories", "{owner}"], "fact", {"n": 0}, ttl=60)
-        store.put(home, "fact", item.value)
+        read(store, home)
+        rederive(store, owner, *sources)
+        elsewhere(store.delete, home, "b")
+        if reads_again:
+            store.get(home, "fact")
+        for n in 2, 3:
+            store.put(home, "fact", {"n": n})
+
+    chain(node).invoke({})
+    assert ancestors(store, owner) == ["1", *sources]
+    store.client.erase_key(*source)
+    assert keys(store, home) == ["a"]
+
+
+@pytest.mark.parametrize("read", READS.values(), ids=READS)
+@pytest.mark.parametrize("then", ["nothing", "it is saved anew", "the run reads again"])
+def test_no_copy_is_saved_once_a_source_that_its_item_lost_is_erased(store, home, owner, source, read, then):
+    def node():
+        read(store, home)
+        rederive(store, owner)
+        store.client.erase_key(*source)
+        if then == "it is saved anew":
+            store.client.put(*source, "I drink coffee", ttl=60)
+        elif then == "the run reads again":
+            store.search(home)
+        store.put(home, "fact", {"n": 2})
 
     with pytest.raises(StaleEpochError):
         chain(node).invoke({})
+    assert store.get(home, "fact").value == {"n": 0}
+
+
+def test_nor_by_the_batch_that_deletes_that_source(store, home, owner):
+    rederive(store, owner, "a")
+    ops = [PutOp(home, "a", None), PutOp(home, "fact", {"n": 2})]
+    with pytest.raises(StaleEpochError):
+        chain(lambda: store.search(home), lambda: rederive(store, owner), lambda: store.batch(ops)).invoke({})
+
+
+def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, source):
+    found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
+    assert [item.value for item in found] == [{"n": 1}]
+
+
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_copy_goes_with_its_source_though_its_item_is_saved_anew_at_the_last_moment(
+    store, home, owner, source, proxy, request, erased
+):
+    def overtaken(forward):
+        expire(store, owner, "fact")
+        rederive(store, owner)
+        if erased:
+            store.client.erase_key(*source)
+        return forward()
+
+    def node():
+        slow.get(home, "fact")
+        elsewhere(store.put, home, "fact", {"n": 0})
+        proxy.faults += [lambda forward: forward()] * 2 + [overtaken]  # the put, the get, and the put again
+        with pytest.raises(StaleEpochError) if erased else contextlib.nullcontext():
+            slow.put(home, "fact", {"n": 2})
+
+    proxy.target = request.getfixturevalue(request.node.callspec.params["store"]).removeprefix("http://")
+    with LetheStore(Lethe(proxy.url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5}) as slow:
+        chain(node).invoke({})
+    assert (store.get(home, "fact").value, ancestors(store, owner)) == (({"n": 0}, []) if erased else ({"n": 2}, ["1"]))
+
+
+def test_a_copy_whose_sources_were_too_much_to_read_is_saved_only_over_what_was_read(endpoint, proxy, owner):
+    def node():
+        proxy.faults += [lambda forward: forward(), lambda _: (413, {"Content-Length": len(too_large)}, too_large)]
+        assert len(store.search(home)) == 2
+        store.put(home, "fact", {"n": 2})
+        rederive(store, owner, "a")
+        with pytest.raises(StaleEpochError):
+            store.put(home, "fact", {"n": 3})
+
+    home, too_large = ("memories", owner), b'{"error": {"code": "too_large", "message": "no"}}'
+    with LetheStore(proxy.url, owner="memories/{owner}", ttl={"default_ttl": 5}) as store:
+        store.put(home, "a", {})
+        rederive(store, owner, "a")
+        chain(node).invoke({})
+
+
+class Merger(Extractor):
+    """A model that merges the item "b" into "fact"."""
+
+    home: tuple
+
+    def bind_tools(self, *_, **__):
+        return self.bind()
+
+    def _generate(self, *_, **__):
+        self.meanwhile.pop()()
+        b, fact = (uuid.uuid5(uuid.NAMESPACE_DNS, str((*self.home, key))).hex for key in ("b", "fact"))
+        patch = {"planned_edits": "", "patches": [{"op": "replace", "path": "/content", "value": "merged"}]}
+        calls = [
+            {"name": "RemoveDoc", "args": {"json_doc_id": b}, "id": "1"},
+            {"name": "PatchDoc", "args": {"json_doc_id": fact, **patch}, "id": "2"},
+        ]
+        return ChatResult(generations=[ChatGeneration(message=AIMessage("", tool_calls=calls))])
+
+
+LOSES_MERGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="LangMem deletes though its put is refused")
+
+
+@pytest.mark.parametrize("meanwhile", ["is made plain", pytest.param("expires", marks=LOSES_MERGE)])
+def test_langmem_keeps_its_merge_into_a_derived_item(store, owner, meanwhile):
+    def save(key, **sources):
+        store.client.put(owner, STORED, key, {"kind": "Memory", "content": {"content": key}}, ttl=60, **sources)
+
+    home = "memories", owner
+    store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    save("b")
+    save("fact", derived_from=[(["chat"], "1")])
+    change = (lambda: expire(store, owner, "fact")) if meanwhile == "expires" else lambda: save("fact")
+    model = Merger(home=home, meanwhile=[change])
+    manager = create_memory_store_manager(model, namespace=home, store=store, enable_deletes=True)
+    manager.invoke({"messages": [{"role": "user", "content": "b fact"}]})
+    assert {item.value["content"]["content"] for item in store.search(home)} & {"b", "merged"}
+    store.client.erase_key(owner, ["chat"], "1")
+    assert keys(store, home) == []
+
+
+@pytest.mark.parametrize("reads_again", [False, True])
+@pytest.mark.parametrize("erased", [False, True])
+def test_a_copy_under_its_other_name_has_the_sources_that_were_read(moving, owner, reads_again, erased):
+    def node():
+        moving.get((owner, "old"), "fact")
+        moving.client.put(owner, ["{owner}", "old"], "fact", {"n": 0}, ttl=60)
+        if erased:
+            moving.client.erase_key(owner, ["chat"], "1")
+        if reads_again:
+            moving.get((owner, "new"), "fact")
+        with pytest.raises(StaleEpochError) if erased else contextlib.nullcontext():
+            moving.put((owner, "new"), "fact", {"n": 2})
+
+    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    moving.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
+    chain(node).invoke({})
+    moving.client.erase_key(owner, ["chat"], "1")
+    assert [item.value for item in moving.search((owner, "new"))] == [{"n": 0}] * erased
+
+
+@pytest.mark.parametrize("deletes", [False, True])
+def test_one_batch_puts_many_derived_items_under_their_other_names(moving, owner, deletes):
+    names = [str(i) for i in range(450)]
+    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    moving.client.batch(owner, [Put(["{owner}", "old"], n, {}, ttl=60, derived_from=[(["chat"], "1")]) for n in names])
+    ops = [PutOp((owner, "old"), n, None) for n in names if deletes] + [PutOp((owner, "new"), n, {}) for n in names]
+    chain(lambda: moving.search((owner, "old"), limit=450), lambda: moving.batch(ops)).invoke({})
+    moving.client.erase_key(owner, ["chat"], "1")
+    assert len(keys(moving, (owner, "new"))) == 450 * deletes
 
 
 def test_a_deleted_item_stands_for_its_namespace_under_both_names(own_cluster):
@@ -636,6 +836,35 @@ def test_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one(moving,
     chain(*with_many_facts(moving, owner), lambda: moving.put((owner,), "summary", {})).invoke({})
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a put may name only 1,024 of the items that were read")
+def test_a_run_that_holds_too_many_derived_items_to_name_keeps_the_sources_of_each(moving, owner):
+    def make_plain():
+        moving.client.put(owner, ["{owner}", "old"], "a7", {}, ttl=60)
+
+    read, erase = with_many_facts(moving, owner)
+    with contextlib.suppress(StaleEpochError):
+        chain(read, make_plain, lambda: moving.put((owner, "new"), "a7", {"copy": True})).invoke({})
+    erase()
+    assert not moving.search((owner, "new"), filter={"copy": True})
+
+
+@pytest.mark.xfail(
+    strict=True, raises=StaleEpochError, reason="the first may have been given a source, and gone with it"
+)
+@pytest.mark.parametrize("sources", ["", "a"], ids=["plain", "derived"])
+def test_a_run_saves_a_plain_item_that_it_has_read_again_since_it_was_saved_anew(store, home, owner, sources):
+    def node():
+        store.get(home, "fact")
+        elsewhere(store.delete, home, "fact")
+        rederive(store, owner, *sources)
+        elsewhere(store.delete, home, "b")
+        store.put(home, "fact", store.get(home, "fact").value)
+
+    rederive(store, owner)
+    store.client.put(owner, [], "summary", 1, ttl=60, derived_from=[(STORED, "b")])
+    chain(node).invoke({})
+
+
 def test_no_number_of_reads_lets_a_run_put_back_what_was_erased(store, home, owner, source):
     def node():
         item = store.get(home, "a")
@@ -663,7 +892,6 @@ def test_an_item_that_was_read_as_plain_and_then_as_derived_is_derived(store, ho
         chain(node).invoke({})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a run does not know which sources its copy had")
 def test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources(store, home, owner, source):
     def node():
         item = store.get(home, "fact")
@@ -677,7 +905,6 @@ def test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources(sto
     assert store.get(home, "fact").value == {"n": 0}
 
 
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the shard does not know which items a run has deleted")
 @pytest.mark.parametrize(("read", "deleted"), [(["k", "sum"], ("old", "k")), (["sum"], ("new", "sum"))])
 def test_a_run_that_holds_a_derived_item_starts_one_afresh_under_its_other_name(moving, owner, read, deleted):
     def node():

@@ -1,6 +1,6 @@
 // A graph's run beside erases, at store floors 2 and 3.
 
-import { dev, devAtFloor2, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, devAtFloor2, keys, newOwner, openBug, proxy, refuse } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
@@ -50,9 +50,26 @@ function rename(endpoint, from, to) {
   return migrate(endpoint, "start", "owners", "--version=4", `--from=${pattern(from)}`, `--to=${pattern(to)}`);
 }
 
+async function expire(lethe, name) {
+  await lethe.touch({ ...name, ttlSeconds: 0.05 });
+  while ((await lethe.get(name)).memory);
+}
+
+const pass = (forward) => forward();
+
 const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
 
 const clusters = { 2: await devAtFloor2(after), 3: await dev(after) };
+const moving = new Lethe({ endpoint: await withTwoNames() });
+
+/** Starts a cluster in which the namespaces "old" and "new" are one. */
+async function withTwoNames() {
+  const { endpoint } = await dev(after, "--nodes=1");
+  const pattern = (label) => JSON.stringify({ namespace: ["memories", "{{owner}}", label] });
+  await migrate(endpoint, "start", "move", "--version=4", `--from=${pattern("old")}`, `--to=${pattern("new")}`);
+  return endpoint;
+}
+
 await migrate(clusters[2].endpoint, "rollback", "dialogue"); // one migration is open at a time
 for (const { endpoint } of Object.values(clusters)) await rename(endpoint, "old-{id}", "new-{id}");
 
@@ -316,10 +333,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       await lethe.put({ owner, ...fact, value: { n: 1 }, ttlSeconds: 60, derivedFrom: [b] });
       const node = async (given) => {
         await (bySearch ? given.search(home) : Promise.all([given.get(home, "a"), given.get(home, "fact")]));
-        for (const name of [a, fact]) {
-          await lethe.touch({ owner, ...name, ttlSeconds: 0.05 });
-          while ((await lethe.get({ owner, ...name })).memory);
-        }
+        for (const name of [a, fact]) await expire(lethe, { owner, ...name });
         if (anew) await lethe.put({ owner, ...fact, value: { n: 0 }, ttlSeconds: 60 }).then(() => given.search(home));
         await given.put(home, "a", { text: "coffee" });
         await assert.rejects(given.put(home, "fact", { n: 2 }), StaleEpochError);
@@ -349,14 +363,119 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const node = async (given) => {
       await read(given);
       await lethe.put(item("b"));
-      await assert.rejects(given.put(home, "b", {}), StaleEpochError);
+      await given.put(home, "b", {});
       await given.delete(home, "a");
       await lethe.put({ ...item("a"), derivedFrom: [source] });
       await given.put(home, "a", { changed: true });
     };
     await chain([node], { store }).invoke({});
     await lethe.eraseKey({ owner, ...source });
-    await holds("b");
+    await holds();
+  });
+
+  /** Their item "fact" is derived from a turn. */
+  async function withFact() {
+    const user = await newUser();
+    const { owner } = user;
+    const [turn, named] = [{ namespace: ["chat"], key: "1" }, (key) => ({ namespace: ["memories", "{owner}"], key })];
+    const save = (name, derivedFrom) => lethe.put({ owner, ...name, value: { tea: 0 }, ttlSeconds: 60, derivedFrom });
+    await save(turn);
+    await save(named("fact"), [turn]);
+    return {
+      ...user,
+      fact: { owner, ...named("fact") },
+      saveTurn: () => save(turn),
+      eraseTurn: () => lethe.eraseKey({ owner, ...turn }),
+      rederive: (...sources) => save(named("fact"), sources.map(named)),
+      ancestors: async () => keys((await lethe.get({ owner, ...named("fact") })).memory.ancestors ?? []).sort(),
+    };
+  }
+
+  const reads = {
+    get: (home) => store.get(home, "fact"),
+    list: (home) => store.search(home),
+    search: (home) => store.search(home, { query: "tea" }),
+    "search beside a write": (home) =>
+      store.batch([{ namespacePrefix: home }, { namespace: home, key: "a", value: {} }]),
+  };
+  for (const [name, read] of Object.entries(reads)) {
+    test(`floor ${floor}: a copy has the sources that a ${name} found, and the present ones`, async () => {
+      for (const [sources, readsAgain] of [[[]], [["a"]], [[], true], [["a"], true]]) {
+        const { owner, home, rederive, ancestors, eraseTurn, holds } = await withFact();
+        async function node() {
+          await read(home);
+          await rederive(...sources);
+          await lethe.eraseKey({ owner, namespace: ["memories", "{owner}"], key: "b" });
+          if (readsAgain) await store.get(home, "fact");
+          for (const n of [2, 3]) await store.put(home, "fact", { n });
+        }
+        await chain([node]).invoke({});
+        assert.deepEqual(await ancestors(), ["1", ...sources]);
+        await eraseTurn();
+        await holds("a");
+      }
+    });
+
+    test(`floor ${floor}: no copy from a ${name} is saved once a source that its item lost is erased`, async () => {
+      for (const then of ["nothing", "saveTurn", "read"]) {
+        const user = await withFact();
+        const { home, rederive, eraseTurn } = user;
+        const nodes = [() => read(home), () => rederive("a"), eraseTurn, () => user[then]?.(store)];
+        await assert.rejects(chain([...nodes, () => store.put(home, "fact", {})]).invoke({}), StaleEpochError);
+        assert.deepEqual((await store.get(home, "fact")).value, { tea: 0 });
+      }
+    });
+  }
+
+  test(`floor ${floor}: nor by the batch that deletes that source`, async () => {
+    const { home, read, rederive } = await withFact();
+    await rederive("a");
+    const operations = Object.entries({ a: null, fact: {} }).map(([key, value]) => ({ namespace: home, key, value }));
+    const nodes = [() => read(store), () => rederive(), () => store.batch(operations)];
+    await assert.rejects(chain(nodes).invoke({}), StaleEpochError);
+  });
+
+  test(`floor ${floor}: a search beside a put of its derived item comes first`, async () => {
+    const { home } = await withFact();
+    const put = { namespace: home, key: "fact", value: {} };
+    const [found] = await store.batch([{ namespacePrefix: home, filter: { tea: 0 } }, put]);
+    assert.deepEqual(keys(found), ["fact"]);
+  });
+
+  test(`floor ${floor}: a copy goes with its source though its item is saved anew at the last moment`, async (t) => {
+    const faults = [];
+    const slow = storeOn(new Lethe({ endpoint: (await proxy(t, endpoint, faults)).url, version: 2 }));
+    for (const erased of [false, true]) {
+      const { home, fact, rederive, eraseTurn, ancestors } = await withFact();
+      async function overtaken(forward) {
+        await expire(lethe, fact);
+        await rederive();
+        if (erased) await eraseTurn();
+        return forward();
+      }
+      async function node() {
+        await slow.get(home, "fact");
+        await lethe.put({ ...fact, value: {}, ttlSeconds: 60, keepSources: true });
+        faults.push(pass, pass, overtaken); // the put, the get, and the put again
+        await slow.put(home, "fact", { n: 2 });
+      }
+      const run = chain([node]).invoke({});
+      await (erased ? assert.rejects(run, StaleEpochError) : run);
+      assert.deepEqual(await ancestors(), erased ? [] : ["1"]);
+    }
+  });
+
+  test(`floor ${floor}: a copy whose sources were too much to read is saved only over what was read`, async (t) => {
+    const faults = [pass, refuse(413, "too_large")];
+    const slow = storeOn(new Lethe({ endpoint: (await proxy(t, endpoint, faults)).url, version: 2 }));
+    const { home, rederive } = await withFact();
+    async function node() {
+      assert.equal((await slow.search(home)).length, 3);
+      await slow.put(home, "fact", {});
+      await rederive("a");
+      await assert.rejects(slow.put(home, "fact", {}), StaleEpochError);
+    }
+    await chain([node]).invoke({});
   });
 
   test(`floor ${floor}: an item that a run deletes through a second client can be put`, async () => {
@@ -508,6 +627,88 @@ test("a run knows an item under both names of its namespace", async (t) => {
   await assert.rejects(run, StaleEpochError);
 });
 
+/** Gives a user of the cluster with two names, who has some plain items and then some that are derived from a turn. */
+async function movingUser(plain, derived) {
+  const [owner, store, turn] = [newOwner(), storeOn(moving), { namespace: ["chat"], key: "1" }];
+  const at = (label) => ["memories", owner, label];
+  const old = (key) => ({ namespace: ["memories", "{owner}", "old"], key });
+  const put = (name, derivedFrom) => ({ put: { ...name, value: {}, ttlSeconds: 60, derivedFrom } });
+  const facts = Array.from({ length: derived }, (_, i) => `fact ${i}`);
+  const others = Array.from({ length: plain }, (_, i) => put(old(`${i}`)));
+  const operations = [put(turn), ...others, ...facts.map((key) => put(old(key), [turn]))];
+  while (operations.length > 0) await moving.batch({ owner, operations: operations.splice(0, 1000) });
+  return {
+    store,
+    at,
+    facts,
+    save: (key, ...sources) => moving.batch({ owner, operations: [put(old(key), sources.map(old))] }),
+    expire: (key) => expire(moving, { owner, ...old(key) }),
+    read: () => store.search(at("old"), { limit: plain + derived }),
+    erase: () => moving.eraseKey({ owner, ...turn }),
+    copy: () => store.put(at("new"), "fact 0", { copy: true }),
+    copies: async () => (await store.search(at("new"), { filter: { copy: true }, limit: 1000 })).length,
+  };
+}
+
+for (const [plain, derived] of [
+  [0, 1],
+  [1100, 1],
+  [0, 1100],
+]) {
+  test(`a run puts no erased item back under its other name: ${derived} derived, ${plain} plain`, async () => {
+    const { store, at, read, erase, copy } = await movingUser(plain, derived);
+    const readPlain = () => store.get(at("old"), "0"); // which may then stand for the namespace
+    await assert.rejects(chain([readPlain, read, erase, copy]).invoke({}), StaleEpochError);
+  });
+}
+
+test("nor one that has expired", async () => {
+  const { read, expire, copy } = await movingUser(0, 1);
+  await assert.rejects(chain([read, () => expire("fact 0"), copy]).invoke({}), StaleEpochError);
+});
+
+test("a copy under its other name has the sources that were read", async () => {
+  for (const [erased, readsAgain] of [[], [true], [false, true], [true, true]]) {
+    const { store, at, read, save, erase, copy, copies } = await movingUser(0, 1);
+    const meanwhile = [
+      () => save("fact 0"),
+      () => erased && erase(),
+      () => readsAgain && store.get(at("new"), "fact 0"),
+    ];
+    const run = chain([read, ...meanwhile, copy]).invoke({});
+    await (erased ? assert.rejects(run, StaleEpochError) : run);
+    await erase();
+    assert.equal(await copies(), 0);
+  }
+});
+
+test("one batch puts many derived items under their other names", async () => {
+  for (const deletes of [false, true]) {
+    const { store, at, facts, read, erase, copies } = await movingUser(0, 450);
+    const all = (label, value) => facts.map((key) => ({ namespace: at(label), key, value }));
+    await chain([
+      read,
+      () => store.batch([...(deletes ? all("old", null) : []), ...all("new", { copy: true })]),
+    ]).invoke({});
+    await erase();
+    assert.equal(await copies(), deletes ? 450 : 0);
+  }
+});
+
+test("a run that holds a derived item starts one afresh under its other name", async () => {
+  for (const label of ["old", "new"]) {
+    const { store, at, read, save, copy, copies } = await movingUser(0, 2);
+    await save("summary", "fact 0");
+    await chain([() => store.search(at("old")), read, () => store.delete(at(label), "fact 0"), copy]).invoke({});
+    assert.equal(await copies(), 1);
+  }
+});
+
+openBug("a run that holds too many derived items to name saves a new one", StaleEpochError, async () => {
+  const { store, at, read, erase } = await movingUser(0, 1100);
+  await chain([read, erase, () => store.put(at("other"), "summary", {})]).invoke({});
+});
+
 test("a run that has read many items saves after it deletes a source, but no derived item that has gone", async () => {
   const [lethe, owner] = [new Lethe({ endpoint: clusters[3].endpoint, version: 2 }), newOwner()];
   const [store, home, namespace] = [storeOn(lethe), ["memories", owner], ["memories", "{owner}"]];
@@ -533,27 +734,28 @@ test("a run that has read many items saves after it deletes a source, but no der
   await chain([node]).invoke({});
 });
 
-test("below floor 3 a put waits for the run's own delete", async (t) => {
-  const faults = [];
-  const { url } = await proxy(t, clusters[2].endpoint, faults);
-  const [store, home] = [storeOn(new Lethe({ endpoint: url, version: 2 })), ["memories", newOwner()]];
-  await store.put(home, "only", {});
-  async function node() {
-    await store.search(home);
-    let looked, put;
-    const hasLooked = new Promise((resolve) => (looked = resolve));
-    const deleted = new Promise((resolve) => (put = resolve));
-    const holdReply = (forward) => forward().finally(() => (put(), hasLooked.then(() => sleep(200))));
-    faults.push(
-      holdReply,
-      (forward) => forward(),
-      (forward) => forward().finally(looked),
-    );
-    await Promise.all([store.delete(home, "only"), deleted.then(() => store.put(home, "merged", {}))]);
-  }
-  await chain([node]).invoke({});
-  assert.deepEqual(keys(await store.search(home)), ["merged"]);
-});
+for (const ownClient of [false, true]) {
+  test(`below floor 3 a put waits for the run's own delete${ownClient ? ", through a second client" : ""}`, async (t) => {
+    const faults = [];
+    const { url } = await proxy(t, clusters[2].endpoint, faults);
+    const open = () => storeOn(new Lethe({ endpoint: url, version: 2 }));
+    const [store, home] = [open(), ["memories", newOwner()]];
+    const deleter = ownClient ? open() : store;
+    await store.put(home, "only", {});
+    async function node() {
+      await store.search(home);
+      await deleter.search(home);
+      let looked, put;
+      const hasLooked = new Promise((resolve) => (looked = resolve));
+      const deleted = new Promise((resolve) => (put = resolve));
+      const holdReply = (forward) => forward().finally(() => (put(), hasLooked.then(() => sleep(200))));
+      faults.push(holdReply, pass, (forward) => forward().finally(looked));
+      await Promise.all([deleter.delete(home, "only"), deleted.then(() => store.put(home, "merged", {}))]);
+    }
+    await chain([node]).invoke({});
+    assert.deepEqual(keys(await store.search(home)), ["merged"]);
+  });
+}
 
 test("only a run that has read another owner pays a read", async (t) => {
   const { url, seen } = await proxy(t, clusters[3].endpoint);

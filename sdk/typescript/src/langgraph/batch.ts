@@ -14,13 +14,13 @@ import {
 } from "../errors.js";
 import { BodyTooLargeError, lapseError } from "../session.js";
 import type * as t from "../types.js";
-import type { Guard } from "./runs.js";
+import type { Ancestor, Guard } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
 const MAX_ROUNDS = 4;
 const MAX_CATCH_UPS = 16;
-const GONE = "a derived item has gone, so its copy would have no sources; delete the item first to start it afresh";
+const GONE = "a derived item has gone, or a source of it may have; delete the item first to start it afresh";
 
 export interface Settings {
   client: Lethe;
@@ -83,7 +83,7 @@ export class Batch {
   async #rounds(operations: Operation[], writes: Step[]): Promise<unknown[]> {
     for (let round = 0; round < MAX_ROUNDS; round++) {
       const began = new Stopwatch();
-      const readings = await Promise.all(operations.map((op) => this.#reading(op)));
+      const readings = await Promise.all(operations.map((op) => this.#reading(op, round === 0 && writes.length > 0)));
       const replies = await this.#send([...readings.flatMap(({ steps }) => steps), ...(round ? [] : writes)]);
       let next = 0;
       const answers = await Promise.all(
@@ -97,10 +97,10 @@ export class Batch {
     throw lapseError();
   }
 
-  async #reading(op: Operation): Promise<Reading> {
+  async #reading(op: Operation, besideWrites: boolean): Promise<Reading> {
     if ("value" in op) return { steps: [], answer: () => ({ result: undefined, validities: [] }) };
     if ("namespacePrefix" in op) {
-      const steps = await this.#searchSteps(op);
+      const steps = await this.#searchSteps(op, besideWrites);
       return { steps, answer: (pages) => this.#search(op, steps, pages as t.Page[]) };
     }
     if ("key" in op) {
@@ -169,22 +169,25 @@ export class Batch {
   /** Sends again what was refused for a rename, another's change or, below store floor 3, another's delete. */
   async #sendGuarded(owner: string, unguarded: t.Operation[]): Promise<unknown[]> {
     let ownerId = await this.#identify(owner, unguarded);
-    for (let tries = 1, contended = false; ; tries++) {
-      const operations = this.guard.appliedTo(owner, ownerId, unguarded, contended);
+    for (let tries = 1, checkedAt: number | undefined; ; tries++) {
+      const operations = this.guard.appliedTo(owner, ownerId, unguarded, checkedAt);
       try {
         const sent = this.#sendNoted(owner, operations);
         if (operations.some((op) => "erase" in op)) this.guard.deleting.add(sent);
         return await sent.finally(() => this.guard.deleting.delete(sent));
       } catch (error) {
         this.#mayHaveWritten ||= error instanceof OutcomeUnknownError;
-        // The only source that a put names, here or in a gateway, is its own item.
+        // The only source that a gateway names for a put is its own item.
         if (error instanceof NotFoundError) throw new StaleEpochError(GONE, { cause: error });
-        contended ||= error instanceof RevisionMismatchError;
-        if (error instanceof ConflictError) ownerId = await this.#identify(owner, unguarded);
-        else if (error instanceof StaleEpochError) await this.#catchUp(owner, unguarded);
-        else if (error instanceof RevisionMismatchError) await this.#checkCopies(owner, operations);
-        else throw error;
-        const next = this.guard.appliedTo(owner, ownerId, unguarded, contended);
+        if (error instanceof StaleEpochError) await this.#catchUp(owner, unguarded);
+        else if (error instanceof ConflictError) {
+          // Each name is told once.
+          if (this.guard.learnNames(owner, operations, error.message)) tries--;
+          else ownerId = await this.#identify(owner, unguarded);
+        } else if (!(error instanceof RevisionMismatchError)) throw error;
+        if (checkedAt !== undefined || error instanceof RevisionMismatchError)
+          checkedAt = await this.#checkCopies(owner, operations);
+        const next = this.guard.appliedTo(owner, ownerId, unguarded, checkedAt);
         if (conditionsOf(next) === conditionsOf(operations) || tries === MAX_CATCH_UPS) throw error;
       }
     }
@@ -201,13 +204,26 @@ export class Batch {
     return results;
   }
 
-  /** A derived item with another revision may only have been changed. */
-  async #checkCopies(owner: string, refused: t.Operation[]): Promise<void> {
-    for (const op of refused) {
-      if (!("put" in op) || op.put.ifRevision === undefined) continue;
-      const found = await this.settings.client.get({ owner, namespace: op.put.namespace, key: op.put.key });
-      if (!this.guard.livesOn(owner, op.put, found)) throw new StaleEpochError(GONE);
-    }
+  /** Gives an epoch at which the derived items that are put were alive, and no ancestor that was read erased. */
+  async #checkCopies(owner: string, operations: t.Operation[]): Promise<number | undefined> {
+    const get = (names: t.Name[]) =>
+      this.#send(names.map(({ namespace, key }) => ({ owner, op: { get: { namespace, key } } }))) as Promise<t.Found[]>;
+    const firstDelete = operations.findIndex((op) => "erase" in op);
+    const copies = operations.flatMap((op, i) =>
+      "put" in op && this.guard.copiesDerived(owner, op.put)
+        ? { put: op.put, deletes: firstDelete >= 0 && firstDelete < i }
+        : [],
+    );
+    const items = await get(copies.map(({ put }) => put));
+    const doubted = copies.flatMap(({ put, deletes }, i): Ancestor[] => {
+      const lost = this.guard.lostAncestors(owner, put, items[i]!, deletes);
+      if (!lost) throw new StaleEpochError(GONE);
+      return lost;
+    });
+    // One that is older than the item was not erased.
+    if ((await get(doubted)).some(({ memory }, i) => !memory || memory.revision > doubted[i]!.revision))
+      throw new StaleEpochError(GONE);
+    return items.length > 0 ? Math.min(...items.map(({ epoch }) => epoch)) : undefined;
   }
 
   async #catchUp(owner: string, operations: t.Operation[]): Promise<void> {
@@ -224,7 +240,17 @@ export class Batch {
     return memory ? { result: this.#item(memory), validities: [validity] } : { result: null, validities: [] };
   }
 
-  async #searchSteps(op: SearchOperation): Promise<Step[]> {
+  /** A copy needs its item's ancestors, which a page shows only beside embeddings. */
+  async #traced(page: t.Page, withEmbeddings: () => Promise<t.Page>): Promise<t.Page> {
+    if (!page.memories.some(({ derived, ancestors }) => derived && !ancestors)) return page;
+    return withEmbeddings().catch((error: unknown) => {
+      if (error instanceof TooLargeError) return page;
+      throw error;
+    });
+  }
+
+  /** Beside writes they are traced at once, since a second read would come after those. */
+  async #searchSteps(op: SearchOperation, withEmbeddings: boolean): Promise<Step[]> {
     const [start, end] = range(op, 10);
     const query = op.query || undefined;
     const embedding = query === undefined ? undefined : this.vectors.get(query);
@@ -235,7 +261,8 @@ export class Batch {
     const alone = scopes.length === 1 && !(query && wantsNewest);
     const [offset, refreshTtl] = alone ? [start, this.settings.refreshTtl] : [0];
     return (start === end ? [] : scopes).flatMap(({ owner, namespace }) => {
-      const list = { namespace, filter: op.filter, offset, limit: Math.min(end - offset, MAX_LIMIT), refreshTtl };
+      const limit = Math.min(end - offset, MAX_LIMIT);
+      const list = { namespace, filter: op.filter, offset, limit, refreshTtl, withEmbeddings };
       const search = { ...list, embedding, query: embedding && !this.settings.fuse ? undefined : query };
       return [...(query ? [{ owner, op: { search } }] : []), ...(wantsNewest ? [{ owner, op: { list } }] : [])];
     });
@@ -247,7 +274,13 @@ export class Batch {
     const hits = new Map<string, Hit>();
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
-      for (let page = firsts[i]!, count = skipped, time = Infinity; ;) {
+      const { client } = this.settings;
+      const read = (more: Partial<t.List>) =>
+        "search" in op
+          ? client.search({ ...op.search, owner, ...more }, this.#call)
+          : client.list({ ...selectionOf(op), owner, ...more }, this.#call);
+      for (let page = firsts[i]!, place: Partial<t.List> = {}, count = skipped, time = Infinity; ;) {
+        page = await this.#traced(page, () => read({ ...place, withEmbeddings: true }));
         this.guard.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
@@ -258,14 +291,10 @@ export class Batch {
         }
         count += page.memories.length;
         const limit = Math.min(end - skipped - names.size, MAX_LIMIT);
-        if (limit && "list" in op && page.cursor) {
-          page = await this.settings.client.list(
-            { ...op.list, owner, limit, offset: 0, cursor: page.cursor },
-            this.#call,
-          );
-        } else if (limit && "search" in op && page.memories.length === MAX_LIMIT) {
-          page = await this.settings.client.search({ ...op.search, owner, limit, offset: count }, this.#call);
-        } else break;
+        if (limit && "list" in op && page.cursor) place = { limit, offset: 0, cursor: page.cursor };
+        else if (limit && "search" in op && page.memories.length === MAX_LIMIT) place = { limit, offset: count };
+        else break;
+        page = await read(place);
       }
     }
     // The sort is stable, so the cluster's order decides ties.
@@ -360,7 +389,9 @@ export class Batch {
 const isWrite = (op: t.Operation) => "put" in op || "erase" in op;
 
 const conditionsOf = (operations: t.Operation[]) =>
-  JSON.stringify(operations.map((op) => "put" in op && [op.put.ifOwnerEpoch, op.put.ifOwnerId, op.put.ifRevision]));
+  JSON.stringify(
+    operations.map((op) => "put" in op && [op.put.ifEpoch, op.put.ifOwnerEpoch, op.put.ifOwnerId, op.put.ifRevision]),
+  );
 
 function selectionOf(op: t.Operation): t.Selection {
   return "list" in op ? op.list : "search" in op ? op.search : {};

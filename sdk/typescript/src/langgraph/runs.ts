@@ -4,28 +4,72 @@ import type { Lethe } from "../client.js";
 import type * as t from "../types.js";
 
 const MAX_BASIS = 1024;
+/** As ifEpoch: refuse the put if the basis has its item under another name. */
+const ASK_OTHER_NAMES = Number.MAX_SAFE_INTEGER;
 
 type PutOf = Extract<t.Operation, { put: unknown }>["put"];
 
-/** An item as a run last saw it. */
+/** Another memory, with a revision of the item that had it as an ancestor. */
+export interface Ancestor extends t.Name {
+  revision: number;
+}
+
+/** What a run may hold a copy of, from all its reads of one item. */
 interface Item {
   /** The epoch. */
   readAt: number;
+  lastReadAt: number;
   /** The last epoch at which it is known not to have been erased. */
   livedAt: number;
-  createdAt: number;
+  createdAt: Date;
+  /** If it is still the item's, that has all of these ancestors. */
   revision: number;
-  derived?: true;
+  ancestors: Map<string, Ancestor>;
+  /** It had ancestors that the read did not show. */
+  untraced: boolean;
 }
 
-/** An item that was saved anew has another createdAt. */
-const livesOnAs = (item: Item, memory: t.Memory) =>
-  memory.createdAt.getTime() === item.createdAt || memory.revision === item.revision;
+const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
 
-/** A derived item that has expired has no sources left to keep, so its copy must replace a live one. */
-function holdTo(item: Item | undefined, { namespace, key }: t.Name, contended: boolean) {
-  if (!item?.derived) return {};
-  return contended ? { derivedFrom: [{ namespace, key }] } : { ifRevision: item.revision };
+function itemOf({ createdAt, revision, derived, ancestors }: t.Memory, epoch: number): Item {
+  return {
+    readAt: epoch,
+    lastReadAt: epoch,
+    livedAt: epoch,
+    createdAt: new Date(createdAt), // the graph gets the memory's own
+    revision,
+    ancestors: new Map(ancestors?.map((name) => [nameOf(name), { ...name, revision }])),
+    untraced: !!derived && !ancestors,
+  };
+}
+
+const isDerived = (item?: Item): item is Item => !!item && (item.untraced || item.ancestors.size > 0);
+
+/** An item that was saved anew has another createdAt. */
+const livesOnAs = (item: Item, later: t.Memory | Item) =>
+  +later.createdAt === +item.createdAt || later.revision === item.revision;
+
+/** If the item may have been erased, or had ancestors that the later lacks, the run may put back either. */
+function joined(item: Item, later: Item): Item {
+  const keepsAncestors = !item.untraced && [...item.ancestors.keys()].every((name) => later.ancestors.has(name));
+  if (keepsAncestors && (livesOnAs(item, later) || (later.readAt <= item.livedAt && item.ancestors.size === 0)))
+    return later;
+  return {
+    ...item,
+    readAt: Math.min(item.readAt, later.readAt),
+    lastReadAt: Math.max(item.lastReadAt, later.lastReadAt),
+    revision: Math.min(item.revision, later.revision),
+    ancestors: new Map([...later.ancestors, ...item.ancestors]),
+    untraced: item.untraced || later.untraced,
+  };
+}
+
+/** A copy keeps its ancestors: it replaces the revision that has them, or else names them. They need not be live. */
+function holdTo(item: Item | undefined, checkedAt?: number) {
+  if (!isDerived(item)) return {};
+  if (checkedAt === undefined) return { ifRevision: item.revision };
+  const ancestors = [...item.ancestors.values()].map(({ namespace, key }) => ({ namespace, key }));
+  return { ancestors, ifEpoch: checkedAt };
 }
 
 /** What a run knows of one owner. */
@@ -36,37 +80,58 @@ interface Reading {
   epoch: number;
   /** It was given out no later than that epoch. */
   revision: number;
-  /** The epochs that the run's own deletes made. */
-  deletes: Set<number>;
+  /** The run's own, by the epochs that they made. */
+  deletes: Map<number, string>;
   items: Map<string, Item>;
   /** The first epoch of each, also once it is deleted. */
   seen: Map<string, t.Basis>;
+  /** Names that a re-key has given to those of items. */
+  aliases: Map<string, string>;
 }
 
 /**
- * Also gives the ifSourcesEpoch of a put that may copy a derived item under another name. The shard finds that item in the
- * basis. Of too many items, the first of each namespace stands for the plain ones, and if need be for all. Only a re-key
- * can part them.
+ * Of too many items, the first of each namespace stands for the plain ones. Only a re-key can part them.
+ * If it must stand for the derived ones too, any put may copy one. This also gives its ifSourcesEpoch then.
  */
 function basisOf({ seen, items }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> & { ofUnknown?: number } {
   let basedOn = [...seen.values()].sort((a, b) => b.epoch - a.epoch);
-  const [earliest, derived] = [basedOn.at(-1)?.epoch, [...items].filter(([, item]) => item.derived)];
-  let ofUnknown = derived.length > 0 ? Number.MAX_SAFE_INTEGER : undefined;
+  let ofUnknown: number | undefined;
+  const earliest = basedOn.at(-1)?.epoch;
   if (basedOn.length > MAX_BASIS) {
+    const derived = [...items].filter(([, item]) => isDerived(item));
     const firsts = [...new Map(basedOn.map((item) => [JSON.stringify(item.namespace), item])).values()];
     basedOn = [...new Set([...firsts, ...derived.map(([name]) => seen.get(name)!)])];
     if (basedOn.length > MAX_BASIS) {
       basedOn = firsts;
-      for (const [, item] of derived) ofUnknown = Math.min(ofUnknown!, item.readAt);
+      for (const [, item] of derived) ofUnknown = Math.min(ofUnknown ?? Infinity, item.readAt);
     }
   }
   if (basedOn.length > MAX_BASIS) return { ifEpoch: earliest, ofUnknown };
   return basedOn.length > 0 ? { basedOn, ofUnknown } : {};
 }
 
-const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
+const nameIn = ({ aliases }: Reading, name: t.Name) => aliases.get(nameOf(name)) ?? nameOf(name);
 
-const copiedBy = (put: PutOf, reading?: Reading) => (put.keepSources ? reading?.items.get(nameOf(put)) : undefined);
+const copiedBy = (put: PutOf, reading?: Reading) =>
+  put.keepSources ? reading?.items.get(nameIn(reading, put)) : undefined;
+
+function note({ items }: Reading, name: string, item: Item): void {
+  const known = items.get(name);
+  items.set(name, known ? joined(known, item) : item);
+}
+
+/** Takes the two for one item from now on. The run's delete by either has ended the reads before it. */
+function unite(reading: Reading, alias: t.Name, read: t.Name): void {
+  const { aliases, deletes, items } = reading;
+  const name = nameIn(reading, read);
+  const both = new Set([nameIn(reading, alias), name]);
+  for (const [each, of] of aliases) if (both.has(of)) aliases.set(each, name);
+  aliases.set(nameOf(alias), name);
+  const deletedAt = Math.max(0, ...[...deletes].flatMap(([epoch, each]) => (both.has(each) ? epoch : [])));
+  const held = [...both].flatMap((each) => items.get(each) ?? []).sort((a, b) => a.revision - b.revision);
+  for (const each of both) items.delete(each);
+  for (const item of held) if (item.lastReadAt >= deletedAt) note(reading, name, item);
+}
 
 export class Run {
   readonly #byId = new Map<string | undefined, Reading>();
@@ -96,18 +161,19 @@ export class Guard {
   read(owner: string, { epoch, ownerId }: t.Read, memories: readonly t.Memory[]): void {
     const start = { first: epoch, epoch, revision: 0 };
     const known = this.#byId.get(ownerId) ?? this.#owners.get(owner);
-    const reading: Reading = known ?? { ...start, deletes: new Set(), items: new Map(), seen: new Map() };
+    const reading: Reading = known ?? {
+      ...start,
+      deletes: new Map(),
+      items: new Map(),
+      seen: new Map(),
+      aliases: new Map(),
+    };
     this.#owners.set(owner, reading);
     if (ownerId) this.#byId.set(ownerId, reading);
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
     for (const memory of memories) {
-      const [name, { namespace, key, revision, derived }] = [nameOf(memory), memory];
-      const item = reading.items.get(name);
-      // If the one that it knows was derived, or may have been erased, the run may still put that one back.
-      const same = item && livesOnAs(item, memory) && (derived || !item.derived);
-      if (!item || (epoch <= item.livedAt && !item.derived) || same)
-        reading.items.set(name, { readAt: epoch, livedAt: epoch, createdAt: +memory.createdAt, revision, derived });
-      else item.derived ||= derived; // it may put back either
+      const [name, { namespace, key, revision }] = [nameOf(memory), memory];
+      note(reading, nameIn(reading, memory), itemOf(memory, epoch));
       reading.seen.set(name, { namespace, key, epoch: Math.min(epoch, reading.seen.get(name)?.epoch ?? epoch) });
       if (epoch <= reading.epoch) reading.revision = Math.max(reading.revision, revision);
     }
@@ -125,26 +191,51 @@ export class Guard {
     if (reading) this.#owners.set(owner, reading);
   }
 
-  /** Makes a batch's puts depend on what the run has read, and on whom identify found. */
-  appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], contended: boolean): t.Operation[] {
+  /** Notes the puts that a shard has found in the basis under other names, if that is what it says. */
+  learnNames(owner: string, refused: t.Operation[], conflict: string): boolean {
+    const pairs = [...(conflict.split("as operation=memory:")[1] ?? "").matchAll(/(\d+)=(\d+)/g)];
+    const puts = refused.map((op) => ("put" in op ? op.put : undefined));
+    const basis = puts.flatMap((put) => put?.basedOn ?? []);
+    for (const [, operation, memory] of pairs)
+      unite(this.#owners.get(owner)!, puts[Number(operation) - 1]!, basis[Number(memory) - 1]!);
+    return pairs.length > 0;
+  }
+
+  /** Makes a batch's puts depend on what the run has read, on whom identify found, and on when it checked them. */
+  appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], checkedAt?: number): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
     const { ofUnknown, ...basis } = reading && first >= 0 ? basisOf(reading) : {};
+    const deleted = new Set<string>();
     return operations.map((op, i) => {
+      if (reading && "erase" in op) deleted.add(nameIn(reading, op.erase));
       if (!("put" in op)) return op;
-      const item = copiedBy(op.put, reading);
+      const put = reading && deleted.has(nameIn(reading, op.put)) ? { ...op.put, keepSources: undefined } : op.put;
+      const item = copiedBy(put, reading);
+      const asks = "basedOn" in basis && put.keepSources && !reading?.aliases.has(nameOf(put));
       const epochs = reading && {
+        ifEpoch: asks ? ASK_OTHER_NAMES : undefined,
         ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? Infinity),
-        ifSourcesEpoch: item?.readAt ?? (op.put.keepSources ? ofUnknown : undefined),
+        ifSourcesEpoch: item?.readAt ?? (put.keepSources ? ofUnknown : undefined),
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...basis };
-      return { put: { ...op.put, ...epochs, ...holdTo(item, op.put, contended), ...forAll } };
+      return { put: { ...put, ...epochs, ...holdTo(item, checkedAt), ...forAll } };
     });
   }
 
-  livesOn(owner: string, put: PutOf, { memory }: t.Found): boolean {
+  copiesDerived(owner: string, put: PutOf): boolean {
+    return isDerived(copiedBy(put, this.#owners.get(owner)));
+  }
+
+  /** Those that the item no longer has, and that an erase may have met. Null if no copy of it may be saved. */
+  lostAncestors(owner: string, put: PutOf, { memory, epoch }: t.Found, deletes: boolean): Ancestor[] | null {
     const item = copiedBy(put, this.#owners.get(owner));
-    return !item || (!!memory?.derived && livesOnAs(item, memory));
+    if (!item) return [];
+    if (!memory || item.untraced || !livesOnAs(item, memory)) return null;
+    const present = new Set(memory.ancestors?.map(nameOf));
+    const lost = [...item.ancestors].flatMap(([name, ancestor]) => (present.has(name) ? [] : ancestor));
+    if (lost.length > 0 && deletes) return null; // no condition counts the erases of its own batch
+    return epoch > item.readAt ? lost : [];
   }
 
   // Below store floor 3 any erase fails ifOwnerEpoch. So the run moves its epoch past
@@ -154,8 +245,8 @@ export class Guard {
     const reading = this.#owners.get(owner);
     if (!reading) return;
     if ("erase" in op) {
-      reading.items.delete(nameOf(op.erase));
-      reading.deletes.add((result as t.Erased).epoch);
+      reading.items.delete(nameIn(reading, op.erase));
+      reading.deletes.set((result as t.Erased).epoch, nameIn(reading, op.erase));
     } else if ("put" in op && op.put.ifOwnerEpoch !== undefined) {
       const { epoch, revision } = result as t.Written;
       reading.epoch = Math.max(reading.epoch, epoch);

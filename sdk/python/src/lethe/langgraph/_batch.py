@@ -1,5 +1,6 @@
 """Carries out one LangGraph batch, which may span owners, as one Lethe batch for each."""
 
+import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Sequence
@@ -22,7 +23,7 @@ from .._errors import (
     StaleEpochError,
     TooLargeError,
 )
-from .._operations import EraseKey, Get, List, Operation, Put, Search
+from .._operations import EraseKey, Get, List, Operation, Put, Search, Source
 from .._results import Found, Memory, Namespaces, Page
 from .._session import BodyTooLargeError, Plan, Session, lapse_error
 from ._runs import Guard
@@ -32,7 +33,7 @@ _MAX_LIMIT = 1000  # of a page, and of the operations in a batch
 _MAX_ROUNDS = 4
 _MAX_CATCH_UPS = 16
 _MAX_WAIT = 10  # seconds, for a delete whose task may have been cancelled
-_GONE = "a derived item has gone, so its copy would have no sources; delete the item first to start it afresh"
+_GONE = "a derived item has gone, or a source of it may have; delete the item first to start it afresh"
 
 Step = tuple[str, Operation]  # with its owner
 
@@ -91,7 +92,7 @@ class Batch:
                 owner, namespace = self.templates.stored(op.namespace)
                 steps[i] = [(owner, Get(namespace, op.key, refresh_ttl=op.refresh_ttl))]
             elif isinstance(op, SearchOp):
-                steps[i] = yield from self._search_steps(op)
+                steps[i] = yield from self._search_steps(op, traced=bool(writes))
             elif isinstance(op, ListNamespacesOp):
                 answers[i] = yield from self._namespaces(op)
 
@@ -148,13 +149,21 @@ class Batch:
         for put in self.guard.in_doubt(owner, ops):
             self.guard.look_again(owner, put, (yield from _calls.get(self.session, owner, put.namespace, put.key)))
 
-    def _check_copies(self, owner: str, refused: list[Operation]) -> Plan[None]:
-        """A derived item with another revision may only have been changed."""
-        for put in refused:
-            if isinstance(put, Put) and put.if_revision is not None:
-                found = yield from _calls.get(self.session, owner, put.namespace, put.key)
-                if not self.guard.lives_on(owner, put, found):
-                    raise StaleEpochError(_GONE)
+    def _check_copies(self, owner: str, ops: list[Operation]) -> Plan[int | None]:
+        """Gives an epoch at which the derived items that are put were alive, and no ancestor that was read erased."""
+        first_delete = next((i for i, op in enumerate(ops) if isinstance(op, EraseKey)), len(ops))
+        puts = {i: op for i, op in enumerate(ops) if isinstance(op, Put) and self.guard.copies_derived(owner, op)}
+        items = yield from self._send([(owner, Get(put.namespace, put.key)) for put in puts.values()])
+        doubted: list[tuple[Source, int]] = []
+        for (i, put), found in zip(puts.items(), items, strict=True):
+            if (lost := self.guard.lost_ancestors(owner, put, found, deletes=first_delete < i)) is None:
+                raise StaleEpochError(_GONE)
+            doubted += lost.items()
+        ancestors = yield from self._send([(owner, Get(*name)) for name, _ in doubted])
+        for (_, revision), found in zip(doubted, ancestors, strict=True):
+            if not found or found.memory.revision > revision:  # one that is older than the item was not erased
+                raise StaleEpochError(_GONE)
+        return min((found.epoch for found in items), default=None)
 
     def _send_split(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Splits what is too much for one batch. The writes, which come last, part only if they alone are too much."""
@@ -170,22 +179,23 @@ class Batch:
     def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Sends again what was refused for a rename, another's change or, below store floor 3, another's delete."""
         owner_id = yield from self._identify(owner, ops)
-        guarded, tries, contended = self.guard.applied_to(owner, owner_id, ops, contended=False), 0, False
+        guarded, tries, checked_at = self.guard.applied_to(owner, owner_id, ops, None), 0, None
         while True:
             try:
                 return (yield from self._send_noted(owner, guarded))
-            except NotFoundError as error:  # the only source that a put names, here or in a gateway, is its own item
+            except NotFoundError as error:  # the only source that a gateway names for a put is its own item
                 raise StaleEpochError(_GONE) from error
             except (ConflictError, RevisionMismatchError, StaleEpochError) as error:
-                if isinstance(error, ConflictError):
-                    owner_id = yield from self._identify(owner, ops)
-                elif isinstance(error, RevisionMismatchError):
-                    yield from self._check_copies(owner, guarded)
-                    contended = True
-                else:
+                if isinstance(error, StaleEpochError):
                     yield from self._catch_up(owner, ops)
+                elif isinstance(error, ConflictError) and self.guard.learn_names(owner, guarded, str(error)):
+                    tries -= 1  # each name is told once
+                elif isinstance(error, ConflictError):
+                    owner_id = yield from self._identify(owner, ops)
+                if checked_at is not None or isinstance(error, RevisionMismatchError):
+                    checked_at = yield from self._check_copies(owner, guarded)
                 refused, tries = guarded, tries + 1
-                guarded = self.guard.applied_to(owner, owner_id, ops, contended=contended)
+                guarded = self.guard.applied_to(owner, owner_id, ops, checked_at)
                 if guarded == refused or tries == _MAX_CATCH_UPS:
                     raise
 
@@ -202,8 +212,18 @@ class Batch:
                 self.guard.wrote(owner, op, result)
         return results
 
-    def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:
-        newest, best = List(filter=op.filter), Search(filter=op.filter, query=op.query)
+    def _traced(self, owner: str, read: List | Search, page: Page) -> Plan[Page]:
+        """A copy needs its item's ancestors, which a page shows only beside embeddings."""
+        if any(memory.derived and not memory.ancestors for memory in page):
+            with contextlib.suppress(TooLargeError):
+                traced = replace(read, with_embeddings=True)
+                page = yield from _calls.single(self.session, owner, traced, valid_for=self.valid_for)
+        return page
+
+    def _search_steps(self, op: SearchOp, *, traced: bool) -> Plan[list[Step]]:
+        """Beside writes they are traced at once, since a second read would come after those."""
+        newest = List(filter=op.filter, with_embeddings=traced)
+        best = Search(filter=op.filter, query=op.query, with_embeddings=traced)
         reads: list[List | Search]
         if not op.query:
             reads = [newest]
@@ -233,6 +253,7 @@ class Batch:
             names, skipped = set(), read.offset  # a memory that is rewritten between two pages may be on both
             age = -math.inf
             while True:
+                page = yield from self._traced(owner, read, page)
                 self._seen.append((owner, page, page.memories))
                 for memory in page:
                     names.add(name := (owner, memory.namespace, memory.key))

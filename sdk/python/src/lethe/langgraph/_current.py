@@ -3,7 +3,8 @@
 LangGraph has no object that is new for each outermost run and reaches all of its parts: a RunControl or a callback
 manager may serve many runs, and a tool's own config replaces the one that it would inherit. But each part gets its
 callbacks from get_child of the run above it, so this module wraps that method. Some things call the store
-without those callbacks, and are wrapped too: a sequence's batch, a retriever, and LangMem's manager and executor.
+without those callbacks, and are wrapped too: a sequence's batch, a retriever, LangMem's manager and executor, and
+the runnables of a program's own classes.
 """
 
 import contextlib
@@ -16,7 +17,7 @@ from typing import Any, cast
 
 from langchain_core.callbacks import AsyncParentRunManager, BaseCallbackHandler, ParentRunManager
 from langchain_core.retrievers import BaseRetriever
-from langchain_core.runnables import RunnableConfig, RunnableSequence
+from langchain_core.runnables import Runnable, RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
 from ._runs import Run
@@ -107,6 +108,26 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
 
     return wrapper
 
+
+def _follow(kind: type) -> None:
+    """A class of the program's own need not tell LangChain of its calls."""
+    if not kind.__module__.startswith(("langchain_core.", "langgraph.", "langmem.")):
+        _wrap(kind, _as_one_run, *(name for name in ("invoke", "ainvoke") if inspect.isfunction(vars(kind).get(name))))
+
+
+def _subclasses(kind: type) -> set[type]:
+    children: list[type] = kind.__subclasses__()
+    return {each for child in children for each in (child, *_subclasses(child))}
+
+
+def _follow_subclass(kind: Any, /, **kwargs: Any) -> None:
+    super(Runnable, kind).__init_subclass__(**kwargs)
+    _follow(kind)
+
+
+for _kind in _subclasses(Runnable):
+    _follow(_kind)
+setattr(Runnable, "__init_subclass__", classmethod(_follow_subclass))  # noqa: B010, since it replaces a method
 
 _wrap(ParentRunManager, _handing_down, "get_child")
 _wrap(AsyncParentRunManager, _handing_down, "get_child")

@@ -1,42 +1,81 @@
 """What one run of a graph has read, so that it cannot save it again after an erase."""
 
 import contextlib
+import re
 import threading
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field, fields, replace
 from datetime import datetime
 from typing import Any
 
 from .._client import Lethe
 from .._operations import Basis, EraseKey, Operation, Put
-from .._results import Found, Memory, Namespaces, Page
+from .._results import Found, Json, Memory, Namespaces, Page
 from ._templates import Labels
 
 _MAX_BASIS = 1024
-_LAST_EPOCH = 2**53 - 1
+_ASK_OTHER_NAMES = 2**53 - 1  # as if_epoch: refuse the put if the basis has its item under another name
+
+_Name = tuple[Labels, str]
+
+
+@dataclass(frozen=True, slots=True)
+class _Copy(Put):
+    """A put that names the ancestors of what it was made from. Unlike sources, they need not be live."""
+
+    ancestors: tuple[_Name, ...] = ()
+
+    def body(self) -> Json:
+        return Put.body(self) | {"ancestors": [{"namespace": labels, "key": key} for labels, key in self.ancestors]}
 
 
 @dataclass(slots=True)
 class _Item:
-    """An item as a run last saw it."""
+    """What a run may hold a copy of, from all its reads of one item."""
 
     read_at: int  # the epoch
+    last_read_at: int
     lived_at: int  # the last epoch at which it is known not to have been erased
     created_at: datetime
-    revision: int
-    derived: bool
+    revision: int  # if it is still the item's, that has all of these ancestors
+    ancestors: dict[_Name, int]  # each with a revision of the item that had it
+    untraced: bool  # it had ancestors that the read did not show
 
-    def lives_on_as(self, memory: Memory) -> bool:
+    @classmethod
+    def of(cls, memory: Memory, epoch: int) -> "_Item":
+        ancestors = dict.fromkeys(memory.ancestors, memory.revision)
+        return cls(epoch, epoch, epoch, memory.created_at, memory.revision, ancestors, memory.derived and not ancestors)
+
+    @property
+    def derived(self) -> bool:
+        return self.untraced or bool(self.ancestors)
+
+    def lives_on_as(self, later: "Memory | _Item") -> bool:
         """An item that was saved anew has another created_at."""
-        return memory.created_at == self.created_at or memory.revision == self.revision
+        return later.created_at == self.created_at or later.revision == self.revision
 
-    def hold(self, put: Put, *, contended: bool) -> Put:
-        """A derived item that has expired has no sources left to keep, so its copy must replace a live one."""
+    def joined(self, later: "_Item") -> "_Item":
+        """If this one may have been erased, or had ancestors that the later lacks, the run may put back either."""
+        same = self.lives_on_as(later) and not self.untraced and self.ancestors.keys() <= later.ancestors.keys()
+        if same or (later.read_at <= self.lived_at and not self.derived):
+            return later
+        return replace(
+            self,
+            read_at=min(self.read_at, later.read_at),
+            last_read_at=max(self.last_read_at, later.last_read_at),
+            revision=min(self.revision, later.revision),
+            ancestors=later.ancestors | self.ancestors,
+            untraced=self.untraced or later.untraced,
+        )
+
+    def hold(self, put: Put, checked_at: int | None) -> Put:
+        """A copy keeps its ancestors: it replaces the revision that has them, or else names them."""
         if not self.derived:
             return put
-        if contended:
-            return replace(put, derived_from=[(put.namespace, put.key)])
-        return replace(put, if_revision=self.revision)
+        if checked_at is None:
+            return replace(put, if_revision=self.revision)
+        terms = {each.name: getattr(put, each.name) for each in fields(put)}
+        return replace(_Copy(**terms), ancestors=tuple(self.ancestors), if_epoch=checked_at)
 
 
 @dataclass(slots=True)
@@ -46,26 +85,43 @@ class _Reading:
     first: int  # the epoch of its first read
     epoch: int  # the owner was not erased between that one and this
     revision: int = 0  # it was given out no later than that epoch
-    deletes: set[int] = field(default_factory=set)  # the epochs that the run's own made
-    items: dict[tuple[Labels, str], _Item] = field(default_factory=dict)
-    seen: dict[tuple[Labels, str], int] = field(default_factory=dict)  # the first epoch of each, also once deleted
+    deletes: dict[int, _Name] = field(default_factory=dict)  # the run's own, by the epochs that they made
+    items: dict[_Name, _Item] = field(default_factory=dict)
+    seen: dict[_Name, int] = field(default_factory=dict)  # the first epoch of each, also once deleted
+    aliases: dict[_Name, _Name] = field(default_factory=dict)  # names that a re-key has given to those of items
+
+    def name_of(self, named: Memory | Put | EraseKey) -> _Name:
+        name = tuple(named.namespace), named.key
+        return self.aliases.get(name, name)
 
     def copied_by(self, put: Put) -> _Item | None:
-        return self.items.get((tuple(put.namespace), put.key)) if put.keep_sources else None
+        return self.items.get(self.name_of(put)) if put.keep_sources else None
+
+    def note(self, name: _Name, item: _Item) -> None:
+        self.items[name] = self.items[name].joined(item) if name in self.items else item
+
+    def unite(self, alias: _Name, name: _Name) -> None:
+        """Takes the two for one item from now on. The run's delete by either has ended the reads before it."""
+        both = {self.aliases.get(each, each) for each in (alias, name)}
+        name = self.aliases.get(name, name)
+        self.aliases |= {each: name for each in (alias, *self.aliases) if self.aliases.get(each, each) in both}
+        deleted_at = max((epoch for epoch, each in self.deletes.items() if each in both), default=0)
+        for item in sorted((self.items.pop(each) for each in both & self.items.keys()), key=lambda it: it.revision):
+            if item.last_read_at >= deleted_at:
+                self.note(name, item)
 
     def basis(self) -> tuple[list[Basis], int | None]:
-        """Also gives the if_sources_epoch of a put that may copy a derived item under another name.
+        """Of too many items, the first of each namespace stands for the plain ones. Only a re-key can part them.
 
-        The shard finds that item in the basis. Of too many items, the first of each namespace stands for the plain
-        ones, and if need be for all. Only a re-key can part them.
+        If it must stand for the derived ones too, any put may copy one. This also gives its if_sources_epoch then.
         """
         items: list[Basis] = sorted(((*name, epoch) for name, epoch in self.seen.items()), key=lambda item: -item[2])
-        derived = {(*name, self.seen[name]): item.read_at for name, item in self.items.items() if item.derived}
         if len(items) > _MAX_BASIS:
+            derived = {(*name, self.seen[name]): item.read_at for name, item in self.items.items() if item.derived}
             firsts = list({item[0]: item for item in items}.values())
             if len(items := list(dict.fromkeys([*firsts, *derived]))) > _MAX_BASIS:
                 return firsts, min(derived.values(), default=None)
-        return items, _LAST_EPOCH if derived else None
+        return items, None
 
 
 class Run:
@@ -100,13 +156,7 @@ class Guard:
                 reading.first, reading.epoch, reading.revision = epoch, epoch, 0
             for memory in memories:
                 name = memory.namespace, memory.key
-                known = reading.items.get(name)
-                # If the one that it knows was derived, or may have been erased, the run may still put that one back.
-                same = known and known.lives_on_as(memory) and known.derived <= memory.derived
-                if not known or (epoch <= known.lived_at and not known.derived) or same:
-                    reading.items[name] = _Item(epoch, epoch, memory.created_at, memory.revision, memory.derived)
-                else:
-                    known.derived |= memory.derived  # it may put back either
+                reading.note(reading.name_of(memory), _Item.of(memory, epoch))
                 reading.seen[name] = min(epoch, reading.seen.get(name, epoch))
                 if epoch <= reading.epoch:
                     reading.revision = max(reading.revision, memory.revision)
@@ -123,17 +173,36 @@ class Guard:
             if reading := self._by_id.get(owner_id):
                 self._owners[owner] = reading
 
-    def applied_to(self, owner: str, owner_id: str | None, ops: list[Operation], *, contended: bool) -> list[Operation]:
-        """Makes a batch's puts depend on what the run has read, and on whom identify found."""
+    def learn_names(self, owner: str, refused: list[Operation], conflict: str) -> bool:
+        """Notes the puts that a shard has found in the basis under other names, if that is what it says."""
+        pairs = re.findall(r"(\d+)=(\d+)", conflict.partition("as operation=memory:")[2])
+        puts = {i + 1: op for i, op in enumerate(refused) if isinstance(op, Put)}
+        basis = [(tuple(labels), key) for put in puts.values() for labels, key, _ in put.based_on]
+        with self._lock:
+            for operation, memory in pairs:
+                put = puts[int(operation)]
+                self._owners[owner].unite((tuple(put.namespace), put.key), basis[int(memory) - 1])
+        return bool(pairs)
+
+    def applied_to(
+        self, owner: str, owner_id: str | None, ops: list[Operation], checked_at: int | None
+    ) -> list[Operation]:
+        """Makes a batch's puts depend on what the run has read, on whom identify found, and on when it checked them."""
         guarded = list(ops)
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
         with self._lock:
             reading = self._owners.get(owner)
             basis, of_unknown = reading.basis() if reading and puts else ([], None)
+            erases = [(i, op) for i, op in enumerate(ops) if isinstance(op, EraseKey)]
+            deletes = {reading.name_of(op): i for i, op in reversed(erases)} if reading else {}
             for i, put in puts:
+                if reading and deletes.get(reading.name_of(put), i) < i:
+                    put = replace(put, keep_sources=False)
+                if reading and basis and put.keep_sources and (tuple(put.namespace), put.key) not in reading.aliases:
+                    put = replace(put, if_epoch=_ASK_OTHER_NAMES)
                 if reading and (item := reading.copied_by(put)):
                     put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
-                    put = item.hold(put, contended=contended)
+                    put = item.hold(put, checked_at)
                 elif reading:
                     sources_epoch = of_unknown if put.keep_sources else None
                     put = replace(put, if_owner_epoch=reading.epoch, if_sources_epoch=sources_epoch)
@@ -144,10 +213,23 @@ class Guard:
                 guarded[i] = put
         return guarded
 
-    def lives_on(self, owner: str, put: Put, found: Found) -> bool:
+    def copies_derived(self, owner: str, put: Put) -> bool:
         with self._lock:
             item = self._owners[owner].copied_by(put)
-            return not item or (found.memory is not None and found.memory.derived and item.lives_on_as(found.memory))
+            return bool(item and item.derived)
+
+    def lost_ancestors(self, owner: str, put: Put, found: Found, *, deletes: bool) -> dict[_Name, int] | None:
+        """Those that the item no longer has, and that an erase may have met. None if no copy of it may be saved."""
+        with self._lock:
+            if not (item := self._owners[owner].copied_by(put)):
+                return {}
+            if not found.memory or item.untraced or not item.lives_on_as(found.memory):
+                return None
+            present = set(found.memory.ancestors)
+            lost = {name: revision for name, revision in item.ancestors.items() if name not in present}
+            if lost and deletes:  # no condition counts the erases of its own batch
+                return None
+            return lost if found.epoch > item.read_at else {}
 
     # Below store floor 3 any erase fails if_owner_epoch. So the run moves its epoch past
     # the erases that it can prove were not of the whole owner, nor of an item that it puts back.
@@ -167,8 +249,8 @@ class Guard:
             if not (reading := self._owners.get(owner)):
                 return
             if isinstance(op, EraseKey):
-                reading.items.pop((tuple(op.namespace), op.key), None)
-                reading.deletes.add(result.epoch)
+                reading.items.pop(reading.name_of(op), None)
+                reading.deletes[result.epoch] = reading.name_of(op)
             elif isinstance(op, Put) and op.if_owner_epoch is not None:
                 reading.epoch = max(reading.epoch, result.epoch)
                 reading.revision = max(reading.revision, result.revision)
