@@ -4,22 +4,27 @@
 
 **Cause.** The SDKs find what a put is a copy of by its name, so this put had no `if_sources_epoch`. They know nothing of re-keys.
 
-**Fix.** The shard does. A run's puts already name all that it has read, in `based_on`. A put's `if_sources_epoch` is lowered to the epoch of a basis that is the same record under another name.
-A run that holds a derived item gives each put that condition, with an epoch later than any. If it holds too many derived items to name, it gives that of the first.
-At floor 3 the leader writes the lowered condition into the entry.
+**Fix.** The shard does. A run's puts already name all that it has read, in `based_on`. A put asks, by an `if_epoch` later than any, to be refused if a basis is its record under another name, and the refusal says which.
+The run then takes both names for one item, and puts it as it would by the name that it read: with that item's conditions, or afresh if it has deleted it by either name.
+At floor 3 the leader's trial refuses. A run that holds too many derived items to name gives each put the `if_sources_epoch` of the first.
 
 **What failed.** At first the shard guarded every put that keeps sources. A tester found that a run which deleted an item, and put it afresh under its other name, was then refused.
 Next the SDKs hid a deleted item's key, and sent its puts without `keep_sources`. Another tester found that this stripped later sources, and missed an erase under a key pattern. It is undone.
 A third found that a run of over 1,024 items could save nothing new once it had deleted a source, so a cut basis now keeps the derived items. And an item that was read as plain, and again as derived, now counts as derived.
 At first it also took the new item's revision, and a fourth tester showed that one more read then lifted the guard. Such a run now cannot put that item at all.
+Until the shard told the run, it lowered the put's `if_sources_epoch` to that of the basis. It cannot know which bases were derived or deleted. So a copy of an item that had expired or lost its sources was saved without them, and a run that held a derived item was refused one that it had deleted.
 
-**Not taken.** The condition on every put of a run. New items would be refused after any erase that took a derived memory.
+**Not taken.** The condition on every put of a run: new items would be refused after any erase that took a derived memory. A new field in `based_on`: older gateways refuse it. Refusing without being asked: the released SDKs would not understand.
 
-**Cost.** At floor 3 the puts of a run that holds a derived item are tried before they are logged. This was not timed.
+**Cost.** The first put under the other name takes one more request, for each 100 items of a batch. In a cluster that has re-keyed, the shard resolves the basis of each of a run's batches, and at floor 3 tries the batch first. This was not timed. The SDKs read the refusal's words.
 
-**Open.** In a re-key such a run is still refused an item that it has deleted and puts under its other name, if any derived memory was erased since. The shard cannot tell which bases are deleted.
-`test_a_run_that_holds_a_derived_item_starts_one_afresh_under_its_other_name` is expected to fail, as is `test_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one`. Undoing the guard would bring erased text back, which is worse.
+**Open.** A put names at most 1,024 items, so a run that holds more derived ones is not told. Its new items are refused once any derived item is erased. Its copy under another name lacks a source that the item has lost.
+Naming only those with the put's key would miss a re-key of keys, and the shard looks only at the bases of one request. Both tests that begin `test_a_run_that_holds_too_many_derived_items_to_name_` and end in `saves_a_new_one` and `of_each` are expected to fail.
+
+A run that read a plain item, and again after another saved it anew, is refused if the new one is derived or an erase since took any derived item.
+We let the second read replace the first, and a tester showed erased text coming back: the first may have been given a source, and gone with it. Neither the run nor the shard can tell that afterwards.
+`test_a_run_saves_a_plain_item_that_it_has_read_again_since_it_was_saved_anew` is expected to fail.
 
 **Limit.** Floor 2 has no `based_on`, and older gateways do not say which items are derived.
 
-**Tests.** `TestACopyUnderAnotherNameOfItsBasisIsHeldToItsSources`, the tests of `test_runs.py` that end in `under_its_other_name`, and "a run knows an item under both names…".
+**Tests.** `TestAPutThatAsksIsToldOfItsBasisUnderAnotherName`, the tests of `test_runs.py` with `other_name`, and their twins in `runs.test.js`.

@@ -8,6 +8,6 @@
 
 A later tester found that a delete through a second client, which had not read the owner, went unnoticed by the run. It now asks whom the name stands for, as a put does.
 
-**Beside it.** A run could put its copy of a derived item over one that another client had saved without sources. That is refused now. A TypeScript test had relied on it; its other client now keeps the sources.
+**Beside it.** A run could put its copy of a derived item over one that another client had saved without sources. The copy now [gets them back](copy-loses-the-sources-that-were-read.md). A TypeScript test had relied on it; its other client now keeps the sources.
 
-**Tests.** `test_below_floor_3_a_put_waits_for_the_runs_own_delete`, `test_a_run_cannot_put_its_copy_over_an_item_that_has_lost_its_sources`, and their twins in `runs.test.js`.
+**Tests.** `test_below_floor_3_a_put_waits_for_the_runs_own_delete`, `test_a_copy_has_the_sources_that_were_read_and_the_present`, and their twins in `runs.test.js`.

@@ -272,18 +272,41 @@ class Untraced(Runnable):
         for graph in self.graphs:
             yield graph.invoke(input, config)
 
+    async def astream(self, input, config=None):
+        for graph in self.graphs:
+            yield await graph.ainvoke(input, config)
 
-UNFOLLOWED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="only invoke and ainvoke are wrapped")
+    def batch(self, inputs, config=None):
+        return [graph.batch(inputs, config) for graph in self.graphs]
 
 
-@pytest.mark.parametrize("method", ["invoke", "ainvoke", pytest.param("stream", marks=UNFOLLOWED)])
+async def collected(chunks):
+    return [chunk async for chunk in chunks]
+
+
+CALLS = {
+    "invoke": lambda runnable: runnable.invoke({}),
+    "ainvoke": lambda runnable: asyncio.run(runnable.ainvoke({})),
+    "stream": lambda runnable: list(runnable.stream({})),
+    "astream": lambda runnable: asyncio.run(collected(runnable.astream({}))),
+    "batch": lambda runnable: runnable.batch([{}]),
+}
+
+
+def test_whoever_takes_its_chunks_is_outside_a_runnables_run(store, home, owner):
+    for _ in Untraced(chain(lambda: store.search(home))).stream({}):
+        store.client.erase_owner(owner)
+        store.put(home, "back", {})
+    assert keys(store, home) == ["back"]
+
+
+@pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
 def test_a_runnable_of_a_programs_own_class_is_a_run(store, home, owner, method):
     def call(*nodes):
-        result = getattr(Untraced(*map(chain, nodes)), method)({})
-        return asyncio.run(result) if method == "ainvoke" else list(result)
+        assert len(method(Untraced(*map(chain, nodes)))) == len(nodes)
 
     read, save = lambda: store.search(home), lambda: store.put(home, "summary", {})
-    with contextlib.suppress(StaleEpochError):
+    with pytest.raises(StaleEpochError):
         call(read, lambda: store.client.erase_owner(owner), save)
     assert keys(store, home) == []
     call(read, save)

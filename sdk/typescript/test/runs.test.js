@@ -653,12 +653,11 @@ async function movingUser(plain, derived) {
 for (const [plain, derived] of [
   [0, 1],
   [1100, 1],
-  [0, 1100],
+  [1, 1100],
 ]) {
   test(`a run puts no erased item back under its other name: ${derived} derived, ${plain} plain`, async () => {
-    const { store, at, read, erase, copy } = await movingUser(plain, derived);
-    const readPlain = () => store.get(at("old"), "0"); // which may then stand for the namespace
-    await assert.rejects(chain([readPlain, read, erase, copy]).invoke({}), StaleEpochError);
+    const { read, erase, copy } = await movingUser(plain, derived); // the oldest item stands for its namespace
+    await assert.rejects(chain([read, erase, copy]).invoke({}), StaleEpochError);
   });
 }
 

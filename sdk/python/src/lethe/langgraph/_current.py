@@ -11,7 +11,7 @@ import contextlib
 import functools
 import inspect
 import threading
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import AsyncGenerator, Callable, Generator, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, cast
 
@@ -23,6 +23,8 @@ from langchain_core.runnables.config import var_child_runnable_config
 from ._runs import Run
 
 _JOBS_RUN = "__lethe_run"
+_CALLS = "invoke", "ainvoke", "batch", "abatch", "stream", "astream", "transform", "atransform"
+_END = object()
 
 _lock = threading.Lock()
 _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
@@ -73,22 +75,56 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
 
 
 @contextlib.contextmanager
-def _in_run(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Iterator[None]:
-    """The arguments are a runnable, its input, and perhaps a config."""
-    token = _wrapped_run.set(current_run(args[2] if len(args) > 2 else kwargs.get("config")))
+def _in_run(run: Run) -> Iterator[None]:
+    token = _wrapped_run.set(run)
     try:
         yield
     finally:
         _wrapped_run.reset(token)
 
 
+# A generator works in its consumer's context, which must not stay in the run between two chunks.
+
+
+def _chunks_in_run(run: Run, chunks: Generator[Any, Any, Any]) -> Generator[Any, None, None]:
+    try:
+        while True:
+            with _in_run(run):
+                if (chunk := next(chunks, _END)) is _END:
+                    return
+            yield chunk
+    finally:
+        with _in_run(run):
+            chunks.close()
+
+
+async def _achunks_in_run(run: Run, chunks: AsyncGenerator[Any, Any]) -> AsyncGenerator[Any, None]:
+    try:
+        while True:
+            with _in_run(run):
+                if (chunk := await anext(chunks, _END)) is _END:
+                    return
+            yield chunk
+    finally:
+        with _in_run(run):
+            await chunks.aclose()
+
+
+def _run_of_call(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Run:
+    """The arguments are a runnable, its input, and perhaps a config."""
+    return current_run(args[2] if len(args) > 2 else kwargs.get("config"))
+
+
 def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
     def called(*args: Any, **kwargs: Any) -> Any:
-        with _in_run(args, kwargs):
-            return method(*args, **kwargs)
+        with _in_run(run := _run_of_call(args, kwargs)):
+            result = method(*args, **kwargs)
+        if inspect.isasyncgen(result):
+            return _achunks_in_run(run, result)
+        return _chunks_in_run(run, result) if inspect.isgenerator(result) else result
 
     async def awaited(*args: Any, **kwargs: Any) -> Any:
-        with _in_run(args, kwargs):
+        with _in_run(_run_of_call(args, kwargs)):
             return await method(*args, **kwargs)
 
     return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
@@ -112,7 +148,7 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
 def _follow(kind: type) -> None:
     """A class of the program's own need not tell LangChain of its calls."""
     if not kind.__module__.startswith(("langchain_core.", "langgraph.", "langmem.")):
-        _wrap(kind, _as_one_run, *(name for name in ("invoke", "ainvoke") if inspect.isfunction(vars(kind).get(name))))
+        _wrap(kind, _as_one_run, *(name for name in _CALLS if inspect.isfunction(vars(kind).get(name))))
 
 
 def _subclasses(kind: type) -> set[type]:

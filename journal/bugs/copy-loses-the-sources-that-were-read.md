@@ -1,0 +1,27 @@
+# A run's copy lost the sources that its item had when it was read
+
+**How it showed.** A tester of the run guard found it on real processes, in both SDKs. A run read an item that was derived from one turn. An extractor overwrote it from the next, and the first turn was erased. The run's copy was saved, with the erased text.
+An item that was changed, and then expired and was saved anew just before the put, went the same way. And since a put over an item that had been made plain was refused, LangMem lost what it had merged into one.
+
+**Cause.** The run knew only that its item was derived, and not from what. Its put kept whatever sources the item had by then.
+
+**Fix.** A run remembers each item's ancestors, from all its reads. Its put replaces the revision that has them. If the item has changed, the put names them as `ancestors`, beside the present ones, with the `if_epoch` of a get.
+If there has been an erase since the read, each ancestor that the item has lost must still be there, and older than the item. This needs nothing of the shard, so it works from floor 2.
+Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66 of about 100 looks found text without its source, at floors 2 to 4; now none did, and no put was refused.
+
+| Not chosen | Why |
+|---|---|
+| Refusing any item that has changed | Two runs could not change one item, and LangMem would lose more merges. |
+| Naming them in `derived_from` | Facts outlive their turns, and a source must be live. |
+| `if_revision` of the get | A busy item could starve a run. Erases are rarer than writes. |
+| A get for each derived hit of a search | It can find a later revision than the search did. |
+
+**Cost.** A page shows ancestors only beside embeddings, so the store reads one with a derived hit twice. In Python, ten derived hits took 2.6 to 4.3 ms, from 1.1 to 2.3; with 1,536 dimensions 5.8 to 11.5 ms, from 1.2 to 2.2. Those are medians of three alternating runs on a busy machine.
+A search in a batch with writes always brings embeddings. A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
+
+**Limit.** A source is known by its name. If the item loses one, which is then erased, saved anew and given to the item again, the copy passes. So can one whose own batch deletes a source that the item loses just before the put.
+
+**Open.** LangMem sends its deletes and its put as separate calls, side by side, and its `invoke` drops their errors. So a merge is still lost where the put must be refused, as for an item that has expired.
+Saving that copy with its ancestors would also bring back an item that another has deleted: once the run's own deletes have moved the epoch, it cannot tell the two apart. The case `expires` of `test_langmem_keeps_its_merge_into_a_derived_item` is expected to fail.
+
+**Tests.** `test_a_copy_has_the_sources_that_were_read_and_the_present` and those after it in `test_runs.py`, `test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources`, and their twins in `runs.test.js`.
