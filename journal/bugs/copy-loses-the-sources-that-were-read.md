@@ -22,6 +22,6 @@ A search in a batch with writes always brings embeddings. A copy is refused afte
 **Limit.** A source is known by its name. If the item loses one, which is then erased, saved anew and given to the item again, the copy passes. So can one whose own batch deletes a source that the item loses just before the put.
 
 **Open.** LangMem sends its deletes and its put as separate calls, side by side, and its `invoke` drops their errors. So a merge is still lost where the put must be refused, as for an item that has expired.
-Saving that copy with its ancestors would also bring back an item that another has deleted: once the run's own deletes have moved the epoch, it cannot tell the two apart. The case `expires` of `test_langmem_keeps_its_merge_into_a_derived_item` is expected to fail.
+Saving that copy with its ancestors would also bring back an item that another has deleted: once the run's own deletes have moved the epoch, it cannot tell the two apart. `test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires` is expected to fail.
 
 **Tests.** `test_a_copy_has_the_sources_that_were_read_and_the_present` and those after it in `test_runs.py`, `test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources`, and their twins in `runs.test.js`.

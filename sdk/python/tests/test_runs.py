@@ -721,11 +721,9 @@ class Merger(Extractor):
         return ChatResult(generations=[ChatGeneration(message=AIMessage("", tool_calls=calls))])
 
 
-LOSES_MERGE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="LangMem deletes though its put is refused")
+def merge_by_langmem(store, owner, meanwhile):
+    """Gives what is left of two items, of which the one that is kept is derived from a turn."""
 
-
-@pytest.mark.parametrize("meanwhile", ["is made plain", pytest.param("expires", marks=LOSES_MERGE)])
-def test_langmem_keeps_its_merge_into_a_derived_item(store, owner, meanwhile):
     def save(key, **sources):
         store.client.put(owner, STORED, key, {"kind": "Memory", "content": {"content": key}}, ttl=60, **sources)
 
@@ -733,13 +731,21 @@ def test_langmem_keeps_its_merge_into_a_derived_item(store, owner, meanwhile):
     store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
     save("b")
     save("fact", derived_from=[(["chat"], "1")])
-    change = (lambda: expire(store, owner, "fact")) if meanwhile == "expires" else lambda: save("fact")
-    model = Merger(home=home, meanwhile=[change])
+    model = Merger(home=home, meanwhile=[meanwhile])
     manager = create_memory_store_manager(model, namespace=home, store=store, enable_deletes=True)
     manager.invoke({"messages": [{"role": "user", "content": "b fact"}]})
-    assert {item.value["content"]["content"] for item in store.search(home)} & {"b", "merged"}
+    return [item.value["content"]["content"] for item in store.search(home)]
+
+
+def test_langmem_keeps_its_merge_into_an_item_that_is_made_plain(store, owner):
+    assert merge_by_langmem(store, owner, lambda: rederive(store, owner)) == ["merged"]
     store.client.erase_key(owner, ["chat"], "1")
-    assert keys(store, home) == []
+    assert keys(store, ("memories", owner)) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LangMem deletes though its put is refused")
+def test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires(store, owner):
+    assert merge_by_langmem(store, owner, lambda: expire(store, owner, "fact")) in (["b"], ["merged"])
 
 
 @pytest.mark.parametrize("reads_again", [False, True])
