@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -45,6 +46,33 @@ func TestALateRepeatThatRenewsGetsItsFirstResult(t *testing.T) {
 	if late := c.sendWith(anyone, batch); late.Err == nil || late.Err.Code != wire.TooLate {
 		t.Errorf("a late first attempt got %v", late.Err)
 	}
+}
+
+// sendTwice has a second copy of a renewing request arrive a second after the first was answered.
+func (c *cluster) sendTwice(ops ...wire.Op) {
+	c.do(put("a", time.Hour))
+	c.wait(time.Second)
+	req := c.keyed(1, c.owner, ops...)
+	deadline := func(req *wire.Request) memory.Time { return c.deadlineOf(new(c.sendWith(new(wire.Credential), req))) }
+	saved, shown := deadline(c.keyed(2, c.owner, get("a"))), deadline(req)
+	if shown < saved.Add(time.Second) {
+		c.Errorf("the first copy has moved the deadline only from %s to %s", saved, shown)
+	}
+	c.wait(time.Second)
+	if deadline(req) != shown || deadline(c.keyed(2, c.owner, get("a"))) != shown {
+		c.Error("the second copy has renewed the record again")
+	}
+}
+
+func TestASpareCopyOfABatchRenewsNothing(t *testing.T) {
+	newCluster(t, memory.MendedVersion).sendTwice(renewing("a"), put("b", time.Hour))
+}
+
+func TestASpareCopyOfAReadRenewsNothing(t *testing.T) {
+	if openbug.Reproduces(t, "renewed the record again") {
+		return
+	}
+	newCluster(t, memory.MendedVersion).sendTwice(renewing("a"))
 }
 
 func (c *cluster) deadlineOf(resp *wire.Response) memory.Time {

@@ -20,6 +20,9 @@ type renewBatch struct {
 	NotAfter  memory.Time     `json:"not_after"`
 	Place     memory.Hash     `json:"place"`
 	Revisions []uint64        `json:"revisions"`
+	// Once is when a batch's writes applied, from store floor 4. A lifetime that has begun since
+	// is left alone, so that a further copy of the batch changes nothing.
+	Once memory.Time `json:"once,omitzero"`
 }
 
 const renewRows = 256
@@ -43,11 +46,18 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	for i, revision := range batch.Revisions {
 		if row := o.Row(revision); row != nil {
 			if live, alive := o.Reap(row); alive {
-				outcome.Response.Results[i].ExpiresAt = live.Renew()
+				outcome.Response.Results[i].ExpiresAt = batch.renew(live)
 			}
 		}
 	}
 	return st.settle(v)
+}
+
+func (b *renewBatch) renew(live barrier.Live) (expiresAt memory.Time) {
+	if record := live.Header(); b.Once != 0 && max(record.UpdatedAt, live.RenewedAt()) >= b.Once {
+		return record.ExpiresAt
+	}
+	return live.Renew()
 }
 
 // A Renewal takes one reply through the entries that renew its records.
@@ -95,7 +105,11 @@ func (r *Renewal) Next() *wire.Entry {
 	if len(r.waiting) == 0 {
 		return nil
 	}
-	return wire.JSONEntry(wire.RenewEntry, renewBatch{r.req.Lease.Versions, r.req.NotAfter, r.resp.Place, r.waiting[:min(len(r.waiting), renewRows)]})
+	batch := renewBatch{r.req.Lease.Versions, r.req.NotAfter, r.resp.Place, r.waiting[:min(len(r.waiting), renewRows)], 0}
+	if r.req.Writes() {
+		batch.Once = r.resp.Now
+	}
+	return wire.JSONEntry(wire.RenewEntry, batch)
 }
 
 // Applied takes in the results of that entry, and the logged time after it. A

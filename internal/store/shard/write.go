@@ -62,6 +62,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if req.Erases() {
 		st.noteErase()
 	}
+	if req.Renews() && st.StoreFence() >= memory.MendedVersion {
+		response.Now = st.time // for the renewals of all its attempts
+	}
 	st.remember(req, response)
 	st.rememberContent(o, req, response.Results)
 	return Outcome{Response: response, Hid: req.Erases(), Note: st.record(w.notes), Rows: rows}, st.settle(v)
