@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strconv"
@@ -26,6 +27,9 @@ type reply struct {
 
 func (r *reply) lapsed() bool { return r.lapses && host.Elapsed() >= r.validUntil }
 
+// A gateway ends a reply that has lapsed on its way out, once one of its memories has gone.
+var errWithdrawn = errors.New("the gateway has withdrawn the rest of its reply")
+
 // exchange is one round trip. Version 0 declares none.
 func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Version) (reply, error) {
 	request, err := g.newRequest(ctx, req, version)
@@ -41,7 +45,10 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 	buffer := bytes.NewBuffer(make([]byte, 0, min(response.ContentLength, 1<<20)+bytes.MinRead))
 	_, err = buffer.ReadFrom(response.Body)
 	body := buffer.Bytes()
-	if err != nil {
+	switch mayLapse := response.Header.Get(api.HeaderValidFor) != ""; {
+	case errors.Is(err, io.ErrUnexpectedEOF) && mayLapse && !req.writes():
+		return reply{}, errWithdrawn
+	case err != nil:
 		return reply{}, g.unanswered(ctx, req, err)
 	}
 	date, _ := http.ParseTime(response.Header.Get("Date")) // zero if there is none

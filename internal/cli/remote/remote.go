@@ -6,6 +6,7 @@ package remote
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
@@ -103,6 +104,10 @@ func (g *Gateway) Show(ctx context.Context, req Request, prepare func(reply []by
 	}
 	for range maxLapses {
 		reply, err := g.exchangeAboveFloor(ctx, req)
+		if errors.Is(err, errWithdrawn) {
+			req.Validity = wire.MaxValidity
+			continue
+		}
 		if g.noteChange(req, err); err != nil {
 			return Shown{}, err
 		}

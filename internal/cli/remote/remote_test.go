@@ -50,6 +50,29 @@ func TestALapsedReplyIsNotHandedOn(t *testing.T) {
 	}
 }
 
+func TestAReplyThatIsCutShortCountsAsLapsed(t *testing.T) {
+	var calls, wholeFrom atomic.Uint64
+	g, _ := fakeGateway(t, 1, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set(api.HeaderValidFor, "600000")
+		if calls.Add(1) < wholeFrom.Load() {
+			w.Header().Set("Content-Length", "100")
+		}
+		fmt.Fprintf(w, `{"epoch": %d}`, calls.Load())
+	})
+	wholeFrom.Store(2)
+	if found, err := Call[api.Found](t.Context(), g, api.PathGet, &api.Get{}); err != nil || found.Epoch != 2 {
+		t.Errorf("got %+v, %v; want the second reply", found, err)
+	}
+	wholeFrom.Store(1000)
+	batch := &api.Batch{Operations: []api.Operation{{Get: &api.Get{}}, {Put: &api.Put{}}}}
+	if _, err := Call[api.Found](t.Context(), g, api.PathBatch, batch); !errors.Is(err, memory.OutcomeUnknown) || calls.Load() != 3 {
+		t.Errorf("got %v after %d calls; a batch that writes must not be repeated", err, calls.Load())
+	}
+	if _, err := Call[api.Found](t.Context(), g, api.PathGet, &api.Get{}); !errors.Is(err, ErrLapsed) {
+		t.Errorf("got %v, from which an export would not learn to ask for less", err)
+	}
+}
+
 func TestAGatewayThatDiesLeavesAWriteInDoubt(t *testing.T) {
 	var server atomic.Pointer[httptest.Server]
 	g, s := fakeGateway(t, 1, func(w http.ResponseWriter, r *http.Request) {

@@ -25,7 +25,7 @@ func queryTerms(query string) []string {
 	alphabet.eachRun(query, func(run string, of kind) {
 		if of == unspaced {
 			terms = append(terms, unspacedTerms(alphabet, alphabet.normal(run))...)
-		} else if word := fold(run); slices.Contains(functionWords, word) {
+		} else if word := fold(run); slices.Contains(functionWords, word) && isASCII(norm.NFKC.String(unhyphenated(run))) { // "thé" is none
 			spare = append(spare, stem(word))
 		} else {
 			terms = append(terms, stem(word))

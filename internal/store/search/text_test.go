@@ -40,6 +40,8 @@ func TestWhatMatches(t *testing.T) {
 		{"ışık", `"Işık"`, `"aşık"`},
 		{"lodz", `"Łódź"`, `"łód"`},
 		{"Tromsø", `"tromso"`, `"troms"`},
+		{"hvilken sø", `"ved en sø"`, `"ved en skov"`},
+		{"quel thé", `"du thé"`, `"du lait"`},
 		{"Geburtstag", `"Ge\u00adburts\u00adtag"`, `"Geburts tag"`},
 		{"北京", `"北\u00ad京"`, `"北 京"`},
 		{"STRASSE", `"Straße"`, `"Strauß"`},
