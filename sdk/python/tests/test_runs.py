@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import copy
 import json
 import os
+import pickle
 import signal
 import threading
 import time
@@ -19,7 +21,7 @@ from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
 from langchain_core.retrievers import BaseRetriever
-from langchain_core.runnables import Runnable, RunnableBranch, RunnablePassthrough
+from langchain_core.runnables import Runnable, RunnableBranch, RunnableLambda, RunnablePassthrough
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
@@ -27,7 +29,7 @@ from langgraph.config import get_config, get_store
 from langgraph.func import entrypoint, task
 from langgraph.graph import START, StateGraph
 from langgraph.runtime import RunControl
-from langgraph.store.base import PutOp, SearchOp
+from langgraph.store.base import GetOp, PutOp, SearchOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
 from lethe import Lethe, Put, StaleEpochError
@@ -657,6 +659,35 @@ def test_nor_by_the_batch_that_deletes_that_source(store, home, owner):
         chain(lambda: store.search(home), lambda: rederive(store, owner), lambda: store.batch(ops)).invoke({})
 
 
+@pytest.mark.parametrize("has_read", [False, True])
+@pytest.mark.parametrize("by_search", [False, True])
+@pytest.mark.parametrize("puts", [0, 1])
+def test_a_read_beside_its_delete_does_not_keep_an_item_from_starting_afresh(
+    store, home, owner, source, has_read, by_search, puts
+):
+    def node():
+        if has_read:
+            store.get(home, "a")
+        store.batch([read, PutOp(home, "fact", None), *[PutOp(home, "fact", {})] * puts])
+        store.put(home, "fact", {"n": 2})
+
+    read = SearchOp(home, refresh_ttl=False) if by_search else GetOp(home, "fact", refresh_ttl=False)
+    chain(node).invoke({})
+    assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 2}, [])
+
+
+def test_an_item_that_is_read_after_the_runs_delete_is_held_again(store, home, owner, source):
+    def node():
+        store.delete(home, "fact")
+        rederive(store, owner, "a")
+        store.get(home, "fact")
+        rederive(store, owner)
+        store.put(home, "fact", {})
+
+    chain(node).invoke({})
+    assert ancestors(store, owner) == ["a"]
+
+
 def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, source):
     found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
     assert [item.value for item in found] == [{"n": 1}]
@@ -946,6 +977,17 @@ def test_a_run_that_holds_a_derived_item_starts_one_afresh_under_its_other_name(
     for key, source in ("sum", "k"), ("profile", "sum"):
         moving.client.put(owner, ["{owner}", "old"], key, {}, ttl=60, derived_from=[(["{owner}", "old"], source)])
     chain(node).invoke({})
+
+
+def test_a_config_can_be_pickled_and_its_copy_keeps_the_run(store, home, owner):
+    def node(_, config):
+        assert pickle.loads(pickle.dumps(config)).keys() == config.keys()
+        store.search(home)
+        store.client.erase_owner(owner)
+        elsewhere(RunnableLambda(lambda _: store.put(home, "summary", {})).invoke, {}, copy.deepcopy(config))
+
+    with pytest.raises(StaleEpochError):
+        RunnableLambda(node).invoke({})
 
 
 def test_a_config_may_have_none_for_its_configurable():

@@ -17,7 +17,10 @@ export function encode(request: object): Json {
     }
     body[name.replace(/[A-Z]/g, (letter) => "_" + letter.toLowerCase())] = name === "embedding" ? pack(field) : field;
   }
-  if (Array.isArray(body.namespace)) body.namespace = body.namespace.slice(); // the reply is held against it later
+  // The reply is held against the name later, so it is kept as it is sent: a key may be a Date, for example.
+  for (const part of ["owner", "namespace", "key"]) {
+    if (typeof body[part] === "object") body[part] = JSON.parse(JSON.stringify(body[part]));
+  }
   if (Array.isArray(body.more_embeddings)) body.more_embeddings = body.more_embeddings.map(pack);
   return body;
 }

@@ -21,6 +21,16 @@ test("a value comes back", async () => {
   assert.equal((await lethe.get(newName())).memory, null);
 });
 
+test("a name may be made of what JSON turns into strings", async () => {
+  const [owner, key] = [newOwner(), new Date()];
+  const place = { owner: { toJSON: () => owner }, namespace: ["a", new URL("lethe:label")] };
+  await lethe.put({ ...place, key, value: 1, ttlSeconds: 60 });
+  assert.equal((await lethe.get({ ...place, key })).memory.value, 1);
+  assert.deepEqual(keys((await lethe.list(place)).memories), [key.toJSON()]);
+  const [found] = await lethe.batch({ owner: place.owner, operations: [{ get: { namespace: place.namespace, key } }] });
+  assert.equal(found.memory.value, 1);
+});
+
 test("lifetimes", async () => {
   const [name, expiresAt] = [newName(), new Date(Date.now() + 86_400_000)];
   assert.deepEqual((await lethe.put({ ...name, value: 1, expiresAt })).expiresAt, expiresAt);

@@ -435,6 +435,26 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     await assert.rejects(chain(nodes).invoke({}), StaleEpochError);
   });
 
+  test(`floor ${floor}: a read beside its delete does not keep an item from starting afresh`, async () => {
+    for (const [hasRead, read] of [false, true].flatMap((has) => ["get", "search"].map((read) => [has, read]))) {
+      const { home, ancestors } = await withFact();
+      async function node(given) {
+        if (hasRead) await given.get(home, "a");
+        await Promise.all([read === "get" ? given.get(home, "fact") : given.search(home), given.delete(home, "fact")]);
+        await given.put(home, "fact", {});
+      }
+      await chain([node], { store }).invoke({});
+      assert.deepEqual(await ancestors(), []);
+    }
+  });
+
+  test(`floor ${floor}: an item that is read after the run's delete is held again`, async () => {
+    const { home, rederive, ancestors } = await withFact();
+    const [remove, read] = [() => store.delete(home, "fact"), () => store.get(home, "fact")];
+    await chain([remove, () => rederive("a"), read, () => rederive(), () => store.put(home, "fact", {})]).invoke({});
+    assert.deepEqual(await ancestors(), ["a"]);
+  });
+
   test(`floor ${floor}: a search beside a put of its derived item comes first`, async () => {
     const { home } = await withFact();
     const put = { namespace: home, key: "fact", value: {} };

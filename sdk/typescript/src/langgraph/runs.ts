@@ -80,8 +80,10 @@ interface Reading {
   epoch: number;
   /** It was given out no later than that epoch. */
   revision: number;
-  /** The run's own, by the epochs that they made. */
-  deletes: Map<number, string>;
+  /** The epochs that the run's own deletes made. */
+  deletes: Set<number>;
+  /** The last of those for each item. */
+  deletedAt: Map<string, number>;
   items: Map<string, Item>;
   /** The first epoch of each, also once it is deleted. */
   seen: Map<string, t.Basis>;
@@ -115,22 +117,31 @@ const nameIn = ({ aliases }: Reading, name: t.Name) => aliases.get(nameOf(name))
 const copiedBy = (put: PutOf, reading?: Reading) =>
   put.keepSources ? reading?.items.get(nameIn(reading, put)) : undefined;
 
-function note({ items }: Reading, name: string, item: Item): void {
+/** The run's delete ends the reads from before it, also those that are noted later. */
+function note({ items, deletedAt }: Reading, name: string, item: Item): void {
   const known = items.get(name);
-  items.set(name, known ? joined(known, item) : item);
+  if (item.lastReadAt >= (deletedAt.get(name) ?? 0)) items.set(name, known ? joined(known, item) : item);
 }
 
-/** Takes the two for one item from now on. The run's delete by either has ended the reads before it. */
+function noteDelete(reading: Reading, deleted: t.Name, epoch: number): void {
+  const [{ items, deletedAt }, name] = [reading, nameIn(reading, deleted)];
+  const item = items.get(name);
+  deletedAt.set(name, Math.max(epoch, deletedAt.get(name) ?? 0));
+  items.delete(name);
+  if (item) note(reading, name, item);
+}
+
+/** Takes the two for one item from now on. */
 function unite(reading: Reading, alias: t.Name, read: t.Name): void {
-  const { aliases, deletes, items } = reading;
+  const { aliases, deletedAt, items } = reading;
   const name = nameIn(reading, read);
   const both = new Set([nameIn(reading, alias), name]);
   for (const [each, of] of aliases) if (both.has(of)) aliases.set(each, name);
   aliases.set(nameOf(alias), name);
-  const deletedAt = Math.max(0, ...[...deletes].flatMap(([epoch, each]) => (both.has(each) ? epoch : [])));
+  deletedAt.set(name, Math.max(...[...both].map((each) => deletedAt.get(each) ?? 0)));
   const held = [...both].flatMap((each) => items.get(each) ?? []).sort((a, b) => a.revision - b.revision);
   for (const each of both) items.delete(each);
-  for (const item of held) if (item.lastReadAt >= deletedAt) note(reading, name, item);
+  for (const item of held) note(reading, name, item);
 }
 
 export class Run {
@@ -149,6 +160,8 @@ export class Guard {
   /** By name. A renamed owner's names share one. */
   readonly #owners = new Map<string, Reading>();
   readonly #byId: Map<string | undefined, Reading>;
+  /** Deletes that were answered before any read of their owner. */
+  readonly #early = new Map<string, t.Basis[]>();
 
   /** The set has the run's batches with deletes that are under way. */
   constructor(
@@ -163,7 +176,8 @@ export class Guard {
     const known = this.#byId.get(ownerId) ?? this.#owners.get(owner);
     const reading: Reading = known ?? {
       ...start,
-      deletes: new Map(),
+      deletes: new Set(),
+      deletedAt: new Map(),
       items: new Map(),
       seen: new Map(),
       aliases: new Map(),
@@ -171,6 +185,8 @@ export class Guard {
     this.#owners.set(owner, reading);
     if (ownerId) this.#byId.set(ownerId, reading);
     if (epoch < reading.first) Object.assign(reading, start); // an earlier read was slower
+    for (const deleted of this.#early.get(owner) ?? []) noteDelete(reading, deleted, deleted.epoch);
+    this.#early.delete(owner);
     for (const memory of memories) {
       const [name, { namespace, key, revision }] = [nameOf(memory), memory];
       note(reading, nameIn(reading, memory), itemOf(memory, epoch));
@@ -243,10 +259,14 @@ export class Guard {
 
   wrote(owner: string, op: t.Operation, result: unknown): void {
     const reading = this.#owners.get(owner);
+    if (!reading && "erase" in op) {
+      if (!this.#early.has(owner)) this.#early.set(owner, []);
+      this.#early.get(owner)!.push({ ...op.erase, epoch: (result as t.Erased).epoch });
+    }
     if (!reading) return;
     if ("erase" in op) {
-      reading.items.delete(nameIn(reading, op.erase));
-      reading.deletes.set((result as t.Erased).epoch, nameIn(reading, op.erase));
+      noteDelete(reading, op.erase, (result as t.Erased).epoch);
+      reading.deletes.add((result as t.Erased).epoch);
     } else if ("put" in op && op.put.ifOwnerEpoch !== undefined) {
       const { epoch, revision } = result as t.Written;
       reading.epoch = Math.max(reading.epoch, epoch);

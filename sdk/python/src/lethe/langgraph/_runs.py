@@ -85,7 +85,8 @@ class _Reading:
     first: int  # the epoch of its first read
     epoch: int  # the owner was not erased between that one and this
     revision: int = 0  # it was given out no later than that epoch
-    deletes: dict[int, _Name] = field(default_factory=dict)  # the run's own, by the epochs that they made
+    deletes: set[int] = field(default_factory=set)  # the epochs that the run's own made
+    deleted_at: dict[_Name, int] = field(default_factory=dict)  # the last of those for each item
     items: dict[_Name, _Item] = field(default_factory=dict)
     seen: dict[_Name, int] = field(default_factory=dict)  # the first epoch of each, also once deleted
     aliases: dict[_Name, _Name] = field(default_factory=dict)  # names that a re-key has given to those of items
@@ -98,17 +99,23 @@ class _Reading:
         return self.items.get(self.name_of(put)) if put.keep_sources else None
 
     def note(self, name: _Name, item: _Item) -> None:
-        self.items[name] = self.items[name].joined(item) if name in self.items else item
+        """The run's delete ends the reads from before it, also those that are noted later."""
+        if item.last_read_at >= self.deleted_at.get(name, 0):
+            self.items[name] = self.items[name].joined(item) if name in self.items else item
+
+    def note_delete(self, name: _Name, epoch: int) -> None:
+        self.deleted_at[name] = max(epoch, self.deleted_at.get(name, 0))
+        if item := self.items.pop(name, None):
+            self.note(name, item)
 
     def unite(self, alias: _Name, name: _Name) -> None:
-        """Takes the two for one item from now on. The run's delete by either has ended the reads before it."""
+        """Takes the two for one item from now on."""
         both = {self.aliases.get(each, each) for each in (alias, name)}
         name = self.aliases.get(name, name)
         self.aliases |= {each: name for each in (alias, *self.aliases) if self.aliases.get(each, each) in both}
-        deleted_at = max((epoch for epoch, each in self.deletes.items() if each in both), default=0)
+        self.deleted_at[name] = max(self.deleted_at.get(each, 0) for each in both)
         for item in sorted((self.items.pop(each) for each in both & self.items.keys()), key=lambda it: it.revision):
-            if item.last_read_at >= deleted_at:
-                self.note(name, item)
+            self.note(name, item)
 
     def basis(self) -> tuple[list[Basis], int | None]:
         """Of too many items, the first of each namespace stands for the plain ones. Only a re-key can part them.
@@ -133,6 +140,14 @@ class Run:
         self._lock = threading.Lock()
         self._deleting: set[object] = set()
 
+    # A config carries its run. A copy of the config stays in it, and one in another process cannot.
+
+    def __deepcopy__(self, _: object) -> "Run":
+        return self
+
+    def __reduce__(self) -> tuple[type["Run"], tuple[()]]:
+        return Run, ()
+
     def through(self, client: Lethe) -> "Guard":
         return self._guards.setdefault(client, Guard(self._by_id, self._lock, self._deleting))
 
@@ -142,6 +157,7 @@ class Guard:
 
     def __init__(self, by_id: dict[str | None, _Reading], lock: threading.Lock, deleting: set[object]) -> None:
         self._owners: dict[str, _Reading] = {}  # by name; a renamed owner's names share one
+        self._early: dict[str, list[tuple[EraseKey, int]]] = {}  # deletes that were answered before any read
         self._by_id, self._lock = by_id, lock
         self.deleting = deleting  # a token for each of the run's batches with deletes that is under way
 
@@ -154,6 +170,8 @@ class Guard:
                 self._by_id[reply.owner_id] = reading
             if epoch < reading.first:  # an earlier read was slower
                 reading.first, reading.epoch, reading.revision = epoch, epoch, 0
+            for delete, made in self._early.pop(owner, ()):
+                reading.note_delete(reading.name_of(delete), made)
             for memory in memories:
                 name = memory.namespace, memory.key
                 reading.note(reading.name_of(memory), _Item.of(memory, epoch))
@@ -247,10 +265,12 @@ class Guard:
     def wrote(self, owner: str, op: Operation, result: Any) -> None:
         with self._lock:
             if not (reading := self._owners.get(owner)):
+                if isinstance(op, EraseKey):
+                    self._early.setdefault(owner, []).append((op, result.epoch))
                 return
             if isinstance(op, EraseKey):
-                reading.items.pop(reading.name_of(op), None)
-                reading.deletes[result.epoch] = reading.name_of(op)
+                reading.note_delete(reading.name_of(op), result.epoch)
+                reading.deletes.add(result.epoch)
             elif isinstance(op, Put) and op.if_owner_epoch is not None:
                 reading.epoch = max(reading.epoch, result.epoch)
                 reading.revision = max(reading.revision, result.revision)
