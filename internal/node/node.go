@@ -69,8 +69,8 @@ type Config struct {
 	VoidedCount func() *uint64
 	// CountElsewhere is what the witness of another directory holds, if the node has last run from that one.
 	CountElsewhere *uint64
-	// Arrival keeps the count with which a store last came to another directory, and went on there. It may be nil.
-	Arrival Witness
+	// Arrivals may be nil.
+	Arrivals Arrivals
 }
 
 // A Host is a node's world. Its methods are safe for concurrent use.

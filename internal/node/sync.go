@@ -26,6 +26,12 @@ type Witness interface {
 	Store(count uint64)
 }
 
+// Arrivals are the counts with which stores have come to another directory, and gone on there.
+type Arrivals interface {
+	Has(count uint64) bool
+	Add(count uint64) error
+}
+
 // syncer makes log writes durable with one sync at a time for all groups.
 type syncer struct {
 	witness     Witness
@@ -74,7 +80,7 @@ func (n *Node) openSyncer(witness Witness) error {
 		if count, stored := storedSyncCount(r); stored {
 			s.diskCurrent = ok && fits(r, count, witnessed)
 			movedHere = n.cfg.CountElsewhere != nil && fits(r, count, *n.cfg.CountElsewhere)
-			leftBehind = voided && n.wentOnFrom(count)
+			leftBehind = voided && n.cfg.Arrivals != nil && n.cfg.Arrivals.Has(count)
 			if !s.diskCurrent {
 				s.arrivedWith = &count
 			}
@@ -101,15 +107,6 @@ func fits(r kv.Reader, count, witnessed uint64) bool {
 	return count-witnessed <= 1 || bytes.Equal(r.Get(layout.NodeStartCount.Key()), countBytes(witnessed))
 }
 
-// wentOnFrom reports whether a copy of the store with this count has run since.
-func (n *Node) wentOnFrom(count uint64) bool {
-	if n.cfg.Arrival == nil {
-		return false
-	}
-	arrived, ok := n.cfg.Arrival.Load()
-	return ok && arrived == count
-}
-
 func countBytes(count uint64) []byte { return binary.BigEndian.AppendUint64(nil, count) }
 
 // startSyncer runs once every replica has noted whether it must rejoin.
@@ -122,8 +119,8 @@ func (n *Node) startSyncer() error {
 		return err
 	}
 	n.syncer.witness.Store(n.syncer.count)
-	if count := n.syncer.arrivedWith; count != nil && n.cfg.Arrival != nil {
-		n.cfg.Arrival.Store(*count) // only now has this disk another count
+	if count := n.syncer.arrivedWith; count != nil && n.cfg.Arrivals != nil {
+		return n.cfg.Arrivals.Add(*count) // only now has this disk another count
 	}
 	return nil
 }

@@ -6,15 +6,20 @@ With the copy renamed to the original's path, it exited with "the store lacks wr
 **Cause.** The store was compared only with the count that its path last had.
 
 **Fix.** A store is not behind if it fits the witness that the node last ran with. And a start in a directory that is new to the store notes the count that it came with,
-in a file `-latest-arrival` for the address and id. A store that still has that count, after the node has run elsewhere, is behind. Neither rule vouches for a disk.
+in a file `-latest-arrival` for the address and id. At first that held one count, and a new store at the address deleted it; now it is a list, and stays. A store that still has that count, after the node has run elsewhere, is behind. Neither rule vouches for a disk.
 
 **Cost.** One more small file in the witness folder. To go back to the original after a trial on a copy, the operator must delete the files that the message names.
 An older binary does not note where it ran, so a copy that the new binary last ran on is not refused at a path where an older one has run since (by reading).
 
-**Still open.** The original is served if the note is missing or has been replaced: the copy was not of its last state, or ran at another address, on another machine or on an older binary; or a reboot or a third directory came between.
-`TestALoneNodeRefusesItsOriginalThoughAnotherClusterRanBetween` shows the last.
+**Still open.** The original is served if it has no such note. `TestALoneNodeRefusesItsOriginalAfterAReboot` shows the first row.
+
+| The copy | Why no fix exists |
+|---|---|
+| Ran before a reboot, on another machine or on an older binary | The original's directory and the witness folder hold what they would if that copy had never run, or had been another cluster. A lone node has nobody to ask. |
+| Ran at another address | So does a staging copy, beside which the original must go on. |
+| Was not of the original's last state | Each then has writes that the other lacks, so to refuse the original would lose the others. |
 
 **Options not taken.** To refuse whenever the last witness does not fit would stop two clusters from taking turns at one address.
 To mark the original's witness from the copy, at any address, would stop an original that runs beside a staging copy.
 
-**Tests.** `TestALoneNodeServesItsCurrentCopyAtTheOriginalsPath`, `TestALoneNodeRefusesTheOriginalOfACopyThatHasRun` and, as a control, `TestALoneNodeServesAfterAnotherClusterHasHadItsAddress` in `internal/io/server`.
+**Tests.** `TestALoneNodeServesItsCurrentCopyAtTheOriginalsPath`, `TestALoneNodeRefusesTheOriginalOfACopyThatHasRun`, `TestALoneNodeRefusesItsOriginalThoughAnotherClusterRanBetween` and, as a control, `TestALoneNodeServesAfterAnotherClusterHasHadItsAddress` in `internal/io/server`.

@@ -131,12 +131,19 @@ func (d diary) runAnotherCluster(p *dev.Process) {
 }
 
 func TestALoneNodeRefusesItsOriginalThoughAnotherClusterRanBetween(t *testing.T) {
+	d, p := loneNode(t)
+	original, _ := d.goOnInACopy(p)
+	d.runAnotherCluster(p)
+	d.refusesOn(p, original)
+}
+
+func TestALoneNodeRefusesItsOriginalAfterAReboot(t *testing.T) {
 	if openbug.Reproduces(t, "serves the directory that it had left") {
 		return
 	}
 	d, p := loneNode(t)
 	original, _ := d.goOnInACopy(p)
-	d.runAnotherCluster(p)
+	d.must(p.ForgetWitness())
 	d.refusesOn(p, original)
 }
 

@@ -78,7 +78,7 @@ func serve(ctx context.Context, cfg Config) error {
 		return counter.HeedOthers(cfg.Node.ID)
 	}
 	cfg.Node.VoidedCount = counter.Voided
-	cfg.Node.CountElsewhere, cfg.Node.Arrival = counter.Elsewhere, counter.Arrival
+	cfg.Node.CountElsewhere, cfg.Node.Arrivals = counter.Elsewhere, counter.Arrivals
 	cfg.Node.CacheBytes = shares.owners
 	cfg.Node.Cores = cores()
 	if cfg.Metrics != nil {

@@ -28,8 +28,8 @@ type Witness struct {
 
 	// Elsewhere is the count of the other directory that the node has last run from, or nil.
 	Elsewhere *uint64
-	// Arrival keeps the count with which a store was last started at this address in a directory that was new to it.
-	Arrival *Witness
+	// Arrivals are those at this node's address.
+	Arrivals Arrivals
 }
 
 type page struct {
@@ -63,8 +63,6 @@ func latestPath(folder, address string, id wire.NodeID) string {
 	return pathOf(folder, address, id) + "-latest"
 }
 
-const arrivalSuffix = "-arrival"
-
 // nameOf returns what the file at latestPath holds.
 func nameOf(path string) uint64 { return xxhash.Sum64String(filepath.Base(path)) }
 
@@ -97,9 +95,7 @@ func Take(folder, dataDir, address string, id wire.NodeID) (*Witness, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.Arrival, err = Open(latest.path + arrivalSuffix); err != nil {
-		return nil, err
-	}
+	w.Arrivals = Arrivals(latest.path + arrivalSuffix)
 	if last, ok := latest.Load(); ok && last != nameOf(path) {
 		w.void()
 		w.Elsewhere = w.countOfOther(id, last)
@@ -117,15 +113,14 @@ func (w *Witness) countOfOther(id wire.NodeID, name uint64) *uint64 {
 	return nil
 }
 
-// Forget takes a stopped node's witness from it, as a reboot would.
+// Forget takes a stopped node's witness from it, as a reboot would. The Arrivals stay, since they are of other stores too.
 func Forget(folder, dataDir, address string, id wire.NodeID) error {
 	path, err := Path(folder, dataDir, id)
 	if err != nil {
 		return err
 	}
-	latest := latestPath(folder, address, id)
 	// RemoveAll does not mind if there is none.
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+othersSuffix), os.RemoveAll(latest), os.RemoveAll(latest+arrivalSuffix))
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+othersSuffix), os.RemoveAll(latestPath(folder, address, id)))
 }
 
 // Open maps the file at path for the rest of the process's life. It makes the
