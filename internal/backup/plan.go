@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -23,13 +24,10 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	if err != nil {
 		return nil, nil, err
 	}
-	for _, candidate := range slices.Backward(kept) {
-		if backup == 0 && candidate.Complete {
-			backup = candidate.Time
-		}
-	}
 	if backup == 0 {
-		return nil, nil, errors.New("the target holds no complete backup")
+		if backup, err = newest(b, kept); err != nil {
+			return nil, nil, err
+		}
 	}
 	s, err := openSource(b, backup, claim)
 	if err != nil {
@@ -81,6 +79,24 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 		err = b.Swap(cutName(claim), nil, pack(cutName(claim), wire.JSON(s.last.reached)))
 	}
 	return plan, kept, err
+}
+
+// newest passes over a backup that was never finished, but not one that has been damaged since.
+func newest(b Bucket, kept []wire.Backup) (memory.Time, error) {
+	for _, candidate := range slices.Backward(kept) {
+		if candidate.Complete {
+			return candidate.Time, nil
+		}
+		name := backupPrefix(candidate.Time) + manifestName
+		found, err := b.Get(name)
+		if err != nil {
+			return 0, err
+		}
+		if _, err := unpack(name, found[0]); errors.Is(err, ErrDamaged) && !bytes.HasPrefix(found[0], []byte(placeholderMagic)) {
+			return 0, fmt.Errorf("%w; repair it, or name an older backup with --backup", err)
+		}
+	}
+	return 0, errors.New("the target holds no complete backup")
 }
 
 // takeFurthest moves each rule on to where a shard had got. Orders only move

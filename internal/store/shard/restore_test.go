@@ -14,6 +14,25 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+func TestADamagedManifestIsNotPassedOverUnasked(t *testing.T) {
+	k := newKept(t)
+	k.putAll("a/1")
+	older := k.backUp()
+	k.putAll("a/2")
+	k.backUp()
+	manifest := must(k.target.List(backup.BackupsPrefix))[1] + "manifest"
+	whole := must(k.target.Get(manifest))[0]
+
+	must(0, k.target.Put(manifest, whole[:len(whole)-1]))
+	if _, err := k.restore(0, wire.Everywhere, math.MaxInt); err == nil || !strings.Contains(err.Error(), manifest+" is damaged") {
+		t.Errorf("a restore of the newest backup: %v", err)
+	}
+	must(k.restore(older, wire.Everywhere, math.MaxInt)).holds("ana", "a/1")
+
+	must(0, k.target.Put(manifest, []byte("lethe placeholder 0000000000000001\n"))) // it was never finished
+	must(k.restore(0, wire.Everywhere, math.MaxInt)).holds("ana", "a/1")
+}
+
 func TestABackupThatARestorePassedOverIsRefused(t *testing.T) {
 	k := newKept(t)
 	k.putAll("a/1")
