@@ -182,27 +182,51 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	for _, note := range l.owner.erases {
 		l.queued = append(l.queued, item{kind: evidenceItem, place: owner.place, epoch: note.Epoch, evidence: erase.Evidence{Time: note.Time, Scope: note.Scope}})
 	}
-	if !l.Version2 {
-		l.queueShortened(asDeadlines(p.notes[owner.place]))
+	if l.Version2 {
+		return nil
 	}
-	return nil
+	l.shortened = map[memory.Hash]bool{}
+	if at := p.lastEraseOfLostCopy(owner.place); at != 0 {
+		l.shortened[erase.LostCopies] = true
+		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
+			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: erase.Imported{UpdatedAt: at}})
+	}
+	return l.queueShortened(asDeadlines(p.notes[owner.place]))
+}
+
+// lastEraseOfLostCopy returns the time for erase.LostCopies, or zero. Store version 3 notes no imports, so there any erase counts.
+func (p *partReader) lastEraseOfLostCopy(place memory.Hash) (at memory.Time) {
+	imported := slices.ContainsFunc(p.eras, func(e *era) bool { return e.Fences.Store == memory.StrictVersion })
+	for _, note := range p.notes[place] {
+		if imported = imported || note.Rekeyed; imported && note.Epoch != 0 {
+			at = note.Time
+		}
+	}
+	return at
 }
 
 // queueShortened keeps out the lines that are older than a write which brought their
 // record's deadline forward, or gave it a source that may have been erased. They may have
 // been imported since the backup, and the evidence of that is lost.
-func (l *Loader) queueShortened(notes []Note) {
-	l.shortened = map[memory.Hash]bool{}
+func (l *Loader) queueShortened(notes []Note) error {
+	first := true
 	for _, note := range slices.Backward(notes) {
 		if note.Deadline == 0 || l.shortened[note.Scope] {
 			continue
 		}
-		if len(l.shortened) == 0 {
+		if first {
 			l.queued = append(l.queued, item{kind: importsItem, place: note.Place, imports: erase.Imports{First: note.Time}})
 		}
-		l.shortened[note.Scope] = true
-		l.queued = append(l.queued, item{kind: importedItem, place: note.Place, scope: note.Scope, imported: erase.Imported{UpdatedAt: note.Time - 1}})
+		l.shortened[note.Scope], first = true, false
+		evidence := erase.Imported{UpdatedAt: note.Time - 1}
+		if note.Evidence != nil && codec.Decode(note.Evidence, &evidence) != nil {
+			return fmt.Errorf("a note of the owner at %s %w", note.Place, ErrDamaged)
+		}
+		it := importedItemOf(note.Scope, evidence)
+		it.place = note.Place
+		l.queued = append(l.queued, it)
 	}
+	return nil
 }
 
 func (l *Loader) add(it item) { l.load.Items = codec.Append(l.load.Items, &it) }

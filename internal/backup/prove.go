@@ -109,6 +109,8 @@ func asDeadlines(notes []Note) (settled []Note) {
 	var nextErase memory.Time
 	for _, note := range slices.Backward(notes) {
 		switch {
+		case note.Rekeyed:
+			continue
 		case !note.Derived:
 		case note.Epoch != 0:
 			nextErase = note.Time

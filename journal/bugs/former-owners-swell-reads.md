@@ -5,7 +5,8 @@ and a batch of 300 gets then got `too_large`, a page held 17 memories, and the e
 
 **Cause.** Since the names are [kept for the owner](former-owners-lost-in-a-third-cluster.md), `trailOf` adds them all to each record that is read with its embedding.
 
-**Not fixed.** It was found too late, so no fix was tried. The one to try: send the list once in a reply, and only to a reader that exports. That changes the protocol.
+**Not fixed.** No small fix was found, and none was run. To send the list once between node and client would pass the test, but the gateway would still write it for each memory, and nothing would bound that: 256 MiB for 1,000 gets.
+So it must go once in an HTTP reply, or only to a reader that exports. That changes the API, and each program that builds lines.
 Leaving the trail out of searches would not help batches, and a line made from such a result would lack its former owners.
 
 **Test.** `shard.TestManyFormerOwnersDoNotSwellReadsWithEmbeddings` is expected to fail.

@@ -6,7 +6,7 @@ Import the second file, erase the copy or let it expire, and import the first. T
 **Cause.** Without a pedigree only times tie two names together, and the rule took the copy for the earlier write.
 
 **Why the model missed it.** It re-keyed all clusters at once whenever lines could lack pedigrees, so no such line ever came under a strange name.
-`TestASourceThatReKeysAloneRevivesNothing` now lets a source re-key alone, at each pair of floors. The model also allows a refusal of a line from an older file than a copy that went.
+`TestASourceThatReKeysAloneRevivesNothing` now lets a source re-key alone, at each pair of floors. The model allows a refusal of a line from an older file than a copy that went, unless both have pedigrees.
 
 **Fix.** A line also fits a later write that came in a later export. The pages of one file are read and imported in order, so a move never meets that, unless it is [imported in parts](file-imported-in-parts.md).
 
@@ -24,15 +24,29 @@ Batches that change memories under known names may now read the owner's evidence
 
 **Not taken.** To ask that the copy's write followed the line's export. That needs slack for writes in flight, and then one short-lived memory could stop a move.
 
-## Still open
+**Tests.** `TestACopyThatWentStaysOutInEveryOrderOfTwoFiles` and those after it in `import_rekeyed_test.go`.
 
-These were argued, and no fix was run. In the first three, the line and the evidence look the same as in an import that must succeed.
+## A large owner's line under a known name
 
-| Case | The import that looks the same |
-|---|---|
-| Both files are of version 2, with a touch between | One file, in which a memory goes during the move. The two lines share no field. |
-| The older write comes in a third cluster's later export | A later page of a cluster that has merged several files. Evidence of floor 3 does not name the exporter. |
-| A restore has lost the copy's import | Any import of older memories after a restore and an erase. A note of each import at the backup's target would tell them apart. |
-| The name has had an import, and the owner has over 16,000 to 32,000 copies | None. The leader's search would first have to judge each line, or it would refuse a file that is imported twice. |
+**How it showed.** The fixer of the above found it by reasoning. With 34,000 copies and three files, the second file's erased value was back, on real processes too.
 
-**Tests.** `TestACopyThatWentStaysOutInEveryOrderOfTwoFiles` and those after it in `import_rekeyed_test.go`. The open cases are four marked tests in `import_open_test.go`.
+**Cause.** The leader's search took only new names, so that it would not refuse a file that is imported twice.
+
+**Fix.** It also takes a line under a known name, if that is later than all that is here under it, and holds it only against copies from later exports.
+A sibling, found by reasoning, held for owners of any size: the copy had a pedigree, and the older line none. The owner's latest export now counts each copy that may have been re-keyed.
+
+**Cost.** Such a batch reads all the owner's evidence; at floor 3, so do the changed lines of a later file. The search does not look at erases, so a large owner's line from an older page or file can get `conflict` where it was skipped as `erased`.
+
+**Tests.** `TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport`, `TestALargeOwnerTakesALaterFileTwiceThoughCopiesHaveGone` and `TestACopyWithAPedigreeStaysOutOfAnOlderFileWithoutOneWhoseNameHasHadAnImport`.
+
+[A restore](restore-loses-a-re-keyed-copy.md) and [a third cluster](copy-comes-by-two-ways.md) have entries of their own.
+
+## Still open, with no fix: two files of version 2
+
+A source exports `notes/1`, and its copy is erased here. In one history the source touches it and re-keys it to `archive/1`. In the other it puts a new `archive/1`.
+`TestATouchAndAReKeyOfVersion2LookLikeANewMemory` shows the same bytes in both lines and both shards, and the docs promise that a later export brings the second.
+
+The attempt was to let such a line fit every copy of version 2 that has gone. It kept the erased memory out, and refused the twin. That is worse: after one erase or expiry, it would refuse the rest of the owner's first move and each new memory of every later file.
+The only way on would be to remove `origin`, which makes a line of version 2 a plain put that no erase keeps out. A hash of the value would tell most twins apart, but would outlast the erase, and a re-key of fields changes it.
+
+`TestAnErasedCopyOfVersion2StaysOutThoughItIsTouchedAndReKeyed` is expected to fail.

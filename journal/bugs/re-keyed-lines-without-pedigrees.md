@@ -21,7 +21,7 @@ Floor 3 refuses an expired line that has replaced a write, so no import succeeds
 **An owner with more than 32,768 keys of evidence** is too large for an entry. After an erase such lines are refused. Without one, [the leader searches](expired-copy-of-a-large-owner.md).
 
 **No fix at floor 3 for an older file after an expired replacement.** Version 3 stores nothing for a line that has expired, and no version stores anything for one that it refuses. So a cluster that was offered the replacement
-has the same bytes as one that never was, and there the older line must come in. A trace would have to be an entry that version 3 applies alike, and that has only two which leave one. An erase takes what was derived from the name, and fails other writers' `if_epoch`.
+has the same bytes as one that never was, and there the older line must come in. `TestAtFloor3AnExpiredReplacementLeavesNoTrace` shows the same bytes as after another memory's expired line. To refuse both is to refuse a first move into an empty cluster at floor 3. A trace would have to be an entry that version 3 applies alike, and that has only two which leave one. An erase takes what was derived from the name, and fails other writers' `if_epoch`.
 The other is a saved line. That was tried on a shard in process, with a deadline one microsecond after its entry. The older line then stayed out, but two things broke.
 A read by a clock that was 1 s behind, as a next leader's may be, showed the expired value. And version 3's evidence cannot say that a line came too late, so a later export of a memory that its source had renewed was refused, at floor 4 too.
 

@@ -22,7 +22,7 @@ A cluster below floor 4 refuses such lines until it has the same re-key.
 
 **Still open, with no fix.** A file from below floor 4 has no former names. Let owners move one by one: B imports A's `ana`, with her record `profile`, and erases her.
 In one history A touches that record, and renames `ana` to `x`. In the other, A has another owner `x`, whose own `profile` is older than ana's last put, and is put anew.
-B keeps no value of ana's, and on two shards in process the line for `x` had the same bytes in both. It must stay out in the first and come in in the second.
+B keeps no value of ana's, and `TestARenamedOwnerOfVersion3LooksLikeAnother` shows the same bytes in both lines and both shards. It must stay out in the first and come in in the second.
 A refusal would be sound, but the second is an ordinary move with no re-key in it: one erase would stop every later owner who has such a record. B would also have to search all its shards for each new owner.
 A new binary at floor 3 could list the names, but version 3 refuses a line with a field that it does not know, and both must read each other's files there.
 `TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwnerAtFloor3` is expected to fail.

@@ -100,6 +100,7 @@ type party struct {
 	era     int // its namespace is n0, then n1, and so on
 	keys    map[string]*keyPast
 	stays   map[string]*stay // by content
+	sources [][]memory.Hash  // the clusters of each line from elsewhere that was saved or had expired
 	crossed bool             // it has had a line from another era
 }
 
@@ -323,7 +324,10 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 	saved, expired := o.got == "saved", o.got == "expired" && foreign && !o.isLive
 	if saved || expired && o.wasLive && o.before[content].ExpiresAt > p.now {
 		s := cmp.Or(o.stay, new(stay))
-		s.barred, s.refreshedAt, s.line, p.stays[content] = false, max(s.refreshedAt, o.renewed), l, s
+		s.barred, s.refreshedAt, s.line, p.stays[content] = false, max(s.refreshedAt, o.renewed), p.asJudged(l), s
+	}
+	if foreign && (saved || expired) {
+		p.sources = append(p.sources, l.Clusters)
 	}
 	if saved || expired {
 		o.past.newest, o.past.updatedAt = max(o.past.newest, o.written), max(o.past.updatedAt, l.UpdatedAt)
@@ -349,13 +353,41 @@ func (x *exchange) checkRefusal(o *offering) {
 // mayBeCopyThatWent reports whether, for all that floor 3 tells, the line is a touch and a re-key of a
 // copy that is no longer here as it came.
 func (o *offering) mayBeCopyThatWent() bool {
+	l := o.asJudged(o.line.Line)
 	for content, s := range o.stays {
 		_, live := o.before[content]
-		if l := o.line.Line; s.line != nil && (!live || s.touchedAt != 0 || s.barred) && l.CreatedAt <= s.line.UpdatedAt && (s.line.UpdatedAt < l.UpdatedAt || l.ExportedAt < s.line.ExportedAt) {
+		if s.line == nil || live && !s.barred || l.CreatedAt > s.line.UpdatedAt {
+			continue
+		}
+		older := l.ExportedAt < s.line.ExportedAt || o.hasTwoWays()
+		touched := s.line.UpdatedAt < l.UpdatedAt && l.ExportedAt != s.line.ExportedAt
+		switch p := l.Pedigree; {
+		case p == nil:
+		case s.line.Pedigree != nil, p.WrittenAt > s.line.ExportedAt:
+			continue
+		case !p.Rekeyed:
+			touched = false
+		}
+		if older || touched {
 			return true
 		}
 	}
 	return false
+}
+
+// asJudged returns a line without its pedigree, if the party keeps none.
+func (p *party) asJudged(line *wire.Line) *wire.Line {
+	if p.state.StoreFence() < memory.MendedVersion {
+		return line.InVersion3()
+	}
+	return line
+}
+
+// hasTwoWays reports whether the lines, with this one, are from two clusters, and one of them had imported the owner.
+func (o *offering) hasTwoWays() bool {
+	clusters := o.line.Line.Clusters
+	return slices.ContainsFunc(o.sources, func(from []memory.Hash) bool { return from[0] != clusters[0] }) &&
+		(len(clusters) > 1 || slices.ContainsFunc(o.sources, func(from []memory.Hash) bool { return len(from) > 1 }))
 }
 
 // checkSafety fails if the line has revived or undone anything.

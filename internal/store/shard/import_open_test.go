@@ -73,56 +73,52 @@ func TestAnErasedCopyOfVersion2StaysOutThoughItIsTouchedAndReKeyed(t *testing.T)
 	}
 }
 
-// The third cluster's line is an older write in a later export, as on a later page of one file.
-func TestAnErasedCopyStaysOutOfAThirdClustersFileThoughItsSourceTouchedAndReKeyedIt(t *testing.T) {
+// Its line is an older write in a later export, as when it has merged two files.
+func TestAnErasedCopyStaysOutThoughAThirdClusterExportsItsOlderWriteLater(t *testing.T) {
 	if openbug.Reproduces(t, "the erased memory is back") {
 		return
 	}
-	a, b, c := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.StrictVersion)
+	if b, line := olderWriteRelayedLast(t, true); b.offer(line) == "saved" {
+		t.Error("the erased memory is back")
+	}
+}
+
+// Floor 3 stores the same list of clusters as after a merge of two that are unrelated.
+func TestACopyThatCameThroughAThirdClusterAtFloor3StaysOutOfItsSourcesFile(t *testing.T) {
+	if openbug.Reproduces(t, "the erased memory is back") {
+		return
+	}
+	a, b, c := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.StrictVersion), newSite(t, 3, memory.StrictVersion)
 	a.ok("ana", put("notes/1", "1", forever))
 	c.takes(a.file(), "saved")
-	a.ok("ana", touch("notes/1"))
-	a.rekey("notes", "archive", nil)
-	b.takes(a.file(), "saved")
+	c.ok("ana", touch("notes/1"))
+	c.rekey("notes", "archive", nil)
+	b.takes(c.file(), "saved")
 	b.ok("ana", eraseNamespace("archive"))
 	pass(time.Minute, a, b, c)
-	if b.offer(c.file()[0]); len(b.all()) > 0 {
+	if b.offer(a.file()[0]) == "saved" {
 		t.Error("the erased memory is back")
 	}
 }
 
-// All that is left is an erase of a name which the line has never had.
-func TestAnErasedCopyStaysOutOfAnOlderFileThoughARestoreLostItsImport(t *testing.T) {
-	if openbug.Reproduces(t, "the erased memory is back") {
+// All that is left is a policy on a namespace which the line has never had.
+func TestAReKeyedCopyStaysHiddenThoughARestoreLostItsImport(t *testing.T) {
+	if openbug.Reproduces(t, "the expired memory is back") {
 		return
 	}
-	k, a := newKept(t), newSite(t, 9, memory.MendedVersion)
-	b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
-	b.storeVersion = memory.StoreVersion
-	b.raiseFloor()
-	b.ok("ana", put("other/1", "0", forever))
-	k.backUp()
+	a := newSite(t, 9, memory.StrictVersion)
+	b, restore := backedUpSite(t, memory.MendedVersion)
 	pass(time.Minute, a, b)
 	a.ok("ana", put("notes/1", "1", forever))
-	older := a.file()
-	a.rekey("notes", "archive", nil)
 	b.takes(a.file(), "saved")
-	b.ok("ana", eraseNamespace("archive"))
+	b.setPolicies(wire.Policy{Namespace: ns("notes"), MaxTTLSeconds: 1})
+	b.wait(time.Minute)
+	b.has("0")
+	restore()
+	a.rekey("notes", "archive", nil)
 	pass(time.Minute, a, b)
-	b.bench = k.restored().bench
-	b.storeVersion = memory.StoreVersion
-	if b.offer(older[0]) == "saved" {
-		t.Error("the erased memory is back")
-	}
-}
-
-// The leader's search takes only new names, since it cannot tell which other lines would be saved.
-func TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *testing.T) {
-	if openbug.Reproduces(t, "the erased memory is back") {
-		return
-	}
-	if b := siteWithManyCopies(t); b.offer(threeFiles(b)[0]) == "saved" {
-		t.Error("the erased memory is back")
+	if b.offer(a.file()[0]) == "saved" {
+		t.Error("the expired memory is back")
 	}
 }
 

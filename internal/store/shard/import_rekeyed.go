@@ -31,14 +31,18 @@ type exposedCopy struct {
 
 // mayHaveGoneUnderOtherName reports whether a line with new content may be of the same record as such a copy, which has gone.
 func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
-	line := c.Line
-	knownName := c.imported != nil || hasFirstName(line) // then only a later file can have had another
-	if knownName && !precedesUntracedCopy(im.batch, im.owner.Place(), line) || len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
+	line, place := c.Line, im.owner.Place()
+	if len(line.Clusters) > 0 && isRenamedInFile(c, line.Clusters[0]) {
 		return false
 	}
-	if written := earliestContent(line); !knownName && len(c.names) == 1 && earliestWrite(written) <= memory.Time(im.rules.RevisionBase) && im.mayBeErased(c, written) {
-		return true // a restore may have lost the evidence of its copy
+	knownName := c.imported != nil || hasFirstName(line) // then only a later file can have had another
+	if len(c.names) == 1 && im.mayBeLostCopy(c, knownName) {
+		return true
 	}
+	if knownName && !precedesUntracedCopy(im.batch, place, line) {
+		return false
+	}
+	line = inOrderOfExport(im.batch, place, line)
 	if im.exposed == nil {
 		im.exposed = im.findExposure()
 	}
@@ -49,6 +53,18 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 		}
 	}
 	return im.exposed.tooMany && c.imported == nil
+}
+
+// mayBeLostCopy reports whether an erase may have met a copy of the line whose evidence a restore has lost.
+func (im *importing) mayBeLostCopy(c *candidate, knownName bool) bool {
+	written := earliestContent(c.Line)
+	if earliestWrite(written) > memory.Time(im.rules.RevisionBase) {
+		return false
+	} else if !knownName {
+		return im.mayBeErased(c, written)
+	}
+	lost := importedAs(im.batch, im.owner, erase.LostCopies)
+	return lost != nil && c.Line.Record != memory.Hash{} && earliestWrite(written) <= lost.UpdatedAt
 }
 
 // mayBeSameRecord leaves two pedigrees to wasSavedElsewhere.
@@ -79,35 +95,70 @@ func hasFirstName(line *wire.Line) bool {
 	return p != nil && p.WrittenAt != 0 && !p.Rekeyed
 }
 
-// untracedScope is no name's. Its evidence has the latest export of a copy without a pedigree.
-var untracedScope = memory.Hash{15: 1}
-
 // lastUntracedExport goes by the last import if that evidence is missing, as below store floor 4.
 func lastUntracedExport(r kv.Reader, place memory.Hash) (at memory.Time, noted bool) {
 	var evidence erase.Imported
-	if stored := r.Get(layout.Imported(place, untracedScope)); stored != nil && codec.Decode(stored, &evidence) == nil {
+	if stored := r.Get(layout.Imported(place, erase.UntracedCopies)); stored != nil && codec.Decode(stored, &evidence) == nil {
 		return evidence.ExportedAt, true
 	}
-	var imports erase.Imports
-	if stored := r.Get(layout.Imports(place)); stored != nil && codec.Decode(stored, &imports) == nil && imports.Last != 0 {
-		at = imports.Last.Add(clockError)
+	if last := importsAt(r, place).Last; last != 0 {
+		at = last.Add(clockError)
 	}
 	return at, false
 }
 
-// precedesUntracedCopy reports whether a later file may have brought a line's record under a later name, and left no pedigree.
-func precedesUntracedCopy(r kv.Reader, place memory.Hash, line *wire.Line) bool {
-	at, _ := lastUntracedExport(r, place)
-	return line.Record != memory.Hash{} && line.ExportedAt < at
+// importsAt is importsOf for a caller who has not read the owner. It leaves out what cannot be decoded.
+func importsAt(r kv.Reader, place memory.Hash) (imports erase.Imports) {
+	if codec.Decode(r.Get(layout.Imports(place)), &imports) != nil {
+		return erase.Imports{}
+	}
+	return imports
 }
 
-func (im *importing) noteUntraced(imported *erase.Imported) {
+// inOrderOfExport returns a line as if it had been exported when its content was put, if its record may have come here by two ways.
+// A cluster's later export may hold what another exported long before.
+func inOrderOfExport(r kv.Reader, place memory.Hash, line *wire.Line) *wire.Line {
+	has := func(scope memory.Hash) bool { return r.Get(layout.Imported(place, scope)) != nil }
+	if (len(line.Clusters) > 1 || has(erase.RelayedCopies)) && (hasOtherExporter(line, importsAt(r, place)) || has(erase.MixedCopies)) {
+		line = new(*line)
+		line.ExportedAt = min(line.ExportedAt, earliestWrite(earliestContent(line)))
+	}
+	return line
+}
+
+// hasOtherExporter reports whether the owner's first copy came from another cluster than the line.
+func hasOtherExporter(line *wire.Line, imports erase.Imports) bool {
+	return len(line.Clusters) > 0 && len(imports.From) > 0 && line.Clusters[0] != imports.From[0]
+}
+
+func (im *importing) noteExporter(line *wire.Line) {
+	note := func(scope memory.Hash) {
+		if !im.isClosed(scope) {
+			im.closed[scope] = true
+			im.batch.Set(layout.Imported(im.owner.Place(), scope), codec.Append(nil, new(erase.Imported)))
+		}
+	}
+	if len(line.Clusters) > 1 {
+		note(erase.RelayedCopies)
+	}
+	if hasOtherExporter(line, im.imports) {
+		note(erase.MixedCopies)
+	}
+}
+
+// precedesUntracedCopy reports whether a later file may have brought a line's record under a later name.
+func precedesUntracedCopy(r kv.Reader, place memory.Hash, line *wire.Line) bool {
+	at, _ := lastUntracedExport(r, place)
+	return line.Record != memory.Hash{} && at != 0 && inOrderOfExport(r, place, line).ExportedAt < at
+}
+
+func (im *importing) noteUntraced(line *wire.Line, imported *erase.Imported) {
 	at, noted := lastUntracedExport(im.batch, im.owner.Place())
-	if wasCopy(imported) && imported.WrittenAt == 0 && imported.ExportedAt > at {
+	if wasCopy(imported) && !hasFirstName(line) && imported.ExportedAt > at {
 		at, noted = imported.ExportedAt, false
 	}
 	if !noted {
-		im.batch.Set(layout.Imported(im.owner.Place(), untracedScope), codec.Append(nil, &erase.Imported{ExportedAt: at}))
+		im.batch.Set(layout.Imported(im.owner.Place(), erase.UntracedCopies), codec.Append(nil, &erase.Imported{ExportedAt: at}))
 	}
 }
 

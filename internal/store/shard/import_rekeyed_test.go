@@ -264,6 +264,36 @@ func TestAnErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *testing.T) 
 	}
 }
 
+func TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *testing.T) {
+	b := siteWithManyCopies(t)
+	b.takes(threeFiles(b), "conflict")
+}
+
+// Each line is on a page of its own, so the first ones look older than the copy that goes.
+func TestALargeOwnerTakesALaterFileTwiceThoughCopiesHaveGone(t *testing.T) {
+	a, b := newSite(t, 9, memory.StrictVersion), siteWithManyCopies(t)
+	paged := func() (lines []wire.Op) {
+		for i := range a.all() {
+			pass(time.Second, a, b)
+			lines = append(lines, a.file()[i])
+		}
+		return lines
+	}
+	pass(time.Minute, a, b)
+	for _, path := range []string{"facts/same", "facts/erased", "facts/ours", "facts/rewritten", "facts/last"} {
+		a.ok("ana", put(path, "1", forever))
+	}
+	b.takes(paged(), "saved", "saved", "saved", "saved", "saved")
+	b.ok("ana", on(wire.EraseKey, "facts/erased"))
+	pass(time.Minute, a, b)
+	a.ok("ana", put("facts/ours", "2", forever), put("facts/rewritten", "2", forever), put("facts/last", "2", ttl(time.Hour)))
+	later := paged()
+	b.ok("ana", put("facts/ours", "3", forever))
+	b.takes(later, "unchanged", "erased", "changed", "saved", "saved")
+	pass(2*time.Hour, a, b)
+	b.takes(later, "unchanged", "erased", "changed", "unchanged", "expired")
+}
+
 func TestATouchInAnOlderFileRevivesNoCopyThatWasErasedUnderItsLaterName(t *testing.T) {
 	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
 	a.ok("ana", put("notes/1", "1", ttl(time.Minute)))
@@ -291,4 +321,18 @@ func TestAnOlderFileMakesNoClusterForgetLaterContent(t *testing.T) {
 	b.takes(older, "expired")
 	a.rekey("archive", "attic", nil)
 	b.takes(a.file(), "conflict")
+}
+
+func TestACopyWithAPedigreeStaysOutOfAnOlderFileWithoutOneWhoseNameHasHadAnImport(t *testing.T) {
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", ttl(time.Minute)))
+	b.takes(a.file(), "saved")
+	pass(time.Hour, a, b)
+	a.ok("ana", put("notes/1", "2", forever))
+	second := a.file()
+	a.raiseFloor()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	b.takes(second, "conflict")
 }

@@ -220,17 +220,12 @@ func (im *importing) judgeDeadline(c *candidate) (wire.Verdict, *memory.Error) {
 // judgeSequel lets content back in whose copy ran out here while its source kept it alive.
 func (im *importing) judgeSequel(c *candidate) (wire.Verdict, *memory.Error) {
 	line, last := c.Line, c.imported
-	renewedAt := last.RenewedAt
-	if last.Fate == erase.Untracked && c.hasSameSource() {
-		renewedAt = last.ExportedAt
-	}
-	later := line.UpdatedAt > last.UpdatedAt || line.UpdatedAt == last.UpdatedAt && (line.RenewedAt > renewedAt || c.followsLast())
 	switch {
 	case c.alive, writtenAt(line) < last.WrittenAt, last.Fate == erase.Rewritten:
 		return wire.LineChanged, nil
-	case last.Fate == erase.TooLate && line.UpdatedAt == last.UpdatedAt && line.RenewedAt >= renewedAt && line.Revision >= last.Revision:
+	case last.Fate == erase.TooLate && line.UpdatedAt == last.UpdatedAt && line.RenewedAt >= last.RenewedAt && line.Revision >= last.Revision:
 		return wire.LineSaved, nil // as when its deadline has been edited
-	case !later:
+	case !c.isLaterThanLast():
 		return wire.LineChanged, nil
 	case !im.ranOut(last) || min(line.Pedigree.WrittenAt, last.WrittenAt) == 0 && !c.hasSameSource():
 		return "", errUnknownEnd
@@ -238,6 +233,16 @@ func (im *importing) judgeSequel(c *candidate) (wire.Verdict, *memory.Error) {
 		return "", errOtherName
 	}
 	return wire.LineSaved, nil
+}
+
+// isLaterThanLast reports whether the line has been written, edited or renewed since the last one under its name.
+func (c *candidate) isLaterThanLast() bool {
+	line, last := c.Line, c.imported
+	renewedAt := last.RenewedAt
+	if last.Fate == erase.Untracked && c.hasSameSource() {
+		renewedAt = last.ExportedAt
+	}
+	return line.UpdatedAt > last.UpdatedAt || line.UpdatedAt == last.UpdatedAt && (line.RenewedAt > renewedAt || c.followsLast())
 }
 
 // ranOut reports whether nothing but its own lifetime can have ended a line's record, if no erase has.

@@ -25,7 +25,8 @@ type copySearch struct {
 
 type searchedLine struct {
 	wire.Line
-	op int
+	op        int
+	knownName bool
 	// settledBy, unless zero, is a time from which no export has shown an earlier write of the line's record.
 	settledBy memory.Time
 }
@@ -56,15 +57,19 @@ func SearchesCopies(r kv.Reader, place memory.Hash, req *wire.Request) bool {
 	return false
 }
 
-// newCopySearch returns nil unless a line that has not expired comes under a new name.
+// newCopySearch returns nil unless a line may be saved.
 func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Request, now memory.Time) *copySearch {
 	var lines []searchedLine
 	for i := range req.Ops {
 		op := &req.Ops[i]
-		if !mayBeRekeyed(r, o.Place(), op.Line) || op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, now)) <= now || !s.hasNewName(r, o, req, op) {
+		if !mayBeRekeyed(r, o.Place(), op.Line) || op.Lifetime.DeadlineAt(cmp.Or(op.Line.UpdatedAt, now)) <= now {
 			continue
 		}
-		line := searchedLine{Line: *op.Line, op: i}
+		c := s.foreignCandidate(r, o, req, op)
+		if c == nil || c.imported != nil && !(precedesUntracedCopy(r, o.Place(), op.Line) && c.followsWhatIsHere()) {
+			continue
+		}
+		line := searchedLine{Line: *inOrderOfExport(r, o.Place(), op.Line), op: i, knownName: c.imported != nil}
 		line.Pedigree = cmp.Or(line.Pedigree, new(memory.Pedigree))
 		// Through a third cluster, a write can reach an export long after its time.
 		if line.UpdatedAt != 0 && len(line.Clusters) == 1 && slices.Equal(line.Clusters, importsOf(r, o).From) {
@@ -84,20 +89,42 @@ func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Reque
 	return c
 }
 
-// hasNewName reports whether another cluster exported a line under a name that has had no import here.
-func (s *State) hasNewName(r packed.Reader, o *barrier.Owner, req *wire.Request, op *wire.Op) bool {
+// foreignCandidate returns nil unless another cluster exported a line under its name.
+func (s *State) foreignCandidate(r packed.Reader, o *barrier.Owner, req *wire.Request, op *wire.Op) *candidate {
 	c := &candidate{Op: *op, names: s.names().Past().Names(nameOf(req, op))}
-	for range s.importsUnder(r, o, c.names[0]) {
-		return false
-	}
 	ours := func(name memory.Name) bool {
 		return wire.RecordID(wire.ClusterID(s.rules.Hasher), name) == op.Line.Record
 	}
-	return !slices.ContainsFunc(c.names, ours) && (len(op.Line.Clusters) == 0 || !isRenamedInFile(c, op.Line.Clusters[0]))
+	if slices.ContainsFunc(c.names, ours) || len(op.Line.Clusters) > 0 && isRenamedInFile(c, op.Line.Clusters[0]) {
+		return nil
+	}
+	for _, found := range s.importsUnder(r, o, c.names[0]) {
+		if c.imported == nil || found.IsAfter(c.imported) {
+			c.imported = found
+		}
+	}
+	if c.imported != nil {
+		if row := find(o, c.names[0]); row != nil {
+			live, fate := o.Judge(row)
+			c.live, c.alive = live, fate == barrier.Alive
+		}
+	}
+	return c
+}
+
+// followsWhatIsHere reports whether a line under a known name may bring content, so that a file which is imported twice is not searched for.
+func (c *candidate) followsWhatIsHere() bool {
+	if c.alive {
+		return c.followsLive() || !c.wasSaved() && c.Line.UpdatedAt >= c.live.Header().UpdatedAt
+	}
+	return !c.wasSaved() || c.isLaterThanLast()
 }
 
 // fits rules out more than an entry does, since some copy is likely to run out during a long import.
 func (l *searchedLine) fits(earlier *erase.Imported) bool {
+	if l.knownName && l.ExportedAt >= earlier.ExportedAt {
+		return false
+	}
 	shownOtherwise := l.settledBy != 0 && l.settledBy < earlier.ExportedAt && earlier.UpdatedAt != 0 && earlier.UpdatedAt < l.UpdatedAt
 	return !shownOtherwise && mayBeSameRecord(&l.Line, earlier)
 }

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -108,6 +109,24 @@ func (w *writing) noteDeadline(replaced barrier.Live, deadline memory.Time) {
 	if o, name := w.owner, replaced.Name(); w.work.Journal.On() && deadline < replaced.OwnDeadline() {
 		scope := erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key)
 		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: scope, Deadline: deadline})
+		w.noteEndOfCopy(replaced, deadline)
+	}
+}
+
+// noteEndOfCopy keeps what ties a copy to its other names, since a restore may lose the evidence of its import.
+func (w *writing) noteEndOfCopy(replaced barrier.Live, deadline memory.Time) {
+	note := backup.Note{Time: w.time, Place: w.owner.Place(), Deadline: deadline}
+	switch p := replaced.Pedigree(); {
+	case p == nil:
+	case p.Record != memory.Hash{}:
+		note.Scope = p.Record
+		w.notes = append(w.notes, note)
+	case p.WrittenAt == 0:
+		for scope, imported := range w.importsUnder(w.batch, w.owner, replaced.Name()) {
+			imported.SavedAs = 0
+			note.Scope, note.Evidence = w.rules.Hasher.Text("ended "+scope.String()), codec.Append(nil, imported)
+			w.notes = append(w.notes, note)
+		}
 	}
 }
 
@@ -120,6 +139,13 @@ func (w *writing) noteLineage(replaced barrier.Live, lineage barrier.Lineage) {
 	}
 }
 
+// noteRekeyed notes an import that a restore would lose, and with it all that ties an erase of the copy to its other names.
+func (w *writing) noteRekeyed() {
+	if w.work.Journal.On() && (len(w.notes) == 0 || !w.notes[len(w.notes)-1].Rekeyed) {
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Rekeyed: true})
+	}
+}
+
 // record journals the notes of a request that has succeeded, and returns the
 // last that its answer must wait for.
 func (st *step) record(notes []backup.Note) (last uint64) {
@@ -129,7 +155,7 @@ func (st *step) record(notes []backup.Note) (last uint64) {
 		switch {
 		case note.Epoch != 0:
 			last = j.Last.Note
-		case !note.Derived: // which matters only to a later erase, and that waits for it
+		case !note.Derived && !note.Rekeyed: // which matter only to a later erase, and that waits for them
 			last, j.Shortened = j.Last.Note, j.Last.Note
 		}
 	}
