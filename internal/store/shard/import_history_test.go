@@ -24,6 +24,16 @@ var (
 // of pedigrees or evidence. A third of the histories begin at store floor 3.
 func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) { checkExchanges(t, false) }
 
+// Few histories need mayBeCopyThatWent. These need one of its grounds each.
+func TestANewKeyIsRefusedWhereItMayBeACopyThatWent(t *testing.T) {
+	for ground, seed := range map[string]uint64{"a touch": 2691, "an older file": 3369, "two ways": 1329, "a copy without a pedigree": 2913} {
+		met := map[string]int{}
+		if runExchange(t, seed, false, met); met["may be a copy that went"] == 0 {
+			t.Errorf("seed %d refused no line for %s", seed, ground)
+		}
+	}
+}
+
 // A rename that was rolled back leaves the owner another name, so each line from there brings a notice.
 func TestNoticesChangeNoExchange(t *testing.T) {
 	if met := checkExchanges(t, true); met["notice without a pedigree"] < 10 {
@@ -46,25 +56,15 @@ func TestASourceThatReKeysAloneRevivesNothing(t *testing.T) {
 			}
 		}
 	}
-	if t.Log(met); met["must stay out"] < 10 {
-		t.Errorf("only %d lines must stay out", met["must stay out"])
+	if t.Log(met); met["must stay out"] < 10 || met["saved"] < met["conflict"] {
+		t.Errorf("only %d lines must stay out, or too few were saved", met["must stay out"])
 	}
 }
 
 func checkExchanges(t *testing.T, withNotices bool) map[string]int {
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
-		x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), written: map[string]memory.Time{}, met: met, upgrades: seed%3 == 0}
-		for range 2 + seed%2 {
-			floor := map[bool]memory.Version{false: memory.MendedVersion, true: memory.StrictVersion}[x.upgrades]
-			x.join(floor)
-		}
-		for step := range 120 {
-			if p := x.parties[step/20%len(x.parties)]; withNotices && step%20 == 0 {
-				p.renameOwnerAndBack(fmt.Sprint("ana", step))
-			}
-			x.step()
-		}
+		runExchange(t, seed, withNotices, met)
 	}
 	t.Log(met)
 	for _, hard := range []string{"must be saved", "must come back", "must be extended", "must stay out", "must end its elder"} {
@@ -73,6 +73,20 @@ func checkExchanges(t *testing.T, withNotices bool) map[string]int {
 		}
 	}
 	return met
+}
+
+func runExchange(t *testing.T, seed uint64, withNotices bool, met map[string]int) {
+	x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), written: map[string]memory.Time{}, met: met, upgrades: seed%3 == 0}
+	for range 2 + seed%2 {
+		floor := map[bool]memory.Version{false: memory.MendedVersion, true: memory.StrictVersion}[x.upgrades]
+		x.join(floor)
+	}
+	for step := range 120 {
+		if p := x.parties[step/20%len(x.parties)]; withNotices && step%20 == 0 {
+			p.renameOwnerAndBack(fmt.Sprint("ana", step))
+		}
+		x.step()
+	}
 }
 
 type exchange struct {
@@ -309,7 +323,7 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 		x.require(line.Namespace != ns(p.namespace()), "a name in use was called retired")
 		return
 	}
-	p.crossed = p.crossed || x.oneWay || line.Namespace != ns(p.namespace())
+	p.crossed = p.crossed || line.Namespace != ns(p.namespace())
 	refused, foreign := o.got == "conflict", l.Clusters[0] != wire.ClusterHash(p.hasher)
 	if refused {
 		x.checkRefusal(o)
@@ -317,7 +331,7 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 
 	x.checkSafety(o)
 	unopposed := o.isUnopposed()
-	if unopposed && foreign && !refused {
+	if unopposed && foreign && !refused && !x.oneWay { // there one key stands for a record under each of the source's names
 		x.checkEffect(o)
 	}
 
@@ -347,16 +361,19 @@ func (o *offering) isUnopposed() bool {
 func (x *exchange) checkRefusal(o *offering) {
 	x.require(x.upgrades || o.crossed, "a line was refused, though both clusters keep pedigrees and have the same names")
 	inDoubt := o.crossed || o.hasErased() || o.past.newest != 0 || slices.Contains(o.line.Line.Clusters, wire.ClusterHash(o.hasher))
-	x.require(inDoubt || o.mayBeCopyThatWent() || o.line.Lifetime.Deadline <= o.now, "a live line was refused, though its key is new and its owner was never here")
+	if !inDoubt && o.line.Lifetime.Deadline > o.now {
+		x.met["may be a copy that went"]++
+		x.require(o.mayBeCopyThatWent(), "a live line was refused, though its key is new and its owner was never here")
+	}
 }
 
 // mayBeCopyThatWent reports whether, for all that floor 3 tells, the line is a touch and a re-key of a
-// copy that is no longer here as it came.
+// copy that has gone.
 func (o *offering) mayBeCopyThatWent() bool {
 	l := o.asJudged(o.line.Line)
 	for content, s := range o.stays {
 		_, live := o.before[content]
-		if s.line == nil || live && !s.barred || l.CreatedAt > s.line.UpdatedAt {
+		if s.line == nil || live || l.CreatedAt > s.line.UpdatedAt {
 			continue
 		}
 		older := l.ExportedAt < s.line.ExportedAt || o.hasTwoWays()
