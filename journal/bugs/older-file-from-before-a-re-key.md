@@ -50,3 +50,11 @@ The attempt was to let such a line fit every copy of version 2 that has gone. It
 The only way on would be to remove `origin`, which makes a line of version 2 a plain put that no erase keeps out. A hash of the value would tell most twins apart, but would outlast the erase, and a re-key of fields changes it.
 
 `TestAnErasedCopyOfVersion2StaysOutThoughItIsTouchedAndReKeyed` is expected to fail.
+
+## Still open: an edit between the files
+
+The model found it at seed 2652 of `TestASourceThatReKeysAloneRevivesNothing`. The source re-keys a memory and edits it in bulk at floor 3. Its older file then brings the replaced value in beside the live copy, under the old name.
+`endedContentOf` takes a live copy for a replacement only if its `updated_at` is later, and an edit keeps that time.
+
+No fix was run. The one to try also counts a copy with the same times, a higher revision and a later export. But so are all memories of one batch on later pages, so it would widen [the refusal of a file in parts](file-imported-in-parts.md).
+`TestAValueThatItsSourceEditedAndReKeyedAtFloor3StaysOutOfAnOlderFile` is expected to fail.

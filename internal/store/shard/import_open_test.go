@@ -73,6 +73,23 @@ func TestAnErasedCopyOfVersion2StaysOutThoughItIsTouchedAndReKeyed(t *testing.T)
 	}
 }
 
+// An edit keeps updated_at, so the live copy looks like another memory of the line's batch.
+func TestAValueThatItsSourceEditedAndReKeyedAtFloor3StaysOutOfAnOlderFile(t *testing.T) {
+	if openbug.Reproduces(t, "the replaced value is live") {
+		return
+	}
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	older := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	a.takes(edited(a.file(), "2"), "saved")
+	b.takes(a.file(), "saved")
+	if b.offer(older[0]) == "saved" {
+		t.Error("the replaced value is live")
+	}
+}
+
 // Its line is an older write in a later export, as when it has merged two files.
 func TestAnErasedCopyStaysOutThoughAThirdClusterExportsItsOlderWriteLater(t *testing.T) {
 	if openbug.Reproduces(t, "the erased memory is back") {
