@@ -334,7 +334,12 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 	if unopposed && foreign && !refused && !x.oneWay { // there one key stands for a record under each of the source's names
 		x.checkEffect(o)
 	}
+	o.remember(foreign, unopposed)
+}
 
+// remember adds what became of the line to the model.
+func (o *offering) remember(foreign, unopposed bool) {
+	p, content, l := o.party, o.content, o.line.Line
 	saved, expired := o.got == "saved", o.got == "expired" && foreign && !o.isLive
 	if saved || expired && o.wasLive && o.before[content].ExpiresAt > p.now {
 		s := cmp.Or(o.stay, new(stay))

@@ -66,7 +66,7 @@ func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Reque
 			continue
 		}
 		c := s.foreignCandidate(r, o, req, op)
-		if c == nil || c.imported != nil && !(precedesUntracedCopy(r, o.Place(), op.Line) && c.followsWhatIsHere()) {
+		if c == nil || c.imported != nil && (!precedesUntracedCopy(r, o.Place(), op.Line) || !c.followsWhatIsHere()) {
 			continue
 		}
 		line := searchedLine{Line: *inOrderOfExport(r, o.Place(), op.Line), op: i, knownName: c.imported != nil}
