@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -140,11 +141,16 @@ func TestDial(t *testing.T) {
 	refused(t, client.ErrUnavailable, errOf(client.Dial(ctx, notANode)))
 }
 
-// The erase has to wait out another reader's long validity, and each other's.
+// The erase has to wait out another reader's long validity, and each other's. On a starved machine a reply
+// may lapse all the same, and must then say so. The node's own test leaves no such way out.
 func TestBatchReturnsWhatItErases(t *testing.T) {
 	t.Parallel()
 	u := newUser(t, devtest.Start(t, dev.Config{}), client.Options{Timeout: time.Minute})
-	var takers errgroup.Group
+	devtest.Eventually(t, func() error { return u.takeSixAtOnce(t) })
+}
+
+func (u user) takeSixAtOnce(t *testing.T) error {
+	var takers sync.WaitGroup
 	for i := range 6 {
 		key := strconv.Itoa(i)
 		_, err := u.Put(u.ctx, client.PutRequest{Owner: "queue", Key: key, Value: []byte(key), Lifetime: client.Lifetime{UntilErased: true}})
@@ -152,19 +158,23 @@ func TestBatchReturnsWhatItErases(t *testing.T) {
 	}
 	_, err := u.List(u.ctx, client.ListRequest{Owner: "queue"}, client.ValidFor(client.MaxValidity))
 	same(t, err, nil)
-	for i := range 6 {
-		takers.Go(func() error {
+	errs := make([]error, 6)
+	for i := range errs {
+		takers.Go(func() {
 			key := strconv.Itoa(i)
 			taken, err := u.Batch(u.ctx, "queue", []client.Operation{
 				client.GetRequest{Owner: "queue", Key: key}, client.EraseKeyRequest{Owner: "queue", Key: key},
 			})
-			if err == nil && taken.Results[0].Get.Memory == nil {
-				return fmt.Errorf("record %s was erased but not returned", key)
+			switch errs[i] = err; {
+			case err == nil && taken.Results[0].Get.Memory == nil:
+				t.Errorf("record %s was erased but not returned", key)
+			case err != nil && (!errors.Is(err, client.ErrOutcomeUnknown) || !strings.Contains(err.Error(), "not_repeatable")):
+				t.Error(err)
 			}
-			return err
 		})
 	}
-	same(t, takers.Wait(), nil)
+	takers.Wait()
+	return errors.Join(errs...)
 }
 
 // An awaited context tells when its call has been admitted, and waits for an answer.

@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -21,6 +22,44 @@ func (m *member) submit(frame []byte) *wire.Response {
 		}
 	})
 	return resp
+}
+
+// Each has to wait out a reader's long validity, and the others'. One that cannot is told to try again.
+func TestBatchesThatEraseWhatTheyReadAreAnsweredWhileValid(t *testing.T) {
+	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	waiting := map[string][]byte{}
+	for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
+		c.do(put(key, time.Hour))
+		waiting[key] = c.request(get(key), wire.Op{Kind: wire.EraseKey, Key: key})
+	}
+	leader, list := c.awaitLead(), c.keyed(1, c.owner, wire.Op{Kind: wire.List, Limit: 20})
+	c.wait(2 * wire.MaxValidity)
+	list.Validity = wire.MaxValidity
+	if resp := c.sendWith(new(wire.Credential), list); resp.Validity < wire.MaxValidity-wire.BatchValidity {
+		t.Fatalf("the list is valid for only %s", resp.Validity)
+	}
+	c.until("all are taken", func() bool {
+		sent, answers := c.now, map[string]*wire.Response{}
+		for _, key := range slices.Sorted(maps.Keys(waiting)) {
+			answers[key] = leader.submit(waiting[key])
+		}
+		c.until("these are answered", func() bool {
+			for key, resp := range answers {
+				switch {
+				case resp.Err != nil && resp.Err.Code == memory.Unavailable:
+				case resp.Err == nil && len(resp.Results) == 0:
+					continue
+				case resp.Err != nil || resp.Results[0].Records.Len() != 1 || c.now-sent >= min(resp.Validity, wire.MaxValidity):
+					t.Fatalf("after %s, the batch of %s got %+v", c.now-sent, key, resp)
+				default:
+					delete(waiting, key)
+				}
+				delete(answers, key)
+			}
+			return len(answers) == 0
+		})
+		return len(waiting) == 0
+	})
 }
 
 func TestNoRepeatOvertakesABatchThatIsBeingAnswered(t *testing.T) {

@@ -3,6 +3,7 @@ package server_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -37,7 +38,10 @@ func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
 		} {
 			before, err := d.List(ctx, chat)
 			d.ok(before, err)
-			d.ok(remote.Call[any](ctx, gateway, path, body))
+			// On a starved machine a batch's reply may lapse, but it has renewed all the same.
+			if _, err := remote.Call[any](ctx, gateway, path, body); err != nil && !strings.Contains(err.Error(), "the batch was applied, but its reads lapsed") {
+				t.Fatal(err)
+			}
 			after, err := d.List(ctx, chat)
 			d.ok(after, err)
 			if was, is := before.Memories[0], after.Memories[0]; !is.ExpiresAt.After(was.ExpiresAt) || keepsRevision != (is.Revision == was.Revision) {
