@@ -75,6 +75,22 @@ func TestASpareCopyOfAReadRenewsNothing(t *testing.T) {
 	newCluster(t, memory.MendedVersion).sendTwice(renewing("a"))
 }
 
+func TestASpareCopyOfABatchRenewsNothingThatHasMovedIntoItsPage(t *testing.T) {
+	if openbug.Reproduces(t, "has renewed a record that no answer showed") {
+		return
+	}
+	c, anyone := newCluster(t, memory.MendedVersion), new(wire.Credential)
+	old := c.do(in("turns", put("old", time.Hour)))
+	c.do(in("turns", put("new", time.Hour)))
+	batch := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: 1, Renew: true}), put("log", time.Hour))
+	c.sendWith(anyone, batch)
+	c.do(in("turns", wire.Op{Kind: wire.EraseKey, Key: "new"}))
+	c.sendWith(anyone, batch)
+	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, in("turns", get("old")))))) != old.ExpiresAt {
+		t.Error("the copy has renewed a record that no answer showed")
+	}
+}
+
 func (c *cluster) deadlineOf(resp *wire.Response) memory.Time {
 	c.Helper()
 	var record memory.Record

@@ -17,4 +17,7 @@ even one that was saved after the answer. They were returned 5 s past the deadli
 The cluster gets the same bytes at the same times, and must renew in the second. Only ids for reads, and a remembered outcome for each, could tell them apart; that is a change to the API and to every client.
 The copy's not-after time bounds the harm, and nothing that has expired comes back. `TestASpareCopyOfAReadRenewsNothing` is expected to fail.
 
+The same tester then showed that a batch's copy still renews an older record that has moved into its page. A flag for a finished renewal would end that, but a first attempt that finds nothing
+would need an entry to set it, and the answer to a repeat would show a record that it has not renewed. It was not tried. `TestASpareCopyOfABatchRenewsNothingThatHasMovedIntoItsPage` is expected to fail.
+
 **Test.** `TestASpareCopyOfABatchRenewsNothing`.

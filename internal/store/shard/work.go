@@ -144,7 +144,7 @@ func (st *step) startMeter(req *wire.Request) {
 }
 
 // checkWork lifts the meter's bounds, and refuses a request that has passed them,
-// or has added to a long backlog. The refusal is not remembered.
+// or has added to a long backlog.
 func (st *step) checkWork(req *wire.Request, o *barrier.Owner) *memory.Error {
 	overrun, backlog := st.meter.overrun(), st.meter.backlog
 	st.meter.bounded = false

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -85,6 +86,29 @@ func TestTouchesOfLargeValuesAreBounded(t *testing.T) {
 		touch.IfRevision = &revision // so the refused batch has left nothing
 		b.costs(workKeys, "", touch)
 	})
+}
+
+func repeatsABatchThatWasTooMuchWork(b *bench) {
+	b.ok("ada", put("big", megabyte, forever))
+	touch := on(wire.Touch, "big")
+	touch.Lifetime = ttl(time.Second)
+	batch := b.request("ada", slices.Repeat([]wire.Op{touch}, 100)...)
+	b.refused(memory.TooLarge, batch)
+	b.ok("ada", put("big", "1", forever))
+	if err := b.send(batch).Err; err == nil || err.Code != memory.TooLarge {
+		b.Errorf("the repeat of a refused batch got %v", err)
+	}
+}
+
+func TestABatchThatWasTooMuchWorkStaysRefused(t *testing.T) {
+	repeatsABatchThatWasTooMuchWork(newBench(t).fenceStore(memory.MendedVersion))
+}
+
+func TestABatchThatWasTooMuchWorkStaysRefusedAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "the repeat of a refused batch") {
+		return
+	}
+	repeatsABatchThatWasTooMuchWork(newBench(t).fenceStore(memory.StrictVersion))
 }
 
 func TestOverwritesOfLongLineagesAreBounded(t *testing.T) {

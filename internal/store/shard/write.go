@@ -47,7 +47,12 @@ func (st *step) write(body []byte) (Outcome, error) {
 	rows := st.meter.keys / keysPerRow
 	if refusal := st.checkWork(req, o); refusal != nil {
 		st.meter.Reset()
-		return Outcome{Response: wire.Refusal(refusal), Rows: rows, strict: true}, nil
+		refused := wire.Refusal(refusal)
+		if refusal == errTooMuchWork && st.StoreFence() >= memory.MendedVersion {
+			refused.Settled, refused.Place = true, place
+			st.remember(req, refused)
+		}
+		return Outcome{Response: refused, Rows: rows, strict: true}, nil
 	}
 	if w.misjudged {
 		return Outcome{Response: wire.Refusal(response.Err), strict: true}, nil
