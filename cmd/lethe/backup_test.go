@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -71,14 +72,16 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 		p.Kill()
 	}
 
-	chunk, repair := damageAChunk(t, location)
-	term.expect(1, "lethe backup verify "+target, chunk+" is damaged")
+	damaged, repair := damageAChunk(t, location)
+	if verified := term.expect(1, "lethe backup verify "+target); !damaged.MatchString(verified.stderr) {
+		t.Errorf("the check of a damaged backup says %s", verified.stderr)
+	}
 	restoring := term.command("bash", "-c", "exec lethe restore "+target)
 	if err := restoring.Start(); err != nil {
 		t.Fatal(err)
 	}
 	devtest.Eventually(t, func() error {
-		if status := term.exec("", "bash", "-c", "lethe backup status"); !strings.Contains(status.stdout, chunk+" is damaged") {
+		if status := term.exec("", "bash", "-c", "lethe backup status"); !damaged.MatchString(status.stdout) {
 			return errors.New(status.stdout)
 		}
 		return nil
@@ -103,7 +106,9 @@ func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	term.expect(1, "lethe backup list "+target, "holds no backup")
 }
 
-func damageAChunk(t *testing.T, location string) (name string, repair func()) {
+// damageAChunk takes the first chunk of the first shard that has any. If the shard changed its leader during
+// the backup it has two parts, of which either may count. So the pattern that it returns fits the chunk of each.
+func damageAChunk(t *testing.T, location string) (damaged *regexp.Regexp, repair func()) {
 	check := func(err error) {
 		if err != nil {
 			t.Fatal(err)
@@ -111,13 +116,25 @@ func damageAChunk(t *testing.T, location string) (name string, repair func()) {
 	}
 	b, err := bucket.Open(location)
 	check(err)
-	for name = "backups/"; strings.HasSuffix(name, "/"); {
-		names, err := b.List(name)
-		check(err)
-		name = names[0]
-	}
-	objects, err := b.Get(name)
+	backups, err := b.List("backups/")
 	check(err)
-	check(b.Put(name, objects[0][:len(objects[0])-1]))
-	return name, func() { check(b.Put(name, objects[0])) }
+	parts, err := b.List(backups[0])
+	check(err)
+	shard, whole := "", map[string][]byte{}
+	for _, part := range parts {
+		if !strings.HasSuffix(part, "/") || !strings.HasPrefix(part, shard) {
+			continue
+		}
+		chunk := part + "000000"
+		objects, err := b.Get(chunk)
+		if check(err); objects[0] != nil {
+			shard, whole[chunk] = part[:strings.LastIndex(part, "-")+1], objects[0]
+			check(b.Put(chunk, objects[0][:len(objects[0])-1]))
+		}
+	}
+	return regexp.MustCompile(regexp.QuoteMeta(shard) + `\d+/000000 is damaged`), func() {
+		for chunk, content := range whole {
+			check(b.Put(chunk, content))
+		}
+	}
 }

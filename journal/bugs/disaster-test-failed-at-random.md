@@ -9,5 +9,6 @@ Logging the shipment before the erase's answer would end it, at one more commit 
 The test now puts to an owner that it has not erased. `TestADeadlineWaitsForNoEvidenceThatHasArrived` holds the old case without the race.
 
 **Lists were not told of the restore,** once. Just after the restoring node's restart, all 20 lists ended within 0.6 s, and the test threw their words away.
-**The cause is not known.** 250 more runs, 420 more restarts with the command, and 72 with a request every 3 ms did not repeat it.
-Nothing in the lease, the keys or the shard's replay was found that could answer so soon. The test now prints the answers.
+250 more runs, 420 more restarts with the command, and 72 with a request every 3 ms did not repeat it, and the lease, the keys and the shard's replay were suspected in vain.
+The test damaged the first file of the first shard. Owners are placed by a random hash, so once in about 300 runs that shard has none of the 20, and the file is its index.
+A restore is refused for that, and the empty cluster rightly serves. Damaging the index on purpose gave the same failure. The test now looks for a chunk, and prints the answers.
