@@ -8,4 +8,4 @@
 
 **Test.** `TestALostNodeOnAnEmptyDiskIsTurnedAway` in `internal/node`.
 
-**Found by.** The fixer of addresses.
+**Found by.** Work on the fix for addresses.

@@ -1,6 +1,6 @@
 # A large owner's expired copy came back under a name that its source had re-keyed
 
-**How it showed.** The fixer of [the smaller case](re-keyed-lines-without-pedigrees.md) found it by reasoning, and marked a test. Import over 32,768 memories of one owner from store floor 3, let one expire here,
+**How it showed.** The author of the fix for [the smaller case](re-keyed-lines-without-pedigrees.md) found it by reasoning, and marked a test. Import over 32,768 memories of one owner from store floor 3, let one expire here,
 re-key it at the source, and import its new line. It was back, on real processes too.
 
 **Cause.** Such a line is tied to its copy only by its times, and an entry may not read that much evidence.

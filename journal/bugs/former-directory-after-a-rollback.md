@@ -12,7 +12,7 @@ to confirm writes. Upgraded again on its former directory, it had the generation
 **Where there is a trace, the node rejoins.** Another witness of its id, or another address, shows that it may have run elsewhere:
 see [the upgrade on a former directory or machine](upgrade-on-a-former-directory-or-machine.md).
 
-**Two more cases,** which a fixer found by reasoning and then showed on real processes.
+**Two more cases,** which the author of another fix found by reasoning and then showed on real processes.
 
 | The node left | Fix | Cost |
 |---|---|---|

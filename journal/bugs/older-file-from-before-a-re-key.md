@@ -28,7 +28,7 @@ Batches that change memories under known names may now read the owner's evidence
 
 ## A large owner's line under a known name
 
-**How it showed.** The fixer of the above found it by reasoning. With 34,000 copies and three files, the second file's erased value was back, on real processes too.
+**How it showed.** The author of the fix for the above found it by reasoning. With 34,000 copies and three files, the second file's erased value was back, on real processes too.
 
 **Cause.** The leader's search took only new names, so that it would not refuse a file that is imported twice.
 

@@ -26,4 +26,4 @@ No answer was wrong. In one run of each binary with a slow leader, all was answe
 
 **Tests.** `TestASlowLeaderGivesWayBeforeItRefusesForLong` in `internal/node`, and `strain_test.go` in `internal/raft/replica`.
 
-**Found by.** The fixer of the budget for replication.
+**Found by.** Work on the budget for replication.

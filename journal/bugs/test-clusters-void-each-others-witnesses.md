@@ -1,6 +1,6 @@
 # Clusters of tests and drills voided each other's witnesses
 
-**How it showed.** A fixer found it by reasoning. Tests and drills that run side by side below floor 4 could make each other's nodes rejoin, so the upgrade drill could not show that a rolling restart needs no rejoin.
+**How it showed.** The author of another fix found it by reasoning. Tests and drills that run side by side below floor 4 could make each other's nodes rejoin, so the upgrade drill could not show that a rolling restart needs no rejoin.
 
 **Cause.** Since [a witness heeds the others of its id](former-directory-after-a-rollback.md), it matters that all those clusters used `/dev/shm` and the same ids.
 
