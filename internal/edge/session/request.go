@@ -95,12 +95,16 @@ func scans(op wire.Op) bool {
 	return op.Kind == wire.Search || op.Kind == wire.ListNamespaces || op.Kind == wire.List && len(op.Filter) > 0
 }
 
-// checkSize refuses what a node could not even read. All else is the node's to judge.
+// checkSize refuses what a node could not even read, and a value past its limit, which is slow enough
+// to send that a second attempt would leave its refusal in doubt. All else is the node's to judge.
 func checkSize(r *Request) *memory.Error {
 	size := len(r.Owner)
 	for i := range r.Ops {
 		op := &r.Ops[i]
 		size += len(op.Key) + len(op.Value) + len(op.Embedding) + len(op.Query) + len(op.Filter) + len(op.Cursor)
+		if op.Kind == wire.Put && len(op.Value) > memory.MaxValueBytes {
+			return wire.InOp(memory.CheckJSON("value", op.Value), i, len(r.Ops))
+		}
 		if err := cmp.Or(op.Namespace.Check(), op.Prefix.Check(), op.Suffix.Check()); err != nil {
 			return wire.InOp(err, i, len(r.Ops))
 		}

@@ -199,6 +199,8 @@ func TestWhatNoNodeCouldReadIsRefusedAtOnce(t *testing.T) {
 	huge := request(wire.Put)
 	huge.Ops[0].Value = make([]byte, wire.MaxRequestBytes+1)
 	w.expect(huge, memory.TooLarge)
+	huge.Ops[0].Value = huge.Ops[0].Value[:memory.MaxValueBytes+1]
+	w.expect(huge, memory.TooLarge)
 	w.expect(Request{Owner: "ada", Ops: make([]wire.Op, wire.MaxOps+1)}, memory.TooLarge)
 	w.expect(request(), memory.InvalidRequest)
 	equal(w, "attempts", len(w.attempts), 0)
