@@ -16,6 +16,7 @@ Version 3 refuses the erase of an empty namespace that a rollback has left while
 No other entry has the same effect. One at the withdrawn release's version aims at another era, and a namespace's erase cannot share an entry with a put that would fill it.
 The leader now gives the true cause, where the log claimed that records lived on (`TestAnEraseThatFloor3CannotApplyIsToldWhichFloorCan`). It first did so as `needs_floor`, and that was wrong:
 gateways and Go clients take that code on a batch for floor 2, and send the batch again without `if_sources_epoch`. So it is `conflict`, as in version 3.
+`TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSizeAtFloor3` is expected to fail.
 
 ## An owner's name that version 2 may have shared (open)
 
@@ -24,3 +25,4 @@ That owner's place is on any shard, so ana's shard and the control group hold th
 (`TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2`). A fix needs the leader to ask another shard, which has not been tried. No operation spans shards today,
 and one owner's erase would then wait for another's shard. The refusal outlasts a raise of the floor. It also comes with a restore or an upgrade for
 re-keys that were made at floor 3, since version 3 has no place to say that it checked them. [Those from floor 4 on](owners-name-doubted-after-a-restore.md) are trusted.
+`TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2` is expected to fail.

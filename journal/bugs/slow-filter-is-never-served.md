@@ -9,4 +9,4 @@
 **Still open.** A re-key of fields changes a value under the same revision. So a shard that has had one still filters again. To narrow that, the fetch must say under which names its scan ran, and a ranking has no room for them.
 Going by the record's aliases was dropped: they leave out a name that a later re-key has claimed.
 
-**Tests.** Those of `internal/store/shard/fetch_test.go`, of which one is marked.
+**Tests.** Those of `internal/store/shard/fetch_test.go`, of which `TestTheFetchAfterAScanDoesNotFilterAgainThoughFieldsWereOnceReKeyed` is expected to fail.
