@@ -49,9 +49,12 @@ func (c *call) rollBackMigration(ctx context.Context, body *api.Rollback) (any, 
 // locate reads a record, so unlike the others here it takes a lease and can lapse.
 func (c *call) locate(ctx context.Context, row *client.RowRef) (any, error) {
 	result, err := c.client.Locate(ctx, *row, c.options()...)
-	c.rely(result.Validity, func(ctx context.Context) ([]client.Validity, bool) {
+	c.rely(result.Validity, func(ctx context.Context) ([]client.Validity, error) {
 		again, err := c.client.Locate(ctx, *row, client.ValidFor(client.MaxValidity))
-		return []client.Validity{again.Validity}, err == nil && (again.Memory != nil || result.Memory == nil)
+		if err == nil && again.Memory == nil && result.Memory != nil {
+			err = errWithdrawn
+		}
+		return []client.Validity{again.Validity}, err
 	})
 	if result.Memory == nil {
 		return api.Located{}, err

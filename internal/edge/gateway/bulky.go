@@ -3,6 +3,7 @@ package gateway
 import (
 	"errors"
 	"net/http"
+	"sync/atomic"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -22,6 +23,8 @@ type replyRoom struct {
 	step  int // in replySizes
 	bytes int
 	share *ration.Share
+
+	evicted atomic.Bool // its bytes have been given to another
 }
 
 // inRoom runs a call, and again with more room for as long as its reply needs it.
@@ -46,7 +49,7 @@ func (g *gateway) makeRoom(w http.ResponseWriter, room *replyRoom, size int, wai
 	}
 	cutOff := func() {} // a tool takes its reply at once
 	if x, ok := w.(*exchange); ok {
-		cutOff = x.cutOff
+		cutOff = func() { room.evicted.Store(true); x.cutOff() }
 	}
 	patience := roomPatience
 	if !wait {

@@ -30,6 +30,7 @@ type call struct {
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	rechecks []recheck
+	misses   int  // rechecks in which its reads could not be repeated
 	wrote    bool // it has applied writes as well as read
 
 	embedded    bool // it holds embeddings that its caller did not send
@@ -176,8 +177,11 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 		c.place.Release() // a slow reader keeps nobody out
 		c.room.share.Await(transferLimit)
 		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
-		if gate, ok := w.(gated); ok && c.validity != nil {
-			gate.sendWhile(func() bool { return c.mayShow(ctx) }, write)
+		if held, ok := w.(*heldReply); ok {
+			held.call.Store(c)
+		}
+		if x, ok := w.(*exchange); ok && c.validity != nil {
+			x.sendWhile(func() bool { return c.mayShow(ctx) }, write)
 		} else {
 			write()
 		}

@@ -10,12 +10,8 @@ import (
 
 var errWithdrawn = errors.New("the rest of the reply may no longer be shown")
 
-// A gated writer asks mayShow just before each system call that sends some of what write
+// sendWhile asks mayShow just before each system call that sends some of what write
 // writes. Once that says no, the connection ends, and its client finds the reply cut short.
-type gated interface {
-	sendWhile(mayShow func() bool, write func())
-}
-
 func (x *exchange) sendWhile(mayShow func() bool, write func()) {
 	x.socket.gate.Store(&mayShow)
 	defer x.socket.gate.Store(nil)
@@ -33,20 +29,23 @@ func (c *lingeringConn) Write(data []byte) (sent int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	waiting := raw.Write(func(fd uintptr) (done bool) {
-		for sent < len(data) && err == nil {
-			if !(*mayShow)() {
-				err = errWithdrawn
-				break
+	for sent < len(data) && err == nil {
+		// Not inside raw.Write: closing the socket waits for that, and a recheck can take long.
+		if !(*mayShow)() {
+			return sent, errWithdrawn
+		}
+		full := false
+		waiting := raw.Write(func(fd uintptr) (done bool) {
+			if full {
+				return true // it has room again
 			}
-			switch n, failure := syscall.Write(int(fd), data[sent:]); {
-			case errors.Is(failure, syscall.EAGAIN):
-				return false
-			case !errors.Is(failure, syscall.EINTR):
+			n, failure := syscall.Write(int(fd), data[sent:])
+			if full = errors.Is(failure, syscall.EAGAIN); !full && !errors.Is(failure, syscall.EINTR) {
 				sent, err = sent+max(n, 0), os.NewSyscallError("write", failure)
 			}
-		}
-		return true
-	})
-	return sent, cmp.Or(waiting, err)
+			return !full
+		})
+		err = cmp.Or(waiting, err)
+	}
+	return sent, err
 }

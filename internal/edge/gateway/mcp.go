@@ -60,7 +60,7 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 		Stateless: true, JSONResponse: true, PropagateRequestCancellation: true,
 		DisableLocalhostProtection: true, // the guard has seen to it, and knows --allow-host
 	})
-	w.(gated).sendWhile(shown.mayShow, func() { handler.ServeHTTP(w, r) })
+	w.(*exchange).sendWhile(shown.mayShow, func() { handler.ServeHTTP(w, r) })
 	return nil
 }
 
@@ -117,25 +117,29 @@ type toolReplies struct {
 	latest sync.Map // from a tool's context to its *heldReply
 }
 
+// mayShow looks again after any recheck, during which another reply may have lapsed.
 func (t *toolReplies) mayShow() bool {
-	for _, reply := range t.latest.Range {
-		if gate := reply.(*heldReply).gate.Load(); gate != nil && !(*gate)() {
-			return false
+	for range maxLapses {
+		rechecked := false
+		for ctx, reply := range t.latest.Range {
+			if c := reply.(*heldReply).call.Load(); c != nil && c.lapsed() {
+				if rechecked = true; !c.mayShow(ctx.(context.Context)) {
+					return false
+				}
+			}
+		}
+		if !rechecked {
+			return true
 		}
 	}
-	return true
+	return false
 }
 
 // A heldReply takes what a route writes, which is always a success.
 type heldReply struct {
 	bytes.Buffer
 	header http.Header
-	gate   atomic.Pointer[func() bool] // nil if nothing in it can lapse
-}
-
-func (h *heldReply) sendWhile(mayShow func() bool, write func()) {
-	h.gate.Store(&mayShow)
-	write()
+	call   atomic.Pointer[call] // that has made it
 }
 
 func (h *heldReply) Header() http.Header { return h.header }

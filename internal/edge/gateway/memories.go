@@ -29,13 +29,13 @@ func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
 
 func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
 	result, err := renewing(ctx, c, func() (client.GetResult, error) { return c.client.Get(ctx, c.getRequest(body), c.options()...) })
-	c.rely(result.Validity, c.foundLives(&result))
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, gotten(&result)))
 	return found(&result), err
 }
 
 func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
 	result, err := renewing(ctx, c, func() (client.ListResult, error) { return c.client.List(ctx, c.listRequest(body), c.options()...) })
-	c.rely(result.Validity, c.memoriesLive(result.Epoch, result.Memories...))
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.listed(*body, &result)))
 	return page(&result), err
 }
 
@@ -46,7 +46,7 @@ func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) 
 	result, err := renewing(ctx, c, func() (client.SearchResult, error) {
 		return c.client.Search(ctx, c.searchRequest(body), c.options()...)
 	})
-	c.rely(result.Validity, c.memoriesLive(result.Epoch, result.Memories...))
+	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.searched(*body, &result)))
 	return hits(&result), err
 }
 
@@ -132,7 +132,7 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 		return nil, err
 	}
 	if reads {
-		c.rely(batch.Validity, c.batchLives(&batch)...)
+		c.rely(batch.Validity, c.batchLives(body.Operations, &batch))
 	}
 	reply := &api.Results[any]{Results: make([]any, len(batch.Results))}
 	for i, result := range batch.Results {

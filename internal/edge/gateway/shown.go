@@ -1,18 +1,23 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
+	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/host"
 )
 
 // A client may take a minute over a reply, and no validity lasts that long. So each
 // part is handed to the kernel under a validity, and one that has lapsed is renewed
 // by finding that all which the reply shows is still there.
 
-// A recheck reports whether what one read found may still be shown, and for how long.
-type recheck func(context.Context) (_ []client.Validity, holds bool)
+// A recheck returns for how long what one read found may still be shown, or else an error.
+type recheck func(context.Context) ([]client.Validity, error)
 
 // rely notes that the reply holds what a read returned.
 func (c *call) rely(v client.Validity, again ...recheck) {
@@ -22,6 +27,9 @@ func (c *call) rely(v client.Validity, again ...recheck) {
 	c.rechecks = append(c.rechecks, again...)
 }
 
+// A second's rest renews a key's rate.
+const rest, maxRests = time.Second, 10
+
 // mayShow reports whether the reply is valid at the moment of its return.
 func (c *call) mayShow(ctx context.Context) bool {
 	if !c.lapsed() {
@@ -29,8 +37,12 @@ func (c *call) mayShow(ctx context.Context) bool {
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), requestTimeout) // a tool's has ended by now
 	defer cancel()
-	for c.lapsed() {
-		if !c.revalidate(ctx) {
+	for rests := 0; c.lapsed(); {
+		err := c.revalidate(ctx)
+		if errors.Is(err, memory.Overloaded) && rests < maxRests {
+			rests, err = rests+1, host.Sleep(ctx, rest)
+		}
+		if err != nil || c.room.evicted.Load() {
 			return false
 		}
 	}
@@ -39,71 +51,19 @@ func (c *call) mayShow(ctx context.Context) bool {
 
 func (c *call) lapsed() bool { return c.validity != nil && c.validity.Lapsed() }
 
-func (c *call) revalidate(ctx context.Context) bool {
+func (c *call) revalidate(ctx context.Context) error {
 	var all []client.Validity
 	for _, again := range c.rechecks {
-		validities, holds := again(ctx)
-		if all = append(all, validities...); !holds {
-			return false
+		validities, err := again(ctx)
+		if all = append(all, validities...); err != nil {
+			return err
 		}
 	}
 	c.validity = nil
 	for _, v := range all {
 		c.rely(v)
 	}
-	return true
-}
-
-// A recheck gets so many memories at a time, or fewer if they are large.
-const recheckOps, recheckBytes = 100, 1 << 20
-
-// memoriesLive takes memories of one owner, and the epoch at which they were read. One that has been
-// written since has no trace of its own left, and stands only if nothing can have ended it.
-func (c *call) memoriesLive(epoch uint64, memories ...client.Memory) recheck {
-	stands := func(was *client.Memory, now *client.GetResult) bool {
-		return now.Memory != nil && (now.Memory.Revision == was.Revision || now.Epoch == epoch && (was.UntilErased || c.client.Now().Before(was.ExpiresAt)))
-	}
-	return func(ctx context.Context) (validities []client.Validity, _ bool) {
-		for rest := memories; len(rest) > 0; {
-			var gets []client.Operation
-			for size := 0; len(gets) < min(len(rest), recheckOps) && size < recheckBytes; {
-				m := &rest[len(gets)]
-				gets, size = append(gets, client.GetRequest{Namespace: m.Namespace, Key: m.Key}), size+len(m.Value)
-			}
-			batch, err := c.client.Batch(ctx, rest[0].Owner, gets, client.ValidFor(client.MaxValidity))
-			if err != nil {
-				return nil, false
-			}
-			for i, result := range batch.Results {
-				if !stands(&rest[i], result.Get) {
-					return nil, false
-				}
-			}
-			validities, rest = append(validities, batch.Validity), rest[len(gets):]
-		}
-		return validities, true
-	}
-}
-
-func (c *call) foundLives(found *client.GetResult) recheck {
-	if found.Memory == nil {
-		return c.memoriesLive(found.Epoch)
-	}
-	return c.memoriesLive(found.Epoch, *found.Memory)
-}
-
-func (c *call) batchLives(batch *client.BatchResult) (all []recheck) {
-	for _, r := range batch.Results {
-		switch {
-		case r.Get != nil:
-			all = append(all, c.foundLives(r.Get))
-		case r.List != nil:
-			all = append(all, c.memoriesLive(r.List.Epoch, r.List.Memories...))
-		case r.Search != nil:
-			all = append(all, c.memoriesLive(r.Search.Epoch, r.Search.Memories...))
-		}
-	}
-	return all
+	return nil
 }
 
 // stillListed takes the names that a listing has shown, a function that makes it again, and one that
@@ -111,10 +71,10 @@ func (c *call) batchLives(batch *client.BatchResult) (all []recheck) {
 func stillListed[Name any](shown []Name, equal func(a, b Name) bool,
 	list func(context.Context) ([]Name, client.Validity, error), find func(context.Context, Name) (bool, client.Validity, error),
 ) recheck {
-	return func(ctx context.Context) ([]client.Validity, bool) {
+	return func(ctx context.Context) ([]client.Validity, error) {
 		listed, validity, err := list(ctx)
 		if err != nil {
-			return nil, false
+			return nil, err
 		}
 		validities := []client.Validity{validity}
 		for _, name := range shown {
@@ -123,10 +83,10 @@ func stillListed[Name any](shown []Name, equal func(a, b Name) bool,
 			}
 			found, validity, err := find(ctx, name)
 			if err != nil || !found {
-				return nil, false
+				return nil, cmp.Or(err, errWithdrawn)
 			}
 			validities = append(validities, validity)
 		}
-		return validities, true
+		return validities, nil
 	}
 }

@@ -1,0 +1,214 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/arrival"
+	"github.com/lanternway/lethe/internal/io/host"
+)
+
+const manyNotes = 400
+
+// largeReads each return all of an owner's notes but the newest.
+var largeReads = map[string]func(context.Context, *call, api.Selection) error{
+	"a list": func(ctx context.Context, c *call, all api.Selection) error {
+		_, err := c.list(ctx, &api.List{Selection: all, Offset: 1})
+		return err
+	},
+	"a later page": func(ctx context.Context, c *call, all api.Selection) error {
+		first, err := c.client.List(ctx, client.ListRequest{Owner: all.Owner, Limit: 1})
+		if err == nil {
+			_, err = c.list(ctx, &api.List{Selection: all, Cursor: first.Cursor})
+		}
+		return err
+	},
+	"a search": func(ctx context.Context, c *call, all api.Selection) error {
+		_, err := c.search(ctx, &api.Search{Selection: all, Query: "note"})
+		return err
+	},
+	"a batch": func(ctx context.Context, c *call, all api.Selection) error {
+		batch := &api.Batch{Owner: all.Owner, Operations: []api.Operation{{Get: &api.Get{Name: api.Name{Key: "1"}}}}}
+		all.Owner, all.Limit = "", new(manyNotes/4)
+		for i := range 4 {
+			batch.Operations = append(batch.Operations, api.Operation{List: &api.List{Selection: all, Offset: 1 + i*manyNotes/4}})
+		}
+		_, err := c.batch(ctx, batch)
+		return err
+	},
+}
+
+func putNote(key, text string) client.PutRequest {
+	return client.PutRequest{Key: key, Value: json.RawMessage(fmt.Sprintf(`{"text": %q, "pad": "%03000d"}`, text, 0)), Lifetime: client.Lifetime{TTL: time.Hour}}
+}
+
+// saveNotes saves more than one part of a recheck holds.
+func saveNotes(t *testing.T, by *client.Client, owner string) {
+	var puts []client.Operation
+	for i := range manyNotes {
+		puts = append(puts, putNote(fmt.Sprint(i), "note"))
+	}
+	mustApply(t, by, owner, append(puts, putNote("newest", "other"))...)
+}
+
+func mustApply(t *testing.T, by *client.Client, owner string, operations ...client.Operation) {
+	t.Helper()
+	if _, err := by.Batch(devtest.Context(t), owner, operations); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// lapsedCall has read an owner's notes, and its reply has lapsed since.
+func lapsedCall(t *testing.T, by *client.Client, read, owner string) (*call, error) {
+	c := &call{doors: &Doors{}, client: by, room: replyRoom{step: len(replySizes) - 1}}
+	err := largeReads[read](devtest.Context(t), c, api.Selection{Owner: owner, Limit: new(client.MaxLimit), RefreshTTL: true})
+	c.validity = &client.Validity{}
+	return c, err
+}
+
+func TestARecheckFitsTheRateThatItsReadFitted(t *testing.T) {
+	t.Parallel()
+	anyone, ctx := devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{}), devtest.Context(t)
+	saveNotes(t, anyone, "ada")
+	withKey := func(by *client.Client, spec client.KeySpec) *client.Client {
+		secret, _, err := by.CreateKey(ctx, spec)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return anyone.WithKey(secret)
+	}
+	admin := withKey(anyone, client.KeySpec{Name: "root", Roles: []client.Role{client.AdminRole}})
+	tenant := withKey(admin, client.KeySpec{Name: "ada", Roles: []client.Role{client.ReadRole, client.WriteRole}, Owner: "ada", Rate: 100})
+	for read := range largeReads {
+		devtest.Eventually(t, func() error { // on a busy machine a repeat may take too long
+			c, err := lapsedCall(t, tenant, read, "ada")
+			if err == nil && !c.mayShow(ctx) {
+				err = fmt.Errorf("%s is cut short", read)
+			}
+			return err
+		})
+	}
+
+	devtest.Eventually(t, func() error {
+		c, err := lapsedCall(t, tenant, "a list", "ada")
+		if err == nil {
+			_, err = tenant.Batch(devtest.Context(t), "ada", slices.Repeat([]client.Operation{client.GetRequest{Key: "none"}}, 200))
+		}
+		if err == nil && !c.mayShow(ctx) {
+			if c.misses == 0 {
+				t.Fatal("a reply is cut short because its key has just passed its rate")
+			}
+			err = errWithdrawn
+		}
+		return err
+	})
+}
+
+func TestARepeatedReadVouchesOnlyForWhatStands(t *testing.T) {
+	t.Parallel()
+	direct := devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{})
+	large := putNote("large", "note")
+	large.Value = json.RawMessage(fmt.Sprintf(`"%0900000d"`, 0))
+	for change, want := range map[string]struct {
+		operations []client.Operation
+		whole      bool
+	}{
+		"new ones move it":        {[]client.Operation{putNote("a", "note"), putNote("b", "note")}, true},
+		"large ones come":         {[]client.Operation{large, under(large, "b"), under(large, "c"), under(large, "d")}, true},
+		"one is replaced":         {[]client.Operation{putNote("7", "other")}, true},
+		"another is erased":       {[]client.Operation{client.EraseKeyRequest{Key: "newest"}}, true},
+		"one is erased":           {[]client.Operation{client.EraseKeyRequest{Key: "7"}}, false},
+		"one is erased and saved": {[]client.Operation{client.EraseKeyRequest{Key: "7"}, putNote("7", "note")}, false},
+		"one expires":             {[]client.Operation{client.TouchRequest{Key: "7", Lifetime: client.Lifetime{TTL: time.Millisecond}}}, false},
+	} {
+		saveNotes(t, direct, change)
+		calls := map[string]*call{}
+		for read := range largeReads {
+			devtest.Eventually(t, func() (err error) {
+				calls[read], err = lapsedCall(t, direct, read, change)
+				return err
+			})
+		}
+		mustApply(t, direct, change, want.operations...)
+		devtest.Eventually(t, func() error {
+			found, err := direct.Get(devtest.Context(t), client.GetRequest{Owner: change, Key: "7"})
+			if found.Memory != nil && change == "one expires" {
+				return errors.New("it lives")
+			}
+			return err
+		})
+		for read, c := range calls {
+			if whole := c.mayShow(devtest.Context(t)); whole != want.whole {
+				t.Errorf("when %s, %s may be shown: %v", change, read, whole)
+			}
+		}
+	}
+}
+
+func under(put client.PutRequest, key string) client.PutRequest {
+	put.Key = key
+	return put
+}
+
+// Whoever evicts a connection holds the lock of a room that all share.
+func TestAConnectionIsCutOffDuringItsRecheck(t *testing.T) {
+	listener, err := arrival.Listen("127.0.0.1:0", host.Elapsed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer listener.Close()
+	far, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer far.Close()
+	accepted, err := lingeringListener{listener}.Accept()
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn, cut := accepted.(*lingeringConn), make(chan struct{})
+	conn.gate.Store(new(func() bool {
+		go func() { conn.cutOff(); close(cut) }()
+		select {
+		case <-cut:
+		case <-devtest.Context(t).Done():
+			t.Error("it waits for the recheck")
+		}
+		return true
+	}))
+	if _, err := conn.Write([]byte("x")); err == nil {
+		t.Error("it sends on")
+	}
+}
+
+func TestNoToolsReplyLapsesWhileAnothersIsRechecked(t *testing.T) {
+	var replies toolReplies
+	var rechecked []*call
+	for range 2 {
+		c, held := &call{validity: &client.Validity{}}, new(heldReply)
+		c.rechecks = []recheck{func(context.Context) ([]client.Validity, error) {
+			if slices.Contains(rechecked, c) {
+				return nil, errWithdrawn
+			}
+			if rechecked = append(rechecked, c); len(rechecked) == 2 {
+				rechecked[0].validity = &client.Validity{}
+			}
+			return nil, nil
+		}}
+		held.call.Store(c)
+		replies.latest.Store(devtest.Context(t), held)
+	}
+	if replies.mayShow() {
+		t.Error("a reply that has lapsed and been withdrawn may be shown")
+	}
+}
