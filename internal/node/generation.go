@@ -139,7 +139,11 @@ func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now ti
 	exchange.told, exchange.heard = max(exchange.told, head.Heard), max(exchange.heard, head.Learned)
 
 	if head.To.Supersedes(g.latest[n.cfg.ID]) {
-		n.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
+		if head.To.Nonce == 0 {
+			n.cfg.Logger.Warn("this node has rejoined on an older binary, which does not say on which store; its replicas rejoin once more")
+		} else {
+			n.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
+		}
 		n.stop(n.rejoinAbove(head.To, now))
 	}
 	switch known := g.latest[from]; {

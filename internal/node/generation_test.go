@@ -3,6 +3,8 @@ package node_test
 import (
 	"encoding/json"
 	"errors"
+	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -371,4 +373,26 @@ func TestMailWithoutAGenerationCounts(t *testing.T) {
 	older.awaitRejoin()
 	c.members[0].kill()
 	c.expect("k", 1)
+}
+
+func TestTheLogSaysWhyANodeRejoinsAtItsUpgrade(t *testing.T) {
+	c := newCluster(t, 1, 1, 1)
+	c.do(put("k", time.Hour))
+	older := c.members[2]
+	older.nameNoGenerations()
+	older.kill()
+	older.witness = nil
+	older.start()
+	older.awaitRejoin()
+	c.wait(time.Second)
+
+	var log strings.Builder
+	c.configure = func(cfg *node.Config) { cfg.Logger = slog.New(slog.NewTextHandler(&log, nil)) }
+	older.kill()
+	older.forgetGenerations()
+	c.loses = nil
+	older.start()
+	if c.wait(5 * time.Second); strings.Contains(log.String(), "another store") || !strings.Contains(log.String(), "older binary") {
+		t.Errorf("it has logged: %s", &log)
+	}
 }

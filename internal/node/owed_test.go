@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -84,6 +85,20 @@ func TestADeadlineWaitsForNoEvidenceThatHasArrived(t *testing.T) {
 	c.wait(2 * node.TickEvery) // the log now says that it has arrived
 	if c.leader().kill(); !c.confirms(put("k", time.Hour)) {
 		t.Error("under the next leader, a put waits for that evidence")
+	}
+}
+
+func TestADeadlineWaitsForNoEvidenceThatTheLastLeaderHasJustSent(t *testing.T) {
+	if openbug.Reproduces(t, "a put waits") {
+		return
+	}
+	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	target := c.setTarget()
+	c.wait(time.Second)
+	c.do(wire.Op{Kind: wire.EraseOwner})
+	target.down = true
+	if c.leader().kill(); !c.confirms(put("k", time.Hour)) {
+		t.Error("a put waits for the evidence of an acknowledged erase")
 	}
 }
 

@@ -7,6 +7,7 @@ Leaders are spread 3 s after a cluster starts, which fell just after the erase. 
 and [held the put](../../docs/backup.md) until the target was back. That is safe, and a crash does the same.
 Logging the shipment before the erase's answer would end it, at one more commit for each erase, and was not tried.
 The test now puts to an owner that it has not erased. `TestADeadlineWaitsForNoEvidenceThatHasArrived` holds the old case without the race.
+A second reader found that this dropped the case that had failed. It is an open bug, and `TestADeadlineWaitsForNoEvidenceThatTheLastLeaderHasJustSent` is expected to fail.
 
 **Lists were not told of the restore,** once. Just after the restoring node's restart, all 20 lists ended within 0.6 s, and the test threw their words away.
 250 more runs, 420 more restarts with the command, and 72 with a request every 3 ms did not repeat it, and the lease, the keys and the shard's replay were suspected in vain.

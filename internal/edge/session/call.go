@@ -271,7 +271,9 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 		if f.group.hint(leader); leader != 0 && !slices.Contains(f.group.nodes, leader) {
 			c.session.suspectMap(misroutedMapGap) // the group has moved
 		}
-		c.next = c.now
+		if c.next = c.now; leader != 0 && c.obstacle != nil && (c.obstacle.Code == memory.Unavailable || c.obstacle.Code == memory.Overloaded) {
+			return // there is a leader, and why it has not served the call says more
+		}
 	case memory.OutcomeUnknown:
 		c.doubt, c.next = true, c.now
 	case memory.Unavailable:

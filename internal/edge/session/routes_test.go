@@ -3,6 +3,7 @@ package session
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -285,4 +286,17 @@ func TestAWaitingEraseOutlivesNewsOfItsOwnersRename(t *testing.T) {
 	w.expect(r, "")
 	equal(w, "the map's version", w.session.Map().Version, 2)
 	equal(w, "attempts", len(w.attempts), 2)
+}
+
+func TestAFollowersRedirectDoesNotHideWhyItsLeaderRefused(t *testing.T) {
+	for code, kind := range map[memory.Code]wire.OpKind{memory.Unavailable: wire.Get, memory.Overloaded: wire.Touch} {
+		for wait := 0 * ms; wait <= 1000*ms; wait += 100 * ms {
+			w := newWorld(t)
+			w.down["n2"], w.down["n3"] = redirect(1), redirect(1)
+			w.script(outcome{wait, wire.Refusal(memory.Errorf(code, "it has missed its turn"))})
+			if err := w.finish(w.start(request(kind))).Err(); err == nil || !strings.Contains(err.Message, "missed its turn") {
+				t.Errorf("when the leader says %s after %v, the call gets %v", code, wait, err)
+			}
+		}
+	}
 }
