@@ -4,6 +4,6 @@
 
 **Cause.** A call that gives up quotes its last obstacle. After the leader's refusal it asks the followers, whose redirects then took that place.
 
-**Fix.** A redirect that names a leader no longer replaces an `unavailable` or an `overloaded`. So a write whose leader was overloaded now ends with that code, whichever node answered last. It costs nothing.
+**Fix.** A redirect that names a leader keeps the words of an earlier `unavailable` or `overloaded`. No call ends with another code, or at another time.
 
 **Test.** `session.TestAFollowersRedirectDoesNotHideWhyItsLeaderRefused`.

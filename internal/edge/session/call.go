@@ -272,7 +272,7 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 			c.session.suspectMap(misroutedMapGap) // the group has moved
 		}
 		if c.next = c.now; leader != 0 && c.obstacle != nil && (c.obstacle.Code == memory.Unavailable || c.obstacle.Code == memory.Overloaded) {
-			return // there is a leader, and why it has not served the call says more
+			err = memory.Errorf(memory.Unavailable, "%s", c.obstacle.Message) // why the leader has not served it says more
 		}
 	case memory.OutcomeUnknown:
 		c.doubt, c.next = true, c.now
