@@ -7,6 +7,7 @@ An item that was changed, and then expired and was saved anew just before the pu
 
 **Fix.** A run remembers each item's ancestors, from all its reads. Its put replaces the revision that has them. If the item has changed, the put names them as `ancestors`, beside the present ones, with the `if_epoch` of a get.
 If there has been an erase since the read, each ancestor that the item has lost must still be there, and older than the item. This needs nothing of the shard, so it works from floor 2.
+A search shows no ancestors, so in a run it gets its derived hits. If one has changed in between, it searches again in one batch with those gets.
 Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66 of about 100 looks found text without its source, at floors 2 to 4; now none did, and no put was refused.
 
 | Not chosen | Why |
@@ -14,10 +15,10 @@ Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66
 | Refusing any item that has changed | Two runs could not change one item, and LangMem would lose more merges. |
 | Naming them in `derived_from` | Facts outlive their turns, and a source must be live. |
 | `if_revision` of the get | A busy item could starve a run. Erases are rarer than writes. |
-| A get for each derived hit of a search | It can find a later revision than the search did. |
+| Searching again with embeddings, beside which ancestors come | We did at first. A tester of the clients found that 500 hits then lapsed on a link of 100 Mbit/s, so the search failed. |
 
-**Cost.** A page shows ancestors only beside embeddings, so the store reads one with a derived hit twice. In Python, ten derived hits took 2.6 to 4.3 ms, from 1.1 to 2.3; with 1,536 dimensions 5.8 to 11.5 ms, from 1.2 to 2.2. Those are medians of three alternating runs on a busy machine.
-A search in a batch with writes always brings embeddings. A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
+**Cost.** In a run, a search with derived hits takes one more request, and an operation of its key's rate for each. In Python ten such hits took 4.0 to 5.4 ms, from 1.8 to 2.8: medians of three alternating runs on a busy machine.
+A hit that only the second search finds has unknown ancestors, and is refused once another has changed it. A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
 
 **Limit.** A source is known by its name. If the item loses one, which is then erased, saved anew and given to the item again, the copy passes. So can one whose own batch deletes a source that the item loses just before the put.
 

@@ -6,6 +6,7 @@ import copy
 import json
 import os
 import pickle
+import re
 import signal
 import threading
 import time
@@ -688,9 +689,15 @@ def test_an_item_that_is_read_after_the_runs_delete_is_held_again(store, home, o
     assert ancestors(store, owner) == ["a"]
 
 
-def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, source):
-    found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
-    assert [item.value for item in found] == [{"n": 1}]
+def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, owner, source):
+    def node():
+        found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
+        assert [item.value for item in found] == [{"n": 1}]
+        rederive(store, owner)
+        store.put(home, "fact", {"n": 3})
+
+    chain(node).invoke({})
+    assert ancestors(store, owner) == ["1"]
 
 
 @pytest.mark.parametrize("erased", [False, True])
@@ -717,20 +724,45 @@ def test_a_copy_goes_with_its_source_though_its_item_is_saved_anew_at_the_last_m
     assert (store.get(home, "fact").value, ancestors(store, owner)) == (({"n": 0}, []) if erased else ({"n": 2}, ["1"]))
 
 
-def test_a_copy_whose_sources_were_too_much_to_read_is_saved_only_over_what_was_read(endpoint, proxy, owner):
-    def node():
-        proxy.faults += [lambda forward: forward(), lambda _: (413, {"Content-Length": len(too_large)}, too_large)]
-        assert len(store.search(home)) == 2
-        store.put(home, "fact", {"n": 2})
-        rederive(store, owner, "a")
-        with pytest.raises(StaleEpochError):
-            store.put(home, "fact", {"n": 3})
-
-    home, too_large = ("memories", owner), b'{"error": {"code": "too_large", "message": "no"}}'
+@pytest.fixture
+def watched(proxy, other, owner):
+    """Gives a store behind the proxy. Its item "fact" is derived from "a"."""
+    for key in "ab":
+        other.put(owner, STORED, key, {}, ttl=60)
     with LetheStore(proxy.url, owner="memories/{owner}", ttl={"default_ttl": 5}) as store:
-        store.put(home, "a", {})
         rederive(store, owner, "a")
-        chain(node).invoke({})
+        proxy.seen.clear()
+        yield store
+
+
+def test_a_search_fetches_no_embeddings_and_outside_a_run_no_sources(watched, proxy, owner):
+    home = "memories", owner
+    watched.search(home)
+    assert len(proxy.seen) == 1
+    chain(lambda: watched.batch([SearchOp(home, refresh_ttl=False), PutOp(home, "c", {})])).invoke({})
+    assert not any(re.search(rb'"with_embeddings": ?true', body) for _, body in proxy.seen)
+
+
+def test_hits_that_change_while_a_search_gets_their_sources(watched, proxy, other, owner):
+    def derive(key, source):
+        other.put(owner, STORED, key, {"from": source}, ttl=60, derived_from=[(STORED, source)])
+
+    def first(*names):
+        return lambda forward: (derive(*names), forward())[1]
+
+    def node():
+        proxy.faults += [lambda forward: forward(), first("fact", "b"), first("late", "a")]
+        assert {item.key: item.value for item in watched.search(home)}["fact"] == {"from": "b"}
+        derive("fact", "a")
+        watched.put(home, "fact", {})
+        watched.put(home, "late", {})  # its sources are unknown, but it has not changed
+        derive("late", "b")
+        with pytest.raises(StaleEpochError):
+            watched.put(home, "late", {})
+
+    home = "memories", owner
+    chain(node).invoke({})
+    assert ancestors(watched, owner) == ["a", "b"]
 
 
 class Merger(Extractor):

@@ -1,6 +1,6 @@
 // A graph's run beside erases, at store floors 2 and 3.
 
-import { dev, devAtFloor2, keys, newOwner, openBug, proxy, refuse } from "./harness.js"; // first, since it turns tracing off
+import { dev, devAtFloor2, keys, newOwner, openBug, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
@@ -456,10 +456,16 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   });
 
   test(`floor ${floor}: a search beside a put of its derived item comes first`, async () => {
-    const { home } = await withFact();
+    const { home, rederive, ancestors } = await withFact();
     const put = { namespace: home, key: "fact", value: {} };
-    const [found] = await store.batch([{ namespacePrefix: home, filter: { tea: 0 } }, put]);
-    assert.deepEqual(keys(found), ["fact"]);
+    async function node() {
+      const [found] = await store.batch([{ namespacePrefix: home, filter: { tea: 0 } }, put]);
+      assert.deepEqual(keys(found), ["fact"]);
+      await rederive();
+      await store.batch([put]);
+    }
+    await chain([node]).invoke({});
+    assert.deepEqual(await ancestors(), ["1"]);
   });
 
   test(`floor ${floor}: a copy goes with its source though its item is saved anew at the last moment`, async (t) => {
@@ -485,17 +491,37 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     }
   });
 
-  test(`floor ${floor}: a copy whose sources were too much to read is saved only over what was read`, async (t) => {
-    const faults = [pass, refuse(413, "too_large")];
+  test(`floor ${floor}: a search fetches no embeddings, and outside a run no sources`, async (t) => {
+    const [{ url, seen }, { home }] = [await proxy(t, endpoint), await withFact()];
+    const watched = storeOn(new Lethe({ endpoint: url, version: 2 }));
+    await watched.search(home);
+    assert.equal(seen.length, 1);
+    await chain([() => watched.batch([{ namespacePrefix: home }, { namespace: home, key: "c", value: {} }])]).invoke(
+      {},
+    );
+    assert.ok(!seen.some(({ body }) => body.includes('"with_embeddings":true')));
+  });
+
+  test(`floor ${floor}: hits that change while a search gets their sources`, async (t) => {
+    const { home, fact, rederive, ancestors } = await withFact();
+    const deriveLate = (key) =>
+      lethe.put({ ...fact, key: "late", value: {}, ttlSeconds: 60, derivedFrom: [{ namespace: fact.namespace, key }] });
+    const faults = [
+      pass,
+      (forward) => rederive("b").then(() => forward()),
+      (forward) => deriveLate("a").then(() => forward()),
+    ];
     const slow = storeOn(new Lethe({ endpoint: (await proxy(t, endpoint, faults)).url, version: 2 }));
-    const { home, rederive } = await withFact();
     async function node() {
-      assert.equal((await slow.search(home)).length, 3);
-      await slow.put(home, "fact", {});
+      assert.equal((await slow.search(home)).length, 4);
       await rederive("a");
-      await assert.rejects(slow.put(home, "fact", {}), StaleEpochError);
+      await slow.put(home, "fact", {});
+      await slow.put(home, "late", {}); // its sources are unknown, but it has not changed
+      await deriveLate("b");
+      await assert.rejects(slow.put(home, "late", {}), StaleEpochError);
     }
     await chain([node]).invoke({});
+    assert.deepEqual(await ancestors(), ["a", "b"]);
   });
 
   test(`floor ${floor}: an item that a run deletes through a second client can be put`, async () => {

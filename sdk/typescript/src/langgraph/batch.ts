@@ -14,7 +14,7 @@ import {
 } from "../errors.js";
 import { BodyTooLargeError, lapseError } from "../session.js";
 import type * as t from "../types.js";
-import type { Ancestor, Guard } from "./runs.js";
+import { type Ancestor, type Guard, nameOf } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
@@ -59,12 +59,15 @@ interface Reading {
 /** Carries out one LangGraph batch, which may span owners, as one Lethe batch for each. */
 export class Batch {
   readonly #call: t.CallOptions = {};
+  /** The revisions and owners of its puts. */
+  readonly #saved = new Set<string>();
   #mayHaveWritten = false;
 
   constructor(
     private readonly settings: Settings,
     private readonly vectors: Vectors, // by query
     private readonly guard: Guard,
+    private readonly inRun: boolean, // so a later batch may put a copy of what this one reads
   ) {}
 
   async carryOut(operations: Operation[], writes: Step[]): Promise<unknown[]> {
@@ -83,7 +86,7 @@ export class Batch {
   async #rounds(operations: Operation[], writes: Step[]): Promise<unknown[]> {
     for (let round = 0; round < MAX_ROUNDS; round++) {
       const began = new Stopwatch();
-      const readings = await Promise.all(operations.map((op) => this.#reading(op, round === 0 && writes.length > 0)));
+      const readings = await Promise.all(operations.map((op) => this.#reading(op)));
       const replies = await this.#send([...readings.flatMap(({ steps }) => steps), ...(round ? [] : writes)]);
       let next = 0;
       const answers = await Promise.all(
@@ -97,10 +100,10 @@ export class Batch {
     throw lapseError();
   }
 
-  async #reading(op: Operation, besideWrites: boolean): Promise<Reading> {
+  async #reading(op: Operation): Promise<Reading> {
     if ("value" in op) return { steps: [], answer: () => ({ result: undefined, validities: [] }) };
     if ("namespacePrefix" in op) {
-      const steps = await this.#searchSteps(op, besideWrites);
+      const steps = await this.#searchSteps(op);
       return { steps, answer: (pages) => this.#search(op, steps, pages as t.Page[]) };
     }
     if ("key" in op) {
@@ -200,7 +203,10 @@ export class Batch {
       throw error;
     });
     this.#mayHaveWritten ||= operations.some(isWrite);
-    operations.forEach((op, i) => this.guard.wrote(owner, op, results[i]));
+    operations.forEach((op, i) => {
+      this.guard.wrote(owner, op, results[i]);
+      if ("put" in op) this.#saved.add(`${(results[i] as t.Written).revision} ${owner}`);
+    });
     return results;
   }
 
@@ -240,17 +246,26 @@ export class Batch {
     return memory ? { result: this.#item(memory), validities: [validity] } : { result: null, validities: [] };
   }
 
-  /** A copy needs its item's ancestors, which a page shows only beside embeddings. */
-  async #traced(page: t.Page, withEmbeddings: () => Promise<t.Page>): Promise<t.Page> {
-    if (!page.memories.some(({ derived, ancestors }) => derived && !ancestors)) return page;
-    return withEmbeddings().catch((error: unknown) => {
-      if (error instanceof TooLargeError) return page;
-      throw error;
-    });
+  /** A copy needs its item's ancestors, which a get shows. This batch's own put of the item has kept them. */
+  async #traced(read: Step, page: t.Page): Promise<t.Page> {
+    const { owner } = read;
+    const shows = ({ revision }: t.Memory, hit: t.Memory) =>
+      revision === hit.revision || this.#saved.has(`${revision} ${owner}`);
+    const hits = page.memories.filter(({ derived }) => derived && this.inRun);
+    const gets = hits.map(({ namespace, key }) => ({ owner, op: { get: { namespace, key } } }));
+    let founds = (await this.#send(gets)) as t.Found[];
+    // One batch reads at one moment.
+    if (founds.some(({ memory }, i) => memory && !shows(memory, hits[i]!)))
+      [page, ...founds] = (await this.#send([read, ...gets])) as [t.Page, ...t.Found[]];
+    const got = new Map(founds.flatMap(({ memory }) => (memory ? [[nameOf(memory), memory] as const] : [])));
+    for (const hit of got.size > 0 ? page.memories : []) {
+      const now = got.get(nameOf(hit));
+      if (now && shows(now, hit)) hit.ancestors = now.ancestors;
+    }
+    return page;
   }
 
-  /** Beside writes they are traced at once, since a second read would come after those. */
-  async #searchSteps(op: SearchOperation, withEmbeddings: boolean): Promise<Step[]> {
+  async #searchSteps(op: SearchOperation): Promise<Step[]> {
     const [start, end] = range(op, 10);
     const query = op.query || undefined;
     const embedding = query === undefined ? undefined : this.vectors.get(query);
@@ -262,7 +277,7 @@ export class Batch {
     const [offset, refreshTtl] = alone ? [start, this.settings.refreshTtl] : [0];
     return (start === end ? [] : scopes).flatMap(({ owner, namespace }) => {
       const limit = Math.min(end - offset, MAX_LIMIT);
-      const list = { namespace, filter: op.filter, offset, limit, refreshTtl, withEmbeddings };
+      const list = { namespace, filter: op.filter, offset, limit, refreshTtl };
       const search = { ...list, embedding, query: embedding && !this.settings.fuse ? undefined : query };
       return [...(query ? [{ owner, op: { search } }] : []), ...(wantsNewest ? [{ owner, op: { list } }] : [])];
     });
@@ -274,13 +289,8 @@ export class Batch {
     const hits = new Map<string, Hit>();
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
-      const { client } = this.settings;
-      const read = (more: Partial<t.List>) =>
-        "search" in op
-          ? client.search({ ...op.search, owner, ...more }, this.#call)
-          : client.list({ ...selectionOf(op), owner, ...more }, this.#call);
-      for (let page = firsts[i]!, place: Partial<t.List> = {}, count = skipped, time = Infinity; ;) {
-        page = await this.#traced(page, () => read({ ...place, withEmbeddings: true }));
+      for (let page = firsts[i]!, read = op, count = skipped, time = Infinity; ;) {
+        page = await this.#traced({ owner, op: read }, page);
         this.guard.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
@@ -291,10 +301,13 @@ export class Batch {
         }
         count += page.memories.length;
         const limit = Math.min(end - skipped - names.size, MAX_LIMIT);
-        if (limit && "list" in op && page.cursor) place = { limit, offset: 0, cursor: page.cursor };
-        else if (limit && "search" in op && page.memories.length === MAX_LIMIT) place = { limit, offset: count };
-        else break;
-        page = await read(place);
+        if (limit && "list" in op && page.cursor) {
+          read = { list: { ...op.list, limit, offset: 0, cursor: page.cursor } };
+          page = await this.settings.client.list({ ...read.list, owner }, this.#call);
+        } else if (limit && "search" in op && page.memories.length === MAX_LIMIT) {
+          read = { search: { ...op.search, limit, offset: count } };
+          page = await this.settings.client.search({ ...read.search, owner }, this.#call);
+        } else break;
       }
     }
     // The sort is stable, so the cluster's order decides ties.

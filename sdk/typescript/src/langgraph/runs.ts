@@ -29,7 +29,7 @@ interface Item {
   untraced: boolean;
 }
 
-const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
+export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
 
 function itemOf({ createdAt, revision, derived, ancestors }: t.Memory, epoch: number): Item {
   return {

@@ -1,6 +1,5 @@
 """Carries out one LangGraph batch, which may span owners, as one Lethe batch for each."""
 
-import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Sequence
@@ -58,9 +57,11 @@ class Batch:
     fuse: bool
     scan_owners: int
     guard: Guard
+    in_run: bool  # so a later batch may put a copy of what this one reads
     valid_for: float | None = None
     _seen: list[tuple[str, Found | Page | Namespaces, Sequence[Memory]]] = field(default_factory=list)  # this round
     _has_written: bool = False
+    _saved: set[tuple[str, int]] = field(default_factory=set)  # the owners and revisions of its puts
 
     def plan(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
         try:
@@ -92,7 +93,7 @@ class Batch:
                 owner, namespace = self.templates.stored(op.namespace)
                 steps[i] = [(owner, Get(namespace, op.key, refresh_ttl=op.refresh_ttl))]
             elif isinstance(op, SearchOp):
-                steps[i] = yield from self._search_steps(op, traced=bool(writes))
+                steps[i] = yield from self._search_steps(op)
             elif isinstance(op, ListNamespacesOp):
                 answers[i] = yield from self._namespaces(op)
 
@@ -210,20 +211,29 @@ class Batch:
             self._has_written |= ops[-1].writes
             for op, result in zip(ops, results, strict=True):
                 self.guard.wrote(owner, op, result)
+                if isinstance(op, Put):
+                    self._saved.add((owner, result.revision))
         return results
 
     def _traced(self, owner: str, read: List | Search, page: Page) -> Plan[Page]:
-        """A copy needs its item's ancestors, which a page shows only beside embeddings."""
-        if any(memory.derived and not memory.ancestors for memory in page):
-            with contextlib.suppress(TooLargeError):
-                traced = replace(read, with_embeddings=True)
-                page = yield from _calls.single(self.session, owner, traced, valid_for=self.valid_for)
+        """A copy needs its item's ancestors, which a get shows. This batch's own put of the item has kept them."""
+
+        def shows(now: Memory, hit: Memory) -> bool:
+            return now.revision == hit.revision or (owner, now.revision) in self._saved
+
+        hits = [hit for hit in page if hit.derived and self.in_run]
+        gets: list[Step] = [(owner, Get(hit.namespace, hit.key)) for hit in hits]
+        founds = yield from self._send(gets)
+        if any(found and not shows(found.memory, hit) for found, hit in zip(founds, hits, strict=True)):
+            page, *founds = yield from self._send([(owner, read), *gets])  # one batch reads at one moment
+        got = {(found.memory.namespace, found.memory.key): found.memory for found in founds if found}
+        for i, hit in enumerate(page.memories):
+            if (now := got.get((hit.namespace, hit.key))) and shows(now, hit):
+                page.memories[i] = replace(hit, ancestors=now.ancestors)
         return page
 
-    def _search_steps(self, op: SearchOp, *, traced: bool) -> Plan[list[Step]]:
-        """Beside writes they are traced at once, since a second read would come after those."""
-        newest = List(filter=op.filter, with_embeddings=traced)
-        best = Search(filter=op.filter, query=op.query, with_embeddings=traced)
+    def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:
+        newest, best = List(filter=op.filter), Search(filter=op.filter, query=op.query)
         reads: list[List | Search]
         if not op.query:
             reads = [newest]
