@@ -612,6 +612,21 @@ def rederive(store, owner, *sources):
     store.client.put(owner, STORED, "fact", {"n": 0}, ttl=60, derived_from=[(STORED, key) for key in sources])
 
 
+def before(proxy, words, action, *further):
+    """Acts before the next request with these words, and so on. Requests cannot be counted, as a reply may lapse."""
+
+    def fault(forward):
+        if not all(word in proxy.seen[-1][1] for word in words):
+            proxy.faults.append(fault)
+        else:
+            action()
+            if further:
+                before(proxy, *further)
+        return forward()
+
+    proxy.faults.append(fault)
+
+
 def ancestors(store, owner):
     return sorted(key for _, key in store.client.get(owner, STORED, "fact").memory.ancestors)
 
@@ -704,17 +719,16 @@ def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, owne
 def test_a_copy_goes_with_its_source_though_its_item_is_saved_anew_at_the_last_moment(
     store, home, owner, source, proxy, request, erased
 ):
-    def overtaken(forward):
+    def overtake():
         expire(store, owner, "fact")
         rederive(store, owner)
         if erased:
             store.client.erase_key(*source)
-        return forward()
 
     def node():
         slow.get(home, "fact")
         elsewhere(store.put, home, "fact", {"n": 0})
-        proxy.faults += [lambda forward: forward()] * 2 + [overtaken]  # the put, the get, and the put again
+        before(proxy, [b'"get"'], lambda: None, [b'"put"'], overtake)  # the put that follows the get
         with pytest.raises(StaleEpochError) if erased else contextlib.nullcontext():
             slow.put(home, "fact", {"n": 2})
 
@@ -738,7 +752,7 @@ def watched(proxy, other, owner):
 def test_a_search_fetches_no_embeddings_and_outside_a_run_no_sources(watched, proxy, owner):
     home = "memories", owner
     watched.search(home)
-    assert len(proxy.seen) == 1
+    assert not any(b'"get"' in body for _, body in proxy.seen)
     chain(lambda: watched.batch([SearchOp(home, refresh_ttl=False), PutOp(home, "c", {})])).invoke({})
     assert not any(re.search(rb'"with_embeddings": ?true', body) for _, body in proxy.seen)
 
@@ -747,11 +761,8 @@ def test_hits_that_change_while_a_search_gets_their_sources(watched, proxy, othe
     def derive(key, source):
         other.put(owner, STORED, key, {"from": source}, ttl=60, derived_from=[(STORED, source)])
 
-    def first(*names):
-        return lambda forward: (derive(*names), forward())[1]
-
     def node():
-        proxy.faults += [lambda forward: forward(), first("fact", "b"), first("late", "a")]
+        before(proxy, [b'"get"'], lambda: derive("fact", "b"), [b'"get"', b'"list"'], lambda: derive("late", "a"))
         assert {item.key: item.value for item in watched.search(home)}["fact"] == {"from": "b"}
         derive("fact", "a")
         watched.put(home, "fact", {})

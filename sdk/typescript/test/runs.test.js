@@ -57,6 +57,19 @@ async function expire(lethe, name) {
 
 const pass = (forward) => forward();
 
+/** Each step acts before the next request with its words. Requests cannot be counted, as a reply may lapse. */
+async function proxyThatActs(t, endpoint) {
+  const steps = [];
+  const faults = [fault];
+  const { url, seen } = await proxy(t, endpoint, faults);
+  async function fault(forward) {
+    faults.push(fault);
+    if (steps[0]?.[0].every((word) => seen.at(-1).body.includes(word))) await steps.shift()[1]();
+    return forward();
+  }
+  return { url, before: (...more) => steps.push(...more) };
+}
+
 const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
 
 const clusters = { 2: await devAtFloor2(after), 3: await dev(after) };
@@ -469,20 +482,19 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   });
 
   test(`floor ${floor}: a copy goes with its source though its item is saved anew at the last moment`, async (t) => {
-    const faults = [];
-    const slow = storeOn(new Lethe({ endpoint: (await proxy(t, endpoint, faults)).url, version: 2 }));
+    const gate = await proxyThatActs(t, endpoint);
+    const slow = storeOn(new Lethe({ endpoint: gate.url, version: 2 }));
     for (const erased of [false, true]) {
       const { home, fact, rederive, eraseTurn, ancestors } = await withFact();
-      async function overtaken(forward) {
+      async function overtake() {
         await expire(lethe, fact);
         await rederive();
         if (erased) await eraseTurn();
-        return forward();
       }
       async function node() {
         await slow.get(home, "fact");
         await lethe.put({ ...fact, value: {}, ttlSeconds: 60, keepSources: true });
-        faults.push(pass, pass, overtaken); // the put, the get, and the put again
+        gate.before([['"get"'], () => {}], [['"put"'], overtake]); // the put that follows the get
         await slow.put(home, "fact", { n: 2 });
       }
       const run = chain([node]).invoke({});
@@ -495,7 +507,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const [{ url, seen }, { home }] = [await proxy(t, endpoint), await withFact()];
     const watched = storeOn(new Lethe({ endpoint: url, version: 2 }));
     await watched.search(home);
-    assert.equal(seen.length, 1);
+    assert.ok(!seen.some(({ body }) => body.includes('"get"')));
     await chain([() => watched.batch([{ namespacePrefix: home }, { namespace: home, key: "c", value: {} }])]).invoke(
       {},
     );
@@ -506,12 +518,9 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const { home, fact, rederive, ancestors } = await withFact();
     const deriveLate = (key) =>
       lethe.put({ ...fact, key: "late", value: {}, ttlSeconds: 60, derivedFrom: [{ namespace: fact.namespace, key }] });
-    const faults = [
-      pass,
-      (forward) => rederive("b").then(() => forward()),
-      (forward) => deriveLate("a").then(() => forward()),
-    ];
-    const slow = storeOn(new Lethe({ endpoint: (await proxy(t, endpoint, faults)).url, version: 2 }));
+    const gate = await proxyThatActs(t, endpoint);
+    gate.before([['"get"'], () => rederive("b")], [['"get"', '"list"'], () => deriveLate("a")]);
+    const slow = storeOn(new Lethe({ endpoint: gate.url, version: 2 }));
     async function node() {
       assert.equal((await slow.search(home)).length, 4);
       await rederive("a");
