@@ -6,7 +6,7 @@ The docs had promised that in Python the graphs inside one outer runnable share 
 **Cause.** Such a class need not start a LangChain run, so nothing handed ours down.
 
 **Fix.** The store wraps the `invoke`, `batch`, `stream` and `transform`, and their async twins, of each subclass from outside LangChain's core, LangGraph and LangMem, whether it is defined before the import or after.
-A generator is in the run only while it makes a chunk.
+A generator is in the run only while it makes a chunk. A tester of the clients then found two shapes that this missed, which it now covers: a method from a mixin, and a plain function that returns a coroutine.
 
 **Cost.** One more frame in each such call, which was not timed. Such a generator takes no `send`.
 

@@ -259,7 +259,7 @@ def test_a_retriever_is_a_run(store, home, owner, awaited):
         asyncio.run(Summarizer().ainvoke("tea")) if awaited else Summarizer().invoke("tea")
 
 
-class Untraced(Runnable):
+class InTurn:
     """Calls its graphs in turn, without telling LangChain."""
 
     def __init__(self, *graphs):
@@ -281,6 +281,12 @@ class Untraced(Runnable):
 
     def batch(self, inputs, config=None):
         return [graph.batch(inputs, config) for graph in self.graphs]
+
+
+class Untraced(InTurn, Runnable):
+    def ainvoke(self, input, config=None):
+        """It only returns a coroutine, as a decorator's wrapper does."""
+        return InTurn.ainvoke(self, input, config)
 
 
 async def collected(chunks):

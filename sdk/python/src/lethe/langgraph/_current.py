@@ -11,7 +11,7 @@ import contextlib
 import functools
 import inspect
 import threading
-from collections.abc import AsyncGenerator, Callable, Generator, Iterable, Iterator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, cast
 
@@ -114,6 +114,11 @@ async def _achunks_in_run(run: Run, chunks: AsyncGenerator[Any, Any]) -> AsyncGe
             await chunks.aclose()
 
 
+async def _awaited_in_run(run: Run, result: Awaitable[Any]) -> Any:
+    with _in_run(run):
+        return await result
+
+
 def _run_of_call(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Run:
     """The arguments are a runnable, its input, and perhaps a config."""
     return current_run(args[2] if len(args) > 2 else kwargs.get("config"))
@@ -123,6 +128,8 @@ def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
     def called(*args: Any, **kwargs: Any) -> Any:
         with _in_run(run := _run_of_call(args, kwargs)):
             result = method(*args, **kwargs)
+        if inspect.iscoroutine(result):
+            return _awaited_in_run(run, result)
         if inspect.isasyncgen(result):
             return _achunks_in_run(run, result)
         return _chunks_in_run(run, result) if inspect.isgenerator(result) else result
@@ -151,8 +158,12 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
 
 def _follow(kind: type) -> None:
     """A class of the program's own need not tell LangChain of its calls."""
-    if not kind.__module__.startswith(("langchain_core.", "langgraph.", "langmem.")):
-        _wrap(kind, _as_one_run, *(name for name in _CALLS if inspect.isfunction(vars(kind).get(name))))
+    if kind.__module__.startswith(("langchain_core.", "langgraph.", "langmem.")):
+        return
+    for name in _CALLS:
+        definer = next(each for each in kind.__mro__ if name in vars(each))
+        if (definer is kind or Runnable not in definer.__mro__) and inspect.isfunction(vars(definer)[name]):
+            _wrap(kind, _as_one_run, name)
 
 
 def _subclasses(kind: type) -> set[type]:
