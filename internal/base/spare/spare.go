@@ -18,6 +18,23 @@ func Emptied(buffer []byte) []byte {
 	return buffer[:0]
 }
 
+// A Keeper is Emptied for a buffer whose large uses come between small ones. To grow it anew for each
+// would leave several times their size in garbage.
+type Keeper struct{ smallUses int }
+
+const maxSmallUses = 128 // in a row
+
+// Emptied returns the buffer with no length, or nil.
+func (k *Keeper) Emptied(buffer []byte) []byte {
+	emptied := Emptied(buffer)
+	if emptied == nil && cap(buffer) <= maxBytes && k.smallUses < maxSmallUses {
+		k.smallUses++
+		return buffer[:0]
+	}
+	k.smallUses = 0
+	return emptied
+}
+
 // Append doubles a buffer that is full. The built-in adds only a quarter, and so leaves
 // five times a burst's size in garbage.
 func Append(buffer, data []byte) []byte {

@@ -18,3 +18,19 @@ func TestALargeBufferIsKeptOnlyWhileItIsUsed(t *testing.T) {
 		}
 	}
 }
+
+func TestAKeeperOutlastsAFewSmallUses(t *testing.T) {
+	var keeper spare.Keeper
+	buffer := make([]byte, 2<<20)
+	for _, c := range []struct{ used, times, kept int }{{10, 100, 2 << 20}, {1 << 20, 1, 2 << 20}, {10, 128, 2 << 20}, {10, 1, 0}} {
+		for range c.times {
+			buffer = keeper.Emptied(buffer[:c.used])
+		}
+		if len(buffer) != 0 || cap(buffer) != c.kept {
+			t.Fatalf("after %+v, %d bytes are kept and %d filled", c, cap(buffer), len(buffer))
+		}
+	}
+	if keeper.Emptied(make([]byte, 8<<20)) != nil {
+		t.Error("a huge buffer is kept")
+	}
+}

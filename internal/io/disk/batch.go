@@ -28,7 +28,13 @@ const maxSearched = 2048
 var spareLists = sync.Pool{New: func() any { return new(writes) }}
 
 // Batch implements kv.Store.
-func (s *Store) Batch() kv.Batch { return &batch{store: s, writes: spareLists.Get().(*writes)} }
+func (s *Store) Batch() kv.Batch {
+	ws := s.spareList.Swap(nil)
+	if ws == nil {
+		ws = spareLists.Get().(*writes)
+	}
+	return &batch{store: s, writes: ws}
+}
 
 func (b *batch) index() *pebble.Batch {
 	if b.indexed == nil {
@@ -113,7 +119,9 @@ func (b *batch) Commit() error {
 		s.commit(b.writes)
 	}
 	b.Reset()
-	spareLists.Put(b.writes)
+	if !s.spareList.CompareAndSwap(nil, b.writes) {
+		spareLists.Put(b.writes)
+	}
 	b.writes = nil // it goes on to another batch
 	return s.Err()
 }

@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -55,6 +56,8 @@ type Store struct {
 	segments segments
 	backlog  backlog
 	reserve  reserve
+
+	spareList atomic.Pointer[writes] // a pool alone would grow one for each processor that the loop has run on
 
 	drainer, syncer, shedder, reader, reserver worker
 	shedding                                   sync.Mutex

@@ -33,6 +33,7 @@ type commitLog struct {
 	syncing sync.Mutex
 	tail    *tail
 	spare   []byte
+	keepers [2]spare.Keeper // of frame and spare
 	started startedSync
 	written atomic.Uint64 // the files have every position before this
 
@@ -96,7 +97,8 @@ func (l *commitLog) syncAndCut(size position) error {
 // takeFrame needs both locks. The frame is good until the next is taken.
 func (l *commitLog) takeFrame() (frame []byte, at, end position) {
 	frame, at = l.frame, l.next
-	l.frame, l.next, l.spare = l.spare, at+position(len(frame)), spare.Emptied(frame)
+	l.frame, l.next, l.spare = l.spare, at+position(len(frame)), l.keepers[0].Emptied(frame)
+	l.keepers[0], l.keepers[1] = l.keepers[1], l.keepers[0]
 	return frame, at, l.next
 }
 

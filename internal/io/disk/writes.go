@@ -17,8 +17,9 @@ import (
 // writes is a list of changes. Its data is their form in the commit log: for
 // each, the kind, the lengths of the key and the value, and those two.
 type writes struct {
-	list []write
-	data []byte
+	list   []write
+	data   []byte
+	keeper spare.Keeper
 }
 
 type write struct {
@@ -115,4 +116,4 @@ func (ws *writes) copyTo(b *pebble.Batch, w write) error {
 	}
 }
 
-func (ws *writes) reset() { ws.list, ws.data = ws.list[:0], spare.Emptied(ws.data) }
+func (ws *writes) reset() { ws.list, ws.data = ws.list[:0], ws.keeper.Emptied(ws.data) }
