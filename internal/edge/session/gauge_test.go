@@ -195,3 +195,16 @@ func TestEveryReadThatANodeTakesForShortIsGauged(t *testing.T) {
 		}
 	}
 }
+
+func TestASlowReadIsTriedAgainAfterItsFirstOverload(t *testing.T) {
+	w := newWorld(t)
+	w.down["n2"], w.down["n3"] = refusedDial, refusedDial
+	w.script(refusal(memory.Overloaded).delayed(600*ms), served)
+	w.expect(request(wire.Get), "")
+
+	w.script(refusal(memory.Overloaded))
+	began := w.now
+	if w.expect(request(wire.Get), memory.Overloaded); w.now-began > 2*overloadPatience {
+		t.Errorf("a read that is always refused took %v", w.now-began)
+	}
+}

@@ -46,7 +46,8 @@ type Reply struct {
 // scanFactor is how many times longer than others a read that scans may take.
 const scanFactor = 6
 
-// overloadPatience is how long a read keeps trying a node that says it is overloaded.
+// overloadPatience is how long a read keeps trying a node that says it is overloaded. It counts from the first
+// refusal, since a slow read may only have met the reply to an earlier attempt of its own.
 const overloadPatience = 250 * time.Millisecond
 
 var errMismatch = errors.New("the response does not fit the request")
@@ -61,6 +62,8 @@ type dataJob struct {
 	scans   bool
 	renames int // of owners, that it has inquired about
 	relay   relay
+
+	overloadedUntil time.Duration // when its patience ends; zero before the first such refusal
 
 	// Room for what most calls need: one attempt at one operation.
 	flight   [1]flight
@@ -234,12 +237,15 @@ func (j *dataJob) receive(c *Call, f flight, reply []byte) error {
 }
 
 func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
+	if response.Err.Code == memory.Overloaded {
+		j.overloadedUntil = cmp.Or(j.overloadedUntil, c.now+overloadPatience)
+	}
 	switch err := response.Err; {
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
 	case response.SplitChild != 0 && response.SplitChild != j.attempt.Shard:
 		j.followSplit(c, f, response.SplitChild)
-	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now-c.started > overloadPatience:
+	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now > j.overloadedUntil:
 		c.fail(err)
 	case err.Code == wire.Unconfirmed:
 		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", err.Message))
