@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -27,7 +29,7 @@ func packBases(bases []Basis) (packed []wire.Basis) {
 	return packed
 }
 
-func (r *PutRequest) revises() bool {
+func (r PutRequest) revises() bool {
 	return r.KeepSources || r.IfOwnerEpoch != nil || r.IfSourcesEpoch != nil || r.IfOwnerID != nil || len(r.BasedOn) > 0
 }
 
@@ -59,13 +61,25 @@ func (c *Client) inOlderTerms(ctx context.Context, owner string, r PutRequest, o
 	return r, nil
 }
 
+// restatable has a write's older terms count as the same request under its idempotency key.
+func restatable(options []CallOption) []CallOption {
+	first := new(uint64)
+	return append(slices.Clip(options), func(r *session.Request) { r.FirstTerms = cmp.Or(r.FirstTerms, first) })
+}
+
+// asPut returns the zero request for any other operation.
+func asPut(operation Operation) PutRequest {
+	if pointer, ok := operation.(*PutRequest); ok && pointer != nil {
+		return *pointer
+	}
+	put, _ := operation.(PutRequest)
+	return put
+}
+
 // batchInOlderTerms returns nil if that would change nothing.
 func (c *Client) batchInOlderTerms(ctx context.Context, owner string, operations []Operation, options []CallOption) (older []Operation, err error) {
 	for i, operation := range operations {
-		put, _ := operation.(PutRequest)
-		if pointer, ok := operation.(*PutRequest); ok {
-			put = *pointer
-		}
+		put := asPut(operation)
 		if !put.revises() {
 			continue
 		}

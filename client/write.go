@@ -12,6 +12,9 @@ import (
 // Put saves a record. It returns once a majority of replicas have synced it.
 func (c *Client) Put(ctx context.Context, r PutRequest, options ...CallOption) (WriteResult, error) {
 	reserveStack()
+	if r.revises() {
+		options = restatable(options)
+	}
 	result, err := one(ctx, c, r, options, answer.write)
 	if r.revises() && errors.Is(err, ErrNeedsFloor) {
 		if r, err = c.inOlderTerms(ctx, r.Owner, r, options); err == nil {
@@ -52,6 +55,9 @@ func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOp
 // has ErrNotRepeatable for the reads that the writes may have changed.
 func (c *Client) Batch(ctx context.Context, owner string, operations []Operation, options ...CallOption) (BatchResult, error) {
 	reserveStack()
+	if slices.ContainsFunc(operations, func(op Operation) bool { return asPut(op).revises() }) {
+		options = restatable(options)
+	}
 	result, err := c.batch(ctx, owner, operations, options)
 	if errors.Is(err, ErrNeedsFloor) {
 		switch older, err := c.batchInOlderTerms(ctx, owner, operations, options); {

@@ -163,6 +163,24 @@ func TestARefusedEraseNamesARecordOnlyToAKeyThatMayRead(t *testing.T) {
 	}
 }
 
+func TestAnEraseThatNeededAFloorStaysRefused(t *testing.T) {
+	c := atFloor2(t)
+	c.reach(wire.Committed, commitFacts)
+	c.do(inFacts(put("home", time.Hour)))
+	erase := c.request(eraseChat)
+	if got := c.awaitLead().begin(erase)(); got != memory.NeedsFloor {
+		t.Fatalf("the erase got %q", got)
+	}
+	c.do(inFacts(wire.Op{Kind: wire.EraseKey, Key: "home"}))
+	c.do(in("chat", put("later", time.Hour)))
+	if got := c.awaitLead().begin(erase)(); got != memory.NeedsFloor {
+		t.Errorf("its repeat got %q", got)
+	}
+	if got := c.codeOf(c.owner, eraseChat); got != "" {
+		t.Errorf("a new erase got %q", got)
+	}
+}
+
 // Once the namespace holds a record, a new erase of it would pass.
 func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
 	for _, version := range []memory.Version{2, 3, memory.StoreVersion} {

@@ -19,6 +19,9 @@ An older binary does not note where it ran, so a copy that the new binary last r
 | Ran at another address | So does a staging copy, beside which the original must go on. |
 | Was not of the original's last state | Each then has writes that the other lacks, so to refuse the original would lose the others. |
 
+A second tester showed that the note is heeded only in the start that voids the original's witness. So the original is served at another path, or after that start was killed.
+To heed it always would refuse every second trial from one saved copy at one address, which is ordinary use, and looks the same.
+
 **Options not taken.** To refuse whenever the last witness does not fit would stop two clusters from taking turns at one address.
 To mark the original's witness from the copy, at any address, would stop an original that runs beside a staging copy.
 

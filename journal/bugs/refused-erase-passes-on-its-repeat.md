@@ -13,6 +13,6 @@ The leader turns that refusal back into the erase's code.
 **Not taken.** An entry kind for refusals, which would have left floors 2 and 3 open. A put with an impossible `if_revision`, which a retired name refuses first, with another code.
 
 **Cost.** One small entry for each refused erase. A repeat gets the code but not the first words, which may hold a name. From a leader with an older binary, it gets `invalid_request` about a lifetime.
-`needs_floor` is still not remembered, as no refusal of that code is.
+At first a proof's `needs_floor` was left out, and a second tester showed the same loss with it at floor 2. So after a raise, that erase needs a new key.
 
-**Test.** `TestARepeatOfARefusedEraseIsRefused`.
+**Test.** `TestARepeatOfARefusedEraseIsRefused` and `TestAnEraseThatNeededAFloorStaysRefused`.

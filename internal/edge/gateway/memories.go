@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/session"
 )
 
 func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
@@ -116,12 +117,14 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	if err := c.embed(ctx, body.Operations...); err != nil {
 		return nil, err
 	}
+	var firstTerms uint64 // below store floor 3 it is sent again without its renewals
+	restated := func(r *session.Request) { r.FirstTerms = &firstTerms }
 	batch, err := renewing(ctx, c, func() (client.BatchResult, error) {
 		operations := make([]client.Operation, len(body.Operations))
 		for i, op := range body.Operations {
 			operations[i] = c.operation(body.Owner, op)
 		}
-		batch, err := c.client.Batch(ctx, body.Owner, operations, c.options()...)
+		batch, err := c.client.Batch(ctx, body.Owner, operations, append(c.options(), restated)...)
 		if batch.Results != nil {
 			err = nil // a read that has failed says so in its own result
 		}

@@ -28,6 +28,9 @@ type Request struct {
 	NotAfter       memory.Time // zero: wire.DefaultNotAfter from the first Poll
 	// ComputedEmbeddings leaves embeddings out of what a repeat must have in common with the first.
 	ComputedEmbeddings bool
+	// FirstTerms, if set, is shared by the requests that say one write in the terms of different store
+	// versions. It holds the fingerprint of the first, which a repeat of that write will have too.
+	FirstTerms *uint64
 
 	// Decode, if set, turns a reply into the caller's own types, so that the
 	// validity is checked after that work. It runs again if the reply has lapsed.
@@ -187,6 +190,10 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 	}
 	digest := hasher.Text(string(ops))
 	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
+	if first := j.FirstTerms; first != nil {
+		*first = cmp.Or(*first, j.attempt.Fingerprint)
+		j.attempt.Fingerprint = *first
+	}
 }
 
 func (j *dataJob) appendFrame(buf []byte, _ *Call) []byte {

@@ -1,8 +1,11 @@
 package server_test
 
 import (
+	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -100,4 +103,38 @@ func TestARenewalBelowFloor3KeepsTheRecordsOwnLifetime(t *testing.T) {
 	if m := after["day"]; !after["kept"].UntilErased || !after["far"].ExpiresAt.Equal(far.Lifetime.ExpiresAt) || m.ExpiresAt.Sub(m.UpdatedAt) != day.Lifetime.TTL {
 		t.Errorf("without the policy, the records are %+v", after)
 	}
+}
+
+// Each is sent again in the terms of version 2, which depend on the records and on the floor.
+func TestAWriteInOlderTermsIsKnownByItsRepeats(t *testing.T) {
+	t.Parallel()
+	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{Gateways: 1}), t.Context()
+	gateway, err := remote.New(remote.Options{Endpoint: d.cluster.Endpoint(), Version: 2})
+	d.ok(gateway, err)
+	found, err := d.Get(ctx, client.GetRequest{Owner: diarist, Key: "none"})
+	d.ok(found, err)
+	put := func(key string) string {
+		return fmt.Sprintf(`"key": %q, "value": 1, "ttl_seconds": 600, "if_sources_epoch": %d`, key, found.Epoch)
+	}
+	revisions := map[string]string{}
+	sendAll := func() {
+		for key, write := range map[string]struct{ path, body string }{
+			"put":   {api.PathPut, put("a")},
+			"batch": {api.PathBatch, `"operations": [{"put": {` + put("b") + `}}]`},
+			"renew": {api.PathBatch, `"operations": [{"put": {"key": "c", "value": 1, "ttl_seconds": 600}}, {"get": {"key": "none", "refresh_ttl": true}}]`},
+		} {
+			body := json.RawMessage(fmt.Sprintf(`{"owner": %q, %s}`, diarist, write.body))
+			d.must(gateway.Send(ctx, remote.Request{Path: write.path, Body: body, IdempotencyKey: key}, func(reply []byte) error {
+				revision := regexp.MustCompile(`"revision":\d+`).FindString(string(reply))
+				if revisions[key] = cmp.Or(revisions[key], revision); revision == "" || revision != revisions[key] {
+					return fmt.Errorf("the %s got %s, and at first %s", key, reply, revisions[key])
+				}
+				return nil
+			}))
+		}
+	}
+	sendAll()
+	sendAll()
+	d.raise(memory.StoreFleet, memory.StrictVersion)
+	sendAll()
 }

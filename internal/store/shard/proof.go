@@ -98,7 +98,9 @@ func (p *Proof) raiseDoubts(s *State, o *barrier.Owner) {
 	for i := range p.req.Ops {
 		op := &p.req.Ops[i]
 		if !op.Kind.Erases() {
-			if op.Kind == wire.Put {
+			// With a retired name the log refuses it, and says why.
+			retired := func(name memory.Name) bool { return s.checkName(name) != nil }
+			if op.Kind == wire.Put && !slices.ContainsFunc(recordOf(p.req, op), retired) {
 				puts = append(puts, recordOf(p.req, op))
 			}
 			continue

@@ -330,6 +330,16 @@ func TestAProofCountsThePutsOfItsOwnBatch(t *testing.T) {
 	b.holds("ana", "facts/home")
 }
 
+func TestAPutOfARetiredNamePutsNoEraseOfItsBatchInDoubt(t *testing.T) {
+	b := newBench(t).fenceStore(memory.MendedVersion)
+	b.rekey("a{id}@notes>notes/a notes/a#{id}>notes/b#b:{id} notes/b>notes/c a{id}@notes/c<notes/d notes/c<e notes/c<notes/f")
+	plain, erase := put("notes/c/b:k", `{}`, forever), on(wire.EraseKey, "notes/b/b:k")
+	derived := put("notes/d/b:k", `{}`, forever)
+	derived.Sources = []memory.Source{{Namespace: erase.Namespace, Key: erase.Key}}
+	b.leadsTo(memory.NameRetired, "operation 1", "ana", derived, erase)
+	b.leadsTo("", "", "ana", plain, erase)
+}
+
 func TestAnEraseThatSpellsOutTheOwnerLabelMissesNothingDerived(t *testing.T) {
 	for floor := memory.DerivedVersion; floor <= memory.StoreVersion; floor++ {
 		t.Run(fmt.Sprint("floor ", floor), func(t *testing.T) {

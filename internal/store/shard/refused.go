@@ -12,10 +12,11 @@ import (
 var impossibleLifetimes = map[memory.Code]memory.Lifetime{
 	memory.Conflict:       {TTL: -1},
 	memory.InvalidRequest: {TTL: 1, Deadline: 1},
+	memory.NeedsFloor:     {Deadline: memory.LastTime + 1},
 }
 
 // RefusedBody returns the body of a WriteEntry that has the log remember a refusal of a request.
-// It is nil for a refusal that settles nothing, as when the request must wait for a floor.
+// It is nil for an import, whose repeat is judged anew.
 func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
 	lifetime, settles := impossibleLifetimes[refusal.Code]
 	if !settles || !req.Erases() {
@@ -31,7 +32,7 @@ func StandsFor(logged *memory.Error) *memory.Error {
 	for code, lifetime := range impossibleLifetimes {
 		if logged != nil && *logged == *lifetime.Check() {
 			return memory.Errorf(code, "the first attempt was refused, since the erase's name could have meant other records; nothing was erased. "+
-				"Send it as a new request to learn which")
+				"Under a new key it is judged anew")
 		}
 	}
 	return logged
