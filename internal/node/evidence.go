@@ -178,9 +178,13 @@ func (s *shardGroup) ship(now time.Duration) {
 	}
 	sh.busy, shipment.Unserved = true, s.state.Closed()
 	n.atTarget(j.Stream.Location, shipment.Ship, func(err error, now time.Duration) {
+		rest := targetRetry
+		if shipment.AwaitsParent() && sh.failure == nil { // most likely it has only overtaken the parent's
+			rest = 0
+		}
 		s.shipmentEnded(shipment, err, now)
 		if err != nil {
-			sh.busy, sh.retryAt = false, now+targetRetry
+			sh.busy, sh.retryAt = false, now+rest
 			return
 		}
 		// A mark that is left behind does no harm, and goes with the next.

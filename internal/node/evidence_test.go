@@ -204,3 +204,37 @@ func TestTheStatusShowsAShardsTroubleWithTheTarget(t *testing.T) {
 		c.until("the problem has gone", func() bool { return c.problem() == "" })
 	}
 }
+
+// A laggingTarget hides a shard's marks twice: from that shard, which tidies them, and from its child.
+type laggingTarget struct {
+	backup.Bucket
+	c       *cluster
+	marks   string
+	hidden  int
+	askedAt time.Duration // by the child
+}
+
+func (l *laggingTarget) List(prefix string) ([]string, error) {
+	if strings.HasSuffix(prefix, l.marks) && l.hidden < 2 {
+		l.hidden, l.askedAt = l.hidden+1, l.c.now
+		return nil, nil
+	}
+	return l.Bucket.List(prefix)
+}
+
+// A batch that waits for its evidence for longer would lose its reads.
+func TestAChildThatOvertakesItsParentsEvidenceTriesAgainAtOnce(t *testing.T) {
+	c, target := newClusterWithTarget(t)
+	c.wait(time.Second)
+	lagging := &laggingTarget{Bucket: target, c: c, marks: fmt.Sprintf("/%d/end/", c.target)}
+	c.bucket = lagging
+	c.orderSplit()
+	c.until("the child has sent its first note", func() bool {
+		streams, _ := target.List("evidence/")
+		notes, _ := target.List(fmt.Sprintf("%s%d/notes/", streams[0], child))
+		return len(notes) > 0
+	})
+	if took := c.now - lagging.askedAt; lagging.hidden < 2 || took > 200*time.Millisecond {
+		t.Errorf("that took %s", took)
+	}
+}
