@@ -13,6 +13,14 @@
 for at most 1 s. What that collection cannot free causes no other until it has grown by a quarter. The program is counted as 48 MB, also in a node of 128. Pebble's batches are made at their full size,
 and a buffer outlasts 128 small uses, which leaves 2.9 GB of garbage.
 
+**Result.** Peaks in MB over ten runs each, on three cores with 9 or 10 busy loops, and `GOMAXPROCS=32` (of the third test's nodes, only the returning one).
+
+| Test | Limit | Before | After |
+|---|---|---|---|
+| Stalled clients: the node | 256 | 209 to 318 | 199 to 221 |
+| Whole frames | 256 | 165 to 224 | 155 to 196 |
+| The returning node, five tests at once | 140 | 134 to 146, where the test stopped 7 times | 112 to 116 |
+
 **What failed.** The brake at the sockets alone left a returning node at 136 to 138 MB, and with commits too at 135 to 138. It needed the smaller heap as well.
 With both, but with all the garbage, a starved node was so slow that 5 of 10 runs passed the test's 90 s. A first form of the smaller heap also took from nodes of 96 MB, which had too little already.
 
