@@ -25,10 +25,8 @@ type Note struct {
 	// Derived marks a write that gave a record more ancestors, and an erase that may
 	// have taken derived records with it.
 	Derived bool `json:"derived,omitzero"`
-	// Rekeyed marks the import of a copy that may have had another name. It has only a Place, and needs store floor 4.
+	// Rekeyed marks the import of a copy whose pedigree shows a re-key. It has only a Place, and needs store floor 4.
 	Rekeyed bool `json:"rekeyed,omitzero"`
-	// Evidence, beside a Deadline, is the erase.Imported that a restore keeps under the Scope. It needs store floor 4.
-	Evidence []byte `json:"evidence,omitzero"`
 
 	Era *Era `json:"era,omitzero"`
 }

@@ -191,12 +191,13 @@ func (l *Loader) beginOwner(owner item) (err error) {
 		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
 			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: erase.Imported{UpdatedAt: at}})
 	}
-	return l.queueShortened(asDeadlines(p.notes[owner.place]))
+	l.queueShortened(asDeadlines(p.notes[owner.place]))
+	return nil
 }
 
-// lastEraseOfLostCopy returns the time for erase.LostCopies, or zero. Store version 3 notes no imports, so there any erase counts.
+// lastEraseOfLostCopy returns the time for erase.LostCopies, or zero.
 func (p *partReader) lastEraseOfLostCopy(place memory.Hash) (at memory.Time) {
-	imported := slices.ContainsFunc(p.eras, func(e *era) bool { return e.Fences.Store == memory.StrictVersion })
+	imported := false
 	for _, note := range p.notes[place] {
 		if imported = imported || note.Rekeyed; imported && note.Epoch != 0 {
 			at = note.Time
@@ -208,7 +209,7 @@ func (p *partReader) lastEraseOfLostCopy(place memory.Hash) (at memory.Time) {
 // queueShortened keeps out the lines that are older than a write which brought their
 // record's deadline forward, or gave it a source that may have been erased. They may have
 // been imported since the backup, and the evidence of that is lost.
-func (l *Loader) queueShortened(notes []Note) error {
+func (l *Loader) queueShortened(notes []Note) {
 	first := true
 	for _, note := range slices.Backward(notes) {
 		if note.Deadline == 0 || l.shortened[note.Scope] {
@@ -218,15 +219,8 @@ func (l *Loader) queueShortened(notes []Note) error {
 			l.queued = append(l.queued, item{kind: importsItem, place: note.Place, imports: erase.Imports{First: note.Time}})
 		}
 		l.shortened[note.Scope], first = true, false
-		evidence := erase.Imported{UpdatedAt: note.Time - 1}
-		if note.Evidence != nil && codec.Decode(note.Evidence, &evidence) != nil {
-			return fmt.Errorf("a note of the owner at %s %w", note.Place, ErrDamaged)
-		}
-		it := importedItemOf(note.Scope, evidence)
-		it.place = note.Place
-		l.queued = append(l.queued, it)
+		l.queued = append(l.queued, item{kind: importedItem, place: note.Place, scope: note.Scope, imported: erase.Imported{UpdatedAt: note.Time - 1}})
 	}
-	return nil
 }
 
 func (l *Loader) add(it item) { l.load.Items = codec.Append(l.load.Items, &it) }

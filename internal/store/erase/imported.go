@@ -31,10 +31,6 @@ var (
 	UntracedCopies = memory.Hash{15: 1}
 	// LostCopies has as UpdatedAt the last erase that may have met a re-keyed copy whose import a restore has lost.
 	LostCopies = memory.Hash{15: 2}
-	// RelayedCopies is there once one has come from a cluster that had imported the owner itself.
-	RelayedCopies = memory.Hash{15: 3}
-	// MixedCopies is there once they have come from two clusters.
-	MixedCopies = memory.Hash{15: 4}
 )
 
 // IsAfter reports whether its line was written later than another's, or else renewed later.

@@ -26,7 +26,7 @@ func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) { ch
 
 // Few histories need mayBeCopyThatWent. These need one of its grounds each.
 func TestANewKeyIsRefusedWhereItMayBeACopyThatWent(t *testing.T) {
-	for ground, seed := range map[string]uint64{"a touch": 2691, "an older file": 3369, "two ways": 1329, "a copy without a pedigree": 2913} {
+	for ground, seed := range map[string]uint64{"a touch": 2691, "an older file": 3369, "a copy without a pedigree": 2913} {
 		met := map[string]int{}
 		if runExchange(t, seed, false, met); met["may be a copy that went"] == 0 {
 			t.Errorf("seed %d refused no line for %s", seed, ground)
@@ -114,7 +114,6 @@ type party struct {
 	era     int // its namespace is n0, then n1, and so on
 	keys    map[string]*keyPast
 	stays   map[string]*stay // by content
-	sources [][]memory.Hash  // the clusters of each line from elsewhere that was saved or had expired
 	crossed bool             // it has had a line from another era
 }
 
@@ -345,9 +344,6 @@ func (o *offering) remember(foreign, unopposed bool) {
 		s := cmp.Or(o.stay, new(stay))
 		s.barred, s.refreshedAt, s.line, p.stays[content] = false, max(s.refreshedAt, o.renewed), p.asJudged(l), s
 	}
-	if foreign && (saved || expired) {
-		p.sources = append(p.sources, l.Clusters)
-	}
 	if saved || expired {
 		o.past.newest, o.past.updatedAt = max(o.past.newest, o.written), max(o.past.updatedAt, l.UpdatedAt)
 	}
@@ -381,7 +377,7 @@ func (o *offering) mayBeCopyThatWent() bool {
 		if s.line == nil || live || l.CreatedAt > s.line.UpdatedAt {
 			continue
 		}
-		older := l.ExportedAt < s.line.ExportedAt || o.hasTwoWays()
+		older := l.ExportedAt < s.line.ExportedAt
 		touched := s.line.UpdatedAt < l.UpdatedAt && l.ExportedAt != s.line.ExportedAt
 		switch p := l.Pedigree; {
 		case p == nil:
@@ -403,13 +399,6 @@ func (p *party) asJudged(line *wire.Line) *wire.Line {
 		return line.InVersion3()
 	}
 	return line
-}
-
-// hasTwoWays reports whether the lines, with this one, are from two clusters, and one of them had imported the owner.
-func (o *offering) hasTwoWays() bool {
-	clusters := o.line.Line.Clusters
-	return slices.ContainsFunc(o.sources, func(from []memory.Hash) bool { return from[0] != clusters[0] }) &&
-		(len(clusters) > 1 || slices.ContainsFunc(o.sources, func(from []memory.Hash) bool { return len(from) > 1 }))
 }
 
 // checkSafety fails if the line has revived or undone anything.

@@ -118,6 +118,26 @@ func TestACopyThatCameThroughAThirdClusterAtFloor3StaysOutOfItsSourcesFile(t *te
 	}
 }
 
+// The leader's search takes a known name only where the line is sure to replace a live copy.
+func TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseEarlierCopyHasGone(t *testing.T) {
+	if openbug.Reproduces(t, "the erased memory is back") {
+		return
+	}
+	a, b := newSite(t, 9, memory.StrictVersion), siteWithManyCopies(t)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", ttl(time.Minute)))
+	b.takes(a.file(), "saved")
+	pass(time.Hour, a, b)
+	a.ok("ana", put("notes/1", "2", forever))
+	older := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	if b.offer(older[0]) == "saved" {
+		t.Error("the erased memory is back")
+	}
+}
+
 // All that is left is a policy on a namespace which the line has never had.
 func TestAReKeyedCopyStaysHiddenThoughARestoreLostItsImport(t *testing.T) {
 	if openbug.Reproduces(t, "the expired memory is back") {

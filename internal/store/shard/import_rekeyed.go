@@ -42,7 +42,6 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 	if knownName && !precedesUntracedCopy(im.batch, place, line) {
 		return false
 	}
-	line = inOrderOfExport(im.batch, place, line)
 	if im.exposed == nil {
 		im.exposed = im.findExposure()
 	}
@@ -101,55 +100,17 @@ func lastUntracedExport(r kv.Reader, place memory.Hash) (at memory.Time, noted b
 	if stored := r.Get(layout.Imported(place, erase.UntracedCopies)); stored != nil && codec.Decode(stored, &evidence) == nil {
 		return evidence.ExportedAt, true
 	}
-	if last := importsAt(r, place).Last; last != 0 {
-		at = last.Add(clockError)
+	var imports erase.Imports
+	if stored := r.Get(layout.Imports(place)); stored != nil && codec.Decode(stored, &imports) == nil && imports.Last != 0 {
+		at = imports.Last.Add(clockError)
 	}
 	return at, false
-}
-
-// importsAt is importsOf for a caller who has not read the owner. It leaves out what cannot be decoded.
-func importsAt(r kv.Reader, place memory.Hash) (imports erase.Imports) {
-	if codec.Decode(r.Get(layout.Imports(place)), &imports) != nil {
-		return erase.Imports{}
-	}
-	return imports
-}
-
-// inOrderOfExport returns a line as if it had been exported when its content was put, if its record may have come here by two ways.
-// A cluster's later export may hold what another exported long before.
-func inOrderOfExport(r kv.Reader, place memory.Hash, line *wire.Line) *wire.Line {
-	has := func(scope memory.Hash) bool { return r.Get(layout.Imported(place, scope)) != nil }
-	if (len(line.Clusters) > 1 || has(erase.RelayedCopies)) && (hasOtherExporter(line, importsAt(r, place)) || has(erase.MixedCopies)) {
-		line = new(*line)
-		line.ExportedAt = min(line.ExportedAt, earliestWrite(earliestContent(line)))
-	}
-	return line
-}
-
-// hasOtherExporter reports whether the owner's first copy came from another cluster than the line.
-func hasOtherExporter(line *wire.Line, imports erase.Imports) bool {
-	return len(line.Clusters) > 0 && len(imports.From) > 0 && line.Clusters[0] != imports.From[0]
-}
-
-func (im *importing) noteExporter(line *wire.Line) {
-	note := func(scope memory.Hash) {
-		if !im.isClosed(scope) {
-			im.closed[scope] = true
-			im.batch.Set(layout.Imported(im.owner.Place(), scope), codec.Append(nil, new(erase.Imported)))
-		}
-	}
-	if len(line.Clusters) > 1 {
-		note(erase.RelayedCopies)
-	}
-	if hasOtherExporter(line, im.imports) {
-		note(erase.MixedCopies)
-	}
 }
 
 // precedesUntracedCopy reports whether a later file may have brought a line's record under a later name.
 func precedesUntracedCopy(r kv.Reader, place memory.Hash, line *wire.Line) bool {
 	at, _ := lastUntracedExport(r, place)
-	return line.Record != memory.Hash{} && at != 0 && inOrderOfExport(r, place, line).ExportedAt < at
+	return line.Record != memory.Hash{} && line.ExportedAt < at
 }
 
 func (im *importing) noteUntraced(line *wire.Line, imported *erase.Imported) {

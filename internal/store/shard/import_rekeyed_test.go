@@ -269,29 +269,49 @@ func TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport(t *t
 	b.takes(threeFiles(b), "conflict")
 }
 
-// Each line is on a page of its own, so the first ones look older than the copy that goes.
+// pagedFile puts each line on a page of its own, so the first ones look older than the last.
+func pagedFile(from, to *site) (lines []wire.Op) {
+	for i := range from.all() {
+		pass(time.Second, from, to)
+		lines = append(lines, from.file()[i])
+	}
+	return lines
+}
+
 func TestALargeOwnerTakesALaterFileTwiceThoughCopiesHaveGone(t *testing.T) {
 	a, b := newSite(t, 9, memory.StrictVersion), siteWithManyCopies(t)
-	paged := func() (lines []wire.Op) {
-		for i := range a.all() {
-			pass(time.Second, a, b)
-			lines = append(lines, a.file()[i])
-		}
-		return lines
-	}
 	pass(time.Minute, a, b)
 	for _, path := range []string{"facts/same", "facts/erased", "facts/ours", "facts/rewritten", "facts/last"} {
 		a.ok("ana", put(path, "1", forever))
 	}
-	b.takes(paged(), "saved", "saved", "saved", "saved", "saved")
+	b.takes(pagedFile(a, b), "saved", "saved", "saved", "saved", "saved")
 	b.ok("ana", on(wire.EraseKey, "facts/erased"))
 	pass(time.Minute, a, b)
 	a.ok("ana", put("facts/ours", "2", forever), put("facts/rewritten", "2", forever), put("facts/last", "2", ttl(time.Hour)))
-	later := paged()
+	later := pagedFile(a, b)
 	b.ok("ana", put("facts/ours", "3", forever))
 	b.takes(later, "unchanged", "erased", "changed", "saved", "saved")
 	pass(2*time.Hour, a, b)
 	b.takes(later, "unchanged", "erased", "changed", "unchanged", "expired")
+}
+
+func TestALargeOwnerTakesALaterFileTwiceThoughItsRewritesWereSkipped(t *testing.T) {
+	a, b := newSite(t, 9, memory.StrictVersion), siteWithManyCopies(t)
+	pass(time.Minute, a, b)
+	for _, path := range []string{"facts/erased", "facts/derived", "facts/last"} {
+		a.ok("ana", put(path, "1", forever))
+	}
+	b.takes(pagedFile(a, b), "saved", "saved", "saved")
+	pass(time.Minute, a, b)
+	derived := put("facts/derived", "2", forever)
+	derived.Sources = []memory.Source{{Namespace: ns("facts"), Key: "erased"}}
+	a.ok("ana", put("facts/erased", "2", forever), derived, put("facts/last", "2", ttl(time.Hour)))
+	pass(time.Minute, a, b)
+	b.ok("ana", on(wire.EraseKey, "facts/erased"))
+	later := pagedFile(a, b)
+	b.takes(later, "erased", "erased", "saved")
+	pass(2*time.Hour, a, b)
+	b.takes(later, "erased", "erased", "expired")
 }
 
 func TestATouchInAnOlderFileRevivesNoCopyThatWasErasedUnderItsLaterName(t *testing.T) {

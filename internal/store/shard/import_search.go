@@ -66,10 +66,10 @@ func (s *State) newCopySearch(r packed.Reader, o *barrier.Owner, req *wire.Reque
 			continue
 		}
 		c := s.foreignCandidate(r, o, req, op)
-		if c == nil || c.imported != nil && (!precedesUntracedCopy(r, o.Place(), op.Line) || !c.followsWhatIsHere()) {
+		if c == nil || c.imported != nil && (!precedesUntracedCopy(r, o.Place(), op.Line) || !c.mustReplaceLive()) {
 			continue
 		}
-		line := searchedLine{Line: *inOrderOfExport(r, o.Place(), op.Line), op: i, knownName: c.imported != nil}
+		line := searchedLine{Line: *op.Line, op: i, knownName: c.imported != nil}
 		line.Pedigree = cmp.Or(line.Pedigree, new(memory.Pedigree))
 		// Through a third cluster, a write can reach an export long after its time.
 		if line.UpdatedAt != 0 && len(line.Clusters) == 1 && slices.Equal(line.Clusters, importsOf(r, o).From) {
@@ -112,13 +112,9 @@ func (s *State) foreignCandidate(r packed.Reader, o *barrier.Owner, req *wire.Re
 	return c
 }
 
-// followsWhatIsHere reports whether a line under a known name may bring content, so that a file which is imported twice is not searched for.
-func (c *candidate) followsWhatIsHere() bool {
-	if c.alive {
-		return c.followsLive() || !c.wasSaved() && c.Line.UpdatedAt >= c.live.Header().UpdatedAt
-	}
-	return !c.wasSaved() || c.isLaterThanLast()
-}
+// mustReplaceLive reports whether a line under a known name cannot be one that is skipped, and so is
+// offered again with its file. The search knows no erases, and one may have met an ancestor.
+func (c *candidate) mustReplaceLive() bool { return c.followsLive() && len(c.Ancestors) == 0 }
 
 // fits rules out more than an entry does, since some copy is likely to run out during a long import.
 func (l *searchedLine) fits(earlier *erase.Imported) bool {

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
@@ -109,23 +108,8 @@ func (w *writing) noteDeadline(replaced barrier.Live, deadline memory.Time) {
 	if o, name := w.owner, replaced.Name(); w.work.Journal.On() && deadline < replaced.OwnDeadline() {
 		scope := erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key)
 		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: scope, Deadline: deadline})
-		w.noteEndOfCopy(replaced, deadline)
-	}
-}
-
-// noteEndOfCopy keeps what ties a copy to its other names, since a restore may lose the evidence of its import.
-func (w *writing) noteEndOfCopy(replaced barrier.Live, deadline memory.Time) {
-	note := backup.Note{Time: w.time, Place: w.owner.Place(), Deadline: deadline}
-	switch p := replaced.Pedigree(); {
-	case p == nil:
-	case p.Record != memory.Hash{}:
-		note.Scope = p.Record
-		w.notes = append(w.notes, note)
-	case p.WrittenAt == 0:
-		for scope, imported := range w.importsUnder(w.batch, w.owner, replaced.Name()) {
-			imported.SavedAs = 0
-			note.Scope, note.Evidence = w.rules.Hasher.Text("ended "+scope.String()), codec.Append(nil, imported)
-			w.notes = append(w.notes, note)
+		if p := replaced.Pedigree(); p != nil && p.Record != (memory.Hash{}) { // all that ties a copy to its other names, if a restore loses its import
+			w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: p.Record, Deadline: deadline})
 		}
 	}
 }

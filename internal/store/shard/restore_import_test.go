@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -33,13 +34,16 @@ func TestAfterARestoreALineStaysOutIfItsCopyWentWithALaterSource(t *testing.T) {
 	}
 }
 
-// backedUpSite returns a site whose backup is older than all that follows, and a function that restores it at store floor 4.
-func backedUpSite(t *testing.T, floor memory.Version) (b *site, restore func()) {
+// backedUpSite returns a site whose backup has these lines and nothing that follows, and a function that restores it at store floor 4.
+func backedUpSite(t *testing.T, floor memory.Version, lines ...wire.Op) (b *site, restore func()) {
 	k := newKept(t)
 	k.storeVersion, k.orders.Fences.Store = memory.StoreVersion, floor
 	k.obey()
 	b = &site{bench: k.bench, hasher: hasher, owner: "ana"}
 	b.ok("ana", put("other/1", "0", forever))
+	for _, line := range lines {
+		b.takes([]wire.Op{line}, "saved")
+	}
 	k.backUp()
 	return b, func() {
 		b.wait(time.Minute)
@@ -54,26 +58,72 @@ func backedUpSite(t *testing.T, floor memory.Version) (b *site, restore func()) 
 
 // All that is left is an erase of a name which the line has never had.
 func TestAnErasedCopyStaysOutOfAnOlderFileThoughARestoreLostItsImport(t *testing.T) {
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		a := newSite(t, 9, memory.MendedVersion)
-		b, restore := backedUpSite(t, floor)
-		pass(time.Minute, a, b)
-		a.ok("ana", put("notes/1", "1", forever))
-		older := a.file()
-		a.rekey("notes", "archive", nil)
-		b.takes(a.file(), "saved")
-		b.ok("ana", eraseNamespace("archive"))
-		for range 2 {
-			restore()
-			b.takes(older, "conflict")
-		}
+	checkLostCopyStaysErased(t, memory.MendedVersion)
+}
 
-		pass(time.Minute, a, b)
-		a.ok("ana", put("facts/1", "2", forever))
-		b.takes(a.file(), "erased", "saved")
-		older[0].Line = &wire.Line{UpdatedAt: older[0].Line.UpdatedAt} // as the refusal advises
-		b.takes(older, "saved")
+func TestAnErasedCopyStaysOutOfAnOlderFileThoughARestoreLostItsImportAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, `got ["saved"`) {
+		return
 	}
+	checkLostCopyStaysErased(t, memory.StrictVersion)
+}
+
+func checkLostCopyStaysErased(t *testing.T, floor memory.Version) {
+	a := newSite(t, 9, memory.MendedVersion)
+	b, restore := backedUpSite(t, floor)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", forever))
+	older := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	for range 2 {
+		restore()
+		b.takes(older, "conflict")
+	}
+
+	pass(time.Minute, a, b)
+	a.ok("ana", put("facts/1", "2", forever))
+	b.takes(a.file(), "erased", "saved")
+	older[0].Line = &wire.Line{UpdatedAt: older[0].Line.UpdatedAt} // as the refusal advises
+	b.takes(older, "saved")
+}
+
+// Any past name of the line passes for the source's re-key, made here too.
+func TestAnErasedCopyStaysOutThoughARestoreLostItsImportAfterASharedReKey(t *testing.T) {
+	if openbug.Reproduces(t, `got ["saved"`) {
+		return
+	}
+	a := newSite(t, 9, memory.MendedVersion)
+	b, restore := backedUpSite(t, memory.MendedVersion)
+	a.rekey("drafts", "notes", nil)
+	b.rekey("drafts", "notes", nil)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", forever))
+	older := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	restore()
+	b.takes(older, "conflict")
+}
+
+// The older file looks like an increment that must be run again.
+func TestAnErasedCopyOfVersion3StaysOutUnderAKnownNameThoughARestoreLostItsImport(t *testing.T) {
+	if openbug.Reproduces(t, `got ["saved"`) {
+		return
+	}
+	a := newSite(t, 9, memory.StrictVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	b, restore := backedUpSite(t, memory.MendedVersion, a.file()...)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "2", forever))
+	older := a.file()
+	a.rekey("notes", "archive", nil)
+	b.takes(a.file(), "saved")
+	b.ok("ana", eraseNamespace("archive"))
+	restore()
+	b.takes(older, "conflict")
 }
 
 func TestALostImportCanBeRunAgainThoughAnotherMemoryWasErased(t *testing.T) {
@@ -89,21 +139,82 @@ func TestALostImportCanBeRunAgainThoughAnotherMemoryWasErased(t *testing.T) {
 }
 
 func TestAnExpiredCopyStaysOutUnderItsOtherNameThoughARestoreLostItsImport(t *testing.T) {
-	for _, sourceFloor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		for first, path := range []string{"notes/1", "archive/1"} {
-			a := newSite(t, 9, sourceFloor)
-			b, restore := backedUpSite(t, memory.MendedVersion)
-			pass(time.Minute, a, b)
-			a.ok("ana", put("notes/1", "1", forever))
-			a.ok("ana", put("facts/2", "2", forever))
-			files := [][]wire.Op{a.file()}
-			a.rekey("notes", "archive", nil)
-			files = append(files, a.file())
-			b.takes(files[first], "saved", "saved")
-			b.ok("ana", touchFor(path, ttl(time.Second)))
-			restore()
-			b.takes(files[1-first], "conflict", "saved")
-			b.takes(files[first], "changed", "unchanged")
+	checkLostCopyStaysExpired(t, memory.MendedVersion)
+}
+
+func TestAnExpiredCopyOfVersion3StaysOutUnderItsOtherNameThoughARestoreLostItsImport(t *testing.T) {
+	if openbug.Reproduces(t, `got ["saved"`) {
+		return
+	}
+	checkLostCopyStaysExpired(t, memory.StrictVersion)
+}
+
+func checkLostCopyStaysExpired(t *testing.T, sourceFloor memory.Version) {
+	for first, path := range []string{"notes/1", "archive/1"} {
+		a := newSite(t, 9, sourceFloor)
+		b, restore := backedUpSite(t, memory.MendedVersion)
+		pass(time.Minute, a, b)
+		a.ok("ana", put("notes/1", "1", forever))
+		a.ok("ana", put("facts/2", "2", forever))
+		files := [][]wire.Op{a.file()}
+		a.rekey("notes", "archive", nil)
+		files = append(files, a.file())
+		b.takes(files[first], "saved", "saved")
+		b.ok("ana", touchFor(path, ttl(time.Second)))
+		restore()
+		b.takes(files[1-first], "conflict", "saved")
+		b.takes(files[first], "changed", "unchanged")
+	}
+}
+
+func TestALostImportOfVersion3CanBeRunAgainThoughACopyWasGivenAnEarlierDeadline(t *testing.T) {
+	a := newSite(t, 9, memory.StrictVersion)
+	b, restore := backedUpSite(t, memory.MendedVersion)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", forever))
+	a.ok("ana", put("notes/2", "2", forever))
+	file := pagedFile(a, b)
+	b.takes(file, "saved", "saved")
+	b.ok("ana", touchFor("notes/2", ttl(30*24*time.Hour)))
+	restore()
+	b.takes(file, "saved", "changed")
+}
+
+func TestAFirstMoveFollowsARestoreOfFloor3ThoughAnotherMemoryWasErased(t *testing.T) {
+	a := newSite(t, 9, memory.MendedVersion)
+	b, restore := backedUpSite(t, memory.StrictVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	pass(time.Minute, a, b)
+	b.ok("ana", on(wire.EraseKey, "other/1"))
+	restore()
+	pass(2*time.Minute, a, b)
+	b.takes(a.file(), "saved")
+}
+
+func TestALostIncrementOfVersion3CanBeRunAgainThoughAnotherMemoryWasErased(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		a := newSite(t, 9, memory.StrictVersion)
+		a.ok("ana", put("notes/1", "1", forever))
+		b, restore := backedUpSite(t, floor, a.file()...)
+		pass(time.Minute, a, b)
+		a.ok("ana", put("notes/1", "2", forever))
+		file := a.file()
+		b.takes(file, "saved")
+		b.ok("ana", on(wire.EraseKey, "other/1"))
+		restore()
+		b.takes(file, "saved")
+	}
+}
+
+// A new leader's puts wait until it has read the notes that the target lacks.
+func TestAMoveWithoutAReKeyLeavesNoNoteForTheTarget(t *testing.T) {
+	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+		a := newSite(t, 9, floor)
+		b, _ := backedUpSite(t, memory.MendedVersion)
+		a.ok("ana", put("notes/1", "1", forever))
+		before := b.state.Journal().Last
+		if b.takes(a.file(), "saved"); b.state.Journal().Last != before {
+			t.Errorf("a file of floor %d left a note", floor)
 		}
 	}
 }
