@@ -1,4 +1,4 @@
-# A copy that had gone came back through a third cluster
+# A copy that has gone comes back through a third cluster
 
 **How it showed.** C imports a memory from A at store floor 3. A touches and re-keys it, and B imports that and erases it. C's later export brought it back to B under the old name, on real processes too.
 So did A's, if it was C that had touched and re-keyed it.
@@ -7,14 +7,14 @@ So did A's, if it was C that had touched and re-keyed it.
 
 **Cause.** That fix goes by the order of exports, which says nothing between two exporters.
 
-**Fix.** Once an owner has come from two clusters, and one of them had imported that owner itself, each line counts as exported when its content was put. A draft counted it as older than any file, which refused a large owner's new memories for good after one erase. From floor 4, two keys of evidence keep those two facts.
-The exchange model allows that refusal, and no longer those that pedigrees rule out.
+**Not fixed: the fix was undone.** Once an owner had come from two clusters, and one of them had imported that owner itself, each line counted as exported when its content was put. Two keys of evidence kept those facts.
+That kept the memory out, but it [refused plain increments](import-guards-refuse-ordinary-use.md): after one line from a second cluster and one expired copy, 50 of 50 rewrites at a source of version 3, in every later export.
+A draft had counted each such line as older than any file, which refused a large owner's new memories for good after one erase.
+To spare lines from the gone copy's own exporter would need that exporter in the evidence. That was not tried.
 
-**Cost.** Such an owner's line is refused if it or a copy that has gone lacks a pedigree, and its content may be as old as that copy. That includes a later write to a known name. In 7,500 of the model's histories, three lines of new keys were refused on this ground alone. Not timed.
+`TestAnErasedCopyStaysOutOfAThirdClustersFileThoughItsSourceTouchedAndReKeyedIt` and `TestACopyThatWentStaysOutThoughItComesByTwoWays` are expected to fail.
 
-**Tests.** `import_relayed_test.go`.
-
-## Still open, with no fix
+## Two cases that it never covered
 
 | Case | Its twin, which must be saved | The attempt |
 |---|---|---|

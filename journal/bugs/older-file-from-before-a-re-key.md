@@ -32,10 +32,13 @@ Batches that change memories under known names may now read the owner's evidence
 
 **Cause.** The leader's search took only new names, so that it would not refuse a file that is imported twice.
 
-**Fix.** It also takes a line under a known name, if that is later than all that is here under it, and holds it only against copies from later exports.
+**Fix.** It also takes a line under a known name, if that has no ancestors and is a later revision of a live, untouched copy, and holds it only against copies from later exports.
 A sibling, found by reasoning, held for owners of any size: the copy had a pedigree, and the older line none. The owner's latest export now counts each copy that may have been re-keyed.
 
-**Cost.** Such a batch reads all the owner's evidence; at floor 3, so do the changed lines of a later file. The search does not look at erases, so a large owner's line from an older page or file can get `conflict` where it was skipped as `erased`.
+**Cost.** Such a batch reads all the owner's evidence; at floor 3, so do the changed lines of a later file.
+
+**Still open** for any other line under a known name. The attempt took each that was later than all that is here. But the search does not look at erases, so a file that was imported twice [got `conflict`](import-guards-refuse-ordinary-use.md) for lines that it should skip as `erased`.
+`TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseEarlierCopyHasGone` is expected to fail.
 
 **Tests.** `TestALargeOwnersErasedCopyStaysOutOfAnOlderFileWhoseNameHasHadAnImport`, `TestALargeOwnerTakesALaterFileTwiceThoughCopiesHaveGone` and `TestACopyWithAPedigreeStaysOutOfAnOlderFileWithoutOneWhoseNameHasHadAnImport`.
 
