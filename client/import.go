@@ -112,6 +112,7 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 	if err := c.giveNotice(ctx, wire.Notices(known.Placer(), owner, names.Root(owner), names.OtherNames(owner), ops), options); err != nil {
 		return nil, err
 	}
+	options = restatable(options)
 	results, err := c.sendLines(ctx, owner, ops, options)
 	if errors.Is(err, ErrNeedsFloor) && (&wire.Request{Ops: ops}).Needs() > memory.StrictVersion {
 		for i := range ops {

@@ -8,6 +8,10 @@
 
 **Fix.** The older terms go with the fingerprint of the caller's own.
 
-**Cost.** At floor 2, a repeat of such a write gets `conflict` if only one of the two attempts went through an upgraded gateway. By reading, a keyed import's repeat still does across the raise to floor 4; a new key is safe there.
+**What failed.** A second tester showed that this broke a repeat whose first attempt had gone through a gateway of version 3, and left out imports across the raise to floor 4.
+Now a write that gets the conflict is sent once more with the fingerprint of its older terms, and imports share the fix.
 
-**Test.** `TestAWriteInOlderTermsIsKnownByItsRepeats`.
+**Still open,** and new: at floor 2, a gateway of version 3 gives `conflict` for the repeat of such a write whose first attempt went through an upgraded one. It cannot know the new fingerprint.
+That lasts only while gateways roll, and the old bug for as long as the floor was 2, so the fix stays. `TestAGatewayOfVersion3KnowsAWriteInOlderTerms` is expected to fail.
+
+**Tests.** `TestAWriteInOlderTermsIsKnownByItsRepeats`, `TestAWriteThatVersion3SentInOlderTermsIsKnown` and `TestAnImportIsKnownByItsRepeatAfterARaise`.

@@ -67,6 +67,7 @@ type Sighting struct {
 	api.Name
 	Revision  uint64
 	epoch     uint64
+	createdAt time.Time
 	expiresAt *time.Time
 	Bytes     int // about, in a reply
 }
@@ -74,13 +75,14 @@ type Sighting struct {
 // SightingOf takes a memory, and the epoch of its read.
 func SightingOf(m *api.Memory, epoch uint64) Sighting {
 	const bytesPerFloat = 12 // in JSON
-	return Sighting{m.Name, m.Revision, epoch, m.ExpiresAt, len(m.Value) + bytesPerFloat*len(m.Embedding)*(1+len(m.MoreEmbeddings))}
+	return Sighting{m.Name, m.Revision, epoch, m.CreatedAt, m.ExpiresAt, len(m.Value) + bytesPerFloat*len(m.Embedding)*(1+len(m.MoreEmbeddings))}
 }
 
 // stands judges a memory that has been written since by whether anything can have ended it.
 func (s *Sighting) stands(now *api.Found, date time.Time) bool {
 	latest := date.Add(time.Second) // a date is cut to seconds
-	return now.Memory != nil && (now.Memory.Revision == s.Revision || now.Epoch == s.epoch && (s.expiresAt == nil || latest.Before(*s.expiresAt)))
+	return now.Memory != nil && (now.Memory.Revision == s.Revision ||
+		now.Epoch == s.epoch && now.Memory.CreatedAt.Equal(s.createdAt) && (s.expiresAt == nil || latest.Before(*s.expiresAt)))
 }
 
 // An Again is what has the name of a Sighting now.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/edge/api"
 )
@@ -37,6 +38,16 @@ func TestALapsedListIsCheckedInOneRequest(t *testing.T) {
 	shown := Shown{g, api.PathList, reply{body: page, lapses: true}}
 	if err := shown.Check(t.Context()); err != nil || calls.Load() != 1 {
 		t.Errorf("it took %d requests: %v", calls.Load(), err)
+	}
+}
+
+func TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne(t *testing.T) {
+	now := time.Now()
+	seen := SightingOf(&api.Memory{Revision: 1, CreatedAt: now.Add(-time.Hour)}, 0)
+	for created, stands := range map[time.Time]bool{now.Add(-time.Hour): true, now: false} {
+		if got := seen.stands(&api.Found{Memory: &api.Memory{Revision: 2, CreatedAt: created}}, now); got != stands {
+			t.Errorf("beside one that was created at %s, it stands: %v", created, got)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -123,13 +124,14 @@ func TestARepeatedReadVouchesOnlyForWhatStands(t *testing.T) {
 		operations []client.Operation
 		whole      bool
 	}{
-		"new ones move it":        {[]client.Operation{putNote("a", "note"), putNote("b", "note")}, true},
-		"large ones come":         {[]client.Operation{large, under(large, "b"), under(large, "c"), under(large, "d")}, true},
-		"one is replaced":         {[]client.Operation{putNote("7", "other")}, true},
-		"another is erased":       {[]client.Operation{client.EraseKeyRequest{Key: "newest"}}, true},
-		"one is erased":           {[]client.Operation{client.EraseKeyRequest{Key: "7"}}, false},
-		"one is erased and saved": {[]client.Operation{client.EraseKeyRequest{Key: "7"}, putNote("7", "note")}, false},
-		"one expires":             {[]client.Operation{client.TouchRequest{Key: "7", Lifetime: client.Lifetime{TTL: time.Millisecond}}}, false},
+		"new ones move it":         {[]client.Operation{putNote("a", "note"), putNote("b", "note")}, true},
+		"large ones come":          {[]client.Operation{large, under(large, "b"), under(large, "c"), under(large, "d")}, true},
+		"one is replaced":          {[]client.Operation{putNote("7", "other")}, true},
+		"another is erased":        {[]client.Operation{client.EraseKeyRequest{Key: "newest"}}, true},
+		"one is erased":            {[]client.Operation{client.EraseKeyRequest{Key: "7"}}, false},
+		"one is erased and saved":  {[]client.Operation{client.EraseKeyRequest{Key: "7"}, putNote("7", "note")}, false},
+		"one expires":              {[]client.Operation{client.TouchRequest{Key: "7", Lifetime: client.Lifetime{TTL: time.Millisecond}}}, false},
+		"one expires and is saved": {[]client.Operation{client.TouchRequest{Key: "7", Lifetime: client.Lifetime{TTL: time.Millisecond}}}, false},
 	} {
 		saveNotes(t, direct, change)
 		calls := map[string]*call{}
@@ -142,11 +144,14 @@ func TestARepeatedReadVouchesOnlyForWhatStands(t *testing.T) {
 		mustApply(t, direct, change, want.operations...)
 		devtest.Eventually(t, func() error {
 			found, err := direct.Get(devtest.Context(t), client.GetRequest{Owner: change, Key: "7"})
-			if found.Memory != nil && change == "one expires" {
+			if found.Memory != nil && strings.HasPrefix(change, "one expires") {
 				return errors.New("it lives")
 			}
 			return err
 		})
+		if change == "one expires and is saved" {
+			mustApply(t, direct, change, putNote("7", "note"))
+		}
 		for read, c := range calls {
 			if whole := c.mayShow(devtest.Context(t)); whole != want.whole {
 				t.Errorf("when %s, %s may be shown: %v", change, read, whole)

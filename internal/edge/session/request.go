@@ -66,6 +66,8 @@ type dataJob struct {
 	renames int // of owners, that it has inquired about
 	relay   relay
 
+	ownFingerprint uint64 // if it has FirstTerms
+
 	overloadedUntil time.Duration // when its patience ends; zero before the first such refusal
 
 	// Room for what most calls need: one attempt at one operation.
@@ -192,7 +194,7 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
 	if first := j.FirstTerms; first != nil {
 		*first = cmp.Or(*first, j.attempt.Fingerprint)
-		j.attempt.Fingerprint = *first
+		j.attempt.Fingerprint, j.ownFingerprint = *first, j.attempt.Fingerprint
 	}
 }
 
@@ -250,6 +252,9 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 	switch err := response.Err; {
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
+	case err.Code == memory.Conflict && j.ownFingerprint != 0 && j.ownFingerprint != j.attempt.Fingerprint:
+		// A process of store version 3 may have made the first attempt, and gave it that fingerprint.
+		j.attempt.Fingerprint, c.tried, c.next = j.ownFingerprint, c.tried[:0], c.now
 	case response.SplitChild != 0 && response.SplitChild != j.attempt.Shard:
 		j.followSplit(c, f, response.SplitChild)
 	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now > j.overloadedUntil:

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
@@ -137,4 +138,48 @@ func TestAWriteInOlderTermsIsKnownByItsRepeats(t *testing.T) {
 	sendAll()
 	d.raise(memory.StoreFleet, memory.StrictVersion)
 	sendAll()
+}
+
+// sendsOneWriteBothWays sends it as this client does, and in the older terms alone, as that of version 3 did.
+func sendsOneWriteBothWays(t *testing.T, version3First bool) {
+	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{}), t.Context()
+	own, older := note("chat/new"), note("chat/new")
+	own.IfOwnerEpoch, older.IfEpoch = new(uint64(1000)), new(uint64(1000))
+	if version3First {
+		own, older = older, own
+	}
+	first, err := d.Put(ctx, own, client.IdempotencyKey("k"))
+	d.ok(first, err)
+	if repeat, err := d.Put(ctx, older, client.IdempotencyKey("k")); err != nil || repeat.Revision != first.Revision {
+		t.Errorf("the repeat got revision %d, %v", repeat.Revision, err)
+	}
+	older.Key = "other"
+	if _, err := d.Put(ctx, older, client.IdempotencyKey("k")); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("another write under that key got %v", err)
+	}
+}
+
+func TestAWriteThatVersion3SentInOlderTermsIsKnown(t *testing.T) {
+	t.Parallel()
+	sendsOneWriteBothWays(t, true)
+}
+
+func TestAGatewayOfVersion3KnowsAWriteInOlderTerms(t *testing.T) {
+	if t.Parallel(); !openbug.Reproduces(t, "the repeat got revision 0, conflict") {
+		sendsOneWriteBothWays(t, false)
+	}
+}
+
+func TestAnImportIsKnownByItsRepeatAfterARaise(t *testing.T) {
+	t.Parallel()
+	d, ctx, written := openArchive(t, memory.StrictVersion, dev.Config{}), t.Context(), time.Now().Add(-time.Minute)
+	trail := client.Trail{Pedigree: &memory.Pedigree{Record: memory.Hash{7}, WrittenAt: memory.TimeOf(written), Been: []memory.Hash{elsewhere}}}
+	lines := []client.Line{{PutRequest: note("copies/new"), Origin: client.Origin{Record: [16]byte{7}, Revision: 1, Trail: trail}, UpdatedAt: written, ExportedAt: written}}
+	lines[0].Owner = "newcomer"
+	for range 2 {
+		if results, err := d.Import(ctx, "newcomer", lines, client.IdempotencyKey("k")); err != nil || results[0].Verdict != client.LineSaved {
+			t.Fatalf("got %v, %v", results, err)
+		}
+		d.raise(memory.StoreFleet, memory.MendedVersion)
+	}
 }
