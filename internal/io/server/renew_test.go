@@ -165,9 +165,11 @@ func TestAWriteThatVersion3SentInOlderTermsIsKnown(t *testing.T) {
 }
 
 func TestAGatewayOfVersion3KnowsAWriteInOlderTerms(t *testing.T) {
-	if t.Parallel(); !openbug.Reproduces(t, "the repeat got revision 0, conflict") {
-		sendsOneWriteBothWays(t, false)
+	t.Parallel()
+	if openbug.Reproduces(t, "the repeat got revision 0, conflict") {
+		return
 	}
+	sendsOneWriteBothWays(t, false)
 }
 
 func TestAnImportIsKnownByItsRepeatAfterARaise(t *testing.T) {
