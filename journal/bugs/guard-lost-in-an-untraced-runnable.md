@@ -1,15 +1,23 @@
-# Python's guard lost its run in a runnable of the program's own class
+# The guard loses its run in a runnable of the program's own class
 
 **How it showed.** A tester of the run guard found it on real processes. A subclass of `Runnable` called two graphs from its `invoke`. The second saved what the first had read of an owner who was erased in between.
 The docs had promised that in Python the graphs inside one outer runnable share a run.
 
-**Cause.** Such a class need not start a LangChain run, so nothing handed ours down.
+**Cause.** Such a class need not start a LangChain run, so nothing hands ours down.
 
-**Fix.** The store wraps the `invoke`, `batch`, `stream` and `transform`, and their async twins, of each subclass from outside LangChain's core, LangGraph and LangMem, whether it is defined before the import or after.
-A generator is in the run only while it makes a chunk. A tester of the clients then found two shapes that this missed, which it now covers: a method from a mixin, and a plain function that returns a coroutine.
+**Open.** The way round is to call it inside a `RunnableLambda`, which starts a run. TypeScript has the same gap, has no hook for a new subclass, and never promised this.
 
-**Cost.** One more frame in each such call, which was not timed. Such a generator takes no `send`.
+**What failed.** The store wrapped the `invoke`, `batch`, `stream` and `transform`, and their async twins, of each subclass from outside LangChain's core, LangGraph and LangMem.
+A tester of the clients found two shapes that this missed, a method from a mixin and a plain function that returns a coroutine, and we covered those too. Then another tester of the run guard showed that it broke programs that had worked:
 
-**Limit.** TypeScript has no hook for a new subclass, and never promised this.
+| Program | With the wrapping |
+|---|---|
+| A worker task that the runnable starts on its first call | It stayed in that call's run. After one erase, all 4 later jobs for that owner got `StaleEpochError`. |
+| A generator method given to `RunnableGenerator`, `RunnableLambda` or a pipe | It was no longer a generator function: a `TypeError`, or a generator object as the result. |
+| A subclass that puts another override before a mixin's method | The override was silently skipped. |
 
-**Tests.** `test_a_runnable_of_a_programs_own_class_is_a_run` and `test_whoever_takes_its_chunks_is_outside_a_runnables_run`.
+The last two took only the import of the store. That is worse than the bug, so the wrapping is undone.
+Wrappers of each function's own kind might mend those two. Ending the run with its call might mend the first, but would leave a late background graph unguarded. Neither was tried.
+
+**Tests.** `test_a_runnable_of_a_programs_own_class_is_a_run` and its twin in `runs.test.js` are expected to fail. `test_a_lambda_makes_a_runnable_of_a_programs_own_class_a_run` shows the way round.
+The three tests with `a_programs_own_runnable` in their names fail with the wrapping.

@@ -22,7 +22,7 @@ from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
 from langchain_core.retrievers import BaseRetriever
-from langchain_core.runnables import Runnable, RunnableBranch, RunnableLambda, RunnablePassthrough
+from langchain_core.runnables import Runnable, RunnableBranch, RunnableGenerator, RunnableLambda, RunnablePassthrough
 from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
@@ -309,6 +309,7 @@ def test_whoever_takes_its_chunks_is_outside_a_runnables_run(store, home, owner)
     assert keys(store, home) == ["back"]
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a class starts no LangChain run")
 @pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
 def test_a_runnable_of_a_programs_own_class_is_a_run(store, home, owner, method):
     def call(*nodes):
@@ -320,6 +321,85 @@ def test_a_runnable_of_a_programs_own_class_is_a_run(store, home, owner, method)
     assert keys(store, home) == []
     call(read, save)
     assert keys(store, home) == ["summary"]
+
+
+@pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
+def test_a_lambda_makes_a_runnable_of_a_programs_own_class_a_run(store, home, owner, method):
+    def call(*nodes):
+        method(RunnableLambda(lambda _: Untraced(*map(chain, nodes))))  # which calls the runnable that it is given
+
+    read, save = lambda: store.search(home), lambda: store.put(home, "summary", {})
+    with pytest.raises(StaleEpochError):
+        call(read, lambda: store.client.erase_owner(owner), save)
+    assert keys(store, home) == []
+    call(read, save)
+    assert keys(store, home) == ["summary"]
+
+
+def test_each_job_of_a_worker_that_a_programs_own_runnable_starts_is_a_run(store, home, owner):
+    save = chain(lambda: store.search(home), lambda: store.put(home, "summary", {}))
+
+    class Assistant(Untraced):
+        async def ainvoke(self, input, config=None):
+            self.worker = asyncio.create_task(self.work())
+
+        async def work(self):
+            await save.ainvoke({})
+            store.client.erase_owner(owner)
+            await save.ainvoke({})
+
+    async def main():
+        await (assistant := Assistant()).ainvoke({})
+        await assistant.worker
+
+    asyncio.run(main())
+    assert keys(store, home) == ["summary"]
+
+
+class Upper(Runnable):
+    def invoke(self, input, config=None):
+        return input.upper()
+
+    def stream(self, input, config=None):
+        yield from input.upper()
+
+    async def astream(self, input, config=None):
+        for letter in input.upper():
+            yield letter
+
+    def transform(self, input, config=None):
+        for chunk in input:
+            yield chunk.upper()
+
+    async def atransform(self, input, config=None):
+        async for chunk in input:
+            yield chunk.upper()
+
+
+def test_the_generators_of_a_programs_own_runnable_stay_generator_functions():
+    upper = Upper()
+    assert RunnableGenerator(upper.transform, upper.atransform).invoke("tea") == "TEA"
+    assert (RunnablePassthrough() | upper.transform).invoke("tea") == "TEA"
+    assert RunnableLambda(upper.stream).invoke("tea") == "TEA"
+    assert asyncio.run(RunnableLambda(upper.astream).ainvoke("tea")) == "TEA"
+
+
+def test_a_programs_own_runnable_keeps_the_order_of_its_mixins():
+    class Base:
+        def invoke(self, input, config=None):
+            return "base"
+
+    class Checked(Base):
+        def invoke(self, input, config=None):
+            return "checked " + super().invoke(input)
+
+    class Agent(Base, Runnable):
+        pass
+
+    class CheckedAgent(Agent, Checked):
+        pass
+
+    assert CheckedAgent().invoke({}) == "checked base"
 
 
 def job(call):

@@ -35,6 +35,18 @@ function chain(nodes, options) {
     .compile(options);
 }
 
+/** Calls its graphs in turn, without telling LangChain. */
+class Untraced extends Runnable {
+  constructor(...graphs) {
+    super();
+    this.graphs = graphs;
+  }
+
+  async invoke(input, config) {
+    for (const graph of this.graphs) await graph.invoke(input, config);
+  }
+}
+
 /** Gives a node that calls a tool with a config which replaces all that it would inherit. */
 const apart = (call) => () =>
   tool(async () => void (await call()), { name: "tool", schema: { type: "object" } }).invoke(
@@ -229,6 +241,8 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       }
       return new Both().invoke({});
     },
+    "an untraced runnable in a lambda": (first, last) =>
+      RunnableLambda.from(() => new Untraced(graphOf(first), graphOf(last))).invoke({}),
     "a graph's transform": async (first, last) => {
       for await (const chunk of graphOf(first, last).transform(ReadableStream.from([{}]), {})) assert.ok(chunk);
     },
@@ -756,6 +770,14 @@ test("a run that holds a derived item starts one afresh under its other name", a
     await chain([() => store.search(at("old")), read, () => store.delete(at(label), "fact 0"), copy]).invoke({});
     assert.equal(await copies(), 1);
   }
+});
+
+openBug("a runnable of a program's own class is a run", /Missing expected rejection/, async () => {
+  const owner = newOwner();
+  const [store, home] = [storeOn(moving), ["memories", owner]];
+  const steps = [() => store.search(home), () => moving.eraseOwner({ owner }), () => store.put(home, "summary", {})];
+  await store.put(home, "a", {});
+  await assert.rejects(new Untraced(...steps.map((step) => chain([step]))).invoke({}), StaleEpochError);
 });
 
 openBug("a run that holds too many derived items to name saves a new one", StaleEpochError, async () => {

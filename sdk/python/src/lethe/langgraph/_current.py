@@ -3,28 +3,25 @@
 LangGraph has no object that is new for each outermost run and reaches all of its parts: a RunControl or a callback
 manager may serve many runs, and a tool's own config replaces the one that it would inherit. But each part gets its
 callbacks from get_child of the run above it, so this module wraps that method. Some things call the store
-without those callbacks, and are wrapped too: a sequence's batch, a retriever, LangMem's manager and executor, and
-the runnables of a program's own classes.
+without those callbacks, and are wrapped too: a sequence's batch, a retriever, and LangMem's manager and executor.
 """
 
 import contextlib
 import functools
 import inspect
 import threading
-from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any, cast
 
 from langchain_core.callbacks import AsyncParentRunManager, BaseCallbackHandler, ParentRunManager
 from langchain_core.retrievers import BaseRetriever
-from langchain_core.runnables import Runnable, RunnableConfig, RunnableSequence
+from langchain_core.runnables import RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
 from ._runs import Run
 
 _JOBS_RUN = "__lethe_run"
-_CALLS = "invoke", "ainvoke", "batch", "abatch", "stream", "astream", "transform", "atransform"
-_END = object()
 
 _lock = threading.Lock()
 _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
@@ -79,63 +76,22 @@ def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
 
 
 @contextlib.contextmanager
-def _in_run(run: Run) -> Iterator[None]:
-    token = _wrapped_run.set(run)
+def _in_run(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Iterator[None]:
+    """The arguments are a runnable, its input, and perhaps a config."""
+    token = _wrapped_run.set(current_run(args[2] if len(args) > 2 else kwargs.get("config")))
     try:
         yield
     finally:
         _wrapped_run.reset(token)
 
 
-# A generator works in its consumer's context, which must not stay in the run between two chunks.
-
-
-def _chunks_in_run(run: Run, chunks: Generator[Any, Any, Any]) -> Generator[Any, None, None]:
-    try:
-        while True:
-            with _in_run(run):
-                if (chunk := next(chunks, _END)) is _END:
-                    return
-            yield chunk
-    finally:
-        with _in_run(run):
-            chunks.close()
-
-
-async def _achunks_in_run(run: Run, chunks: AsyncGenerator[Any, Any]) -> AsyncGenerator[Any, None]:
-    try:
-        while True:
-            with _in_run(run):
-                if (chunk := await anext(chunks, _END)) is _END:
-                    return
-            yield chunk
-    finally:
-        with _in_run(run):
-            await chunks.aclose()
-
-
-async def _awaited_in_run(run: Run, result: Awaitable[Any]) -> Any:
-    with _in_run(run):
-        return await result
-
-
-def _run_of_call(args: tuple[Any, ...], kwargs: dict[str, Any]) -> Run:
-    """The arguments are a runnable, its input, and perhaps a config."""
-    return current_run(args[2] if len(args) > 2 else kwargs.get("config"))
-
-
 def _as_one_run(method: Callable[..., Any]) -> Callable[..., Any]:
     def called(*args: Any, **kwargs: Any) -> Any:
-        with _in_run(run := _run_of_call(args, kwargs)):
-            result = method(*args, **kwargs)
-        if inspect.iscoroutine(result):
-            return _awaited_in_run(run, result)
-        if inspect.isasyncgen(result):
-            return _achunks_in_run(run, result)
-        return _chunks_in_run(run, result) if inspect.isgenerator(result) else result
+        with _in_run(args, kwargs):
+            return method(*args, **kwargs)
 
     async def awaited(*args: Any, **kwargs: Any) -> Any:
-        with _in_run(_run_of_call(args, kwargs)):
+        with _in_run(args, kwargs):
             return await method(*args, **kwargs)
 
     return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)
@@ -155,30 +111,6 @@ def _giving_jobs_the_run(submit: Callable[..., Any]) -> Callable[..., Any]:
 
     return wrapper
 
-
-def _follow(kind: type) -> None:
-    """A class of the program's own need not tell LangChain of its calls."""
-    if kind.__module__.startswith(("langchain_core.", "langgraph.", "langmem.")):
-        return
-    for name in _CALLS:
-        definer = next(each for each in kind.__mro__ if name in vars(each))
-        if (definer is kind or Runnable not in definer.__mro__) and inspect.isfunction(vars(definer)[name]):
-            _wrap(kind, _as_one_run, name)
-
-
-def _subclasses(kind: type) -> set[type]:
-    children: list[type] = kind.__subclasses__()
-    return {each for child in children for each in (child, *_subclasses(child))}
-
-
-def _follow_subclass(kind: Any, /, **kwargs: Any) -> None:
-    super(Runnable, kind).__init_subclass__(**kwargs)
-    _follow(kind)
-
-
-for _kind in _subclasses(Runnable):
-    _follow(_kind)
-setattr(Runnable, "__init_subclass__", classmethod(_follow_subclass))  # noqa: B010, since it replaces a method
 
 _wrap(ParentRunManager, _handing_down, "get_child")
 _wrap(AsyncParentRunManager, _handing_down, "get_child")
