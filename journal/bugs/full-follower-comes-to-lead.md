@@ -1,6 +1,6 @@
 # A full follower that comes to lead applies all that it has put off (open)
 
-**Found by** the fixer of rewrites on full disks, by reading. A deterministic test shows it; no run on real disks has.
+**Found by** work on the fix for rewrites on full disks, by reading. A deterministic test shows it; no run on real disks has.
 
 **Cause.** Only a follower puts off rewrites (`defersRewrite`), and elections do not ask whether it has. A leader must apply its log before it serves, so it does, whatever room is left.
 
