@@ -13,6 +13,8 @@ type roundRobin struct {
 	nextAt time.Duration
 	turn   int
 	share  share
+
+	laggardsRestUntil time.Duration
 }
 
 // next offers the turn to each shard until one starts a batch.

@@ -43,7 +43,8 @@ func (n *Node) moveRows(now time.Duration) {
 		if order.Phase == wire.Restore && s.outOfLeeway(otherRewrite, now) { // a batch is small, and the node logs one at a time
 			return false
 		}
-		return s.chore(s.state.NextMigrate(batch), now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })
+		e := s.state.NextMigrate(batch)
+		return e != nil && n.mover.admits(s, now) && s.chore(e, now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })
 	})
 }
 

@@ -45,6 +45,7 @@ type peer struct {
 	mailAt      time.Duration // when it last sent anything that its link let through
 	seenAt      time.Duration // or did not
 	stalledAt   time.Duration // when it last said that its disk has stalled
+	laggedAt    time.Duration // or that it lags
 	hailedAt    time.Duration
 	doubtedAt   time.Duration
 	doubter     doubter
@@ -183,6 +184,8 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(r *wire.LastTime) { n.clock.ObserveLastTime(from, r.Time, r.SentAt, now) })
 	case wire.StalledTopic:
 		n.peer(from).stalledAt = now
+	case wire.LaggingTopic:
+		n.peer(from).laggedAt = now
 	case wire.SpareTopic:
 		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
 	case wire.CheckInTopic:

@@ -49,7 +49,7 @@ func (s *shardGroup) nextSweep(now time.Duration) (e *wire.Entry) {
 			return nil
 		}))
 		switch {
-		case s.mayConvert(now):
+		case s.mayConvert(now) && s.node.sweeper.admits(s, now):
 			e = shard.Convert(rows)
 		case e == nil && s.node.clock.Present(now).Sub(s.state.Swept()) > s.logsCleanEvery():
 			e = shard.Sweep(rows) // only to log that nothing is left

@@ -68,6 +68,7 @@ const (
 	PassedCheckInTopic                  // PassedCheckIn
 	StrawTopic                          // Straw
 	StalledTopic                        // Stalled
+	LaggingTopic                        // Lagging
 )
 
 // A Letter is one message in a Mail.
@@ -292,3 +293,9 @@ type Stalled struct{}
 
 // Code is the binary form.
 func (*Stalled) Code(*codec.Coder) {}
+
+// Lagging comes with the answer to a heartbeat while the sender is behind in applying some shard's entries.
+type Lagging struct{}
+
+// Code is the binary form.
+func (*Lagging) Code(*codec.Coder) {}

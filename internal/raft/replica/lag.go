@@ -57,9 +57,16 @@ func (c *chase) follow(leaderApplied, applied uint64, now time.Duration) {
 	}
 }
 
-func (r *Replica) appliesInTime(now time.Duration) bool {
+func (r *Replica) appliesInTime(now time.Duration) bool { return r.appliesWithin(nearTime, now) }
+
+func (r *Replica) appliesWithin(limit, now time.Duration) bool {
 	c := r.chase
-	return now-c.reachedAt < nearTime || r.log.Applied() >= c.goal && now-c.setAt < nearTime
+	return now-c.reachedAt < limit || r.log.Applied() >= c.goal && now-c.setAt < limit
+}
+
+// Lags reports whether a voter follows a leader, and is at least halfway to not keeping up with it.
+func (r *Replica) Lags(now time.Duration) bool {
+	return r.leader == nil && r.Votes(r.Self) && r.Leader(now) != 0 && !r.appliesWithin(nearTime/2, now)
 }
 
 // Unapplied weighs the entries that the replica has yet to apply, in bytes.
