@@ -1,0 +1,121 @@
+package node_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var moveNotes = wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"notes"}, []string{"prefs"}))}
+
+// newClusterWithNotes has a note for each of so many owners, and caches that hold few of them. Node 1 leads.
+func newClusterWithNotes(t *testing.T, owners int) *cluster {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.CacheBytes, cfg.LogEntries, cfg.DigestEvery = 256<<10, 0, time.Hour })
+	c.wait(5 * time.Second)
+	leader, note := c.awaitLead(), put("k", time.Hour)
+	note.Namespace = memory.NewNamespace("notes")
+	for i := range owners {
+		c.owner = fmt.Sprint("owner", i)
+		if _, served := leader.try(note); !served {
+			t.Fatal("a put was refused")
+		}
+	}
+	c.wait(5 * time.Second)
+	return c
+}
+
+func (c *cluster) notesMoved() bool { return c.call(moveNotes).Migration.State == wire.Moved }
+
+// strand has a follower answer heartbeats but get no more entries, so that it lags for good.
+func (c *cluster) strand(follower *member) {
+	said := false
+	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
+		said = said || from == follower.id && letter.Topic == wire.LaggingTopic
+		return to == follower.id && letter.Group == c.target
+	}
+	c.do(put("missed", time.Hour))
+	c.until("the follower says that it lags", func() bool { return said })
+}
+
+func TestABusyFollowerKeepsUpWithARekey(t *testing.T) {
+	c := newClusterWithNotes(t, 5000)
+	busy := c.members[2]
+	busy.turnEvery = 200 * time.Millisecond
+	keptUpAt := c.now
+	c.until("the notes are moved on every node", func() bool {
+		moved := c.notesMoved()
+		if !busy.shard().Behind {
+			keptUpAt = c.now
+			return moved
+		}
+		if c.now-keptUpAt > 8*time.Second {
+			t.Fatalf("after 8 s the follower still lacks %d entries", c.members[0].shard().Applied-busy.shard().Applied)
+		}
+		return false
+	})
+}
+
+func TestALaggardSlowsARekeyOnlyWhileWaitingCanHelp(t *testing.T) {
+	const owners, batches = 640, 10
+	for name, test := range map[string]struct {
+		befall      func(*member)
+		least, most time.Duration
+	}{
+		"it lags for good": {func(*member) {}, batches * time.Second, 2 * batches * time.Second},
+		"it is dead":       {(*member).kill, 0, 2 * time.Second},
+		"its disk hangs": {func(m *member) {
+			m.stalls = always
+			m.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 1})
+		}, 0, 2 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithNotes(t, owners)
+			c.strand(c.members[2])
+			test.befall(c.members[2])
+			c.wait(10 * time.Second)
+			began := c.now
+			if c.until("the notes are moved", c.notesMoved); c.now-began < test.least || c.now-began > test.most {
+				t.Errorf("the re-key took %v", c.now-began)
+			}
+		})
+	}
+}
+
+func TestAFullFollowerDoesNotAskLeadersToWait(t *testing.T) {
+	c := newClusterWithNotes(t, 1)
+	full := c.members[2]
+	c.strand(full)
+	full.disk.SetFree(0)
+	c.wait(5 * time.Second)
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		if letter.Topic == wire.LaggingTopic {
+			t.Fatal("it says that it lags")
+		}
+		return to == full.id && letter.Group == c.target
+	}
+	c.wait(2 * time.Second)
+}
+
+func TestALaggardSlowsAConversionButNoErase(t *testing.T) {
+	c := upgraded(t)
+	for i := range 1000 {
+		c.owner = fmt.Sprint("owner", i)
+		c.do(put("k", time.Hour))
+	}
+	c.strand(c.members[2])
+	c.raiseToPacking()
+	c.wait(8 * time.Second) // a replica that says nothing of its room holds it up for 5 s
+	began := c.now
+	c.do(put("k", time.Hour))
+	if c.do(wire.Op{Kind: wire.EraseOwner}); c.now-began > 100*time.Millisecond {
+		t.Errorf("a put and an erase took %v", c.now-began)
+	}
+	if !c.converting() {
+		t.Error("the conversion has not waited")
+	}
+	c.until("the conversion has ended", func() bool { return !c.converting() })
+}
