@@ -27,5 +27,6 @@ So [the replication budget](replication-without-a-budget.md) was not the cause t
 | Read 256 entries ahead, also past a re-key's batches | The test passes with 256. On real processes node 2 still took 67 s, and waited mostly for write-back instead. It lacks CPU. |
 | Have a follower that is behind read on the loop | Not built. A slow disk would then hold up the shards that it leads. |
 | Have leaders slow down for it | Not built. One slow node would slow all its shards. |
+| The same, for re-keys and conversions only | [Done](rekey-outruns-a-follower.md). Clients' writes can still keep it behind. |
 
 **Test.** `TestABusyFollowerKeepsUpWithWritesToColdOwners` is expected to fail. After 10 s its follower lacks 1,551 entries, against 64 with a cached owner.
