@@ -8,4 +8,7 @@
 
 **Fix.** The later revision must also have the same `created_at`, in the gateway and in the command line.
 
+**Still open.** An import keeps its line's `created_at`, so a copy that is imported anew looks overwritten. The same tester showed that.
+To let no later revision vouch would cut off every slow reader of a busy owner, and a row keeps nothing else of when it came. `TestALaterImportVouchesForNoExpiredCopy` is expected to fail.
+
 **Tests.** `TestARepeatedReadVouchesOnlyForWhatStands` and `TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne`.

@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 const manyNotes = 400
@@ -157,6 +159,42 @@ func TestARepeatedReadVouchesOnlyForWhatStands(t *testing.T) {
 				t.Errorf("when %s, %s may be shown: %v", change, read, whole)
 			}
 		}
+	}
+}
+
+func TestALaterImportVouchesForNoExpiredCopy(t *testing.T) {
+	t.Parallel()
+	if openbug.Reproduces(t, "the expired copy may be shown") {
+		return
+	}
+	direct, ctx := devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{}), devtest.Context(t)
+	created := time.Now().Add(-time.Minute)
+	bring := func(text string, revision uint64, written time.Time) {
+		pedigree := &memory.Pedigree{Record: memory.Hash{7}, WrittenAt: memory.TimeOf(written), Been: []memory.Hash{{1}}}
+		origin := client.Origin{Record: pedigree.Record, Revision: revision, Trail: client.Trail{Pedigree: pedigree}}
+		results, err := direct.Import(ctx, "ana", []client.Line{{PutRequest: putNote("copy", text), Origin: origin, CreatedAt: created, UpdatedAt: written}})
+		if err != nil || results[0].Verdict != client.LineSaved {
+			t.Fatal(results, err)
+		}
+	}
+	bring("note", 1, created)
+	var c *call
+	devtest.Eventually(t, func() (err error) {
+		c, err = lapsedCall(t, direct, "a search", "ana")
+		return err
+	})
+	mustApply(t, direct, "ana", client.TouchRequest{Key: "copy", Lifetime: client.Lifetime{TTL: time.Millisecond}})
+	devtest.Eventually(t, func() error {
+		found, err := direct.Get(ctx, client.GetRequest{Owner: "ana", Key: "copy"})
+		if found.Memory != nil {
+			return errors.New("it lives")
+		}
+		return err
+	})
+	time.Sleep(3 * time.Second) // past the error of two clocks, so that the source's next write is surely the later
+	bring("other", 2, time.Now())
+	if c.mayShow(ctx) {
+		t.Error("the expired copy may be shown")
 	}
 }
 
