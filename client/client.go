@@ -57,11 +57,19 @@ type Client struct {
 	key     *wire.Credential // nil for the process's own
 }
 
-// Dial returns a Client once a node has answered.
+// Dial returns a Client once a node has answered. If its Nodes are of several clusters, it goes by most of them.
 //
 // It takes no lease. The first call on memories does, and the Client then keeps
 // that lease until Close.
 func Dial(ctx context.Context, options Options) (*Client, error) {
+	c, err := dial(ctx, options)
+	if err != nil || len(options.Nodes) < 2 || options.TLS != "" {
+		return c, err
+	}
+	return c.ofMostNodes(ctx, options)
+}
+
+func dial(ctx context.Context, options Options) (*Client, error) {
 	options.Version = cmp.Or(options.Version, 1)
 	options.Process = cmp.Or(options.Process, processName())
 	link, err := newLink(ctx, options)
