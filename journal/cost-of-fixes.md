@@ -23,4 +23,15 @@ The same again after the bounds on memory, disk and reads, without the latencies
 
 No answer was wrong. The medians are 10% lower for turns, in the clients and the servers alike, and 1% for puts. The cause was not looked for.
 
+And after the brake on the heap, and the store's kept buffers:
+
+| Each run, in order | `0a752e6` | `d489312` |
+|---|---|---|
+| Turns per CPU-second | 922, 908, 872, 909 | 927, 929, 852, 872 |
+| List p99, ms | 2.65, 3.00, 3.39, 3.12 | 3.02, 2.90, 3.34, 3.21 |
+| Puts per CPU-second | 3,193, 3,373, 3,093, 3,441 | 3,039, 3,139, 2,966, 2,996 |
+| Put p99 when only putting, ms | 5.42, 5.04, 6.17, 4.74 | 6.46, 6.51, 8.09, 7.88 |
+
+No answer was wrong or missing. The medians are 1% lower for turns and 8% for puts, whose p99 is 2 ms higher. So the 10% above may have been noise, and some of this may be too.
+
 These runs have no purge, backup or re-key in them.
