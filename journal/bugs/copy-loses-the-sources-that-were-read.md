@@ -17,12 +17,16 @@ Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66
 | `if_revision` of the get | A busy item could starve a run. Erases are rarer than writes. |
 | Searching again with embeddings, beside which ancestors come | We did at first. A tester of the clients found that 500 hits then lapsed on a link of 100 Mbit/s, so the search failed. |
 
-**Cost.** In a run, a search with derived hits takes one more request, and an operation of its key's rate for each. In Python ten such hits took 4.0 to 5.4 ms, from 1.8 to 2.8: medians of three alternating runs on a busy machine.
-A hit that only the second search finds has unknown ancestors, and is refused once another has changed it. A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
+**Cost.** In a run, a search with derived hits takes one more request for each 100, and an operation of its key's rate for each. In Python ten such hits took 4.0 to 5.4 ms, from 1.8 to 2.8: medians of three alternating runs on a busy machine.
+A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
 
 **Limit.** A source is known by its name. If the item loses one, which is then erased, saved anew and given to the item again, the copy passes. So can one whose own batch deletes a source that the item loses just before the put.
 
 **Open.** LangMem sends its deletes and its put as separate calls, side by side, and its `invoke` drops their errors. So a merge is still lost where the put must be refused, as for an item that has expired.
 Saving that copy with its ancestors would also bring back an item that another has deleted: once the run's own deletes have moved the epoch, it cannot tell the two apart. `test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires` is expected to fail.
+
+The put names the ancestors as they were read, so it gets `name_retired` if a re-key of theirs has been committed or rolled back since. A tester of the run guard found that this fix brought it; undoing the fix would bring erased text back.
+Naming only the lost ancestors would miss one that is lost just before the put. Taking the new name from the refusal was not tried. `test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired` is expected to fail.
+The gets of a search brought [two more bugs](search-gets-the-sources-of-its-hits.md).
 
 **Tests.** `test_a_copy_has_the_sources_that_were_read_and_the_present` and those after it in `test_runs.py`, `test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources`, and their twins in `runs.test.js`.

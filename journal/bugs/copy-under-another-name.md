@@ -25,6 +25,9 @@ A run that read a plain item, and again after another saved it anew, is refused 
 We let the second read replace the first, and a tester showed erased text coming back: the first may have been given a source, and gone with it. Neither the run nor the shard can tell that afterwards.
 `test_a_run_saves_a_plain_item_that_it_has_read_again_since_it_was_saved_anew` is expected to fail.
 
+A run that reads a derived item, deletes it under its other name and puts it under the first is refused, as a tester of the run guard found. The shard is asked only about names that were read, so the run takes its own delete for another's.
+Putting deleted names into the basis would make them count for erases of their namespaces; no fix was tried. `test_a_run_starts_a_derived_item_afresh_that_it_deleted_under_its_other_name` is expected to fail.
+
 **Limit.** Floor 2 has no `based_on`, and older gateways do not say which items are derived.
 
 **Tests.** `TestAPutThatAsksIsToldOfItsBasisUnderAnotherName`, the tests of `test_runs.py` with `other_name`, and their twins in `runs.test.js`.

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import copy
+import itertools
 import json
 import os
 import pickle
@@ -12,6 +13,7 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from types import SimpleNamespace
 from typing import TypedDict
 
@@ -33,7 +35,8 @@ from langgraph.runtime import RunControl
 from langgraph.store.base import GetOp, PutOp, SearchOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
-from lethe import Lethe, Put, StaleEpochError
+from lethe import Lethe, NameRetiredError, Put, StaleEpochError
+from lethe._clock import MAX_VALIDITY
 from lethe.langgraph import LetheStore
 
 
@@ -656,6 +659,33 @@ def test_a_run_starts_an_item_afresh_under_its_other_name(moving, owner, deleted
     assert moving.get((owner, "new"), "k").value == {"n": 2}
 
 
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the put asks only about names that were read")
+def test_a_run_starts_a_derived_item_afresh_that_it_deleted_under_its_other_name(moving, owner):
+    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    moving.client.put(owner, ["{owner}", "old"], "k", {}, ttl=60, derived_from=[(["chat"], "1")])
+    read, delete = lambda: moving.get((owner, "old"), "k"), lambda: moving.delete((owner, "new"), "k")
+    chain(read, delete, lambda: moving.put((owner, "old"), "k", {"n": 2})).invoke({})
+    assert moving.get((owner, "old"), "k").value == {"n": 2}
+
+
+@pytest.mark.xfail(strict=True, raises=NameRetiredError, reason="the put names its sources as they were read")
+def test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired(own_cluster, owner):
+    def node():
+        store.get(home, "fact")
+        migrate(endpoint, "rollback", "move")
+        elsewhere(store.put, home, "fact", {"n": 1})
+        store.put(home, "fact", {"n": 2})
+
+    endpoint, home = own_cluster.endpoints[0], ("memories", owner)
+    with LetheStore(Lethe(endpoint, version=4), owner="memories/{owner}", ttl={"default_ttl": 5}) as store:
+        store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+        store.client.put(owner, STORED, "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
+        names = '--from={"namespace": ["chat"]}', '--to={"namespace": ["talk"]}'
+        migrate(endpoint, "start", "move", "--version=4", *names)
+        chain(node).invoke({})
+        assert store.get(home, "fact").value == {"n": 2}
+
+
 @pytest.mark.parametrize("others", [0, 1100])
 def test_a_run_cannot_put_an_erased_item_back_under_its_other_name(moving, owner, others):
     moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
@@ -843,23 +873,56 @@ def test_a_search_fetches_no_embeddings_and_outside_a_run_no_sources(watched, pr
     assert not any(re.search(rb'"with_embeddings": ?true', body) for _, body in proxy.seen)
 
 
-def test_hits_that_change_while_a_search_gets_their_sources(watched, proxy, other, owner):
-    def derive(key, source):
-        other.put(owner, STORED, key, {"from": source}, ttl=60, derived_from=[(STORED, source)])
-
+def test_a_search_that_lapses_gets_the_sources_of_its_hits_only_once(watched, proxy, owner):
     def node():
-        before(proxy, [b'"get"'], lambda: derive("fact", "b"), [b'"get"', b'"list"'], lambda: derive("late", "a"))
-        assert {item.key: item.value for item in watched.search(home)}["fact"] == {"from": "b"}
-        derive("fact", "a")
+        before(proxy, [b'"get"'], lambda: time.sleep(MAX_VALIDITY))
+        watched.search(home)
+        assert b'"get"' not in proxy.seen[-1][1]
+        rederive(watched, owner, "b")
         watched.put(home, "fact", {})
-        watched.put(home, "late", {})  # its sources are unknown, but it has not changed
-        derive("late", "b")
-        with pytest.raises(StaleEpochError):
-            watched.put(home, "late", {})
 
     home = "memories", owner
     chain(node).invoke({})
     assert ancestors(watched, owner) == ["a", "b"]
+
+
+def test_a_search_gets_the_sources_of_many_hits_in_parts(watched, proxy, other, owner):
+    other.batch(owner, [Put(STORED, str(i), {}, ttl=60, derived_from=[(STORED, "a")]) for i in range(150)])
+    chain(lambda: watched.search(("memories", owner), limit=200)).invoke({})
+    assert max(body.count(b'"get"') for _, body in proxy.seen) == 100
+
+
+def put_hits_that_came_late(watched, proxy, other, owner, *keys):
+    """Each hit changes before its get, and the next comes before the search that follows. Then the run puts all."""
+
+    def derive(key, source):
+        other.put(owner, STORED, key, {"from": source}, ttl=60, derived_from=[(STORED, source)])
+
+    def node():
+        steps = []
+        for key, following in itertools.pairwise(keys):
+            words = [b'"get"', f'"{key}"'.encode()]
+            steps += [words, partial(derive, key, "b"), [*words, b'"list"'], partial(derive, following, "b")]
+        before(proxy, *steps)
+        assert {item.key: item.value for item in watched.search(home)}["fact"] == {"from": "b"}
+        watched.put(home, keys[-1], {})  # it has not changed, so its sources need not be known
+        for key in keys:
+            derive(key, "a")
+            watched.put(home, key, {})
+
+    home = "memories", owner
+    chain(node).invoke({})
+    for key in keys:
+        assert sorted(source for _, source in other.get(owner, STORED, key).memory.ancestors) == ["a", "b"]
+
+
+def test_hits_that_change_while_a_search_gets_their_sources(watched, proxy, other, owner):
+    put_hits_that_came_late(watched, proxy, other, owner, "fact", "late")
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the sources of its last hit are unknown")
+def test_a_run_saves_a_hit_that_only_its_third_search_found(watched, proxy, other, owner):
+    put_hits_that_came_late(watched, proxy, other, owner, "fact", "late", "later")
 
 
 class Merger(Extractor):

@@ -91,5 +91,5 @@ export const refuse = (status, code) => () => [status, {}, JSON.stringify({ erro
 
 /** Marks the test of a bug that is not fixed yet. It asserts the right behaviour, and must fail with that message. */
 export function openBug(name, failure, body) {
-  test(name, () => assert.rejects(body, failure, "the bug is gone: take out this mark, and its row in the README"));
+  test(name, (t) => assert.rejects(body(t), failure, "the bug is gone: take out this mark, and its row in the README"));
 }

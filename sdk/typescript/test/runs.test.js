@@ -22,7 +22,7 @@ import {
   getStore,
   task,
 } from "@langchain/langgraph";
-import { Lethe, StaleEpochError } from "@lanternway/lethe";
+import { Lethe, NameRetiredError, StaleEpochError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
 import { traceable } from "langsmith/traceable";
 
@@ -79,7 +79,7 @@ async function proxyThatActs(t, endpoint) {
     if (steps[0]?.[0].every((word) => seen.at(-1).body.includes(word))) await steps.shift()[1]();
     return forward();
   }
-  return { url, before: (...more) => steps.push(...more) };
+  return { url, seen, before: (...more) => steps.push(...more) };
 }
 
 const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
@@ -528,24 +528,58 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     assert.ok(!seen.some(({ body }) => body.includes('"with_embeddings":true')));
   });
 
-  test(`floor ${floor}: hits that change while a search gets their sources`, async (t) => {
-    const { home, fact, rederive, ancestors } = await withFact();
-    const deriveLate = (key) =>
-      lethe.put({ ...fact, key: "late", value: {}, ttlSeconds: 60, derivedFrom: [{ namespace: fact.namespace, key }] });
+  test(`floor ${floor}: a search that lapses gets the sources of its hits only once`, async (t) => {
+    const { home, rederive, ancestors } = await withFact();
     const gate = await proxyThatActs(t, endpoint);
-    gate.before([['"get"'], () => rederive("b")], [['"get"', '"list"'], () => deriveLate("a")]);
+    gate.before([['"get"'], () => sleep(750)]); // the longest validity
     const slow = storeOn(new Lethe({ endpoint: gate.url, version: 2 }));
     async function node() {
-      assert.equal((await slow.search(home)).length, 4);
-      await rederive("a");
+      await slow.search(home);
+      assert.ok(!gate.seen.at(-1).body.includes('"get"'));
+      await rederive("b");
       await slow.put(home, "fact", {});
-      await slow.put(home, "late", {}); // its sources are unknown, but it has not changed
-      await deriveLate("b");
-      await assert.rejects(slow.put(home, "late", {}), StaleEpochError);
     }
     await chain([node]).invoke({});
-    assert.deepEqual(await ancestors(), ["a", "b"]);
+    assert.deepEqual(await ancestors(), ["1", "b"]);
   });
+
+  test(`floor ${floor}: a search gets the sources of many hits in parts`, async (t) => {
+    const [{ url, seen }, { home, owner, fact }] = [await proxy(t, endpoint), await withFact()];
+    const derived = { namespace: fact.namespace, value: {}, ttlSeconds: 60 };
+    const derivedFrom = [{ namespace: fact.namespace, key: "a" }];
+    const operations = Array.from({ length: 150 }, (_, i) => ({ put: { ...derived, key: `${i}`, derivedFrom } }));
+    await lethe.batch({ owner, operations });
+    await chain([() => storeOn(new Lethe({ endpoint: url, version: 2 })).search(home, { limit: 200 })]).invoke({});
+    assert.equal(Math.max(...seen.map(({ body }) => body.split('"get"').length - 1)), 100);
+  });
+
+  /** Each hit changes before its get, and the next comes before the search that follows. Then the run puts all. */
+  async function putHitsThatCameLate(t, ...hits) {
+    const { home, fact } = await withFact();
+    const derive = (key, source) =>
+      lethe.put({ ...fact, key, value: {}, ttlSeconds: 60, derivedFrom: [{ namespace: fact.namespace, key: source }] });
+    const gate = await proxyThatActs(t, endpoint);
+    hits.slice(0, -1).forEach((key, i) => {
+      const words = ['"get"', `"${key}"`];
+      gate.before([words, () => derive(key, "b")], [[...words, '"list"'], () => derive(hits[i + 1], "b")]);
+    });
+    const slow = storeOn(new Lethe({ endpoint: gate.url, version: 2 }));
+    async function node() {
+      assert.equal((await slow.search(home)).length, 2 + hits.length);
+      await slow.put(home, hits.at(-1), {}); // it has not changed, so its sources need not be known
+      for (const key of hits) await derive(key, "a").then(() => slow.put(home, key, {}));
+    }
+    await chain([node]).invoke({});
+    for (const key of hits)
+      assert.deepEqual(keys((await lethe.get({ ...fact, key })).memory.ancestors).sort(), ["a", "b"]);
+  }
+
+  test(`floor ${floor}: hits that change while a search gets their sources`, (t) =>
+    putHitsThatCameLate(t, "fact", "late"));
+
+  openBug("a run saves a hit that only its third search found", StaleEpochError, (t) =>
+    putHitsThatCameLate(t, "fact", "late", "later"),
+  );
 
   test(`floor ${floor}: an item that a run deletes through a second client can be put`, async () => {
     const { owner, home, read, holds } = await newUser();
@@ -778,6 +812,27 @@ openBug("a runnable of a program's own class is a run", /Missing expected reject
   const steps = [() => store.search(home), () => moving.eraseOwner({ owner }), () => store.put(home, "summary", {})];
   await store.put(home, "a", {});
   await assert.rejects(new Untraced(...steps.map((step) => chain([step]))).invoke({}), StaleEpochError);
+});
+
+openBug("a run starts a derived item afresh that it deleted under its other name", StaleEpochError, async () => {
+  const { store, at, read } = await movingUser(0, 1);
+  await chain([read, () => store.delete(at("new"), "fact 0"), () => store.put(at("old"), "fact 0", {})]).invoke({});
+});
+
+openBug("a run saves a changed item though the name of its source is retired", NameRetiredError, async (t) => {
+  const { endpoint } = await dev((end) => t.after(end), "--nodes=1");
+  const [lethe, owner, turn] = [new Lethe({ endpoint, version: 4 }), newOwner(), { namespace: ["chat"], key: "1" }];
+  const [store, home] = [storeOn(lethe), ["memories", owner]];
+  const fact = { owner, namespace: ["memories", "{owner}"], key: "fact", value: {}, ttlSeconds: 60 };
+  await lethe.put({ ...fact, ...turn });
+  await lethe.put({ ...fact, derivedFrom: [turn] });
+  await migrate(endpoint, "start", "move", "--version=4", '--from={"namespace":["chat"]}', '--to={"namespace":["t"]}');
+  await chain([
+    () => store.get(home, "fact"),
+    () => migrate(endpoint, "rollback", "move"),
+    () => lethe.put({ ...fact, keepSources: true }),
+    () => store.put(home, "fact", {}),
+  ]).invoke({});
 });
 
 openBug("a run that holds too many derived items to name saves a new one", StaleEpochError, async () => {

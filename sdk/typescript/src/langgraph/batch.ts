@@ -18,6 +18,7 @@ import { type Ancestor, type Guard, nameOf } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
+const MAX_TRACED = 100; // hits in one batch of gets, whose reply must not lapse either
 const MAX_ROUNDS = 4;
 const MAX_CATCH_UPS = 16;
 const GONE = "a derived item has gone, or a source of it may have; delete the item first to start it afresh";
@@ -61,6 +62,8 @@ export class Batch {
   readonly #call: t.CallOptions = {};
   /** The revisions and owners of its puts. */
   readonly #saved = new Set<string>();
+  /** By a hit's revision, owner and name. */
+  readonly #ancestors = new Map<string, t.Memory["ancestors"]>();
   #mayHaveWritten = false;
 
   constructor(
@@ -252,15 +255,20 @@ export class Batch {
     const shows = ({ revision }: t.Memory, hit: t.Memory) =>
       revision === hit.revision || this.#saved.has(`${revision} ${owner}`);
     const hits = page.memories.filter(({ derived }) => derived && this.inRun);
-    const gets = hits.map(({ namespace, key }) => ({ owner, op: { get: { namespace, key } } }));
-    let founds = (await this.#send(gets)) as t.Found[];
+    const version = (hit: t.Memory) => `${hit.revision} ${owner} ${nameOf(hit)}`;
+    const get = ({ namespace, key }: t.Name) => ({ owner, op: { get: { namespace, key } } });
+    const fresh = hits.filter((hit) => !this.#ancestors.has(version(hit))); // or a long page would lapse in each round
+    let founds: t.Found[] = [];
+    for (let start = 0; start < fresh.length; start += MAX_TRACED)
+      founds.push(...((await this.#send(fresh.slice(start, start + MAX_TRACED).map(get))) as t.Found[]));
     // One batch reads at one moment.
-    if (founds.some(({ memory }, i) => memory && !shows(memory, hits[i]!)))
-      [page, ...founds] = (await this.#send([read, ...gets])) as [t.Page, ...t.Found[]];
+    if (founds.some(({ memory }, i) => memory && !shows(memory, fresh[i]!)))
+      [page, ...founds] = (await this.#send([read, ...hits.map(get)])) as [t.Page, ...t.Found[]];
     const got = new Map(founds.flatMap(({ memory }) => (memory ? [[nameOf(memory), memory] as const] : [])));
-    for (const hit of got.size > 0 ? page.memories : []) {
+    for (const hit of hits.length > 0 ? page.memories : []) {
       const now = got.get(nameOf(hit));
-      if (now && shows(now, hit)) hit.ancestors = now.ancestors;
+      if (now && shows(now, hit)) this.#ancestors.set(version(hit), now.ancestors);
+      hit.ancestors ??= this.#ancestors.get(version(hit));
     }
     return page;
   }
@@ -290,7 +298,8 @@ export class Batch {
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
       for (let page = firsts[i]!, read = op, count = skipped, time = Infinity; ;) {
-        page = await this.#traced({ owner, op: read }, page);
+        // A second search may bring new hits.
+        for (let pass = 0; pass < 2; pass++) page = await this.#traced({ owner, op: read }, page);
         this.guard.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
