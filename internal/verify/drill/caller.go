@@ -28,7 +28,7 @@ const callTimeout = 15 * time.Second
 type caller struct {
 	clock clock
 	route route
-	// record gets each call's outcome. It gets a write before it is sent as well,
+	// record gets each call's outcome. It gets a write or a renewal before it is sent as well,
 	// with an unknown outcome, in case the process dies.
 	record func(serial int, call check.Call)
 	// inHand, if set, runs between a read's reply and its use.
@@ -49,7 +49,7 @@ func (c *caller) do(ctx context.Context, next draw) (*workload.Call, check.Call)
 	c.serial++
 	serial := c.serial
 	c.mu.Unlock()
-	if writes(call) {
+	if writes(call) || slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Renew }) {
 		c.record(serial, begun)
 	}
 

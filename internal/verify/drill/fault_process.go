@@ -140,5 +140,5 @@ func (b *blow) killWorker(ctx context.Context) (string, error) {
 	m.kill()
 	unknown := b.ledger.count(func(c *check.Call) bool { return c.Process == m.Name && c.End == check.Never })
 	_, err := b.fill(ctx, slot, m.Version)
-	return fmt.Sprintf("%s died with %s under way", m.Name, count(unknown, "write")), err
+	return fmt.Sprintf("%s died with %s under way", m.Name, count(unknown, "change")), err
 }

@@ -49,6 +49,22 @@ func TestWriteOfAKilledWorkerIsUnknown(t *testing.T) {
 	}
 }
 
+func TestARenewalIsRecordedBeforeItIsSent(t *testing.T) {
+	for _, renews := range []bool{true, false} {
+		recorded := 0
+		c := caller{clock: newClock(), process: workload.New(workload.Config{}).Process("app", 1), record: func(int, check.Call) { recorded++ }}
+		c.route = routeFunc(func(func()) ([]check.Result, error) {
+			if (recorded == 1) != renews {
+				t.Errorf("a read that renews (%t) was recorded %d times before it was sent", renews, recorded)
+			}
+			return nil, memory.Errorf(memory.Unavailable, "down")
+		})
+		c.do(t.Context(), func(*workload.Process) *workload.Call {
+			return &workload.Call{Owner: "ana", Ops: []wire.Op{{Kind: wire.Get, Key: "k", Renew: renews}}}
+		})
+	}
+}
+
 func TestOutages(t *testing.T) {
 	call := func(process, owner string, kind wire.OpKind, start, end check.Time, code memory.Code) check.Call {
 		return check.Call{Process: process, Owner: owner, Ops: []check.Op{{Kind: kind}}, Start: start, End: end, Err: code}
