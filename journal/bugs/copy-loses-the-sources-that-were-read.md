@@ -7,8 +7,8 @@ An item that was changed, and then expired and was saved anew just before the pu
 
 **Fix.** A run remembers each item's ancestors, from all its reads. Its put replaces the revision that has them. If the item has changed, the put names them as `ancestors`, beside the present ones, with the `if_epoch` of a get.
 If there has been an erase since the read, each ancestor that the item has lost must still be there, and older than the item. This needs nothing of the shard, so it works from floor 2.
-A search shows no ancestors, so in a run it gets its derived hits. If one has changed in between, it searches again in one batch with those gets.
-Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66 of about 100 looks found text without its source, at floors 2 to 4; now none did, and no put was refused.
+A search shows no ancestors, so its hits are put with themselves as a source, and refused if they have been made plain.
+Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66 of about 100 looks found text without its source, at floors 2 to 4; now none did, and no put was refused. That was while searches still got their hits' sources.
 
 | Not chosen | Why |
 |---|---|
@@ -17,8 +17,7 @@ Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66
 | `if_revision` of the get | A busy item could starve a run. Erases are rarer than writes. |
 | Searching again with embeddings, beside which ancestors come | We did at first. A tester of the clients found that 500 hits then lapsed on a link of 100 Mbit/s, so the search failed. |
 
-**Cost.** In a run, a search with derived hits takes one more request for each 100, and an operation of its key's rate for each. In Python ten such hits took 4.0 to 5.4 ms, from 1.8 to 2.8: medians of three alternating runs on a busy machine.
-A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
+**Cost.** A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
 
 **Limit.** A source is known by its name. If the item loses one, which is then erased, saved anew and given to the item again, the copy passes. So can one whose own batch deletes a source that the item loses just before the put.
 
@@ -27,6 +26,6 @@ Saving that copy with its ancestors would also bring back an item that another h
 
 The put names the ancestors as they were read, so it gets `name_retired` if a re-key of theirs has been committed or rolled back since. A tester of the run guard found that this fix brought it; undoing the fix would bring erased text back.
 Naming only the lost ancestors would miss one that is lost just before the put. Taking the new name from the refusal was not tried. `test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired` is expected to fail.
-The gets of a search brought [two more bugs](search-gets-the-sources-of-its-hits.md).
+For an item that a run knows only from a search, the bug is open: [getting the hits' sources failed](search-gets-the-sources-of-its-hits.md).
 
 **Tests.** `test_a_copy_has_the_sources_that_were_read_and_the_present` and those after it in `test_runs.py`, `test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources`, and their twins in `runs.test.js`.

@@ -1,20 +1,19 @@
-# A run's search of derived items failed, or left hits that it could not put
+# A run's copy of a search's hit loses the sources that it had
 
-Both came with [the gets for a search's sources](copy-loses-the-sources-that-were-read.md). A tester of the run guard found them on real processes, in both SDKs.
+**How it showed.** It is what is left of [a bug](copy-loses-the-sources-that-were-read.md) that a tester of the run guard found. A run finds a derived item by a search, another client gives it other sources, and the run's copy gets only those.
+If the item is made plain, the put is refused, and LangMem loses what it had merged into it.
 
-**How they showed.** A search of 1,000 hits with 201 ancestors each ended in `unavailable`, and so did 300 such hits on a link of 100 Mbit/s.
-With 16 runs on one user's facts, while another client added ten a second, 1 to 6% of the puts got a false `StaleEpochError`. LangMem dropped those saves silently.
+**Cause.** A page says that a hit is derived, but not from what.
 
-**Causes.** The page lapsed while the gets ran, and each round did them all again. And a hit that was new in the second search had no get, so its ancestors stayed unknown.
+**What failed.** In a run, a search got each derived hit too, and searched again if one had changed. A tester of the run guard showed two new bugs, in both SDKs:
 
-**Fix.** A batch keeps the ancestors of each revision, so a later round gets only what has changed. The gets go 100 at a time. A page is traced twice, which costs nothing unless it has new hits.
-In Python the 1,000 hits now took 3.6 to 4.8 s, or 7.0 s on that link, and in TypeScript about 2 s. None of 872 Python puts, 418 TypeScript puts and 253 of LangMem's was refused.
+| Bug | Cause |
+|---|---|
+| 1,000 hits with 201 ancestors each ended in `unavailable`, and smaller searches were 10 to 100 times slower. | The page lapsed while the gets ran, and each round did them again. |
+| With 16 runs on one user's facts, 1 to 6% of the puts got a false `StaleEpochError`. LangMem dropped those saves silently. | A hit that was new in the second search had no get, and was refused once it had changed. |
 
-**What failed.** Keeping the ancestors alone. The 1,000 hits still ended in `unavailable` until the gets were sent in parts.
+We then kept the ancestors across rounds, sent the gets 100 at a time, and traced each page twice. None of 1,543 puts was refused, but a test showed that one still could be, and the 1,000 hits took 2 to 7 s.
+That was still worse than the bug, so the gets are taken out. A fix needs pages that show ancestors.
 
-**Cost.** One request for each 100 derived hits. Such a search stays far slower than the 0.03 to 0.27 s that the tester measured without the gets; only a page that shows ancestors would end that.
-
-**Open.** If hits change during both passes, one that only the third search finds has unknown ancestors, and is refused once another has changed it. More passes would only make that rarer, and passes without end could starve a search.
-`test_a_run_saves_a_hit_that_only_its_third_search_found` is expected to fail. It also fails CI if that hit is saved without its sources.
-
-**Tests.** `test_a_search_that_lapses_gets_the_sources_of_its_hits_only_once`, `test_a_search_gets_the_sources_of_many_hits_in_parts`, `test_hits_that_change_while_a_search_gets_their_sources`, and their twins in `runs.test.js`.
+**Tests.** `test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others` and `test_langmem_keeps_its_merge_into_an_item_that_is_made_plain` are expected to fail.
+`test_a_run_saves_a_hit_that_another_has_changed` and `test_a_search_of_derived_items_in_a_run_is_one_request` pass. All but LangMem's have twins in `runs.test.js`.

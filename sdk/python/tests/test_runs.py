@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import copy
-import itertools
 import json
 import os
 import pickle
@@ -13,7 +12,6 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
-from functools import partial
 from types import SimpleNamespace
 from typing import TypedDict
 
@@ -36,7 +34,6 @@ from langgraph.store.base import GetOp, PutOp, SearchOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
 from lethe import Lethe, NameRetiredError, Put, StaleEpochError
-from lethe._clock import MAX_VALIDITY
 from lethe.langgraph import LetheStore
 
 
@@ -716,12 +713,12 @@ def test_an_item_that_the_run_once_deleted_keeps_its_later_sources(store, home, 
 
 
 STORED = ["memories", "{owner}"]
-READS = {
-    "get": lambda store, home: store.get(home, "fact"),
+SEARCHES = {
     "list": lambda store, home: store.search(home),
     "search": lambda store, home: store.search(home, query="tea"),
     "beside a write": lambda store, home: store.batch([SearchOp(home), PutOp(home, "a", {})]),
 }
+READS = {"get": lambda store, home: store.get(home, "fact"), **SEARCHES}
 
 
 def rederive(store, owner, *sources):
@@ -747,12 +744,16 @@ def ancestors(store, owner):
     return sorted(key for _, key in store.client.get(owner, STORED, "fact").memory.ancestors)
 
 
-@pytest.mark.parametrize("read", READS.values(), ids=READS)
+@pytest.mark.parametrize("searches", [False, True])
 @pytest.mark.parametrize("reads_again", [False, True])
 @pytest.mark.parametrize("sources", ["", "a"], ids=["made plain", "given another source"])
-def test_a_copy_has_the_sources_that_were_read_and_the_present(store, home, owner, source, read, reads_again, sources):
+def test_a_copy_has_the_sources_that_were_read_and_the_present(
+    store, home, owner, source, searches, reads_again, sources
+):
     def node():
-        read(store, home)
+        if searches:
+            store.search(home)
+        store.get(home, "fact")
         rederive(store, owner, *sources)
         elsewhere(store.delete, home, "b")
         if reads_again:
@@ -825,10 +826,11 @@ def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, owne
         found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
         assert [item.value for item in found] == [{"n": 1}]
         rederive(store, owner)
-        store.put(home, "fact", {"n": 3})
+        with pytest.raises(StaleEpochError):  # the copy would have no sources
+            store.put(home, "fact", {"n": 3})
 
     chain(node).invoke({})
-    assert ancestors(store, owner) == ["1"]
+    assert store.get(home, "fact").value == {"n": 0}
 
 
 @pytest.mark.parametrize("erased", [False, True])
@@ -865,64 +867,36 @@ def watched(proxy, other, owner):
         yield store
 
 
-def test_a_search_fetches_no_embeddings_and_outside_a_run_no_sources(watched, proxy, owner):
-    home = "memories", owner
-    watched.search(home)
-    assert not any(b'"get"' in body for _, body in proxy.seen)
-    chain(lambda: watched.batch([SearchOp(home, refresh_ttl=False), PutOp(home, "c", {})])).invoke({})
-    assert not any(re.search(rb'"with_embeddings": ?true', body) for _, body in proxy.seen)
+def test_a_search_of_derived_items_in_a_run_is_one_request(watched, proxy, owner):
+    chain(lambda: watched.search(("memories", owner))).invoke({})
+    assert not any(re.search(rb'"get"|"with_embeddings": ?true', body) for _, body in proxy.seen)
+    assert len({body for _, body in proxy.seen}) == 1
+    assert sum("Lethe-Valid-For-Ms" not in headers for headers, _ in proxy.seen) == 1  # others follow a lapse
 
 
-def test_a_search_that_lapses_gets_the_sources_of_its_hits_only_once(watched, proxy, owner):
+@pytest.mark.parametrize("read", SEARCHES.values(), ids=SEARCHES)
+def test_a_run_saves_a_hit_that_another_has_changed(store, home, owner, source, read):
     def node():
-        before(proxy, [b'"get"'], lambda: time.sleep(MAX_VALIDITY))
-        watched.search(home)
-        assert b'"get"' not in proxy.seen[-1][1]
-        rederive(watched, owner, "b")
-        watched.put(home, "fact", {})
+        read(store, home)
+        for n in 2, 3:
+            elsewhere(store.put, home, "fact", {"n": 0})
+            store.put(home, "fact", {"n": n})
 
-    home = "memories", owner
     chain(node).invoke({})
-    assert ancestors(watched, owner) == ["a", "b"]
+    assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 3}, ["1"])
 
 
-def test_a_search_gets_the_sources_of_many_hits_in_parts(watched, proxy, other, owner):
-    other.batch(owner, [Put(STORED, str(i), {}, ttl=60, derived_from=[(STORED, "a")]) for i in range(150)])
-    chain(lambda: watched.search(("memories", owner), limit=200)).invoke({})
-    assert max(body.count(b'"get"') for _, body in proxy.seen) == 100
-
-
-def put_hits_that_came_late(watched, proxy, other, owner, *keys):
-    """Each hit changes before its get, and the next comes before the search that follows. Then the run puts all."""
-
-    def derive(key, source):
-        other.put(owner, STORED, key, {"from": source}, ttl=60, derived_from=[(STORED, source)])
-
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a search shows no ancestors")
+@pytest.mark.parametrize("read", SEARCHES.values(), ids=SEARCHES)
+def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others(store, home, owner, source, read):
     def node():
-        steps = []
-        for key, following in itertools.pairwise(keys):
-            words = [b'"get"', f'"{key}"'.encode()]
-            steps += [words, partial(derive, key, "b"), [*words, b'"list"'], partial(derive, following, "b")]
-        before(proxy, *steps)
-        assert {item.key: item.value for item in watched.search(home)}["fact"] == {"from": "b"}
-        watched.put(home, keys[-1], {})  # it has not changed, so its sources need not be known
-        for key in keys:
-            derive(key, "a")
-            watched.put(home, key, {})
+        read(store, home)
+        rederive(store, owner, "a")
+        store.put(home, "fact", {"n": 2})
 
-    home = "memories", owner
     chain(node).invoke({})
-    for key in keys:
-        assert sorted(source for _, source in other.get(owner, STORED, key).memory.ancestors) == ["a", "b"]
-
-
-def test_hits_that_change_while_a_search_gets_their_sources(watched, proxy, other, owner):
-    put_hits_that_came_late(watched, proxy, other, owner, "fact", "late")
-
-
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the sources of its last hit are unknown")
-def test_a_run_saves_a_hit_that_only_its_third_search_found(watched, proxy, other, owner):
-    put_hits_that_came_late(watched, proxy, other, owner, "fact", "late", "later")
+    store.client.erase_key(*source)
+    assert keys(store, home) == ["a", "b"]
 
 
 class Merger(Extractor):
@@ -957,9 +931,10 @@ def merge_by_langmem(store, owner, meanwhile):
     model = Merger(home=home, meanwhile=[meanwhile])
     manager = create_memory_store_manager(model, namespace=home, store=store, enable_deletes=True)
     manager.invoke({"messages": [{"role": "user", "content": "b fact"}]})
-    return [item.value["content"]["content"] for item in store.search(home)]
+    return [item.value.get("content", {}).get("content") for item in store.search(home)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LangMem deletes though its put is refused")
 def test_langmem_keeps_its_merge_into_an_item_that_is_made_plain(store, owner):
     assert merge_by_langmem(store, owner, lambda: rederive(store, owner)) == ["merged"]
     store.client.erase_key(owner, ["chat"], "1")

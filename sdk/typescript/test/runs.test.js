@@ -79,7 +79,7 @@ async function proxyThatActs(t, endpoint) {
     if (steps[0]?.[0].every((word) => seen.at(-1).body.includes(word))) await steps.shift()[1]();
     return forward();
   }
-  return { url, seen, before: (...more) => steps.push(...more) };
+  return { url, before: (...more) => steps.push(...more) };
 }
 
 const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
@@ -390,14 +390,14 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const node = async (given) => {
       await read(given);
       await lethe.put(item("b"));
-      await given.put(home, "b", {});
+      await assert.rejects(given.put(home, "b", {}), StaleEpochError);
       await given.delete(home, "a");
       await lethe.put({ ...item("a"), derivedFrom: [source] });
       await given.put(home, "a", { changed: true });
     };
     await chain([node], { store }).invoke({});
     await lethe.eraseKey({ owner, ...source });
-    await holds();
+    await holds("b");
   });
 
   /** Their item "fact" is derived from a turn. */
@@ -418,13 +418,32 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     };
   }
 
-  const reads = {
-    get: (home) => store.get(home, "fact"),
+  const searches = {
     list: (home) => store.search(home),
     search: (home) => store.search(home, { query: "tea" }),
     "search beside a write": (home) =>
       store.batch([{ namespacePrefix: home }, { namespace: home, key: "a", value: {} }]),
   };
+  for (const [name, search] of Object.entries(searches)) {
+    test(`floor ${floor}: a run saves a hit of a ${name} that another has changed, but not made plain`, async () => {
+      const { home, fact, rederive, ancestors } = await withFact();
+      const change = () => lethe.put({ ...fact, value: {}, ttlSeconds: 60, keepSources: true });
+      const [read, copy] = [() => search(home), () => store.put(home, "fact", {})];
+      await chain([read, change, copy, change, copy]).invoke({});
+      assert.deepEqual(await ancestors(), ["1"]);
+      await assert.rejects(chain([read, () => rederive(), copy]).invoke({}), StaleEpochError);
+    });
+
+    openBug("a copy of a hit goes with its source though the item was given others", /deep-equal/, async () => {
+      const { home, rederive, eraseTurn, holds } = await withFact();
+      await chain([() => search(home), () => rederive("a"), () => store.put(home, "fact", {})]).invoke({});
+      await eraseTurn();
+      await holds("a", "b");
+    });
+  }
+
+  const get = (home) => store.get(home, "fact");
+  const reads = { get, "search and a get": (home) => store.search(home).then(() => get(home)) };
   for (const [name, read] of Object.entries(reads)) {
     test(`floor ${floor}: a copy has the sources that a ${name} found, and the present ones`, async () => {
       for (const [sources, readsAgain] of [[[]], [["a"]], [[], true], [["a"], true]]) {
@@ -489,10 +508,10 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       const [found] = await store.batch([{ namespacePrefix: home, filter: { tea: 0 } }, put]);
       assert.deepEqual(keys(found), ["fact"]);
       await rederive();
-      await store.batch([put]);
+      await assert.rejects(store.batch([put]), StaleEpochError); // the copy would have no sources
     }
     await chain([node]).invoke({});
-    assert.deepEqual(await ancestors(), ["1"]);
+    assert.deepEqual(await ancestors(), []);
   });
 
   test(`floor ${floor}: a copy goes with its source though its item is saved anew at the last moment`, async (t) => {
@@ -517,69 +536,13 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     }
   });
 
-  test(`floor ${floor}: a search fetches no embeddings, and outside a run no sources`, async (t) => {
+  test(`floor ${floor}: a search of derived items in a run is one request`, async (t) => {
     const [{ url, seen }, { home }] = [await proxy(t, endpoint), await withFact()];
-    const watched = storeOn(new Lethe({ endpoint: url, version: 2 }));
-    await watched.search(home);
-    assert.ok(!seen.some(({ body }) => body.includes('"get"')));
-    await chain([() => watched.batch([{ namespacePrefix: home }, { namespace: home, key: "c", value: {} }])]).invoke(
-      {},
-    );
-    assert.ok(!seen.some(({ body }) => body.includes('"with_embeddings":true')));
+    await chain([() => storeOn(new Lethe({ endpoint: url, version: 2 })).search(home)]).invoke({});
+    assert.ok(!seen.some(({ body }) => /"get"|"with_embeddings":true/.test(body)));
+    assert.equal(new Set(seen.map(({ body }) => body)).size, 1);
+    assert.equal(seen.filter(({ headers }) => !headers["lethe-valid-for-ms"]).length, 1); // others follow a lapse
   });
-
-  test(`floor ${floor}: a search that lapses gets the sources of its hits only once`, async (t) => {
-    const { home, rederive, ancestors } = await withFact();
-    const gate = await proxyThatActs(t, endpoint);
-    gate.before([['"get"'], () => sleep(750)]); // the longest validity
-    const slow = storeOn(new Lethe({ endpoint: gate.url, version: 2 }));
-    async function node() {
-      await slow.search(home);
-      assert.ok(!gate.seen.at(-1).body.includes('"get"'));
-      await rederive("b");
-      await slow.put(home, "fact", {});
-    }
-    await chain([node]).invoke({});
-    assert.deepEqual(await ancestors(), ["1", "b"]);
-  });
-
-  test(`floor ${floor}: a search gets the sources of many hits in parts`, async (t) => {
-    const [{ url, seen }, { home, owner, fact }] = [await proxy(t, endpoint), await withFact()];
-    const derived = { namespace: fact.namespace, value: {}, ttlSeconds: 60 };
-    const derivedFrom = [{ namespace: fact.namespace, key: "a" }];
-    const operations = Array.from({ length: 150 }, (_, i) => ({ put: { ...derived, key: `${i}`, derivedFrom } }));
-    await lethe.batch({ owner, operations });
-    await chain([() => storeOn(new Lethe({ endpoint: url, version: 2 })).search(home, { limit: 200 })]).invoke({});
-    assert.equal(Math.max(...seen.map(({ body }) => body.split('"get"').length - 1)), 100);
-  });
-
-  /** Each hit changes before its get, and the next comes before the search that follows. Then the run puts all. */
-  async function putHitsThatCameLate(t, ...hits) {
-    const { home, fact } = await withFact();
-    const derive = (key, source) =>
-      lethe.put({ ...fact, key, value: {}, ttlSeconds: 60, derivedFrom: [{ namespace: fact.namespace, key: source }] });
-    const gate = await proxyThatActs(t, endpoint);
-    hits.slice(0, -1).forEach((key, i) => {
-      const words = ['"get"', `"${key}"`];
-      gate.before([words, () => derive(key, "b")], [[...words, '"list"'], () => derive(hits[i + 1], "b")]);
-    });
-    const slow = storeOn(new Lethe({ endpoint: gate.url, version: 2 }));
-    async function node() {
-      assert.equal((await slow.search(home)).length, 2 + hits.length);
-      await slow.put(home, hits.at(-1), {}); // it has not changed, so its sources need not be known
-      for (const key of hits) await derive(key, "a").then(() => slow.put(home, key, {}));
-    }
-    await chain([node]).invoke({});
-    for (const key of hits)
-      assert.deepEqual(keys((await lethe.get({ ...fact, key })).memory.ancestors).sort(), ["a", "b"]);
-  }
-
-  test(`floor ${floor}: hits that change while a search gets their sources`, (t) =>
-    putHitsThatCameLate(t, "fact", "late"));
-
-  openBug("a run saves a hit that only its third search found", StaleEpochError, (t) =>
-    putHitsThatCameLate(t, "fact", "late", "later"),
-  );
 
   test(`floor ${floor}: an item that a run deletes through a second client can be put`, async () => {
     const { owner, home, read, holds } = await newUser();
@@ -771,13 +734,13 @@ test("nor one that has expired", async () => {
 
 test("a copy under its other name has the sources that were read", async () => {
   for (const [erased, readsAgain] of [[], [true], [false, true], [true, true]]) {
-    const { store, at, read, save, erase, copy, copies } = await movingUser(0, 1);
+    const { store, at, save, erase, copy, copies } = await movingUser(0, 1);
     const meanwhile = [
       () => save("fact 0"),
       () => erased && erase(),
       () => readsAgain && store.get(at("new"), "fact 0"),
     ];
-    const run = chain([read, ...meanwhile, copy]).invoke({});
+    const run = chain([() => store.get(at("old"), "fact 0"), ...meanwhile, copy]).invoke({});
     await (erased ? assert.rejects(run, StaleEpochError) : run);
     await erase();
     assert.equal(await copies(), 0);

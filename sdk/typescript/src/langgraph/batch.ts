@@ -14,11 +14,10 @@ import {
 } from "../errors.js";
 import { BodyTooLargeError, lapseError } from "../session.js";
 import type * as t from "../types.js";
-import { type Ancestor, type Guard, nameOf } from "./runs.js";
+import type { Ancestor, Guard } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
-const MAX_TRACED = 100; // hits in one batch of gets, whose reply must not lapse either
 const MAX_ROUNDS = 4;
 const MAX_CATCH_UPS = 16;
 const GONE = "a derived item has gone, or a source of it may have; delete the item first to start it afresh";
@@ -60,17 +59,12 @@ interface Reading {
 /** Carries out one LangGraph batch, which may span owners, as one Lethe batch for each. */
 export class Batch {
   readonly #call: t.CallOptions = {};
-  /** The revisions and owners of its puts. */
-  readonly #saved = new Set<string>();
-  /** By a hit's revision, owner and name. */
-  readonly #ancestors = new Map<string, t.Memory["ancestors"]>();
   #mayHaveWritten = false;
 
   constructor(
     private readonly settings: Settings,
     private readonly vectors: Vectors, // by query
     private readonly guard: Guard,
-    private readonly inRun: boolean, // so a later batch may put a copy of what this one reads
   ) {}
 
   async carryOut(operations: Operation[], writes: Step[]): Promise<unknown[]> {
@@ -206,10 +200,7 @@ export class Batch {
       throw error;
     });
     this.#mayHaveWritten ||= operations.some(isWrite);
-    operations.forEach((op, i) => {
-      this.guard.wrote(owner, op, results[i]);
-      if ("put" in op) this.#saved.add(`${(results[i] as t.Written).revision} ${owner}`);
-    });
+    operations.forEach((op, i) => this.guard.wrote(owner, op, results[i]));
     return results;
   }
 
@@ -249,30 +240,6 @@ export class Batch {
     return memory ? { result: this.#item(memory), validities: [validity] } : { result: null, validities: [] };
   }
 
-  /** A copy needs its item's ancestors, which a get shows. This batch's own put of the item has kept them. */
-  async #traced(read: Step, page: t.Page): Promise<t.Page> {
-    const { owner } = read;
-    const shows = ({ revision }: t.Memory, hit: t.Memory) =>
-      revision === hit.revision || this.#saved.has(`${revision} ${owner}`);
-    const hits = page.memories.filter(({ derived }) => derived && this.inRun);
-    const version = (hit: t.Memory) => `${hit.revision} ${owner} ${nameOf(hit)}`;
-    const get = ({ namespace, key }: t.Name) => ({ owner, op: { get: { namespace, key } } });
-    const fresh = hits.filter((hit) => !this.#ancestors.has(version(hit))); // or a long page would lapse in each round
-    let founds: t.Found[] = [];
-    for (let start = 0; start < fresh.length; start += MAX_TRACED)
-      founds.push(...((await this.#send(fresh.slice(start, start + MAX_TRACED).map(get))) as t.Found[]));
-    // One batch reads at one moment.
-    if (founds.some(({ memory }, i) => memory && !shows(memory, fresh[i]!)))
-      [page, ...founds] = (await this.#send([read, ...hits.map(get)])) as [t.Page, ...t.Found[]];
-    const got = new Map(founds.flatMap(({ memory }) => (memory ? [[nameOf(memory), memory] as const] : [])));
-    for (const hit of hits.length > 0 ? page.memories : []) {
-      const now = got.get(nameOf(hit));
-      if (now && shows(now, hit)) this.#ancestors.set(version(hit), now.ancestors);
-      hit.ancestors ??= this.#ancestors.get(version(hit));
-    }
-    return page;
-  }
-
   async #searchSteps(op: SearchOperation): Promise<Step[]> {
     const [start, end] = range(op, 10);
     const query = op.query || undefined;
@@ -297,9 +264,7 @@ export class Batch {
     const hits = new Map<string, Hit>();
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
-      for (let page = firsts[i]!, read = op, count = skipped, time = Infinity; ;) {
-        // A second search may bring new hits.
-        for (let pass = 0; pass < 2; pass++) page = await this.#traced({ owner, op: read }, page);
+      for (let page = firsts[i]!, count = skipped, time = Infinity; ;) {
         this.guard.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
@@ -311,11 +276,12 @@ export class Batch {
         count += page.memories.length;
         const limit = Math.min(end - skipped - names.size, MAX_LIMIT);
         if (limit && "list" in op && page.cursor) {
-          read = { list: { ...op.list, limit, offset: 0, cursor: page.cursor } };
-          page = await this.settings.client.list({ ...read.list, owner }, this.#call);
+          page = await this.settings.client.list(
+            { ...op.list, owner, limit, offset: 0, cursor: page.cursor },
+            this.#call,
+          );
         } else if (limit && "search" in op && page.memories.length === MAX_LIMIT) {
-          read = { search: { ...op.search, limit, offset: count } };
-          page = await this.settings.client.search({ ...read.search, owner }, this.#call);
+          page = await this.settings.client.search({ ...op.search, owner, limit, offset: count }, this.#call);
         } else break;
       }
     }

@@ -17,8 +17,6 @@ const runs = new AsyncLocalStorage<Run>();
 /** Outside any runnable, each call is a run of its own. */
 export const currentRun = (): Run => runs.getStore() ?? new Run();
 
-export const isInRun = (): boolean => runs.getStore() !== undefined;
-
 /** LangChain enters with a config, or with no trace. LangSmith enters with the trace of a function, which is no run. */
 function isRunnable(trace: { extra?: object } = {}): boolean {
   return Symbol.for("lc:child_config") in (trace.extra ?? {}) || Object.keys(trace).length === 0;

@@ -29,7 +29,7 @@ interface Item {
   untraced: boolean;
 }
 
-export const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
+const nameOf = ({ namespace, key }: t.Name) => JSON.stringify([namespace, key]);
 
 function itemOf({ createdAt, revision, derived, ancestors }: t.Memory, epoch: number): Item {
   return {
@@ -65,11 +65,13 @@ function joined(item: Item, later: Item): Item {
 }
 
 /** A copy keeps its ancestors: it replaces the revision that has them, or else names them. They need not be live. */
-function holdTo(item: Item | undefined, checkedAt?: number) {
+function holdTo(item: Item | undefined, put: t.Name, checkedAt?: number) {
   if (!isDerived(item)) return {};
   if (checkedAt === undefined) return { ifRevision: item.revision };
   const ancestors = [...item.ancestors.values()].map(({ namespace, key }) => ({ namespace, key }));
-  return { ancestors, ifEpoch: checkedAt };
+  // An untraced one gets those of the live item, which may have others by now.
+  const itself = item.untraced && { derivedFrom: [{ namespace: put.namespace, key: put.key }] };
+  return { ...itself, ...(ancestors.length > 0 && { ancestors, ifEpoch: checkedAt }) };
 }
 
 /** What a run knows of one owner. */
@@ -235,7 +237,7 @@ export class Guard {
         ifSourcesEpoch: item?.readAt ?? (put.keepSources ? ofUnknown : undefined),
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...basis };
-      return { put: { ...put, ...epochs, ...holdTo(item, checkedAt), ...forAll } };
+      return { put: { ...put, ...epochs, ...holdTo(item, put, checkedAt), ...forAll } };
     });
   }
 
@@ -247,7 +249,8 @@ export class Guard {
   lostAncestors(owner: string, put: PutOf, { memory, epoch }: t.Found, deletes: boolean): Ancestor[] | null {
     const item = copiedBy(put, this.#owners.get(owner));
     if (!item) return [];
-    if (!memory || item.untraced || !livesOnAs(item, memory)) return null;
+    if (!memory || !livesOnAs(item, memory)) return null;
+    if (item.ancestors.size === 0 && !memory.ancestors?.length) return null; // its copy would have no sources
     const present = new Set(memory.ancestors?.map(nameOf));
     const lost = [...item.ancestors].flatMap(([name, ancestor]) => (present.has(name) ? [] : ancestor));
     if (lost.length > 0 && deletes) return null; // no condition counts the erases of its own batch

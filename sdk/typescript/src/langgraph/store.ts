@@ -11,7 +11,7 @@ import {
 import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
-import { currentRun, isInRun } from "./current.js";
+import { currentRun } from "./current.js";
 import { textsAt } from "./fields.js";
 import { Templates } from "./templates.js";
 
@@ -76,7 +76,7 @@ export class LetheStore extends BaseStore {
   }
 
   async batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
-    const [guard, inRun] = [currentRun().through(this.client), isInRun()];
+    const guard = currentRun().through(this.client);
     const puts: TimedPut[] = operations.filter((op) => "value" in op);
     const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
     const deleted = new Set<string>();
@@ -85,10 +85,7 @@ export class LetheStore extends BaseStore {
       if (op.value === null) deleted.add(name);
       return this.#write(op, documents, deleted.has(name));
     });
-    return (await new Batch(this.#settings, queries, guard, inRun).carryOut(
-      operations,
-      writes,
-    )) as OperationResults<Op>;
+    return (await new Batch(this.#settings, queries, guard).carryOut(operations, writes)) as OperationResults<Op>;
   }
 
   /** Does nothing, for code that was written for a store with tables to create. */

@@ -29,7 +29,6 @@ from ._runs import Guard
 from ._templates import OWNER, Labels, Scope, Templates
 
 _MAX_LIMIT = 1000  # of a page, and of the operations in a batch
-_MAX_TRACED = 100  # hits in one batch of gets, whose reply must not lapse either
 _MAX_ROUNDS = 4
 _MAX_CATCH_UPS = 16
 _MAX_WAIT = 10  # seconds, for a delete whose task may have been cancelled
@@ -58,12 +57,9 @@ class Batch:
     fuse: bool
     scan_owners: int
     guard: Guard
-    in_run: bool  # so a later batch may put a copy of what this one reads
     valid_for: float | None = None
     _seen: list[tuple[str, Found | Page | Namespaces, Sequence[Memory]]] = field(default_factory=list)  # this round
     _has_written: bool = False
-    _saved: set[tuple[str, int]] = field(default_factory=set)  # the owners and revisions of its puts
-    _ancestors: dict[tuple[str, Labels, str, int], tuple[tuple[Labels, str], ...]] = field(default_factory=dict)
 
     def plan(self, ops: list[Op], writes: Sequence[Step]) -> Plan[list[Result]]:
         try:
@@ -213,36 +209,7 @@ class Batch:
             self._has_written |= ops[-1].writes
             for op, result in zip(ops, results, strict=True):
                 self.guard.wrote(owner, op, result)
-                if isinstance(op, Put):
-                    self._saved.add((owner, result.revision))
         return results
-
-    def _traced(self, owner: str, read: List | Search, page: Page) -> Plan[Page]:
-        """A copy needs its item's ancestors, which a get shows. This batch's own put of the item has kept them."""
-
-        def shows(now: Memory, hit: Memory) -> bool:
-            return now.revision == hit.revision or (owner, now.revision) in self._saved
-
-        def version(hit: Memory) -> tuple[str, Labels, str, int]:
-            return owner, hit.namespace, hit.key, hit.revision
-
-        def gets(hits: list[Memory]) -> list[Step]:
-            return [(owner, Get(hit.namespace, hit.key)) for hit in hits]
-
-        hits = [hit for hit in page if hit.derived and self.in_run]
-        new = [hit for hit in hits if version(hit) not in self._ancestors]  # or a long page would lapse in each round
-        founds = []
-        for start in range(0, len(new), _MAX_TRACED):
-            founds += yield from self._send(gets(new[start : start + _MAX_TRACED]))
-        if any(found and not shows(found.memory, hit) for found, hit in zip(founds, new, strict=True)):
-            page, *founds = yield from self._send([(owner, read), *gets(hits)])  # one batch reads at one moment
-        got = {(found.memory.namespace, found.memory.key): found.memory for found in founds if found}
-        for i, hit in enumerate(page.memories):
-            if (now := got.get((hit.namespace, hit.key))) and shows(now, hit):
-                self._ancestors[version(hit)] = now.ancestors
-            if ancestors := self._ancestors.get(version(hit)):
-                page.memories[i] = replace(hit, ancestors=ancestors)
-        return page
 
     def _search_steps(self, op: SearchOp) -> Plan[list[Step]]:
         newest, best = List(filter=op.filter), Search(filter=op.filter, query=op.query)
@@ -275,8 +242,6 @@ class Batch:
             names, skipped = set(), read.offset  # a memory that is rewritten between two pages may be on both
             age = -math.inf
             while True:
-                for _ in range(2):  # a second search may bring new hits
-                    page = yield from self._traced(owner, read, page)
                 self._seen.append((owner, page, page.memories))
                 for memory in page:
                     names.add(name := (owner, memory.namespace, memory.key))

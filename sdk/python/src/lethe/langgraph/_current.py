@@ -52,10 +52,6 @@ def _run_of(config: RunnableConfig) -> Run | None:
     return jobs or _carried(getattr(config.get("callbacks"), "inheritable_handlers", ()))
 
 
-def is_in_run() -> bool:
-    return bool(_run_of(_current_config()) or _wrapped_run.get())
-
-
 def current_run(given: object = None) -> Run:
     """Outside any runnable, a call belongs to the run of the config that it was given, or is one of its own."""
     own = _run_of(_current_config()) or _wrapped_run.get()

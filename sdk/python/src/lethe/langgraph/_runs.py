@@ -74,6 +74,10 @@ class _Item:
             return put
         if checked_at is None:
             return replace(put, if_revision=self.revision)
+        if self.untraced:  # it gets those of the live item, which may have others by now
+            put = replace(put, derived_from=[(put.namespace, put.key)])
+        if not self.ancestors:
+            return put
         terms = {each.name: getattr(put, each.name) for each in fields(put)}
         return replace(_Copy(**terms), ancestors=tuple(self.ancestors), if_epoch=checked_at)
 
@@ -241,7 +245,9 @@ class Guard:
         with self._lock:
             if not (item := self._owners[owner].copied_by(put)):
                 return {}
-            if not found.memory or item.untraced or not item.lives_on_as(found.memory):
+            if not found.memory or not item.lives_on_as(found.memory):
+                return None
+            if not (item.ancestors or found.memory.ancestors):  # its copy would have no sources
                 return None
             present = set(found.memory.ancestors)
             lost = {name: revision for name, revision in item.ancestors.items() if name not in present}

@@ -23,7 +23,7 @@ from .._errors import ExpiryRequiredError
 from .._operations import EraseKey, Put
 from .._session import Plan
 from ._batch import Batch, Step
-from ._current import current_run, is_in_run
+from ._current import current_run
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
@@ -150,7 +150,7 @@ class LetheStore(BaseStore):
                 if op.value is None:
                     deleted.add(name)
         guard = current_run().through(self.client)
-        batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, guard, is_in_run())
+        batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, guard)
         return batch.plan(ops, writes)
 
     def _write(self, op: PutOp, documents: Vectors, *, afresh: bool) -> Step:
