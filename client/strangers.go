@@ -11,33 +11,41 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// strangerPatience is how long a start waits for an address that its cluster does not list.
+// Without TLS the node that answered first may be a stranger's, at an address that a removed one had.
+// strangerPatience is how long a start waits for the others, unless that one's cluster lists them all.
 const strangerPatience = 500 * time.Millisecond
 
-// nodesByCluster says whose each of the given nodes is, leaving out the silent. Without TLS the node that
-// answered first may be a stranger's, at an address that a removed one had.
+func (c *Client) lists(address string) bool {
+	return slices.ContainsFunc(c.Members(), func(m wire.Member) bool { return m.Address == address })
+}
+
+// nodesByCluster says whose each of the given nodes is. A silent one counts for each cluster that lists it.
 func (c *Client) nodesByCluster(ctx context.Context, options Options) map[string][]string {
 	ctx, cancel := context.WithTimeout(ctx, strangerPatience)
 	defer cancel()
-	clusters := make([]string, len(options.Nodes))
+	answers := make([]*Client, len(options.Nodes))
 	var asking sync.WaitGroup
 	for i, address := range options.Nodes {
-		if slices.ContainsFunc(c.Members(), func(m wire.Member) bool { return m.Address == address }) {
-			clusters[i] = c.ClusterID()
-			continue
-		}
 		asking.Go(func() {
 			if other, err := dial(ctx, Options{Nodes: []string{address}, APIKey: options.APIKey}); err == nil {
-				clusters[i] = other.ClusterID()
-				other.link.close()
+				answers[i] = other
+				other.link.close() // its map stays
 			}
 		})
 	}
 	asking.Wait()
+	clusters := map[string]*Client{c.ClusterID(): c}
+	for _, other := range answers {
+		if other != nil {
+			clusters[other.ClusterID()] = other
+		}
+	}
 	nodes := map[string][]string{}
-	for i, cluster := range clusters {
-		if cluster != "" {
-			nodes[cluster] = append(nodes[cluster], options.Nodes[i])
+	for id, cluster := range clusters {
+		for i, address := range options.Nodes {
+			if other := answers[i]; other != nil && other.ClusterID() == id || other == nil && cluster.lists(address) {
+				nodes[id] = append(nodes[id], address)
+			}
 		}
 	}
 	return nodes
@@ -45,12 +53,18 @@ func (c *Client) nodesByCluster(ctx context.Context, options Options) map[string
 
 // ofMostNodes returns c, or else closes it for a Client of the cluster that more of the given nodes belong to.
 func (c *Client) ofMostNodes(ctx context.Context, options Options) (*Client, error) {
-	nodes := c.nodesByCluster(ctx, options)
-	ranked := slices.SortedFunc(maps.Keys(nodes), func(a, b string) int { return len(nodes[b]) - len(nodes[a]) })
-	if len(ranked) < 2 {
+	if !slices.ContainsFunc(options.Nodes, func(address string) bool { return !c.lists(address) }) {
 		return c, nil
 	}
-	first, second := nodes[ranked[0]], nodes[ranked[1]]
+	nodes := c.nodesByCluster(ctx, options)
+	ranked := slices.SortedFunc(maps.Keys(nodes), func(a, b string) int { return len(nodes[b]) - len(nodes[a]) })
+	if len(ranked) == 0 {
+		return c, nil
+	}
+	first, second := nodes[ranked[0]], []string(nil)
+	if len(ranked) > 1 {
+		second = nodes[ranked[1]]
+	}
 	if len(first) > len(second) && ranked[0] == c.ClusterID() {
 		return c, nil
 	}

@@ -33,7 +33,7 @@ func (m *Machine) News(report *wire.NodeReport) *wire.NodeReport {
 			// One from before a split speaks only for what the shard has kept.
 			shard.Range.Last = min(shard.Range.Last, m.cluster.Shards[at].Range.Last)
 		}
-		if known && differs(m.shards[at], merge(m.shards[at], shard)) || m.newborn(&shard) {
+		if known && differs(m.shards[at], m.merge(m.shards[at], shard)) || m.newborn(&shard) {
 			news.Leads = append(news.Leads, shard)
 		}
 	}
@@ -82,7 +82,7 @@ func (m *Machine) hear(report *wire.NodeReport) {
 			m.endSplit(&shard)
 		}
 		known := &m.shards[m.shardAt[shard.Shard]]
-		*known = merge(*known, shard)
+		*known = m.merge(*known, shard)
 		m.save(layout.ControlReports.Key(uint64(shard.Shard)), known)
 	}
 }
@@ -98,7 +98,10 @@ func (m *Machine) changeMember(id wire.NodeID, edit func(*wire.Member)) {
 // merge joins two reports of one shard, whichever was sent first. Fences and
 // policies do not go by the index, since a leader holds them back for a while:
 // a new leader may know less of them at a later index than the old one did.
-func merge(known, heard wire.ShardReport) wire.ShardReport {
+func (m *Machine) merge(known, heard wire.ShardReport) wire.ShardReport {
+	if heard.Index == known.Index && m.floors.Store.Version >= memory.MendedVersion {
+		known.Converted = known.Converted || heard.Converted // which News has left out below floor 3
+	}
 	if heard.Index > known.Index {
 		known, heard = heard, known
 	}

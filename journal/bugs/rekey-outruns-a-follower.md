@@ -30,7 +30,7 @@ The promise check's slowest catching up in each run is below. It is weaker evide
 
 `tls` 3006 broke promise 69 both before and after, with 109 s and 51 s until all shards served.
 
-**Cost.** Beside a node that lags for good, each leading node logs one batch a second: usually 64 rows, where the default pace is 2,000.
+**Cost.** Beside a node that lags for good, each leading node logs one batch a second: usually 64 rows, where the default pace is 2,000. A tester saw a re-key take 91 s instead of 11 beside a node in a crash loop.
 One moment of lag costs a re-key up to 5 s. With three healthy nodes on three cores, `lethe bench --rekey` took these seconds, in alternate runs, with no wrong answer:
 
 | | Before | After |

@@ -6,12 +6,15 @@
 
 **Cause.** A client stores nothing, so it took the cluster of the first node that answered.
 
-**Fix.** Without TLS, `Dial` also asks each given address that the first cluster does not list. It goes by most of them, and refuses at a tie.
+**Fix.** Without TLS, and unless that cluster lists all the given addresses, `Dial` asks each of them. It goes by most, and refuses at a tie. A silent one counts for each cluster that lists it.
+
+**What failed.** At first an address that the first cluster listed was not asked, and a silent one counted for no other. The promise check's author showed a stranger taken, and a gateway that exited beside one dead node.
 
 **Not taken.** To refuse at any disagreement would keep a joined node down for one stale address.
 
-**Cost.** None if all the addresses are members'. Otherwise one more request for each, and 500 ms at a start if one of those is silent.
+**Cost.** None if all the addresses are members'. Otherwise one more request for each, and 500 ms at a start if one is silent. A joined node does not start at a tie either.
 
-**Limit.** A stranger that alone answers is believed: the client then has just what it would have if that were its cluster.
+**Still open.** A stranger that alone answers is believed. The client then has just what it would have if that were its cluster and the other addresses were stale, and must start in that case.
+`TestAClientTakesNoStrangerThatAloneAnswers` is expected to fail. A stranger that is listed under two names counts twice.
 
 **Test.** `TestAClientTakesNoStrangerAmongItsNodesForItsCluster`.
