@@ -170,6 +170,15 @@ def test_a_write_that_was_never_taken_says_so(connect, proxy, owner):
         connect(f"http://127.0.0.1:{free_ports(1)}", timeout=0.1).put(owner, [], "k", 1, ttl=60)
 
 
+def test_a_write_that_timed_out_while_connecting_was_not_sent(connect, owner):
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as full,
+        socket.create_connection(full.getsockname()),
+        pytest.raises(UnavailableError),
+    ):
+        connect(f"http://127.0.0.1:{full.getsockname()[1]}", timeout=0.2).put(owner, [], "k", 1, ttl=60)
+
+
 def test_a_silent_gateway_is_left(connect, proxy, endpoint, owner):
     done = threading.Event()
     proxy.faults = [lambda _: done.wait() and None]

@@ -7,6 +7,7 @@ import socket
 import ssl
 import sys
 from collections.abc import AsyncGenerator
+from dataclasses import dataclass
 from typing import Any
 from weakref import WeakSet
 
@@ -40,6 +41,23 @@ if sys.platform != "win32":
     os.register_at_fork(after_in_child=_disown_sockets)
 
 
+@dataclass
+class _Attempt:
+    connecting: bool = False  # so nothing has been sent
+
+
+def _noting_connections() -> aiohttp.TraceConfig:
+    """A timeout alone does not say whether a write may have left."""
+
+    async def note(_: object, context: Any, event: object) -> None:
+        context.trace_request_ctx.connecting = isinstance(event, aiohttp.TraceConnectionCreateStartParams)
+
+    trace = aiohttp.TraceConfig()
+    trace.on_connection_create_start.append(note)
+    trace.on_connection_create_end.append(note)
+    return trace
+
+
 class AsyncPool:
     """The connections of one event loop in one process."""
 
@@ -47,21 +65,28 @@ class AsyncPool:
         # A call waits here before its clocks start, or a long queue would use up each reply's validity.
         self.turn = asyncio.Semaphore(CONNECTIONS)
         connector = aiohttp.TCPConnector(limit=0, ssl=tls or True, socket_factory=_open_socket)
-        self._session = aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar())
+        self._session = aiohttp.ClientSession(
+            connector=connector, cookie_jar=aiohttp.DummyCookieJar(), trace_configs=[_noting_connections()]
+        )
         self._closer = _closer(self._session)
 
     async def send(self, request: Request) -> Reply | NoReply:
-        timeout = aiohttp.ClientTimeout(total=request.timeout)
+        timeout, attempt = aiohttp.ClientTimeout(total=request.timeout), _Attempt()
         body = request.body if len(request.body) < 1 << 20 else io.BytesIO(request.body)  # which is sent in parts
         try:
             async with self._session.post(
-                request.url, data=body, headers=request.headers, timeout=timeout, allow_redirects=False
+                request.url,
+                data=body,
+                headers=request.headers,
+                timeout=timeout,
+                allow_redirects=False,
+                trace_request_ctx=attempt,
             ) as response:
                 return Reply(response.status, response.headers, await response.read())
         except aiohttp.ClientConnectorError as cause:
             return NoReply(cause, sent=False, hopeless=isinstance(cause, aiohttp.ClientConnectorCertificateError))
         except (aiohttp.ClientError, TimeoutError) as cause:
-            return NoReply(cause, sent=True)
+            return NoReply(cause, sent=not attempt.connecting)
 
     async def close_with_loop(self) -> None:
         await anext(self._closer)
