@@ -93,3 +93,23 @@ renewals, 4,000 seeds passed, 1,500 of them among those 3,000.
 
 That answer shifted every run, and the 120 seeds of `TestSlice` then had no read of a hidden record after its policy was loosened. Sets of 1,000 seeds had 614 to 1,246
 such reads, before and after, so they seem to come from few seeds. The test now has 240 seeds, with 32 such reads. A scenario that forces the case would be surer.
+
+## Store version 4
+
+| Run | Commit | Found |
+|---|---|---|
+| Plain seeds from 8,400,000 | `7d9db2d` | [A child of a split rested too long](bugs/child-rested-after-overtaking-its-parent.md) |
+| The drill with all faults, seed 30106 | `7d9db2d` | [A retired name got `conflict`](bugs/retired-put-put-an-erase-in-doubt.md) |
+| The drill under the race detector, seed 30107 | `7d9db2d` | No race. At a load of over 150, 232 of 7,093 calls failed, the cited ones with `overloaded`, and so did three during a planned restart. That was not traced, and did not recur on six cores of its own. |
+| The same | `3c1fd22` | [A false alarm](bugs/drill-lost-a-killed-workers-renewal.md) |
+
+`go test ./...` ran six times on 20 cores that others kept busy, at a load of 120 to 160. Four runs failed.
+
+| Test | Cause |
+|---|---|
+| `TestBatchReturnsWhatItErases` | Its reply lapsed, which the docs allow. A test without a scheduler now holds the bound. |
+| `TestStalledClientsAreInNobodysWay` | [A slow read gave up at its first refusal](bugs/slow-read-refused-at-once.md) |
+| `TestEveryRoute` | [An oversized value was left in doubt](bugs/oversized-value-left-in-doubt.md) |
+| `TestEveryRoute`, again | A page of 6 MB got no answer in 10 s. Most likely each reply lapsed. Not mended. |
+| `TestBatchesThatReadAndWrite/slow_reads` | Its scans took over a minute, and a repeat lost their results. Not mended. |
+| `TestDocs`, the runbook | The status rightly showed an election. Not mended. |
