@@ -6,6 +6,6 @@
 
 **Cause.** A worker records a write before it sends it, in case it dies, but not a read that renews. That this read was under way is inferred from the times.
 
-**Fix.** It records both. The checker is unchanged.
+**Fix.** It records both. The checker is unchanged. At first such a read never ended, and a reviewer showed that it then excused any later deadline; now it ends with its worker.
 
-**Test.** `TestARenewalIsRecordedBeforeItIsSent`.
+**Test.** `TestARenewalIsRecordedBeforeItIsSent` and `TestARenewalOfAKilledWorkerEndsWithIt`.

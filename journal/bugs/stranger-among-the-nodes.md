@@ -15,6 +15,6 @@
 **Cost.** None if all the addresses are members'. Otherwise one more request for each, and 500 ms at a start if one is silent. A joined node does not start at a tie either.
 
 **Still open.** A stranger that alone answers is believed. The client then has just what it would have if that were its cluster and the other addresses were stale, and must start in that case.
-`TestAClientTakesNoStrangerThatAloneAnswers` is expected to fail. A stranger that is listed under two names counts twice.
+`TestAClientTakesNoStrangerThatAloneAnswers` is expected to fail. A stranger that is listed under two names counts twice, and one whose map has all the given addresses is not questioned. Those two have no test, and asking always would mend the second.
 
 **Test.** `TestAClientTakesNoStrangerAmongItsNodesForItsCluster`.

@@ -10,10 +10,12 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/verify/check"
 )
@@ -88,6 +90,9 @@ func (m *member) listen(out io.Reader, ledger *ledger) {
 		switch {
 		case err != nil: // the end, or a line that a kill cut short
 			for _, call := range unfinished {
+				if !slices.ContainsFunc(call.Ops, func(op check.Op) bool { return op.Kind.Writes() }) {
+					call.End, call.Err = ledger.clock.now(), memory.Unavailable // a dead worker's read renews nothing much later
+				}
 				ledger.addCall(call)
 			}
 			return

@@ -65,6 +65,15 @@ func TestARenewalIsRecordedBeforeItIsSent(t *testing.T) {
 	}
 }
 
+func TestARenewalOfAKilledWorkerEndsWithIt(t *testing.T) {
+	begun := check.Call{Ops: []check.Op{{Kind: wire.Get, Renew: true}}, End: check.Never, Err: memory.OutcomeUnknown}
+	l := ledger{clock: newClock()}
+	new(member).listen(bytes.NewReader(wire.JSON(news{Call: &begun})), &l)
+	if calls := l.close().Calls; len(calls) != 1 || calls[0].End > l.clock.now() || calls[0].Err == "" {
+		t.Errorf("the ledger has %+v", calls)
+	}
+}
+
 func TestOutages(t *testing.T) {
 	call := func(process, owner string, kind wire.OpKind, start, end check.Time, code memory.Code) check.Call {
 		return check.Call{Process: process, Owner: owner, Ops: []check.Op{{Kind: kind}}, Start: start, End: end, Err: code}

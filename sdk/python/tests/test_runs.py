@@ -899,6 +899,25 @@ def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others(s
     assert keys(store, home) == ["a", "b"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its second attempt has no if_revision")
+def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_is_made_plain_meanwhile(
+    store, home, owner, source, proxy, request
+):
+    def node():
+        slow.search(home)
+        elsewhere(store.put, home, "fact", {"n": 0})
+        before(proxy, [b'"get"'], lambda: None, [b'"put"'], lambda: rederive(store, owner))
+        with contextlib.suppress(StaleEpochError):
+            slow.put(home, "fact", {"n": 2})
+
+    proxy.target = request.getfixturevalue(request.node.callspec.params["store"]).removeprefix("http://")
+    with LetheStore(Lethe(proxy.url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5}) as slow:
+        chain(node).invoke({})
+    store.client.erase_key(*source)
+    found = store.get(home, "fact")
+    assert found is None or found.value != {"n": 2}
+
+
 class Merger(Extractor):
     """A model that merges the item "b" into "fact"."""
 
