@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -66,6 +67,28 @@ func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
 	}
 	c.expect(key, 0)
 	c.do(put(key, time.Hour))
+}
+
+func TestOneOwnersBacklogRefusesNoOtherOwner(t *testing.T) {
+	if openbug.Reproduces(t, "behind in applying") {
+		return
+	}
+	c := newSmallCluster(t)
+	leader := c.members[0]
+	c.members[1].turnEvery, c.members[2].turnEvery = 500*time.Millisecond, 500*time.Millisecond
+	for round := range 100 {
+		c.owner = "noisy"
+		batch := make([]wire.Op, 512)
+		for i := range batch {
+			batch[i] = putOfSize(fmt.Sprint(i), 200)
+		}
+		leader.submit(c.request(batch...))
+		c.owner = fmt.Sprint("quiet", round)
+		resp := leader.submit(c.request(put("k", time.Hour)))
+		if c.wait(100 * time.Millisecond); resp.Err != nil {
+			t.Fatalf("a quiet owner's put gets %v", resp.Err)
+		}
+	}
 }
 
 func TestOneSlowFollowerRefusesNothing(t *testing.T) {
