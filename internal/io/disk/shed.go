@@ -27,14 +27,14 @@ const (
 // ShedLog deletes every file of the commit log that has been written to, once
 // Pebble's tables hold all that is live in them.
 func (s *Store) ShedLog() error {
-	return s.await(func() error { return cmp.Or(s.log.syncAndCut(1), s.shed(1, 0)) })
+	return s.await(func() error { return cmp.Or(s.log.syncAndCut(1), s.shed(func([]logFile) int { return 1 }, 0)) })
 }
 
 func (s *Store) shedOldFiles() error {
 	return s.await(func() error {
 		affordable := s.filesAffordable()
 		waiting := min(maxWaitingFiles, affordable/4)
-		return s.shed(min(s.filesToKeep(), affordable-waiting), waiting)
+		return s.shed(func(files []logFile) int { return min(s.filesToKeep(files), affordable-waiting) }, waiting)
 	})
 }
 
@@ -43,22 +43,23 @@ func (s *Store) filesAffordable() int {
 	return int(min(max(s.Free()/freePerLogged/uint64(s.log.fileBytes), 1), maxFiles))
 }
 
-func (s *Store) filesToKeep() int {
+func (s *Store) filesToKeep(files []logFile) int {
 	oldest, found := s.entries.firstOf(layout.TailLog)
-	files, kept := s.log.listed(), keptFiles
+	kept := keptFiles
 	for found && kept < min(len(files), maxKeptFiles) && files[len(files)-kept].start >= oldest {
 		kept++
 	}
 	return kept
 }
 
-func (s *Store) shed(kept, maxWaiting int) error {
+func (s *Store) shed(keep func([]logFile) int, maxWaiting int) error {
 	s.shedding.Lock()
 	defer s.shedding.Unlock()
 	if err := s.removeShed(); err != nil {
 		return err
 	}
 	files := s.log.listed()
+	kept := keep(files)
 	for i := range len(files) - kept {
 		if files[i].start >= s.pending.mark.first {
 			if err := s.empty(files[i], files[i+1].start); err != nil {
