@@ -12,39 +12,53 @@ import (
 	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
-// It asks them in a random order. On a starved machine some may seem silent, so 40 starts in a row may take another round.
+// A client asks its nodes in a random order. On a starved machine some may seem silent, so the starts in a row may take another round.
+func alwaysMeets(t *testing.T, cluster string, starts int, nodes []string) error {
+	t.Helper()
+	for range starts {
+		c, err := client.Dial(devtest.Context(t), client.Options{Nodes: nodes})
+		if err != nil {
+			return err
+		}
+		if _ = c.Close(); c.ClusterID() != cluster {
+			return fmt.Errorf("given %v, the client took the other cluster", nodes)
+		}
+	}
+	return nil
+}
+
 func TestAClientTakesNoStrangerAmongItsNodesForItsCluster(t *testing.T) {
 	t.Parallel()
 	own, other := devtest.Start(t, dev.Config{Shards: 1}), devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
 	want := devtest.Dial(t, own, client.Options{}).ClusterID()
-	meets := func(nodes []string) (string, error) {
-		c, err := client.Dial(devtest.Context(t), client.Options{Nodes: append(other.Addresses(), nodes...)})
-		if err != nil {
-			return "", err
-		}
-		defer c.Close()
-		return c.ClusterID(), nil
-	}
+	mostlyOwn, tied := append(other.Addresses(), own.Addresses()[1:]...), append(other.Addresses(), own.Addresses()[0])
+	devtest.Eventually(t, func() error { return alwaysMeets(t, want, 40, mostlyOwn) })
 	devtest.Eventually(t, func() error {
-		for range 40 {
-			if got, err := meets(own.Addresses()[1:]); got != want {
-				return fmt.Errorf("beside two of its own nodes, the client took cluster %q: %w", got, err)
-			}
-		}
-		if got, err := meets(own.Addresses()[:1]); !errors.Is(err, client.ErrInvalidRequest) {
-			return fmt.Errorf("with one node of each, the client took cluster %q: %w", got, err)
+		if err := alwaysMeets(t, want, 1, tied); !errors.Is(err, client.ErrInvalidRequest) {
+			return fmt.Errorf("with one node of each, the client was not refused: %w", err)
 		}
 		return nil
 	})
 
 	own.Nodes[1].Kill()
-	devtest.Eventually(t, func() error {
-		for range 12 {
-			if got, err := meets(own.Addresses()[1:]); got != want {
-				return fmt.Errorf("with one of its two nodes down, the client took cluster %q: %w", got, err)
-			}
+	devtest.Eventually(t, func() error { return alwaysMeets(t, want, 12, mostlyOwn) })
+}
+
+func TestAClientTakesNoStrangerThatListsAllItsNodes(t *testing.T) {
+	t.Parallel()
+	own, other := devtest.Start(t, dev.Config{Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
+	want, stranger := devtest.Dial(t, own, client.Options{}).ClusterID(), devtest.Dial(t, other, client.Options{})
+	reused := own.Addresses()[1:]
+	for i, address := range reused {
+		if _, err := stranger.JoinNode(devtest.Context(t), client.Member{Address: address, Ticket: uint64(i + 1)}); err != nil {
+			t.Fatal(err)
 		}
-		return nil
+	}
+	devtest.Eventually(t, func() error {
+		if err := stranger.Ping(devtest.Context(t)); err != nil || len(stranger.Members()) != 5 {
+			return fmt.Errorf("the stranger lists %v: %w", stranger.Members(), err)
+		}
+		return alwaysMeets(t, want, 60, append(reused, other.Addresses()[0]))
 	})
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // Without TLS the node that answered first may be a stranger's, at an address that a removed one had.
-// strangerPatience is how long a start waits for the others, unless that one's cluster lists them all.
+// strangerPatience is how long a start waits for the others, unless over half have agreed.
 const strangerPatience = 500 * time.Millisecond
 
 func (c *Client) lists(address string) bool {
@@ -23,13 +23,21 @@ func (c *Client) lists(address string) bool {
 func (c *Client) nodesByCluster(ctx context.Context, options Options) map[string][]string {
 	ctx, cancel := context.WithTimeout(ctx, strangerPatience)
 	defer cancel()
-	answers := make([]*Client, len(options.Nodes))
+	answers, votes := make([]*Client, len(options.Nodes)), map[string]int{}
 	var asking sync.WaitGroup
+	var counting sync.Mutex
 	for i, address := range options.Nodes {
 		asking.Go(func() {
-			if other, err := dial(ctx, Options{Nodes: []string{address}, APIKey: options.APIKey}); err == nil {
-				answers[i] = other
-				other.link.close() // its map stays
+			other, err := dial(ctx, Options{Nodes: []string{address}, APIKey: options.APIKey})
+			if err != nil {
+				return
+			}
+			other.link.close() // its map stays
+			counting.Lock()
+			defer counting.Unlock()
+			answers[i] = other
+			if votes[other.ClusterID()]++; votes[other.ClusterID()] > len(answers)/2 {
+				cancel()
 			}
 		})
 	}
@@ -53,9 +61,6 @@ func (c *Client) nodesByCluster(ctx context.Context, options Options) map[string
 
 // ofMostNodes returns c, or else closes it for a Client of the cluster that more of the given nodes belong to.
 func (c *Client) ofMostNodes(ctx context.Context, options Options) (*Client, error) {
-	if !slices.ContainsFunc(options.Nodes, func(address string) bool { return !c.lists(address) }) {
-		return c, nil
-	}
 	nodes := c.nodesByCluster(ctx, options)
 	ranked := slices.SortedFunc(maps.Keys(nodes), func(a, b string) int { return len(nodes[b]) - len(nodes[a]) })
 	if len(ranked) == 0 {

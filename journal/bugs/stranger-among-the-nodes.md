@@ -6,15 +6,15 @@
 
 **Cause.** A client stores nothing, so it took the cluster of the first node that answered.
 
-**Fix.** Without TLS, and unless that cluster lists all the given addresses, `Dial` asks each of them. It goes by most, and refuses at a tie. A silent one counts for each cluster that lists it.
+**Fix.** Without TLS, `Dial` asks each of the given addresses, until over half agree. It goes by most, and refuses at a tie. A silent one counts for each cluster that lists it.
 
-**What failed.** At first an address that the first cluster listed was not asked, and a silent one counted for no other. The promise check's author showed a stranger taken, and a gateway that exited beside one dead node.
+**What failed.** At first an address that the first cluster listed was not asked, and a silent one counted for no other. The promise check's author showed a stranger taken, and a gateway that exited beside one dead node. Next, nobody was asked if the first cluster listed every address, and the same author showed a stranger with two dead members taken in 24 of 40 starts.
 
 **Not taken.** To refuse at any disagreement would keep a joined node down for one stale address.
 
-**Cost.** None if all the addresses are members'. Otherwise one more request for each, and 500 ms at a start if one is silent. A joined node does not start at a tie either.
+**Cost.** At a start, one more connection and request for each address, and 500 ms if half of them are silent.
 
 **Still open.** A stranger that alone answers is believed. The client then has just what it would have if that were its cluster and the other addresses were stale, and must start in that case.
-`TestAClientTakesNoStrangerThatAloneAnswers` is expected to fail. A stranger that is listed under two names counts twice, and one whose map has all the given addresses is not questioned. Those two have no test, and asking always would mend the second.
+`TestAClientTakesNoStrangerThatAloneAnswers` is expected to fail. It is addresses that count, so a list that names a stranger twice and its own cluster once is the stranger's.
 
-**Test.** `TestAClientTakesNoStrangerAmongItsNodesForItsCluster`.
+**Tests.** `TestAClientTakesNoStrangerAmongItsNodesForItsCluster` and `TestAClientTakesNoStrangerThatListsAllItsNodes`.
