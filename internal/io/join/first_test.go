@@ -29,6 +29,17 @@ func awaitEnd(t *testing.T, p *dev.Process, says string) {
 	})
 }
 
+func awaitStart(t *testing.T, p *dev.Process, flags ...string) {
+	t.Helper()
+	must(t, p.Start(flags...))
+	devtest.Eventually(t, func() error {
+		if must(t, p.Err()); !strings.Contains(p.Output(), "msg=listening") {
+			return errors.New(p.Output())
+		}
+		return nil
+	})
+}
+
 func TestAFirstJoinOutlastsAnOutageButNotAMistake(t *testing.T) {
 	cluster, ctx := devtest.Start(t, dev.Config{Shards: 1}), devtest.Context(t)
 	key, err := cluster.NewKey(ctx)
@@ -86,16 +97,7 @@ func TestAMemberRestartsThoughItsKeyHasBeenRevoked(t *testing.T) {
 	member, err := cluster.Spare(4)
 	must(t, err)
 	defer member.Kill()
-	run := func() {
-		must(t, member.Start("--join-key", joinKey))
-		devtest.Eventually(t, func() error {
-			if must(t, member.Err()); !strings.Contains(member.Output(), "msg=listening") {
-				return errors.New(member.Output())
-			}
-			return nil
-		})
-	}
-	run()
+	awaitStart(t, member, "--join-key", joinKey)
 	_, err = admin.RevokeKey(ctx, status.ID)
 	must(t, err)
 	devtest.Eventually(t, func() error {
@@ -107,5 +109,18 @@ func TestAMemberRestartsThoughItsKeyHasBeenRevoked(t *testing.T) {
 		return nil
 	})
 	member.Kill()
-	run()
+	awaitStart(t, member, "--join-key", joinKey)
+}
+
+func TestAMemberKnowsItsClusterAmongStrangers(t *testing.T) {
+	own, other := devtest.Start(t, dev.Config{Shards: 1}), devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
+	member, err := own.Spare(4)
+	must(t, err)
+	defer member.Kill()
+	awaitStart(t, member)
+	member.Kill()
+	awaitStart(t, member, "--join", other.Addresses()[0]+","+own.Addresses()[0])
+	member.Kill()
+	must(t, member.Start("--join", other.Addresses()[0]))
+	awaitEnd(t, member, "belongs to another cluster")
 }

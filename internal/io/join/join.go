@@ -152,18 +152,11 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 	ctx, cancel := context.WithTimeout(ctx, limit+time.Second)
 	defer cancel()
 	cfg.Cluster.Timeout = limit
-	c, err := client.Dial(ctx, cfg.Cluster)
-	if errors.Is(err, client.ErrUnauthenticated) && s.Cluster != "" {
-		cfg.Cluster.APIKey = "" // revoked since; a member needs one only to move
-		c, err = client.Dial(ctx, cfg.Cluster)
-	}
+	c, err := s.findCluster(ctx, cfg)
 	if err != nil {
 		return err
 	}
 	defer c.Close()
-	if s.Cluster != "" && s.Cluster != c.ClusterID() {
-		return fmt.Errorf("%s belongs to another cluster than the one at %v; correct --join, or give an empty --dir", cfg.Dir, cfg.Cluster.Nodes)
-	}
 	s.Contacts = c.Members()
 	if s.listed(cfg) {
 		return nil
@@ -180,6 +173,34 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 		s.ID, s.Cluster = status.ID, c.ClusterID()
 	}
 	return err
+}
+
+// findCluster lets a member, which knows its cluster, pass over the addresses that strangers have taken.
+func (s *Membership) findCluster(ctx context.Context, cfg Config) (*client.Client, error) {
+	c, err := s.dial(ctx, cfg)
+	if s.Cluster == "" || err == nil || passing(err) {
+		return c, err
+	}
+	for _, address := range cfg.Cluster.Nodes {
+		cfg.Cluster.Nodes = []string{address}
+		if c, alone := s.dial(ctx, cfg); alone == nil || passing(alone) {
+			return c, alone
+		}
+	}
+	return nil, err
+}
+
+func (s *Membership) dial(ctx context.Context, cfg Config) (*client.Client, error) {
+	c, err := client.Dial(ctx, cfg.Cluster)
+	if errors.Is(err, client.ErrUnauthenticated) && s.Cluster != "" {
+		cfg.Cluster.APIKey = "" // revoked since; a member needs one only to move
+		c, err = client.Dial(ctx, cfg.Cluster)
+	}
+	if err == nil && s.Cluster != "" && s.Cluster != c.ClusterID() {
+		_ = c.Close()
+		return nil, fmt.Errorf("%s belongs to another cluster than the one at %v; correct --join, or give an empty --dir", cfg.Dir, cfg.Cluster.Nodes)
+	}
+	return c, err
 }
 
 // yieldWitness voids the directory's witness if the map has another's ticket for the id.
