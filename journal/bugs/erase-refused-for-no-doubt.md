@@ -25,4 +25,4 @@ That owner's place is on any shard, so ana's shard and the control group hold th
 (`TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2`). A fix needs the leader to ask another shard, which has not been tried. No operation spans shards today,
 and one owner's erase would then wait for another's shard. The refusal outlasts a raise of the floor. It also comes with a restore or an upgrade for
 re-keys that were made at floor 3, since version 3 has no place to say that it checked them. [Those from floor 4 on](owners-name-doubted-after-a-restore.md) are trusted.
-`TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2` is expected to fail.
+`TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2` is expected to fail. At `ddff128`, simulator seed 8603914 has this very history, and fails with nine refused erases.
