@@ -1,10 +1,13 @@
 # A node waited for good to join the control group
 
-**Found by** the simulator, seed 8505591, at commit `1042d42`. **This bug is open, and no fix has been tried.**
+**Found by** the simulator, seed 8505591, at commit `1042d42`.
 
-**How it showed.** The control group of nodes 1, 2 and 4 was ordered to take in 3 and 5. Node 3 was its learner when it was declared lost.
-Node 5, which had made its empty replica, never got an entry in the 45 s after the last fault. The group went on with its three voters, and no answer was wrong.
+**How it showed.** The control group of nodes 1, 2 and 4 was ordered to take in 3 and 5. Nodes 4 and 5 were then drained, and node 3, the learner, was declared lost.
+Node 5, which had made its empty replica, never got an entry. The group went on with its three voters, and no answer was wrong.
 
-**Cause.** Not traced. The group logged no new roster after the loss, so most likely its move still waits for the lost learner.
+**Cause.** The planner wanted three voters again, but only two nodes stayed. It then lets those that cannot be replaced keep their places, and it counted
+all five places of the move. So the lost node kept its place, and the move waited for it until another node joined or was undrained.
 
-**Test.** `TestTheControlGroupGrowsThoughItsNewcomerIsDeclaredLost` replays the seed, and is expected to fail. If another change only leads the seed elsewhere, the bug needs a new test.
+**Fix.** In `placement/mend.go`, places that the group was only to grow by lapse. The move is called off, and the group keeps three voters. No cost, and no entry changes.
+
+**Test.** `TestTheControlGroupGivesUpGrowingWhenTooFewNodesStay`. The seed passes too.

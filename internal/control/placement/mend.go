@@ -76,14 +76,15 @@ func (p *plan) mend(g *group) {
 	}
 	if len(voters) < size {
 		// Those that cannot be replaced keep their places. One that drains is better
-		// than a newcomer that has died.
+		// than a newcomer that has died. Places that the group was only to grow by lapse.
+		places := min(len(g.voters), max(size, len(g.held)))
 		live := slices.DeleteFunc(slices.Concat(g.voters, g.held), func(n *node) bool { return !n.up })
 		for _, n := range slices.Concat(live, g.voters) {
-			if len(voters) < len(g.voters) && !voters.has(n) {
+			if len(voters) < places && !voters.has(n) {
 				voters = append(voters, n)
 			}
 		}
-		if len(voters.less(g.voters)) == 0 {
+		if len(voters) == len(g.voters) && len(voters.less(g.voters)) == 0 {
 			return
 		}
 	}

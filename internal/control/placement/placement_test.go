@@ -290,6 +290,20 @@ func TestASilentNewcomerLosesItsPlace(t *testing.T) {
 	}
 }
 
+func TestTheControlGroupGivesUpGrowingWhenTooFewNodesStay(t *testing.T) {
+	c := newCluster(t, 3, 3, 1)
+	c.join(2)
+	c.ControlChanges.Move = &wire.Relocation{Voters: []wire.NodeID{4, 1, 2, 3, 5}}
+	c.Member(3).Draining, c.Member(5).Draining, c.Member(4).Lost = true, true, true
+	if orders := c.plan(); len(orders) != 1 || orders[0].Group != wire.ControlGroup || !slices.Equal(slices.Sorted(slices.Values(orders[0].Voters)), []wire.NodeID{1, 2, 3}) {
+		t.Errorf("the orders are %v", orders)
+	}
+	c.ControlChanges.Move.Voters = []wire.NodeID{1, 2, 3}
+	if orders := c.plan(); len(orders) > 0 {
+		t.Errorf("the next orders are %v", orders)
+	}
+}
+
 func BenchmarkPlan(b *testing.B) {
 	for _, shards := range []int{4000, 40_000} {
 		b.Run(fmt.Sprint("1000 nodes and ", shards, " shards"), func(b *testing.B) {

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/verify/sim"
 )
 
@@ -58,14 +57,6 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		}
 	}
 	sweep(t, slices.Values(seeds))
-}
-
-// Any change of the nodes may lead this seed elsewhere. That is no fix: see journal/bugs/control-move-stalls-after-a-loss.md.
-func TestTheControlGroupGrowsThoughItsNewcomerIsDeclaredLost(t *testing.T) {
-	if openbug.Reproduces(t, "still waiting for node5 to catch up") {
-		return
-	}
-	sweep(t, sim.Seeds(8505591, 1))
 }
 
 func TestSameSeedSameRun(t *testing.T) {
