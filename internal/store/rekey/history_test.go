@@ -117,6 +117,17 @@ func TestScopes(t *testing.T) {
 	}
 }
 
+// The key m:m:k has no twin, so the first rollback leaves it live.
+func TestANameThatARollbackLeftBringsANamespaceBack(t *testing.T) {
+	h := newHistory(t, renames("undone _ _ {k} -> _ _ m:{k}", "_ c m:{k} -> _ b {k}", "_ a _ -> _ d _", "_ b _ -> _ a _"))
+	if _, status := h.Resolve(name("x a m:k")); status != rekey.Live {
+		t.Fatalf("the name has status %d", status)
+	}
+	if moved, retired := h.RetiredNamespace("x", namespace("a"), 1); retired {
+		t.Errorf("its namespace is retired to %v", moved)
+	}
+}
+
 func TestOnlyTheLastMigrationMayBeOpen(t *testing.T) {
 	if _, err := rekey.NewHistory(renames("open "+aToB, bToC)); err == nil {
 		t.Error("two migrations overlap")

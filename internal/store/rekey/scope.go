@@ -86,26 +86,38 @@ func withImage(reach []memory.Namespace, prefix memory.Namespace, source, target
 // expect directly in ns is retired and has moved out of ns, and if so where to.
 // When in doubt it reports false.
 func (h *History) RetiredNamespace(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
+	return h.retiredNamespace(owner, ns, caller, true)
+}
+
+// RetiredNamespaceInVersion2 takes a namespace for live once a later step's new names have
+// covered it, though none may have come. That decides how batches of store version 2 apply.
+func (h *History) RetiredNamespaceInVersion2(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
+	return h.retiredNamespace(owner, ns, caller, false)
+}
+
+func (h *History) retiredNamespace(owner string, ns memory.Namespace, caller memory.Version, proves bool) (current memory.Namespace, retired bool) {
 	if !h.renamesRows() {
 		return ns, false
 	}
 	owner, status := h.ResolveOwner(owner)
 	rows := h.rowsOf(owner)
-	expected, vacated := rows.vacated(memory.Name{Owner: owner, Namespace: ns, Key: anyText}, caller)
-	if status == Gone || !vacated {
+	anyKey := memory.Name{Owner: owner, Namespace: ns, Key: anyText}
+	expected, until, vacated := rows.vacated(anyKey, caller)
+	if status == Gone || !vacated || until < len(h.rows) && (!proves || !rows.deserted(anyKey)) {
 		return ns, false
 	}
-	moved, status := rows.resolve(expected, len(h.rows))
-	if current = knownPart(moved.Namespace); status != Retired || ns.Covers(current) {
+	moved, status := rows.resolve(expected, until)
+	moved, live := rows.follow(moved, until, len(h.rows))
+	if current = knownPart(moved.Namespace); status != Retired || !live || ns.Covers(current) {
 		return ns, false
 	}
 	return current, true
 }
 
-// vacated reports whether a step has retired every key that the caller expects
-// in a namespace, and none since has brought any in. It returns the most general
-// such name.
-func (c chain) vacated(anyKey memory.Name, caller memory.Version) (expected memory.Name, _ bool) {
+// vacated reports whether a step has retired every key that the caller expects in a namespace.
+// It returns the most general such name, and the stage until which no step can have brought any in.
+func (c chain) vacated(anyKey memory.Name, caller memory.Version) (expected memory.Name, until int, _ bool) {
+	until = len(c.steps)
 	for i, s := range slices.Backward(c.steps) {
 		if !s.namespaces {
 			continue
@@ -113,7 +125,8 @@ func (c chain) vacated(anyKey memory.Name, caller memory.Version) (expected memo
 		var b bindings
 		inNew := s.to.matchScope(c.asOf(i, anyKey), &b)
 		if inNew && !s.rolledBack() {
-			break
+			until = i
+			continue
 		}
 		if expected = anyKey; inNew && caller == s.version && s.to.key != nil {
 			// Other keys may be in use there, but the release that was rolled back
@@ -124,8 +137,28 @@ func (c chain) vacated(anyKey memory.Name, caller memory.Version) (expected memo
 			expected.Key = s.to.key.render(&b)
 		}
 		if side, _, _ := c.pair(i, expected); side == Old && s.committed() || side == New && s.rolledBack() {
-			return expected, true
+			return expected, until, true
 		}
 	}
-	return anyKey, false
+	return anyKey, until, false
+}
+
+// deserted reports whether no key in a namespace is live. It follows the namespace back through
+// the steps that leave keys alone. Where one that changes them may have brought some in, it is in doubt.
+func (c chain) deserted(anyKey memory.Name) bool {
+	for i, s := range slices.Backward(c.steps) {
+		side, twin, _ := c.pair(i, anyKey)
+		switch {
+		case !s.namespaces:
+		case s.to.key != nil && s.to.matchScope(c.asOf(i, anyKey), new(bindings)):
+			if !s.rolledBack() {
+				return false
+			}
+		case side == Old && s.committed(), side == New && s.rolledBack():
+			return true
+		case side == New:
+			anyKey = twin
+		}
+	}
+	return false
 }

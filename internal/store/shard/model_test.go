@@ -295,7 +295,11 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 			r.Embedding = nil
 		}
 	}
-	if _, retired := m.history.RetiredNamespace(name.Owner, name.Namespace, version); retired && op.Kind != wire.Get && (op.Offset == 0 || !m.asVersion2) && len(m.selected(op, name, version)) == 0 {
+	isRetired := m.history.RetiredNamespace
+	if m.asVersion2 {
+		isRetired = m.history.RetiredNamespaceInVersion2
+	}
+	if _, retired := isRetired(name.Owner, name.Namespace, version); retired && op.Kind != wire.Get && (op.Offset == 0 || !m.asVersion2) && len(m.selected(op, name, version)) == 0 {
 		return res, memory.NameRetired
 	}
 	return res, ""

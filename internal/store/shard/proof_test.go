@@ -232,9 +232,6 @@ func TestAKeyThatWentBackSinceItsOwnersNameWasRetiredIsInDoubt(t *testing.T) {
 }
 
 func TestANamespaceStaysRetiredForListsThoughItsParentComesBack(t *testing.T) {
-	if openbug.Reproduces(t, "got <nil>, want") {
-		return
-	}
 	for story, words := range map[string]string{
 		"b/b>x b>z z>b":         `use ["x"]`,
 		"b/b>x b>z x>y z>b y>w": `use ["w"]`,
@@ -251,6 +248,15 @@ func TestANamespaceStaysRetiredForListsThoughItsParentComesBack(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestANamespaceStaysRetiredForListsThoughItsParentComesBackWithItsKeys(t *testing.T) {
+	if openbug.Reproduces(t, "got <nil>, want") {
+		return
+	}
+	b := newBench(t).fenceStore(memory.MendedVersion)
+	b.rekey("b/b>x b#{i}>z#n:{i} z#n:{i}>b#{i}")
+	b.refused(memory.NameRetired, b.request("ana", list("b/b", 10)))
 }
 
 func TestABatchAppliesAsInVersion2ThoughItListsANamespaceWhoseParentCameBack(t *testing.T) {

@@ -84,7 +84,11 @@ func (r *reading) retiredScope(op *wire.Op) *memory.Error {
 	case op.Kind != wire.List && op.Kind != wire.Search:
 		return nil
 	}
-	if current, retired := r.names().RetiredNamespace(r.req.Owner, scope, r.req.Lease.Versions.App); retired {
+	isRetired := r.names().RetiredNamespace
+	if !r.strict() && r.req.Writes() {
+		isRetired = r.names().RetiredNamespaceInVersion2
+	}
+	if current, retired := isRetired(r.req.Owner, scope, r.req.Lease.Versions.App); retired {
 		return errRetiredScope(current)
 	}
 	return nil
