@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -54,5 +55,53 @@ func TestARepeatPutsNothingBackIntoTheLog(t *testing.T) {
 				t.Errorf("the log has the erased put %d times, and had it %d times", m.timesLogged(frame), logged)
 			}
 		})
+	}
+}
+
+func TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor(t *testing.T) {
+	for floor := memory.DerivedVersion; floor <= memory.StoreVersion; floor++ {
+		for _, reads := range [][]wire.Op{nil, {get("other"), eraseKey("other")}} {
+			c := newCluster(t, floor, floor, floor)
+			for _, m := range c.members {
+				m.kill()
+				m.binary = memory.StoreVersion
+				m.start()
+			}
+			c.do(putOfSize("big", 1000<<10))
+			batch := c.keyed(1, c.owner, append(slices.Repeat([]wire.Op{touch("big")}, 100), reads...)...)
+			refused := func(what string) {
+				c.awaitLead()
+				c.wait(time.Second) // until no earlier reply stands in the way of its erase
+				if err := c.sendWith(new(wire.Credential), batch).Err; err == nil || err.Code != memory.TooLarge {
+					t.Errorf("at floor %d, %s got %v", floor, what, err)
+				}
+			}
+			refused("the batch")
+			small := c.do(put("big", time.Minute))
+			refused("its repeat")
+			leader := c.awaitLead()
+			leader.kill()
+			leader.start()
+			refused("its repeat after a restart")
+			if c.deadlineOf(new(c.sendWith(new(wire.Credential), c.keyed(2, c.owner, get("big"))))) != small.ExpiresAt {
+				t.Errorf("at floor %d, a refused batch has touched the record", floor)
+			}
+		}
+	}
+}
+
+func TestTwoCopiesOfABatchThatIsTooMuchWorkAtFirstGetOneAnswer(t *testing.T) {
+	c := newCluster(t, memory.StrictVersion)
+	c.do(putOfSize("big", 1000<<10))
+	c.expect("big", 1) // or the put would wait for a look at the disk
+	c.syncTakes = 100 * time.Millisecond
+	leader, batch := c.awaitLead(), c.request(slices.Repeat([]wire.Op{touch("big")}, 100)...)
+	first := leader.submit(batch)
+	c.wait(10 * time.Millisecond)
+	leader.submit(c.request(put("big", time.Minute)))
+	second := leader.submit(batch)
+	c.until("both are answered", func() bool { return answered(first) && answered(second) })
+	if (first.Err == nil) != (second.Err == nil) {
+		t.Errorf("one got %v, and the other %v", first.Err, second.Err)
 	}
 }

@@ -29,6 +29,8 @@ type request struct {
 
 	turn       *turn // of its touches
 	missedTurn bool
+
+	tooMuchWork *memory.Error // its refusal, which the log must remember first
 }
 
 var (

@@ -24,7 +24,7 @@ type write struct {
 	stream    wire.Stream
 	note      uint64
 	readErase bool
-	refusal   *memory.Error // of its proof, if that is all that its entry holds
+	refusal   *memory.Error // if that is all that its entry holds
 }
 
 // A batch that reads and erases is answered only when the owner's earlier replies
@@ -83,6 +83,9 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case req.Reads() && w.refusesReads():
 	case w.mayNotRun(entry):
 		w.log(w.proposeStandIn, entry, now)
+	case req.tooMuchWork != nil:
+		w.refusal, entry.Body, entry.Fresh = req.tooMuchWork, shard.RefusedBody(req.wire(), req.tooMuchWork), nil
+		w.log(w.propose, entry, now)
 	case w.previews(entry, now):
 	case w.awaitsTurn(now):
 	case w.held(entry, now):
@@ -181,7 +184,7 @@ func (s *shardGroup) try(req *request, e *wire.Entry, now time.Duration) bool {
 	if err = discard(b, err); err != nil {
 		s.node.failRead(req, err, errStopped)
 	} else if trial.Refusal != nil {
-		req.answer(trial.Refusal)
+		s.answerForGood(req, trial.Refusal)
 	}
 	return err == nil && trial.Refusal == nil
 }
@@ -189,7 +192,7 @@ func (s *shardGroup) try(req *request, e *wire.Entry, now time.Duration) bool {
 // answer ends a write that has been proposed.
 func (w *write) answer(resp *wire.Response) {
 	delete(w.shard.answering, w.batch)
-	w.request.answer(resp)
+	w.shard.answerForGood(w.request, resp)
 }
 
 // applied answers a write whose entry a majority has synced.

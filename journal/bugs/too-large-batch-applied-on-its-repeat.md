@@ -6,9 +6,9 @@
 
 **Cause.** That refusal was not remembered.
 
-**Fix.** From store floor 4 it is.
+**Fix.** From store floor 4 it is. What versions 2 and 3 remember is frozen, so below that floor the leader logs a second entry before it answers, as for [a refused erase](refused-erase-passes-on-its-repeat.md):
+a put without a lifetime, under the batch's id. If a copy of the batch has applied in between, both get that result. This also covers a filter that is too costly below floor 3.
 
-**Still open** below that floor. The refusal comes while the entry applies, and what versions 2 and 3 remember is frozen. A second entry, as for [a refused erase](refused-erase-passes-on-its-repeat.md), was not tried.
-`TestABatchThatWasTooMuchWorkStaysRefusedAtFloor3` is expected to fail.
+**Cost.** Below floor 4, one small entry for each such refusal. A repeat gets the code, in other words. From a leader with an older binary, it gets `expiry_required`.
 
-**Test.** `TestABatchThatWasTooMuchWorkStaysRefused`.
+**Tests.** `TestABatchThatWasTooMuchWorkStaysRefused`, `TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor` and `TestTwoCopiesOfABatchThatIsTooMuchWorkAtFirstGetOneAnswer`.

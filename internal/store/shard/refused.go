@@ -9,17 +9,19 @@ import (
 // Only the leader knows that a Proof has refused an erase. Unless the log remembers it, a repeat or a late
 // copy could pass once the owner's records have changed. So a put with an impossible lifetime is logged under
 // the erase's id. Every store version refuses and remembers that, and no checked request has one.
+// The same serves a request that was too much work, which the log forgets below store floor 4.
 var impossibleLifetimes = map[memory.Code]memory.Lifetime{
 	memory.Conflict:       {TTL: -1},
 	memory.InvalidRequest: {TTL: 1, Deadline: 1},
 	memory.NeedsFloor:     {Deadline: memory.LastTime + 1},
+	memory.TooLarge:       {},
 }
 
 // RefusedBody returns the body of a WriteEntry that has the log remember a refusal of a request.
-// It is nil for an import, whose repeat is judged anew.
+// It is nil for an import that a Proof has refused, whose repeat is judged anew.
 func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
 	lifetime, settles := impossibleLifetimes[refusal.Code]
-	if !settles || !req.Erases() {
+	if !settles || !req.Erases() && refusal.Code != memory.TooLarge {
 		return nil
 	}
 	refused := *req
@@ -27,10 +29,19 @@ func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
 	return codec.Append(nil, &refused)
 }
 
+// ForgetsWork reports whether a response refuses a request for its work, and the log has not remembered that.
+func ForgetsWork(resp *wire.Response) bool {
+	return !resp.Settled && (resp.Err == errTooMuchWork || resp.Err == errCostlyFilter)
+}
+
 // StandsFor returns the refusal that the outcome of a RefusedBody stands for, and any other as it is.
 func StandsFor(logged *memory.Error) *memory.Error {
 	for code, lifetime := range impossibleLifetimes {
-		if logged != nil && *logged == *lifetime.Check() {
+		switch {
+		case logged == nil || *logged != *lifetime.Check():
+		case code == memory.TooLarge:
+			return memory.Errorf(code, "the first attempt was refused, since it was too much work; send the batch in parts, and its scans apart from its writes, under new keys")
+		default:
 			return memory.Errorf(code, "the first attempt was refused, since the erase's name could have meant other records; nothing was erased. "+
 				"Under a new key it is judged anew")
 		}

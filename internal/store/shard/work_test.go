@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -88,7 +87,8 @@ func TestTouchesOfLargeValuesAreBounded(t *testing.T) {
 	})
 }
 
-func repeatsABatchThatWasTooMuchWork(b *bench) {
+func TestABatchThatWasTooMuchWorkStaysRefused(t *testing.T) {
+	b := newBench(t).fenceStore(memory.MendedVersion)
 	b.ok("ada", put("big", megabyte, forever))
 	touch := on(wire.Touch, "big")
 	touch.Lifetime = ttl(time.Second)
@@ -98,17 +98,6 @@ func repeatsABatchThatWasTooMuchWork(b *bench) {
 	if err := b.send(batch).Err; err == nil || err.Code != memory.TooLarge {
 		b.Errorf("the repeat of a refused batch got %v", err)
 	}
-}
-
-func TestABatchThatWasTooMuchWorkStaysRefused(t *testing.T) {
-	repeatsABatchThatWasTooMuchWork(newBench(t).fenceStore(memory.MendedVersion))
-}
-
-func TestABatchThatWasTooMuchWorkStaysRefusedAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the repeat of a refused batch") {
-		return
-	}
-	repeatsABatchThatWasTooMuchWork(newBench(t).fenceStore(memory.StrictVersion))
 }
 
 func TestOverwritesOfLongLineagesAreBounded(t *testing.T) {
