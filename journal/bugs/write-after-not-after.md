@@ -16,7 +16,8 @@ Logging the time before each read would also do, but a read must cost no Raft me
 
 **Cost.** One atomic load for each read. A write whose time falls within 1.2 s of a change of leader is refused.
 
-**Beside a released leader.** A tester's check saw this twice more in upgrades from version 3, each time as an older node regained touch. That is its cause 2, by inference.
-The read is answered by that node alone, so only its upgrade mends it.
+**Still open under a released leader.** A tester's check saw this twice more in upgrades from version 3, each time as an older node regained touch. That is its cause 2, by inference.
+Its cause 1 shows on real processes though the client and both followers are upgraded: `TestAReadSettlesAWriteUnderALeaderOfVersion3` in `.ci/faults` is expected to fail.
+No change to the new binary can mend it. Every upgrade passes through a state in which old nodes are a majority and old gateways serve, and there the write and both reads need no new process.
 
 **Tests.** `node/notafter_test.go`, `replica.TestALeaderThatRegainsTouchFirstAppliesWhatItHasLogged`.
