@@ -18,8 +18,17 @@ Batches of large touches at ten times the load took nodes of 256 MB to 316, and 
 
 **Cost.** A busy leader reads up to 1 MiB of a batch's records twice. Renewals can take more of what a full disk keeps back.
 
-**Left as it is.** On full disks, touches and renewals that weigh over 96 KiB still wait for a snapshot's end, so a record that only they keep alive can expire.
-A renewal still applies after the touches that are in the log, at most 32 MiB. Touches of records that are not in memory are still not read ahead.
+**Still open.** On full disks, all touches, and renewals that weigh over 96 KiB, wait for a snapshot's end, so a record that only they keep alive can expire.
+`TestASmallTouchPassesWhileGarbageCannotBeFreed` is expected to fail. Two attempts let touches of up to 96 KiB trickle. Each made that test pass, and broke something else on the node tests' simulated disks:
+
+| Attempt | What happened |
+|---|---|
+| They share the line of small renewals. | Followers cannot tell a small touch from its entry, and put them all off. After 7,500 the shard stood still, and an erase was refused. |
+| They have their own line, and a follower that is needed weighs each on its loop. | Erases went on. But with 10 MiB free, ten touches a second of one 64 KiB record took all the room within 20 s, and then every renewal was refused too. Without the change, renewals were served for all of 30 minutes. |
+
+Each touch stores a copy that the snapshot keeps, so any rate only decides when the room ends. A real fix needs a touch that copies nothing, which is another form of row, or an end to the snapshot, which fails the backup. Neither was built.
+
+**Left as it is.** A renewal still applies after the touches that are in the log, at most 32 MiB. Touches of records that are not in memory are still not read ahead.
 
 **Tests.** In `internal/node/rewrites_test.go`: `TestBatchesOfSmallTouchesShareTheLog`, `TestARenewalDoesNotWaitForItsOwnersTouches`, `TestRenewalsGoOnWhenTouchesHaveUsedUpTheLoan`,
 `TestSmallRenewalsTrickleWhileGarbageCannotBeFreed` and `TestTouchesWeighThePutsAheadOfThem`. Two older tests expected tiny touches and a tiny renewal to be refused. They now use large values, with the same checks.
