@@ -45,11 +45,11 @@ func TestAReadSettlesAWriteUnderALeaderOfVersion3(t *testing.T) {
 			return got.Memory != nil, err
 		}
 		resumes := []func(){hangs[0](), hangs[1]()}
-		notAfter, saved := time.Now().Add(2*time.Second), make(chan error)
+		notAfter, saved := time.Now().Add(2*time.Second), make(chan struct{})
 		go func() {
+			defer close(saved)
 			put := client.PutRequest{Owner: "ana", Key: key, Value: []byte(`{}`), Lifetime: client.Lifetime{TTL: time.Hour}}
-			_, err := cl.Put(t.Context(), put, client.NotAfter(notAfter))
-			saved <- err
+			_, _ = cl.Put(t.Context(), put, client.NotAfter(notAfter)) // the reads tell its outcome
 		}()
 		time.Sleep(time.Until(notAfter.Add(300 * time.Millisecond)))
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second) // an upgraded leader waits for the put
