@@ -26,7 +26,7 @@ type Memory struct {
 	Score          float64     // only in search results
 	Ancestors      []Source    // all that it is derived from; in a get, and beside embeddings
 	Derived        bool        // it has ancestors, which the read does not show
-	FirstRevision  uint64      // in a list, the one that it began with, if it has been rewritten
+	FirstRevision  uint64      // in a list or a get, the one that it began with; may be zero if that is its Revision
 	ForExport      *ForExport  // beside embeddings, from store floor 3 on
 	OwnExpiry      *Expiry     // whatever the policies; only below store floor 3, from a node of version 4 or later
 }

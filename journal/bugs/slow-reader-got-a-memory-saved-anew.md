@@ -8,7 +8,11 @@
 
 **Fix.** The later revision must also have the same `created_at`, in the gateway and in the command line.
 
-**Still open.** An import keeps its line's `created_at`, so a copy that is imported anew looks overwritten. The same tester showed that.
-To let no later revision vouch would cut off every slow reader of a busy owner, and a row keeps nothing else of when it came. `TestALaterImportVouchesForNoExpiredCopy` is expected to fail.
+**An imported copy.** An import keeps its line's `created_at`, so a copy that was imported anew still looked overwritten. The same tester showed that.
+A row also keeps the revision that it began with. From store floor 3, a get now gives that for a record which was rewritten, imported or re-keyed, and it must be no later than the revision that was read.
+The tester's case, on real processes, got all 9 MB before, and is cut at 4 MB now. To let no later revision vouch would have cut off every slow reader of a busy owner.
 
-**Tests.** `TestARepeatedReadVouchesOnlyForWhatStands` and `TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne`.
+**Cost.** Such a get is a few bytes longer, and is encoded anew. That was not timed. A node of version 3 gives no such revision, so beside one only `created_at` counts.
+
+**Tests.** `TestARepeatedReadVouchesOnlyForWhatStands`, `TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne`, `TestALaterImportVouchesForNoExpiredCopy`,
+`TestALaterImportVouchesForNoEarlierCopy` and `TestAGetTellsACopyThatWasSavedAnewFromAnOverwrite`.

@@ -26,7 +26,7 @@ type Record struct {
 	OwnDeadline Time
 	// These two go only to readers of store version 4 or later.
 	Derived bool   // it has ancestors, which the read did not ask for
-	First   uint64 // in a list, the revision that it began with, if that is another
+	First   uint64 // in a list or a get, the revision that it began with; may be zero if that is its Revision
 
 	// TTL is what a renewal is to give a record that is being stored, if not the
 	// time from then to its deadline. Code leaves it out.

@@ -81,8 +81,8 @@ func SightingOf(m *api.Memory, epoch uint64) Sighting {
 // stands judges a memory that has been written since by whether anything can have ended it.
 func (s *Sighting) stands(now *api.Found, date time.Time) bool {
 	latest := date.Add(time.Second) // a date is cut to seconds
-	return now.Memory != nil && (now.Memory.Revision == s.Revision ||
-		now.Epoch == s.epoch && now.Memory.CreatedAt.Equal(s.createdAt) && (s.expiresAt == nil || latest.Before(*s.expiresAt)))
+	return now.Memory != nil && (now.Memory.Revision == s.Revision || now.Epoch == s.epoch && now.Memory.FirstRevision <= s.Revision &&
+		now.Memory.CreatedAt.Equal(s.createdAt) && (s.expiresAt == nil || latest.Before(*s.expiresAt)))
 }
 
 // An Again is what has the name of a Sighting now.

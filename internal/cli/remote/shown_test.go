@@ -51,6 +51,15 @@ func TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne(t *testing.T) {
 	}
 }
 
+func TestALaterImportVouchesForNoEarlierCopy(t *testing.T) {
+	seen := SightingOf(&api.Memory{Revision: 2}, 0)
+	for first, stands := range map[uint64]bool{1: true, 2: true, 3: false} {
+		if got := seen.stands(&api.Found{Memory: &api.Memory{Revision: 3, FirstRevision: first}}, time.Now()); got != stands {
+			t.Errorf("beside one that began with revision %d, it stands: %v", first, got)
+		}
+	}
+}
+
 // A check is the command's own cost, and may pass a key's rate.
 func TestACheckWaitsOutAKeysRate(t *testing.T) {
 	var calls atomic.Int64

@@ -21,7 +21,7 @@ type Memory struct {
 	MoreEmbeddings [][]float32     `json:"more_embeddings,omitzero"`
 	Ancestors      []Source        `json:"ancestors,omitzero"`      // likewise, or in a get
 	Derived        bool            `json:"derived,omitzero"`        // it has ancestors, which are not shown
-	FirstRevision  uint64          `json:"first_revision,omitzero"` // in a list, if it has been rewritten
+	FirstRevision  uint64          `json:"first_revision,omitzero"` // as in client.Memory
 	ForExport      *ForExport      `json:"for_export,omitzero"`     // beside embeddings, from store floor 3 on
 }
 

@@ -72,8 +72,8 @@ func (c *call) batchLives(operations []api.Operation, batch *client.BatchResult)
 // written since has no trace of its own left, and stands only if nothing can have ended it.
 func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 	stands := func(was *client.Memory, now *client.GetResult) bool {
-		return now.Memory != nil && (now.Memory.Revision == was.Revision ||
-			now.Epoch == epoch && now.Memory.CreatedAt.Equal(was.CreatedAt) && (was.UntilErased || c.client.Now().Before(was.ExpiresAt)))
+		return now.Memory != nil && (now.Memory.Revision == was.Revision || now.Epoch == epoch && now.Memory.FirstRevision <= was.Revision &&
+			now.Memory.CreatedAt.Equal(was.CreatedAt) && (was.UntilErased || c.client.Now().Before(was.ExpiresAt)))
 	}
 	return func(ctx context.Context) ([]client.Validity, error) {
 		doubted := map[revisionName]*client.Memory{}

@@ -18,7 +18,6 @@ import (
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 const manyNotes = 400
@@ -164,9 +163,6 @@ func TestARepeatedReadVouchesOnlyForWhatStands(t *testing.T) {
 
 func TestALaterImportVouchesForNoExpiredCopy(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "the expired copy may be shown") {
-		return
-	}
 	direct, ctx := devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), client.Options{}), devtest.Context(t)
 	created := time.Now().Add(-time.Minute)
 	bring := func(text string, revision uint64, written time.Time) {

@@ -71,3 +71,22 @@ func TestAtFloor3AnExpiredReplacementIsRefused(t *testing.T) {
 		b.takes(file, or("expired", "conflict"), "expired")
 	})
 }
+
+// A recheck takes a later revision for an overwrite only if it began no later than the one that was read.
+func TestAGetTellsACopyThatWasSavedAnewFromAnOverwrite(t *testing.T) {
+	a, b := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion)
+	carry := func(value string) memory.Record {
+		pass(time.Minute, a, b)
+		a.ok("ana", put("notes/1", value, forever))
+		b.takes(a.file(), "saved")
+		return records(b.ok("ana", on(wire.Get, "notes/1")))[0]
+	}
+	seen := carry("1")
+	if now := carry("2"); now.First != seen.Revision {
+		t.Errorf("an overwrite of revision %d began with %d", seen.Revision, now.First)
+	}
+	b.ok("ana", touchFor("notes/1", ttl(time.Second)))
+	if now := carry("3"); now.First != now.Revision {
+		t.Errorf("a copy that was saved anew as revision %d began with %d", now.Revision, now.First)
+	}
+}

@@ -241,6 +241,12 @@ type hit struct {
 	score float64
 }
 
+// mayPassForOverwrite reports whether an earlier record of its name can have had its created_at, which an import keeps.
+func (h *hit) mayPassForOverwrite() bool {
+	header := h.Header()
+	return header.CreatedAt != header.UpdatedAt || h.MovedAt() != 0
+}
+
 // mended reports whether the reply may hold what store version 4 adds. A rehearsal must count the same bytes in every binary.
 func (r *reading) mended() bool {
 	return !r.rehearsal && min(r.binary, r.req.Lease.Versions.Store) >= memory.MendedVersion
@@ -255,7 +261,7 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	// Where shards do not renew, a gateway touches, and must not take a policy's deadline for the record's.
 	withOwnDeadline := mended && !r.strict()
 	derived := mended && len(ancestors) == 0 && h.Derived()
-	withFirst := mended && op.Kind == wire.List && h.First() != h.Revision()
+	withFirst := mended && (op.Kind == wire.List && h.First() != h.Revision() || op.Kind == wire.Get && r.strict() && h.mayPassForOverwrite())
 	plain := !withOwnDeadline && !derived && !withFirst && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name()
 	if encoded := h.Encoded(); encoded != nil && plain {
 		result.Records.AddEncoded(encoded)

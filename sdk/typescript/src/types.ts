@@ -139,7 +139,7 @@ export interface Memory<V = unknown> {
   ancestors?: Name[];
   /** Set if it has ancestors, shown or not. */
   derived?: true;
-  /** Set by a list, if it has been rewritten. */
+  /** Set by a list if it has been rewritten, and by a get also if it was imported or re-keyed. */
   firstRevision?: number;
 }
 

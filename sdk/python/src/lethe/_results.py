@@ -34,7 +34,7 @@ class Memory:
     derived: bool = False
     """Whether it has ancestors, shown or not."""
     first_revision: int | None = None
-    """Set by a list, if it has been rewritten."""
+    """Set by a list if it has been rewritten, and by a get also if it was imported or re-keyed."""
 
 
 @dataclass(slots=True)
