@@ -17,6 +17,3 @@ That was still worse than the bug, so the gets are taken out. A fix needs pages 
 
 **Tests.** `test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others` and `test_langmem_keeps_its_merge_into_an_item_that_is_made_plain` are expected to fail.
 `test_a_run_saves_a_hit_that_another_has_changed` and `test_a_search_of_derived_items_in_a_run_is_one_request` pass. All but LangMem's have twins in `runs.test.js`.
-
-**Also open.** A later tester showed that the put's second attempt has no `if_revision`. So an item that is made plain or saved anew between the check and that attempt leaves the copy without a source.
-Sending the check's revision or ancestors should mend it, and has not been tried. `test_a_copy_of_a_hit_goes_with_its_source_though_the_item_is_made_plain_meanwhile` is expected to fail.

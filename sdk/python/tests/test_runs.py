@@ -36,6 +36,10 @@ from langmem import ReflectionExecutor, create_memory_store_manager
 from lethe import Lethe, NameRetiredError, Put, StaleEpochError
 from lethe.langgraph import LetheStore
 
+# The symptoms of open bugs. Any other failure of their tests is a real one.
+NOT_REFUSED = pytest.RaisesExc(pytest.fail.Exception, match="DID NOT RAISE")
+OUTLIVES = pytest.RaisesExc(AssertionError, match="^the copy outlives its source")
+
 
 @pytest.fixture(params=["endpoint", "endpoint_at_floor_2"])
 def store(request):
@@ -309,7 +313,7 @@ def test_whoever_takes_its_chunks_is_outside_a_runnables_run(store, home, owner)
     assert keys(store, home) == ["back"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="such a class starts no LangChain run")
+@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="such a class starts no LangChain run")
 @pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
 def test_a_runnable_of_a_programs_own_class_is_a_run(store, home, owner, method):
     def call(*nodes):
@@ -638,13 +642,18 @@ def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, own
 
 
 @pytest.fixture(scope="module")
-def moving(tmp_path_factory):
-    """Gives a store in which the namespaces "old" and "new" are one."""
+def moving_endpoint(tmp_path_factory):
+    """Of a cluster in which the namespaces "old" and "new" are one."""
     with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1") as cluster:
         names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
         migrate(cluster.endpoints[0], "start", "move", "--version=4", *names)
-        with LetheStore(cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}) as store:
-            yield store
+        yield cluster.endpoints[0]
+
+
+@pytest.fixture
+def moving(moving_endpoint):
+    with LetheStore(moving_endpoint, owner="{owner}", ttl={"default_ttl": 5}) as store:
+        yield store
 
 
 @pytest.mark.parametrize("deleted", ["old", "new"])
@@ -826,34 +835,81 @@ def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, owne
         found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
         assert [item.value for item in found] == [{"n": 1}]
         rederive(store, owner)
-        with pytest.raises(StaleEpochError):  # the copy would have no sources
+        try:
             store.put(home, "fact", {"n": 3})
+        except StaleEpochError:
+            return {"n": 0}, []
+        return {"n": 3}, ["1"]
 
-    chain(node).invoke({})
-    assert store.get(home, "fact").value == {"n": 0}
+    expected = RunnableLambda(lambda _: node()).invoke({})
+    assert (store.get(home, "fact").value, ancestors(store, owner)) == expected
 
 
+@pytest.fixture
+def slow(store, proxy, request):
+    """Gives the store's like behind the proxy."""
+    proxy.target = request.getfixturevalue(request.node.callspec.params["store"]).removeprefix("http://")
+    with LetheStore(Lethe(proxy.url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5}) as slow:
+        yield slow
+
+
+@pytest.mark.parametrize("read", ["get", "search"])
+@pytest.mark.parametrize("anew", [False, True], ids=["made plain", "saved anew"])
 @pytest.mark.parametrize("erased", [False, True])
-def test_a_copy_goes_with_its_source_though_its_item_is_saved_anew_at_the_last_moment(
-    store, home, owner, source, proxy, request, erased
+def test_a_copy_goes_with_its_source_though_its_item_loses_it_at_the_last_moment(
+    store, slow, home, owner, source, proxy, read, anew, erased
 ):
     def overtake():
-        expire(store, owner, "fact")
+        if anew:
+            expire(store, owner, "fact")
         rederive(store, owner)
         if erased:
             store.client.erase_key(*source)
 
     def node():
-        slow.get(home, "fact")
+        READS[read](slow, home)
         elsewhere(store.put, home, "fact", {"n": 0})
         before(proxy, [b'"get"'], lambda: None, [b'"put"'], overtake)  # the put that follows the get
         with pytest.raises(StaleEpochError) if erased else contextlib.nullcontext():
             slow.put(home, "fact", {"n": 2})
 
-    proxy.target = request.getfixturevalue(request.node.callspec.params["store"]).removeprefix("http://")
-    with LetheStore(Lethe(proxy.url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5}) as slow:
-        chain(node).invoke({})
+    chain(node).invoke({})
     assert (store.get(home, "fact").value, ancestors(store, owner)) == (({"n": 0}, []) if erased else ({"n": 2}, ["1"]))
+
+
+@pytest.mark.parametrize("read", ["get", "search"])
+def test_no_batch_deletes_a_source_that_comes_and_goes_and_saves_its_copy(store, slow, home, owner, proxy, read):
+    def node():
+        READS[read](slow, home)
+        rederive(store, owner)
+        before(proxy, [b'"get"'], lambda: rederive(store, owner, "a"), [b'"put"'], lambda: rederive(store, owner))
+        slow.batch([PutOp(home, "a", None), PutOp(home, "fact", {"n": 2})])
+
+    rederive(store, owner, "a")
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
+    assert store.get(home, "fact").value == {"n": 0}
+
+
+@pytest.mark.parametrize("read", ["get", "search"])
+@pytest.mark.parametrize(("deletes", "changes"), [(1000, 0), (0, 1000), (20, 20)])
+def test_a_changed_item_is_saved_though_others_write_before_each_attempt(
+    watched, other, owner, proxy, read, deletes, changes
+):
+    def change():
+        other.put(owner, STORED, "fact", {}, ttl=60, keep_sources=True)
+
+    def overtake(attempt=0):
+        if attempt < deletes:
+            other.erase_key(owner, STORED, "absent")
+        if attempt < changes:
+            change()
+        before(proxy, [b'"put"'], lambda: overtake(attempt + 1))
+
+    home = "memories", owner
+    chain(lambda: READS[read](watched, home), change, overtake, lambda: watched.put(home, "fact", {"n": 2})).invoke({})
+    proxy.faults.clear()
+    assert (watched.get(home, "fact").value, ancestors(watched, owner)) == ({"n": 2}, ["a"])
 
 
 @pytest.fixture
@@ -886,7 +942,7 @@ def test_a_run_saves_a_hit_that_another_has_changed(store, home, owner, source, 
     assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 3}, ["1"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a search shows no ancestors")
+@pytest.mark.xfail(strict=True, raises=OUTLIVES, reason="a search shows no ancestors")
 @pytest.mark.parametrize("read", SEARCHES.values(), ids=SEARCHES)
 def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others(store, home, owner, source, read):
     def node():
@@ -896,26 +952,39 @@ def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others(s
 
     chain(node).invoke({})
     store.client.erase_key(*source)
+    assert not store.get(home, "fact"), "the copy outlives its source"
     assert keys(store, home) == ["a", "b"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its second attempt has no if_revision")
-def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_is_made_plain_meanwhile(
-    store, home, owner, source, proxy, request
-):
-    def node():
-        slow.search(home)
-        elsewhere(store.put, home, "fact", {"n": 0})
-        before(proxy, [b'"get"'], lambda: None, [b'"put"'], lambda: rederive(store, owner))
-        with contextlib.suppress(StaleEpochError):
-            slow.put(home, "fact", {"n": 2})
+@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="a source is known only by its name")
+def test_no_copy_is_saved_once_its_source_is_erased_though_the_item_has_another_of_that_name(store, home, owner):
+    def replace_source():
+        rederive(store, owner)
+        store.client.erase_key(owner, STORED, "a")
+        store.client.put(owner, STORED, "a", {"text": "coffee"}, ttl=60)
+        rederive(store, owner, "a")
 
-    proxy.target = request.getfixturevalue(request.node.callspec.params["store"]).removeprefix("http://")
-    with LetheStore(Lethe(proxy.url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5}) as slow:
+    rederive(store, owner, "a")
+    with pytest.raises(StaleEpochError):
+        chain(lambda: store.get(home, "fact"), replace_source, lambda: store.put(home, "fact", {"n": 2})).invoke({})
+
+
+@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="a source is known only by its name")
+def test_no_batch_deletes_a_source_under_its_other_name_and_saves_its_copy(moving_endpoint, moving, owner, proxy):
+    def save(*sources):
+        moving.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=sources)
+
+    def node():
+        slow.get((owner, "old"), "fact")
+        save(source)
+        before(proxy, [b'"get"'], lambda: None, [b'"put"'], save)
+        slow.batch([PutOp((owner, "new"), "a", None), PutOp((owner, "old"), "fact", {"n": 2})])
+
+    moving.put((owner, "old"), "a", {})
+    save(source := (["{owner}", "old"], "a"))
+    proxy.target = moving_endpoint.removeprefix("http://")
+    with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as slow, pytest.raises(StaleEpochError):
         chain(node).invoke({})
-    store.client.erase_key(*source)
-    found = store.get(home, "fact")
-    assert found is None or found.value != {"n": 2}
 
 
 class Merger(Extractor):
@@ -1082,7 +1151,7 @@ def test_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one(moving,
     chain(*with_many_facts(moving, owner), lambda: moving.put((owner,), "summary", {})).invoke({})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a put may name only 1,024 of the items that were read")
+@pytest.mark.xfail(strict=True, raises=OUTLIVES, reason="a put may name only 1,024 of the items that were read")
 def test_a_run_that_holds_too_many_derived_items_to_name_keeps_the_sources_of_each(moving, owner):
     def make_plain():
         moving.client.put(owner, ["{owner}", "old"], "a7", {}, ttl=60)
@@ -1091,7 +1160,7 @@ def test_a_run_that_holds_too_many_derived_items_to_name_keeps_the_sources_of_ea
     with contextlib.suppress(StaleEpochError):
         chain(read, make_plain, lambda: moving.put((owner, "new"), "a7", {"copy": True})).invoke({})
     erase()
-    assert not moving.search((owner, "new"), filter={"copy": True})
+    assert not moving.search((owner, "new"), filter={"copy": True}), "the copy outlives its source"
 
 
 @pytest.mark.xfail(

@@ -67,6 +67,13 @@ async function expire(lethe, name) {
   while ((await lethe.get(name)).memory);
 }
 
+/** For a put that the guard may refuse. */
+const succeeds = (put) =>
+  put.then(
+    () => true,
+    (error) => (assert.ok(error instanceof StaleEpochError, error), false),
+  );
+
 const pass = (forward) => forward();
 
 /** Each step acts before the next request with its words. Requests cannot be counted, as a reply may lapse. */
@@ -387,17 +394,18 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const item = (key) => ({ owner, namespace: ["memories", "{owner}"], key, value: {}, ttlSeconds: 60 });
     await lethe.put({ ...item(), ...source });
     await lethe.put({ ...item("b"), derivedFrom: [source] });
+    let saved;
     const node = async (given) => {
       await read(given);
       await lethe.put(item("b"));
-      await assert.rejects(given.put(home, "b", {}), StaleEpochError);
+      saved = await succeeds(given.put(home, "b", {}));
       await given.delete(home, "a");
       await lethe.put({ ...item("a"), derivedFrom: [source] });
       await given.put(home, "a", { changed: true });
     };
     await chain([node], { store }).invoke({});
     await lethe.eraseKey({ owner, ...source });
-    await holds("b");
+    await (saved ? holds() : holds("b"));
   });
 
   /** Their item "fact" is derived from a turn. */
@@ -411,10 +419,16 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     return {
       ...user,
       fact: { owner, ...named("fact") },
+      change: () => lethe.put({ owner, ...named("fact"), value: {}, ttlSeconds: 60, keepSources: true }),
       saveTurn: () => save(turn),
       eraseTurn: () => lethe.eraseKey({ owner, ...turn }),
       rederive: (...sources) => save(named("fact"), sources.map(named)),
       ancestors: async () => keys((await lethe.get({ owner, ...named("fact") })).memory.ancestors ?? []).sort(),
+      /** Once it was made plain, it is a run's copy with its source, or else is untouched. */
+      async holdsCopyIf(saved) {
+        const { value, ancestors = [] } = (await lethe.get({ owner, ...named("fact") })).memory;
+        assert.deepEqual([value, keys(ancestors)], saved ? [{}, ["1"]] : [{ tea: 0 }, []]);
+      },
     };
   }
 
@@ -425,20 +439,19 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       store.batch([{ namespacePrefix: home }, { namespace: home, key: "a", value: {} }]),
   };
   for (const [name, search] of Object.entries(searches)) {
-    test(`floor ${floor}: a run saves a hit of a ${name} that another has changed, but not made plain`, async () => {
-      const { home, fact, rederive, ancestors } = await withFact();
-      const change = () => lethe.put({ ...fact, value: {}, ttlSeconds: 60, keepSources: true });
+    test(`floor ${floor}: a run saves a hit of a ${name} that another has changed, but never without its source`, async () => {
+      const { home, change, rederive, ancestors, holdsCopyIf } = await withFact();
       const [read, copy] = [() => search(home), () => store.put(home, "fact", {})];
       await chain([read, change, copy, change, copy]).invoke({});
       assert.deepEqual(await ancestors(), ["1"]);
-      await assert.rejects(chain([read, () => rederive(), copy]).invoke({}), StaleEpochError);
+      await holdsCopyIf(await succeeds(chain([read, () => rederive(), copy]).invoke({})));
     });
 
-    openBug("a copy of a hit goes with its source though the item was given others", /deep-equal/, async () => {
-      const { home, rederive, eraseTurn, holds } = await withFact();
+    openBug("a copy of a hit goes with its source though the item was given others", /outlives/, async () => {
+      const { home, rederive, eraseTurn } = await withFact();
       await chain([() => search(home), () => rederive("a"), () => store.put(home, "fact", {})]).invoke({});
       await eraseTurn();
-      await holds("a", "b");
+      assert.equal(await store.get(home, "fact"), null, "the copy outlives its source");
     });
   }
 
@@ -502,39 +515,71 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   });
 
   test(`floor ${floor}: a search beside a put of its derived item comes first`, async () => {
-    const { home, rederive, ancestors } = await withFact();
+    const { home, rederive, holdsCopyIf } = await withFact();
     const put = { namespace: home, key: "fact", value: {} };
     async function node() {
       const [found] = await store.batch([{ namespacePrefix: home, filter: { tea: 0 } }, put]);
       assert.deepEqual(keys(found), ["fact"]);
       await rederive();
-      await assert.rejects(store.batch([put]), StaleEpochError); // the copy would have no sources
+      await holdsCopyIf(await succeeds(store.batch([put])));
     }
     await chain([node]).invoke({});
-    assert.deepEqual(await ancestors(), []);
   });
 
-  test(`floor ${floor}: a copy goes with its source though its item is saved anew at the last moment`, async (t) => {
-    const gate = await proxyThatActs(t, endpoint);
-    const slow = storeOn(new Lethe({ endpoint: gate.url, version: 2 }));
-    for (const erased of [false, true]) {
-      const { home, fact, rederive, eraseTurn, ancestors } = await withFact();
-      async function overtake() {
-        await expire(lethe, fact);
-        await rederive();
-        if (erased) await eraseTurn();
-      }
-      async function node() {
-        await slow.get(home, "fact");
-        await lethe.put({ ...fact, value: {}, ttlSeconds: 60, keepSources: true });
-        gate.before([['"get"'], () => {}], [['"put"'], overtake]); // the put that follows the get
-        await slow.put(home, "fact", { n: 2 });
-      }
-      const run = chain([node]).invoke({});
-      await (erased ? assert.rejects(run, StaleEpochError) : run);
-      assert.deepEqual(await ancestors(), erased ? [] : ["1"]);
+  for (const name of ["get", "search"]) {
+    const read = (slow, home) => (name === "get" ? slow.get(home, "fact") : slow.search(home));
+
+    async function slowly(t) {
+      const { url, before } = await proxyThatActs(t, endpoint);
+      return { slow: storeOn(new Lethe({ endpoint: url, version: 2 })), before };
     }
-  });
+
+    test(`floor ${floor}: a copy from a ${name} goes with a source that is lost at the last moment`, async (t) => {
+      const { slow, before } = await slowly(t);
+      for (const [anew, erased] of [[], [true], [false, true], [true, true]]) {
+        const { home, fact, change, rederive, eraseTurn, ancestors } = await withFact();
+        async function overtake() {
+          if (anew) await expire(lethe, fact);
+          await rederive();
+          if (erased) await eraseTurn();
+        }
+        const act = () => before([['"get"'], () => {}], [['"put"'], overtake]); // the put that follows the get
+        const run = chain([() => read(slow, home), change, act, () => slow.put(home, "fact", { n: 2 })]).invoke({});
+        await (erased ? assert.rejects(run, StaleEpochError) : run);
+        assert.deepEqual(await ancestors(), erased ? [] : ["1"]);
+      }
+    });
+
+    test(`floor ${floor}: no batch after a ${name} deletes a source that comes and goes, and saves its copy`, async (t) => {
+      const [{ slow, before }, { home, rederive }] = [await slowly(t), await withFact()];
+      const operations = Object.entries({ a: null, fact: {} }).map(([key, value]) => ({ namespace: home, key, value }));
+      const act = () => before([['"get"'], () => rederive("a")], [['"put"'], () => rederive()]);
+      await rederive("a");
+      const nodes = [() => read(slow, home), () => rederive(), act, () => slow.batch(operations)];
+      await assert.rejects(chain(nodes).invoke({}), StaleEpochError);
+      assert.deepEqual((await store.get(home, "fact")).value, { tea: 0 });
+    });
+
+    test(`floor ${floor}: a changed item from a ${name} is saved though others write before each attempt`, async (t) => {
+      for (const [deletes, changes] of [
+        [1000, 0],
+        [0, 1000],
+        [20, 20],
+      ]) {
+        if (floor === "2" && deletes) continue; // there any erase fails the attempt
+        const [{ slow, before }, { home, fact, change, ancestors }] = [await slowly(t), await withFact()];
+        async function overtake(attempt) {
+          if (attempt < deletes) await lethe.eraseKey({ ...fact, key: "absent" });
+          if (attempt < changes) await change();
+          before([['"put"'], () => overtake(attempt + 1)]);
+        }
+        await chain([() => read(slow, home), change, () => overtake(0), () => slow.put(home, "fact", { n: 2 })]).invoke(
+          {},
+        );
+        assert.deepEqual([(await store.get(home, "fact")).value, await ancestors()], [{ n: 2 }, ["1"]]);
+      }
+    });
+  }
 
   test(`floor ${floor}: a search of derived items in a run is one request`, async (t) => {
     const [{ url, seen }, { home }] = [await proxy(t, endpoint), await withFact()];
@@ -742,6 +787,18 @@ test("a copy under its other name has the sources that were read", async () => {
     ];
     const run = chain([() => store.get(at("old"), "fact 0"), ...meanwhile, copy]).invoke({});
     await (erased ? assert.rejects(run, StaleEpochError) : run);
+    await erase();
+    assert.equal(await copies(), 0);
+  }
+});
+
+test("a hit's copy under its other name goes with its source", async () => {
+  for (const meanwhile of ["nothing", "changed", "made plain"]) {
+    const { read, save, erase, copy, copies } = await movingUser(0, 1);
+    const act = () => meanwhile !== "nothing" && save("fact 0", ...(meanwhile === "changed" ? ["fact 0"] : []));
+    const saved = await succeeds(chain([read, act, copy]).invoke({}));
+    assert.ok(saved || meanwhile === "made plain");
+    assert.equal(await copies(), Number(saved));
     await erase();
     assert.equal(await copies(), 0);
   }

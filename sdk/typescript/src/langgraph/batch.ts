@@ -19,7 +19,7 @@ import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
 const MAX_ROUNDS = 4;
-const MAX_CATCH_UPS = 16;
+const MAX_CATCH_UPS = 64;
 const GONE = "a derived item has gone, or a source of it may have; delete the item first to start it afresh";
 
 export interface Settings {
@@ -185,8 +185,11 @@ export class Batch {
           if (this.guard.learnNames(owner, operations, error.message)) tries--;
           else ownerId = await this.#identify(owner, unguarded);
         } else if (!(error instanceof RevisionMismatchError)) throw error;
-        if (checkedAt !== undefined || error instanceof RevisionMismatchError)
-          checkedAt = await this.#checkCopies(owner, operations);
+        if (checkedAt !== undefined || error instanceof RevisionMismatchError) {
+          const epoch = await this.#checkCopies(owner, operations);
+          // If erases go on, try the revisions that it found.
+          checkedAt = checkedAt === undefined || checkedAt === epoch ? epoch : undefined;
+        }
         const next = this.guard.appliedTo(owner, ownerId, unguarded, checkedAt);
         if (conditionsOf(next) === conditionsOf(operations) || tries === MAX_CATCH_UPS) throw error;
       }
@@ -208,15 +211,14 @@ export class Batch {
   async #checkCopies(owner: string, operations: t.Operation[]): Promise<number | undefined> {
     const get = (names: t.Name[]) =>
       this.#send(names.map(({ namespace, key }) => ({ owner, op: { get: { namespace, key } } }))) as Promise<t.Found[]>;
-    const firstDelete = operations.findIndex((op) => "erase" in op);
-    const copies = operations.flatMap((op, i) =>
-      "put" in op && this.guard.copiesDerived(owner, op.put)
-        ? { put: op.put, deletes: firstDelete >= 0 && firstDelete < i }
-        : [],
-    );
+    const deletes: t.Name[] = [];
+    const copies = operations.flatMap((op) => {
+      if ("erase" in op) deletes.push(op.erase);
+      return "put" in op && this.guard.copiesDerived(owner, op.put) ? { put: op.put, deleted: [...deletes] } : [];
+    });
     const items = await get(copies.map(({ put }) => put));
-    const doubted = copies.flatMap(({ put, deletes }, i): Ancestor[] => {
-      const lost = this.guard.lostAncestors(owner, put, items[i]!, deletes);
+    const doubted = copies.flatMap(({ put, deleted }, i): Ancestor[] => {
+      const lost = this.guard.lostAncestors(owner, put, items[i]!, deleted);
       if (!lost) throw new StaleEpochError(GONE);
       return lost;
     });

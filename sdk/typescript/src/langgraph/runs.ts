@@ -65,13 +65,11 @@ function joined(item: Item, later: Item): Item {
 }
 
 /** A copy keeps its ancestors: it replaces the revision that has them, or else names them. They need not be live. */
-function holdTo(item: Item | undefined, put: t.Name, checkedAt?: number) {
+function holdTo(item: Item | undefined, checkedAt?: number) {
   if (!isDerived(item)) return {};
   if (checkedAt === undefined) return { ifRevision: item.revision };
   const ancestors = [...item.ancestors.values()].map(({ namespace, key }) => ({ namespace, key }));
-  // An untraced one gets those of the live item, which may have others by now.
-  const itself = item.untraced && { derivedFrom: [{ namespace: put.namespace, key: put.key }] };
-  return { ...itself, ...(ancestors.length > 0 && { ancestors, ifEpoch: checkedAt }) };
+  return { ancestors, ifEpoch: checkedAt };
 }
 
 /** What a run knows of one owner. */
@@ -237,7 +235,7 @@ export class Guard {
         ifSourcesEpoch: item?.readAt ?? (put.keepSources ? ofUnknown : undefined),
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...basis };
-      return { put: { ...put, ...epochs, ...holdTo(item, put, checkedAt), ...forAll } };
+      return { put: { ...put, ...epochs, ...holdTo(item, checkedAt), ...forAll } };
     });
   }
 
@@ -246,14 +244,17 @@ export class Guard {
   }
 
   /** Those that the item no longer has, and that an erase may have met. Null if no copy of it may be saved. */
-  lostAncestors(owner: string, put: PutOf, { memory, epoch }: t.Found, deletes: boolean): Ancestor[] | null {
+  lostAncestors(owner: string, put: PutOf, { memory, epoch }: t.Found, deleted: t.Name[]): Ancestor[] | null {
     const item = copiedBy(put, this.#owners.get(owner));
     if (!item) return [];
     if (!memory || !livesOnAs(item, memory)) return null;
-    if (item.ancestors.size === 0 && !memory.ancestors?.length) return null; // its copy would have no sources
-    const present = new Set(memory.ancestors?.map(nameOf));
+    const present = itemOf(memory, epoch).ancestors;
+    if (item.untraced) item.ancestors = new Map([...present, ...item.ancestors]); // for those that were not shown
+    if (item.ancestors.size === 0) return null; // its copy would have no sources
     const lost = [...item.ancestors].flatMap(([name, ancestor]) => (present.has(name) ? [] : ancestor));
-    if (lost.length > 0 && deletes) return null; // no condition counts the erases of its own batch
+    // No condition counts the erases of its own batch.
+    if (deleted.some((name) => lost.length > 0 || item.ancestors.has(nameOf(name)))) return null;
+    if (lost.length === 0) item.revision = memory.revision;
     return epoch > item.readAt ? lost : [];
   }
 

@@ -30,7 +30,7 @@ from ._templates import OWNER, Labels, Scope, Templates
 
 _MAX_LIMIT = 1000  # of a page, and of the operations in a batch
 _MAX_ROUNDS = 4
-_MAX_CATCH_UPS = 16
+_MAX_CATCH_UPS = 64
 _MAX_WAIT = 10  # seconds, for a delete whose task may have been cancelled
 _GONE = "a derived item has gone, or a source of it may have; delete the item first to start it afresh"
 
@@ -150,12 +150,13 @@ class Batch:
 
     def _check_copies(self, owner: str, ops: list[Operation]) -> Plan[int | None]:
         """Gives an epoch at which the derived items that are put were alive, and no ancestor that was read erased."""
-        first_delete = next((i for i, op in enumerate(ops) if isinstance(op, EraseKey)), len(ops))
+        deletes = {i: (tuple(op.namespace), op.key) for i, op in enumerate(ops) if isinstance(op, EraseKey)}
         puts = {i: op for i, op in enumerate(ops) if isinstance(op, Put) and self.guard.copies_derived(owner, op)}
         items = yield from self._send([(owner, Get(put.namespace, put.key)) for put in puts.values()])
         doubted: list[tuple[Source, int]] = []
         for (i, put), found in zip(puts.items(), items, strict=True):
-            if (lost := self.guard.lost_ancestors(owner, put, found, deletes=first_delete < i)) is None:
+            deleted = [name for place, name in deletes.items() if place < i]
+            if (lost := self.guard.lost_ancestors(owner, put, found, deleted)) is None:
                 raise StaleEpochError(_GONE)
             doubted += lost.items()
         ancestors = yield from self._send([(owner, Get(*name)) for name, _ in doubted])
@@ -192,7 +193,9 @@ class Batch:
                 elif isinstance(error, ConflictError):
                     owner_id = yield from self._identify(owner, ops)
                 if checked_at is not None or isinstance(error, RevisionMismatchError):
-                    checked_at = yield from self._check_copies(owner, guarded)
+                    last, checked_at = checked_at, (yield from self._check_copies(owner, guarded))
+                    if last not in (None, checked_at):  # erases go on, so try the revisions that it found
+                        checked_at = None
                 refused, tries = guarded, tries + 1
                 guarded = self.guard.applied_to(owner, owner_id, ops, checked_at)
                 if guarded == refused or tries == _MAX_CATCH_UPS:

@@ -74,10 +74,6 @@ class _Item:
             return put
         if checked_at is None:
             return replace(put, if_revision=self.revision)
-        if self.untraced:  # it gets those of the live item, which may have others by now
-            put = replace(put, derived_from=[(put.namespace, put.key)])
-        if not self.ancestors:
-            return put
         terms = {each.name: getattr(put, each.name) for each in fields(put)}
         return replace(_Copy(**terms), ancestors=tuple(self.ancestors), if_epoch=checked_at)
 
@@ -240,19 +236,23 @@ class Guard:
             item = self._owners[owner].copied_by(put)
             return bool(item and item.derived)
 
-    def lost_ancestors(self, owner: str, put: Put, found: Found, *, deletes: bool) -> dict[_Name, int] | None:
+    def lost_ancestors(self, owner: str, put: Put, found: Found, deleted: list[_Name]) -> dict[_Name, int] | None:
         """Those that the item no longer has, and that an erase may have met. None if no copy of it may be saved."""
         with self._lock:
             if not (item := self._owners[owner].copied_by(put)):
                 return {}
             if not found.memory or not item.lives_on_as(found.memory):
                 return None
-            if not (item.ancestors or found.memory.ancestors):  # its copy would have no sources
+            if item.untraced:  # the present ones stand in for those that were not shown
+                item.ancestors = dict.fromkeys(found.memory.ancestors, found.memory.revision) | item.ancestors
+            if not item.ancestors:  # its copy would have no sources
                 return None
             present = set(found.memory.ancestors)
             lost = {name: revision for name, revision in item.ancestors.items() if name not in present}
-            if lost and deletes:  # no condition counts the erases of its own batch
+            if any(lost or name in item.ancestors for name in deleted):  # no condition counts its own batch's erases
                 return None
+            if not lost:
+                item.revision = found.memory.revision
             return lost if found.epoch > item.read_at else {}
 
     # Below store floor 3 any erase fails if_owner_epoch. So the run moves its epoch past

@@ -1,0 +1,16 @@
+# A hit's copy was saved without a source that the item lost during the put
+
+**How it showed.** A tester of the last changes found it on real processes, in both SDKs. A run found a derived item by a search, and another client changed it. Between the put's check and its second attempt the item was made plain, or saved anew.
+The copy was saved with no source, and outlived its erase: 3 of 3 times if a proxy timed it, and 26 of 60 without.
+
+**Cause.** That attempt named only the item itself as its source, and had no condition.
+
+**Fix.** The run takes the ancestors that the check's get shows, and puts the hit like an item that it has got: with those, and the get's `if_epoch`.
+If erases keep failing that, it tries the get's revision in turn. Either is enough. It makes up to 64 attempts, where it made 16.
+
+**What failed.** With `if_epoch` alone, 32 runs that each deleted an item and put one of 5 hits had 10 of 298 puts refused. So had 8 of 363 after a get, as they could before.
+With both conditions in turn none was, but 5 of 259 if all put the same hit. Hence the 64.
+
+**Cost.** COST
+
+**Tests.** `test_a_copy_goes_with_its_source_though_its_item_loses_it_at_the_last_moment`, `test_a_changed_item_is_saved_though_others_write_before_each_attempt`, and their twins in `runs.test.js`.
