@@ -7,7 +7,7 @@ An item that was changed, and then expired and was saved anew just before the pu
 
 **Fix.** A run remembers each item's ancestors, from all its reads. Its put replaces the revision that has them. If the item has changed, the put names them as `ancestors`, beside the present ones, with the `if_epoch` of a get.
 If there has been an erase since the read, each ancestor that the item has lost must still be there, and older than the item. This needs nothing of the shard, so it works from floor 2.
-A search shows no ancestors, so its hits are put with themselves as a source, and refused if they have been made plain.
+A search shows no ancestors, so its hits are put with their present ones, and refused if they have been made plain.
 Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66 of about 100 looks found text without its source, at floors 2 to 4; now none did, and no put was refused. That was while searches still got their hits' sources.
 
 | Not chosen | Why |
@@ -19,10 +19,7 @@ Six runs changed one item for 5 s beside an extractor. With the old SDK 42 to 66
 
 **Cost.** A copy is refused after any erase if its item has lost a source that has expired or been rewritten.
 
-**Limit.** A source is known by its name. If the item loses one, which is then erased, saved anew and given to the item again, the copy passes. So can one whose own batch deletes a source that the item loses just before the put.
-
-**Open.** LangMem sends its deletes and its put as separate calls, side by side, and its `invoke` drops their errors. So a merge is still lost where the put must be refused, as for an item that has expired.
-Saving that copy with its ancestors would also bring back an item that another has deleted: once the run's own deletes have moved the epoch, it cannot tell the two apart. `test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires` is expected to fail.
+**Open.** [A source is known only by its name](source-known-only-by-its-name.md).
 
 The put names the ancestors as they were read, so it gets `name_retired` if a re-key of theirs has been committed or rolled back since. A tester of the run guard found that this fix brought it; undoing the fix would bring erased text back.
 Naming only the lost ancestors would miss one that is lost just before the put. Taking the new name from the refusal was not tried. `test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired` is expected to fail.

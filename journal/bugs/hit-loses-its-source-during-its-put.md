@@ -11,6 +11,7 @@ If erases keep failing that, it tries the get's revision in turn. Either is enou
 **What failed.** With `if_epoch` alone, 32 runs that each deleted an item and put one of 5 hits had 10 of 298 puts refused. So had 8 of 363 after a get, as they could before.
 With both conditions in turn none was, but 5 of 259 if all put the same hit. Hence the 64.
 
-**Cost.** COST
+**Cost.** In that worst case, 32 runs on one hit for 4 s, 108 to 155 puts were saved where 246 to 349 had been, and the slowest took 4 s. None was refused (three runs each, in turn).
+Eight runs on 40 hits saved 176 to 207, where they had saved 193 to 201. A put still gives up if an erase or a change, in turn, overtakes each of its attempts.
 
 **Tests.** `test_a_copy_goes_with_its_source_though_its_item_loses_it_at_the_last_moment`, `test_a_changed_item_is_saved_though_others_write_before_each_attempt`, and their twins in `runs.test.js`.

@@ -1,7 +1,7 @@
 # A run's copy of a search's hit loses the sources that it had
 
 **How it showed.** It is what is left of [a bug](copy-loses-the-sources-that-were-read.md) that a tester of the run guard found. A run finds a derived item by a search, another client gives it other sources, and the run's copy gets only those.
-If the item is made plain, the put is refused, and LangMem loses what it had merged into it.
+If the item is made plain, the put is refused, and LangMem's merge into it is not saved.
 
 **Cause.** A page says that a hit is derived, but not from what.
 

@@ -976,8 +976,8 @@ def test_no_batch_deletes_a_source_under_its_other_name_and_saves_its_copy(movin
 
     def node():
         slow.get((owner, "old"), "fact")
-        save(source)
-        before(proxy, [b'"get"'], lambda: None, [b'"put"'], save)
+        save()
+        before(proxy, [b'"get"'], lambda: save(source), [b'"put"'], save)
         slow.batch([PutOp((owner, "new"), "a", None), PutOp((owner, "old"), "fact", {"n": 2})])
 
     moving.put((owner, "old"), "a", {})
@@ -1006,8 +1006,8 @@ class Merger(Extractor):
         return ChatResult(generations=[ChatGeneration(message=AIMessage("", tool_calls=calls))])
 
 
-def merge_by_langmem(store, owner, meanwhile):
-    """Gives what is left of two items, of which the one that is kept is derived from a turn."""
+def merge_by_langmem(store, owner, meanwhile, call=lambda manager, talk: manager.invoke(talk)):
+    """Merges two items, of which the one that is kept is derived from a turn."""
 
     def save(key, **sources):
         store.client.put(owner, STORED, key, {"kind": "Memory", "content": {"content": key}}, ttl=60, **sources)
@@ -1018,20 +1018,45 @@ def merge_by_langmem(store, owner, meanwhile):
     save("fact", derived_from=[(["chat"], "1")])
     model = Merger(home=home, meanwhile=[meanwhile])
     manager = create_memory_store_manager(model, namespace=home, store=store, enable_deletes=True)
-    manager.invoke({"messages": [{"role": "user", "content": "b fact"}]})
-    return [item.value.get("content", {}).get("content") for item in store.search(home)]
+    call(manager, {"messages": [{"role": "user", "content": "b fact"}]})
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LangMem deletes though its put is refused")
+def contents(store, owner):
+    return [item.value["content"]["content"] for item in store.search(("memories", owner)) if "content" in item.value]
+
+
+def in_a_job(manager, talk):
+    with ReflectionExecutor(manager, store=manager.store) as executor:
+        executor.submit(talk, config={"configurable": {}}).result()
+
+
+MANAGER_CALLS = {
+    "invoke": lambda manager, talk: manager.invoke(talk),
+    "ainvoke": lambda manager, talk: asyncio.run(manager.ainvoke(talk)),
+    "in a graph": lambda manager, talk: chain(lambda: manager.invoke(talk)).invoke({}),
+    "in a job": in_a_job,
+}
+
+
+@pytest.mark.parametrize("call", MANAGER_CALLS.values(), ids=MANAGER_CALLS)
+def test_langmem_merges_into_an_item_that_another_has_changed(store, owner, call):
+    merge_by_langmem(store, owner, lambda: elsewhere(store.put, ("memories", owner), "fact", {}), call)
+    assert (contents(store, owner), ancestors(store, owner)) == (["merged"], ["1"])
+
+
+@pytest.mark.parametrize("call", MANAGER_CALLS.values(), ids=MANAGER_CALLS)
+def test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires(store, owner, call):
+    with pytest.raises(StaleEpochError):
+        merge_by_langmem(store, owner, lambda: expire(store, owner, "fact"), call)
+    assert contents(store, owner) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="a search shows no ancestors")
 def test_langmem_keeps_its_merge_into_an_item_that_is_made_plain(store, owner):
-    assert merge_by_langmem(store, owner, lambda: rederive(store, owner)) == ["merged"]
+    merge_by_langmem(store, owner, lambda: rederive(store, owner))
+    assert contents(store, owner) == ["merged"]
     store.client.erase_key(owner, ["chat"], "1")
     assert keys(store, ("memories", owner)) == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="LangMem deletes though its put is refused")
-def test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires(store, owner):
-    assert merge_by_langmem(store, owner, lambda: expire(store, owner, "fact")) in (["b"], ["merged"])
 
 
 @pytest.mark.parametrize("reads_again", [False, True])

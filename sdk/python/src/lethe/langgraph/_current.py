@@ -19,6 +19,7 @@ from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
+from ._merges import deleting_last
 from ._runs import Run
 
 _JOBS_RUN = "__lethe_run"
@@ -117,5 +118,6 @@ with contextlib.suppress(ImportError):
     from langmem.knowledge.extraction import MemoryStoreManager  # type: ignore[import-untyped]
     from langmem.reflection import LocalReflectionExecutor  # type: ignore[import-untyped]
 
+    _wrap(MemoryStoreManager, deleting_last, "invoke", "ainvoke")
     _wrap(MemoryStoreManager, _as_one_run, "invoke", "ainvoke")
     _wrap(LocalReflectionExecutor, _giving_jobs_the_run, "submit")
