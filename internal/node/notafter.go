@@ -38,6 +38,7 @@ func (g *group) mayHavePassed(t memory.Time) bool {
 type loggedWrites struct {
 	byOwner  map[memory.Hash][]*write // by place, in log order
 	firstDue atomic.Int64             // no not-after time of theirs is earlier
+	shares   ownerTally
 }
 
 // inTime reports whether a write may be logged. It tells reads of the write before it looks
@@ -48,10 +49,14 @@ func (w *write) inTime() bool {
 	return !w.shard.mayHavePassed(w.NotAfter)
 }
 
-func (l *loggedWrites) add(w *write) { l.byOwner[w.place] = append(l.byOwner[w.place], w) }
+func (l *loggedWrites) add(w *write) {
+	l.byOwner[w.place] = append(l.byOwner[w.place], w)
+	*l.shares.of(w.place) += w.queueWeight()
+}
 
 // remove takes a write that is the first of its owner's.
 func (l *loggedWrites) remove(w *write) {
+	*l.shares.of(w.place) -= w.queueWeight()
 	writes := l.byOwner[w.place]
 	if writes[0], l.byOwner[w.place] = nil, writes[1:]; len(writes) == 1 {
 		delete(l.byOwner, w.place)

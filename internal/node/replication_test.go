@@ -2,6 +2,7 @@ package node_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -10,7 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -18,11 +18,15 @@ import (
 func (c *cluster) heavyWrite() []byte {
 	defer func(owner string) { c.owner = owner }(c.owner)
 	c.owner = fmt.Sprint("writer", c.requests%200)
+	return c.request(heavyBatch()...)
+}
+
+func heavyBatch() []wire.Op {
 	batch := make([]wire.Op, 512)
 	for i := range batch {
 		batch[i] = putOfSize(fmt.Sprint(i), 200)
 	}
-	return c.request(batch...)
+	return batch
 }
 
 func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
@@ -70,24 +74,42 @@ func TestABacklogOfTheMajorityRefusesOnlyNewPuts(t *testing.T) {
 }
 
 func TestOneOwnersBacklogRefusesNoOtherOwner(t *testing.T) {
-	if openbug.Reproduces(t, "behind in applying") {
-		return
-	}
 	c := newSmallCluster(t)
 	leader := c.members[0]
 	c.members[1].turnEvery, c.members[2].turnEvery = 500*time.Millisecond, 500*time.Millisecond
 	for round := range 100 {
 		c.owner = "noisy"
-		batch := make([]wire.Op, 512)
-		for i := range batch {
-			batch[i] = putOfSize(fmt.Sprint(i), 200)
-		}
-		leader.submit(c.request(batch...))
+		leader.submit(c.request(heavyBatch()...))
 		c.owner = fmt.Sprint("quiet", round)
 		resp := leader.submit(c.request(put("k", time.Hour)))
 		if c.wait(100 * time.Millisecond); resp.Err != nil {
 			t.Fatalf("a quiet owner's put gets %v", resp.Err)
 		}
+	}
+}
+
+func TestOtherOwnersAtMostDoubleOneOwnersBacklog(t *testing.T) {
+	c := newSmallCluster(t)
+	leader := c.members[0]
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool { return letter.Topic == wire.RaftTopic }
+	c.owner = "noisy"
+	leader.submit(c.request(heavyBatch()...))
+	leader.submit(c.request(heavyBatch()...))
+	c.wait(1200 * time.Millisecond)
+	if err := leader.refusalOf(c.request(put("k", time.Hour))); err == nil || !strings.Contains(err.Message, "behind in applying") {
+		t.Fatalf("the noisy owner's put gets %v", err)
+	}
+	quiet := make([]*wire.Response, 500)
+	for i := range quiet {
+		c.owner = fmt.Sprint("quiet", i)
+		quiet[i] = leader.submit(c.request(put("k", time.Hour)))
+	}
+	c.wait(0)
+	c.loses = nil
+	c.wait(5 * time.Second)
+	// The two batches weigh as much as some 200 small puts.
+	if saved := len(slices.DeleteFunc(quiet, func(r *wire.Response) bool { return r.Results == nil })); saved < 150 || saved > 250 {
+		t.Errorf("%d of the other owners' puts are saved", saved)
 	}
 }
 

@@ -25,7 +25,7 @@ type shardGroup struct {
 	preparation preparation
 	logged      loggedWrites
 	rewrites    [rewriteKinds]rewrites
-	puts        putTally
+	puts        ownerTally // all that it has logged as a leader
 
 	answering map[batchID]bool      // the batches that read and write, from their proposal to their answer
 	holds     map[memory.Hash]*hold // by the owner's place

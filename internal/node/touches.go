@@ -12,10 +12,10 @@ import (
 // A touch may copy a record of any size. So once a shard has more than a few in its log, the
 // leader weighs them by their records, and by how much later puts may have added to those.
 
-// putTally counts the bytes that a leader has logged in puts. Owners that share a count only weigh more.
-type putTally [256]int
+// An ownerTally counts bytes by owner. Owners that share a count only weigh more.
+type ownerTally [256]int
 
-func (t *putTally) of(place memory.Hash) *int { return &t[place[len(place)-1]] }
+func (t *ownerTally) of(place memory.Hash) *int { return &t[place[len(place)-1]] }
 
 func (req *request) putBytes() int {
 	if slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }) {

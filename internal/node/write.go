@@ -89,7 +89,7 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case w.previews(entry, now):
 	case w.awaitsTurn(now):
 	case w.held(entry, now):
-	case s.refusesForRoom(req, now):
+	case s.refusesForRoom(w, now):
 	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry, now):
 	case !w.inTime():
 		req.refuse(errMayBeLate)

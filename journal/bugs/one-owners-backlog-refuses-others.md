@@ -1,11 +1,14 @@
 # One owner's backlog had other owners' puts refused
 
-**Found by** the promise check, seed 4024, once. **This bug is open, and no fix has been tried.**
+**Found by** the promise check, seed 4024, once.
 
 **How it showed.** Beside a noisy owner, a rollback and a drain, on nodes of 96 MB that shared three cores, quiet owners' puts got `overloaded` for about 30 s.
 
-**Cause,** by reading. A leader refuses all puts once its oldest proposal has waited 1 s, whoever filled the queue. An owner's own limit begins only when the node is a quarter full.
+**Cause,** by reading and in the node tests' cluster. A leader refused all puts once its oldest proposal had waited 1 s, whoever filled the queue. An owner's own limit begins only when the node is a quarter full.
 
-**A lead.** Refuse the owners that hold much of the queue first, and the others at a longer one.
+**Fix.** The leader weighs its queue by owner (`node/admission.go`). A put is let in if one other owner would still hold over half of it. No entry changes.
 
-**Test.** `TestOneOwnersBacklogRefusesNoOtherOwner` is expected to fail.
+**Cost.** Beside one owner's backlog the queue can be twice as long. The node's bounds on requests are as they were, and at half of them all puts are refused as before.
+The others' puts still wait their turn in the log. Two owners who share a backlog evenly are plain overload. One quiet owner in 256 shares the noisy one's count, and is refused with it.
+
+**Tests.** `TestOneOwnersBacklogRefusesNoOtherOwner` and `TestOtherOwnersAtMostDoubleOneOwnersBacklog`. `TestABacklogOfTheMajorityRefusesOnlyNewPuts` shows that a backlog of many owners still refuses all.

@@ -29,13 +29,13 @@ func NewBudget(bytes int) *Budget {
 	return &Budget{bytes: bytes, cache: raftlog.Cache{Free: bytes}, windows: map[wire.NodeID]*window{}}
 }
 
-// entryWeight counts an entry for the work and the memory that it costs, however small it is.
-const entryWeight = 1 << 10
+// EntryWeight counts an entry for the work and the memory that it costs, however small it is.
+const EntryWeight = 1 << 10
 
 // weight returns that of the log's entries after one index, up to another.
 func (r *Replica) weight(after, through uint64) int {
 	entries, bytes := r.log.Size(after, through)
-	return bytes + entries*entryWeight
+	return bytes + entries*EntryWeight
 }
 
 // affords refuses an append while the disk is far behind, since Raft holds it until it is synced.
