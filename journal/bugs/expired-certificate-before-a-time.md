@@ -18,6 +18,10 @@ The released binary refused it everything.
 **What cannot be closed.** A certificate that expired after the node's last entry. Two peers with it who say that it is earlier look the same whether they lie or the node's
 clock is ahead, and in the second case the node must believe them. Nodes that lie are outside the fault model. `TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired` is expected to fail.
 
-**An option that failed.** To drop the map's mail and no more. A node with a wild clock and an empty disk then never got a time.
+**Options that failed.**
+
+- To drop the map's mail and no more. A node with a wild clock and an empty disk then never got a time.
+- To refuse in the handshake whatever has expired by the machine's clock alone. The marked test then passed, but on real processes one clock that was years ahead kept
+  the cluster from answering for the 90 s that `TestANodeWithAClockYearsAheadRejoinsAndAnExpiredOneDoesNot` waits.
 
 **Tests.** `internal/node/undated_test.go`, `TestALoneNodeKnowsFromItsStoreWhatHasExpired` and `TestWithoutATimeOnlyWhatHasSurelyExpiredIsRefused` in `internal/io/certs`.

@@ -21,12 +21,16 @@ see [the upgrade on a former directory or machine](upgrade-on-a-former-directory
 
 A rolling upgrade and a rollback, by themselves, cause neither.
 
-**What is left** is a former machine, at the address that the peer has for the node, if that peer ran a released binary when the node left. No fix exists.
+**What is left** is a former machine, at the address that the peer has for the node, if that peer ran a released binary when the node left. No fix lets an upgrade go on beside a node that is down.
 Take two histories under a released binary, in both of which node 2 is down while nodes 1 and 3 stay up.
 In one, nothing is written. In the other, node 3 moves to an empty machine and keeps its address, node 2 answers its rejoin and stops, and node 3 confirms a write with node 1, and moves back.
 A released binary stores nothing of a peer's directory, so the disks, witnesses and flags of nodes 2 and 3 are the same in both. Now those two are upgraded while node 1 is down.
 In the first history they must serve, since an upgrade may not need every node. In the second they must not. Nothing that they can read tells which it is.
 Only the check of a ticket protects such a node. `TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite` is expected to fail.
+
+**An attempt that was undone.** Every store without a generation rejoined at its upgrade, whatever its witness said: three lines in `openSyncer`. That test then passed.
+But two upgraded nodes of three served nothing while the third was down, so `TestStoresFromBeforeGenerationsServeAtOnce` and three more tests failed.
+Every upgrade would wait for all peers, as a reboot does. By reasoning it also leaves the loss where the former machine has a generation, and the peer still runs a released binary.
 
 **Tests.** `TestFormerDirectoryLosesNoWrite`, `TestARestartOfAnOlderBinaryCostsNoRejoinAtItsUpgrade` and `TestOtherWitnessesCountOnlyWhileAnOlderBinaryCanRun` in `internal/node`.
 `TestAWitnessThatAnOlderBinaryHasLeftIsVoid` in `internal/io/witness`.

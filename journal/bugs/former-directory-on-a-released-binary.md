@@ -21,6 +21,9 @@ Only a rejoin at every rollback would be safe, and then no node could be rolled 
 
 *The same machine,* if the node went to an empty directory, or the original ran again after it was copied. No count then tells its witness from another cluster's.
 
+**An attempt that failed.** A node ignored mail without a generation from a peer whose generation it knew, until that peer asked to rejoin. The marked test then passed.
+But a released binary with a good witness never asks, so a node that was rolled back on its own directory was ignored for good, and `TestTheLogSaysWhyANodeRejoinsAtItsUpgrade` failed.
+
 **Options not taken,** by reasoning.
 
 | Option | Why not |

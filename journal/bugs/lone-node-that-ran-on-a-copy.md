@@ -20,7 +20,10 @@ An older binary does not note where it ran, so a copy that the new binary last r
 | Was not of the original's last state | Each then has writes that the other lacks, so to refuse the original would lose the others. |
 
 A second tester showed that the note is heeded only in the start that voids the original's witness. So the original is served at another path, or after that start was killed.
-To heed it always would refuse every second trial from one saved copy at one address, which is ordinary use, and looks the same.
+
+**An attempt that failed.** To heed the note at every start. On real processes the original was then refused at another path. But so was a second trial from one saved copy,
+which is ordinary use and looks the same, and so was the return to the original on purpose (`TestALoneNodeRefusesTheOriginalOfACopyThatHasRun`).
+The marked test passed only because its reboot keeps the note. A real one empties the witness folder, so all of the table would stay.
 
 **Options not taken.** To refuse whenever the last witness does not fit would stop two clusters from taking turns at one address.
 To mark the original's witness from the copy, at any address, would stop an original that runs beside a staging copy.
