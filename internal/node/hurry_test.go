@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -105,6 +106,30 @@ func TestAShardThatCannotCatchUpRefusesOnlyNewPuts(t *testing.T) {
 	m.expectOnlyNewPutsRefused(earlier, "expired and erased")
 	c.expect("new", 0)
 	c.do(put("new", time.Hour))
+}
+
+// These puts add nothing to sweep, so to refuse them brings the purge no nearer.
+func TestASlowSweepRefusesLastingPutsOnlyBriefly(t *testing.T) {
+	if openbug.Reproduces(t, "puts are still refused") {
+		return
+	}
+	c := newCurrentCluster(t, 1, func(cfg *node.Config) { cfg.PurgeWithin, cfg.DigestEvery = 40*time.Second, time.Hour })
+	c.do(put("k", time.Hour))
+	c.putIndexed(300_000, 10*time.Second)
+	c.wait(9 * time.Second)
+	c.syncTakes = 2500 * time.Millisecond
+	refused := func() bool {
+		resp := c.members[0].submit(c.request(put("k", time.Hour)))
+		c.wait(node.TickEvery)
+		return resp.Err != nil && strings.Contains(resp.Err.Message, "expired and erased")
+	}
+	for end, since := c.now+time.Minute, c.now; c.now < end; {
+		if !refused() {
+			since = c.now
+		} else if c.now-since > 30*time.Second {
+			t.Fatal("puts are still refused after 30 s")
+		}
+	}
 }
 
 func (m *member) vitals() (v *node.Vitals) {
