@@ -94,8 +94,7 @@ func (s *shardGroup) owes(writer *shard.State, req *wire.Request) (owes bool) {
 		return false
 	}
 	if j.AwaitsParent() {
-		parent := (*n.shards.Load())[j.Parent.Shard]
-		if parent == nil || parent.journal().Stream != j.Stream || parent.journal().Last.Note < j.Parent.Note || parent.owes(writer, req) {
+		if parent := s.parentOf(j); parent == nil || parent.owes(writer, req) {
 			return true
 		}
 	}
@@ -104,6 +103,34 @@ func (s *shardGroup) owes(writer *shard.State, req *wire.Request) (owes bool) {
 		return err
 	}))
 	return owes || n.err != nil
+}
+
+// parentOf returns the shard that a journal was split off from, or nil if this node lacks its notes.
+func (s *shardGroup) parentOf(j backup.Journal) *shardGroup {
+	parent := (*s.node.shards.Load())[j.Parent.Shard]
+	if parent == nil || parent.journal().Stream != j.Stream || parent.journal().Last.Note < j.Parent.Note {
+		return nil
+	}
+	return parent
+}
+
+// indexOwed does a turn's work on the index that owes needs, and reports whether more is left.
+// A write that applied before then would have to wait for every note.
+func (s *shardGroup) indexOwed() (more bool) {
+	n, j := s.node, s.journal()
+	if j.Shipped >= j.Last.Note {
+		return false
+	}
+	if j.AwaitsParent() {
+		if parent := s.parentOf(j); parent != nil && parent.indexOwed() {
+			return true
+		}
+	}
+	n.stop(n.read(func(r kv.Reader) (err error) {
+		more, err = s.shipper.owed.CatchUp(r, s.state, j.Shipped)
+		return err
+	}))
+	return more
 }
 
 // awaitNote calls done once the target has a note of the journal of the stream,

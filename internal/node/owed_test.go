@@ -88,6 +88,57 @@ func TestADeadlineWaitsForNoEvidenceThatHasArrived(t *testing.T) {
 	}
 }
 
+// eraseManyKeys leaves more notes than a leader reads in one turn.
+func (c *cluster) eraseManyKeys() {
+	for batch := range 10 {
+		erases := make([]wire.Op, 500)
+		for i := range erases {
+			erases[i] = eraseKey(fmt.Sprint(batch, "-", i))
+		}
+		c.leader().submit(c.request(erases...))
+	}
+}
+
+func TestAPutWaitsOnlyForItsOwnEvidenceInALongBacklog(t *testing.T) {
+	for name, then := range map[string]func(*cluster){
+		"under the same leader": func(*cluster) {},
+		"under a new leader":    func(c *cluster) { c.leader().kill() },
+		"after a split":         func(c *cluster) { c.split() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+			target := c.setTarget()
+			c.do(put("k", time.Hour))
+			c.wait(time.Second)
+			target.down = true
+			c.eraseManyKeys()
+			c.confirms(eraseKey("k"))
+			if then(c); !c.confirms(put("other", time.Hour)) {
+				t.Error("a put of another record waits for the target")
+			}
+			if c.confirms(put("k", time.Hour)) {
+				t.Error("a restore would bring back the row from before, and the put is acknowledged")
+			}
+		})
+	}
+}
+
+func TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog(t *testing.T) {
+	if openbug.Reproduces(t, "another owner's list gets") {
+		return
+	}
+	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	target := c.setTarget()
+	c.do(put("k", time.Hour))
+	c.wait(time.Second)
+	target.down = true
+	c.eraseManyKeys()
+	c.confirms(shorten)
+	if code := c.codeOf("another", wire.Op{Kind: wire.List, Limit: 10}); code != "" {
+		t.Errorf("another owner's list gets %s", code)
+	}
+}
+
 func TestADeadlineWaitsForNoEvidenceThatTheLastLeaderHasJustSent(t *testing.T) {
 	if openbug.Reproduces(t, "a put waits") {
 		return

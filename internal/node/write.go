@@ -80,6 +80,8 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case s.refusesReach(req):
 	case present == 0:
 		req.refuse(s.node.clock.Refusal())
+	case !req.Erases() && s.indexOwed():
+		s.node.post(func(now time.Duration) { s.write(req, now) })
 	case req.Reads() && w.refusesReads():
 	case w.mayNotRun(entry):
 		w.log(w.proposeStandIn, entry, now)

@@ -15,4 +15,4 @@ and [a large owner](older-file-from-before-a-re-key.md). The last row was found 
 | A large owner's later file, imported twice, got `conflict` for lines that an erase covers. | The leader's search takes a known name only where the line must replace a live copy. | `TestALargeOwnerTakesALaterFileTwiceThoughItsRewritesWereSkipped` |
 
 **Cost.** The revivals that those parts kept out are open again; each takes a re-key at the source, and the three pages above have their tests.
-One field of notes and two keys of evidence are gone, none of them released. A long backlog of notes, as from a move of re-keyed owners during an outage, still holds up a new leader's first puts.
+One field of notes and two keys of evidence are gone, none of them released. A long backlog of notes, as from a move of re-keyed owners during an outage, is [a bug of its own](long-backlog-of-notes.md).

@@ -38,7 +38,7 @@ const (
 // Concerns reports whether a note after shipped, in the journal of s, bears on the
 // deadline of a record that a request wrote. The writer is s, or was split off from it.
 func (o *Owed) Concerns(r kv.Reader, s *State, shipped uint64, writer *State, req *wire.Request) (bool, error) {
-	if err := o.catchUp(r, s, shipped); err != nil {
+	if _, err := o.CatchUp(r, s, shipped); err != nil {
 		return false, err
 	}
 	whole := o.read >= s.work.Journal.Last.Note
@@ -57,7 +57,8 @@ func (o *Owed) Concerns(r kv.Reader, s *State, shipped uint64, writer *State, re
 	}), nil
 }
 
-func (o *Owed) catchUp(r kv.Reader, s *State, shipped uint64) error {
+// CatchUp indexes some of the notes after shipped, and reports whether another call would index more.
+func (o *Owed) CatchUp(r kv.Reader, s *State, shipped uint64) (more bool, err error) {
 	j := &s.work.Journal
 	if o.stream != j.Stream || shipped >= o.read {
 		*o = Owed{stream: j.Stream, shipped: shipped, read: shipped, scopes: map[memory.Hash]uint64{}}
@@ -71,11 +72,11 @@ func (o *Owed) catchUp(r kv.Reader, s *State, shipped uint64) error {
 	for end := min(j.Last.Note, o.read+owedPerCall); o.read < end && len(o.scopes) < maxOwed; o.read++ {
 		note, err := j.Note(r, o.read+1)
 		if err != nil {
-			return err
+			return false, err
 		}
 		o.add(o.read+1, note, s)
 	}
-	return nil
+	return o.read < j.Last.Note && len(o.scopes) < maxOwed, nil
 }
 
 func (o *Owed) add(number uint64, note backup.Note, s *State) {
