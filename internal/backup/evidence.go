@@ -86,8 +86,8 @@ func (j *journals) notes(after Position) (notes []Note, _ error) {
 	var wanted []uint64 // how many at the end of each are new
 	have := after.Note
 	for _, r := range runs {
-		if isCut && have >= end {
-			break
+		if have >= end && (isCut || r.first > have+1) {
+			break // beyond the mark, a listing may miss a run that was written meanwhile
 		}
 		if r.first > have+1 {
 			return nil, missing(have+1, r.first-1)

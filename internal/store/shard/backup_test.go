@@ -274,6 +274,38 @@ func TestAnyLossAtTheTargetIsRefusedByName(t *testing.T) {
 	k.restored().holds("ana", "a/4")
 }
 
+// A busyTarget is listed like a directory that is being written to: of two new objects it shows only the later.
+type busyTarget struct {
+	membucket.Bucket
+	writeNote func()
+}
+
+func (b busyTarget) List(prefix string) ([]string, error) {
+	if !strings.HasSuffix(prefix, "/notes/") {
+		return b.Bucket.List(prefix)
+	}
+	b.writeNote()
+	b.writeNote()
+	names, err := b.Bucket.List(prefix)
+	return slices.Delete(names, len(names)-2, len(names)-1), err
+}
+
+func TestNotesThatArriveDuringAListingAreNoGap(t *testing.T) {
+	k := newKept(t)
+	k.putAll("a/1", "a/2")
+	k.backUp()
+	k.ok("ana", on(wire.EraseKey, "a/1"))
+	k.ship()
+	plan, _, err := backup.NewPlan(busyTarget{k.target, func() {
+		k.ok("bo", wire.Op{Kind: wire.EraseOwner})
+		k.ship()
+	}}, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	must(k.load(plan, wire.Everywhere, math.MaxInt)).holds("ana", "a/2")
+}
+
 func TestAnEraseInARestoredClusterReachesTheOlderBackups(t *testing.T) {
 	k := newKept(t)
 	k.putAll("a/1", "a/2", "a/3")
