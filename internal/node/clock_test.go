@@ -1,12 +1,15 @@
 package node_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -299,5 +302,35 @@ func TestTwoClocksDelayNoRefusalForTheFloor(t *testing.T) {
 		if got := leader.begin(c.request(op))(); got != memory.NeedsFloor || c.now-sent > 200*time.Millisecond {
 			t.Errorf("a %v got %q after %v", op.Kind, got, c.now-sent)
 		}
+	}
+}
+
+func TestAShardsMajorityServesThoughNoThirdClockIsUp(t *testing.T) {
+	if openbug.Reproduces(t, "no majority of the node's peers agrees on the time") {
+		return
+	}
+	c := newCurrentCluster(t, 4, func(cfg *node.Config) { cfg.Shards = 8 })
+	c.wait(5 * time.Second)
+	shards := ask[wire.NodeReply](c.members[0], wire.NodeFrame, wire.NodeCall{Map: true}).Map.Shards
+	c.aimAt(shards[slices.IndexFunc(shards, func(s wire.Shard) bool {
+		return slices.Contains(s.Replicas, 1) && slices.Contains(s.Replicas, 2)
+	})].ID)
+	c.members[2].kill()
+	c.members[3].kill()
+	c.do(put("k", time.Hour))
+
+	var refusals []*memory.Error
+	c.members[0].restart()
+	c.members[1].restart()
+	c.wait(20 * time.Second)
+	for _, m := range c.members[:2] {
+		var resp wire.Response
+		if err := codec.Decode(m.exchange(c.request(get("k"))), &resp); err != nil {
+			t.Fatal(err)
+		}
+		refusals = append(refusals, resp.Err)
+	}
+	if !slices.Contains(refusals, nil) {
+		t.Errorf("neither node serves: %v", refusals)
 	}
 }

@@ -41,7 +41,7 @@ const (
 	leanRatio = driftRatio / 5
 )
 
-var errNoMajority = memory.Errorf(memory.Unavailable, "no majority of the node's peers agrees on the time; check their clocks")
+var errNoMajority = memory.Errorf(memory.Unavailable, "no majority of the node's peers agrees on the time; check that they are up, and then their clocks")
 
 type sample struct {
 	origin  memory.Time // that clock's reading when our elapsed clock read zero
