@@ -40,20 +40,24 @@ func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
 			api.PathSearch: &api.Search{Selection: selection, Query: "chat"},
 			api.PathBatch:  &api.Batch{Owner: diarist, Operations: []api.Operation{{Get: &get}, {Erase: &api.Erase{Namespace: hour.Namespace, Key: new("none")}}}},
 		} {
-			before, err := d.List(ctx, chat)
-			d.ok(before, err)
-			// On a starved machine a batch's reply may lapse, but it has renewed all the same.
-			if _, err := remote.Call[any](ctx, gateway, path, body); err != nil && !strings.Contains(err.Error(), "the batch was applied, but its reads lapsed") {
-				t.Fatal(err)
-			}
-			after, err := d.List(ctx, chat)
-			d.ok(after, err)
-			if was, is := before.Memories[0], after.Memories[0]; !is.ExpiresAt.After(was.ExpiresAt) || keepsRevision != (is.Revision == was.Revision) {
-				t.Errorf("%s took %+v to %+v", path, was, is)
-			}
-			if len(after.Memories) != 2 || !after.Memories[1].ExpiresAt.Equal(far.Lifetime.ExpiresAt) {
-				t.Fatalf("after %s, the records are %+v", path, after.Memories)
-			}
+			// On a starved machine a batch's reply may lapse. It has renewed all the same, and one must come in time.
+			devtest.Eventually(t, func() error {
+				before, err := d.List(ctx, chat)
+				d.ok(before, err)
+				_, lapse := remote.Call[any](ctx, gateway, path, body)
+				if lapse != nil && (path != api.PathBatch || !strings.Contains(lapse.Error(), "the batch was applied, but its reads lapsed")) {
+					t.Fatal(lapse)
+				}
+				after, err := d.List(ctx, chat)
+				d.ok(after, err)
+				if was, is := before.Memories[0], after.Memories[0]; !is.ExpiresAt.After(was.ExpiresAt) || keepsRevision != (is.Revision == was.Revision) {
+					t.Errorf("%s took %+v to %+v", path, was, is)
+				}
+				if len(after.Memories) != 2 || !after.Memories[1].ExpiresAt.Equal(far.Lifetime.ExpiresAt) {
+					t.Fatalf("after %s, the records are %+v", path, after.Memories)
+				}
+				return lapse
+			})
 		}
 	}
 

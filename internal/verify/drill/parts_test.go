@@ -66,10 +66,11 @@ func TestARenewalIsRecordedBeforeItIsSent(t *testing.T) {
 }
 
 func TestARenewalOfAKilledWorkerEndsWithIt(t *testing.T) {
-	begun := check.Call{Ops: []check.Op{{Kind: wire.Get, Renew: true}}, End: check.Never, Err: memory.OutcomeUnknown}
+	begun := check.Call{Ops: []check.Op{{Kind: wire.Get, Renew: true}}, Start: -1, End: check.Never, Err: memory.OutcomeUnknown}
 	l := ledger{clock: newClock()}
+	before := l.clock.now()
 	new(member).listen(bytes.NewReader(wire.JSON(news{Call: &begun})), &l)
-	if calls := l.close().Calls; len(calls) != 1 || calls[0].End > l.clock.now() || calls[0].Err == "" {
+	if calls := l.close().Calls; len(calls) != 1 || calls[0].End < before || calls[0].End > l.clock.now() || calls[0].Err == "" {
 		t.Errorf("the ledger has %+v", calls)
 	}
 }
