@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"time"
@@ -76,18 +77,67 @@ func TestASpareCopyOfAReadRenewsNothing(t *testing.T) {
 }
 
 func TestASpareCopyOfABatchRenewsNothingThatHasMovedIntoItsPage(t *testing.T) {
-	if openbug.Reproduces(t, "has renewed a record that no answer showed") {
-		return
-	}
 	c, anyone := newCluster(t, memory.MendedVersion), new(wire.Credential)
 	old := c.do(in("turns", put("old", time.Hour)))
 	c.do(in("turns", put("new", time.Hour)))
 	batch := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: 1, Renew: true}), put("log", time.Hour))
 	c.sendWith(anyone, batch)
 	c.do(in("turns", wire.Op{Kind: wire.EraseKey, Key: "new"}))
+	if page := c.sendWith(anyone, batch).Results[0]; page.Err == nil || page.Err.Code != memory.NotRepeatable || page.Records.Len() != 0 {
+		t.Errorf("the copy's read got %d records and %v", page.Records.Len(), page.Err)
+	}
+	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, in("turns", get("old")))))) != old.ExpiresAt {
+		t.Error("the copy has renewed a record that no answer showed")
+	}
+}
+
+func TestASpareCopyOfABatchRenewsNothingThoughItsPageWasEmpty(t *testing.T) {
+	if openbug.Reproduces(t, "has renewed a record that no answer showed") {
+		return
+	}
+	c, anyone := newCluster(t, memory.MendedVersion), new(wire.Credential)
+	old := c.do(in("turns", put("old", time.Hour)))
+	batch := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: 1, Offset: 1, Renew: true}), put("log", time.Hour))
+	c.sendWith(anyone, batch)
+	c.do(in("turns", put("new", time.Hour)))
 	c.sendWith(anyone, batch)
 	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, in("turns", get("old")))))) != old.ExpiresAt {
 		t.Error("the copy has renewed a record that no answer showed")
+	}
+}
+
+func TestARepeatEndsTheRenewalThatItsFirstAttemptBegan(t *testing.T) {
+	const records = 300 // which take two entries
+	c := newCluster(t, memory.MendedVersion)
+	for i := range records {
+		c.do(in("turns", put(fmt.Sprint(i), time.Hour)))
+	}
+	c.wait(time.Second)
+	batch := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: records, Renew: true}), put("log", time.Hour))
+	leader, due := c.awaitLead(), dawn.Add(c.now+time.Hour)
+	renewed := func(resp wire.Response) (count int) {
+		_ = resp.Results[0].Records.Each(func(record memory.Record) {
+			if record.ExpiresAt >= due {
+				count++
+			}
+		})
+		return count
+	}
+	renewedNow := func() int {
+		return renewed(c.sendWith(new(wire.Credential), c.keyed(2, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: records}))))
+	}
+	c.syncTakes = 100 * time.Millisecond
+	leader.submit(batch.Frame())
+	c.wait(150 * time.Millisecond)
+	leader.kill()
+	leader.start()
+	if count := renewedNow(); count == 0 || count == records {
+		t.Fatalf("the first attempt has renewed %d", count)
+	}
+	for range 2 {
+		if count := renewed(c.sendWith(new(wire.Credential), batch)); count != records || renewedNow() != records {
+			t.Errorf("a repeat shows %d as renewed", count)
+		}
 	}
 }
 

@@ -23,7 +23,13 @@ type renewBatch struct {
 	// Once is when a batch's writes applied, from store floor 4. A lifetime that has begun since
 	// is left alone, so that a further copy of the batch changes nothing.
 	Once memory.Time `json:"once,omitzero"`
+	// After the Last entry of any attempt at that Batch, a further one renews no record at all.
+	Batch memory.Hash `json:"batch,omitzero"`
+	Last  bool        `json:"last,omitzero"`
 }
+
+var errRenewedBefore = memory.Errorf(memory.NotRepeatable,
+	"the batch had been applied before, and this read now finds records that it did not renew then; read again to renew them")
 
 const renewRows = 256
 
@@ -40,24 +46,44 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 		outcome.Response = st.refusal(batch.Place, refusal)
 		return nil
 	}
+	finished, err := st.finishRenewal(batch)
+	if err != nil {
+		return err
+	}
 	v := st.edit()
 	o := v.Owner(batch.Place)
 	outcome.Response = &wire.Response{Results: make([]wire.Result, len(batch.Revisions))}
 	for i, revision := range batch.Revisions {
 		if row := o.Row(revision); row != nil {
 			if live, alive := o.Reap(row); alive {
-				outcome.Response.Results[i].ExpiresAt = batch.renew(live)
+				outcome.Response.Results[i] = batch.renew(live, finished)
 			}
 		}
 	}
 	return st.settle(v)
 }
 
-func (b *renewBatch) renew(live barrier.Live) (expiresAt memory.Time) {
-	if record := live.Header(); b.Once != 0 && max(record.UpdatedAt, live.RenewedAt()) >= b.Once {
-		return record.ExpiresAt
+// finishRenewal remembers a batch's last entry, and reports whether one had come before.
+func (st *step) finishRenewal(b *renewBatch) (before bool, _ error) {
+	if b.Once == 0 {
+		return false, nil
 	}
-	return live.Renew()
+	mark := &wire.Request{ID: st.rules.Hasher.Text(fmt.Sprintf("renewed:%s%d", b.Batch[:], int64(b.Once))), Fingerprint: 1}
+	m, err := st.recall(b.Place, mark)
+	if m == nil && err == nil && b.Last {
+		st.remember(mark, &wire.Response{Place: b.Place})
+	}
+	return m != nil, err
+}
+
+func (b *renewBatch) renew(live barrier.Live, finished bool) wire.Result {
+	switch record := live.Header(); {
+	case b.Once != 0 && max(record.UpdatedAt, live.RenewedAt()) >= b.Once:
+		return wire.Result{ExpiresAt: record.ExpiresAt}
+	case finished:
+		return wire.Result{Err: errRenewedBefore}
+	}
+	return wire.Result{ExpiresAt: live.Renew()}
 }
 
 // A Renewal takes one reply through the entries that renew its records.
@@ -66,6 +92,7 @@ type Renewal struct {
 	resp    *wire.Response
 	waiting []uint64
 	shown   map[uint64]memory.Time // each revision's deadline
+	refused map[uint64]*memory.Error
 
 	// Outrun says that a record of the reply expired before it could be renewed.
 	Outrun bool
@@ -74,7 +101,7 @@ type Renewal struct {
 // NewRenewal finds the records that a request has asked to renew. One that has no
 // deadline needs no entry.
 func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
-	r := &Renewal{req: req, resp: resp, shown: map[uint64]memory.Time{}}
+	r := &Renewal{req: req, resp: resp, shown: map[uint64]memory.Time{}, refused: map[uint64]*memory.Error{}}
 	for i := range resp.Results {
 		if !req.Ops[i].Renew {
 			continue
@@ -105,9 +132,9 @@ func (r *Renewal) Next() *wire.Entry {
 	if len(r.waiting) == 0 {
 		return nil
 	}
-	batch := renewBatch{r.req.Lease.Versions, r.req.NotAfter, r.resp.Place, r.waiting[:min(len(r.waiting), renewRows)], 0}
-	if r.req.Writes() {
-		batch.Once = r.resp.Now
+	batch := renewBatch{Versions: r.req.Lease.Versions, NotAfter: r.req.NotAfter, Place: r.resp.Place, Revisions: r.waiting[:min(len(r.waiting), renewRows)]}
+	if r.req.Writes() && r.resp.Now != 0 {
+		batch.Once, batch.Batch, batch.Last = r.resp.Now, r.req.ID, len(r.waiting) <= renewRows
 	}
 	return wire.JSONEntry(wire.RenewEntry, batch)
 }
@@ -118,6 +145,8 @@ func (r *Renewal) Applied(results []wire.Result, now memory.Time) {
 	for i, result := range results {
 		if revision := r.waiting[i]; result.ExpiresAt != 0 {
 			r.shown[revision] = result.ExpiresAt
+		} else if result.Err != nil {
+			r.refused[revision] = result.Err
 		} else if r.shown[revision] <= now {
 			r.Outrun = true
 		}
@@ -125,7 +154,7 @@ func (r *Renewal) Applied(results []wire.Result, now memory.Time) {
 	r.waiting = slices.Delete(r.waiting, 0, len(results))
 }
 
-// Response returns the reply with its records' new deadlines.
+// Response returns the reply with its records' new deadlines. A read fails if it would show one that was not renewed.
 func (r *Renewal) Response() *wire.Response {
 	for i := range r.resp.Results {
 		if result := &r.resp.Results[i]; r.req.Ops[i].Renew && len(r.shown) > 0 {
@@ -134,9 +163,12 @@ func (r *Renewal) Response() *wire.Response {
 				if deadline, ok := r.shown[record.Revision]; ok {
 					record.ExpiresAt = deadline
 				}
+				result.Err = cmp.Or(result.Err, r.refused[record.Revision])
 				renewed.Add(&record)
 			})
-			result.Records = renewed
+			if result.Records = renewed; result.Err != nil {
+				*result = wire.Result{Err: result.Err}
+			}
 		}
 	}
 	return r.resp
