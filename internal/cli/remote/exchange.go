@@ -2,6 +2,7 @@ package remote
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -51,7 +52,7 @@ func (g *Gateway) exchange(ctx context.Context, req Request, version memory.Vers
 	case err != nil:
 		return reply{}, g.unanswered(ctx, req, err)
 	}
-	date, _ := http.ParseTime(response.Header.Get("Date")) // zero if there is none
+	date, _ := http.ParseTime(cmp.Or(response.Header.Get(api.HeaderDate), response.Header.Get("Date"))) // older gateways have only the second
 	if response.StatusCode != http.StatusOK || response.Header.Get("Content-Type") != "application/json" {
 		var failure api.Failure
 		if json.Unmarshal(body, &failure) == nil && failure.Error != nil && failure.Error.Code != "" &&

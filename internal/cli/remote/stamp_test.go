@@ -13,9 +13,14 @@ import (
 )
 
 func TestARelayedWriteIsStampedOnTheClustersClock(t *testing.T) {
+	t.Run("beside a proxy's date", func(t *testing.T) { stampsByHeader(t, api.HeaderDate) })
+	t.Run("of an older gateway", func(t *testing.T) { stampsByHeader(t, "Date") })
+}
+
+func stampsByHeader(t *testing.T, header string) {
 	present, stamps := time.Date(2001, 2, 3, 4, 5, 6, 0, time.UTC), make(chan string, 1)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Date", present.Format(http.TimeFormat))
+		w.Header().Set(header, present.Format(http.TimeFormat))
 		w.Header().Set("Content-Type", "application/json")
 		if r.URL.Path == api.PathPut {
 			stamps <- r.Header.Get(api.HeaderNotAfter)

@@ -47,6 +47,7 @@ const (
 	HeaderValidFor       = "Lethe-Valid-For-Ms"
 	HeaderIdempotencyKey = "Idempotency-Key"
 	HeaderNotAfter       = "Lethe-Not-After"
+	HeaderDate           = "Lethe-Date"
 )
 
 // MaxBodyBytes limits a request's body, and so a line of an import.

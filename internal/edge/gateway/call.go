@@ -173,6 +173,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 				continue
 			}
 			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
+			g.date(w)
 		}
 		c.place.Release() // a slow reader keeps nobody out
 		c.room.share.Await(transferLimit)

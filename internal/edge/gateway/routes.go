@@ -162,7 +162,8 @@ func (g *gateway) readiness(w http.ResponseWriter, r *http.Request) error {
 func (g *gateway) date(w http.ResponseWriter) {
 	select {
 	case <-g.connected:
-		w.Header().Set("Date", g.client.Now().Format(http.TimeFormat))
+		date := []string{g.client.Now().Format(http.TimeFormat)}
+		w.Header()["Date"], w.Header()[api.HeaderDate] = date, date // a proxy may replace the first
 	default:
 	}
 }

@@ -7,6 +7,8 @@ import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from datetime import datetime
+from email.utils import formatdate
 
 import pytest
 from conftest import free_ports
@@ -21,6 +23,7 @@ from lethe import (
     OutcomeUnknownError,
     OverloadedError,
     Put,
+    RevisionMismatchError,
     UnavailableError,
     _results,
 )
@@ -229,6 +232,20 @@ def test_a_wrong_clock_does_not_stop_writes(lethe, owner, monkeypatch, skew):
     now = time.time
     monkeypatch.setattr(time, "time", lambda: now() + skew)
     assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
+
+
+@pytest.mark.parametrize("skew", [-60, 120])
+def test_a_proxys_clock_is_not_taken_for_the_clusters(proxy, owner, skew):
+    def redate(forward):
+        status, headers, body = forward()
+        return status, headers | {"Date": formatdate(time.time() + skew, usegmt=True)}, body
+
+    proxy.faults += [redate] * 9
+    with Lethe(proxy.url) as lethe:
+        with pytest.raises(RevisionMismatchError):
+            lethe.put(owner, [], "k", 1, ttl=60, if_revision=7)
+        assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
+    assert datetime.fromisoformat(proxy.seen[-1][0]["Lethe-Not-After"]).timestamp() < time.time() + 60
 
 
 def test_each_write_applies_once_while_a_gateway_and_a_node_die(own_cluster):

@@ -163,7 +163,7 @@ export class Session {
   }
 
   #learnSkew(reply: Reply | NoReply): number {
-    const theirs = "status" in reply ? Date.parse(reply.headers.date ?? "") : NaN;
+    const theirs = "status" in reply ? Date.parse(String(reply.headers["lethe-date"])) : NaN;
     if (!Number.isNaN(theirs)) this.#skewMs = theirs - Date.now();
     return this.#skewMs;
   }

@@ -151,6 +151,20 @@ for (const skew of [-3_600_000, 3_600_000]) {
   });
 }
 
+for (const skew of [-60_000, 120_000]) {
+  test(`a proxy's clock that is off by ${skew} ms is not taken for the cluster's`, async (t) => {
+    const redate = async (forward) => {
+      const [status, headers, body] = await forward();
+      return [status, { ...headers, date: new Date(Date.now() + skew).toUTCString() }, body];
+    };
+    const { url, seen } = await proxy(t, endpoint, Array(9).fill(redate));
+    const [client, name] = [new Lethe(url), { owner: newOwner(), namespace: [], key: "k", value: 1, ttlSeconds: 60 }];
+    await assert.rejects(client.put({ ...name, ifRevision: 7 }), { code: "revision_mismatch" });
+    assert.equal((await client.put(name)).revision, 1);
+    assert.ok(Date.parse(seen.at(-1).headers["lethe-not-after"]) < Date.now() + 60_000);
+  });
+}
+
 test("each write applies once while a gateway and a node die", async (t) => {
   const cluster = await dev((stop) => t.after(stop));
   const client = new Lethe({ endpoint: cluster.endpoints, timeoutMs: 60_000 });

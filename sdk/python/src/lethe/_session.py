@@ -226,7 +226,7 @@ class Session:
     def _learn_skew(self, reply: Reply | NoReply) -> float:
         if isinstance(reply, Reply):
             with suppress(KeyError, ValueError):
-                self._skew = parsedate_to_datetime(reply.headers["Date"]).timestamp() - time.time()
+                self._skew = parsedate_to_datetime(reply.headers["Lethe-Date"]).timestamp() - time.time()
         return self._skew
 
 
