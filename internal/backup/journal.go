@@ -25,8 +25,10 @@ type Note struct {
 	// Derived marks a write that gave a record more ancestors, and an erase that may
 	// have taken derived records with it.
 	Derived bool `json:"derived,omitzero"`
-	// Rekeyed marks the import of a copy whose pedigree shows a re-key. It has only a Place, and needs store floor 4.
+	// Rekeyed marks the import of a copy whose pedigree shows a re-key. It has no Scope, and needs store floor 4.
 	Rekeyed bool `json:"rekeyed,omitzero"`
+	// Renames, beside it, counts this cluster's re-keys if none of them gave the copy its name.
+	Renames uint64 `json:"renames,omitzero"`
 
 	Era *Era `json:"era,omitzero"`
 }

@@ -186,24 +186,24 @@ func (l *Loader) beginOwner(owner item) (err error) {
 		return nil
 	}
 	l.shortened = map[memory.Hash]bool{}
-	if at := p.lastEraseOfLostCopy(owner.place); at != 0 {
+	if lost := p.lostCopies(owner.place); lost.UpdatedAt != 0 {
 		l.shortened[erase.LostCopies] = true
 		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
-			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: erase.Imported{UpdatedAt: at}})
+			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: lost})
 	}
 	l.queueShortened(asDeadlines(p.notes[owner.place]))
 	return nil
 }
 
-// lastEraseOfLostCopy returns the time for erase.LostCopies, or zero.
-func (p *partReader) lastEraseOfLostCopy(place memory.Hash) (at memory.Time) {
-	imported := false
+// lostCopies returns the evidence for erase.LostCopies, or zero.
+func (p *partReader) lostCopies(place memory.Hash) (lost erase.Imported) {
+	imported, renames := false, uint64(0)
 	for _, note := range p.notes[place] {
-		if imported = imported || note.Rekeyed; imported && note.Epoch != 0 {
-			at = note.Time
+		if imported, renames = imported || note.Rekeyed, max(renames, note.Renames); imported && note.Epoch != 0 {
+			lost = erase.Imported{UpdatedAt: note.Time, Revision: renames}
 		}
 	}
-	return at
+	return lost
 }
 
 // queueShortened keeps out the lines that are older than a write which brought their

@@ -30,6 +30,7 @@ var (
 	// UntracedCopies has the latest ExportedAt of a copy that may have been re-keyed.
 	UntracedCopies = memory.Hash{15: 1}
 	// LostCopies has as UpdatedAt the last erase that may have met a re-keyed copy whose import a restore has lost.
+	// Its Revision counts the re-keys here that are known not to have given such a copy its name.
 	LostCopies = memory.Hash{15: 2}
 )
 

@@ -36,7 +36,7 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 		return false
 	}
 	knownName := c.imported != nil || hasFirstName(line) // then only a later file can have had another
-	if len(c.names) == 1 && im.mayBeLostCopy(c, knownName) {
+	if im.mayBeLostCopy(c, knownName) {
 		return true
 	}
 	if knownName && !precedesUntracedCopy(im.batch, place, line) {
@@ -55,15 +55,17 @@ func (im *importing) mayHaveGoneUnderOtherName(c *candidate) bool {
 }
 
 // mayBeLostCopy reports whether an erase may have met a copy of the line whose evidence a restore has lost.
+// A re-key of its name here passes for the source's, unless it is known not to be.
 func (im *importing) mayBeLostCopy(c *candidate, knownName bool) bool {
-	written := earliestContent(c.Line)
+	written, rekeyedHere := earliestContent(c.Line), len(c.names) > 1
 	if earliestWrite(written) > memory.Time(im.rules.RevisionBase) {
 		return false
-	} else if !knownName {
+	} else if !knownName && !rekeyedHere {
 		return im.mayBeErased(c, written)
 	}
 	lost := importedAs(im.batch, im.owner, erase.LostCopies)
-	return lost != nil && c.Line.Record != memory.Hash{} && earliestWrite(written) <= lost.UpdatedAt
+	return lost != nil && c.Line.Record != memory.Hash{} && earliestWrite(written) <= lost.UpdatedAt &&
+		(!rekeyedHere || lost.Revision == uint64(len(im.rules.Renames)))
 }
 
 // mayBeSameRecord leaves two pedigrees to wasSavedElsewhere.

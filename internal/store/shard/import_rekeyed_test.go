@@ -356,3 +356,11 @@ func TestACopyWithAPedigreeStaysOutOfAnOlderFileWithoutOneWhoseNameHasHadAnImpor
 	b.ok("ana", eraseNamespace("archive"))
 	b.takes(second, "conflict")
 }
+
+func TestABatchOfVersion3IsImportedInParts(t *testing.T) {
+	a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever), put("facts/1", "2", forever))
+	file := pagedFile(a, b)
+	b.takes(file[1:], "saved")
+	b.takes(file, "saved", "unchanged")
+}

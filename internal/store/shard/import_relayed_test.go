@@ -103,3 +103,28 @@ func TestASourceOfVersion3IsFollowedThoughAThirdClusterHasAddedAMemory(t *testin
 	a.ok("ana", put("notes/1", "4", forever))
 	b.takes(a.file(), "saved")
 }
+
+func TestASourceOfVersion3IsFollowedThoughAThirdClustersMemoryHasExpired(t *testing.T) {
+	a, c, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.StrictVersion), newSite(t, 3, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	file := a.file()
+	c.takes(file, "saved")
+	b.takes(file, "saved")
+	pass(time.Minute, a, b, c)
+	c.ok("ana", put("turns/1", "2", ttl(time.Minute)))
+	b.takes(c.file()[1:], "saved")
+	pass(time.Hour, a, b, c)
+	a.ok("ana", put("notes/1", "3", forever))
+	b.takes(a.file(), "saved")
+}
+
+func TestASourcesOtherMemoriesComeInThoughARelayedOneHasExpired(t *testing.T) {
+	a, c, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.StrictVersion), newSite(t, 3, memory.MendedVersion)
+	a.ok("ana", put("notes/1", "1", forever))
+	pass(time.Minute, a, b, c)
+	a.ok("ana", put("turns/1", "2", ttl(time.Minute)))
+	c.takes(a.file()[1:], "saved")
+	b.takes(c.file(), "saved")
+	pass(time.Hour, a, b, c)
+	b.takes(a.file(), "saved")
+}

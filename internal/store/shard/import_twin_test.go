@@ -108,3 +108,46 @@ func olderWriteRelayedLast(t *testing.T, sameMemory bool) (*site, wire.Op) {
 	c.ok("ana", older)
 	return b, c.file()[1]
 }
+
+// The twin is a batch of two memories, whose files come in the wrong order.
+func TestAnEditAndAReKeyAtFloor3LookLikeAnotherMemoryOfTheBatch(t *testing.T) {
+	twins(t, func(revives bool) (*site, wire.Op) {
+		a, b := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion)
+		began, batch := a.now, []wire.Op{put("notes/1", "1", forever)}
+		if !revives {
+			batch = append(batch, put("archive/1", "2", forever))
+		}
+		a.ok("ana", batch...)
+		older := a.file()[0]
+		if revives {
+			a.rekey("notes", "archive", nil)
+			a.takes(edited(a.file(), "2"), "saved")
+		}
+		a.now = began.Add(time.Hour)
+		file := a.file()
+		b.takes(file[len(file)-1:], "saved")
+		return b, older
+	})
+}
+
+// The twin is another memory of the batch, which only the third cluster still has.
+func TestAThirdClustersOlderWriteLooksLikeAnotherMemory(t *testing.T) {
+	twins(t, func(revives bool) (*site, wire.Op) {
+		a, b, c := newSite(t, 1, memory.StrictVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.StrictVersion)
+		began := a.now
+		second, kept, dropped := "archive/1", "archive/1", "notes/1"
+		if revives {
+			second, kept, dropped = "other/1", "notes/1", "other/1"
+		}
+		a.ok("ana", put("notes/1", "1", forever), put(second, "1", forever))
+		c.takes(a.file()[:1], "saved")
+		if a.ok("ana", touchFor(kept, forever), on(wire.EraseKey, dropped)); revives {
+			a.rekey("notes", "archive", nil)
+		}
+		a.now = began.Add(time.Hour)
+		b.takes(a.file(), "saved")
+		b.ok("ana", eraseNamespace("archive"))
+		pass(time.Minute, b, c)
+		return b, c.file()[0]
+	})
+}

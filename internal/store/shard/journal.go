@@ -124,9 +124,15 @@ func (w *writing) noteLineage(replaced barrier.Live, lineage barrier.Lineage) {
 }
 
 // noteRekeyed notes an import that a restore would lose, and with it all that ties an erase of the copy to its other names.
-func (w *writing) noteRekeyed() {
-	if w.work.Journal.On() && (len(w.notes) == 0 || !w.notes[len(w.notes)-1].Rekeyed) {
+func (w *writing) noteRekeyed(name memory.Name) {
+	if !w.work.Journal.On() {
+		return
+	}
+	if len(w.notes) == 0 || !w.notes[len(w.notes)-1].Rekeyed {
 		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Rekeyed: true})
+	}
+	if w.names().Origin(name) == name.Source() {
+		w.notes[len(w.notes)-1].Renames = uint64(len(w.rules.Renames))
 	}
 }
 

@@ -47,9 +47,9 @@ func backedUpSite(t *testing.T, floor memory.Version, lines ...wire.Op) (b *site
 	k.backUp()
 	return b, func() {
 		b.wait(time.Minute)
-		stream := k.orders.Backup.Stream.ID
+		stream, migration := k.orders.Backup.Stream.ID, k.orders.Migration
 		k = k.restored()
-		b.bench, k.storeVersion = k.bench, memory.StoreVersion
+		b.bench, k.storeVersion, k.orders.Migration = k.bench, memory.StoreVersion, migration
 		b.raiseFloor()
 		k.useTarget(stream+1, stream)
 		k.backUp()
@@ -89,23 +89,72 @@ func checkLostCopyStaysErased(t *testing.T, floor memory.Version) {
 	b.takes(older, "saved")
 }
 
-// Any past name of the line passes for the source's re-key, made here too.
 func TestAnErasedCopyStaysOutThoughARestoreLostItsImportAfterASharedReKey(t *testing.T) {
+	_, b, older, restore := loseErasedCopyAfterSharedReKey(t)
+	for range 2 {
+		restore()
+		b.takes(older, "conflict", "conflict")
+	}
+}
+
+func TestALostImportCanBeRunAgainOnceTheSourcesLaterReKeyIsMadeHereToo(t *testing.T) {
+	a, b, _, restore := loseErasedCopyAfterSharedReKey(t)
+	restore()
+	b.rekey("notes", "archive", nil)
+	b.takes(a.file(), "erased", "saved")
+}
+
+// Any later re-key passes for the source's.
+func TestAnErasedCopyStaysOutThoughARestoreLostItsImportBetweenTwoReKeys(t *testing.T) {
 	if openbug.Reproduces(t, `got ["saved"`) {
 		return
 	}
-	a := newSite(t, 9, memory.MendedVersion)
-	b, restore := backedUpSite(t, memory.MendedVersion)
+	_, b, older, restore := loseErasedCopyAfterSharedReKey(t)
+	restore()
+	b.rekey("turns", "chats", nil)
+	b.takes(older[:1], "conflict")
+}
+
+// loseErasedCopyAfterSharedReKey has both sites re-key, and then the source alone. The older file is from between.
+func loseErasedCopyAfterSharedReKey(t *testing.T) (a, b *site, older []wire.Op, restore func()) {
+	a = newSite(t, 9, memory.MendedVersion)
+	b, restore = backedUpSite(t, memory.MendedVersion)
 	a.rekey("drafts", "notes", nil)
 	b.rekey("drafts", "notes", nil)
 	pass(time.Minute, a, b)
-	a.ok("ana", put("notes/1", "1", forever))
-	older := a.file()
+	a.ok("ana", put("notes/1", "1", forever), put("notes/2", "2", forever))
+	older = a.file()
 	a.rekey("notes", "archive", nil)
-	b.takes(a.file(), "saved")
-	b.ok("ana", eraseNamespace("archive"))
+	b.takes(a.file(), "saved", "saved")
+	b.ok("ana", on(wire.EraseKey, "archive/1"))
+	return a, b, older, restore
+}
+
+func TestALostImportCanBeRunAgainThoughBothClustersHadReKeyed(t *testing.T) {
+	a := newSite(t, 9, memory.MendedVersion)
+	b, restore := backedUpSite(t, memory.MendedVersion)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", forever))
+	a.rekey("notes", "archive", nil)
+	b.rekey("notes", "archive", nil)
+	file := a.file()
+	b.takes(file, "saved")
+	b.ok("ana", on(wire.EraseKey, "other/1"))
 	restore()
-	b.takes(older, "conflict")
+	b.takes(file, "saved")
+}
+
+func TestALostImportOfReKeyedLinesCanBeRunAgainThoughAnotherNamespaceHasAPolicy(t *testing.T) {
+	a := newSite(t, 9, memory.MendedVersion)
+	b, restore := backedUpSite(t, memory.MendedVersion)
+	pass(time.Minute, a, b)
+	a.ok("ana", put("notes/1", "1", forever))
+	a.rekey("notes", "archive", nil)
+	file := a.file()
+	b.takes(file, "saved")
+	b.setPolicies(wire.Policy{Namespace: ns("turns"), MaxTTLSeconds: 1})
+	restore()
+	b.takes(file, "saved")
 }
 
 // The older file looks like an increment that must be run again.
