@@ -10,7 +10,17 @@ So did A's, if it was C that had touched and re-keyed it.
 **Not fixed: the fix was undone.** Once an owner had come from two clusters, and one of them had imported that owner itself, each line counted as exported when its content was put. Two keys of evidence kept those facts.
 That kept the memory out, but it [refused plain increments](import-guards-refuse-ordinary-use.md): after one line from a second cluster and one expired copy, 50 of 50 rewrites at a source of version 3, in every later export.
 A draft had counted each such line as older than any file, which refused a large owner's new memories for good after one erase.
-To spare lines from the gone copy's own exporter would need that exporter in the evidence. That was not tried.
+
+**A second attempt** kept each copy's exporter in its evidence. A line counted as older only against another exporter's copy, and only if one of the two clusters had imported that owner.
+Both of its forms passed the exchange model's 400 histories, and kept the memory out in all 16 cases of `TestACopyThatWentStaysOutThoughItComesByTwoWays`. Neither helped an importer at floor 3, which cannot store the exporter.
+Both refused moves with no re-key in them, on real processes:
+
+| Form | The move, in which one short-lived copy from the third cluster has expired | Refused | Test |
+|---|---|---|---|
+| For every line | The source's next increment | 50 of 50 rewrites | `TestASourceOfVersion3IsFollowedThoughAThirdClustersMemoryHasExpired` |
+| Only for names that have had no import | The source's first file | 100 of 100 lines | `TestASourcesOtherMemoriesComeInThoughARelayedOneHasExpired` |
+
+No evidence can tell every such line from a revival. In `TestAThirdClustersOlderWriteLooksLikeAnotherMemory` the lines and the shards are the same, and so are the exporters, but one line is another memory and must be saved.
 
 `TestAnErasedCopyStaysOutOfAThirdClustersFileThoughItsSourceTouchedAndReKeyedIt` and `TestACopyThatWentStaysOutThoughItComesByTwoWays` are expected to fail.
 

@@ -59,5 +59,9 @@ The only way on would be to remove `origin`, which makes a line of version 2 a p
 The model found it at seed 2652 of `TestASourceThatReKeysAloneRevivesNothing`. The source re-keys a memory and edits it in bulk at floor 3. Its older file then brings the replaced value in beside the live copy, under the old name.
 `endedContentOf` takes a live copy for a replacement only if its `updated_at` is later, and an edit keeps that time.
 
-No fix was run. The one to try also counts a copy with the same times, a higher revision and a later export. But so are all memories of one batch on later pages, so it would widen [the refusal of a file in parts](file-imported-in-parts.md).
+No rule can decide it. In the twin history, one batch has put two memories, and the later file with the second is imported first.
+`TestAnEditAndAReKeyAtFloor3LookLikeAnotherMemoryOfTheBatch` shows the same bytes in both lines and both shards, and there the line must be saved.
+
+The attempt also counted a copy with the same times, a higher revision and a later export. It kept the value out, on real processes too, and passed the model's 400 histories.
+But so are all memories of one batch on later pages. Of a file of 3,000 untouched memories whose last third was imported first, 600 got `conflict`; without it all arrive. `TestABatchOfVersion3IsImportedInParts` keeps that so.
 `TestAValueThatItsSourceEditedAndReKeyedAtFloor3StaysOutOfAnOlderFile` is expected to fail.

@@ -16,7 +16,7 @@
 | Refuse every line that is older than a restore and an erase | Tried. An ordinary lost import could not be run again if its owner had erased anything. |
 | Let any earlier deadline count as an erase does | By reasoning: it would refuse the other lines of a lost import, which must come in. |
 
-**Cost.** A new field in notes, and one more note for each such batch and each shortened copy. For an owner with such an erase, all content that is older than it is refused for good, unless this cluster has re-keyed the name too, or `origin` is removed. Not timed.
+**Cost.** A new field in notes, and one more note for each such batch and each shortened copy. For an owner with such an erase, all content that is older than it is refused for good, unless this cluster makes the re-key too, or `origin` is removed. Not timed.
 
 **Tests.** `restore_import_test.go`.
 
@@ -30,12 +30,32 @@ These were fixed, and the fixes undone, since they [refused imports without any 
 | An erase of a copy without a pedigree, whose old name has had an import | Note each line that may have been re-keyed | The lost increment, after an unrelated erase | `TestAnErasedCopyOfVersion3StaysOutUnderAKnownNameThoughARestoreLostItsImport` |
 | An earlier deadline for a copy without a pedigree | Note the copy's evidence, and restore it | The earlier pages of the lost file | `TestAnExpiredCopyOfVersion3StaysOutUnderItsOtherNameThoughARestoreLostItsImport` |
 
-**After a shared re-key.** A tester of imports found that the erased copy also comes back if this cluster has ever re-keyed the line's name, in 3 of 3 runs on real processes.
-Any past name passes for the source's re-key, made here too, which is the refusal's way on. To drop that exception would close that way. To tell the two apart, the evidence would have to say which re-keys came before the erase.
-Neither was run. `TestAnErasedCopyStaysOutThoughARestoreLostItsImportAfterASharedReKey` is expected to fail.
+## After a shared re-key
 
-**A policy** ends a copy without any note. A policy on `notes` hides the lost copy in one history. In the other the lost line was `archive/1` all along, and must come in again. The target has the same notes in both.
-To refuse both would stop the repeat of an import wherever any namespace has a policy that is shorter than the lines' age; `TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy` requires those lines.
-At floor 4, a note of each imported line would tell them apart. That was not tried.
+**How it showed.** A tester of imports found that the erased copy also came back if this cluster had ever re-keyed the line's name, in 3 of 3 runs on real processes.
 
-`TestAReKeyedCopyStaysHiddenThoughARestoreLostItsImport` is expected to fail.
+**Cause.** Any past name passed for the source's re-key, made here too, which is the refusal's way on.
+
+**Fix.** If no re-key here gave the copy its name, its note counts this cluster's re-keys. None of those passes for the source's, so the refusal holds until there is another. The tester's case now gets `conflict` on real processes.
+
+**Cost.** One more field in such notes. That owner's older lines are also refused under names that were re-keyed here, until this cluster re-keys again.
+
+**Tests.** `TestAnErasedCopyStaysOutThoughARestoreLostItsImportAfterASharedReKey` and `TestALostImportCanBeRunAgainOnceTheSourcesLaterReKeyIsMadeHereToo`.
+
+**Still open.** Any later re-key here passes for the source's. By reasoning, so does one that gave the lost copy a part of its name, such as a parent namespace.
+The attempt was to let no re-key pass. It kept the copy out. But where both clusters had made the same re-key, one unrelated erase then refused the lost import for good, as `TestALostImportCanBeRunAgainThoughBothClustersHadReKeyed` showed.
+A pedigree says that there was a re-key, but not which. `TestAnErasedCopyStaysOutThoughARestoreLostItsImportBetweenTwoReKeys` is expected to fail.
+
+## Still open: a policy
+
+A policy ends a copy without any note. A policy on `notes` hides the lost copy in one history. In the other the lost line was `archive/1` all along, and must come in again. The target has the same notes in both.
+Two fixes were built for lines with pedigrees, and neither was kept.
+
+| The attempt | What it kept out | How it failed |
+|---|---|---|
+| Refuse a re-keyed line if any policy would have outlasted it | The copy under its later name, but not under its earlier | A lost import could not be run again beside a policy on another namespace: `TestALostImportOfReKeyedLinesCanBeRunAgainThoughAnotherNamespaceHasAPolicy`. |
+| Note each imported line's pedigree and name. After a restore, refuse it under another name if a policy would have outlasted it. | Both | Every plain move leaves a note for each line, which `TestAMoveWithoutAReKeyLeavesNoNoteForTheTarget` forbids. On real processes, after a move of 6,000 lines while the target was down, a new leader's first 4 unrelated puts got `outcome_unknown`. Without it none did. |
+
+By reasoning, the second also makes a restore hold a note for each line in memory. It would be sound only if imports waited for the target, since a policy that is already in force ends a copy with no later note.
+
+`TestAReKeyedCopyStaysHiddenThoughARestoreLostItsImport` and `TestACopyWithAPedigreeStaysHiddenThoughARestoreLostItsImport` are expected to fail.

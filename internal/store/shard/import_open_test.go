@@ -159,6 +159,30 @@ func TestAReKeyedCopyStaysHiddenThoughARestoreLostItsImport(t *testing.T) {
 	}
 }
 
+// The target has no note that ties the pedigree to the name which the policy covered.
+func TestACopyWithAPedigreeStaysHiddenThoughARestoreLostItsImport(t *testing.T) {
+	if openbug.Reproduces(t, "the expired memory is back") {
+		return
+	}
+	for first, covered := range []string{"notes", "archive"} {
+		a := newSite(t, 9, memory.MendedVersion)
+		b, restore := backedUpSite(t, memory.MendedVersion)
+		pass(time.Minute, a, b)
+		a.ok("ana", put("notes/1", "1", forever))
+		files := [][]wire.Op{a.file()}
+		a.rekey("notes", "archive", nil)
+		files = append(files, a.file())
+		b.takes(files[first], "saved")
+		b.setPolicies(wire.Policy{Namespace: ns(covered), MaxTTLSeconds: 1})
+		b.wait(time.Minute)
+		b.has("0")
+		restore()
+		if b.offer(files[1-first][0]) == "saved" {
+			t.Error("the expired memory is back after a policy on", covered)
+		}
+	}
+}
+
 // A line does not say in which of its clusters a former name was the owner's, so its notice counts for them all.
 func TestAClusterThatMergedRenamedOwnersMovesWhole(t *testing.T) {
 	if openbug.Reproduces(t, `got ["conflict"]`) {
