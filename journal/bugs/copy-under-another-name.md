@@ -6,7 +6,7 @@
 
 **Fix.** The shard does. A run's puts already name all that it has read, in `based_on`. A put asks, by an `if_epoch` later than any, to be refused if a basis is its record under another name, and the refusal says which.
 The run then takes both names for one item, and puts it as it would by the name that it read: with that item's conditions, or afresh if it has deleted it by either name.
-At floor 3 the leader's trial refuses. A run that holds too many derived items to name gives each put the `if_sources_epoch` of the first.
+At floor 3 the leader's trial refuses. A run that holds too many derived items to name [asks in parts](too-many-derived-items-to-name.md).
 
 **What failed.** At first the shard guarded every put that keeps sources. A tester found that a run which deleted an item, and put it afresh under its other name, was then refused.
 Next the SDKs hid a deleted item's key, and sent its puts without `keep_sources`. Another tester found that this stripped later sources, and missed an erase under a key pattern. It is undone.
@@ -18,16 +18,13 @@ Until the shard told the run, it lowered the put's `if_sources_epoch` to that of
 
 **Cost.** The first put under the other name takes one more request, for each 100 items of a batch. In a cluster that has re-keyed, the shard resolves the basis of each of a run's batches, and at floor 3 tries the batch first. This was not timed. The SDKs read the refusal's words.
 
-**Open.** A put names at most 1,024 items, so a run that holds more derived ones is not told. Its new items are refused once any derived item is erased. Its copy under another name lacks a source that the item has lost.
-Naming only those with the put's key would miss a re-key of keys, and the shard looks only at the bases of one request. Both tests that begin `test_a_run_that_holds_too_many_derived_items_to_name_` and end in `saves_a_new_one` and `of_each` are expected to fail.
-
-A run that read a plain item, and again after another saved it anew, is refused if the new one is derived or an erase since took any derived item.
+**Open.** A run that read a plain item, and again after another saved it anew, is refused if the new one is derived or an erase since took any derived item.
 We let the second read replace the first, and a tester showed erased text coming back: the first may have been given a source, and gone with it. Neither the run nor the shard can tell that afterwards.
 `test_a_run_saves_a_plain_item_that_it_has_read_again_since_it_was_saved_anew` is expected to fail.
 
 A run that reads a derived item, deletes it under its other name and puts it under the first is refused, as a tester of the run guard found. The shard is asked only about names that were read, so the run takes its own delete for another's.
 Putting deleted names into the basis would make them count for erases of their namespaces; no fix was tried. `test_a_run_starts_a_derived_item_afresh_that_it_deleted_under_its_other_name` is expected to fail.
 
-**Limit.** Floor 2 has no `based_on`, and older gateways do not say which items are derived.
+**Limit.** [Floor 2](guard-at-floor-2.md) has no `based_on`, and older gateways do not say which items are derived.
 
 **Tests.** `TestAPutThatAsksIsToldOfItsBasisUnderAnotherName`, the tests of `test_runs.py` with `other_name`, and their twins in `runs.test.js`.

@@ -12,11 +12,12 @@ import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
-from conftest import dev, migrate, rename
+from conftest import dev, dev_at_floor_2, migrate, rename
 from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
 from langchain_core.language_models import BaseChatModel
 from langchain_core.messages import AIMessage
@@ -641,12 +642,16 @@ def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, own
     assert keys(store, home) == ["a", "b", "fact"]
 
 
+def start_move(endpoint):
+    """Makes the namespaces "old" and "new" one."""
+    names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
+    migrate(endpoint, "start", "move", "--version=4", *names)
+
+
 @pytest.fixture(scope="module")
 def moving_endpoint(tmp_path_factory):
-    """Of a cluster in which the namespaces "old" and "new" are one."""
     with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1") as cluster:
-        names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
-        migrate(cluster.endpoints[0], "start", "move", "--version=4", *names)
+        start_move(cluster.endpoints[0])
         yield cluster.endpoints[0]
 
 
@@ -1136,6 +1141,54 @@ def test_below_floor_3_a_put_waits_for_the_runs_own_delete(proxy, endpoint_at_fl
         assert keys(store, (owner,)) == ["merged"]
 
 
+@pytest.fixture
+def at_floor_2(endpoint_at_floor_2):
+    with LetheStore(Lethe(endpoint_at_floor_2, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
+        yield store
+
+
+@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="an older memory rules out only an erase of the owner")
+def test_below_floor_3_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read(at_floor_2, owner):
+    def node():
+        item = at_floor_2.get((owner, "health"), "k")
+        at_floor_2.client.erase_namespace(owner, ["{owner}", "health"])
+        at_floor_2.put((owner, "health"), "summary", item.value)
+
+    for label in "prefs", "health":
+        at_floor_2.put((owner, label), "k", {})
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
+
+
+@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="the shard does not tell of other names")
+def test_below_floor_3_a_run_cannot_put_an_erased_item_back_under_its_other_name(tmp_path, owner):
+    def node():
+        item = store.get((owner, "old"), "fact")
+        store.client.erase_key(owner, ["chat"], "1")
+        store.put((owner, "new"), "fact", item.value)
+
+    with dev_at_floor_2(tmp_path) as cluster:
+        migrate(endpoint := cluster.endpoints[0], "rollback", "dialogue")  # one migration is open at a time
+        start_move(endpoint)
+        with LetheStore(Lethe(endpoint, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
+            store.put((owner, "prefs"), "k", {})
+            store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+            store.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
+            with pytest.raises(StaleEpochError):
+                chain(node).invoke({})
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="it looks for an older memory among the newest 100")
+def test_below_floor_3_a_delete_fails_no_put_though_many_items_are_newer(at_floor_2, owner):
+    def node():
+        at_floor_2.get((owner,), "k")
+        elsewhere(at_floor_2.delete, (owner,), "absent")
+        at_floor_2.put((owner,), "summary", {})
+
+    at_floor_2.batch([PutOp((owner,), key, {}) for key in ("k", *map(str, range(100)))])
+    chain(node).invoke({})
+
+
 def test_a_run_that_has_read_many_items_saves_after_it_deletes_a_source(endpoint, owner):
     with LetheStore(endpoint, owner="{owner}", ttl={"default_ttl": 5}) as store:
         store.batch([PutOp((owner,), str(i), {}) for i in range(1100)])
@@ -1171,19 +1224,28 @@ def test_a_run_that_holds_too_many_derived_items_to_name_puts_none_back(moving, 
         chain(*with_many_facts(moving, owner), lambda: moving.put((owner, "new"), "a7", {})).invoke({})
 
 
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="a put may name only 1,024 of the items that were read")
+def test_a_run_that_holds_too_many_derived_items_to_name_puts_them_all(moving, at_floor_2, owner):
+    for store, label in (moving, "new"), (at_floor_2, "old"):
+        read, erase = with_many_facts(store, owner)
+        ops = [PutOp((owner, label), f"{half}{i}", {"copy": True}) for half in "ab" for i in range(0, 550, 5)]
+        chain(read, partial(elsewhere, store.delete, (owner,), "absent"), partial(store.batch, ops)).invoke({})
+        assert len(store.search((owner, label), filter={"copy": True}, limit=1000)) == len(ops)
+        erase()
+        assert keys(store, (owner, label)) == []
+
+
 def test_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one(moving, owner):
     chain(*with_many_facts(moving, owner), lambda: moving.put((owner,), "summary", {})).invoke({})
 
 
-@pytest.mark.xfail(strict=True, raises=OUTLIVES, reason="a put may name only 1,024 of the items that were read")
-def test_a_run_that_holds_too_many_derived_items_to_name_keeps_the_sources_of_each(moving, owner):
+@pytest.mark.parametrize("key", ["a7", "b7"])
+def test_a_run_that_holds_too_many_derived_items_to_name_keeps_the_sources_of_each(moving, owner, key):
     def make_plain():
-        moving.client.put(owner, ["{owner}", "old"], "a7", {}, ttl=60)
+        moving.client.put(owner, ["{owner}", "old"], key, {}, ttl=60)
 
     read, erase = with_many_facts(moving, owner)
     with contextlib.suppress(StaleEpochError):
-        chain(read, make_plain, lambda: moving.put((owner, "new"), "a7", {"copy": True})).invoke({})
+        chain(read, make_plain, lambda: moving.put((owner, "new"), key, {"copy": True})).invoke({})
     erase()
     assert not moving.search((owner, "new"), filter={"copy": True}), "the copy outlives its source"
 

@@ -855,9 +855,27 @@ openBug("a run saves a changed item though the name of its source is retired", N
   ]).invoke({});
 });
 
-openBug("a run that holds too many derived items to name saves a new one", StaleEpochError, async () => {
+test("a run that holds too many derived items to name saves a new one", async () => {
   const { store, at, read, erase } = await movingUser(0, 1100);
   await chain([read, erase, () => store.put(at("other"), "summary", {})]).invoke({});
+});
+
+test("a run that holds too many derived items to name keeps the sources of each", async () => {
+  const { store, at, read, save, erase, copies } = await movingUser(0, 1100);
+  await succeeds(
+    chain([read, () => save("fact 500"), () => store.put(at("new"), "fact 500", { copy: true })]).invoke({}),
+  );
+  await erase();
+  assert.equal(await copies(), 0);
+});
+
+test("a run that holds too many derived items to name puts them under their other names", async () => {
+  const { store, at, facts, read, erase, copies } = await movingUser(0, 1100);
+  const puts = facts.filter((_, i) => i % 5 === 0).map((key) => ({ namespace: at("new"), key, value: { copy: true } }));
+  await chain([read, () => store.batch(puts)]).invoke({});
+  assert.equal(await copies(), puts.length);
+  await erase();
+  assert.equal(await copies(), 0);
 });
 
 test("a run that has read many items saves after it deletes a source, but no derived item that has gone", async () => {

@@ -149,6 +149,21 @@ export class Batch {
     return found?.ownerId;
   }
 
+  /** Finds out whether a put is of a derived item that it has no room to name. */
+  async #askOtherNames(owner: string, unguarded: t.Operation[]): Promise<void> {
+    const puts = unguarded.flatMap((op) => ("put" in op && op.put.keepSources ? [op.put] : []));
+    for (const basis of puts.length > 0 ? this.guard.leftOut(owner) : []) {
+      for (let operations; (operations = this.guard.question(owner, puts, basis)).length > 0;) {
+        try {
+          await this.settings.client.batch({ owner, operations });
+        } catch (error) {
+          if (error instanceof NotFoundError || error instanceof RevisionMismatchError) break; // it has no more names to tell
+          if (!(error instanceof ConflictError && this.guard.learnNames(owner, operations, error.message))) throw error;
+        }
+      }
+    }
+  }
+
   /** Splits what is too much for one batch. The writes, which come last, part only if they alone are too much. */
   async #sendSplit(owner: string, operations: t.Operation[]): Promise<unknown[]> {
     if (operations.length <= MAX_LIMIT) {
@@ -169,6 +184,7 @@ export class Batch {
   /** Sends again what was refused for a rename, another's change or, below store floor 3, another's delete. */
   async #sendGuarded(owner: string, unguarded: t.Operation[]): Promise<unknown[]> {
     let ownerId = await this.#identify(owner, unguarded);
+    await this.#askOtherNames(owner, unguarded);
     for (let tries = 1, checkedAt: number | undefined; ; tries++) {
       const operations = this.guard.appliedTo(owner, ownerId, unguarded, checkedAt);
       try {

@@ -4,8 +4,10 @@ import type { Lethe } from "../client.js";
 import type * as t from "../types.js";
 
 const MAX_BASIS = 1024;
+/** No epoch or revision gets this far. */
+const NEVER = Number.MAX_SAFE_INTEGER;
 /** As ifEpoch: refuse the put if the basis has its item under another name. */
-const ASK_OTHER_NAMES = Number.MAX_SAFE_INTEGER;
+const ASK_OTHER_NAMES = NEVER;
 
 type PutOf = Extract<t.Operation, { put: unknown }>["put"];
 
@@ -93,23 +95,20 @@ interface Reading {
 
 /**
  * Of too many items, the first of each namespace stands for the plain ones. Only a re-key can part them.
- * If it must stand for the derived ones too, any put may copy one. This also gives its ifSourcesEpoch then.
+ * If it must stand for the derived ones too, this also gives those.
  */
-function basisOf({ seen, items }: Reading): Pick<t.Put, "basedOn" | "ifEpoch"> & { ofUnknown?: number } {
+function basisOf({ seen, items }: Reading): [Pick<t.Put, "basedOn" | "ifEpoch">, t.Basis[]] {
   let basedOn = [...seen.values()].sort((a, b) => b.epoch - a.epoch);
-  let ofUnknown: number | undefined;
+  let leftOut: t.Basis[] = [];
   const earliest = basedOn.at(-1)?.epoch;
   if (basedOn.length > MAX_BASIS) {
-    const derived = [...items].filter(([, item]) => isDerived(item));
+    const derived = [...items].flatMap(([name, item]) => (isDerived(item) ? seen.get(name)! : []));
     const firsts = [...new Map(basedOn.map((item) => [JSON.stringify(item.namespace), item])).values()];
-    basedOn = [...new Set([...firsts, ...derived.map(([name]) => seen.get(name)!)])];
-    if (basedOn.length > MAX_BASIS) {
-      basedOn = firsts;
-      for (const [, item] of derived) ofUnknown = Math.min(ofUnknown ?? Infinity, item.readAt);
-    }
+    basedOn = [...new Set([...firsts, ...derived])];
+    if (basedOn.length > MAX_BASIS) [basedOn, leftOut] = [firsts, derived];
   }
-  if (basedOn.length > MAX_BASIS) return { ifEpoch: earliest, ofUnknown };
-  return basedOn.length > 0 ? { basedOn, ofUnknown } : {};
+  if (basedOn.length > MAX_BASIS) return [{ ifEpoch: earliest }, leftOut];
+  return [basedOn.length > 0 ? { basedOn } : {}, leftOut];
 }
 
 const nameIn = ({ aliases }: Reading, name: t.Name) => aliases.get(nameOf(name)) ?? nameOf(name);
@@ -207,6 +206,21 @@ export class Guard {
     if (reading) this.#owners.set(owner, reading);
   }
 
+  /** The derived items that a put has no room to name, in parts. */
+  *leftOut(owner: string): Generator<t.Basis[]> {
+    const reading = this.#owners.get(owner);
+    const derived = reading ? basisOf(reading)[1] : [];
+    while (derived.length > 0) yield derived.splice(0, MAX_BASIS);
+  }
+
+  /** A batch that cannot apply. Its refusal tells which of the puts the basis has under other names. */
+  question(owner: string, puts: PutOf[], basedOn: t.Basis[]): t.Operation[] {
+    const conditions = { ifEpoch: ASK_OTHER_NAMES, ifOwnerEpoch: NEVER, ifRevision: NEVER };
+    return puts
+      .filter((put) => !this.#owners.get(owner)!.aliases.has(nameOf(put)))
+      .map((put, i) => ({ put: { ...put, ...conditions, ...(i === 0 && { basedOn }) } }));
+  }
+
   /** Notes the puts that a shard has found in the basis under other names, if that is what it says. */
   learnNames(owner: string, refused: t.Operation[], conflict: string): boolean {
     const pairs = [...(conflict.split("as operation=memory:")[1] ?? "").matchAll(/(\d+)=(\d+)/g)];
@@ -221,7 +235,7 @@ export class Guard {
   appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], checkedAt?: number): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
-    const { ofUnknown, ...basis } = reading && first >= 0 ? basisOf(reading) : {};
+    const basis = reading && first >= 0 ? basisOf(reading)[0] : {};
     const deleted = new Set<string>();
     return operations.map((op, i) => {
       if (reading && "erase" in op) deleted.add(nameIn(reading, op.erase));
@@ -232,7 +246,7 @@ export class Guard {
       const epochs = reading && {
         ifEpoch: asks ? ASK_OTHER_NAMES : undefined,
         ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? Infinity),
-        ifSourcesEpoch: item?.readAt ?? (put.keepSources ? ofUnknown : undefined),
+        ifSourcesEpoch: item?.readAt,
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...basis };
       return { put: { ...put, ...epochs, ...holdTo(item, checkedAt), ...forAll } };

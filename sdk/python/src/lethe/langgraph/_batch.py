@@ -1,5 +1,6 @@
 """Carries out one LangGraph batch, which may span owners, as one Lethe batch for each."""
 
+import contextlib
 import math
 from collections import defaultdict
 from collections.abc import Sequence
@@ -140,6 +141,18 @@ class Batch:
         self.guard.identify(owner, found.owner_id)
         return found.owner_id
 
+    def _ask_other_names(self, owner: str, ops: list[Operation]) -> Plan[None]:
+        """Finds out whether a put is of a derived item that it has no room to name."""
+        puts = [op for op in ops if isinstance(op, Put) and op.keep_sources]
+        for basis in self.guard.left_out(owner) if puts else ():
+            with contextlib.suppress(NotFoundError, RevisionMismatchError):  # it has no more names to tell
+                while question := self.guard.question(owner, puts, basis):
+                    try:
+                        yield from _calls.batch(self.session, owner, question)
+                    except ConflictError as error:
+                        if not self.guard.learn_names(owner, question, str(error)):
+                            raise
+
     def _catch_up(self, owner: str, ops: list[Operation]) -> Plan[None]:
         self.guard.catch_up(owner, (yield from _calls.list_page(self.session, owner, limit=100)))
         under_way, began = self.guard.deleting.copy(), elapsed()  # the erase may be one of those
@@ -179,6 +192,7 @@ class Batch:
     def _send_guarded(self, owner: str, ops: list[Operation]) -> Plan[list[Any]]:
         """Sends again what was refused for a rename, another's change or, below store floor 3, another's delete."""
         owner_id = yield from self._identify(owner, ops)
+        yield from self._ask_other_names(owner, ops)
         guarded, tries, checked_at = self.guard.applied_to(owner, owner_id, ops, None), 0, None
         while True:
             try:

@@ -14,7 +14,8 @@ from .._results import Found, Json, Memory, Namespaces, Page
 from ._templates import Labels
 
 _MAX_BASIS = 1024
-_ASK_OTHER_NAMES = 2**53 - 1  # as if_epoch: refuse the put if the basis has its item under another name
+_NEVER = 2**53 - 1  # no epoch or revision gets this far
+_ASK_OTHER_NAMES = _NEVER  # as if_epoch: refuse the put if the basis has its item under another name
 
 _Name = tuple[Labels, str]
 
@@ -117,18 +118,18 @@ class _Reading:
         for item in sorted((self.items.pop(each) for each in both & self.items.keys()), key=lambda it: it.revision):
             self.note(name, item)
 
-    def basis(self) -> tuple[list[Basis], int | None]:
+    def basis(self) -> tuple[list[Basis], list[Basis]]:
         """Of too many items, the first of each namespace stands for the plain ones. Only a re-key can part them.
 
-        If it must stand for the derived ones too, any put may copy one. This also gives its if_sources_epoch then.
+        If it must stand for the derived ones too, this also gives those.
         """
         items: list[Basis] = sorted(((*name, epoch) for name, epoch in self.seen.items()), key=lambda item: -item[2])
         if len(items) > _MAX_BASIS:
-            derived = {(*name, self.seen[name]): item.read_at for name, item in self.items.items() if item.derived}
+            derived: list[Basis] = [(*name, self.seen[name]) for name, item in self.items.items() if item.derived]
             firsts = list({item[0]: item for item in items}.values())
             if len(items := list(dict.fromkeys([*firsts, *derived]))) > _MAX_BASIS:
-                return firsts, min(derived.values(), default=None)
-        return items, None
+                return firsts, derived
+        return items, []
 
 
 class Run:
@@ -191,6 +192,23 @@ class Guard:
             if reading := self._by_id.get(owner_id):
                 self._owners[owner] = reading
 
+    def left_out(self, owner: str) -> list[list[Basis]]:
+        """The derived items that a put has no room to name, in parts."""
+        with self._lock:
+            derived = reading.basis()[1] if (reading := self._owners.get(owner)) else []
+        return [derived[i : i + _MAX_BASIS] for i in range(0, len(derived), _MAX_BASIS)]
+
+    def question(self, owner: str, puts: list[Put], basis: list[Basis]) -> list[Operation]:
+        """A batch that cannot apply. Its refusal tells which of the puts the basis has under other names."""
+        with self._lock:
+            puts = [put for put in puts if (tuple(put.namespace), put.key) not in self._owners[owner].aliases]
+        return [
+            replace(
+                put, if_epoch=_ASK_OTHER_NAMES, if_owner_epoch=_NEVER, if_revision=_NEVER, based_on=() if i else basis
+            )
+            for i, put in enumerate(puts)
+        ]
+
     def learn_names(self, owner: str, refused: list[Operation], conflict: str) -> bool:
         """Notes the puts that a shard has found in the basis under other names, if that is what it says."""
         pairs = re.findall(r"(\d+)=(\d+)", conflict.partition("as operation=memory:")[2])
@@ -210,7 +228,7 @@ class Guard:
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
         with self._lock:
             reading = self._owners.get(owner)
-            basis, of_unknown = reading.basis() if reading and puts else ([], None)
+            basis = reading.basis()[0] if reading and puts else []
             erases = [(i, op) for i, op in enumerate(ops) if isinstance(op, EraseKey)]
             deletes = {reading.name_of(op): i for i, op in reversed(erases)} if reading else {}
             for i, put in puts:
@@ -222,8 +240,7 @@ class Guard:
                     put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
                     put = item.hold(put, checked_at)
                 elif reading:
-                    sources_epoch = of_unknown if put.keep_sources else None
-                    put = replace(put, if_owner_epoch=reading.epoch, if_sources_epoch=sources_epoch)
+                    put = replace(put, if_owner_epoch=reading.epoch)
                 if i == puts[0][0]:  # the batch fails as a whole
                     if len(basis) > _MAX_BASIS:
                         basis, put = [], replace(put, if_epoch=min(epoch for *_, epoch in basis))
