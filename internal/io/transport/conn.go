@@ -114,8 +114,8 @@ func (c *conn) queuedBytes() int {
 }
 
 // run dials and serves the connection, and returns why it ended.
-func (c *conn) run(ctx context.Context, address string, config *tls.Config) error {
-	socket, err := dial(ctx, address)
+func (c *conn) run(ctx context.Context, resolver *net.Resolver, address string, config *tls.Config) error {
+	socket, err := dial(ctx, resolver, address)
 	if err != nil {
 		return err
 	}
@@ -130,6 +130,9 @@ func (c *conn) run(ctx context.Context, address string, config *tls.Config) erro
 	var roles sync.WaitGroup
 	roles.Go(func() { c.standBy(ctx, c.wakeWriter, c.writeAll) })
 	roles.Go(func() { c.standBy(ctx, c.wakeReader, c.readAll) })
+	if hostName(address) != "" {
+		roles.Go(func() { c.followName(ctx, resolver, address) })
+	}
 	<-ctx.Done()
 	_ = c.stream.Close()
 	roles.Wait()

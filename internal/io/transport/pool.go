@@ -34,6 +34,7 @@ type Pool struct {
 	MailBytes int
 
 	idlePeriod time.Duration
+	resolver   *net.Resolver // nil for the machine's
 	ctx        context.Context
 	cancel     context.CancelFunc
 	running    sync.WaitGroup
@@ -98,7 +99,7 @@ func (p *Pool) open(address string) *conn {
 	c.mailBytes, p.conns[address] = p.MailBytes, c
 	p.running.Go(func() {
 		defer end(nil)
-		err := c.run(ctx, address, p.TLS)
+		err := c.run(ctx, p.resolver, address, p.TLS)
 		if p.Ended != nil {
 			p.Ended(err)
 		}

@@ -24,8 +24,11 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return config.Listen(ctx, "tcp", address)
 }
 
-func dial(ctx context.Context, address string) (*eagerSocket, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAliveConfig: keepAlive, Control: limitRetransmission}
+func dial(ctx context.Context, resolver *net.Resolver, address string) (*eagerSocket, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, Resolver: resolver, KeepAliveConfig: keepAlive, Control: limitRetransmission}
+	if hostName(address) != "" {
+		dialer.Timeout = lookupTimeout
+	}
 	socket, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err

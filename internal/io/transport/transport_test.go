@@ -186,7 +186,7 @@ func TestCloseWritesTheRepliesAlreadyGiven(t *testing.T) {
 
 func TestAnotherProtocolIsHungUpOn(t *testing.T) {
 	_, address := serve(t, echo)
-	socket, err := dial(t.Context(), address)
+	socket, err := dial(t.Context(), nil, address)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,0 +1,13 @@
+# No connection succeeded while the first name server was silent
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** With host names in `--peers` and one of two name servers down, a restarted node or gateway reached nobody.
+
+**Cause.** A dial had 2 s, with its lookup. A resolver turns to the second server after 5 s.
+
+**Fix.** A dial to a name has 15 s.
+
+**Cost.** A connect to a silent machine by its name fails after 4 s, the limit on unacknowledged packets, in place of 2 s.
+
+**Test.** `TestALookupMayTakeLongerThanAConnect`.
