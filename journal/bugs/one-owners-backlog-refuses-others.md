@@ -11,4 +11,7 @@
 **Cost.** Beside one owner's backlog the queue can be twice as long. The node's bounds on requests are as they were, and at half of them all puts are refused as before.
 The others' puts still wait their turn in the log. Two owners who share a backlog evenly are plain overload. One quiet owner in 256 shares the noisy one's count, and is refused with it.
 
+**Seed 4024 after the fix** still missed its 6 s in three of five probes, with `--purge-within 40s`. One names [the sweep's refusal](slow-sweep-refuses-puts.md), and two only timed out.
+With 24 hours all five held. That is one run of each, on a machine with other work, and none with 24 hours before the fix.
+
 **Tests.** `TestOneOwnersBacklogRefusesNoOtherOwner` and `TestOtherOwnersAtMostDoubleOneOwnersBacklog`. `TestABacklogOfTheMajorityRefusesOnlyNewPuts` shows that a backlog of many owners still refuses all.

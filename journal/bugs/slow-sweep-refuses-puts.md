@@ -3,6 +3,7 @@
 **Found by** the promise check, seed 3006 with TLS, on saturated nodes of 96 MB with `--purge-within 40s`. **This bug is open.**
 
 **How it showed.** After the faults had healed, a shard refused puts for 46 s and more: it "takes no puts until it has deleted its expired and erased records". No answer was wrong.
+In seed 4024 quiet owners were refused so beside a noisy one, whose records lasted 10 s.
 
 **Cause.** [A shard that is behind with its sweep](one-writer-outruns-the-sweeper.md) refuses every put until it is clean, also those that add nothing to sweep. With that flag it begins
 about 4 s behind, which a starved node soon is. With the default of 24 hours it begins after 135 minutes.
