@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -260,6 +261,17 @@ func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
 		if err := c.putWith(globex, 1, "globex:bo"); err != nil {
 			t.Errorf("at floor %d the key can tell which idempotency key the other tenant has used: %v", floor, err)
 		}
+	}
+}
+
+// The refusal goes by the re-keys' patterns, or it would show whether the other tenant had such an owner.
+func TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefixAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "a migration passed this name on") {
+		return
+	}
+	c, _, globex := withAKeyToGuess(t, 3)
+	if err := c.putWith(globex, 2, "globex:new"); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -56,16 +56,23 @@ func (n *Names) hasAncestorIn(at erase.Moment, scope memory.Source, row *Row, li
 // with: if it was alive until then, and that erase did not cover it by its own name.
 func (o *Owner) countDerived(row *Row) {
 	cascade := o.erasedWithSource(row)
-	if cascade == nil || row.revision <= cascade.Above || o.deadline(row) <= cascade.At.Time {
+	if cascade == nil || row.revision <= cascade.Above || o.hadExpired(row, cascade.At.Time) {
 		return
 	}
 	byName := func(p erase.Pending) bool { return p.At.Time <= cascade.At.Time && o.covers(&p, row) }
-	byPolicy := func(p endedPolicy) bool { return p.deadline(row) <= cascade.At.Time && p.hid(row) }
 	ownName := erase.Pending{Namespace: cascade.Scope.Namespace, At: cascade.At}
-	if cascade.Scope.Key == "" && byName(ownName) || slices.ContainsFunc(o.state.Pending, byName) || slices.ContainsFunc(o.ended, byPolicy) {
+	if cascade.Scope.Key == "" && byName(ownName) || slices.ContainsFunc(o.state.Pending, byName) {
 		return
 	}
 	erase.CountDerived(o.batch, o.place, cascade.Epoch)
+}
+
+// hadExpired leaves out the policies that came later.
+func (o *Owner) hadExpired(row *Row, at memory.Time) bool {
+	ranOut := func(p *compiledPolicy) bool { return p.Since <= at && p.deadline(row) <= at }
+	return row.deadline <= at ||
+		slices.ContainsFunc(o.policies, func(p compiledPolicy) bool { return ranOut(&p) && p.covers(row) }) ||
+		slices.ContainsFunc(o.ended, func(p endedPolicy) bool { return ranOut(&p.compiledPolicy) && p.hid(row) })
 }
 
 // DerivedCount returns how many derived records went with the erase that made an epoch,

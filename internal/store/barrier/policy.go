@@ -15,6 +15,14 @@ type Policy struct {
 	Bound   bool `json:"bound,omitzero"`
 	Commits int  `json:"commits,omitzero"`
 	Proved  bool `json:"proved,omitzero"`
+	// Since is when it came to cover the records that it does now, or zero, as below store floor 4.
+	Since memory.Time `json:"since,omitzero"`
+}
+
+// Is reports whether two policies were ordered alike.
+func (p Policy) Is(other Policy) bool {
+	p.Since = other.Since
+	return p == other
 }
 
 // An EndedPolicy is kept until the rows that it hid have been deleted.

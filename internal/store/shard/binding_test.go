@@ -8,6 +8,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -64,14 +65,32 @@ func TestANodeKeepsACensusThatItHadToTakeAtAStart(t *testing.T) {
 	b := newBench(t).fenceStore(memory.StrictVersion)
 	commits, census := b.costlyHistory()
 	b.bindPolicy("n", 60, commits)
-	batch := b.store.Batch()
-	batch.DeleteSpan(layout.Censuses())
-	must(0, batch.Commit())
+	b.forgetCensuses()
 	first := testing.AllocsPerRun(1, b.reload)
 	b.keep("t:ana", "other/1")
 	if second := testing.AllocsPerRun(1, b.reload); first-second < census/2 {
 		t.Errorf("the first start takes %v allocations, the second %v, and the census %v", first, second, census)
 	}
+}
+
+func TestAPolicyOfVersion3TakesNoCensusAtTheFirstStart(t *testing.T) {
+	if openbug.Reproduces(t, "the policy adds") {
+		return
+	}
+	b := newBench(t).fenceStore(memory.StrictVersion)
+	commits, census := b.costlyHistory()
+	without := testing.AllocsPerRun(1, b.reload)
+	b.bindPolicy("n", 60, commits)
+	b.forgetCensuses()
+	if added := testing.AllocsPerRun(1, b.reload) - without; added > census/2 {
+		t.Errorf("the policy adds %v allocations to the first start, and its census takes %v", added, census)
+	}
+}
+
+func (b *bench) forgetCensuses() {
+	batch := b.store.Batch()
+	batch.DeleteSpan(layout.Censuses())
+	must(0, batch.Commit())
 }
 
 func TestAStoredCensusCapsWhatItDid(t *testing.T) {

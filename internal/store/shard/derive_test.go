@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -114,6 +115,42 @@ func TestAWideEraseIsOneSmallEntryAndHidesAtOnce(t *testing.T) {
 	b.sweep()
 	if report := derivedCount(b.replica, b, hasher.Owner("ada"), epoch); report.Derived != records || report.Uncounted {
 		t.Errorf("after the sweep the receipt says %+v", report)
+	}
+}
+
+func TestALaterPolicyLowersNoCountOfDerivedRecords(t *testing.T) {
+	checkCountBesidePolicies(t, memory.MendedVersion)
+}
+
+// The count is replicated, and a replica of version 3 goes by the policies of the sweep's moment.
+func TestALaterPolicyLowersNoCountOfDerivedRecordsAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "the receipt says") {
+		return
+	}
+	checkCountBesidePolicies(t, memory.StrictVersion)
+}
+
+func checkCountBesidePolicies(t *testing.T, floor memory.Version) {
+	const each = 200
+	earlier, later := wire.Policy{Namespace: ns("hidden"), MaxTTLSeconds: 30}, wire.Policy{Namespace: ns("facts"), MaxTTLSeconds: 1}
+	for name, change := range map[string]func(*bench){
+		"is added":       func(b *bench) { b.setPolicies(earlier, later) },
+		"takes over":     func(b *bench) { b.setPolicies(later) },
+		"comes and goes": func(b *bench) { b.setPolicies(earlier, later); b.setPolicies() },
+	} {
+		b := newBench(t).fenceStore(floor)
+		b.setPolicies(earlier)
+		b.ok("ada", put("turns/1", `{}`, forever))
+		b.fan("ada", "facts", each, "turns/1")
+		b.fan("ada", "hidden", each, "turns/1")
+		b.wait(time.Minute)
+		epoch := b.ok("ada", on(wire.EraseKey, "turns/1")).Epoch
+		change(b)
+		b.reload()
+		b.sweep()
+		if report := derivedCount(b.replica, b, hasher.Owner("ada"), epoch); report.Derived != each || report.Uncounted {
+			t.Errorf("after a policy %s, the receipt says %+v", name, report)
+		}
 	}
 }
 

@@ -70,6 +70,7 @@ func (st *step) switchNames(before wire.RenameState) error {
 			// Records gain or lose names, so a policy may come to cover other
 			// rows than it has so far.
 			st.endPolicies(r, func(barrier.Policy) bool { return true })
+			r.Policies = st.datePolicies(r.Policies, nil)
 		}
 		if r.mapping.RenamesOwners() {
 			r.OwnersNamedBy, r.ownersSeenNamedBy = 0, st.time

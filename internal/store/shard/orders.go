@@ -53,9 +53,22 @@ func (st *step) setPolicies(policies *wire.Policies) error {
 	}
 	active := barrier.PoliciesOf(*policies)
 	return st.amend(func(r *rules) {
-		st.endPolicies(r, func(p barrier.Policy) bool { return !slices.Contains(active, p) })
-		r.PolicyRevision, r.Policies = policies.Revision, active
+		st.endPolicies(r, func(p barrier.Policy) bool { return !slices.ContainsFunc(active, p.Is) })
+		r.PolicyRevision, r.Policies = policies.Revision, st.datePolicies(active, r.Policies)
 	})
+}
+
+// datePolicies returns policies that begin now, but for those that go on.
+func (st *step) datePolicies(policies, goingOn []barrier.Policy) []barrier.Policy {
+	policies = slices.Clone(policies)
+	for i, p := range policies {
+		if at := slices.IndexFunc(goingOn, p.Is); at >= 0 {
+			policies[i] = goingOn[at]
+		} else if st.StoreFence() >= memory.MendedVersion {
+			policies[i].Since = st.time
+		}
+	}
+	return policies
 }
 
 // endPolicies keeps what the chosen policies have hidden so far hidden, and

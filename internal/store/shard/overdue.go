@@ -93,7 +93,7 @@ func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) {
 			o.addDeadline(o.read+1, note)
 		case note.Era != nil && s.mayCapAnew(note.Era):
 			for _, p := range barrier.PoliciesOf(note.Era.Policies) {
-				if earlier == nil || s.owesNames() || !slices.Contains(earlier.rules.Policies, p) {
+				if earlier == nil || s.owesNames() || !slices.ContainsFunc(earlier.rules.Policies, p.Is) {
 					o.policies[p] = o.read + 1
 				}
 			}
