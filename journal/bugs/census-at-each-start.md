@@ -14,6 +14,9 @@ It writes them when the rules change, and with the first entry after a start.
 **What failed.** Making the census cheap. It must give the answers that it always has, and the proof of version 4 gives others (`TestAPolicyOfVersion4KnowsALiveNamespace`). It already remembers each
 question, but asks about a namespace for each subset of the nestings: 595 questions after 13 re-keys.
 
+**Still open: the first start.** The check of the promises measured it on one node of four shards, on shared cores: 2.8 s after 22 re-keys, 29 s after 25, and over 90 s after 29. Version 3 took 64 s after 22.
+To share one answer among a node's shards would only divide that time, and was not tried. `TestAPolicyOfVersion3TakesNoCensusAtTheFirstStart` is expected to fail.
+
 **Tests.** `TestAPolicyOfVersion3TakesNoCensusAtAStart`, `TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3`, `TestANodeKeepsACensusThatItHadToTakeAtAStart`, `TestAStoredCensusCapsWhatItDid`.
 
 **Found by.** Work on the fixes for names.
