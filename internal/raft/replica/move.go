@@ -24,8 +24,9 @@ func (r *Replica) Pursue(move *wire.Relocation, present memory.Time, now time.Du
 	if !r.mayChange() || r.Version >= wire.After(move.ID) {
 		return
 	}
-	next := step(r.Roster, move)
+	next, possible := step(r.Roster, move, func(id wire.NodeID) bool { return r.leader.keepsMajorityWithout(id, now) })
 	switch {
+	case !possible:
 	case !next.Votes(r.Self):
 		r.offer(now, func(f *follower) bool { return slices.Contains(move.Voters, f.id) })
 	case !next.Votes(r.Learner) || r.fit(r.leader.follower(r.Learner), now):
@@ -39,11 +40,11 @@ func (r *Replica) Pursue(move *wire.Relocation, present memory.Time, now time.Du
 
 // step returns the next roster on the way. A newcomer votes before anyone leaves,
 // even a voter that seems dead: with only two, one more loss would be the end.
-func step(from wire.Roster, move *wire.Relocation) wire.Roster {
+func step(from wire.Roster, move *wire.Relocation, mayLeave func(wire.NodeID) bool) (next wire.Roster, possible bool) {
 	wanted := func(id wire.NodeID) bool { return slices.Contains(move.Voters, id) }
-	next := wire.Roster{Version: from.Version.Toward(move.ID), Voters: slices.Clone(from.Voters)}
+	next = wire.Roster{Version: from.Version.Toward(move.ID), Voters: slices.Clone(from.Voters)}
 	missing := slices.IndexFunc(move.Voters, func(id wire.NodeID) bool { return !from.Votes(id) })
-	surplus := slices.IndexFunc(from.Voters, func(id wire.NodeID) bool { return !wanted(id) })
+	surplus := slices.IndexFunc(from.Voters, func(id wire.NodeID) bool { return !wanted(id) && mayLeave(id) })
 	switch {
 	case from.Joining(from.Learner) && wanted(from.Learner):
 		next.Voters = append(next.Voters, from.Learner)
@@ -52,11 +53,35 @@ func step(from wire.Roster, move *wire.Relocation) wire.Roster {
 		next.Learner, next.JoinedAt = move.Voters[missing], next.Version
 	case surplus >= 0:
 		next.Learner, next.Voters = from.Voters[surplus], slices.Delete(next.Voters, surplus, surplus+1)
+	case len(from.Voters) > len(move.Voters):
+		return from, false
 	}
 	if next.Learner == 0 && slices.Equal(slices.Sorted(slices.Values(next.Voters)), slices.Sorted(slices.Values(move.Voters))) {
 		next.Version, next.Voters = wire.After(move.ID), move.Voters
 	}
-	return next
+	return next, true
+}
+
+// keepsMajorityWithout reports whether most of the other voters answer. Three of five
+// are a majority, but if one of those leaves, the four can never take another step.
+func (l *leadership) keepsMajorityWithout(leaver wire.NodeID, now time.Duration) bool {
+	voters, answering := 1, 1 // the leader
+	for i := range l.followers {
+		if f := &l.followers[i]; f.votes {
+			if voters++; f.answers(now) {
+				answering++
+			}
+		}
+	}
+	if f := l.follower(leaver); f == nil || f.answers(now) {
+		answering--
+	}
+	return 2*answering > voters-1
+}
+
+// answers does not go by heardAt alone, which a new leader sets on trust.
+func (f *follower) answers(now time.Duration) bool {
+	return f.confirmedAt != longAgo && now-f.heardAt < outOfTouchAfter
 }
 
 func (r *Replica) applyChange(entry *raftpb.Entry, mark func(kv.Batch), now time.Duration) error {
