@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"sync/atomic"
@@ -13,7 +14,7 @@ import (
 
 // replySizes are what a read lets the node send, one after the other. Nothing in
 // a request tells how large its reply is, and thousands may be under way. So all but
-// the first need room before the node is asked.
+// the first need room before the node is asked, and the first needs an allowance.
 var replySizes = [...]int{2 * ration.SmallBytes, 1280 << 10, 6 << 20, maxPageBytes}
 
 var errNoRoomForReply = memory.Errorf(memory.Overloaded, "this gateway has too many large replies on their way; try again shortly, or ask for less at a time")
@@ -28,7 +29,7 @@ type replyRoom struct {
 }
 
 // inRoom runs a call, and again with more room for as long as its reply needs it.
-func (g *gateway) inRoom(w http.ResponseWriter, c *call, handle func() (any, error)) (any, error) {
+func (g *gateway) inRoom(ctx context.Context, w http.ResponseWriter, c *call, handle func() (any, error)) (any, error) {
 	for {
 		brake.Wait()
 		c.validity, c.rechecks = nil, nil
@@ -36,6 +37,13 @@ func (g *gateway) inRoom(w http.ResponseWriter, c *call, handle func() (any, err
 		if !errors.Is(err, client.ErrReplyTooLarge) || c.room.step+1 == len(replySizes) {
 			return reply, err
 		}
+		if c.allowance.leanBytes > 0 {
+			if !g.intake.allowances.await(ctx, &c.allowance) {
+				return nil, errNoRoomForReply
+			}
+			continue
+		}
+		c.allowance.release()
 		if c.room.step++; !g.makeRoom(w, &c.room, replySizes[c.room.step], true) {
 			return nil, errNoRoomForReply
 		}

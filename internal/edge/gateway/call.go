@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -28,6 +29,8 @@ type call struct {
 	place   ration.Hold
 	room    replyRoom
 
+	allowance allowance
+
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	rechecks []recheck
 	misses   int  // rechecks in which its reads could not be repeated
@@ -41,7 +44,7 @@ type call struct {
 func (c *call) options() []client.CallOption {
 	return []client.CallOption{
 		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
-		client.MaxReplyBytes(replySizes[c.room.step]),
+		client.MaxReplyBytes(cmp.Or(c.allowance.leanBytes, replySizes[c.room.step])),
 	}
 }
 
@@ -80,6 +83,8 @@ func door[Body, Reply any](
 			return err
 		}
 		defer c.place.Release()
+		c.allowance = g.intake.allowances.take(recordsOf(body))
+		defer c.allowance.release()
 		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), requestTimeout)
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
@@ -151,7 +156,7 @@ type noContent struct{}
 func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, buffer *bytes.Buffer, handle func() (any, error)) error {
 	defer func() { c.room.share.Release() }()
 	for range maxLapses {
-		reply, err := g.inRoom(w, c, handle)
+		reply, err := g.inRoom(ctx, w, c, handle)
 		if err != nil {
 			return c.failure(err)
 		}
@@ -176,6 +181,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 			g.date(w)
 		}
 		c.place.Release() // a slow reader keeps nobody out
+		c.allowance.release()
 		c.room.share.Await(transferLimit)
 		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
 		if held, ok := w.(*heldReply); ok {

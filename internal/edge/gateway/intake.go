@@ -40,8 +40,9 @@ var errNoRoomForBody = memory.Errorf(memory.Overloaded, "this gateway has too ma
 // An intake bounds what clients hold of a gateway while it waits for them.
 type intake struct {
 	connections, bodies, replies *ration.Room
-	heads, parts                 *ration.Room   // heavy heads, and the starts of bodies that are arriving
-	bodyBytes                    int64          // the size of bodies
+	heads, parts                 *ration.Room // heavy heads, and the starts of bodies that are arriving
+	bodyBytes                    int64        // the size of bodies
+	allowances                   *allowances
 	visitors                     sync.Map       // net.Conn to *visitor
 	open                         sync.WaitGroup // counts the visitors
 }
@@ -57,7 +58,7 @@ func newIntake(memoryBytes int64, secure bool) *intake {
 		connections: ration.NewRoom(ration.Connections(memoryBytes, connectionBytes)),
 		heads:       ration.NewRoom(memoryBytes / 16), parts: ration.NewRoom(memoryBytes / 16),
 		bodies: ration.NewRoom(bodyBytes), replies: ration.NewRoom(memoryBytes / 16),
-		bodyBytes: bodyBytes,
+		bodyBytes: bodyBytes, allowances: newAllowances(memoryBytes),
 	}
 }
 

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+const (
+	// decodedRecordBytes is what a record takes on its way through a gateway, beside its content.
+	decodedRecordBytes = 512
+	// leastRecordBytes is about the least that one takes in a node's reply.
+	leastRecordBytes  = 64
+	allowancePatience = 3 * time.Second
+	usualLimit        = 100 // of a read that gives none
+)
+
+// allowances bound the reads that may return the first of replySizes, of which thousands
+// would not fit in memory. A read that finds none spare may return leanBytes, as most do, and
+// queues only if its reply is larger. The queue has memory of its own, which neither
+// small reads nor those that wait for a silent node can take.
+type allowances struct {
+	spare, queued *semaphore.Weighted
+	leanBytes     int
+}
+
+func newAllowances(memoryBytes int64) *allowances {
+	return &allowances{
+		spare: semaphore.NewWeighted(memoryBytes / 8), queued: semaphore.NewWeighted(memoryBytes / 8),
+		leanBytes: int(min(memoryBytes/(8*maxRequests), int64(replySizes[0]))),
+	}
+}
+
+// An allowance is one call's. The zero allowance holds nothing, and restricts nothing.
+type allowance struct {
+	bytes     int64
+	from      *semaphore.Weighted // nil unless it holds them
+	leanBytes int                 // zero unless it has had to do without
+}
+
+// take never waits.
+func (all *allowances) take(records int) allowance {
+	if records == 0 {
+		return allowance{}
+	}
+	a := allowance{bytes: int64(2*replySizes[0] + decodedRecordBytes*min(records, replySizes[0]/leastRecordBytes))}
+	if all.spare.TryAcquire(a.bytes) {
+		a.from = all.spare
+	} else {
+		a.leanBytes = all.leanBytes
+	}
+	return a
+}
+
+// await reports whether a read that has done without has now had its turn.
+func (all *allowances) await(ctx context.Context, a *allowance) bool {
+	ctx, cancel := context.WithTimeout(ctx, allowancePatience)
+	defer cancel()
+	if all.queued.Acquire(ctx, a.bytes) != nil {
+		return false
+	}
+	a.from, a.leanBytes = all.queued, 0
+	return true
+}
+
+// release does nothing the second time.
+func (a *allowance) release() {
+	if a.from != nil {
+		a.from.Release(a.bytes)
+	}
+	*a = allowance{}
+}
+
+// recordsOf returns how many memories a request may return, or zero unless it only reads
+// them. The reply to one that also writes cannot be limited.
+func recordsOf(body any) int {
+	upTo := func(limit *int) int { return cmp.Or(orZero(limit), usualLimit) }
+	switch body := body.(type) {
+	case *api.Get, *api.GetItem:
+		return 1
+	case *api.List:
+		return upTo(body.Limit)
+	case *api.Search:
+		return upTo(body.Limit)
+	case *api.SearchItems:
+		return upTo(body.Limit)
+	case *api.Batch:
+		records := 0
+		for _, op := range body.Operations {
+			switch {
+			case op.Writes():
+				return 0
+			case op.List != nil:
+				records += upTo(op.List.Limit)
+			case op.Search != nil:
+				records += upTo(op.Search.Limit)
+			default:
+				records++
+			}
+		}
+		return records
+	}
+	return 0
+}
