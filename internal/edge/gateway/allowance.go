@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// decodedRecordBytes is what a record takes on its way through a gateway, beside its content.
+	// decodedRecordBytes is what a record or an operation takes on its way through a gateway, beside its content.
 	decodedRecordBytes = 512
 	// leastRecordBytes is about the least that one takes in a node's reply.
 	leastRecordBytes  = 64

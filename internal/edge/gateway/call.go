@@ -79,7 +79,7 @@ func door[Body, Reply any](
 		if refusal := caller.MayRequest(&needs); refusal != nil {
 			return refusal
 		}
-		if c.place, err = g.takePlace(r, needs.Owner, buffer.Len()); err != nil {
+		if c.place, err = g.takePlace(r, needs.Owner, buffer.Len()+decodedRecordBytes*len(needs.Ops)); err != nil {
 			return err
 		}
 		defer c.place.Release()

@@ -14,7 +14,7 @@ const maxRequests = 4096 // waiting for the cluster at once
 var errNoPlace = memory.Errorf(memory.Overloaded,
 	"this gateway has as many requests under way as it takes for one owner, for one key or in all; send fewer at once, or try again shortly")
 
-// takePlace counts a request as several if its body is large, so that no owner has
+// takePlace counts a request as several if it is large, in bytes or in operations, so that no owner has
 // all the room for bodies either. Those in hand come to at most half of the places.
 // A key's requests about nobody's memories count as one owner's.
 func (g *gateway) takePlace(r *http.Request, owner string, size int) (ration.Hold, error) {
