@@ -3,6 +3,7 @@ package embed
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,12 +27,15 @@ const (
 	parallel      = 4    // requests for one call
 	maxReplyBytes = batchSize * memory.MaxDimensions * 32
 	timeout       = 30 * time.Second
+
+	usualDimensions = 1536 // until the model has answered
 )
 
 // An Endpoint is safe for concurrent use.
 type Endpoint struct {
 	url, model, key string
 	http            *http.Client
+	dimensions      atomic.Int64 // of its latest embedding
 }
 
 // New takes a base URL such as https://api.openai.com/v1. The key may be empty.
@@ -44,7 +49,12 @@ func New(base, model, key string) (*Endpoint, error) {
 	transport.MaxIdleConnsPerHost = transport.MaxIdleConns
 	// Memories go where the operator said, and are not sent on from there.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Endpoint{u.String(), model, key, &http.Client{Transport: transport, CheckRedirect: stay}}, nil
+	return &Endpoint{url: u.String(), model: model, key: key, http: &http.Client{Transport: transport, CheckRedirect: stay}}, nil
+}
+
+// Bytes estimates the size of so many embeddings.
+func (e *Endpoint) Bytes(count int) int64 {
+	return int64(count) * 4 * cmp.Or(e.dimensions.Load(), usualDimensions)
 }
 
 // Embed returns an embedding of the beginning of each text. Its error is a refusal.
@@ -59,6 +69,9 @@ func (e *Endpoint) Embed(ctx context.Context, texts []string) ([][]float32, erro
 		group.Go(func() error { return e.ask(ctx, texts[start:end], embeddings[start:end]) })
 	}
 	err := group.Wait()
+	if err == nil && len(texts) > 0 {
+		e.dimensions.Store(int64(len(embeddings[0])))
+	}
 	if err != nil && memory.CodeOf(err) == "" {
 		if failed, ok := errors.AsType[*url.Error](err); ok {
 			err = failed.Err // the URL may hold a secret

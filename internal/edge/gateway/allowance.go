@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/ration"
 )
 
 const (
@@ -16,22 +17,25 @@ const (
 	// leastRecordBytes is about the least that one takes in a node's reply.
 	leastRecordBytes  = 64
 	allowancePatience = 3 * time.Second
-	usualLimit        = 100 // of a read that gives none
+	embeddingPatience = 30 * time.Second // those ahead may wait so long for the endpoint
+	usualLimit        = 100              // of a read that gives none
 )
 
 // allowances bound the reads that may return the first of replySizes, of which thousands
 // would not fit in memory. A read that finds none spare may return leanBytes, as most do, and
 // queues only if its reply is larger. The queue has memory of its own, which neither
-// small reads nor those that wait for a silent node can take.
+// small reads nor those that wait for a silent node can take. So has that for embeddings.
 type allowances struct {
 	spare, queued *semaphore.Weighted
+	embeddings    *semaphore.Weighted
 	leanBytes     int
 }
 
 func newAllowances(memoryBytes int64) *allowances {
 	return &allowances{
 		spare: semaphore.NewWeighted(memoryBytes / 8), queued: semaphore.NewWeighted(memoryBytes / 8),
-		leanBytes: int(min(memoryBytes/(8*maxRequests), int64(replySizes[0]))),
+		embeddings: semaphore.NewWeighted(max(memoryBytes/16, api.MaxBodyBytes)),
+		leanBytes:  int(min(memoryBytes/(8*maxRequests), int64(replySizes[0]))),
 	}
 }
 
@@ -58,12 +62,25 @@ func (all *allowances) take(records int) allowance {
 
 // await reports whether a read that has done without has now had its turn.
 func (all *allowances) await(ctx context.Context, a *allowance) bool {
-	ctx, cancel := context.WithTimeout(ctx, allowancePatience)
+	return a.await(ctx, all.queued, allowancePatience)
+}
+
+// awaitEmbeddings is for a call that is about to have so many bytes of them computed.
+func (all *allowances) awaitEmbeddings(ctx context.Context, a *allowance, bytes int64) bool {
+	if a.release(); bytes <= ration.SmallBytes {
+		return true
+	}
+	a.bytes = min(bytes, api.MaxBodyBytes)
+	return a.await(ctx, all.embeddings, embeddingPatience)
+}
+
+func (a *allowance) await(ctx context.Context, from *semaphore.Weighted, patience time.Duration) bool {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if all.queued.Acquire(ctx, a.bytes) != nil {
+	if from.Acquire(ctx, a.bytes) != nil {
 		return false
 	}
-	a.from, a.leanBytes = all.queued, 0
+	a.from, a.leanBytes = from, 0
 	return true
 }
 

@@ -37,13 +37,13 @@ func (g *gateway) inRoom(ctx context.Context, w http.ResponseWriter, c *call, ha
 		if !errors.Is(err, client.ErrReplyTooLarge) || c.room.step+1 == len(replySizes) {
 			return reply, err
 		}
-		if c.allowance.leanBytes > 0 {
-			if !g.intake.allowances.await(ctx, &c.allowance) {
+		if c.forReply.leanBytes > 0 {
+			if !c.allowances.await(ctx, &c.forReply) {
 				return nil, errNoRoomForReply
 			}
 			continue
 		}
-		c.allowance.release()
+		c.forReply.release()
 		if c.room.step++; !g.makeRoom(w, &c.room, replySizes[c.room.step], true) {
 			return nil, errNoRoomForReply
 		}

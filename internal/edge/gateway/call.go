@@ -29,7 +29,8 @@ type call struct {
 	place   ration.Hold
 	room    replyRoom
 
-	allowance allowance
+	allowances              *allowances
+	forReply, forEmbeddings allowance
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
 	rechecks []recheck
@@ -44,8 +45,15 @@ type call struct {
 func (c *call) options() []client.CallOption {
 	return []client.CallOption{
 		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
-		client.MaxReplyBytes(cmp.Or(c.allowance.leanBytes, replySizes[c.room.step])),
+		client.MaxReplyBytes(cmp.Or(c.forReply.leanBytes, replySizes[c.room.step])),
 	}
+}
+
+// leave gives back what the call holds while the gateway works on it.
+func (c *call) leave() {
+	c.place.Release()
+	c.forReply.release()
+	c.forEmbeddings.release()
 }
 
 // post makes a route of a function from a request's body to a reply's.
@@ -66,7 +74,7 @@ func door[Body, Reply any](
 		buffer := buffers.Get().(*bytes.Buffer)
 		defer recycle(buffer)
 
-		c, body := &call{doors: &g.Doors, caller: caller, arrived: host.Elapsed()}, new(Body)
+		c, body := &call{doors: &g.Doors, allowances: g.intake.allowances, caller: caller, arrived: host.Elapsed()}, new(Body)
 		if c.headers, err = g.readHeaders(r); err != nil {
 			return err
 		}
@@ -82,9 +90,8 @@ func door[Body, Reply any](
 		if c.place, err = g.takePlace(r, needs.Owner, buffer.Len()+decodedRecordBytes*len(needs.Ops)); err != nil {
 			return err
 		}
-		defer c.place.Release()
-		c.allowance = g.intake.allowances.take(recordsOf(body))
-		defer c.allowance.release()
+		c.forReply = c.allowances.take(recordsOf(body))
+		defer c.leave()
 		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), requestTimeout)
 		defer cancel()
 		c.client = cluster.As(c.version, c.process)
@@ -180,8 +187,7 @@ func (g *gateway) respond(ctx context.Context, w http.ResponseWriter, c *call, b
 			w.Header().Set(api.HeaderValidFor, strconv.FormatInt(validFor(c.validity.Granted, taken, left).Milliseconds(), 10))
 			g.date(w)
 		}
-		c.place.Release() // a slow reader keeps nobody out
-		c.allowance.release()
+		c.leave() // a slow reader keeps nobody out
 		c.room.share.Await(transferLimit)
 		write := func() { writeJSON(w, http.StatusOK, buffer.Bytes()) }
 		if held, ok := w.(*heldReply); ok {

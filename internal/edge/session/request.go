@@ -117,6 +117,9 @@ func checkSize(r *Request) *memory.Error {
 			return wire.InOp(err, i, len(r.Ops))
 		}
 	}
+	if size > wire.MaxRequestBytes && r.ComputedEmbeddings { // the LangGraph stores know these words
+		return memory.Errorf(memory.TooLarge, "the request has over %d bytes with its computed embeddings; the limit is %d, so send less at a time", size, wire.MaxRequestBytes)
+	}
 	if size > wire.MaxRequestBytes {
 		return memory.Errorf(memory.TooLarge, "the request has over %d bytes; the limit is %d, and %d for one value", size, wire.MaxRequestBytes, memory.MaxValueBytes)
 	}
