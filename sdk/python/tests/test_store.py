@@ -1,16 +1,19 @@
 import asyncio
 import json
 import math
+import threading
 from datetime import UTC, datetime, timedelta
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import TypedDict
 from urllib.request import urlopen
 
 import pytest
+from conftest import dev
 from langgraph.config import get_store
 from langgraph.graph import START, StateGraph
 from langgraph.store.base import GetOp, PutOp, SearchOp
 
-from lethe import ExpiryRequiredError, InvalidRequestError, OutcomeUnknownError, TooLargeError
+from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError
 from lethe.langgraph import LetheStore
 
 
@@ -126,6 +129,25 @@ def test_a_refused_batch_applies_nothing(store, owner, reads):
     with pytest.raises(TooLargeError):
         store.batch([SearchOp((owner,), query="tea")] * reads + writes)
     assert keys(store.search((owner,))) == ["old"]
+
+
+class WideModel(BaseHTTPRequestHandler):
+    def do_POST(self):
+        texts = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["input"]
+        self.send_response_only(200)
+        self.end_headers()
+        data = [{"index": i, "embedding": [1] * 16_384} for i in range(len(texts))]
+        self.wfile.write(json.dumps({"data": data}).encode())
+
+
+def test_writes_go_in_parts_if_the_gateways_embeddings_are_too_much(tmp_path, owner):
+    with ThreadingHTTPServer(("127.0.0.1", 0), WideModel) as model:
+        threading.Thread(target=model.serve_forever, args=[0.01], daemon=True).start()
+        embedding = f"--embed-url=http://127.0.0.1:{model.server_port}", "--embed-model=wide"
+        with dev(tmp_path, "--nodes=1", "--shards=1", *embedding) as cluster, Lethe(cluster.endpoints[0]) as client:
+            LetheStore(client, owner="{owner}").batch([PutOp((owner,), f"k{i}", {"a": "b"}, ttl=5) for i in range(130)])
+            assert len(client.list(owner, limit=1000)) == 130
+        model.shutdown()
 
 
 @pytest.mark.parametrize("fault", ["a read", "another owner", "a later part"])

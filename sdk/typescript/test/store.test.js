@@ -1,5 +1,8 @@
 import { dev, keys, newOwner, proxy, refuse } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import http from "node:http";
+import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
 import { Annotation, START, StateGraph } from "@langchain/langgraph";
 import { ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError } from "@lanternway/lethe";
@@ -104,6 +107,20 @@ test("a refused batch applies nothing", async () => {
     await assert.rejects(store.batch([...searches, ...writes]), TooLargeError);
     assert.deepEqual(keys(await store.search(namespace)), ["old"]);
   }
+});
+
+test("writes go in parts if the gateway's embeddings are too much", async (t) => {
+  const model = http.createServer(async (request, response) => {
+    const { input } = await json(request);
+    response.end(JSON.stringify({ data: input.map((_, index) => ({ index, embedding: Array(16_384).fill(1) })) }));
+  });
+  await once(model.listen(0, "127.0.0.1"), "listening");
+  t.after(() => model.close().closeAllConnections());
+  const embedding = [`--embed-url=http://127.0.0.1:${model.address().port}`, "--embed-model=wide"];
+  const cluster = await dev((stop) => t.after(stop), "--nodes=1", ...embedding);
+  const [embedded, namespace] = [open({ client: new Lethe(cluster.endpoint) }), [newOwner()]];
+  await embedded.batch(Array.from({ length: 130 }, (_, i) => ({ namespace, key: `k${i}`, value: { a: "b" } })));
+  assert.equal((await embedded.search(namespace, { limit: 1000 })).length, 130);
 });
 
 test("an error after a write leaves it in doubt", async () => {

@@ -170,8 +170,9 @@ export class Batch {
       try {
         return await this.#sendGuarded(owner, operations);
       } catch (error) {
-        const curable = isWrite(operations[0]!) ? BodyTooLargeError : TooLargeError;
-        if (!(error instanceof curable) || operations.length === 1) throw error;
+        if (!(error instanceof TooLargeError) || operations.length === 1) throw error;
+        const asAWhole = error instanceof BodyTooLargeError || error.message.includes("with its computed embeddings");
+        if (isWrite(operations[0]!) && !asAWhole) throw error;
       }
     }
     const reads = operations.findIndex(isWrite);

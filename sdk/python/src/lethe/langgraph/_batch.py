@@ -184,7 +184,8 @@ class Batch:
             try:
                 return (yield from self._send_guarded(owner, ops))
             except TooLargeError as error:
-                if len(ops) == 1 or (ops[0].writes and not isinstance(error, BodyTooLargeError)):
+                as_a_whole = isinstance(error, BodyTooLargeError) or "with its computed embeddings" in str(error)
+                if len(ops) == 1 or (ops[0].writes and not as_a_whole):
                     raise
         cut = next((i for i, op in enumerate(ops) if op.writes), 0) or len(ops) // 2
         return (yield from self._send_split(owner, ops[:cut])) + (yield from self._send_split(owner, ops[cut:]))

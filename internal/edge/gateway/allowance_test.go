@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/control/access"
+	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/io/ration"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+)
+
+const smallGatewayBytes = 256 << 20
+
+// An inner gateway is called without a socket, so that a test can see what it holds.
+type inner struct {
+	*gateway
+	t *testing.T
+}
+
+// newInner has an owner "many" with 1,000 small memories, and "few" with 10.
+func newInner(t *testing.T) inner {
+	g := inner{&gateway{
+		Options: Options{Doors: doors(t)}, metrics: newMetrics(), intake: newIntake(smallGatewayBytes, false), places: ration.NewPlaces(maxRequests),
+		connected: make(chan struct{}), client: devtest.Dial(t, devtest.Start(t, dev.Config{Nodes: 1}), client.Options{}),
+	}, t}
+	g.doorman.ring.Store(new(access.Keyring))
+	close(g.connected)
+	g.serves(api.PathBatch, batchOf("many", 1000, shortPut))
+	g.serves(api.PathBatch, batchOf("few", 10, shortPut))
+	return g
+}
+
+const shortPut = `{"put": {"namespace": ["memories", "{owner}"], "key": "k%d", "value": {"a": "fact"}, "ttl_seconds": 3600}}`
+
+func batchOf(owner string, count int, format string) string {
+	operations := make([]string, count)
+	for i := range operations {
+		operations[i] = fmt.Sprintf(format, i)
+	}
+	return fmt.Sprintf(`{"owner": %q, "operations": [%s]}`, owner, strings.Join(operations, ","))
+}
+
+func (g inner) post(path, body string) error {
+	r := httptest.NewRequestWithContext(devtest.Context(g.t), http.MethodPost, path, strings.NewReader(body))
+	return routes[path][http.MethodPost](g.gateway, httptest.NewRecorder(), r)
+}
+
+func (g inner) serves(path, body string) {
+	g.t.Helper()
+	if err := g.post(path, body); err != nil {
+		g.t.Fatalf("%s %.200s: %v", path, body, err)
+	}
+}
+
+func (g inner) takeAll(from *semaphore.Weighted, bytes int64) {
+	g.t.Helper()
+	if !from.TryAcquire(bytes) {
+		g.t.Fatal("a call that has ended still holds memory")
+	}
+}
+
+func TestOnlySmallRepliesNeedNoAllowance(t *testing.T) {
+	t.Parallel()
+	g := newInner(t)
+	large := [][2]string{
+		{api.PathList, `{"owner": "many", "limit": 1000}`},
+		{api.PathBatch, batchOf("many", 1000, `{"get": {"namespace": ["memories", "{owner}"], "key": "k%d"}}`)},
+		{api.PathSearch, `{"owner": "many", "query": "fact", "limit": 500}`},
+		{"/store/items/search", `{"namespace_prefix": ["memories", "many"], "limit": 1000}`},
+	}
+	for _, pool := range []*semaphore.Weighted{g.intake.allowances.spare, g.intake.allowances.queued} {
+		for _, read := range large {
+			g.serves(read[0], read[1])
+		}
+		g.takeAll(pool, smallGatewayBytes/8)
+	}
+
+	g.serves(api.PathList, `{"owner": "few", "limit": 1000}`)
+	g.serves(api.PathList, `{"owner": "many", "limit": 20}`)
+	g.serves(api.PathBatch, `{"owner": "many", "operations": [{"list": {"limit": 1000}}, `+fmt.Sprintf(shortPut, 0)+`]}`)
+	for _, read := range large {
+		t.Run(read[0], func(t *testing.T) {
+			t.Parallel()
+			if err := g.post(read[0], read[1]); !errors.Is(err, errNoRoomForReply) {
+				t.Errorf("got %v, though the gateway has no memory left for it", err)
+			}
+		})
+	}
+}
+
+func TestABatchTakesPlacesByItsOperations(t *testing.T) {
+	t.Parallel()
+	g := newInner(t)
+	g.places = ration.NewPlaces(32)
+	const get = `{"get": {"key": "k%d"}}`
+	if err := g.post(api.PathBatch, batchOf("few", 1000, get)); !errors.Is(err, errNoPlace) {
+		t.Errorf("got %v, though 1,000 operations need over 32 places", err)
+	}
+	g.places = ration.NewPlaces(1)
+	g.serves(api.PathBatch, batchOf("few", 10, get))
+}
+
+func TestManyEmbeddingsWaitForMemory(t *testing.T) {
+	t.Parallel()
+	g := newInner(t)
+	g.Embedder = petModel(t)
+	g.serves(api.PathBatch, batchOf("few", 100, shortPut))
+	g.takeAll(g.intake.allowances.embeddings, smallGatewayBytes/16)
+	g.serves(api.PathBatch, batchOf("few", 100, shortPut)) // the model has shown that its embeddings are small
+
+	g.Embedder = petModel(t)
+	gone, cancel := context.WithCancel(t.Context())
+	cancel()
+	operations := make([]api.Operation, 100)
+	for i := range operations {
+		operations[i].Put = &api.Put{Value: []byte(`"a fact"`)}
+	}
+	c := &call{doors: &g.Doors, allowances: g.intake.allowances}
+	if err := c.embed(gone, operations...); !errors.Is(err, memory.Overloaded) {
+		t.Errorf("got %v, though there is no memory for the embeddings", err)
+	}
+}
+
+func TestAToolsResultCountsUntilItIsSent(t *testing.T) {
+	t.Parallel()
+	const failure = "the result counts nowhere"
+	if openbug.Reproduces(t, failure) {
+		return
+	}
+	g := newInner(t)
+	store := g.storeFor(httptest.NewRequest(http.MethodPost, pathMCP, nil), new(toolReplies))
+	list := &api.List{Selection: api.Selection{Owner: "many", Limit: new(1000)}}
+	if err := store(devtest.Context(t), api.PathList, list, func([]byte) error { return nil }); err != nil {
+		t.Fatal(err)
+	}
+	// MCP's library has yet to encode it.
+	if g.intake.allowances.spare.TryAcquire(smallGatewayBytes/8) && g.intake.replies.Take(smallGatewayBytes/16, 0, func() {}) != nil {
+		t.Error(failure)
+	}
+}
