@@ -135,8 +135,7 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 
 func TestAToolsResultCountsUntilItIsSent(t *testing.T) {
 	t.Parallel()
-	const failure = "the result counts nowhere"
-	if openbug.Reproduces(t, failure) {
+	if openbug.Reproduces(t, "the result counts nowhere") {
 		return
 	}
 	g := newInner(t)
@@ -147,6 +146,6 @@ func TestAToolsResultCountsUntilItIsSent(t *testing.T) {
 	}
 	// MCP's library has yet to encode it.
 	if g.intake.allowances.spare.TryAcquire(smallGatewayBytes/8) && g.intake.replies.Take(smallGatewayBytes/16, 0, func() {}) != nil {
-		t.Error(failure)
+		t.Error("the result counts nowhere")
 	}
 }

@@ -29,7 +29,7 @@ func (c *call) embed(ctx context.Context, operations ...api.Operation) error {
 	}
 	for _, op := range operations {
 		switch {
-		case op.Put != nil && op.Put.Embedding == nil && op.Put.MoreEmbeddings == nil && !op.Put.Unindexed():
+		case op.Put != nil && op.Put.Embedding == nil && len(op.Put.MoreEmbeddings) == 0 && !op.Put.Unindexed():
 			want(&op.Put.Embedding, strings.Join(appendStrings(nil, gjson.ParseBytes(op.Put.Value)), "\n"))
 		case op.Search != nil && op.Search.Embedding == nil:
 			want(&op.Search.Embedding, op.Search.Query)

@@ -69,3 +69,10 @@ func TestTheGatewayEmbedsText(t *testing.T) {
 	}
 	c.ok(api.PathGet, `{"owner": "ana", "key": "k"}`).has(t, "memory", "null")
 }
+
+func TestAnEmptyListOfMoreEmbeddingsIsNone(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Embedder: petModel(t)}})
+	c.ok(api.PathPut, `{"owner": "ana", "key": "dog", "value": "a dog", "more_embeddings": [], "ttl_seconds": 600}`)
+	c.ok(api.PathSearch, `{"owner": "ana", "embedding": [9, 1, 0]}`).has(t, "memories.#.key", `["dog"]`)
+}
