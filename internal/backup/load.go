@@ -151,6 +151,10 @@ func (l *Loader) nextItem(p *partReader) error {
 	case !l.wants(it.place):
 	case it.kind == ownerItem:
 		return l.beginOwner(it)
+	case it.kind == importedItem && it.scope == erase.LostCopies: // of an earlier restore, which still counts
+		lost := p.lostCopies(it.place)
+		it.imported.UpdatedAt, it.imported.Revision = max(it.imported.UpdatedAt, lost.UpdatedAt), max(it.imported.Revision, lost.Revision)
+		l.add(it)
 	case (it.kind == importedItem || it.kind == sequelItem) && l.shortened[it.scope]: // which is newer
 	case it.kind == formerOwnersItem:
 		if !l.owner.erasedWhole(l.plan.Places) {
@@ -187,7 +191,6 @@ func (l *Loader) beginOwner(owner item) (err error) {
 	}
 	l.shortened = map[memory.Hash]bool{}
 	if lost := p.lostCopies(owner.place); lost.UpdatedAt != 0 {
-		l.shortened[erase.LostCopies] = true
 		l.queued = append(l.queued, item{kind: importsItem, place: owner.place}, // or no backup would look for it
 			item{kind: importedItem, place: owner.place, scope: erase.LostCopies, imported: lost})
 	}

@@ -39,12 +39,24 @@ These were fixed, and the fixes undone, since they [refused imports without any 
 **Fix.** If no re-key here gave the copy its name, its note counts this cluster's re-keys. None of those passes for the source's, so the refusal holds until there is another. The tester's case now gets `conflict` on real processes.
 
 **Cost.** One more field in such notes. That owner's older lines are also refused under names that were re-keyed here, until this cluster re-keys again.
+The note is for a whole owner. A tester of imports ran a lost file again after an unrelated erase. It had five lines under a shared re-key's name, and one that only the source had re-keyed.
+Before the fix 5 of 6 were saved, and since then none, in 3 of 3 runs. All 6 are saved once the missing re-key is made here.
 
 **Tests.** `TestAnErasedCopyStaysOutThoughARestoreLostItsImportAfterASharedReKey` and `TestALostImportCanBeRunAgainOnceTheSourcesLaterReKeyIsMadeHereToo`.
 
 **Still open.** Any later re-key here passes for the source's. By reasoning, so does one that gave the lost copy a part of its name, such as a parent namespace.
 The attempt was to let no re-key pass. It kept the copy out. But where both clusters had made the same re-key, one unrelated erase then refused the lost import for good, as `TestALostImportCanBeRunAgainThoughBothClustersHadReKeyed` showed.
 A pedigree says that there was a re-key, but not which. `TestAnErasedCopyStaysOutThoughARestoreLostItsImportBetweenTwoReKeys` is expected to fail.
+
+## After a second restore
+
+**How it showed.** A tester of imports went on from the last case: a backup, an import that a shared re-key had named, an unrelated erase, and another restore. The erased copy came back from the older file, in 2 of 2 runs.
+
+**Cause.** The second restore's notes replaced what the backup held of the first, and with it the count of re-keys.
+
+**Fix.** The restore keeps the later time and the greater count. That costs nothing but the refusals that the first restore had begun.
+
+**Test.** `TestAnErasedCopyStaysOutThoughASecondRestoreLosesAnotherImport`.
 
 ## Still open: a policy
 

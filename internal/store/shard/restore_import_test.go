@@ -97,6 +97,20 @@ func TestAnErasedCopyStaysOutThoughARestoreLostItsImportAfterASharedReKey(t *tes
 	}
 }
 
+func TestAnErasedCopyStaysOutThoughASecondRestoreLosesAnotherImport(t *testing.T) {
+	_, b, older, restore := loseErasedCopyAfterSharedReKey(t)
+	restore()
+	c := newSite(t, 8, memory.MendedVersion)
+	c.now = b.now
+	pass(time.Minute, b, c)
+	c.ok("ana", put("drafts/3", "3", forever))
+	c.rekey("drafts", "notes", nil)
+	b.takes(c.file(), "saved")
+	b.ok("ana", on(wire.EraseKey, "other/1"))
+	restore()
+	b.takes(older, "conflict", "conflict")
+}
+
 func TestALostImportCanBeRunAgainOnceTheSourcesLaterReKeyIsMadeHereToo(t *testing.T) {
 	a, b, _, restore := loseErasedCopyAfterSharedReKey(t)
 	restore()
