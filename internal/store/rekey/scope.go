@@ -84,13 +84,14 @@ func withImage(reach []memory.Namespace, prefix memory.Namespace, source, target
 
 // RetiredNamespace reports whether every key that a caller at this version can
 // expect directly in ns is retired and has moved out of ns, and if so where to.
-// When in doubt it reports false.
+// It reports false when in doubt of that, and if it finds a live name below ns.
 func (h *History) RetiredNamespace(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
 	return h.retiredNamespace(owner, ns, caller, true)
 }
 
 // RetiredNamespaceInVersion2 takes a namespace for live once a later step's new names have
-// covered it, though none may have come. That decides how batches of store version 2 apply.
+// covered it, though none may have come, and overlooks the names below it. That decides how
+// batches of store version 2 apply.
 func (h *History) RetiredNamespaceInVersion2(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
 	return h.retiredNamespace(owner, ns, caller, false)
 }
@@ -109,6 +110,10 @@ func (h *History) retiredNamespace(owner string, ns memory.Namespace, caller mem
 	moved, status := rows.resolve(expected, until)
 	moved, live := rows.follow(moved, until, len(h.rows))
 	if current = knownPart(moved.Namespace); status != Retired || !live || ns.Covers(current) {
+		return ns, false
+	}
+	// A name below it keeps a namespace live, except for the release whose keys were rolled back.
+	if proves && expected == anyKey && newProof(rows, owner).liveAt(ns, len(h.rows)) {
 		return ns, false
 	}
 	return current, true

@@ -250,6 +250,24 @@ func TestANamespaceStaysRetiredForListsThoughItsParentComesBack(t *testing.T) {
 	}
 }
 
+func TestANamespaceThatIsLiveOnlyBelowIsListedAsEmpty(t *testing.T) {
+	for _, story := range []string{"app/chat>app/chat/turns app>app/v2 app/v2/chat>app/talk", "app>app/v2 app/v2/chat>app/talk/turns"} {
+		for floor := memory.DerivedVersion; floor <= memory.MendedVersion; floor++ {
+			b := newBench(t).fenceStore(floor)
+			b.rekey(story)
+			if err := b.send(b.request("ana", list("app/talk", 10))).Err; err != nil {
+				t.Errorf("after %s at floor %d: got %v", story, floor, err)
+			}
+		}
+	}
+}
+
+func TestABatchAppliesAsInVersion2ThoughItListsANamespaceThatIsLiveOnlyBelow(t *testing.T) {
+	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b.rekey("app>app/v2 app/v2/chat>app/talk/turns")
+	b.refused(memory.NameRetired, b.request("ana", list("app/talk", 10), put("other/1", `{}`, forever)))
+}
+
 func TestANamespaceStaysRetiredForListsThoughItsParentComesBackWithItsKeys(t *testing.T) {
 	if openbug.Reproduces(t, "got <nil>, want") {
 		return
