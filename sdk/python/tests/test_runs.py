@@ -840,14 +840,11 @@ def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, owne
         found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
         assert [item.value for item in found] == [{"n": 1}]
         rederive(store, owner)
-        try:
+        with pytest.raises(StaleEpochError):  # the copy would have no sources
             store.put(home, "fact", {"n": 3})
-        except StaleEpochError:
-            return {"n": 0}, []
-        return {"n": 3}, ["1"]
 
-    expected = RunnableLambda(lambda _: node()).invoke({})
-    assert (store.get(home, "fact").value, ancestors(store, owner)) == expected
+    chain(node).invoke({})
+    assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 0}, [])
 
 
 @pytest.fixture

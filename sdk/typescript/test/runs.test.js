@@ -394,18 +394,17 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const item = (key) => ({ owner, namespace: ["memories", "{owner}"], key, value: {}, ttlSeconds: 60 });
     await lethe.put({ ...item(), ...source });
     await lethe.put({ ...item("b"), derivedFrom: [source] });
-    let saved;
     const node = async (given) => {
       await read(given);
       await lethe.put(item("b"));
-      saved = await succeeds(given.put(home, "b", {}));
+      await assert.rejects(given.put(home, "b", {}), StaleEpochError);
       await given.delete(home, "a");
       await lethe.put({ ...item("a"), derivedFrom: [source] });
       await given.put(home, "a", { changed: true });
     };
     await chain([node], { store }).invoke({});
     await lethe.eraseKey({ owner, ...source });
-    await (saved ? holds() : holds("b"));
+    await holds("b");
   });
 
   /** Their item "fact" is derived from a turn. */
@@ -424,10 +423,10 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       eraseTurn: () => lethe.eraseKey({ owner, ...turn }),
       rederive: (...sources) => save(named("fact"), sources.map(named)),
       ancestors: async () => keys((await lethe.get({ owner, ...named("fact") })).memory.ancestors ?? []).sort(),
-      /** Once it was made plain, it is a run's copy with its source, or else is untouched. */
-      async holdsCopyIf(saved) {
+      /** It was made plain, and no run has put it since. */
+      async isUntouched() {
         const { value, ancestors = [] } = (await lethe.get({ owner, ...named("fact") })).memory;
-        assert.deepEqual([value, keys(ancestors)], saved ? [{}, ["1"]] : [{ tea: 0 }, []]);
+        assert.deepEqual([value, keys(ancestors)], [{ tea: 0 }, []]);
       },
     };
   }
@@ -439,19 +438,21 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
       store.batch([{ namespacePrefix: home }, { namespace: home, key: "a", value: {} }]),
   };
   for (const [name, search] of Object.entries(searches)) {
-    test(`floor ${floor}: a run saves a hit of a ${name} that another has changed, but never without its source`, async () => {
-      const { home, change, rederive, ancestors, holdsCopyIf } = await withFact();
+    test(`floor ${floor}: a run saves a hit of a ${name} that another has changed, but not made plain`, async () => {
+      const { home, change, rederive, ancestors, isUntouched } = await withFact();
       const [read, copy] = [() => search(home), () => store.put(home, "fact", {})];
       await chain([read, change, copy, change, copy]).invoke({});
       assert.deepEqual(await ancestors(), ["1"]);
-      await holdsCopyIf(await succeeds(chain([read, () => rederive(), copy]).invoke({})));
+      await assert.rejects(chain([read, () => rederive(), copy]).invoke({}), StaleEpochError);
+      await isUntouched();
     });
 
     openBug("a copy of a hit goes with its source though the item was given others", /outlives/, async () => {
-      const { home, rederive, eraseTurn } = await withFact();
+      const { home, rederive, eraseTurn, holds } = await withFact();
       await chain([() => search(home), () => rederive("a"), () => store.put(home, "fact", {})]).invoke({});
       await eraseTurn();
       assert.equal(await store.get(home, "fact"), null, "the copy outlives its source");
+      await holds("a", "b");
     });
   }
 
@@ -515,15 +516,16 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
   });
 
   test(`floor ${floor}: a search beside a put of its derived item comes first`, async () => {
-    const { home, rederive, holdsCopyIf } = await withFact();
+    const { home, rederive, isUntouched } = await withFact();
     const put = { namespace: home, key: "fact", value: {} };
     async function node() {
       const [found] = await store.batch([{ namespacePrefix: home, filter: { tea: 0 } }, put]);
       assert.deepEqual(keys(found), ["fact"]);
       await rederive();
-      await holdsCopyIf(await succeeds(store.batch([put])));
+      await assert.rejects(store.batch([put]), StaleEpochError); // the copy would have no sources
     }
     await chain([node]).invoke({});
+    await isUntouched();
   });
 
   for (const name of ["get", "search"]) {
