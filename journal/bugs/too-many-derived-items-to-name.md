@@ -11,6 +11,11 @@ On real processes at floors 3 and 4, in a re-key of namespaces and keys, 8 of 8 
 **Not chosen.** Naming only the items with the put's key would miss a re-key of keys.
 
 **Cost.** With 1,100 derived items a put takes 22 to 27 ms, where it took 6 to 7 (three runs of 40 each, in turn). Smaller runs send nothing more.
-At floor 2 the shard tells no names, and such a run now has [the gap of a smaller one](guard-at-floor-2.md), which its false refusals had covered.
+
+**What failed.** At floor 2 the shard tells no names, so the fix gave such a run [the gap of a smaller one](guard-at-floor-2.md). A tester of the guard saw it save a summary after an erase of the namespace, and a copy under its other name after that of the source.
+Now its puts of items that it has not read have the `if_owner_epoch` at which it first read a derived one. That costs nothing at later floors, where only an erase of the owner fails it.
+
+**Open.** At floor 2 any erase fails those puts, the run's own too. Before the fix that held only for new items; now it also holds for one that exists. The run cannot tell them from copies.
+`test_below_floor_3_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one` is expected to fail.
 
 **Tests.** Those of `test_runs.py` with `too_many_derived_items_to_name`, and their twins in `runs.test.js`.

@@ -1207,18 +1207,39 @@ def test_an_item_that_a_run_deletes_through_a_second_client_can_be_put(store, ho
     assert store.get(home, "fact").value == {"n": 2}
 
 
-def with_many_facts(store, owner):
+def with_many_facts(store, owner, chat=("chat",)):
     """Gives the steps of a run that reads 1,100 derived items, and erases their source."""
-    store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    store.client.put(owner, chat, "1", "I drink tea", ttl=60)
     for half in "ab":
-        facts = [Put(["{owner}", "old"], f"{half}{i}", {}, ttl=60, derived_from=[(["chat"], "1")]) for i in range(550)]
+        facts = [Put(["{owner}", "old"], f"{half}{i}", {}, ttl=60, derived_from=[(chat, "1")]) for i in range(550)]
         store.client.batch(owner, facts)
-    return lambda: store.search((owner, "old"), limit=1100), lambda: store.client.erase_key(owner, ["chat"], "1")
+    return lambda: store.search((owner, "old"), limit=1100), lambda: store.client.erase_key(owner, chat, "1")
 
 
 def test_a_run_that_holds_too_many_derived_items_to_name_puts_none_back(moving, owner):
     with pytest.raises(StaleEpochError):
         chain(*with_many_facts(moving, owner), lambda: moving.put((owner, "new"), "a7", {})).invoke({})
+
+
+@pytest.mark.parametrize("erased", ["namespace", "source", "source, by the run"])
+def test_below_floor_3_a_run_that_holds_too_many_derived_items_to_name_saves_none_anew(at_floor_2, owner, erased):
+    at_floor_2.put((owner, "prefs"), "older", {})
+    read, _ = with_many_facts(at_floor_2, owner, ["{owner}", "chat"])
+    erase = {
+        "namespace": partial(at_floor_2.client.erase_namespace, owner, ["{owner}", "old"]),
+        "source": partial(elsewhere, at_floor_2.delete, (owner, "chat"), "1"),
+        "source, by the run": partial(at_floor_2.delete, (owner, "chat"), "1"),
+    }
+    with pytest.raises(StaleEpochError):
+        chain(read, erase[erased], lambda: at_floor_2.put((owner, "new"), "a7", {})).invoke({})
+    assert keys(at_floor_2, (owner, "new")) == []
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="it may be a copy under another name")
+def test_below_floor_3_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one(at_floor_2, owner):
+    read, _ = with_many_facts(at_floor_2, owner)
+    delete = partial(elsewhere, at_floor_2.delete, (owner,), "absent")
+    chain(read, delete, lambda: at_floor_2.put((owner,), "summary", {})).invoke({})
 
 
 def test_a_run_that_holds_too_many_derived_items_to_name_puts_them_all(moving, at_floor_2, owner):

@@ -862,6 +862,29 @@ test("a run that holds too many derived items to name saves a new one", async ()
   await chain([read, erase, () => store.put(at("other"), "summary", {})]).invoke({});
 });
 
+test("floor 2: a run that holds too many derived items to name saves none anew", async () => {
+  const lethe = new Lethe({ endpoint: clusters[2].endpoint, version: 2 });
+  const store = storeOn(lethe);
+  for (const erased of ["namespace", "source", "source, by the run"]) {
+    const [owner, stored] = [newOwner(), (label) => ["memories", "{owner}", label]];
+    const [at, turn] = [(label) => ["memories", owner, label], { namespace: stored("chat"), key: "1" }];
+    const fact = (_, i) => ({
+      put: { namespace: stored("old"), key: `${i}`, value: {}, ttlSeconds: 60, derivedFrom: [turn] },
+    });
+    for (const label of ["prefs", "chat"]) await store.put(at(label), "1", {});
+    const facts = Array.from({ length: 1100 }, fact);
+    while (facts.length > 0) await lethe.batch({ owner, operations: facts.splice(0, 1000) });
+    const erase = {
+      namespace: () => lethe.eraseNamespace({ owner, namespace: stored("old") }),
+      source: () => lethe.eraseKey({ owner, ...turn }),
+      "source, by the run": () => store.delete(at("chat"), "1"),
+    };
+    const nodes = [() => store.search(at("old"), { limit: 1100 }), erase[erased], () => store.put(at("new"), "7", {})];
+    await assert.rejects(chain(nodes).invoke({}), StaleEpochError, erased);
+    assert.equal(await store.get(at("new"), "7"), null);
+  }
+});
+
 test("a run that holds too many derived items to name keeps the sources of each", async () => {
   const { store, at, read, save, erase, copies } = await movingUser(0, 1100);
   await succeeds(

@@ -235,7 +235,9 @@ export class Guard {
   appliedTo(owner: string, ownerId: string | undefined, operations: t.Operation[], checkedAt?: number): t.Operation[] {
     const reading = this.#owners.get(owner);
     const first = operations.findIndex((op) => "put" in op); // the batch fails as a whole
-    const basis = reading && first >= 0 ? basisOf(reading)[0] : {};
+    const [basis, leftOut] = reading && first >= 0 ? basisOf(reading) : [{}, []];
+    // Below store floor 3 no other names are told, so any erase since must fail what may be a copy of those.
+    const leftOutAt = leftOut.reduce((first, { epoch }) => Math.min(first, epoch), NEVER);
     const deleted = new Set<string>();
     return operations.map((op, i) => {
       if (reading && "erase" in op) deleted.add(nameIn(reading, op.erase));
@@ -245,7 +247,7 @@ export class Guard {
       const asks = "basedOn" in basis && put.keepSources && !reading?.aliases.has(nameOf(put));
       const epochs = reading && {
         ifEpoch: asks ? ASK_OTHER_NAMES : undefined,
-        ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? Infinity),
+        ifOwnerEpoch: Math.min(reading.epoch, item?.livedAt ?? (put.keepSources ? leftOutAt : NEVER)),
         ifSourcesEpoch: item?.readAt,
       };
       const forAll = i === first && { ifOwnerId: ownerId, ...basis };

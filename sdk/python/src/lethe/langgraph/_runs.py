@@ -228,7 +228,9 @@ class Guard:
         puts = [(i, op) for i, op in enumerate(ops) if isinstance(op, Put)]
         with self._lock:
             reading = self._owners.get(owner)
-            basis = reading.basis()[0] if reading and puts else []
+            basis, left_out = reading.basis() if reading and puts else ([], [])
+            # Below store floor 3 no other names are told, so any erase since must fail what may be a copy of those.
+            left_out_at = min((epoch for *_, epoch in left_out), default=_NEVER)
             erases = [(i, op) for i, op in enumerate(ops) if isinstance(op, EraseKey)]
             deletes = {reading.name_of(op): i for i, op in reversed(erases)} if reading else {}
             for i, put in puts:
@@ -240,7 +242,7 @@ class Guard:
                     put = replace(put, if_owner_epoch=min(reading.epoch, item.lived_at), if_sources_epoch=item.read_at)
                     put = item.hold(put, checked_at)
                 elif reading:
-                    put = replace(put, if_owner_epoch=reading.epoch)
+                    put = replace(put, if_owner_epoch=min(reading.epoch, left_out_at if put.keep_sources else _NEVER))
                 if i == puts[0][0]:  # the batch fails as a whole
                     if len(basis) > _MAX_BASIS:
                         basis, put = [], replace(put, if_epoch=min(epoch for *_, epoch in basis))
