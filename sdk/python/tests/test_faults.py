@@ -234,10 +234,25 @@ def test_a_wrong_clock_does_not_stop_writes(lethe, owner, monkeypatch, skew):
     assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
 
 
+def as_an_older_gateway(forward):
+    status, headers, body = forward()
+    return status, {name: value for name, value in headers.items() if name != "Lethe-Date"}, body
+
+
+@pytest.mark.parametrize("skew", [-3600, 3600])
+def test_a_wrong_clock_does_not_stop_writes_through_an_older_gateway(proxy, owner, monkeypatch, skew):
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + skew)
+    proxy.faults += [as_an_older_gateway] * 9
+    with Lethe(proxy.url) as lethe:
+        assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
+
+
+@pytest.mark.parametrize("older", [False, True])
 @pytest.mark.parametrize("skew", [-60, 120])
-def test_a_proxys_clock_is_not_taken_for_the_clusters(proxy, owner, skew):
+def test_a_proxys_clock_is_not_taken_for_the_clusters(proxy, owner, skew, older):
     def redate(forward):
-        status, headers, body = forward()
+        status, headers, body = as_an_older_gateway(forward) if older else forward()
         return status, headers | {"Date": formatdate(time.time() + skew, usegmt=True)}, body
 
     proxy.faults += [redate] * 9
