@@ -680,9 +680,13 @@ def test_a_run_starts_a_derived_item_afresh_that_it_deleted_under_its_other_name
 
 
 @pytest.mark.xfail(strict=True, raises=NameRetiredError, reason="the put names its sources as they were read")
-def test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired(own_cluster, owner):
+@pytest.mark.parametrize("read", ["get", "search"])
+def test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired(own_cluster, owner, read):
     def node():
-        store.get(home, "fact")
+        READS[read](store, home)
+        if read == "search":  # its first put learns the sources
+            elsewhere(store.put, home, "fact", {"n": 1})
+            store.put(home, "fact", {"n": 1})
         migrate(endpoint, "rollback", "move")
         elsewhere(store.put, home, "fact", {"n": 1})
         store.put(home, "fact", {"n": 2})
@@ -956,6 +960,17 @@ def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others(s
     store.client.erase_key(*source)
     assert not store.get(home, "fact"), "the copy outlives its source"
     assert keys(store, home) == ["a", "b"]
+
+
+@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the sources of its first put count as read")
+def test_a_run_puts_a_hit_twice_beside_a_delete_though_it_is_given_other_sources(store, home, owner, source):
+    def node():
+        store.search(home)
+        for turn in "ab":
+            rederive(store, owner, turn)
+            store.batch([PutOp(home, "absent", None), PutOp(home, "fact", {"n": 2})])
+
+    chain(node).invoke({})
 
 
 @pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="a source is known only by its name")
