@@ -8,9 +8,11 @@
 | It gets a derived item during a re-key, the source is erased, and it puts the item under its other name. | Saved |
 | It gets an item that 100 others are newer than, another deletes an unrelated key, and it puts a new item. | A false `StaleEpochError` |
 
+A tester of the guard added that if the item is only made plain, its copy under the other name is saved without the source, and outlives its erase. No fix for that was tried.
+
 **Cause.** A shard at floor 2 tells only that something was erased. The run takes an older memory among the newest 100 for proof that it may go on, which rules out only an erase of the owner.
 
-**Open.** Raising the floor ends all three. We built a fix for each wrong save in Python. Both passed their tests, and both refused saves that work today, which LangMem's `invoke` would drop silently.
+**Open.** Raising the floor ends them all. We built a fix for each of the table's wrong saves in Python. Both passed their tests, and both refused saves that work today, which LangMem's `invoke` would drop silently.
 
 | Attempt | What it refused |
 |---|---|
@@ -19,4 +21,4 @@
 
 The store does not know the floor, so their reads would also follow each `StaleEpochError` at later floors. Paging on would mend the false refusal, but could list the whole owner; it was not tried.
 
-**Tests.** `test_below_floor_3_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read` and the two after it in `test_runs.py` are expected to fail.
+**Tests.** `test_below_floor_3_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read` and the three after it in `test_runs.py` are expected to fail.

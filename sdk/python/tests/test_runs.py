@@ -1190,6 +1190,25 @@ def test_below_floor_3_a_run_cannot_put_an_erased_item_back_under_its_other_name
                 chain(node).invoke({})
 
 
+@pytest.mark.xfail(strict=True, raises=OUTLIVES, reason="the shard does not tell of other names")
+def test_below_floor_3_a_copy_under_its_other_name_keeps_a_lost_source(tmp_path, owner):
+    def node():
+        item = store.get((owner, "old"), "fact")
+        store.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60)
+        store.put((owner, "new"), "fact", item.value)
+
+    with dev_at_floor_2(tmp_path) as cluster:
+        migrate(endpoint := cluster.endpoints[0], "rollback", "dialogue")
+        start_move(endpoint)
+        with LetheStore(Lethe(endpoint, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
+            store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+            store.client.put(owner, ["{owner}", "old"], "fact", {"n": 1}, ttl=60, derived_from=[(["chat"], "1")])
+            with contextlib.suppress(StaleEpochError):
+                chain(node).invoke({})
+            store.client.erase_key(owner, ["chat"], "1")
+            assert not store.search((owner, "new"), filter={"n": 1}), "the copy outlives its source"
+
+
 @pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="it looks for an older memory among the newest 100")
 def test_below_floor_3_a_delete_fails_no_put_though_many_items_are_newer(at_floor_2, owner):
     def node():
