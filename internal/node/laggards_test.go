@@ -2,11 +2,13 @@ package node_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -118,4 +120,36 @@ func TestALaggardSlowsAConversionButNoErase(t *testing.T) {
 		t.Error("the conversion has not waited")
 	}
 	c.until("the conversion has ended", func() bool { return !c.converting() })
+}
+
+// refusedBesideSlowFollowers counts the refusals that 500 owners get, who put 60 times a second in all.
+func refusedBesideSlowFollowers(t *testing.T, rekey bool) (refused int) {
+	c := newClusterWithNotes(t, 2000)
+	if rekey {
+		c.call(moveNotes)
+	}
+	c.members[1].turnEvery, c.members[2].turnEvery = 200*time.Millisecond, 200*time.Millisecond
+	var answers []*wire.Response
+	for range 100 {
+		for range 6 {
+			c.owner = fmt.Sprint("quiet", c.requests%500)
+			answers = append(answers, c.members[0].submit(c.request(put("k", time.Hour))))
+		}
+		c.wait(100 * time.Millisecond)
+	}
+	for _, resp := range answers {
+		if resp.Err != nil && strings.Contains(resp.Err.Message, "behind in applying") {
+			refused++
+		}
+	}
+	return refused
+}
+
+func TestARekeysBacklogRefusesNoQuietOwner(t *testing.T) {
+	if openbug.Reproduces(t, "beside a re-key, and 0 without") {
+		return
+	}
+	if with, without := refusedBesideSlowFollowers(t, true), refusedBesideSlowFollowers(t, false); with+without > 0 {
+		t.Fatalf("%d of 600 puts are refused beside a re-key, and %d without", with, without)
+	}
 }

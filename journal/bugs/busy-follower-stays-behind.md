@@ -22,6 +22,10 @@ A third run sampled why its shards waited while they were behind. It caught up i
 
 So [the replication budget](replication-without-a-budget.md) was not the cause there. A follower that took 26 snapshots in another run (`return`, seed 1007) was not traced.
 
+Later runs of the promise check on starved nodes missed the 60 s too, beside re-keys, splits and drains: seeds 6007, 6011, 6012, 6020 and 6024. In the last, a node with 22 groups, where the others had 12 or 13,
+took up to five snapshots of a shard and had not caught up after 150 s. The test does not cover those snapshots.
+In seed 6018 a shard needed such a follower, as another node rejoined after its upgrade, and all shards were served only after 51 s. That check had not asked `can-stop`.
+
 | Attempt | Result |
 |---|---|
 | Read 256 entries ahead, also past a re-key's batches | The test passes with 256. On real processes node 2 still took 67 s, and waited mostly for write-back instead. It lacks CPU. |

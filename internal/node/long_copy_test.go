@@ -1,0 +1,60 @@
+package node_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// drainsWithALongCopy reports whether a drain whose snapshot takes about 6 minutes ends within 16.
+// The shard's preferred leader is slow, and if there is load it comes whenever that node leads.
+func drainsWithALongCopy(t *testing.T, load bool) bool {
+	const chunks, chunkEvery = 120, 3 * time.Second
+	c := newCurrentCluster(t, 4, func(cfg *node.Config) { cfg.CacheBytes, cfg.LogEntries, cfg.DigestEvery = 128<<10, 0, time.Hour })
+	c.wait(10 * time.Second)
+	for i := range chunks {
+		c.do(putOfSize(fmt.Sprint(i), 64<<10))
+	}
+	var nextChunkAt time.Duration
+	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		if letter.Topic != wire.ChunkTopic || letter.Group != c.target {
+			return false
+		}
+		early := c.now < nextChunkAt
+		if !early {
+			nextChunkAt = c.now + chunkEvery
+		}
+		return early
+	}
+	slow := c.leader()
+	leaving := slices.Max(slices.DeleteFunc(c.status().Shards[0].Replicas, func(id wire.NodeID) bool { return id == slow.id }))
+	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: leaving}})
+	slow.turnEvery = 200 * time.Millisecond
+	for end := c.now + 16*time.Minute; c.now < end; c.wait(time.Second) {
+		for load && c.now < end && slow.shard().Serving {
+			slow.exchange(c.request(putOfSize("k", 128<<10)))
+		}
+		if !slices.Contains(c.status().Shards[0].Replicas, leaving) {
+			return true
+		}
+	}
+	return false
+}
+
+// A slow leader gives its shard away and gets it back every 5 minutes, and each new leader begins the snapshot anew.
+func TestALongCopyEndsThoughItsLeaderIsSlow(t *testing.T) {
+	if openbug.Reproduces(t, "under load the drain does not end") {
+		return
+	}
+	if !drainsWithALongCopy(t, false) {
+		t.Fatal("the drain does not end even without load")
+	}
+	if !drainsWithALongCopy(t, true) {
+		t.Error("under load the drain does not end")
+	}
+}
