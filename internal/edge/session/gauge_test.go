@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -206,5 +207,36 @@ func TestASlowReadIsTriedAgainAfterItsFirstOverload(t *testing.T) {
 	began := w.now
 	if w.expect(request(wire.Get), memory.Overloaded); w.now-began > 2*overloadPatience {
 		t.Errorf("a read that is always refused took %v", w.now-began)
+	}
+}
+
+// The lists were let in before there was a limit. Their replies lapse, so they renew again and stay.
+func TestOneOwnersRenewingListsHaveNoOtherOwnersPutRefused(t *testing.T) {
+	if openbug.Reproduces(t, "quiet puts are refused") {
+		return
+	}
+	w := newWorld(t)
+	w.expect(request(wire.Get), "")
+	w.down["n2"], w.down["n3"] = redirect(1), redirect(1)
+	var free time.Duration
+	w.data = func(a attempt) outcome {
+		if free = max(free, w.now); a.Owner == "noisy" {
+			free += 4 * ms
+		}
+		return serve(a, "fresh").delayed(free - w.now)
+	}
+	list := Request{Owner: "noisy", Ops: []wire.Op{{Kind: wire.List, Limit: 100, Renew: true}}}
+	lists, puts := make([]*Call, 700), make([]*Call, 100)
+	for i := range puts {
+		for caller, c := range lists {
+			if c == nil || c.done {
+				lists[caller] = w.start(list)
+			}
+		}
+		puts[i] = w.start(request(wire.Put))
+		w.runFor(100 * ms)
+	}
+	if refused := slices.DeleteFunc(puts, func(c *Call) bool { return c.Err() != errQueueStands }); len(refused) > 0 {
+		t.Errorf("%d of 100 quiet puts are refused", len(refused))
 	}
 }
