@@ -9,8 +9,10 @@
 **Fix.** A connection to a name looks it up again after 2 s, and then after twice as long each time. It ends if the name no longer has its IP, and something else listens there.
 That second condition keeps a good connection while one of several caches is still stale.
 
+**What failed.** The first form used `LookupHost`, which does not end with its context. A tester of the fix showed that a lost answer then held up a connection's end, and a stop, by up to 5 s.
+
 **Not taken.** A node could close a connection that brings another's mail. But a pod that has lost its volume returns as a new id under the same name, and gets such mail rightly.
 
 **Cost.** Ten lookups in a connection's first hour, and fewer after. The repair can take as long again as the name was stale.
 
-**Test.** `TestAConnectionFollowsItsName`.
+**Tests.** `TestAConnectionFollowsItsName` and `TestNoLookupHoldsUpAConnectionsEnd`.

@@ -28,20 +28,20 @@ func hostName(address string) string {
 // followName ends a connection once its name leads elsewhere. It was perhaps dialled by a stale
 // answer, and reached the node that has that IP now, so that nothing else would ever end it.
 func (c *conn) followName(ctx context.Context, resolver *net.Resolver, address string) {
-	reached := c.socket.RemoteAddr().String()
-	ip, _, _ := net.SplitHostPort(reached)
+	reached := c.socket.RemoteAddr().(*net.TCPAddr)
 	for wait := firstRecheck; ; wait *= 2 {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(wait):
 		}
-		if ips, err := resolver.LookupHost(ctx, hostName(address)); err != nil || slices.Contains(ips, ip) {
+		ips, err := resolver.LookupIP(ctx, "ip", hostName(address)) // LookupHost would outlast ctx
+		if err != nil || slices.ContainsFunc(ips, reached.IP.Equal) {
 			continue
 		}
 		// This answer may be the stale one, so it must lead somewhere.
 		if other, err := dial(ctx, resolver, address); err == nil {
-			if other.RemoteAddr().String() != reached {
+			if other.RemoteAddr().String() != reached.String() {
 				c.end(errMoved)
 			}
 			_ = other.Close()

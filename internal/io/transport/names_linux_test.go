@@ -6,15 +6,16 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 )
 
-// resolveBy has a pool take every name for 127.0.0.x, and asks for x at each lookup.
-func resolveBy(pool *Pool, x func() byte) {
-	pool.resolver = &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
+// ResolverOf takes every name for 127.0.0.x, and asks for x at each lookup.
+func ResolverOf(x func() byte) *net.Resolver {
+	return &net.Resolver{PreferGo: true, Dial: func(context.Context, string, string) (net.Conn, error) {
 		ours, theirs := net.Pipe()
 		go answerLookup(theirs, x)
 		return ours, nil
@@ -58,7 +59,7 @@ func TestAConnectionFollowsItsName(t *testing.T) {
 		answers <- x
 	}
 	close(answers)
-	resolveBy(pool, func() byte { return max(<-answers, 1) })
+	pool.resolver = ResolverOf(func() byte { return max(<-answers, 1) })
 
 	mustEcho(t, pool, address, []byte("the first"))
 	if cause := <-ended; !errors.Is(cause, errMoved) || len(answers) != 1 {
@@ -77,9 +78,37 @@ func TestALookupMayTakeLongerThanAConnect(t *testing.T) {
 	t.Parallel()
 	address, _ := serveUnderAName(t)
 	pool := newPool(t)
-	resolveBy(pool, func() byte {
+	pool.resolver = ResolverOf(func() byte {
 		time.Sleep(dialTimeout + 100*time.Millisecond)
 		return 1
 	})
 	mustEcho(t, pool, address, []byte("late"))
+}
+
+func TestNoLookupHoldsUpAConnectionsEnd(t *testing.T) {
+	t.Parallel()
+	address, _ := serveUnderAName(t)
+	pool, answering := newPool(t), ResolverOf(func() byte { return 1 })
+	var silent atomic.Bool
+	asked := make(chan struct{}, 64)
+	pool.resolver = &net.Resolver{PreferGo: true, Dial: func(ctx context.Context, network, server string) (net.Conn, error) {
+		if silent.Load() {
+			asked <- struct{}{}
+			<-t.Context().Done()
+		}
+		return answering.Dial(ctx, network, server)
+	}}
+	mustEcho(t, pool, address, []byte("hello"))
+	silent.Store(true)
+	<-asked
+	closed := make(chan struct{})
+	go func() {
+		pool.Close()
+		close(closed)
+	}()
+	select {
+	case <-closed:
+	case <-time.After(time.Minute):
+		t.Error("the pool waits for the lookup")
+	}
 }
