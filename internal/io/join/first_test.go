@@ -119,7 +119,16 @@ func TestAMemberKnowsItsClusterAmongStrangers(t *testing.T) {
 	defer member.Kill()
 	awaitStart(t, member)
 	member.Kill()
-	awaitStart(t, member, "--join", other.Addresses()[0]+","+own.Addresses()[0])
+	unstarted, err := own.Spare(5)
+	must(t, err)
+	awaitStart(t, member, "--join", other.Addresses()[0]+","+unstarted.Address+","+own.Addresses()[0], "--zone", "new")
+	c := devtest.Dial(t, own, client.Options{})
+	devtest.Eventually(t, func() error {
+		if err := c.Ping(t.Context()); err != nil || c.Members()[3].Zone != "new" {
+			return errors.Join(errors.New("its cluster has not heard of its zone"), err)
+		}
+		return nil
+	})
 	member.Kill()
 	must(t, member.Start("--join", other.Addresses()[0]))
 	awaitEnd(t, member, "belongs to another cluster")

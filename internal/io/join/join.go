@@ -181,10 +181,13 @@ func (s *Membership) findCluster(ctx context.Context, cfg Config) (*client.Clien
 	if s.Cluster == "" || err == nil || passing(err) {
 		return c, err
 	}
+	cfg.Cluster.Timeout /= time.Duration(max(len(cfg.Cluster.Nodes), 1))
 	for _, address := range cfg.Cluster.Nodes {
 		cfg.Cluster.Nodes = []string{address}
-		if c, alone := s.dial(ctx, cfg); alone == nil || passing(alone) {
-			return c, alone
+		if c, alone := s.dial(ctx, cfg); alone == nil {
+			return c, nil
+		} else if passing(alone) {
+			err = alone
 		}
 	}
 	return nil, err
