@@ -79,6 +79,9 @@ func (j *journals) notes(after Position) (notes []Note, _ error) {
 	end, isCut := j.cut[after.Shard]
 	if !isCut {
 		end = marks[len(marks)-1].last
+		if runs, err = j.settled(after.Shard, runs, end); err != nil {
+			return nil, err
+		}
 	}
 
 	// Runs overlap where a new leader has sent notes again.
@@ -86,8 +89,8 @@ func (j *journals) notes(after Position) (notes []Note, _ error) {
 	var wanted []uint64 // how many at the end of each are new
 	have := after.Note
 	for _, r := range runs {
-		if have >= end && (isCut || r.first > have+1) {
-			break // beyond the mark, a listing may miss a run that was written meanwhile
+		if isCut && have >= end {
+			break
 		}
 		if r.first > have+1 {
 			return nil, missing(have+1, r.first-1)
@@ -116,6 +119,16 @@ func (j *journals) notes(after Position) (notes []Note, _ error) {
 		notes = notes[:max(end, after.Note)-after.Note]
 	}
 	return notes, nil
+}
+
+// settled lists again if runs go beyond the mark. A listing may miss a run that is written
+// meanwhile and show a later one, but the next has every run up to that one.
+func (j *journals) settled(shard wire.GroupID, runs []run, mark uint64) ([]run, error) {
+	if len(runs) == 0 || runs[len(runs)-1].last <= mark {
+		return runs, nil
+	}
+	again, err := listRuns(j.bucket, j.stream, shard)
+	return slices.DeleteFunc(again, func(r run) bool { return r.first > runs[len(runs)-1].last }), err
 }
 
 // shards returns those that have a journal, in order.

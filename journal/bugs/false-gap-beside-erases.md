@@ -6,8 +6,10 @@
 
 **Cause.** A directory's listing is no snapshot. Of two files that are written during it, it can show only the later.
 
-**Fix.** The notes end at a hole beyond the mark. The mark is read first, and every confirmed note lies under one.
+**Fix.** If a listing has runs beyond the mark, the notes are listed again, and count as far as the first listing went.
 
-**Cost.** A target that has lost both its newest mark and a run of notes beyond an older mark, which it still has, now passes. It did before if that run was the last.
+**What failed.** To end the notes at a hole beyond the mark. A tester of that fix showed a restore that revived erased memories, from a target that had lost its newest mark and a run.
 
-**Test.** `TestNotesThatArriveDuringAListingAreNoGap`.
+**Cost.** A second listing for each shard that is taking erases.
+
+**Tests.** `TestNotesThatArriveDuringAListingAreNoGap` and `TestALostRunBeyondAnOlderMarkIsAGap`.

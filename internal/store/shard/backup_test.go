@@ -306,6 +306,23 @@ func TestNotesThatArriveDuringAListingAreNoGap(t *testing.T) {
 	must(k.load(plan, wire.Everywhere, math.MaxInt)).holds("ana", "a/2")
 }
 
+func TestALostRunBeyondAnOlderMarkIsAGap(t *testing.T) {
+	k := newKept(t)
+	k.putAll("a/1", "a/2", "a/3")
+	k.backUp()
+	var older []membucket.Bucket
+	for _, name := range []string{"a/1", "a/2", "a/3"} {
+		k.ok("ana", on(wire.EraseKey, name))
+		k.ship()
+		older = append(older, maps.Clone(k.target))
+	}
+	maps.DeleteFunc(k.target, func(name string, _ []byte) bool { return older[1][name] != nil || strings.Contains(name, "/end/") })
+	maps.Copy(k.target, older[0]) // so it has the first mark, and lacks the second run
+	if _, err := k.restore(0, wire.Everywhere, 1); !errors.Is(err, backup.ErrGap) {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAnEraseInARestoredClusterReachesTheOlderBackups(t *testing.T) {
 	k := newKept(t)
 	k.putAll("a/1", "a/2", "a/3")
