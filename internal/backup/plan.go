@@ -66,7 +66,8 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			}
 		}
 	}
-	if last.Ordered.Revision == 0 { // it may be an older binary's, which does not say
+	last.catchUp(plan.Policies)
+	if plan.Policies.Waiting = nil; last.Ordered.Revision == 0 { // it may be an older binary's, which does not say
 		last.Ordered.Revision, last.Ordered.Active = beforePulse, logged[beforePulse]
 		if err := last.checkOrder(plan, logged); err != nil {
 			return nil, nil, err

@@ -33,6 +33,13 @@ func putPulse(b Bucket, e *wire.Task, present memory.Time) error {
 	return putJSON(b, pulseName, pulse{present, e.Target, e.Waiting, e.Ordered})
 }
 
+// catchUp takes the waiting policies from a revision that was made after the pulse.
+func (p *pulse) catchUp(logged wire.Policies) {
+	if waiting := logged.Waiting; waiting != nil && logged.Revision > p.Ordered.Revision {
+		p.Waiting, p.Ordered = waiting.Policies, wire.Policies{Revision: logged.Revision, Active: logged.Active, Bindings: waiting.Bindings}
+	}
+}
+
 // revisions are the policies that any shard has logged since a backup, by revision.
 type revisions map[uint64][]wire.Policy
 

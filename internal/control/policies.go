@@ -44,9 +44,15 @@ func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
 			m.bind(p.Namespace)
 		}
 	}
-	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(p.Namespace))
-	if !slices.Contains(ps.Ordered.Active, p) || m.strict() && ps.Ordered.BindingOf(p.Namespace) == nil {
+	again, active := slices.Contains(ps.Waiting, p), slices.Contains(ps.Ordered.Active, p)
+	owesEvidence := m.dropWaiting(p.Namespace) && !again
+	if !active || m.strict() && ps.Ordered.BindingOf(p.Namespace) == nil {
 		ps.Waiting = append(ps.Waiting, p)
+	}
+	if owesEvidence && active {
+		m.orderPolicy(p.Namespace, p)
+	} else if owesEvidence {
+		m.revisePolicies()
 	}
 	m.save(layout.ControlPolicies.Key(), ps)
 	m.advancePolicies()
@@ -55,34 +61,52 @@ func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
 
 func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
 	ps := &m.policies
-	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(ns))
-	if slices.ContainsFunc(ps.Ordered.Active, in(ns)) {
-		ps.order(ns)
+	if m.dropWaiting(ns) || slices.ContainsFunc(ps.Ordered.Active, in(ns)) {
+		m.orderPolicy(ns)
 	}
 	ps.Ordered.Bindings = slices.DeleteFunc(slices.Clone(ps.Ordered.Bindings), func(b wire.Binding) bool { return b.Namespace == ns })
 	m.save(layout.ControlPolicies.Key(), ps)
 	return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: ns}, wire.PolicyDeleted)}
 }
 
-// order replaces a namespace's policy with the given one, or with none.
-func (ps *policies) order(ns memory.Namespace, replacement ...wire.Policy) {
-	others := slices.DeleteFunc(slices.Clone(ps.Ordered.Active), in(ns))
-	ps.Ordered = wire.Policies{Revision: ps.Ordered.Revision + 1, Active: append(others, replacement...), Bindings: ps.Ordered.Bindings}
+// dropWaiting takes away a namespace's waiting policy, and reports whether a restore must hear of
+// that from the shards. The last pulse, which may be of any age, would bring the policy back.
+func (m *Machine) dropWaiting(ns memory.Namespace) (owesEvidence bool) {
+	ps := &m.policies
+	waited := slices.ContainsFunc(ps.Waiting, in(ns))
+	ps.Waiting = slices.DeleteFunc(ps.Waiting, in(ns))
+	return waited && m.shardsNoteWaiting()
+}
+
+func (m *Machine) shardsNoteWaiting() bool { return m.mended() && m.backups.State != "" }
+
+func (m *Machine) revisePolicies() {
+	ps := &m.policies
+	ps.Ordered.Revision, ps.Ordered.Waiting = ps.Ordered.Revision+1, nil
+	if m.shardsNoteWaiting() {
+		ps.Ordered.Waiting = &wire.WaitingPolicies{Policies: slices.Clone(ps.Waiting), Bindings: ps.Ordered.Bindings}
+	}
+}
+
+// orderPolicy replaces a namespace's policy with the given one, or with none.
+func (m *Machine) orderPolicy(ns memory.Namespace, replacement ...wire.Policy) {
+	ps := &m.policies
+	ps.Ordered.Active = append(slices.DeleteFunc(slices.Clone(ps.Ordered.Active), in(ns)), replacement...)
+	m.revisePolicies()
 	ps.Unlogged = slices.DeleteFunc(ps.Unlogged, func(c policyChange) bool { return c.Namespace == ns })
 	ps.Unlogged = append(ps.Unlogged, policyChange{ns, ps.Ordered.Revision})
 }
 
 func (m *Machine) advancePolicies() {
 	ps, changed := &m.policies, false
-	allowed := func(p wire.Policy) bool { return p.Version <= m.floors.App.Version }
-	for _, p := range ps.Waiting {
-		if allowed(p) {
-			ps.order(p.Namespace, p)
+	for _, p := range slices.Clone(ps.Waiting) {
+		if p.Version <= m.floors.App.Version {
+			m.dropWaiting(p.Namespace)
+			m.orderPolicy(p.Namespace, p)
 			m.bind(p.Namespace)
 			changed = true
 		}
 	}
-	ps.Waiting = slices.DeleteFunc(ps.Waiting, allowed)
 	for len(ps.Unlogged) > 0 && floor.Everywhere(m.shards, ps.Unlogged[0].logged) {
 		ps.Unlogged, changed = ps.Unlogged[1:], true
 	}

@@ -19,6 +19,14 @@ type Policies struct {
 	Active   []Policy `json:"active,omitempty"`
 	// Bindings has one for each policy that was set at store version 3 or later.
 	Bindings []Binding `json:"bindings,omitempty"`
+	// Waiting is set from store version 4 on, while there is a backup target. Shards only put it in their evidence.
+	Waiting *WaitingPolicies `json:"waiting,omitempty"`
+}
+
+// WaitingPolicies are those that waited for a floor when a revision was made.
+type WaitingPolicies struct {
+	Policies []Policy  `json:"policies,omitempty"`
+	Bindings []Binding `json:"bindings,omitempty"`
 }
 
 // A Binding says what a policy's namespace means: what it did after so many commits

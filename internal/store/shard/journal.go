@@ -42,9 +42,11 @@ func (j *journal) holdBack(report *wire.ShardReport) {
 }
 
 func (r *rules) ordered() wire.Rules {
+	policies := barrier.OrderOf(r.PolicyRevision, r.Policies)
+	policies.Waiting = r.Waiting
 	return wire.Rules{
 		Fences:   memory.Versions{App: r.Fences.App.Version, Store: r.Fences.Store.Version},
-		Policies: barrier.OrderOf(r.PolicyRevision, r.Policies), Renames: r.Renames,
+		Policies: policies, Renames: r.Renames,
 	}
 }
 

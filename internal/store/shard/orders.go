@@ -54,7 +54,7 @@ func (st *step) setPolicies(policies *wire.Policies) error {
 	active := barrier.PoliciesOf(*policies)
 	return st.amend(func(r *rules) {
 		st.endPolicies(r, func(p barrier.Policy) bool { return !slices.ContainsFunc(active, p.Is) })
-		r.PolicyRevision, r.Policies = policies.Revision, st.datePolicies(active, r.Policies)
+		r.PolicyRevision, r.Policies, r.Waiting = policies.Revision, st.datePolicies(active, r.Policies), policies.Waiting
 	})
 }
 

@@ -45,6 +45,7 @@ type rules struct {
 	Keys           uint64                      `json:"keys,omitempty"` // the revision of the API keys
 	PolicyRevision uint64                      `json:"policy_revision"`
 	Policies       []barrier.Policy            `json:"policies,omitempty"`
+	Waiting        *wire.WaitingPolicies       `json:"waiting_policies,omitempty"`
 	Ended          []barrier.EndedPolicy       `json:"ended_policies,omitempty"`
 	Renames        []wire.Rename               `json:"renames,omitempty"`
 	Migration      *wire.Migration             `json:"migration,omitempty"` // the latest, active or not
