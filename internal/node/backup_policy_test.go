@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -15,8 +16,8 @@ func waitingPolicy(label string, seconds int64, version memory.Version) wire.Pol
 }
 
 // newClusterWithPolicies returns one whose pulse has the policies.
-func newClusterWithPolicies(t *testing.T, policies ...wire.Policy) (*cluster, *failingTarget) {
-	c := newCluster(t, memory.MendedVersion)
+func newClusterWithPolicies(t *testing.T, floor memory.Version, policies ...wire.Policy) (*cluster, *failingTarget) {
+	c := newCluster(t, floor)
 	target := c.setTarget()
 	c.until("the first backup is complete", func() bool { return c.backups()[0].Complete })
 	for _, p := range policies {
@@ -50,7 +51,7 @@ func TestARestoreBringsBackNoWaitingPolicyFromAStalePulse(t *testing.T) {
 		"set again":  {[]wire.Policy{other, tight}, wire.SetPolicy, tight, []wire.Policy{other, tight}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c, target := newClusterWithPolicies(t, story.before...)
+			c, target := newClusterWithPolicies(t, memory.MendedVersion, story.before...)
 			c.bucket = &choosyTarget{target, "pulse"}
 			c.call(wire.Call{Verb: story.verb, Policy: &story.policy})
 			for range 2 {
@@ -65,8 +66,19 @@ func TestARestoreBringsBackNoWaitingPolicyFromAStalePulse(t *testing.T) {
 }
 
 func TestTheDeletionOfAWaitingPolicyWaitsForTheTarget(t *testing.T) {
+	checkDeletionWaitsForTarget(t, memory.MendedVersion)
+}
+
+func TestTheDeletionOfAWaitingPolicyWaitsForTheTargetAtFloor3(t *testing.T) {
+	if openbug.Reproduces(t, "the deletion is confirmed") {
+		return
+	}
+	checkDeletionWaitsForTarget(t, memory.StrictVersion)
+}
+
+func checkDeletionWaitsForTarget(t *testing.T, floor memory.Version) {
 	tight := waitingPolicy("notes", 1, 2)
-	c, target := newClusterWithPolicies(t, tight)
+	c, target := newClusterWithPolicies(t, floor, tight)
 	deleted := func() bool {
 		return c.call(wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: tight.Namespace}}).Policy.State == wire.PolicyDeleted
 	}
