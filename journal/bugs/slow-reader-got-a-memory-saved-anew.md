@@ -12,7 +12,10 @@
 A row also keeps the revision that it began with. From store floor 3, a get now gives that for a record which was rewritten, imported or re-keyed, and it must be no later than the revision that was read.
 The tester's case, on real processes, got all 9 MB before, and is cut at 4 MB now. To let no later revision vouch would have cut off every slow reader of a busy owner.
 
-**Cost.** Such a get is a few bytes longer, and is encoded anew. That was not timed. A node of version 3 gives no such revision, so beside one only `created_at` counts.
+**Cost.** Such a get is a few bytes longer, and is encoded anew. That was not timed.
+
+**Still open** while a node of version 3 leads the shard. It gives no such revision, so only `created_at` counts. No fix was tried: that node answers alike for an overwrite, so to refuse both would cut off the slow readers of a busy owner.
+`TestALaterImportVouchesForNoEarlierCopyBesideANodeOfVersion3` is expected to fail. It gives the command line's check such a reply; the gateway has the same rule. This was not run on real processes.
 
 **Tests.** `TestARepeatedReadVouchesOnlyForWhatStands`, `TestAMemoryThatWasSavedAnewVouchesForNoEarlierOne`, `TestALaterImportVouchesForNoExpiredCopy`,
 `TestALaterImportVouchesForNoEarlierCopy` and `TestAGetTellsACopyThatWasSavedAnewFromAnOverwrite`.
