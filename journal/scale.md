@@ -11,7 +11,7 @@ A run has 2,000 processes on 100 machines whose clocks are set wrong on purpose.
 |---|---|
 | Give each process its own owners | No stale read across processes could show, which is the point of P3. |
 | Write histories, and merge them afterwards | About 60 GB for one run, by estimate. Not built. |
-| Check a sample of owners | The brief says every answer. |
+| Check a sample of owners | Every answer must be checked. |
 | Stream each call to a judge of its owner | Chosen. A crew takes a fifth of a core at 6,700 calls a second. |
 
 A judge cannot wait for a paused process, so it keeps only bounds that stay true when a note is late or lost. The one thing that it must know

@@ -1,6 +1,6 @@
 # A run's copy outlives the erase of a source that its item has lost and regained
 
-**How it showed.** The fixer of [the run's sources](copy-loses-the-sources-that-were-read.md) saw two gaps in the code, and tests then showed both on real processes.
+**How it showed.** The author of the fix for [the run's sources](copy-loses-the-sources-that-were-read.md) saw two gaps in the code, and tests then showed both on real processes.
 
 | The run's item loses a source, and | State |
 |---|---|

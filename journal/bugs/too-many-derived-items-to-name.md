@@ -1,6 +1,6 @@
 # A run that held over 1,000 derived items lost a copy's source, and could save no new item
 
-**How it showed.** The fixer of [a copy's other name](copy-under-another-name.md) left it open, with tests. A run read 1,100 derived items during a re-key, and one was made plain or expired. Its copy under the other name outlived the erase of its source.
+**How it showed.** The author of the fix for [a copy's other name](copy-under-another-name.md) left it open, with tests. A run read 1,100 derived items during a re-key, and one was made plain or expired. Its copy under the other name outlived the erase of its source.
 And once an erase had taken any derived item, such a run's new items were refused.
 
 **Cause.** A put names at most 1,024 items, so the shard could not tell the run which one it was a copy of. In place of that, each put got the `if_sources_epoch` of the first.

@@ -1,6 +1,6 @@
 # A gateway never embedded the TypeScript store's puts
 
-**How it showed.** The fixer of [computed embeddings](computed-embeddings-count-nowhere.md) saw the TypeScript test pass without its fix, where the Python one failed.
+**How it showed.** The author of the fix for [computed embeddings](computed-embeddings-count-nowhere.md) saw the TypeScript test pass without its fix, where the Python one failed.
 
 **Cause.** That store sends `more_embeddings: []`, and the gateway embedded a put only if the field was absent. Such items were found only by their text.
 
