@@ -1,5 +1,7 @@
 # A write appeared after its not-after time, and after a read had missed it
 
+**Found by** the promise check, at `0a752e6`.
+
 **How it showed.** With both followers paused, a get 0.3 s after a put's `Lethe-Not-After` found nothing, and a later one found the put. Under faults, puts appeared over 20 s after they were sent.
 The docs tell a caller in doubt to read back, so it would save twice.
 
