@@ -12,7 +12,7 @@
 
 **What failed.** To ask the proof, which follows keys too. The model of histories then found a live namespace that counted as retired (`TestHistoryAgreesWithModel`, `-rapid.seed=4822756942561490856`).
 After a rollback of `{k}` to `m:{k}`, the key `m:m:k` is live, since it has no twin, but the proof takes all of `m:` for retired. A second attempt hid from the proof each rollback whose patterns overlap.
-The model then found the key `m:`, which has no twin either (`-rapid.seed=9579982003521291604`). Erases and policies use that proof, and whether this gap can mislead them has not been tested.
+The model then found the key `m:`, which has no twin either (`-rapid.seed=9579982003521291604`). Erases and policies use that proof, and [this gap misled them](name-without-a-twin.md).
 
 **Still open** if the parent's re-key changed keys too. `TestANamespaceStaysRetiredForListsThoughItsParentComesBackWithItsKeys` is expected to fail.
 

@@ -24,17 +24,26 @@ func (h *History) committed() *History { return h.asOf(len(h.Lasting().Past())) 
 
 // VouchesForPolicy reports whether a new policy's Retirements are proved for every owner.
 func (h *History) VouchesForPolicy(ns memory.Namespace) bool {
-	h = h.committed()
+	lasting := h.committed()
 	for _, ns := range spellings(ns) {
-		q := h.inquire(ns)
-		for i, b := range h.bearings(ns) {
-			if k := h.amongRows(i); b == undecided && (q.settle(q.selectedBy(k), k, q.examples) == undecided || q.work < 0) {
+		q, p, bearings := lasting.inquire(ns), lasting.proofForUnselected(), lasting.bearings(ns)
+		for i, b := range bearings {
+			k := lasting.amongRows(i)
+			if b == undecided && (q.settle(q.selectedBy(k), k, q.examples) == undecided || q.work < 0) ||
+				b == retiring && p.selects(k, p.owner) && p.mayKeepTwinless(ns, k) {
 				return false
 			}
+		}
+		// Policies forget rollbacks, and so can take a retired namespace for live.
+		if slices.Contains(bearings, outlived) && h.proofForUnselected().mayLive(areaOf(ns), len(h.rows)) == nil && p.liveAt(ns, len(p.steps)) {
+			return false
 		}
 	}
 	return true
 }
+
+// proofForUnselected is about an owner whom no migration singles out.
+func (h *History) proofForUnselected() *proof { return newProof(chain{steps: h.rows}, anyText) }
 
 // maxCensus bounds the work, in steps that names take, for the census of a new policy.
 const maxCensus = 1 << 16

@@ -1,0 +1,33 @@
+# A name without a twin misled erases and policies
+
+**Found by** a tester of names, with a search of random histories. Version 3 does the same.
+
+**How it showed.** Commit `app/v2` to `old`, roll back `chat` to `chat/v2`, and commit `chat/{k}` to `app/m:{k}`. `app/v2/v2` was then live, but an erase of `app/v2` destroyed `old`, and missed what was derived from `app/v2/v2`.
+A policy on such a namespace ended the memories of the other. And after a rollback of `x` to `b`, with commits of `a` to `d` and `b` to `a`, a policy on `a` capped nothing.
+
+**Cause.** A re-key leaves a new name without a twin alone, such as `chat/v2/v2` or the key `m:m:k`. The proof judges an area by one generic name, and so took those for retired with the rest.
+In the last story the cause is that policies forget rollbacks.
+
+**Fix.** Three refusals. The first two are the leader's alone, and the third is part of store version 4.
+
+| Refused | If | Refused before and after, in 1,400 histories of the oracle |
+|---|---|---|
+| A re-key | It leads into a retired namespace from outside, whatever the proof thinks of its source. A repeat or an undoing still starts. | 496 of 5,557, and 626 of 5,687 |
+| An erase of a namespace that seems retired | The commit that retired it has new names there, or a later one that is no undoing or repeat leads into it. | 1,359 and 1,524 of 27,426 by a retired name |
+| A new policy on such a namespace | The same, if that commit was for all owners. Or the namespace is live only once rollbacks are forgotten. | 952 and 1,274 of 60,216. On a namespace in use, 5 and 14 of 48,507 |
+
+The tester's search then found no wrong policy in 12,067 histories without selectors, and one wrong erase of a namespace that a commit had retired.
+
+**Cost.** Those refusals. Most of the re-keys that were sampled had a retired source, and would have moved nothing.
+
+**What failed.** To refuse the policy also where the commit selected owners. The oracle then found 28 of 7,318 policies on namespaces in use refused, which is over its limit, since other owners may still use the namespace.
+To count an undoing as leading in: that refused a policy after an ordinary undoing (`TestNoRekeyTakesAnUnboundPolicyOffItsRecords`).
+A search of the owner's derived rows stopped the erase that missed one, but not the one that took too much.
+
+**Still open.** That policy for selected owners: `TestAPolicyCapsNoOtherNamespaceOfSelectedOwnersWhoHaveANameWithoutATwin` is expected to fail. A policy that was already accepted keeps its meaning.
+
+**Also open.** After a rollback of `a` to `a/v`, an erase takes `a/v` for retired, though `a/v/v` is live. It then reaches memories that have left. `TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin` is expected to fail.
+To refuse every such erase was not tried: the release that was rolled back needs it, and `TestUsualHistoriesAreProvable` demands it.
+
+**Tests.** `TestNoRekeyLeadsIntoARetiredNamespaceThoughItsSourceSeemsRetired`, `TestAnEraseOfANamespaceThatIsLiveByANameWithoutATwinTakesNoOther`, `TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin`,
+`TestAPolicyOnANamespaceThatIsLiveByANameWithoutATwinCapsNoOther` and `TestAPolicyCapsARetiredNamespaceThoughARekeyWithoutNamesLedIntoIt`.
