@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,15 +27,29 @@ const (
 // queues only if its reply is larger. The queue has memory of its own, which neither
 // small reads nor those that wait for a silent node can take. So has that for embeddings.
 type allowances struct {
-	spare, queued *semaphore.Weighted
-	embeddings    *semaphore.Weighted
-	leanBytes     int
+	spare              *semaphore.Weighted
+	queued, embeddings *queue
+	leanBytes          int
+}
+
+// A queue takes in one call of each owner at a time, so that nobody waits behind all of another's.
+type queue struct {
+	*semaphore.Weighted
+	entrances [256]*semaphore.Weighted // owners that share one take turns
+}
+
+func newQueue(bytes int64) *queue {
+	q := &queue{Weighted: semaphore.NewWeighted(bytes)}
+	for i := range q.entrances {
+		q.entrances[i] = semaphore.NewWeighted(1)
+	}
+	return q
 }
 
 func newAllowances(memoryBytes int64) *allowances {
 	return &allowances{
-		spare: semaphore.NewWeighted(memoryBytes / 8), queued: semaphore.NewWeighted(memoryBytes / 8),
-		embeddings: semaphore.NewWeighted(max(memoryBytes/16, api.MaxBodyBytes)),
+		spare: semaphore.NewWeighted(memoryBytes / 8), queued: newQueue(memoryBytes / 8),
+		embeddings: newQueue(max(memoryBytes/16, api.MaxBodyBytes)),
 		leanBytes:  int(min(memoryBytes/(8*maxRequests), int64(replySizes[0]))),
 	}
 }
@@ -61,26 +76,31 @@ func (all *allowances) take(records int) allowance {
 }
 
 // await reports whether a read that has done without has now had its turn.
-func (all *allowances) await(ctx context.Context, a *allowance) bool {
-	return a.await(ctx, all.queued, allowancePatience)
+func (all *allowances) await(ctx context.Context, owner string, a *allowance) bool {
+	return a.await(ctx, owner, all.queued, allowancePatience)
 }
 
 // awaitEmbeddings is for a call that is about to have so many bytes of them computed.
-func (all *allowances) awaitEmbeddings(ctx context.Context, a *allowance, bytes int64) bool {
+func (all *allowances) awaitEmbeddings(ctx context.Context, owner string, a *allowance, bytes int64) bool {
 	if a.release(); bytes <= ration.SmallBytes {
 		return true
 	}
 	a.bytes = min(bytes, api.MaxBodyBytes)
-	return a.await(ctx, all.embeddings, embeddingPatience)
+	return a.await(ctx, owner, all.embeddings, embeddingPatience)
 }
 
-func (a *allowance) await(ctx context.Context, from *semaphore.Weighted, patience time.Duration) bool {
+func (a *allowance) await(ctx context.Context, owner string, from *queue, patience time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	entrance := from.entrances[byte(crc32.ChecksumIEEE([]byte(owner)))]
+	if entrance.Acquire(ctx, 1) != nil {
+		return false
+	}
+	defer entrance.Release(1)
 	if from.Acquire(ctx, a.bytes) != nil {
 		return false
 	}
-	a.from, a.leanBytes = from, 0
+	a.from, a.leanBytes = from.Weighted, 0
 	return true
 }
 

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"golang.org/x/sync/semaphore"
 
@@ -80,7 +81,7 @@ func TestOnlySmallRepliesNeedNoAllowance(t *testing.T) {
 		{api.PathSearch, `{"owner": "many", "query": "fact", "limit": 500}`},
 		{"/store/items/search", `{"namespace_prefix": ["memories", "many"], "limit": 1000}`},
 	}
-	for _, pool := range []*semaphore.Weighted{g.intake.allowances.spare, g.intake.allowances.queued} {
+	for _, pool := range []*semaphore.Weighted{g.intake.allowances.spare, g.intake.allowances.queued.Weighted} {
 		for _, read := range large {
 			g.serves(read[0], read[1])
 		}
@@ -117,7 +118,7 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 	g := newInner(t)
 	g.Embedder = petModel(t)
 	g.serves(api.PathBatch, batchOf("few", 100, shortPut))
-	g.takeAll(g.intake.allowances.embeddings, smallGatewayBytes/16)
+	g.takeAll(g.intake.allowances.embeddings.Weighted, smallGatewayBytes/16)
 	g.serves(api.PathBatch, batchOf("few", 100, shortPut)) // the model has shown that its embeddings are small
 
 	g.Embedder = petModel(t)
@@ -131,6 +132,29 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 	if err := c.embed(gone, operations...); !errors.Is(err, memory.Overloaded) {
 		t.Errorf("got %v, though there is no memory for the embeddings", err)
 	}
+}
+
+func TestNobodyWaitsBehindAllOfAnothersEmbeddings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all, turns := newAllowances(0), make(chan string) // with room for one at a time
+		owners := []string{"bulk", "bulk", "bulk", "bulk", "bulk", "quiet"}
+		for _, owner := range owners {
+			go func() {
+				var a allowance
+				defer a.release()
+				if !all.awaitEmbeddings(t.Context(), owner, &a, api.MaxBodyBytes) {
+					t.Error("a call has had no turn")
+				}
+				turns <- owner
+			}()
+			synctest.Wait()
+		}
+		for i := range owners {
+			if <-turns == "quiet" && i > 2 {
+				t.Errorf("the quiet owner has waited for %d calls", i)
+			}
+		}
+	})
 }
 
 func TestAToolsResultCountsUntilItIsSent(t *testing.T) {

@@ -38,7 +38,7 @@ func (g *gateway) inRoom(ctx context.Context, w http.ResponseWriter, c *call, ha
 			return reply, err
 		}
 		if c.forReply.leanBytes > 0 {
-			if !c.allowances.await(ctx, &c.forReply) {
+			if !c.allowances.await(ctx, c.owner, &c.forReply) {
 				return nil, errNoRoomForReply
 			}
 			continue

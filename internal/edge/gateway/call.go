@@ -30,6 +30,7 @@ type call struct {
 	room    replyRoom
 
 	allowances              *allowances
+	owner                   string // whose turn it takes in their queues
 	forReply, forEmbeddings allowance
 
 	validity *client.Validity // of what the reply holds; nil if nothing in it can lapse
@@ -90,7 +91,7 @@ func door[Body, Reply any](
 		if c.place, err = g.takePlace(r, needs.Owner, buffer.Len()+decodedRecordBytes*len(needs.Ops)); err != nil {
 			return err
 		}
-		c.forReply = c.allowances.take(recordsOf(body))
+		c.owner, c.forReply = needs.Owner, c.allowances.take(recordsOf(body))
 		defer c.leave()
 		ctx, cancel := context.WithTimeout(c.dated(r.Context(), body), requestTimeout)
 		defer cancel()

@@ -38,7 +38,7 @@ func (c *call) embed(ctx context.Context, operations ...api.Operation) error {
 	if len(texts) == 0 {
 		return nil
 	}
-	if !c.allowances.awaitEmbeddings(ctx, &c.forEmbeddings, c.doors.Embedder.Bytes(len(texts))) {
+	if !c.allowances.awaitEmbeddings(ctx, c.owner, &c.forEmbeddings, c.doors.Embedder.Bytes(len(texts))) {
 		return errNoRoomForBody
 	}
 	if c.caller.Spend(len(texts), host.Elapsed()) != nil {
