@@ -22,6 +22,7 @@ type policies struct {
 type policyChange struct {
 	Namespace memory.Namespace `json:"namespace"`
 	Revision  uint64           `json:"revision"`
+	OfWaiting bool             `json:"of_waiting,omitzero"` // it only replaces a waiting policy; from store floor 4
 }
 
 func (c policyChange) logged(s *wire.ShardReport) bool { return s.Policies >= c.Revision }
@@ -53,6 +54,8 @@ func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
 		m.orderPolicy(p.Namespace, p)
 	} else if owesEvidence {
 		m.revisePolicies()
+		ps.Unlogged = slices.DeleteFunc(ps.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace && c.OfWaiting })
+		ps.Unlogged = append(ps.Unlogged, policyChange{p.Namespace, ps.Ordered.Revision, true})
 	}
 	m.save(layout.ControlPolicies.Key(), ps)
 	m.advancePolicies()
@@ -94,7 +97,7 @@ func (m *Machine) orderPolicy(ns memory.Namespace, replacement ...wire.Policy) {
 	ps.Ordered.Active = append(slices.DeleteFunc(slices.Clone(ps.Ordered.Active), in(ns)), replacement...)
 	m.revisePolicies()
 	ps.Unlogged = slices.DeleteFunc(ps.Unlogged, func(c policyChange) bool { return c.Namespace == ns })
-	ps.Unlogged = append(ps.Unlogged, policyChange{ns, ps.Ordered.Revision})
+	ps.Unlogged = append(ps.Unlogged, policyChange{ns, ps.Ordered.Revision, false})
 }
 
 func (m *Machine) advancePolicies() {
@@ -119,7 +122,7 @@ func (m *Machine) advancePolicies() {
 func (m *Machine) deleting() []wire.PolicyStatus {
 	all := []wire.PolicyStatus{}
 	for _, change := range m.policies.Unlogged {
-		if !slices.ContainsFunc(m.policies.Ordered.Active, in(change.Namespace)) {
+		if !change.OfWaiting && !slices.ContainsFunc(m.policies.Ordered.Active, in(change.Namespace)) {
 			all = append(all, *m.policyStatus(wire.Policy{Namespace: change.Namespace}, wire.PolicyDeleted))
 		}
 	}
@@ -129,13 +132,14 @@ func (m *Machine) deleting() []wire.PolicyStatus {
 // policyStatus reports the given state, unless the change is still on its way.
 func (m *Machine) policyStatus(p wire.Policy, state wire.PolicyState) *wire.PolicyStatus {
 	status := &wire.PolicyStatus{Policy: p, State: wire.PolicyWaiting, WaitingFor: []string{}}
-	at := slices.IndexFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace })
-	switch {
-	case p.Version > m.floors.App.Version:
-		status.WaitingFor = append(status.WaitingFor, m.waitForFloor(p.Version))
-	case at >= 0:
+	early := p.Version > m.floors.App.Version
+	at := slices.IndexFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace && c.OfWaiting == early })
+	if at >= 0 {
 		status.WaitingFor = m.waitForShards(m.policies.Unlogged[at].logged, fmt.Sprint("log the policy of ", p.Namespace))
-	default:
+	}
+	if early {
+		status.WaitingFor = append(status.WaitingFor, m.waitForFloor(p.Version))
+	} else if at < 0 {
 		status.State = state
 	}
 	return status

@@ -95,3 +95,24 @@ func checkDeletionWaitsForTarget(t *testing.T, floor memory.Version) {
 		t.Errorf("a restore waits with %v", got)
 	}
 }
+
+func TestTheReplacementOfAWaitingPolicySaysThatTheTargetLacksIt(t *testing.T) {
+	loose := waitingPolicy("notes", 3600, 2)
+	c, target := newClusterWithPolicies(t, memory.MendedVersion, waitingPolicy("notes", 1, 2))
+	waitsOnlyForTheFloor := func() bool { return len(c.call(wire.Call{Verb: wire.SetPolicy, Policy: &loose}).Policy.WaitingFor) == 1 }
+	target.down = true
+	for range 2 {
+		if waitsOnlyForTheFloor() {
+			t.Fatal("the replacement seems done, and the target does not know")
+		}
+		c.wait(5 * time.Second)
+	}
+	if deleting := c.status().Deleting; len(deleting) > 0 {
+		t.Errorf("the status is deleting %v", deleting)
+	}
+	target.down = false
+	c.until("the target has the replacement", waitsOnlyForTheFloor)
+	if got := c.restorePlan().Waiting; !slices.Equal(got, []wire.Policy{loose}) {
+		t.Errorf("a restore waits with %v", got)
+	}
+}
