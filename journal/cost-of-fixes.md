@@ -34,4 +34,15 @@ And after the brake on the heap, and the store's kept buffers:
 
 No answer was wrong or missing. The medians are 1% lower for turns and 8% for puts, whose p99 is 2 ms higher. So the 10% above may have been noise, and some of this may be too.
 
-These runs have no purge, backup or re-key in them.
+And after the last fixes:
+
+| Each run, in order | `0a752e6` | `8f01b5c` |
+|---|---|---|
+| Turns per CPU-second | 896, 989, 1,007, 904 | 845, 920, 939, 772 |
+| List p99, ms | 2.93, 2.48, 2.46, 3.05 | 3.62, 3.00, 2.85, 3.96 |
+| Puts per CPU-second | 3,229, 3,285, 3,262, 3,170 | 3,139, 3,071, 3,271, 3,032 |
+| Put p99 when only putting, ms | 5.66, 5.20, 5.39, 5.78 | 6.05, 6.10, 5.21, 7.23 |
+
+No answer was wrong or missing. The medians are 7% lower for turns and 4% for puts, and each p99 is about 0.6 ms higher. Turns were lower in all four pairs.
+
+These runs use the Go client, so no gateway's cost is in them. They have no purge, backup or re-key in them.
