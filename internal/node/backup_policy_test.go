@@ -99,7 +99,9 @@ func checkDeletionWaitsForTarget(t *testing.T, floor memory.Version) {
 func TestTheReplacementOfAWaitingPolicySaysThatTheTargetLacksIt(t *testing.T) {
 	loose := waitingPolicy("notes", 3600, 2)
 	c, target := newClusterWithPolicies(t, memory.MendedVersion, waitingPolicy("notes", 1, 2))
-	waitsOnlyForTheFloor := func() bool { return len(c.call(wire.Call{Verb: wire.SetPolicy, Policy: &loose}).Policy.WaitingFor) == 1 }
+	waitsOnlyForTheFloor := func() bool {
+		return len(c.call(wire.Call{Verb: wire.SetPolicy, Policy: &loose}).Policy.WaitingFor) == 1
+	}
 	target.down = true
 	for range 2 {
 		if waitsOnlyForTheFloor() {
