@@ -1023,8 +1023,8 @@ class Merger(Extractor):
         return ChatResult(generations=[ChatGeneration(message=AIMessage("", tool_calls=calls))])
 
 
-def merge_by_langmem(store, owner, meanwhile, call=lambda manager, talk: manager.invoke(talk)):
-    """Merges two items, of which the one that is kept is derived from a turn."""
+def merge_by_langmem(store, owner, meanwhile, call=lambda manager, talk: manager.invoke(talk), source=(["chat"], "1")):
+    """Merges two items, of which the one that is kept is derived, by default from a turn."""
 
     def save(key, **sources):
         store.client.put(owner, STORED, key, {"kind": "Memory", "content": {"content": key}}, ttl=60, **sources)
@@ -1032,7 +1032,7 @@ def merge_by_langmem(store, owner, meanwhile, call=lambda manager, talk: manager
     home = "memories", owner
     store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
     save("b")
-    save("fact", derived_from=[(["chat"], "1")])
+    save("fact", derived_from=[source])
     model = Merger(home=home, meanwhile=[meanwhile])
     manager = create_memory_store_manager(model, namespace=home, store=store, enable_deletes=True)
     call(manager, {"messages": [{"role": "user", "content": "b fact"}]})
@@ -1066,6 +1066,12 @@ def test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires(store, owner
     with pytest.raises(StaleEpochError):
         merge_by_langmem(store, owner, lambda: expire(store, owner, "fact"), call)
     assert contents(store, owner) == ["b"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="is lost"), reason="the delete cascades")
+def test_langmem_keeps_a_merge_into_an_item_that_is_derived_from_the_other(store, owner):
+    merge_by_langmem(store, owner, lambda: None, source=(STORED, "b"))
+    assert contents(store, owner) == ["merged"], "the merge is lost"
 
 
 @pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="a search shows no ancestors")
