@@ -6,8 +6,10 @@
 
 **Cause.** The queues that [bound a gateway's memory](small-replies-fill-a-gateway.md) served all owners in their order of arrival.
 
-**Fix.** An owner waits in a queue with one call at a time. Another then waits for one turn of each busy owner.
+**Fix.** An owner waits in a queue with 4 MiB of calls at a time, or one that is larger. Another then waits for one turn of each busy owner.
+
+**What failed.** One call at a time, whatever its size. A tester of that fix showed an owner with 12 small batches under way, each of which then waited a whole round: 13 of 29 got `outcome_unknown`.
 
 **Cost.** One owner in 256 shares its turns with a given busy one.
 
-**Test.** `TestNobodyWaitsBehindAllOfAnothersEmbeddings`.
+**Tests.** `TestNobodyWaitsBehindAllOfAnothersEmbeddings` and `TestAnOwnersSmallCallsShareOneTurn`.

@@ -17,6 +17,7 @@ const (
 	decodedRecordBytes = 512
 	// leastRecordBytes is about the least that one takes in a node's reply.
 	leastRecordBytes  = 64
+	turnBytes         = 4 << 20 // what one owner may have waiting in a queue
 	allowancePatience = 3 * time.Second
 	embeddingPatience = 30 * time.Second // those ahead may wait so long for the endpoint
 	usualLimit        = 100              // of a read that gives none
@@ -32,7 +33,7 @@ type allowances struct {
 	leanBytes          int
 }
 
-// A queue takes in one call of each owner at a time, so that nobody waits behind all of another's.
+// A queue takes in turnBytes, or one call, of each owner at a time, so that nobody waits behind all of another's.
 type queue struct {
 	*semaphore.Weighted
 	entrances [256]*semaphore.Weighted // owners that share one take turns
@@ -41,7 +42,7 @@ type queue struct {
 func newQueue(bytes int64) *queue {
 	q := &queue{Weighted: semaphore.NewWeighted(bytes)}
 	for i := range q.entrances {
-		q.entrances[i] = semaphore.NewWeighted(1)
+		q.entrances[i] = semaphore.NewWeighted(turnBytes)
 	}
 	return q
 }
@@ -93,10 +94,10 @@ func (a *allowance) await(ctx context.Context, owner string, from *queue, patien
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	entrance := from.entrances[byte(crc32.ChecksumIEEE([]byte(owner)))]
-	if entrance.Acquire(ctx, 1) != nil {
+	if entrance.Acquire(ctx, min(a.bytes, turnBytes)) != nil {
 		return false
 	}
-	defer entrance.Release(1)
+	defer entrance.Release(min(a.bytes, turnBytes))
 	if from.Acquire(ctx, a.bytes) != nil {
 		return false
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -134,27 +135,40 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 	}
 }
 
-func TestNobodyWaitsBehindAllOfAnothersEmbeddings(t *testing.T) {
+// turnsOf has calls queue for embeddings, and returns their owners in the order of service. One of bulk's takes all the room.
+func turnsOf(t *testing.T, owners ...string) (order []string) {
 	synctest.Test(t, func(t *testing.T) {
-		all, turns := newAllowances(0), make(chan string) // with room for one at a time
-		owners := []string{"bulk", "bulk", "bulk", "bulk", "bulk", "quiet"}
+		all, turns := newAllowances(0), make(chan string)
+		sizes := map[string]int64{"bulk": api.MaxBodyBytes, "quiet": api.MaxBodyBytes, "small": 120 << 10}
 		for _, owner := range owners {
 			go func() {
 				var a allowance
 				defer a.release()
-				if !all.awaitEmbeddings(t.Context(), owner, &a, api.MaxBodyBytes) {
+				if !all.awaitEmbeddings(t.Context(), owner, &a, sizes[owner]) {
 					t.Error("a call has had no turn")
 				}
 				turns <- owner
 			}()
 			synctest.Wait()
 		}
-		for i := range owners {
-			if <-turns == "quiet" && i > 2 {
-				t.Errorf("the quiet owner has waited for %d calls", i)
-			}
+		for range owners {
+			order = append(order, <-turns)
+			synctest.Wait()
 		}
 	})
+	return order
+}
+
+func TestNobodyWaitsBehindAllOfAnothersEmbeddings(t *testing.T) {
+	if order := turnsOf(t, "bulk", "bulk", "bulk", "bulk", "bulk", "quiet"); slices.Index(order, "quiet") > 2 {
+		t.Errorf("the turns are %v", order)
+	}
+}
+
+func TestAnOwnersSmallCallsShareOneTurn(t *testing.T) {
+	if order := turnsOf(t, "bulk", "bulk", "bulk", "bulk", "small", "small", "small"); slices.Contains(order[5:], "small") {
+		t.Errorf("the turns are %v", order)
+	}
 }
 
 func TestAToolsResultCountsUntilItIsSent(t *testing.T) {
