@@ -133,7 +133,7 @@ func (m *Machine) deleting() []wire.PolicyStatus {
 func (m *Machine) policyStatus(p wire.Policy, state wire.PolicyState) *wire.PolicyStatus {
 	status := &wire.PolicyStatus{Policy: p, State: wire.PolicyWaiting, WaitingFor: []string{}}
 	early := p.Version > m.floors.App.Version
-	at := slices.IndexFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace && c.OfWaiting == early })
+	at := slices.IndexFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace && (early || !c.OfWaiting) })
 	if at >= 0 {
 		status.WaitingFor = m.waitForShards(m.policies.Unlogged[at].logged, fmt.Sprint("log the policy of ", p.Namespace))
 	}

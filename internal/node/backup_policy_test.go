@@ -118,3 +118,13 @@ func TestTheReplacementOfAWaitingPolicySaysThatTheTargetLacksIt(t *testing.T) {
 		t.Errorf("a restore waits with %v", got)
 	}
 }
+
+func TestAWaitingPolicySaysThatTheTargetLacksTheDeletionBeforeIt(t *testing.T) {
+	loose := waitingPolicy("notes", 3600, 2)
+	c, target := newClusterWithPolicies(t, memory.MendedVersion, waitingPolicy("notes", 1, 2))
+	target.down = true
+	c.call(wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: loose.Namespace}})
+	if reasons := c.call(wire.Call{Verb: wire.SetPolicy, Policy: &loose}).Policy.WaitingFor; len(reasons) < 2 {
+		t.Errorf("it waits only for %q", reasons)
+	}
+}

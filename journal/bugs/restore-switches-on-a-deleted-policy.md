@@ -11,7 +11,7 @@ After the restore the policy was active, and 0 of 20 memories were left. If the 
 A restore takes it in place of the pulse's if its revision is later. So `deleted` waits for the target as it does for an active policy, and no restore is refused that was not before.
 The tester's case now keeps 20 of 20. With the target away for every node, the delete stays `waiting` until it is back.
 
-**What failed.** At first a replacement that also waited gave the same reply whether or not the target had it, as a tester of the fix showed. It now names the shards in `waiting_for` until then.
+**What failed.** At first a replacement that also waited gave the same reply whether or not the target had it, as a tester of the fix showed. It now names the shards in `waiting_for` until then. The next tester showed that it must also do so after a delete that is still on its way.
 A cluster that is lost before that comes back with the former policy, as after any change that was not confirmed.
 
 | Option, by reasoning | Why not |
@@ -23,7 +23,7 @@ A cluster that is lost before that comes back with the former policy, as after a
 it holds up the calls that wait for the evidence of policies, puts under other policies among them.
 With 1,000 waiting policies, 51 deletes took 30 and 35 s beside a restart, against 1 s before, on a busy machine. An import takes such a delete for a change of policies, and so can refuse a line whose copy had run out.
 
-**Tests.** `TestARestoreBringsBackNoWaitingPolicyFromAStalePulse`, `TestTheDeletionOfAWaitingPolicyWaitsForTheTarget` and `TestTheReplacementOfAWaitingPolicySaysThatTheTargetLacksIt`.
+**Tests.** `TestARestoreBringsBackNoWaitingPolicyFromAStalePulse`, `TestTheDeletionOfAWaitingPolicyWaitsForTheTarget`, `TestTheReplacementOfAWaitingPolicySaysThatTheTargetLacksIt` and `TestAWaitingPolicySaysThatTheTargetLacksTheDeletionBeforeIt`.
 
 ## Still open below floor 4
 
