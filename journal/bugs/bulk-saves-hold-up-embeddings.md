@@ -12,4 +12,7 @@
 
 **Cost.** One owner in 256 shares its turns with a given busy one.
 
+**Still open,** as the next tester showed at 256 MB. Beside 240 callers of 40 owners, 4 of 4 small batches got `outcome_unknown`; version 3 failed 2 of 3. Beside four bulk owners, 6 of 24 batches of 400 did,
+which version 3 served by going past its memory. Another size of turn only trades one case for the other. `TestASmallBatchIsEmbeddedInTimeBesideManyOwnersBulkSaves` is expected to fail.
+
 **Tests.** `TestNobodyWaitsBehindAllOfAnothersEmbeddings` and `TestAnOwnersSmallCallsShareOneTurn`.

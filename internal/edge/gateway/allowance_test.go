@@ -8,8 +8,10 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -19,6 +21,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/ration"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 )
@@ -169,6 +172,31 @@ func TestAnOwnersSmallCallsShareOneTurn(t *testing.T) {
 	if order := turnsOf(t, "bulk", "bulk", "bulk", "bulk", "small", "small", "small"); slices.Contains(order[5:], "small") {
 		t.Errorf("the turns are %v", order)
 	}
+}
+
+func TestASmallBatchIsEmbeddedInTimeBesideManyOwnersBulkSaves(t *testing.T) {
+	if openbug.Reproduces(t, "a client has given up") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		all := newAllowances(smallGatewayBytes)
+		embed := func(owner string, bytes int64) bool {
+			var a allowance
+			defer a.release()
+			admitted := all.awaitEmbeddings(t.Context(), owner, &a, bytes)
+			time.Sleep(time.Second) // at the endpoint
+			return admitted
+		}
+		var bulk sync.WaitGroup
+		for i := range 40 {
+			bulk.Go(func() { embed(fmt.Sprint("bulk", i), 6<<20) })
+		}
+		synctest.Wait()
+		if began := time.Now(); !embed("quiet", 120<<10) || time.Since(began) > session.DefaultTimeout {
+			t.Errorf("after %v, a client has given up", time.Since(began))
+		}
+		bulk.Wait()
+	})
 }
 
 func TestAToolsResultCountsUntilItIsSent(t *testing.T) {
