@@ -39,21 +39,20 @@ func markedTests(t *testing.T) (names []string) {
 }
 
 func TestKnownIssuesAreTheTestsThatAreExpectedToFail(t *testing.T) {
-	_, section, _ := strings.Cut(prose(t, "README.md"), "\n## Known issues\n")
-	section, _, _ = strings.Cut(section, "\n## ")
+	page := prose(t, "docs/known-issues.md")
 	var listed []string
-	for _, lastCell := range regexp.MustCompile("(?m)\\| `([^|]+)` \\|$").FindAllStringSubmatch(section, -1) {
+	for _, lastCell := range regexp.MustCompile("(?m)\\| `([^|]+)` \\|$").FindAllStringSubmatch(page, -1) {
 		listed = append(listed, strings.Split(lastCell[1], "`, `")...)
 	}
 	marked := markedTests(t)
 	for _, name := range marked {
 		if !slices.Contains(listed, name) {
-			t.Errorf("no row of the README's known issues ends with `%s`", name)
+			t.Errorf("no row of docs/known-issues.md ends with `%s`", name)
 		}
 	}
 	for _, name := range listed {
 		if !slices.Contains(marked, name) {
-			t.Errorf("the README's known issues name %s, which is not marked as expected to fail", name)
+			t.Errorf("docs/known-issues.md names %s, which is not marked as expected to fail", name)
 		}
 	}
 }

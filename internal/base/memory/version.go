@@ -4,7 +4,7 @@ package memory
 type Version uint32
 
 // StoreVersion is this binary's version of the wire, the log entries and the disk.
-const StoreVersion = MendedVersion
+const StoreVersion = PlainVersion
 
 // The store versions after the first, by what they brought. Each stays unused in
 // a shard until its log has that fence.
@@ -12,6 +12,7 @@ const (
 	DerivedVersion Version = 2 // records that name their sources, and go with them
 	StrictVersion  Version = 3 // one meaning for each name; imports and renewals that the shard judges
 	MendedVersion  Version = 4 // the fixes to version 3 that change what an entry does
+	PlainVersion   Version = 5 // plain rules for imports, names and runs, which the leader decides and logs
 )
 
 // A Fleet is a set of processes that share a floor.
