@@ -67,7 +67,7 @@ func (c *controlGroup) facts(now time.Duration) placement.Facts {
 	since, wellAt, pauses := p.since, maps.Clone(c.wellAt), maps.Clone(p.pauses)
 	return placement.Facts{
 		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: maps.Clone(c.loads), Seed: c.node.random.Uint64(),
-		Cuts: c.noteCuts(now), Aside: c.aside(now),
+		Cuts: c.noteCuts(now), Aside: c.aside(now), Ailing: c.ailing(now),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
 			if at, heard := wellAt[id]; heard && now-at < upFor {
 				return true, 0

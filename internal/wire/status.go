@@ -47,7 +47,24 @@ type Troubles struct {
 	DiskStalled bool     `json:"disk_stalled,omitempty"`
 	DiskFull    bool     `json:"disk_full,omitempty"` // it has room only for erases and purges
 	Unreached   []NodeID `json:"unreached,omitempty"` // nodes that do not answer it; a status has only those that are up
+	// Slow names what is much slower at this node than at its peers, or lately was.
+	Slow Resource `json:"slow,omitempty"`
+	// Behind are the shards in which it votes, and has yet to catch up.
+	Behind []GroupID `json:"behind,omitempty"`
 }
+
+// Ails reports whether the node should be given no more work.
+func (t Troubles) Ails() bool { return t.DiskStalled || t.Slow != "" || len(t.Behind) > 0 }
+
+// A Resource is one of the things that a node needs in order to serve.
+type Resource string
+
+// The resources.
+const (
+	Disk      Resource = "disk"
+	Processor Resource = "processor"
+	Network   Resource = "network"
+)
 
 // ShardStatus is one shard.
 type ShardStatus struct {

@@ -33,6 +33,7 @@ type Facts struct {
 	ReplaceAfter time.Duration
 	Cuts         map[Link]time.Duration // for how long two nodes that are up have had no answers from each other
 	Aside        []wire.NodeID          // are not up only because the leader's answers miss them, so they may still vote and lead
+	Ailing       []wire.NodeID          // are up, but slower than their peers or behind in some shard
 	Loads        map[wire.GroupID]wire.ShardLoad
 	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
 	Rested func(wire.GroupID) (replicas, leader bool)
