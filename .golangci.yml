@@ -2,7 +2,7 @@ version: "2"
 
 run:
   allow-parallel-runners: true
-  build-tags: [faults]
+  build-tags: [faults, spiral]
 
 linters:
   default: standard # errcheck, govet, ineffassign, staticcheck, unused

@@ -157,6 +157,7 @@ func (g *group) deleteState(b packed.Batch) error {
 func (g *group) Install(mark func(kv.Batch), done func()) error {
 	n := g.node
 	g.snapshots.incoming.accepted = true
+	n.installs++
 	n.cfg.Logger.Info("installing a snapshot", "group", g.id, "chunks", g.snapshots.incoming.next-1)
 	if err := g.giveUpPlaces(); err != nil {
 		return err

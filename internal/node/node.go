@@ -136,6 +136,7 @@ type Node struct {
 	waitingReplies int           // bytes, of the reads that await a turn to renew
 	copying        int           // shards that it is backing up or restoring
 	copyAt         time.Duration // when the next step of a copy to a newcomer is due
+	installs       uint64        // snapshots that it has switched to
 	timers         timers
 	control        *controlGroup // nil unless this node votes there
 	groups         []*group      // by id

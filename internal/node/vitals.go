@@ -29,6 +29,8 @@ type Vitals struct {
 
 	Replicas, Leading, Rejoining int
 
+	SnapshotsInstalled uint64 // since its start
+
 	Obstacle string // why the node is not ready, if it is not
 
 	SpareBytes uint64 // that its disk can take before it counts as full
@@ -49,7 +51,7 @@ type Vitals struct {
 func (n *Node) Vitals(done func(*Vitals)) {
 	n.post(func(now time.Duration) {
 		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
-		v.SpareBytes = n.space.spare
+		v.SpareBytes, v.SnapshotsInstalled = n.space.spare, n.installs
 		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
 		n.stop(n.loadJSON(layout.NodeLastPurge.Key(), &v.LastPurge))
 		for _, g := range n.groups {

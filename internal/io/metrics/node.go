@@ -33,6 +33,8 @@ var (
 	diskSpare   = newGauge("lethe_node_disk_spare_bytes", "Free space beyond what erases and purges need. At 0 the node takes no new shard, and a majority of such nodes no puts.")
 	purgeAge    = newGauge("lethe_node_purge_age_seconds", "Time since the start of this node's last complete purge pass.")
 	purgeWithin = newGauge("lethe_node_purge_within_seconds", "This node's --purge-within.")
+
+	installs = prometheus.NewDesc("lethe_node_snapshots_installed_total", "Snapshots that this node has switched to: for a move, or because a log no longer had what it lacked.", nil, nil)
 )
 
 // A Source is a node, as a scrape sees it.
@@ -106,6 +108,7 @@ func (m *Node) Collect(out chan<- prometheus.Metric) {
 	s.set(replicas, float64(v.Leading), "leading")
 	s.set(replicas, float64(v.Rejoining), "rejoining")
 	s.set(replicas, float64(v.Replicas-v.Leading-v.Rejoining), "following")
+	out <- prometheus.MustNewConstMetric(installs, prometheus.CounterValue, float64(v.SnapshotsInstalled))
 	s.set(replicaLag, float64(v.ReplicaLag))
 	s.set(evidenceLag, v.EvidenceLag.Seconds())
 	s.set(diskSpare, float64(v.SpareBytes))
