@@ -34,8 +34,8 @@ func CountMessages(data []byte) int {
 // These carry a message's time and id through the SDK, which has no other room for them.
 const headerArrived, headerCall = "Arrived", "Call"
 
-// ServeStream serves until the input ends. The context of each call to the Store
-// has the time at which its message arrived.
+// ServeStream serves until the input has ended and each call has been answered. The
+// context of each call to the Store has the time at which its message arrived.
 func (t *Toolbox) ServeStream(ctx context.Context, in *arrival.File, out io.WriteCloser) error {
 	server, s := t.Server(), &stream{in: in, out: out}
 	server.AddReceivingMiddleware(func(next mcp.MethodHandler) mcp.MethodHandler {
@@ -65,9 +65,10 @@ type stream struct {
 	end      context.CancelCauseFunc
 	bases    sync.Map // from the callKey of each unanswered call to its *basis
 
-	mu      sync.Mutex
-	out     io.WriteCloser
-	batches map[jsonrpc.ID]*batch // by their unanswered calls
+	mu         sync.Mutex
+	out        io.WriteCloser
+	unanswered map[jsonrpc.ID]*batch // nil for a call that came alone
+	inputEnd   error
 }
 
 // A batch is answered in one line, once all its calls have been.
@@ -77,7 +78,7 @@ type batch struct {
 }
 
 func (s *stream) Connect(context.Context) (mcp.Connection, error) {
-	s.incoming, s.batches = make(chan jsonrpc.Message), map[jsonrpc.ID]*batch{}
+	s.incoming, s.unanswered = make(chan jsonrpc.Message), map[jsonrpc.ID]*batch{}
 	s.ended, s.end = context.WithCancelCause(context.Background())
 	go s.readLines()
 	return s, nil
@@ -90,8 +91,19 @@ func (s *stream) readLines() {
 			err = cmp.Or(s.take(line), err)
 		}
 		if err != nil {
-			s.end(err)
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.inputEnd = err
+			s.endIfDone()
+			return
 		}
+	}
+}
+
+// endIfDone holds the input's end back from the SDK, which would cancel the calls under way.
+func (s *stream) endIfDone() {
+	if s.inputEnd != nil && len(s.unanswered) == 0 {
+		s.end(s.inputEnd)
 	}
 }
 
@@ -158,26 +170,34 @@ func (s *stream) parse(line []byte) (messages []jsonrpc.Message, _ *jsonrpc.Erro
 	switch {
 	case len(messages) == 0:
 		return nil, invalidLine("the line has no message")
-	case value.IsArray() && !s.beginBatch(messages):
-		return nil, invalidLine("the batch repeats the id of a call")
+	case !s.expect(messages, value.IsArray()):
+		return nil, invalidLine("the line repeats the id of a call that has no answer yet; give each call its own")
 	}
 	return messages, nil
 }
 
-func (s *stream) beginBatch(messages []jsonrpc.Message) bool {
+// expect notes a line's calls, unless an id is in use. The SDK would drop such a call in silence.
+func (s *stream) expect(messages []jsonrpc.Message, inBatch bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b, calls := new(batch), map[jsonrpc.ID]*batch{}
+	var b *batch
+	if inBatch {
+		b = new(batch)
+	}
+	calls := map[jsonrpc.ID]*batch{}
 	for _, message := range messages {
 		if request, ok := message.(*jsonrpc.Request); ok && request.IsCall() {
-			if calls[request.ID] != nil || s.batches[request.ID] != nil {
+			_, twice := calls[request.ID]
+			if _, inUse := s.unanswered[request.ID]; twice || inUse {
 				return false
 			}
 			calls[request.ID] = b
 		}
 	}
-	b.calls = len(calls)
-	maps.Copy(s.batches, calls)
+	if inBatch {
+		b.calls = len(calls)
+	}
+	maps.Copy(s.unanswered, calls)
 	return true
 }
 
@@ -200,10 +220,11 @@ func (s *stream) Write(ctx context.Context, message jsonrpc.Message) error {
 	replies, inBatch := []reply{{line: line}}, false
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	defer s.endIfDone()
 	if response, ok := message.(*jsonrpc.Response); ok {
 		replies[0].id, replies[0].basis = response.ID, s.takeBasis(response.ID)
-		if b := s.batches[response.ID]; b != nil {
-			delete(s.batches, response.ID)
+		b := s.unanswered[response.ID]
+		if delete(s.unanswered, response.ID); b != nil {
 			if b.replies = append(b.replies, replies[0]); len(b.replies) < b.calls {
 				return nil
 			}

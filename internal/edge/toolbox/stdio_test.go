@@ -178,3 +178,101 @@ func TestForgetClaimsNoMemoryThatItHasNotSeen(t *testing.T) {
 		}
 	}
 }
+
+func TestEveryCallIsAnsweredAfterTheInputHasEnded(t *testing.T) {
+	stdin, host, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stdin.Close()
+	save := func(id int) string {
+		return fmt.Sprintf(`{"jsonrpc": "2.0", "id": %d, "method": "tools/call", "params": {"name": "save_memory", "arguments": {"text": "tea", "key": "k%[1]d"}}}`, id)
+	}
+	fmt.Fprint(host, strings.Join([]string{
+		`{"jsonrpc": "2.0", "id": 1, "method": "initialize", "params": {"protocolVersion": "2025-03-26"}}`,
+		`{"jsonrpc": "2.0", "method": "notifications/initialized"}`,
+		`{"jsonrpc": "2.0", "id": 8, "method": "subscriptions/listen", "params": {"notifications": {"toolsListChanged": true}}}`,
+		save(2), save(2), "[" + save(3) + "," + save(4) + "]",
+		save(9), `{"jsonrpc": "2.0", "method": "notifications/cancelled", "params": {"requestId": 9}}`,
+		save(5), // with no newline
+	}, "\n"))
+	host.Close()
+
+	var saved atomic.Int64
+	lastCame := make(chan struct{})
+	tools := &Toolbox{Owner: "ana", DefaultLifetime: api.Lifetime{KeepUntilErased: true}}
+	tools.Store = func(ctx context.Context, _ string, body any, prepare func([]byte) error) error {
+		switch body.(*api.Put).Key {
+		case "k5":
+			close(lastCame)
+		case "k9":
+			<-ctx.Done()
+		}
+		select {
+		case <-ctx.Done():
+		case <-lastCame:
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		saved.Add(1)
+		return prepare([]byte(`{}`))
+	}
+	replies, stdout := io.Pipe()
+	go func() {
+		stdout.CloseWithError(tools.ServeStream(t.Context(), arrival.NewFile(stdin, func() time.Duration { return 0 }), stdout))
+	}()
+	out, err := io.ReadAll(replies)
+	if err != nil || saved.Load() != 4 {
+		t.Errorf("it saved %d of 4, and ended with %v", saved.Load(), err)
+	}
+	for _, want := range []string{"k2", "k3", "k4", "k5", "repeats the id"} {
+		if strings.Count(string(out), want) != 1 {
+			t.Errorf("want one answer with %q in %s", want, out)
+		}
+	}
+}
+
+func TestArgumentsAreReadAsTheModelMeantThem(t *testing.T) {
+	var sent atomic.Value
+	a := serve(t, func(_ context.Context, _ string, body any, prepare func([]byte) error) error {
+		sent.Store(string(api.Append(nil, body)))
+		return prepare([]byte(`{}`))
+	})
+	for _, c := range []struct{ tool, mangled, meant string }{
+		{
+			"save_memory",
+			`{"text": "[1]", "key": "0", "namespace": "[\"pets\"]", "ttl_seconds": "60", "keep_until_erased": "false", "derived_from": [{"key": "a", "namespace": "[\"null\"]"}]}`,
+			`{"text": "[1]", "key": "0", "namespace": ["pets"], "ttl_seconds": 60, "derived_from": [{"key": "a", "namespace": ["null"]}]}`,
+		},
+		{"save_memory", `{"text": "tea", "key": "k", "namespace": "", "ttl_seconds": 0, "keep_until_erased": false, "derived_from": []}`, `{"text": "tea", "key": "k"}`},
+		{"list_memories", `{"cursor": null, "limit": null, "namespace": null}`, `{}`},
+		{"list_memories", `"{\"limit\": 3}"`, `{"limit": 3}`},
+		{"list_memories", `null`, `{}`},
+	} {
+		var bodies []any
+		for _, arguments := range []string{c.mangled, c.meant} {
+			if text, refused := a.use(c.tool, arguments); refused {
+				t.Fatalf("%s got %s", arguments, text)
+			}
+			bodies = append(bodies, sent.Load())
+		}
+		if bodies[0] != bodies[1] {
+			t.Errorf("%s sent %s, not %s", c.mangled, bodies[0], bodies[1])
+		}
+	}
+	for arguments, cause := range map[string]string{
+		`{}`:                                        "key is missing",
+		`{"key": "k", "namespace": "pets"}`:         "must be a list",
+		`{"key": "k", "namespace": ["a", null]}`:    "must be a string",
+		`{"key": "k", "namespace": "[\"\ud800\"]"}`: "namespace",
+	} {
+		if text, refused := a.use("forget_memory", arguments); !refused || !strings.Contains(text, cause) {
+			t.Errorf("%s got %s", arguments, text)
+		}
+	}
+	tools := a.send(`{"jsonrpc": "2.0", "id": 3, "method": "tools/list"}`)
+	if tools.Get(`result.tools.#(name=="save_memory").inputSchema.properties.namespace.type`).Str != "array" || strings.Contains(tools.Raw, `"type":[`) {
+		t.Errorf("a type is not one name in %s", tools)
+	}
+}

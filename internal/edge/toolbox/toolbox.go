@@ -10,7 +10,6 @@ import (
 	"fmt"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
-	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
@@ -33,13 +32,10 @@ type Toolbox struct {
 const instructions = "Long-term memory of the user that you are working with. Search it before you answer from what they may have " +
 	"told you before, and save what will be of use later. What they ask you to forget, forget here too, and do not save it again."
 
-var schemas = mcp.NewSchemaCache() // a gateway makes a server for each request
-
 // Server returns an MCP server that offers the tools.
 func (t *Toolbox) Server() *mcp.Server {
 	server := mcp.NewServer(&mcp.Implementation{Name: "lethe", Version: fmt.Sprint(memory.StoreVersion)}, &mcp.ServerOptions{
 		Instructions: instructions,
-		SchemaCache:  schemas,
 		Capabilities: &mcp.ServerCapabilities{Tools: &mcp.ToolCapabilities{}},
 	})
 	lifetimes := "Give ttl_seconds or keep_until_erased."
@@ -66,18 +62,20 @@ const (
 
 // add registers a tool. Its error becomes a result that the model can act on.
 func add[In any](server *mcp.Server, name string, does effect, run func(context.Context, In) (string, error), description string) {
-	tool := &mcp.Tool{Name: name, Description: description, Annotations: &mcp.ToolAnnotations{
+	input := inputOf[In]()
+	tool := &mcp.Tool{Name: name, Description: description, InputSchema: input, Annotations: &mcp.ToolAnnotations{
 		ReadOnlyHint: does == reads, DestructiveHint: new(does == destroys), OpenWorldHint: new(false),
 	}}
-	mcp.AddTool(server, tool, func(ctx context.Context, call *mcp.CallToolRequest, in In) (*mcp.CallToolResult, any, error) {
-		// The SDK mends broken text and keeps the last of two keys, which would make it another name.
-		if arguments := call.Params.Arguments; gjson.ParseBytes(arguments).IsObject() {
-			if err := api.DecodeAs("the input", arguments, new(In)); err != nil {
-				return nil, nil, err
-			}
+	server.AddTool(tool, func(ctx context.Context, call *mcp.CallToolRequest) (*mcp.CallToolResult, error) {
+		var in In
+		text, err := "", readArguments(call.Params.Arguments, input, &in)
+		if err == nil {
+			text, err = run(ctx, in)
 		}
-		text, err := run(ctx, in)
-		return &mcp.CallToolResult{Content: []mcp.Content{&mcp.TextContent{Text: text}}}, nil, err
+		if err != nil {
+			text = err.Error()
+		}
+		return &mcp.CallToolResult{Content: []mcp.Content{&mcp.TextContent{Text: text}}, IsError: err != nil}, nil
 	})
 }
 
