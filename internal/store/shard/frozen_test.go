@@ -1,58 +1,69 @@
 package shard_test
 
 import (
+	"archive/tar"
 	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
+	"os"
+	"strings"
 	"testing"
-	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The hashes are those of the released binary of store version 3, and may never change: beside
-// it, a replica that stores anything else is outvoted and stops. A refusal's very words are stored.
-func TestReleasedVersionsStoreTheSameBytes(t *testing.T) {
-	for fence, want := range map[memory.Version]string{
-		memory.DerivedVersion: "4fc8945b0b9495ef",
-		memory.StrictVersion:  "62ca5122fa738a12",
-	} {
-		b := newBench(t).fenceStore(fence)
-		with := func(op wire.Op, change func(*wire.Op)) *wire.Request {
-			change(&op)
-			return b.request("ada", op)
+// The archive has logs that the tests of each released store version made. A file's name ends in the hash of
+// what the last release made of it: every outcome, and the state. None may ever change, or replicas
+// that replay a log after an upgrade would come to differ from those that applied it before.
+func TestLogsOfReleasedVersionsApplyAsTheyDid(t *testing.T) {
+	file := must(os.Open("testdata/released-logs.tar.zst"))
+	defer file.Close()
+	unpacked := must(zstd.NewReader(file))
+	defer unpacked.Close()
+	for archive := tar.NewReader(unpacked); ; {
+		header, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return
 		}
-		k, first := put("notes/k", `1`, forever), uint64(0)
-		fact := put("facts/f", `2`, ttl(time.Hour))
-		fact.Sources = []memory.Source{{Namespace: ns("notes"), Key: "k"}}
-		touch := on(wire.Touch, "absent")
-		touch.Lifetime = forever
+		name, want, _ := strings.Cut(must(header, err).Name, ".")
+		log := must(io.ReadAll(archive))
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if got := hashOfReplay(t, log); got != want {
+				t.Errorf("the log has another effect than it had; choose new behaviour by the shard's store fence")
+			}
+		})
+	}
+}
 
-		b.wait(time.Hour)
-		b.refused(memory.NotFound, b.request("ada", fact))
-		b.refused(memory.NotFound, b.request("ada", touch))
-		b.refused(memory.InvalidRequest, b.request("ada", put("late", `1`, memory.Lifetime{Deadline: 1})))
-		b.refused(memory.RevisionMismatch, with(k, func(op *wire.Op) { op.IfRevision = new(uint64(7)) }))
-		b.ok("ada", resendable("notes/k"))
-		b.ok("ada", fact)
-		b.refused(memory.RevisionMismatch, with(k, func(op *wire.Op) { op.IfRevision = new(uint64(7)) }))
-		b.ok("ada", on(wire.EraseKey, "notes/k"))
-		b.refused(memory.RecentlyErased, b.request("ada", resendable("notes/k")))
-		b.refused(memory.StaleEpoch, with(k, func(op *wire.Op) { op.IfEpoch = &first }))
-		if fence == memory.StrictVersion {
-			b.refused(memory.StaleEpoch, with(put("facts/f", `3`, forever), func(op *wire.Op) { op.KeepSources, op.IfSourcesEpoch = true, &first }))
-			b.ok("ada", wire.Op{Kind: wire.EraseOwner})
-			b.refused(memory.StaleEpoch, with(k, func(op *wire.Op) { op.IfOwnerEpoch = &first }))
-		}
-
-		b.ok("ada", k)
-		b.run(renaming("notes", "archive"), wire.Check, wire.Move, wire.Commit)
-		b.refused(memory.NameRetired, b.request("ada", k))
-		b.ok("ada", put("archive/kept", `4`, ttl(time.Hour)))
-		b.ok("ada", eraseNamespace("facts"))
-		b.sweep()
-		if got := fmt.Sprintf("%.8x", sha256.Sum256(fmt.Append(nil, b.dump()))); got != want {
-			t.Errorf("at store fence %d the state's hash is %s, want %s", fence, got, want)
+// hashOfReplay takes entries that each follow their length.
+func hashOfReplay(t testing.TB, log []byte) string {
+	r, hash := &replica{TB: t, store: newStore(), id: 1}, sha256.New()
+	r.reload()
+	hashState := func() {
+		for _, p := range r.dump(allState...) {
+			fmt.Fprintf(hash, "%q %q\n", p.Key, p.Value)
 		}
 	}
+	for len(log) > 0 {
+		size, skip := binary.Uvarint(log)
+		var e wire.Entry
+		must(0, codec.Decode(log[skip:][:size], &e))
+		log = log[skip:][size:]
+
+		outcome := r.apply(e.Time, &e)
+		if fmt.Fprintln(hash, outcome.Hid, outcome.Note, outcome.Trim); outcome.Response != nil {
+			hash.Write(codec.Append(nil, outcome.Response))
+		}
+		if r.index&(r.index-1) == 0 { // later entries may delete what these have stored
+			hashState()
+		}
+	}
+	hashState()
+	return fmt.Sprintf("%x", hash.Sum(nil)[:8])
 }
