@@ -2,16 +2,12 @@
 package embed
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -23,10 +19,12 @@ import (
 
 const (
 	maxTextBytes  = 8000 // fewer than the tokens that OpenAI's models take
+	minTextBytes  = 128  // fewer than the tokens that any model takes
 	batchSize     = 32   // the most that some servers take by default
 	parallel      = 4    // requests for one call
 	maxReplyBytes = batchSize * memory.MaxDimensions * 32
 	timeout       = 30 * time.Second
+	loadTimeout   = 2 * time.Minute
 
 	usualDimensions = 1536 // until the model has answered
 )
@@ -36,6 +34,8 @@ type Endpoint struct {
 	url, model, key string
 	http            *http.Client
 	dimensions      atomic.Int64 // of its latest embedding
+	lingering       atomic.Bool  // a request has outlived its caller
+	rest            rest
 }
 
 // New takes a base URL such as https://api.openai.com/v1. The key may be empty.
@@ -57,7 +57,7 @@ func (e *Endpoint) Bytes(count int) int64 {
 	return int64(count) * 4 * cmp.Or(e.dimensions.Load(), usualDimensions)
 }
 
-// Embed returns an embedding of the beginning of each text. Its error is a refusal.
+// Embed returns an embedding of the beginning of each text, or nil where the model has none. Its error is a refusal.
 func (e *Endpoint) Embed(ctx context.Context, texts []string) ([][]float32, error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -66,12 +66,9 @@ func (e *Endpoint) Embed(ctx context.Context, texts []string) ([][]float32, erro
 	embeddings := make([][]float32, len(texts))
 	for start := 0; start < len(texts); start += batchSize {
 		end := min(start+batchSize, len(texts))
-		group.Go(func() error { return e.ask(ctx, texts[start:end], embeddings[start:end]) })
+		group.Go(func() error { return e.fill(ctx, embeddings[start:end], texts[start:end], maxTextBytes) })
 	}
 	err := group.Wait()
-	if err == nil && len(texts) > 0 {
-		e.dimensions.Store(int64(len(embeddings[0])))
-	}
 	if err != nil && memory.CodeOf(err) == "" {
 		if failed, ok := errors.AsType[*url.Error](err); ok {
 			err = failed.Err // the URL may hold a secret
@@ -81,58 +78,75 @@ func (e *Endpoint) Embed(ctx context.Context, texts []string) ([][]float32, erro
 	return embeddings, err
 }
 
-func (e *Endpoint) ask(ctx context.Context, texts []string, embeddings [][]float32) error {
+// fill halves what the endpoint finds too much: first the batch, and then the one text.
+// Endpoints do not tell their limits, and those count in tokens.
+func (e *Endpoint) fill(ctx context.Context, embeddings [][]float32, texts []string, textBytes int) error {
 	input := make([]string, len(texts))
 	for i, text := range texts {
-		input[i] = strings.ToValidUTF8(text[:min(len(text), maxTextBytes)], "")
+		input[i] = strings.ToValidUTF8(text[:min(len(text), textBytes)], "")
 	}
-	body, err := json.Marshal(map[string]any{"model": e.model, "input": input})
-	if err != nil {
+	got, err := e.askInTurn(ctx, input)
+	refusal, mayTakeLess := errors.AsType[tooMuch](err)
+	switch half := len(texts) / 2; {
+	case !mayTakeLess:
+		copy(embeddings, got)
 		return err
+	case half > 0:
+		if err := e.fill(ctx, embeddings[:half], texts[:half], textBytes); err != nil {
+			return err
+		}
+		return e.fill(ctx, embeddings[half:], texts[half:], textBytes)
+	case len(input[0]) > minTextBytes:
+		return e.fill(ctx, embeddings, texts, len(input[0])/2)
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Content-Type", "application/json")
-	if e.key != "" {
-		request.Header.Set("Authorization", "Bearer "+e.key)
-	}
-	response, err := e.http.Do(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	// The body of a refusal is not passed on: it may quote the key.
-	switch response.StatusCode {
-	case http.StatusOK:
-		return decode(io.LimitReader(response.Body, maxReplyBytes), embeddings)
-	case http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
-		return memory.Errorf(memory.InvalidRequest,
-			"the gateway's embedding endpoint refused the text (%s); shorten it, give an embedding, or check --embed-model", response.Status)
-	default:
-		return errors.New(response.Status)
+	return memory.Errorf(memory.InvalidRequest,
+		"the gateway's embedding endpoint refused the text, and not for its length (%v); give an embedding, or check --embed-model", refusal)
+}
+
+// askInTurn sends nothing while the endpoint has asked for a rest, and asks again after it.
+func (e *Endpoint) askInTurn(ctx context.Context, texts []string) ([][]float32, error) {
+	for {
+		if rest := e.rest.left(); rest > 0 {
+			if deadline, _ := ctx.Deadline(); time.Until(deadline) < rest {
+				return nil, fmt.Errorf("it has asked for a rest of another %s", rest.Round(time.Second))
+			}
+			select {
+			case <-time.After(rest):
+				continue
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		}
+		if embeddings, err := e.askPatiently(ctx, texts); !errors.Is(err, errResting) {
+			return embeddings, err
+		}
 	}
 }
 
-func decode(body io.Reader, embeddings [][]float32) error {
-	var reply struct {
-		Data []struct {
-			Index     int       `json:"index"`
-			Embedding []float32 `json:"embedding"`
-		} `json:"data"`
+// askPatiently lets one request at a time outlive its caller. An endpoint that loads its model on
+// demand gives up when the request does, so callers in a hurry would never see it loaded.
+func (e *Endpoint) askPatiently(ctx context.Context, texts []string) ([][]float32, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
 	}
-	if err := json.NewDecoder(body).Decode(&reply); err != nil {
-		return fmt.Errorf("its reply: %w", err)
+	request, end := context.WithTimeout(context.WithoutCancel(ctx), loadTimeout)
+	var embeddings [][]float32
+	var err error
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		defer end()
+		embeddings, err = e.ask(request, texts)
+	}()
+	select {
+	case <-done:
+		return embeddings, err
+	case <-ctx.Done():
 	}
-	for _, item := range reply.Data {
-		if 0 <= item.Index && item.Index < len(embeddings) {
-			embeddings[item.Index] = item.Embedding
-		}
+	if e.lingering.CompareAndSwap(false, true) {
+		context.AfterFunc(request, func() { e.lingering.Store(false) })
+	} else {
+		end()
 	}
-	unusable := func(e []float32) bool { return len(e) == 0 || memory.VectorOf(e).Check() != nil }
-	if len(reply.Data) != len(embeddings) || slices.ContainsFunc(embeddings, unusable) {
-		return errors.New("its reply does not have one embedding for each text")
-	}
-	return nil
+	return nil, ctx.Err()
 }

@@ -133,7 +133,7 @@ func TestManyEmbeddingsWaitForMemory(t *testing.T) {
 		operations[i].Put = &api.Put{Value: []byte(`"a fact"`)}
 	}
 	c := &call{doors: &g.Doors, allowances: g.intake.allowances}
-	if err := c.embed(gone, operations...); !errors.Is(err, memory.Overloaded) {
+	if _, err := embedded(gone, c, func() (any, error) { return nil, nil }, operations...); !errors.Is(err, memory.Overloaded) {
 		t.Errorf("got %v, though there is no memory for the embeddings", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/edge/api"
+	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/io/arrival"
 	"github.com/lanternway/lethe/internal/io/host"
 	"github.com/lanternway/lethe/internal/io/ration"
@@ -39,6 +40,7 @@ type call struct {
 	wrote    bool // it has applied writes as well as read
 
 	embedded    bool // it holds embeddings that its caller did not send
+	onlyRepeat  bool // it has no embeddings, and asks only for its first result
 	mayBeResent bool // its caller retries a put without an id
 	renewal     renewal
 }
@@ -47,6 +49,7 @@ func (c *call) options() []client.CallOption {
 	return []client.CallOption{
 		client.ValidFor(c.validFor), client.IdempotencyKey(c.idempotencyKey), client.NotAfter(c.notAfter), client.ComputedEmbeddings(c.embedded),
 		client.MaxReplyBytes(cmp.Or(c.forReply.leanBytes, replySizes[c.room.step])),
+		func(r *session.Request) { r.OnlyRepeat = c.onlyRepeat },
 	}
 }
 

@@ -1,27 +1,65 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
+	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/io/host"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 var errEmbedsTooFast = memory.Errorf(memory.Overloaded,
 	"this key has more texts embedded in a second than its rate allows; slow down, give embeddings, or use a key with a higher rate")
 
-// embed gives an embedding to each put and search that has text and came without
-// one, if the operator has named an endpoint.
-func (c *call) embed(ctx context.Context, operations ...api.Operation) error {
-	if c.doors.Embedder == nil {
-		return nil
+// recallAfter is how long a write with an idempotency key waits for its embeddings before it asks
+// whether it is a repeat. To ask first would cost every such write a second trip to its shard.
+const recallAfter = time.Second
+
+// embedded calls send once each put and search that has text and came without an embedding has
+// one, if the operator has named an endpoint. A repeat gets its first result without them.
+func embedded[Result any](ctx context.Context, c *call, send func() (Result, error), operations ...api.Operation) (none Result, _ error) {
+	texts, targets := c.toEmbed(operations)
+	if len(texts) == 0 {
+		return send()
 	}
-	var texts []string
-	var targets []*[]float32
+	c.embedded = true
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	work := c.startEmbedding(ctx, texts)
+	var doubt error
+	if c.idempotencyKey != "" && slices.ContainsFunc(operations, api.Operation.Writes) && !work.succeedsWithin(recallAfter) {
+		c.onlyRepeat = true
+		first, err := send()
+		c.onlyRepeat = false
+		switch memory.CodeOf(err) {
+		case wire.TooLate: // it is no repeat
+		case memory.Unavailable, memory.Overloaded, memory.OutcomeUnknown:
+			doubt = err
+		default:
+			return first, err
+		}
+	}
+	if <-work.done; work.err != nil {
+		return none, cmp.Or(doubt, work.err)
+	}
+	for i, target := range targets {
+		*target = work.embeddings[i]
+	}
+	return send()
+}
+
+func (c *call) toEmbed(operations []api.Operation) (texts []string, targets []*[]float32) {
+	if c.doors.Embedder == nil {
+		return nil, nil
+	}
 	want := func(embedding *[]float32, text string) {
 		if strings.TrimSpace(text) != "" {
 			texts, targets = append(texts, text), append(targets, embedding)
@@ -35,23 +73,51 @@ func (c *call) embed(ctx context.Context, operations ...api.Operation) error {
 			want(&op.Search.Embedding, op.Search.Query)
 		}
 	}
-	if len(texts) == 0 {
-		return nil
+	return texts, targets
+}
+
+// An embedding is under way until done is closed.
+type embedding struct {
+	done       chan struct{}
+	embeddings [][]float32
+	err        error
+}
+
+func (c *call) startEmbedding(ctx context.Context, texts []string) *embedding {
+	work, endpoint := &embedding{done: make(chan struct{})}, c.doors.Embedder
+	if !c.allowances.awaitEmbeddings(ctx, c.owner, &c.forEmbeddings, endpoint.Bytes(len(texts))) {
+		work.err = errNoRoomForBody
+	} else if c.caller.Spend(len(texts), host.Elapsed()) != nil {
+		work.err = errEmbedsTooFast
 	}
-	if !c.allowances.awaitEmbeddings(ctx, c.owner, &c.forEmbeddings, c.doors.Embedder.Bytes(len(texts))) {
-		return errNoRoomForBody
+	go func() {
+		defer close(work.done)
+		if work.err == nil {
+			work.embeddings, work.err = endpoint.Embed(ctx, texts)
+		}
+	}()
+	return work
+}
+
+func (e *embedding) succeedsWithin(patience time.Duration) bool {
+	select {
+	case <-e.done:
+		return e.err == nil
+	case <-time.After(patience):
+		return false
 	}
-	if c.caller.Spend(len(texts), host.Elapsed()) != nil {
-		return errEmbedsTooFast
+}
+
+var errReadNotRepeated = memory.Errorf(memory.Unavailable,
+	"the batch's writes were applied before, but this read cannot be repeated with them while the embedding endpoint fails; send it alone")
+
+// failUnembedded takes from a batch that was only a repeat the reads that would have ranked otherwise, or renewed.
+func (c *call) failUnembedded(operations []api.Operation, results []client.OperationResult) {
+	for i := range results {
+		if op := operations[i]; c.onlyRepeat && (op.Search != nil && op.Search.Embedding == nil || op.Renews()) {
+			results[i] = client.OperationResult{Err: errReadNotRepeated}
+		}
 	}
-	embeddings, err := c.doors.Embedder.Embed(ctx, texts)
-	if err != nil {
-		return err
-	}
-	for i, target := range targets {
-		*target, c.embedded = embeddings[i], true
-	}
-	return nil
 }
 
 func appendStrings(all []string, value gjson.Result) []string {

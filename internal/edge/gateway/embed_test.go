@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,9 +19,11 @@ import (
 
 // petModel knows that dogs are pets. Like a real endpoint, it answers a little
 // differently each time, and in any order.
-func petModel(t *testing.T) *embed.Endpoint {
+func petModel(t *testing.T) *embed.Endpoint { return embedder(t, petHandler(t)) }
+
+func petHandler(t *testing.T) http.HandlerFunc {
 	var calls atomic.Int64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	return func(w http.ResponseWriter, r *http.Request) {
 		var request struct {
 			Model string
 			Input []string
@@ -42,7 +45,11 @@ func petModel(t *testing.T) *embed.Endpoint {
 			data = append(data, map[string]any{"index": i, "embedding": embedding})
 		}
 		_ = json.NewEncoder(w).Encode(map[string]any{"data": data})
-	}))
+	}
+}
+
+func embedder(t *testing.T, model http.HandlerFunc) *embed.Endpoint {
+	server := httptest.NewServer(model)
 	t.Cleanup(server.Close)
 	endpoint, err := embed.New(server.URL+"/v1/", "pets", "k")
 	if err != nil {
@@ -75,4 +82,61 @@ func TestAnEmptyListOfMoreEmbeddingsIsNone(t *testing.T) {
 	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: Doors{Embedder: petModel(t)}})
 	c.ok(api.PathPut, `{"owner": "ana", "key": "dog", "value": "a dog", "more_embeddings": [], "ttl_seconds": 600}`)
 	c.ok(api.PathSearch, `{"owner": "ana", "embedding": [9, 1, 0]}`).has(t, "memories.#.key", `["dog"]`)
+}
+
+func TestARepeatGetsItsFirstResultThoughTheEmbedderIsDown(t *testing.T) {
+	t.Parallel()
+	var state atomic.Int64 // a status, or hanging
+	const hanging = -1
+	pets, ended := petHandler(t), make(chan struct{})
+	defer close(ended)
+	options := Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: doors(t)}
+	options.DefaultLifetime.KeepUntilErased = true
+	options.Embedder = embedder(t, func(w http.ResponseWriter, r *http.Request) {
+		switch status := state.Load(); status {
+		case 0:
+			pets(w, r)
+		case hanging:
+			<-ended
+		default:
+			w.WriteHeader(int(status))
+		}
+	})
+	c := serve(t, options)
+	const put = `"key": "k", "value": "a dog", "ttl_seconds": 600`
+	calls := [][3]string{
+		{http.MethodPost, api.PathPut, `{"owner": "ana", ` + put + `}`},
+		{http.MethodPost, api.PathPut, `{"owner": "ana", "if_revision": 99, ` + put + `}`},
+		{http.MethodPost, api.PathBatch, `{"owner": "ana", "operations": [{"put": {` + put + `}}]}`},
+		{http.MethodPost, api.PathImport, `{"owner": "ana", "lines": [{"key": "line", "value": "a dog", "ttl_seconds": 600}]}`},
+		{http.MethodPut, api.PathItems, `{"namespace": ["ana"], "key": "k", "value": {"has": "a dog"}}`},
+		{http.MethodPost, pathMCP, toolCall("save_memory", `{"text": "a dog"}`)},
+	}
+	send := func(i int) reply {
+		return c.dial(nil).send(raw(calls[i][0], calls[i][1], calls[i][2], asMCP("Idempotency-Key: "+strconv.Itoa(i))...)).reply()
+	}
+	var firsts []reply
+	for i := range calls {
+		firsts = append(firsts, send(i))
+	}
+	const mixed = `{"owner": "ana", "operations": [{"search": {"namespace": ["other"], "query": "pets"}}, {"put": {` + put + `}}]}`
+	written := c.ok(api.PathBatch, mixed, "Idempotency-Key: mixed").Get("results.1").Raw
+	saved := c.ok(api.PathList, `{"owner": "ana"}`).has(t, "memories.#", "4").Raw
+
+	for _, failure := range []int64{http.StatusUnauthorized, hanging, http.StatusInternalServerError} {
+		state.Store(failure)
+		for i, first := range firsts {
+			if repeat := send(i); repeat.status != first.status || repeat.Raw != first.Raw {
+				t.Errorf("with the embedder at %d, %s got %d %s, not %s", failure, calls[i], repeat.status, repeat.Raw, first.Raw)
+			}
+		}
+	}
+	c.ok(api.PathBatch, mixed, "Idempotency-Key: mixed").has(t, "results.1", written).has(t, "results.0.error.code", `"unavailable"`)
+	c.refused(409, memory.Conflict, api.PathPut, `{"owner": "ana", "key": "other", "value": "a cat", "ttl_seconds": 600}`, "Idempotency-Key: 0")
+	c.refused(503, memory.Unavailable, api.PathPut, calls[0][2], "Idempotency-Key: new")
+	if now := c.ok(api.PathList, `{"owner": "ana"}`).Raw; now != saved {
+		t.Errorf("the repeats left %s, not %s", now, saved)
+	}
+	state.Store(0)
+	c.ok(api.PathPut, calls[0][2], "Idempotency-Key: new") // the refusal has not taken the key
 }

@@ -43,8 +43,9 @@ func (g *gateway) readHeaders(r *http.Request) (headers, error) {
 			h.validFor = min(time.Duration(ms)*time.Millisecond, client.MaxValidity)
 			return err == nil && ms > 0
 		}),
-		header(r, api.HeaderNotAfter, "an RFC 3339 time at most 10 minutes ahead", func(text string) bool {
-			return h.notAfter.UnmarshalText([]byte(text)) == nil && !h.notAfter.IsZero()
+		header(r, api.HeaderNotAfter, "an RFC 3339 time at most 10 minutes ahead", func(text string) (ok bool) {
+			h.notAfter, ok = memory.ParseInstant(text)
+			return ok && !h.notAfter.IsZero()
 		}),
 		header(r, api.HeaderProcess, wantText, textInto(&h.process)),
 		header(r, api.HeaderIdempotencyKey, wantText, textInto(&h.idempotencyKey)),

@@ -2,10 +2,14 @@ package gateway
 
 import (
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 	"unicode/utf8"
 
 	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
 
@@ -24,4 +28,24 @@ func FuzzHeaders(f *testing.F) {
 			t.Errorf("accepted %+v", h)
 		}
 	})
+}
+
+func TestANotAfterTimeTakesTheFormsOfEveryTime(t *testing.T) {
+	for _, text := range []string{"2030-01-01T02:00:00+0200", "2030-01-01 00:00:00z", "2030-01-01T01:00:00+01"} {
+		h, err := new(gateway).readHeaders(&http.Request{Header: http.Header{api.HeaderNotAfter: {text}}})
+		if err != nil || !h.notAfter.Equal(time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)) {
+			t.Errorf("%s gave %s and %v", text, h.notAfter, err)
+		}
+	}
+}
+
+func TestAnOwnerInLatin1IsRefusedByItsHeader(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	for owner, status := range map[string]int{"caf\xe9": 400, "café": 200} {
+		r := c.do(http.MethodPost, pathMCP, toolCall("list_memories", `{}`), headerOwner+": "+owner, "Content-Type: application/json", "Accept: application/json, text/event-stream")
+		if r.status != status || strings.Contains(r.Raw, headerOwner) != (status == 400) || r.Get("result.isError").Bool() {
+			t.Errorf("%q got %d %s", owner, r.status, r.Raw)
+		}
+	}
 }

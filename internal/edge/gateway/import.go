@@ -23,9 +23,10 @@ func (c *call) sendLines(ctx context.Context, owner string, puts []api.Put) ([]c
 	for i := range puts {
 		operations[i].Put = &puts[i]
 	}
-	if err := c.embed(ctx, operations...); err != nil {
-		return nil, err
-	}
+	return embedded(ctx, c, func() ([]client.LineResult, error) { return c.sendEmbeddedLines(ctx, owner, puts) }, operations...)
+}
+
+func (c *call) sendEmbeddedLines(ctx context.Context, owner string, puts []api.Put) ([]client.LineResult, error) {
 	lines := make([]client.Line, len(puts))
 	for i, p := range puts {
 		lines[i] = client.Line{

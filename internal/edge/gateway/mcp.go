@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/modelcontextprotocol/go-sdk/mcp"
 
@@ -49,6 +50,8 @@ func (g *gateway) serveMCP(w http.ResponseWriter, r *http.Request) error {
 	switch tools.Owner = cmp.Or(g.MCPOwner, caller.Owner(), r.Header.Get(headerOwner)); {
 	case len(named) > 1 || len(named) == 1 && named[0] != tools.Owner:
 		return memory.Errorf(memory.Forbidden, "the header %s is repeated, or is not the owner of the key or of this gateway's --mcp-owner", headerOwner)
+	case !utf8.ValidString(tools.Owner):
+		return memory.Errorf(memory.InvalidRequest, "the header %s must be UTF-8, not %+.40q; some clients send Latin-1 unless they are given bytes", headerOwner, tools.Owner)
 	case tools.Owner == "":
 		// Clients show a tool's error, where they would hide that of an HTTP request.
 		tools.Store = func(context.Context, string, any, func([]byte) error) error {

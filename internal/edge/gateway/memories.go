@@ -16,10 +16,9 @@ func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
 	if body.Copies() {
 		return c.putCopy(ctx, body.Owner, *body)
 	}
-	if err := c.embed(ctx, api.Operation{Put: body}); err != nil {
-		return nil, err
-	}
-	result, err := c.client.Put(ctx, c.putRequest(body.Owner, body), c.options()...)
+	result, err := embedded(ctx, c, func() (client.WriteResult, error) {
+		return c.client.Put(ctx, c.putRequest(body.Owner, body), c.options()...)
+	}, api.Operation{Put: body})
 	return written(&result), err
 }
 
@@ -41,9 +40,10 @@ func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
 }
 
 func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) {
-	if err := c.embed(ctx, api.Operation{Search: body}); err != nil {
-		return nil, err
-	}
+	return embedded(ctx, c, func() (*api.Hits, error) { return c.searchEmbedded(ctx, body) }, api.Operation{Search: body})
+}
+
+func (c *call) searchEmbedded(ctx context.Context, body *api.Search) (*api.Hits, error) {
 	result, err := renewing(ctx, c, func() (client.SearchResult, error) {
 		return c.client.Search(ctx, c.searchRequest(body), c.options()...)
 	})
@@ -106,6 +106,10 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	if hasCopies(body) {
 		return c.batchOfCopies(ctx, body)
 	}
+	return embedded(ctx, c, func() (*api.Results[any], error) { return c.batchEmbedded(ctx, body) }, body.Operations...)
+}
+
+func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results[any], error) {
 	reads := slices.ContainsFunc(body.Operations, func(op api.Operation) bool { return !op.Writes() })
 	writes := slices.ContainsFunc(body.Operations, api.Operation.Writes)
 	if reads && writes && c.idempotencyKey == "" {
@@ -113,9 +117,6 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	}
 	if reads && writes {
 		c.validFor = cmp.Or(c.validFor, httpBatchValidity)
-	}
-	if err := c.embed(ctx, body.Operations...); err != nil {
-		return nil, err
 	}
 	var firstTerms uint64 // below store floor 3 it is sent again without its renewals
 	restated := func(r *session.Request) { r.FirstTerms = &firstTerms }
@@ -134,6 +135,7 @@ func (c *call) batch(ctx context.Context, body *api.Batch) (*api.Results[any], e
 	if err != nil {
 		return nil, err
 	}
+	c.failUnembedded(body.Operations, batch.Results)
 	if reads {
 		c.rely(batch.Validity, c.batchLives(body.Operations, &batch))
 	}

@@ -28,6 +28,8 @@ type Request struct {
 	NotAfter       memory.Time // zero: wire.DefaultNotAfter from the first Poll
 	// ComputedEmbeddings leaves embeddings out of what a repeat must have in common with the first.
 	ComputedEmbeddings bool
+	// OnlyRepeat asks for the first result under the IdempotencyKey, and applies nothing. Without one it gets wire.TooLate.
+	OnlyRepeat bool
 	// FirstTerms, if set, is shared by the requests that say one write in the terms of different store
 	// versions. It holds the fingerprint of the first, which a repeat of that write will have too.
 	FirstTerms *uint64
@@ -176,6 +178,9 @@ func (j *dataJob) place(routes *routes) memory.Hash {
 
 // identify gives a write the id and not-after time that all its attempts share.
 func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
+	if j.OnlyRepeat {
+		j.NotAfter = 1 // a shard looks for the id before it looks at the time
+	}
 	j.attempt.NotAfter = cmp.Or(j.NotAfter, j.relay.notAfter(c))
 	if c.keyed {
 		j.identifyByKey(hasher)
@@ -264,6 +269,8 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		c.fail(err)
 	case err.Code == wire.Unconfirmed:
 		c.end(memory.Errorf(memory.OutcomeUnknown, "%s", err.Message))
+	case err.Code == wire.TooLate && j.OnlyRepeat:
+		c.end(err)
 	case err.Code == wire.TooLate && j.NotAfter != 0:
 		c.fail(memory.Errorf(memory.Conflict, "its not-after time, %s, has passed", j.NotAfter))
 	case err.Code == wire.TooLate:
