@@ -105,6 +105,8 @@ type Call struct {
 	Paused        *bool          `json:"paused,omitempty"`          // nil: as it is
 	RowsPerSecond *int           `json:"rows_per_second,omitempty"` // nil: as it is
 	Policy        *Policy        `json:"policy,omitempty"`
+	Naming        Naming         `json:"naming,omitzero"`
+	Binding       *Binding       `json:"binding,omitempty"` // only the leader gives it
 	Backup        *BackupCall    `json:"backup,omitempty"`
 	Node          *Member        `json:"node,omitempty"`
 	Key           *Key           `json:"key,omitempty"`

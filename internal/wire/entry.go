@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 
@@ -39,6 +40,7 @@ type Entry struct {
 	Keys     uint64      // of a write: the revision of the API keys that let it in
 	Body     []byte
 	Fresh    *Fresh // of a write, from store version 3 on, or nil
+	Aim      *Aim   // of an erase, from store version 5 on, or nil
 }
 
 // Fresh says that no row up to a revision of a write's owner has a name that it puts, so
@@ -56,13 +58,20 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Uint(c, &e.Proposal)
 	codec.Uint(c, &e.Keys)
 	codec.Bytes(c, &e.Body)
-	if codec.Tail(c, e.Fresh != nil) {
+	if codec.Tail(c, e.Fresh != nil || e.Aim != nil) {
 		if c.Decoding() {
 			e.Fresh = new(Fresh)
 		}
-		codec.Uint(c, &e.Fresh.Revision)
-		codec.Int(c, &e.Fresh.Renames)
-		codec.Bool(c, &e.Fresh.Open)
+		fresh := cmp.Or(e.Fresh, new(Fresh)) // the zero one says nothing
+		codec.Uint(c, &fresh.Revision)
+		codec.Int(c, &fresh.Renames)
+		codec.Bool(c, &fresh.Open)
+	}
+	if codec.Tail(c, e.Aim != nil) {
+		if c.Decoding() {
+			e.Aim = new(Aim)
+		}
+		e.Aim.Code(c)
 	}
 }
 

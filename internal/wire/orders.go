@@ -36,6 +36,8 @@ type Binding struct {
 	Commits   int              `json:"commits"`
 	// Proved is set from store version 4 on, which has its own way to tell whether the namespace was retired.
 	Proved bool `json:"proved,omitzero"`
+	// Follows is set from store version 5 on, in place of any such way.
+	Follows Follows `json:"follows,omitzero"`
 }
 
 // BindingOf returns that of a namespace's policy, or nil.

@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"encoding/json"
+
+	"github.com/lanternway/lethe/internal/base/codec"
+)
+
+// From store version 5 on, a leader works out what a name means, and logs its answer.
+
+// An Aim says that a request's erases have been checked. It holds so long as the shard has had so
+// many migrations, of which the last is open or not.
+type Aim struct {
+	Renames int
+	Open    bool
+	Era     int // an erase of a namespace covers what a read of it showed in this rekey.Era
+}
+
+// Code is the binary form.
+func (a *Aim) Code(c *codec.Coder) {
+	codec.Int(c, &a.Renames)
+	codec.Bool(c, &a.Open)
+	codec.Int(c, &a.Era)
+}
+
+// Follows has, for each spelling of a policy's namespace, the earlier commits that the policy reaches
+// back through. It is JSON in a string, so that policies can be compared.
+type Follows string
+
+// FollowsNone is that of a policy which covers only what its namespace showed when it was set.
+const FollowsNone Follows = "[]"
+
+// Steps returns those of one spelling.
+func (f Follows) Steps(spelling int) []int {
+	var all [][]int
+	if json.Unmarshal([]byte(f), &all) != nil || spelling >= len(all) {
+		return nil
+	}
+	return all[spelling]
+}
+
+// Naming is how a call that sets a policy wants its namespace understood.
+type Naming struct {
+	// CurrentNames covers what the namespace shows, and never reaches back through a re-key.
+	CurrentNames bool `json:"current_names,omitzero"`
+	// Confirm accepts what a policy in doubt covers, and takes a label such as * as plain text.
+	Confirm bool `json:"confirm,omitzero"`
+}
