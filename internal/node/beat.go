@@ -84,9 +84,7 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	if n.syncer.stalled {
 		n.send(from, wire.StalledTopic, 0, &wire.Stalled{})
 	}
-	if len(beat.Claims) > 0 && n.lags(now) {
-		n.send(from, wire.LaggingTopic, 0, &wire.Lagging{})
-	}
+	n.tellLag(from, now)
 	n.send(from, wire.BeatBackTopic, 0, back)
 }
 

@@ -14,7 +14,7 @@ type roundRobin struct {
 	turn   int
 	share  share
 
-	laggardsRestUntil time.Duration
+	admittedAt time.Duration // its last batch beside a laggard
 }
 
 // next offers the turn to each shard until one starts a batch.

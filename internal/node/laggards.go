@@ -1,49 +1,119 @@
 package node
 
 import (
-	"slices"
+	"math"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A shard commits at the pace of its faster majority, and a node applies the batches of all the
-// leaders that it follows. So a migration or a conversion could keep it behind to the end.
-// It tells them when it lags, and they slow that work down, but never stop it.
+// A shard commits at the pace of its faster majority, and a node applies the entries of all the
+// leaders that it follows. So bulk work could leave it ever further behind. It tells them how far
+// it lags, and they put off each piece of such work by as much, less what is tolerated. That is the
+// node's drag. It has a limit, so the work slows down and never stops.
 const (
-	laggardsRest = time.Second // between batches
+	toleratedLag = 500 * time.Millisecond
 	// At full speed at once, the work would put the node far behind again before it could say so.
-	restHalvesEvery = time.Second
-	lagLasts        = 5 * restHalvesEvery
+	dragHalvesEvery = time.Second
+	leastDrag       = 20 * time.Millisecond
+	// Clients refuse their own batches if many take longer than this.
+	longestBulkWait = 2 * time.Second
+	longestRest     = time.Second // between a leader's own batches
+	// A node of store version 4 tells only whether it lags by this much.
+	plainLag = time.Second
 )
 
-// lags leaves out a node whose disk is stalled or full, since waiting would not help it.
-func (n *Node) lags(now time.Duration) bool {
-	return !n.syncer.stalled && !n.space.full() && slices.ContainsFunc(n.groups, func(g *group) bool {
-		return g.id != wire.ControlGroup && g.replica.Lags(now)
-	})
-}
-
-// restForLaggards is zero unless a voter has lately lagged.
-func (s *shardGroup) restForLaggards(now time.Duration) (rest time.Duration) {
-	for _, id := range s.replica.Peers() {
-		if at := s.node.peer(id).laggedAt; at != 0 && now-at < lagLasts && s.replica.Votes(id) {
-			rest = max(rest, laggardsRest>>((now-at)/restHalvesEvery))
+// lag returns how far the node is behind in its worst shard.
+func (n *Node) lag(now time.Duration) (worst time.Duration) {
+	for _, g := range n.groups {
+		if g.id != wire.ControlGroup {
+			worst = max(worst, g.replica.Overdue(now))
 		}
 	}
-	return rest
+	return worst
 }
 
-// admits reports whether a shard may log a batch of such work now, and takes it that it will.
-// All of the node's shards that have a laggard share one rest.
+// tellLag answers a heartbeat. It says nothing if the disk is stalled or full, since waiting would not help.
+func (n *Node) tellLag(to wire.NodeID, now time.Duration) {
+	switch lag := n.lag(now); {
+	case lag <= toleratedLag || n.syncer.stalled || n.space.full():
+	case n.peer(to).binary >= memory.PlainVersion:
+		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{By: lag})
+	case lag >= plainLag:
+		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{})
+	}
+}
+
+// A drag is how long bulk work waits for a peer.
+type drag struct{ was, at time.Duration }
+
+func (d *drag) note(said *wire.Lagging, now time.Duration) {
+	wait := longestRest
+	if said.By != 0 {
+		wait = min(said.By-toleratedLag, longestBulkWait)
+	}
+	*d = drag{max(wait, d.value(now)), now}
+}
+
+func (d *drag) value(now time.Duration) time.Duration {
+	if d.was == 0 {
+		return 0
+	}
+	left := time.Duration(float64(d.was) * math.Exp2(-float64(now-d.at)/float64(dragHalvesEvery)))
+	if left < leastDrag {
+		return 0
+	}
+	return left
+}
+
+// drag returns the greatest of the voters that answer.
+func (s *shardGroup) drag(now time.Duration) (wait time.Duration) {
+	n := s.node
+	for _, id := range s.replica.Voters {
+		if id != n.cfg.ID && now-n.peer(id).heardAt <= silentAfter {
+			wait = max(wait, n.peer(id).drag.value(now))
+		}
+	}
+	return wait
+}
+
+// admits reports whether a shard may log a batch of a migration or a conversion now, and takes it
+// that it will. All of the node's shards that have a laggard share one rest.
 func (r *roundRobin) admits(s *shardGroup, now time.Duration) bool {
-	rest := s.restForLaggards(now)
+	rest := min(s.drag(now), longestRest)
 	if rest == 0 {
 		return true
 	}
-	if now < r.laggardsRestUntil {
+	if now < r.admittedAt+rest {
 		return false
 	}
-	r.laggardsRestUntil = now + rest
+	r.admittedAt = now
+	return true
+}
+
+// Bulk writes that wait may take this part of the node's room for requests. Further ones do not wait,
+// or they would have other callers refused.
+const waitingBulkPart = 8
+
+// putsOff reports whether a write waits for a laggard. It then begins again.
+func (s *shardGroup) putsOff(req *request, now time.Duration) bool {
+	if req.paced {
+		return false
+	}
+	if req.paced = true; !wire.Bulk(req.Ops) || !s.replica.Leading() {
+		return false
+	}
+	n := s.node
+	wait := min(s.drag(now), req.NotAfter.Sub(n.clock.Present(now))/4)
+	weight := int64(len(req.body)+len(req.Ops)*decodedOpBytes) + n.load.maxBytes/n.load.maxRequests
+	if wait <= 0 || n.waitingBulk > n.load.maxBytes/waitingBulkPart {
+		return false
+	}
+	n.waitingBulk += weight
+	n.timers.add(now+wait, func(now time.Duration) {
+		n.waitingBulk -= weight
+		s.write(req, now)
+	})
 	return true
 }

@@ -87,6 +87,49 @@ func TestALaggardSlowsARekeyOnlyWhileWaitingCanHelp(t *testing.T) {
 	}
 }
 
+func TestABusyFollowerKeepsUpWithBulkWrites(t *testing.T) {
+	c := newSmallCluster(t)
+	leader, busy := c.members[0], c.members[2]
+	busy.turnEvery = 100 * time.Millisecond
+	saved := 0
+	for end := c.now + 15*time.Second; c.now < end; saved++ {
+		resp := leader.submit(c.heavyWrite())
+		if c.wait(node.TickEvery); saved%8 == 0 && leader.shard().Applied-busy.shard().Applied > 40 {
+			t.Fatalf("after %d batches the follower lacks %d", saved, leader.shard().Applied-busy.shard().Applied)
+		}
+		c.until("the batch is saved", func() bool { return resp.Results != nil })
+	}
+	if saved < 60 {
+		t.Errorf("only %d batches are saved, and the follower could take 150", saved)
+	}
+}
+
+func TestALaggardSlowsABulkWriteOnlyWhileWaitingCanHelp(t *testing.T) {
+	for name, test := range map[string]struct {
+		befall      func(*member)
+		least, most time.Duration
+	}{
+		"it lags for good": {func(*member) {}, 1500 * time.Millisecond, 2100 * time.Millisecond},
+		"it is dead":       {(*member).kill, 0, node.TickEvery},
+		"its disk is full": {func(m *member) { m.disk.SetFree(0) }, 0, node.TickEvery},
+		"its disk hangs": {func(m *member) {
+			m.stalls = always
+			m.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.AppFleet, Version: 1})
+		}, 0, node.TickEvery},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newClusterWithNotes(t, 1)
+			c.strand(c.members[2])
+			test.befall(c.members[2])
+			c.wait(12 * time.Second)
+			began, resp := c.now, c.members[0].submit(c.request(heavyBatch()[:11]...))
+			if c.until("the batch is saved", func() bool { return resp.Results != nil }); c.now-began < test.least || c.now-began > test.most {
+				t.Errorf("it took %v", c.now-began)
+			}
+		})
+	}
+}
+
 func TestAFullFollowerDoesNotAskLeadersToWait(t *testing.T) {
 	c := newClusterWithNotes(t, 1)
 	full := c.members[2]

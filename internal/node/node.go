@@ -134,6 +134,7 @@ type Node struct {
 	space          space
 	drafts         drafts
 	waitingReplies int           // bytes, of the reads that await a turn to renew
+	waitingBulk    int64         // bytes, of the writes that wait for a laggard
 	copying        int           // shards that it is backing up or restoring
 	copyAt         time.Duration // when the next step of a copy to a newcomer is due
 	installs       uint64        // snapshots that it has switched to

@@ -45,7 +45,7 @@ type peer struct {
 	mailAt      time.Duration // when it last sent anything that its link let through
 	seenAt      time.Duration // or did not
 	stalledAt   time.Duration // when it last said that its disk has stalled
-	laggedAt    time.Duration // or that it lags
+	drag        drag
 	hailedAt    time.Duration
 	doubtedAt   time.Duration
 	doubter     doubter
@@ -185,7 +185,7 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 	case wire.StalledTopic:
 		n.peer(from).stalledAt = now
 	case wire.LaggingTopic:
-		n.peer(from).laggedAt = now
+		decoded(letter, func(said *wire.Lagging) { n.peer(from).drag.note(said, now) })
 	case wire.SpareTopic:
 		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
 	case wire.CheckInTopic:

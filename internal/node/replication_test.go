@@ -113,14 +113,26 @@ func TestOtherOwnersAtMostDoubleOneOwnersBacklog(t *testing.T) {
 	}
 }
 
-func TestOneSlowFollowerRefusesNothing(t *testing.T) {
+// A batch that also erases is no bulk work, and so keeps the follower far behind.
+func TestOneSlowFollowerHoldsUpNoForegroundWrite(t *testing.T) {
 	c := newSmallCluster(t)
-	slow := c.members[2]
+	leader, slow := c.members[0], c.members[2]
 	slow.turnEvery = 100 * time.Millisecond
-	for range 200 {
-		resp := c.members[0].submit(c.heavyWrite())
-		if c.wait(node.TickEvery); resp.Err != nil {
-			t.Fatalf("a put gets %v", resp.Err)
+	for round := range 200 {
+		c.owner = fmt.Sprint("writer", round)
+		answers := map[string]*wire.Response{
+			"a batch with an erase": leader.submit(c.request(append(heavyBatch()[1:], eraseKey("other"))...)),
+			"a put":                 leader.submit(c.request(put("k", time.Hour))),
+			"a small batch":         leader.submit(c.request(heavyBatch()[:10]...)),
+		}
+		if round%20 == 0 {
+			answers["a large put"] = leader.submit(c.request(putOfSize("large", 128<<10)))
+		}
+		c.wait(node.TickEvery)
+		for what, resp := range answers {
+			if resp.Results == nil {
+				t.Fatalf("a tick later, %s has %+v", what, resp)
+			}
 		}
 	}
 	if slow.vitals().Obstacle == "" {
@@ -128,6 +140,22 @@ func TestOneSlowFollowerRefusesNothing(t *testing.T) {
 	}
 	slow.turnEvery = 0
 	c.until("it has caught up", func() bool { return slow.vitals().Obstacle == "" })
+}
+
+func TestAFloodOfBulkWritesIsNotRefusedForOneSlowFollower(t *testing.T) {
+	c := newSmallCluster(t)
+	c.members[2].turnEvery = 100 * time.Millisecond
+	var answers []*wire.Response
+	for range 200 {
+		answers = append(answers, c.members[0].submit(c.heavyWrite()))
+		c.wait(node.TickEvery)
+	}
+	c.wait(2*time.Second + node.TickEvery)
+	for _, resp := range answers {
+		if resp.Results == nil {
+			t.Fatalf("a batch has %+v", resp)
+		}
+	}
 }
 
 // newManyShards has the caches of the smallest nodes, and node 3 is down while each shard gets a megabyte.

@@ -25,6 +25,7 @@ type request struct {
 	fresh     *wire.Fresh
 	previewed bool          // its reads, while the present was unsure
 	waited    time.Duration // for the same reason, before it counted as arrived
+	paced     bool          // for a replica that lags
 	held      bool          // it counts toward the node's load
 
 	turn       *turn // of its touches

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The other two could serve this load, as in TestOneSlowFollowerRefusesNothing.
+// The other two could serve this load, as in TestAFloodOfBulkWritesIsNotRefusedForOneSlowFollower.
 func TestASlowLeaderGivesWayBeforeItRefusesForLong(t *testing.T) {
 	c := newSmallCluster(t)
 	c.members[0].turnEvery = 300 * time.Millisecond

@@ -56,6 +56,9 @@ func (w *write) endReadErase() {
 }
 
 func (s *shardGroup) write(req *request, now time.Duration) {
+	if s.putsOff(req, now) {
+		return
+	}
 	if !req.looked && s.replica.Leading() && s.state.WantsLook(req.wire()) && !s.look(req) {
 		return
 	}

@@ -295,7 +295,13 @@ type Stalled struct{}
 func (*Stalled) Code(*codec.Coder) {}
 
 // Lagging comes with the answer to a heartbeat while the sender is behind in applying some shard's entries.
-type Lagging struct{}
+type Lagging struct {
+	By time.Duration // zero from and to store version 4, which means about a second
+}
 
 // Code is the binary form.
-func (*Lagging) Code(*codec.Coder) {}
+func (l *Lagging) Code(c *codec.Coder) {
+	if codec.Tail(c, l.By != 0) {
+		codec.Int(c, &l.By)
+	}
+}

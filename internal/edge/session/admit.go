@@ -176,7 +176,7 @@ func classify(ops []wire.Op) class {
 		writes = writes || op.Kind.Writes() || op.Renew
 	}
 	switch {
-	case writes && weight <= smallWeight:
+	case writes && weight <= smallWeight && !wire.Bulk(ops):
 		return smallWrite
 	case writes:
 		return largeWrite

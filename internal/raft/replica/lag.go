@@ -44,29 +44,51 @@ func (r *Replica) KeepsUp(now time.Duration) bool {
 // says little, since one may be a thousand times the work of another.
 const nearTime = 2 * time.Second
 
-// A chase measures that, by one of the leader's claims at a time.
+// A chase measures that, by the leader's claims.
 type chase struct {
-	goal      uint64 // what the leader had applied
-	setAt     time.Duration
-	reachedAt time.Duration // when the last goal that it has reached was set
+	goals     []goal        // that it has yet to reach, oldest first
+	reachedAt time.Duration // when the last that it has reached was set
 }
 
-func (c *chase) follow(leaderApplied, applied uint64, now time.Duration) {
-	if applied >= c.goal {
-		*c = chase{goal: leaderApplied, setAt: now, reachedAt: c.setAt}
+// A goal is an index that was due at some time.
+type goal struct {
+	index uint64
+	setAt time.Duration
+}
+
+const maxGoals = 32
+
+func (c *chase) follow(due, applied uint64, now time.Duration) {
+	if c.reach(applied); due <= applied && len(c.goals) == 0 {
+		c.reachedAt = now
+		return
+	}
+	if len(c.goals) == maxGoals {
+		for i := range maxGoals / 2 {
+			c.goals[i] = c.goals[2*i]
+		}
+		c.goals = c.goals[:maxGoals/2]
+	}
+	c.goals = append(c.goals, goal{due, now})
+}
+
+func (c *chase) reach(applied uint64) {
+	for len(c.goals) > 0 && c.goals[0].index <= applied {
+		c.reachedAt, c.goals = c.goals[0].setAt, c.goals[1:]
 	}
 }
 
-func (r *Replica) appliesInTime(now time.Duration) bool { return r.appliesWithin(nearTime, now) }
-
-func (r *Replica) appliesWithin(limit, now time.Duration) bool {
-	c := r.chase
-	return now-c.reachedAt < limit || r.log.Applied() >= c.goal && now-c.setAt < limit
+func (r *Replica) appliesInTime(now time.Duration) bool {
+	r.chase.reach(r.log.Applied())
+	return now-r.chase.reachedAt < nearTime
 }
 
-// Lags reports whether a voter follows a leader, and is at least halfway to not keeping up with it.
-func (r *Replica) Lags(now time.Duration) bool {
-	return r.leader == nil && r.Votes(r.Self) && r.Leader(now) != 0 && !r.appliesWithin(nearTime/2, now)
+// Overdue returns for how long a voter that follows a leader has lacked something that the leader has applied.
+func (r *Replica) Overdue(now time.Duration) time.Duration {
+	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || r.leader != nil || !r.Votes(r.Self) || r.Leader(now) == 0 {
+		return 0
+	}
+	return now - r.chase.goals[0].setAt
 }
 
 // Unapplied weighs the entries that the replica has yet to apply, in bytes.

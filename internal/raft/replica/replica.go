@@ -117,7 +117,7 @@ func Open(cfg Config, env Env, store kv.Store, now time.Duration) (*Replica, err
 		return nil, err
 	}
 	r := &Replica{Config: cfg, Preferred: l.Header.Roster.Voters[0], env: env, store: store, log: l}
-	r.Roster, r.chase = l.Header.Roster, chase{setAt: longAgo, reachedAt: longAgo}
+	r.Roster, r.chase = l.Header.Roster, chase{reachedAt: longAgo}
 	if cfg.Budget != nil {
 		l.Cache = &cfg.Budget.cache
 	}

@@ -30,6 +30,18 @@ var progressBugs = []bug{
 		test:    test{"node", "TestNoLogIsKeptForADeadNewcomer"},
 	},
 	{
+		name: "bulk-outruns-a-follower", promise: check.Available,
+		mistake: "Large batches go at the pace of a majority, and leave a slower follower ever further behind.",
+		edits:   []edit{{"node/write.go", `s.putsOff(req, now)`, `false`}},
+		test:    test{"node", "TestABusyFollowerKeepsUpWithBulkWrites"},
+	},
+	{
+		name: "put-waits-for-a-laggard", promise: check.Available,
+		mistake: "Single puts and erases wait for a slow follower, as bulk work does.",
+		edits:   []edit{{"node/laggards.go", `!wire.Bulk(req.Ops) || `, ``}},
+		test:    test{"node", "TestOneSlowFollowerHoldsUpNoForegroundWrite"},
+	},
+	{
 		name: "rekey-starves", promise: check.Available,
 		mistake: "A re-key moves one small batch for each commit, however long commits queue.",
 		edits:   []edit{{"node/mover.go", `n.mover.share.batch(usual)`, `usual`}},
