@@ -13,7 +13,7 @@ import (
 
 // A Judge checks certificates for a storage node, by the time that the nodes have agreed on.
 // The machine's clock may be anything, but the node needs its peers to find that out. So until
-// then it lets in whatever has not surely expired, and afterwards it judges those again.
+// then it lets in more while that clock is in doubt, and afterwards it judges those again.
 //
 // A nil Judge means no TLS.
 type Judge struct {
@@ -48,12 +48,13 @@ func (j *Judge) NotePassed(t time.Time) {
 	}
 }
 
-// verifyUndated refuses what has expired both by the machine's clock and by a time that has
-// passed. Its holder could otherwise pose as most of the clocks, and turn the time back.
+// verifyUndated refuses what has expired by the machine's clock, since its holder could pose as most
+// of the clocks, and turn the time back. Only a clock that rules out the node's own certificate too
+// is in doubt. A time that has surely passed must then agree with it.
 func (j *Judge) verifyUndated(c chain) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.bundle.verifyFrom(c, j.passed) == nil {
+	if j.bundle.verifyAt(j.bundle.own, j.wall()) != nil && j.bundle.verifyFrom(c, j.passed) == nil {
 		return nil
 	}
 	return j.bundle.verifyFrom(c, j.wall())

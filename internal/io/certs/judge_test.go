@@ -10,7 +10,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/io/certs"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func newCerts(t *testing.T) (dir string) {
@@ -62,7 +61,7 @@ func TestDatesAreJudgedByTheAgreedTime(t *testing.T) {
 		"a clock that is behind":       {node, behind, access.Node, access.Node},
 		"a clock that is ahead":        {node, ahead, access.Undated, access.Node},
 		"a gateway":                    {gateway, ahead, access.OutOfDate, access.Gateway},
-		"expired":                      {expired, now, access.Undated, access.OutOfDate},
+		"expired":                      {expired, ahead, access.Undated, access.OutOfDate},
 		"expired, but not by the wall": {expired, now.Add(-2 * time.Hour), access.Node, access.OutOfDate},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -134,15 +133,17 @@ func TestAGatewayWithAClockThatIsBehindStartsAndCalls(t *testing.T) {
 	}
 }
 
-func TestWithoutATimeOnlyWhatHasSurelyExpiredIsRefused(t *testing.T) {
+func TestWithoutATimeAClockCountsUnlessItRulesOutTheNodeItself(t *testing.T) {
 	dir, now := newCerts(t), time.Now()
 	peer := load(t, dated(t, dir, "node", now.Add(-time.Hour), now.Add(time.Hour)))
-	later := now.Add(2 * time.Hour)
+	later, wild := now.Add(2*time.Hour), now.AddDate(30, 0, 0)
 	for name, test := range map[string]struct {
 		wall, logged, ownFrom time.Time
 		refused               bool
 	}{
-		"by the clock alone":                   {later, now, now, false},
+		"by the clock alone":                   {later, now, now, true},
+		"by a wild clock alone":                {wild, now, now, false},
+		"by a wild clock and the store":        {wild, later, now, true},
 		"by the store alone":                   {now, later, now, false},
 		"by the clock and the store":           {later, later, now, true},
 		"by the clock and its own certificate": {later, time.Time{}, later, true},
@@ -160,9 +161,6 @@ func TestWithoutATimeOnlyWhatHasSurelyExpiredIsRefused(t *testing.T) {
 
 // The node's clock is right. The holder has answered for both other clocks, so the agreed time is its word.
 func TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired(t *testing.T) {
-	if openbug.Reproduces(t, "counts as a node") {
-		return
-	}
 	dir, now := newCerts(t), time.Now()
 	stopped := now.Add(-2 * time.Hour)
 	expired, agreed := load(t, dated(t, dir, "node", now.Add(-3*time.Hour), now.Add(-time.Hour))), false
