@@ -108,18 +108,21 @@ func (s *shardGroup) owes(writer *shard.State, req *wire.Request) (owes bool) {
 // parentOf returns the shard that a journal was split off from, or nil if this node lacks its notes.
 func (s *shardGroup) parentOf(j backup.Journal) *shardGroup {
 	parent := (*s.node.shards.Load())[j.Parent.Shard]
-	if parent == nil || parent.journal().Stream != j.Stream || parent.journal().Last.Note < j.Parent.Note {
+	if parent == nil || !holdsSplit(parent.state, j) {
 		return nil
 	}
 	return parent
 }
 
-// indexOwed does a turn's work on the index that owes needs, and reports whether more is left.
+// indexOwed does a turn's work on the indexes that noteFor needs, and reports whether more is left.
 // A write that applied before then would have to wait for every note.
 func (s *shardGroup) indexOwed() (more bool) {
 	n, j := s.node, s.journal()
 	if j.Shipped >= j.Last.Note {
 		return false
+	}
+	if s.state.MayBeOverdue() && s.indexOverdue() {
+		return true
 	}
 	if j.AwaitsParent() {
 		if parent := s.parentOf(j); parent != nil && parent.indexOwed() {

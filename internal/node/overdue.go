@@ -4,6 +4,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -40,6 +41,25 @@ func (o *overdue) shipped(stream wire.Stream, note uint64) {
 	o.index.Shipped(stream, note)
 }
 
+// mayBeOverdue reports whether isOverdue would need the index.
+func (s *shardGroup) mayBeOverdue(req *wire.Request, resp *wire.Response) bool {
+	return s.reads.State().MayBeOverdue() && shard.ShowsAbsence(req, resp)
+}
+
+// indexOverdue does a turn's work on that index, on any goroutine, and reports whether more is left.
+// An answer that came before then would have to wait for every note.
+func (s *shardGroup) indexOverdue() (more bool) {
+	own, o := s.reads.State(), &s.shipper.overdue
+	o.mu.Lock()
+	j, more := o.catchUp(s.node, own)
+	o.mu.Unlock()
+	if more || !j.AwaitsParent() {
+		return more
+	}
+	parent := (*s.node.shards.Load())[j.Parent.Shard]
+	return parent != nil && holdsSplit(parent.reads.State(), j) && parent.indexOverdue()
+}
+
 // isOverdue reports, on any goroutine, whether a response rests on evidence that the target may lack.
 func (s *shardGroup) isOverdue(req *wire.Request, resp *wire.Response) bool {
 	state := s.reads.State()
@@ -51,28 +71,36 @@ func (s *shardGroup) isOverdue(req *wire.Request, resp *wire.Response) bool {
 
 // owesEnd looks at this shard's journal, for itself or for a child.
 func (s *shardGroup) owesEnd(own, answering *shard.State, req *wire.Request, resp *wire.Response) bool {
-	n, o, j := s.node, &s.shipper.overdue, own.Journal()
+	o := &s.shipper.overdue
 	o.mu.Lock()
-	if j.Shipped = o.index.Shipped(j.Stream, j.Shipped); o.index.Lacks(own) {
-		o.catchUp(n, own)
-	}
+	j, _ := o.catchUp(s.node, own)
 	owes := o.index.Lacks(own) || o.index.Concerns(answering, req, resp)
 	o.mu.Unlock()
 	if owes || !j.AwaitsParent() {
 		return owes
 	}
-	parent := (*n.shards.Load())[j.Parent.Shard]
+	parent := (*s.node.shards.Load())[j.Parent.Shard]
 	if parent == nil {
 		return true
 	}
 	theirs := parent.reads.State()
-	return theirs.Journal().Stream != j.Stream || theirs.Journal().Last.Note < j.Parent.Note || parent.owesEnd(theirs, answering, req, resp)
+	return !holdsSplit(theirs, j) || parent.owesEnd(theirs, answering, req, resp)
 }
 
-// catchUp leaves a failure of the disk to the shipper, which reads the same notes.
-func (o *overdue) catchUp(n *Node, own *shard.State) {
-	_ = n.read(func(r kv.Reader) error {
-		o.index.CatchUp(r, own, o.clear.Load())
-		return nil
-	})
+// holdsSplit reports whether a parent's journal goes as far as the note at which a child's begins.
+func holdsSplit(parent *shard.State, child backup.Journal) bool {
+	return parent.Journal().Stream == child.Stream && parent.Journal().Last.Note >= child.Parent.Note
+}
+
+// catchUp returns the journal with all that is known to be shipped. It leaves a failure of the disk
+// to the shipper, which reads the same notes.
+func (o *overdue) catchUp(n *Node, own *shard.State) (j backup.Journal, more bool) {
+	j = own.Journal()
+	if j.Shipped = o.index.Shipped(j.Stream, j.Shipped); o.index.Lacks(own) {
+		_ = n.read(func(r kv.Reader) error {
+			more = o.index.CatchUp(r, own, o.clear.Load())
+			return nil
+		})
+	}
+	return j, more
 }

@@ -99,12 +99,14 @@ func (c *cluster) eraseManyKeys() {
 	}
 }
 
+var afterABacklog = map[string]func(*cluster){
+	"under the same leader": func(*cluster) {},
+	"under a new leader":    func(c *cluster) { c.leader().kill() },
+	"after a split":         func(c *cluster) { c.split() },
+}
+
 func TestAPutWaitsOnlyForItsOwnEvidenceInALongBacklog(t *testing.T) {
-	for name, then := range map[string]func(*cluster){
-		"under the same leader": func(*cluster) {},
-		"under a new leader":    func(c *cluster) { c.leader().kill() },
-		"after a split":         func(c *cluster) { c.split() },
-	} {
+	for name, then := range afterABacklog {
 		t.Run(name, func(t *testing.T) {
 			c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
 			target := c.setTarget()
@@ -124,18 +126,28 @@ func TestAPutWaitsOnlyForItsOwnEvidenceInALongBacklog(t *testing.T) {
 }
 
 func TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog(t *testing.T) {
-	if openbug.Reproduces(t, "another owner's list gets") {
-		return
-	}
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
-	target := c.setTarget()
-	c.do(put("k", time.Hour))
-	c.wait(time.Second)
-	target.down = true
-	c.eraseManyKeys()
-	c.confirms(shorten)
-	if code := c.codeOf("another", wire.Op{Kind: wire.List, Limit: 10}); code != "" {
-		t.Errorf("another owner's list gets %s", code)
+	list := wire.Op{Kind: wire.List, Limit: 10}
+	for name, then := range afterABacklog {
+		for _, ops := range [][]wire.Op{{list}, {list, put("other", time.Hour)}} {
+			t.Run(fmt.Sprint(len(ops), " operations ", name), func(t *testing.T) {
+				c := newCurrentCluster(t, 3, nil)
+				target := c.setTarget()
+				c.do(put("k", time.Hour))
+				c.wait(time.Second)
+				target.down = true
+				c.eraseManyKeys()
+				c.confirms(shorten)
+				then(c)
+				c.wait(5 * time.Second)
+				if code := c.codeOf("another", ops...); code != "" {
+					t.Errorf("another owner's list gets %s", code)
+				}
+				c.wait(50 * time.Second)
+				if c.wait(10 * time.Second); c.codeOf(c.owner, list) != memory.Unavailable {
+					t.Error("a list shows an end that a restore would undo")
+				}
+			})
+		}
 	}
 }
 

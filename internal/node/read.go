@@ -70,6 +70,8 @@ func (req *request) Finish(resp *wire.Response) {
 		s.node.post(func(time.Duration) { s.noteDeadRun(deadRun) })
 	}
 	switch {
+	case resp.Err == nil && s.mayBeOverdue(req.wire(), resp) && s.indexOverdue():
+		s.onLoop(req, func(time.Duration) { req.Finish(resp) })
 	case resp.Err == nil && s.isOverdue(req.wire(), resp):
 		req.answer(&wire.Response{Err: errOverdue, Settled: s.shipper.overdue.lasting.Load()})
 	case resp.Err == nil && req.Renews():

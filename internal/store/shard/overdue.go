@@ -77,9 +77,10 @@ func (o *Overdue) Shipped(stream wire.Stream, note uint64) uint64 {
 // Lacks reports whether the journal of s has notes that are not indexed yet.
 func (o *Overdue) Lacks(s *State) bool { return o.read < s.work.Journal.Last.Note }
 
-// CatchUp indexes some of them. It leaves out the policies of an earlier State that HasShippedRules, or nil.
+// CatchUp indexes some of them, and reports whether another call would index more. It leaves out
+// the policies of an earlier State that HasShippedRules, or nil.
 // The reader may be newer than s, and then lacks the notes that have been shipped since.
-func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) {
+func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) (more bool) {
 	j := &s.work.Journal
 	if o.byPlace == nil {
 		o.byPlace, o.policies = map[memory.Hash][]owedDeadline{}, map[barrier.Policy]uint64{}
@@ -88,7 +89,7 @@ func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) {
 		note, err := j.Note(r, o.read+1)
 		switch {
 		case err != nil:
-			return
+			return false
 		case note.Deadline != 0:
 			o.addDeadline(o.read+1, note)
 		case note.Era != nil && s.mayCapAnew(note.Era):
@@ -99,6 +100,7 @@ func (o *Overdue) CatchUp(r kv.Reader, s, earlier *State) {
 			}
 		}
 	}
+	return o.Lacks(s)
 }
 
 func (o *Overdue) addDeadline(number uint64, note backup.Note) {
