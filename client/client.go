@@ -25,8 +25,10 @@ type Version = memory.Version
 // Options say where the cluster is and who is calling. Set Nodes or Endpoint.
 type Options struct {
 	// Nodes are the host:port addresses of some storage nodes. Any one that is
-	// up leads to the rest.
+	// up leads to the rest. Without TLS or Cluster, over half must be members.
 	Nodes []string
+	// Cluster, if set, is the ClusterID of the only cluster to be taken.
+	Cluster string
 	// Endpoint is a gateway's URL. It is asked only for the nodes' addresses.
 	Endpoint string
 	// HTTPClient reaches Endpoint. The default trusts the system's authorities, and TLS.
@@ -57,16 +59,33 @@ type Client struct {
 	key     *wire.Credential // nil for the process's own
 }
 
-// Dial returns a Client once a node has answered. If its Nodes are of several clusters, it goes by most of them.
+// Dial returns a Client once a node has answered. It takes no other cluster that has got one of the addresses.
 //
 // It takes no lease. The first call on memories does, and the Client then keeps
 // that lease until Close.
 func Dial(ctx context.Context, options Options) (*Client, error) {
-	c, err := dial(ctx, options)
-	if err != nil || len(options.Nodes) < 2 || options.TLS != "" {
-		return c, err
+	if (len(options.Nodes) == 0) == (options.Endpoint == "") {
+		return nil, memory.Errorf(ErrInvalidRequest, "set exactly one of Options.Nodes and Options.Endpoint")
 	}
-	return c.ofMostNodes(ctx, options)
+	if options.Timeout < 0 {
+		return nil, memory.Errorf(ErrInvalidRequest, "Options.Timeout must be positive")
+	}
+	if options.Endpoint != "" {
+		return dialByGateway(ctx, options)
+	}
+	return dialCluster(ctx, options)
+}
+
+// dialCluster asks every address only if the first that answers may be a stranger's.
+func dialCluster(ctx context.Context, options Options) (*Client, error) {
+	if options.Cluster != "" || options.TLS != "" {
+		c, err := dial(ctx, options)
+		if err != nil || options.Cluster == "" || options.Cluster == c.ClusterID() {
+			return c, err
+		}
+		c.link.close()
+	}
+	return findCluster(ctx, options)
 }
 
 func dial(ctx context.Context, options Options) (*Client, error) {

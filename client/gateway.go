@@ -43,7 +43,30 @@ func newGateway(options Options, bundle *certs.Bundle) *gateway {
 	}
 }
 
-func (g *gateway) nodes(ctx context.Context) ([]string, error) {
+func dialByGateway(ctx context.Context, options Options) (*Client, error) {
+	bundle, err := options.bundle()
+	if err != nil {
+		return nil, err
+	}
+	g := newGateway(options, bundle)
+	list, err := g.nodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	options.Nodes, options.Cluster = list.Nodes, cmp.Or(options.Cluster, list.ClusterID)
+	c, err := dialCluster(ctx, options)
+	if err == nil {
+		c.link.follow(ctx, g)
+	}
+	return c, err
+}
+
+type nodeList struct {
+	Nodes     []string `json:"nodes"`
+	ClusterID string   `json:"cluster_id"` // from store version 5
+}
+
+func (g *gateway) nodes(ctx context.Context) (*nodeList, error) {
 	ctx, cancel := context.WithTimeout(ctx, g.timeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, g.endpoint+"/v1/nodes", nil)
@@ -62,7 +85,7 @@ func (g *gateway) nodes(ctx context.Context) ([]string, error) {
 	return nodes, nil
 }
 
-func (g *gateway) ask(request *http.Request) ([]string, error) {
+func (g *gateway) ask(request *http.Request) (*nodeList, error) {
 	response, err := g.http.Do(request)
 	if err != nil {
 		return nil, err
@@ -73,16 +96,14 @@ func (g *gateway) ask(request *http.Request) ([]string, error) {
 	} else if response.StatusCode != http.StatusOK {
 		return nil, errors.New(response.Status)
 	}
-	var list struct {
-		Nodes []string `json:"nodes"`
-	}
+	var list nodeList
 	if err := json.NewDecoder(io.LimitReader(response.Body, maxNodeListBytes)).Decode(&list); err != nil {
 		return nil, err
 	}
 	if len(list.Nodes) == 0 {
 		return nil, errors.New("the list is empty")
 	}
-	return list.Nodes, nil
+	return &list, nil
 }
 
 func (g *gateway) askAgain() {
@@ -100,8 +121,8 @@ func (g *gateway) follow(ctx context.Context, s *session.Session) {
 			return
 		case <-g.stale:
 		}
-		if nodes, err := g.nodes(ctx); err == nil {
-			s.SetSeeds(nodes)
+		if list, err := g.nodes(ctx); err == nil {
+			s.SetSeeds(list.Nodes)
 		}
 		select {
 		case <-ctx.Done():

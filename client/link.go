@@ -34,26 +34,13 @@ type link struct {
 }
 
 func newLink(ctx context.Context, options Options) (*link, error) {
-	if (len(options.Nodes) == 0) == (options.Endpoint == "") {
-		return nil, memory.Errorf(ErrInvalidRequest, "set exactly one of Options.Nodes and Options.Endpoint")
-	}
-	if options.Timeout < 0 {
-		return nil, memory.Errorf(ErrInvalidRequest, "Options.Timeout must be positive")
-	}
-	bundle, err := certs.Load(options.TLS)
+	bundle, err := options.bundle()
 	if err != nil {
-		return nil, memory.Errorf(ErrInvalidRequest, "TLS: %v", err)
+		return nil, err
 	}
 	var key *wire.Credential
 	if options.APIKey != "" {
 		key = new(wire.ParseCredential(options.APIKey))
-	}
-	l := new(link)
-	if options.Endpoint != "" {
-		l.gateway = newGateway(options, bundle)
-		if options.Nodes, err = l.gateway.nodes(ctx); err != nil {
-			return nil, err
-		}
 	}
 	for _, address := range options.Nodes {
 		if _, _, err := net.SplitHostPort(address); err != nil {
@@ -61,6 +48,7 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 		}
 	}
 
+	l := new(link)
 	l.pool, l.alarm = transport.NewPool(), host.NewAlarm()
 	l.pool.TLS, l.waiters.New = bundle.ToNodes(), func() any { return l.pool.NewWaiter() }
 	l.session = session.New(session.Config{
@@ -72,10 +60,23 @@ func newLink(ctx context.Context, options Options) (*link, error) {
 	}, l)
 	ctx, l.stop = context.WithCancel(context.WithoutCancel(ctx))
 	l.running.Go(func() { l.alarm.Run(ctx, l.session.Tick) })
-	if l.gateway != nil {
-		l.running.Go(func() { l.gateway.follow(ctx, l.session) })
-	}
 	return l, nil
+}
+
+func (o Options) bundle() (*certs.Bundle, error) {
+	bundle, err := certs.Load(o.TLS)
+	if err != nil {
+		return nil, memory.Errorf(ErrInvalidRequest, "TLS: %v", err)
+	}
+	return bundle, nil
+}
+
+// follow has a link that is not yet in use ask a gateway for the nodes when calls fail.
+func (l *link) follow(ctx context.Context, g *gateway) {
+	ctx, stopFollowing := context.WithCancel(context.WithoutCancel(ctx))
+	stop := l.stop
+	l.gateway, l.stop = g, func() { stopFollowing(); stop() }
+	l.running.Go(func() { g.follow(ctx, l.session) })
 }
 
 // These make a link a session.Host.

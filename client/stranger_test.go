@@ -1,15 +1,20 @@
 package client_test
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/edge/api"
 )
 
 // A client asks its nodes in a random order. On a starved machine some may seem silent, so the starts in a row may take another round.
@@ -64,15 +69,36 @@ func TestAClientTakesNoStrangerThatListsAllItsNodes(t *testing.T) {
 
 func TestAClientTakesNoStrangerThatAloneAnswers(t *testing.T) {
 	t.Parallel()
-	if openbug.Reproduces(t, "has taken the other cluster") {
-		return
-	}
 	own, other := devtest.Start(t, dev.Config{Shards: 1}), devtest.Start(t, dev.Config{Nodes: 1, Shards: 1})
 	for _, node := range own.Nodes {
 		node.Kill()
 	}
-	if c, err := client.Dial(devtest.Context(t), client.Options{Nodes: append(other.Addresses(), own.Addresses()...), Timeout: time.Minute}); err == nil {
+	if c, err := client.Dial(devtest.Context(t), client.Options{Nodes: append(other.Addresses(), own.Addresses()...), Timeout: 3 * time.Second}); err == nil {
 		_ = c.Close()
 		t.Error("the client has taken the other cluster")
+	} else if !errors.Is(err, client.ErrUnavailable) || !strings.Contains(err.Error(), "--cluster") {
+		t.Errorf("it gets %v", err)
+	}
+}
+
+func TestAClientTakesTheClusterThatItIsToldOf(t *testing.T) {
+	t.Parallel()
+	own, other := devtest.Start(t, dev.Config{Nodes: 1, Shards: 1}), devtest.Start(t, dev.Config{Shards: 1})
+	want := devtest.Dial(t, own, client.Options{}).ClusterID()
+	gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Nodes{Nodes: append(other.Addresses(), own.Addresses()...), ClusterID: want})
+	}))
+	defer gateway.Close()
+	for _, options := range slices.Repeat([]client.Options{{Nodes: append(other.Addresses(), own.Addresses()...), Cluster: want}, {Endpoint: gateway.URL}}, 10) {
+		c, err := client.Dial(devtest.Context(t), options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if _ = c.Close(); c.ClusterID() != want {
+			t.Fatalf("given %+v, the client took the other cluster", options)
+		}
+	}
+	if _, err := client.Dial(devtest.Context(t), client.Options{Nodes: other.Addresses(), Cluster: want}); !errors.Is(err, client.ErrInvalidRequest) {
+		t.Errorf("among strangers alone it gets %v", err)
 	}
 }

@@ -1,82 +1,130 @@
 package client
 
 import (
+	"cmp"
 	"context"
-	"maps"
+	"errors"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Without TLS the node that answered first may be a stranger's, at an address that a removed one had.
-// strangerPatience is how long a start waits for the others, unless over half have agreed.
+// Addresses get reused, so without TLS the node that answers may be a stranger's. A client therefore
+// takes the cluster that it was told of, or else one that answers at, or lists, over half of its addresses.
+
+// strangerPatience is how long the addresses have to answer for themselves, before a cluster's list speaks for them.
 const strangerPatience = 500 * time.Millisecond
 
-func (c *Client) lists(address string) bool {
-	return slices.ContainsFunc(c.Members(), func(m wire.Member) bool { return m.Address == address })
+// A canvass asks each address whose it is.
+type canvass struct {
+	Options
+	answers map[string]*Client // by address
+	patient bool
+
+	refusal, silence error // the first of each
 }
 
-// nodesByCluster says whose each of the given nodes is. A silent one counts for each cluster that lists it.
-func (c *Client) nodesByCluster(ctx context.Context, options Options) map[string][]string {
-	ctx, cancel := context.WithTimeout(ctx, strangerPatience)
-	defer cancel()
-	answers, votes := make([]*Client, len(options.Nodes)), map[string]int{}
-	var asking sync.WaitGroup
-	var counting sync.Mutex
-	for i, address := range options.Nodes {
-		asking.Go(func() {
-			other, err := dial(ctx, Options{Nodes: []string{address}, APIKey: options.APIKey})
-			if err != nil {
-				return
-			}
-			other.link.close() // its map stays
-			counting.Lock()
-			defer counting.Unlock()
-			answers[i] = other
-			if votes[other.ClusterID()]++; votes[other.ClusterID()] > len(answers)/2 {
-				cancel()
-			}
-		})
+func findCluster(ctx context.Context, options Options) (*Client, error) {
+	type answer struct {
+		address string
+		client  *Client
+		err     error
 	}
-	asking.Wait()
-	clusters := map[string]*Client{c.ClusterID(): c}
-	for _, other := range answers {
-		if other != nil {
-			clusters[other.ClusterID()] = other
+	v := &canvass{Options: options, answers: map[string]*Client{}, patient: true}
+	v.Nodes = slices.Compact(slices.Sorted(slices.Values(v.Nodes)))
+	ctx, cancel := context.WithCancel(ctx)
+	answers := make(chan answer, len(v.Nodes))
+	for _, address := range v.Nodes {
+		go func(alone Options) {
+			alone.Nodes = []string{address}
+			c, err := dial(ctx, alone)
+			answers <- answer{address, c, err}
+		}(options)
+	}
+	var found *Client
+	awaited, patience := len(v.Nodes), time.After(strangerPatience)
+	for found == nil && awaited > 0 && (v.patient || v.refusal == nil) {
+		select {
+		case a := <-answers:
+			awaited--
+			v.note(a.address, a.client, a.err)
+		case <-patience:
+			v.patient = false
+		}
+		v.patient = v.patient && awaited > 0
+		found = v.choice()
+	}
+	for cancel(); awaited > 0; awaited-- {
+		if late := <-answers; late.client != nil {
+			late.client.link.close()
 		}
 	}
-	nodes := map[string][]string{}
-	for id, cluster := range clusters {
-		for i, address := range options.Nodes {
-			if other := answers[i]; other != nil && other.ClusterID() == id || other == nil && cluster.lists(address) {
-				nodes[id] = append(nodes[id], address)
-			}
+	for _, c := range v.answers {
+		if c != found {
+			c.link.close()
 		}
 	}
-	return nodes
+	if found == nil {
+		return nil, v.failure()
+	}
+	found.link.session.SetSeeds(v.Nodes) // it takes no other cluster's map from now on
+	return found, nil
 }
 
-// ofMostNodes returns c, or else closes it for a Client of the cluster that more of the given nodes belong to.
-func (c *Client) ofMostNodes(ctx context.Context, options Options) (*Client, error) {
-	nodes := c.nodesByCluster(ctx, options)
-	ranked := slices.SortedFunc(maps.Keys(nodes), func(a, b string) int { return len(nodes[b]) - len(nodes[a]) })
-	if len(ranked) == 0 {
-		return c, nil
+func (v *canvass) note(address string, c *Client, err error) {
+	switch {
+	case err == nil:
+		v.answers[address] = c
+	case errors.Is(err, ErrUnavailable), errors.Is(err, ErrOverloaded):
+		v.silence = cmp.Or(v.silence, err)
+	default:
+		v.refusal = cmp.Or(v.refusal, err)
 	}
-	first, second := nodes[ranked[0]], []string(nil)
-	if len(ranked) > 1 {
-		second = nodes[ranked[1]]
+}
+
+// choice returns nil unless exactly one cluster qualifies.
+func (v *canvass) choice() (chosen *Client) {
+	seen := map[string]bool{}
+	for _, c := range v.answers {
+		id := c.ClusterID()
+		if seen[id] || id != v.Cluster && (v.Cluster != "" || len(v.addressesOf(c)) <= len(v.Nodes)/2) {
+			continue
+		}
+		if chosen != nil {
+			return nil
+		}
+		chosen, seen[id] = c, true
 	}
-	if len(first) > len(second) && ranked[0] == c.ClusterID() {
-		return c, nil
+	return chosen
+}
+
+func (v *canvass) addressesOf(c *Client) []string {
+	id, members := c.ClusterID(), c.Members()
+	return slices.DeleteFunc(slices.Clone(v.Nodes), func(address string) bool {
+		if answer := v.answers[address]; answer != nil {
+			return answer.ClusterID() != id
+		}
+		return v.patient || !slices.ContainsFunc(members, func(m wire.Member) bool { return m.Address == address })
+	})
+}
+
+// failure is final once every address has answered.
+func (v *canvass) failure() error {
+	if v.refusal != nil || len(v.answers) == 0 {
+		return cmp.Or(v.refusal, v.silence)
 	}
-	c.link.close()
-	if len(first) == len(second) {
-		return nil, memory.Errorf(ErrInvalidRequest, "the nodes at %s and at %s belong to different clusters; list those of one", first, second)
+	code, found := ErrInvalidRequest, map[string][]string{}
+	if v.silence != nil {
+		code = ErrUnavailable
 	}
-	options.Nodes = first
-	return dial(ctx, options)
+	for _, c := range v.answers {
+		found[c.ClusterID()] = v.addressesOf(c)
+	}
+	if v.Cluster != "" {
+		return memory.Errorf(code, "each node that answers belongs to another cluster than %s: %v; correct the addresses, or the cluster's id", v.Cluster, found)
+	}
+	return memory.Errorf(code, "no one cluster has over half of the addresses %v; found %v. "+
+		"List only present members, or give your cluster's id in --cluster or Options.Cluster", v.Nodes, found)
 }

@@ -18,8 +18,9 @@ import (
 
 // GatewayCmd is `lethe gateway`.
 type GatewayCmd struct {
-	Listen          string         `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: ${default})."`
-	Nodes           []string       `required:"" placeholder:"HOST:PORT" help:"Some storage nodes. Any one that is up leads to the rest."`
+	Listen string   `default:"127.0.0.1:7400" placeholder:"HOST:PORT" help:"Where to serve HTTP (default: ${default})."`
+	Nodes  []string `required:"" placeholder:"HOST:PORT" help:"Some storage nodes. Any one that is up leads to the rest."`
+	ClusterFlag
 	ProtocolVersion memory.Version `placeholder:"N" help:"Run no request above this app version."`
 	// Gives a version to a caller that cannot declare one; the gain was not measured. It is off because a shared gateway would
 	// then pass old callers for new ones. Turn it on where a gateway is deployed with its one caller. No journal entry covers it.
@@ -33,6 +34,11 @@ type GatewayCmd struct {
 	HTTPSCert string      `name:"https-cert" and:"https" type:"path" placeholder:"FILE" help:"Show callers this certificate, in place of the one in --tls."`
 	HTTPSKey  string      `name:"https-key" and:"https" type:"path" placeholder:"FILE" help:"Its private key."`
 	Doors     doorFlags   `embed:""`
+}
+
+// ClusterFlag goes with a list of nodes.
+type ClusterFlag struct {
+	Cluster string `placeholder:"ID" help:"Take only the cluster with this id, which a gateway logs as it connects. Without it or TLS, over half of the given nodes must be members."`
 }
 
 const minGatewayMB = 256
@@ -86,7 +92,7 @@ func (c *GatewayCmd) Run(ctx context.Context) error {
 	logger := slog.New(slog.NewTextHandler(os.Stderr, nil))
 	logger.Info("gateway listening", "address", listener.Addr().String())
 	return gateway.Serve(ctx, listener, gateway.Options{
-		Nodes: c.Nodes, TLS: c.Secure.TLS, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
+		Nodes: c.Nodes, Cluster: c.Cluster, TLS: c.Secure.TLS, Process: c.Name, Version: c.ProtocolVersion, Sidecar: c.Sidecar, AllowHosts: c.AllowHost, Logger: logger,
 		HTTPS: https, Doors: doors, MemoryBytes: c.MemoryMB << 20,
 	})
 }

@@ -36,6 +36,7 @@ type KeyCreateCmd struct {
 	OwnerPrefix *string     `xor:"owners" placeholder:"TEXT" help:"Confine it to the owners whose names start so."`
 	Rate        int         `placeholder:"N" help:"Operations a second that each node takes from it (default: 200000, or 2000 if it is confined)."`
 	Nodes       []string    `placeholder:"HOST:PORT" help:"Ask these storage nodes, not a gateway. With the nodes' own --tls directory, that takes no key."`
+	ClusterFlag
 	RemoteFlags
 }
 
@@ -61,7 +62,7 @@ func (c *KeyCreateCmd) create(ctx context.Context, out console, body *api.Create
 	if len(c.Nodes) == 0 {
 		return remote.Call[api.NewKey](ctx, out.Gateway, api.PathKeyCreate, body)
 	}
-	cluster, err := client.Dial(ctx, c.options(client.Options{Nodes: c.Nodes}))
+	cluster, err := client.Dial(ctx, c.options(client.Options{Nodes: c.Nodes, Cluster: c.Cluster}))
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,7 @@ type joinFlags struct {
 	Advertise string   `placeholder:"HOST:PORT" help:"With --join, where others reach this node (default: --listen)."`
 	JoinKey   string   `placeholder:"KEY" help:"With --join, an admin key, if the cluster has keys but no TLS."`
 	Zone      string   `help:"With --join, this node's zone."`
+	ClusterFlag
 }
 
 type repairFlags struct {
@@ -51,7 +52,7 @@ func (r *NodeRunCmd) membership(ctx context.Context, stop context.CancelCauseFun
 		return self, joined, fmt.Errorf("other nodes could not reach this one at %q; give a host and a port in --listen or --advertise", self.Address)
 	}
 	membership, err := join.Take(ctx, join.Config{
-		Dir: r.Dir, WitnessDir: r.WitnessDir, Cluster: client.Options{Nodes: flags.Join, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
+		Dir: r.Dir, WitnessDir: r.WitnessDir, Cluster: client.Options{Nodes: flags.Join, Cluster: flags.Cluster, TLS: r.Secure.TLS, APIKey: flags.JoinKey},
 		Listen: r.Listen, Address: self.Address, Zone: flags.Zone, ID: r.ID, Logger: logger, Stop: stop,
 	})
 	if errors.Is(err, client.ErrUnauthenticated) {

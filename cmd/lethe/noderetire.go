@@ -20,11 +20,12 @@ type MemberFlags struct {
 	ID       wire.NodeID `arg:"" help:"The node's id."`
 	Endpoint string      `env:"LETHE_ENDPOINT" default:"http://127.0.0.1:7400" placeholder:"URL" help:"A gateway, to find the nodes by (default: ${default})."`
 	Nodes    []string    `placeholder:"HOST:PORT" help:"Some storage nodes, in place of a gateway."`
+	ClusterFlag
 	AccessFlags
 }
 
 func (f *MemberFlags) with(ctx context.Context, work func(*client.Client) error) error {
-	options := f.options(client.Options{Nodes: f.Nodes})
+	options := f.options(client.Options{Nodes: f.Nodes, Cluster: f.Cluster})
 	if len(f.Nodes) == 0 {
 		options.Endpoint = f.Endpoint
 	}

@@ -102,6 +102,7 @@ type ReplicaPurge struct {
 
 // Nodes says where a Go client finds the cluster.
 type Nodes struct {
-	Nodes   []string `json:"nodes"`
-	Cluster string   `json:"cluster"` // fixed at founding, and kept by a restore; see Origin
+	Nodes     []string `json:"nodes"`
+	Cluster   string   `json:"cluster"`    // fixed at founding, and kept by a restore; see Origin
+	ClusterID string   `json:"cluster_id"` // a restored cluster has its own
 }

@@ -23,6 +23,7 @@ import (
 // Options configure a gateway.
 type Options struct {
 	Nodes   []string
+	Cluster string      // the id of the only one to be taken, if set
 	TLS     string      // its directory from `lethe certs`, if the nodes have TLS
 	HTTPS   *tls.Config // what it shows its callers; nil for plain HTTP
 	Process string      // its name in a drain; the client's default if empty
@@ -111,19 +112,19 @@ func Serve(ctx context.Context, listener *arrival.Listener, options Options) err
 // connect tries until a node answers or ctx ends.
 func (g *gateway) connect(ctx context.Context) error {
 	for {
-		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, TLS: g.TLS, Version: g.Version, Process: g.Process})
+		c, err := client.Dial(ctx, client.Options{Nodes: g.Nodes, Cluster: g.Cluster, TLS: g.TLS, Version: g.Version, Process: g.Process})
 		switch {
 		case err == nil:
 			g.client = c
 			close(g.connected)
-			g.Logger.Info("connected to the cluster", "nodes", len(c.Members()))
+			g.Logger.Info("connected to the cluster", "cluster", c.ClusterID(), "nodes", len(c.Members()))
 			return nil
 		case ctx.Err() != nil:
 			return nil
 		case !errors.Is(err, memory.Unavailable):
 			return err
 		}
-		g.Logger.Warn("no storage node has answered; still trying", "error", err)
+		g.Logger.Warn("the cluster has not answered; still trying", "error", err)
 	}
 }
 

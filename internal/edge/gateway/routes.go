@@ -193,7 +193,7 @@ func (g *gateway) nodes(w http.ResponseWriter, r *http.Request) error {
 	ctx, cancel := context.WithTimeout(r.Context(), 250*time.Millisecond)
 	defer cancel()
 	_ = c.Ping(ctx)
-	reply := api.Nodes{Cluster: c.Lineage()}
+	reply := api.Nodes{Cluster: c.Lineage(), ClusterID: c.ClusterID()}
 	for _, member := range c.Members() {
 		if !member.Lost {
 			reply.Nodes = append(reply.Nodes, member.Address)

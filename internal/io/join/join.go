@@ -177,31 +177,14 @@ func (s *Membership) announce(ctx context.Context, cfg Config, limit time.Durati
 
 // findCluster lets a member, which knows its cluster, pass over the addresses that strangers have taken.
 func (s *Membership) findCluster(ctx context.Context, cfg Config) (*client.Client, error) {
-	c, err := s.dial(ctx, cfg)
-	if s.Cluster == "" || err == nil || passing(err) {
-		return c, err
-	}
-	cfg.Cluster.Timeout /= time.Duration(max(len(cfg.Cluster.Nodes), 1))
-	for _, address := range cfg.Cluster.Nodes {
-		cfg.Cluster.Nodes = []string{address}
-		if c, alone := s.dial(ctx, cfg); alone == nil {
-			return c, nil
-		} else if passing(alone) {
-			err = alone
-		}
-	}
-	return nil, err
-}
-
-func (s *Membership) dial(ctx context.Context, cfg Config) (*client.Client, error) {
+	cfg.Cluster.Cluster = cmp.Or(s.Cluster, cfg.Cluster.Cluster)
 	c, err := client.Dial(ctx, cfg.Cluster)
 	if errors.Is(err, client.ErrUnauthenticated) && s.Cluster != "" {
 		cfg.Cluster.APIKey = "" // revoked since; a member needs one only to move
 		c, err = client.Dial(ctx, cfg.Cluster)
 	}
-	if err == nil && s.Cluster != "" && s.Cluster != c.ClusterID() {
-		_ = c.Close()
-		return nil, fmt.Errorf("%s belongs to another cluster than the one at %v; correct --join, or give an empty --dir", cfg.Dir, cfg.Cluster.Nodes)
+	if errors.Is(err, client.ErrInvalidRequest) && s.Cluster != "" {
+		return nil, fmt.Errorf("%w\n%s is a member's directory; correct --join, or give an empty --dir", err, cfg.Dir)
 	}
 	return c, err
 }
