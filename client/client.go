@@ -78,13 +78,11 @@ func Dial(ctx context.Context, options Options) (*Client, error) {
 
 // dialCluster asks every address only if the first that answers may be a stranger's.
 func dialCluster(ctx context.Context, options Options) (*Client, error) {
-	if options.Cluster != "" || options.TLS != "" {
-		c, err := dial(ctx, options)
-		if err != nil || options.Cluster == "" || options.Cluster == c.ClusterID() {
-			return c, err
-		}
-		c.link.close()
+	c, err := dial(ctx, options)
+	if err != nil || options.Cluster == c.ClusterID() || options.Cluster == "" && (options.TLS != "" || len(options.Nodes) == 1) {
+		return c, err
 	}
+	c.link.close()
 	return findCluster(ctx, options)
 }
 

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,8 +21,7 @@ type canvass struct {
 	Options
 	answers map[string]*Client // by address
 	patient bool
-
-	refusal, silence error // the first of each
+	silent  bool // some address has not answered in time
 }
 
 func findCluster(ctx context.Context, options Options) (*Client, error) {
@@ -45,11 +43,13 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	}
 	var found *Client
 	awaited, patience := len(v.Nodes), time.After(strangerPatience)
-	for found == nil && awaited > 0 && (v.patient || v.refusal == nil) {
+	for found == nil && awaited > 0 {
 		select {
 		case a := <-answers:
 			awaited--
-			v.note(a.address, a.client, a.err)
+			if v.silent = v.silent || errors.Is(a.err, ErrUnavailable); a.err == nil {
+				v.answers[a.address] = a.client
+			}
 		case <-patience:
 			v.patient = false
 		}
@@ -71,17 +71,6 @@ func findCluster(ctx context.Context, options Options) (*Client, error) {
 	}
 	found.link.session.SetSeeds(v.Nodes) // it takes no other cluster's map from now on
 	return found, nil
-}
-
-func (v *canvass) note(address string, c *Client, err error) {
-	switch {
-	case err == nil:
-		v.answers[address] = c
-	case errors.Is(err, ErrUnavailable), errors.Is(err, ErrOverloaded):
-		v.silence = cmp.Or(v.silence, err)
-	default:
-		v.refusal = cmp.Or(v.refusal, err)
-	}
 }
 
 // choice returns nil unless exactly one cluster qualifies.
@@ -112,11 +101,8 @@ func (v *canvass) addressesOf(c *Client) []string {
 
 // failure is final once every address has answered.
 func (v *canvass) failure() error {
-	if v.refusal != nil || len(v.answers) == 0 {
-		return cmp.Or(v.refusal, v.silence)
-	}
 	code, found := ErrInvalidRequest, map[string][]string{}
-	if v.silence != nil {
+	if v.silent {
 		code = ErrUnavailable
 	}
 	for _, c := range v.answers {

@@ -139,7 +139,11 @@ func TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog(t *testing.T) {
 				c.confirms(shorten)
 				then(c)
 				c.wait(5 * time.Second)
-				if code := c.codeOf("another", ops...); code != "" {
+				code := wire.Misrouted
+				for i := 0; code == wire.Misrouted; i++ { // until one is in the same shard
+					code = c.codeOf(fmt.Sprint("another", i), ops...)
+				}
+				if code != "" {
 					t.Errorf("another owner's list gets %s", code)
 				}
 				c.wait(50 * time.Second)

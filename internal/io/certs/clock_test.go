@@ -153,9 +153,11 @@ func TestALoneNodeKnowsFromItsStoreWhatHasExpired(t *testing.T) {
 		pool.Call(node.Address, wire.JSONFrame(wire.NodeFrame, wire.NodeCall{}), func(_ []byte, err error) { done <- err })
 		return <-done
 	}
+	wild := filepath.Join(t.TempDir(), "clock") // a right one would refuse it without the store
+	must(t, os.WriteFile(wild, []byte("300000h"), 0o600))
 	var refusing *dev.Process
 	for _, node := range cluster.Nodes { // a majority have the put
-		must(t, node.Start())
+		must(t, node.Start("--clock-file", wild))
 		devtest.Eventually(t, func() error { return call(node, cluster.Certs("node")) })
 		if call(node, expired) != nil {
 			refusing = node
