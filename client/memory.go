@@ -159,7 +159,7 @@ type OwnersRequest struct {
 // An OwnersResult is one page.
 type OwnersResult struct {
 	Owners   []string // never nil
-	Cursor   string   // empty at the end; a page may be empty without being the last
+	Cursor   string   // empty at the end; only the last page may be empty
 	Validity Validity
 }
 

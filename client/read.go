@@ -48,8 +48,18 @@ func (c *Client) Locate(ctx context.Context, row RowRef, options ...CallOption) 
 	return one(ctx, c, operation{Op: wire.Op{Kind: wire.Locate, Row: row}}, options, answer.get)
 }
 
-// Owners reads one page of owners. See AllOwners for every page.
+// Owners reads one page of owners. Only the last can be empty. See AllOwners for every page.
 func (c *Client) Owners(ctx context.Context, r OwnersRequest, options ...CallOption) (OwnersResult, error) {
+	for {
+		page, err := c.ownersOfShard(ctx, r, options)
+		if err != nil || len(page.Owners) > 0 || page.Cursor == "" {
+			return page, err
+		}
+		r.Cursor = page.Cursor
+	}
+}
+
+func (c *Client) ownersOfShard(ctx context.Context, r OwnersRequest, options []CallOption) (OwnersResult, error) {
 	// The cursor is the place at which the page begins, whichever shard has it now.
 	var place memory.Hash
 	cursor, err := decodeCursor(r.Cursor)

@@ -51,3 +51,27 @@ func TestSketchesChangeNoSearch(t *testing.T) {
 		}
 	}
 }
+
+func TestSketchesHideNoEmbeddingOfAnotherSize(t *testing.T) {
+	c := newCluster(t, 1)
+	save := func(key string, ttl time.Duration, floats ...float32) {
+		op := put(key, ttl)
+		op.Embedding = memory.VectorOf(floats)
+		c.do(op)
+	}
+	for i := range 40 {
+		save(fmt.Sprint(i), time.Hour, 1, float32(i))
+	}
+	save("old", 5*time.Second, 1, 2, 3)
+	search := wire.Op{Kind: wire.Search, Embedding: memory.VectorOf([]float32{1, 0}), Limit: 1}
+	for range 4 { // the first ones make the sketches
+		m := c.members[0]
+		if refusal := m.refusalOf(m.request(search)); refusal == nil || refusal.Code != memory.InvalidRequest {
+			t.Fatalf("a search that leaves a memory out got %v", refusal)
+		}
+	}
+	c.wait(6 * time.Second)
+	if result := c.do(search); result.Records.Len() != 1 {
+		t.Errorf("found %d once the other had expired", result.Records.Len())
+	}
+}

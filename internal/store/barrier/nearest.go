@@ -33,14 +33,14 @@ const (
 )
 
 // Nearest ranks the searchable records of a selection.
-func (o *Owner) Nearest(records Selection, query memory.Vector, keep int) []search.Hit {
+func (o *Owner) Nearest(records Selection, query memory.Vector, keep int) *search.Nearest {
 	nearest := search.NewNearest(query, keep)
 	g := o.hints()
 	if g == nil || g.Sketches == nil {
 		for revision, embedding := range o.embeddings(records.All) {
 			nearest.Offer(revision, embedding)
 		}
-		return nearest.Best()
+		return nearest
 	}
 
 	s := g.Sketches
@@ -57,7 +57,7 @@ func (o *Owner) Nearest(records Selection, query memory.Vector, keep int) []sear
 		}
 		return nil
 	})
-	return nearest.Best()
+	return nearest
 }
 
 // update offers the records that have no sketch and makes theirs. It returns a

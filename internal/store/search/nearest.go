@@ -12,6 +12,7 @@ type Nearest struct {
 	query   []float64
 	squares float64
 	top     leaders
+	misfit  int
 }
 
 // NewNearest returns a search that keeps the given number of hits.
@@ -32,12 +33,20 @@ func (n *Nearest) Offer(id uint64, v memory.Vector) (ranked bool) {
 		dot, squares := products(n.query, part)
 		best, ranked = max(best, dot/math.Sqrt(squares*n.squares)), true
 	}
+	if !ranked && n.misfit == 0 {
+		for part := range v.Parts() {
+			n.misfit = part.Dimensions()
+		}
+	}
 	if !ranked || math.IsNaN(best) {
 		return false
 	}
 	n.top.offer(Hit{id, min(best, 1)})
 	return true
 }
+
+// Misfit returns the dimensions of a record that was ignored for them, or zero.
+func (n *Nearest) Misfit() int { return n.misfit }
 
 // Best returns the hits so far, best first. They are valid until the next Offer.
 func (n *Nearest) Best() []Hit { return n.top.best() }

@@ -79,15 +79,20 @@ func quantize[Code int8 | int16](v memory.Vector, top int) (codes []Code, unit, 
 }
 
 // A Sieve holds records back from a Nearest, each under the highest score that it can have.
-type Sieve struct{ held bounds }
+type Sieve struct {
+	held    bounds
+	misfits []uint64 // of other dimensions than the query
+}
 
-// NewSieve holds the records whose embeddings have the query's dimensions.
+// NewSieve holds the records that have these sketches.
 func NewSieve(query memory.Vector, sketches []Sketch) *Sieve {
 	// The sum of the products must fit in 32 bits.
 	codes, unit, slack := quantize[int16](query, min(math.MaxInt16, math.MaxInt32/math.MaxInt8/query.Dimensions()))
 	held := make(bounds, 0, len(sketches))
+	var misfits []uint64
 	for i := range sketches {
 		if len(sketches[i].codes) != len(codes) {
+			misfits = append(misfits, sketches[i].ID)
 			continue
 		}
 		bound := math.Inf(-1)
@@ -98,12 +103,15 @@ func NewSieve(query memory.Vector, sketches []Sketch) *Sieve {
 		}
 		held = append(held, Hit{sketches[i].ID, bound})
 	}
-	return &Sieve{held}
+	return &Sieve{held, misfits}
 }
 
 // Release offers the records that were held, most promising first, until no other
 // can be among the best. A record that is no longer wanted has a nil embedding.
 func (s *Sieve) Release(to *Nearest, embedding func(id uint64) memory.Vector) {
+	for i := 0; i < len(s.misfits) && to.misfit == 0; i++ { // one that is still wanted tells enough
+		to.Offer(s.misfits[i], embedding(s.misfits[i]))
+	}
 	for heap.Init(&s.held); len(s.held) > 0; heap.Pop(&s.held) {
 		next := s.held[0]
 		if best := to.Best(); len(best) == to.top.keep && next.Score < best[len(best)-1].Score {

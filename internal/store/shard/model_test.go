@@ -274,8 +274,11 @@ func (m *model) read(op wire.Op, name memory.Name, version memory.Version) (res 
 		res.Records, res.More = page(all, op), len(all) > op.Offset+op.Limit
 	case wire.Search:
 		all := m.selected(op, name, version)
-		found, embedded := ranked(all, op), func(r memory.Record) bool { return r.Embedding != nil && !r.Unindexed }
-		if len(found) == 0 && op.Embedding != nil && slices.ContainsFunc(all, embedded) {
+		found := ranked(all, op)
+		misfit := func(r memory.Record) bool {
+			return r.Embedding != nil && !r.Unindexed && len(r.Embedding) != len(op.Embedding)
+		}
+		if (len(found) == 0 || op.Query == "") && op.Embedding != nil && slices.ContainsFunc(all, misfit) {
 			return res, memory.InvalidRequest
 		}
 		res.Records = page(found, op)

@@ -22,8 +22,8 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 	}
 	best, scale := s.rankAgain()
 	slow := s.tooSlow()
-	if len(best) == 0 && s.op.Embedding != nil && s.op.Only == nil {
-		return s.checkDimensions()
+	if s.misfit != 0 && s.op.Only == nil && (s.op.Query == "" || len(best) == 0) {
+		return s.errMisfit()
 	}
 	for _, found := range best[min(s.op.Offset, len(best)):] {
 		if slow {
@@ -39,19 +39,11 @@ func (s *selection) search(result *wire.Result) *memory.Error {
 	return nil
 }
 
-// checkDimensions refuses a search that found nothing because its embedding and
-// the records' come from different models.
-func (s *selection) checkDimensions() *memory.Error {
-	for h := range s.hits() {
-		if !h.Searchable() {
-			continue
-		}
-		for stored := range h.Embedding().Parts() {
-			return memory.Errorf(memory.InvalidRequest, "the embedding has %d dimensions, but no memory in this search has one of that size: "+
-				"the newest has %d; search with the model that they were saved with", s.op.Embedding.Dimensions(), stored.Dimensions())
-		}
-	}
-	return nil
+// errMisfit refuses a search that would leave records out because their embeddings
+// and its own come from different models. With a query, they are ranked by their text.
+func (s *selection) errMisfit() *memory.Error {
+	return memory.Errorf(memory.InvalidRequest, "the embedding has %d dimensions, but a memory in this search has %d, and would be left out; "+
+		"save them all with one model, narrow the search by namespace or filter, or search by query", s.op.Embedding.Dimensions(), s.misfit)
 }
 
 // maxLeads bounds the rows that are kept to spare a second fetch. The best come early.
@@ -90,7 +82,7 @@ func (s *selection) rank(scale *search.Scale) []search.Hit {
 }
 
 func (s *selection) byEmbedding(keep int) []search.Hit {
-	return s.owner.Nearest(barrier.Selection{
+	nearest := s.owner.Nearest(barrier.Selection{
 		All: func(yield func(barrier.Live) bool) { s.hits()(func(h hit) bool { return yield(h.Live) }) },
 		One: func(revision uint64) (barrier.Live, bool) {
 			h, ok := s.match(s.owner.Row(revision))
@@ -100,6 +92,8 @@ func (s *selection) byEmbedding(keep int) []search.Hit {
 			return h.Live, ok
 		},
 	}, s.op.Embedding, keep)
+	s.misfit = nearest.Misfit()
+	return nearest.Best()
 }
 
 // Naming is the same in two states only if each name and namespace means the same

@@ -78,6 +78,7 @@ func TestSearchAmongEmbeddingsOfAnotherSizeIsRefused(t *testing.T) {
 		b.ok("ada", op)
 	}
 	save("old/1", 1, 2, 3)
+	save("new/1", 1, 2)
 	save("mixed/1", 1, 2)
 	save("mixed/2", 1, 2, 3)
 	save("erased/1", 1, 2, 3)
@@ -86,13 +87,16 @@ func TestSearchAmongEmbeddingsOfAnotherSizeIsRefused(t *testing.T) {
 	search := func(namespace, query string) wire.Op {
 		return wire.Op{Kind: wire.Search, Namespace: ns(namespace), Query: query, Embedding: memory.VectorOf([]float32{1, 0}), Limit: 5}
 	}
-	for _, query := range []string{"", "coffee"} {
-		refusal := b.refused(memory.InvalidRequest, b.request("ada", search("old", query))).Err
+	if got := len(records(b.ok("ada", search("mixed", "tea")))); got != 2 {
+		t.Errorf("found %d of both sizes by their text, want 2", got)
+	}
+	for _, op := range []wire.Op{search("old", ""), search("old", "coffee"), search("mixed", "")} {
+		refusal := b.refused(memory.InvalidRequest, b.request("ada", op)).Err
 		if !strings.Contains(refusal.Message, "has 2 dimensions") || !strings.Contains(refusal.Message, "has 3") {
 			t.Errorf("the refusal lacks a size: %v", refusal)
 		}
 	}
-	for namespace, want := range map[string]int{"mixed": 1, "plain": 0, "erased": 0} {
+	for namespace, want := range map[string]int{"new": 1, "plain": 0, "erased": 0} {
 		if got := len(records(b.ok("ada", search(namespace, "")))); got != want {
 			t.Errorf("found %d in %s, want %d", got, namespace, want)
 		}

@@ -6,6 +6,18 @@ const pausedGatewayTest = "TestARequestThatWaitedInAPausedGatewayIsRefused"
 
 var gatewayBugs = []bug{
 	{
+		name: "question-for-a-repeat-applies", promise: check.Saved,
+		mistake: "A put that only asks for its first result is saved, without an embedding.",
+		edits:   []edit{{"edge/session/request.go", `j.NotAfter = 1 //`, `j.NotAfter = 0 //`}},
+		test:    test{"edge/gateway", "TestARepeatGetsItsFirstResultThoughTheEmbedderIsDown"},
+	},
+	{
+		name: "mcp-ends-with-its-input", promise: check.Saved,
+		mistake: "lethe mcp drops the calls that are under way when its input ends.",
+		edits:   []edit{{"edge/toolbox/stdio.go", ` && len(s.unanswered) == 0`, ``}},
+		test:    test{"edge/toolbox", "TestEveryCallIsAnsweredAfterTheInputHasEnded"},
+	},
+	{
 		name: "late-copy-counts-from-now", promise: check.Gone,
 		mistake: "A write's time counts from when a gateway turns to it, however long it has waited.",
 		edits: []edit{{"edge/session/relay.go",

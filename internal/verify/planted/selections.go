@@ -18,7 +18,13 @@ var selectionBugs = []bug{
 	{
 		name: "other-dimension-is-empty", promise: check.Linearizable,
 		mistake: "A search with another model's embedding finds nothing, and does not say why.",
-		edits:   []edit{{"store/shard/search.go", `return s.checkDimensions()`, `return nil`}},
+		edits:   []edit{{"store/shard/search.go", `return s.errMisfit()`, `return nil`}},
 		test:    test{"store/shard", "TestSearchAmongEmbeddingsOfAnotherSizeIsRefused"},
+	},
+	{
+		name: "sketches-hide-another-dimension", promise: check.Linearizable,
+		mistake: "A search that goes by sketches leaves out the memories of another model, and does not say so.",
+		edits:   []edit{{"store/search/sketch.go", `&& to.misfit == 0`, `&& to.misfit != 0`}},
+		test:    test{"node", "TestSketchesHideNoEmbeddingOfAnotherSize"},
 	},
 }

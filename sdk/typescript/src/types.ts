@@ -166,7 +166,7 @@ export interface Namespaces extends Read {
   cursor: string | null;
 }
 
-/** A page may be short, or empty, before the end. */
+/** A page may be short before the end. Only the last can be empty. */
 export interface Owners {
   owners: string[];
   cursor: string | null;

@@ -83,7 +83,7 @@ class Namespaces:
 
 @dataclass(slots=True)
 class Owners:
-    """Those that have a live memory. A page may be short, or empty, before the end."""
+    """Those that have a live memory. A page may be short before the end. Only the last can be empty."""
 
     owners: list[str]
     cursor: str | None
