@@ -14,7 +14,7 @@ import (
 // The request is let in by the old keys, and gets its turn after the revocation is logged.
 func TestARequestLetInByOldKeysIsRefused(t *testing.T) {
 	for _, op := range []wire.Op{put("k", time.Hour), {Kind: wire.List, Limit: 1000}} {
-		c := newCluster(t, 1, 1, 1)
+		c := newCluster(t, 3)
 		leader := c.awaitLead()
 		var resp wire.Response
 		leader.node.Handle(leader.request(op), func(frame []byte) { _ = codec.Decode(frame, &resp) })
@@ -37,7 +37,7 @@ func TestARequestLetInByOldKeysIsRefused(t *testing.T) {
 }
 
 func TestOnlyANodeMayMail(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.wait(time.Second)
 	frame := codec.Append([]byte{byte(wire.PeerFrame)}, &wire.Mail{From: 2, To: 1})
 	for standing, taken := range map[access.Standing]int{access.Stranger: 0, access.Gateway: 0, access.OutOfDate: 0, access.Node: 1} {

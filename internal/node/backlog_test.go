@@ -12,7 +12,7 @@ import (
 
 func TestAFollowerWorksOffItsBacklogInSmallTurns(t *testing.T) {
 	const backlog = 3000
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.logEntries = 2 * backlog
 	for _, m := range c.members {
 		m.kill()

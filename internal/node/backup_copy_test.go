@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -16,7 +15,7 @@ func TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget(t *testing.T) {
 	if openbug.Reproduces(t, "a restore brings back") {
 		return
 	}
-	c := newCluster(t, memory.MendedVersion)
+	c := newCluster(t, 1)
 	c.do(put("drink", time.Hour))
 	target := c.setTarget()
 	c.until("the first backup is complete", func() bool { return c.backups()[0].Complete })

@@ -17,7 +17,7 @@ func waitingPolicy(label string, seconds int64, version memory.Version) wire.Pol
 
 // newClusterWithPolicies returns one whose pulse has the policies.
 func newClusterWithPolicies(t *testing.T, floor memory.Version, policies ...wire.Policy) (*cluster, *failingTarget) {
-	c := newCluster(t, floor)
+	c := newClusterAt(t, floor)
 	target := c.setTarget()
 	c.until("the first backup is complete", func() bool { return c.backups()[0].Complete })
 	for _, p := range policies {

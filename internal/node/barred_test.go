@@ -30,7 +30,7 @@ func TestALostNodeOnAnEmptyDiskIsTurnedAway(t *testing.T) {
 func TestTheStatusBlamesNoNetworkForAnUnfinishedDeclaration(t *testing.T) {
 	for subject := range 3 {
 		for _, step := range []int{1, 2} {
-			c := newClusterOf(t, 3)
+			c := newCluster(t, 3)
 			m := c.members[subject]
 			m.kill()
 			c.wait(5 * time.Second)

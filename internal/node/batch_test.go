@@ -26,7 +26,7 @@ func (m *member) submit(frame []byte) *wire.Response {
 
 // Each has to wait out a reader's long validity, and the others'. One that cannot is told to try again.
 func TestBatchesThatEraseWhatTheyReadAreAnsweredWhileValid(t *testing.T) {
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c := newCluster(t, 3)
 	waiting := map[string][]byte{}
 	for _, key := range []string{"a", "b", "c", "d", "e", "f"} {
 		c.do(put(key, time.Hour))
@@ -63,7 +63,7 @@ func TestBatchesThatEraseWhatTheyReadAreAnsweredWhileValid(t *testing.T) {
 }
 
 func TestNoRepeatOvertakesABatchThatIsBeingAnswered(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	leader := c.awaitLead()
 	frame := c.request(get("k"), put("k", time.Hour))
@@ -77,7 +77,7 @@ func TestNoRepeatOvertakesABatchThatIsBeingAnswered(t *testing.T) {
 }
 
 func TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	big := put("big", time.Hour)
 	big.Value = []byte(`"` + strings.Repeat("x", 100_000) + `"`)
 	revision := c.do(big).Revision
@@ -90,7 +90,7 @@ func TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas(t *testing.T) 
 }
 
 func TestAKeyThatOnlyWritesMayAskAFormerPlaceOfItsOwnOwner(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	leader, credential := c.awaitLead(), wire.Credential{1}
 	place := leader.submit(c.request(get("k")))
 	c.until("the get is answered", func() bool { return len(place.Results) > 0 })

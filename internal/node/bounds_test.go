@@ -28,7 +28,7 @@ func (c *cluster) controlLeader() (leader *member) {
 
 // Each "<" takes six bytes in the log.
 func TestRenewalsWithLongNamesLeaveTheControlGroupWorking(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	leader, answered := c.controlLeader(), 0
 	renewal := wire.JSONFrame(wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.RenewLease, Lease: &wire.LeaseRequest{ID: 1, Process: "NAME"}})
 	for range 40 {
@@ -51,7 +51,7 @@ func TestAControlGroupThatLoggedTooLargeAnEntryRecovers(t *testing.T) {
 }
 
 func testRecoveryFromAnEntryOf(t *testing.T, size int) {
-	c := newCluster(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	leader := c.controlLeader()
 	for _, m := range c.members {

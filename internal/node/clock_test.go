@@ -18,14 +18,6 @@ const (
 	year  = 365 * 24 * time.Hour
 )
 
-func newClusterOf(t *testing.T, nodes int) *cluster {
-	binaries := make([]memory.Version, nodes)
-	for i := range binaries {
-		binaries[i] = memory.StoreVersion
-	}
-	return newCluster(t, binaries...)
-}
-
 func (c *cluster) setClocks(skew time.Duration) {
 	for _, m := range c.members {
 		m.skew = skew
@@ -50,7 +42,7 @@ func (m *member) expectStep() {
 
 func TestAStepOfAllClocksDestroysNothing(t *testing.T) {
 	for _, nodes := range []int{1, 3} {
-		c := newClusterOf(t, nodes)
+		c := newCluster(t, nodes)
 		c.do(put("k", month))
 		c.setTarget()
 		c.wait(10 * time.Second)
@@ -87,7 +79,7 @@ func TestAStepOfAllClocksDestroysNothing(t *testing.T) {
 // The restart may come before any peer has noticed the step.
 func TestOneRestartDoesNotAcceptAStepForThePeers(t *testing.T) {
 	for _, delay := range []time.Duration{0, 5 * time.Second} {
-		c := newClusterOf(t, 3)
+		c := newCluster(t, 3)
 		c.do(put("k", month))
 		c.wait(5 * time.Second)
 		leader := c.leader()
@@ -103,7 +95,7 @@ func TestOneRestartDoesNotAcceptAStepForThePeers(t *testing.T) {
 
 func TestMostNodesCannotStartAtAWrongTimeBesideOneThatRuns(t *testing.T) {
 	for _, lag := range []time.Duration{0, 300 * time.Millisecond} {
-		c := newClusterOf(t, 3)
+		c := newCluster(t, 3)
 		c.do(put("k", month))
 		c.wait(5 * time.Second)
 		others, heardAt := c.members[1:], c.now+lag
@@ -122,7 +114,7 @@ func TestMostNodesCannotStartAtAWrongTimeBesideOneThatRuns(t *testing.T) {
 }
 
 func TestRestartingEachNodeAcceptsAStep(t *testing.T) {
-	c := newClusterOf(t, 3)
+	c := newCluster(t, 3)
 	c.do(put("k", month))
 	c.do(put("lasting", 2*year))
 	c.setClocks(year)
@@ -137,7 +129,7 @@ func TestRestartingEachNodeAcceptsAStep(t *testing.T) {
 
 func TestANodeStartsBesideOneWildClock(t *testing.T) {
 	for _, wild := range []int{0, 1} {
-		c := newClusterOf(t, 3)
+		c := newCluster(t, 3)
 		c.members[wild].skew = year
 		c.wait(time.Second)
 		c.members[0].restart()
@@ -190,7 +182,7 @@ func TestTwoClocksKeepTheTwoSeconds(t *testing.T) {
 
 // twoClocks returns a cluster whose nodes hear only each other's clocks.
 func twoClocks(t *testing.T, skews ...time.Duration) *cluster {
-	c := newClusterOf(t, 3)
+	c := newCluster(t, 3)
 	c.do(put("warm", time.Hour))
 	c.wait(2 * time.Second)
 	c.members[0].kill()
@@ -292,7 +284,7 @@ func TestTwoClocksCutNoLifetimeShort(t *testing.T) {
 func TestTwoClocksDelayNoRefusalForTheFloor(t *testing.T) {
 	revise := put("k", time.Hour)
 	revise.KeepSources = true
-	c := withADerivedRecord(t, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	c.wait(2 * time.Second)
 	c.members[0].kill()
 	c.restartOthers(-500*time.Millisecond, 500*time.Millisecond)

@@ -75,8 +75,15 @@ type member struct {
 	stalls            func() bool // whether a sync that begins now will never end; may be nil
 }
 
-// newCluster starts a node for each store version.
-func newCluster(t testing.TB, binaries ...memory.Version) *cluster {
+// newCluster starts nodes of the newest store version.
+func newCluster(t testing.TB, nodes int) *cluster { return newCurrentCluster(t, nodes, nil) }
+
+func newCurrentCluster(t testing.TB, nodes int, configure func(*node.Config)) *cluster {
+	return newClusterWith(t, configure, slices.Repeat([]memory.Version{memory.StoreVersion}, nodes)...)
+}
+
+// newClusterAt starts a node for each store version, for a test of an upgrade.
+func newClusterAt(t testing.TB, binaries ...memory.Version) *cluster {
 	return newClusterWith(t, nil, binaries...)
 }
 
@@ -111,6 +118,17 @@ func (m *member) start() {
 	n, err := node.Open(cfg, m, m.disk, m)
 	m.node = n
 	m.stop(err)
+}
+
+// upgrade stops all nodes, and starts them on the newest binary.
+func (c *cluster) upgrade() {
+	for _, m := range c.members {
+		m.kill()
+		m.binary = memory.StoreVersion
+	}
+	for _, m := range c.members {
+		m.start()
+	}
 }
 
 func (m *member) address() string { return cmp.Or(m.movedTo, fmt.Sprint("node", m.id)) }

@@ -102,7 +102,7 @@ func (s stallingSnapshot) Get(key []byte) []byte {
 func TestAReadThatWaitsForAnotherSeesLaterWrites(t *testing.T) {
 	for _, version := range []memory.Version{memory.DerivedVersion, memory.StoreVersion} {
 		t.Run(fmt.Sprint("store version ", version), func(t *testing.T) {
-			c := newCluster(t, version)
+			c := newClusterAt(t, version)
 			c.do(put("early", time.Hour))
 			c.do(put("erased", time.Hour))
 			var meanwhile func()

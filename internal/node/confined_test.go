@@ -61,7 +61,7 @@ func (c *cluster) sendWith(key *wire.Credential, req *wire.Request) (resp wire.R
 var sale = wire.Migration{Name: "sale", Version: 2, From: wire.Pattern{Owner: new("acme:{id}")}, To: wire.Pattern{Owner: new("globex:{id}")}}
 
 func TestARetiredNameLeadsAConfinedKeyToNoOtherTenant(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	c.rollBack(sale)
 	admin, globex := c.confine("globex:")
 	if resp := c.sendWith(admin, c.keyed(1, "acme:bo", put("k", time.Hour))); resp.Err != nil {
@@ -90,7 +90,7 @@ func TestARetiredNameLeadsAConfinedKeyToNoOtherTenant(t *testing.T) {
 
 // Some write waits in the log behind the entry that retires its name.
 func TestAWriteThatARollbackOvertakesIsToldNoName(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	admin, globex := c.confine("globex:")
 	c.until("the records have moved", func() bool {
 		return c.callWith(admin, wire.Call{Verb: wire.StartMigration, Migration: &sale}).Migration.State == wire.Moved
@@ -116,7 +116,7 @@ func TestAWriteThatARollbackOvertakesIsToldNoName(t *testing.T) {
 }
 
 func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	_, eve := c.confine("eve")
 	for owner, served := range map[string]bool{"eve": true, "ana": false} {
 		traces := wire.Op{Kind: wire.GetTraces, Row: wire.RowRef{Place: c.hasher.Owner(owner)}}
@@ -128,9 +128,10 @@ func TestAConfinedKeyReadsOnlyItsOwnersTraces(t *testing.T) {
 
 // Store version 2 let a name pass from one owner to another, so its former place may be another tenant's.
 func withAReusedName(t *testing.T) *cluster {
-	c := newCluster(t, 2)
+	c := newClusterAt(t, 2)
 	c.rollBack(sale)
 	c.reuseName()
+	c.upgrade()
 	c.outwaitRepeats()
 	return c
 }
@@ -199,7 +200,7 @@ func TestARecallConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
 
 // The name led to acme's owner when the erase was first sent, and now leads to initech's.
 func TestSoonAfterANameIsReusedNoRepeatAppliesAndNoGuessIsAnswered(t *testing.T) {
-	c := newCluster(t, 2)
+	c := newClusterAt(t, 2)
 	c.until("the records have moved", func() bool {
 		return c.call(wire.Call{Verb: wire.StartMigration, Migration: &sale}).Migration.State == wire.Moved
 	})
@@ -209,6 +210,7 @@ func TestSoonAfterANameIsReusedNoRepeatAppliesAndNoGuessIsAnswered(t *testing.T)
 	}
 	c.rollBack(sale)
 	c.reuseName()
+	c.upgrade()
 	admin, globex := c.confine("globex:")
 	for range 2 {
 		for id := byte(1); id <= 2; id++ {
@@ -231,7 +233,7 @@ func TestSoonAfterANameIsReusedNoRepeatAppliesAndNoGuessIsAnswered(t *testing.T)
 
 func (c *cluster) raiseFloorWith(key *wire.Credential, floor memory.Version) {
 	c.until("the floor is raised", func() bool {
-		return floor == 2 || c.callWith(key, wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: floor}).Floor.Floor == floor
+		return c.callWith(key, wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: floor}).Floor.Floor == floor
 	})
 	c.outwaitRepeats()
 }
@@ -239,10 +241,6 @@ func (c *cluster) raiseFloorWith(key *wire.Credential, floor memory.Version) {
 // withAKeyToGuess has acme write under idempotency key 1, at a store floor.
 func withAKeyToGuess(t *testing.T, floor memory.Version) (c *cluster, admin, globex *wire.Credential) {
 	c = withAReusedName(t)
-	node := c.members[0]
-	node.kill()
-	node.binary = memory.StoreVersion
-	node.start()
 	admin, globex = c.confine("globex:")
 	c.raiseFloorWith(admin, floor)
 	if err := c.putWith(admin, 1, "acme:bo"); err != nil {
@@ -256,7 +254,7 @@ func (c *cluster) putWith(key *wire.Credential, id byte, owner string) *memory.E
 }
 
 func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
-	for _, floor := range []memory.Version{2, memory.MendedVersion} {
+	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c, _, globex := withAKeyToGuess(t, floor)
 		if err := c.putWith(globex, 1, "globex:bo"); err != nil {
 			t.Errorf("at floor %d the key can tell which idempotency key the other tenant has used: %v", floor, err)
@@ -264,35 +262,25 @@ func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
 	}
 }
 
-// The refusal goes by the re-keys' patterns, or it would show whether the other tenant had such an owner.
-func TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefixAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "a migration passed this name on") {
-		return
-	}
-	c, _, globex := withAKeyToGuess(t, 3)
+func TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefix(t *testing.T) {
+	c, _, globex := withAKeyToGuess(t, memory.MendedVersion)
 	if err := c.putWith(globex, 2, "globex:new"); err != nil {
 		t.Error(err)
 	}
 }
 
-func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolderAtFloor3(t *testing.T) {
-	c, admin, globex := withAKeyToGuess(t, 3)
-	used, unused := c.putWith(globex, 1, "globex:bo"), c.putWith(globex, 2, "globex:bo")
-	if used == nil || unused == nil || used.Error() != unused.Error() {
-		t.Fatalf("the key can tell which idempotency key the other tenant has used: %v, against %v", used, unused)
+// The refusal goes by the re-keys' patterns, or it would show whether the other tenant had such an owner.
+func TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefixSoonAfterAnUpgrade(t *testing.T) {
+	if openbug.Reproduces(t, "a migration passed this name on") {
+		return
 	}
-	if used.Code != memory.Forbidden || strings.Contains(used.Message, "acme") {
-		t.Errorf("the key was told: %v", used)
-	}
-	recall := wire.Op{Kind: wire.Recall, Row: wire.RowRef{Place: c.hasher.Owner("acme:bo")}}
-	if err := c.sendWith(globex, c.keyed(5, "globex:bo", recall)).Err; err == nil || err.Error() != used.Error() {
-		t.Errorf("what a client asks before its write got %v", err)
-	}
-	if err := cmp.Or(c.putWith(admin, 3, "globex:bo"), c.sendWith(globex, c.keyed(4, "globex:bo", get("k"))).Err); err != nil {
-		t.Errorf("a write with a key for both owners, or a read, got %v", err)
-	}
-	c.raiseFloorWith(admin, memory.MendedVersion)
-	if err := c.putWith(globex, 2, "globex:bo"); err != nil {
-		t.Errorf("at floor 4 its write got %v", err)
+	c := newClusterAt(t, 2)
+	c.rollBack(sale)
+	c.reuseName()
+	c.outwaitRepeats()
+	c.upgrade()
+	_, globex := c.confine("globex:")
+	if err := c.putWith(globex, 2, "globex:new"); err != nil {
+		t.Error(err)
 	}
 }

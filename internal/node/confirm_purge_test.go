@@ -15,7 +15,7 @@ import (
 // joinAndPurge returns a new node that has made one pass, with no replica.
 func (c *cluster) joinAndPurge() *member {
 	c.purgeWithin = 2 * time.Minute
-	m := c.joinAs(3)
+	m := c.joinAs(memory.StoreVersion)
 	c.wait(55 * time.Second)
 	if len(m.groups()) > 0 {
 		c.Fatalf("node %d was given %+v", m.id, m.groups())
@@ -33,7 +33,7 @@ func absentAt(letter wire.Letter) memory.Time {
 }
 
 func TestAPassDoesNotSpeakForAReplicaThatWasFilledLater(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	visitor := c.joinAndPurge()
 	var absent memory.Time
 	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
@@ -44,7 +44,7 @@ func TestAPassDoesNotSpeakForAReplicaThatWasFilledLater(t *testing.T) {
 	}
 	c.members[2].drain()
 	filled := dawn.Add(c.now)
-	c.joinAs(3)
+	c.joinAs(memory.StoreVersion)
 	visitor.drain()
 	c.until("it says that it has nothing", func() bool { return absent != 0 })
 	if absent < filled {
@@ -54,7 +54,7 @@ func TestAPassDoesNotSpeakForAReplicaThatWasFilledLater(t *testing.T) {
 
 // A late map would make it open a replica, which a deposed leader could fill.
 func TestANodeThatHasNotHeardOfAMoveIsNotCleared(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	deaf := c.joinAndPurge()
 	hears, answers, cleared := false, 0, false
 	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
@@ -65,7 +65,7 @@ func TestANodeThatHasNotHeardOfAMoveIsNotCleared(t *testing.T) {
 	}
 	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: 3}})
 	c.until("it is the learner", func() bool { return c.members[0].shard().Roster.Learner == deaf.id })
-	c.joinAs(3)
+	c.joinAs(memory.StoreVersion)
 	deaf.drain()
 	c.until("it has been asked", func() bool { return answers > 2 })
 	if cleared {
@@ -77,7 +77,7 @@ func TestANodeThatHasNotHeardOfAMoveIsNotCleared(t *testing.T) {
 
 // A crash would take that map back, and leave the node open to a late one.
 func TestANodeIsNotClearedByAMapThatItHasNotSynced(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	slow := c.joinAndPurge()
 	answers := 0
 	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
@@ -88,7 +88,7 @@ func TestANodeIsNotClearedByAMapThatItHasNotSynced(t *testing.T) {
 	}
 	c.call(wire.Call{Verb: wire.DrainNode, Node: &wire.Member{ID: 3}})
 	c.until("it is the learner", func() bool { return c.members[0].shard().Roster.Learner == slow.id })
-	c.joinAs(3)
+	c.joinAs(memory.StoreVersion)
 	slow.drain()
 	c.until("it has been asked", func() bool { return answers > 0 })
 
@@ -108,7 +108,7 @@ func TestANodeIsNotClearedByAMapThatItHasNotSynced(t *testing.T) {
 
 // An idle shard's logged time is old, and a replica's purge counts from when it left.
 func TestTheStepsOfAMoveAreStamped(t *testing.T) {
-	c, steps := newCluster(t, 3, 3, 3), 0
+	c, steps := newCluster(t, 3), 0
 	c.wait(10 * time.Second)
 	ordered := dawn.Add(c.now)
 	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
@@ -127,7 +127,7 @@ func TestTheStepsOfAMoveAreStamped(t *testing.T) {
 		}
 		return false
 	}
-	c.joinAs(3)
+	c.joinAs(memory.StoreVersion)
 	c.members[2].drain()
 	if steps == 0 {
 		t.Error("no step was seen")

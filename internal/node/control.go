@@ -28,6 +28,7 @@ type controlGroup struct {
 	urgent   bool                    // more is waiting than some renewals, which can wait for a tick
 	inFlight bool
 	leadOwed bool // a round of lead was put off for the command in flight
+	raising  bool // into the window
 	tickAt   time.Duration
 	splitAt  time.Duration
 	planner  planner
@@ -84,6 +85,7 @@ func (c *controlGroup) snapshot() kv.Snapshot { return c.node.keys.Snapshot() }
 func (c *controlGroup) spans(kv.Reader) []kv.Span { return []kv.Span{layout.Control()} }
 
 func (c *controlGroup) lead(now time.Duration) {
+	c.raiseIntoWindow(now)
 	c.orderSplits(now)
 	c.planMoves(now)
 	if c.leadOwed = c.inFlight; c.leadOwed {
@@ -156,6 +158,8 @@ func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.
 		c.redirect(now, reply)
 	case c.state.View() == nil:
 		reply(wire.Reply{Err: errStarting})
+	case c.awaitsWindow(call):
+		reply(wire.Reply{Err: c.node.errBelowWindow(), Unlogged: true})
 	case call.Verb.Reads() && c.callIsDue(now):
 		reply(wire.Reply{Err: errCallIsDue})
 	case c.mayBeLate(call, now):

@@ -11,9 +11,9 @@ import (
 
 // Evicted processes ask for a lease at every call, so a command is always in flight.
 func TestLeasesLapseWhileRefusedCallersKeepAsking(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	leader := c.controlLeader()
-	c.call(wire.Call{Verb: wire.GrantLease, Lease: &wire.LeaseRequest{Process: "dead", Versions: memory.Versions{App: 1, Store: 3}}})
+	c.call(wire.Call{Verb: wire.GrantLease, Lease: &wire.LeaseRequest{Process: "dead", Versions: memory.Versions{App: 1, Store: memory.StoreVersion}}})
 
 	refused := wire.Call{Verb: wire.GrantLease, Cluster: c.id, Lease: &wire.LeaseRequest{Process: "old", Versions: memory.Versions{App: 1, Store: 2}}}
 	frame, until := wire.JSONFrame(wire.ControlFrame, refused), c.now+3*time.Second

@@ -13,7 +13,7 @@ import (
 
 // upgraded returns a cluster that was founded at version 2 and has rows, just before its floor rises.
 func upgraded(t *testing.T) *cluster {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	for i := range 300 {
 		c.do(put(fmt.Sprint(i), time.Hour))
 	}

@@ -14,7 +14,7 @@ import (
 
 // The rows expire just after a sweep's turn, so the next is 4 s away.
 func TestRunOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 2, 2, 2)
 	c.do(put("kept", time.Hour))
 	const turn = memory.Time(4_000_000)
 	deadline := (dawn.Add(c.now)/turn+3)*turn + 1

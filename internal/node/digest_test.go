@@ -6,7 +6,7 @@ import (
 )
 
 func TestIdleReplicaThatCameByASnapshotIsCompared(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.awaitLead()
 	away := c.members[2]
 	away.kill()
@@ -18,7 +18,7 @@ func TestIdleReplicaThatCameByASnapshotIsCompared(t *testing.T) {
 
 func TestIdleReplicaThatWasAwayDuringTheLastHashIsCompared(t *testing.T) {
 	for away := time.Second; away < 3*time.Second; away += 250 * time.Millisecond {
-		c := newCluster(t, 1, 1, 1)
+		c := newCluster(t, 3)
 		c.awaitLead()
 		m := c.members[2]
 		m.kill()

@@ -135,7 +135,7 @@ func TestAReplicaThatLosesItsStateConfirmsNoErase(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 1, 1)
+			c := newCluster(t, 3)
 			target := c.setTarget()
 			c.join()
 			c.do(put("k", time.Hour))

@@ -14,7 +14,7 @@ import (
 // Whatever two frames a client sends and then repeats, the node answers each once,
 // neither panics nor stops, and can start again from what they made it log.
 func FuzzHandle(f *testing.F) {
-	c := newCluster(f, 1)
+	c := newClusterAt(f, 1)
 	call := func(call wire.Call) []byte {
 		call.Cluster = c.id
 		return wire.JSONFrame(wire.ControlFrame, call)
@@ -64,7 +64,7 @@ func FuzzHandle(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, first, second []byte, version uint8, backsUp bool) {
-		c := newCluster(t, 1+memory.Version(version)%memory.StoreVersion)
+		c := newClusterAt(t, 1+memory.Version(version)%memory.StoreVersion)
 		if backsUp {
 			c.setTarget() // whose evidence holds values of requests
 		}

@@ -80,7 +80,7 @@ func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 1, 1)
+			c := newClusterAt(t, 1, 1, 1)
 			informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
 			c.do(put("erased", time.Hour))
 			c.wait(time.Second)
@@ -118,7 +118,7 @@ func TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite(t *testing.T) {
 	if openbug.Reproduces(t, "have elected one of them") {
 		return
 	}
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1)
 	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
@@ -143,7 +143,7 @@ func TestAFormerMachineOnAnOlderBinaryLosesNoWrite(t *testing.T) {
 	if openbug.Reproduces(t, "have elected one of them") {
 		return
 	}
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1)
 	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
@@ -167,7 +167,7 @@ func TestAFormerMachineOnAnOlderBinaryLosesNoWrite(t *testing.T) {
 func TestFormerDirectoryLosesNoWriteBesideAStranger(t *testing.T) {
 	for name, story := range map[string]func(c *cluster) (m, stranger *member, comeBack func()){
 		"that joined the group later": func(c *cluster) (m, stranger *member, comeBack func()) {
-			m, stranger = c.members[2], c.joinAs(1)
+			m, stranger = c.members[2], c.joinAs(memory.StoreVersion)
 			c.wait(time.Second)
 			stranger.kill()
 			comeBack = m.leaveDirectory()
@@ -180,7 +180,7 @@ func TestFormerDirectoryLosesNoWriteBesideAStranger(t *testing.T) {
 			return m, stranger, comeBack
 		},
 		"that was down when the other directory joined": func(c *cluster) (m, stranger *member, comeBack func()) {
-			m, stranger = c.joinAs(1), c.members[1]
+			m, stranger = c.joinAs(memory.StoreVersion), c.members[1]
 			c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
 				return from == m.id && letter.Topic == wire.BeatBackTopic // so it stays the learner
 			}
@@ -197,7 +197,7 @@ func TestFormerDirectoryLosesNoWriteBesideAStranger(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, 1, 1, 1)
+			c := newCluster(t, 3)
 			informed := c.awaitLead()
 			c.do(put("erased", time.Hour))
 			c.wait(time.Second)
@@ -225,7 +225,7 @@ func TestFormerDirectoryLosesNoWriteBesideAStranger(t *testing.T) {
 
 // The leader counts on entries that only the other directory has.
 func TestFormerDirectoryTakesNoMailThatWasMeantForTheOther(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.keepLogs()
 	c.awaitLead()
 	m := c.members[2]
@@ -252,7 +252,7 @@ func (m *member) pause() (resume func()) {
 
 // A machine that seemed dead is replaced, but has been running and promising the leader.
 func TestLeaseEndsWithThePromiseOfAReplacedProcess(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.digestEvery = time.Hour
 	c.keepLogs()
 	one, two, three := c.awaitLead(), c.members[1], c.members[2]
@@ -293,7 +293,7 @@ func TestLeaseEndsWithThePromiseOfAReplacedProcess(t *testing.T) {
 
 // A crash would take the peer's knowledge back, and leave it open to the former directory.
 func TestNoRejoinBeforeThePeersHaveSyncedTheGeneration(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	slow, m := c.members[1], c.members[2]
 	c.do(put("k", time.Hour))
 	slow.stalls = always
@@ -308,7 +308,7 @@ func TestNoRejoinBeforeThePeersHaveSyncedTheGeneration(t *testing.T) {
 }
 
 func TestStoresFromBeforeGenerationsServeAtOnce(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	for _, m := range c.members {
 		m.kill()
@@ -324,7 +324,7 @@ func TestStoresFromBeforeGenerationsServeAtOnce(t *testing.T) {
 }
 
 func TestARestartOfAnOlderBinaryCostsNoRejoinAtItsUpgrade(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1)
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
 	older := c.members[2]
@@ -343,28 +343,8 @@ func TestARestartOfAnOlderBinaryCostsNoRejoinAtItsUpgrade(t *testing.T) {
 	c.expect("k", 1)
 }
 
-func TestOtherWitnessesCountOnlyWhileAnOlderBinaryCanRun(t *testing.T) {
-	for floor, rejoins := range map[memory.Version]bool{memory.StrictVersion: true, memory.MendedVersion: false} {
-		c := newCluster(t, floor, floor, floor)
-		c.do(put("k", time.Hour))
-		c.wait(time.Second)
-		m := c.members[2]
-		m.kill()
-		m.binary = memory.StoreVersion
-		c.configure = func(cfg *node.Config) {
-			cfg.HeedOtherWitnesses = func(uint64) error {
-				m.witness = nil
-				return nil
-			}
-		}
-		if m.start(); m.shard().Rejoining != rejoins {
-			t.Errorf("at floor %d it rejoins: %v", floor, !rejoins)
-		}
-	}
-}
-
 func TestMailWithoutAGenerationCounts(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	older := c.members[2]
 	older.nameNoGenerations()
@@ -376,7 +356,7 @@ func TestMailWithoutAGenerationCounts(t *testing.T) {
 }
 
 func TestTheLogSaysWhyANodeRejoinsAtItsUpgrade(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1)
 	c.do(put("k", time.Hour))
 	older := c.members[2]
 	older.nameNoGenerations()

@@ -7,7 +7,7 @@ import (
 
 // Another leader would answer the client's next attempt as a repeat, without its reads.
 func TestAPlannedStopAnswersItsBatchesBeforeItHandsOver(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	leader := c.awaitLead()
 	c.wait(time.Second)

@@ -22,13 +22,13 @@ func (c *cluster) reach(state wire.MigrationState, call wire.Call) {
 	c.until("the migration is "+string(state), func() bool { return c.call(call).Migration.State == state })
 }
 
-// atFloor2 returns a cluster of this binary whose log still goes by store version 2's
+// atFloor2 returns a cluster of version 3 whose log still goes by store version 2's
 // rule, in which chat/facts has moved to facts and awaits its commit.
 func atFloor2(t *testing.T) *cluster {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	for _, m := range c.members {
 		m.kill()
-		m.binary = memory.StoreVersion
+		m.binary = memory.StrictVersion
 		m.start()
 	}
 	c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"chat", "facts"}, []string{"facts"}))})
@@ -116,7 +116,7 @@ func TestAnEraseIsProvedAgainstTheOrdersAheadOfIt(t *testing.T) {
 }
 
 func TestAPolicyAndARekeyAreCheckedOneAfterTheOther(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newClusterAt(t, 3, 3, 3)
 	calls := []wire.Call{
 		{Cluster: c.id, Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("chat"), MaxTTLSeconds: 60, Version: 2}},
 		{Cluster: c.id, Verb: wire.StartMigration, Migration: new(moving([]string{"chat", "facts"}, []string{"facts"}))},
@@ -140,7 +140,7 @@ func TestAPolicyAndARekeyAreCheckedOneAfterTheOther(t *testing.T) {
 }
 
 func TestARefusedEraseNamesARecordOnlyToAKeyThatMayRead(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	secret := put("home", time.Hour)
 	secret.Namespace = memory.NewNamespace("chat", "facts", "diagnosis")
 	c.do(secret)
@@ -183,8 +183,8 @@ func TestAnEraseThatNeededAFloorStaysRefused(t *testing.T) {
 
 // Once the namespace holds a record, a new erase of it would pass.
 func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
-	for _, version := range []memory.Version{2, 3, memory.StoreVersion} {
-		c := newCluster(t, version, version, version)
+	for _, version := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
+		c := newClusterAt(t, version, version, version)
 		for _, m := range c.members {
 			m.kill()
 			m.binary = memory.StoreVersion
@@ -214,8 +214,7 @@ func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
 		if found := c.do(inFacts(get("trip"))); found.Records.Len() != 1 {
 			t.Errorf("at floor %d a refused erase has taken a later record", version)
 		}
-		want := map[memory.Version]memory.Code{2: memory.NeedsFloor}[version] // its rule would take the note too
-		if got := c.codeOf(c.owner, erase.Ops...); got != want {
+		if got := c.codeOf(c.owner, erase.Ops...); got != "" {
 			t.Errorf("at floor %d a new erase got %q", version, got)
 		}
 	}

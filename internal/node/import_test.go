@@ -11,7 +11,7 @@ import (
 
 // The line may have been put before the touch here, and only touched after it. Store version 3 would save it.
 func TestAtFloor3AnImportIsTriedAfterTheWritesAheadOfIt(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newClusterAt(t, 3, 3, 3)
 	for _, m := range c.members {
 		m.kill()
 		m.binary = memory.StoreVersion
@@ -119,7 +119,7 @@ func TestAtFloor3RenewalsAndAnImportTakeTurns(t *testing.T) {
 
 func TestALeaderSearchesALargeOwnersCopies(t *testing.T) {
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		c := newCluster(t, floor)
+		c := newClusterAt(t, floor)
 		m := c.members[0]
 		m.kill()
 		m.binary, c.digestEvery = memory.StoreVersion, time.Hour

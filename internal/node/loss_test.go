@@ -14,7 +14,7 @@ import (
 
 // The command of store version 2 asks each node alone, also those outside the shard.
 func TestBelowTheFloorANodeJudgesALossForEveryGroup(t *testing.T) {
-	c := newCluster(t, 2, 2, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2, 2, 2)
 	c.do(get("k"))
 	voters := c.leader().shard().Roster.Voters
 	first, second := voters[1], voters[2]
@@ -34,9 +34,9 @@ func TestBelowTheFloorANodeJudgesALossForEveryGroup(t *testing.T) {
 
 // Its word alone would bar a node that is on no list, so a second declaration could pass.
 func TestANodeThatHasNotHeardOfTheFenceRefusesTheOlderCommand(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool { return letter.Topic == wire.BriefingTopic }
-	newcomer := c.joinAs(3)
+	newcomer := c.joinAs(memory.StoreVersion)
 	reply := ask[wire.NodeReply](newcomer, wire.NodeFrame, wire.NodeCall{DeclareLost: 3})
 	if reply.Err == nil || reply.Err.Code != memory.BelowFloor || len(reply.Lost) > 0 {
 		t.Errorf("it answers %v, and takes %v for lost", reply.Err, reply.Lost)
@@ -78,7 +78,7 @@ func (m *member) forceLoss(id wire.NodeID) *memory.Error {
 
 func TestANodeThatOnlyTheOperatorCannotReachIsNotLost(t *testing.T) {
 	for _, version := range []memory.Version{memory.StrictVersion, memory.StoreVersion} {
-		c := newCluster(t, version, version, version)
+		c := newClusterAt(t, version, version, version)
 		c.wait(5 * time.Second)
 		subject := c.leader()
 		if version == memory.StoreVersion {
@@ -102,7 +102,7 @@ func TestANodeThatOnlyTheOperatorCannotReachIsNotLost(t *testing.T) {
 
 func TestANodeThatHasJustStartedBarsNoHealthyPeer(t *testing.T) {
 	for _, cutOff := range []bool{false, true} {
-		c := newClusterOf(t, 3)
+		c := newCluster(t, 3)
 		away := c.members[2]
 		away.kill()
 		c.wait(30 * time.Second)
@@ -119,7 +119,7 @@ func TestANodeThatHasJustStartedBarsNoHealthyPeer(t *testing.T) {
 }
 
 func TestOneNodesBarDoesNotSpread(t *testing.T) {
-	c := newClusterOf(t, 3)
+	c := newCluster(t, 3)
 	subject := c.members[0]
 	subject.kill()
 	c.wait(5 * time.Second)
@@ -139,7 +139,7 @@ func TestOneNodesBarDoesNotSpread(t *testing.T) {
 
 // leaveUnfinished has a declaration of node 2 list it at node 1 alone, and then has node 2 return.
 func leaveUnfinished(t *testing.T) *cluster {
-	c := newClusterOf(t, 3)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	c.members[1].kill()
 	cut := false

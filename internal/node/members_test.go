@@ -11,7 +11,7 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func (c *cluster) join() { c.joinAs(1) }
+func (c *cluster) join() { c.joinAs(memory.StoreVersion) }
 
 func (c *cluster) joinAs(binary memory.Version) *member {
 	m := &member{cluster: c, id: wire.NodeID(len(c.members) + 1), binary: binary, disk: memkv.New()}
@@ -33,7 +33,7 @@ func (m *member) drain() {
 // Two former voters come back as they were, and get no map. Only the third can
 // tell them that the groups have gone on, and it has deleted its replicas.
 func TestFormerVotersElectNobody(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
 	former, images := c.members[:2], []*memkv.Store{c.members[0].disk.Copy(), c.members[1].disk.Copy()}
@@ -62,7 +62,7 @@ func TestFormerVotersElectNobody(t *testing.T) {
 }
 
 func TestNodeThatVotesNowhereDoesNotTrustItsOwnClock(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	wild := c.members[0]
 	c.join()
 	wild.drain()

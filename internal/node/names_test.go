@@ -42,7 +42,7 @@ func (c *cluster) answer(key *wire.Credential, owner string, op wire.Op) memory.
 }
 
 func TestAConfinedKeyErasesNoOtherTenant(t *testing.T) {
-	c := newCluster(t, 3, 3, 3)
+	c := newCluster(t, 3)
 	c.rollBack(wire.Migration{Name: "sale", Version: 2, From: wire.Pattern{Owner: new("acme:{id}")}, To: wire.Pattern{Owner: new("globex:{id}")}})
 	admin, globex := wire.Credential{1}, wire.Credential{2}
 	create := func(credential wire.Credential, spec wire.KeySpec) wire.Call {
@@ -66,7 +66,7 @@ func TestAConfinedKeyErasesNoOtherTenant(t *testing.T) {
 }
 
 func TestBelowTheFloorAnEraseThatWouldReachTooFarIsNotLogged(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	c.rollBack(wire.Migration{Name: "prefs", Version: 2, From: wire.Pattern{Namespace: &[]string{"notes"}}, To: wire.Pattern{Namespace: &[]string{"prefs", "notes"}}})
 	diary := put("diary", time.Hour)
 	diary.Namespace = memory.NewNamespace("notes")

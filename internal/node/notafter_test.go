@@ -20,7 +20,7 @@ func (c *cluster) dueIn(d time.Duration) []byte {
 }
 
 func settledCluster(t *testing.T) (*cluster, *member) {
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c := newCluster(t, 3)
 	leader := c.awaitLead()
 	c.wait(5 * time.Second)
 	return c, leader
@@ -47,7 +47,7 @@ func TestAReadPastTheNotAfterTimeWaitsForItsOwnersWrite(t *testing.T) {
 func TestASlowerClockLogsNoWriteThatAReadHasSettled(t *testing.T) {
 	for name, restarts := range map[string]bool{"the leader's own": false, "a new leader's": true} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, memory.StoreVersion)
+			c := newCluster(t, 1)
 			m := c.members[0]
 			m.skew = 500 * time.Millisecond
 			c.wait(5 * time.Second)

@@ -57,7 +57,7 @@ func TestWhatWasSeenExpiredInAnOutageOfTheTargetIsNotRestored(t *testing.T) {
 	} {
 		for _, version := range []memory.Version{memory.DerivedVersion, memory.StoreVersion} {
 			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
-				c := newCluster(t, version, version, version)
+				c := newClusterAt(t, version, version, version)
 				c.do(in("notes", put("k", time.Hour)))
 				c.do(in("other", put("k", time.Hour)))
 				capFor(c, "other", 3600)
@@ -107,7 +107,7 @@ func TestAWriteThatShowsAnAbsenceWaitsForItsEvidence(t *testing.T) {
 	create, line := in("notes", put("k", 0)), in("notes", put("k", 0))
 	create.Lifetime, create.IfRevision = memory.Lifetime{Deadline: memory.UntilErased}, new(uint64)
 	for name, op := range map[string]*wire.Op{"a put of what is absent": &create, "an imported line": &line} {
-		c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+		c := newCluster(t, 3)
 		c.do(in("notes", put("k", time.Hour)))
 		target := c.setTarget()
 		c.wait(time.Second)
@@ -123,7 +123,7 @@ func TestAWriteThatShowsAnAbsenceWaitsForItsEvidence(t *testing.T) {
 }
 
 func TestAPutThatAReKeyHasCappedWaitsForItsEvidence(t *testing.T) {
-	c, kept := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion), in("notes", put("k", time.Hour))
+	c, kept := newCluster(t, 3), in("notes", put("k", time.Hour))
 	c.do(kept)
 	c.call(wire.Call{Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("brief"), MaxTTLSeconds: 60, Version: 1}})
 	target := c.setTarget()

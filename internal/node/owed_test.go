@@ -56,7 +56,7 @@ func TestADeadlineWaitsForEarlierEvidenceOfItsRecord(t *testing.T) {
 	} {
 		for _, version := range []memory.Version{memory.DerivedVersion, memory.StoreVersion} {
 			t.Run(fmt.Sprint(name, " at version ", version), func(t *testing.T) {
-				c := newCluster(t, version, version, version)
+				c := newClusterAt(t, version, version, version)
 				target := c.setTarget()
 				again := in("notes", put("k", time.Hour))
 				c.do(again)
@@ -76,7 +76,7 @@ func TestADeadlineWaitsForEarlierEvidenceOfItsRecord(t *testing.T) {
 }
 
 func TestADeadlineWaitsForNoEvidenceThatHasArrived(t *testing.T) {
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c := newCluster(t, 3)
 	target := c.setTarget()
 	c.do(wire.Op{Kind: wire.EraseOwner})
 	if target.down = true; !c.confirms(put("k", time.Hour)) {
@@ -108,7 +108,7 @@ var afterABacklog = map[string]func(*cluster){
 func TestAPutWaitsOnlyForItsOwnEvidenceInALongBacklog(t *testing.T) {
 	for name, then := range afterABacklog {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+			c := newCluster(t, 3)
 			target := c.setTarget()
 			c.do(put("k", time.Hour))
 			c.wait(time.Second)
@@ -159,7 +159,7 @@ func TestADeadlineWaitsForNoEvidenceThatTheLastLeaderHasJustSent(t *testing.T) {
 	if openbug.Reproduces(t, "a put waits") {
 		return
 	}
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c := newCluster(t, 3)
 	target := c.setTarget()
 	c.wait(time.Second)
 	c.do(wire.Op{Kind: wire.EraseOwner})
@@ -173,7 +173,7 @@ func TestADeadlineWaitsForEvidenceUnderItsOtherName(t *testing.T) {
 	for verb, names := range map[wire.Verb][2]string{wire.CommitMigration: {"notes", "facts"}, wire.RollBackMigration: {"facts", "notes"}} {
 		for name, earlier := range map[string]wire.Op{"a touch": shorten, "an erase of the key": {Kind: wire.EraseKey, Key: "k"}, "an erase of a namespace": {Kind: wire.EraseNamespace}} {
 			t.Run(fmt.Sprint(name, " and ", verb), func(t *testing.T) {
-				c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+				c := newCluster(t, 3)
 				target := c.setTarget()
 				retired, live, rekey := names[0], names[1], moving([]string{"notes"}, []string{"facts"})
 				if verb == wire.RollBackMigration {
@@ -203,7 +203,7 @@ func TestAnImportsDeadlineWaitsForEvidence(t *testing.T) {
 	}
 	for name, ttl := range map[string]time.Duration{"a line that shortens": time.Minute, "a line that has expired": time.Second} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+			c := newCluster(t, 3)
 			target := c.setTarget()
 			c.do(put("k", time.Hour))
 			c.wait(30 * time.Second)

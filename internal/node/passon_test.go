@@ -135,24 +135,3 @@ func TestQuestionsThatArePassedOnAreFewAndCrowdOutNoLease(t *testing.T) {
 		t.Errorf("%d questions still hold their places", held)
 	}
 }
-
-func TestAReleasedClientsLeaseIsPassedOnOnceTheLeaderIsUpgraded(t *testing.T) {
-	c := newCluster(t, memory.StrictVersion, memory.StrictVersion, memory.StrictVersion)
-	leader, follower := c.controlRoles()
-	follower.binary = memory.StoreVersion
-	follower.restart()
-	c.wait(5 * time.Second)
-	grant := grantOf(1)
-	grant.Cluster, grant.Lease.Versions.Store = c.id, memory.StrictVersion
-	if reply := ask[wire.Reply](follower, wire.ControlFrame, grant); !failsWith(reply, wire.NotLeader) || reply.Leader != leader.id {
-		t.Errorf("beside a released leader it gets %+v", reply)
-	}
-	for _, m := range c.members {
-		m.binary = memory.StoreVersion
-		m.restart()
-	}
-	_, follower = c.controlRoles()
-	if reply := ask[wire.Reply](follower, wire.ControlFrame, grant); reply.Lease == nil {
-		t.Errorf("after the upgrade it gets %+v", reply.Err)
-	}
-}

@@ -158,6 +158,9 @@ func (n *Node) receive(mail *wire.Mail, now time.Duration) {
 		}
 		return
 	}
+	if n.stop(n.checkPeersBinary(mail)); n.err != nil {
+		return
+	}
 	n.peer(mail.From).mailAt, n.peer(mail.From).binary = now, mail.StoreVersion
 	n.followNews(mail)
 	current := true

@@ -43,7 +43,7 @@ func (c *cluster) awaitSameState() {
 
 // etcd-io/etcd#11689: a newer replica refused an entry that an older leader had logged.
 func TestNewerReplicaAppliesAnOlderLeadersErase(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1)
 	c.members[1].kill()
 	c.members[1].binary = 2
 	c.members[1].start()
@@ -60,7 +60,7 @@ func TestNewerReplicaAppliesAnOlderLeadersErase(t *testing.T) {
 
 // etcd-io/etcd#20793: an old binary's snapshot was bad, which showed an upgrade later.
 func TestSnapshotFromAnOlderBinarySurvivesTheUpgrade(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1)
 	newer := c.awaitLead()
 	c.do(put("erased", time.Hour))
 	c.do(put("kept", time.Hour))
@@ -90,7 +90,7 @@ func TestSnapshotFromAnOlderBinarySurvivesTheUpgrade(t *testing.T) {
 // etcd-io/etcd#20967: an upgrade trusted a stale member list, and removed members returned.
 // Here the stale lists are the flags, and a disk from before the loss.
 func TestLostNodeStaysLostThroughAnUpgrade(t *testing.T) {
-	c := newCluster(t, 1, 1, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1, 1, 1)
 	lost, rewound := c.members[4], c.members[3]
 	before := rewound.disk.Copy()
 	lost.kill()
@@ -120,7 +120,7 @@ func TestLostNodeStaysLostThroughAnUpgrade(t *testing.T) {
 
 // etcd-io/etcd#9888: each election restarted lifetimes.
 func TestElectionsRenewNoLifetime(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	deadline := c.do(put("k", 20*time.Second)).ExpiresAt.Sub(dawn)
 	for c.now < deadline-5*time.Second {
 		c.expect("k", 1)
@@ -136,7 +136,7 @@ func TestElectionsRenewNoLifetime(t *testing.T) {
 // weaviate/weaviate#6068: a node missed a delete, returned, and served the object.
 func TestNodeThatMissedAnEraseNeverServesTheRecord(t *testing.T) {
 	for _, bySnapshot := range []bool{false, true} {
-		c := newCluster(t, 1, 1, 1)
+		c := newCluster(t, 3)
 		away := c.awaitLead()
 		c.do(put("k", time.Hour))
 		c.expect("k", 1)
@@ -164,7 +164,7 @@ func TestNodeThatMissedAnEraseNeverServesTheRecord(t *testing.T) {
 
 // scylladb/scylladb#24415: a replay reported success though its batches had failed.
 func TestFailedReplayStopsTheNodeAndRevivesNothing(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	away := c.awaitLead()
 	away.kill()
 	c.do(put("k", time.Hour))
@@ -194,7 +194,7 @@ func (c *cluster) drain(m *member) {
 // scylladb/scylladb#14823: a range left a node and came back, and the old log revived a key.
 // scylladb/scylladb#21090: in a move, a tombstone was dropped before its row arrived.
 func TestShardThatLeavesANodeAndReturnsRevivesNothing(t *testing.T) {
-	c := newCluster(t, 1, 1, 1, 1)
+	c := newCluster(t, 4)
 	home := c.awaitLead()
 	c.do(put("erased", time.Hour))
 	c.do(put("kept", time.Hour))

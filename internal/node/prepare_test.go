@@ -97,7 +97,7 @@ func largePut(key string, ttl time.Duration) wire.Op {
 }
 
 func TestNoEntryReadsAnOwnerFromDiskOnTheLoop(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	c.do(put("erased", time.Hour))
 	c.do(largePut("touched", time.Hour))
 	c.owner = "bob"
@@ -122,7 +122,7 @@ func TestNoEntryReadsAnOwnerFromDiskOnTheLoop(t *testing.T) {
 }
 
 func TestColdWritesOfOneShardReadAtOnce(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	w := restartWatched(c, 0)
 	answers := 0
 	w.hung = true
@@ -138,7 +138,7 @@ func TestColdWritesOfOneShardReadAtOnce(t *testing.T) {
 }
 
 func TestTheLoopOvertakesAReadThatHangs(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	c.do(put("key", time.Hour))
 	w := restartWatched(c, 0)
 	w.hung = true
@@ -153,7 +153,7 @@ func TestTheLoopOvertakesAReadThatHangs(t *testing.T) {
 }
 
 func TestWritesWaitOffTheLoopForWriteBack(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	w := restartWatched(c, 96<<10)
 	c.do(put("first", time.Hour))
 	c.do(put("second", time.Hour)) // which finds that the owner has nothing on disk
@@ -173,7 +173,7 @@ func TestWritesWaitOffTheLoopForWriteBack(t *testing.T) {
 }
 
 func TestAnEraseOfACachedOwnerWithoutDerivedRowsStaysOnTheLoop(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	w := restartWatched(c, 0)
 	c.do(put("first", time.Hour))
 	c.do(put("second", time.Hour))
@@ -186,7 +186,7 @@ func TestAnEraseOfACachedOwnerWithoutDerivedRowsStaysOnTheLoop(t *testing.T) {
 }
 
 func TestWritesWaitWhileTheStoreOfKeysIsBehind(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	w := restartWatched(c, 0)
 	answers := 0
 	w.behind = true

@@ -15,6 +15,8 @@ func (n *Node) obstacle(now time.Duration) string {
 		return n.clockFault(now)
 	case view == nil || view.Map.Version == 0:
 		return "it has no shard map yet"
+	case n.belowWindow():
+		return n.errBelowWindow().Message
 	}
 	for listed := range view.Map.Groups {
 		g := n.group(listed.ID)

@@ -26,7 +26,7 @@ func (m *member) guessReceipt(epoch uint64) wire.Op {
 }
 
 func TestAGuessedReceiptWaitsForEarlierReplies(t *testing.T) {
-	c := newCluster(t, 2)
+	c := newCluster(t, 1)
 	c.do(put("k", time.Hour))
 	c.wait(2 * wire.MaxValidity)
 	leader, lapsesAt := c.leader(), c.now+wire.MaxValidity
@@ -43,7 +43,7 @@ func TestAGuessedReceiptWaitsForEarlierReplies(t *testing.T) {
 }
 
 func TestAGuessedReceiptWaitsForTheBackupTarget(t *testing.T) {
-	c, target := newCluster(t, 2), &failingTarget{Bucket: membucket.Bucket{}}
+	c, target := newCluster(t, 1), &failingTarget{Bucket: membucket.Bucket{}}
 	c.bucket = target
 	c.until("the target is set", func() bool {
 		set := &wire.BackupCall{Target: wire.Target{Location: "/backups", EverySeconds: 3600, RetentionSeconds: 86400}}

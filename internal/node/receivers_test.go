@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -12,14 +13,14 @@ import (
 // startSlowCopy moves a replica to a node that takes no entry for some time after each
 // snapshot, in a cluster that purges every few seconds. It counts the snapshots.
 func startSlowCopy(t *testing.T, installTakes time.Duration) (c *cluster, newcomer *member, copies map[uint64]bool) {
-	c, copies = newCluster(t, 3, 3, 3), map[uint64]bool{}
+	c, copies = newCluster(t, 3), map[uint64]bool{}
 	c.purgeWithin = 8 * time.Second
 	for _, m := range c.members {
 		m.kill()
 		m.start()
 	}
 	leaver := c.members[c.awaitLead().id%3]
-	newcomer = c.joinAs(3)
+	newcomer = c.joinAs(memory.StoreVersion)
 	var busyUntil time.Duration
 	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
 		if letter.Group == c.target && to == newcomer.id && letter.Topic == wire.ChunkTopic {

@@ -14,7 +14,7 @@ import (
 func renewing(key string) wire.Op { return wire.Op{Kind: wire.Get, Key: key, Renew: true} }
 
 func TestARenewalWithANotAfterOutOfRangeIsRefused(t *testing.T) {
-	c, anyone := newCluster(t, 3), new(wire.Credential)
+	c, anyone := newCluster(t, 1), new(wire.Credential)
 	c.do(put("a", time.Hour))
 	repeat, read := c.keyed(1, c.owner, renewing("a"), put("b", time.Hour)), c.keyed(2, c.owner, renewing("a"))
 	if resp := c.sendWith(anyone, repeat); resp.Err != nil {
@@ -30,7 +30,7 @@ func TestARenewalWithANotAfterOutOfRangeIsRefused(t *testing.T) {
 }
 
 func TestALateRepeatThatRenewsGetsItsFirstResult(t *testing.T) {
-	c, anyone := newCluster(t, 3), new(wire.Credential)
+	c, anyone := newCluster(t, 1), new(wire.Credential)
 	c.do(put("a", time.Hour))
 	batch := c.keyed(1, c.owner, renewing("a"), put("b", time.Hour))
 	batch.NotAfter = dawn.Add(c.now + 3*time.Second)
@@ -66,18 +66,18 @@ func (c *cluster) sendTwice(ops ...wire.Op) {
 }
 
 func TestASpareCopyOfABatchRenewsNothing(t *testing.T) {
-	newCluster(t, memory.MendedVersion).sendTwice(renewing("a"), put("b", time.Hour))
+	newCluster(t, 1).sendTwice(renewing("a"), put("b", time.Hour))
 }
 
 func TestASpareCopyOfAReadRenewsNothing(t *testing.T) {
 	if openbug.Reproduces(t, "renewed the record again") {
 		return
 	}
-	newCluster(t, memory.MendedVersion).sendTwice(renewing("a"))
+	newCluster(t, 1).sendTwice(renewing("a"))
 }
 
 func TestASpareCopyOfABatchRenewsNothingThatHasMovedIntoItsPage(t *testing.T) {
-	c, anyone := newCluster(t, memory.MendedVersion), new(wire.Credential)
+	c, anyone := newCluster(t, 1), new(wire.Credential)
 	old := c.do(in("turns", put("old", time.Hour)))
 	c.do(in("turns", put("new", time.Hour)))
 	batch := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: 1, Renew: true}), put("log", time.Hour))
@@ -95,7 +95,7 @@ func TestASpareCopyOfABatchRenewsNothingThoughItsPageWasEmpty(t *testing.T) {
 	if openbug.Reproduces(t, "has renewed a record that no answer showed") {
 		return
 	}
-	c, anyone := newCluster(t, memory.MendedVersion), new(wire.Credential)
+	c, anyone := newCluster(t, 1), new(wire.Credential)
 	old := c.do(in("turns", put("old", time.Hour)))
 	batch := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: 1, Offset: 1, Renew: true}), put("log", time.Hour))
 	c.sendWith(anyone, batch)
@@ -108,7 +108,7 @@ func TestASpareCopyOfABatchRenewsNothingThoughItsPageWasEmpty(t *testing.T) {
 
 func TestARepeatEndsTheRenewalThatItsFirstAttemptBegan(t *testing.T) {
 	const records = 300 // which take two entries
-	c := newCluster(t, memory.MendedVersion)
+	c := newCluster(t, 1)
 	for i := range records {
 		c.do(in("turns", put(fmt.Sprint(i), time.Hour)))
 	}

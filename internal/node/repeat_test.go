@@ -28,7 +28,7 @@ func TestARepeatPutsNothingBackIntoTheLog(t *testing.T) {
 	for name, between := range map[string]time.Duration{"at once": 0, "later": time.Second, "once its id is forgotten": 25 * time.Minute} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := newCluster(t, memory.StoreVersion)
+			c := newCluster(t, 1)
 			c.keepLogs()
 			m := c.awaitLead()
 			c.do(put("other", time.Hour))
@@ -59,9 +59,9 @@ func TestARepeatPutsNothingBackIntoTheLog(t *testing.T) {
 }
 
 func TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor(t *testing.T) {
-	for floor := memory.DerivedVersion; floor <= memory.StoreVersion; floor++ {
+	for floor := memory.StoreVersion.OldestFloor(); floor <= memory.StoreVersion; floor++ {
 		for _, reads := range [][]wire.Op{nil, {get("other"), eraseKey("other")}} {
-			c := newCluster(t, floor, floor, floor)
+			c := newClusterAt(t, floor, floor, floor)
 			for _, m := range c.members {
 				m.kill()
 				m.binary = memory.StoreVersion
@@ -91,7 +91,7 @@ func TestABatchThatWasTooMuchWorkStaysRefusedAtEveryFloor(t *testing.T) {
 }
 
 func TestTwoCopiesOfABatchThatIsTooMuchWorkAtFirstGetOneAnswer(t *testing.T) {
-	c := newCluster(t, memory.StrictVersion)
+	c := newCluster(t, 1)
 	c.do(putOfSize("big", 1000<<10))
 	c.expect("big", 1) // or the put would wait for a look at the disk
 	c.syncTakes = 100 * time.Millisecond

@@ -75,6 +75,8 @@ func (n *Node) route(from sender, req *request) {
 		req.refuse(errLeaseLapsed)
 	case s == nil:
 		req.refuse(errNoReplica)
+	case !s.fenced(n.oldestFloor()):
+		s.onLoop(req, func(now time.Duration) { s.takeBelowWindow(req, now) })
 	case req.Present == 0:
 		req.refuse(n.clock.Refusal())
 	case doubt > 0 && (req.Writes() || req.Renews()):

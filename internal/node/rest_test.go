@@ -9,7 +9,7 @@ import (
 )
 
 func TestAnIdleLeaderBeatsSeldomAndKeepsItsLease(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	for _, m := range c.members {
 		m.kill()
 		m.digestEvery = time.Hour

@@ -11,11 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// newCurrentCluster has nodes of the newest store version.
-func newCurrentCluster(t *testing.T, nodes int, configure func(*node.Config)) *cluster {
-	return newClusterWith(t, configure, slices.Repeat([]memory.Version{memory.StoreVersion}, nodes)...)
-}
-
 // remove takes a node out of the cluster, and switches it off.
 func (m *member) remove() {
 	m.Helper()

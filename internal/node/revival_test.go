@@ -11,12 +11,8 @@ import (
 
 // withADerivedRecord returns a cluster of this binary at a store floor, in which "fact" was derived from "turn".
 func withADerivedRecord(t *testing.T, floor memory.Version) *cluster {
-	c := newCluster(t, floor, floor, floor)
-	for _, m := range c.members {
-		m.kill()
-		m.binary = memory.StoreVersion
-		m.start()
-	}
+	c := newClusterAt(t, floor, floor, floor)
+	c.upgrade()
 	fact := put("fact", time.Hour)
 	fact.Sources = []memory.Source{{Key: "turn"}}
 	c.do(put("turn", time.Hour))
@@ -34,7 +30,7 @@ func staleCopy() wire.Op {
 }
 
 func TestARetryIsTriedAgainstTheErasesAheadOfIt(t *testing.T) {
-	for _, floor := range []memory.Version{2, 3} {
+	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c := withADerivedRecord(t, floor)
 		change := put("fact", time.Hour)
 		change.MayBeResent, change.Sources = true, []memory.Source{{Key: "fact"}} // which keeps its sources
@@ -50,7 +46,7 @@ func TestARetryIsTriedAgainstTheErasesAheadOfIt(t *testing.T) {
 
 func TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord(t *testing.T) {
 	for _, eraseHasApplied := range []bool{false, true} {
-		c := withADerivedRecord(t, 3)
+		c := withADerivedRecord(t, memory.StoreVersion)
 		leader := c.awaitLead()
 		if erased := leader.begin(c.request(eraseTurn)); eraseHasApplied {
 			_ = erased()
@@ -64,7 +60,7 @@ func TestAStaleCopyIsRefusedBehindTheWritesThatReplaceItsRecord(t *testing.T) {
 
 // Without that source, the trial would end before it came to the copy.
 func TestAStaleCopyIsRefusedBehindAWriteThatItsBatchNeeds(t *testing.T) {
-	c := withADerivedRecord(t, 3)
+	c := withADerivedRecord(t, memory.StoreVersion)
 	c.do(eraseTurn)
 	c.do(put("fact", time.Hour))
 	summary := put("summary", time.Hour)
@@ -78,7 +74,7 @@ func TestAStaleCopyIsRefusedBehindAWriteThatItsBatchNeeds(t *testing.T) {
 
 // The trial ends at the lock, which the policy then frees.
 func TestAStaleCopyIsRefusedBehindAPolicyThatItsBatchNeeds(t *testing.T) {
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c, lock := withADerivedRecord(t, floor), inFacts(put("lock", time.Hour))
 		c.do(lock)
 		c.do(eraseTurn)
@@ -105,7 +101,7 @@ func TestAStaleCopyIsRefusedBehindAPolicyThatItsBatchNeeds(t *testing.T) {
 
 // The source has expired when the batch is tried, and is alive again when it applies.
 func TestAStaleCopyIsRefusedBehindARenewalThatItsBatchNeeds(t *testing.T) {
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c := withADerivedRecord(t, floor)
 		c.do(eraseTurn)
 		c.do(put("fact", time.Hour))
@@ -131,7 +127,7 @@ func TestAStaleCopyIsRefusedBehindARenewalThatItsBatchNeeds(t *testing.T) {
 
 // The lock is alive by the clocks, which have stepped back, but not by the time of the entry ahead.
 func TestAStaleCopyIsRefusedBehindAWriteOfALaterTime(t *testing.T) {
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c, lock := withADerivedRecord(t, floor), put("lock", 3*time.Second)
 		c.do(eraseTurn)
 		c.do(put("fact", time.Hour))
@@ -167,7 +163,7 @@ func (c *cluster) stepClocks(by time.Duration) {
 
 // The first put's condition allows for the batch's own erase, so it saves the record anew.
 func TestAStaleCopyIsRefusedBehindAPutOfItsBatchThatExpectsTheErase(t *testing.T) {
-	for floor, want := range map[memory.Version]memory.Code{memory.StrictVersion: memory.Conflict, memory.MendedVersion: memory.StaleEpoch} {
+	for floor, want := range map[memory.Version]memory.Code{memory.MendedVersion: memory.StaleEpoch, memory.StoreVersion: memory.StaleEpoch} {
 		c, anew := withADerivedRecord(t, floor), put("fact", time.Hour)
 		anew.IfSourcesEpoch = new(uint64(1))
 		leader := c.awaitLead()
@@ -182,7 +178,7 @@ func TestAStaleCopyIsRefusedBehindAPutOfItsBatchThatExpectsTheErase(t *testing.T
 
 // A line that fails its condition is skipped, and the batch goes on.
 func TestAStaleCopyIsRefusedBehindAStaleLine(t *testing.T) {
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c, line := withADerivedRecord(t, floor), staleCopy()
 		c.do(eraseTurn)
 		c.do(put("fact", time.Hour))

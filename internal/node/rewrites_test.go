@@ -383,7 +383,7 @@ func TestSmallRenewalsTrickleWhileGarbageCannotBeFreed(t *testing.T) {
 
 // Each draft holds a copy of its values.
 func TestTouchesAreNotReadAhead(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newCluster(t, 1)
 	for i := range 8 {
 		c.do(largePut(fmt.Sprint(i), time.Hour))
 	}

@@ -62,7 +62,7 @@ func (c *cluster) missSplitAndErase() *member {
 }
 
 func TestSplitWhileAVoterIsDownMovesNoRows(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.keepLogs()
 	away := c.awaitLead()
 	c.do(put("k", time.Hour))
@@ -81,7 +81,7 @@ func TestSplitWhileAVoterIsDownMovesNoRows(t *testing.T) {
 
 // The child may have its fence before the parent has.
 func TestParentLeavesTheFloorOfAnOwnerThatItGaveAwayToTheChild(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	c.do(put("k", time.Hour))
 	c.split()
 	for _, m := range c.members {
@@ -104,7 +104,7 @@ func TestParentLeavesTheFloorOfAnOwnerThatItGaveAwayToTheChild(t *testing.T) {
 }
 
 func TestChildServesWhileTheControlGroupIsDown(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	leader := c.awaitLead()
 	c.do(put("k", time.Hour))
 	split := false
@@ -134,7 +134,7 @@ func TestChildServesWhileTheControlGroupIsDown(t *testing.T) {
 // cockroachdb/cockroach#7875: an empty replica of a child could be caught up from a log without its rows.
 func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
 	for _, disk := range []string{"its own", "empty"} {
-		c := newCluster(t, 1, 1, 1)
+		c := newCluster(t, 3)
 		away := c.missSplitAndErase()
 		if disk == "empty" {
 			away.disk = memkv.New()
@@ -152,7 +152,7 @@ func TestNodeThatMissedASplitHoldsNoOldRow(t *testing.T) {
 }
 
 func TestEmptyParentDoesNotReplayOverItsChild(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.keepLogs()
 	away := c.missSplitAndErase()
 
@@ -173,7 +173,7 @@ func TestEmptyParentDoesNotReplayOverItsChild(t *testing.T) {
 }
 
 func TestParentWhoseOtherReplicasAreEmptyGoesOn(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.keepLogs()
 	first, second := c.awaitLead(), c.members[1]
 	c.do(put("k", time.Hour))
@@ -195,13 +195,13 @@ func TestParentWhoseOtherReplicasAreEmptyGoesOn(t *testing.T) {
 
 // cockroachdb/cockroach#16749: applying a split overwrote what the child's replica had voted.
 func TestOldDiskThatReplaysASplitForgetsNoWrite(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.keepLogs()
 	c.rewindPastSplit(func() {})
 }
 
 func TestOldDiskThatSkipsASplitForgetsNoWrite(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.rewindPastSplit(c.outrunParent)
 }
 
@@ -232,7 +232,7 @@ func (c *cluster) rewindPastSplit(meanwhile func()) {
 }
 
 func TestReplicaThatCommittedASplitDoesNotSkipIt(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	leader, witness, away := c.awaitLead(), c.members[1], c.members[2]
 	away.kill()
 	c.do(put("k", time.Hour))
@@ -268,7 +268,7 @@ func TestReplicaThatCommittedASplitDoesNotSkipIt(t *testing.T) {
 }
 
 func TestChildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.awaitLead()
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)

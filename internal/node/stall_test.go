@@ -12,7 +12,7 @@ import (
 )
 
 func TestANodeWhoseDiskHangsGivesWayAndIsReplaced(t *testing.T) {
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c := newCluster(t, 3)
 	hung := c.awaitLead()
 	c.do(put("k", time.Hour))
 	c.until("node 1 leads the control group", func() bool { return c.controlLeader() == hung })
@@ -41,7 +41,7 @@ func TestANodeWhoseDiskHangsGivesWayAndIsReplaced(t *testing.T) {
 }
 
 func TestReadsGoOnWhileTwoOfThreeDisksHang(t *testing.T) {
-	c := newCluster(t, memory.StoreVersion, memory.StoreVersion, memory.StoreVersion)
+	c := newCluster(t, 3)
 	c.wait(5 * time.Second)
 	leader := c.awaitLead()
 	c.do(put("k", time.Hour))

@@ -10,7 +10,7 @@ import (
 
 // Writes that no sync has covered do not change the count, and a restart makes them durable.
 func TestCopyFromBeforeARestartIsNotCurrent(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.awaitLead()
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
@@ -69,7 +69,7 @@ func TestASoleVoterThatIsBehindAVoidedWitnessDoesNotOpen(t *testing.T) {
 }
 
 func TestAVoidedWitnessVouchesForNothing(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
 	m := c.members[2]

@@ -109,7 +109,7 @@ func TestQuestionsToTheControlGroupHoldUpNoPut(t *testing.T) {
 
 // There every replica runs a batch's reads on its loop, those of the older binary too.
 func TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	for i := range 10 {
 		c.do(megabytePut(i))
 	}
@@ -117,7 +117,7 @@ func TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter(t *testing.T) {
 }
 
 func TestBelowTheFloorAFilterIsTriedOnThePutsThatWaitAheadOfIt(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	leader := c.awaitLead()
 	c.syncTakes = 50 * time.Millisecond
 	for i := range 3 {
@@ -141,7 +141,7 @@ func (c *cluster) filterBatch(id byte, conditions int) *wire.Request {
 }
 
 func TestBelowTheFloorATrialExaminesFewMegabytes(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	c.do(megabytePut(0))
 	if err := c.sendWith(new(wire.Credential), c.filterBatch(1, 17)).Err; err == nil || err.Code != memory.TooLarge {
 		t.Errorf("17 conditions over a megabyte got %v", err)
@@ -153,7 +153,7 @@ func TestBelowTheFloorATrialExaminesFewMegabytes(t *testing.T) {
 }
 
 func TestBelowTheFloorAKeyRestsAfterACostlyTrial(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newClusterAt(t, 2, 2, 2)
 	c.do(megabytePut(0))
 	other, tenant := c.confine(c.owner)
 	expect := func(key *wire.Credential, req *wire.Request, want memory.Code) {

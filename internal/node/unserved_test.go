@@ -32,7 +32,7 @@ func (m *member) listed(group wire.GroupID) *wire.Shard {
 }
 
 func TestChildThatWasMissedNeedsOnlyAMajorityAfterAKill(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	dead, away := c.missSplit()
 	c.outrunParent()
 	dead.kill()
@@ -53,7 +53,7 @@ func TestChildThatWasMissedNeedsOnlyAMajorityAfterAKill(t *testing.T) {
 }
 
 func TestChildThatWasMissedNeedsOnlyAMajorityAfterItsParentHasMoved(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	leader, dead, away := c.awaitLead(), c.members[1], c.members[2]
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
@@ -71,7 +71,7 @@ func TestChildThatWasMissedNeedsOnlyAMajorityAfterItsParentHasMoved(t *testing.T
 }
 
 func TestChildThatWasMissedBeforeTheFoundingNeedsOnlyAMajority(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	dead, away := c.members[1], c.members[2]
 	if state := away.shard(); state.Rejoining || state.Applied > 1 {
 		t.Fatalf("it should have rejoined, and not yet applied the founding: %+v", state)
@@ -98,7 +98,7 @@ func (c *cluster) splitTwice(leader *member) {
 }
 
 func TestGrandchildThatWasMissedNeedsOnlyAMajorityAfterTheChildHasMoved(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.keepLogs()
 	leader, dead, away := c.awaitLead(), c.members[1], c.members[2]
 	c.do(put("k", time.Hour))
@@ -121,7 +121,7 @@ func TestGrandchildThatWasMissedNeedsOnlyAMajorityAfterTheChildHasMoved(t *testi
 }
 
 func TestGrandchildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	leader, dead, away := c.awaitLead(), c.members[1], c.members[2]
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
@@ -141,7 +141,7 @@ func TestGrandchildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
 
 // The copy knows the child's places as unserved, which they no longer are.
 func TestOldDiskThatHadMissedAChildForgetsNoWrite(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	behind, rewound := c.missSplit()
 	leader := c.awaitLead()
 	c.outrunParent()
@@ -171,7 +171,7 @@ func TestOldDiskThatHadMissedAChildForgetsNoWrite(t *testing.T) {
 
 // The former directory knows all places as unserved, and the other has served a child in them.
 func TestFormerDirectoryDoesNotVouchForAChildThatItMissed(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.awaitLead()
 	m := c.members[2]
 	m.kill()

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/raft/raftlog"
 	"github.com/lanternway/lethe/internal/wire"
@@ -35,7 +36,7 @@ func claims(letter wire.Letter, group wire.GroupID) bool {
 }
 
 func TestCandidateThatCrashesLeadsNoTermTwice(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.digestEvery = time.Hour
 	c.keepLogs()
 	one, two := c.awaitLead(), c.members[1]
@@ -83,7 +84,7 @@ func TestCandidateThatCrashesLeadsNoTermTwice(t *testing.T) {
 
 // A candidate's sync and its voters' follow each other, and it must not give up meanwhile.
 func TestSlowDisksElectALeader(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	leader := c.awaitLead()
 	c.syncTakes = 3 * time.Second
 	leader.kill()
@@ -91,7 +92,7 @@ func TestSlowDisksElectALeader(t *testing.T) {
 }
 
 func TestChildThatIsBornAgainKeepsItsPromise(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.keepLogs()
 	one, two, three := c.awaitLead(), c.members[1], c.members[2]
 	three.stalls = func() bool {
@@ -134,14 +135,14 @@ type killedAtStart struct{ *member }
 func (killedAtStart) Store(uint64) {}
 
 func TestNodeKilledAsItStartsNeedsOnlyAMajority(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	c.wait(2 * time.Second)
 	c.members[2].kill()
 	m := c.members[1]
 	for range 2 {
 		m.kill()
-		if _, err := node.Open(node.Config{ID: m.id, Founders: c.founders, StoreVersion: 1}, m, m.disk, killedAtStart{m}); err != nil {
+		if _, err := node.Open(node.Config{ID: m.id, Founders: c.founders, StoreVersion: m.binary}, m, m.disk, killedAtStart{m}); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -158,7 +159,7 @@ func TestNodeKilledAsItStartsNeedsOnlyAMajority(t *testing.T) {
 }
 
 func TestNewcomerThatCrashesAsItCatchesUpStopsNoShard(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.digestEvery = time.Hour
 	c.keepLogs()
 	leader := c.awaitLead()
@@ -168,7 +169,7 @@ func TestNewcomerThatCrashesAsItCatchesUpStopsNoShard(t *testing.T) {
 	// A put is on its way while the newcomer rejoins, so its snapshot is one entry short
 	// of the best log. Its disk stalls once it has synced that snapshot.
 	var answered, hasSnapshot bool
-	newcomer := c.joinAs(1)
+	newcomer := c.joinAs(memory.StoreVersion)
 	newcomer.stalls = func() bool { return hasSnapshot }
 	unanswered := func(_, _ wire.NodeID, letter wire.Letter) bool {
 		return letter.Group == c.target && letter.Topic == wire.AnswerTopic && !answered

@@ -29,9 +29,9 @@ func (n *Node) checkBinary(view *wire.View) error {
 }
 
 // heeds reports whether a letter counts. A node below the floor has no vote and no
-// say. It may only check in, and the answer stops it.
+// say, and nor has one below the window. It may only check in, and the answer stops it.
 func (n *Node) heeds(mail *wire.Mail, letter wire.Letter) bool {
-	return mail.StoreVersion >= n.storeFence() || letter.Topic == wire.CheckInTopic
+	return mail.StoreVersion >= max(n.storeFence(), n.oldestFloor()) || letter.Topic == wire.CheckInTopic
 }
 
 // fenced reports, off the loop, whether the shard has switched a store version on.

@@ -11,7 +11,7 @@ import (
 )
 
 func TestRequestOfALaterStoreVersionNeedsTheFloor(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, memory.MendedVersion, memory.MendedVersion, memory.MendedVersion)
 	leader := c.awaitLead()
 	for _, m := range c.members {
 		var resp wire.Response
@@ -30,7 +30,7 @@ func TestRequestOfALaterStoreVersionNeedsTheFloor(t *testing.T) {
 }
 
 func TestNodeBelowTheFloorHasNoVote(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newClusterAt(t, 1, 1, 1)
 	old := c.members[2]
 	for _, m := range c.members[:2] {
 		m.kill()

@@ -11,7 +11,7 @@ import (
 
 // A batch whose reply comes after its validity is repeated, and then misses what it erased.
 func TestReaderCannotOutlastABatchThatTakes(t *testing.T) {
-	c := newCluster(t, 1, 1, 1)
+	c := newCluster(t, 3)
 	c.do(put("k", time.Hour))
 	leader := c.awaitLead()
 	c.wait(2 * wire.MaxValidity)
@@ -48,7 +48,7 @@ func TestReaderCannotOutlastABatchThatTakes(t *testing.T) {
 }
 
 func TestABatchWithAPutDelaysTheNextEraseNoMoreThanARead(t *testing.T) {
-	c := newCluster(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	c.do(put("old", time.Hour))
 	leader := c.awaitLead()
 	c.wait(2 * wire.MaxValidity)

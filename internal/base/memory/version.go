@@ -15,6 +15,9 @@ const (
 	PlainVersion   Version = 5 // plain rules for imports, names and runs, which the leader decides and logs
 )
 
+// OldestFloor is the lowest store floor at which a binary of this store version serves.
+func (v Version) OldestFloor() Version { return v - 1 }
+
 // A Fleet is a set of processes that share a floor.
 type Fleet string
 

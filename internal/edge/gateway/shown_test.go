@@ -1,13 +1,10 @@
 package gateway
 
 import (
-	"archive/zip"
 	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -74,21 +71,6 @@ func headOf(t *testing.T, dial func() line, path, body string) (response *http.R
 func TestASlowClientGetsAPageOfNamesUnlessOneHasGone(t *testing.T) {
 	t.Parallel()
 	checkSlowPageOfNames(t, serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()}))
-}
-
-// There namespaces have no cursor.
-func TestASlowClientGetsAPageOfNamesAtFloor2(t *testing.T) {
-	t.Parallel()
-	stored, err := zip.OpenReader("../../io/server/testdata/store-2.zip")
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stored.Close()
-	dir := t.TempDir()
-	if err := os.CopyFS(filepath.Join(dir, "node-1"), stored); err != nil {
-		t.Fatal(err)
-	}
-	checkSlowPageOfNames(t, serve(t, Options{Nodes: devtest.Start(t, dev.Config{Dir: dir, Nodes: 1, Shards: 1}).Addresses(), Version: 2, Sidecar: true}))
 }
 
 func checkSlowPageOfNames(t *testing.T, c *caller) {

@@ -3,7 +3,6 @@ package server_test
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"regexp"
 	"strings"
@@ -16,7 +15,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
@@ -33,7 +31,7 @@ func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
 	selection := api.Selection{Owner: diarist, Namespace: hour.Namespace, RefreshTTL: true}
 	single := get
 	single.Owner = diarist
-	renewAll := func(keepsRevision bool) {
+	renewAll := func() {
 		for path, body := range map[string]any{
 			api.PathGet:    &single,
 			api.PathList:   &api.List{Selection: selection},
@@ -50,7 +48,7 @@ func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
 				}
 				after, err := d.List(ctx, chat)
 				d.ok(after, err)
-				if was, is := before.Memories[0], after.Memories[0]; !is.ExpiresAt.After(was.ExpiresAt) || keepsRevision != (is.Revision == was.Revision) {
+				if was, is := before.Memories[0], after.Memories[0]; !is.ExpiresAt.After(was.ExpiresAt) || is.Revision != was.Revision {
 					t.Errorf("%s took %+v to %+v", path, was, is)
 				}
 				if len(after.Memories) != 2 || !after.Memories[1].ExpiresAt.Equal(far.Lifetime.ExpiresAt) {
@@ -61,15 +59,12 @@ func TestAGatewayRenewsThroughAnUpgrade(t *testing.T) {
 		}
 	}
 
-	if _, err := d.List(ctx, client.ListRequest{Owner: diarist, RefreshTTL: true}); !errors.Is(err, client.ErrNeedsFloor) {
-		t.Fatalf("below its floor, a renewal got %v", err)
-	}
-	renewAll(false)
-	d.raise(memory.StoreFleet, memory.StrictVersion)
-	renewAll(true)
+	renewAll()
+	d.raise(memory.StoreFleet, memory.StoreVersion)
+	renewAll()
 }
 
-func TestARenewalBelowFloor3KeepsTheRecordsOwnLifetime(t *testing.T) {
+func TestARenewalKeepsTheRecordsOwnLifetime(t *testing.T) {
 	t.Parallel()
 	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{Gateways: 1}), t.Context()
 	gateway, err := remote.New(remote.Options{Endpoint: d.cluster.Endpoint(), Version: 2})
@@ -92,7 +87,7 @@ func TestARenewalBelowFloor3KeepsTheRecordsOwnLifetime(t *testing.T) {
 	before := list()
 	d.ok(remote.Call[any](ctx, gateway, api.PathList, &api.List{Selection: api.Selection{Owner: diarist, Namespace: kept.Namespace, RefreshTTL: true}}))
 	for key, m := range list() {
-		if !m.ExpiresAt.After(before[key].ExpiresAt) || m.ExpiresAt.Sub(m.UpdatedAt) != time.Hour {
+		if !m.ExpiresAt.After(before[key].ExpiresAt) || time.Until(m.ExpiresAt) > time.Hour+time.Second {
 			t.Errorf("under the policy, a renewal took %+v to %+v", before[key], m)
 		}
 	}
@@ -105,13 +100,12 @@ func TestARenewalBelowFloor3KeepsTheRecordsOwnLifetime(t *testing.T) {
 		return err
 	})
 	after := list()
-	if m := after["day"]; !after["kept"].UntilErased || !after["far"].ExpiresAt.Equal(far.Lifetime.ExpiresAt) || m.ExpiresAt.Sub(m.UpdatedAt) != day.Lifetime.TTL {
+	if m := after["day"]; !after["kept"].UntilErased || !after["far"].ExpiresAt.Equal(far.Lifetime.ExpiresAt) || time.Until(m.ExpiresAt).Round(time.Hour) != day.Lifetime.TTL {
 		t.Errorf("without the policy, the records are %+v", after)
 	}
 }
 
-// Each is sent again in the terms of version 2, which depend on the records and on the floor.
-func TestAWriteInOlderTermsIsKnownByItsRepeats(t *testing.T) {
+func TestAWriteIsKnownByItsRepeatsAfterARaise(t *testing.T) {
 	t.Parallel()
 	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{Gateways: 1}), t.Context()
 	gateway, err := remote.New(remote.Options{Endpoint: d.cluster.Endpoint(), Version: 2})
@@ -140,40 +134,8 @@ func TestAWriteInOlderTermsIsKnownByItsRepeats(t *testing.T) {
 	}
 	sendAll()
 	sendAll()
-	d.raise(memory.StoreFleet, memory.StrictVersion)
+	d.raise(memory.StoreFleet, memory.StoreVersion)
 	sendAll()
-}
-
-// sendsOneWriteBothWays sends it as this client does, and in the older terms alone, as that of version 3 did.
-func sendsOneWriteBothWays(t *testing.T, version3First bool) {
-	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{}), t.Context()
-	own, older := note("chat/new"), note("chat/new")
-	own.IfOwnerEpoch, older.IfEpoch = new(uint64(1000)), new(uint64(1000))
-	if version3First {
-		own, older = older, own
-	}
-	first, err := d.Put(ctx, own, client.IdempotencyKey("k"))
-	d.ok(first, err)
-	if repeat, err := d.Put(ctx, older, client.IdempotencyKey("k")); err != nil || repeat.Revision != first.Revision {
-		t.Errorf("the repeat got revision %d, %v", repeat.Revision, err)
-	}
-	older.Key = "other"
-	if _, err := d.Put(ctx, older, client.IdempotencyKey("k")); !errors.Is(err, client.ErrConflict) {
-		t.Errorf("another write under that key got %v", err)
-	}
-}
-
-func TestAWriteThatVersion3SentInOlderTermsIsKnown(t *testing.T) {
-	t.Parallel()
-	sendsOneWriteBothWays(t, true)
-}
-
-func TestAGatewayOfVersion3KnowsAWriteInOlderTerms(t *testing.T) {
-	t.Parallel()
-	if openbug.Reproduces(t, "the repeat got revision 0, conflict") {
-		return
-	}
-	sendsOneWriteBothWays(t, false)
 }
 
 func TestAnImportIsKnownByItsRepeatAfterARaise(t *testing.T) {

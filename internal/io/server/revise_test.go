@@ -9,7 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 )
 
-func TestRevisingPutsWorkBelowStoreFloor3(t *testing.T) {
+func TestRevisingPutsWorkOnADirectoryOfVersion2(t *testing.T) {
 	t.Parallel()
 	d, ctx := openArchive(t, memory.DerivedVersion, dev.Config{}), t.Context()
 	stale := func(put client.PutRequest) {
@@ -33,6 +33,7 @@ func TestRevisingPutsWorkBelowStoreFloor3(t *testing.T) {
 	stale(a)
 	based, misdirected := note("facts/based"), note("facts/misdirected")
 	based.BasedOn, misdirected.IfOwnerID = []client.Basis{{Namespace: []string{"chat"}, Key: "1", Epoch: start.Epoch}}, &client.OwnerID{1}
+	d.ok(d.EraseNamespace(ctx, diarist, []string{"chat"}))
 	stale(based)
 	if _, err := d.Put(ctx, misdirected); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("a put to another owner got %v", err)
@@ -43,7 +44,6 @@ func TestRevisingPutsWorkBelowStoreFloor3(t *testing.T) {
 	stale(summary)
 	d.holds()
 
-	// The leader refuses what the log of version 2 would accept.
 	d.ok(d.Put(ctx, note("{owner}/item")))
 	if _, err := d.EraseNamespace(ctx, diarist, []string{diarist}); !errors.Is(err, client.ErrInvalidRequest) {
 		t.Errorf("an erase that spells out the owner's label got %v", err)

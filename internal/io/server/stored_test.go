@@ -50,7 +50,14 @@ func openArchive(t *testing.T, version memory.Version, cfg dev.Config) diary {
 	if err := os.CopyFS(filepath.Join(cfg.Dir, "node-1"), archive); err != nil {
 		t.Fatal(err)
 	}
-	return open(t, cfg, 2)
+	d := open(t, cfg, 2)
+	devtest.Eventually(t, func() error {
+		if floor := d.storeFloor(); floor != max(version, memory.StoreVersion.OldestFloor()) {
+			return fmt.Errorf("the store floor is %d", floor)
+		}
+		return nil
+	})
+	return d
 }
 
 // A diary is one owner's records in a cluster of one node.
@@ -222,9 +229,6 @@ func writeDirectory(t *testing.T, binary string) {
 // readDirectory finds what writeDirectory left, and goes on from there.
 func (d diary) readDirectory(version memory.Version) {
 	ctx := d.Context()
-	if floor := d.storeFloor(); floor != version {
-		d.Fatalf("the store floor is %d", floor)
-	}
 	var facts []string
 	if version >= memory.DerivedVersion {
 		facts = []string{"facts/b", "facts/a"}
@@ -237,17 +241,13 @@ func (d diary) readDirectory(version memory.Version) {
 	if _, err := d.Get(ctx, client.GetRequest{Owner: diarist, Namespace: []string{"notes"}, Key: "kept"}); !errors.Is(err, client.ErrNameRetired) {
 		d.Fatalf("a retired name got %v", err)
 	}
-	if _, err := d.Put(ctx, note("facts/c", "turns/last")); version < memory.DerivedVersion != errors.Is(err, client.ErrNeedsFloor) {
-		d.Fatalf("a put with a source got %v", err)
-	}
+	d.ok(d.Put(ctx, note("facts/c", "turns/last")))
 
 	lasting := memories[len(memories)-3]
 	if renewed := lasting.ExpiresAt.Sub(lasting.UpdatedAt) > century; renewed != (version >= memory.StrictVersion) {
 		d.Fatalf("the renewal is not as it was left: %+v", lasting)
 	}
-	if _, err := d.Get(ctx, renewLasting); version < memory.StrictVersion != errors.Is(err, client.ErrNeedsFloor) {
-		d.Fatalf("a read that renews got %v", err)
-	}
+	d.ok(d.Get(ctx, renewLasting))
 
 	if version >= memory.StrictVersion {
 		d.readVersion3()

@@ -13,10 +13,10 @@ import (
 
 // These hold the audit of many erases, which files them by scope, to the proof of a few.
 
-// movedAndErased is moved at store version 3, after 30 erases of other names.
+// movedAndErased is moved at store version 3 or later, after 30 erases of other names.
 func movedAndErased(t *testing.T) (*bench, memory.Hash) {
 	b, place := moved(t)
-	b.fenceStore(memory.StrictVersion).eraseAbsent(30)
+	b.fenceStore(max(b.storeVersion, memory.StrictVersion)).eraseAbsent(30)
 	return b, place
 }
 

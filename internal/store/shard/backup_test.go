@@ -25,8 +25,12 @@ type kept struct {
 	target membucket.Bucket
 }
 
-func newKept(t *testing.T) *kept {
-	k := &kept{newBench(t), membucket.Bucket{}}
+func newKept(t *testing.T) *kept { return newBench(t).withTarget() }
+
+func newKeptAt(t *testing.T, floor memory.Version) *kept { return newBenchAt(t, floor).withTarget() }
+
+func (b *bench) withTarget() *kept {
+	k := &kept{b, membucket.Bucket{}}
 	k.useTarget(1, 0)
 	return k
 }
@@ -137,7 +141,7 @@ func (k *kept) putAll(paths ...string) {
 }
 
 func TestRestoreChecksARowUnderEveryNameItHasHad(t *testing.T) {
-	k := newKept(t)
+	k := newKeptAt(t, memory.DerivedVersion) // the last to let a name be used again
 	k.putAll("a/kept", "a/early", "a/both", "a/late", "a/retired", "a/undone", "a/touched", "b/other")
 	k.backUp()
 	k.ok("ana", on(wire.EraseKey, "a/early"))

@@ -39,7 +39,7 @@ func (b *bench) shows(req *wire.Request, want ...string) *wire.Response {
 
 func TestARepeatRefusesTheReadsThatItsWritesChanged(t *testing.T) {
 	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
-		b := newBench(t).fenceStore(fence)
+		b := newBenchAt(t, fence)
 		b.storeVersion = memory.StrictVersion
 		b.ok("ada", put("jobs/a", `1`, forever), put("notes/n", `2`, forever), put("facts/f", `3`, forever))
 
@@ -57,7 +57,7 @@ func TestARepeatRefusesTheReadsThatItsWritesChanged(t *testing.T) {
 }
 
 func TestARepeatRefusesTheReadOfWhatWentWithItsSource(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBench(t)
 	b.ok("ada", put("turns/1", `1`, forever), deriving("facts/f", source("turns/1")))
 	req := b.request("ada", on(wire.Get, "facts/f"), list("facts", 5), on(wire.EraseKey, "turns/1"))
 	b.shows(req, "{}", "{}", "wrote")
@@ -65,7 +65,7 @@ func TestARepeatRefusesTheReadOfWhatWentWithItsSource(t *testing.T) {
 }
 
 func TestARepeatAcrossARekey(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBench(t)
 	b.ok("ada", put("notes/n", `1`, forever))
 	retired := b.request("ada", on(wire.Get, "notes/n"), put("other", `2`, forever))
 	moved := b.request("ada", list("archive", 5), put("notes/m", `3`, forever))
@@ -81,7 +81,7 @@ func TestARepeatAcrossARekey(t *testing.T) {
 }
 
 func TestAnOlderClientIsNotSentAFailedRead(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	req := b.request("ada", on(wire.Get, "k"), put("k", `1`, forever))
 	b.shows(req, "", "wrote")
 	if resp := b.refused(memory.OutcomeUnknown, req); !resp.Settled || resp.Results != nil {
@@ -91,7 +91,7 @@ func TestAnOlderClientIsNotSentAFailedRead(t *testing.T) {
 
 // A replica on a released binary rehearses the same entry, without the fields that store version 4 adds to a record.
 func TestARehearsalCountsNoFieldOfVersion4(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.ok("ada", put("notes/n", `1`, ttl(time.Hour)), put("big", megabyte, forever))
 	b.ok("ada", put("notes/n", `2`, ttl(time.Hour)))
 	reads := append([]wire.Op{list("notes", 5), on(wire.Get, "filler")}, slices.Repeat([]wire.Op{on(wire.Get, "big")}, 23)...)
@@ -115,7 +115,7 @@ func TestARehearsalCountsNoFieldOfVersion4(t *testing.T) {
 }
 
 func TestAReadThatFailsBesideWritesFailsAlone(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBench(t)
 	b.ok("ada", put("big", megabyte, forever), put("notes/n", `1`, forever))
 	resp := b.send(b.request("ada", append(slices.Repeat([]wire.Op{on(wire.Get, "big")}, 30), put("k", `1`, forever))...))
 	if resp.Err != nil || resp.Results[0].Records.Len() != 1 || resp.Results[29].Err.Code != memory.TooLarge ||
@@ -145,7 +145,7 @@ func TestWhenABatchsReplyStillHolds(t *testing.T) {
 		"its caller's version is out": {func(b *bench) { b.orders.Fences.App = 2; b.obey() }, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t).fenceStore(memory.StrictVersion)
+			b := newBench(t)
 			b.ok("ada", put("jobs/a", `1`, forever), put("state/s", `2`, ttl(time.Minute)), put("notes/n", `3`, forever))
 			req := b.request("ada", on(wire.Get, "jobs/a"), on(wire.Get, "state/s"), list("notes", 5), on(wire.EraseKey, "jobs/a"), put("state/s", `4`, forever))
 			earlier := b.state
@@ -163,7 +163,7 @@ func TestWhenABatchsReplyStillHolds(t *testing.T) {
 func TestAKeyDoesNotApplyAgainUnderARenamedOwner(t *testing.T) {
 	rename := wire.Migration{Name: "tenants", Version: 1, From: wire.Pattern{Owner: new("old:{id}")}, To: wire.Pattern{Owner: new("new:{id}")}}
 	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
-		b := newBench(t).fenceStore(fence)
+		b := newBenchAt(t, fence)
 		b.ok("old:ada", put("kept", `1`, forever))
 		erase, former := b.request("new:ada", wire.Op{Kind: wire.EraseOwner}), b.state.Place("new:ada")
 		erase.Fingerprint = 1

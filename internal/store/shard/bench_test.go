@@ -20,7 +20,7 @@ const benchOwners, benchRecords = 1000, 100
 func onDisk(b *testing.B) (_ *bench, owners []string) {
 	store := must(disk.Open(b.TempDir(), disk.Options{}))
 	b.Cleanup(func() { store.Close() })
-	s := newBenchOn(b, storeOn(store, packed.Options{})).atVersion3()
+	s := newBenchOn(b, storeOn(store, packed.Options{}))
 	s.store.random = nil
 	for i := range benchOwners {
 		owners = append(owners, fmt.Sprint("user-", i))
@@ -81,7 +81,6 @@ func BenchmarkMigration(b *testing.B) {
 // source with many descendants, and in sweeping those.
 func BenchmarkDerived(b *testing.B) {
 	s, owners := onDisk(b)
-	s.raiseStoreFence()
 	for _, count := range []int{0, 1, 20, 100} {
 		b.Run(fmt.Sprint("put/sources=", count), func(b *testing.B) {
 			op := deriving("facts/k")
@@ -115,7 +114,7 @@ func BenchmarkDerived(b *testing.B) {
 
 // BenchmarkCached times a read that memory answers, up to the reply's bytes.
 func BenchmarkCached(b *testing.B) {
-	s := newBenchOn(b, storeOn(memkv.New(), packed.Options{MemoryBytes: 512 << 20})).atVersion3()
+	s := newBenchOn(b, storeOn(memkv.New(), packed.Options{MemoryBytes: 512 << 20}))
 	s.store.random = nil
 	for i := range benchOwners {
 		for _, namespace := range []string{"notes", "facts", "prefs"} {

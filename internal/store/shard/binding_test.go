@@ -30,7 +30,7 @@ func (b *bench) costlyHistory() (commits int, census float64) {
 }
 
 func TestAPolicyOfVersion3TakesItsCensusOnce(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	commits, census := b.costlyHistory()
 	b.bindPolicy("n", 60, commits)
 	order := testing.AllocsPerRun(1, func() {
@@ -43,11 +43,11 @@ func TestAPolicyOfVersion3TakesItsCensusOnce(t *testing.T) {
 }
 
 func TestAPolicyOfVersion3TakesNoCensusAtAStart(t *testing.T) {
-	newBench(t).startWithCostlyPolicy(memory.MendedVersion)
+	newBenchAt(t, 1).startWithCostlyPolicy(memory.MendedVersion)
 }
 
 func TestAPolicyOfVersion3TakesNoCensusAtAStartAtFloor3(t *testing.T) {
-	newBench(t).startWithCostlyPolicy(memory.StrictVersion)
+	newBenchAt(t, 1).startWithCostlyPolicy(memory.StrictVersion)
 }
 
 func (b *bench) startWithCostlyPolicy(floor memory.Version) {
@@ -62,7 +62,7 @@ func (b *bench) startWithCostlyPolicy(floor memory.Version) {
 
 // A shard comes without the node's keys from a binary of version 3, and from a snapshot.
 func TestANodeKeepsACensusThatItHadToTakeAtAStart(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	commits, census := b.costlyHistory()
 	b.bindPolicy("n", 60, commits)
 	b.forgetCensuses()
@@ -77,7 +77,7 @@ func TestAPolicyOfVersion3TakesNoCensusAtTheFirstStart(t *testing.T) {
 	if openbug.Reproduces(t, "the policy adds") {
 		return
 	}
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	commits, census := b.costlyHistory()
 	without := testing.AllocsPerRun(1, b.reload)
 	b.bindPolicy("n", 60, commits)
@@ -95,7 +95,7 @@ func (b *bench) forgetCensuses() {
 
 func TestAStoredCensusCapsWhatItDid(t *testing.T) {
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		newBench(t).fenceStore(memory.StrictVersion).capByStoredCensus(floor)
+		newBenchAt(t, memory.StrictVersion).capByStoredCensus(floor)
 	}
 }
 
@@ -115,7 +115,7 @@ func (b *bench) capByStoredCensus(floor memory.Version) {
 // Version 3 takes chat for retired here, and caps what has been in it.
 func TestAPolicyOfVersion4KnowsALiveNamespace(t *testing.T) {
 	for proved, left := range map[bool][]string{false: nil, true: {"v2/chat/1"}} {
-		b := newBench(t).fenceStore(memory.MendedVersion)
+		b := newBenchAt(t, memory.MendedVersion)
 		b.keep("ana", "chat/1", "turns/1")
 		b.rekey("/>v2 {r}/turns>chat/{r}")
 		b.orders.Policies = wire.Policies{

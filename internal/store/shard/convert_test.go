@@ -19,7 +19,7 @@ var converted = []string{"ada", "bob", "cy"}
 // beforeConversion returns a shard of version 2 that has every kind of row, erases that
 // wait for the sweeper, a policy, and a re-key that has moved half of its rows.
 func beforeConversion(t *testing.T) *bench {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	for _, owner := range converted {
 		embedded := put("notes/embedded", `{"text":"e"}`, ttl(time.Hour))
 		embedded.Embedding = memory.VectorOf([]float32{1, 2})

@@ -58,7 +58,7 @@ func (b *bench) fan(owner, namespace string, count int, from string) {
 }
 
 func TestSourcesNeedTheFenceInTheLog(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, 1)
 	b.ok("ada", put("turns/1", `{}`, forever))
 	req := b.request("ada", deriving("facts/a", source("turns/1")))
 	req.Lease.Versions.Store = memory.DerivedVersion
@@ -77,7 +77,7 @@ func TestSourcesNeedTheFenceInTheLog(t *testing.T) {
 func TestAnEraseReachesThroughSourcesThatAreGoneOrRenamed(t *testing.T) {
 	for name, op := range erasesOfDoomed {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t).raiseStoreFence()
+			b := newBench(t)
 			b.ok("ada", put("notes/old/doomed", `{}`, ttl(time.Minute)), put("notes/kept", `{}`, ttl(time.Minute)))
 			b.ok("ada", deriving("facts/a", source("notes/old/doomed")), deriving("facts/b", source("notes/kept")))
 			b.ok("ada", deriving("summary", source("facts/a"), source("facts/b")), deriving("facts/a"))
@@ -97,7 +97,7 @@ func TestAnEraseReachesThroughSourcesThatAreGoneOrRenamed(t *testing.T) {
 
 func TestAWideEraseIsOneSmallEntryAndHidesAtOnce(t *testing.T) {
 	const records = 3000
-	b := newBench(t).raiseStoreFence()
+	b := newBench(t)
 	b.ok("ada", put("turns/1", `{}`, forever), put("turns/2", `{}`, forever))
 	b.fan("ada", "facts", records, "turns/1")
 	before := len(b.dump())
@@ -138,7 +138,7 @@ func checkCountBesidePolicies(t *testing.T, floor memory.Version) {
 		"takes over":     func(b *bench) { b.setPolicies(later) },
 		"comes and goes": func(b *bench) { b.setPolicies(earlier, later); b.setPolicies() },
 	} {
-		b := newBench(t).fenceStore(floor)
+		b := newBenchAt(t, floor)
 		b.setPolicies(earlier)
 		b.ok("ada", put("turns/1", `{}`, forever))
 		b.fan("ada", "facts", each, "turns/1")
@@ -156,7 +156,7 @@ func checkCountBesidePolicies(t *testing.T, floor memory.Version) {
 
 func TestABatchOfErasesDeletesABoundedNumberOfRows(t *testing.T) {
 	const sources, each = 100, 50
-	b := newBench(t).raiseStoreFence()
+	b := newBench(t)
 	b.fill("ada", "turns", sources, forever)
 	var erases []wire.Op
 	for i := range sources {
@@ -176,7 +176,7 @@ func TestABatchOfErasesDeletesABoundedNumberOfRows(t *testing.T) {
 }
 
 func TestLineagesAreBounded(t *testing.T) {
-	b := newBench(t).raiseStoreFence()
+	b := newBench(t)
 	tooLarge := func(about string, ops ...wire.Op) {
 		t.Helper()
 		if resp := b.refused(memory.TooLarge, b.request("ada", ops...)); !strings.Contains(resp.Err.Message, about) {
@@ -212,7 +212,7 @@ func TestLineagesAreBounded(t *testing.T) {
 }
 
 func TestAMigrationMayNotTakeTheNameOfAnExpiredSource(t *testing.T) {
-	b := newBench(t).raiseStoreFence()
+	b := newBench(t)
 	b.ok("ada", put("b/1", `{}`, ttl(time.Minute)), deriving("fact", source("b/1")))
 	b.wait(2 * time.Minute)
 	if got := b.run(renaming("a", "b"), wire.Check); got.Collisions != 1 || !strings.Contains(got.Collision.Reason, "derived from") {
@@ -228,7 +228,7 @@ func TestAMigrationMayNotTakeTheNameOfAnExpiredSource(t *testing.T) {
 func TestEvidenceAloneLeavesOutADerivedRow(t *testing.T) {
 	for name, op := range erasesOfDoomed {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t).raiseStoreFence()
+			b := newBench(t)
 			b.ok("ada", put("notes/old/doomed", `{}`, ttl(time.Minute)), deriving("notes/summary", source("notes/old/doomed")), put("notes/kept", `{}`, forever))
 			b.wait(2 * time.Minute)
 			b.run(notesToEpisodic, wire.Check, wire.Move)
@@ -246,7 +246,6 @@ func TestEvidenceAloneLeavesOutADerivedRow(t *testing.T) {
 
 func TestRestoreLeavesOutWhatWentWithItsSource(t *testing.T) {
 	k := newKept(t)
-	k.raiseStoreFence()
 	k.ok("ana", put("a/1", `{}`, ttl(time.Minute)), put("a/2", `{}`, forever), put("a/3", `{}`, forever))
 	k.ok("ana", deriving("f/1", source("a/1")), deriving("f/2", source("a/2")), deriving("f/3", source("f/1")), deriving("revised"))
 	k.wait(2 * time.Minute)

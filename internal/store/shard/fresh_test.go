@@ -16,7 +16,7 @@ func (b *bench) lookedAt(ops ...wire.Op) *wire.Entry {
 }
 
 func TestAPutOfANewNameReadsNoRow(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.fill("ada", "notes", 200, forever)
 	if b.lookedAt(put("notes/new", `1`, forever), put("notes/7", `1`, forever)).Fresh != nil {
 		t.Error("a name that has a row is called new")
@@ -39,7 +39,7 @@ func (b withoutRows) Newest(q packed.Query) (packed.Row, bool) {
 }
 
 func TestANameTakenAfterTheLookIsStillReplaced(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.ok("ada", put("notes/other", `1`, forever))
 	e := b.lookedAt(put("notes/k", `2`, forever))
 	b.ok("ada", put("notes/k", `1`, forever))
@@ -48,7 +48,7 @@ func TestANameTakenAfterTheLookIsStillReplaced(t *testing.T) {
 }
 
 func TestALookIsVoidOnceTheNamesHaveChanged(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.ok("ada", put("drafts/k", `1`, forever))
 	e := b.lookedAt(put("notes/k", `2`, forever))
 	b.run(renaming("drafts", "notes"), wire.Check, wire.Move, wire.Commit)

@@ -27,7 +27,7 @@ func staysFlat(t *testing.T, small int, cost func(b *bench, size int) int) {
 }
 
 func newCountingBench(t *testing.T) *bench {
-	return newBench(t).fenceStore(memory.StrictVersion)
+	return newBench(t)
 }
 
 // keysOf counts the keys that the entries of a job read and write.
@@ -176,7 +176,7 @@ func TestAnEraseOfANamespaceLooksOnlyAtItsOwnDescendants(t *testing.T) {
 
 func TestOnlyTheFirstEraseLooksAtAllThatVersion2Derived(t *testing.T) {
 	staysFlat(t, 200, func(_ *bench, threads int) int {
-		b := newBench(t).fenceStore(memory.DerivedVersion)
+		b := newBenchAt(t, memory.DerivedVersion)
 		b.fillThreads(threads)
 		b.ok("ada", eraseNamespace("threads/0")) // which is still being swept when the rows are sorted
 		b.fenceStore(memory.StrictVersion)
@@ -217,7 +217,7 @@ func TestListingOwnersPassesOverThoseThatHaveExpired(t *testing.T) {
 			staysFlat(t, 200, func(_ *bench, expired int) int {
 				s := storeOn(memkv.New(), writeBack)
 				s.random = nil
-				b := newBenchOn(t, s).fenceStore(memory.StrictVersion)
+				b := newBenchOn(t, s)
 				b.sweep() // which ends the conversion
 				for i := range expired {
 					if b.ok(fmt.Sprint("gone", i), put("k", `1`, ttl(time.Hour))); i%(expired/20) == 0 {
@@ -266,7 +266,7 @@ func TestRowsThatAPolicyHidesAreCrossedOnce(t *testing.T) {
 }
 
 func TestOwnersAreListedBeforeTheirRowsAreConverted(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, 1)
 	b.ok("ada", put("k", `1`, forever))
 	b.fenceStore(memory.StrictVersion)
 	for range 2 {

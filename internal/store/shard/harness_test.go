@@ -181,13 +181,33 @@ type bench struct {
 	orders       wire.Orders
 }
 
+// newBench is at the newest store floor.
 func newBench(t testing.TB) *bench { return newBenchOn(t, newStore()) }
 
 func newBenchOn(t testing.TB, store *store) *bench {
-	b := &bench{replica: newReplica(t, store, 1, wire.Everywhere), now: dawn, version: 1}
-	if onPackedRows(t) {
-		b.atVersion3().sweep()
+	if onOlderRows(t) {
+		return foundBench(t, store, memory.DerivedVersion)
 	}
+	return foundBench(t, store, memory.StoreVersion)
+}
+
+// newBenchAt is for a test of an upgrade, or of how old entries apply.
+func newBenchAt(t testing.TB, floor memory.Version) *bench { return foundBench(t, newStore(), floor) }
+
+func foundBench(t testing.TB, store *store, floor memory.Version) *bench {
+	b := &bench{replica: newReplica(t, store, 1, wire.Everywhere), now: dawn, version: 1}
+	if b.fenceStore(floor); floor > memory.StrictVersion {
+		b.sweep() // which ends the conversion
+	}
+	return b
+}
+
+func (b *bench) fenceStore(version memory.Version) *bench {
+	if b.Helper(); version < b.state.StoreFence() {
+		b.Fatalf("the store floor is %d already; begin with newBenchAt", b.state.StoreFence())
+	}
+	b.storeVersion, b.orders.Fences.Store = version, version
+	b.obey()
 	return b
 }
 

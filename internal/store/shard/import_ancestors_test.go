@@ -10,7 +10,7 @@ import (
 
 func TestASummaryMovesThoughAReKeyHasLengthenedItsAncestors(t *testing.T) {
 	for label, want := range map[int]string{40: "saved", 980: "saved", 1100: "too_large"} {
-		a, k := newSite(t, 9, memory.MendedVersion), newKept(t)
+		a, k := newSite(t, 9, memory.MendedVersion), newKeptAt(t, 1)
 		b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
 		b.storeVersion = memory.StoreVersion
 		b.raiseFloor()

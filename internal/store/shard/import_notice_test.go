@@ -101,7 +101,7 @@ func TestARenameKeepsTheOwnersOfTwoClustersApart(t *testing.T) {
 
 func TestARestoreKeepsAFormerNameClosed(t *testing.T) {
 	for _, backedUp := range []bool{false, true} {
-		k := newKept(t)
+		k := newKeptAt(t, 1)
 		a, _, _ := mendedSites(t)
 		b := &site{bench: k.bench, hasher: hasher, owner: "acme:ana"}
 		b.storeVersion = memory.StoreVersion
@@ -241,7 +241,7 @@ func TestFormerOwnersAreKeptUntilTheOwnerIsErased(t *testing.T) {
 		"the owner, after the backup":  {erase: wire.Op{Kind: wire.EraseOwner}, restored: true},
 	} {
 		t.Run(story, func(t *testing.T) {
-			k := newKept(t)
+			k := newKeptAt(t, 1)
 			a, _, _ := mendedSites(t)
 			b := &site{bench: k.bench, hasher: hasher, owner: "bea"}
 			b.storeVersion = memory.StoreVersion

@@ -114,7 +114,7 @@ func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsAncestorIsReKeyedAtFloor3(t
 
 func TestAnErasedCopyStaysOutThoughARestoreLostItsImportAndItsSourceIsReKeyed(t *testing.T) {
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		k, a := newKept(t), newSite(t, 9, floor)
+		k, a := newKeptAt(t, 1), newSite(t, 9, floor)
 		b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
 		b.storeVersion = memory.StoreVersion
 		b.raiseFloor()

@@ -178,7 +178,7 @@ func TestALineUnderAnotherNameIsANewMemory(t *testing.T) {
 }
 
 func TestARestoreKeepsPedigrees(t *testing.T) {
-	k, a := newKept(t), newSite(t, 9, memory.MendedVersion)
+	k, a := newKeptAt(t, 1), newSite(t, 9, memory.MendedVersion)
 	b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
 	b.storeVersion = memory.StoreVersion
 	b.raiseFloor()

@@ -173,7 +173,7 @@ func TestAFastClockRevivesNothing(t *testing.T) {
 }
 
 func TestAnEraseBeforeTheUpgradeMayHaveMetAnImport(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, 1)
 	b.wait(time.Hour)
 	line := b.foreign("a/1", 1)
 	b.refused(memory.NeedsFloor, b.request("ana", line))
@@ -209,7 +209,7 @@ func TestALineIsSavedOnce(t *testing.T) {
 
 func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 	const count = 40_000 // whose evidence fills more than one chunk
-	k := newKept(t)
+	k := newKeptAt(t, 1)
 	k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
 	k.obey()
 	var lines []wire.Op
@@ -234,7 +234,7 @@ func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 }
 
 func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
-	k := newKept(t)
+	k := newKeptAt(t, 1)
 	k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
 	k.obey()
 	k.wait(time.Hour)
@@ -256,7 +256,7 @@ func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
 func TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy(t *testing.T) {
 	for name, form := range map[string]func(wire.Op) wire.Op{"version 3": func(op wire.Op) wire.Op { return op }, "version 2": ofVersion2} {
 		t.Run(name, func(t *testing.T) {
-			k := newKept(t)
+			k := newKeptAt(t, 1)
 			k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
 			k.obey()
 			k.wait(time.Hour)

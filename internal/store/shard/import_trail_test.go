@@ -16,8 +16,7 @@ func (b *bench) trail(path string) memory.Trail {
 }
 
 func TestATrailLastsUntilItsRecordIsRewritten(t *testing.T) {
-	k := newKept(t)
-	k.atVersion3()
+	k := newKeptAt(t, memory.StrictVersion)
 	line, timeless, elsewhere := k.foreign("notes/1", 1), ofVersion2(k.foreign("notes/2", 2)), memory.Hash{1}
 	line.Line.Clusters = []memory.Hash{elsewhere}
 	k.ok("ana", line, timeless)

@@ -61,7 +61,7 @@ func TestALiveNamespaceCoversWhatAReadOfItShows(t *testing.T) {
 		}, "chat", "facts/v2:1", "talk/v2:1"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t).fenceStore(memory.StrictVersion)
+			b := newBenchAt(t, memory.StrictVersion)
 			story.history(b)
 			b.keep("ana", story.stays, story.goes)
 			source := on(wire.Get, story.stays)
@@ -110,7 +110,7 @@ func TestNamesThatNoRecordCanHaveKeepNoNamespaceLive(t *testing.T) {
 	} {
 		for _, version := range []memory.Version{2, 3} { // that of the migrations, and another
 			t.Run(fmt.Sprint(name, " at ", version), func(t *testing.T) {
-				b := newBench(t).fenceStore(memory.StrictVersion)
+				b := newBenchAt(t, memory.StrictVersion)
 				story.history(b)
 				b.version = version
 				b.keep("ana", story.goes, "other/v2:1")
@@ -124,7 +124,7 @@ func TestNamesThatNoRecordCanHaveKeepNoNamespaceLive(t *testing.T) {
 }
 
 func TestANamespaceThatOnlySomeNamesReachIsLive(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.committed(moving("a", "a/v2"))
 	b.committed(moving("a", "b"))
 	b.keep("ana", "b/v2/1", "other/1")
@@ -133,7 +133,7 @@ func TestANamespaceThatOnlySomeNamesReachIsLive(t *testing.T) {
 }
 
 func TestARolledBackReleaseErasesItsOwnNamespaceOrIsRefused(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.rolledBack(notesToEpisodic)
 	b.version = notesToEpisodic.Version
 	b.keep("ana", "notes/1", "episodic/v2/other")
@@ -146,7 +146,7 @@ func TestARolledBackReleaseErasesItsOwnNamespaceOrIsRefused(t *testing.T) {
 
 func TestAnEmptyNamespaceThatARollbackLeftIsNotErasedInVain(t *testing.T) {
 	for _, version := range []memory.Version{notesToEpisodic.Version - 1, notesToEpisodic.Version + 1} {
-		b := newBench(t).fenceStore(memory.StrictVersion)
+		b := newBenchAt(t, memory.StrictVersion)
 		b.keep("ana", "notes/1")
 		b.rolledBack(notesToEpisodic)
 		b.version = version
@@ -161,7 +161,7 @@ func TestAnEmptyNamespaceThatARollbackLeftIsNotErasedInVain(t *testing.T) {
 }
 
 func TestVersion2ErasesKeepTheirMeaning(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.committed(moving("chat/facts", "facts"))
 	b.keep("ana", "facts/1")
 	b.keep("bo", "chat/1")
@@ -177,7 +177,7 @@ func TestVersion2ErasesKeepTheirMeaning(t *testing.T) {
 }
 
 func TestANameThatVersion2ReusedIsLiveOrRefused(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.keep("ana", "notes/1", "drafts/1", "drafts/2")
 	b.committed(moving("notes", "archive"))
 	second := moving("drafts", "notes")
@@ -192,7 +192,7 @@ func TestANameThatVersion2ReusedIsLiveOrRefused(t *testing.T) {
 	b.ok("ana", eraseNamespace("drafts"))
 	b.holds("ana")
 
-	b = newBench(t).fenceStore(memory.DerivedVersion)
+	b = newBenchAt(t, memory.DerivedVersion)
 	b.keep("a:1", "notes/1")
 	b.keep("c:1", "notes/1")
 	b.committed(movingOwners("a:{id}", "b:{id}"))
@@ -207,7 +207,7 @@ func TestANameThatVersion2ReusedIsLiveOrRefused(t *testing.T) {
 }
 
 func TestTheCheckFindsARetiredNameThatLooksNew(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.keep("globex:bo", "notes/1")
 	b.keep("bo", "notes/1")
 	b.committed(movingOwners("{id}", "acme:{id}"))
@@ -224,7 +224,7 @@ func TestTheCheckFindsARetiredNameThatLooksNew(t *testing.T) {
 
 func TestTheCheckFindsARetiredKeyInANamespaceThatCameBack(t *testing.T) {
 	for saved, collisions := range map[string]int{"a/b/z:1": 0, "a/b/y:1": 1} {
-		b := newBench(t).fenceStore(memory.MendedVersion)
+		b := newBenchAt(t, memory.MendedVersion)
 		b.keep("ana", "a/1", saved)
 		b.rekey("a#{i}<a/b#x:{i} a#{i}>a/b#x:{i}")
 		next := wire.Migration{Name: "keys", Version: 2, From: sketched("a/b#x:{i}"), To: sketched("#y:{i}")}
@@ -245,7 +245,7 @@ func TestAPolicyCoversWhatItsNameMeantAndFollowsThat(t *testing.T) {
 		"set on a retired one": {"chat/facts", 1, []string{"chat/1"}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t).fenceStore(memory.StrictVersion)
+			b := newBenchAt(t, memory.StrictVersion)
 			b.committed(moving("chat/facts", "facts"))
 			b.keep("ana", "facts/1", "chat/1")
 			b.bindPolicy(story.policy, 10, story.commits)
@@ -256,7 +256,7 @@ func TestAPolicyCoversWhatItsNameMeantAndFollowsThat(t *testing.T) {
 }
 
 func TestAPolicyKeepsItsRecordsWhenItsNameIsTaken(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.bindPolicy("turns", 10, 0)
 	b.committed(moving("turns", "chat"))
 	b.run(moving("scratch", "turns"), wire.Check, wire.Move)
@@ -266,7 +266,7 @@ func TestAPolicyKeepsItsRecordsWhenItsNameIsTaken(t *testing.T) {
 }
 
 func TestWhatAVersion2PolicyHidStaysHidden(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.committed(moving("chat/facts", "facts"))
 	b.setPolicies(wire.Policy{Namespace: ns("chat"), MaxTTLSeconds: 10})
 	b.keep("ana", "facts/old")
@@ -281,7 +281,7 @@ func TestWhatAVersion2PolicyHidStaysHidden(t *testing.T) {
 func BenchmarkListUnderAPolicy(b *testing.B) {
 	for _, rekeys := range []int{1, 100} {
 		b.Run(fmt.Sprint("rekeys=", rekeys), func(b *testing.B) {
-			s := newBench(b).fenceStore(memory.StrictVersion)
+			s := newBenchAt(b, memory.StrictVersion)
 			s.bindPolicy("n0", 3600, 0)
 			s.fill("ana", "n0", 100, forever)
 			for i := range rekeys {

@@ -10,7 +10,7 @@ import (
 )
 
 func TestAnEraseThatSpellsOutTheOwnerLabelIsRefused(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.ok("ana", put("memories/{owner}/turns/1", `{}`, ttl(time.Minute)), put("memories/{owner}/notes/a", `{}`, forever))
 	b.ok("ana", deriving("facts/a", source("memories/{owner}/turns/1")))
 	b.wait(2 * time.Minute)
@@ -30,7 +30,7 @@ func TestAnEraseThatSpellsOutTheOwnerLabelIsRefused(t *testing.T) {
 }
 
 func TestRecordsThatReallyHaveTheirOwnersNameAsALabelStayErasable(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.ok("ana", put("users/ana/a", `{}`, forever), put("memories/ana/files/a", `{}`, forever), put("memories/ana/notes/a", `{}`, forever))
 	b.ok("ana", put("memories/{owner}/notes/a", `{}`, forever), put("{owner}/ana/a", `{}`, forever))
 	b.ok("ana", on(wire.EraseKey, "{owner}/ana/a"))
@@ -44,7 +44,7 @@ func TestRecordsThatReallyHaveTheirOwnersNameAsALabelStayErasable(t *testing.T) 
 }
 
 func TestAnEraseLoggedByVersion2IsNeverRefusedForItsLabels(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.ok("ana", put("memories/{owner}/notes/a", `{}`, forever))
 	b.ok("ana", eraseNamespace("memories/ana/notes"))
 	b.holds("ana", "memories/{owner}/notes/a")
@@ -62,7 +62,7 @@ func TestAPolicyThatSpellsOutTheOwnerLabelCoversThatOwner(t *testing.T) {
 		"a re-key":           {renaming("memories", "kept"), []wire.Phase{wire.Check, wire.Move, wire.Commit}, "ana", "bo", "kept/{owner}/notes/a"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t).fenceStore(memory.StrictVersion)
+			b := newBenchAt(t, memory.StrictVersion)
 			b.bindPolicy("memories/ana/notes", 60, 0)
 			b.ok("ana", put("memories/{owner}/notes/a", `{}`, forever), put("memories/ana/notes/a", `{}`, forever), put("{owner}/notes/a", `{}`, forever))
 			b.ok("bo", put("memories/{owner}/notes/a", `{}`, forever))
@@ -79,7 +79,7 @@ func TestAPolicyThatSpellsOutTheOwnerLabelCoversThatOwner(t *testing.T) {
 }
 
 func TestAPolicyLoggedByVersion2CoversOnlyItsOwnSpelling(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.setPolicies(wire.Policy{Namespace: ns("memories/ana"), MaxTTLSeconds: 60})
 	b.ok("ana", put("memories/{owner}/a", `{}`, forever))
 	b.fenceStore(memory.StrictVersion).wait(2 * time.Minute)

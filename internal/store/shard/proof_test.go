@@ -102,7 +102,7 @@ func TestAnEraseThatTheLogWouldGetWrongIsRefused(t *testing.T) {
 			eraseNamespace("chat/facts"), eraseNamespace("chat/v2/facts"), `["chat", "v2", "facts"]`, "other/1"},
 	} {
 		t.Run(story.rekeys, func(t *testing.T) {
-			b := newBench(t).fenceStore(story.floor)
+			b := newBenchAt(t, story.floor)
 			b.keep("ana", strings.Fields(story.saved)...)
 			b.rekey(story.rekeys)
 			if err := b.prove(b.request("ana", story.erase)); err == nil || !strings.Contains(err.Message, story.words) {
@@ -115,7 +115,7 @@ func TestAnEraseThatTheLogWouldGetWrongIsRefused(t *testing.T) {
 }
 
 func TestAnEraseByARetiredOwnerMissesNothingThatItShowed(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")
 	b.rekey("trial:{i}@>paid:{i}@ chat/facts>facts")
 	b.leadsTo(memory.Conflict, `["facts"] of "paid:ana"`, "trial:ana", eraseNamespace("chat"))
@@ -126,7 +126,7 @@ func TestAnEraseByARetiredOwnerMissesNothingThatItShowed(t *testing.T) {
 
 func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
 	for _, undo := range []string{"archive>notes", "archive<notes"} {
-		b := newBench(t).fenceStore(memory.MendedVersion)
+		b := newBenchAt(t, memory.MendedVersion)
 		b.keep("trial:ana", "notes/1")
 		b.rekey("notes>archive trial:{i}@>paid:{i}@ " + undo)
 		b.leadsTo("", "", "trial:ana", on(wire.EraseKey, "notes/1"))
@@ -137,7 +137,7 @@ func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
 func TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt(t *testing.T) {
 	for _, away := range []string{"trial:{i}@>paid:{i}@ notes>archive ", "notes>archive trial:{i}@>paid:{i}@ ", "notes>archive archive<notes trial:{i}@>paid:{i}@ "} {
 		for _, undo := range []string{"archive>notes", "archive<notes"} {
-			b := newBench(t).fenceStore(memory.MendedVersion)
+			b := newBenchAt(t, memory.MendedVersion)
 			b.keep("trial:ana", "notes/1", "other/1")
 			b.rekey(away + undo)
 			b.leadsTo("", "", "trial:ana", eraseNamespace("notes"))
@@ -147,7 +147,7 @@ func TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt(t *testing.T) {
 }
 
 func TestANamespaceThatCameBackWithOtherRecordsIsInDoubt(t *testing.T) {
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.keep("trial:ana", "notes/1", "other/1")
 	b.rekey("trial:{i}@>paid:{i}@ notes>archive other>archive/other archive>notes")
 	b.leadsTo(memory.Conflict, "List", "trial:ana", eraseNamespace("notes"))
@@ -159,7 +159,7 @@ func TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2(t *testing.T) 
 	if openbug.Reproduces(t, "it has belonged to different records") {
 		return
 	}
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.keep("ana", "notes/1", "notes/2")
 	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
 	b.leadsTo("", "", "r3:ana", on(wire.EraseKey, "notes/1"))
@@ -168,7 +168,7 @@ func TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2(t *testing.T) 
 
 // The shard of ana holds the same here as in the test above, and the other owner may be on any.
 func TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.keep("ana", "notes/1", "notes/2")
 	b.keep("r3:ana", "notes/1")
 	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
@@ -177,7 +177,7 @@ func TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2(t *testing.T) {
 
 func TestAnOwnersNameThatPassedOnAtFloor4IsInNoDoubtAfterAnUpgrade(t *testing.T) {
 	for _, story := range []string{"r2:{i}@<r3:{i}@", "r2:{i}@>r3:{i}@ r3:{i}@>r2:{i}@"} {
-		b := newBench(t).fenceStore(memory.DerivedVersion)
+		b := newBenchAt(t, memory.DerivedVersion)
 		b.keep("ana", "notes/1", "notes/2")
 		b.rekey("{i}@>r2:{i}@")
 		b.fenceStore(memory.MendedVersion).rekey(story)
@@ -189,7 +189,7 @@ func TestAnOwnersNameThatPassedOnAtFloor4IsInNoDoubtAfterAnUpgrade(t *testing.T)
 
 func TestAnOwnersNameThatPassedOnAtFloor4IsInNoDoubtAfterARestore(t *testing.T) {
 	for _, phases := range [][]wire.Phase{{wire.Commit}, nil} { // the backup is taken after the re-key, or during it
-		k := newKept(t)
+		k := newKeptAt(t, 1)
 		k.fenceStore(memory.MendedVersion).keep("ana", "notes/1", "notes/2")
 		k.rekey("{i}@>r2:{i}@")
 		passing := wire.Migration{Name: "passing", Version: 2, From: sketched("r2:{i}@"), To: sketched("r3:{i}@")}
@@ -208,7 +208,7 @@ func TestAnOwnersNameThatPassedOnAtFloor4IsInNoDoubtAfterARestore(t *testing.T) 
 
 // The check at floor 4 finds nobody who has lost the name before.
 func TestAnOwnersNameThatPassedOnAtFloor2StaysInDoubtAfterARepeatAtFloor4(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.keep("ana", "notes/1")
 	b.keep("r3:ana", "notes/1")
 	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
@@ -219,7 +219,7 @@ func TestAnOwnersNameThatPassedOnAtFloor2StaysInDoubtAfterARepeatAtFloor4(t *tes
 // When trial:ana was last live, notes/1 was what had been drafts/1, and not the record that has come back to it.
 func TestAKeyThatWentBackSinceItsOwnersNameWasRetiredIsInDoubt(t *testing.T) {
 	for between, code := range map[string]memory.Code{"drafts>notes": memory.Conflict, "drafts>other": ""} {
-		b := newBench(t).fenceStore(memory.DerivedVersion)
+		b := newBenchAt(t, memory.DerivedVersion)
 		b.keep("trial:ana", "notes/1")
 		b.rekey("notes>archive " + between + " trial:{i}@>paid:{i}@ archive>notes")
 		b.fenceStore(memory.MendedVersion).leadsTo(code, "", "trial:ana", on(wire.EraseKey, "notes/1"))
@@ -240,7 +240,7 @@ func TestANamespaceStaysRetiredForListsThoughItsParentComesBack(t *testing.T) {
 		"b>z z>b":               "",
 	} {
 		for floor := memory.DerivedVersion; floor <= memory.MendedVersion; floor++ {
-			b := newBench(t).fenceStore(floor)
+			b := newBenchAt(t, floor)
 			b.rekey(story)
 			err := b.send(b.request("ana", list("b/b", 10))).Err
 			if (err == nil) != (words == "") || err != nil && (err.Code != memory.NameRetired || !strings.Contains(err.Message, words)) {
@@ -253,7 +253,7 @@ func TestANamespaceStaysRetiredForListsThoughItsParentComesBack(t *testing.T) {
 func TestANamespaceThatIsLiveOnlyBelowIsListedAsEmpty(t *testing.T) {
 	for _, story := range []string{"app/chat>app/chat/turns app>app/v2 app/v2/chat>app/talk", "app>app/v2 app/v2/chat>app/talk/turns"} {
 		for floor := memory.DerivedVersion; floor <= memory.MendedVersion; floor++ {
-			b := newBench(t).fenceStore(floor)
+			b := newBenchAt(t, floor)
 			b.rekey(story)
 			if err := b.send(b.request("ana", list("app/talk", 10))).Err; err != nil {
 				t.Errorf("after %s at floor %d: got %v", story, floor, err)
@@ -263,7 +263,7 @@ func TestANamespaceThatIsLiveOnlyBelowIsListedAsEmpty(t *testing.T) {
 }
 
 func TestABatchAppliesAsInVersion2ThoughItListsANamespaceThatIsLiveOnlyBelow(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.rekey("app>app/v2 app/v2/chat>app/talk/turns")
 	b.refused(memory.NameRetired, b.request("ana", list("app/talk", 10), put("other/1", `{}`, forever)))
 }
@@ -272,13 +272,13 @@ func TestANamespaceStaysRetiredForListsThoughItsParentComesBackWithItsKeys(t *te
 	if openbug.Reproduces(t, "got <nil>, want") {
 		return
 	}
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.rekey("b/b>x b#{i}>z#n:{i} z#n:{i}>b#{i}")
 	b.refused(memory.NameRetired, b.request("ana", list("b/b", 10)))
 }
 
 func TestABatchAppliesAsInVersion2ThoughItListsANamespaceWhoseParentCameBack(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.rekey("b/b>x b>z z>b")
 	b.leadsTo("", "", "ana", list("b/b", 10), put("other/1", `{}`, forever))
 	b.holds("ana", "other/1")
@@ -288,7 +288,7 @@ func TestARetiredNamespaceCanBeErasedThoughItsParentCameBack(t *testing.T) {
 	if openbug.Reproduces(t, "it has belonged to different records") {
 		return
 	}
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.keep("ana", "b/b/1")
 	b.rekey("b/b>x b>z z>b")
 	b.leadsTo("", "", "ana", eraseNamespace("b/b"))
@@ -296,14 +296,14 @@ func TestARetiredNamespaceCanBeErasedThoughItsParentCameBack(t *testing.T) {
 }
 
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")
 	b.rekey("trial:{i}@>paid:{i}@ chat/facts>facts chat>talk paid:{i}@<trial:{i}@")
 	b.leadsTo(memory.Conflict, `["facts"] of "paid:ana"`, "trial:ana", eraseNamespace("chat"))
 }
 
 func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.rekey("chat/facts>facts")
 	b.keep("ana", "facts/oldest")
 	b.fill("ana", "chat", 3000, forever)
@@ -316,7 +316,7 @@ func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
 
 func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSize(t *testing.T) {
 	for _, floor := range []memory.Version{memory.DerivedVersion, memory.MendedVersion} {
-		newBench(t).fenceStore(floor).eraseWhatARollbackLeft()
+		newBenchAt(t, floor).eraseWhatARollbackLeft()
 	}
 }
 
@@ -324,11 +324,11 @@ func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSizeAtFloor3(t *test
 	if openbug.Reproduces(t, "has too many records") {
 		return
 	}
-	newBench(t).fenceStore(memory.StrictVersion).eraseWhatARollbackLeft()
+	newBenchAt(t, memory.StrictVersion).eraseWhatARollbackLeft()
 }
 
 func TestAnEraseThatFloor3CannotApplyIsToldWhichFloorCan(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.fill("ana", "notes", 1500, forever)
 	b.rekey("notes#n:{i}<episodic#note:{i}")
 	// Not needs_floor, which a client takes for floor 2, and answers by sending a batch again without its conditions.
@@ -346,7 +346,7 @@ func (b *bench) eraseWhatARollbackLeft() {
 }
 
 func TestAProofCountsThePutsOfItsOwnBatch(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.rekey("chat/facts>facts chat>talk talk>chat drafts<chat")
 	home, erase := put("facts/home", `{}`, forever), on(wire.EraseKey, "chat/facts/home")
 	b.leadsTo(memory.Conflict, `["facts"]`, "ana", home, erase)
@@ -355,7 +355,7 @@ func TestAProofCountsThePutsOfItsOwnBatch(t *testing.T) {
 }
 
 func TestAPutOfARetiredNamePutsNoEraseOfItsBatchInDoubt(t *testing.T) {
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.rekey("a{id}@notes>notes/a notes/a#{id}>notes/b#b:{id} notes/b>notes/c a{id}@notes/c<notes/d notes/c<e notes/c<notes/f")
 	plain, erase := put("notes/c/b:k", `{}`, forever), on(wire.EraseKey, "notes/b/b:k")
 	derived := put("notes/d/b:k", `{}`, forever)
@@ -367,7 +367,7 @@ func TestAPutOfARetiredNamePutsNoEraseOfItsBatchInDoubt(t *testing.T) {
 func TestAnEraseThatSpellsOutTheOwnerLabelMissesNothingDerived(t *testing.T) {
 	for floor := memory.DerivedVersion; floor <= memory.StoreVersion; floor++ {
 		t.Run(fmt.Sprint("floor ", floor), func(t *testing.T) {
-			b := newBench(t).fenceStore(floor)
+			b := newBenchAt(t, floor)
 			b.ok("ana", put("memories/{owner}/turns/1", `{}`, ttl(time.Minute)))
 			b.ok("ana", deriving("facts/a", source("memories/{owner}/turns/1")))
 			b.wait(2 * time.Minute)

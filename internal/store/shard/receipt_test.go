@@ -8,7 +8,7 @@ import (
 )
 
 func TestAReceiptHoldsOnceItsOwnersNameHasPassedToAnother(t *testing.T) {
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBench(t)
 	b.ok("ana", put("k", `{}`, forever))
 	b.ok("bea", put("k", `{}`, forever))
 	erased := b.ok("bea", wire.Op{Kind: wire.EraseOwner})

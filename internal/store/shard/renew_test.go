@@ -42,7 +42,7 @@ func (b *bench) expires(path string, want memory.Time) {
 }
 
 func TestRenewalLeavesOrderAndRevisionsAlone(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.fill("ana", "notes", 900, ttl(time.Hour))
 	before := records(b.ok("ana", list("notes", 900)))
 	for range 2 { // the second gives an hour too
@@ -69,7 +69,7 @@ func TestRenewalLeavesOrderAndRevisionsAlone(t *testing.T) {
 }
 
 func TestRenewalNeverShortensOrOverflows(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	for _, far := range []memory.Time{memory.LastTime, memory.LastTime.Add(-time.Hour), memory.UntilErased} {
 		b.ok("ana", put("notes/far", "{}", memory.Lifetime{Deadline: far}))
 		b.wait(24 * time.Hour)
@@ -79,7 +79,7 @@ func TestRenewalNeverShortensOrOverflows(t *testing.T) {
 }
 
 func TestRenewalRestartsAPolicyAndKeepsTheRecordsOwnDeadline(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.setPolicies(wire.Policy{Namespace: ns("notes"), MaxTTLSeconds: 60})
 	b.ok("ana", put("notes/kept", "{}", forever), put("notes/day", "{}", ttl(24*time.Hour)))
 	for range 3 {
@@ -104,7 +104,7 @@ func TestRenewalRevivesNothing(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			b := newBench(t).atVersion3()
+			b := newBench(t)
 			b.ok("ana", put("notes/1", "{}", ttl(5*time.Second)))
 			req := b.request("ana", wire.Op{Kind: wire.List, Limit: 1, Renew: true})
 			resp := b.send(req)
@@ -125,7 +125,7 @@ func TestALateOrFencedRenewalDoesNothing(t *testing.T) {
 			b.obey()
 		},
 	} {
-		b := newBench(t).atVersion3()
+		b := newBench(t)
 		deadline := b.ok("ana", put("notes/1", "{}", ttl(time.Hour))).ExpiresAt
 		req := b.request("ana", wire.Op{Kind: wire.List, Limit: 1, Renew: true})
 		resp := b.send(req)
@@ -138,7 +138,7 @@ func TestALateOrFencedRenewalDoesNothing(t *testing.T) {
 }
 
 func TestRenewalLastsThroughARollback(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.ok("ana", put("notes/1", `{"text":"tea"}`, ttl(time.Minute)))
 	b.run(notesToEpisodic, wire.Check, wire.Move)
 	b.wait(40 * time.Second)
@@ -152,7 +152,7 @@ func TestRenewalLastsThroughARollback(t *testing.T) {
 
 func TestRenewalLastsThroughARestore(t *testing.T) {
 	k := newKept(t)
-	k.atVersion3().setPolicies(wire.Policy{Namespace: ns("capped"), MaxTTLSeconds: 60})
+	k.setPolicies(wire.Policy{Namespace: ns("capped"), MaxTTLSeconds: 60})
 	k.ok("ana", put("notes/1", "{}", ttl(time.Minute)), put("capped/1", "{}", forever))
 	k.wait(40 * time.Second)
 	k.renewing(list("", 10))

@@ -62,7 +62,7 @@ func TestRepeats(t *testing.T) {
 }
 
 func TestRepeatedBatchWhoseReadsAreNowRefused(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, 1)
 	batch := b.request("ada", on(wire.Get, "notes/k"), put("other", `1`, forever))
 	b.send(batch)
 	b.run(notesToEpisodic, wire.Check, wire.Move, wire.Commit)
@@ -70,7 +70,7 @@ func TestRepeatedBatchWhoseReadsAreNowRefused(t *testing.T) {
 }
 
 func TestLargeReplies(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, 1)
 	var gets []wire.Op
 	for i := range 25 {
 		b.ok("ada", put(fmt.Sprint(i), `"`+strings.Repeat("x", memory.MaxValueBytes-2)+`"`, forever))

@@ -21,7 +21,7 @@ func (b *bench) slowPage(op wire.Op) wire.Result {
 
 func TestAWalkOfRescannedPagesShowsEveryRecord(t *testing.T) {
 	for seed := range uint64(300) {
-		b, random := newBench(t).atVersion3(), rand.New(rand.NewPCG(seed, 0))
+		b, random := newBench(t), rand.New(rand.NewPCG(seed, 0))
 		due := map[string]bool{} // the keys that have matched throughout
 		write := func() {
 			key, n := fmt.Sprint(random.IntN(30)), min(random.IntN(4), 1)
@@ -69,7 +69,7 @@ func TestAWalkOfRescannedPagesShowsEveryRecord(t *testing.T) {
 }
 
 func TestASlowPageIsFoundAgainWithoutItsScan(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.keep("ana", "notes/0", "notes/1", "notes/2")
 	b.ok("ana", put("notes/0", `{"n":1}`, forever), put("notes/1", `{"n":1}`, forever))
 	b.fill("ana", "notes/other", 5000, forever)
@@ -97,7 +97,7 @@ func TestASlowPageIsFoundAgainWithoutItsScan(t *testing.T) {
 func BenchmarkRewrittenPage(b *testing.B) {
 	for _, rewritten := range []int{3000, 100_000} {
 		b.Run(fmt.Sprint("rewritten=", rewritten), func(b *testing.B) {
-			s := newBench(b).atVersion3()
+			s := newBench(b)
 			s.fill("ana", "notes", rewritten, forever)
 			op := list("notes", 100)
 			op.Cursor = s.ok("ana", op).Cursor

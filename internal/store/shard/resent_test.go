@@ -16,7 +16,7 @@ func resendable(path string) wire.Op {
 
 func TestAResentPutIsRefusedForAMinuteAfterAnErase(t *testing.T) {
 	for i := range 46 {
-		b := newBench(t).fenceStore(memory.DerivedVersion + memory.Version(i%2))
+		b := newBenchAt(t, memory.DerivedVersion+memory.Version(i%2))
 		b.wait(time.Duration(i/2) * 40 * time.Second)
 		b.ok("ada", on(wire.EraseKey, "k")) // before the put, so of no account
 		b.ok("ada", resendable("k"))

@@ -12,7 +12,7 @@ import (
 func TestAfterARestoreALineStaysOutIfItsCopyWentWithALaterSource(t *testing.T) {
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
 		for _, erased := range []bool{true, false} {
-			a, k := newSite(t, 9, floor), newKept(t)
+			a, k := newSite(t, 9, floor), newKeptAt(t, 1)
 			k.storeVersion, k.orders.Fences.Store = memory.StoreVersion, floor
 			k.obey()
 			b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
@@ -36,7 +36,7 @@ func TestAfterARestoreALineStaysOutIfItsCopyWentWithALaterSource(t *testing.T) {
 
 // backedUpSite returns a site whose backup has these lines and nothing that follows, and a function that restores it at store floor 4.
 func backedUpSite(t *testing.T, floor memory.Version, lines ...wire.Op) (b *site, restore func()) {
-	k := newKept(t)
+	k := newKeptAt(t, 1)
 	k.storeVersion, k.orders.Fences.Store = memory.StoreVersion, floor
 	k.obey()
 	b = &site{bench: k.bench, hasher: hasher, owner: "ana"}

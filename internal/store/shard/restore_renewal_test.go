@@ -12,7 +12,7 @@ import (
 
 func TestARestoreShortensALifetimeWithItsDeadline(t *testing.T) {
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		k := newKept(t)
+		k := newKeptAt(t, 1)
 		k.storeVersion, k.orders.Fences.Store = memory.StoreVersion, floor
 		k.obey()
 		s := &site{bench: k.bench, owner: "ana"}
@@ -37,7 +37,7 @@ func TestARestoreShortensALifetimeWithItsDeadline(t *testing.T) {
 
 // A renewal would make the row longer, and the evidence of imports is further keys.
 func TestARestoreBelowFloor3StoresOnlyWhatVersion2Reads(t *testing.T) {
-	k := newKept(t)
+	k := newKeptAt(t, 1)
 	k.ok("ana", put("n/timed", "1", ttl(time.Hour)))
 	k.backUp()
 	sizes := func() (all []int) {

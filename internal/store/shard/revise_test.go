@@ -11,12 +11,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func (b *bench) fenceStore(version memory.Version) *bench {
-	b.storeVersion, b.orders.Fences.Store = version, version
-	b.obey()
-	return b
-}
-
 func summaryAfter(epoch uint64) wire.Op {
 	op := put("summary", `{}`, forever)
 	op.IfOwnerEpoch = &epoch
@@ -31,7 +25,7 @@ func changed(path string) wire.Op {
 }
 
 func TestOnlyAnOwnerEraseFailsIfOwnerEpoch(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.refused(memory.NeedsFloor, b.request("ana", summaryAfter(0)))
 
 	b.fenceStore(memory.StrictVersion)
@@ -46,7 +40,7 @@ func TestOnlyAnOwnerEraseFailsIfOwnerEpoch(t *testing.T) {
 }
 
 func TestARestoreDoesNotHideAnEraseFromAnEpochCondition(t *testing.T) {
-	k := newKept(t)
+	k := newKeptAt(t, 1)
 	k.fenceStore(memory.StrictVersion)
 	k.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 	k.backUp()
@@ -62,7 +56,7 @@ func TestARestoreDoesNotHideAnEraseFromAnEpochCondition(t *testing.T) {
 }
 
 func TestAChangedRecordKeepsItsSources(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, ttl(time.Minute)), put("turns/2", `{}`, forever), put("plain", `{}`, forever))
 	b.ok("ana", deriving("facts/a", source("turns/1")), deriving("facts/b", source("turns/2")))
 	b.wait(2 * time.Minute)
@@ -82,7 +76,7 @@ func TestAChangedRecordKeepsItsSources(t *testing.T) {
 func eachWayToMend(t *testing.T, test func(b *bench, gets func(memory.Code, wire.Op))) {
 	for _, fence := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
 		t.Run(fmt.Sprint("version ", fence), func(t *testing.T) {
-			b := newBench(t).fenceStore(fence)
+			b := newBenchAt(t, fence)
 			answer := b.send
 			if fence < memory.MendedVersion {
 				answer = b.lead
@@ -112,7 +106,7 @@ func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew(t *testing.
 
 func TestARepeatOfARefusedRevivalGetsThatRefusal(t *testing.T) {
 	for _, fence := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		b := newBench(t).fenceStore(fence)
+		b := newBenchAt(t, fence)
 		b.ok("ana", put("turns/1", `{}`, forever), put("turns/2", `{}`, forever), deriving("facts/a", source("turns/1")))
 		b.ok("ana", on(wire.EraseKey, "turns/1"))
 		b.ok("ana", put("facts/a", `"fresh"`, forever))
@@ -145,13 +139,13 @@ func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasImportedAnew(t *testi
 }
 
 func TestAnEraseInItsOwnBatchFailsNoChangeOfAnotherRecord(t *testing.T) {
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")))
 	b.ok("ana", on(wire.EraseKey, "turns/1"), changed("plain"))
 }
 
 func TestNoStaleEpochComesFromATrialAlone(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 	err := b.lead(b.request("ana", on(wire.EraseKey, "turns/1"), put("facts/a", `"fresh"`, forever), changed("facts/a"))).Err
 	if err == nil || err.Code != memory.Conflict {
@@ -174,7 +168,7 @@ func TestATrialThatEndsEarlyLetsNoStaleCopyThrough(t *testing.T) {
 		"of another record":      {[]wire.Op{erase}, []wire.Op{lock, changed("plain")}, ""},
 		"twice, beside an erase": {nil, []wire.Op{lock, erase, changed("plain"), changed("plain")}, ""},
 	} {
-		b := newBench(t).fenceStore(memory.StrictVersion)
+		b := newBenchAt(t, memory.StrictVersion)
 		b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")), put("lock", `{}`, memory.Lifetime{TTL: time.Second}))
 		for _, op := range c.before {
 			b.ok("ana", op)
@@ -190,13 +184,13 @@ func TestATrialThatEndsEarlyLetsNoStaleCopyThrough(t *testing.T) {
 }
 
 func TestABatchThatPutsUnderARetiredNameIsRefusedForThat(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.run(renaming("facts", "kept"), wire.Check, wire.Move, wire.Commit)
 	b.leadsTo(memory.NameRetired, "retired", "ana", on(wire.EraseKey, "turns/1"), put("facts/a", `{}`, forever), changed("kept/a"))
 }
 
 func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 	b.ok("ana", resendableChange("facts/a"))
 	b.ok("ana", on(wire.EraseKey, "turns/1"))
@@ -205,7 +199,7 @@ func TestVersion3AppliesTheRevivalsThatItHasLogged(t *testing.T) {
 }
 
 func TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.ok("ana", put("turns/1", `{}`, forever), put("other/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 	b.fan("ana", "turns/newer", 2000, "turns/1") // which go first, and by their own names
 	b.ok("ana", eraseNamespace("turns"))
@@ -219,7 +213,7 @@ func basedOn(path string, epoch uint64) wire.Op {
 }
 
 func TestAPutFailsIfANamespaceOfItsBasisWasErased(t *testing.T) {
-	b := newBench(t).fenceStore(memory.DerivedVersion)
+	b := newBenchAt(t, memory.DerivedVersion)
 	b.refused(memory.NeedsFloor, b.request("ana", basedOn("notes/a/1", 0)))
 
 	b.fenceStore(memory.StrictVersion)
@@ -249,7 +243,7 @@ func TestAPutThatAsksIsToldOfItsBasisUnderAnotherName(t *testing.T) {
 	erase := on(wire.EraseKey, "turns/1")
 	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
 		for _, phases := range [][]wire.Phase{{wire.Check, wire.Move}, {wire.Check, wire.Move, wire.Commit}} {
-			b := newBench(t).fenceStore(floor)
+			b := newBenchAt(t, floor)
 			b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 			b.run(renaming("facts", "kept"), phases...)
 			tells := func(pairs string, ops ...wire.Op) {
@@ -273,7 +267,7 @@ func TestAPutThatAsksIsToldOfItsBasisUnderAnotherName(t *testing.T) {
 }
 
 func TestNoNumberOfDeletesFailsAPutOrHidesAnErase(t *testing.T) {
-	k := newKept(t)
+	k := newKeptAt(t, 1)
 	k.fenceStore(memory.StrictVersion)
 	for range 5 {
 		k.ok("ana", slices.Repeat([]wire.Op{on(wire.EraseKey, "notes/1")}, wire.MaxOps)...)
@@ -289,7 +283,7 @@ func TestNoNumberOfDeletesFailsAPutOrHidesAnErase(t *testing.T) {
 }
 
 func TestAPutFailsIfItsNameHasGoneToAnotherOwner(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	summary := put("summary", `{}`, forever)
 	summary.IfOwnerID = new(hasher.Owner("bea"))
 	b.run(movingOwners("ana", "bea"), wire.Check, wire.Move)

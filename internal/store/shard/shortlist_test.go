@@ -55,7 +55,7 @@ func TestASlowScanIsFoundAgainAtACostThatDoesNotGrow(t *testing.T) {
 // A search by text keeps its first statistics, so only the other scans must be equal.
 func TestAScanThatIsFoundAgainEqualsAFreshOne(t *testing.T) {
 	for seed := range uint64(200) {
-		b, random := newBench(t).atVersion3(), rand.New(rand.NewPCG(seed, 0))
+		b, random := newBench(t), rand.New(rand.NewPCG(seed, 0))
 		change := func(times int) {
 			for range times {
 				path := fmt.Sprint(random.IntN(8), "/", random.IntN(3))

@@ -12,9 +12,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A bench begins at store version 1, where each row has a key. These stories hold for packed
-// rows too, so they run once more, on benches that begin at version 3.
-func TestStoriesOnPackedRows(t *testing.T) {
+// Before store version 3 each row had a key, and a cluster may still be converting those.
+// These stories hold for them too, so they run once more, on benches at version 2.
+func TestStoriesOnOlderRows(t *testing.T) {
 	for _, story := range []func(*testing.T){
 		TestOneEraseAmongManyLeavesOutItsRow,
 		TestEachAuditLooksAtAllTheEvidenceAgain,
@@ -90,7 +90,7 @@ func storyName(story func(*testing.T)) string {
 	return name
 }
 
-func onPackedRows(t testing.TB) bool { return strings.HasPrefix(t.Name(), "TestStoriesOnPackedRows/") }
+func onOlderRows(t testing.TB) bool { return strings.HasPrefix(t.Name(), "TestStoriesOnOlderRows/") }
 
 // rowsOf dumps an owner's rows in either layout.
 func (b *bench) rowsOf(place memory.Hash) []pair {

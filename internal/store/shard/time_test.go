@@ -104,7 +104,7 @@ func TestLooseningAPolicyRevivesNothing(t *testing.T) {
 }
 
 func TestClaimingAPolicysNamespaceRevivesNothing(t *testing.T) {
-	b := newBench(t)
+	b := newBenchAt(t, 1)
 	b.ok("ada", put("a/k", `1`, forever))
 	b.setPolicies(wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 30})
 	b.run(renaming("a", "b"), wire.Check, wire.Move, wire.Commit)

@@ -17,7 +17,7 @@ func TestAnEraseOfANamespaceThatIsLiveByANameWithoutATwinTakesNoOther(t *testing
 		{intoARetiredNamespace, "app/v2", "app/v2/v2/m:k", "old/keep"},
 		{"a/v/v>b a/v#{k}>a#m:{k}", "a/v", "a/v/m:m:k", "a/m:keep"},
 	} {
-		b := newBench(t).fenceStore(memory.MendedVersion)
+		b := newBenchAt(t, memory.MendedVersion)
 		b.keep("ana", c.erased+"/keep")
 		b.rekey(c.story)
 		b.keep("bo", c.live)
@@ -32,7 +32,7 @@ func TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin(t *testing.T) {
 		{"/>v a/v#{k}>a#m:{k} #{k}<#m:{k} v/a#m:{k}>b/v#m:{k}", "b", "b/v", "m:m:k"},
 	} {
 		for floor := memory.DerivedVersion; floor <= memory.MendedVersion; floor++ {
-			b := newBench(t).fenceStore(floor)
+			b := newBenchAt(t, floor)
 			b.rekey(c.story)
 			derived := put("v/sum/m:m:1", `{}`, forever)
 			derived.Ancestors = []memory.Source{{Namespace: ns(c.source), Key: c.key}}
@@ -48,7 +48,7 @@ func TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin(t *tes
 	if openbug.Reproduces(t, "ana holds []") {
 		return
 	}
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.rekey("a#m:{k}>a/v/v#m:{k} a<a/v")
 	b.keep("ana", "a/v/v/m:1")
 	b.rekey("a#m:{k}>b#{k}")

@@ -86,7 +86,7 @@ func TestAWalkShowsWhatWasRewrittenBeforeItsTurn(t *testing.T) {
 			})
 		}, "[5 4 3 0 2 1]"},
 	} {
-		b := newBench(t).atVersion3()
+		b := newBench(t)
 		b.fill("ana", "notes", 6, forever)
 		if got, err := b.walk(list("notes", 2), test.between(b)); err != nil || fmt.Sprint(got) != test.want {
 			t.Errorf("beside %s, a walk shows %v (%v), want %s", name, got, err, test.want)
@@ -103,11 +103,8 @@ func TestAWalkFailsOnceItsNameIsRetired(t *testing.T) {
 		"a commit":   {"notes", func(b *bench) { b.run(toArchive, wire.Commit) }},
 		"a rollback": {"archive", func(b *bench) { b.run(toArchive, wire.Audit, wire.Restore) }},
 	} {
-		for _, strict := range []bool{false, true} {
-			b := newBench(t)
-			if strict {
-				b.atVersion3()
-			}
+		for _, floor := range []memory.Version{1, memory.StoreVersion} {
+			b := newBenchAt(t, floor)
 			b.fill("ana", "notes", 30, forever)
 			b.run(toArchive, wire.Check, wire.Move)
 			if got, err := b.walk(list(test.namespace, 10), once(func() { test.end(b) })); err == nil || err.Code != memory.NameRetired {
@@ -128,7 +125,7 @@ func TestAWalkFailsOnceItsNameIsRetired(t *testing.T) {
 			b.run(renaming("drafts", "notes"), wire.Check, wire.Move)
 		},
 	} {
-		b := newBench(t).atVersion3()
+		b := newBench(t)
 		b.fill("ana", "drafts", 5, forever)
 		b.fill("ana", "notes/below", 5, forever)
 		b.fill("ana", "notes", 30, forever)
@@ -143,7 +140,7 @@ func TestAWalkFailsOnceItsNameIsRetired(t *testing.T) {
 }
 
 func TestACursorGoesOnUnderTheCurrentName(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.fill("ana", "notes", 4, forever)
 	op := list("archive", 1)
 	op.Cursor = b.ok("ana", list("notes", 1)).Cursor
@@ -156,7 +153,7 @@ func TestACursorGoesOnUnderTheCurrentName(t *testing.T) {
 
 func TestACursorDoesNotOutliveItsCluster(t *testing.T) {
 	k := newKept(t)
-	k.atVersion3().fill("ana", "notes", 3, forever)
+	k.fill("ana", "notes", 3, forever)
 	k.backUp()
 	op := list("notes", 1)
 	op.Cursor = k.ok("ana", op).Cursor
@@ -168,7 +165,7 @@ func TestACursorDoesNotOutliveItsCluster(t *testing.T) {
 }
 
 func TestNamespacesAfterACursorDoNotShift(t *testing.T) {
-	b := newBench(t).atVersion3()
+	b := newBench(t)
 	b.ok("ana", put("k", "{}", forever), put("a/k", "{}", forever), put("b/k", "{}", forever), put("c/k", "{}", forever))
 	var got []memory.Namespace
 	for op := (wire.Op{Kind: wire.ListNamespaces, Limit: 1}); len(got) < 10; {

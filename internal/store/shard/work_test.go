@@ -54,7 +54,7 @@ func eachFence(t *testing.T, test func(b *bench, strict bool)) {
 	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
 		t.Run(fmt.Sprint("version ", fence), func(t *testing.T) {
 			t.Parallel()
-			test(newBench(t).fenceStore(fence), fence == memory.StrictVersion)
+			test(newBenchAt(t, fence), fence == memory.StrictVersion)
 		})
 	}
 }
@@ -88,7 +88,7 @@ func TestTouchesOfLargeValuesAreBounded(t *testing.T) {
 }
 
 func TestABatchThatWasTooMuchWorkStaysRefused(t *testing.T) {
-	b := newBench(t).fenceStore(memory.MendedVersion)
+	b := newBenchAt(t, memory.MendedVersion)
 	b.ok("ada", put("big", megabyte, forever))
 	touch := on(wire.Touch, "big")
 	touch.Lifetime = ttl(time.Second)
@@ -129,7 +129,7 @@ func TestTheLargestPlainBatchIsWithinTheBounds(t *testing.T) {
 }
 
 func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.fill("ada", "notes", 28_000, forever)
 	for range 64 {
 		b.costs(2000, "", eraseNamespace("notes"))
@@ -138,7 +138,7 @@ func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
 }
 
 func TestABacklogOfErasesIsBounded(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StrictVersion)
+	b := newBenchAt(t, memory.StrictVersion)
 	b.ok("ada", put("turn", `1`, forever), put("lone", `1`, forever))
 	b.fan("ada", "facts", 4000, "turn")
 	b.costs(workKeys, "", slices.Repeat([]wire.Op{on(wire.EraseKey, "turn")}, 600)...)

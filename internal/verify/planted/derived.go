@@ -46,7 +46,7 @@ var derivedBugs = []bug{
 	{
 		name: "old-node-keeps-its-vote", promise: check.Fenced,
 		mistake: "A node below the store floor is heeded until it stops.",
-		edits:   []edit{{"node/version.go", `mail.StoreVersion >= n.storeFence() ||`, `true ||`}},
+		edits:   []edit{{"node/version.go", `mail.StoreVersion >= max(n.storeFence(), n.oldestFloor()) ||`, `true ||`}},
 		test:    test{"node", "TestNodeBelowTheFloorHasNoVote"},
 	},
 	{

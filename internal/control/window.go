@@ -1,0 +1,26 @@
+package control
+
+import (
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// StoreFloor returns the store fleet's floor.
+func (m *Machine) StoreFloor() memory.Version { return m.floors.Store.Version }
+
+// RaiseIntoWindow returns the next call that brings the store floor to where this binary serves,
+// or nil. It waits for every member: with a majority, a rolling restart would end the way back by accident.
+// It evicts, since no older process could be served anyway.
+func (m *Machine) RaiseIntoWindow() *wire.Call {
+	f, target := &m.floors.Store, m.binary.OldestFloor()
+	if m.cluster == nil || f.Version >= target || len(m.oldNodes(m.binary)) > 0 || m.restoring() {
+		return nil
+	}
+	if f.Raise != nil { // an operator's comes first
+		target = f.Target()
+	}
+	if f.Raise != nil && f.Raise.Evict || m.checkMajorities(target) != nil {
+		return nil
+	}
+	return &wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: target, Evict: true, By: wire.Actor{Name: "the upgrade"}}
+}

@@ -1,0 +1,67 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A binary's window is two store floors: its own version, and the one before. It answers no call by
+// an older rule. Below the window it only applies the logs, until every member runs it and the
+// control group has raised the floor.
+
+// oldestFloor is the lowest at which this binary serves.
+func (n *Node) oldestFloor() memory.Version { return n.cfg.StoreVersion.OldestFloor() }
+
+// belowWindow is false while the node knows no floor.
+func (n *Node) belowWindow() bool { return n.view.Load() != nil && n.storeFence() < n.oldestFloor() }
+
+func (n *Node) errBelowWindow() *memory.Error {
+	return memory.Errorf(memory.Unavailable, "store version %d serves once the store floor is %d; the floor rises by itself "+
+		"when every node runs this version or is declared lost, and `lethe status` names those that do not", n.cfg.StoreVersion, n.oldestFloor())
+}
+
+// checkPeersBinary stops a node that was started in a cluster that it cannot serve, so that
+// a rolling restart ends at its first node. A binary of the previous version proves nothing
+// until the control group's leader has been heard: the floor may have risen while this node was down.
+func (n *Node) checkPeersBinary(mail *wire.Mail) error {
+	oldest, theirs := n.oldestFloor(), mail.StoreVersion
+	if n.storeFence() >= oldest || theirs > oldest || theirs == oldest && (!n.belowWindow() || n.checkIn.heardAt == 0) {
+		return nil
+	}
+	return fmt.Errorf("node %d runs store version %d, and the store floor is below %d, where this binary of version %d cannot serve beside it; "+
+		"go back to the earlier binary and raise the floor to %[3]d first, or stop all nodes and then start them on this one",
+		mail.From, theirs, oldest, n.cfg.StoreVersion)
+}
+
+// takeBelowWindow is for a request to a replica whose log has yet to show a floor in the window.
+func (s *shardGroup) takeBelowWindow(req *request, now time.Duration) {
+	switch n := s.node; {
+	case !s.replica.Leading():
+		s.redirect(req, now)
+	case !s.state.Founded():
+		req.refuse(errUnfounded)
+	default:
+		req.refuse(n.errBelowWindow())
+	}
+}
+
+// besideUpgrade are the operator's calls that the upgrade itself may need.
+var besideUpgrade = []wire.Verb{wire.JoinNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed}
+
+// awaitsWindow reports whether a call must wait, since an older version's rules would decide it.
+func (c *controlGroup) awaitsWindow(call *wire.Call) bool {
+	return call.Verb.Administers() && !slices.Contains(besideUpgrade, call.Verb) && c.state.StoreFloor() < c.node.oldestFloor()
+}
+
+// raiseIntoWindow has the leader log that raise, once it is due.
+func (c *controlGroup) raiseIntoWindow(now time.Duration) {
+	if call := c.state.RaiseIntoWindow(); call != nil && !c.raising && c.replica.Ready() {
+		c.raising = true
+		c.node.cfg.Logger.Warn("every node runs this binary, so the store floor rises; there is no way back", "from", c.state.StoreFloor(), "to", call.Version)
+		c.enqueue(call, now, func(wire.Reply) { c.raising = false })
+	}
+}

@@ -1,0 +1,179 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var (
+	oldestFloor = memory.StoreVersion.OldestFloor()
+	olderFloors = []memory.Version{1, 2, 3}
+)
+
+// newOldCluster has a record that is kept, and one that was erased.
+func newOldCluster(t *testing.T, floor memory.Version) *cluster {
+	c := newClusterAt(t, floor, floor, floor)
+	c.do(put("kept", time.Hour))
+	c.do(put("erased", time.Hour))
+	c.do(eraseKey("erased"))
+	c.wait(time.Second)
+	return c
+}
+
+func (c *cluster) expectOldRecords() {
+	c.Helper()
+	c.expect("kept", 1)
+	c.expect("erased", 0)
+}
+
+func (m *member) restartOn(binary memory.Version) {
+	m.kill()
+	m.binary = binary
+	m.start()
+}
+
+func (c *cluster) storeFloor() wire.FloorStatus {
+	return *c.call(wire.Call{Verb: wire.GetFloor, Fleet: memory.StoreFleet}).Floor
+}
+
+// expectNoService tries every node for a while.
+func (c *cluster) expectNoService() {
+	c.Helper()
+	for range 20 {
+		c.wait(500 * time.Millisecond)
+		for _, m := range c.members {
+			for _, op := range []wire.Op{get("kept"), put("early", time.Hour), eraseKey("kept")} {
+				if _, served := m.try(op); served {
+					c.Fatalf("node %d has served a %v", m.id, op.Kind)
+				}
+			}
+		}
+	}
+}
+
+func TestAnOldClusterRaisesItsFloorAndServes(t *testing.T) {
+	for _, floor := range olderFloors {
+		t.Run(fmt.Sprint("from ", floor), func(t *testing.T) {
+			c := newOldCluster(t, floor)
+			c.call(wire.Call{Verb: wire.GrantLease, Lease: &wire.LeaseRequest{Process: "old", Versions: memory.Versions{App: 1, Store: floor}}})
+			c.wait(100 * time.Millisecond)
+			c.upgrade()
+			c.expectOldRecords()
+			c.until("the raise has ended", func() bool { return c.storeFloor().State == wire.Raised })
+			if got := c.storeFloor(); got.Floor != oldestFloor || got.Proof.From != floor {
+				t.Errorf("the floor is %s", wire.JSON(got))
+			}
+			c.awaitSameState()
+		})
+	}
+}
+
+func TestAnOldProcessThatKeepsRenewingHoldsUpNoUpgrade(t *testing.T) {
+	c := newOldCluster(t, 2)
+	lease := c.call(wire.Call{Verb: wire.GrantLease, Lease: &wire.LeaseRequest{Process: "old", Versions: memory.Versions{App: 1, Store: 2}}}).Lease
+	for _, m := range c.members {
+		m.restartOn(3)
+	}
+	renew := wire.Call{Cluster: c.id, Verb: wire.RenewLease, Lease: &wire.LeaseRequest{ID: lease.Token.ID}}
+	c.call(renew)
+	c.until("an operator's raise waits for it", func() bool {
+		c.call(renew)
+		return c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: 3}).Floor.State == wire.Draining
+	})
+	c.upgrade()
+	c.until("the floor has risen", func() bool {
+		for _, m := range c.members {
+			ask[wire.Reply](m, wire.ControlFrame, renew)
+		}
+		return c.storeFloor().Floor == oldestFloor
+	})
+	c.expectOldRecords()
+}
+
+func TestBelowItsWindowAMajorityServesNothingAndCanGoBack(t *testing.T) {
+	c := newOldCluster(t, 3)
+	for _, m := range c.members {
+		m.kill()
+	}
+	for _, m := range c.members[:2] {
+		m.restartOn(memory.StoreVersion)
+	}
+	c.expectNoService()
+	if err := c.sendWith(new(wire.Credential), c.keyed(1, c.owner, get("kept"))).Err; err == nil || err.Code != memory.Unavailable || !strings.Contains(err.Message, "declared lost") {
+		t.Errorf("a get got %v", err)
+	}
+	policy := wire.Call{Cluster: c.id, Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("chat"), MaxTTLSeconds: 1, Version: 1}}
+	if reply := ask[wire.Reply](c.controlLeader(), wire.ControlFrame, policy); !failsWith(reply, memory.Unavailable) {
+		t.Errorf("a policy got %s", wire.JSON(reply))
+	}
+
+	for _, m := range c.members[:2] {
+		m.kill()
+	}
+	for _, m := range c.members {
+		m.restartOn(3)
+	}
+	c.expectOldRecords()
+	if c.expect("early", 0); c.storeFloor().Target != 3 {
+		t.Errorf("the floor is %+v", c.storeFloor())
+	}
+}
+
+func TestALostNodeHoldsUpNoUpgrade(t *testing.T) {
+	c := newOldCluster(t, 2)
+	for _, m := range c.members {
+		m.kill()
+	}
+	for _, m := range c.members[:2] {
+		m.restartOn(memory.StoreVersion)
+	}
+	c.expectNoService()
+	if err := c.declare(3, everyNode); err != nil {
+		t.Fatal(err)
+	}
+	c.expectOldRecords()
+}
+
+func TestANodeStopsBesideAnOlderBinaryBelowItsWindow(t *testing.T) {
+	for _, binary := range []memory.Version{3, 4} {
+		for i := range 3 {
+			c := newOldCluster(t, 3)
+			for _, m := range c.members {
+				m.restartOn(binary)
+			}
+			c.expectOldRecords()
+			m := c.members[i]
+			m.mayStop = true
+			m.restartOn(memory.StoreVersion)
+			if c.until("it stops", func() bool { return m.node == nil }); !strings.Contains(m.stopped.Error(), "raise the floor to 4 first") {
+				t.Errorf("beside version %d it says: %v", binary, m.stopped)
+			}
+			m.mayStop = false
+			m.restartOn(binary)
+			c.expectOldRecords()
+			c.awaitSameState()
+		}
+	}
+}
+
+func TestANodeThatMissedTheRaiseIntoItsWindowCatchesUp(t *testing.T) {
+	c := newOldCluster(t, 3)
+	away := c.members[2]
+	away.kill()
+	for _, m := range c.members[:2] {
+		m.restartOn(oldestFloor)
+	}
+	c.wait(5 * time.Second)
+	c.until("the floor has risen", func() bool {
+		return c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: oldestFloor, Evict: true}).Floor.Floor == oldestFloor
+	})
+	away.restartOn(memory.StoreVersion)
+	c.awaitSameState()
+	c.members[0].kill()
+	c.expectOldRecords()
+}
