@@ -24,6 +24,10 @@ type Store interface {
 	SnapshotOf(place Place) Snapshot
 	// Batch starts a set of writes. The core has one open at a time.
 	Batch() Batch
+	// Ingest stores many pairs, which come in order, after all commits so far. It returns once they
+	// are durable, and a crash before that may keep any of them. It is slow, but holds up no commit.
+	// Nothing may read or write those keys meanwhile.
+	Ingest(pairs iter.Seq2[[]byte, []byte]) error
 	// Sync returns once every earlier commit is durable. It is slow, so a node
 	// calls it off its loop.
 	Sync() error

@@ -56,6 +56,7 @@ type Store struct {
 	segments segments
 	backlog  backlog
 	reserve  reserve
+	ingester ingester
 
 	spareList atomic.Pointer[writes] // a pool alone would grow one for each processor that the loop has run on
 
@@ -76,6 +77,8 @@ func Open(dir string, opts Options) (*Store, error) {
 	}
 	s.segments = segments{fs: o.FS, dir: dir, maxOpen: o.MaxOpenFiles, open: map[uint32]vfs.File{}}
 	o.FS = pebbleFS{o.FS, &s.log}
+	s.ingester.options = o.Clone()
+	s.ingester.options.EnsureDefaults()
 	s.filter = newFilter(o.CacheSize / 32)
 	s.backlog.memTableBytes = int64(o.MemTableSize)
 	s.reserve = reserve{fs: cmp.Or(opts.FS, vfs.Default), dir: dir}
@@ -86,6 +89,9 @@ func Open(dir string, opts Options) (*Store, error) {
 	s.shedder.work = func() { s.blow(s.shedOldFiles()) }
 	err := s.await(func() (err error) {
 		if err = s.reserve.release(); err == nil {
+			err = s.removeIngested()
+		}
+		if err == nil {
 			s.db, err = pebble.Open(dir, o)
 		}
 		if err != nil {

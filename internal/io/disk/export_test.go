@@ -46,3 +46,6 @@ func HoldShedding(s *Store) (release func()) {
 	s.shedding.Lock()
 	return s.shedding.Unlock
 }
+
+// FilterLacks reports whether the filter would answer a get of the key.
+func (s *Store) FilterLacks(key []byte) bool { return s.filter.lacks(layout.Family(key), hashOf(key)) }

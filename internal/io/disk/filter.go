@@ -57,9 +57,20 @@ func (f *filter) add(hash uint64) {
 
 func (f *filter) spend(keys int) {
 	if f.room -= keys; f.room < 0 {
-		clear(f.words)
-		f.room, f.families, f.wanted = len(f.words)*keysPerWord, map[string]*family{}, nil
+		f.restart()
 	}
+}
+
+func (f *filter) restart() {
+	clear(f.words)
+	f.room, f.families, f.wanted = len(f.words)*keysPerWord, map[string]*family{}, nil
+}
+
+// forget is for keys that have come without a commit.
+func (f *filter) forget() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.restart()
 }
 
 // lacks reports whether the store certainly lacks a key of the family.

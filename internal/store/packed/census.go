@@ -48,7 +48,7 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 		c.weights = append(c.weights, weight{layout.PlaceIn(key).Point(), c.total})
 	}
 	for segment, live := range c.live {
-		if a.sizes[segment] < live {
+		if a.sizes[segment] < live && !j.store.numbers.arriving(segment) {
 			return fmt.Errorf("%w: segment %08x is missing or cut short", kv.ErrCorrupt, segment)
 		}
 	}
@@ -64,8 +64,7 @@ func (j *Job) takeCensus(keys kv.Reader) error {
 	for _, segment := range slices.Concat(c.empty, c.victims) {
 		a.seal(segment)
 	}
-	// A large store has larger segments, so that it can keep them all open.
-	a.limit, j.census = min(max(int64(j.store.sizes.segment), c.total/512), 1<<30), c
+	a.limit, j.census = j.store.segmentLimit(c.total), c
 	return nil
 }
 

@@ -67,11 +67,7 @@ func (f *folding) foldedInVictim() (found bool) {
 }
 
 func (f *folding) writeBack(tail []run) {
-	recent, before := f.recent(), f.root.bytes()
-	changes := recent.entries()
-	for i := range tail {
-		changes = overlay(tail[i].entries(), changes)
-	}
+	changes, before := f.changes(tail), f.root.bytes()
 	f.drop(f.root.recent)
 	changes = f.withoutLapsed(changes, f.root.top)
 	if f.weight(changes) > f.foldsAt() || f.root.lapsing.due(f.now, f.thorough) || f.thorough && f.root.recentHides || f.foldedInVictim() {
@@ -79,14 +75,28 @@ func (f *folding) writeBack(tail []run) {
 	}
 
 	r := &f.root
-	r.recent, r.recentLapsing, r.recentLasting, r.recentHides = extent{}, lapsingOf(changes), lasting(changes), len(upTo(changes, r.top)) > 0
-	if len(changes) > 0 {
-		r.recent = f.add(recents, func(b []byte) []byte { return appendRun(b, changes) })
-	}
+	r.setRecent(changes, f.add)
 	if f.result.place = f.place; r.bytes() > 0 {
 		f.result.root = codec.Append(make([]byte, 0, 64+len(r.shares)), r)
 	}
 	f.job.results, f.job.grown = append(f.job.results, f.result), append(f.job.grown, weight{f.place.Point(), r.bytes() - before})
+}
+
+func (r *root) setRecent(changes []entry, add func(stream, func([]byte) []byte) extent) {
+	r.recent, r.recentLapsing, r.recentLasting, r.recentHides = extent{}, lapsingOf(changes), lasting(changes), len(upTo(changes, r.top)) > 0
+	if len(changes) > 0 {
+		r.recent = add(recents, func(b []byte) []byte { return appendRun(b, changes) })
+	}
+}
+
+// changes returns the recent ones with a tail on top.
+func (o *owner) changes(tail []run) []entry {
+	recent := o.recent()
+	changes := recent.entries()
+	for i := range tail {
+		changes = overlay(tail[i].entries(), changes)
+	}
+	return changes
 }
 
 func (f *folding) add(s stream, encode func([]byte) []byte) extent {
@@ -131,11 +141,7 @@ func (f *folding) fold(changes []entry) (left []entry) {
 	pages := f.rewritePages(overlay(evicted, paged))
 	next := head{runOf(kept), pages, f.rewriteIndex(pages.len() > 0)}
 
-	f.root = root{top: max(next.rows.top(), pages.top(pages.len()-1)), lapsing: lapsingOf(kept), shares: sharesOf(&next)}
-	for i := range pages.len() {
-		f.root.lapsing.include(pages.at(i).lapsing)
-	}
-	if f.root.top != 0 {
+	if f.root = rootAbove(&next); f.root.top != 0 {
 		f.root.head = f.add(heads, func(b []byte) []byte { return codec.Append(b, &next) })
 	}
 	return f.withoutLapsed(left, f.root.top)

@@ -147,7 +147,7 @@ func (j *Job) Commit() error {
 		return err
 	}
 	j.follow()
-	s.retired.follow(j.results, s.appender.lastID)
+	s.retired.follow(j.results, s.numbers.newest())
 	s.advance(j)
 	for _, place := range j.places[:j.taken] {
 		s.tails.release(place) // after the cache has their rows; see Cached.Open

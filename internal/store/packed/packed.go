@@ -97,6 +97,7 @@ type Store struct {
 	writeBack writeBack
 	passes    passes
 	appender  appender
+	numbers   numbers
 	retired   retired
 	weights   weights
 }
@@ -123,10 +124,16 @@ func Open(keys kv.Store, opts Options) (*Store, error) {
 	s.states.init(states)
 	s.values.init(memoryBytes - tails - states)
 	s.writeBack.listed, s.retired.pins, s.appender.limit = map[memory.Hash]bool{}, map[*pin]bool{}, int64(s.sizes.segment)
-	if err := s.appender.load(keys); err != nil {
+	sizes, err := keys.ListSegments()
+	if err == nil {
+		err = s.finishArrivals()
+	}
+	if err != nil {
 		return nil, err
 	}
-	if s.retired.newest = s.appender.lastID; len(s.appender.sizes) == 0 {
+	s.numbers.init(sizes)
+	s.appender.sizes, s.appender.newID = sizes, s.numbers.forJob
+	if s.retired.newest = s.numbers.newest(); len(s.appender.sizes) == 0 {
 		s.passes.censusIn = s.appender.limit
 	}
 	return s, s.replay()

@@ -51,7 +51,7 @@ func TestStoreMatchesModel(t *testing.T) {
 	t.Log(met)
 	for _, c := range []string{
 		metTail, metPages, metParts, metRationed, metBacklog, metVoided, metOverlap, metFull, metTrimmed, metLostJob,
-		metScrub, metCachedHit, metOldView, metMoved, metPinned, metRounds, metTwoSeries,
+		metScrub, metCachedHit, metOldView, metMoved, metPinned, metRounds, metTwoSeries, metFiltered, metAbandoned, metReloaded,
 	} {
 		if met[c] == 0 && !t.Failed() {
 			t.Errorf("no run met %s", c)
@@ -121,7 +121,7 @@ func (t *trial) run() {
 	}{
 		{60, t.write}, {8, t.writeMany}, {90, t.stepJob}, {30, t.read}, {10, t.openView}, {10, t.closeView}, {10, t.passTime},
 		{4, t.scrub}, {2, func() { t.store.Reclaim() }}, {1, t.drop}, {3, t.losePower}, {8, t.sync}, {1, t.copyLogically},
-		{10, t.removeLitter},
+		{10, t.removeLitter}, {3, t.travel},
 	}
 	var drawn []func()
 	for _, step := range steps {

@@ -37,11 +37,8 @@ func (f *folding) seal(table pageTable, rows []entry) pageTable {
 		for share := left / ((left + f.sizes.page - 1) / f.sizes.page); size < share; n++ {
 			size += rows[n].size()
 		}
-		ref, to := pageRef{top: rows[n-1].Revision, lapsing: lapsingOf(rows[:n]), lasting: lasting(rows[:n])}, passingPages
-		if ref.lapsing.first == 0 {
-			to = lastingPages
-		}
-		ref.at = f.add(to, func(b []byte) []byte { return appendRun(b, rows[:n]) })
+		ref := pageRef{top: rows[n-1].Revision, lapsing: lapsingOf(rows[:n]), lasting: lasting(rows[:n])}
+		ref.at = f.add(ref.stream(), func(b []byte) []byte { return appendRun(b, rows[:n]) })
 		table = table.with(ref)
 		f.toggles = append(f.toggles, postingsOf(f.place, rows[:n])...)
 		rows, left = rows[n:], left-size

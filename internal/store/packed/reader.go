@@ -92,12 +92,12 @@ func (o *owner) load(at extent) []byte {
 	if o.missed = o.missed || o.keys == nil; o.failed() || !o.check(at.size > checksumBytes, "the way to a value") {
 		return nil
 	}
-	stored, size := make([]byte, at.size), at.size-checksumBytes
-	if o.err = o.store.keys.ReadSegment(at.segment, at.offset, stored); !o.check(o.err == nil && at.checksum(stored[:size]) == little.Uint32(stored[size:]), "a value") {
+	value, whole, err := at.read(o.store.keys)
+	if o.err = err; !o.check(whole, "a value") {
 		return nil
 	}
-	cache.fill(key, stored[:size], o.values)
-	return stored[:size]
+	cache.fill(key, value, o.values)
+	return value
 }
 
 func (o *owner) check(whole bool, what string) bool {

@@ -43,7 +43,7 @@ func (r *retired) unpin(p *pin) {
 	delete(r.pins, p)
 }
 
-// follow is part of a Job's commit.
+// follow is part of a commit that changes roots.
 func (r *retired) follow(results []result, newest uint32) {
 	r.mu.Lock()
 	defer r.mu.Unlock()

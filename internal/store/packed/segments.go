@@ -2,8 +2,6 @@ package packed
 
 import (
 	"hash/crc32"
-	"maps"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
@@ -46,6 +44,13 @@ func (e extent) checksum(value []byte) uint32 {
 	return crc32.Update(e.segment*0x9e3779b1^e.offset, castagnoli, value)
 }
 
+// read returns a value, and whether it is whole.
+func (e extent) read(segments kv.Segments) (value []byte, whole bool, err error) {
+	stored, size := make([]byte, e.size), e.size-checksumBytes
+	err = segments.ReadSegment(e.segment, e.offset, stored)
+	return stored[:size], err == nil && e.checksum(stored[:size]) == little.Uint32(stored[size:]), err
+}
+
 // A stream is values that tend to be replaced at about the same time. Each has its own
 // segments, so that most of those die whole, or not at all.
 type stream int
@@ -58,30 +63,29 @@ const (
 	streams
 )
 
-// An appender writes segments. It belongs to the Job under way.
+// An appender writes segments. The Store's belongs to the Job under way, and each Arrival has its own.
 type appender struct {
-	sizes  map[uint32]int64 // of the segments that are not retired
-	lastID uint32
-	limit  int64 // of one segment
-	ends   [streams]struct {
-		segment uint32 // or zero
-		waiting []byte
-	}
+	sizes map[uint32]int64 // of the segments that are not retired
+	newID func() uint32
+	limit int64 // of one segment
+	ends  [streams]streamEnd
 }
 
-func (a *appender) load(segments kv.Segments) (err error) {
-	if a.sizes, err = segments.ListSegments(); len(a.sizes) > 0 {
-		a.lastID = slices.Max(slices.Collect(maps.Keys(a.sizes)))
-	}
-	return err
+type streamEnd struct {
+	segment uint32 // or zero
+	waiting []byte
+}
+
+// segmentLimit gives a large store larger segments, so that it can keep them all open.
+func (s *Store) segmentLimit(liveBytes int64) int64 {
+	return min(max(int64(s.sizes.segment), liveBytes/512), 1<<30)
 }
 
 // add appends what encode appends to its argument.
 func (a *appender) add(s stream, encode func([]byte) []byte) extent {
 	end := &a.ends[s]
 	if end.segment == 0 || len(end.waiting) == 0 && a.sizes[end.segment] >= a.limit {
-		a.lastID++
-		end.segment = a.lastID
+		end.segment = a.newID()
 	}
 	start := len(end.waiting)
 	end.waiting = encode(end.waiting)
@@ -102,14 +106,22 @@ func (a *appender) added(e extent) []byte {
 
 func (a *appender) flush(segments kv.Segments) error {
 	for _, end := range a.ends {
-		if len(end.waiting) > 0 {
-			if err := segments.AppendSegment(end.segment, uint32(a.sizes[end.segment]), end.waiting); err != nil {
-				return err
-			}
-			a.sizes[end.segment] += int64(len(end.waiting))
+		if err := a.write(segments, end); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+func (a *appender) write(segments kv.Segments, end streamEnd) error {
+	if len(end.waiting) == 0 {
+		return nil
+	}
+	err := segments.AppendSegment(end.segment, uint32(a.sizes[end.segment]), end.waiting)
+	if err == nil {
+		a.sizes[end.segment] += int64(len(end.waiting))
+	}
+	return err
 }
 
 // reset begins a Job.

@@ -22,7 +22,9 @@ func (s *Store) Snapshot() Snapshot { return s.SnapshotOfRange(wire.Everywhere) 
 
 // SnapshotOfRange is Snapshot for a reader that keeps to the rows of some places. It holds on
 // to no segment for the others.
-func (s *Store) SnapshotOfRange(places wire.Range) Snapshot {
+func (s *Store) SnapshotOfRange(places wire.Range) Snapshot { return s.snapshotOfRange(places) }
+
+func (s *Store) snapshotOfRange(places wire.Range) *snapshot {
 	s.committing.RLock()
 	defer s.committing.RUnlock()
 	snap := &snapshot{Snapshot: s.keys.Snapshot(), tails: new([stripes]*tailTree)}

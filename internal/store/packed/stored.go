@@ -45,6 +45,16 @@ func Tiers(stored []byte) (head, pages bool) {
 	return codec.Decode(stored, &r) == nil && r.head.segment != 0, len(r.shares) > 0
 }
 
+// rootAbove returns the root of a head that has yet to be stored.
+func rootAbove(h *head) root {
+	r := root{top: max(h.rows.top(), h.pages.top(h.pages.len()-1)), shares: sharesOf(h)}
+	r.lapsing, _ = h.rows.lapsing()
+	for i := range h.pages.len() {
+		r.lapsing.include(h.pages.at(i).lapsing)
+	}
+	return r
+}
+
 // eachShare tells how many of the owner's bytes lie in which segment.
 func (r *root) eachShare(visit func(segment uint32, bytes int64)) {
 	for _, e := range [...]extent{r.recent, r.head} {
@@ -102,6 +112,17 @@ func lapsingOf(entries []entry) (l lapsing) {
 	return l
 }
 
+func (r *run) lapsing() (l lapsing, lasting bool) {
+	for i := range r.len() {
+		if at := r.slot(i).lapses(); at == memory.UntilErased {
+			lasting = true
+		} else {
+			l.include(lapsing{at, at})
+		}
+	}
+	return l, lasting
+}
+
 // due reports whether lapsed rows are worth a rewrite: all that ever will have lapsed or,
 // for a thorough one, any has.
 func (l lapsing) due(now memory.Time, thorough bool) bool {
@@ -134,6 +155,13 @@ type pageRef struct {
 }
 
 func (p pageRef) lapsed(now memory.Time) bool { return !p.lasting && p.lapsing.last <= now }
+
+func (p pageRef) stream() stream {
+	if p.lapsing.first == 0 {
+		return lastingPages
+	}
+	return passingPages
+}
 
 // A pageTable is pageRefs by rising top.
 type pageTable []byte

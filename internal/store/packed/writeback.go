@@ -76,6 +76,9 @@ const (
 func (s *Store) NextJob(now func(place memory.Hash) memory.Time) *Job {
 	w := &s.writeBack
 	job := &Job{store: s, now: now, before: s.log.end.index, drops: w.drops}
+	if s.numbers.handOver(s.appender.sizes) {
+		s.passes.censusIn = 0 // for the weights
+	}
 	if !s.passes.counted {
 		// The number of a missing segment must not be given out again while a root leads there.
 		job.take(s.passes.collect())

@@ -10,6 +10,7 @@ import (
 const (
 	censusPart              = 'C' // commits, namespace: what a policy of store version 3 takes to have retired that
 	generationPart          = 'G' // node: its latest generation
+	arrivalPart             = 'I' // group: where the keys of its accepted snapshot lie in segments
 	NodeAPIKeys    NodePart = 'K' // the API keys of the last view
 	NodeLossVote   NodePart = 'L' // its vote on accepting a loss
 	nodeMapPart             = 'M' // the map of the last view; see Map
@@ -62,3 +63,9 @@ func StagedChunks(id wire.GroupID) kv.Span { return kv.Under(staged(id)) }
 func SnapshotAccepted(id wire.GroupID) []byte {
 	return kv.In(NodeSpace).Byte(acceptedPart).Uint64(uint64(id))
 }
+
+// Arrival marks a group that has switched to a snapshot whose keys are still in segments.
+func Arrival(id wire.GroupID) []byte { return kv.In(NodeSpace).Byte(arrivalPart).Uint64(uint64(id)) }
+
+// Arrivals spans them.
+func Arrivals() kv.Span { return kv.Under(kv.In(NodeSpace).Byte(arrivalPart)) }

@@ -4,6 +4,7 @@ package memkv
 
 import (
 	"bytes"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -60,6 +61,19 @@ func (s *Store) Batch() kv.Batch {
 	b := &batch{snapshot: snapshot{store: s}}
 	b.Reset()
 	return b
+}
+
+// Ingest implements kv.Store. Like a segment, each pair is durable at once.
+func (s *Store) Ingest(pairs iter.Seq2[[]byte, []byte]) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	for key, value := range pairs {
+		if err := s.changeDurably(write{key: bytes.Clone(key), value: append([]byte{}, value...)}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Sync implements kv.Store.

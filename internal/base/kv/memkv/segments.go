@@ -11,8 +11,8 @@ import (
 
 // Each append to a segment lies among the keys, so that a search of the whole store finds it too.
 
-// changeSegment is durable at once, and so overtakes the batches that are not.
-func (s *Store) changeSegment(w write) error {
+// changeDurably overtakes the batches that are not synced.
+func (s *Store) changeDurably(w write) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.failing&(Commits|Syncs) != 0 {
@@ -26,12 +26,12 @@ func (s *Store) changeSegment(w write) error {
 
 // AppendSegment implements kv.Segments.
 func (s *Store) AppendSegment(id, offset uint32, data []byte) error {
-	return s.changeSegment(write{key: layout.SegmentPart(id, offset), value: bytes.Clone(data)})
+	return s.changeDurably(write{key: layout.SegmentPart(id, offset), value: bytes.Clone(data)})
 }
 
 // RemoveSegment implements kv.Segments.
 func (s *Store) RemoveSegment(id uint32) error {
-	return s.changeSegment(write{key: layout.SegmentPart(id, 0), end: layout.SegmentPart(id, math.MaxUint32)})
+	return s.changeDurably(write{key: layout.SegmentPart(id, 0), end: layout.SegmentPart(id, math.MaxUint32)})
 }
 
 // ReadSegment implements kv.Segments, for what was appended at one time.

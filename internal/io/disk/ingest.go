@@ -1,0 +1,87 @@
+package disk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// An ingester writes tables for Pebble to take as they are. Their keys pass through neither
+// the commit log nor a memtable, so other commits do not queue behind them.
+type ingester struct {
+	options *pebble.Options
+	tables  atomic.Uint64
+}
+
+const ingestPrefix = "ingest-"
+
+// Ingest implements kv.Store.
+func (s *Store) Ingest(pairs iter.Seq2[[]byte, []byte]) error {
+	if err := s.Sync(); err != nil {
+		return err
+	}
+	s.drain() // or an earlier delete would come out on top
+	return s.await(func() error {
+		paths, err := s.writeTables(pairs)
+		if err == nil {
+			err = s.db.Ingest(context.Background(), paths)
+		}
+		if s.filter.forget(); err != nil {
+			return err
+		}
+		// Pebble has no log, so tables that it has queued behind a memtable are not durable yet.
+		// And a start must not replay an earlier delete over them.
+		return s.db.Flush()
+	})
+}
+
+// writeTables ends a table with each space, so that it overlaps few others.
+func (s *Store) writeTables(pairs iter.Seq2[[]byte, []byte]) (paths []string, err error) {
+	o := s.ingester.options
+	var table *sstable.Writer
+	var space byte
+	for key, value := range pairs {
+		if table != nil && (key[0] != space || table.Raw().EstimatedSize() >= o.MemTableSize/4) {
+			if err, table = table.Close(), nil; err != nil {
+				return nil, err
+			}
+		}
+		if table == nil {
+			path := s.log.fs.PathJoin(s.log.dir, fmt.Sprint(ingestPrefix, s.ingester.tables.Add(1)))
+			file, err := s.log.fs.Create(path, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return nil, err
+			}
+			table = sstable.NewWriter(objstorageprovider.NewFileWritable(file), o.MakeWriterOptions(0, s.db.TableFormat()))
+			paths, space = append(paths, path), key[0]
+		}
+		if err := table.Set(key, value); err != nil {
+			return nil, cmp.Or(err, table.Close())
+		}
+	}
+	if table != nil {
+		err = table.Close()
+	}
+	return paths, err
+}
+
+// removeIngested removes the tables that a crash has left under their first names.
+func (s *Store) removeIngested() error {
+	names, _ := s.log.fs.List(s.log.dir) // the directory may have yet to be made
+	for _, name := range names {
+		if strings.HasPrefix(name, ingestPrefix) {
+			if err := s.log.fs.Remove(s.log.fs.PathJoin(s.log.dir, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
