@@ -206,7 +206,7 @@ var tierBugs = []bug{
 	{
 		name: "segment-unchecked", promise: check.Linearizable,
 		mistake: "A value is served from a segment though its checksum is wrong.",
-		edits:   []edit{{"store/packed/reader.go", `o.err == nil && at.checksum(stored[:size]) == little.Uint32(stored[size:])`, `o.err == nil`}},
+		edits:   []edit{{"store/packed/segments.go", `err == nil && e.checksum(stored[:size]) == little.Uint32(stored[size:])`, `err == nil`}},
 		test:    test{"store/packed", "TestADamagedSegmentGivesNoWrongRow"},
 	},
 	{
