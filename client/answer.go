@@ -22,7 +22,7 @@ func (c *Client) answerTo(reply session.Reply, op int) answer {
 func validityOf(reply session.Reply) Validity { return Validity{reply.Validity, reply.ValidUntil} }
 
 func (a answer) get() (GetResult, error) {
-	result := GetResult{Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place}
+	result := GetResult{Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place, OwnerErasedAgo: a.ownerErasedAgo()}
 	memories, err := a.memories()
 	if len(memories) > 0 {
 		result.Memory = &memories[0]
@@ -33,13 +33,14 @@ func (a answer) get() (GetResult, error) {
 func (a answer) list() (ListResult, error) {
 	memories, err := a.memories()
 	result := ListResult{Memories: memories, Cursor: encodeCursor(a.Cursor), Epoch: a.reply.Epoch, Validity: a.validity, OwnerID: a.reply.Place}
+	result.OwnerErasedAgo = a.ownerErasedAgo()
 	copy(result.Layout[:], a.Report)
 	return result, err
 }
 
 func (a answer) search() (SearchResult, error) {
 	memories, err := a.memories()
-	return SearchResult{memories, a.reply.Epoch, a.validity, a.reply.Place}, err
+	return SearchResult{memories, a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo()}, err
 }
 
 func (a answer) namespaces(limit int) (NamespacesResult, error) {
@@ -50,7 +51,7 @@ func (a answer) namespaces(limit int) (NamespacesResult, error) {
 			cursor = codec.Append(nil, new(r.Namespace))
 		}
 	})
-	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity, a.reply.Place}, err
+	return NamespacesResult{namespaces, encodeCursor(cursor), a.reply.Epoch, a.validity, a.reply.Place, a.ownerErasedAgo()}, err
 }
 
 func (a answer) write() (WriteResult, error) {

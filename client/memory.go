@@ -85,6 +85,9 @@ type GetResult struct {
 	Epoch    uint64  // the owner's; see PutRequest.IfEpoch
 	Validity Validity
 	OwnerID  OwnerID
+	// OwnerErasedAgo is at least how long before this read the whole owner was last erased.
+	// It is zero if they never were, and below store floor 5.
+	OwnerErasedAgo time.Duration
 }
 
 // A ListRequest reads an owner's records, last written first.
@@ -107,6 +110,8 @@ type ListResult struct {
 	Validity Validity
 	OwnerID  OwnerID
 	Layout   [16]byte // beside embeddings; pages that differ in it go by other re-keys, and must not be mixed in one copy
+
+	OwnerErasedAgo time.Duration // as in GetResult
 }
 
 // A SearchRequest ranks an owner's records by their words, by the cosine
@@ -129,6 +134,8 @@ type SearchResult struct {
 	Epoch    uint64
 	Validity Validity
 	OwnerID  OwnerID
+
+	OwnerErasedAgo time.Duration // as in GetResult
 }
 
 // A NamespacesRequest lists the namespaces in which an owner has a live record.
@@ -148,6 +155,8 @@ type NamespacesResult struct {
 	Epoch      uint64
 	Validity   Validity
 	OwnerID    OwnerID
+
+	OwnerErasedAgo time.Duration // as in GetResult
 }
 
 // An OwnersRequest lists the owners that have a live record, in no useful order.

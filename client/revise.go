@@ -22,9 +22,13 @@ type Basis struct {
 	Epoch     uint64
 }
 
+func (b Basis) pack() wire.Basis {
+	return wire.Basis{Source: memory.Source{Namespace: memory.NewNamespace(b.Namespace...), Key: b.Key}, Epoch: b.Epoch}
+}
+
 func packBases(bases []Basis) (packed []wire.Basis) {
 	for _, b := range bases {
-		packed = append(packed, wire.Basis{Source: memory.Source{Namespace: memory.NewNamespace(b.Namespace...), Key: b.Key}, Epoch: b.Epoch})
+		packed = append(packed, b.pack())
 	}
 	return packed
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,11 +26,12 @@ type group struct {
 	dirty   bool
 	applied int // entries, and rows in batches, since the last advance ended
 
-	term      uint64        // in which this node leads, or zero
-	tookOver  time.Duration // when it last began to
-	proposals []proposal    // of that term, in log order
-	waiting   []waitingRead
-	proposed  uint64
+	term       uint64        // in which this node leads, or zero
+	tookOver   time.Duration // when it last began to
+	tookOverAt atomic.Int64  // the same by the agreed clock, or zero, for readers off the loop
+	proposals  []proposal    // of that term, in log order
+	waiting    []waitingRead
+	proposed   uint64
 
 	snapshots  snapshots
 	digests    digests
@@ -162,6 +164,7 @@ func (g *group) noteTerm(now time.Duration) {
 	if term != 0 {
 		g.node.cfg.Logger.Info("leading", "group", g.id, "term", term)
 		g.tookOver, g.node.peers.confirmAfter = since, now
+		g.tookOverAt.Store(int64(g.node.clock.Present(now)))
 	}
 }
 

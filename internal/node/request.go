@@ -131,6 +131,9 @@ func (req *request) decode(binary memory.Version) *memory.Error {
 
 func (req *request) answer(resp *wire.Response) {
 	resp.Now, resp.Validity = req.Present, req.validityFromSend(resp.Validity)
+	if resp.OwnerErasedAt != 0 {
+		resp.OwnerErasedAt = byOwnClock(resp.OwnerErasedAt, memory.Time(req.shard.tookOverAt.Load()))
+	}
 	req.observe(resp.Err)
 	if t := req.turn; t != nil { // which has not ended if it was never logged
 		t.of.shard.node.post(func(time.Duration) { t.end() })

@@ -11,6 +11,11 @@ type Basis struct {
 	Epoch uint64
 }
 
+func (b *Basis) code(c *codec.Coder) {
+	b.Code(c)
+	codec.Uint(c, &b.Epoch)
+}
+
 // ErrAnotherOwner refuses a Put whose IfOwnerID is not its owner's.
 var ErrAnotherOwner = memory.Errorf(memory.Conflict, "the name stands for another owner than if_owner_id; read again")
 
@@ -42,8 +47,7 @@ func (op *Op) codeBases(c *codec.Coder) {
 		if c.Decoding() {
 			op.BasedOn = append(op.BasedOn, Basis{})
 		}
-		op.BasedOn[i].Code(c)
-		codec.Uint(c, &op.BasedOn[i].Epoch)
+		op.BasedOn[i].code(c)
 	}
 }
 

@@ -32,7 +32,7 @@ func (r *Request) Check() *memory.Error {
 		default:
 		}
 	}
-	return nil
+	return r.Guard.Check()
 }
 
 // CheckOpCount refuses a batch that is empty or too long.

@@ -34,6 +34,8 @@ type Request struct {
 	// Fingerprint is a hash of Ops if the caller chose ID, and otherwise zero.
 	// It tells a repeat from another request under the same idempotency key.
 	Fingerprint uint64
+
+	Guard *Guard // of its puts, or nil
 }
 
 // Writes reports whether the request must go through the log.
@@ -90,6 +92,9 @@ func (r *Request) Imports() bool {
 
 // Needs returns the first store version that can read the request.
 func (r *Request) Needs() memory.Version {
+	if r.Guard != nil && r.Writes() {
+		return memory.PlainVersion
+	}
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
@@ -124,6 +129,7 @@ func (r *Request) Code(c *codec.Coder) {
 		codec.Fixed(c, r.ID[:])
 		codec.Word(c, &r.NotAfter)
 		codec.Uint(c, &r.Fingerprint)
+		r.codeGuard(c)
 	} else {
 		if codec.Int(c, &r.MaxReplyBytes); r.Renews() {
 			codec.Word(c, &r.NotAfter)

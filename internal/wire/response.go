@@ -24,6 +24,8 @@ type Response struct {
 	Place    memory.Hash // the owner's
 	Epoch    uint64      // the owner's, in the state that the reads saw
 	Results  []Result    // one for each Op
+	// OwnerErasedAt is when the whole owner was last erased, at the latest, or zero. Reads have it from store floor 5.
+	OwnerErasedAt memory.Time
 
 	// DeadRun is where a read began to step over many dead rows. It is for the node, and is not sent.
 	DeadRun RowRef
@@ -57,6 +59,10 @@ func (r *Response) Code(c *codec.Coder) {
 	codec.Fixed(c, r.Place[:])
 	codec.Uint(c, &r.Epoch)
 	codec.Each(c, &r.Results, (*Result).Code)
+	if codec.Tail(c, r.OwnerErasedAt != 0) {
+		codec.Word(c, &r.OwnerErasedAt)
+		c.Require(r.OwnerErasedAt != 0)
+	}
 }
 
 // A buffer has room for most responses. A larger one grows out of it.

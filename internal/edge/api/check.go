@@ -109,7 +109,7 @@ func (b *Batch) check() *memory.Error {
 			return wire.InOp(err, i, len(b.Operations))
 		}
 	}
-	return nil
+	return b.checkGuard()
 }
 
 func (op Operation) checkInBatch() *memory.Error {

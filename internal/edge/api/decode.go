@@ -216,6 +216,8 @@ func mostItems(list reflect.Type) int {
 		return memory.MaxAncestors
 	case reflect.TypeFor[[]Basis]():
 		return wire.MaxBases
+	case reflect.TypeFor[[]Read](), reflect.TypeFor[[]Deleted]():
+		return wire.MaxGuarded
 	}
 	return wire.MaxOps
 }

@@ -34,25 +34,28 @@ type Written struct {
 
 // Found answers a Get.
 type Found struct {
-	Memory  *Memory     `json:"memory"`
-	Epoch   uint64      `json:"epoch"`
-	OwnerID memory.Hash `json:"owner_id,omitzero"`
+	Memory    *Memory     `json:"memory"`
+	Epoch     uint64      `json:"epoch"`
+	OwnerID   memory.Hash `json:"owner_id,omitzero"`
+	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
 }
 
 // A Page answers a List.
 type Page struct {
-	Memories []Memory    `json:"memories"`
-	Cursor   *string     `json:"cursor"` // nil at the end
-	Epoch    uint64      `json:"epoch"`
-	OwnerID  memory.Hash `json:"owner_id,omitzero"`
-	Layout   memory.Hash `json:"layout,omitzero"` // beside embeddings; the same in pages that go by the same re-keys
+	Memories  []Memory    `json:"memories"`
+	Cursor    *string     `json:"cursor"` // nil at the end
+	Epoch     uint64      `json:"epoch"`
+	OwnerID   memory.Hash `json:"owner_id,omitzero"`
+	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
+	Layout    memory.Hash `json:"layout,omitzero"` // beside embeddings; the same in pages that go by the same re-keys
 }
 
 // Hits answers a Search.
 type Hits struct {
-	Memories []Memory    `json:"memories"`
-	Epoch    uint64      `json:"epoch"`
-	OwnerID  memory.Hash `json:"owner_id,omitzero"`
+	Memories  []Memory    `json:"memories"`
+	Epoch     uint64      `json:"epoch"`
+	OwnerID   memory.Hash `json:"owner_id,omitzero"`
+	ErasedAgo float64     `json:"owner_erased_seconds_ago,omitzero"`
 }
 
 // Erased answers an Erase.
@@ -73,6 +76,7 @@ type Namespaces struct {
 	Cursor     *string     `json:"cursor"` // nil at the end
 	Epoch      uint64      `json:"epoch"`
 	OwnerID    memory.Hash `json:"owner_id,omitzero"`
+	ErasedAgo  float64     `json:"owner_erased_seconds_ago,omitzero"`
 }
 
 // Owners answers ListOwners. A page may be short, or empty, before the end.

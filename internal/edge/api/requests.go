@@ -132,6 +132,7 @@ type Erase struct {
 type Batch struct {
 	Owner      string      `json:"owner"`
 	Operations []Operation `json:"operations"`
+	Guard      *Guard      `json:"guard,omitzero"`
 }
 
 // An Operation has exactly one field set.

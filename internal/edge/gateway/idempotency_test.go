@@ -55,7 +55,9 @@ func TestEveryRouteHonoursAKeyOrRefusesIt(t *testing.T) {
 	options := Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(), Doors: doors(t)}
 	options.DefaultLifetime.KeepUntilErased, options.MCPForgetAll = true, true
 	c := serve(t, options)
-	state := func() string { return c.ok(api.PathList, `{"owner": "ana"}`).Raw + c.ok(api.PathAudit, `{}`).Raw }
+	state := func() string {
+		return c.ok(api.PathList, `{"owner": "ana"}`).Get("[memories,epoch]").Raw + c.ok(api.PathAudit, `{}`).Raw
+	}
 	reset := func() string {
 		c.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
 		c.ok(api.PathPut, `{"owner": "ana", "namespace": ["{owner}"], "key": "k", "value": {}, "ttl_seconds": 600}`)

@@ -68,7 +68,9 @@ func (c *call) namespaces(ctx context.Context, body *api.ListNamespaces) (api.Na
 		found, err := c.client.Namespaces(ctx, below, client.ValidFor(client.MaxValidity))
 		return slices.ContainsFunc(found.Namespaces, func(other []string) bool { return slices.Equal(name, other) }), found.Validity, err
 	}))
-	return api.Namespaces{Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID}, nil
+	return api.Namespaces{
+		Namespaces: result.Namespaces, Cursor: cursor(result.Cursor), Epoch: result.Epoch, OwnerID: result.OwnerID, ErasedAgo: result.OwnerErasedAgo.Seconds(),
+	}, nil
 }
 
 func (c *call) owners(ctx context.Context, body *api.ListOwners) (any, error) {
@@ -93,7 +95,9 @@ func (c *call) erase(ctx context.Context, body *api.Erase) (_ any, err error) {
 	case api.NamespaceScope:
 		result, err = c.client.EraseNamespace(ctx, body.Owner, body.Namespace, c.options()...)
 	case api.OwnerScope:
-		result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...)
+		if result, err = c.client.EraseOwner(ctx, body.Owner, c.options()...); err == nil {
+			time.Sleep(ownerEraseMargin)
+		}
 	}
 	return api.Erased(result), err
 }
@@ -125,7 +129,7 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 		for i, op := range body.Operations {
 			operations[i] = c.operation(body.Owner, op)
 		}
-		batch, err := c.client.Batch(ctx, body.Owner, operations, append(c.options(), restated)...)
+		batch, err := c.client.Batch(ctx, body.Owner, operations, append(c.options(), restated, client.Guarded(guardOf(body.Guard)))...)
 		if batch.Results != nil {
 			err = nil // a read that has failed says so in its own result
 		}

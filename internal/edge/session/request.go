@@ -39,6 +39,8 @@ type Request struct {
 	Decode func(Reply) error
 
 	MaxReplyBytes int // of a request that only reads; 0 for no limit
+
+	Guard *wire.Guard // of its puts, or nil
 }
 
 // A Reply is a response that may be handed on. It has no Err, and one Result for
@@ -181,7 +183,7 @@ func (j *dataJob) identify(c *Call, hasher memory.Hasher) {
 	if j.OnlyRepeat {
 		j.NotAfter = 1 // a shard looks for the id before it looks at the time
 	}
-	j.attempt.NotAfter = cmp.Or(j.NotAfter, j.relay.notAfter(c))
+	j.attempt.NotAfter, j.attempt.Guard = cmp.Or(j.NotAfter, j.relay.notAfter(c)), j.Guard
 	if c.keyed {
 		j.identifyByKey(hasher)
 	} else {

@@ -1,6 +1,7 @@
 package barrier
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -13,6 +14,8 @@ import (
 type Lineage struct {
 	Depth     int
 	Ancestors []memory.Source // sorted, and by their origins, which no migration changes
+	// From is for a Put: the revision since which the record has lost no ancestor. Zero stands for the Put's own.
+	From uint64
 }
 
 // Code is the binary form.
@@ -40,6 +43,16 @@ func (l Lineage) has(origin memory.Source) bool {
 
 // Lineage is what the record is derived from.
 func (l Live) Lineage() Lineage { return l.owner.lineage(l.row) }
+
+// SourcesFrom is the revision since which the record has lost no ancestor.
+func (l Live) SourcesFrom() uint64 { return cmp.Or(l.row.sourcesFrom, l.row.revision) }
+
+// HasSourcesOf reports whether the record surely has all the ancestors of one of its revisions.
+// A restore may have lost that revision, and brought back an earlier one.
+func (l Live) HasSourcesOf(revision uint64) bool {
+	from := l.SourcesFrom()
+	return from == revision || from < revision && revision > l.owner.RevisionBase
+}
 
 // Ancestors returns a live name of each of the record's ancestors.
 func (l Live) Ancestors() []memory.Name {
@@ -73,7 +86,7 @@ func (o *Owner) setLineage(row *Row, l Lineage) {
 	if len(l.Ancestors) == 0 {
 		return
 	}
-	row.flags, row.lineage, o.state.Underived = row.flags|derived, l.Encode(), false
+	row.flags, row.lineage, row.sourcesFrom, o.state.Underived = row.flags|derived, l.Encode(), l.From, false
 	for _, list := range o.listsOf(l) {
 		o.batch.Set(o.descendantKey(list, row.revision), nil)
 	}

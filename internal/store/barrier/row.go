@@ -37,9 +37,11 @@ type Row struct {
 	renewal         Renewal
 
 	pedigree []byte // from store version 4 on; few reads need it decoded
+
+	sourcesFrom uint64 // from store version 5 on; see Lineage.From
 }
 
-type flags uint8
+type flags uint32
 
 const (
 	valueApart flags = 1 << iota
@@ -49,6 +51,7 @@ const (
 	rewritten
 	renewed
 	pedigreed
+	keepsSources
 	knownFlags = 1<<iota - 1
 )
 
@@ -103,6 +106,11 @@ func (r *Row) codeOptional(c *codec.Coder) {
 	} else {
 		r.pedigree = nil
 	}
+	if r.flags&keepsSources != 0 {
+		codec.Uint(c, &r.sourcesFrom)
+	} else {
+		r.sourcesFrom = 0
+	}
 }
 
 // flag announces the optional fields.
@@ -115,6 +123,9 @@ func (r *Row) flag() {
 	}
 	if r.pedigree != nil {
 		r.flags |= pedigreed
+	}
+	if r.sourcesFrom != 0 {
+		r.flags |= keepsSources
 	}
 }
 

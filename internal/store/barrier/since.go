@@ -1,10 +1,21 @@
 package barrier
 
-import "github.com/lanternway/lethe/internal/base/memory"
+import (
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+)
 
 // ErasedSince reports whether the whole owner may have been erased after an epoch.
 func (o *Owner) ErasedSince(epoch uint64) bool {
 	return o.state.MinEpoch > epoch || o.restoredSince(epoch)
+}
+
+// ErasedAt returns when the whole owner was last erased, at the latest, or zero.
+func (o *Owner) ErasedAt() memory.Time {
+	if o.state.MinEpoch == 0 && o.state.Epoch > 0 {
+		return memory.Time(o.RevisionBase) // of the restore, if there was one
+	}
+	return erase.TimeOf(o.reader, o.place, o.state.MinEpoch, o.Now)
 }
 
 // CascadeSince reports whether an erase after an epoch may have taken a derived record.

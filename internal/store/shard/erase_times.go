@@ -24,7 +24,7 @@ type eraseTimes struct {
 // indexErases readies a request that needs eraseTimes. Its refusal is not remembered,
 // and what it has written stays, so that the next attempt gets further.
 func (w *writing) indexErases() *memory.Error {
-	needed := false
+	needed := w.guardMissesErases()
 	for i := range w.req.Ops {
 		op := &w.req.Ops[i]
 		needed = needed || op.Line != nil || slices.ContainsFunc(op.BasedOn, w.erasedAnySince)

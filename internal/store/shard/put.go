@@ -54,6 +54,9 @@ func (w *writing) put(op *wire.Op, result *wire.Result) *memory.Error {
 			w.descend(op, live, &record)
 			w.noteDeadline(live, record.ExpiresAt)
 			w.noteLineage(live, lineage)
+			if w.StoreFence() >= memory.PlainVersion && live.Derived() && lineage.Includes(live.Lineage()) {
+				lineage.From = live.SourcesFrom()
+			}
 			if o.Delete(row, barrier.Replaced); w.strict() {
 				replaced = row
 			}

@@ -77,6 +77,7 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	place, v, rd := a.place, o.View(), &m.reading
 	*rd = reading{State: a.state, reader: r, view: v, owner: o, req: a.req, present: present, slow: slow, most: most, rewrites: a.rewrites, pace: a.pace}
 	results, refusal := rd.run()
+	erasedAt := rd.ownerErasedAt()
 	switch {
 	case rd.err() != nil:
 		return Found{Corrupt: rd.err()}
@@ -85,9 +86,9 @@ func (a Admission) Read(most int, r packed.Reader, present memory.Time, slow fun
 	case refusal != nil:
 		return Found{Response: wire.Refusal(refusal)}
 	}
-	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, FirstDeadline: v.FirstDeadline()}
+	resp := &wire.Response{Place: place, Epoch: o.Epoch(), Results: results, OwnerErasedAt: erasedAt, FirstDeadline: v.FirstDeadline()}
 	if recalls { // a name's former place may be another tenant's
-		resp.Epoch = 0
+		resp.Epoch, resp.OwnerErasedAt = 0, 0
 	}
 	if rd.dead >= deadRunRows {
 		resp.DeadRun = wire.RowRef{Place: place, Revision: rd.firstDead}

@@ -25,7 +25,7 @@ func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
 		return nil
 	}
 	refused := *req
-	refused.Ops = []wire.Op{{Kind: wire.Put, Lifetime: lifetime}}
+	refused.Ops, refused.Guard = []wire.Op{{Kind: wire.Put, Lifetime: lifetime}}, nil
 	return codec.Append(nil, &refused)
 }
 

@@ -36,19 +36,25 @@ func (w *writing) checkEpochs(op *wire.Op) *memory.Error {
 
 func (w *writing) erasedAnySince(basis wire.Basis) bool { return w.epoch > basis.Epoch }
 
-// checkBases counts the erases before the request. No read lies between two erases of one
-// entry, so the time of the first that it missed tells all that it did.
+// namespaceErasedSince counts the erases before the request. No read lies between two erases
+// of one entry, so the time of the first that it missed tells all that it did.
+func (w *writing) namespaceErasedSince(basis wire.Basis) bool {
+	if !w.erasedAnySince(basis) {
+		return false
+	}
+	missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
+	return w.erases.aboveRecord(w.erases.namesOf(basis.Of(w.req.Owner))) >= missedFrom
+}
+
+func (w *writing) hasLookedTooLong() bool { return w.erases != nil && w.erases.looks > maxLooks }
+
 func (w *writing) checkBases(op *wire.Op) *memory.Error {
 	for i, basis := range op.BasedOn {
-		if !w.erasedAnySince(basis) {
-			continue
-		}
-		missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
-		if w.erases.aboveRecord(w.erases.namesOf(basis.Of(w.req.Owner))) >= missedFrom {
+		if w.namespaceErasedSince(basis) {
 			return memory.Errorf(memory.StaleEpoch,
 				"memory %d of based_on was in a namespace that was erased after epoch %d; drop what was read before that", i+1, basis.Epoch)
 		}
-		if w.erases.looks > maxLooks {
+		if w.erasedAnySince(basis) && w.hasLookedTooLong() {
 			return memory.Errorf(memory.TooLarge, "the memories of based_on have had more than %d names and namespaces; name fewer", maxLooks)
 		}
 	}

@@ -92,9 +92,16 @@ type writing struct {
 
 func (w *writing) run() ([]wire.Result, *memory.Error) {
 	results := make([]wire.Result, len(w.req.Ops))
+	guard, err := w.beginGuard()
+	if err != nil {
+		return nil, err
+	}
 	for i := range w.req.Ops {
-		op, result := &w.req.Ops[i], &results[i]
+		result := &results[i]
+		op, err := guard.admit(&w.req.Ops[i])
 		switch {
+		case err != nil:
+			return nil, wire.InOp(err, i, len(results))
 		case op.Kind.Erases():
 			if err := w.checkErase(op); err != nil {
 				return nil, wire.InOp(err, i, len(results))

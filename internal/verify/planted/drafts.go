@@ -18,7 +18,7 @@ var draftBugs = []bug{
 	{
 		name: "owner-stays-underived", promise: check.Gone,
 		mistake: "An owner's first derived row leaves it marked as having none, so erases do not look for that row.",
-		edits:   []edit{{"store/barrier/lineage.go", `l.Encode(), false`, `l.Encode(), o.state.Underived`}},
+		edits:   []edit{{"store/barrier/lineage.go", `l.From, false`, `l.From, o.state.Underived`}},
 	},
 	{
 		name: "follower-applies-ahead-of-leader", promise: check.Linearizable,

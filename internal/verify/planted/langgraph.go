@@ -36,7 +36,7 @@ var langGraphBugs = []bug{
 	{
 		name: "restore-forgets-the-owner-erase", promise: check.Gone,
 		mistake: "if_owner_epoch trusts the minimum epoch, which a restore does not bring back.",
-		edits:   []edit{{"store/barrier/since.go", `memory.Time(o.RevisionBase)`, `memory.Time(0)`}},
+		edits:   []edit{{"store/barrier/since.go", `epoch, memory.Time(o.RevisionBase)`, `epoch, memory.Time(0)`}},
 		test:    test{"store/shard", "TestARestoreDoesNotHideAnEraseFromAnEpochCondition"},
 	},
 	{
@@ -87,9 +87,33 @@ var langGraphBugs = []bug{
 		test:    test{"io/server", "TestRevisingPutsWorkBelowStoreFloor3"},
 	},
 	{
+		name: "row-forgets-a-lost-source", promise: check.Gone,
+		mistake: "A row counts as having all its former sources though a put has dropped one.",
+		edits:   []edit{{"store/shard/put.go", ` && lineage.Includes(live.Lineage())`, ``}},
+		test:    test{"store/shard", "TestACopyGetsBackTheSourcesThatItsItemHasLostOrIsRefused"},
+	},
+	{
+		name: "guard-takes-a-new-item-for-the-old", promise: check.Gone,
+		mistake: "A run's guard takes any live record of that name for the one that was read.",
+		edits:   []edit{{"store/shard/guard.go", `alive && live.First() <= read.Revision`, `alive`}},
+		test:    test{"store/shard", "TestARunPutsBackAPlainItemUnlessItMayHaveGoneWithASource"},
+	},
+	{
+		name: "guard-misses-its-own-batch", promise: check.Gone,
+		mistake: "A batch erases a source that an item has lost, and then saves the item's copy.",
+		edits:   []edit{{"store/shard/guard.go", `g.deleted[g.names().Origin(name)] || `, ``}},
+		test:    test{"store/shard", "TestNoBatchDeletesASourceAndSavesItsCopy"},
+	},
+	{
+		name: "a-read-hides-the-owners-erase", promise: check.Gone,
+		mistake: "A read does not say when its owner was erased, so a run that began before that saves.",
+		edits:   []edit{{"store/shard/guard.go", `return r.owner.ErasedAt()`, `return 0`}},
+		test:    test{"store/shard", "TestAReadTellsWhenItsOwnerWasErased"},
+	},
+	{
 		name: "a-read-names-no-owner", promise: check.Gone,
 		mistake: "A search's reply lacks the owner's id, so a run that searched under one name can save under another after an erase.",
-		edits:   []edit{{"edge/gateway/convert.go", `len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID}`, `len(r.Memories)), Epoch: r.Epoch}`}},
+		edits:   []edit{{"edge/gateway/convert.go", `len(r.Memories)), Epoch: r.Epoch, OwnerID: r.OwnerID,`, `len(r.Memories)), Epoch: r.Epoch,`}},
 		test:    test{"edge/gateway", "TestEveryReadGivesOneIDForAllOfAnOwnersNames"},
 	},
 }

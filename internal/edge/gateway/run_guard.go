@@ -1,0 +1,28 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/lanternway/lethe/client"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+// ownerEraseMargin holds back the reply to an owner's erase. A run knows when that erase was only to within
+// a read's round trip, and is refused in doubt. With the margin, one that begins after the reply is not in doubt.
+const ownerEraseMargin = 20 * time.Millisecond
+
+func guardOf(g *api.Guard) *client.Guard {
+	if g == nil {
+		return nil
+	}
+	guard := &client.Guard{OwnerID: g.OwnerID, Epoch: g.Epoch, Partial: g.Partial}
+	for _, read := range g.Reads {
+		guard.Reads = append(guard.Reads, client.Read{
+			Basis: client.Basis(read.Basis), Revision: read.Revision, Derived: read.Derived, Ancestors: sources[client.Source](read.Ancestors),
+		})
+	}
+	for _, deleted := range g.Deletes {
+		guard.Deletes = append(guard.Deletes, client.Basis(deleted))
+	}
+	return guard
+}

@@ -1,0 +1,164 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A guard keeps a run from saving what it read before an erase. An erase takes every row that
+// has an ancestor in its scope. So a live row that has lost no ancestor since the revision that
+// was read proves that none of them was erased, and a put that keeps them goes with them later.
+
+// These refusals are remembered, so they hold no names.
+var (
+	errOwnerErased     = memory.Errorf(memory.StaleEpoch, "the owner was erased during the run; drop what the run holds")
+	errNamespaceErased = memory.Errorf(memory.StaleEpoch, "a namespace that the run has read was erased since; drop what the run holds")
+	errItemGone        = memory.Errorf(memory.StaleEpoch, "the item has gone since the run read it, and may have gone with a source; "+
+		"redo the work in a new run, or delete the item first to start it afresh")
+	errSourceUnknown = memory.Errorf(memory.StaleEpoch, "the item has lost a source since the run read it, and the guard does not say which it had; "+
+		"redo the work in a new run, which gets the item and puts it under that name")
+	errSourceErased = memory.Errorf(memory.StaleEpoch, "a source that the item had when the run read it was erased; redo the work in a new run")
+	errPartialGuard = memory.Errorf(memory.Conflict, "a re-key may have given the items other names, so the guard cannot be partial; list all that was read")
+	errLongGuard    = memory.Errorf(memory.TooLarge, "the guard's items have had more than %d names and namespaces; do the work in shorter runs", maxLooks)
+)
+
+// A guarding holds one request's puts to its guard. Items are known by their origins.
+type guarding struct {
+	*writing
+	reads   map[memory.Source][]*wire.Read // since the run's own last delete of each
+	traced  map[uint64]bool                // the revisions whose ancestors the guard names
+	deleted map[memory.Source]bool         // by the request so far
+}
+
+// guardMissesErases reports whether any erase has come since a read of the guard.
+func (w *writing) guardMissesErases() bool {
+	return w.req.Guard != nil && slices.ContainsFunc(w.req.Guard.Reads, func(read wire.Read) bool { return w.erasedAnySince(read.Basis) })
+}
+
+// beginGuard makes the checks that hold for all puts alike. It returns nil if there is nothing to guard.
+func (w *writing) beginGuard() (*guarding, *memory.Error) {
+	guard := w.req.Guard
+	switch {
+	case guard == nil || !slices.ContainsFunc(w.req.Ops, func(op wire.Op) bool { return op.Kind == wire.Put }):
+		return nil, nil
+	case guard.OwnerID != w.owner.Place():
+		return nil, wire.ErrAnotherOwner
+	case w.owner.ErasedSince(guard.Epoch):
+		return nil, errOwnerErased
+	case guard.Partial && w.hasRenamedRows():
+		return nil, errPartialGuard
+	}
+	deletedAt := map[memory.Source]uint64{}
+	for _, deleted := range guard.Deletes {
+		if origin, known := w.originOf(deleted.Source); known {
+			deletedAt[origin] = max(deletedAt[origin], deleted.Epoch)
+		}
+	}
+	g := &guarding{w, map[memory.Source][]*wire.Read{}, map[uint64]bool{}, map[memory.Source]bool{}}
+	for i := range guard.Reads {
+		read := &guard.Reads[i]
+		if w.namespaceErasedSince(read.Basis) {
+			return nil, errNamespaceErased
+		}
+		if w.hasLookedTooLong() {
+			return nil, errLongGuard
+		}
+		if origin, known := w.originOf(read.Source); known && read.Epoch >= deletedAt[origin] {
+			g.reads[origin] = append(g.reads[origin], read)
+			g.traced[read.Revision] = g.traced[read.Revision] || len(read.Ancestors) > 0
+		}
+	}
+	return g, nil
+}
+
+func (w *writing) hasRenamedRows() bool {
+	for _, migration := range w.names().Past() {
+		if !migration.RenamesOwners() {
+			return true
+		}
+	}
+	return false
+}
+
+// originOf takes a live or a retired name.
+func (w *writing) originOf(source memory.Source) (_ memory.Source, known bool) {
+	name, status := w.names().Resolve(source.Of(w.req.Owner))
+	return w.names().Origin(name), status != rekey.Gone
+}
+
+// admit is given each operation just before it applies, and returns it as it must apply.
+func (g *guarding) admit(op *wire.Op) (*wire.Op, *memory.Error) {
+	if g == nil || op.Kind != wire.Put && op.Kind != wire.EraseKey {
+		return op, nil
+	}
+	name := nameOf(g.req, op)
+	origin, known := g.originOf(name.Source())
+	if known && op.Kind == wire.EraseKey {
+		g.deleted[origin] = true
+	}
+	if !known || g.deleted[origin] || len(g.reads[origin]) == 0 || g.checkName(name) != nil {
+		return op, nil
+	}
+	held := *op
+	live, alive := g.live(name)
+	for _, read := range g.reads[origin] {
+		switch livesOn := alive && live.First() <= read.Revision; {
+		case !read.Derived:
+			// It may have been given a source, and gone with that. What another has deleted may be put back.
+			if !livesOn && g.owner.CascadeSince(read.Epoch) && !g.keyErasedSince(read.Basis) {
+				return nil, errItemGone
+			}
+		case !livesOn:
+			return nil, errItemGone
+		case live.HasSourcesOf(read.Revision):
+		case !g.traced[read.Revision]:
+			return nil, errSourceUnknown
+		default:
+			if err := g.restoreAncestors(&held, read); err != nil {
+				return nil, err
+			}
+		}
+		if g.hasLookedTooLong() {
+			return nil, errLongGuard
+		}
+		held.KeepSources = held.KeepSources || read.Derived
+	}
+	return &held, nil
+}
+
+// restoreAncestors gives a put those that were read, unless an erase has covered one since.
+func (g *guarding) restoreAncestors(op *wire.Op, read *wire.Read) *memory.Error {
+	for _, ancestor := range read.Ancestors {
+		name, status := g.names().Resolve(ancestor.Of(g.req.Owner))
+		basis := wire.Basis{Source: ancestor, Epoch: read.Epoch}
+		switch {
+		case status == rekey.Gone:
+			return errSourceUnknown
+		case g.deleted[g.names().Origin(name)] || g.keyErasedSince(basis) || g.namespaceErasedSince(basis):
+			return errSourceErased
+		}
+		op.Ancestors = append(slices.Clip(op.Ancestors), name.Source())
+	}
+	return nil
+}
+
+// keyErasedSince counts the erases before the request.
+func (w *writing) keyErasedSince(basis wire.Basis) bool {
+	if !w.erasedAnySince(basis) {
+		return false
+	}
+	missedFrom := erase.TimeOf(w.batch, w.owner.Place(), basis.Epoch+1, 0)
+	return slices.ContainsFunc(w.erases.namesOf(basis.Of(w.req.Owner)), func(name memory.Name) bool { return w.erases.of(name.Source()) >= missedFrom })
+}
+
+// ownerErasedAt is for the response to a read, by which a run tells whether it began before that erase.
+func (r *reading) ownerErasedAt() memory.Time {
+	if r.StoreFence() < memory.PlainVersion || r.req.Owner == "" {
+		return 0
+	}
+	return r.owner.ErasedAt()
+}
