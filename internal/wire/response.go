@@ -31,6 +31,8 @@ type Response struct {
 	DeadRun RowRef
 	// FirstDeadline, likewise, is the earliest of the records that the Results may show, or zero.
 	FirstDeadline memory.Time
+	// Taken, likewise, holds the revisions in the Results that the request has itself erased.
+	Taken map[uint64]bool
 }
 
 // UsedBeforeRename explains the OutcomeUnknown of a request that a former place of its owner remembers.

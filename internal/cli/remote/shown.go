@@ -65,24 +65,31 @@ func (s *Shown) Check(ctx context.Context) error {
 // A Sighting is what it takes to tell whether a memory that was read may still be shown.
 type Sighting struct {
 	api.Name
-	Revision  uint64
-	epoch     uint64
-	createdAt time.Time
-	expiresAt *time.Time
-	Bytes     int // about, in a reply
+	memory.Sighting
+	epoch uint64
+	Bytes int // about, in a reply
 }
 
 // SightingOf takes a memory, and the epoch of its read.
 func SightingOf(m *api.Memory, epoch uint64) Sighting {
 	const bytesPerFloat = 12 // in JSON
-	return Sighting{m.Name, m.Revision, epoch, m.CreatedAt, m.ExpiresAt, len(m.Value) + bytesPerFloat*len(m.Embedding)*(1+len(m.MoreEmbeddings))}
+	return Sighting{m.Name, *sight(m), epoch, len(m.Value) + bytesPerFloat*len(m.Embedding)*(1+len(m.MoreEmbeddings))}
 }
 
-// stands judges a memory that has been written since by whether anything can have ended it.
+func sight(m *api.Memory) *memory.Sighting {
+	if m == nil {
+		return nil
+	}
+	s := &memory.Sighting{Revision: m.Revision, FirstRevision: m.FirstRevision, CreatedAt: memory.TimeOf(m.CreatedAt), ExpiresAt: memory.UntilErased}
+	if m.ExpiresAt != nil {
+		s.ExpiresAt = memory.TimeOf(*m.ExpiresAt)
+	}
+	return s
+}
+
 func (s *Sighting) stands(now *api.Found, date time.Time) bool {
 	latest := date.Add(time.Second) // a date is cut to seconds
-	return now.Memory != nil && (now.Memory.Revision == s.Revision || now.Epoch == s.epoch && now.Memory.FirstRevision <= s.Revision &&
-		now.Memory.CreatedAt.Equal(s.createdAt) && (s.expiresAt == nil || latest.Before(*s.expiresAt)))
+	return s.Stands(sight(now.Memory), now.Epoch != s.epoch, memory.TimeOf(latest))
 }
 
 // An Again is what has the name of a Sighting now.

@@ -68,12 +68,10 @@ func (c *call) batchLives(operations []api.Operation, batch *client.BatchResult)
 	return c.memoriesLive(epoch, all...)
 }
 
-// memoriesLive takes what was found of one owner, and the epoch at which it was read. A memory that has been
-// written since has no trace of its own left, and stands only if nothing can have ended it.
+// memoriesLive takes what was found of one owner, and the epoch at which it was read.
 func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 	stands := func(was *client.Memory, now *client.GetResult) bool {
-		return now.Memory != nil && (now.Memory.Revision == was.Revision || now.Epoch == epoch && now.Memory.FirstRevision <= was.Revision &&
-			now.Memory.CreatedAt.Equal(was.CreatedAt) && (was.UntilErased || c.client.Now().Before(was.ExpiresAt)))
+		return sightingOf(was).Stands(sightingOf(now.Memory), now.Epoch != epoch, memory.TimeOf(c.client.Now()))
 	}
 	return func(ctx context.Context) ([]client.Validity, error) {
 		doubted := map[revisionName]*client.Memory{}
@@ -104,6 +102,17 @@ func (c *call) memoriesLive(epoch uint64, findings ...finding) recheck {
 		}
 		return validities, nil
 	}
+}
+
+func sightingOf(m *client.Memory) *memory.Sighting {
+	if m == nil {
+		return nil
+	}
+	s := &memory.Sighting{Revision: m.Revision, FirstRevision: m.FirstRevision, CreatedAt: memory.TimeOf(m.CreatedAt), ExpiresAt: memory.UntilErased}
+	if !m.UntilErased {
+		s.ExpiresAt = memory.TimeOf(m.ExpiresAt)
+	}
+	return s
 }
 
 // repeatReads tells what the lists and searches show now. It fails only if gets would too.

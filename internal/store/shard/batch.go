@@ -94,7 +94,7 @@ func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.
 	if failure != nil && req.Lease.Versions.Store < memory.StrictVersion { // which cannot decode a Result's Err
 		resp.Results, resp.Err = nil, memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", failure.Message)
 	}
-	resp.FirstDeadline = v.FirstDeadline()
+	resp.FirstDeadline, resp.Taken = v.FirstDeadline(), rd.taken(resp.Results)
 	return &resp, rd.err()
 }
 
@@ -107,38 +107,4 @@ func (r *reading) readAfter(first *footprint, op *wire.Op, result *wire.Result) 
 		return errNotRepeatable
 	}
 	return cmp.Or(r.read(op, result), r.checkRoom())
-}
-
-// StillHolds reports whether a response that was completed on an earlier State may
-// be handed on as if it had been read now: none of its records has since expired,
-// or been erased by another request. The reader goes with this State.
-func (s *State) StillHolds(r packed.Reader, earlier *State, req *wire.Request, resp *wire.Response, present memory.Time) (bool, error) {
-	if place, refusal := s.admit(req); refusal != nil || place != resp.Place || s.rules.PolicyRevision != earlier.rules.PolicyRevision ||
-		len(s.rules.Renames) != len(earlier.rules.Renames) || s.work.Migration.Names() != earlier.work.Migration.Names() {
-		return false, nil
-	}
-	v := barrier.Read(r, &s.rules.barrier, s.time, present)
-	o, ownEpoch := v.Owner(resp.Place), resp.Epoch
-	for i := range resp.Results {
-		ownEpoch = max(ownEpoch, resp.Results[i].Epoch)
-	}
-	since := o.RecentErases(ownEpoch, 0)
-	unerased := func(op *wire.Op, record *memory.Record) bool {
-		if row := o.Row(record.Revision); row != nil {
-			_, fate := o.Judge(row)
-			return fate == barrier.Alive
-		}
-		// Only a get shows the ancestors that a row had.
-		if op.Kind != wire.Get || len(record.Ancestors) > 0 || since.Missing != 0 {
-			return false
-		}
-		return !o.Erased(since, record.Name, barrier.Lineage{}, ownEpoch)
-	}
-	holds := true
-	for i := range resp.Results {
-		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
-			holds = holds && record.ExpiresAt > max(s.time, present) && (o.Epoch() == ownEpoch || unerased(&req.Ops[i], &record))
-		})
-	}
-	return holds, v.Err()
 }

@@ -160,6 +160,26 @@ func TestWhenABatchsReplyStillHolds(t *testing.T) {
 	}
 }
 
+func TestABatchsReplyHoldsWhatItErasedWithItsSource(t *testing.T) {
+	b := newBench(t).fenceStore(memory.StoreVersion)
+	summary := put("summaries/s", `2`, forever)
+	summary.Sources = []memory.Source{{Namespace: ns("turns"), Key: "t"}}
+	b.ok("ada", put("turns/t", `1`, forever), summary)
+	req := b.request("ada", list("summaries", 5), on(wire.EraseKey, "turns/t"))
+	earlier := b.state
+	resp := b.send(req)
+	holds := func() (holds bool) {
+		b.view(func(r packed.Reader) { holds = must(b.state.StillHolds(r, earlier, req, resp, b.now)) })
+		return holds
+	}
+	if b.sweep(); len(records(resp.Results[0])) != 1 || !holds() {
+		t.Fatalf("the reply is withdrawn, or lacks the summary: %+v", resp)
+	}
+	if b.ok("ada", eraseNamespace("summaries")); holds() {
+		t.Fatal("the reply outlives another's erase")
+	}
+}
+
 func TestAKeyDoesNotApplyAgainUnderARenamedOwner(t *testing.T) {
 	rename := wire.Migration{Name: "tenants", Version: 1, From: wire.Pattern{Owner: new("old:{id}")}, To: wire.Pattern{Owner: new("new:{id}")}}
 	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {

@@ -17,8 +17,14 @@ var batchBugs = []bug{
 	{
 		name: "batch-renewed-past-an-erase", promise: check.Gone,
 		mistake: "A slow batch's reply gets a new validity although its records have been erased.",
-		edits:   []edit{{"store/shard/batch.go", `o.Epoch() == ownEpoch ||`, `o.Epoch() >= ownEpoch ||`}},
+		edits:   []edit{{"store/shard/recheck.go", `o.Epoch() != ownEpoch &&`, `o.Epoch() < ownEpoch &&`}},
 		test:    test{"store/shard", "TestWhenABatchsReplyStillHolds"},
+	},
+	{
+		name: "batch-trusts-an-old-deadline", promise: check.Gone,
+		mistake: "A slow batch shows a memory whose deadline a touch has brought forward.",
+		edits:   []edit{{"base/memory/sighting.go", `return now != nil`, `return now != nil || !maybeErased`}},
+		test:    test{"node", "TestASlowBatchShowsNoMemoryThatHasGoneMeanwhile"},
 	},
 	{
 		name: "follow-up-keeps-old-deadlines", promise: check.Gone,

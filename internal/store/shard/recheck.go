@@ -1,0 +1,83 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// StillHolds reports whether a batch's response, which was completed on an earlier State, may be handed
+// on as if it had been read now. The reader goes with this State.
+func (s *State) StillHolds(r packed.Reader, earlier *State, req *wire.Request, resp *wire.Response, present memory.Time) (bool, error) {
+	if place, refusal := s.admit(req); refusal != nil || place != resp.Place || s.rules.PolicyRevision != earlier.rules.PolicyRevision ||
+		len(s.rules.Renames) != len(earlier.rules.Renames) || s.work.Migration.Names() != earlier.work.Migration.Names() {
+		return false, nil
+	}
+	v := barrier.Read(r, &s.rules.barrier, s.time, present)
+	o, ownEpoch, latest := v.Owner(resp.Place), resp.Epoch, max(s.time, present)
+	for i := range resp.Results {
+		ownEpoch = max(ownEpoch, resp.Results[i].Epoch)
+	}
+	since := o.RecentErases(ownEpoch, 0)
+	stands := func(op *wire.Op, record *memory.Record) bool {
+		// Only a get shows the ancestors that a row had.
+		maybeErased := o.Epoch() != ownEpoch &&
+			(op.Kind != wire.Get || len(record.Ancestors) > 0 || since.Missing != 0 || o.Erased(since, record.Name, barrier.Lineage{}, ownEpoch))
+		if resp.Taken[record.Revision] {
+			return !maybeErased
+		}
+		was := memory.Sighting{Revision: record.Revision, CreatedAt: record.CreatedAt, ExpiresAt: record.ExpiresAt}
+		return was.Stands(sight(o, record.Name), maybeErased, latest)
+	}
+	holds := true
+	for i := range resp.Results {
+		op := &req.Ops[i]
+		_ = resp.Results[i].Records.Each(func(record memory.Record) { // just encoded
+			holds = holds && record.ExpiresAt > latest && stands(op, &record)
+		})
+	}
+	return holds, v.Err()
+}
+
+// sight returns nil unless a live record has the name.
+func sight(o *barrier.Owner, name memory.Name) *memory.Sighting {
+	row := find(o, name)
+	if row == nil {
+		return nil
+	}
+	live, fate := o.Judge(row)
+	if fate != barrier.Alive {
+		return nil
+	}
+	return &memory.Sighting{Revision: live.Revision(), FirstRevision: live.First(), CreatedAt: live.Header().CreatedAt}
+}
+
+// taken returns the revisions that a batch shows and itself erases, by their names or with their sources.
+func (r *reading) taken(results []wire.Result) map[uint64]bool {
+	if !r.req.Erases() {
+		return nil
+	}
+	erased, taken := map[memory.Source]bool{}, map[uint64]bool{}
+	for i := range r.req.Ops {
+		if op := &r.req.Ops[i]; op.Kind == wire.EraseKey {
+			name, _ := r.names().Resolve(nameOf(r.req, op))
+			if other, ok := twin(r.view.Names, name); ok {
+				erased[other.Source()] = true
+			}
+			erased[name.Source()] = true
+		}
+	}
+	isErased := func(name memory.Name) bool { return erased[name.Source()] }
+	for i := range results {
+		_ = results[i].Records.Each(func(record memory.Record) { // just encoded
+			if row := r.owner.Row(record.Revision); row != nil {
+				live, fate := r.owner.Judge(row)
+				taken[record.Revision] = fate == barrier.Alive && (isErased(record.Name) || slices.ContainsFunc(live.Ancestors(), isErased))
+			}
+		})
+	}
+	return taken
+}
