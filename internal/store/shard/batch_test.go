@@ -161,7 +161,7 @@ func TestWhenABatchsReplyStillHolds(t *testing.T) {
 }
 
 func TestABatchsReplyHoldsWhatItErasedWithItsSource(t *testing.T) {
-	b := newBench(t).fenceStore(memory.StoreVersion)
+	b := newBenchAt(t, memory.StoreVersion)
 	summary := put("summaries/s", `2`, forever)
 	summary.Sources = []memory.Source{{Namespace: ns("turns"), Key: "t"}}
 	b.ok("ada", put("turns/t", `1`, forever), summary)

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"text/tabwriter"
@@ -72,7 +73,8 @@ type spiral struct {
 	loadCores string
 	label     string       // the file that names the present part to the director
 	loaded    atomic.Int64 // records
-	parts     []part
+	parts     []*part
+	tallies   sync.WaitGroup
 	outcome   chan outcome
 }
 
@@ -201,12 +203,15 @@ func (s *spiral) part(name string, lasts time.Duration) {
 	s.tally(name)
 }
 
+// tally ends a part. It does not wait for the nodes, since one that is cut off answers only after the cut.
 func (s *spiral) tally(name string) {
-	p := part{name: name}
-	for _, node := range s.Nodes {
-		p.snapshots += s.metric(node.ID, "lethe_node_snapshots_installed_total")
-	}
+	p := &part{name: name}
 	s.parts = append(s.parts, p)
+	s.tallies.Go(func() {
+		for _, node := range s.Nodes {
+			p.snapshots += s.metric(node.ID, "lethe_node_snapshots_installed_total")
+		}
+	})
 }
 
 func (s *spiral) leads(id wire.NodeID) int {
@@ -229,6 +234,7 @@ func (s *spiral) judge() {
 		s.Error(err)
 	}
 	s.tally("end")
+	s.tallies.Wait()
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', tabwriter.AlignRight)
 	fmt.Fprint(table, "\n\tcalls\tfailed\tread p99 ms\tput p99 ms\tlongest ms\tsnapshots so far\t\n")
