@@ -47,6 +47,8 @@ type cluster struct {
 	bucket      backup.Bucket                                       // the backup target
 	loses       func(from, to wire.NodeID, letter wire.Letter) bool // may be nil
 	severed     func(from, to wire.NodeID) bool                     // whether whole frames are lost; may be nil
+	losesFetch  func(from, to wire.NodeID, fetch *wire.Fetch) bool  // may be nil
+	afterStep   func()                                              // of any node; may be nil
 	sees        func(frame []byte)                                  // each frame that is delivered; may be nil
 	configure   func(*node.Config)                                  // at each node's start; may be nil
 }
@@ -180,6 +182,24 @@ func (m *member) Send(to wire.NodeID, address string, frame []byte) {
 	}
 }
 
+func (m *member) Call(to wire.NodeID, _ string, frame []byte, done func([]byte, error)) {
+	peer, fetch, disk := m.members[to-1], new(wire.Fetch), m.disk
+	if err := codec.Decode(frame[1:], fetch); err != nil {
+		m.Fatal(err)
+	}
+	if peer.node == nil || m.severed != nil && (m.severed(m.id, to) || m.severed(to, m.id)) || m.losesFetch != nil && m.losesFetch(m.id, to, fetch) {
+		m.Go(func() { done(nil, wire.ErrNotSent) })
+		return
+	}
+	peer.Go(func() {
+		peer.node.HandleAs(peer.standing, frame, wire.ReplyFunc(func(reply []byte) {
+			if reply := bytes.Clone(reply); m.disk == disk {
+				m.Go(func() { done(reply, nil) })
+			}
+		}))
+	})
+}
+
 func (m *member) Post(f func()) {
 	m.Go(func() {
 		if f(); m.now >= m.turnAt {
@@ -223,7 +243,9 @@ func (c *cluster) until(what string, holds func() bool) {
 		for len(c.queue) > 0 {
 			next := c.queue[0]
 			c.queue, c.now = c.queue[1:], c.now+time.Microsecond
-			next()
+			if next(); c.afterStep != nil {
+				c.afterStep()
+			}
 		}
 		if holds() {
 			return

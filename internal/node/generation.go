@@ -159,7 +159,7 @@ func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now ti
 
 func (n *Node) rejoinAbove(latest wire.Generation, now time.Duration) (err error) {
 	for _, g := range n.groups {
-		g.endSnapshots(func(*outgoing) bool { return true })
+		g.stopSending()
 		g.touch()
 		err = cmp.Or(err, g.replica.Rejoin(now))
 	}

@@ -54,6 +54,8 @@ func (n *Node) HandleAs(standing access.Standing, whole []byte, exchange wire.Ex
 				}
 			})
 		}
+	case wire.FetchFrame:
+		n.handleFetch(standing, body, exchange.Later())
 	case wire.MapFrame:
 		handleJSON(n, n.identify(standing, credential), body, exchange.Later(), n.answerMap)
 	case wire.ControlFrame:

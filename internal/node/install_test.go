@@ -79,6 +79,7 @@ func TestUnpackingScansNoDeletedChunk(t *testing.T) {
 	const chunks = 5
 	store := &watchedStore{Store: memkv.New()}
 	n, b := &Node{keys: store, store: openPacked(t, store)}, store.Batch()
+	store.scans = nil
 	for seq := range uint64(chunks) {
 		c, key := codec.Encoder(nil), []byte(kv.In(layout.OwnerSpace).Uint64(seq))
 		codec.Bytes(&c, &key)

@@ -7,27 +7,26 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // drainsWithALongCopy reports whether a drain whose snapshot takes about 6 minutes ends within 16.
 // The shard's preferred leader is slow, and if there is load it comes whenever that node leads.
 func drainsWithALongCopy(t *testing.T, load bool) bool {
-	const chunks, chunkEvery = 120, 3 * time.Second
+	const blocks, blockEvery = 120, 3 * time.Second
 	c := newCurrentCluster(t, 4, func(cfg *node.Config) { cfg.CacheBytes, cfg.LogEntries, cfg.DigestEvery = 128<<10, 0, time.Hour })
 	c.wait(10 * time.Second)
-	for i := range chunks {
+	for i := range blocks {
 		c.do(putOfSize(fmt.Sprint(i), 64<<10))
 	}
-	var nextChunkAt time.Duration
-	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
-		if letter.Topic != wire.ChunkTopic || letter.Group != c.target {
+	var nextFetchAt time.Duration
+	c.losesFetch = func(_, _ wire.NodeID, fetch *wire.Fetch) bool {
+		if fetch.Group != c.target {
 			return false
 		}
-		early := c.now < nextChunkAt
+		early := c.now < nextFetchAt
 		if !early {
-			nextChunkAt = c.now + chunkEvery
+			nextFetchAt = c.now + blockEvery
 		}
 		return early
 	}
@@ -46,11 +45,8 @@ func drainsWithALongCopy(t *testing.T, load bool) bool {
 	return false
 }
 
-// A slow leader gives its shard away and gets it back every 5 minutes, and each new leader begins the snapshot anew.
+// A slow leader gives its shard away and gets it back every 5 minutes, which is less than the copy takes.
 func TestALongCopyEndsThoughItsLeaderIsSlow(t *testing.T) {
-	if openbug.Reproduces(t, "under load the drain does not end") {
-		return
-	}
 	if !drainsWithALongCopy(t, false) {
 		t.Fatal("the drain does not end even without load")
 	}

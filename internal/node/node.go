@@ -82,6 +82,8 @@ type Host interface {
 	Random(b []byte)
 	// Send never blocks, and may drop the frame.
 	Send(to wire.NodeID, address string, frame []byte)
+	// Call sends a frame on another connection than Send does, and never blocks. It calls done at most once, from any goroutine.
+	Call(to wire.NodeID, address string, frame []byte, done func(reply []byte, err error))
 	// Post runs f on the loop, in order. It never blocks.
 	Post(f func())
 	// Sync syncs the node's store off the loop, and then posts then. Only the loop calls it, for one sync at a time.
@@ -129,6 +131,7 @@ type Node struct {
 	gauges         gauges
 	mover          roundRobin
 	sweeper        roundRobin
+	transfers      transfers
 	purger         purger
 	writer         writer
 	space          space
@@ -166,6 +169,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	n.load.fit(cfg.CacheBytes)
 	n.openSpace()
+	n.openTransfers()
 	n.budget = replica.NewBudget(n.replicationBytes())
 	n.keyring.Store(new(access.Keyring))
 	n.shards.Store(&map[wire.GroupID]*shardGroup{})
@@ -211,6 +215,7 @@ func (n *Node) Tick() {
 		for _, g := range n.groups {
 			g.tick(now)
 		}
+		n.transfers.tick(now)
 		n.dropReplicas(now)
 		n.beatAll(now)
 		n.measureIfDue(now)

@@ -79,7 +79,7 @@ func TestASlowFollowerKeepsWithinItsMemory(t *testing.T) {
 func TestNoNodeCanStopBesideAFollowerWithABacklog(t *testing.T) {
 	c := newSmallCluster(t)
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
-		return to == 3 && letter.Group == c.target && (letter.Topic == wire.RaftTopic || letter.Topic == wire.ChunkTopic)
+		return to == 3 && letter.Group == c.target && (letter.Topic == wire.RaftTopic || letter.Topic == wire.OfferTopic)
 	}
 	const behindMB = smallestNodeMB + 16
 	for i := range 2 * behindMB {

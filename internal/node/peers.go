@@ -236,6 +236,12 @@ func (g *group) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, func(roster *wire.Roster) { g.node.stop(g.replica.Compare(from, roster)) })
 	case wire.StrawTopic:
 		decoded(letter, func(straw *wire.Straw) { g.replica.TakeStraw(from, straw, now) })
+	case wire.OfferTopic:
+		decoded(letter, func(offer *wire.Offer) { g.takeOffer(from, offer, now) })
+	case wire.CopyingTopic:
+		decoded(letter, func(copying *wire.Copying) { g.noteCopying(from, copying, now) })
+	case wire.ApprovalTopic:
+		decoded(letter, func(approval *wire.Approval) { g.takeApproval(approval, now) })
 	case wire.ChunkTopic:
 		decoded(letter, func(chunk *wire.Chunk) { g.takeChunk(from, chunk, now) })
 	case wire.ChunkAckTopic:

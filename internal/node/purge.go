@@ -138,6 +138,9 @@ func (n *Node) markShards(present memory.Time, now time.Duration) *pass {
 			p.marks = append(p.marks, mark{places: in.places}) // staged, and of unknown age
 		}
 	}
+	for _, places := range n.transfers.receiver.Holds() {
+		p.marks = append(p.marks, mark{places: places})
+	}
 	return p
 }
 

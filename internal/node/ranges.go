@@ -41,29 +41,31 @@ func (n *Node) claimed(places wire.Range, except wire.GroupID) bool {
 	})
 }
 
-// labelChunks tells the receiver of a snapshot what it will hold.
-func (g *group) labelChunks(chunk *wire.Chunk) {
+// label tells the receiver of a snapshot, taken now, what it will hold.
+func (g *group) label() wire.Label {
+	label := wire.Label{At: g.replica.Log().Position(g.replica.Log().Applied())}
 	if s, ok := g.machine.(*shardGroup); ok {
-		chunk.Range, _ = s.claim()
+		label.Range, _ = s.claim()
 		if splitChild := s.state.SplitChild(); splitChild != nil {
-			chunk.Split = splitChild.Entry()
+			label.Split = splitChild.Entry()
 		}
 	}
+	return label
 }
 
-// postpones reports whether a chunk must wait. Its sender will try again.
+// postpones reports whether a snapshot must wait. Raft's message comes only with a whole one.
 //
 // A replica whose log holds a split applies it rather than skip it by a snapshot,
 // which would delete the child's rows. It may be one of the majority that
 // committed the split, and so of the only majority that is sure to have them.
-func (g *group) postpones(chunk *wire.Chunk, now time.Duration) bool {
+func (g *group) postpones(label wire.Label, message []byte, now time.Duration) bool {
 	if g.id == wire.ControlGroup {
 		return false
 	}
-	if m := (&raftpb.Message{}); chunk.Message != nil && proto.Unmarshal(chunk.Message, m) == nil && g.replica.MustApply(chunk.Split, m, now) {
+	if m := (&raftpb.Message{}); message != nil && proto.Unmarshal(message, m) == nil && g.replica.MustApply(label.Split, m, now) {
 		return true
 	}
-	return g.node.claimed(chunk.Range, g.id)
+	return g.node.claimed(label.Range, g.id)
 }
 
 // wouldReplay picks the append that would start an empty replica on a range that

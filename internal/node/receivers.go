@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -16,7 +15,7 @@ type receiver struct {
 	id        wire.NodeID
 	has       uint64 // or will have, by the snapshot
 	heardAt   time.Duration
-	dueAt     time.Duration // if not zero, when it must have acknowledged the snapshot
+	dueAt     time.Duration // if not zero, when it must have reported on its copy again
 	leastLack int           // in bytes, since it has had the snapshot
 }
 
@@ -32,24 +31,11 @@ func (g *group) keepLogFor(id wire.NodeID, index uint64, now time.Duration) {
 	g.snapshots.receivers = append(g.snapshots.receivers, receiver{id: id, has: index, heardAt: now, leastLack: math.MaxInt})
 }
 
-// A binary before store version 4 does not say that its disk has stalled, so it gets only
-// so long to unpack a snapshot. A newcomer paces that work.
-const (
-	unpacksChunkWithin = 100 * time.Millisecond
-	newcomerNeeds      = time.Minute
-)
-
-// awaitInstall follows the last chunk.
-func (g *group) awaitInstall(id wire.NodeID, chunks uint64, now time.Duration) {
-	i := slices.IndexFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id })
-	if i < 0 || g.node.peer(id).binary >= memory.MendedVersion {
-		return
-	}
-	takes := time.Duration(chunks) * unpacksChunkWithin
-	if g.replica.Joining(id) {
-		takes = copyShare*takes + newcomerNeeds
-	}
-	g.snapshots.receivers[i].dueAt = now + takes + g.node.receiverPatience()
+// keepLogForCopy lasts until the receiver has stopped reporting for some time. Followers
+// call it too, since one of them may lead when the copy is whole.
+func (g *group) keepLogForCopy(id wire.NodeID, index uint64, now time.Duration) {
+	g.keepLogFor(id, index, now)
+	g.snapshots.receivers[len(g.snapshots.receivers)-1].dueAt = now + g.node.receiverPatience()
 }
 
 func (n *Node) receiverPatience() time.Duration { return max(giveUpAfter, n.followersNeed()) }
@@ -69,7 +55,7 @@ func (g *group) followReceivers(now time.Duration) {
 			r.heardAt = max(r.heardAt, heardAt)
 		}
 		silent := now-r.heardAt > g.node.receiverPatience() || r.dueAt != 0 && now > r.dueAt
-		if follows && !caughtUp && lack-r.leastLack < lostGroundBytes && !silent {
+		if (follows || r.dueAt != 0) && !caughtUp && lack-r.leastLack < lostGroundBytes && !silent {
 			left = append(left, r)
 		}
 	}

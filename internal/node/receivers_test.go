@@ -23,7 +23,7 @@ func startSlowCopy(t *testing.T, installTakes time.Duration) (c *cluster, newcom
 	newcomer = c.joinAs(memory.StoreVersion)
 	var busyUntil time.Duration
 	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
-		if letter.Group == c.target && to == newcomer.id && letter.Topic == wire.ChunkTopic {
+		if letter.Group == c.target && to == newcomer.id && letter.Topic == wire.ApprovalTopic {
 			copies[uint64(c.now/time.Second)], busyUntil = true, c.now+installTakes
 		}
 		return letter.Group == c.target && letter.Topic == wire.RaftTopic && (to == newcomer.id || from == newcomer.id) && c.now < busyUntil
@@ -84,7 +84,7 @@ func TestNoLogIsKeptForAFollowerWhoseDiskHangs(t *testing.T) {
 		hung.stalls = func() bool { return chunks >= hangsAt }
 		behindUntil := c.now + 10*time.Second
 		c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
-			if to == hung.id && letter.Group == c.target && letter.Topic == wire.ChunkTopic {
+			if to == hung.id && letter.Group == c.target && letter.Topic == wire.ApprovalTopic {
 				chunks++
 			}
 			return to == hung.id && letter.Group == c.target && c.now < behindUntil
@@ -97,24 +97,4 @@ func TestNoLogIsKeptForAFollowerWhoseDiskHangs(t *testing.T) {
 		hung.start()
 		c.until("it has caught up", func() bool { return hung.shard().Applied >= c.awaitLead().shard().Applied })
 	}
-}
-
-func TestNoLogIsKeptForAnOlderBinaryWhoseDiskHangs(t *testing.T) {
-	c := newClusterWith(t, func(cfg *node.Config) { cfg.PurgeWithin = 8 * time.Second }, 3, 3, 3)
-	hung := c.members[2]
-	c.awaitLead()
-	hung.stalls = always
-	behindUntil := c.now + 10*time.Second
-	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
-		return letter.Topic == wire.StalledTopic || to == hung.id && letter.Group == c.target && c.now < behindUntil
-	}
-	for range 3 {
-		c.putAndErase(20 * time.Second)
-		if kept := c.awaitLead().shard().LogLength; kept > 2*60 {
-			t.Fatalf("the leader keeps %d entries", kept)
-		}
-	}
-	hung.crash()
-	hung.start()
-	c.until("it has caught up", func() bool { return hung.shard().Applied >= c.awaitLead().shard().Applied })
 }

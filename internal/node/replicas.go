@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -104,7 +105,8 @@ func (g *group) destroy(now time.Duration) error {
 	if err := g.giveUpPlaces(); err != nil {
 		return err
 	}
-	g.endSnapshots(func(*outgoing) bool { return true })
+	g.stopSending()
+	n.transfers.receiver.Overtake(g.id, math.MaxUint64)
 	g.dropIncoming()
 	g.replica.Close()
 	g.advance(now) // answers those who wait

@@ -159,11 +159,11 @@ func TestAFloodOfBulkWritesIsNotRefusedForOneSlowFollower(t *testing.T) {
 }
 
 // newManyShards has the caches of the smallest nodes, and node 3 is down while each shard gets a megabyte.
-func newManyShards(t *testing.T, logEntries int) *cluster {
+func newManyShards(t *testing.T, logEntries int, binary memory.Version) *cluster {
 	const shards = 32
-	c := newCurrentCluster(t, 3, func(cfg *node.Config) {
+	c := newClusterWith(t, func(cfg *node.Config) {
 		cfg.Shards, cfg.CacheBytes, cfg.LogEntries, cfg.DigestEvery = shards, 4<<20, logEntries, time.Hour
-	})
+	}, binary, binary, binary)
 	c.wait(5 * time.Second)
 	c.members[2].kill()
 	c.wait(3 * time.Second)
@@ -186,9 +186,12 @@ func (c *cluster) aimAt(shard wire.GroupID) {
 }
 
 func TestLeadersSendAReturningNodeLittleAtATime(t *testing.T) {
-	for way, logEntries := range map[string]int{"entries": 0, "snapshots": 2} {
-		t.Run(way, func(t *testing.T) {
-			c := newManyShards(t, logEntries)
+	for name, way := range map[string]struct {
+		logEntries int
+		binary     memory.Version
+	}{"entries": {0, memory.StoreVersion}, "chunks": {2, memory.MendedVersion}} {
+		t.Run(name, func(t *testing.T) {
+			c := newManyShards(t, way.logEntries, way.binary)
 			back, sent, delayed := c.members[2], 0, map[wire.GroupID]bool{}
 			c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
 				if to == back.id && len(letter.Body) > 64<<10 {

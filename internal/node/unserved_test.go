@@ -1,7 +1,6 @@
 package node_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +23,7 @@ func (c *cluster) missSplit() (dead, away *member) {
 func (m *member) unpacks(group wire.GroupID) bool {
 	state := m.disk.Snapshot()
 	defer state.Close()
-	return state.Get(layout.SnapshotAccepted(group)) != nil
+	return state.Get(layout.Arrival(group)) != nil
 }
 
 func (m *member) listed(group wire.GroupID) *wire.Shard {
@@ -36,15 +35,14 @@ func TestChildThatWasMissedNeedsOnlyAMajorityAfterAKill(t *testing.T) {
 	dead, away := c.missSplit()
 	c.outrunParent()
 	dead.kill()
-	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
-		if from == away.id && letter.Topic == wire.ChunkAckTopic && away.unpacks(parent) {
-			c.queue = slices.Insert(c.queue, 0, away.kill)
+	c.afterStep = func() {
+		if away.node != nil && away.unpacks(parent) {
+			away.kill()
 		}
-		return false
 	}
 	away.start()
 	c.until("it is killed as it unpacks the parent's snapshot", func() bool { return away.node == nil })
-	if c.loses = nil; !away.unpacks(parent) {
+	if c.afterStep = nil; !away.unpacks(parent) {
 		t.Fatal("the snapshot was unpacked before the kill")
 	}
 	away.start()
@@ -58,7 +56,7 @@ func TestChildThatWasMissedNeedsOnlyAMajorityAfterItsParentHasMoved(t *testing.T
 	c.do(put("k", time.Hour))
 	c.wait(time.Second)
 	c.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
-		return from == away.id || to == away.id || letter.Group == child && letter.Topic == wire.ChunkTopic
+		return from == away.id || to == away.id || letter.Group == child && letter.Topic == wire.OfferTopic
 	}
 	c.split()
 	c.join()
@@ -108,7 +106,7 @@ func TestGrandchildThatWasMissedNeedsOnlyAMajorityAfterTheChildHasMoved(t *testi
 	cutOff := true
 	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
 		return cutOff && to == away.id && (letter.Group == parent || claims(letter, parent)) ||
-			to > away.id && letter.Topic == wire.ChunkTopic && (letter.Group == parent || letter.Group == grandchild)
+			to > away.id && letter.Topic == wire.OfferTopic && (letter.Group == parent || letter.Group == grandchild)
 	}
 	c.splitTwice(leader)
 	c.join()
@@ -146,11 +144,10 @@ func TestOldDiskThatHadMissedAChildForgetsNoWrite(t *testing.T) {
 	leader := c.awaitLead()
 	c.outrunParent()
 	var image *memkv.Store
-	c.loses = func(from, _ wire.NodeID, _ wire.Letter) bool {
-		if from == rewound.id && image == nil && rewound.unpacks(parent) {
+	c.afterStep = func() {
+		if image == nil && rewound.unpacks(parent) {
 			image = rewound.disk.Copy()
 		}
-		return false
 	}
 	rewound.start()
 	c.until("it has the child", func() bool { return rewound.shard().Applied > 0 })

@@ -24,6 +24,7 @@ const (
 	NodeFrame                    // NodeCall, answered by NodeReply; that node alone
 	PeerFrame                    // Mail, not answered
 	KeyedFrame                   // a Credential, and then any other frame
+	FetchFrame                   // Fetch, answered by Block; the node that has made the Offer
 )
 
 // JSONFrame returns a frame of one of the kinds that are JSON.

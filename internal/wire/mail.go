@@ -69,6 +69,9 @@ const (
 	StrawTopic                          // Straw
 	StalledTopic                        // Stalled
 	LaggingTopic                        // Lagging
+	OfferTopic                          // Offer
+	CopyingTopic                        // Copying
+	ApprovalTopic                       // Approval
 )
 
 // A Letter is one message in a Mail.
@@ -210,7 +213,7 @@ func (a *Answer) Code(c *codec.Coder) {
 }
 
 // A Chunk is one part of a group's state on its way to a replica that is too far
-// behind for the log.
+// behind for the log, below store floor 5.
 type Chunk struct {
 	Transfer uint64
 	Seq      uint64

@@ -30,5 +30,6 @@ func (m *machine) reviewCertificates(n *node.Node) {
 	redial, err := m.judge.Review()
 	if n.Stop(err); redial {
 		m.peers.Redial()
+		m.copies.Redial()
 	}
 }

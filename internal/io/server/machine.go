@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 type machine struct {
 	*turns
 	peers  *transport.Pool
+	copies *transport.Pool // so that no mail waits behind a snapshot
 	via    map[wire.NodeID]string
 	skew   clockSkew
 	agreed agreedTime
@@ -26,10 +28,11 @@ type machine struct {
 }
 
 func newMachine(l *loop.Loop, store *disk.Store, faults Faults, bundle *certs.Bundle) *machine {
-	m := &machine{turns: newTurns(l, store), peers: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
+	m := &machine{turns: newTurns(l, store), peers: transport.NewPool(), copies: transport.NewPool(), via: faults.Via, skew: clockSkew{file: faults.ClockFile}}
 	m.skew.refresh()
 	m.judge = bundle.NewJudge(func() time.Time { return m.Wall().UTC() }, m.agreed.now)
 	m.peers.TLS, m.peers.Ended = m.judge.ToNodes(), m.judge.NoteEnd
+	m.copies.TLS = m.peers.TLS
 	return m
 }
 
@@ -45,10 +48,11 @@ func (*machine) Go(f func()) {
 }
 
 func (m *machine) Send(to wire.NodeID, address string, frame []byte) {
-	if detour, ok := m.via[to]; ok {
-		address = detour
-	}
-	m.peers.Send(address, frame)
+	m.peers.Send(cmp.Or(m.via[to], address), frame)
+}
+
+func (m *machine) Call(to wire.NodeID, address string, frame []byte, done func([]byte, error)) {
+	m.copies.Call(cmp.Or(m.via[to], address), frame, done)
 }
 
 // loop drives the node until it fails or, once ctx has ended, has handed over.

@@ -75,10 +75,10 @@ var savedBugs = []bug{
 	},
 	{
 		name: "crash-halves-snapshot", promise: check.Saved,
-		mistake: "A snapshot that a crash interrupts stays half unpacked.",
-		edits: []edit{{"node/install.go",
-			`finished = r.Get(layout.SnapshotAccepted(id)) == nil`,
-			``}},
+		mistake: "A snapshot that a crash interrupts stays half installed.",
+		edits: []edit{{"store/packed/arrival.go",
+			`if err = s.ingest(manifests[i]); err == nil {`,
+			`if _ = manifests; err == nil {`}},
 		sign: diverged,
 	},
 	{

@@ -202,12 +202,12 @@ var goneBugs = []bug{
 					s.MinEpoch, s.ErasedRevision, s.Pending = 0, 0, nil
 					return codec.Append(nil, &s)
 				}`},
-			{"node/install.go",
+			{"store/packed/departure.go",
 				`"github.com/lanternway/lethe/internal/base/kv"`,
 				`"github.com/lanternway/lethe/internal/store/erase"; "github.com/lanternway/lethe/internal/base/kv"`},
-			{"node/install.go",
-				`packed.SetLogical(b, key, value)`,
-				`packed.SetLogical(b, key, erase.Forget(key, value))`},
+			{"store/packed/departure.go",
+				`key: key, value: value}`,
+				`key: key, value: erase.Forget(key, value)}`},
 		},
 		sign: diverged,
 	},

@@ -14,7 +14,7 @@ const cutShort Case = "deaths just after a node spoke with writes unsynced"
 // Besides Raft's messages and the lines of a node's log, these can be aimed at.
 const (
 	promiseMade  turn = "a heartbeat is answered"
-	chunkTaken   turn = "a chunk is acknowledged"
+	chunkTaken   turn = "a part of a snapshot is acknowledged"
 	rosterShown  turn = "a roster is shown"
 	purgeClaimed turn = "a purge is claimed"
 	viewPassedOn turn = "a briefing is sent"
@@ -23,7 +23,7 @@ const (
 )
 
 var topicTurns = map[wire.Topic]turn{
-	wire.BeatBackTopic: promiseMade, wire.AnswerTopic: rejoinAnswered, wire.ChunkAckTopic: chunkTaken,
+	wire.BeatBackTopic: promiseMade, wire.AnswerTopic: rejoinAnswered, wire.ChunkAckTopic: chunkTaken, wire.CopyingTopic: chunkTaken,
 	wire.RosterTopic: rosterShown, wire.PurgeClaimTopic: purgeClaimed, wire.BriefingTopic: viewPassedOn,
 }
 

@@ -20,7 +20,7 @@ const (
 	inspected              Case = "owners listed just after an election or a swing of the clocks"
 	trapSprung             Case = "faults that waited for a turning point"
 	snapshotInstalled      Case = "snapshots installed"
-	largeSnapshotInstalled Case = "snapshots of several chunks installed"
+	largeSnapshotInstalled Case = "snapshots of several parts installed"
 	digestsMatched         Case = "replicas whose state hash matched a peer's"
 	writesDropped          Case = "deaths that dropped unsynced writes"
 	forgetfulCaughtUp      Case = "old or empty disks that caught up"
@@ -38,7 +38,7 @@ const (
 // required lists the cases that a good range of seeds meets.
 func required() []Case {
 	cases := []Case{
-		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, digestsMatched, writesDropped,
+		elected, deposedProbed, inspected, trapSprung, snapshotInstalled, largeSnapshotInstalled, installResumed, digestsMatched, writesDropped,
 		forgetfulCaughtUp, stoppedByDisk, stoppedAsLost, stoppedBelowFloor, readStalled, replyHeld, replyDawdled, replyLapsed,
 		nodeJoined, nodeRemoved, shardMoved, controlMoved, moveOfDead, deadReplaced, replicaDeleted, replicaReturned,
 		shardSplit, splitInRekey, splitReplayed, splitFollowed, parentProbed,
