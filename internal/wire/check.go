@@ -107,14 +107,15 @@ func (op *Op) checkScan() *memory.Error {
 	return nil
 }
 
-const maxQueryBytes = 64 << 10
+// MaxQueryBytes bounds the text of a search.
+const MaxQueryBytes = 64 << 10
 
 func (op *Op) checkQuery() *memory.Error {
 	switch {
 	case op.Query == "" && op.Embedding == nil:
 		return memory.Errorf(memory.InvalidRequest, "a search needs a query or an embedding")
-	case len(op.Query) > maxQueryBytes:
-		return memory.Errorf(memory.TooLarge, "query has %d bytes; the limit is %d", len(op.Query), maxQueryBytes)
+	case len(op.Query) > MaxQueryBytes:
+		return memory.Errorf(memory.TooLarge, "query has %d bytes; the limit is %d", len(op.Query), MaxQueryBytes)
 	case !utf8.ValidString(op.Query):
 		return memory.Errorf(memory.InvalidRequest, "query is not valid UTF-8")
 	}

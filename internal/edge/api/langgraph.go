@@ -9,6 +9,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
 )
 
 // The paths of LangGraph's store, as its stock clients call them.
@@ -119,4 +120,9 @@ func (l *ListItemNamespaces) check() *memory.Error {
 // ItemNamespaces answers a ListItemNamespaces.
 type ItemNamespaces struct {
 	Namespaces [][]string `json:"namespaces"`
+}
+
+// QueryWithinLimit is for callers that search by a whole conversation, and cannot shorten it when told.
+func QueryWithinLimit(query string) string {
+	return strings.ToValidUTF8(query[:min(len(query), wire.MaxQueryBytes)], "")
 }

@@ -104,7 +104,7 @@ func (c *call) searchItems(ctx context.Context, body *api.SearchItems) (*api.Ite
 		found, err = c.fullPage(ctx, api.List{Selection: selection, Offset: body.Offset})
 	} else {
 		var hits *api.Hits
-		if hits, err = c.search(ctx, &api.Search{Selection: selection, Query: body.Query, Offset: body.Offset}); err == nil {
+		if hits, err = c.search(ctx, &api.Search{Selection: selection, Query: api.QueryWithinLimit(body.Query), Offset: body.Offset}); err == nil {
 			found = hits.Memories
 		}
 	}

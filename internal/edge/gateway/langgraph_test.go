@@ -49,6 +49,7 @@ func testItems(t *testing.T, c *caller) {
 	c.ok(api.PathItemSearch, prefix+`, "offset": 1}`).has(t, "items.#.key", `["a b"]`)
 	c.ok(api.PathItemSearch, prefix+`, "filter": {"n": {"$gt": 1}}}`).has(t, "items.#.key", `["hidden"]`)
 	c.ok(api.PathItemSearch, prefix+`, "query": "tea"}`).has(t, "items.#(score>0)#.key", `["a b"]`)
+	c.ok(api.PathItemSearch, prefix+`, "query": "tea  `+strings.Repeat("é", 40_000)+`"}`).has(t, "items.#.key", `["a b"]`)
 	c.ok(api.PathItemSearch, `{"namespace_prefix": ["nobody"]}`).has(t, "items", `[]`)
 	for more, want := range map[string]string{
 		``:                              `[["memories","lg"],["memories","lg","food"]]`,
@@ -132,10 +133,11 @@ func TestARetriedPutDoesNotUndoAnErase(t *testing.T) {
 }
 
 func TestPrefixesNameOneOwner(t *testing.T) {
-	ts := templates(t, "memories/{owner}", "org/*/{owner}/notes", "{owner}")
+	ts := templates(t, "memories/{owner}", "org/{any}/{owner}/notes", "t/{tenant}/{user}/*", "{owner}")
 	for prefix, want := range map[string]string{
 		"memories/ana": "ana", "memories/ana/*": "ana", "ana": "ana", "ana/*": "ana", "org/acme/ana/notes": "ana", "org/acme/ana/other": "org",
 		"memories": "", "memories/*": "", "*/ana": "", "org/acme/ana": "", "org/acme/ana/*": "",
+		"t/acme/a:b/c": "acme:a:b", "t/acme:a/b/c": "", "t/acme": "", "t/*/ana/c": "",
 	} {
 		if h, err := ts.homeOfPrefix(strings.Split(prefix, "/"), true); h.owner != want || (err != nil) != (want == "") {
 			t.Errorf("%s belongs to %q (%v), want %q", prefix, h.owner, err, want)
@@ -144,9 +146,27 @@ func TestPrefixesNameOneOwner(t *testing.T) {
 	if _, err := Templates(nil).homeOf([]string{"ana"}); err == nil || !strings.Contains(err.Error(), "--langgraph-owner") {
 		t.Errorf("without a template: %v", err)
 	}
-	for _, bad := range []string{"", "memories", "{owner}/{owner}", "a//{owner}", "user-{owner}"} {
+	for _, bad := range []string{"", "memories", "{owner}/{owner}", "a//{owner}", "user-{owner}", "{user}", "{any}", "a/*/{owner}", "{a}/*/{b}", "{tenant}/{owner}"} {
 		if new(Template).UnmarshalText([]byte(bad)) == nil {
 			t.Errorf("%q passes for a template", bad)
 		}
 	}
+}
+
+func TestTenantsShareAnOwnerOnlyIfTheTemplateSaysSo(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{
+		Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses(),
+		Doors: Doors{Templates: templates(t, "apart/{tenant}/{user}", "shared/{any}/{owner}")},
+	})
+	for _, namespace := range []string{`"apart", "acme"`, `"apart", "beta"`, `"shared", "acme"`, `"shared", "beta"`} {
+		c.done(http.MethodPut, `{"namespace": [`+namespace+`, "42"], "key": "k", "value": {}, "ttl": 5}`)
+	}
+	c.ok(api.PathList, `{"owner": "42"}`).has(t, "memories.#.namespace", `[["shared","beta","{owner}"],["shared","acme","{owner}"]]`)
+	c.ok(api.PathItemNamespaces, `{"prefix": ["apart", "acme", "42"]}`).has(t, "namespaces", `[["apart","acme","42"]]`)
+	c.ok(api.PathErase, `{"owner": "acme:42", "scope": "owner"}`)
+	c.ok(api.PathItemSearch, `{"namespace_prefix": ["apart", "acme", "42"]}`).has(t, "items", `[]`)
+	c.ok(api.PathItemSearch, `{"namespace_prefix": ["apart", "beta", "42"]}`).has(t, "items.#.namespace", `[["apart","beta","42"]]`)
+	c.ok(api.PathErase, `{"owner": "beta:42", "scope": "namespace", "namespace": ["apart", "beta", "42"]}`)
+	c.ok(api.PathItemSearch, `{"namespace_prefix": ["apart", "beta", "42"]}`).has(t, "items", `[]`)
 }

@@ -114,7 +114,7 @@ type searchInput struct {
 }
 
 func (t *Toolbox) search(ctx context.Context, in searchInput) (string, error) {
-	search := &api.Search{Selection: t.selection(in.Namespace, in.Limit), Query: in.Query}
+	search := &api.Search{Selection: t.selection(in.Namespace, in.Limit), Query: api.QueryWithinLimit(in.Query)}
 	return ask(ctx, t, api.PathSearch, search, func(hits *api.Hits) any { return showAll(hits.Memories, nil) })
 }
 

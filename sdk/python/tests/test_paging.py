@@ -1,6 +1,7 @@
 """Pages beside renewals, writes, policies and re-keys."""
 
 import json
+import math
 import os
 import subprocess
 from datetime import UTC, datetime, timedelta
@@ -65,7 +66,7 @@ def test_a_renewal_keeps_a_deadline_in_the_year_9999(store, other, owner):
 
 def test_a_renewal_restarts_a_policys_clock_and_does_not_outlast_it(endpoint, store, other, owner):
     stored = ["{owner}", "capped " + owner]
-    store.put((owner, stored[1]), "k", {}, ttl=None)
+    store.put((owner, stored[1]), "k", {}, ttl=math.inf)
     operate(endpoint, "policy", "set", "/".join(stored), "--max-ttl=1h", "--version=1", "--wait")
     capped = other.get(owner, stored, "k").memory.expires_at
     store.get((owner, stored[1]), "k", refresh_ttl=True)
@@ -128,7 +129,7 @@ def test_namespaces_past_one_page(request, cluster, owner):
 
 def test_an_erase_or_policy_on_the_graphs_namespace_does_not_miss(endpoint, store, other, owner):
     for user in owner, owner + "2":
-        store.put((user, "notes"), "k", {}, ttl=None)
+        store.put((user, "notes"), "k", {}, ttl=math.inf)
     with pytest.raises(InvalidRequestError, match=r"\{owner\}"):
         other.erase_namespace(owner, [owner, "notes"])
     operate(endpoint, "policy", "set", owner + "/notes", "--max-ttl=1h", "--version=1", "--wait")

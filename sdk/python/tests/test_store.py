@@ -11,7 +11,8 @@ import pytest
 from conftest import dev
 from langgraph.config import get_store
 from langgraph.graph import START, StateGraph
-from langgraph.store.base import GetOp, PutOp, SearchOp
+from langgraph.store.base import GetOp, InvalidNamespaceError, PutOp, SearchOp
+from langgraph.store.base.batch import AsyncBatchedBaseStore
 
 from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError
 from lethe.langgraph import LetheStore
@@ -104,14 +105,35 @@ def test_namespaces(store, owner):
 def test_lifetimes(open_store, store, other, owner):
     store.put((owner,), "default", {})
     store.put((owner,), "given", {}, ttl=0.5)
-    store.put((owner,), "none", {}, ttl=None)
+    open_store(ttl=None).put((owner,), "none", {}, ttl=None)
     open_store(ttl={"default_ttl": math.inf}).put((owner,), "inf", {})
     store.batch([PutOp((owner,), "op", {}, ttl=None)])
     lifetimes = {m.key: m.expires_at and m.expires_at - m.updated_at for m in other.list(owner)}
-    kept = dict.fromkeys(["none", "inf", "op"])
-    assert lifetimes == {"default": timedelta(minutes=5), "given": timedelta(seconds=30), **kept}
+    kept = dict.fromkeys(["none", "inf"])
+    assert lifetimes == {
+        "default": timedelta(minutes=5),
+        "op": timedelta(minutes=5),
+        "given": timedelta(seconds=30),
+        **kept,
+    }
     with pytest.raises(ExpiryRequiredError, match="default_ttl"):
         open_store(ttl=None).put((owner,), "k", {})
+    with pytest.raises(ExpiryRequiredError, match=r"math\.inf"):
+        store.put((owner,), "k", {}, ttl=None)
+    with pytest.raises(ExpiryRequiredError, match=r"math\.inf"):
+        asyncio.run(store.aput((owner,), "k", {}, ttl=None))
+
+
+def test_a_put_through_langgraphs_batching_wrapper_gets_the_default_ttl(store, other, owner):
+    class Wrapper(AsyncBatchedBaseStore):
+        async def abatch(self, ops):
+            return await store.abatch(ops)
+
+    async def put():
+        await Wrapper().aput((owner,), "k", {})
+
+    asyncio.run(put())
+    assert [m.expires_at - m.updated_at for m in other.list(owner)] == [timedelta(minutes=5)]
 
 
 def test_a_batch_reads_first_and_the_last_put_wins(store, owner):
@@ -243,3 +265,58 @@ def test_an_index(open_store, owner):
     store.put((owner,), "worded", {"x": "?", "y": "bb"})
     assert keys(store.search((owner,), query="zero")) == []
     assert "worded" in keys(open_store(index=index, fuse=True).search((owner,), query="bb"))
+
+
+def test_options_of_the_postgresql_store_are_honoured_or_refused(open_store, owner):
+    index = {"dims": 2, "embed": lambda texts: [[text.count("a"), text.count("b")] for text in texts], "fields": "text"}
+    store = open_store(
+        index=index | {"distance_type": "cosine", "ann_index_config": {"kind": "hnsw"}},
+        ttl={"default_ttl": 5, "sweep_interval_minutes": 1, "omit_expired": True},
+    )
+    store.put((owner,), "default", {"text": "a", "other": "b"})
+    store.put((owner,), "chosen", {"text": "a", "other": "b"}, index="other")
+    assert [(hit.key, hit.score) for hit in store.search((owner,), query="a")] == [("default", 1), ("chosen", 0)]
+    for name, options in {
+        "distance_type": {"index": index | {"distance_type": "l2"}},
+        "text_fields": {"index": index | {"text_fields": ["text"]}},
+        "refreshOnRead": {"ttl": {"refreshOnRead": True}},
+    }.items():
+        with pytest.raises(ValueError, match=name):
+            open_store(**options)
+
+
+def test_a_batch_saves_nothing_that_langgraph_could_not_delete(store, other, owner):
+    with pytest.raises(InvalidNamespaceError, match="period"):
+        store.batch([PutOp((owner,), "k", {}), PutOp((owner, "v1.2"), "k", {})])
+    assert store.search((owner,)) == []
+    other.put(owner, ["{owner}", "v1.2"], "earlier", {}, ttl=60)
+    assert store.batch([GetOp((owner, "v1.2"), "earlier")])[0].key == "earlier"
+    store.batch([PutOp((owner, "v1.2"), "earlier", None)])
+    assert store.search((owner,)) == []
+
+
+def test_a_long_query_is_searched_by_its_beginning(store, owner):
+    store.put((owner,), "k", {"text": "tea"})
+    query = "tea  " + "é" * 72_000
+    for hits in store.search((owner,), query=query), asyncio.run(store.asearch((owner,), query=query)):
+        assert [hit.score > 0 for hit in hits] == [True]
+
+
+def test_tenants_share_an_owner_only_if_the_template_says_so(open_store, other, owner):
+    store = open_store(owner=["apart/{tenant}/{user}", "shared/{any}/{owner}"], scan_owners=100_000)
+    for root in "apart", "shared":
+        for tenant in "acme", "beta":
+            store.put((root, tenant, owner), tenant, {})
+    assert [m.namespace for m in other.list(owner)] == [("shared", tenant, "{owner}") for tenant in ("beta", "acme")]
+    assert store.list_namespaces(prefix=("apart", "*", owner)) == [("apart", "acme", owner), ("apart", "beta", owner)]
+    assert keys(store.search(("apart", "beta"))) == ["beta"]
+    other.erase_owner(f"acme:{owner}")
+    assert store.get(("apart", "acme", owner), "acme") is None
+    assert [item.namespace for item in store.search(("apart", "beta", owner))] == [("apart", "beta", owner)]
+    with pytest.raises(InvalidRequestError, match="last part"):
+        store.put(("apart", "a:b", "c"), "k", {})
+    with pytest.raises(ValueError, match=r"\{any\}"):
+        open_store(owner="memories/*/{owner}")
+    for template in "{user}", "{tenant}/{owner}", "{any}", "{a}/*/{b}":
+        with pytest.raises(ValueError, match="template"):
+            open_store(owner=template)

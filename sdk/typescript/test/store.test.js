@@ -247,3 +247,64 @@ test("a read that a lost reply took with it runs again", async (t) => {
   ]);
   assert.deepEqual(item.value, value);
 });
+
+test("options of the PostgreSQL store are honoured or refused", async () => {
+  const embed = async (texts) => texts.map((text) => ["a", "b"].map((letter) => Number(text.includes(letter))));
+  const index = { dims: 2, embed, fields: "text", indexType: "hnsw", distanceMetric: "cosine" };
+  for (const given of [index, { ...index, embed: { embedDocuments: embed } }]) {
+    const [owner, indexed] = [newOwner(), open({ index: given, ttl: { defaultTtl: 5, sweepIntervalMinutes: 1 } })];
+    await indexed.put([owner], "default", { text: "a", other: "b" });
+    await indexed.put([owner], "chosen", { text: "a", other: "b" }, "other");
+    const hits = await indexed.search([owner], { query: "a", mode: "vector" });
+    assert.deepEqual(
+      hits.map(({ key, score }) => `${key} ${score}`),
+      ["default 1", "chosen 0"],
+    );
+  }
+  assert.throws(() => open({ index: { ...index, distanceMetric: "l2" } }), /distanceMetric/);
+  assert.throws(() => open({ index: { dims: 2 } }), /embed/);
+  assert.throws(() => open({ ttl: { default_ttl: 5 } }), /default_ttl/);
+  assert.throws(() => open({ textSearchLanguage: "french" }), /textSearchLanguage/);
+  await assert.rejects(store.search(["ana"], { similarityThreshold: 0.5 }), /similarityThreshold/);
+  await assert.rejects(store.search(["ana"], { mode: "vector" }), /mode/);
+});
+
+test("a search renews if it is asked to", async () => {
+  const owner = newOwner();
+  const deadline = async () => +(await lethe.list({ owner })).memories[0].expiresAt;
+  await store.put([owner], "k", {});
+  const first = await deadline();
+  await new Promise((resolve) => setTimeout(resolve, 1100));
+  await open({ ttl: { refreshOnRead: true } }).search([owner], { refreshTtl: false });
+  assert.equal(await deadline(), first);
+  await store.search([owner], { refreshTtl: true });
+  assert.ok((await deadline()) > first);
+});
+
+test("a long query is searched by its beginning", async () => {
+  const owner = newOwner();
+  await store.put([owner], "k", { text: "tea" });
+  const [hit] = await store.search([owner], { query: `tea  ${"😀".repeat(36_000)}` });
+  assert.ok(hit.score > 0);
+});
+
+test("tenants share an owner only if the template says so", async () => {
+  const owner = newOwner();
+  const tenants = open({ owner: ["apart/{tenant}/{user}", "shared/{any}/{owner}"], scanOwners: 100_000 });
+  for (const root of ["apart", "shared"]) {
+    for (const tenant of ["acme", "beta"]) await tenants.put([root, tenant, owner], tenant, {});
+  }
+  const shared = (await lethe.list({ owner })).memories.map(({ namespace }) => String(namespace));
+  assert.deepEqual(shared, ["shared,beta,{owner}", "shared,acme,{owner}"]);
+  const apart = await tenants.listNamespaces({ prefix: ["apart", "*", owner] });
+  assert.deepEqual(apart.map(String), [`apart,acme,${owner}`, `apart,beta,${owner}`]);
+  assert.deepEqual(keys(await tenants.search(["apart", "beta"])), ["beta"]);
+  await lethe.eraseOwner({ owner: `acme:${owner}` });
+  assert.equal(await tenants.get(["apart", "acme", owner], "acme"), null);
+  assert.deepEqual((await tenants.get(["apart", "beta", owner], "beta")).namespace, ["apart", "beta", owner]);
+  await assert.rejects(tenants.batch([{ namespace: ["apart", "a:b", "c"], key: "k" }]), /last part/);
+  assert.throws(() => open({ owner: "memories/*/{owner}" }), /\{any\}/);
+  for (const template of ["{user}", "{tenant}/{owner}", "{any}", "{a}/*/{b}"]) {
+    assert.throws(() => open({ owner: template }), /template/);
+  }
+});

@@ -2,10 +2,10 @@
 
 import {
   BaseStore,
-  type IndexConfig,
   type Operation,
   type OperationResults,
   type PutOperation,
+  type SearchItem,
   validateNamespace,
 } from "@langchain/langgraph-checkpoint";
 import { Lethe } from "../client.js";
@@ -13,6 +13,7 @@ import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
 import { currentRun } from "./current.js";
 import { textsAt } from "./fields.js";
+import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
 import { Templates } from "./templates.js";
 
 export interface StoreOptions {
@@ -29,7 +30,7 @@ export interface StoreOptions {
     refreshOnRead?: boolean;
   };
   /** Embeds items and queries. Without it a query is a text search. */
-  index?: IndexConfig;
+  index?: IndexOptions;
   // Raised recall to 0.703, from 0.421 by embedding alone (docs/search.md, journal/text-search.md). It is off because callers
   // of a LangGraph store expect cosines. Turn it on unless they compare scores with a threshold.
   /** With an index, ranks by text and embedding together. Scores are then not cosines. */
@@ -40,6 +41,16 @@ export interface StoreOptions {
   scanOwners?: number;
 }
 
+/** Those of LangGraph's PostgreSQL store that this one can honour. */
+export type SearchOptions = Parameters<BaseStore["search"]>[1] & {
+  refreshTtl?: boolean;
+  distanceMetric?: "cosine";
+  /** It must be "auto", or what the store's index and fuse make it. */
+  mode?: "auto" | "text" | "vector" | "hybrid";
+};
+
+const MAX_QUERY_BYTES = 64 << 10;
+
 type TimedPut = PutOperation & { options?: { ttl?: number | null } };
 
 /** A LangGraph store whose items expire and are erased for good. */
@@ -47,10 +58,12 @@ export class LetheStore extends BaseStore {
   readonly client: Lethe;
   readonly #settings: Settings;
   readonly #defaultTtl?: number;
-  readonly #index?: IndexConfig;
+  readonly #index?: { embedder: Embedder; fields?: string | string[] };
 
-  constructor({ client, owner, ttl, index, fuse = false, scanOwners = 0 }: StoreOptions) {
+  constructor({ client, owner, ttl, index, fuse = false, scanOwners = 0, ...others }: StoreOptions) {
     super();
+    refuseOthers("LetheStore", others);
+    refuseOthers("ttl", ttl, TTL_OPTIONS);
     this.client = typeof client === "object" ? client : new Lethe(client);
     this.#settings = {
       client: this.client,
@@ -60,7 +73,7 @@ export class LetheStore extends BaseStore {
       refreshTtl: ttl?.refreshOnRead || undefined,
     };
     this.#defaultTtl = ttl?.defaultTtl;
-    this.#index = index;
+    this.#index = index && { embedder: embedderOf(index), fields: index.fields };
   }
 
   /** Takes a lifetime in minutes too, as LangGraph's PostgreSQL store does. Null means "until erased". */
@@ -72,10 +85,28 @@ export class LetheStore extends BaseStore {
     options?: { ttl?: number | null },
   ): Promise<void> {
     validateNamespace(namespace);
+    refuseOthers("put", options, ["ttl"]);
     await this.batch<TimedPut[]>([{ namespace, key, value, index, options }]);
   }
 
+  override async search(namespacePrefix: string[], options: SearchOptions = {}): Promise<SearchItem[]> {
+    const { filter, limit = 10, offset = 0, query, refreshTtl, distanceMetric, mode, ...others } = options;
+    validateNamespace(namespacePrefix, { allowEmpty: true, allowReservedRoot: true });
+    refuseOthers("search", others);
+    refuseUnless("distanceMetric", distanceMetric, ["cosine"]);
+    refuseUnless("mode", mode, ["auto", !this.#index ? "text" : this.#settings.fuse ? "hybrid" : "vector"]);
+    const search = { namespacePrefix, filter, limit, offset, query };
+    if (refreshTtl === undefined) return (await this.batch([search]))[0] as SearchItem[];
+    const settings = { ...this.#settings, refreshTtl: refreshTtl || undefined };
+    return (await this.#carryOut([search], settings))[0] as SearchItem[];
+  }
+
   async batch<Op extends Operation[]>(operations: Op): Promise<OperationResults<Op>> {
+    return (await this.#carryOut(operations, this.#settings)) as OperationResults<Op>;
+  }
+
+  async #carryOut(given: Operation[], settings: Settings): Promise<unknown[]> {
+    const operations = given.map(withinLimits);
     const guard = currentRun().through(this.client);
     const puts: TimedPut[] = operations.filter((op) => "value" in op);
     const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
@@ -85,7 +116,7 @@ export class LetheStore extends BaseStore {
       if (op.value === null) deleted.add(name);
       return this.#write(op, documents, deleted.has(name));
     });
-    return (await new Batch(this.#settings, queries, guard).carryOut(operations, writes)) as OperationResults<Op>;
+    return new Batch(settings, queries, guard).carryOut(operations, writes);
   }
 
   /** Does nothing, for code that was written for a store with tables to create. */
@@ -123,25 +154,33 @@ export class LetheStore extends BaseStore {
   async #embedDocuments(puts: PutOperation[]): Promise<Vectors> {
     const texts = [...new Set(puts.flatMap((op) => this.#fields(op)))];
     if (!this.#index || texts.length === 0) return new Map();
-    const vectors = await this.#index.embeddings.embedDocuments(texts);
+    const vectors = await this.#index.embedder.embedDocuments(texts);
     if (vectors.length !== texts.length)
       throw new Error(`the index gave ${vectors.length} embeddings for ${texts.length} texts`);
     return byText(texts, vectors);
   }
 
   async #embedQueries(operations: Operation[]): Promise<Vectors> {
-    const embeddings = this.#index?.embeddings;
-    if (!embeddings) return new Map();
+    const embedder = this.#index?.embedder;
+    if (!embedder) return new Map();
     const queries = [...new Set(operations.flatMap((op) => ("query" in op && op.query ? [op.query] : [])))];
-    return byText(queries, await Promise.all(queries.map((query) => embeddings.embedQuery(query))));
+    const embed = async (query: string) => embedder.embedQuery?.(query) ?? (await embedder.embedDocuments([query]))[0]!;
+    return byText(queries, await Promise.all(queries.map(embed)));
   }
 
   /** The texts to index, of which each gets an embedding. */
   #fields(op: PutOperation): string[] {
     if (!this.#index || op.value === null || op.index === false) return [];
-    const paths = op.index ?? this.#index.fields ?? ["$"];
+    const paths = [op.index ?? this.#index.fields ?? "$"].flat();
     return [...new Set(paths.flatMap((path) => textsAt(op.value, path)))].filter(Boolean);
   }
+}
+
+/** Makes do with the beginning of a long query. Graphs search by whole messages, and cannot shorten them. */
+function withinLimits(op: Operation): Operation {
+  if (!("query" in op) || !op.query || 3 * op.query.length <= MAX_QUERY_BYTES) return op;
+  const { read } = new TextEncoder().encodeInto(op.query, new Uint8Array(MAX_QUERY_BYTES));
+  return { ...op, query: op.query.slice(0, read) };
 }
 
 /** Lethe refuses all zeros, which some models give for a text that they know nothing of. */

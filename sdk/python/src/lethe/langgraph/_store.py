@@ -8,6 +8,7 @@ from langgraph.store.base import (
     NOT_PROVIDED,
     BaseStore,
     IndexConfig,
+    InvalidNamespaceError,
     NotProvided,
     Op,
     PutOp,
@@ -24,9 +25,12 @@ from .._operations import EraseKey, Put
 from .._session import Plan
 from ._batch import Batch, Step
 from ._current import current_run
+from ._options import check_options, paths
 from ._templates import Templates
 
 Vectors = dict[str, list[float]]
+
+_MAX_QUERY_BYTES = 64 << 10
 
 
 class _Done:
@@ -63,6 +67,7 @@ class LetheStore(BaseStore):
             fuse: With an index, ranks by text and embedding together. Scores are then not cosines.
             scan_owners: Lets a prefix that names no owner read every owner, if the cluster has at most this many.
         """
+        check_options(ttl or {}, index or {})
         self.client = client if isinstance(client, Lethe) else Lethe(client)
         # Refreshing keeps what is in use; the gain was not measured. It is off because a read is then a logged write,
         # and a memory that is read never expires (journal/paging-and-renewal.md). Turn it on to count lifetimes from
@@ -80,7 +85,7 @@ class LetheStore(BaseStore):
         self._scan_owners = scan_owners
 
     def batch(self, ops: Iterable[Op]) -> list[Result]:
-        ops = list(ops)
+        ops = [_within_limits(op) for op in ops]
         documents: Vectors = {}
         queries: Vectors = {}
         if self.embeddings:
@@ -90,7 +95,7 @@ class LetheStore(BaseStore):
         return self.client._run(self._plan(ops, documents, queries))
 
     async def abatch(self, ops: Iterable[Op]) -> list[Result]:
-        ops = list(ops)
+        ops = [_within_limits(op) for op in ops]
         documents: Vectors = {}
         queries: Vectors = {}
         if self.embeddings:
@@ -98,8 +103,6 @@ class LetheStore(BaseStore):
                 documents = dict(zip(texts, await self.embeddings.aembed_documents(texts), strict=True))
             queries = {query: await self.embeddings.aembed_query(query) for query in _queries(ops)}
         return await self.client._arun(self._plan(ops, documents, queries))
-
-    # An explicit ttl=None means "no expiry". Without a default_ttl, its PutOp would look the same as a forgotten ttl's.
 
     def put(
         self,
@@ -110,7 +113,7 @@ class LetheStore(BaseStore):
         *,
         ttl: float | NotProvided | None = NOT_PROVIDED,
     ) -> None:
-        super().put(namespace, key, value, index, ttl=math.inf if ttl is None else ttl)
+        super().put(namespace, key, value, index, ttl=self._for_none() if ttl is None else ttl)
 
     async def aput(
         self,
@@ -121,7 +124,15 @@ class LetheStore(BaseStore):
         *,
         ttl: float | NotProvided | None = NOT_PROVIDED,
     ) -> None:
-        await super().aput(namespace, key, value, index, ttl=math.inf if ttl is None else ttl)
+        await super().aput(namespace, key, value, index, ttl=self._for_none() if ttl is None else ttl)
+
+    def _for_none(self) -> float:
+        """LangGraph's documents mean "no expiry" by it, and some of its hosts "not given". Neither is a safe guess."""
+        if self.ttl_config.get("default_ttl") not in (None, math.inf):
+            raise ExpiryRequiredError(
+                'ttl=None could mean the default_ttl or "until erased"; leave it out, or give minutes or math.inf'
+            )
+        return math.inf
 
     def setup(self) -> Awaitable[None]:
         """Does nothing, awaited or not, for code that was written for a store with tables to create."""
@@ -157,9 +168,14 @@ class LetheStore(BaseStore):
         owner, namespace = self._templates.stored(op.namespace)
         if op.value is None:
             return owner, EraseKey(namespace, op.key)
-        # BaseStore.put has filled in the default, so None means "no expiry", as it does to LangGraph's own stores.
-        minutes = math.inf if op.ttl is None else op.ttl
-        if op.ttl is None and self.ttl_config.get("default_ttl") is None:
+        if any(not label or "." in label or "\0" in label for label in op.namespace):
+            raise InvalidNamespaceError(
+                f"a label of {op.namespace} is empty, or has a period or a NUL, so LangGraph could not get or delete"
+                " the item; change the label, or save it with store.client"
+            )
+        # A PutOp has None unless it is given a ttl, also when it comes from a wrapper that does not know the default.
+        minutes = self.ttl_config.get("default_ttl") if op.ttl is None else op.ttl
+        if minutes is None:
             raise ExpiryRequiredError(
                 'every item needs a lifetime: give the put a ttl, or the store ttl={"default_ttl": minutes};'
                 ' math.inf means "until erased"'
@@ -185,8 +201,17 @@ class LetheStore(BaseStore):
         if not self.index_config or op.value is None or op.index is False:
             return []
         fields = (self.index_config.get("fields") or ["$"]) if op.index is None else op.index
-        return list(dict.fromkeys(text for field in fields for text in get_text_at_path(op.value, field) if text))
+        return list(
+            dict.fromkeys(text for field in paths(fields) for text in get_text_at_path(op.value, field) if text)
+        )
 
 
 def _queries(ops: list[Op]) -> set[str]:
     return {op.query for op in ops if isinstance(op, SearchOp) and op.query}
+
+
+def _within_limits(op: Op) -> Op:
+    """Makes do with the beginning of a long query. LangMem searches by whole messages, and cannot shorten them."""
+    if isinstance(op, SearchOp) and op.query and len(encoded := op.query.encode(errors="replace")) > _MAX_QUERY_BYTES:
+        return op._replace(query=encoded[:_MAX_QUERY_BYTES].decode(errors="ignore"))
+    return op

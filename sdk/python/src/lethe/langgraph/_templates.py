@@ -1,56 +1,86 @@
 """Maps LangGraph's namespaces to owners and Lethe's namespaces, as the gateway's store routes do.
 
 Under "memories/{owner}", ("memories", "ana", "facts") is ana's ("memories", "{owner}", "facts"). So one policy or
-migration covers every user, and an owner can be renamed.
+migration covers every user, and an owner can be renamed. Under "memories/{tenant}/{user}", ("memories", "acme", "42")
+belongs to "acme:42" and is stored as it is, since an erase or a policy that spelled it out would miss placeholders.
 """
 
+import re
 from collections.abc import Sequence
 
 from .._errors import InvalidRequestError
 
 OWNER = "{owner}"
+_ANY = "{any}"
+_JOINT = ":"  # between the parts of an owner
 
 Labels = tuple[str, ...]
 Scope = tuple[str, Labels]  # an owner, and a namespace in Lethe
+_Places = tuple[int, ...]  # of the owner's label, or of its parts
+
+
+class _Template:
+    def __init__(self, text: str) -> None:
+        labels = text.split("/")
+        self.places = tuple(i for i, label in enumerate(labels) if label != _ANY and re.fullmatch(r"\{\w+\}", label))
+        if "" in labels or not self.places or (OWNER in labels) != (len(self.places) == 1):
+            raise ValueError(
+                f'the template "{text}" must have the label {OWNER} once, as in "memories/{OWNER}",'
+                ' or else its parts, as in "memories/{tenant}/{user}"'
+            )
+        if "*" in labels[: self.places[-1]]:
+            raise ValueError(
+                f'the template "{text}" gives one owner to namespaces that differ at the *, so an erase takes them all.'
+                f" Write {_ANY} for the * if that is meant, which also finds what is stored."
+                ' To keep them apart, name the parts of the owner, as in "memories/{tenant}/{user}"'
+            )
+        self._wanted = [None if i in self.places or label in (_ANY, "*") else label for i, label in enumerate(labels)]
+
+    def fits(self, labels: Sequence[str]) -> bool:
+        return len(labels) >= len(self._wanted) and self.may_fit(labels)
+
+    def may_fit(self, labels: Sequence[str], wildcards: bool = False) -> bool:
+        pairs = zip(self._wanted, labels, strict=False)
+        return all(want in (None, label) or (wildcards and label == "*") for want, label in pairs)
 
 
 class Templates:
-    """Patterns such as "memories/{owner}", in which "*" is any one label. The first that fits wins."""
+    """Patterns such as "memories/{owner}", in which "{any}" is any one label. The first that fits wins."""
 
     def __init__(self, templates: str | Sequence[str]) -> None:
         self._texts = [templates] if isinstance(templates, str) else list(templates)
-        self._templates = [text.split("/") for text in self._texts]
-        if not self._templates or any(labels.count(OWNER) != 1 or "" in labels for labels in self._templates):
-            raise ValueError('owner must be templates that have the label {owner} once, such as "memories/{owner}"')
+        self._templates = [_Template(text) for text in self._texts]
+        if not self._templates:
+            raise ValueError('owner must be one or more templates, such as "memories/{owner}"')
 
     def stored(self, namespace: Sequence[str]) -> Scope:
         for template in self._templates:
-            if len(namespace) >= len(template) and _may_fit(template, namespace):
-                place = template.index(OWNER)
-                return namespace[place], _with(namespace, place, OWNER)
+            if template.fits(namespace):
+                return _owner(namespace, template.places), _stored(namespace, template.places)
         raise self.no_owner(namespace)
 
     def shown(self, owner: str, stored: Labels) -> Labels:
         """Undoes stored, also for a namespace that max_depth has cut short."""
         for template in self._templates:
-            place = template.index(OWNER)
-            if stored[place : place + 1] == (OWNER,) and _may_fit(template, stored):
+            place, *others = template.places
+            if not others and stored[place : place + 1] == (OWNER,) and template.may_fit(stored):
                 return _with(stored, place, owner)
         return stored
 
     def scope(self, prefix: Sequence[str], *, wildcards: bool) -> Scope | None:
         """Gives where all that begins with prefix lies, if that is with one owner."""
-        place, *others = self._places(prefix, wildcards) or [len(prefix)]
-        if others or place >= len(prefix) or (wildcards and prefix[place] == "*"):
+        places, *others = self._places(prefix, wildcards) or [(len(prefix),)]
+        if others or any(_is_open(prefix, place, wildcards) for place in places):
             return None
-        return prefix[place], _with(prefix, place, OWNER)
+        return _owner(prefix, places), _stored(prefix, places)
 
     def scopes_of(self, owner: str, prefix: Sequence[str], *, wildcards: bool) -> set[Scope]:
         """Gives where one owner may have something that begins with prefix."""
         return {
-            (owner, _with(prefix, place, OWNER))
-            for place in self._places(prefix, wildcards)
-            if place >= len(prefix) or prefix[place] == owner or (wildcards and prefix[place] == "*")
+            (owner, _stored(prefix, places))
+            for places in self._places(prefix, wildcards)
+            if len(parts := owner.split(_JOINT, len(places) - 1)) == len(places)
+            and all(_is_open(prefix, i, wildcards) or prefix[i] == part for i, part in zip(places, parts, strict=True))
         }
 
     def no_owner(self, namespace: Sequence[str]) -> InvalidRequestError:
@@ -58,20 +88,31 @@ class Templates:
             f"the namespace {tuple(namespace)} names no single owner; it must begin as {' or '.join(self._texts)} does"
         )
 
-    def _places(self, prefix: Sequence[str], wildcards: bool) -> set[int]:
+    def _places(self, prefix: Sequence[str], wildcards: bool) -> set[_Places]:
         """Gives the places that the owner can have in a namespace that begins with prefix."""
         places = set()
         for template in self._templates:
-            if _may_fit(template, prefix, wildcards):
-                places.add(template.index(OWNER))
-                if len(prefix) >= len(template) and _may_fit(template, prefix):
+            if template.may_fit(prefix, wildcards):
+                places.add(template.places)
+                if template.fits(prefix):
                     break  # it leaves none to the others
         return places
 
 
-def _may_fit(template: Sequence[str], labels: Sequence[str], wildcards: bool = False) -> bool:
-    pairs = zip(template, labels, strict=False)
-    return all(want in (OWNER, "*", label) or (wildcards and label == "*") for want, label in pairs)
+def _is_open(prefix: Sequence[str], place: int, wildcards: bool) -> bool:
+    return place >= len(prefix) or (wildcards and prefix[place] == "*")
+
+
+def _owner(labels: Sequence[str], places: _Places) -> str:
+    if any(_JOINT in labels[place] for place in places[:-1]):
+        raise InvalidRequestError(
+            f'in {tuple(labels)}, only the last part of the owner may have a "{_JOINT}", which joins the parts'
+        )
+    return _JOINT.join(labels[place] for place in places)
+
+
+def _stored(labels: Sequence[str], places: _Places) -> Labels:
+    return _with(labels, places[0], OWNER) if len(places) == 1 else tuple(labels)
 
 
 def _with(labels: Sequence[str], place: int, label: str) -> Labels:
