@@ -2,6 +2,7 @@ import asyncio
 import json
 import math
 import threading
+import time
 from datetime import UTC, datetime, timedelta
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import TypedDict
@@ -14,7 +15,7 @@ from langgraph.graph import START, StateGraph
 from langgraph.store.base import GetOp, InvalidNamespaceError, PutOp, SearchOp
 from langgraph.store.base.batch import AsyncBatchedBaseStore
 
-from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError
+from lethe import ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError, UnavailableError
 from lethe.langgraph import LetheStore
 
 
@@ -320,3 +321,15 @@ def test_tenants_share_an_owner_only_if_the_template_says_so(open_store, other, 
     for template in "{user}", "{tenant}/{owner}", "{any}", "{a}/*/{b}":
         with pytest.raises(ValueError, match="template"):
             open_store(owner=template)
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="the first page lapses before the last has come")
+def test_a_search_may_take_longer_than_a_reply_is_valid(store, proxy, owner):
+    def slowly(forward):
+        time.sleep(0.4)  # as long as tens of pages take
+        return forward()
+
+    store.batch([PutOp((owner,), str(i), {}) for i in range(2001)])
+    proxy.faults += [slowly] * 100
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        assert len(slow.search((owner,), limit=100_000)) == 2001
