@@ -17,10 +17,10 @@ import (
 // splitsAtOnce is how many one decision orders.
 const splitsAtOnce = 4
 
-// DueSplits returns the calls for the shards that most need to split. A busy shard
-// is hot if it has more than half of an average node's requests, for then moving
+// DueSplits returns the calls for the shards that most need to split, but for those that wait.
+// A busy shard is hot if it has more than half of an average node's requests, for then moving
 // whole shards can hardly even out the nodes.
-func DueSplits(m *wire.Map, loads map[wire.GroupID]wire.ShardLoad) (calls []wire.Call) {
+func DueSplits(m *wire.Map, loads map[wire.GroupID]wire.ShardLoad, waits func(*wire.Shard) bool) (calls []wire.Call) {
 	var nodes, requests uint64
 	for _, member := range m.Members {
 		if !member.Lost {
@@ -35,7 +35,7 @@ func DueSplits(m *wire.Map, loads map[wire.GroupID]wire.ShardLoad) (calls []wire
 			unmeasured++
 			continue
 		}
-		if requests += load.Requests; !shard.Changing() && load.BytesCut|load.RequestsCut != 0 {
+		if requests += load.Requests; !shard.Changing() && load.BytesCut|load.RequestsCut != 0 && !waits(&shard) {
 			candidates = append(candidates, load)
 		}
 	}

@@ -116,7 +116,7 @@ func TestWhichShardsAreDueToSplit(t *testing.T) {
 		test.first.Shard = 1
 		loads[1] = test.first
 		var points []uint32
-		for _, call := range control.DueSplits(m, loads) {
+		for _, call := range control.DueSplits(m, loads, func(*wire.Shard) bool { return false }) {
 			points = append(points, call.At)
 		}
 		want(t, name, fmt.Sprint(points), test.want)

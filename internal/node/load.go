@@ -30,6 +30,28 @@ func (l *load) fit(cacheBytes int64) {
 	l.maxBytes = max(cacheBytes/4, 4<<20)
 }
 
+// A shardLoad is one shard's part of the load.
+type shardLoad struct{ requests, bytes atomic.Int64 }
+
+// admitTo is admitFor for a shard's request. A shard holds at most twice what is still free, so
+// however many are stuck, there is room for the few requests of one that is not.
+func (l *load) admitTo(s *shardLoad, owner string, size int, reply func([]byte)) (func([]byte), bool) {
+	if s.requests.Load() > 2*(l.maxRequests-l.requests.Load()) || s.bytes.Load() > 2*(l.maxBytes-l.bytes.Load()) {
+		return reply, false
+	}
+	release, ok := l.admitFor(owner, size, func(frame []byte) {
+		s.requests.Add(-1)
+		s.bytes.Add(-int64(size))
+		reply(frame)
+	})
+	if !ok {
+		return reply, false
+	}
+	s.requests.Add(1)
+	s.bytes.Add(int64(size))
+	return release, true
+}
+
 // admitFor is admit for an owner's request. Once the node is a quarter full it
 // refuses the owners who hold much of that, and keeps the rest for the others.
 func (l *load) admitFor(owner string, size int, reply func([]byte)) (func([]byte), bool) {

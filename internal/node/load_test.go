@@ -47,3 +47,26 @@ func TestASmallNodeHoldsFewRequests(t *testing.T) {
 		}
 	}
 }
+
+func TestStuckShardsLeaveRoomForAHealthyOne(t *testing.T) {
+	for _, size := range []int{10, 10 << 10} {
+		l, shards := new(load), make([]shardLoad, 21)
+		l.fit(256 << 20)
+		owners := 0
+		admit := func(shard int) bool {
+			owners++
+			_, ok := l.admitTo(&shards[shard], fmt.Sprint(owners), size, func([]byte) {})
+			return ok
+		}
+		for range l.maxRequests {
+			for stuck := 1; stuck < len(shards); stuck++ {
+				admit(stuck)
+			}
+		}
+		for i := range 64 {
+			if !admit(0) {
+				t.Fatalf("requests of %d bytes: the healthy shard is refused after %d", size, i)
+			}
+		}
+	}
+}

@@ -21,7 +21,8 @@ const (
 	rateMemory = 5
 )
 
-// A meter counts a shard's requests, and knows where some recent ones fell.
+// A meter counts the requests that a shard has served, and knows where some recent ones fell.
+// Refused attempts would make a stuck shard look hot.
 type meter struct {
 	count  atomic.Uint64
 	points [128]atomic.Uint32

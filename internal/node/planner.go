@@ -26,6 +26,7 @@ type planner struct {
 	running bool
 	pauses  map[wire.GroupID]pause
 	cuts    cuts
+	trends  placement.Trends
 }
 
 // A pause says until when a shard is left alone. A new leader does not keep its
@@ -36,13 +37,13 @@ func (c *controlGroup) planMoves(now time.Duration) {
 	n, p := c.node, &c.planner
 	if now-p.lastAt > upFor || p.pauses == nil {
 		// Silence counts only while this node was there to hear.
-		p.since, p.pauses, p.cuts = now, map[wire.GroupID]pause{}, cuts{}
+		p.since, p.pauses, p.cuts, p.trends = now, map[wire.GroupID]pause{}, cuts{}, placement.Trends{}
 	}
 	if p.lastAt = now; p.running || now < p.dueAt || c.state.View() == nil {
 		return
 	}
 	p.running, p.dueAt = true, now+planEvery
-	facts := c.facts(now)
+	facts := p.trends.Steady(c.facts(now), now)
 	n.host.Go(func() {
 		orders := placement.Plan(facts)
 		n.post(func(now time.Duration) {
@@ -60,13 +61,13 @@ func (c *controlGroup) planMoves(now time.Duration) {
 	})
 }
 
-// facts returns copies, for use off the loop.
+// facts returns copies for use off the loop, but for the loads, which Trends replaces.
 func (c *controlGroup) facts(now time.Duration) placement.Facts {
 	p, replaceAfter := &c.planner, c.node.cfg.ReplaceAfter
 	maps.DeleteFunc(p.pauses, func(_ wire.GroupID, until pause) bool { return until.leader <= now })
 	since, wellAt, pauses := p.since, maps.Clone(c.wellAt), maps.Clone(p.pauses)
 	return placement.Facts{
-		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: maps.Clone(c.loads), Seed: c.node.random.Uint64(),
+		Map: c.state.View().Map, ReplaceAfter: replaceAfter, Loads: c.loads, Seed: c.node.random.Uint64(),
 		Cuts: c.noteCuts(now), Aside: c.aside(now), Ailing: c.ailing(now),
 		Health: func(id wire.NodeID) (bool, time.Duration) {
 			if at, heard := wellAt[id]; heard && now-at < upFor {

@@ -90,19 +90,16 @@ func (n *Node) route(from sender, req *request) {
 func (s *shardGroup) take(req *request) {
 	switch n := s.node; {
 	case req.Erases():
-		s.count(req)
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.needs > 1 && (req.Writes() || !s.fenced(req.needs)):
 		s.onLoop(req, func(now time.Duration) { s.takeIfFenced(req, now) })
 	case req.Writes():
-		if s.count(req); n.hold(req) {
+		if n.hold(req) {
 			n.post(func(now time.Duration) { s.write(req, now) })
 		}
 	case req.held: // and so on the loop
-		s.count(req)
 		s.serveLater(req)
 	default:
-		s.count(req)
 		s.read(req)
 	}
 }
@@ -134,7 +131,9 @@ func (req *request) answer(resp *wire.Response) {
 	if resp.OwnerErasedAt != 0 {
 		resp.OwnerErasedAt = byOwnClock(resp.OwnerErasedAt, memory.Time(req.shard.tookOverAt.Load()))
 	}
-	req.observe(resp.Err)
+	if req.observe(resp.Err); resp.Err == nil || resp.Settled && req.shard != nil {
+		req.shard.count(req)
+	}
 	if t := req.turn; t != nil { // which has not ended if it was never logged
 		t.of.shard.node.post(func(time.Duration) { t.end() })
 	}
@@ -152,7 +151,7 @@ func (n *Node) hold(req *request) bool {
 	if !req.held {
 		reply := req.exchange.Later()
 		req.exchange = nil
-		if req.reply, req.held = n.load.admitFor(req.Owner, len(req.body)+len(req.Ops)*decodedOpBytes, reply); !req.held {
+		if req.reply, req.held = n.load.admitTo(&req.shard.held, req.Owner, len(req.body)+len(req.Ops)*decodedOpBytes, reply); !req.held {
 			req.refuse(errOverloaded)
 		}
 	}

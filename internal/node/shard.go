@@ -18,6 +18,7 @@ import (
 type shardGroup struct {
 	*group
 	meter meter
+	held  shardLoad
 
 	reads *read.Shard
 	state *shard.State // the loop's copy of what reads see

@@ -15,7 +15,12 @@ import (
 func (c *controlGroup) orderSplits(now time.Duration) {
 	if view := c.state.View(); view != nil && now >= c.splitAt {
 		c.splitAt = now + measureEvery
-		for _, call := range control.DueSplits(view.Map, c.loads) {
+		// A voter that misses a split may need a snapshot of each half.
+		waits := func(s *wire.Shard) bool {
+			lags := func(id wire.NodeID) bool { return !c.up(id, now) || slices.Contains(c.reports[id].Behind, s.ID) }
+			return c.loads[s.ID].Bytes < 2*c.node.cfg.ShardBytes && slices.ContainsFunc(s.Replicas, lags)
+		}
+		for _, call := range control.DueSplits(view.Map, c.loads, waits) {
 			c.call(&call, now, func(wire.Reply) {})
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -280,4 +281,35 @@ func TestChildThatWasMissedNeedsOnlyAMajority(t *testing.T) {
 	away.start()
 	c.do(put("later", time.Hour))
 	c.expect("k", 1)
+}
+
+func TestASplitWaitsForAVoterUntilTheShardIsTwiceTooLarge(t *testing.T) {
+	const limit = 64 << 10
+	for _, returns := range []bool{true, false} {
+		c := newClusterWith(t, func(cfg *node.Config) { cfg.ShardBytes = limit }, slices.Repeat([]memory.Version{memory.StoreVersion}, 3)...)
+		c.awaitLead()
+		away := c.members[2]
+		away.kill()
+		c.wait(5 * time.Second)
+		hasSplit := func() bool { return len(c.call(wire.Call{Verb: wire.GetStatus}).Status.Shards) > 1 }
+		owners := 0
+		grow := func(bytes int) {
+			for range bytes / 1000 {
+				owners++
+				op := put("k", time.Hour)
+				c.owner, op.Value = fmt.Sprint("owner", owners), fmt.Appendf(nil, `"%0900d"`, owners)
+				c.do(op)
+			}
+		}
+		grow(limit * 3 / 2)
+		if c.wait(10 * time.Second); hasSplit() {
+			t.Fatal("the shard splits without one of its voters")
+		}
+		if returns {
+			away.start()
+		} else {
+			grow(limit)
+		}
+		c.until("the shard splits", hasSplit)
+	}
 }

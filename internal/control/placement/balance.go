@@ -33,10 +33,9 @@ func newScale(facts Facts) scale {
 }
 
 // weigh returns what a shard costs each replica, and what it costs its leader,
-// which serves all its reads.
+// which serves all its reads. Requests come and go, so they never have data copied.
 func (s scale) weigh(load wire.ShardLoad) (weight, heat float64) {
-	requests := float64(load.Requests) / s.requests
-	return 1 + 2*float64(load.Bytes)/s.bytes + requests, 1 + 3*requests
+	return 1 + 2*float64(load.Bytes)/s.bytes, 1 + 3*float64(load.Requests)/s.requests
 }
 
 func (p *plan) mean(of func(*node) float64) (mean float64) {
@@ -154,7 +153,7 @@ func (g *group) gain(voters team, margin float64) float64 {
 	var gap, copies float64
 	for i, n := range voters {
 		if gap += g.voters[i].replicas - n.replicas; !g.voters.has(n) {
-			if copies++; !n.usable() || !n.free() {
+			if copies++; !n.usable() || !n.free() || n.ails {
 				return 0
 			}
 		}
@@ -176,7 +175,7 @@ func (p *plan) balanceLeaders() {
 		for _, g := range from.shards {
 			for i, n := range g.voters {
 				spare := from.leads - n.leads - g.heat
-				if g.voters[0] == from && spare > margin && spare*g.heat > bestGain && g.mayChangeLeader && p.calm(g) {
+				if g.voters[0] == from && spare > margin && spare*g.heat > bestGain && g.mayChangeLeader && !n.ails && p.calm(g) {
 					best, to, bestGain = g, i, spare*g.heat
 				}
 			}

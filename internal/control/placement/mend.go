@@ -125,7 +125,7 @@ func (p *plan) spreadOverZones(g *group) {
 		return cmp.Or(g.voters.inZone(a.Zone)-g.voters.inZone(b.Zone), cmp.Compare(a.replicas, b.replicas))
 	})
 	i := slices.Index(g.voters, crowded)
-	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil && p.cutFor(g, n) == 0 {
+	if n := p.recruit(g, slices.Delete(slices.Clone(g.voters), i, i+1)); n != nil && !n.ails && p.cutFor(g, n) == 0 {
 		if voters := g.voters.with(i, n); voters.crowding() < g.voters.crowding() {
 			p.order(g, voters)
 		}
@@ -143,9 +143,9 @@ func leastCrowding(voters, zones int) (pairs int) {
 // all in the best zones are busy.
 func (p *plan) recruit(g *group, voters team) *node {
 	type rank struct {
-		crowding, busy, copies, excessPeers int
-		load                                float64
-		cut                                 time.Duration
+		crowding, ails, busy, copies, excessPeers int
+		load                                      float64
+		cut                                       time.Duration
 	}
 	var best *node
 	var lowest rank
@@ -158,10 +158,13 @@ func (p *plan) recruit(g *group, voters team) *node {
 		if !g.held.has(n) {
 			r.copies, r.busy = 1, n.moves/movesPerNode
 		}
+		if n.ails {
+			r.ails = 1
+		}
 		if trial[len(voters)] = n; g.ID != wire.ControlGroup {
 			r.excessPeers = max(trial.mostPeers()-maxPeers, 0)
 		}
-		if best == nil || cmp.Or(cmp.Compare(r.cut, lowest.cut), r.crowding-lowest.crowding, r.copies-lowest.copies, r.excessPeers-lowest.excessPeers,
+		if best == nil || cmp.Or(cmp.Compare(r.cut, lowest.cut), r.crowding-lowest.crowding, r.copies-lowest.copies, r.ails-lowest.ails, r.excessPeers-lowest.excessPeers,
 			r.busy-lowest.busy, cmp.Compare(r.load, lowest.load)) < 0 {
 			best, lowest = n, r
 		}

@@ -34,6 +34,7 @@ type Facts struct {
 	Cuts         map[Link]time.Duration // for how long two nodes that are up have had no answers from each other
 	Aside        []wire.NodeID          // are not up only because the leader's answers miss them, so they may still vote and lead
 	Ailing       []wire.NodeID          // are up, but slower than their peers or behind in some shard
+	Unsteady     bool                   // so nothing moves merely for balance
 	Loads        map[wire.GroupID]wire.ShardLoad
 	// Rested tells whether a shard's replicas, and its leader, may move merely for balance.
 	Rested func(wire.GroupID) (replicas, leader bool)
@@ -56,8 +57,10 @@ func Plan(facts Facts) []wire.MoveOrder {
 	for _, g := range p.groups {
 		p.spreadOverZones(g)
 	}
-	p.balanceReplicas()
-	p.balanceLeaders()
+	if !p.Unsteady {
+		p.balanceReplicas()
+		p.balanceLeaders()
+	}
 	return p.orders
 }
 
@@ -76,6 +79,7 @@ type node struct {
 	*wire.Member
 	up, gone bool
 	aside    bool
+	ails     bool
 	silent   time.Duration
 
 	shards   []*group
@@ -108,6 +112,7 @@ func survey(facts Facts) *plan {
 		n.up, n.silent = facts.Health(n.ID)
 		n.up, n.gone = n.up && !n.Lost, n.Lost || !n.up && n.silent > facts.ReplaceAfter
 		n.aside = !n.up && !n.Lost && slices.Contains(facts.Aside, n.ID)
+		n.ails = slices.Contains(facts.Ailing, n.ID)
 		if nodes[n.ID] = n; n.stays() {
 			p.staying++
 		}

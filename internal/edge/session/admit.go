@@ -120,8 +120,10 @@ func (g *gate) full(place memory.Hash, now time.Duration) bool {
 
 // admit gets the call its ticket, or refuses it. One that has waited for a map or a
 // lease is a stall's backlog rather than new load, and is only counted.
-func (c *Call) admit(address string) bool {
-	if gs := &c.session.gauges; c.now > c.started {
+func (c *Call) admit(g *group, address string) bool {
+	if gs := &c.session.gauges; c.session.hasNoRoomFor(g, c.now) {
+		c.fail(errShardStopped)
+	} else if c.now > c.started {
 		c.ticket = gs.of(address).of(c.class).enter(address, c.place, c.now)
 	} else if c.ticket = gs.admit(address, c.place, c.class, c.now); c.ticket.gauge == nil {
 		c.fail(errQueueStands)

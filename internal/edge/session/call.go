@@ -57,16 +57,17 @@ type flight struct {
 // the Session.
 type Call struct {
 	mailbox
-	session *Session
-	sender  Sender
-	job     job
-	key     *wire.Credential
-	ownCall bool
-	writes  bool // so the caller must be told if its outcome is in doubt
-	keyed   bool // an earlier request may have had its id
-	class   class
-	place   memory.Hash // the owner's, at the latest attempt
-	ticket  ticket
+	session  *Session
+	sender   Sender
+	job      job
+	key      *wire.Credential
+	ownCall  bool
+	writes   bool // so the caller must be told if its outcome is in doubt
+	keyed    bool // an earlier request may have had its id
+	class    class
+	place    memory.Hash // the owner's, at the latest attempt
+	ticket   ticket
+	stranded bool
 
 	started, now time.Duration
 	polled       bool
@@ -177,6 +178,7 @@ func (c *Call) attempt() {
 		c.next = c.now + patience
 		return
 	}
+	c.strandIfOld(g)
 	address, ok := g.first(func(address string) bool {
 		return !slices.Contains(c.tried, address) &&
 			!slices.ContainsFunc(c.flights, func(f flight) bool { return f.address == address && c.now < f.resendAt })
@@ -186,7 +188,7 @@ func (c *Call) attempt() {
 		c.rest()
 		return
 	}
-	if c.class != ungauged && c.attempts == 0 && !c.admit(address) {
+	if c.class != ungauged && c.attempts == 0 && !c.admit(g, address) {
 		return
 	}
 	resend := c.resend
@@ -279,8 +281,9 @@ func (c *Call) refused(f flight, err *memory.Error, leader wire.NodeID) {
 	case memory.Unavailable:
 		c.next = c.now
 	case wire.Misrouted:
+		// The map may be right, and only this node behind. The round ends once all have refused.
 		c.session.suspectMap(misroutedMapGap)
-		c.rest()
+		c.next = c.now
 	case memory.Unauthenticated: // one node may just not have heard of a new key
 		if c.next, c.disowned = c.now, c.disowned+1; c.disowned == 3 {
 			c.fail(err)
@@ -340,6 +343,9 @@ func mayFollowSuccess(code memory.Code) bool {
 }
 
 func (c *Call) end(err *memory.Error) {
-	c.ticket.release()
+	if c.ticket.release(); c.stranded {
+		c.stranded = false
+		c.session.stranded.Add(-1)
+	}
 	c.done, c.err = true, err
 }

@@ -6,15 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // A gateway holds a place for each call until it ends, and refuses every owner once one key has so many.
 func TestCallsToADeadShardDoNotFillAGateway(t *testing.T) {
-	if openbug.Reproduces(t, "calls wait for the dead shard") {
-		return
-	}
 	const placesOfAKey, callsPerSecond = 4096 * 8 / 9, 450
 	w := newWorld(t)
 	point := w.shardMap.Hasher.Owner("ada").Point()
@@ -37,5 +34,47 @@ func TestCallsToADeadShardDoNotFillAGateway(t *testing.T) {
 		if waiting = slices.DeleteFunc(waiting, func(c *Call) bool { return c.done }); len(waiting) > placesOfAKey {
 			t.Fatalf("after %d s, %d calls wait for the dead shard, and leave no place for others", second+1, len(waiting))
 		}
+	}
+}
+
+func TestAShardThatComesBackIsRefusedNoLonger(t *testing.T) {
+	w := newWorld(t)
+	w.script(refusal(memory.Unavailable))
+	for range maxStranded {
+		w.start(request(wire.Get))
+	}
+	w.runFor(3 * time.Second)
+	if c := w.expect(request(wire.Get), memory.Unavailable); c.Err() != errShardStopped {
+		t.Fatalf("one call too many got %v", c.Err())
+	}
+	w.script(served)
+	w.runFor(time.Second)
+	if w.expect(request(wire.Get), ""); w.session.stranded.Load() != 0 {
+		t.Fatalf("%d calls still count as stranded", w.session.stranded.Load())
+	}
+}
+
+func TestACallAsksTheOthersWhenOneNodeLacksItsShard(t *testing.T) {
+	w := newWorld(t)
+	w.data = func(a attempt) outcome {
+		if a.address == "n1" {
+			return refusal(wire.Misrouted)
+		}
+		return serve(a, "fresh")
+	}
+	if w.expect(request(wire.Put), ""); len(w.attempts) != 2 {
+		t.Fatalf("it took %d attempts", len(w.attempts))
+	}
+}
+
+func TestFetchesThatBringNoNewMapGrowRare(t *testing.T) {
+	w := newWorld(t)
+	w.script(refusal(wire.Misrouted))
+	for range 100 {
+		w.start(request(wire.Get))
+		w.runFor(50 * ms)
+	}
+	if fetches := len(w.mapFetches); fetches < 10 || fetches > 20 {
+		t.Fatalf("5 s of refusals made %d fetches", fetches)
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	misroutedMapGap   = 25 * time.Millisecond
 	unreachableMapGap = time.Second
+	// The gap doubles up to this while fetches bring nothing new, as when it is the node that is out of date.
+	fruitlessMapGap = 400 * time.Millisecond
 )
 
 var (
@@ -30,6 +32,7 @@ type refresh struct {
 	due    time.Duration
 	last   time.Duration // when the latest began
 	busy   bool
+	gap    time.Duration // that fruitless fetches have earned
 }
 
 // Map returns the latest shard map. Its Version is zero until a node has answered.
@@ -65,6 +68,7 @@ func (c *Call) mappedRoutes() *routes {
 func (s *Session) suspectMap(gap time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	gap = max(gap, s.refresh.gap)
 	if r := &s.refresh; !r.busy && (!r.wanted || r.last+gap < r.due) {
 		r.wanted, r.due = true, r.last+gap
 		s.tickAt(r.due)
@@ -80,8 +84,16 @@ func (s *Session) tendMap(now time.Duration) time.Duration {
 	case now < r.due:
 		return r.due
 	}
+	gap, known := r.gap, s.Map().Version
+	if now-r.last > unreachableMapGap {
+		gap = 0
+	}
 	*r = refresh{busy: true, last: now}
-	s.run(s.FetchMap(nil), func(*memory.Error) { r.busy = false })
+	s.run(s.FetchMap(nil), func(*memory.Error) {
+		if r.busy = false; known != 0 && s.Map().Version == known {
+			r.gap = min(max(2*gap, misroutedMapGap), fruitlessMapGap)
+		}
+	})
 	return never
 }
 

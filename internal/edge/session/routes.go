@@ -30,6 +30,8 @@ type group struct {
 	nodes     []wire.NodeID // empty where nodes are known only by address
 	addresses []string
 	leader    atomic.Int32 // an index
+	// strandedSince is zero unless it has served no call since one was stranded.
+	strandedSince atomic.Int64
 }
 
 // newRoutes keeps the hints of the old routes. It searches for any node in a random
@@ -89,9 +91,13 @@ func (g *group) first(usable func(address string) bool) (string, bool) {
 
 func (g *group) hint(leader wire.NodeID) { g.point(slices.Index(g.nodes, leader)) }
 
-func (g *group) answeredBy(address string) { g.point(slices.Index(g.addresses, address)) }
+func (g *group) answeredBy(address string) {
+	g.point(slices.Index(g.addresses, address))
+	g.noteServed()
+}
 
 func (g *group) follow(old *group) {
+	g.strandedSince.Store(old.strandedSince.Load())
 	if len(old.nodes) > 0 {
 		g.hint(old.nodes[old.leader.Load()])
 	}

@@ -73,6 +73,7 @@ type Session struct {
 	clock    clusterClock
 	link     linkSpeed
 	gauges   gauges
+	stranded atomic.Int64 // calls
 	closed   atomic.Bool
 	own      atomic.Pointer[wire.Token] // of the process's own lease, while that is not in doubt
 	alarm    atomic.Int64               // when Tick is next asked for; changed under the lock
