@@ -64,6 +64,9 @@ func (w *world) split(m *machine, attrs []slog.Attr) {
 		if w.count(shardSplit); w.openRekey != "" {
 			w.count(splitInRekey)
 		}
+		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.starved > 0 }) {
+			w.count(splitBesideLaggard)
+		}
 	}
 	if slices.Contains(b.appliedBy, m) {
 		w.count(splitReplayed)
