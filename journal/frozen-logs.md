@@ -1,0 +1,18 @@
+# Holding old entries to their effect
+
+A node that is upgraded replays entries that an older leader logged, and its peers may have applied them with the older binary. So the code that
+applies them must never change its result. Until now only stories tested that, and the stories were being rewritten along with the rules.
+
+| Option | Verdict |
+|---|---|
+| Keep the old tests | They go through the leader's code for old floors, which is deleted. |
+| Run old binaries beside the new one | `.ci/upgrade` does. It reaches few of the rare branches, and needs the history. |
+| Replay recorded logs, and compare hashes | Chosen. It takes 4 s. |
+
+The logs come from the shard's own tests at each of the four released commits, with a hook that wrote out every entry. Of 1,706 distinct small logs,
+883 were kept: for each version those that add coverage, chosen greedily, and a few of each test besides. Commit `6314015` replayed each twice to
+get its hash, of every outcome and of the state after 1, 2, 4, 8 and so on entries and at the end. They take 22 MB, or 500 KB packed.
+
+The archive is never written again. When version 5 is released, its logs go into a second one, made in the same way.
+
+It does not cover the control group's log, or a shard that began as the child of a split.
