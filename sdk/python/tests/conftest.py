@@ -1,4 +1,4 @@
-"""The tests start their own `lethe dev`, from the PATH, and talk to nothing else."""
+"""The tests start their own `lethe dev` and `lethe-4 dev`, from the PATH, and talk to nothing else."""
 
 import asyncio
 import contextlib
@@ -46,10 +46,10 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def dev(directory, *flags):
+def dev(directory, *flags, binary="lethe"):
     port = free_ports(2)
     command = [
-        "lethe",
+        binary,
         "dev",
         f"--dir={directory}",
         f"--listen=127.0.0.1:{port}",
@@ -72,16 +72,23 @@ def endpoint(tmp_path_factory):
         yield cluster.endpoints[0]
 
 
-def dev_at_floor_2(directory):
-    """Starts a cluster that store version 2 founded. Its app floor is 2."""
-    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-2.zip") as archive:
-        archive.extractall(directory / "node-1")
-    return dev(directory, "--nodes=1", "--shards=1")
+def dev_of_release_4(directory):
+    return dev(directory, "--nodes=1", "--shards=1", binary="lethe-4")
 
 
 @pytest.fixture(scope="session")
-def endpoint_at_floor_2(tmp_path_factory):
-    with dev_at_floor_2(tmp_path_factory.mktemp("lethe")) as cluster:
+def endpoint_of_release_4(tmp_path_factory):
+    with dev_of_release_4(tmp_path_factory.mktemp("lethe")) as cluster:
+        yield cluster.endpoints[0]
+
+
+@pytest.fixture(scope="session")
+def endpoint_at_floor_4(tmp_path_factory):
+    """Of this release, on a directory that release 4 has left. Its app floor is 2."""
+    directory = tmp_path_factory.mktemp("lethe")
+    with zipfile.ZipFile(Path(__file__).parents[3] / "internal/io/server/testdata/store-4.zip") as archive:
+        archive.extractall(directory / "node-1")
+    with dev(directory, "--nodes=1", "--shards=1") as cluster:
         yield cluster.endpoints[0]
 
 

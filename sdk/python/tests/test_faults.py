@@ -118,7 +118,7 @@ def test_another_reads_reply_is_not_handed_on(connect, proxy, owner, call):
     now = "2030-01-01T00:00:00Z"
     name = {"owner": owner, "namespace": ["a"], "key": "k"}
     memory = name | {"value": "tea", "revision": 1, "created_at": now, "updated_at": now, "expires_at": None}
-    reply = {"memory": memory, "memories": [memory], "epoch": 0}
+    reply = {"memory": memory, "memories": [memory], "epoch": 0, "owner_id": "0" * 32}
     proxy.faults = [lambda _: (200, {"Lethe-Valid-For-Ms": "750"}, json.dumps(reply | {"results": [reply]}).encode())]
     with pytest.raises(UnavailableError, match="another request's reply"):
         call(connect(proxy.url), owner)
@@ -234,25 +234,10 @@ def test_a_wrong_clock_does_not_stop_writes(lethe, owner, monkeypatch, skew):
     assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
 
 
-def as_an_older_gateway(forward):
-    status, headers, body = forward()
-    return status, {name: value for name, value in headers.items() if name != "Lethe-Date"}, body
-
-
-@pytest.mark.parametrize("skew", [-3600, 3600])
-def test_a_wrong_clock_does_not_stop_writes_through_an_older_gateway(proxy, owner, monkeypatch, skew):
-    now = time.time
-    monkeypatch.setattr(time, "time", lambda: now() + skew)
-    proxy.faults += [as_an_older_gateway] * 9
-    with Lethe(proxy.url) as lethe:
-        assert lethe.put(owner, [], "k", 1, ttl=60).revision == 1
-
-
-@pytest.mark.parametrize("older", [False, True])
 @pytest.mark.parametrize("skew", [-60, 120])
-def test_a_proxys_clock_is_not_taken_for_the_clusters(proxy, owner, skew, older):
+def test_a_proxys_clock_is_not_taken_for_the_clusters(proxy, owner, skew):
     def redate(forward):
-        status, headers, body = as_an_older_gateway(forward) if older else forward()
+        status, headers, body = forward()
         return status, headers | {"Date": formatdate(time.time() + skew, usegmt=True)}, body
 
     proxy.faults += [redate] * 9

@@ -115,9 +115,7 @@ def test_all_fails_when_its_name_is_retired(own_cluster, connect, owner):
         list(walk)
 
 
-@pytest.mark.parametrize("cluster", ["endpoint", "endpoint_at_floor_2"])
-def test_namespaces_past_one_page(request, cluster, owner):
-    endpoint = request.getfixturevalue(cluster)
+def test_namespaces_past_one_page(endpoint, owner):
     with LetheStore(Lethe(endpoint, version=2), owner="{owner}") as store:
         store.batch([PutOp((owner, f"{i:04}", owner), "k", {}, ttl=5) for i in range(1002)])
         last = [(owner, "1000", owner), (owner, "1001", owner)]

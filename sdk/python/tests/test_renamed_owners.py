@@ -1,9 +1,9 @@
-"""A graph's run that uses both names of an owner, at store floors 2 and 3."""
+"""A graph's run that uses both names of an owner, at store floors 4 and 5."""
 
 import contextlib
 
 import pytest
-from conftest import dev, dev_at_floor_2, migrate, rename
+from conftest import dev, dev_of_release_4, rename
 from test_runs import chain, elsewhere, keys
 
 from lethe import Lethe, StaleEpochError
@@ -14,12 +14,10 @@ def open_store(endpoint):
     return LetheStore(Lethe(endpoint, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
 
 
-@pytest.fixture(scope="module", params=[dev, dev_at_floor_2])
+@pytest.fixture(scope="module", params=[dev, dev_of_release_4])
 def renaming(request, tmp_path_factory):
     """The endpoint of a cluster in which old-X and new-X are one owner."""
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
-        if request.param is dev_at_floor_2:
-            migrate(cluster.endpoints[0], "rollback", "dialogue")  # one migration is open at a time
         rename(cluster.endpoints[0], "owners", "old-{id}", "new-{id}")
         yield cluster.endpoints[0]
 
@@ -76,9 +74,9 @@ def test_deletes_and_other_owners_fail_no_put(store, homes, owner):
         store.put(second, "summary", {})
         assert keys(store, first) == ["b", "summary"]
         store.client.erase_owner(first[1])
-        store.client.erase_owner(owner)
         store.put(stranger, "unrelated", {})
 
+    store.client.erase_owner(owner)
     chain(node, store=store).invoke({})
     assert keys(store, stranger) == ["unrelated"]
 
@@ -124,7 +122,7 @@ def test_a_rename_between_the_question_and_the_put(own_cluster, proxy, erased):
         assert keys(store, ana) == ([] if erased else ["a", "summary"])
 
 
-def test_only_a_run_that_has_read_another_owner_pays_a_read(proxy, owner):
+def test_only_a_run_that_has_not_read_the_owner_pays_a_read(proxy, owner):
     home, shared = ("memories", owner), ("memories", owner + "2")
 
     def requests(*reads):
@@ -133,4 +131,7 @@ def test_only_a_run_that_has_read_another_owner_pays_a_read(proxy, owner):
         return len(proxy.seen) - len(reads)
 
     with open_store(proxy.url) as store:
-        assert [requests(), requests(home), requests(shared)] == [1, 1, 2]
+        assert [requests(), requests(home), requests(shared)] == [2, 1, 2]
+        proxy.seen.clear()
+        store.put(home, "outside any run", {})
+        assert len(proxy.seen) == 1

@@ -1,9 +1,8 @@
-"""A graph's run beside erases, at store floors 2 and 3."""
+"""What counts as a run, and a few whole graphs beside erases. The guard's own stories are among the shard's tests."""
 
 import asyncio
 import contextlib
 import copy
-import json
 import os
 import pickle
 import re
@@ -17,14 +16,13 @@ from types import SimpleNamespace
 from typing import TypedDict
 
 import pytest
-from conftest import dev, dev_at_floor_2, migrate, rename
+from conftest import dev, dev_of_release_4, migrate, rename
 from langchain_core.callbacks import BaseCallbackHandler, CallbackManager
-from langchain_core.language_models import BaseChatModel
+from langchain_core.language_models import BaseChatModel, FakeListLLM
 from langchain_core.messages import AIMessage
 from langchain_core.outputs import ChatGeneration, ChatResult
 from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import Runnable, RunnableBranch, RunnableGenerator, RunnableLambda, RunnablePassthrough
-from langchain_core.runnables.config import ContextThreadPoolExecutor
 from langchain_core.tools import StructuredTool
 from langgraph.checkpoint.memory import InMemorySaver
 from langgraph.config import get_config, get_store
@@ -34,18 +32,20 @@ from langgraph.runtime import RunControl
 from langgraph.store.base import GetOp, PutOp, SearchOp
 from langmem import ReflectionExecutor, create_memory_store_manager
 
-from lethe import Lethe, NameRetiredError, Put, StaleEpochError
+from lethe import Lethe, NeedsFloorError, Put, StaleEpochError
 from lethe.langgraph import LetheStore
 
-# The symptoms of open bugs. Any other failure of their tests is a real one.
-NOT_REFUSED = pytest.RaisesExc(pytest.fail.Exception, match="DID NOT RAISE")
-OUTLIVES = pytest.RaisesExc(AssertionError, match="^the copy outlives its source")
+at_floors_4_and_5 = pytest.mark.parametrize(
+    "store", ["endpoint", "endpoint_at_floor_4", "endpoint_of_release_4"], indirect=True
+)
 
 
-@pytest.fixture(params=["endpoint", "endpoint_at_floor_2"])
+@pytest.fixture
 def store(request):
     with LetheStore(
-        Lethe(request.getfixturevalue(request.param), version=2), owner="memories/{owner}", ttl={"default_ttl": 5}
+        Lethe(request.getfixturevalue(getattr(request, "param", "endpoint")), version=2),
+        owner="memories/{owner}",
+        ttl={"default_ttl": 5},
     ) as store:
         yield store
 
@@ -131,6 +131,7 @@ def test_a_run_cannot_save_to_an_owner_erased_since_it_read(store, home, owner, 
     assert keys(store, home) == ["summary"]
 
 
+@at_floors_4_and_5
 @pytest.mark.parametrize("read", ["get", "get nothing", "search", "list_namespaces"])
 def test_every_kind_of_read_counts(store, home, owner, read):
     async def node():
@@ -147,6 +148,65 @@ def test_every_kind_of_read_counts(store, home, owner, read):
 
     asyncio.run(chain(node).ainvoke({}))
     assert keys(store, home) == []
+
+
+@pytest.mark.parametrize("then", ["nothing", "it reads", "the user is back"])
+def test_a_run_that_began_before_an_erase_saves_nothing(store, home, owner, then):
+    def later():
+        if then == "the user is back":
+            elsewhere(store.put, home, "back", {})
+        if then != "nothing":
+            store.search(home)
+
+    def save():
+        store.put(home, "said", {})
+
+    with pytest.raises(StaleEpochError):
+        chain(lambda: store.client.erase_owner(owner), later, save).invoke({})
+    assert store.get(home, "said") is None
+    for _ in range(20):
+        store.client.erase_owner(owner)
+        chain(save).invoke({})
+    assert keys(store, home) == ["said"]
+
+
+@pytest.mark.parametrize("skew", [-3600, 3600])
+@pytest.mark.parametrize("slow", ["request", "reply"])
+def test_neither_a_wrong_clock_nor_a_delay_moves_a_runs_start(other, proxy, owner, monkeypatch, skew, slow):
+    def delayed(forward):
+        time.sleep(0.3 * (slow == "request"))
+        reply = forward()
+        time.sleep(0.3 * (slow == "reply"))
+        return reply
+
+    def run(*nodes):
+        proxy.faults = [delayed] * 2
+        chain(*nodes, lambda: store.put((owner,), "said", {})).invoke({})
+
+    now = time.time
+    monkeypatch.setattr(time, "time", lambda: now() + skew)
+    with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as store:
+        with pytest.raises(StaleEpochError):
+            run(lambda: other.erase_owner(owner))
+        other.erase_owner(owner)
+        run()
+        assert keys(store, (owner,)) == ["said"]
+
+
+@pytest.mark.parametrize("awaited", [False, True])
+def test_the_store_leaves_a_programs_callbacks_alone(awaited):
+    events = []
+
+    class Handler(BaseCallbackHandler):
+        def on_llm_start(self, *_, **__):
+            events.append("start")
+
+        def on_llm_end(self, *_, **__):
+            events.append("end")
+
+    steps, config = RunnableLambda(str) | FakeListLLM(responses=["tea"]), {"callbacks": [Handler()]}
+    asyncio.run(steps.ainvoke("hi", config)) if awaited else steps.invoke("hi", config)
+    assert events == ["start", "end"]
 
 
 def test_a_task_that_outlives_its_run_is_held_to_it(store, home, owner):
@@ -193,11 +253,11 @@ def test_the_next_run_of_a_thread_saves_again(store, home, owner, callbacks):
     assert keys(store, home) == ["summary"]
 
 
-def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_at_floor_2, owner):
+def test_the_guard_follows_a_run_to_a_second_store_but_not_to_another_cluster(endpoint, endpoint_of_release_4, owner):
     home = "memories", owner
     first, second, abroad = (
         LetheStore(Lethe(url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5})
-        for url in (endpoint, endpoint, endpoint_at_floor_2)
+        for url in (endpoint, endpoint, endpoint_of_release_4)
     )
 
     def node():
@@ -312,20 +372,6 @@ def test_whoever_takes_its_chunks_is_outside_a_runnables_run(store, home, owner)
         store.client.erase_owner(owner)
         store.put(home, "back", {})
     assert keys(store, home) == ["back"]
-
-
-@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="such a class starts no LangChain run")
-@pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
-def test_a_runnable_of_a_programs_own_class_is_a_run(store, home, owner, method):
-    def call(*nodes):
-        assert len(method(Untraced(*map(chain, nodes)))) == len(nodes)
-
-    read, save = lambda: store.search(home), lambda: store.put(home, "summary", {})
-    with pytest.raises(StaleEpochError):
-        call(read, lambda: store.client.erase_owner(owner), save)
-    assert keys(store, home) == []
-    call(read, save)
-    assert keys(store, home) == ["summary"]
 
 
 @pytest.mark.parametrize("method", CALLS.values(), ids=CALLS)
@@ -466,6 +512,7 @@ def test_a_batch_of_a_sequence_is_a_run_also_for_steps_that_get_no_config(store,
     assert keys(store, home) == ["summary"]
 
 
+@at_floors_4_and_5
 def test_ordinary_deletes_fail_no_put(store, home):
     def consolidate():
         for item in store.search(home):
@@ -482,7 +529,7 @@ def test_ordinary_deletes_fail_no_put(store, home):
 @pytest.mark.parametrize(("items", "namespaces"), [(2, 1), (1100, 3), (1100, 1100)])
 @pytest.mark.parametrize("erased", ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"])
 def test_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read(endpoint, owner, items, namespaces, erased):
-    home, refused = ("memories", owner), "unread" not in erased or namespaces > 1024
+    home, refused = ("memories", owner), "unread" not in erased
 
     def read():
         assert len(store.search((*home, "read"), limit=items)) == items
@@ -523,12 +570,14 @@ def source(store, home, owner):
     return owner, ["chat"], "1"
 
 
+@at_floors_4_and_5
 def test_a_changed_item_goes_with_its_source(store, home, source):
     store.put(home, "fact", store.get(home, "fact").value | {"n": 2})
     store.client.erase_key(*source)
     assert keys(store, home) == ["a", "b"]
 
 
+@at_floors_4_and_5
 def test_a_batch_that_deletes_and_then_puts_starts_the_item_afresh(store, home, owner, source):
     def node():
         store.get(home, "fact")
@@ -541,6 +590,7 @@ def test_a_batch_that_deletes_and_then_puts_starts_the_item_afresh(store, home, 
     assert store.get(home, "fact").value == {"n": 2}
 
 
+@at_floors_4_and_5
 @pytest.mark.parametrize("by_search", [False, True])
 def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, source, by_search):
     def node():
@@ -555,22 +605,6 @@ def test_a_run_cannot_put_back_an_item_that_went_with_its_source(store, home, so
     assert keys(store, home) == ["a", "b"]
 
 
-@pytest.mark.parametrize("reads_again", [False, True])
-def test_a_run_cannot_put_back_an_item_that_went_with_its_source_and_was_saved_anew(store, home, source, reads_again):
-    def node():
-        store.get(home, "a")
-        item = store.get(home, "fact")
-        store.client.erase_key(*source)
-        elsewhere(store.put, home, "fact", {"n": 0})
-        if reads_again:
-            store.search(home)
-        store.put(home, "fact", item.value)
-
-    with pytest.raises(StaleEpochError):
-        chain(node, store=store).invoke({})
-    assert store.get(home, "fact").value == {"n": 0}
-
-
 def expire(store, owner, key):
     name = owner, ["memories", "{owner}"], key
     store.client.touch(*name, ttl=0.05)
@@ -578,6 +612,7 @@ def expire(store, owner, key):
         time.sleep(0.02)
 
 
+@at_floors_4_and_5
 @pytest.mark.parametrize("by_search", [False, True])
 @pytest.mark.parametrize("anew", [False, True])
 def test_a_run_cannot_put_back_a_derived_item_that_has_expired(store, home, owner, source, by_search, anew):
@@ -598,26 +633,7 @@ def test_a_run_cannot_put_back_a_derived_item_that_has_expired(store, home, owne
     assert keys(store, home) == ["a", "b", "fact"]
 
 
-def test_the_copy_of_an_expired_item_under_its_other_name_goes_with_its_source(own_cluster):
-    def node():
-        item = store.get(("ana", "old"), "fact")
-        lethe.touch("ana", ["{owner}", "old"], "fact", ttl=0.05)
-        while lethe.get("ana", ["{owner}", "old"], "fact"):
-            time.sleep(0.02)
-        with contextlib.suppress(StaleEpochError):
-            store.put(("ana", "new"), "fact", item.value)
-
-    lethe = Lethe(own_cluster.endpoints[0], version=2)
-    with LetheStore(lethe, owner="{owner}", ttl={"default_ttl": 5}) as store:
-        lethe.put("ana", ["chat"], "1", "I drink tea", ttl=60)
-        lethe.put("ana", ["{owner}", "old"], "fact", {"n": 1}, ttl=600, derived_from=[(["chat"], "1")])
-        patterns = '--from={"namespace": ["{label}", "old"]}', '--to={"namespace": ["{label}", "new"]}'
-        migrate(own_cluster.endpoints[0], "start", "new", "--version=2", *patterns)
-        chain(node, store=store).invoke({})
-        lethe.erase_key("ana", ["chat"], "1")
-        assert not lethe.list("ana").memories
-
-
+@at_floors_4_and_5
 def test_a_batch_may_put_a_derived_item_twice(store, home, source):
     def node():
         store.search(home)
@@ -630,6 +646,7 @@ def test_a_batch_may_put_a_derived_item_twice(store, home, source):
     assert keys(store, home) == ["a", "b"]
 
 
+@at_floors_4_and_5
 def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, owner):
     def node():
         store.search(home)
@@ -642,183 +659,66 @@ def test_a_batch_that_deletes_a_source_cannot_put_back_its_item(store, home, own
     assert keys(store, home) == ["a", "b", "fact"]
 
 
-def start_move(endpoint):
-    """Makes the namespaces "old" and "new" one."""
-    names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
-    migrate(endpoint, "start", "move", "--version=4", *names)
-
-
-@pytest.fixture(scope="module")
-def moving_endpoint(tmp_path_factory):
-    with dev(tmp_path_factory.mktemp("lethe"), "--nodes=1") as cluster:
-        start_move(cluster.endpoints[0])
-        yield cluster.endpoints[0]
-
-
-@pytest.fixture
-def moving(moving_endpoint):
-    with LetheStore(moving_endpoint, owner="{owner}", ttl={"default_ttl": 5}) as store:
-        yield store
-
-
-@pytest.mark.parametrize("deleted", ["old", "new"])
-def test_a_run_starts_an_item_afresh_under_its_other_name(moving, owner, deleted):
-    moving.put((owner, "old"), "k", {"n": 1})
-    moving.client.put(owner, [], "summary", 1, ttl=60, derived_from=[(["{owner}", "old"], "k")])
-    read, delete = lambda: moving.get((owner, "old"), "k"), lambda: moving.delete((owner, deleted), "k")
-    chain(read, delete, lambda: moving.put((owner, "new"), "k", {"n": 2})).invoke({})
-    assert moving.get((owner, "new"), "k").value == {"n": 2}
-
-
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the put asks only about names that were read")
-def test_a_run_starts_a_derived_item_afresh_that_it_deleted_under_its_other_name(moving, owner):
-    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
-    moving.client.put(owner, ["{owner}", "old"], "k", {}, ttl=60, derived_from=[(["chat"], "1")])
-    read, delete = lambda: moving.get((owner, "old"), "k"), lambda: moving.delete((owner, "new"), "k")
-    chain(read, delete, lambda: moving.put((owner, "old"), "k", {"n": 2})).invoke({})
-    assert moving.get((owner, "old"), "k").value == {"n": 2}
-
-
-@pytest.mark.xfail(strict=True, raises=NameRetiredError, reason="the put names its sources as they were read")
-@pytest.mark.parametrize("read", ["get", "search"])
-def test_a_run_saves_a_changed_item_though_the_name_of_its_source_is_retired(own_cluster, owner, read):
+@at_floors_4_and_5
+def test_no_number_of_reads_lets_a_run_put_back_what_was_erased(store, home, owner, source):
     def node():
-        READS[read](store, home)
-        if read == "search":  # its first put learns the sources
-            elsewhere(store.put, home, "fact", {"n": 1})
-            store.put(home, "fact", {"n": 1})
-        migrate(endpoint, "rollback", "move")
-        elsewhere(store.put, home, "fact", {"n": 1})
-        store.put(home, "fact", {"n": 2})
-
-    endpoint, home = own_cluster.endpoints[0], ("memories", owner)
-    with LetheStore(Lethe(endpoint, version=4), owner="memories/{owner}", ttl={"default_ttl": 5}) as store:
-        store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
-        store.client.put(owner, STORED, "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
-        names = '--from={"namespace": ["chat"]}', '--to={"namespace": ["talk"]}'
-        migrate(endpoint, "start", "move", "--version=4", *names)
-        chain(node).invoke({})
-        assert store.get(home, "fact").value == {"n": 2}
-
-
-@pytest.mark.parametrize("others", [0, 1100])
-def test_a_run_cannot_put_an_erased_item_back_under_its_other_name(moving, owner, others):
-    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
-    moving.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
-    moving.batch([PutOp((owner, "old"), str(i), {}) for i in range(others)])
-
-    def node():
-        moving.get((owner, "old"), "fact")
-        moving.search((owner, "old"), limit=others + 1)
-        moving.put((owner, "new"), "first", {})
-        moving.client.erase_key(owner, ["chat"], "1")
-        with pytest.raises(StaleEpochError):
-            moving.put((owner, "new"), "fact", {})
-
-    chain(node).invoke({})
-
-
-def test_an_item_that_the_run_once_deleted_keeps_its_later_sources(store, home, owner, source):
-    def node():
+        item = store.get(home, "a")
+        store.client.put(owner, ["memories", "{owner}"], "a", item.value, ttl=60, derived_from=[source[1:]])
+        store.client.erase_key(*source)
+        store.client.put(owner, ["memories", "{owner}"], "a", {}, ttl=60, derived_from=[(["memories", "{owner}"], "b")])
         store.get(home, "a")
-        store.delete(home, "a")
-        store.client.put(owner, ["memories", "{owner}"], "a", {}, ttl=60, derived_from=[source[1:]])
-        store.put(home, "a", {"changed": True})
+        store.get(home, "a")
+        store.put(home, "a", item.value)
 
-    chain(node).invoke({})
-    store.client.erase_key(*source)
-    assert keys(store, home) == ["b"]
+    with pytest.raises(StaleEpochError):
+        chain(node).invoke({})
 
 
 STORED = ["memories", "{owner}"]
-SEARCHES = {
-    "list": lambda store, home: store.search(home),
-    "search": lambda store, home: store.search(home, query="tea"),
-    "beside a write": lambda store, home: store.batch([SearchOp(home), PutOp(home, "a", {})]),
-}
-READS = {"get": lambda store, home: store.get(home, "fact"), **SEARCHES}
 
 
 def rederive(store, owner, *sources):
     store.client.put(owner, STORED, "fact", {"n": 0}, ttl=60, derived_from=[(STORED, key) for key in sources])
 
 
-def before(proxy, words, action, *further):
-    """Acts before the next request with these words, and so on. Requests cannot be counted, as a reply may lapse."""
-
-    def fault(forward):
-        if not all(word in proxy.seen[-1][1] for word in words):
-            proxy.faults.append(fault)
-        else:
-            action()
-            if further:
-                before(proxy, *further)
-        return forward()
-
-    proxy.faults.append(fault)
-
-
 def ancestors(store, owner):
     return sorted(key for _, key in store.client.get(owner, STORED, "fact").memory.ancestors)
 
 
-@pytest.mark.parametrize("searches", [False, True])
-@pytest.mark.parametrize("reads_again", [False, True])
-@pytest.mark.parametrize("sources", ["", "a"], ids=["made plain", "given another source"])
-def test_a_copy_has_the_sources_that_were_read_and_the_present(
-    store, home, owner, source, searches, reads_again, sources
-):
+@at_floors_4_and_5
+@pytest.mark.parametrize("read", ["get", "search"])
+def test_a_copy_has_the_sources_that_were_read_or_is_refused(store, home, owner, source, read, request):
+    saved = read == "get" and request.node.callspec.params["store"] == "endpoint"
+
     def node():
-        if searches:
-            store.search(home)
+        store.get(home, "fact") if read == "get" else store.search(home)
+        rederive(store, owner, "a")
         store.get(home, "fact")
-        rederive(store, owner, *sources)
-        elsewhere(store.delete, home, "b")
-        if reads_again:
-            store.get(home, "fact")
-        for n in 2, 3:
-            store.put(home, "fact", {"n": n})
+        with contextlib.nullcontext() if saved else pytest.raises(StaleEpochError, match=r"gets the item|floor 5"):
+            store.put(home, "fact", {"n": 2})
 
     chain(node).invoke({})
-    assert ancestors(store, owner) == ["1", *sources]
-    store.client.erase_key(*source)
-    assert keys(store, home) == ["a"]
+    assert ancestors(store, owner) == (["1", "a"] if saved else ["a"])
+    chain(lambda: store.get(home, "fact"), lambda: store.put(home, "fact", {"n": 3})).invoke({})
+    assert store.get(home, "fact").value == {"n": 3}
 
 
-@pytest.mark.parametrize("read", READS.values(), ids=READS)
-@pytest.mark.parametrize("then", ["nothing", "it is saved anew", "the run reads again"])
-def test_no_copy_is_saved_once_a_source_that_its_item_lost_is_erased(store, home, owner, source, read, then):
-    def node():
-        read(store, home)
-        rederive(store, owner)
-        store.client.erase_key(*source)
-        if then == "it is saved anew":
-            store.client.put(*source, "I drink coffee", ttl=60)
-        elif then == "the run reads again":
-            store.search(home)
-        store.put(home, "fact", {"n": 2})
-
+@at_floors_4_and_5
+def test_a_run_is_held_to_each_namespace_that_it_read(store, home, owner):
+    store.put((*home, "read"), "k", {})
+    read, delete = lambda: store.get((*home, "read"), "k"), lambda: store.delete((*home, "read"), "k")
+    erase = partial(store.client.erase_namespace, owner, [*STORED, "read"])
     with pytest.raises(StaleEpochError):
-        chain(node).invoke({})
-    assert store.get(home, "fact").value == {"n": 0}
+        chain(read, erase, delete, lambda: store.put(home, "summary", {})).invoke({})
 
 
-def test_nor_by_the_batch_that_deletes_that_source(store, home, owner):
-    rederive(store, owner, "a")
-    ops = [PutOp(home, "a", None), PutOp(home, "fact", {"n": 2})]
-    with pytest.raises(StaleEpochError):
-        chain(lambda: store.search(home), lambda: rederive(store, owner), lambda: store.batch(ops)).invoke({})
-
-
-@pytest.mark.parametrize("has_read", [False, True])
+@at_floors_4_and_5
 @pytest.mark.parametrize("by_search", [False, True])
 @pytest.mark.parametrize("puts", [0, 1])
 def test_a_read_beside_its_delete_does_not_keep_an_item_from_starting_afresh(
-    store, home, owner, source, has_read, by_search, puts
+    store, home, owner, source, by_search, puts
 ):
     def node():
-        if has_read:
-            store.get(home, "a")
         store.batch([read, PutOp(home, "fact", None), *[PutOp(home, "fact", {})] * puts])
         store.put(home, "fact", {"n": 2})
 
@@ -839,83 +739,16 @@ def test_an_item_that_is_read_after_the_runs_delete_is_held_again(store, home, o
     assert ancestors(store, owner) == ["a"]
 
 
-def test_a_search_beside_a_put_of_its_derived_item_comes_first(store, home, owner, source):
+def test_an_item_that_a_run_deletes_through_a_second_client_can_be_put(store, home, source, endpoint):
     def node():
-        found, _ = store.batch([SearchOp(home, {"n": 1}), PutOp(home, "fact", {"n": 2})])
-        assert [item.value for item in found] == [{"n": 1}]
-        rederive(store, owner)
-        with pytest.raises(StaleEpochError):  # the copy would have no sources
-            store.put(home, "fact", {"n": 3})
+        store.get(home, "fact")
+        second.delete(home, "fact")
+        store.put(home, "fact", {"n": 2})
 
-    chain(node).invoke({})
-    assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 0}, [])
-
-
-@pytest.fixture
-def slow(store, proxy, request):
-    """Gives the store's like behind the proxy."""
-    proxy.target = request.getfixturevalue(request.node.callspec.params["store"]).removeprefix("http://")
-    with LetheStore(Lethe(proxy.url, version=2), owner="memories/{owner}", ttl={"default_ttl": 5}) as slow:
-        yield slow
-
-
-@pytest.mark.parametrize("read", ["get", "search"])
-@pytest.mark.parametrize("anew", [False, True], ids=["made plain", "saved anew"])
-@pytest.mark.parametrize("erased", [False, True])
-def test_a_copy_goes_with_its_source_though_its_item_loses_it_at_the_last_moment(
-    store, slow, home, owner, source, proxy, read, anew, erased
-):
-    def overtake():
-        if anew:
-            expire(store, owner, "fact")
-        rederive(store, owner)
-        if erased:
-            store.client.erase_key(*source)
-
-    def node():
-        READS[read](slow, home)
-        elsewhere(store.put, home, "fact", {"n": 0})
-        before(proxy, [b'"get"'], lambda: None, [b'"put"'], overtake)  # the put that follows the get
-        with pytest.raises(StaleEpochError) if erased else contextlib.nullcontext():
-            slow.put(home, "fact", {"n": 2})
-
-    chain(node).invoke({})
-    assert (store.get(home, "fact").value, ancestors(store, owner)) == (({"n": 0}, []) if erased else ({"n": 2}, ["1"]))
-
-
-@pytest.mark.parametrize("read", ["get", "search"])
-def test_no_batch_deletes_a_source_that_comes_and_goes_and_saves_its_copy(store, slow, home, owner, proxy, read):
-    def node():
-        READS[read](slow, home)
-        rederive(store, owner)
-        before(proxy, [b'"get"'], lambda: rederive(store, owner, "a"), [b'"put"'], lambda: rederive(store, owner))
-        slow.batch([PutOp(home, "a", None), PutOp(home, "fact", {"n": 2})])
-
-    rederive(store, owner, "a")
-    with pytest.raises(StaleEpochError):
+    client = Lethe(endpoint, version=2)
+    with LetheStore(client, owner="memories/{owner}") as second:
         chain(node).invoke({})
-    assert store.get(home, "fact").value == {"n": 0}
-
-
-@pytest.mark.parametrize("read", ["get", "search"])
-@pytest.mark.parametrize(("deletes", "changes"), [(1000, 0), (0, 1000), (20, 20)])
-def test_a_changed_item_is_saved_though_others_write_before_each_attempt(
-    watched, other, owner, proxy, read, deletes, changes
-):
-    def change():
-        other.put(owner, STORED, "fact", {}, ttl=60, keep_sources=True)
-
-    def overtake(attempt=0):
-        if attempt < deletes:
-            other.erase_key(owner, STORED, "absent")
-        if attempt < changes:
-            change()
-        before(proxy, [b'"put"'], lambda: overtake(attempt + 1))
-
-    home = "memories", owner
-    chain(lambda: READS[read](watched, home), change, overtake, lambda: watched.put(home, "fact", {"n": 2})).invoke({})
-    proxy.faults.clear()
-    assert (watched.get(home, "fact").value, ancestors(watched, owner)) == ({"n": 2}, ["a"])
+    assert store.get(home, "fact").value == {"n": 2}
 
 
 @pytest.fixture
@@ -936,72 +769,73 @@ def test_a_search_of_derived_items_in_a_run_is_one_request(watched, proxy, owner
     assert sum("Lethe-Valid-For-Ms" not in headers for headers, _ in proxy.seen) == 1  # others follow a lapse
 
 
-@pytest.mark.parametrize("read", SEARCHES.values(), ids=SEARCHES)
-def test_a_run_saves_a_hit_that_another_has_changed(store, home, owner, source, read):
+@pytest.mark.parametrize("cluster", ["endpoint_at_floor_4", "endpoint_of_release_4"])
+def test_below_floor_5_a_put_outlasts_a_lost_refusal_of_its_guard(proxy, owner, cluster, request):
+    proxy.target = request.getfixturevalue(cluster).removeprefix("http://")
+
+    def save():
+        proxy.faults.append(lambda forward: forward() and None)
+        store.put((owner,), "k", {})
+
+    with LetheStore(Lethe(proxy.url, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
+        chain(lambda: store.search((owner,)), save).invoke({})
+        assert keys(store, (owner,)) == ["k"]
+
+
+@pytest.fixture(
+    scope="module", params=[lambda directory: dev(directory, "--nodes=1"), dev_of_release_4], ids=["5", "4"]
+)
+def moving(request, tmp_path_factory):
+    """Gives a store to which the namespaces "old" and "new" are one, and whether its store floor is 5."""
+    with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
+        names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
+        migrate(cluster.endpoints[0], "start", "move", "--version=4", *names)
+        with LetheStore(cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}) as store:
+            yield store, request.param is not dev_of_release_4
+
+
+@pytest.mark.parametrize("count", [1, 1100])
+def test_a_run_knows_a_derived_item_under_its_other_name(moving, owner, count):
+    store, at_floor_5 = moving
+
     def node():
-        read(store, home)
-        for n in 2, 3:
-            elsewhere(store.put, home, "fact", {"n": 0})
-            store.put(home, "fact", {"n": n})
+        store.search((owner, "old"), limit=count)
+        store.client.put(owner, ["{owner}", "old"], "0", {}, ttl=60)
+        with pytest.raises(StaleEpochError if at_floor_5 else NeedsFloorError):
+            store.put((owner, "new"), "0", {"copy": True})
+        if at_floor_5:
+            store.delete((owner, "new"), "0")
+            store.put((owner, "old"), "0", {"afresh": True})
 
+    store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
+    facts = [Put(["{owner}", "old"], str(i), {}, ttl=60, derived_from=[(["chat"], "1")]) for i in range(count)]
+    for i in range(0, count, 550):
+        store.client.batch(owner, facts[i : i + 550])
     chain(node).invoke({})
-    assert (store.get(home, "fact").value, ancestors(store, owner)) == ({"n": 3}, ["1"])
+    assert store.get((owner, "new"), "0").value == ({"afresh": True} if at_floor_5 else {})
 
 
-@pytest.mark.xfail(strict=True, raises=OUTLIVES, reason="a search shows no ancestors")
-@pytest.mark.parametrize("read", SEARCHES.values(), ids=SEARCHES)
-def test_a_copy_of_a_hit_goes_with_its_source_though_the_item_was_given_others(store, home, owner, source, read):
+@pytest.mark.parametrize("store", ["endpoint_of_release_4"], indirect=True)
+def test_below_floor_5_any_erase_fails_a_run_that_has_read_many_items(store, home, owner):
+    store.batch([PutOp((*home, "many"), str(i), {}) for i in range(1100)])
+    read, save = lambda: store.search(home, limit=2000), lambda: store.put(home, "summary", {})
+    chain(read, save).invoke({})
+    with pytest.raises(StaleEpochError):
+        chain(read, lambda: store.client.erase_namespace(owner, [*STORED, "many"]), save).invoke({})
+
+
+def test_a_run_that_has_read_many_items_saves_after_it_deletes_a_source_but_not_its_copy(store, home, owner):
     def node():
-        read(store, home)
-        rederive(store, owner, "a")
-        store.put(home, "fact", {"n": 2})
-
-    chain(node).invoke({})
-    store.client.erase_key(*source)
-    assert not store.get(home, "fact"), "the copy outlives its source"
-    assert keys(store, home) == ["a", "b"]
-
-
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="the sources of its first put count as read")
-def test_a_run_puts_a_hit_twice_beside_a_delete_though_it_is_given_other_sources(store, home, owner, source):
-    def node():
-        store.search(home)
-        for turn in "ab":
-            rederive(store, owner, turn)
-            store.batch([PutOp(home, "absent", None), PutOp(home, "fact", {"n": 2})])
-
-    chain(node).invoke({})
-
-
-@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="a source is known only by its name")
-def test_no_copy_is_saved_once_its_source_is_erased_though_the_item_has_another_of_that_name(store, home, owner):
-    def replace_source():
-        rederive(store, owner)
-        store.client.erase_key(owner, STORED, "a")
-        store.client.put(owner, STORED, "a", {"text": "coffee"}, ttl=60)
-        rederive(store, owner, "a")
+        store.search(home, limit=2000)
+        store.delete(home, "a")
+        store.put(home, "merged", {})
+        with pytest.raises(StaleEpochError):
+            store.put(home, "fact", {})
 
     rederive(store, owner, "a")
-    with pytest.raises(StaleEpochError):
-        chain(lambda: store.get(home, "fact"), replace_source, lambda: store.put(home, "fact", {"n": 2})).invoke({})
-
-
-@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="a source is known only by its name")
-def test_no_batch_deletes_a_source_under_its_other_name_and_saves_its_copy(moving_endpoint, moving, owner, proxy):
-    def save(*sources):
-        moving.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=sources)
-
-    def node():
-        slow.get((owner, "old"), "fact")
-        save()
-        before(proxy, [b'"get"'], lambda: save(source), [b'"put"'], save)
-        slow.batch([PutOp((owner, "new"), "a", None), PutOp((owner, "old"), "fact", {"n": 2})])
-
-    moving.put((owner, "old"), "a", {})
-    save(source := (["{owner}", "old"], "a"))
-    proxy.target = moving_endpoint.removeprefix("http://")
-    with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as slow, pytest.raises(StaleEpochError):
-        chain(node).invoke({})
+    store.batch([PutOp(home, str(i), {}) for i in range(1100)])
+    chain(node).invoke({})
+    assert store.get(home, "merged")
 
 
 class Merger(Extractor):
@@ -1068,315 +902,34 @@ def test_langmem_loses_nothing_in_a_merge_into_an_item_that_expires(store, owner
     assert contents(store, owner) == ["b"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="is lost"), reason="the delete cascades")
-def test_langmem_keeps_a_merge_into_an_item_that_is_derived_from_the_other(store, owner):
-    merge_by_langmem(store, owner, lambda: None, source=(STORED, "b"))
+@at_floors_4_and_5
+@pytest.mark.parametrize("call", MANAGER_CALLS.values(), ids=MANAGER_CALLS)
+def test_langmem_keeps_a_merge_into_an_item_that_is_derived_from_the_other(store, owner, call):
+    def derive_more():
+        store.client.put(owner, [], "summary", 1, ttl=60, derived_from=[(STORED, "b")])
+
+    merge_by_langmem(store, owner, derive_more, call, (STORED, "b"))
     assert contents(store, owner) == ["merged"], "the merge is lost"
+    assert not store.client.get(owner, [], "summary")
+    store.delete(("memories", owner), "b")
+    assert contents(store, owner) == []
 
 
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="a search shows no ancestors")
-def test_langmem_keeps_its_merge_into_an_item_that_is_made_plain(store, owner):
-    merge_by_langmem(store, owner, lambda: rederive(store, owner))
+@at_floors_4_and_5
+def test_a_run_can_change_what_langmem_has_merged_in_it(store, owner):
+    def call(manager, talk):
+        chain(lambda: manager.invoke(talk), lambda: store.put(("memories", owner), "fact", {"n": 2})).invoke({})
+
+    merge_by_langmem(store, owner, lambda: None, call, (STORED, "b"))
+    assert (store.get(("memories", owner), "fact").value, ancestors(store, owner)) == ({"n": 2}, ["b"])
+
+
+def test_langmem_deletes_nothing_for_a_merge_into_an_item_that_is_made_plain(store, owner):
+    with pytest.raises(StaleEpochError, match="new run"):
+        merge_by_langmem(store, owner, lambda: rederive(store, owner))
+    assert contents(store, owner) == ["b"]
+    merge_by_langmem(store, owner, lambda: None)
     assert contents(store, owner) == ["merged"]
-    store.client.erase_key(owner, ["chat"], "1")
-    assert keys(store, ("memories", owner)) == []
-
-
-@pytest.mark.parametrize("reads_again", [False, True])
-@pytest.mark.parametrize("erased", [False, True])
-def test_a_copy_under_its_other_name_has_the_sources_that_were_read(moving, owner, reads_again, erased):
-    def node():
-        moving.get((owner, "old"), "fact")
-        moving.client.put(owner, ["{owner}", "old"], "fact", {"n": 0}, ttl=60)
-        if erased:
-            moving.client.erase_key(owner, ["chat"], "1")
-        if reads_again:
-            moving.get((owner, "new"), "fact")
-        with pytest.raises(StaleEpochError) if erased else contextlib.nullcontext():
-            moving.put((owner, "new"), "fact", {"n": 2})
-
-    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
-    moving.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
-    chain(node).invoke({})
-    moving.client.erase_key(owner, ["chat"], "1")
-    assert [item.value for item in moving.search((owner, "new"))] == [{"n": 0}] * erased
-
-
-@pytest.mark.parametrize("deletes", [False, True])
-def test_one_batch_puts_many_derived_items_under_their_other_names(moving, owner, deletes):
-    names = [str(i) for i in range(450)]
-    moving.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
-    moving.client.batch(owner, [Put(["{owner}", "old"], n, {}, ttl=60, derived_from=[(["chat"], "1")]) for n in names])
-    ops = [PutOp((owner, "old"), n, None) for n in names if deletes] + [PutOp((owner, "new"), n, {}) for n in names]
-    chain(lambda: moving.search((owner, "old"), limit=450), lambda: moving.batch(ops)).invoke({})
-    moving.client.erase_key(owner, ["chat"], "1")
-    assert len(keys(moving, (owner, "new"))) == 450 * deletes
-
-
-def test_a_deleted_item_stands_for_its_namespace_under_both_names(own_cluster):
-    old, new = ({"namespace": ["{label}", side], "key": side + ":{id}"} for side in ("old", "new"))
-    with LetheStore(own_cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}) as store:
-        store.put(("ana", "old"), "old:1", {})
-        patterns = f"--from={json.dumps(old)}", f"--to={json.dumps(new)}"
-        migrate(own_cluster.endpoints[0], "start", "move", "--version=4", *patterns)
-
-        def node():
-            store.get(("ana", "old"), "old:1")
-            store.delete(("ana", "old"), "old:1")
-            store.client.erase_namespace("ana", ["{owner}", "new"])
-            store.put(("ana",), "summary", {})
-
-        with pytest.raises(StaleEpochError):
-            chain(node).invoke({})
-
-
-@pytest.mark.parametrize("own_client", [False, True])
-def test_below_floor_3_a_put_waits_for_the_runs_own_delete(proxy, endpoint_at_floor_2, owner, own_client):
-    proxy.target = endpoint_at_floor_2.removeprefix("http://")
-    deleted, looked = threading.Event(), threading.Event()
-
-    def hold_reply(forward):
-        reply = forward()
-        deleted.set()
-        looked.wait(60)
-        time.sleep(0.2)  # for a put that does not wait to give up
-        return reply
-
-    def node():
-        store.search((owner,))
-        deleter.search((owner,))
-        proxy.faults += [hold_reply, lambda forward: forward(), lambda forward: (forward(), looked.set())[0]]
-        with ContextThreadPoolExecutor() as pool:
-            pool.submit(deleter.delete, (owner,), "only")
-            deleted.wait(60)
-            store.put((owner,), "merged", {})
-
-    store, second = (LetheStore(Lethe(proxy.url, version=2), owner="{owner}", ttl={"default_ttl": 5}) for _ in "12")
-    deleter = second if own_client else store
-    with store, second:
-        store.put((owner,), "only", {})
-        chain(node).invoke({})
-        assert keys(store, (owner,)) == ["merged"]
-
-
-@pytest.fixture
-def at_floor_2(endpoint_at_floor_2):
-    with LetheStore(Lethe(endpoint_at_floor_2, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
-        yield store
-
-
-@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="an older memory rules out only an erase of the owner")
-def test_below_floor_3_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read(at_floor_2, owner):
-    def node():
-        item = at_floor_2.get((owner, "health"), "k")
-        at_floor_2.client.erase_namespace(owner, ["{owner}", "health"])
-        at_floor_2.put((owner, "health"), "summary", item.value)
-
-    for label in "prefs", "health":
-        at_floor_2.put((owner, label), "k", {})
-    with pytest.raises(StaleEpochError):
-        chain(node).invoke({})
-
-
-@pytest.mark.xfail(strict=True, raises=NOT_REFUSED, reason="the shard does not tell of other names")
-def test_below_floor_3_a_run_cannot_put_an_erased_item_back_under_its_other_name(tmp_path, owner):
-    def node():
-        item = store.get((owner, "old"), "fact")
-        store.client.erase_key(owner, ["chat"], "1")
-        store.put((owner, "new"), "fact", item.value)
-
-    with dev_at_floor_2(tmp_path) as cluster:
-        migrate(endpoint := cluster.endpoints[0], "rollback", "dialogue")  # one migration is open at a time
-        start_move(endpoint)
-        with LetheStore(Lethe(endpoint, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
-            store.put((owner, "prefs"), "k", {})
-            store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
-            store.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60, derived_from=[(["chat"], "1")])
-            with pytest.raises(StaleEpochError):
-                chain(node).invoke({})
-
-
-@pytest.mark.xfail(strict=True, raises=OUTLIVES, reason="the shard does not tell of other names")
-def test_below_floor_3_a_copy_under_its_other_name_keeps_a_lost_source(tmp_path, owner):
-    def node():
-        item = store.get((owner, "old"), "fact")
-        store.client.put(owner, ["{owner}", "old"], "fact", {}, ttl=60)
-        store.put((owner, "new"), "fact", item.value)
-
-    with dev_at_floor_2(tmp_path) as cluster:
-        migrate(endpoint := cluster.endpoints[0], "rollback", "dialogue")
-        start_move(endpoint)
-        with LetheStore(Lethe(endpoint, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
-            store.client.put(owner, ["chat"], "1", "I drink tea", ttl=60)
-            store.client.put(owner, ["{owner}", "old"], "fact", {"n": 1}, ttl=60, derived_from=[(["chat"], "1")])
-            with contextlib.suppress(StaleEpochError):
-                chain(node).invoke({})
-            store.client.erase_key(owner, ["chat"], "1")
-            assert not store.search((owner, "new"), filter={"n": 1}), "the copy outlives its source"
-
-
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="it looks for an older memory among the newest 100")
-def test_below_floor_3_a_delete_fails_no_put_though_many_items_are_newer(at_floor_2, owner):
-    def node():
-        at_floor_2.get((owner,), "k")
-        elsewhere(at_floor_2.delete, (owner,), "absent")
-        at_floor_2.put((owner,), "summary", {})
-
-    at_floor_2.batch([PutOp((owner,), key, {}) for key in ("k", *map(str, range(100)))])
-    chain(node).invoke({})
-
-
-def test_a_run_that_has_read_many_items_saves_after_it_deletes_a_source(endpoint, owner):
-    with LetheStore(endpoint, owner="{owner}", ttl={"default_ttl": 5}) as store:
-        store.batch([PutOp((owner,), str(i), {}) for i in range(1100)])
-        store.client.put(owner, ["{owner}"], "fact", {}, ttl=60, derived_from=[(["{owner}"], "0")])
-        read, delete = lambda: store.search((owner,), limit=1101), lambda: store.delete((owner,), "0")
-        chain(read, delete, lambda: store.put((owner,), "merged", {})).invoke({})
-        assert store.get((owner,), "merged")
-
-
-def test_an_item_that_a_run_deletes_through_a_second_client_can_be_put(store, home, source, request):
-    def node():
-        store.get(home, "fact")
-        second.delete(home, "fact")
-        store.put(home, "fact", {"n": 2})
-
-    client = Lethe(request.getfixturevalue(request.node.callspec.params["store"]), version=2)
-    with LetheStore(client, owner="memories/{owner}") as second:
-        chain(node).invoke({})
-    assert store.get(home, "fact").value == {"n": 2}
-
-
-def with_many_facts(store, owner, chat=("chat",)):
-    """Gives the steps of a run that reads 1,100 derived items, and erases their source."""
-    store.client.put(owner, chat, "1", "I drink tea", ttl=60)
-    for half in "ab":
-        facts = [Put(["{owner}", "old"], f"{half}{i}", {}, ttl=60, derived_from=[(chat, "1")]) for i in range(550)]
-        store.client.batch(owner, facts)
-    return lambda: store.search((owner, "old"), limit=1100), lambda: store.client.erase_key(owner, chat, "1")
-
-
-def test_a_run_that_holds_too_many_derived_items_to_name_puts_none_back(moving, owner):
-    with pytest.raises(StaleEpochError):
-        chain(*with_many_facts(moving, owner), lambda: moving.put((owner, "new"), "a7", {})).invoke({})
-
-
-@pytest.mark.parametrize("erased", ["namespace", "source", "source, by the run"])
-def test_below_floor_3_a_run_that_holds_too_many_derived_items_to_name_saves_none_anew(at_floor_2, owner, erased):
-    at_floor_2.put((owner, "prefs"), "older", {})
-    read, _ = with_many_facts(at_floor_2, owner, ["{owner}", "chat"])
-    erase = {
-        "namespace": partial(at_floor_2.client.erase_namespace, owner, ["{owner}", "old"]),
-        "source": partial(elsewhere, at_floor_2.delete, (owner, "chat"), "1"),
-        "source, by the run": partial(at_floor_2.delete, (owner, "chat"), "1"),
-    }
-    with pytest.raises(StaleEpochError):
-        chain(read, erase[erased], lambda: at_floor_2.put((owner, "new"), "a7", {})).invoke({})
-    assert keys(at_floor_2, (owner, "new")) == []
-
-
-@pytest.mark.xfail(strict=True, raises=StaleEpochError, reason="it may be a copy under another name")
-def test_below_floor_3_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one(at_floor_2, owner):
-    read, _ = with_many_facts(at_floor_2, owner)
-    delete = partial(elsewhere, at_floor_2.delete, (owner,), "absent")
-    chain(read, delete, lambda: at_floor_2.put((owner,), "summary", {})).invoke({})
-
-
-def test_a_run_that_holds_too_many_derived_items_to_name_puts_them_all(moving, at_floor_2, owner):
-    for store, label in (moving, "new"), (at_floor_2, "old"):
-        read, erase = with_many_facts(store, owner)
-        ops = [PutOp((owner, label), f"{half}{i}", {"copy": True}) for half in "ab" for i in range(0, 550, 5)]
-        chain(read, partial(elsewhere, store.delete, (owner,), "absent"), partial(store.batch, ops)).invoke({})
-        assert len(store.search((owner, label), filter={"copy": True}, limit=1000)) == len(ops)
-        erase()
-        assert keys(store, (owner, label)) == []
-
-
-def test_a_run_that_holds_too_many_derived_items_to_name_saves_a_new_one(moving, owner):
-    chain(*with_many_facts(moving, owner), lambda: moving.put((owner,), "summary", {})).invoke({})
-
-
-@pytest.mark.parametrize("key", ["a7", "b7"])
-def test_a_run_that_holds_too_many_derived_items_to_name_keeps_the_sources_of_each(moving, owner, key):
-    def make_plain():
-        moving.client.put(owner, ["{owner}", "old"], key, {}, ttl=60)
-
-    read, erase = with_many_facts(moving, owner)
-    with contextlib.suppress(StaleEpochError):
-        chain(read, make_plain, lambda: moving.put((owner, "new"), key, {"copy": True})).invoke({})
-    erase()
-    assert not moving.search((owner, "new"), filter={"copy": True}), "the copy outlives its source"
-
-
-@pytest.mark.xfail(
-    strict=True, raises=StaleEpochError, reason="the first may have been given a source, and gone with it"
-)
-@pytest.mark.parametrize("sources", ["", "a"], ids=["plain", "derived"])
-def test_a_run_saves_a_plain_item_that_it_has_read_again_since_it_was_saved_anew(store, home, owner, sources):
-    def node():
-        store.get(home, "fact")
-        elsewhere(store.delete, home, "fact")
-        rederive(store, owner, *sources)
-        elsewhere(store.delete, home, "b")
-        store.put(home, "fact", store.get(home, "fact").value)
-
-    rederive(store, owner)
-    store.client.put(owner, [], "summary", 1, ttl=60, derived_from=[(STORED, "b")])
-    chain(node).invoke({})
-
-
-def test_no_number_of_reads_lets_a_run_put_back_what_was_erased(store, home, owner, source):
-    def node():
-        item = store.get(home, "a")
-        store.client.put(owner, ["memories", "{owner}"], "a", item.value, ttl=60, derived_from=[source[1:]])
-        store.client.erase_key(*source)
-        store.client.put(owner, ["memories", "{owner}"], "a", {}, ttl=60, derived_from=[(["memories", "{owner}"], "b")])
-        store.get(home, "a")
-        store.get(home, "a")
-        store.put(home, "a", item.value)
-
-    with pytest.raises(StaleEpochError):
-        chain(node).invoke({})
-
-
-def test_an_item_that_was_read_as_plain_and_then_as_derived_is_derived(store, home, owner, source):
-    def node():
-        store.get(home, "a")
-        elsewhere(store.delete, home, "a")
-        store.client.put(owner, ["memories", "{owner}"], "a", {}, ttl=60, derived_from=[source[1:]])
-        item = store.get(home, "a")
-        elsewhere(store.delete, home, "a")
-        store.put(home, "a", item.value)
-
-    with pytest.raises(StaleEpochError):
-        chain(node).invoke({})
-
-
-def test_a_copy_goes_with_its_source_though_the_item_was_given_other_sources(store, home, owner, source):
-    def node():
-        item = store.get(home, "fact")
-        other = ["memories", "{owner}"], "a"
-        store.client.put(owner, ["memories", "{owner}"], "fact", {"n": 0}, ttl=60, derived_from=[other])
-        store.client.erase_key(*source)
-        with contextlib.suppress(StaleEpochError):
-            store.put(home, "fact", item.value)
-
-    chain(node).invoke({})
-    assert store.get(home, "fact").value == {"n": 0}
-
-
-@pytest.mark.parametrize(("read", "deleted"), [(["k", "sum"], ("old", "k")), (["sum"], ("new", "sum"))])
-def test_a_run_that_holds_a_derived_item_starts_one_afresh_under_its_other_name(moving, owner, read, deleted):
-    def node():
-        for key in read:
-            moving.get((owner, "old"), key)
-        moving.delete((owner, deleted[0]), deleted[1])
-        moving.put((owner, "new"), deleted[1], {})
-
-    moving.put((owner, "old"), "k", {})
-    for key, source in ("sum", "k"), ("profile", "sum"):
-        moving.client.put(owner, ["{owner}", "old"], key, {}, ttl=60, derived_from=[(["{owner}", "old"], source)])
-    chain(node).invoke({})
 
 
 def test_a_config_can_be_pickled_and_its_copy_keeps_the_run(store, home, owner):
@@ -1392,30 +945,6 @@ def test_a_config_can_be_pickled_and_its_copy_keeps_the_run(store, home, owner):
 
 def test_a_config_may_have_none_for_its_configurable():
     assert (RunnablePassthrough() | RunnablePassthrough()).batch([1], {"configurable": None}) == [1]
-
-
-def test_a_deleted_item_still_stands_for_its_namespace(endpoint, owner):
-    with LetheStore(endpoint, owner="{owner}", ttl={"default_ttl": 5}) as store:
-        store.put((owner, "read"), "k", {})
-        read, delete = lambda: store.get((owner, "read"), "k"), lambda: store.delete((owner, "read"), "k")
-        erase, save = (
-            lambda: store.client.erase_namespace(owner, ["{owner}", "read"]),
-            lambda: store.put((owner,), "s", {}),
-        )
-        with pytest.raises(StaleEpochError):
-            chain(read, erase, delete, save).invoke({})
-
-
-def test_an_item_that_another_has_changed_beside_a_delete_can_be_put(store, home, source):
-    def node():
-        store.get(home, "a")
-        item = store.get(home, "fact")
-        elsewhere(store.put, home, "fact", {"n": 0})
-        elsewhere(store.delete, home, "b")
-        store.put(home, "fact", item.value | {"n": 2})
-
-    chain(node, store=store).invoke({})
-    assert store.get(home, "fact").value == {"n": 2}
 
 
 @pytest.mark.parametrize("saves_to", ["ana", "bea"], ids=["one name", "two names"])

@@ -10,11 +10,12 @@ import httpx
 import httpx2
 import pytest
 from conftest import free_ports
+from langchain_core.runnables import RunnableLambda
 from langgraph_sdk import get_sync_client
 from mcp import Client, StdioServerParameters
 from mcp.client.streamable_http import streamable_http_client
 
-from lethe import ForbiddenError, Lethe, UnauthenticatedError, UnavailableError
+from lethe import ForbiddenError, Lethe, StaleEpochError, UnauthenticatedError, UnavailableError
 from lethe.langgraph import LetheStore
 
 
@@ -38,9 +39,12 @@ def secured(tmp_path_factory):
         start(f"node --tls=node --id=1 --peers=1={node} --dir=data --witness-dir=.")
         run(f"key create root --roles=admin --tls=node --nodes={node}")
         key = run(f"key create ana --roles=read,write,erase --owner=ana --tls=node --nodes={node}")
+        writer = run(f"key create writer --roles=write --tls=node --nodes={node}")
         doors = "--langgraph-owner={owner} --default-ttl=1h"
         start(f"gateway --tls=gateway --nodes={node} --listen={gateway} {doors}")
-        cluster = SimpleNamespace(url=f"https://{gateway}", key=key, ca=str(directory / "ca.crt"), directory=directory)
+        cluster = SimpleNamespace(
+            url=f"https://{gateway}", key=key, writer=writer, ca=str(directory / "ca.crt"), directory=directory
+        )
         with Lethe(cluster.url, api_key=key, ca=cluster.ca, timeout=60) as client:
             client.list("ana")  # tries until the gateway is up
         yield cluster
@@ -110,3 +114,15 @@ def test_an_mcp_client(secured):
             assert (await bob.call_tool("list_memories", {})).is_error
 
     asyncio.run(run())
+
+
+def test_a_run_whose_key_cannot_read_saves_only_for_an_owner_who_was_never_erased(secured):
+    with (
+        Lethe(secured.url, api_key=secured.key, ca=secured.ca) as ana,
+        LetheStore(Lethe(secured.url, api_key=secured.writer, ca=secured.ca), owner="{owner}") as store,
+    ):
+        run = RunnableLambda(lambda owner: store.put((owner,), "k", {}, ttl=1))
+        run.invoke("bea")
+        ana.erase_owner("ana")
+        with pytest.raises(StaleEpochError, match="let the key read"):
+            run.invoke("ana")

@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import json
 import math
 import threading
@@ -198,14 +199,65 @@ def test_pages_keep_the_clusters_order_after_an_import(store, endpoint, owner):
     assert keys(pages[0] + pages[1]) == keys(store.search((owner,))) == list("badc")
 
 
-def test_a_read_that_a_lost_reply_took_with_it_runs_again(proxy, owner):
-    def lose(forward):
-        forward()
+def lose(forward):
+    forward()
 
+
+def let_lapse(forward):
+    reply = forward()
+    time.sleep(0.8)
+    return reply
+
+
+@pytest.mark.parametrize("fault", [lose, let_lapse])
+@pytest.mark.parametrize("read", [GetOp, SearchOp])
+@pytest.mark.parametrize("value", [{"n": 2}, None], ids=["put", "delete"])
+def test_no_read_shows_its_own_batchs_write(proxy, store, owner, fault, read, value):
+    home = (owner, "home")
+    store.put(home, "k", {"n": 1})
+    proxy.faults = [fault]
+    with (
+        LetheStore(proxy.url, owner="{owner}") as slow,
+        pytest.raises(OutcomeUnknownError, match="writes were applied"),
+    ):
+        slow.batch([GetOp(home, "k") if read is GetOp else SearchOp(home), PutOp(home, "k", value, ttl=1)])
+    assert [item.value for item in store.search(home)] == ([value] if value else [])
+
+
+@pytest.mark.parametrize("key", ["k", "another"])
+def test_a_read_that_lapses_while_another_owner_is_written_is_only_confirmed(proxy, store, owner, key):
+    home, away = (owner,), (owner + "2",)
+    store.put(home, "k", {"n": 1})
+    proxy.faults = [lambda forward: forward(), let_lapse]
+    ops = [GetOp(home, "k", False), GetOp(home, "new", False), PutOp(home, "new", {}, ttl=1)]
+    ops += [PutOp(home, key, {"n": 2}, ttl=1), PutOp(away, "k", {}, ttl=1)]
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        if key == "k":
+            with pytest.raises(OutcomeUnknownError, match="writes were applied"):
+                slow.batch(ops)
+        else:
+            item, new, *_ = slow.batch(ops)
+            assert (item.value, new) == ({"n": 1}, None)
+
+
+def test_a_read_that_its_batch_leaves_alone_outlasts_a_lost_reply(proxy, store, owner):
+    store.put((owner,), "k", {"n": 1})
     proxy.faults = [lose]
-    with LetheStore(proxy.url, owner="{owner}") as store:
-        item, _ = store.batch([GetOp((owner,), "k"), PutOp((owner,), "k", {"n": 1}, ttl=1)])
+    with LetheStore(proxy.url, owner="{owner}") as slow:
+        item, _ = slow.batch([GetOp((owner,), "k"), PutOp((owner,), "another", {}, ttl=1)])
     assert item.value == {"n": 1}
+
+
+def test_no_later_page_shows_its_own_batchs_write(store, owner):
+    store.batch([PutOp((owner, "many"), str(i), {}) for i in range(1100)])
+    hits, _ = store.batch([SearchOp((owner, "many"), limit=2000), PutOp((owner, "away"), "k", {})])
+    assert len(hits) == 1100
+    store.batch([PutOp((owner, "large"), str(i), {"text": "tea " * 225_000}) for i in range(6)])
+    for home, count in ((owner, "many"), 1100), ((owner, "large"), 6):
+        with contextlib.suppress(OutcomeUnknownError):
+            hits, _ = store.batch([SearchOp(home, limit=2000), PutOp(home, "0", {"new": True})])
+            assert (len(hits), [hit for hit in hits if "new" in hit.value]) == (count, [])
+        assert store.get(home, "0").value == {"new": True}
 
 
 def test_one_owners_item_is_not_held_past_its_erase_while_another_is_read(proxy, store, other, owner):

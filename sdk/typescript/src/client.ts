@@ -71,7 +71,7 @@ export class Lethe {
    * {@link OutcomeUnknownError} that has the results.
    */
   async batch<const Ops extends readonly t.Operation[]>(
-    request: t.Owned & { operations: Ops },
+    request: t.Owned & { operations: Ops; guard?: t.Guard },
     options?: t.CallOptions,
   ): Promise<{ -readonly [I in keyof Ops]: t.ResultOf<Ops[I]> }> {
     const operations = request.operations.map((op) =>
@@ -87,7 +87,8 @@ export class Lethe {
           : wire.decoders[verb]!(result, validity, { ...op, owner });
       });
     };
-    const results = await this.#call("/v1/memories/batch", { ...request, operations }, decode, options, {
+    const guard = request.guard && wire.encode(request.guard);
+    const results = await this.#call("/v1/memories/batch", { ...request, operations, guard }, decode, options, {
       reads: operations.some((op) => op.get ?? op.list ?? op.search),
       writes: operations.some((op) => op.put ?? op.touch ?? op.erase),
       scans: operations.some((op) => op.search ?? op.list?.filter),

@@ -127,7 +127,7 @@ export class Session {
       const { error, unsure, fault } = outcome;
       inDoubt ||= unsure && writes;
       // If our clock is wrong, the not-after time may be all that was refused.
-      const skewed = writes && !inDoubt && Math.abs(this.#learnSkew(reply, error) - skew) > CLOCK_SLACK_MS;
+      const skewed = writes && !inDoubt && Math.abs(this.#learnSkew(reply) - skew) > CLOCK_SLACK_MS;
       if (skewed) [skew, headers["lethe-not-after"]] = [this.#skewMs, this.#notAfter(deadline - began.ms)];
       // The first retry is at once: most often an idle connection had been closed.
       const rest = failures++ && Math.min(25 * 2 ** (failures - 1), 1000) * (1 - Math.random() / 2);
@@ -162,10 +162,9 @@ export class Session {
     return new Date(Date.now() + this.#skewMs + ms + 2 * CLOCK_SLACK_MS).toISOString();
   }
 
-  /** An older gateway has only Date. That may be a proxy's, so it counts only if our own time was refused. */
-  #learnSkew(reply: Reply | NoReply, error: Error): number {
-    const fallback = error.message.includes("not-after time") ? "date" : "lethe-date";
-    const theirs = "status" in reply ? Date.parse(String(reply.headers["lethe-date"] ?? reply.headers[fallback])) : NaN;
+  /** The Date header may be a proxy's. */
+  #learnSkew(reply: Reply | NoReply): number {
+    const theirs = "status" in reply ? Date.parse(String(reply.headers["lethe-date"])) : NaN;
     if (!Number.isNaN(theirs)) this.#skewMs = theirs - Date.now();
     return this.#skewMs;
   }

@@ -80,6 +80,22 @@ export interface Basis extends Name {
   epoch: number;
 }
 
+/** A memory as the sender of a guard has seen it. */
+export interface Seen extends Basis {
+  revision: number;
+  derived?: boolean;
+  ancestors?: readonly Name[];
+}
+
+/** What a batch's sender has read and deleted of its owner. The HTTP API says what it holds the puts to. */
+export interface Guard {
+  ownerId: string;
+  epoch: number;
+  reads?: readonly Seen[];
+  deletes?: readonly Basis[];
+  partial?: boolean;
+}
+
 export interface Get extends Name {
   withEmbeddings?: boolean;
   /** Starts the memory's lifetime over. */
@@ -145,8 +161,10 @@ export interface Memory<V = unknown> {
 
 export interface Read {
   epoch: number;
-  /** The same under all of the owner's names. A gateway of store version 2 gives none. */
-  ownerId?: string;
+  /** The same under all of the owner's names. */
+  ownerId: string;
+  /** At least so long ago, the whole owner was last erased. Absent if never, and below store floor 5. */
+  ownerErasedSecondsAgo?: number;
   validity: Validity;
 }
 

@@ -60,7 +60,9 @@ function memory<V>(body: Json): Memory<V> {
 }
 
 function read(body: Json, validity: Validity): Read {
-  return { epoch: body.epoch as number, ownerId: body.owner_id as string | undefined, validity };
+  const ownerErasedSecondsAgo = body.owner_erased_seconds_ago as number | undefined;
+  const erased = ownerErasedSecondsAgo === undefined ? {} : { ownerErasedSecondsAgo };
+  return { epoch: body.epoch as number, ownerId: body.owner_id as string, ...erased, validity };
 }
 
 const cursorOf = (body: Json) => (body.cursor as string | undefined) ?? null;

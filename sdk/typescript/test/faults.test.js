@@ -143,19 +143,7 @@ test("a silent gateway is left", async (t) => {
   assert.equal(seen.length, 1);
 });
 
-async function asAnOlderGateway(forward) {
-  const [status, headers, body] = await forward();
-  delete headers["lethe-date"];
-  return [status, headers, body];
-}
-
 for (const skew of [-3_600_000, 3_600_000]) {
-  test(`a clock that is off by ${skew} ms does not stop writes through an older gateway`, async (t) => {
-    const [{ url }, now] = [await proxy(t, endpoint, Array(9).fill(asAnOlderGateway)), Date.now];
-    t.mock.method(Date, "now", () => now() + skew);
-    assert.equal((await save(new Lethe(url), newOwner())).revision, 1);
-  });
-
   test(`a clock that is off by ${skew} ms does not stop writes`, async (t) => {
     const now = Date.now;
     t.mock.method(Date, "now", () => now() + skew);
@@ -163,10 +151,10 @@ for (const skew of [-3_600_000, 3_600_000]) {
   });
 }
 
-for (const [skew, older] of [[-60_000], [120_000], [-60_000, true], [120_000, true]]) {
-  test(`a proxy's clock that is off by ${skew} ms is not taken for ${older ? "an older" : "the"} cluster's`, async (t) => {
+for (const skew of [-60_000, 120_000]) {
+  test(`a proxy's clock that is off by ${skew} ms is not taken for the cluster's`, async (t) => {
     const redate = async (forward) => {
-      const [status, headers, body] = await (older ? asAnOlderGateway(forward) : forward());
+      const [status, headers, body] = await forward();
       return [status, { ...headers, date: new Date(Date.now() + skew).toUTCString() }, body];
     };
     const { url, seen } = await proxy(t, endpoint, Array(9).fill(redate));

@@ -1,7 +1,7 @@
-// The tests start their own `lethe dev`, from the PATH, and talk to nothing else.
+// The tests start their own `lethe dev` and `lethe-4 dev`, from the PATH, and talk to nothing else.
 
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
+import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import http from "node:http";
@@ -11,7 +11,6 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import { text } from "node:stream/consumers";
 import { test } from "node:test";
-import { fileURLToPath } from "node:url";
 
 export { randomUUID as newOwner } from "node:crypto";
 
@@ -34,24 +33,15 @@ export async function freePorts() {
   }
 }
 
-const newDirectory = () => mkdtemp(join(tmpdir(), "lethe-"));
+export const dev = (after, ...flags) => devOf("lethe", after, "--shards=3", ...flags);
 
-export async function dev(after, ...flags) {
-  return devIn(await newDirectory(), after, "--shards=3", ...flags);
-}
+export const devOfRelease4 = (after) => devOf("lethe-4", after, "--nodes=1", "--shards=1");
 
-/** Starts a cluster that store version 2 founded. Its app floor is 2. */
-export async function devAtFloor2(after) {
-  const directory = await newDirectory();
-  const archive = fileURLToPath(new URL("../../../internal/io/server/testdata/store-2.zip", import.meta.url));
-  execFileSync("python3", ["-m", "zipfile", "--extract", archive, join(directory, "node-1")]);
-  return devIn(directory, after, "--nodes=1", "--shards=1");
-}
-
-async function devIn(directory, after, ...flags) {
+async function devOf(binary, after, ...flags) {
+  const directory = await mkdtemp(join(tmpdir(), "lethe-"));
   const port = await freePorts();
   const command = ["dev", `--dir=${directory}`, `--listen=127.0.0.1:${port}`, "--gateways=2", ...flags];
-  const child = spawn("lethe", command, { stdio: ["ignore", "pipe", "inherit"] });
+  const child = spawn(binary, command, { stdio: ["ignore", "pipe", "inherit"] });
   const ended = once(child, "exit");
   after(async () => {
     child.kill();

@@ -1,6 +1,6 @@
 // Pages beside renewals, writes, policies and re-keys.
 
-import { dev, devAtFloor2, keys, newOwner } from "./harness.js";
+import { dev, keys, newOwner } from "./harness.js";
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { after, test } from "node:test";
@@ -125,9 +125,8 @@ test("all repeats nothing that is re-keyed and rewritten", async () => {
   assert.deepEqual(walked.sort(), KEYS);
 });
 
-test("namespaces past one page, below store floor 3", async (t) => {
-  const client = new Lethe({ endpoint: (await devAtFloor2((end) => t.after(end))).endpoint, version: 2 });
-  const store = new LetheStore({ client, owner: "{owner}", ttl: { defaultTtl: 5 } });
+test("namespaces past one page", async () => {
+  const store = new LetheStore({ client: lethe, owner: "{owner}", ttl: { defaultTtl: 5 } });
   await store.batch(
     Array.from({ length: 1002 }, (_, i) => ({ namespace: ["bo", `${1000 + i}`], key: "k", value: {} })),
   );

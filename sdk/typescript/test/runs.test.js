@@ -1,6 +1,6 @@
-// A graph's run beside erases, at store floors 2 and 3.
+// What counts as a run, and a few whole graphs beside erases. The guard's own stories are among the shard's tests.
 
-import { dev, devAtFloor2, keys, newOwner, openBug, proxy } from "./harness.js"; // first, since it turns tracing off
+import { dev, devOfRelease4, keys, newOwner, proxy } from "./harness.js"; // first, since it turns tracing off
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { readFile } from "node:fs/promises";
@@ -22,7 +22,7 @@ import {
   getStore,
   task,
 } from "@langchain/langgraph";
-import { Lethe, NameRetiredError, StaleEpochError } from "@lanternway/lethe";
+import { Lethe, NeedsFloorError, StaleEpochError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
 import { traceable } from "langsmith/traceable";
 
@@ -67,42 +67,10 @@ async function expire(lethe, name) {
   while ((await lethe.get(name)).memory);
 }
 
-/** For a put that the guard may refuse. */
-const succeeds = (put) =>
-  put.then(
-    () => true,
-    (error) => (assert.ok(error instanceof StaleEpochError, error), false),
-  );
-
-const pass = (forward) => forward();
-
-/** Each step acts before the next request with its words. Requests cannot be counted, as a reply may lapse. */
-async function proxyThatActs(t, endpoint) {
-  const steps = [];
-  const faults = [fault];
-  const { url, seen } = await proxy(t, endpoint, faults);
-  async function fault(forward) {
-    faults.push(fault);
-    if (steps[0]?.[0].every((word) => seen.at(-1).body.includes(word))) await steps.shift()[1]();
-    return forward();
-  }
-  return { url, before: (...more) => steps.push(...more) };
-}
-
 const storeOn = (client) => new LetheStore({ client, owner: "memories/{owner}", ttl: { defaultTtl: 5 } });
 
-const clusters = { 2: await devAtFloor2(after), 3: await dev(after) };
-const moving = new Lethe({ endpoint: await withTwoNames() });
+const clusters = { 4: await devOfRelease4(after), 5: await dev(after) };
 
-/** Starts a cluster in which the namespaces "old" and "new" are one. */
-async function withTwoNames() {
-  const { endpoint } = await dev(after, "--nodes=1");
-  const pattern = (label) => JSON.stringify({ namespace: ["memories", "{{owner}}", label] });
-  await migrate(endpoint, "start", "move", "--version=4", `--from=${pattern("old")}`, `--to=${pattern("new")}`);
-  return endpoint;
-}
-
-await migrate(clusters[2].endpoint, "rollback", "dialogue"); // one migration is open at a time
 for (const { endpoint } of Object.values(clusters)) await rename(endpoint, "old-{id}", "new-{id}");
 
 for (const [floor, { endpoint }] of Object.entries(clusters)) {
@@ -288,7 +256,7 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
 
   test(`floor ${floor}: the guard does not follow a run to another cluster`, async () => {
     const { owner, home, read, erase, save } = await newUser();
-    const abroad = storeOn(new Lethe({ endpoint: clusters[5 - floor].endpoint, version: 2 }));
+    const abroad = storeOn(new Lethe({ endpoint: clusters[9 - floor].endpoint, version: 2 }));
     await abroad.client.eraseOwner({ owner });
     await chain([read, erase, () => save(abroad)], { store }).invoke({});
     assert.deepEqual(keys(await abroad.search(home)), ["summary"]);
@@ -340,26 +308,6 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     await holds("a", "b");
   });
 
-  test(`floor ${floor}: nor once another has saved it anew, though another's change is no obstacle`, async () => {
-    for (const [erased, readsAgain] of [["1"], ["1", true], ["another"], ["another", true]]) {
-      const { owner, home, read } = await newUser();
-      const source = { namespace: ["chat"], key: "1" };
-      await lethe.put({ owner, ...source, value: "I drink tea", ttlSeconds: 60 });
-      const fact = { owner, namespace: ["memories", "{owner}"], key: "fact", ttlSeconds: 60 };
-      await lethe.put({ ...fact, value: { n: 1 }, derivedFrom: [source] });
-      const node = async (given) => {
-        await read(given);
-        await lethe.eraseKey({ owner, ...source, key: erased });
-        await lethe.put({ ...fact, value: { n: 0 }, keepSources: true });
-        if (readsAgain) await read(given);
-        await given.put(home, "fact", { n: 2 });
-      };
-      const run = chain([node], { store }).invoke({});
-      await (erased === source.key ? assert.rejects(run, StaleEpochError) : run);
-      assert.deepEqual((await store.get(home, "fact")).value, { n: erased === source.key ? 0 : 2 });
-    }
-  });
-
   test(`floor ${floor}: nor once it has expired, though a plain item may be put back`, async () => {
     for (const [bySearch, anew] of [[], [true], [false, true], [true, true]]) {
       const { owner, home, holds } = await newUser();
@@ -388,216 +336,99 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     await holds("a", "b", "fact");
   });
 
-  test(`floor ${floor}: no put of a run leaves derived text without its sources`, async () => {
-    const { owner, home, read, holds } = await newUser();
-    const source = { namespace: ["chat"], key: "1" };
-    const item = (key) => ({ owner, namespace: ["memories", "{owner}"], key, value: {}, ttlSeconds: 60 });
-    await lethe.put({ ...item(), ...source });
-    await lethe.put({ ...item("b"), derivedFrom: [source] });
-    const node = async (given) => {
-      await read(given);
-      await lethe.put(item("b"));
-      await assert.rejects(given.put(home, "b", {}), StaleEpochError);
-      await given.delete(home, "a");
-      await lethe.put({ ...item("a"), derivedFrom: [source] });
-      await given.put(home, "a", { changed: true });
-    };
-    await chain([node], { store }).invoke({});
-    await lethe.eraseKey({ owner, ...source });
-    await holds("b");
-  });
-
-  /** Their item "fact" is derived from a turn. */
+  /** Gives a user whose item "fact" is derived from "a". */
   async function withFact() {
     const user = await newUser();
-    const { owner } = user;
-    const [turn, named] = [{ namespace: ["chat"], key: "1" }, (key) => ({ namespace: ["memories", "{owner}"], key })];
-    const save = (name, derivedFrom) => lethe.put({ owner, ...name, value: { tea: 0 }, ttlSeconds: 60, derivedFrom });
-    await save(turn);
-    await save(named("fact"), [turn]);
+    const stored = (key) => ({ namespace: ["memories", "{owner}"], key });
+    const fact = { owner: user.owner, ...stored("fact") };
+    const derive = (...sources) => lethe.put({ ...fact, value: {}, ttlSeconds: 60, derivedFrom: sources.map(stored) });
+    await derive("a");
     return {
       ...user,
-      fact: { owner, ...named("fact") },
-      change: () => lethe.put({ owner, ...named("fact"), value: {}, ttlSeconds: 60, keepSources: true }),
-      saveTurn: () => save(turn),
-      eraseTurn: () => lethe.eraseKey({ owner, ...turn }),
-      rederive: (...sources) => save(named("fact"), sources.map(named)),
-      ancestors: async () => keys((await lethe.get({ owner, ...named("fact") })).memory.ancestors ?? []).sort(),
-      /** It was made plain, and no run has put it since. */
-      async isUntouched() {
-        const { value, ancestors = [] } = (await lethe.get({ owner, ...named("fact") })).memory;
-        assert.deepEqual([value, keys(ancestors)], [{ tea: 0 }, []]);
-      },
+      derive,
+      get: (given) => given.get(user.home, "fact"),
+      change: (given) => given.put(user.home, "fact", { changed: true }),
+      has: async (...want) => assert.deepEqual(keys((await lethe.get(fact)).memory.ancestors ?? []), want),
     };
   }
 
-  const searches = {
-    list: (home) => store.search(home),
-    search: (home) => store.search(home, { query: "tea" }),
-    "search beside a write": (home) =>
-      store.batch([{ namespacePrefix: home }, { namespace: home, key: "a", value: {} }]),
-  };
-  for (const [name, search] of Object.entries(searches)) {
-    test(`floor ${floor}: a run saves a hit of a ${name} that another has changed, but not made plain`, async () => {
-      const { home, change, rederive, ancestors, isUntouched } = await withFact();
-      const [read, copy] = [() => search(home), () => store.put(home, "fact", {})];
-      await chain([read, change, copy, change, copy]).invoke({});
-      assert.deepEqual(await ancestors(), ["1"]);
-      await assert.rejects(chain([read, () => rederive(), copy]).invoke({}), StaleEpochError);
-      await isUntouched();
-    });
-
-    openBug("a copy of a hit goes with its source though the item was given others", /outlives/, async () => {
-      const { home, rederive, eraseTurn, holds } = await withFact();
-      await chain([() => search(home), () => rederive("a"), () => store.put(home, "fact", {})]).invoke({});
-      await eraseTurn();
-      assert.equal(await store.get(home, "fact"), null, "the copy outlives its source");
-      await holds("a", "b");
-    });
-  }
-
-  const get = (home) => store.get(home, "fact");
-  const reads = { get, "search and a get": (home) => store.search(home).then(() => get(home)) };
-  for (const [name, read] of Object.entries(reads)) {
-    test(`floor ${floor}: a copy has the sources that a ${name} found, and the present ones`, async () => {
-      for (const [sources, readsAgain] of [[[]], [["a"]], [[], true], [["a"], true]]) {
-        const { owner, home, rederive, ancestors, eraseTurn, holds } = await withFact();
-        async function node() {
-          await read(home);
-          await rederive(...sources);
-          await lethe.eraseKey({ owner, namespace: ["memories", "{owner}"], key: "b" });
-          if (readsAgain) await store.get(home, "fact");
-          for (const n of [2, 3]) await store.put(home, "fact", { n });
-        }
-        await chain([node]).invoke({});
-        assert.deepEqual(await ancestors(), ["1", ...sources]);
-        await eraseTurn();
-        await holds("a");
-      }
-    });
-
-    test(`floor ${floor}: no copy from a ${name} is saved once a source that its item lost is erased`, async () => {
-      for (const then of ["nothing", "saveTurn", "read"]) {
-        const user = await withFact();
-        const { home, rederive, eraseTurn } = user;
-        const nodes = [() => read(home), () => rederive("a"), eraseTurn, () => user[then]?.(store)];
-        await assert.rejects(chain([...nodes, () => store.put(home, "fact", {})]).invoke({}), StaleEpochError);
-        assert.deepEqual((await store.get(home, "fact")).value, { tea: 0 });
-      }
-    });
-  }
-
-  test(`floor ${floor}: nor by the batch that deletes that source`, async () => {
-    const { home, read, rederive } = await withFact();
-    await rederive("a");
-    const operations = Object.entries({ a: null, fact: {} }).map(([key, value]) => ({ namespace: home, key, value }));
-    const nodes = [() => read(store), () => rederive(), () => store.batch(operations)];
-    await assert.rejects(chain(nodes).invoke({}), StaleEpochError);
-  });
-
-  test(`floor ${floor}: a read beside its delete does not keep an item from starting afresh`, async () => {
-    for (const [hasRead, read] of [false, true].flatMap((has) => ["get", "search"].map((read) => [has, read]))) {
-      const { home, ancestors } = await withFact();
-      async function node(given) {
-        if (hasRead) await given.get(home, "a");
-        await Promise.all([read === "get" ? given.get(home, "fact") : given.search(home), given.delete(home, "fact")]);
-        await given.put(home, "fact", {});
-      }
-      await chain([node], { store }).invoke({});
-      assert.deepEqual(await ancestors(), []);
-    }
-  });
-
-  test(`floor ${floor}: an item that is read after the run's delete is held again`, async () => {
-    const { home, rederive, ancestors } = await withFact();
-    const [remove, read] = [() => store.delete(home, "fact"), () => store.get(home, "fact")];
-    await chain([remove, () => rederive("a"), read, () => rederive(), () => store.put(home, "fact", {})]).invoke({});
-    assert.deepEqual(await ancestors(), ["a"]);
-  });
-
-  test(`floor ${floor}: a search beside a put of its derived item comes first`, async () => {
-    const { home, rederive, isUntouched } = await withFact();
-    const put = { namespace: home, key: "fact", value: {} };
-    async function node() {
-      const [found] = await store.batch([{ namespacePrefix: home, filter: { tea: 0 } }, put]);
-      assert.deepEqual(keys(found), ["fact"]);
-      await rederive();
-      await assert.rejects(store.batch([put]), StaleEpochError); // the copy would have no sources
-    }
-    await chain([node]).invoke({});
-    await isUntouched();
-  });
-
-  for (const name of ["get", "search"]) {
-    const read = (slow, home) => (name === "get" ? slow.get(home, "fact") : slow.search(home));
-
-    async function slowly(t) {
-      const { url, before } = await proxyThatActs(t, endpoint);
-      return { slow: storeOn(new Lethe({ endpoint: url, version: 2 })), before };
-    }
-
-    test(`floor ${floor}: a copy from a ${name} goes with a source that is lost at the last moment`, async (t) => {
-      const { slow, before } = await slowly(t);
-      for (const [anew, erased] of [[], [true], [false, true], [true, true]]) {
-        const { home, fact, change, rederive, eraseTurn, ancestors } = await withFact();
-        async function overtake() {
-          if (anew) await expire(lethe, fact);
-          await rederive();
-          if (erased) await eraseTurn();
-        }
-        const act = () => before([['"get"'], () => {}], [['"put"'], overtake]); // the put that follows the get
-        const run = chain([() => read(slow, home), change, act, () => slow.put(home, "fact", { n: 2 })]).invoke({});
-        await (erased ? assert.rejects(run, StaleEpochError) : run);
-        assert.deepEqual(await ancestors(), erased ? [] : ["1"]);
-      }
-    });
-
-    test(`floor ${floor}: no batch after a ${name} deletes a source that comes and goes, and saves its copy`, async (t) => {
-      const [{ slow, before }, { home, rederive }] = [await slowly(t), await withFact()];
-      const operations = Object.entries({ a: null, fact: {} }).map(([key, value]) => ({ namespace: home, key, value }));
-      const act = () => before([['"get"'], () => rederive("a")], [['"put"'], () => rederive()]);
-      await rederive("a");
-      const nodes = [() => read(slow, home), () => rederive(), act, () => slow.batch(operations)];
-      await assert.rejects(chain(nodes).invoke({}), StaleEpochError);
-      assert.deepEqual((await store.get(home, "fact")).value, { tea: 0 });
-    });
-
-    test(`floor ${floor}: a changed item from a ${name} is saved though others write before each attempt`, async (t) => {
-      for (const [deletes, changes] of [
-        [1000, 0],
-        [0, 1000],
-        [20, 20],
-      ]) {
-        if (floor === "2" && deletes) continue; // there any erase fails the attempt
-        const [{ slow, before }, { home, fact, change, ancestors }] = [await slowly(t), await withFact()];
-        async function overtake(attempt) {
-          if (attempt < deletes) await lethe.eraseKey({ ...fact, key: "absent" });
-          if (attempt < changes) await change();
-          before([['"put"'], () => overtake(attempt + 1)]);
-        }
-        await chain([() => read(slow, home), change, () => overtake(0), () => slow.put(home, "fact", { n: 2 })]).invoke(
-          {},
-        );
-        assert.deepEqual([(await store.get(home, "fact")).value, await ancestors()], [{ n: 2 }, ["1"]]);
-      }
-    });
-  }
-
-  test(`floor ${floor}: a search of derived items in a run is one request`, async (t) => {
-    const [{ url, seen }, { home }] = [await proxy(t, endpoint), await withFact()];
-    await chain([() => storeOn(new Lethe({ endpoint: url, version: 2 })).search(home)]).invoke({});
-    assert.ok(!seen.some(({ body }) => /"get"|"with_embeddings":true/.test(body)));
-    assert.equal(new Set(seen.map(({ body }) => body)).size, 1);
-    assert.equal(seen.filter(({ headers }) => !headers["lethe-valid-for-ms"]).length, 1); // others follow a lapse
-  });
-
-  test(`floor ${floor}: an item that a run deletes through a second client can be put`, async () => {
-    const { owner, home, read, holds } = await newUser();
-    const namespace = ["memories", "{owner}"];
-    await lethe.put({ owner, namespace, key: "b", value: {}, ttlSeconds: 60, derivedFrom: [{ namespace, key: "a" }] });
+  test(`floor ${floor}: a run changes a derived item again and again, or starts it afresh`, async () => {
+    const { home, read, change, has } = await withFact();
+    const twice = (given) => Promise.all([change(given), change(given)]);
+    await chain([read, change, twice, read, change], { store }).invoke({});
+    await has("a");
     const second = storeOn(new Lethe({ endpoint, version: 2 }));
-    await chain([read, () => second.delete(home, "b"), () => store.put(home, "b", {})], { store }).invoke({});
-    await holds("a", "b");
+    await chain([read, () => second.delete(home, "fact"), change], { store }).invoke({});
+    await has();
+  });
+
+  for (const how of ["get", "read"]) {
+    test(`floor ${floor}: a copy has the sources that were read, or is refused: ${how}`, async () => {
+      const { get, derive, change, has, ...user } = await withFact();
+      const saved = how === "get" && floor === "5";
+      const run = chain([user[how] ?? get, () => derive("b"), get, change], { store }).invoke({});
+      await (saved ? run : assert.rejects(run, { code: "stale_epoch", message: /gets the item|floor 5/ }));
+      await has(...(saved ? "ab" : "b"));
+      await chain([get, change], { store }).invoke({});
+    });
+  }
+
+  test(`floor ${floor}: a run is held to each namespace that it read`, async () => {
+    const { owner, read, save } = await newUser();
+    const erase = () => lethe.eraseNamespace({ owner, namespace: ["memories"] });
+    await assert.rejects(chain([read, erase, save], { store }).invoke({}), StaleEpochError);
+  });
+
+  test(`floor ${floor}: a run that has read many items saves nothing that was erased`, async () => {
+    const { home, save, change } = await withFact();
+    await store.batch(Array.from({ length: 1100 }, (_, i) => ({ namespace: home, key: `${i}`, value: {} })));
+    const nodes = [(given) => given.search(home, { limit: 2000 }), (given) => given.delete(home, "a"), save, change];
+    await assert.rejects(chain(nodes, { store }).invoke({}), floor === "5" ? StaleEpochError : NeedsFloorError);
+    assert.equal(!!(await store.get(home, "summary")), floor === "5");
+    // With only plain items left, an erase of their namespace counts at either floor.
+    await chain([nodes[0], save], { store }).invoke({});
+    const erase = () => lethe.eraseNamespace({ owner: home[1], namespace: ["memories"] });
+    await assert.rejects(chain([nodes[0], erase, save], { store }).invoke({}), StaleEpochError);
+  });
+
+  test(`floor ${floor}: a put outlasts a lost reply`, async (t) => {
+    const { read, save, holds } = await newUser();
+    const faults = [];
+    const lossy = storeOn(new Lethe({ endpoint: (await proxy(t, endpoint, faults)).url, version: 2 }));
+    const lose = () => faults.push(async (forward) => void (await forward()));
+    await chain([read, lose, save], { store: lossy }).invoke({});
+    await holds("a", "b", "summary");
+  });
+
+  test(`floor ${floor}: a run knows a derived item under its other name`, async (t) => {
+    const { endpoint } = await (floor === "5"
+      ? dev((end) => t.after(end), "--nodes=1")
+      : devOfRelease4((end) => t.after(end)));
+    const pattern = (label) => JSON.stringify({ namespace: ["memories", "{{owner}}", label] });
+    await migrate(endpoint, "start", "move", "--version=4", `--from=${pattern("old")}`, `--to=${pattern("new")}`);
+    const moving = storeOn(endpoint);
+    for (const count of [1, 1100]) {
+      const owner = newOwner();
+      const at = (label) => ["memories", owner, label];
+      const old = (key) => ({ namespace: ["memories", "{owner}", "old"], key, value: {}, ttlSeconds: 60 });
+      const turn = { namespace: ["chat"], key: "1" };
+      await moving.client.put({ owner, ...turn, value: "I drink tea", ttlSeconds: 60 });
+      const facts = Array.from({ length: count }, (_, i) => ({ put: { ...old(`${i}`), derivedFrom: [turn] } }));
+      while (facts.length > 0) await moving.client.batch({ owner, operations: facts.splice(0, 550) });
+      async function node() {
+        await moving.search(at("old"), { limit: count });
+        await moving.client.put({ owner, ...old("0") });
+        await assert.rejects(
+          moving.put(at("new"), "0", { copy: true }),
+          floor === "5" ? StaleEpochError : NeedsFloorError,
+        );
+        if (floor === "4") return;
+        await moving.delete(at("new"), "0");
+        await moving.put(at("old"), "0", { afresh: true });
+      }
+      await chain([node]).invoke({});
+      assert.deepEqual((await moving.get(at("new"), "0")).value, floor === "5" ? { afresh: true } : {});
+    }
   });
 
   test(`floor ${floor}: a batch that deletes and then puts starts the item afresh`, async () => {
@@ -643,7 +474,8 @@ for (const [floor, { endpoint }] of Object.entries(clusters)) {
     const deletes = [(given) => given.delete(second.home, "absent"), () => open().delete(first.home, "a")];
     await chain([first.read, ...deletes, second.save], { store }).invoke({});
     await first.holds("b", "summary");
-    await chain([first.read, first.erase, stranger.erase, stranger.save], { store }).invoke({});
+    await stranger.erase();
+    await chain([first.read, first.erase, stranger.save], { store }).invoke({});
     await stranger.holds("summary");
   });
 }
@@ -693,10 +525,10 @@ for (const [items, namespaces] of [
   [1100, 1100],
 ]) {
   test(`a run cannot save after an erase of a namespace that it read: ${items} items in ${namespaces}`, async () => {
-    const lethe = new Lethe({ endpoint: clusters[3].endpoint, version: 2 });
+    const lethe = new Lethe({ endpoint: clusters[5].endpoint, version: 2 });
     const store = storeOn(lethe);
     for (const erased of ["memories", "memories/{owner}/read/0", "memories/{owner}/unread"]) {
-      const [owner, refused] = [newOwner(), !erased.endsWith("unread") || namespaces > 1024];
+      const [owner, refused] = [newOwner(), !erased.endsWith("unread")];
       const home = ["memories", owner];
       const put = (_, i) => ({ namespace: [...home, "read", `${i % namespaces}`], key: `${i}`, value: {} });
       await store.batch(Array.from({ length: items }, put));
@@ -715,244 +547,39 @@ for (const [items, namespaces] of [
   });
 }
 
-test("a run knows an item under both names of its namespace", async (t) => {
-  const { endpoint } = await dev((cleanUp) => t.after(cleanUp));
-  const [lethe, stored] = [new Lethe({ endpoint }), (label) => ["memories", "{owner}", label]];
-  const pattern = (label) => JSON.stringify({ namespace: ["memories", "{{owner}}", label] });
-  await migrate(endpoint, "start", "move", "--version=4", `--from=${pattern("old")}`, `--to=${pattern("new")}`);
-  const store = storeOn(lethe);
-  async function derived() {
-    const [owner, source] = [newOwner(), { namespace: ["chat"], key: "1" }];
-    const [item, at] = [{ namespace: stored("old"), key: "k" }, (label) => ["memories", owner, label]];
-    const save = (name, derivedFrom) => lethe.put({ owner, ...name, value: {}, ttlSeconds: 60, derivedFrom });
-    await save(source);
-    await save(item, [source]);
-    await save({ namespace: [], key: "summary" }, [item]);
-    const [read, put] = [() => store.get(at("old"), "k"), () => store.put(at("new"), "k", {})];
-    return { at, read, put, erase: () => lethe.eraseKey({ owner, ...source }) };
-  }
-  const afresh = await derived();
-  await chain([afresh.read, () => store.delete(afresh.at("old"), "k"), afresh.put]).invoke({});
-  assert.ok(await afresh.read());
-  const { at, read, put, erase } = await derived();
-  await store.batch(Array.from({ length: 1100 }, (_, i) => ({ namespace: at("old"), key: `${i}`, value: {} })));
-  const run = chain([() => store.search(at("old"), { limit: 1101 }), read, erase, put]).invoke({});
-  await assert.rejects(run, StaleEpochError);
-});
-
-/** Gives a user of the cluster with two names, who has some plain items and then some that are derived from a turn. */
-async function movingUser(plain, derived) {
-  const [owner, store, turn] = [newOwner(), storeOn(moving), { namespace: ["chat"], key: "1" }];
-  const at = (label) => ["memories", owner, label];
-  const old = (key) => ({ namespace: ["memories", "{owner}", "old"], key });
-  const put = (name, derivedFrom) => ({ put: { ...name, value: {}, ttlSeconds: 60, derivedFrom } });
-  const facts = Array.from({ length: derived }, (_, i) => `fact ${i}`);
-  const others = Array.from({ length: plain }, (_, i) => put(old(`${i}`)));
-  const operations = [put(turn), ...others, ...facts.map((key) => put(old(key), [turn]))];
-  while (operations.length > 0) await moving.batch({ owner, operations: operations.splice(0, 1000) });
-  return {
-    store,
-    at,
-    facts,
-    save: (key, ...sources) => moving.batch({ owner, operations: [put(old(key), sources.map(old))] }),
-    expire: (key) => expire(moving, { owner, ...old(key) }),
-    read: () => store.search(at("old"), { limit: plain + derived }),
-    erase: () => moving.eraseKey({ owner, ...turn }),
-    copy: () => store.put(at("new"), "fact 0", { copy: true }),
-    copies: async () => (await store.search(at("new"), { filter: { copy: true }, limit: 1000 })).length,
-  };
-}
-
-for (const [plain, derived] of [
-  [0, 1],
-  [1100, 1],
-  [1, 1100],
-]) {
-  test(`a run puts no erased item back under its other name: ${derived} derived, ${plain} plain`, async () => {
-    const { read, erase, copy } = await movingUser(plain, derived); // the oldest item stands for its namespace
-    await assert.rejects(chain([read, erase, copy]).invoke({}), StaleEpochError);
-  });
-}
-
-test("nor one that has expired", async () => {
-  const { read, expire, copy } = await movingUser(0, 1);
-  await assert.rejects(chain([read, () => expire("fact 0"), copy]).invoke({}), StaleEpochError);
-});
-
-test("a copy under its other name has the sources that were read", async () => {
-  for (const [erased, readsAgain] of [[], [true], [false, true], [true, true]]) {
-    const { store, at, save, erase, copy, copies } = await movingUser(0, 1);
-    const meanwhile = [
-      () => save("fact 0"),
-      () => erased && erase(),
-      () => readsAgain && store.get(at("new"), "fact 0"),
-    ];
-    const run = chain([() => store.get(at("old"), "fact 0"), ...meanwhile, copy]).invoke({});
-    await (erased ? assert.rejects(run, StaleEpochError) : run);
-    await erase();
-    assert.equal(await copies(), 0);
-  }
-});
-
-test("a hit's copy under its other name goes with its source", async () => {
-  for (const meanwhile of ["nothing", "changed", "made plain"]) {
-    const { read, save, erase, copy, copies } = await movingUser(0, 1);
-    const act = () => meanwhile !== "nothing" && save("fact 0", ...(meanwhile === "changed" ? ["fact 0"] : []));
-    const saved = await succeeds(chain([read, act, copy]).invoke({}));
-    assert.ok(saved || meanwhile === "made plain");
-    assert.equal(await copies(), Number(saved));
-    await erase();
-    assert.equal(await copies(), 0);
-  }
-});
-
-test("one batch puts many derived items under their other names", async () => {
-  for (const deletes of [false, true]) {
-    const { store, at, facts, read, erase, copies } = await movingUser(0, 450);
-    const all = (label, value) => facts.map((key) => ({ namespace: at(label), key, value }));
-    await chain([
-      read,
-      () => store.batch([...(deletes ? all("old", null) : []), ...all("new", { copy: true })]),
-    ]).invoke({});
-    await erase();
-    assert.equal(await copies(), deletes ? 450 : 0);
-  }
-});
-
-test("a run that holds a derived item starts one afresh under its other name", async () => {
-  for (const label of ["old", "new"]) {
-    const { store, at, read, save, copy, copies } = await movingUser(0, 2);
-    await save("summary", "fact 0");
-    await chain([() => store.search(at("old")), read, () => store.delete(at(label), "fact 0"), copy]).invoke({});
-    assert.equal(await copies(), 1);
-  }
-});
-
-openBug("a runnable of a program's own class is a run", /Missing expected rejection/, async () => {
-  const owner = newOwner();
-  const [store, home] = [storeOn(moving), ["memories", owner]];
-  const steps = [() => store.search(home), () => moving.eraseOwner({ owner }), () => store.put(home, "summary", {})];
-  await store.put(home, "a", {});
-  await assert.rejects(new Untraced(...steps.map((step) => chain([step]))).invoke({}), StaleEpochError);
-});
-
-openBug("a run starts a derived item afresh that it deleted under its other name", StaleEpochError, async () => {
-  const { store, at, read } = await movingUser(0, 1);
-  await chain([read, () => store.delete(at("new"), "fact 0"), () => store.put(at("old"), "fact 0", {})]).invoke({});
-});
-
-openBug("a run saves a changed item though the name of its source is retired", NameRetiredError, async (t) => {
-  const { endpoint } = await dev((end) => t.after(end), "--nodes=1");
-  const [lethe, owner, turn] = [new Lethe({ endpoint, version: 4 }), newOwner(), { namespace: ["chat"], key: "1" }];
-  const [store, home] = [storeOn(lethe), ["memories", owner]];
-  const fact = { owner, namespace: ["memories", "{owner}"], key: "fact", value: {}, ttlSeconds: 60 };
-  await lethe.put({ ...fact, ...turn });
-  await lethe.put({ ...fact, derivedFrom: [turn] });
-  await migrate(endpoint, "start", "move", "--version=4", '--from={"namespace":["chat"]}', '--to={"namespace":["t"]}');
-  await chain([
-    () => store.get(home, "fact"),
-    () => migrate(endpoint, "rollback", "move"),
-    () => lethe.put({ ...fact, keepSources: true }),
-    () => store.put(home, "fact", {}),
-  ]).invoke({});
-});
-
-test("a run that holds too many derived items to name saves a new one", async () => {
-  const { store, at, read, erase } = await movingUser(0, 1100);
-  await chain([read, erase, () => store.put(at("other"), "summary", {})]).invoke({});
-});
-
-test("floor 2: a run that holds too many derived items to name saves none anew", async () => {
-  const lethe = new Lethe({ endpoint: clusters[2].endpoint, version: 2 });
-  const store = storeOn(lethe);
-  for (const erased of ["namespace", "source", "source, by the run"]) {
-    const [owner, stored] = [newOwner(), (label) => ["memories", "{owner}", label]];
-    const [at, turn] = [(label) => ["memories", owner, label], { namespace: stored("chat"), key: "1" }];
-    const fact = (_, i) => ({
-      put: { namespace: stored("old"), key: `${i}`, value: {}, ttlSeconds: 60, derivedFrom: [turn] },
-    });
-    for (const label of ["prefs", "chat"]) await store.put(at(label), "1", {});
-    const facts = Array.from({ length: 1100 }, fact);
-    while (facts.length > 0) await lethe.batch({ owner, operations: facts.splice(0, 1000) });
-    const erase = {
-      namespace: () => lethe.eraseNamespace({ owner, namespace: stored("old") }),
-      source: () => lethe.eraseKey({ owner, ...turn }),
-      "source, by the run": () => store.delete(at("chat"), "1"),
-    };
-    const nodes = [() => store.search(at("old"), { limit: 1100 }), erase[erased], () => store.put(at("new"), "7", {})];
-    await assert.rejects(chain(nodes).invoke({}), StaleEpochError, erased);
-    assert.equal(await store.get(at("new"), "7"), null);
-  }
-});
-
-test("a run that holds too many derived items to name keeps the sources of each", async () => {
-  const { store, at, read, save, erase, copies } = await movingUser(0, 1100);
-  await succeeds(
-    chain([read, () => save("fact 500"), () => store.put(at("new"), "fact 500", { copy: true })]).invoke({}),
-  );
-  await erase();
-  assert.equal(await copies(), 0);
-});
-
-test("a run that holds too many derived items to name puts them under their other names", async () => {
-  const { store, at, facts, read, erase, copies } = await movingUser(0, 1100);
-  const puts = facts.filter((_, i) => i % 5 === 0).map((key) => ({ namespace: at("new"), key, value: { copy: true } }));
-  await chain([read, () => store.batch(puts)]).invoke({});
-  assert.equal(await copies(), puts.length);
-  await erase();
-  assert.equal(await copies(), 0);
-});
-
-test("a run that has read many items saves after it deletes a source, but no derived item that has gone", async () => {
-  const [lethe, owner] = [new Lethe({ endpoint: clusters[3].endpoint, version: 2 }), newOwner()];
-  const [store, home, namespace] = [storeOn(lethe), ["memories", owner], ["memories", "{owner}"]];
-  const derive = (key, source) =>
-    lethe.put({ owner, namespace, key, value: {}, ttlSeconds: 60, derivedFrom: [{ namespace, key: source }] });
-  await store.batch(Array.from({ length: 1100 }, (_, i) => ({ namespace: home, key: `${i}`, value: {} })));
-  await derive("fact", "0");
-  async function node() {
-    await store.search(home, { limit: 1101 });
-    await lethe.eraseKey({ owner, namespace, key: "1" });
-    await derive("1", "2");
-    await store.get(home, "1");
-    await lethe.eraseKey({ owner, namespace, key: "1" });
-    await assert.rejects(store.put(home, "1", {}), StaleEpochError);
-    await store.delete(home, "0");
-    await derive("3", "4");
-    await store.delete(home, "4");
-    await derive("3", "5");
-    for (let reads = 0; reads < 2; reads++) await store.get(home, "3");
-    await assert.rejects(store.put(home, "3", {}), StaleEpochError);
-    await store.put(home, "merged", {});
-  }
-  await chain([node]).invoke({});
-});
-
-for (const ownClient of [false, true]) {
-  test(`below floor 3 a put waits for the run's own delete${ownClient ? ", through a second client" : ""}`, async (t) => {
-    const faults = [];
-    const { url } = await proxy(t, clusters[2].endpoint, faults);
-    const open = () => storeOn(new Lethe({ endpoint: url, version: 2 }));
-    const [store, home] = [open(), ["memories", newOwner()]];
-    const deleter = ownClient ? open() : store;
-    await store.put(home, "only", {});
-    async function node() {
-      await store.search(home);
-      await deleter.search(home);
-      let looked, put;
-      const hasLooked = new Promise((resolve) => (looked = resolve));
-      const deleted = new Promise((resolve) => (put = resolve));
-      const holdReply = (forward) => forward().finally(() => (put(), hasLooked.then(() => sleep(200))));
-      faults.push(holdReply, pass, (forward) => forward().finally(looked));
-      await Promise.all([deleter.delete(home, "only"), deleted.then(() => store.put(home, "merged", {}))]);
+test("a run that began before an erase saves nothing", async () => {
+  const store = storeOn(new Lethe({ endpoint: clusters[5].endpoint, version: 2 }));
+  for (const reads of [false, true]) {
+    const owner = newOwner();
+    const home = ["memories", owner];
+    const [erase, save] = [() => store.client.eraseOwner({ owner }), (given) => given.put(home, "said", {})];
+    const later = (given) => reads && given.search(home);
+    await assert.rejects(chain([erase, later, save], { store }).invoke({}), StaleEpochError);
+    assert.deepEqual(await store.search(home), []);
+    for (let i = 0; i < 20; i++) {
+      await erase();
+      await chain([later, save], { store }).invoke({});
     }
-    await chain([node]).invoke({});
-    assert.deepEqual(keys(await store.search(home)), ["merged"]);
-  });
-}
+    assert.deepEqual(keys(await store.search(home)), ["said"]);
+  }
+});
 
-test("only a run that has read another owner pays a read", async (t) => {
-  const { url, seen } = await proxy(t, clusters[3].endpoint);
+test("no delay moves a run's start", async (t) => {
+  const slowRequest = (forward) => sleep(300).then(() => forward());
+  const slowReply = (forward) => forward().then((reply) => sleep(300, reply));
+  for (const delay of [slowRequest, slowReply]) {
+    const [owner, faults] = [newOwner(), []];
+    const store = storeOn((await proxy(t, clusters[5].endpoint, faults)).url);
+    const erase = () => store.client.eraseOwner({ owner });
+    const save = (given) => (faults.push(delay, delay), given.put(["memories", owner], "said", {}));
+    await assert.rejects(chain([erase, save], { store }).invoke({}), StaleEpochError);
+    await erase();
+    await chain([save], { store }).invoke({});
+  }
+});
+
+test("only a run that has not read the owner pays a read", async (t) => {
+  const { url, seen } = await proxy(t, clusters[5].endpoint);
   const [store, home, shared] = [storeOn(url), ["memories", newOwner()], ["memories", newOwner()]];
   async function requests(...homes) {
     const before = seen.length;
@@ -960,12 +587,12 @@ test("only a run that has read another owner pays a read", async (t) => {
     await chain([...reads, (given) => given.put(home, "a", {})], { store }).invoke({});
     return seen.length - before - homes.length;
   }
-  assert.deepEqual([await requests(), await requests(home), await requests(shared)], [1, 1, 2]);
+  assert.deepEqual([await requests(), await requests(home), await requests(shared)], [2, 1, 2]);
 });
 
 test("a sequence of the CommonJS build is one run", async () => {
   const { RunnableLambda, RunnableSequence } = createRequire(import.meta.url)("@langchain/core/runnables");
-  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[3].endpoint, version: 2 })), newOwner()];
+  const [store, owner] = [storeOn(new Lethe({ endpoint: clusters[5].endpoint, version: 2 })), newOwner()];
   const steps = [
     () => store.search(["memories", owner]),
     () => store.client.eraseOwner({ owner }),

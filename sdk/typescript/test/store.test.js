@@ -4,6 +4,7 @@ import { once } from "node:events";
 import http from "node:http";
 import { json } from "node:stream/consumers";
 import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Annotation, START, StateGraph } from "@langchain/langgraph";
 import { ExpiryRequiredError, InvalidRequestError, Lethe, OutcomeUnknownError, TooLargeError } from "@lanternway/lethe";
 import { LetheStore } from "@lanternway/lethe/langgraph";
@@ -237,15 +238,69 @@ test("paths of fields", () => {
   for (const [path, texts] of Object.entries(paths)) assert.deepEqual(textsAt(value, path), texts);
 });
 
-test("a read that a lost reply took with it runs again", async (t) => {
-  const { url } = await proxy(t, endpoint, [async (forward) => void (await forward())]);
-  const [namespace, value] = [[newOwner()], { n: 1 }];
-  const lossy = open({ client: url });
+const lose = async (forward) => void (await forward());
+const letLapse = async (forward) => (await Promise.all([forward(), sleep(1000)]))[0];
+const wroteButCannotShow = { name: OutcomeUnknownError.name, message: /writes may have been applied/ };
+
+for (const fault of [lose, letLapse]) {
+  test(`no read shows its own batch's write: ${fault.name}`, async (t) => {
+    const cases = [{ n: 2 }, null].flatMap((value) => [
+      [value, "get"],
+      [value, "search"],
+    ]);
+    const tries = cases.map(async ([value, kind]) => {
+      const namespace = [newOwner()];
+      await store.put(namespace, "k", { n: 1 });
+      const slow = open({ client: (await proxy(t, endpoint, [fault])).url });
+      const read = kind === "get" ? { namespace, key: "k" } : { namespacePrefix: namespace };
+      await assert.rejects(slow.batch([read, { namespace, key: "k", value }]), wroteButCannotShow);
+      assert.deepEqual((await store.get(namespace, "k"))?.value ?? null, value);
+    });
+    await Promise.all(tries);
+  });
+}
+
+test("a read that lapses while another owner is written is only confirmed", async (t) => {
+  for (const key of ["k", "another"]) {
+    const [namespace, away] = [[newOwner()], [newOwner()]];
+    await store.put(namespace, "k", { n: 1 });
+    const slowAway = (forward) => (seen.at(-1).body.includes(away[0]) ? letLapse(forward) : forward());
+    const { url, seen } = await proxy(t, endpoint, [slowAway, slowAway]);
+    const sent = open({ client: url }).batch([
+      { namespace, key: "k" },
+      { namespace, key, value: { n: 2 } },
+      { namespace: away, key: "k", value: {} },
+    ]);
+    if (key === "k") await assert.rejects(sent, wroteButCannotShow);
+    else assert.deepEqual((await sent)[0].value, { n: 1 });
+  }
+});
+
+test("a read that its batch leaves alone outlasts a lost reply", async (t) => {
+  const namespace = [newOwner()];
+  await store.put(namespace, "k", { n: 1 });
+  const lossy = open({ client: (await proxy(t, endpoint, [lose])).url });
   const [item] = await lossy.batch([
     { namespace, key: "k" },
-    { namespace, key: "k", value },
+    { namespace, key: "another", value: {} },
   ]);
-  assert.deepEqual(item.value, value);
+  assert.deepEqual(item.value, { n: 1 });
+});
+
+test("no later page shows its own batch's write", async () => {
+  for (const [count, text] of [
+    [1100, ""],
+    [6, "tea ".repeat(225_000)],
+  ]) {
+    const namespace = [newOwner()];
+    await store.batch(Array.from({ length: count }, (_, i) => ({ namespace, key: `${i}`, value: { text } })));
+    const search = { namespacePrefix: namespace, limit: 2000 };
+    await store.batch([search, { namespace, key: "0", value: { new: true } }]).then(
+      ([hits]) => assert.deepEqual([hits.length, hits.filter(({ value }) => value.new)], [count, []]),
+      (error) => assert.ok(error instanceof OutcomeUnknownError, error),
+    );
+    assert.deepEqual((await store.get(namespace, "0")).value, { new: true });
+  }
 });
 
 test("options of the PostgreSQL store are honoured or refused", async () => {

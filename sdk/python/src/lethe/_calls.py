@@ -199,13 +199,14 @@ def batch(
     owner: str,
     operations: Iterable[Operation],
     *,
+    guard: Mapping[str, Any] | None = None,
     valid_for: float | None = None,
     idempotency_key: str | None = None,
 ) -> Plan[list[Any]]:
     """Runs operations atomically, and gives their results in order.
 
     The reads see the state before the writes. If the writes apply and a read fails, as one that they changed does
-    when the reply was lost, it raises an OutcomeUnknownError that has the results.
+    when the reply was lost, it raises an OutcomeUnknownError that has the results. The guard is as the HTTP API has it.
     """
     ops = list(operations)
 
@@ -215,7 +216,7 @@ def batch(
             for op, result in zip(ops, reply["results"], strict=True)
         ]
 
-    body = {"owner": owner, "operations": [{op.verb: op.body()} for op in ops]}
+    body = {"owner": owner, "operations": [{op.verb: op.body()} for op in ops]} | ({"guard": guard} if guard else {})
     results = yield from session._call("/v1/memories/batch", body, decode, _options(ops, valid_for, idempotency_key))
     if failure := next((result for result in results if isinstance(result, LetheError)), None):
         error = OutcomeUnknownError(f"the batch's writes were applied, but a read failed: {failure}")

@@ -30,7 +30,7 @@ def _lifetime(ttl: float | timedelta | None, expires_at: datetime | None, keep_u
 
 
 def _if_set(**fields: object) -> Json:
-    """For the fields that a gateway of store version 2 refuses, even as null."""
+    """Keeps the rare fields out of most requests."""
     return {name: value for name, value in fields.items() if value is not None}
 
 

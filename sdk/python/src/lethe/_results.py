@@ -44,8 +44,10 @@ class Found:
     memory: Memory | None
     epoch: int
     validity: Validity = field(repr=False)
-    owner_id: str | None = None
-    """The same under all of the owner's names. None from a gateway of store version 2."""
+    owner_id: str = ""
+    """The same under all of the owner's names."""
+    owner_erased_ago: float | None = None
+    """At least so many seconds ago, the whole owner was last erased. None if never, and below store floor 5."""
 
     def __bool__(self) -> bool:
         return self.memory is not None
@@ -60,7 +62,8 @@ class Page:
     """Where a list goes on; None at its end, and after a search."""
     epoch: int
     validity: Validity = field(repr=False)
-    owner_id: str | None = None
+    owner_id: str = ""
+    owner_erased_ago: float | None = None
 
     def __iter__(self) -> Iterator[Memory]:
         return iter(self.memories)
@@ -78,7 +81,8 @@ class Namespaces:
     validity: Validity = field(repr=False)
     cursor: str | None = None
     """Where the listing goes on; None at its end."""
-    owner_id: str | None = None
+    owner_id: str = ""
+    owner_erased_ago: float | None = None
 
 
 @dataclass(slots=True)
@@ -148,19 +152,21 @@ def memory(body: Json) -> Memory:
     )
 
 
+def _owner(body: Json) -> tuple[str, float | None]:
+    return body["owner_id"], body.get("owner_erased_seconds_ago")
+
+
 def found(body: Json, validity: Validity) -> Found:
-    return Found(body["memory"] and memory(body["memory"]), body["epoch"], validity, body.get("owner_id"))
+    return Found(body["memory"] and memory(body["memory"]), body["epoch"], validity, *_owner(body))
 
 
 def page(body: Json, validity: Validity) -> Page:
-    return Page(
-        [memory(each) for each in body["memories"]], body.get("cursor"), body["epoch"], validity, body.get("owner_id")
-    )
+    return Page([memory(each) for each in body["memories"]], body.get("cursor"), body["epoch"], validity, *_owner(body))
 
 
 def namespaces(body: Json, validity: Validity) -> Namespaces:
     return Namespaces(
-        [tuple(each) for each in body["namespaces"]], body["epoch"], validity, body.get("cursor"), body.get("owner_id")
+        [tuple(each) for each in body["namespaces"]], body["epoch"], validity, body.get("cursor"), *_owner(body)
     )
 
 

@@ -188,7 +188,7 @@ class Session:
                 error, unsure, fault = _judge(reply, url)
                 in_doubt = in_doubt or (unsure and options.writes)
 
-            if options.writes and not in_doubt and abs(self._learn_skew(reply, error) - skew) > _CLOCK_SLACK:
+            if options.writes and not in_doubt and abs(self._learn_skew(reply) - skew) > _CLOCK_SLACK:
                 # Our clock is wrong, and the not-after time may be all that was refused.
                 skew, fault = self._skew, _Fault.PASSING
                 headers["Lethe-Not-After"] = self._not_after(deadline - elapsed())
@@ -223,12 +223,11 @@ class Session:
         """Keeps an attempt that is stuck on its way from applying long after its call has given up."""
         return datetime.fromtimestamp(time.time() + self._skew + seconds + 2 * _CLOCK_SLACK, UTC).isoformat()
 
-    def _learn_skew(self, reply: Reply | NoReply, error: LetheError) -> float:
-        """An older gateway has only Date. That may be a proxy's, so it counts only if our own time was refused."""
+    def _learn_skew(self, reply: Reply | NoReply) -> float:
+        """The Date header may be a proxy's."""
         if isinstance(reply, Reply):
-            header = "Date" if "Lethe-Date" not in reply.headers and "not-after time" in str(error) else "Lethe-Date"
             with suppress(KeyError, ValueError):
-                self._skew = parsedate_to_datetime(reply.headers[header]).timestamp() - time.time()
+                self._skew = parsedate_to_datetime(reply.headers["Lethe-Date"]).timestamp() - time.time()
         return self._skew
 
 

@@ -1,33 +1,23 @@
 import type { ListNamespacesOperation, Operation, SearchItem, SearchOperation } from "@langchain/langgraph-checkpoint";
 import type { Lethe } from "../client.js";
 import { MAX_VALIDITY_MS, Stopwatch, type Validity } from "../clock.js";
-import {
-  ConflictError,
-  InvalidRequestError,
-  LetheError,
-  NeedsFloorError,
-  NotFoundError,
-  OutcomeUnknownError,
-  RevisionMismatchError,
-  StaleEpochError,
-  TooLargeError,
-} from "../errors.js";
+import { InvalidRequestError, LetheError, NotRepeatableError, OutcomeUnknownError, TooLargeError } from "../errors.js";
 import { BodyTooLargeError, lapseError } from "../session.js";
 import type * as t from "../types.js";
-import type { Ancestor, Guard } from "./runs.js";
+import { Sender } from "./guarded.js";
+import { type Guard, memoriesOf } from "./runs.js";
 import { OWNER, type Scope, type Templates } from "./templates.js";
 
 const MAX_LIMIT = 1000; // of a page, and of the operations in a batch
 const MAX_ROUNDS = 4;
-const MAX_CATCH_UPS = 64;
-const GONE = "a derived item has gone, or a source of it may have; delete the item first to start it afresh";
+const BESIDE_WRITES_MS = 500; // of validity for a read, which may have only that one chance
+const CHANGED = "a read had to run after them, and they may have changed what it shows; send reads and writes apart";
 
 export interface Settings {
   client: Lethe;
   templates: Templates;
   fuse: boolean;
   scanOwners: number;
-  /** Never false, which a gateway of store version 2 would refuse. */
   refreshTtl?: true;
 }
 
@@ -59,12 +49,14 @@ interface Reading {
 /** Carries out one LangGraph batch, which may span owners, as one Lethe batch for each. */
 export class Batch {
   readonly #call: t.CallOptions = {};
+  /** In this round, by owner. */
+  readonly #written = new Map<string, { op: t.Operation; result: unknown }[]>();
   #mayHaveWritten = false;
 
   constructor(
     private readonly settings: Settings,
     private readonly vectors: Vectors, // by query
-    private readonly guard: Guard,
+    private readonly guard: Guard | undefined,
   ) {}
 
   async carryOut(operations: Operation[], writes: Step[]): Promise<unknown[]> {
@@ -79,27 +71,47 @@ export class Batch {
     }
   }
 
-  /** Reads again, without the writes, until all that it returns is valid at one moment. */
+  /**
+   * Reads again until all that it returns is valid at one moment.
+   * Reads come before writes. So after those, one may only confirm what it showed.
+   */
   async #rounds(operations: Operation[], writes: Step[]): Promise<unknown[]> {
-    for (let round = 0; round < MAX_ROUNDS; round++) {
-      const began = new Stopwatch();
-      const readings = await Promise.all(operations.map((op) => this.#reading(op)));
-      const replies = await this.#send([...readings.flatMap(({ steps }) => steps), ...(round ? [] : writes)]);
-      let next = 0;
-      const answers = await Promise.all(
-        readings.map(async (each) => each.answer(replies.slice(next, (next += each.steps.length)))),
-      );
+    let began = new Stopwatch();
+    const answers = await this.#round(operations, writes);
+    for (let round = 1; ; round++) {
       const results = answers.map(({ result }) => result);
       if (![...new Set(answers.flatMap(({ validities }) => validities))].some((validity) => validity.lapsed))
         return results;
-      this.#call.validForMs = round ? MAX_VALIDITY_MS : Math.max(3 * began.ms, 1); // no more, as erases wait for it
+      if (round === MAX_ROUNDS) throw lapseError();
+      this.#call.validForMs = round > 1 ? MAX_VALIDITY_MS : Math.max(3 * began.ms, 1); // no more, as erases wait for it
+      began = new Stopwatch();
+      this.#written.clear();
+      const shown = answers.flatMap(({ validities }, i) => (validities.length > 0 ? [i] : []));
+      const again = await this.#round(
+        shown.map((i) => operations[i]!),
+        [],
+      );
+      shown.forEach((place, i) => {
+        if (this.#mayHaveWritten && unscored(again[i]!.result) !== unscored(results[place]))
+          throw new NotRepeatableError(CHANGED);
+        answers[place] = again[i]!;
+      });
     }
-    throw lapseError();
   }
 
-  async #reading(op: Operation): Promise<Reading> {
+  async #round(operations: Operation[], writes: Step[]): Promise<Answer[]> {
+    const readings = await Promise.all(operations.map((op) => this.#reading(op, writes.length > 0)));
+    const replies = await this.#send([...readings.flatMap(({ steps }) => steps), ...writes]);
+    let next = 0;
+    return Promise.all(readings.map(async (each) => each.answer(replies.slice(next, (next += each.steps.length)))));
+  }
+
+  async #reading(op: Operation, besideWrites: boolean): Promise<Reading> {
     if ("value" in op) return { steps: [], answer: () => ({ result: undefined, validities: [] }) };
     if ("namespacePrefix" in op) {
+      // Several pages must end before the writes.
+      const [early] = besideWrites && range(op, 10)[1] > MAX_LIMIT ? await this.#round([op], []) : [];
+      if (early && early.validities.length >= MAX_LIMIT) return { steps: [], answer: () => early };
       const steps = await this.#searchSteps(op);
       return { steps, answer: (pages) => this.#search(op, steps, pages as t.Page[]) };
     }
@@ -107,7 +119,7 @@ export class Batch {
       const { owner, namespace } = this.settings.templates.stored(op.namespace);
       return {
         steps: [{ owner, op: { get: { namespace, key: op.key, refreshTtl: this.settings.refreshTtl } } }],
-        answer: ([found]) => this.#get(owner, found as t.Found),
+        answer: ([found]) => this.#get(found as t.Found),
       };
     }
     const answer = await this.#namespaces(op);
@@ -135,40 +147,29 @@ export class Batch {
     const results = await this.#sendSplit(owner, operations);
     const failed = operations.filter((_, i) => results[i] instanceof LetheError);
     const again = failed.length > 0 ? await this.#sendSplit(owner, failed) : [];
-    return results.map((result) => (result instanceof LetheError ? again.shift() : result));
+    return results.map((result, i) =>
+      result instanceof LetheError ? this.#unchanged(owner, operations[i]!, again.shift() as t.Found | t.Page) : result,
+    );
   }
 
-  /** Finds out whether a put goes to an owner whom the run has read under another name. */
-  async #identify(owner: string, operations: t.Operation[]): Promise<string | undefined> {
-    const put = operations.find((op) => "put" in op)?.put;
-    const name = put ?? operations.find((op) => "erase" in op)?.erase;
-    if (!name || !this.guard.hasReadOthers(owner)) return undefined;
-    const asked = this.settings.client.get({ owner, namespace: name.namespace, key: name.key });
-    const found = await (put ? asked : asked.catch(() => undefined)); // a delete works where a get may not
-    if (found) this.guard.identify(owner, found);
-    return found?.ownerId;
-  }
-
-  /** Finds out whether a put is of a derived item that it has no room to name. */
-  async #askOtherNames(owner: string, unguarded: t.Operation[]): Promise<void> {
-    const puts = unguarded.flatMap((op) => ("put" in op && op.put.keepSources ? [op.put] : []));
-    for (const basis of puts.length > 0 ? this.guard.leftOut(owner) : []) {
-      for (let operations; (operations = this.guard.question(owner, puts, basis)).length > 0;) {
-        try {
-          await this.settings.client.batch({ owner, operations });
-        } catch (error) {
-          if (error instanceof NotFoundError || error instanceof RevisionMismatchError) break; // it has no more names to tell
-          if (!(error instanceof ConflictError && this.guard.learnNames(owner, operations, error.message))) throw error;
-        }
-      }
+  /** Gives the reply to a read that has run after the writes, unless they can have changed it. */
+  #unchanged<Reply extends t.Found | t.Page>(owner: string, read: t.Operation, reply: Reply): Reply {
+    const revisions = new Set(memoriesOf(reply).map(({ revision }) => revision));
+    const { namespace = [] } = "get" in read ? read.get : selectionOf(read);
+    for (const { op, result } of this.#written.get(owner) ?? []) {
+      // By its sources, or its other name.
+      if (!("put" in op) || revisions.has((result as t.Written).revision)) throw new NotRepeatableError(CHANGED);
+      const isWithin = namespace.every((label, i) => label === op.put.namespace[i]);
+      if (isWithin && (!("get" in read) || read.get.key === op.put.key)) throw new NotRepeatableError(CHANGED);
     }
+    return reply;
   }
 
   /** Splits what is too much for one batch. The writes, which come last, part only if they alone are too much. */
   async #sendSplit(owner: string, operations: t.Operation[]): Promise<unknown[]> {
     if (operations.length <= MAX_LIMIT) {
       try {
-        return await this.#sendGuarded(owner, operations);
+        return await this.#sendWhole(owner, operations);
       } catch (error) {
         if (!(error instanceof TooLargeError) || operations.length === 1) throw error;
         const asAWhole = error instanceof BodyTooLargeError || error.message.includes("with its computed embeddings");
@@ -182,80 +183,22 @@ export class Batch {
     );
   }
 
-  /** Sends again what was refused for a rename, another's change or, below store floor 3, another's delete. */
-  async #sendGuarded(owner: string, unguarded: t.Operation[]): Promise<unknown[]> {
-    let ownerId = await this.#identify(owner, unguarded);
-    await this.#askOtherNames(owner, unguarded);
-    for (let tries = 1, checkedAt: number | undefined; ; tries++) {
-      const operations = this.guard.appliedTo(owner, ownerId, unguarded, checkedAt);
-      try {
-        const sent = this.#sendNoted(owner, operations);
-        if (operations.some((op) => "erase" in op)) this.guard.deleting.add(sent);
-        return await sent.finally(() => this.guard.deleting.delete(sent));
-      } catch (error) {
+  async #sendWhole(owner: string, operations: t.Operation[]): Promise<unknown[]> {
+    const validForMs =
+      operations.some(isWrite) && !operations.every(isWrite) ? BESIDE_WRITES_MS : this.#call.validForMs;
+    const results = await new Sender(this.settings.client, this.guard, owner, validForMs)
+      .send(operations)
+      .catch((error: unknown) => {
         this.#mayHaveWritten ||= error instanceof OutcomeUnknownError;
-        // The only source that a gateway names for a put is its own item.
-        if (error instanceof NotFoundError) throw new StaleEpochError(GONE, { cause: error });
-        if (error instanceof StaleEpochError) await this.#catchUp(owner, unguarded);
-        else if (error instanceof ConflictError) {
-          // Each name is told once.
-          if (this.guard.learnNames(owner, operations, error.message)) tries--;
-          else ownerId = await this.#identify(owner, unguarded);
-        } else if (!(error instanceof RevisionMismatchError)) throw error;
-        if (checkedAt !== undefined || error instanceof RevisionMismatchError) {
-          const epoch = await this.#checkCopies(owner, operations);
-          // If erases go on, try the revisions that it found.
-          checkedAt = checkedAt === undefined || checkedAt === epoch ? epoch : undefined;
-        }
-        const next = this.guard.appliedTo(owner, ownerId, unguarded, checkedAt);
-        if (conditionsOf(next) === conditionsOf(operations) || tries === MAX_CATCH_UPS) throw error;
-      }
-    }
-  }
-
-  async #sendNoted(owner: string, operations: t.Operation[]): Promise<unknown[]> {
-    const { client } = this.settings;
-    const results = await client.batch({ owner, operations }, this.#call).catch((error: unknown) => {
-      if (error instanceof OutcomeUnknownError && error.results) return error.results;
-      throw error;
-    });
-    this.#mayHaveWritten ||= operations.some(isWrite);
-    operations.forEach((op, i) => this.guard.wrote(owner, op, results[i]));
+        throw error;
+      });
+    const written = operations.flatMap((op, i) => (isWrite(op) ? [{ op, result: results[i] }] : []));
+    this.#mayHaveWritten ||= written.length > 0;
+    this.#written.set(owner, [...(this.#written.get(owner) ?? []), ...written]);
     return results;
   }
 
-  /** Gives an epoch at which the derived items that are put were alive, and no ancestor that was read erased. */
-  async #checkCopies(owner: string, operations: t.Operation[]): Promise<number | undefined> {
-    const get = (names: t.Name[]) =>
-      this.#send(names.map(({ namespace, key }) => ({ owner, op: { get: { namespace, key } } }))) as Promise<t.Found[]>;
-    const deletes: t.Name[] = [];
-    const copies = operations.flatMap((op) => {
-      if ("erase" in op) deletes.push(op.erase);
-      return "put" in op && this.guard.copiesDerived(owner, op.put) ? { put: op.put, deleted: [...deletes] } : [];
-    });
-    const items = await get(copies.map(({ put }) => put));
-    const doubted = copies.flatMap(({ put, deleted }, i): Ancestor[] => {
-      const lost = this.guard.lostAncestors(owner, put, items[i]!, deleted);
-      if (!lost) throw new StaleEpochError(GONE);
-      return lost;
-    });
-    // One that is older than the item was not erased.
-    if ((await get(doubted)).some(({ memory }, i) => !memory || memory.revision > doubted[i]!.revision))
-      throw new StaleEpochError(GONE);
-    return items.length > 0 ? Math.min(...items.map(({ epoch }) => epoch)) : undefined;
-  }
-
-  async #catchUp(owner: string, operations: t.Operation[]): Promise<void> {
-    const { client } = this.settings;
-    this.guard.catchUp(owner, await client.list({ owner, limit: 100 }));
-    await Promise.allSettled(this.guard.deleting); // the erase may be one of those
-    for (const put of this.guard.inDoubt(owner, operations))
-      this.guard.lookAgain(owner, put, await client.get({ owner, namespace: put.namespace, key: put.key }));
-  }
-
-  #get(owner: string, found: t.Found): Answer {
-    const { memory, validity } = found;
-    this.guard.read(owner, found, memory ? [memory] : []);
+  #get({ memory, validity }: t.Found): Answer {
     return memory ? { result: this.#item(memory), validities: [validity] } : { result: null, validities: [] };
   }
 
@@ -284,7 +227,6 @@ export class Batch {
     for (const [i, { owner, op }] of steps.entries()) {
       const names = new Set<string>(); // a memory that is rewritten between two pages may be on both
       for (let page = firsts[i]!, count = skipped, time = Infinity; ;) {
-        this.guard.read(owner, page, page.memories);
         for (const memory of page.memories) {
           const name = JSON.stringify([owner, memory.namespace, memory.key]);
           names.add(name);
@@ -294,14 +236,13 @@ export class Batch {
         }
         count += page.memories.length;
         const limit = Math.min(end - skipped - names.size, MAX_LIMIT);
-        if (limit && "list" in op && page.cursor) {
-          page = await this.settings.client.list(
-            { ...op.list, owner, limit, offset: 0, cursor: page.cursor },
-            this.#call,
-          );
-        } else if (limit && "search" in op && page.memories.length === MAX_LIMIT) {
-          page = await this.settings.client.search({ ...op.search, owner, limit, offset: count }, this.#call);
-        } else break;
+        let next: t.Operation;
+        if (limit && "list" in op && page.cursor)
+          next = { list: { ...op.list, limit, offset: 0, cursor: page.cursor } };
+        else if (limit && "search" in op && page.memories.length === MAX_LIMIT)
+          next = { search: { ...op.search, limit, offset: count } };
+        else break;
+        page = this.#unchanged(owner, next, (await this.#sendWhole(owner, [next]))[0] as t.Page);
       }
     }
     // The sort is stable, so the cluster's order decides ties.
@@ -331,11 +272,11 @@ export class Batch {
       let cursor: string | null = null;
       for (let offset = 0, more = end > 0; more;) {
         const limit = exact ? Math.min(end - offset, MAX_LIMIT) : MAX_LIMIT;
-        const request = { owner, prefix: stored, limit, offset, ...(exact && { suffix, maxDepth: op.maxDepth }) };
-        const page = await this.#namespacesFrom(cursor, request);
+        const request = { owner, prefix: stored, limit, cursor, ...(exact && { suffix, maxDepth: op.maxDepth }) };
+        const page: t.Namespaces = await this.settings.client.namespaces(request, this.#call);
         const { namespaces, validity } = page;
         cursor = page.cursor;
-        this.guard.read(owner, page, []);
+        this.guard?.read(owner, page, []);
         for (const namespace of namespaces) {
           const shown = templates.shown({ owner, namespace });
           const labels = shown.slice(0, op.maxDepth);
@@ -349,16 +290,6 @@ export class Batch {
       .slice(start, end)
       .map((name) => found.get(name)!);
     return { result: kept.map(({ labels }) => labels), validities: kept.map(({ validity }) => validity) };
-  }
-
-  /** Below store floor 3 there are only offsets, which an expiry can shift. */
-  async #namespacesFrom(cursor: string | null, request: t.Owned & t.ListNamespaces): Promise<t.Namespaces> {
-    try {
-      return await this.settings.client.namespaces(cursor ? { ...request, cursor, offset: 0 } : request, this.#call);
-    } catch (error) {
-      if (!(error instanceof NeedsFloorError)) throw error;
-      return this.settings.client.namespaces(request, this.#call);
-    }
   }
 
   async #scopes(prefix: string[], wildcards: boolean): Promise<Scope[]> {
@@ -395,10 +326,9 @@ export class Batch {
 
 const isWrite = (op: t.Operation) => "put" in op || "erase" in op;
 
-const conditionsOf = (operations: t.Operation[]) =>
-  JSON.stringify(
-    operations.map((op) => "put" in op && [op.put.ifEpoch, op.put.ifOwnerEpoch, op.put.ifOwnerId, op.put.ifRevision]),
-  );
+/** A write to one item may change the scores of others. */
+const unscored = (result: unknown) =>
+  JSON.stringify(result, (field, value: unknown) => (field === "score" ? undefined : value));
 
 function selectionOf(op: t.Operation): t.Selection {
   return "list" in op ? op.list : "search" in op ? op.search : {};

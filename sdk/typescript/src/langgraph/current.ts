@@ -10,12 +10,15 @@ import * as retrievers from "@langchain/core/retrievers";
 import * as runnables from "@langchain/core/runnables";
 import { AsyncLocalStorageProviderSingleton as provider } from "@langchain/core/singletons";
 import * as tools from "@langchain/core/tools";
-import { Run } from "./runs.js";
+import type { Lethe } from "../client.js";
+import { type Guard, Run } from "./runs.js";
 
 const runs = new AsyncLocalStorage<Run>();
 
-/** Outside any runnable, each call is a run of its own. */
-export const currentRun = (): Run => runs.getStore() ?? new Run();
+/** A call outside any run holds nothing from before it, and needs none. */
+export const currentGuard = (client: Lethe): Guard | undefined => runs.getStore()?.through(client);
+
+const currentRun = (): Run => runs.getStore() ?? new Run();
 
 /** LangChain enters with a config, or with no trace. LangSmith enters with the trace of a function, which is no run. */
 function isRunnable(trace: { extra?: object } = {}): boolean {

@@ -11,7 +11,7 @@ import {
 import { Lethe } from "../client.js";
 import { ExpiryRequiredError } from "../errors.js";
 import { Batch, type Settings, type Step, type Vectors } from "./batch.js";
-import { currentRun } from "./current.js";
+import { currentGuard } from "./current.js";
 import { textsAt } from "./fields.js";
 import { type Embedder, embedderOf, type IndexOptions, refuseOthers, refuseUnless, TTL_OPTIONS } from "./options.js";
 import { Templates } from "./templates.js";
@@ -107,7 +107,7 @@ export class LetheStore extends BaseStore {
 
   async #carryOut(given: Operation[], settings: Settings): Promise<unknown[]> {
     const operations = given.map(withinLimits);
-    const guard = currentRun().through(this.client);
+    const guard = currentGuard(this.client);
     const puts: TimedPut[] = operations.filter((op) => "value" in op);
     const [documents, queries] = await Promise.all([this.#embedDocuments(puts), this.#embedQueries(operations)]);
     const deleted = new Set<string>();

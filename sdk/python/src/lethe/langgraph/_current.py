@@ -19,8 +19,9 @@ from langchain_core.retrievers import BaseRetriever
 from langchain_core.runnables import RunnableConfig, RunnableSequence
 from langchain_core.runnables.config import var_child_runnable_config
 
+from .._client import Lethe
 from ._merges import deleting_last
-from ._runs import Run
+from ._runs import Guard, Run
 
 _JOBS_RUN = "__lethe_run"
 
@@ -29,9 +30,11 @@ _wrapped_run: ContextVar[Run | None] = ContextVar("lethe_run", default=None)
 
 
 class _Carrier(BaseCallbackHandler):
-    """LangChain hands it down to every node, subgraph and tool. It heeds no event."""
+    """LangChain hands it down to every node, subgraph and tool. It heeds no event.
 
-    run_inline = True
+    It must not be run_inline, or LangChain would keep on_llm_start from all handlers that are not.
+    """
+
     ignore_llm = ignore_retry = ignore_chain = ignore_agent = True
     ignore_retriever = ignore_chat_model = ignore_custom_event = True
 
@@ -53,10 +56,18 @@ def _run_of(config: RunnableConfig) -> Run | None:
     return jobs or _carried(getattr(config.get("callbacks"), "inheritable_handlers", ()))
 
 
+def _enclosing_run() -> Run | None:
+    return _run_of(_current_config()) or _wrapped_run.get()
+
+
+def current_guard(client: Lethe) -> Guard | None:
+    """A call outside any run holds nothing from before it, and needs none."""
+    return run.through(client) if (run := _enclosing_run()) else None
+
+
 def current_run(given: object = None) -> Run:
-    """Outside any runnable, a call belongs to the run of the config that it was given, or is one of its own."""
-    own = _run_of(_current_config()) or _wrapped_run.get()
-    return own or (isinstance(given, dict) and _run_of(cast(RunnableConfig, given))) or Run()
+    """Outside any runnable, a call belongs to the run of the config that it was given, or begins one."""
+    return _enclosing_run() or (isinstance(given, dict) and _run_of(cast(RunnableConfig, given))) or Run()
 
 
 def _handing_down(get_child: Callable[..., Any]) -> Callable[..., Any]:
@@ -118,6 +129,6 @@ with contextlib.suppress(ImportError):
     from langmem.knowledge.extraction import MemoryStoreManager  # type: ignore[import-untyped]
     from langmem.reflection import LocalReflectionExecutor  # type: ignore[import-untyped]
 
-    _wrap(MemoryStoreManager, deleting_last, "invoke", "ainvoke")
+    _wrap(MemoryStoreManager, functools.partial(deleting_last, current_run), "invoke", "ainvoke")
     _wrap(MemoryStoreManager, _as_one_run, "invoke", "ainvoke")
     _wrap(LocalReflectionExecutor, _giving_jobs_the_run, "submit")

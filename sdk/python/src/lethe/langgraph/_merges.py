@@ -1,69 +1,145 @@
-"""Keeps LangMem's manager from deleting what it has merged into an item that was not saved.
+"""Keeps LangMem's manager from losing what it merges.
 
-By itself it sends its puts and deletes side by side, and its invoke drops their errors.
+By itself it sends its puts and deletes side by side, and its invoke drops their errors. And its delete of one item
+would take the merge along, if that went into an item derived from it.
 """
 
 import copy
 import functools
 import inspect
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
 
+from .. import _calls
 from .._client import Lethe
+from .._errors import NotFoundError, RevisionMismatchError, StaleEpochError
+from .._operations import EraseKey, Get, Operation, Put, Touch
+from .._results import Found, Json, Memory
+from .._session import Plan
+from ._runs import Guard, Name, Run, as_json
+
+_MAX_TRIES = 8  # beside others' writes
+
+
+@dataclass(frozen=True, slots=True)
+class _Copy(Put):
+    """A put that names its ancestors. Unlike sources, they need not be live."""
+
+    ancestors: tuple[Name, ...] = ()
+
+    def body(self) -> Json:
+        return Put.body(self) | {"ancestors": [as_json(name) for name in self.ancestors]}
+
+
+def _lifetime(memory: Memory) -> dict[str, Any]:
+    return {"ttl": memory.expires_at - memory.updated_at} if memory.expires_at else {"keep_until_erased": True}
+
+
+def _copy(memory: Memory, epoch: int) -> _Copy:
+    return _Copy(
+        memory.namespace,
+        memory.key,
+        memory.value,
+        **_lifetime(memory),
+        embedding=memory.embedding,
+        more_embeddings=memory.more_embeddings or (),
+        ancestors=memory.ancestors,
+        if_epoch=epoch,
+    )
+
+
+def _delete_around(client: Lethe, guard: Guard, owner: str, merged: list[Name], deleted: list[Name]) -> Plan[None]:
+    """Deletes items, and in the same batch saves anew the merged ones that are derived, as they were just before."""
+    gets = [Get(*name, with_embeddings=True) for name in merged]
+    deletes = [EraseKey(*name) for name in deleted]
+    for tries in range(1, _MAX_TRIES + 1):
+        found: list[Found] = (yield from _calls.batch(client, owner, gets)) if gets else []
+        derived = [(each.memory, each.epoch) for each in found if each.memory and each.memory.derived]
+        ops: list[Operation] = [Touch(m.namespace, m.key, **_lifetime(m), if_revision=m.revision) for m, _ in derived]
+        ops += [*deletes, *(_copy(*each) for each in derived)]
+        try:
+            results = yield from _calls.batch(client, owner, ops)
+            break
+        except (NotFoundError, RevisionMismatchError, StaleEpochError):
+            if tries == _MAX_TRIES:
+                raise
+    # To the run, a merged item that the deletes have reached is now one that it has deleted, and read anew.
+    again = [Get(m.namespace, m.key) for m, _ in derived]
+    for delete in [*deletes, *(EraseKey(get.namespace, get.key) for get in again)]:
+        guard.note(owner, delete, results[-1])
+    for get, result in zip(again, (yield from _calls.batch(client, owner, again)) if again else [], strict=True):
+        guard.note(owner, get, result)
 
 
 class _Merge:
-    """The store, as one call of the manager sees it. It only notes the deletes."""
+    """The store, as one call of the manager sees it. It puts the deletes off."""
 
     def __init__(self, store: Any) -> None:
         self._store = store
-        self._deletes: list[tuple[tuple[str, ...], str]] = []
+        self._merged: list[Name] = []
+        self._deleted: list[Name] = []
         self._error: Exception | None = None
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._store, name)
 
-    def put(self, *args: Any, **kwargs: Any) -> None:
+    def put(self, namespace: tuple[str, ...], key: str, *args: Any, **kwargs: Any) -> None:
+        self._merged.append((namespace, key))
         try:
-            self._store.put(*args, **kwargs)
+            self._store.put(namespace, key, *args, **kwargs)
         except Exception as error:
             self._error = error
             raise
 
+    async def aput(self, namespace: tuple[str, ...], key: str, *args: Any, **kwargs: Any) -> None:
+        self._merged.append((namespace, key))
+        await self._store.aput(namespace, key, *args, **kwargs)
+
     def delete(self, namespace: tuple[str, ...], key: str) -> None:
-        self._deletes.append((namespace, key))
+        self._deleted.append((namespace, key))
 
     async def adelete(self, namespace: tuple[str, ...], key: str) -> None:
         self.delete(namespace, key)
 
-    def deletes(self) -> list[tuple[tuple[str, ...], str]]:
-        if self._deletes and self._error:
+    def finish(self, run: Run) -> Plan[None]:
+        if self._deleted and self._error:
             raise self._error
-        return self._deletes
+        client = self._store.client
+        merged = self._by_owner([name for name in self._merged if name not in self._deleted])
+        for owner, deleted in self._by_owner(self._deleted).items():
+            yield from _delete_around(client, run.through(client), owner, merged.get(owner, []), deleted)
+
+    def _by_owner(self, names: list[Name]) -> dict[str, list[Name]]:
+        stored: dict[str, list[Name]] = {}
+        for shown, key in dict.fromkeys(names):
+            owner, namespace = self._store._templates.stored(shown)
+            stored.setdefault(owner, []).append((namespace, key))
+        return stored
 
 
-def _for_one_call(manager: Any) -> tuple[Any, _Merge]:
+def _for_one_call(manager: Any) -> tuple[Any, _Merge | None]:
     """A manager may serve many calls at once. One with another kind of store is left alone."""
-    merge = _Merge(manager.store)
-    if isinstance(getattr(manager.store, "client", None), Lethe):
-        manager = copy.copy(manager)
-        manager._store = merge
-    return manager, merge
+    if not isinstance(getattr(manager.store, "client", None), Lethe):
+        return manager, None
+    own = copy.copy(manager)
+    own._store = _Merge(manager.store)
+    return own, own._store
 
 
-def deleting_last(method: Callable[..., Any]) -> Callable[..., Any]:
+def deleting_last(current_run: Callable[[], Run], method: Callable[..., Any]) -> Callable[..., Any]:
     def called(manager: Any, *args: Any, **kwargs: Any) -> Any:
         own, merge = _for_one_call(manager)
         result = method(own, *args, **kwargs)
-        for name in merge.deletes():
-            manager.store.delete(*name)
+        if merge:
+            manager.store.client._run(merge.finish(current_run()))
         return result
 
     async def awaited(manager: Any, *args: Any, **kwargs: Any) -> Any:
         own, merge = _for_one_call(manager)
         result = await method(own, *args, **kwargs)
-        for name in merge.deletes():
-            await manager.store.adelete(*name)
+        if merge:
+            await manager.store.client._arun(merge.finish(current_run()))
         return result
 
     return functools.wraps(method)(awaited if inspect.iscoroutinefunction(method) else called)

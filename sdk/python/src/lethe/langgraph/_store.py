@@ -24,7 +24,7 @@ from .._errors import ExpiryRequiredError
 from .._operations import EraseKey, Put
 from .._session import Plan
 from ._batch import Batch, Step
-from ._current import current_run
+from ._current import current_guard
 from ._options import check_options, paths
 from ._templates import Templates
 
@@ -160,7 +160,7 @@ class LetheStore(BaseStore):
                 writes.append(self._write(op, documents, afresh=name in deleted))
                 if op.value is None:
                     deleted.add(name)
-        guard = current_run().through(self.client)
+        guard = current_guard(self.client)
         batch = Batch(self.client, self._templates, queries, self._fuse, self._scan_owners, guard)
         return batch.plan(ops, writes)
 

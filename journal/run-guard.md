@@ -1,0 +1,81 @@
+# A run's guard is one condition in the shard
+
+## The problem
+
+[The first guard](langgraph-runs.md) lived in the two SDKs. Each tracked what a run knew of every item, guessed conditions for a put, and on a refusal read again
+and guessed anew, up to 64 times. Each fix added a field to that bookkeeping, twice. Eleven rows of the known issues were about it, five of them wrong answers.
+They had two causes. An SDK cannot know that two names are one item, and it knows a source only by its name.
+
+A user's first test found a third: a run that had read nothing was not guarded at all, though its input is the user's data.
+
+## The rule
+
+An erase takes every row that has an ancestor in its scope. So a live row that has lost no ancestor since the revision that was read proves that none was erased.
+The row stores that revision. The SDK sends what the run has read and deleted, and the shard matches names by their origins.
+
+| Option | |
+|---|---|
+| Show ancestors in every search, and echo them | Up to 64 KiB for each hit, on the hottest read. It would not tell a source from a later one of the same name. |
+| Refuse a put if the item has changed at all | One `if_revision`. Two runs that update one profile would fail each other. It is what store floor 4 gets. |
+| **`sources_from` in the row** | Chosen. It costs a few bytes in a derived row that has been rewritten, and nothing in any other. |
+
+The guard belongs to the request and not to each put, so a batch of 1,000 puts has one list. It is no part of the fingerprint: a refusal of a guard at floor 4 is not logged,
+and the older form then goes under the same key.
+
+I first trusted `sources_from <= revision` alone. A restore can bring back an earlier revision than the one that was read, with fewer ancestors, and that passed.
+So across a restore only the very revision counts.
+
+**Long lists.** A run that has read 10,000 items and puts each would log 10,000 names 10,000 times. Only a re-key makes the other names matter. So above 1,024 reads the SDK sends those
+that it puts and one for each namespace, and says so. A shard that has seen a re-key of rows asks for the whole list. The leader could trim the list before it logs it, but
+then the names must not change until the entry applies, which needs a hold.
+
+## The run's start
+
+The shard must tell whether the owner's last erase came after the run began. Clocks may be 500 ms off, a program's by any amount, and any process may pause.
+
+| Option | |
+|---|---|
+| An epoch, read at the start | The owner is not known until the first call of the store. |
+| The start by the program's clock | Wrong by the clocks' distance. A slack of 1 s refuses the run that follows an erase, as in any test or demo. |
+| The run's age, in the put | The shard takes the start for later than it was by the put's delay. A put that waits out a failover of 5 s passes over an erase in the run's first 5 s. |
+| **The erase's age, in the reply to a read** | Chosen. The SDK compares it with the run's age when the reply arrives. Any delay makes the erase seem later, which only refuses. The epoch of that read then covers the rest. |
+
+It costs a run one get for each owner that it writes to without having read them. A read of an owner who has been erased looks up one more key.
+
+Two errors are left, and both fall on the safe side:
+
+- The erase seems later by a reply's way back, while the erase's own reply took about as long. So a run that begins at once after an erase would be refused by chance. The gateway holds that reply
+  for 20 ms, and the SDK looks up to three times.
+- A former leader may have stamped the erase with a clock that was 1 s behind. A leader therefore counts such an erase as 1 s later, but no later than its own takeover.
+
+An erase of a namespace does not count from the start. A run that clears a namespace and fills it again has read nothing of it, and must work.
+
+## Store floor 4
+
+Plain `if_epoch` was the first idea. It counts every delete, so the SDK would have to step past the run's own, and wait for those under way. It also lets a copy of an expired item be saved without its sources.
+The conditions of version 3 need neither, and took fewer lines: `if_owner_epoch`, `based_on`, `if_sources_epoch`, and `if_revision` for a derived item, each sent once and never retried.
+Plain `if_epoch` remains for a run that has read more than `based_on` can name.
+
+## A batch's reads
+
+After a lapse the store read again, and so showed the batch's own writes. Repeating the request under its key works only where reads and writes went in one request, and a listing of namespaces never does.
+So a read after the writes may only confirm: it is handed on if it shows what it showed before. If its first reply was lost, it is handed on if no write can have reached it.
+
+## LangMem
+
+Its manager puts a merge into one item and deletes the other. If the first is derived from the second, that delete took both. The store now sends the deletes in one batch
+between a touch of each merged item that is derived, which proves it unchanged, and a put of it with the same ancestors. It does so for every derived one, since names cannot tell which the deletes reach.
+
+## A runnable that LangChain does not trace
+
+| Option | |
+|---|---|
+| Wrap the methods of each subclass of `Runnable` | It broke generator functions and the order of mixins, and made all the jobs of a worker one run. The tests of those three remain. |
+| Look for such a method on the call stack | Not built. It misses threads, `gather` and all of TypeScript, and still takes a loop over many users for one run. |
+
+Either way the store would guess whether two calls are one piece of work, and a wrong guess refuses a returning user for ever. So this is [a stated limit](../docs/promises.md#what-the-store-cannot-know).
+
+## What it gained
+
+The former Python tests were run once against the new store, as an independent check. At floor 5, eight tests of open bugs got the right answer or the rule's refusal.
+Those that failed otherwise did so by a refusal of the new rule, by counting requests, or by waiting for a retry that no longer happens.

@@ -1,0 +1,125 @@
+"""Sends one owner's batch under the guard of its run."""
+
+import contextlib
+import secrets
+from dataclasses import replace
+from typing import Any
+
+from .. import _calls
+from .._errors import (
+    ConflictError,
+    ForbiddenError,
+    InvalidRequestError,
+    LetheError,
+    NeedsFloorError,
+    OutcomeUnknownError,
+    RevisionMismatchError,
+    StaleEpochError,
+)
+from .._operations import EraseKey, Get, Operation, Put
+from .._results import Json
+from .._session import Plan, Session
+from . import _floor4
+from ._runs import Guard, Notes
+
+_LOOKS = 3  # a slow reply leaves it open whether an erase just before the run's start came before it
+
+
+class Sender:
+    """Without a guard, as outside any run, it only sends."""
+
+    def __init__(self, session: Session, guard: Guard | None, owner: str, valid_for: float | None) -> None:
+        self._session, self._guard, self._owner, self._valid_for = session, guard, owner, valid_for
+
+    def send(self, ops: list[Operation]) -> Plan[list[Any]]:
+        """A read that has failed beside the writes has its error for a result."""
+        if not (guard := self._guard):
+            return (yield from self._batch(ops))
+        puts, deletes = [op for op in ops if isinstance(op, Put)], [op for op in ops if isinstance(op, EraseKey)]
+        if puts:
+            results = yield from self._put(guard, ops, puts)
+        else:
+            if deletes and guard.run.by_id and self._owner not in guard.owners:  # it may be a known one's other name
+                with contextlib.suppress(LetheError):  # a delete works where a get may not, as by a retired name
+                    yield from self._look(guard, deletes[0])
+            results = yield from self._batch(ops)
+        for op, result in zip(ops, results, strict=True):
+            guard.note(self._owner, op, result)
+        return results
+
+    def _put(self, guard: Guard, ops: list[Operation], puts: list[Put]) -> Plan[list[Any]]:
+        try:
+            notes = yield from self._unerased(guard, puts[0])
+        except ForbiddenError:
+            return (yield from self._put_blindly(ops))
+        try:
+            return (yield from self._attempt(guard, notes, ops, puts, again=False))
+        except ConflictError:  # by a re-key, the name stands for another owner, or the guard must be whole
+            yield from self._look(guard, puts[0])
+            notes = yield from self._unerased(guard, puts[0])
+            return (yield from self._attempt(guard, notes, ops, puts, again=True))
+
+    def _unerased(self, guard: Guard, put: Put) -> Plan[Notes]:
+        """A run's input may be its user's data, so an erase counts from its start, whatever it has read."""
+        looks = 0
+        while not ((notes := guard.owners.get(self._owner)) and notes.unerased):
+            if (looks := looks + 1) > _LOOKS:
+                raise StaleEpochError("the owner was erased during the run; drop what the run holds")
+            yield from self._look(guard, put)
+        return notes
+
+    def _look(self, guard: Guard, write: Put | EraseKey) -> Plan[None]:
+        """Reads the owner's id and epoch. The run does not see the item."""
+        guard.read(
+            self._owner, (yield from _calls.single(self._session, self._owner, Get(write.namespace, write.key))), []
+        )
+
+    def _put_blindly(self, ops: list[Operation]) -> Plan[list[Any]]:
+        try:
+            return (
+                yield from self._batch([replace(op, if_owner_epoch=0) if isinstance(op, Put) else op for op in ops])
+            )
+        except StaleEpochError as error:
+            raise StaleEpochError(
+                "the owner was erased, perhaps during the run; let the key read, to tell when"
+            ) from error
+
+    def _attempt(
+        self, guard: Guard, notes: Notes, ops: list[Operation], puts: list[Put], *, again: bool
+    ) -> Plan[list[Any]]:
+        key = secrets.token_hex(16)  # so that only one of the two forms can apply
+        if not guard.below_floor_5:
+            try:
+                return (yield from self._batch(ops, notes.guard(puts, whole=again), key))
+            except LetheError as error:
+                if not _knows_no_guard(error.__cause__ if isinstance(error, OutcomeUnknownError) else error):
+                    raise
+                guard.below_floor_5 = True
+        try:
+            return (yield from self._batch(_floor4.conditioned(ops, notes), None, key))
+        except RevisionMismatchError as error:
+            why = _floor4.NEEDS_FLOOR.format("put a derived item that has changed or gone since it read it")
+            raise StaleEpochError(why) from error
+        except ConflictError as error:
+            if again and "under other names" in str(error):
+                raise NeedsFloorError(
+                    _floor4.NEEDS_FLOOR.format("put an item under another name than it read")
+                ) from error
+            raise
+
+    def _batch(self, ops: list[Operation], guard: Json | None = None, key: str | None = None) -> Plan[list[Any]]:
+        try:
+            return (
+                yield from _calls.batch(
+                    self._session, self._owner, ops, guard=guard, valid_for=self._valid_for, idempotency_key=key
+                )
+            )
+        except OutcomeUnknownError as error:
+            if error.results is None:
+                raise
+            return error.results
+
+
+def _knows_no_guard(error: BaseException | None) -> bool:
+    """A gateway of store version 4 refuses the field."""
+    return isinstance(error, NeedsFloorError) or (isinstance(error, InvalidRequestError) and "guard" in str(error))

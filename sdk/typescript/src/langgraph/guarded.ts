@@ -1,0 +1,126 @@
+import { randomUUID } from "node:crypto";
+import type { Lethe } from "../client.js";
+import {
+  ConflictError,
+  ForbiddenError,
+  InvalidRequestError,
+  NeedsFloorError,
+  OutcomeUnknownError,
+  RevisionMismatchError,
+  StaleEpochError,
+} from "../errors.js";
+import type * as t from "../types.js";
+import { conditioned, needsFloor } from "./floor4.js";
+import type { Guard, Notes } from "./runs.js";
+
+/** A slow reply leaves it open whether an erase just before the run's start came before it. */
+const LOOKS = 3;
+
+/** Sends one owner's batch under the guard of its run. Without one, as outside any run, it only sends. */
+export class Sender {
+  constructor(
+    private readonly client: Lethe,
+    private readonly guard: Guard | undefined,
+    private readonly owner: string,
+    private readonly validForMs?: number,
+  ) {}
+
+  /** A read that has failed beside the writes has its error for a result. */
+  async send(operations: t.Operation[]): Promise<unknown[]> {
+    const { guard, owner } = this;
+    if (!guard) return this.#batch(operations);
+    const puts = operations.flatMap((op) => ("put" in op ? [op.put] : []));
+    const deleted = operations.find((op) => "erase" in op)?.erase;
+    // It may be a known owner's other name. A delete works where a get may not, as by a retired name.
+    if (puts.length === 0 && deleted && guard.run.byId.size > 0 && !guard.owners.has(owner))
+      await this.#look(guard, deleted).catch(() => {});
+    const results = await (puts.length > 0 ? this.#put(guard, operations, puts) : this.#batch(operations));
+    operations.forEach((op, i) => guard.note(owner, op, results[i]));
+    return results;
+  }
+
+  async #put(guard: Guard, operations: t.Operation[], puts: t.Name[]): Promise<unknown[]> {
+    let notes;
+    try {
+      notes = await this.#unerased(guard, puts[0]!);
+    } catch (error) {
+      if (error instanceof ForbiddenError) return this.#putBlindly(operations);
+      throw error;
+    }
+    try {
+      return await this.#attempt(guard, notes, operations, puts, false);
+    } catch (error) {
+      // By a re-key, the name stands for another owner, or the guard must be whole.
+      if (!(error instanceof ConflictError)) throw error;
+      await this.#look(guard, puts[0]!);
+      return this.#attempt(guard, await this.#unerased(guard, puts[0]!), operations, puts, true);
+    }
+  }
+
+  /** A run's input may be its user's data, so an erase counts from its start, whatever it has read. */
+  async #unerased(guard: Guard, put: t.Name): Promise<Notes> {
+    for (let looks = 0; ; looks++) {
+      const notes = guard.owners.get(this.owner);
+      if (notes?.unerased) return notes;
+      if (looks === LOOKS) throw new StaleEpochError("the owner was erased during the run; drop what the run holds");
+      await this.#look(guard, put);
+    }
+  }
+
+  /** Reads the owner's id and epoch. The run does not see the item. */
+  async #look(guard: Guard, { namespace, key }: t.Name): Promise<void> {
+    guard.read(this.owner, await this.client.get({ owner: this.owner, namespace, key }), []);
+  }
+
+  async #putBlindly(operations: t.Operation[]): Promise<unknown[]> {
+    try {
+      return await this.#batch(operations.map((op) => ("put" in op ? { put: { ...op.put, ifOwnerEpoch: 0 } } : op)));
+    } catch (cause) {
+      if (!(cause instanceof StaleEpochError)) throw cause;
+      throw new StaleEpochError("the owner was erased, perhaps during the run; let the key read, to tell when", {
+        cause,
+      });
+    }
+  }
+
+  async #attempt(
+    guard: Guard,
+    notes: Notes,
+    operations: t.Operation[],
+    puts: t.Name[],
+    again: boolean,
+  ): Promise<unknown[]> {
+    const key = randomUUID(); // so that only one of the two forms can apply
+    if (!guard.belowFloor5) {
+      try {
+        return await this.#batch(operations, notes.guard(puts, again), key);
+      } catch (error) {
+        if (!knowsNoGuard(error instanceof OutcomeUnknownError ? error.cause : error)) throw error;
+        guard.belowFloor5 = true;
+      }
+    }
+    try {
+      return await this.#batch(conditioned(operations, notes), undefined, key);
+    } catch (cause) {
+      if (cause instanceof RevisionMismatchError)
+        throw new StaleEpochError(needsFloor("put a derived item that has changed or gone since it read it"), {
+          cause,
+        });
+      if (again && cause instanceof ConflictError && cause.message.includes("under other names"))
+        throw new NeedsFloorError(needsFloor("put an item under another name than it read"), { cause });
+      throw cause;
+    }
+  }
+
+  async #batch(operations: t.Operation[], guard?: t.Guard, idempotencyKey?: string): Promise<unknown[]> {
+    const { client, owner, validForMs } = this;
+    return client.batch({ owner, operations, guard }, { validForMs, idempotencyKey }).catch((error: unknown) => {
+      if (error instanceof OutcomeUnknownError && error.results) return error.results;
+      throw error;
+    });
+  }
+}
+
+/** A gateway of store version 4 refuses the field. */
+const knowsNoGuard = (error: unknown) =>
+  error instanceof NeedsFloorError || (error instanceof InvalidRequestError && error.message.includes("guard"));
