@@ -112,15 +112,7 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 	if err := c.giveNotice(ctx, wire.Notices(known.Placer(), owner, names.Root(owner), names.OtherNames(owner), ops), options); err != nil {
 		return nil, err
 	}
-	options = restatable(options)
-	results, err := c.sendLines(ctx, owner, ops, options)
-	if errors.Is(err, ErrNeedsFloor) && (&wire.Request{Ops: ops}).Needs() > memory.StrictVersion {
-		for i := range ops {
-			ops[i].Line = ops[i].Line.InVersion3()
-		}
-		return c.sendLines(ctx, owner, ops, options)
-	}
-	return results, err
+	return c.sendLines(ctx, owner, ops, options)
 }
 
 var errNoNotice = memory.Errorf(ErrConflict, "the other cluster has renamed the owner, and below store floor %[1]d this one cannot tie their names together; "+

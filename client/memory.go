@@ -28,7 +28,6 @@ type Memory struct {
 	Derived        bool        // it has ancestors, which the read does not show
 	FirstRevision  uint64      // in a list or a get, the one that it began with; may be zero if that is its Revision
 	ForExport      *ForExport  // beside embeddings, from store floor 3 on
-	OwnExpiry      *Expiry     // whatever the policies; only below store floor 3, from a node of version 4 or later
 }
 
 // An Expiry is a record's deadline as the store reports it. Exactly one field is set.
@@ -75,7 +74,7 @@ type GetRequest struct {
 	WithEmbedding bool
 	// RefreshTTL gives each record that is returned the lifetime of its last write anew,
 	// and restarts a policy's count. Its revision and its place in lists stay. It takes
-	// a key that may write, and gets ErrNeedsFloor below store floor 3.
+	// a key that may write.
 	RefreshTTL bool
 }
 
@@ -144,7 +143,7 @@ type NamespacesRequest struct {
 	Prefix, Suffix []string // the label "*" matches any one label
 	MaxDepth       int      // cuts longer namespaces short; no limit if zero
 	Limit          int      // 100 if zero; at most MaxLimit
-	Cursor         string   // from the previous page; it gets ErrNeedsFloor below store floor 3
+	Cursor         string   // from the previous page
 	Offset         int      // namespaces to pass over; unlike a Cursor, it shifts as others come and go
 }
 
@@ -186,7 +185,7 @@ type PutRequest struct {
 
 	// DerivedFrom names the live records that this one came from. An erase that
 	// covers any of them, or of their own sources, covers this one too. A source that
-	// is not live gets ErrNotFound, and a store floor below 2 ErrNeedsFloor.
+	// is not live gets ErrNotFound.
 	DerivedFrom []Source
 	// Ancestors is for copying a Memory. They need not be live, and bring no others.
 	Ancestors []Source
@@ -199,20 +198,16 @@ type PutRequest struct {
 	// IfEpoch refuses the write with ErrStaleEpoch if anything of the owner's
 	// has been erased since the read that returned this epoch.
 	IfEpoch *uint64
-	// IfOwnerEpoch is IfEpoch for erases of the whole owner alone. Below store floor 3
-	// it counts every erase.
+	// IfOwnerEpoch is IfEpoch for erases of the whole owner alone.
 	IfOwnerEpoch *uint64
 	// IfSourcesEpoch is for a changed copy of a record that was read at this epoch. The
 	// put is refused with ErrStaleEpoch if the record is gone or has been saved anew, and
-	// an erase since has taken any derived record. Below store floor 3 it is refused if the
-	// record is gone, and there was any erase.
+	// an erase since has taken any derived record.
 	IfSourcesEpoch *uint64
 	// BasedOn refuses the put with ErrStaleEpoch if a namespace that held one of these
-	// records has been erased since it was read. Below store floor 3 every erase counts,
-	// from IfOwnerEpoch if that is given.
+	// records has been erased since it was read.
 	BasedOn []Basis
 	// IfOwnerID refuses the put with ErrConflict if the owner's name now stands for another.
-	// Below store floor 3 that is checked just before the put.
 	IfOwnerID *OwnerID
 	// MayBeResent is for a put made on behalf of a caller that retries without an
 	// idempotency key. It is refused with ErrRecentlyErased if an earlier such put

@@ -66,8 +66,6 @@ func (c *Client) ReceiptOf(ctx context.Context, text string, erase Erase, option
 	return c.receipt(ctx, text, erase, options)
 }
 
-var errScopeUnchecked = memory.Errorf(memory.NeedsFloor, "a node of store version 2 cannot tell which erase a receipt is of; upgrade every node")
-
 func (c *Client) receipt(ctx context.Context, text string, erase Erase, options []CallOption) (ReceiptStatus, error) {
 	r, err := openReceipt(text, c.link.session.Map().Hasher)
 	op := wire.Op{Kind: wire.GetPurge, Row: wire.RowRef{Place: r.place, Revision: r.epoch}, ErasedAt: r.at}
@@ -76,11 +74,8 @@ func (c *Client) receipt(ctx context.Context, text string, erase Erase, options 
 		err = codec.Decode(a.Report, &purge)
 		return purge, err
 	})
-	switch {
-	case failure != nil:
+	if failure != nil {
 		return ReceiptStatus{}, failure
-	case erase.Owner != "" && !purge.ScopeChecked:
-		return ReceiptStatus{}, errScopeUnchecked
 	}
 	return r.status(&purge), nil
 }

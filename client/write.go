@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -12,16 +11,7 @@ import (
 // Put saves a record. It returns once a majority of replicas have synced it.
 func (c *Client) Put(ctx context.Context, r PutRequest, options ...CallOption) (WriteResult, error) {
 	reserveStack()
-	if r.revises() {
-		options = restatable(options)
-	}
-	result, err := one(ctx, c, r, options, answer.write)
-	if r.revises() && errors.Is(err, ErrNeedsFloor) {
-		if r, err = c.inOlderTerms(ctx, r.Owner, r, options); err == nil {
-			return c.Put(ctx, r, options...)
-		}
-	}
-	return result, err
+	return one(ctx, c, r, options, answer.write)
 }
 
 // Touch gives a record a new lifetime. A dead record gets ErrNotFound.
@@ -46,6 +36,8 @@ func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOp
 	return one(ctx, c, operation{owner: owner, Op: wire.Op{Kind: wire.EraseOwner}}, options, answer.erase)
 }
 
+var errNilOperation = memory.Errorf(ErrInvalidRequest, "it is nil")
+
 // Batch runs operations on one owner's records atomically. Its reads see the
 // state before its writes.
 //
@@ -55,24 +47,6 @@ func (c *Client) EraseOwner(ctx context.Context, owner string, options ...CallOp
 // has ErrNotRepeatable for the reads that the writes may have changed.
 func (c *Client) Batch(ctx context.Context, owner string, operations []Operation, options ...CallOption) (BatchResult, error) {
 	reserveStack()
-	if slices.ContainsFunc(operations, func(op Operation) bool { return asPut(op).revises() }) {
-		options = restatable(options)
-	}
-	result, err := c.batch(ctx, owner, operations, options)
-	if errors.Is(err, ErrNeedsFloor) {
-		switch older, err := c.batchInOlderTerms(ctx, owner, operations, options); {
-		case err != nil:
-			return BatchResult{}, err
-		case older != nil:
-			return c.batch(ctx, owner, older, options)
-		}
-	}
-	return result, err
-}
-
-var errNilOperation = memory.Errorf(ErrInvalidRequest, "it is nil")
-
-func (c *Client) batch(ctx context.Context, owner string, operations []Operation, options []CallOption) (BatchResult, error) {
 	e := newExchange[BatchResult](c, owner, len(operations))
 	for i, o := range operations {
 		its, err := "", errNilOperation

@@ -12,7 +12,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -109,22 +108,10 @@ func shortened(text []byte) []byte {
 	return fmt.Appendf(nil, `%s,"start":%s,"sha256":"%x"}`, tooLong, wire.JSON(start), sha256.Sum256(text))
 }
 
-// Below store floor 4 replicas drop long arguments, but store and compare the actor's name as it was
-// logged. So the leader puts the shortened ones there, behind a byte that their JSON cannot hold.
+// Below store floor 4 replicas dropped long arguments. So a leader of version 4 put the shortened
+// ones into the actor's name, behind a byte that their JSON cannot hold.
 const behindName = "\t"
 
-func (m *Machine) carryArguments(call *wire.Call) {
-	if m.mended() || call.By == (wire.Actor{}) || !call.Verb.Administers() || len(argumentsOf(m.redacted(*call))) <= maxDetailsBytes {
-		return
-	}
-	shown := *call
-	if shown.Migration != nil { // also below floor 3, since nothing will take an owner's name out later
-		shown.Migration = new(rekey.Redact(*shown.Migration))
-	}
-	call.By.Name += behindName + string(shortened(argumentsOf(shown)))
-}
-
-// unpacked undoes carryArguments.
 func unpacked(entry wire.AuditEntry) wire.AuditEntry {
 	at := strings.LastIndex(entry.By.Name, behindName)
 	if carried := []byte(entry.By.Name[at+1:]); at >= 0 && bytes.HasPrefix(entry.Details, []byte(tooLong)) && json.Valid(carried) {

@@ -167,9 +167,6 @@ func (m *Machine) holdings() map[wire.NodeID]holding {
 	return counts
 }
 
-// Binary returns the store version that a node last reported, or zero.
-func (m *Machine) Binary(id wire.NodeID) memory.Version { return m.binaries[id] }
-
 func (m *Machine) nodeStatus(member *wire.Member, holdings map[wire.NodeID]holding) wire.NodeStatus {
 	return wire.NodeStatus{
 		ID: member.ID, Address: member.Address, Zone: member.Zone, StoreVersion: m.binaries[member.ID],

@@ -90,7 +90,6 @@ func (q *Queue) Fill(cmd *wire.Command, m *Machine) (replies []func(wire.Reply))
 		} else if err := m.makeRoom(&next.call, leases); err != nil {
 			next.reply(wire.Reply{Err: err, Unlogged: true})
 		} else {
-			m.carryArguments(&next.call)
 			cmd.Calls, replies = append(cmd.Calls, next.call), append(replies, next.reply)
 		}
 	}

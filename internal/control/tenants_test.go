@@ -40,17 +40,21 @@ func TestAFewKeysLeaveALeaseForAGatewayAndTheNextKey(t *testing.T) {
 	}
 }
 
+func TestTheTrailShowsTheLongArgumentsThatVersion4LoggedAtFloor3(t *testing.T) {
+	c, admin, _ := twoAdmins(t)
+	call := policy(wire.SetPolicy, 60, 1)
+	call.By, call.Policy.Namespace = admin, memory.NewNamespace(strings.Repeat("x", 1000))
+	const carried = `{"too_long":true,"start":"xxx","sha256":"00"}`
+	call.By.Name += "\t" + carried
+	c.ok(call)
+	trail := c.ok(wire.Call{Verb: wire.ListAudit}).Audit
+	if entry := trail[len(trail)-1]; entry.By != admin || string(entry.Details) != carried {
+		t.Errorf("the entry is by %+v, with %s", entry.By, entry.Details)
+	}
+}
+
 func TestTheTrailKeepsEachActionWithLongArguments(t *testing.T) {
 	c, admin := withAdmin(t)
-	auditLongPolicies(t, c, admin)
-}
-
-func TestTheTrailKeepsEachActionWithLongArgumentsAtFloor3(t *testing.T) {
-	c, admin, _ := twoAdmins(t)
-	auditLongPolicies(t, c, admin)
-}
-
-func auditLongPolicies(t *testing.T, c *cluster, admin wire.Actor) {
 	for _, letter := range []string{"a", "b", "c", "c"} {
 		call := policy(wire.SetPolicy, 60, 1)
 		call.By, call.Policy.Namespace = admin, memory.NewNamespace(strings.Repeat("x", 1000)+letter)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/link"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -100,13 +99,13 @@ func (n *Node) fromFormerMachine(mail *wire.Mail, now time.Duration) bool {
 	if d == nil || d.process == mail.FromIncarnation {
 		return false
 	}
-	// Its rejoin could not end without those, and would void a store that may only be pausing. An older binary never hails.
+	// Its rejoin could not end without those, and would void a store that may only be pausing.
 	absent := func(id wire.NodeID) bool {
 		at := n.peer(id).seenAt
 		return id != mail.From && (at == 0 || now-at >= Lately)
 	}
 	mayPause := d.firstHand && now-max(d.heardAt, n.startedAt) < longestPause
-	return n.fromSecondProcess(mail, now) || mayPause && mail.StoreVersion >= memory.MendedVersion && slices.ContainsFunc(n.peers.neighbours, absent)
+	return n.fromSecondProcess(mail, now) || mayPause && slices.ContainsFunc(n.peers.neighbours, absent)
 }
 
 func (n *Node) addressLetter(said wire.Addresses) wire.Letter {

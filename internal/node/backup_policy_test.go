@@ -1,13 +1,13 @@
 package node_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -66,19 +66,16 @@ func TestARestoreBringsBackNoWaitingPolicyFromAStalePulse(t *testing.T) {
 }
 
 func TestTheDeletionOfAWaitingPolicyWaitsForTheTarget(t *testing.T) {
-	checkDeletionWaitsForTarget(t, memory.MendedVersion)
-}
-
-func TestTheDeletionOfAWaitingPolicyWaitsForTheTargetAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the deletion is confirmed") {
-		return
+	for floor := memory.StrictVersion; floor <= memory.StoreVersion; floor++ {
+		t.Run(fmt.Sprint("set at floor ", floor), func(t *testing.T) { checkDeletionWaitsForTarget(t, floor) })
 	}
-	checkDeletionWaitsForTarget(t, memory.StrictVersion)
 }
 
 func checkDeletionWaitsForTarget(t *testing.T, floor memory.Version) {
 	tight := waitingPolicy("notes", 1, 2)
 	c, target := newClusterWithPolicies(t, floor, tight)
+	c.upgrade()
+	c.until("the floor has risen", func() bool { return c.storeFloor().Floor >= oldestFloor })
 	deleted := func() bool {
 		return c.call(wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: tight.Namespace}}).Policy.State == wire.PolicyDeleted
 	}

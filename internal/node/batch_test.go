@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"maps"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -74,19 +73,6 @@ func TestNoRepeatOvertakesABatchThatIsBeingAnswered(t *testing.T) {
 	}
 	third := leader.submit(frame)
 	c.until("a later repeat is answered", func() bool { return third.Settled })
-}
-
-func TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas(t *testing.T) {
-	c := newClusterAt(t, 2, 2, 2)
-	big := put("big", time.Hour)
-	big.Value = []byte(`"` + strings.Repeat("x", 100_000) + `"`)
-	revision := c.do(big).Revision
-	scan := wire.Op{Kind: wire.List, Limit: 1, Filter: []byte(`{"n":-1}`)}
-	resp := c.awaitLead().submit(c.request(append(slices.Repeat([]wire.Op{scan}, 999), put("k", time.Hour))...))
-	c.until("the batch is answered", func() bool { return resp.Err != nil || resp.Settled })
-	if resp.Err == nil || resp.Err.Code != memory.TooLarge || c.do(put("k", time.Hour)).Revision != revision+1 {
-		t.Fatalf("got %v, want a refusal that writes nothing", resp.Err)
-	}
 }
 
 func TestAKeyThatOnlyWritesMayAskAFormerPlaceOfItsOwnOwner(t *testing.T) {

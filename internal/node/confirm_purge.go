@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -15,10 +14,7 @@ func (s *shardGroup) askAboutPurges(now time.Duration) {
 		return
 	}
 	s.askAboutPurgesAt = now + min(n.cfg.PurgeWithin/100, 5*time.Second)
-	ask := &wire.PurgeAsk{Range: s.state.Range()}
-	if s.state.StoreFence() >= memory.StrictVersion {
-		ask.Roster = s.replica.Version
-	}
+	ask := &wire.PurgeAsk{Range: s.state.Range(), Roster: s.replica.Version}
 	for _, id := range s.state.OwedPurges() {
 		switch member := n.view.Load().Map.Member(id); {
 		case id == n.cfg.ID:

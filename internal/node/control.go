@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control"
 	"github.com/lanternway/lethe/internal/control/release"
 	"github.com/lanternway/lethe/internal/wire"
@@ -149,7 +150,11 @@ func (c *controlGroup) submitNext(now time.Duration) {
 }
 
 func (c *controlGroup) redirect(now time.Duration, reply func(wire.Reply)) {
-	reply(wire.Reply{Err: errNotLeader, Leader: c.replica.Leader(now)})
+	refusal := errNotLeader
+	if c.node.belowWindow() { // a caller that gives up shows only its last refusal
+		refusal = memory.Errorf(wire.NotLeader, "%s", c.node.errBelowWindow().Message)
+	}
+	reply(wire.Reply{Err: refusal, Leader: c.replica.Leader(now)})
 }
 
 func (c *controlGroup) call(call *wire.Call, now time.Duration, reply func(wire.Reply)) {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/codec"
@@ -22,7 +21,7 @@ import (
 // member may never meet it, or be met by it. Therefore mail also passes on all that its sender
 // has learned of other nodes, and no roster arrives ahead of its members' generations.
 //
-// Mail from a binary before store version 4 names no generation, and always counts.
+// Binaries before store version 4 kept no generations, so below the window every start begins one.
 
 type generations struct {
 	latest      map[wire.NodeID]wire.Generation // this node's too
@@ -51,15 +50,10 @@ func (n *Node) openGenerations() error {
 		}
 		return nil
 	})
-	switch own, ok := g.latest[n.cfg.ID]; {
-	case err != nil:
-		return err
-	case !n.syncer.diskCurrent:
-		return n.beginGeneration(n.rankAbove(own))
-	case !ok:
-		return n.beginGeneration(0)
+	if err == nil && !n.syncer.diskCurrent {
+		return n.beginGeneration(n.rankAbove(g.latest[n.cfg.ID]))
 	}
-	return nil
+	return err
 }
 
 func (g *generations) learn(id wire.NodeID, latest wire.Generation) {
@@ -108,20 +102,6 @@ func (n *Node) followNews(mail *wire.Mail) {
 	if exchange.incarnation != mail.FromIncarnation {
 		*exchange = newsExchange{incarnation: mail.FromIncarnation}
 	}
-	if len(mail.Letters) > 0 && mail.Letters[0].Topic != wire.GenerationTopic {
-		n.followOlderBinary(mail)
-		exchange.told = uint64(len(n.generations.learned)) // it takes none
-	}
-}
-
-// followOlderBinary ends the generation of a node that rejoins under an older binary, since it
-// cannot say on which store. One that has had none yet would get rank zero at its upgrade.
-func (n *Node) followOlderBinary(mail *wire.Mail) {
-	known := n.generations.latest[mail.From]
-	ended := known.Rank > 0 && known.Nonce == 0
-	if !ended && slices.ContainsFunc(mail.Letters, func(letter wire.Letter) bool { return letter.Topic == wire.AskTopic }) {
-		n.stop(n.saveGeneration(mail.From, wire.Generation{Rank: known.Rank + 1}))
-	}
 }
 
 // checkGenerations takes the beginning of a peer's mail, and reports whether the rest counts.
@@ -139,11 +119,7 @@ func (n *Node) checkGenerations(from wire.NodeID, letterhead wire.Letter, now ti
 	exchange.told, exchange.heard = max(exchange.told, head.Heard), max(exchange.heard, head.Learned)
 
 	if head.To.Supersedes(g.latest[n.cfg.ID]) {
-		if head.To.Nonce == 0 {
-			n.cfg.Logger.Warn("this node has rejoined on an older binary, which does not say on which store; its replicas rejoin once more")
-		} else {
-			n.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
-		}
+		n.cfg.Logger.Warn("this node's id has run on another store since this one; its replicas rejoin")
 		n.stop(n.rejoinAbove(head.To, now))
 	}
 	switch known := g.latest[from]; {

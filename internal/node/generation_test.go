@@ -3,16 +3,12 @@ package node_test
 import (
 	"encoding/json"
 	"errors"
-	"log/slog"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/kv/memkv"
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -55,32 +51,13 @@ func (m *member) forgetMeetings() {
 	}
 }
 
-// nameNoGenerations has the node's mail look like that of a binary without them.
-func (m *member) nameNoGenerations() {
-	m.loses = func(from, to wire.NodeID, letter wire.Letter) bool {
-		return (from == m.id || to == m.id) && letter.Topic == wire.GenerationTopic
-	}
-}
-
 func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 	for name, meanwhile := range map[string]func(m *member){
 		"as it was":                      func(*member) {},
 		"with a clock that was set back": func(m *member) { m.skew = -time.Hour },
-		"from before generations":        (*member).forgetGenerations,
-		"left for an older binary":       (*member).nameNoGenerations,
-		"left before its first upgrade": func(m *member) {
-			m.nameNoGenerations()
-			for _, each := range m.members {
-				each.kill()
-				if each.forgetGenerations(); each != m {
-					each.start()
-				}
-			}
-			m.awaitLead()
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newClusterAt(t, 1, 1, 1)
+			c := newCluster(t, 3)
 			informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
 			c.do(put("erased", time.Hour))
 			c.wait(time.Second)
@@ -96,7 +73,6 @@ func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 			c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
 			informed.kill()
 			comeBack()
-			c.loses = nil
 			m.start()
 			behind.start()
 			if c.wait(5 * time.Second); c.leader() != nil {
@@ -113,54 +89,51 @@ func TestFormerDirectoryLosesNoWrite(t *testing.T) {
 	}
 }
 
-// No disk that is up then shows that the id has run elsewhere, and a released store must serve at once.
-func TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite(t *testing.T) {
-	if openbug.Reproduces(t, "have elected one of them") {
-		return
-	}
-	c := newClusterAt(t, 1, 1, 1)
-	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
-	c.do(put("k", time.Hour))
+// leftBeforeGenerations stops a cluster of version 3, in which only node 1 has the last writes. One node
+// has missed them, and the other has returned to a directory that it had left.
+func leftBeforeGenerations(t *testing.T) (c *cluster, behind, returned *member) {
+	c = newClusterAt(t, 3, 3, 3)
+	informed, behind, returned := c.awaitLead(), c.members[1], c.members[2]
+	c.do(put("erased", time.Hour))
 	c.wait(time.Second)
-	comeBack := m.leaveDirectory()
-	m.start()
-	m.awaitRejoin()
+	comeBack := returned.leaveDirectory()
+	returned.start()
+	returned.awaitRejoin()
 	behind.kill()
 	c.do(put("saved", time.Hour))
+	c.do(eraseKey("erased"))
 	informed.kill()
 	comeBack()
-	for _, upgraded := range []*member{m, behind} {
-		upgraded.forgetGenerations()
-		upgraded.start()
+	for _, m := range c.members {
+		m.forgetGenerations()
 	}
-	if c.wait(5 * time.Second); c.leader() != nil {
-		t.Fatal("the two replicas that lack the write have elected one of them")
-	}
+	return c, behind, returned
 }
 
-// To the peer it looks like a rollback of the store that it has met.
-func TestAFormerMachineOnAnOlderBinaryLosesNoWrite(t *testing.T) {
-	if openbug.Reproduces(t, "have elected one of them") {
-		return
-	}
-	c := newClusterAt(t, 1, 1, 1)
-	informed, behind, m := c.awaitLead(), c.members[1], c.members[2]
-	c.do(put("k", time.Hour))
-	c.wait(time.Second)
-	comeBack := m.leaveDirectory()
-	m.start()
-	m.awaitRejoin()
-	behind.kill()
-	c.do(put("saved", time.Hour))
-	informed.kill()
-	comeBack()
-	m.forgetGenerations()
-	m.nameNoGenerations()
-	m.start()
-	behind.start()
+func (c *cluster) expectWritesAfterUpgrade() {
+	c.Helper()
 	if c.wait(5 * time.Second); c.leader() != nil {
-		t.Fatal("the two replicas that lack the write have elected one of them")
+		c.Fatal("the two replicas that lack the writes have elected one of them")
 	}
+	c.upgrade()
+	c.expect("saved", 1)
+	c.expect("erased", 0)
+}
+
+// No disk that is up then shows that the id has run elsewhere.
+func TestDirectoryThatWasLeftBeforeGenerationsLosesNoWrite(t *testing.T) {
+	c, behind, returned := leftBeforeGenerations(t)
+	behind.restartOn(memory.StoreVersion)
+	returned.restartOn(memory.StoreVersion)
+	c.expectWritesAfterUpgrade()
+}
+
+func TestAFormerMachineOnAnOlderBinaryLosesNoWrite(t *testing.T) {
+	c, behind, returned := leftBeforeGenerations(t)
+	behind.mayStop = true
+	behind.restartOn(memory.StoreVersion)
+	returned.start()
+	c.expectWritesAfterUpgrade()
 }
 
 // A newcomer needs only a majority's answers, so it and some member may never have met.
@@ -305,74 +278,4 @@ func TestNoRejoinBeforeThePeersHaveSyncedTheGeneration(t *testing.T) {
 	slow.crash()
 	slow.start()
 	m.awaitRejoin()
-}
-
-func TestStoresFromBeforeGenerationsServeAtOnce(t *testing.T) {
-	c := newCluster(t, 3)
-	c.do(put("k", time.Hour))
-	for _, m := range c.members {
-		m.kill()
-		m.forgetGenerations()
-	}
-	for range 2 {
-		for _, m := range c.members[:2] {
-			m.kill()
-			m.start()
-		}
-		c.expect("k", 1)
-	}
-}
-
-func TestARestartOfAnOlderBinaryCostsNoRejoinAtItsUpgrade(t *testing.T) {
-	c := newClusterAt(t, 1, 1, 1)
-	c.do(put("k", time.Hour))
-	c.wait(time.Second)
-	older := c.members[2]
-	older.nameNoGenerations()
-	for _, m := range c.members {
-		m.kill()
-		m.forgetGenerations()
-		m.start()
-	}
-	c.wait(5 * time.Second)
-	c.members[0].kill()
-	older.kill()
-	older.forgetGenerations()
-	c.loses = nil
-	older.start()
-	c.expect("k", 1)
-}
-
-func TestMailWithoutAGenerationCounts(t *testing.T) {
-	c := newCluster(t, 3)
-	c.do(put("k", time.Hour))
-	older := c.members[2]
-	older.nameNoGenerations()
-	older.leaveDirectory()
-	older.start()
-	older.awaitRejoin()
-	c.members[0].kill()
-	c.expect("k", 1)
-}
-
-func TestTheLogSaysWhyANodeRejoinsAtItsUpgrade(t *testing.T) {
-	c := newClusterAt(t, 1, 1, 1)
-	c.do(put("k", time.Hour))
-	older := c.members[2]
-	older.nameNoGenerations()
-	older.kill()
-	older.witness = nil
-	older.start()
-	older.awaitRejoin()
-	c.wait(time.Second)
-
-	var log strings.Builder
-	c.configure = func(cfg *node.Config) { cfg.Logger = slog.New(slog.NewTextHandler(&log, nil)) }
-	older.kill()
-	older.forgetGenerations()
-	c.loses = nil
-	older.start()
-	if c.wait(5 * time.Second); strings.Contains(log.String(), "another store") || !strings.Contains(log.String(), "older binary") {
-		t.Errorf("it has logged: %s", &log)
-	}
 }

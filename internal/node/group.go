@@ -68,7 +68,6 @@ type proposal struct {
 	at      time.Duration
 	time    memory.Time
 	request *request // of a WriteEntry
-	renewer *request // of a RenewEntry
 	// before, if set, runs just before the entry applies.
 	before func(e *wire.Entry)
 	// done gets nil if the term ended first. The entry may then still apply.

@@ -12,8 +12,7 @@ import (
 // A leader logs an erase only with a shard.Proof, which must still be true when the entry
 // applies. So the erase waits for the entries ahead of it that could make it false, and
 // the owner's other writes wait for the erase to be logged. Orders never wait: a proof
-// that they overtake is made again. An import or a filter that is tried or proved before it is logged waits likewise,
-// and so does a put that could revive what the erases ahead of it take.
+// that they overtake is made again. An import that is proved before it is logged waits likewise.
 
 // A hold is one erase's turn with its owner.
 type hold struct {
@@ -21,8 +20,6 @@ type hold struct {
 	place   memory.Hash
 	waiting bool       // the erase has more to wait for
 	behind  []*request // in order
-	// An import waits for the owner's renewals too, so further ones wait for it.
-	renewals []func(now time.Duration)
 
 	proof *shard.Proof
 	term  uint64 // in which that began
@@ -32,8 +29,7 @@ type hold struct {
 func (w *write) held(e *wire.Entry, now time.Duration) bool {
 	s, req := w.shard, w.request
 	proves := req.Erases() || s.searchesCopies(req)
-	takesTurn := proves || s.state.TriesImport(req.wire()) || s.state.MayRevive(req.wire()) || s.state.RehearsesFilter(req.wire())
-	if len(s.holds) == 0 && !takesTurn {
+	if len(s.holds) == 0 && !proves {
 		return false
 	}
 	place := s.state.Place(req.Owner)
@@ -42,12 +38,12 @@ func (w *write) held(e *wire.Entry, now time.Duration) bool {
 	case h != nil && h.by != req:
 		h.behind = append(h.behind, req)
 		return true
-	case !takesTurn:
+	case !proves:
 		return false
 	case h == nil:
 		h = &hold{by: req, place: place}
 	}
-	if h.waiting = s.awaitProof(h, proves, now); h.waiting {
+	if h.waiting = s.awaitProof(h, now); h.waiting {
 		s.holds[place] = h
 		return true
 	}
@@ -75,31 +71,16 @@ func (s *shardGroup) searchesCopies(req *request) bool {
 }
 
 // awaitProof takes an erase one step toward its proof, and reports false once none is left.
-func (s *shardGroup) awaitProof(h *hold, proves bool, now time.Duration) (waiting bool) {
+func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	req := h.by
 	// A timer runs before the next batch of a migration is logged, so the erase finds a gap.
 	resume := func() { s.node.timers.add(now, func(now time.Duration) { s.resume(h, now) }) }
 	if s.awaitLast(func(p *proposal) bool { return s.state.MayRename(p.kind) || p.kind == wire.PolicyEntry }, resume) {
 		return true
 	}
-	isOwners := func(other *request) bool { return other != nil && s.state.Place(other.Owner) == h.place }
-	ofOwner := func(p *proposal) bool { return isOwners(p.request) }
-	if s.state.RehearsesFilter(req.wire()) && s.awaitLast(ofOwner, resume) {
+	ofOwner := func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }
+	if !req.Erases() && s.awaitLast(ofOwner, resume) {
 		return true
-	}
-	if s.state.TriesImport(req.wire()) && s.awaitLast(func(p *proposal) bool { return isOwners(p.renewer) }, resume) {
-		return true
-	}
-	if s.state.MayRevive(req.wire()) {
-		matters := func(p *proposal) bool { return ofOwner(p) && p.request.Erases() }
-		if waiting = s.awaitLast(matters, resume); waiting || !req.Erases() && !req.Imports() {
-			return waiting
-		}
-	}
-	if !req.Erases() {
-		if waiting = s.awaitLast(ofOwner, resume); waiting || !proves {
-			return waiting
-		}
 	}
 	if h.proof == nil || h.term != s.term || !h.proof.Stands(s.state) {
 		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {
@@ -152,9 +133,6 @@ func (s *shardGroup) resume(h *hold, now time.Duration) {
 		return
 	}
 	delete(s.holds, h.place)
-	for _, renew := range h.renewals {
-		renew(now)
-	}
 	for i, req := range h.behind {
 		if s.write(req, now); s.holds[h.place] != nil {
 			next := s.holds[h.place]

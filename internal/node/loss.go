@@ -31,7 +31,7 @@ func subjectOf(call *wire.NodeCall) wire.NodeID {
 // it since the call arrived, or none for a while in which this node ran.
 func (n *Node) listenFor(id wire.NodeID, arrived, now time.Duration, then func(now time.Duration)) {
 	last := n.lastMail(id)
-	if id == 0 || n.isLost(id) || n.cfg.StoreVersion < memory.MendedVersion || last > arrived || now-max(last, n.startedAt) >= Lately {
+	if id == 0 || n.isLost(id) || last > arrived || now-max(last, n.startedAt) >= Lately {
 		then(now)
 		return
 	}
@@ -53,26 +53,23 @@ func (n *Node) hearsAnyone(now time.Duration) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Keys(n.peers.byID)), func(id wire.NodeID) bool { return n.hears(id, now) })
 }
 
-// answerLoss adds to a reply that has the node's groups.
 func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.Duration) error {
 	var vote wire.LossVote
 	if err := n.loadJSON(layout.NodeLossVote.Key(), &vote); err != nil {
 		return err
 	}
 	if id := call.DeclareLost; id != 0 {
-		if reply.Err = n.checkLoss(call, vote, reply.Groups, now); reply.Err != nil {
+		if reply.Err = n.checkLoss(call, vote, now); reply.Err != nil {
 			return nil
 		}
 		defer n.meetPeers()
 		return n.bar(id)
 	}
 	reply.Unfinished = slices.DeleteFunc(slices.Clone(vote.Nodes), n.isLost)
-	if call.Loss == nil || n.cfg.StoreVersion < memory.StrictVersion {
+	if call.Loss == nil {
 		return nil
 	}
-	if reply.StoreFence = n.storeFence(); n.cfg.StoreVersion >= memory.MendedVersion {
-		reply.Hears = new(n.hears(call.Loss.Subject, now))
-	}
+	reply.StoreFence, reply.Hears = n.storeFence(), new(n.hears(call.Loss.Subject, now))
 	vote, reply.Granted = loss.Vote(vote, call.Loss)
 	if reply.Loss = &vote; !reply.Granted {
 		return nil
@@ -81,10 +78,14 @@ func (n *Node) answerLoss(call *wire.NodeCall, reply *wire.NodeReply, now time.D
 	return n.save(layout.NodeLossVote.Key(), wire.JSON(vote))
 }
 
-// checkAgreedLoss does not take the caller's word, since this node's keys may be out of date.
-func (n *Node) checkAgreedLoss(call *wire.NodeCall, vote wire.LossVote, now time.Duration) *memory.Error {
+// checkLoss does not take the caller's word, since this node's keys may be out of date.
+func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, now time.Duration) *memory.Error {
 	switch id := call.DeclareLost; {
-	case n.isLost(id) || n.cfg.StoreVersion < memory.MendedVersion:
+	case id == n.cfg.ID:
+		return memory.Errorf(memory.Conflict, "node %d is not lost: it is the one that answers", id)
+	case call.Loss == nil:
+		return memory.Errorf(memory.BelowFloor, "this command is older than the node, and asks for no agreement; declare the loss with the newest lethe binary that the nodes run")
+	case n.isLost(id):
 	case n.hears(id, now):
 		return loss.StillHeard(id, n.cfg.ID)
 	case !n.hearsAnyone(now):
@@ -97,29 +98,8 @@ func (n *Node) checkAgreedLoss(call *wire.NodeCall, vote wire.LossVote, now time
 
 // confirmedLosses leaves of a node's report the losses that enough others report too.
 func (c *controlGroup) confirmedLosses(report *wire.NodeReport) []wire.NodeID {
-	if c.node.cfg.StoreVersion < memory.MendedVersion {
-		return report.Lost
-	}
 	cluster := c.state.View().Map
 	return slices.DeleteFunc(slices.Clone(report.Lost), func(id wire.NodeID) bool {
 		return cluster.IsLost(id) || !loss.Confirmed(cluster, func(by wire.NodeID) bool { return slices.Contains(c.reports[by].Lost, id) })
 	})
-}
-
-// checkLoss judges a call to bar a node. The command of store version 2 asks each
-// node alone, and only a node that runs as that version obeys it.
-func (n *Node) checkLoss(call *wire.NodeCall, vote wire.LossVote, replicas []wire.GroupState, now time.Duration) *memory.Error {
-	switch id := call.DeclareLost; {
-	case id == n.cfg.ID:
-		return memory.Errorf(memory.Conflict, "node %d is not lost: it is the one that answers", id)
-	case call.Loss != nil:
-		return n.checkAgreedLoss(call, vote, now)
-	case n.cfg.StoreVersion >= memory.StrictVersion:
-		// It would pass by the list. Other nodes may trust that already, since this one can be the last to hear of a fence.
-		return memory.Errorf(memory.BelowFloor, "this command is older than the node, and asks for no agreement; declare the loss with the newest lethe binary that the nodes run")
-	case n.member(id) == nil:
-		return memory.Errorf(memory.NotFound, "the cluster has no node %d", id)
-	default:
-		return loss.Check(id, slices.Concat(n.identity.Lost, vote.Nodes), n.knownMap(), replicas)
-	}
 }

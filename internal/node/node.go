@@ -62,9 +62,6 @@ type Config struct {
 	Observer    Observer // may be nil
 	// OpenTarget returns the backup target at a location. It is called off the loop.
 	OpenTarget func(location string) (backup.Bucket, error)
-	// HeedOtherWitnesses voids the witness if this id may have run from another directory since, and that of
-	// a directory of which the store is a copy. It may be nil.
-	HeedOtherWitnesses func(storedCount uint64) error
 	// VoidedCount returns what the witness held, if this start has voided it. It may be nil.
 	VoidedCount func() *uint64
 	// CountElsewhere is what the witness of another directory holds, if the node has last run from that one.
@@ -177,10 +174,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 
 	view, err := n.loadIdentity()
 	if err == nil {
-		err = n.heedOtherWitnesses(view)
-	}
-	if err == nil {
-		err = n.openSyncer(witness)
+		err = n.openSyncer(witness, view)
 	}
 	if err == nil {
 		err = n.openGenerations()

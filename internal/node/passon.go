@@ -46,14 +46,9 @@ type passedCall struct {
 	reply  func(any)
 }
 
-// wantsPassingOn is true of all lease calls from a release that cannot ask for it.
-func wantsPassingOn(call *wire.Call) bool {
-	return call.PassOn || call.Lease != nil && call.Lease.Versions.Store < memory.MendedVersion
-}
-
 // passOn reports whether a call has gone to the leader, whose reply will answer it.
 func (n *Node) passOn(from sender, call *wire.Call, passed wire.Passed, now time.Duration, reply func(any)) bool {
-	if !wantsPassingOn(call) || len(passed.Frame) > maxPassedBytes {
+	if !call.PassOn || len(passed.Frame) > maxPassedBytes {
 		return false
 	}
 	p, leader := &n.passing, n.control.replica.Leader(now)
@@ -61,7 +56,7 @@ func (n *Node) passOn(from sender, call *wire.Call, passed wire.Passed, now time
 	if share.questions {
 		size = passedQuestionBytes
 	}
-	if leader == n.cfg.ID || min(n.cfg.StoreVersion, n.control.state.Binary(leader)) < memory.MendedVersion || p.bytes[share]+size > passedBytesOfKey {
+	if leader == n.cfg.ID || leader == 0 || p.bytes[share]+size > passedBytesOfKey {
 		return false
 	}
 	if p.bytes == nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -43,9 +44,9 @@ func (c *cluster) awaitSameState() {
 
 // etcd-io/etcd#11689: a newer replica refused an entry that an older leader had logged.
 func TestNewerReplicaAppliesAnOlderLeadersErase(t *testing.T) {
-	c := newClusterAt(t, 1, 1, 1)
+	c := newClusterAt(t, oldestFloor, oldestFloor, oldestFloor)
 	c.members[1].kill()
-	c.members[1].binary = 2
+	c.members[1].binary = memory.StoreVersion
 	c.members[1].start()
 	older := c.awaitLead()
 	c.do(put("erased", time.Hour))
@@ -60,14 +61,14 @@ func TestNewerReplicaAppliesAnOlderLeadersErase(t *testing.T) {
 
 // etcd-io/etcd#20793: an old binary's snapshot was bad, which showed an upgrade later.
 func TestSnapshotFromAnOlderBinarySurvivesTheUpgrade(t *testing.T) {
-	c := newClusterAt(t, 1, 1, 1)
+	c := newClusterAt(t, oldestFloor, oldestFloor, oldestFloor)
 	newer := c.awaitLead()
 	c.do(put("erased", time.Hour))
 	c.do(put("kept", time.Hour))
 	newer.kill()
 	c.do(wire.Op{Kind: wire.EraseKey, Key: "erased"})
 	c.outrun()
-	newer.binary, newer.disk = 2, memkv.New()
+	newer.binary, newer.disk = memory.StoreVersion, memkv.New()
 	newer.start()
 	if c.awaitLead(); newer.shard().Snapshots == 0 {
 		t.Fatal("the node needed no snapshot")
@@ -75,11 +76,11 @@ func TestSnapshotFromAnOlderBinarySurvivesTheUpgrade(t *testing.T) {
 
 	for _, m := range c.members {
 		m.kill()
-		m.binary = 2
+		m.binary = memory.StoreVersion
 		m.start()
 	}
 	c.until("the store floor has risen", func() bool {
-		return c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: 2}).Floor.Floor == 2
+		return c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.StoreVersion}).Floor.Floor == memory.StoreVersion
 	})
 	c.awaitLead()
 	c.awaitSameState()
@@ -90,12 +91,12 @@ func TestSnapshotFromAnOlderBinarySurvivesTheUpgrade(t *testing.T) {
 // etcd-io/etcd#20967: an upgrade trusted a stale member list, and removed members returned.
 // Here the stale lists are the flags, and a disk from before the loss.
 func TestLostNodeStaysLostThroughAnUpgrade(t *testing.T) {
-	c := newClusterAt(t, 1, 1, 1, 1, 1)
+	c := newClusterAt(t, slices.Repeat([]memory.Version{oldestFloor}, 5)...)
 	lost, rewound := c.members[4], c.members[3]
 	before := rewound.disk.Copy()
 	lost.kill()
-	if reply := ask[wire.NodeReply](c.members[0], wire.NodeFrame, wire.NodeCall{DeclareLost: lost.id}); reply.Err != nil {
-		t.Fatal(reply.Err)
+	if err := c.declare(lost.id, everyNode); err != nil {
+		t.Fatal(err)
 	}
 	c.wait(5 * time.Second)
 
@@ -103,7 +104,7 @@ func TestLostNodeStaysLostThroughAnUpgrade(t *testing.T) {
 		if m.kill(); m == rewound {
 			m.disk = before
 		}
-		m.binary = 2
+		m.binary = memory.StoreVersion
 		m.start()
 	}
 	c.wait(5 * time.Second)
@@ -112,7 +113,7 @@ func TestLostNodeStaysLostThroughAnUpgrade(t *testing.T) {
 			t.Errorf("node %d takes %v for lost", m.id, known)
 		}
 	}
-	lost.binary, lost.mayStop = 2, true
+	lost.binary, lost.mayStop = memory.StoreVersion, true
 	lost.start()
 	c.until("the lost node is turned away", func() bool { return errors.Is(lost.stopped, node.ErrDeclaredLost) })
 	c.do(put("k", time.Hour))

@@ -71,11 +71,6 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 
 func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, t *turn, now time.Duration, done func(refusal *wire.Response)) {
 	e := renewal.Next()
-	if h := s.holds[s.state.Place(req.Owner)]; h != nil && s.state.TriesImport(h.by.wire()) {
-		t.end()
-		h.renewals = append(h.renewals, func(now time.Duration) { s.renew(req, renewal, now, done) })
-		return
-	}
 	next := func(result *applied) {
 		switch t.end(); {
 		case result == nil:
@@ -90,7 +85,7 @@ func (s *shardGroup) renewNext(req *request, renewal *shard.Renewal, t *turn, no
 	if e.Time, e.Keys = s.node.clock.Present(now), req.Permit.Keys(); e.Time == 0 {
 		t.end()
 		done(wire.Refusal(s.node.clock.Refusal()))
-	} else if !s.propose(e, now, proposal{renewer: req, done: next}) {
+	} else if !s.propose(e, now, proposal{done: next}) {
 		t.end()
 		done(&wire.Response{Err: errNotLeader, Leader: s.replica.Leader(now)})
 	}

@@ -56,14 +56,3 @@ func (w *write) proposeStandIn(e *wire.Entry, now time.Duration) bool {
 		}
 	}})
 }
-
-// answerForGood answers a write, unless it was too much work and the log has forgotten that. A repeat could
-// then apply once its records are smaller. So it begins again, to log its refusal, or to find that a copy has applied.
-func (s *shardGroup) answerForGood(req *request, resp *wire.Response) {
-	if !shard.ForgetsWork(resp) {
-		req.answer(resp)
-		return
-	}
-	req.tooMuchWork = resp.Err
-	s.node.post(func(now time.Duration) { s.write(req, now) })
-}

@@ -30,8 +30,6 @@ type request struct {
 
 	turn       *turn // of its touches
 	missedTurn bool
-
-	tooMuchWork *memory.Error // its refusal, which the log must remember first
 }
 
 var (

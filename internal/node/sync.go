@@ -11,7 +11,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -48,18 +47,6 @@ type syncer struct {
 	stalled bool // at the last tick
 }
 
-// heedOtherWitnesses stands in for generations while a binary without them may run.
-// A lone node has nobody to catch up from, and needs its witness to show a damaged store.
-func (n *Node) heedOtherWitnesses(stored *wire.View) error {
-	if n.cfg.HeedOtherWitnesses == nil || stored != nil && (stored.Orders.Fences.Store >= memory.MendedVersion || len(stored.Map.Members) == 1) {
-		return nil
-	}
-	return n.read(func(r kv.Reader) error {
-		count, _ := storedSyncCount(r)
-		return n.cfg.HeedOtherWitnesses(count)
-	})
-}
-
 func storedSyncCount(r kv.Reader) (count uint64, ok bool) {
 	if stored := r.Get(layout.NodeSyncCount.Key()); len(stored) == 8 {
 		return binary.BigEndian.Uint64(stored), true
@@ -67,7 +54,9 @@ func storedSyncCount(r kv.Reader) (count uint64, ok bool) {
 	return 0, false
 }
 
-func (n *Node) openSyncer(witness Witness) error {
+// openSyncer takes no disk below the window for current, since an older binary leaves no sign of
+// a run from another directory. Such a cluster waits for all its members anyway.
+func (n *Node) openSyncer(witness Witness, view *wire.View) error {
 	s := &n.syncer
 	s.witness = witness
 	witnessed, ok := witness.Load()
@@ -87,7 +76,8 @@ func (n *Node) openSyncer(witness Witness) error {
 		}
 		return nil
 	})
-	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent && !movedHere || leftBehind, s.diskCurrent && !voided
+	belowWindow := view != nil && view.Orders.Fences.Store < n.oldestFloor()
+	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent && !movedHere || leftBehind, s.diskCurrent && !voided && !belowWindow
 	// A random start, so that no other copy of the disk fits the counts to come. A
 	// current disk needs one too: a copy may share its count and lack its last writes,
 	// which were never acknowledged and now will be.

@@ -107,92 +107,10 @@ func TestQuestionsToTheControlGroupHoldUpNoPut(t *testing.T) {
 	}
 }
 
-// There every replica runs a batch's reads on its loop, those of the older binary too.
-func TestBelowTheFloorALeaderLogsNoBatchWithACostlyFilter(t *testing.T) {
-	c := newClusterAt(t, 2, 2, 2)
-	for i := range 10 {
-		c.do(megabytePut(i))
-	}
-	c.expectCostlyBatchRefused(c.awaitLead())
-}
-
-func TestBelowTheFloorAFilterIsTriedOnThePutsThatWaitAheadOfIt(t *testing.T) {
-	c := newClusterAt(t, 2, 2, 2)
-	leader := c.awaitLead()
-	c.syncTakes = 50 * time.Millisecond
-	for i := range 3 {
-		leader.submit(c.request(megabytePut(i)))
-	}
-	c.expectCostlyBatchRefused(leader)
-	cheap := wire.Op{Kind: wire.List, Limit: 100, Filter: []byte(`{"kind": 1}`)}
-	if resp := c.sendWith(new(wire.Credential), c.keyed(1, c.owner, append(slices.Repeat([]wire.Op{get("none")}, 13), cheap, put("k", time.Hour))...)); resp.Err != nil {
-		t.Errorf("a batch with a cheap filter got %v", resp.Err)
-	}
-}
-
-// filterBatch has a list that passes over each value so many times, and enough reads to be rehearsed.
-func (c *cluster) filterBatch(id byte, conditions int) *wire.Request {
-	filter := map[string]any{}
-	for i := range conditions {
-		filter[fmt.Sprint("field", i)] = map[string]int{"$ne": 0}
-	}
-	list := wire.Op{Kind: wire.List, Limit: 100, Filter: wire.JSON(filter)}
-	return c.keyed(id, c.owner, append(slices.Repeat([]wire.Op{get("none")}, 13), list, put("k", time.Hour))...)
-}
-
-func TestBelowTheFloorATrialExaminesFewMegabytes(t *testing.T) {
-	c := newClusterAt(t, 2, 2, 2)
-	c.do(megabytePut(0))
-	if err := c.sendWith(new(wire.Credential), c.filterBatch(1, 17)).Err; err == nil || err.Code != memory.TooLarge {
-		t.Errorf("17 conditions over a megabyte got %v", err)
-	}
-	lists := slices.Repeat([]wire.Op{{Kind: wire.List, Limit: 1, Namespace: memory.NewNamespace("none")}}, 500)
-	if err := c.sendWith(new(wire.Credential), c.keyed(2, c.owner, append(lists, put("k", time.Hour))...)).Err; err != nil {
-		t.Errorf("many plain lists got %v", err)
-	}
-}
-
-func TestBelowTheFloorAKeyRestsAfterACostlyTrial(t *testing.T) {
-	c := newClusterAt(t, 2, 2, 2)
-	c.do(megabytePut(0))
-	other, tenant := c.confine(c.owner)
-	expect := func(key *wire.Credential, req *wire.Request, want memory.Code) {
-		t.Helper()
-		if err := c.sendWith(key, req).Err; (err == nil) != (want == "") || err != nil && err.Code != want {
-			t.Fatalf("got %v, want %q", err, want)
-		}
-	}
-	expect(tenant, c.filterBatch(1, 256), memory.TooLarge)
-	expect(tenant, c.filterBatch(2, 256), memory.Overloaded)
-	expect(tenant, c.keyed(3, c.owner, get("none"), put("k", time.Hour)), "")
-	expect(other, c.filterBatch(4, 1), "")
-	c.wait(3 * time.Second)
-	expect(tenant, c.filterBatch(5, 1), "")
-}
-
 func megabytePut(key int) wire.Op {
 	large := put(fmt.Sprint(key), time.Hour)
 	large.Value = []byte(`{"text":"` + strings.Repeat("x", 1_000_000) + `"}`)
 	return large
-}
-
-func (c *cluster) expectCostlyBatchRefused(leader *member) {
-	filter := map[string]any{}
-	for i := range 256 {
-		filter[fmt.Sprint("field", i)] = map[string]int{"$ne": 0}
-	}
-	batch := append(slices.Repeat([]wire.Op{get("none")}, 13), wire.Op{Kind: wire.List, Limit: 100, Filter: wire.JSON(filter)}, put("k", time.Hour))
-	c.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
-		if letter.Topic == wire.RaftTopic && bytes.Contains(letter.Body, []byte("field255")) {
-			c.Fatal("the leader has logged a batch whose filter looks at each megabyte 256 times")
-		}
-		return false
-	}
-	resp := leader.submit(c.request(batch...))
-	if c.until("the batch is refused", func() bool { return resp.Err != nil }); resp.Err.Code != memory.TooLarge {
-		c.Errorf("the batch got %v", resp.Err)
-	}
-	c.do(put("k", time.Hour))
 }
 
 func TestOneKeysCallsForTheStatusAreBounded(t *testing.T) {

@@ -21,7 +21,7 @@ func (n *Node) belowWindow() bool { return n.view.Load() != nil && n.storeFence(
 
 func (n *Node) errBelowWindow() *memory.Error {
 	return memory.Errorf(memory.Unavailable, "store version %d serves once the store floor is %d; the floor rises by itself "+
-		"when every node runs this version or is declared lost, and `lethe status` names those that do not", n.cfg.StoreVersion, n.oldestFloor())
+		"when every node runs this version or is declared lost, and `lethe node status` shows whom the nodes wait for", n.cfg.StoreVersion, n.oldestFloor())
 }
 
 // checkPeersBinary stops a node that was started in a cluster that it cannot serve, so that
@@ -40,12 +40,12 @@ func (n *Node) checkPeersBinary(mail *wire.Mail) error {
 // takeBelowWindow is for a request to a replica whose log has yet to show a floor in the window.
 func (s *shardGroup) takeBelowWindow(req *request, now time.Duration) {
 	switch n := s.node; {
-	case !s.replica.Leading():
-		s.redirect(req, now)
-	case !s.state.Founded():
+	case n.belowWindow() || s.replica.Leading() && s.state.Founded():
+		req.refuse(n.errBelowWindow())
+	case s.replica.Leading():
 		req.refuse(errUnfounded)
 	default:
-		req.refuse(n.errBelowWindow())
+		s.redirect(req, now)
 	}
 }
 

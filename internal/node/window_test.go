@@ -104,12 +104,12 @@ func TestBelowItsWindowAMajorityServesNothingAndCanGoBack(t *testing.T) {
 		m.restartOn(memory.StoreVersion)
 	}
 	c.expectNoService()
-	if err := c.sendWith(new(wire.Credential), c.keyed(1, c.owner, get("kept"))).Err; err == nil || err.Code != memory.Unavailable || !strings.Contains(err.Message, "declared lost") {
-		t.Errorf("a get got %v", err)
-	}
-	policy := wire.Call{Cluster: c.id, Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("chat"), MaxTTLSeconds: 1, Version: 1}}
-	if reply := ask[wire.Reply](c.controlLeader(), wire.ControlFrame, policy); !failsWith(reply, memory.Unavailable) {
-		t.Errorf("a policy got %s", wire.JSON(reply))
+	resp := c.members[0].submit(c.request(get("kept")))
+	status := ask[wire.Reply](c.members[0], wire.ControlFrame, wire.Call{Cluster: c.id, Verb: wire.GetStatus})
+	for _, err := range []*memory.Error{resp.Err, status.Err} {
+		if err == nil || !strings.Contains(err.Message, "declared lost") {
+			t.Errorf("a call got %v", err)
+		}
 	}
 
 	for _, m := range c.members[:2] {
@@ -122,6 +122,27 @@ func TestBelowItsWindowAMajorityServesNothingAndCanGoBack(t *testing.T) {
 	if c.expect("early", 0); c.storeFloor().Target != 3 {
 		t.Errorf("the floor is %+v", c.storeFloor())
 	}
+}
+
+// The member that is missing holds nothing, so every group has a leader.
+func TestBelowItsWindowAClusterWaitsForEveryMember(t *testing.T) {
+	c := newOldCluster(t, 3)
+	spare := c.joinAs(3)
+	spare.drain()
+	for _, m := range c.members {
+		m.kill()
+	}
+	for _, m := range c.members[:3] {
+		m.restartOn(memory.StoreVersion)
+	}
+	c.awaitLead()
+	c.expectNoService()
+	policy := wire.Call{Cluster: c.id, Verb: wire.SetPolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace("chat"), MaxTTLSeconds: 1, Version: 1}}
+	if reply := ask[wire.Reply](c.controlLeader(), wire.ControlFrame, policy); !failsWith(reply, memory.Unavailable) || c.storeFloor().Target != 3 {
+		t.Errorf("a policy got %s, and the floor is %+v", wire.JSON(reply), c.storeFloor())
+	}
+	spare.restartOn(memory.StoreVersion)
+	c.expectOldRecords()
 }
 
 func TestALostNodeHoldsUpNoUpgrade(t *testing.T) {

@@ -88,14 +88,10 @@ func (s *shardGroup) write(req *request, now time.Duration) {
 	case req.Reads() && w.refusesReads():
 	case w.mayNotRun(entry):
 		w.log(w.proposeStandIn, entry, now)
-	case req.tooMuchWork != nil:
-		w.refusal, entry.Body, entry.Fresh = req.tooMuchWork, shard.RefusedBody(req.wire(), req.tooMuchWork), nil
-		w.log(w.propose, entry, now)
 	case w.previews(entry, now):
 	case w.awaitsTurn(now):
 	case w.held(entry, now):
 	case s.refusesForRoom(w, now):
-	case s.state.NeedsTrial(req.wire()) && !s.try(req, entry, now):
 	case !w.inTime():
 		req.refuse(errMayBeLate)
 	default:
@@ -166,38 +162,10 @@ func (s *shardGroup) look(req *request) (done bool) {
 	return done
 }
 
-// A key rests for several times as long as its filters may have kept the loop.
-const restPerExaminedByte = 120 * time.Nanosecond
-
-var errResting = memory.Errorf(memory.Overloaded, "below store floor 3 the filters of batches with writes are costly, and this key has sent too many; send its scans apart from its writes")
-
-// try reports whether a request may be logged, and otherwise answers it.
-func (s *shardGroup) try(req *request, e *wire.Entry, now time.Duration) bool {
-	if !s.state.NeedsTrial(req.wire()) {
-		return true
-	}
-	if s.state.RehearsesFilter(req.wire()) && req.Permit.Resting(now) {
-		req.refuse(errResting)
-		return false
-	}
-	for i := range s.proposals { // it will apply at the latest time ahead of it
-		e.Time = max(e.Time, s.proposals[i].time)
-	}
-	b := s.node.store.Batch()
-	trial, err := s.state.Try(b, e)
-	req.Permit.Rest(now, time.Duration(trial.Examined)*restPerExaminedByte)
-	if err = discard(b, err); err != nil {
-		s.node.failRead(req, err, errStopped)
-	} else if trial.Refusal != nil {
-		s.answerForGood(req, trial.Refusal)
-	}
-	return err == nil && trial.Refusal == nil
-}
-
 // answer ends a write that has been proposed.
 func (w *write) answer(resp *wire.Response) {
 	delete(w.shard.answering, w.batch)
-	w.shard.answerForGood(w.request, resp)
+	w.request.answer(resp)
 }
 
 // applied answers a write whose entry a majority has synced.

@@ -21,12 +21,8 @@ type Record struct {
 	Ancestors []Source   // likewise, or in a get
 	Score     float64    // only in search results
 	ForExport *ForExport // beside embeddings, from store version 3 on
-	// OwnDeadline is the deadline whatever the policies, or zero. It is for those who
-	// renew by a touch, and so is sent only below store floor 3.
-	OwnDeadline Time
-	// These two go only to readers of store version 4 or later.
-	Derived bool   // it has ancestors, which the read did not ask for
-	First   uint64 // in a list or a get, the revision that it began with; may be zero if that is its Revision
+	Derived   bool       // it has ancestors, which the read did not ask for
+	First     uint64     // in a list or a get, the revision that it began with; may be zero if that is its Revision
 
 	// TTL is what a renewal is to give a record that is being stored, if not the
 	// time from then to its deadline. Code leaves it out.
@@ -43,12 +39,12 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Word(c, &r.CreatedAt)
 	codec.Word(c, &r.UpdatedAt)
 	codec.Word(c, &r.ExpiresAt)
-	derived, exported, hasOwnDeadline, rewritten := len(r.Ancestors) > 0, r.ForExport != nil, r.OwnDeadline != 0, r.First != 0
+	derived, exported, hasOwnDeadline, rewritten := len(r.Ancestors) > 0, r.ForExport != nil, false, r.First != 0
 	if codec.Bools(c, &r.Unindexed, &derived, &exported, &hasOwnDeadline, &r.Derived, &rewritten); derived {
 		CodeSources(c, &r.Ancestors)
 	}
-	if hasOwnDeadline {
-		codec.Word(c, &r.OwnDeadline)
+	if hasOwnDeadline { // from version 4, below store floor 3
+		codec.Word(c, new(Time))
 	}
 	if rewritten {
 		codec.Uint(c, &r.First)

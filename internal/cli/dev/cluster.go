@@ -37,7 +37,7 @@ type Config struct {
 
 	Secure bool // TLS, with certificates made in Dir
 	// SharedWitnesses leaves the nodes' witnesses in the machine's default folder, where a later run of
-	// any binary finds them. Below store floor 4, a start in another cluster voids them there.
+	// any binary finds them.
 	SharedWitnesses bool
 
 	NodeArgs    func(id wire.NodeID) []string // more flags for a node; may be nil

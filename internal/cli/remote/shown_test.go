@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 // From far away, the first of several replies would lapse before the last had come.
@@ -58,19 +57,6 @@ func TestALaterImportVouchesForNoEarlierCopy(t *testing.T) {
 		if got := seen.stands(&api.Found{Memory: &api.Memory{Revision: 3, FirstRevision: first}}, time.Now()); got != stands {
 			t.Errorf("beside one that began with revision %d, it stands: %v", first, got)
 		}
-	}
-}
-
-// A node of store version 3 gives no first revision, and an import keeps its line's created_at.
-func TestALaterImportVouchesForNoEarlierCopyBesideANodeOfVersion3(t *testing.T) {
-	if openbug.Reproduces(t, "the expired copy may be shown") {
-		return
-	}
-	now := time.Now()
-	created := now.Add(-time.Hour)
-	seen := SightingOf(&api.Memory{Revision: 1, CreatedAt: created, UpdatedAt: created}, 0)
-	if seen.stands(&api.Found{Memory: &api.Memory{Revision: 3, CreatedAt: created, UpdatedAt: now}}, now) {
-		t.Error("the expired copy may be shown")
 	}
 }
 

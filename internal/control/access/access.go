@@ -182,21 +182,6 @@ func (p Permit) MayReach(currentOwner string) *memory.Error {
 	return forbidden("a migration has moved this owner's name, and key %s is confined to other owners than the one that it leads to", p.key.ID)
 }
 
-// Rest charges the key for costly work on the node's loop, which all keys share.
-func (p Permit) Rest(now, length time.Duration) {
-	if p.key != nil {
-		p.key.restsUntil.Store(max(p.key.restsUntil.Load(), int64(now)) + int64(length))
-	}
-}
-
-// restSlack lets a burst of cheap work pass.
-const restSlack = 50 * time.Millisecond
-
-// Resting reports whether the key must wait before more of that work.
-func (p Permit) Resting(now time.Duration) bool {
-	return p.key != nil && p.key.restsUntil.Load() > int64(now+restSlack)
-}
-
 // KeyID is empty if the caller needs no key.
 func (p Permit) KeyID() wire.KeyID {
 	if p.key == nil {

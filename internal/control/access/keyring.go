@@ -18,8 +18,7 @@ type Keyring struct {
 
 type key struct {
 	wire.Key
-	paidUntil  atomic.Int64 // the elapsed time at which its use so far is within its rate
-	restsUntil atomic.Int64 // likewise, for its costly work on the node's loop
+	paidUntil atomic.Int64 // the elapsed time at which its use so far is within its rate
 }
 
 // With returns the keyring at another revision. Keys keep what they have used.

@@ -42,7 +42,6 @@ type call struct {
 	embedded    bool // it holds embeddings that its caller did not send
 	onlyRepeat  bool // it has no embeddings, and asks only for its first result
 	mayBeResent bool // its caller retries a put without an id
-	renewal     renewal
 }
 
 func (c *call) options() []client.CallOption {

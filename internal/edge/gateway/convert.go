@@ -59,20 +59,20 @@ func lifetime(l api.Lifetime) client.Lifetime {
 }
 
 func (c *call) getRequest(g *api.Get) client.GetRequest {
-	return client.GetRequest{Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings, RefreshTTL: c.renewal.ask(g.RefreshTTL)}
+	return client.GetRequest{Owner: g.Owner, Namespace: g.Namespace, Key: g.Key, WithEmbedding: g.WithEmbeddings, RefreshTTL: g.RefreshTTL}
 }
 
 func (c *call) listRequest(l *api.List) client.ListRequest {
 	return client.ListRequest{
 		Owner: l.Owner, Namespace: l.Namespace, Filter: l.Filter, Limit: orZero(l.Limit), WithEmbeddings: l.WithEmbeddings,
-		Cursor: l.Cursor, Offset: l.Offset, RefreshTTL: c.renewal.ask(l.RefreshTTL),
+		Cursor: l.Cursor, Offset: l.Offset, RefreshTTL: l.RefreshTTL,
 	}
 }
 
 func (c *call) searchRequest(s *api.Search) client.SearchRequest {
 	return client.SearchRequest{
 		Owner: s.Owner, Namespace: s.Namespace, Filter: s.Filter, Limit: orZero(s.Limit), WithEmbeddings: s.WithEmbeddings,
-		Query: s.Query, Embedding: s.Embedding, Offset: s.Offset, RefreshTTL: c.renewal.ask(s.RefreshTTL),
+		Query: s.Query, Embedding: s.Embedding, Offset: s.Offset, RefreshTTL: s.RefreshTTL,
 	}
 }
 

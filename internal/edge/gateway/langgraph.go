@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"net/http"
 	"net/url"
 	"slices"
@@ -165,13 +164,9 @@ func (c *call) namespacesEndingInOwner(ctx context.Context, h home, body *api.Li
 	listing := search.NewNamespaces(search.NamespaceQuery{
 		Suffix: memory.NewNamespace(body.Suffix...), MaxDepth: orZero(body.MaxDepth), Limit: cmp.Or(orZero(body.Limit), 100), Offset: body.Offset,
 	})
-	for offset, next := 0, new(""); next != nil; offset += client.MaxLimit {
+	for next := new(""); next != nil; {
 		list := api.ListNamespaces{Owner: h.owner, Prefix: h.namespace, Limit: new(client.MaxLimit), Cursor: *next}
 		stored, err := c.namespaces(ctx, &list)
-		if errors.Is(err, memory.NeedsFloor) { // below store floor 3 there are only offsets, which an erase can shift
-			list.Cursor, list.Offset = "", offset
-			stored, err = c.namespaces(ctx, &list)
-		}
 		if err != nil {
 			return nil, err
 		}

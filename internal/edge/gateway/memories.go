@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/edge/api"
-	"github.com/lanternway/lethe/internal/edge/session"
 )
 
 func (c *call) put(ctx context.Context, body *api.Put) (any, error) {
@@ -28,13 +27,13 @@ func (c *call) touch(ctx context.Context, body *api.Touch) (any, error) {
 }
 
 func (c *call) get(ctx context.Context, body *api.Get) (*api.Found, error) {
-	result, err := renewing(ctx, c, func() (client.GetResult, error) { return c.client.Get(ctx, c.getRequest(body), c.options()...) })
+	result, err := c.client.Get(ctx, c.getRequest(body), c.options()...)
 	c.rely(result.Validity, c.memoriesLive(result.Epoch, gotten(&result)))
 	return found(&result), err
 }
 
 func (c *call) list(ctx context.Context, body *api.List) (*api.Page, error) {
-	result, err := renewing(ctx, c, func() (client.ListResult, error) { return c.client.List(ctx, c.listRequest(body), c.options()...) })
+	result, err := c.client.List(ctx, c.listRequest(body), c.options()...)
 	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.listed(*body, &result)))
 	return page(&result), err
 }
@@ -44,9 +43,7 @@ func (c *call) search(ctx context.Context, body *api.Search) (*api.Hits, error) 
 }
 
 func (c *call) searchEmbedded(ctx context.Context, body *api.Search) (*api.Hits, error) {
-	result, err := renewing(ctx, c, func() (client.SearchResult, error) {
-		return c.client.Search(ctx, c.searchRequest(body), c.options()...)
-	})
+	result, err := c.client.Search(ctx, c.searchRequest(body), c.options()...)
 	c.rely(result.Validity, c.memoriesLive(result.Epoch, c.searched(*body, &result)))
 	return hits(&result), err
 }
@@ -122,20 +119,15 @@ func (c *call) batchEmbedded(ctx context.Context, body *api.Batch) (*api.Results
 	if reads && writes {
 		c.validFor = cmp.Or(c.validFor, httpBatchValidity)
 	}
-	var firstTerms uint64 // below store floor 3 it is sent again without its renewals
-	restated := func(r *session.Request) { r.FirstTerms = &firstTerms }
-	batch, err := renewing(ctx, c, func() (client.BatchResult, error) {
-		operations := make([]client.Operation, len(body.Operations))
-		for i, op := range body.Operations {
-			operations[i] = c.operation(body.Owner, op)
-		}
-		batch, err := c.client.Batch(ctx, body.Owner, operations, append(c.options(), restated, client.Guarded(guardOf(body.Guard)))...)
-		if batch.Results != nil {
-			err = nil // a read that has failed says so in its own result
-		}
-		c.wrote = c.wrote || writes && err == nil
-		return batch, err
-	}, body.Operations...)
+	operations := make([]client.Operation, len(body.Operations))
+	for i, op := range body.Operations {
+		operations[i] = c.operation(body.Owner, op)
+	}
+	batch, err := c.client.Batch(ctx, body.Owner, operations, append(c.options(), client.Guarded(guardOf(body.Guard)))...)
+	if batch.Results != nil {
+		err = nil // a read that has failed says so in its own result
+	}
+	c.wrote = c.wrote || writes && err == nil
 	if err != nil {
 		return nil, err
 	}

@@ -40,10 +40,9 @@ func TestAKeyedWriteAsksItsOwnersFormerPlace(t *testing.T) {
 		want   memory.Code
 		writes int
 	}{
-		"it remembers the id":   {func(a attempt) outcome { return answer(a, wire.Result{Revision: 1}) }, memory.OutcomeUnknown, 0},
-		"it does not":           {func(a attempt) outcome { return answer(a, wire.Result{}) }, "", 1},
-		"it is silent":          {func(attempt) outcome { return silence }, memory.Unavailable, 0},
-		"it runs an old binary": {func(attempt) outcome { return refusal(memory.NeedsFloor) }, "", 1},
+		"it remembers the id": {func(a attempt) outcome { return answer(a, wire.Result{Revision: 1}) }, memory.OutcomeUnknown, 0},
+		"it does not":         {func(a attempt) outcome { return answer(a, wire.Result{}) }, "", 1},
+		"it is silent":        {func(attempt) outcome { return silence }, memory.Unavailable, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			w, writes := newWorld(t), 0

@@ -85,9 +85,7 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 	if err := codec.Decode(reply, &response); err != nil {
 		return err
 	}
-	cannotSay := response.Err != nil && response.Err.Code == memory.NeedsFloor // a leader of store version 2
 	switch err := response.Err; {
-	case cannotSay:
 	case err != nil:
 		if err.Code == wire.LeaseLapsed {
 			c.session.doubtLease(q.question.Lease)
@@ -97,8 +95,8 @@ func (q *inquiry) receive(c *Call, f flight, reply []byte) error {
 	case len(response.Results) != 1:
 		return errMismatch
 	}
-	switch remembered := !cannotSay && response.Results[0].Revision != 0; {
-	case q.sent && (remembered || cannotSay):
+	switch remembered := response.Results[0].Revision != 0; {
+	case q.sent && remembered:
 		c.fail(errRenamedMeanwhile)
 		return nil
 	case remembered:

@@ -92,7 +92,7 @@ func (s *Session) token(c *Call, version memory.Version, callerName string) (tok
 		l.wanted = true
 		s.tickAt(0)
 	}
-	c.obstacle = errNoLease
+	c.obstacle = s.whyNoLease()
 	return token, false
 }
 
@@ -152,6 +152,8 @@ func (s *Session) tendLeases(now time.Duration) (next time.Duration) {
 			s.ask(l, wire.RenewLease, now)
 		case held:
 			next = min(next, l.renewAt, dropAt)
+		case l.wanted && s.belowWindow():
+			next = min(next, s.askFloor(l, now))
 		case l.wanted:
 			s.ask(l, wire.GrantLease, now)
 		}

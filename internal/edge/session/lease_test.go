@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -216,4 +217,23 @@ func TestRenewalsAreFewWhileTheControlGroupIsDown(t *testing.T) {
 	if renewals := len(w.callsOf(wire.RenewLease)); renewals == 0 || renewals > 60*3*3 {
 		t.Errorf("%d renewals in a minute is more than three rounds a second", renewals)
 	}
+}
+
+func TestASessionTakesNoLeaseBelowItsWindow(t *testing.T) {
+	w, floor := newWorld(t), memory.StoreVersion.OldestFloor()-1
+	w.session.config.Versions.Store = memory.StoreVersion
+	w.control = func(_ string, call *wire.Call) *outcome {
+		if call.Verb != wire.GetFloor {
+			return nil
+		}
+		return &outcome{reply: wire.Reply{Floor: &wire.FloorStatus{Floor: floor}}}
+	}
+	if err := w.expect(request(wire.Get), memory.Unavailable).Err(); !strings.Contains(err.Message, "upgrade the nodes first") {
+		t.Errorf("the get got %v", err)
+	}
+	if most := int(DefaultTimeout/renewalGap) + 2; w.lastLease != 0 || len(w.attempts) > 0 || len(w.calls) > most {
+		t.Errorf("it has taken %d leases, and made %d attempts and %d calls", w.lastLease, len(w.attempts), len(w.calls))
+	}
+	floor++
+	w.expect(request(wire.Get), "")
 }

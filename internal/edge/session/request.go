@@ -30,9 +30,6 @@ type Request struct {
 	ComputedEmbeddings bool
 	// OnlyRepeat asks for the first result under the IdempotencyKey, and applies nothing. Without one it gets wire.TooLate.
 	OnlyRepeat bool
-	// FirstTerms, if set, is shared by the requests that say one write in the terms of different store
-	// versions. It holds the fingerprint of the first, which a repeat of that write will have too.
-	FirstTerms *uint64
 
 	// Decode, if set, turns a reply into the caller's own types, so that the
 	// validity is checked after that work. It runs again if the reply has lapsed.
@@ -69,8 +66,6 @@ type dataJob struct {
 	scans   bool
 	renames int // of owners, that it has inquired about
 	relay   relay
-
-	ownFingerprint uint64 // if it has FirstTerms
 
 	overloadedUntil time.Duration // when its patience ends; zero before the first such refusal
 
@@ -202,10 +197,6 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 	}
 	digest := hasher.Text(string(ops))
 	j.attempt.Fingerprint = binary.LittleEndian.Uint64(digest[:]) | 1 // zero would mean none
-	if first := j.FirstTerms; first != nil {
-		*first = cmp.Or(*first, j.attempt.Fingerprint)
-		j.attempt.Fingerprint, j.ownFingerprint = *first, j.attempt.Fingerprint
-	}
 }
 
 func (j *dataJob) appendFrame(buf []byte, _ *Call) []byte {
@@ -262,9 +253,6 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 	switch err := response.Err; {
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
-	case err.Code == memory.Conflict && j.ownFingerprint != 0 && j.ownFingerprint != j.attempt.Fingerprint:
-		// A process of store version 3 may have made the first attempt, and gave it that fingerprint.
-		j.attempt.Fingerprint, c.tried, c.next = j.ownFingerprint, c.tried[:0], c.now
 	case response.SplitChild != 0 && response.SplitChild != j.attempt.Shard:
 		j.followSplit(c, f, response.SplitChild)
 	case err.Code == memory.Overloaded && !c.writes && len(c.flights) == 0 && c.now > j.overloadedUntil:

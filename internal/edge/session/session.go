@@ -90,6 +90,8 @@ type Session struct {
 	refresh  refresh
 	ownCalls []*ownCall // changed only by Tick
 	onClosed func()
+
+	storeFloor memory.Version // zero until it has been asked for
 }
 
 // New returns a Session that has sent nothing yet.

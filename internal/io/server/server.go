@@ -73,10 +73,6 @@ func serve(ctx context.Context, cfg Config) error {
 	}
 	shares := divide(cfg.MemoryBytes)
 	cfg.Node.OpenTarget = new(bucket.Cache).Open
-	cfg.Node.HeedOtherWitnesses = func(storedCount uint64) error {
-		counter.VoidOriginal(cfg.Node.ID, storedCount)
-		return counter.HeedOthers(cfg.Node.ID)
-	}
 	cfg.Node.VoidedCount = counter.Voided
 	cfg.Node.CountElsewhere, cfg.Node.Arrivals = counter.Elsewhere, counter.Arrivals
 	cfg.Node.CacheBytes = shares.owners

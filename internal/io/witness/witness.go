@@ -6,10 +6,12 @@ package witness
 import (
 	"cmp"
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -113,6 +115,28 @@ func (w *Witness) countOfOther(id wire.NodeID, name uint64) *uint64 {
 	return nil
 }
 
+func (w *Witness) others(id wire.NodeID) (paths []string) {
+	folder, suffix := filepath.Dir(w.path), fmt.Sprint("-node", id)
+	files, _ := os.ReadDir(folder) // what cannot be read is no sign
+	for _, file := range files {
+		if path := filepath.Join(folder, file.Name()); strings.HasSuffix(path, suffix) && path != w.path {
+			paths = append(paths, path)
+		}
+	}
+	return paths
+}
+
+// peek returns a page's first word, or zero.
+func peek(path string) uint64 {
+	if info, err := os.Lstat(path); err != nil || !info.Mode().IsRegular() || info.Size() != int64(pageSize) {
+		return 0
+	}
+	if data, _ := os.ReadFile(path); len(data) == pageSize {
+		return binary.NativeEndian.Uint64(data)
+	}
+	return 0
+}
+
 // Forget takes a stopped node's witness from it, as a reboot would. The Arrivals stay, since they are of other stores too.
 func Forget(folder, dataDir, address string, id wire.NodeID) error {
 	path, err := Path(folder, dataDir, id)
@@ -120,7 +144,7 @@ func Forget(folder, dataDir, address string, id wire.NodeID) error {
 		return err
 	}
 	// RemoveAll does not mind if there is none.
-	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+othersSuffix), os.RemoveAll(latestPath(folder, address, id)))
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(latestPath(folder, address, id)))
 }
 
 // Open maps the file at path for the rest of the process's life. It makes the

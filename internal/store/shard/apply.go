@@ -30,20 +30,17 @@ type Outcome struct {
 	Child *State
 
 	repeat bool // the request had been applied before
-	strict bool // the Response is a refusal that came with store version 3
 }
 
 // A step is one entry being applied. It changes its own copy of the state.
 type step struct {
 	*State
-	work  work // replaces the State's if it has changed
-	batch packed.Batch
-	index uint64
-	meter meter
-	fresh *wire.Fresh
-	trial bool // it is only being tried
-
-	restated *wire.Request // by a trial, to be logged in place of the original
+	work             work // replaces the State's if it has changed
+	batch            packed.Batch
+	index            uint64
+	meter            meter
+	fresh            *wire.Fresh
+	trial, misjudged bool // it is only being tried, and has a line that version 3 could get wrong
 }
 
 // Apply applies the entry at this index of the log. The batch must be empty,

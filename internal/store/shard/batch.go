@@ -31,16 +31,7 @@ func (st *step) checkReads(o *barrier.Owner, req *wire.Request) *memory.Error {
 	if st.strict() {
 		return nil
 	}
-	if st.trial {
-		r.pace = st.meter.examine
-	}
 	return r.rehearse()
-}
-
-// RehearsesFilter reports whether every replica may run a filter of the request on its loop.
-// The leader's trial tells what that costs only if it sees the owner's earlier writes.
-func (s *State) RehearsesFilter(req *wire.Request) bool {
-	return !s.strict() && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.Filter != nil })
 }
 
 // rehearse returns the refusal that the reads would get, as entries did before
@@ -78,7 +69,6 @@ func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.
 	if applied.repeat {
 		first = rd.footprint(resp.Results)
 	}
-	var failure *memory.Error
 	for i := range req.Ops {
 		op, result := &req.Ops[i], &resp.Results[i]
 		if op.Kind.Writes() {
@@ -88,11 +78,8 @@ func (s *State) Complete(most int, r packed.Reader, pace search.Pace, req *wire.
 		if err == ErrBulky {
 			return wire.Refusal(err), rd.err()
 		} else if err != nil {
-			*result, failure = wire.Result{Err: err}, cmp.Or(failure, wire.InOp(err, i, len(req.Ops)))
+			*result = wire.Result{Err: err}
 		}
-	}
-	if failure != nil && req.Lease.Versions.Store < memory.StrictVersion { // which cannot decode a Result's Err
-		resp.Results, resp.Err = nil, memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but its reads failed: %s", failure.Message)
 	}
 	resp.FirstDeadline, resp.Taken = v.FirstDeadline(), rd.taken(resp.Results)
 	return &resp, rd.err()

@@ -80,15 +80,6 @@ func TestARepeatAcrossARekey(t *testing.T) {
 	b.shows(twins, "not_repeatable", "wrote")
 }
 
-func TestAnOlderClientIsNotSentAFailedRead(t *testing.T) {
-	b := newBenchAt(t, memory.DerivedVersion)
-	req := b.request("ada", on(wire.Get, "k"), put("k", `1`, forever))
-	b.shows(req, "", "wrote")
-	if resp := b.refused(memory.OutcomeUnknown, req); !resp.Settled || resp.Results != nil {
-		t.Fatalf("got %+v, want a final refusal", resp)
-	}
-}
-
 // A replica on a released binary rehearses the same entry, without the fields that store version 4 adds to a record.
 func TestARehearsalCountsNoFieldOfVersion4(t *testing.T) {
 	b := newBenchAt(t, memory.DerivedVersion)
@@ -182,7 +173,7 @@ func TestABatchsReplyHoldsWhatItErasedWithItsSource(t *testing.T) {
 
 func TestAKeyDoesNotApplyAgainUnderARenamedOwner(t *testing.T) {
 	rename := wire.Migration{Name: "tenants", Version: 1, From: wire.Pattern{Owner: new("old:{id}")}, To: wire.Pattern{Owner: new("new:{id}")}}
-	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
+	for _, fence := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		b := newBenchAt(t, fence)
 		b.ok("old:ada", put("kept", `1`, forever))
 		erase, former := b.request("new:ada", wire.Op{Kind: wire.EraseOwner}), b.state.Place("new:ada")
@@ -190,7 +181,7 @@ func TestAKeyDoesNotApplyAgainUnderARenamedOwner(t *testing.T) {
 		b.shows(erase, "wrote")
 		b.run(rename, wire.Check, wire.Move)
 
-		if resp := b.lead(erase); resp.Err == nil || resp.Err.Code != memory.OutcomeUnknown || !resp.Settled {
+		if resp := b.send(erase); resp.Err == nil || resp.Err.Code != memory.OutcomeUnknown || !resp.Settled {
 			t.Fatalf("at version %d the repeat got %+v", fence, resp)
 		}
 		b.holds("new:ada", "kept")

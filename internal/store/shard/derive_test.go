@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/shard"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -119,18 +118,6 @@ func TestAWideEraseIsOneSmallEntryAndHidesAtOnce(t *testing.T) {
 }
 
 func TestALaterPolicyLowersNoCountOfDerivedRecords(t *testing.T) {
-	checkCountBesidePolicies(t, memory.MendedVersion)
-}
-
-// The count is replicated, and a replica of version 3 goes by the policies of the sweep's moment.
-func TestALaterPolicyLowersNoCountOfDerivedRecordsAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "the receipt says") {
-		return
-	}
-	checkCountBesidePolicies(t, memory.StrictVersion)
-}
-
-func checkCountBesidePolicies(t *testing.T, floor memory.Version) {
 	const each = 200
 	earlier, later := wire.Policy{Namespace: ns("hidden"), MaxTTLSeconds: 30}, wire.Policy{Namespace: ns("facts"), MaxTTLSeconds: 1}
 	for name, change := range map[string]func(*bench){
@@ -138,12 +125,12 @@ func checkCountBesidePolicies(t *testing.T, floor memory.Version) {
 		"takes over":     func(b *bench) { b.setPolicies(later) },
 		"comes and goes": func(b *bench) { b.setPolicies(earlier, later); b.setPolicies() },
 	} {
-		b := newBenchAt(t, floor)
+		b := newBenchAt(t, memory.StrictVersion)
 		b.setPolicies(earlier)
 		b.ok("ada", put("turns/1", `{}`, forever))
 		b.fan("ada", "facts", each, "turns/1")
 		b.fan("ada", "hidden", each, "turns/1")
-		b.wait(time.Minute)
+		b.fenceStore(memory.MendedVersion).wait(time.Minute)
 		epoch := b.ok("ada", on(wire.EraseKey, "turns/1")).Epoch
 		change(b)
 		b.reload()

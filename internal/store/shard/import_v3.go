@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -39,6 +40,22 @@ var (
 	errUnnoted = memory.Errorf(memory.Conflict, "the line has expired, and below store floor %[1]d nothing would keep out the write that it replaced; "+
 		"leave it out and import no older file, or upgrade and run `lethe floor raise --fleet store %[1]d`", memory.MendedVersion)
 )
+
+// A Trial is what came of trying an entry.
+type Trial struct{ Refusal *wire.Response }
+
+// NeedsTrial is TriesImport.
+func (s *State) NeedsTrial(req *wire.Request) bool { return s.TriesImport(req) }
+
+// Try applies a WriteEntry to a batch that the caller then resets.
+func (s *State) Try(b packed.Batch, e *wire.Entry) (trial Trial, _ error) {
+	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
+	outcome, err := st.write(e.Body)
+	if err == nil && st.misjudged {
+		trial.Refusal = outcome.Response
+	}
+	return trial, err
+}
 
 // TriesImport reports whether a request has lines that only a trial can keep from being misjudged.
 func (s *State) TriesImport(req *wire.Request) bool { return !s.keepsPedigrees() && req.Imports() }

@@ -50,6 +50,9 @@ type result struct {
 }
 
 func inOrder(all []memory.Record) []memory.Record {
+	for i := range all { // the model does not know these hints
+		all[i].Derived, all[i].First = false, 0
+	}
 	for i := range all {
 		all[i].Ancestors, all[i].ForExport = sorted(all[i].Ancestors), nil // the tests of imports hold that to account
 	}
@@ -205,9 +208,6 @@ func (m *model) do(req *wire.Request) answer {
 	}
 	m.counters[root] = c
 	maps.Copy(m.derivedCounts, derivedCounts)
-	if req.Lease.Versions.Store < memory.StrictVersion && slices.ContainsFunc(a.Results, func(r result) bool { return r.Failed != "" }) {
-		return answer{Code: memory.OutcomeUnknown}
-	}
 	return a
 }
 

@@ -248,22 +248,15 @@ func (h *hit) mayPassForOverwrite() bool {
 	return header.CreatedAt != header.UpdatedAt || h.MovedAt() != 0
 }
 
-// mended reports whether the reply may hold what store version 4 adds. A rehearsal must count the same bytes in every binary.
-func (r *reading) mended() bool {
-	return !r.rehearsal && min(r.binary, r.req.Lease.Versions.Store) >= memory.MendedVersion
-}
-
 func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	var ancestors []memory.Source
 	if op.WithEmbeddings || op.Kind == wire.Get {
 		ancestors = r.ancestorsAs(*h)
 	}
-	mended := r.mended()
-	// Where shards do not renew, a gateway touches, and must not take a policy's deadline for the record's.
-	withOwnDeadline := mended && !r.strict()
+	mended := !r.rehearsal // which must count the bytes that store version 2 did
 	derived := mended && len(ancestors) == 0 && h.Derived()
 	withFirst := mended && (op.Kind == wire.List && h.First() != h.Revision() || op.Kind == wire.Get && r.strict() && h.mayPassForOverwrite())
-	plain := !withOwnDeadline && !derived && !withFirst && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name()
+	plain := !derived && !withFirst && len(ancestors) == 0 && !op.WithEmbeddings && h.score == 0 && h.name == h.Name()
 	if encoded := h.Encoded(); encoded != nil && plain {
 		result.Records.AddEncoded(encoded)
 		r.bytes += len(encoded)
@@ -273,9 +266,6 @@ func (r *reading) add(op *wire.Op, result *wire.Result, h *hit) {
 	record.Name, record.Value, record.Score, record.Ancestors, record.Derived = h.name, h.value, h.score, ancestors, derived
 	if withFirst {
 		record.First = h.First()
-	}
-	if withOwnDeadline {
-		record.OwnDeadline = h.OwnDeadline()
 	}
 	if h.value == nil {
 		record.Value = valueIn(&r.mapped, r.owner, h.Live, h.name)

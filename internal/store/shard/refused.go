@@ -9,7 +9,7 @@ import (
 // Only the leader knows that a Proof has refused an erase. Unless the log remembers it, a repeat or a late
 // copy could pass once the owner's records have changed. So a put with an impossible lifetime is logged under
 // the erase's id. Every store version refuses and remembers that, and no checked request has one.
-// The same serves a request that was too much work, which the log forgets below store floor 4.
+// Below store floor 4 the same served a request that was too much work.
 var impossibleLifetimes = map[memory.Code]memory.Lifetime{
 	memory.Conflict:       {TTL: -1},
 	memory.InvalidRequest: {TTL: 1, Deadline: 1},
@@ -21,17 +21,12 @@ var impossibleLifetimes = map[memory.Code]memory.Lifetime{
 // It is nil for an import that a Proof has refused, whose repeat is judged anew.
 func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
 	lifetime, settles := impossibleLifetimes[refusal.Code]
-	if !settles || !req.Erases() && refusal.Code != memory.TooLarge {
+	if !settles || !req.Erases() {
 		return nil
 	}
 	refused := *req
 	refused.Ops, refused.Guard = []wire.Op{{Kind: wire.Put, Lifetime: lifetime}}, nil
 	return codec.Append(nil, &refused)
-}
-
-// ForgetsWork reports whether a response refuses a request for its work, and the log has not remembered that.
-func ForgetsWork(resp *wire.Response) bool {
-	return !resp.Settled && (resp.Err == errTooMuchWork || resp.Err == errCostlyFilter)
 }
 
 // StandsFor returns the refusal that the outcome of a RefusedBody stands for, and any other as it is.

@@ -34,9 +34,6 @@ var errRenewedBefore = memory.Errorf(memory.NotRepeatable,
 const renewRows = 256
 
 func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
-	if st.binary < memory.StrictVersion {
-		return fmt.Errorf("it is of version %d, and was logged before that fence", memory.StrictVersion)
-	}
 	req := &wire.Request{Lease: wire.Token{Versions: batch.Versions}, Ops: []wire.Op{{Kind: wire.Locate, Row: wire.RowRef{Place: batch.Place}}}}
 	_, refusal := st.admit(req)
 	if refusal = cmp.Or(refusal, st.AdmitKeys(keys)); refusal == nil && st.time > batch.NotAfter {

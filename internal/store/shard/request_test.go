@@ -61,14 +61,6 @@ func TestRepeats(t *testing.T) {
 	b.refused(memory.InvalidRequest, distant)
 }
 
-func TestRepeatedBatchWhoseReadsAreNowRefused(t *testing.T) {
-	b := newBenchAt(t, 1)
-	batch := b.request("ada", on(wire.Get, "notes/k"), put("other", `1`, forever))
-	b.send(batch)
-	b.run(notesToEpisodic, wire.Check, wire.Move, wire.Commit)
-	b.refused(memory.OutcomeUnknown, batch)
-}
-
 func TestLargeReplies(t *testing.T) {
 	b := newBenchAt(t, 1)
 	var gets []wire.Op

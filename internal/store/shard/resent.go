@@ -47,8 +47,7 @@ func (w *writing) checkResent() (*memory.Error, error) {
 		if o.Erased(since, nameOf(req, op), barrier.Lineage{}, written) {
 			return errRecentlyErased, nil
 		}
-		if (w.trial || w.StoreFence() >= memory.MendedVersion) && w.wouldRevive(nameOf(req, op), w.beforeWindow(written)) {
-			w.misjudged = w.trial
+		if w.StoreFence() >= memory.MendedVersion && w.wouldRevive(nameOf(req, op), w.beforeWindow(written)) {
 			return errRecentlyErased, nil
 		}
 	}

@@ -33,7 +33,7 @@ func TestAResentPutIsRefusedForAMinuteAfterAnErase(t *testing.T) {
 }
 
 func TestAResentPutIsRefusedAfterAnEraseOfItsOtherName(t *testing.T) {
-	eachFence(t, func(b *bench, _ bool) {
+	eachFence(t, func(b *bench) {
 		b.wait(time.Hour)
 		b.run(renaming("old", "new"), wire.Check, wire.Move)
 		b.ok("ada", resendable("old/k"))
@@ -49,7 +49,7 @@ func resendableChange(path string) wire.Op {
 }
 
 func TestAResentPutIsRefusedForAMinuteAfterItsRecordWentWithASource(t *testing.T) {
-	eachWayToMend(t, func(b *bench, gets func(memory.Code, wire.Op)) {
+	atEachFloor(t, func(b *bench, gets func(memory.Code, wire.Op)) {
 		b.ok("ana", put("turns/1", `{}`, forever), put("turns/2", `{}`, forever))
 		b.ok("ana", deriving("gone", source("turns/1")), deriving("anew", source("turns/1")), deriving("kept", source("turns/2")))
 		b.ok("ana", resendableChange("gone"), resendableChange("anew"), resendableChange("kept"))

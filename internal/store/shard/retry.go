@@ -114,7 +114,7 @@ func (s *State) formerPlaces(owner string) []memory.Hash {
 // checkFormerPlaces refuses a request that is remembered where the owner's name led
 // before a migration. The session asks about the places of other shards.
 func (st *step) checkFormerPlaces(req *wire.Request) (Outcome, error) {
-	if !st.strict() && !st.trial {
+	if !st.strict() {
 		return Outcome{}, nil
 	}
 	for _, place := range st.formerPlaces(req.Owner) {
@@ -129,7 +129,7 @@ func (st *step) checkFormerPlaces(req *wire.Request) (Outcome, error) {
 
 // inDoubt ends a call whose first attempt cannot be answered for.
 func inDoubt(why string) Outcome {
-	return Outcome{Response: &wire.Response{Err: memory.Errorf(memory.OutcomeUnknown, "%s", why), Settled: true}, strict: true}
+	return Outcome{Response: &wire.Response{Err: memory.Errorf(memory.OutcomeUnknown, "%s", why), Settled: true}}
 }
 
 func (st *step) remember(req *wire.Request, response *wire.Response) {

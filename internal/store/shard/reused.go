@@ -12,8 +12,7 @@ import (
 // Store version 2 let a name pass from one owner to another. The place that the name has left
 // remembers requests from before, which must not apply again, beside those that its holder has
 // made since, which are no business of the name's users. Nothing tells the two apart. So while
-// the first kind may be repeated, only a key for both owners is served. After that, nobody asks,
-// but for the replicas of a write at store floor 3.
+// the first kind may be repeated, only a key for both owners is served. After that, nobody asks.
 
 const repeatsWithin = wire.MaxNotAfter + notAfterSlack
 
@@ -46,27 +45,17 @@ func (s *State) leftForGood(owner string, place memory.Hash, now memory.Time) bo
 }
 
 // asksFormerHolders reports whether a write is held against all its former places in the
-// shard, however long ago they were left, as in the replicas of store version 3.
+// shard, however long ago they were left, as the entries of store floor 3 are.
 func (s *State) asksFormerHolders() bool { return s.StoreFence() == memory.StrictVersion }
-
-var errReusedName = memory.Errorf(memory.Forbidden, "a migration passed this name on from an owner that the key may not use, and at store floor 3 a write would show that "+
-	"owner's idempotency keys; use a key for both owners, or upgrade and run `lethe floor raise --fleet store %d`", memory.MendedVersion)
 
 // CheckReuse refuses a write or a Recall whose answer would tell a confined key
 // which requests another tenant has made.
 func (s *State) CheckReuse(req *wire.Request, permit access.Permit, present memory.Time) *memory.Error {
-	if !s.Founded() {
-		return nil
-	}
-	lasting := s.asksFormerHolders() && s.rules.Range.Contains(s.Place(req.Owner)) // the Recall before a write gets its refusal
-	if !lasting && present > s.reuseSettlesAt() {
+	if !s.Founded() || present > s.reuseSettlesAt() {
 		return nil
 	}
 	for _, place := range s.formerPlaces(req.Owner) {
 		if holder, held := s.formerHolder(req.Owner, place); held && s.rules.Range.Contains(place) && permit.MayReach(holder) != nil {
-			if lasting {
-				return errReusedName
-			}
 			return memory.Errorf(memory.Unavailable, "a migration passed this name on from an owner that the key may not use, and a write from before may still "+
 				"be repeated; try again in %s, or with a key for both owners", s.reuseSettlesAt().Sub(present).Round(time.Second))
 		}

@@ -1,7 +1,6 @@
 package shard_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -72,27 +71,20 @@ func TestAChangedRecordKeepsItsSources(t *testing.T) {
 	b.holds("ana", "facts/b", "plain", "turns/2")
 }
 
-// eachWayToMend runs a test where the log refuses a put, and where only the leader can.
-func eachWayToMend(t *testing.T, test func(b *bench, gets func(memory.Code, wire.Op))) {
-	for _, fence := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
-		t.Run(fmt.Sprint("version ", fence), func(t *testing.T) {
-			b := newBenchAt(t, fence)
-			answer := b.send
-			if fence < memory.MendedVersion {
-				answer = b.lead
+// atEachFloor gives a test a way to expect the answer to one put.
+func atEachFloor(t *testing.T, test func(b *bench, gets func(memory.Code, wire.Op))) {
+	eachFence(t, func(b *bench) {
+		test(b, func(want memory.Code, op wire.Op) {
+			b.Helper()
+			if err := b.send(b.request("ana", op)).Err; (err == nil) != (want == "") || err != nil && err.Code != want {
+				b.Fatalf("the put of %s got %v, want %q", op.Key, err, want)
 			}
-			test(b, func(want memory.Code, op wire.Op) {
-				t.Helper()
-				if err := answer(b.request("ana", op)).Err; (err == nil) != (want == "") || err != nil && err.Code != want {
-					t.Fatalf("the put of %s got %v, want %q", op.Key, err, want)
-				}
-			})
 		})
-	}
+	})
 }
 
 func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew(t *testing.T) {
-	eachWayToMend(t, func(b *bench, gets func(memory.Code, wire.Op)) {
+	atEachFloor(t, func(b *bench, gets func(memory.Code, wire.Op)) {
 		b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")))
 		erased := b.ok("ana", on(wire.EraseKey, "turns/1")).Epoch
 		b.ok("ana", put("facts/a", `"fresh"`, forever), put("plain", `"overwritten"`, forever))
@@ -105,16 +97,16 @@ func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasSavedAnew(t *testing.
 }
 
 func TestARepeatOfARefusedRevivalGetsThatRefusal(t *testing.T) {
-	for _, fence := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+	for _, fence := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		b := newBenchAt(t, fence)
 		b.ok("ana", put("turns/1", `{}`, forever), put("turns/2", `{}`, forever), deriving("facts/a", source("turns/1")))
 		b.ok("ana", on(wire.EraseKey, "turns/1"))
 		b.ok("ana", put("facts/a", `"fresh"`, forever))
 		batch := b.request("ana", deriving("facts/b", source("turns/2")), changed("facts/a"))
-		first := b.lead(batch).Err
-		byOlderLeader := b.send(batch).Err
+		first := b.send(batch).Err
+		second := b.send(batch).Err
 		b.ok("ana", on(wire.EraseKey, "turns/2"))
-		for _, got := range []*memory.Error{first, byOlderLeader, b.lead(batch).Err} {
+		for _, got := range []*memory.Error{first, second, b.send(batch).Err} {
 			if got == nil || got.Code != memory.StaleEpoch {
 				t.Errorf("at version %d, an attempt got %v, and the first %v", fence, got, first)
 			}
@@ -123,7 +115,7 @@ func TestARepeatOfARefusedRevivalGetsThatRefusal(t *testing.T) {
 }
 
 func TestAChangeIsRefusedOnceItsRecordWentWithASourceAndWasImportedAnew(t *testing.T) {
-	eachWayToMend(t, func(b *bench, gets func(memory.Code, wire.Op)) {
+	atEachFloor(t, func(b *bench, gets func(memory.Code, wire.Op)) {
 		b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")))
 		b.imports(b.foreign("imported", 1), wire.LineSaved)
 		b.ok("ana", on(wire.EraseKey, "turns/1"))
@@ -144,17 +136,7 @@ func TestAnEraseInItsOwnBatchFailsNoChangeOfAnotherRecord(t *testing.T) {
 	b.ok("ana", on(wire.EraseKey, "turns/1"), changed("plain"))
 }
 
-func TestNoStaleEpochComesFromATrialAlone(t *testing.T) {
-	b := newBenchAt(t, memory.StrictVersion)
-	b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
-	err := b.lead(b.request("ana", on(wire.EraseKey, "turns/1"), put("facts/a", `"fresh"`, forever), changed("facts/a"))).Err
-	if err == nil || err.Code != memory.Conflict {
-		t.Errorf("a batch that revives what it has erased got %v", err)
-	}
-}
-
-// Here the log gets past the lock, since the entry applies later than it is tried.
-func TestATrialThatEndsEarlyLetsNoStaleCopyThrough(t *testing.T) {
+func TestNoStaleCopyGetsThroughBehindALockThatHasExpired(t *testing.T) {
 	lock := put("lock", `{}`, forever)
 	lock.IfRevision = new(uint64(0))
 	erase, anew := on(wire.EraseKey, "turns/1"), put("facts/a", `"fresh"`, forever)
@@ -164,17 +146,18 @@ func TestATrialThatEndsEarlyLetsNoStaleCopyThrough(t *testing.T) {
 	}{
 		"after an erase":         {[]wire.Op{erase, anew}, []wire.Op{lock, changed("facts/a")}, memory.StaleEpoch},
 		"saved anew in its own":  {[]wire.Op{erase}, []wire.Op{lock, anew, changed("facts/a")}, memory.StaleEpoch},
-		"erased in its own":      {nil, []wire.Op{lock, erase, anew, changed("facts/a")}, memory.Conflict},
+		"erased in its own":      {nil, []wire.Op{lock, erase, anew, changed("facts/a")}, memory.StaleEpoch},
 		"of another record":      {[]wire.Op{erase}, []wire.Op{lock, changed("plain")}, ""},
 		"twice, beside an erase": {nil, []wire.Op{lock, erase, changed("plain"), changed("plain")}, ""},
 	} {
-		b := newBenchAt(t, memory.StrictVersion)
+		b := newBench(t)
 		b.ok("ana", put("turns/1", `{}`, forever), put("plain", `{}`, forever), deriving("facts/a", source("turns/1")), put("lock", `{}`, memory.Lifetime{TTL: time.Second}))
 		for _, op := range c.before {
 			b.ok("ana", op)
 		}
 		var got memory.Code
-		if err := b.leadAhead(b.request("ana", c.batch...), 2*time.Second).Err; err != nil {
+		b.wait(2 * time.Second)
+		if err := b.send(b.request("ana", c.batch...)).Err; err != nil {
 			got = err.Code
 		}
 		if got != c.want {
@@ -241,14 +224,14 @@ func TestAPutThatAsksIsToldOfItsBasisUnderAnotherName(t *testing.T) {
 	// A batch's first put names them for all.
 	other.BasedOn = []wire.Basis{{Source: source("kept/b")}, {Source: source("turns/1")}, {Source: source("facts/a")}}
 	erase := on(wire.EraseKey, "turns/1")
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+	for _, floor := range []memory.Version{memory.StoreVersion, memory.MendedVersion} {
 		for _, phases := range [][]wire.Phase{{wire.Check, wire.Move}, {wire.Check, wire.Move, wire.Commit}} {
 			b := newBenchAt(t, floor)
 			b.ok("ana", put("turns/1", `{}`, forever), deriving("facts/a", source("turns/1")))
 			b.run(renaming("facts", "kept"), phases...)
 			tells := func(pairs string, ops ...wire.Op) {
 				t.Helper()
-				err := b.lead(b.request("ana", ops...)).Err
+				err := b.send(b.request("ana", ops...)).Err
 				if err == nil && pairs != "" || err != nil && (err.Code != memory.Conflict || !strings.HasSuffix(err.Message, "as operation=memory: "+pairs)) {
 					t.Errorf("at floor %d after %v, got %v, want %q", floor, phases, err, pairs)
 				}

@@ -1,9 +1,7 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -16,12 +14,7 @@ import (
 
 // A record that goes with a source leaves no evidence under its own name. A stale
 // copy of it, from a slow run or a late retry, would bring its content back with no
-// ancestors. Store version 4 refuses those; below it only the leader's trial can.
-
-// Callers take stale_epoch to hold for all their attempts, so only the log may give it.
-// They take needs_floor to mean floor 2, and send the batch again without its conditions.
-var errRevisesOwn = memory.Errorf(memory.Conflict, "the batch erases, saves a record, and then puts that with if_sources_epoch; "+
-	"send the erase apart, or run `lethe floor raise --fleet store %d`", memory.MendedVersion)
+// ancestors. From store floor 4 those are refused.
 
 // wouldRevive reports whether the record that had a name at an epoch may have gone with
 // a source since: it is absent, or the one in its place began after the next erase.
@@ -39,7 +32,7 @@ const maxOtherNames = 100
 // checkOtherNames refuses the puts that ask for it if a basis is their record under another name,
 // and says which. Their caller cannot tell that the two are one, and so what a put may be a copy of.
 func (w *writing) checkOtherNames() *memory.Error {
-	if !w.trial && w.StoreFence() < memory.MendedVersion || !w.mayHaveOtherNames(w.req) {
+	if w.StoreFence() < memory.MendedVersion || !w.mayHaveOtherNames(w.req) {
 		return nil
 	}
 	var bases []wire.Basis
@@ -74,44 +67,6 @@ func (s *State) mayHaveOtherNames(req *wire.Request) bool {
 	return len(s.rules.Renames) > 0 && slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.AsksOtherNames() })
 }
 
-// tryCopies judges the puts with IfSourcesEpoch before any operation runs, since the log may
-// get further than the trial. It gives each stale one the condition that every version refuses.
-// Logged so, its refusal is remembered for its repeats.
-func (w *writing) tryCopies() *memory.Error {
-	if !w.trial || w.StoreFence() >= memory.MendedVersion {
-		return nil
-	}
-	if refusal := w.checkOtherNames(); refusal != nil {
-		return refusal
-	}
-	// The entry will not do this work.
-	defer func(before meter) { w.meter = before }(w.meter)
-	w.meter.bounded = false
-
-	// Of the puts after an erase, the laxest condition under each name. A record that one saves anew passes for the old.
-	erased, laxest := false, map[memory.Source]uint64{}
-	for i := range w.req.Ops {
-		op := &w.req.Ops[i]
-		if erased = erased || op.Kind.Erases(); op.Kind != wire.Put {
-			continue
-		}
-		name, epoch := nameOf(w.req, op), *cmp.Or(op.IfSourcesEpoch, new(uint64(math.MaxUint64)))
-		if _, status := w.names().Resolve(name); status != rekey.Live && op.Line == nil {
-			return nil // the log refuses the batch for that name
-		}
-		if op.IfSourcesEpoch != nil && w.wouldRevive(name, epoch) {
-			op.IfEpoch, w.restated = op.IfSourcesEpoch, w.req
-		} else if erased {
-			origin := w.names().Origin(name)
-			if epoch < laxest[origin] {
-				return errRevisesOwn
-			}
-			laxest[origin] = epoch
-		}
-	}
-	return nil
-}
-
 // mayHaveBegunAfter reports whether a record may be newer than the erase that ended an epoch.
 // An imported one has the created_at of its line, so the owner's last import stands in for that.
 func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
@@ -122,10 +77,4 @@ func (w *writing) mayHaveBegunAfter(epoch uint64, live barrier.Live) bool {
 		}
 	}
 	return began >= erase.TimeOf(w.batch, w.owner.Place(), epoch+1, 0)
-}
-
-// MayRevive reports whether a request needs that trial, once the owner's erases have applied.
-func (s *State) MayRevive(req *wire.Request) bool {
-	return s.StoreFence() < memory.MendedVersion && (s.mayHaveOtherNames(req) ||
-		slices.ContainsFunc(req.Ops, func(op wire.Op) bool { return op.MayBeResent || op.IfSourcesEpoch != nil }))
 }

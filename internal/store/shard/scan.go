@@ -53,7 +53,7 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	}
 	switch op.Kind {
 	case wire.List:
-		if err = s.list(result); op.WithEmbeddings && result.Ranked == nil && r.mended() {
+		if err = s.list(result); op.WithEmbeddings && result.Ranked == nil && !r.rehearsal {
 			result.Report = r.layout()
 		}
 	case wire.Search:
@@ -193,7 +193,6 @@ func (s *selection) addToPage(h hit) (more bool) {
 		return true
 	}
 	if count := p.result.Records.Len(); count == s.op.Limit || count > 0 && s.pageFull() {
-		s.guardPage(h.Live)
 		p.result.Cursor, p.beyond = p.after.cursor(), stop{h.First(), h.Revision()}
 		return false
 	}

@@ -12,7 +12,7 @@ import (
 // Screen returns the outcome of a request that would not run if it were applied now: it is
 // a repeat, late, or shut out. For any other the Response is nil. It only reads the batch.
 func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcome, error) {
-	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
+	st := step{State: s.At(e.Time), work: *s.work, batch: b}
 	if refusal := st.AdmitKeys(e.Keys); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}

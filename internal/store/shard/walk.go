@@ -31,10 +31,8 @@ type walk struct {
 	names              erase.Moment // at the latest page, without its time
 	found              *findings    // if this page has been scanned before
 
-	// A plain walk has only next, as in store version 2. With a guard it has seen too,
-	// and fails where it would miss what is rewritten.
+	// A plain walk has only next, as in the entries of store version 2. It would miss what is rewritten.
 	plain bool
-	guard *guard
 }
 
 // Code is the binary form, which is longer than a plain walk's.
@@ -54,10 +52,10 @@ func (w *walk) Code(c *codec.Coder) {
 }
 
 func (w *walk) cursor() []byte {
-	if w.plain && w.guard == nil {
+	if w.plain {
 		return binary.BigEndian.AppendUint64(nil, w.next)
 	}
-	return codec.Append(make([]byte, 0, 32), (*listCursor)(w))
+	return codec.Append(make([]byte, 0, 32), w)
 }
 
 var errBadCursor = memory.Errorf(memory.InvalidRequest, "cursor is not one that this kind of list returned; start again without it")
@@ -66,7 +64,7 @@ func parseWalk(cursor []byte) (w walk, _ *memory.Error) {
 	if len(cursor) == wire.PlainCursorBytes {
 		return walk{next: binary.BigEndian.Uint64(cursor), plain: true}, nil
 	}
-	if codec.Decode(cursor, (*listCursor)(&w)) != nil {
+	if codec.Decode(cursor, &w) != nil {
 		return w, errBadCursor
 	}
 	return w, nil
@@ -79,8 +77,10 @@ func (s *selection) beginPage() (err *memory.Error) {
 		*w = walk{top: last, next: barrier.Newest, plain: !s.strict()}
 	} else if *w, err = parseWalk(s.op.Cursor); err != nil {
 		return err
+	} else if w.plain && s.strict() {
+		return errBadCursor
 	} else if w.plain {
-		return s.checkGuard()
+		return nil
 	} else if w.next == barrier.Newest {
 		w.top = last // the first page, scanned again
 	} else if err := s.checkWalk(); err != nil {

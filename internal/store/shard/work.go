@@ -3,7 +3,6 @@ package shard
 import (
 	"iter"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -18,7 +17,6 @@ import (
 const (
 	maxWorkKeys  = 128 << 10 // that one request reads, writes or deletes
 	maxWorkBytes = 64 << 20
-	maxExamined  = 16 << 20 // a filter takes some 15 ms over a megabyte of short fields
 
 	// Every row that is judged is held against each of its owner's erases that wait for
 	// the sweeper. So for each backlogPerKey of those, a key counts once more. And once
@@ -32,8 +30,6 @@ const (
 var (
 	errTooMuchWork = memory.Errorf(memory.TooLarge, "applying the request would read or write more than %d stored keys or %d MiB; "+
 		"send the batch in parts, and its scans apart from its writes", maxWorkKeys, maxWorkBytes>>20)
-	errCostlyFilter = memory.Errorf(memory.TooLarge, "below store floor 3, the filters of a batch with writes may examine %d MiB, counted for each condition; "+
-		"send its scans apart from its writes", maxExamined>>20)
 	errBacklog = memory.Errorf(memory.Overloaded, "the records of this owner's earlier erases are still being deleted; try again shortly")
 )
 
@@ -42,18 +38,12 @@ var (
 type meter struct {
 	packed.Batch
 	keys, bytes int
-	examined    int // by the scans of a trial, in bytes
 	backlog     int // the owner's, before the request
 	bounded     bool
 }
 
 func (m *meter) overrun() bool {
-	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes || m.examined > maxExamined)
-}
-
-func (m *meter) examine(bytes int) (within bool) {
-	m.examined += bytes
-	return !m.overrun()
+	return m.bounded && (m.keys*(1+m.backlog/backlogPerKey) > maxWorkKeys || m.bytes > maxWorkBytes)
 }
 
 func (m *meter) spend(key, value []byte) (within bool) {
@@ -139,7 +129,7 @@ func isLoneErase(req *wire.Request) bool { return len(req.Ops) == 1 && req.Erase
 // startMeter counts the rest of the step's work. A lone erase needs no meter to
 // bound it, since it leaves all but its first rows to the sweeper.
 func (st *step) startMeter(req *wire.Request) {
-	st.meter = meter{Batch: st.batch, bounded: st.trial || st.strict() && !isLoneErase(req)}
+	st.meter = meter{Batch: st.batch, bounded: st.strict() && !isLoneErase(req)}
 	st.batch = &st.meter
 }
 
@@ -149,39 +139,11 @@ func (st *step) checkWork(req *wire.Request, o *barrier.Owner) *memory.Error {
 	overrun, backlog := st.meter.overrun(), st.meter.backlog
 	st.meter.bounded = false
 	switch {
-	case st.meter.examined > maxExamined:
-		return errCostlyFilter
 	case overrun && (isLoneErase(req) || backlog >= backlogPerKey),
-		(st.strict() || st.trial) && backlog >= maxBacklog && o.Backlog() > backlog:
+		st.strict() && backlog >= maxBacklog && o.Backlog() > backlog:
 		return errBacklog
 	case overrun:
 		return errTooMuchWork
 	}
 	return nil
-}
-
-// NeedsTrial reports whether the leader must Try a request before it logs it.
-// Below store version 3, replicas apply whatever is logged, at any cost.
-func (s *State) NeedsTrial(req *wire.Request) bool {
-	return s.TriesImport(req) || s.MayRevive(req) || !s.strict() && (len(req.Ops) > 1 || req.Erases() || len(s.formerPlaces(req.Owner)) > 0)
-}
-
-// A Trial is what came of trying an entry.
-type Trial struct {
-	Refusal  *wire.Response // one that only a later store version would give it, or nil
-	Examined int            // by its filters, in bytes
-}
-
-// Try applies a WriteEntry to a batch that the caller then resets. It may restate the entry.
-func (s *State) Try(b packed.Batch, e *wire.Entry) (Trial, error) {
-	st := step{State: s.At(e.Time), work: *s.work, batch: b, trial: true}
-	outcome, err := st.write(e.Body)
-	if st.restated != nil {
-		e.Body = codec.Append(nil, st.restated)
-	}
-	trial := Trial{Examined: min(st.meter.examined, maxExamined)}
-	if err == nil && outcome.strict {
-		trial.Refusal = outcome.Response
-	}
-	return trial, err
 }

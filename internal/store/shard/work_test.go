@@ -7,32 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 var megabyte = `"` + strings.Repeat("x", memory.MaxValueBytes-2) + `"`
-
-// lead answers a write as a leader does, which may try it first.
-func (b *bench) lead(req *wire.Request) *wire.Response { return b.leadAhead(req, 0) }
-
-// leadAhead is lead for a request that applies some time later than it is tried.
-func (b *bench) leadAhead(req *wire.Request, by time.Duration) *wire.Response {
-	if b.state.NeedsTrial(req) {
-		batch, e := b.store.Batch(), writeEntry(req)
-		e.Time = b.tick()
-		refusal := must(b.state.Try(batch, e)).Refusal
-		batch.Reset()
-		if must(0, batch.Commit()); refusal != nil {
-			return refusal
-		}
-		req = new(wire.Request)
-		must(0, codec.Decode(e.Body, req))
-	}
-	b.wait(by)
-	return b.send(req)
-}
 
 // costs runs a write that must get a code, or none, within so many keys and the bound on bytes.
 func (b *bench) costs(keys int, want memory.Code, ops ...wire.Op) {
@@ -40,7 +19,7 @@ func (b *bench) costs(keys int, want memory.Code, ops ...wire.Op) {
 	store := b.store
 	store.keys, store.bytes = 0, 0
 	var got memory.Code
-	if err := b.lead(b.request("ada", ops...)).Err; err != nil {
+	if err := b.send(b.request("ada", ops...)).Err; err != nil {
 		got = err.Code
 	}
 	if got != want || store.keys > keys || store.bytes > 66<<20 {
@@ -50,34 +29,26 @@ func (b *bench) costs(keys int, want memory.Code, ops ...wire.Op) {
 
 const workKeys = 132_000
 
-func eachFence(t *testing.T, test func(b *bench, strict bool)) {
-	for _, fence := range []memory.Version{memory.DerivedVersion, memory.StrictVersion} {
+func eachFence(t *testing.T, test func(b *bench)) {
+	for fence := memory.StoreVersion.OldestFloor(); fence <= memory.StoreVersion; fence++ {
 		t.Run(fmt.Sprint("version ", fence), func(t *testing.T) {
 			t.Parallel()
-			test(newBenchAt(t, fence), fence == memory.StrictVersion)
+			test(newBenchAt(t, fence))
 		})
 	}
 }
 
 func TestNoScanHoldsUpTheLog(t *testing.T) {
-	eachFence(t, func(b *bench, strict bool) {
+	eachFence(t, func(b *bench) {
 		b.fill("ada", "notes", 1000, forever)
 		scan := list("", 1)
 		scan.Filter = []byte(`{"n":-1}`)
-		scans := func(count int) []wire.Op {
-			return append(slices.Repeat([]wire.Op{scan}, count), put("k", `1`, forever))
-		}
-		if strict {
-			b.costs(20, "", scans(200)...)
-			return
-		}
-		b.costs(workKeys, "", scans(20)...)
-		b.costs(workKeys, memory.TooLarge, scans(999)...)
+		b.costs(20, "", append(slices.Repeat([]wire.Op{scan}, 200), put("k", `1`, forever))...)
 	})
 }
 
 func TestTouchesOfLargeValuesAreBounded(t *testing.T) {
-	eachFence(t, func(b *bench, _ bool) {
+	eachFence(t, func(b *bench) {
 		revision := b.ok("ada", put("big", megabyte, forever)).Revision
 		touch := on(wire.Touch, "big")
 		touch.Lifetime = forever
@@ -88,7 +59,7 @@ func TestTouchesOfLargeValuesAreBounded(t *testing.T) {
 }
 
 func TestABatchThatWasTooMuchWorkStaysRefused(t *testing.T) {
-	b := newBenchAt(t, memory.MendedVersion)
+	b := newBench(t)
 	b.ok("ada", put("big", megabyte, forever))
 	touch := on(wire.Touch, "big")
 	touch.Lifetime = ttl(time.Second)
@@ -101,7 +72,7 @@ func TestABatchThatWasTooMuchWorkStaysRefused(t *testing.T) {
 }
 
 func TestOverwritesOfLongLineagesAreBounded(t *testing.T) {
-	eachFence(t, func(b *bench, _ bool) {
+	eachFence(t, func(b *bench) {
 		var ancestors []memory.Source
 		for i := range memory.MaxAncestors {
 			ancestors = append(ancestors, source(fmt.Sprint("turns/", i)))
@@ -118,7 +89,7 @@ func TestOverwritesOfLongLineagesAreBounded(t *testing.T) {
 }
 
 func TestTheLargestPlainBatchIsWithinTheBounds(t *testing.T) {
-	eachFence(t, func(b *bench, _ bool) {
+	eachFence(t, func(b *bench) {
 		var puts []wire.Op
 		for i := range wire.MaxOps {
 			puts = append(puts, put(fmt.Sprint(strings.Repeat("label/", memory.MaxLabels), i), `"`+strings.Repeat("x", 8000)+`"`, forever))
@@ -129,7 +100,7 @@ func TestTheLargestPlainBatchIsWithinTheBounds(t *testing.T) {
 }
 
 func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
-	b := newBenchAt(t, memory.StrictVersion)
+	b := newBench(t)
 	b.fill("ada", "notes", 28_000, forever)
 	for range 64 {
 		b.costs(2000, "", eraseNamespace("notes"))
@@ -138,7 +109,7 @@ func TestErasesThatOutrunTheSweeperAreBounded(t *testing.T) {
 }
 
 func TestABacklogOfErasesIsBounded(t *testing.T) {
-	b := newBenchAt(t, memory.StrictVersion)
+	b := newBench(t)
 	b.ok("ada", put("turn", `1`, forever), put("lone", `1`, forever))
 	b.fan("ada", "facts", 4000, "turn")
 	b.costs(workKeys, "", slices.Repeat([]wire.Op{on(wire.EraseKey, "turn")}, 600)...)

@@ -32,12 +32,6 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err != nil {
 		return Outcome{}, err
 	}
-	if w.misjudged {
-		return Outcome{Response: wire.Refusal(resent), strict: true}, v.Err()
-	}
-	if refusal := w.tryCopies(); refusal != nil {
-		return Outcome{Response: wire.Refusal(refusal), strict: true}, v.Err()
-	}
 	if refusal := cmp.Or(w.indexErases(), w.beginImport()); refusal != nil {
 		return Outcome{Response: wire.Refusal(refusal)}, v.Err()
 	}
@@ -52,10 +46,7 @@ func (st *step) write(body []byte) (Outcome, error) {
 			refused.Settled, refused.Place = true, place
 			st.remember(req, refused)
 		}
-		return Outcome{Response: refused, Rows: rows, strict: true}, nil
-	}
-	if w.misjudged {
-		return Outcome{Response: wire.Refusal(response.Err), strict: true}, nil
+		return Outcome{Response: refused, Rows: rows}, nil
 	}
 	if response.Err != nil {
 		st.batch.Reset()
@@ -83,8 +74,6 @@ type writing struct {
 	epoch  uint64 // the owner's, before the request
 	notes  []backup.Note
 	traced int // sources and ancestors so far
-
-	misjudged bool // a trial has refused what store version 3 could get wrong
 
 	erases    *eraseTimes // nil unless it needs them
 	importing *importing  // nil unless it has lines

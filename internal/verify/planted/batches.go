@@ -74,10 +74,4 @@ var batchBugs = []bug{
 		edits:   []edit{{"store/barrier/erased.go", `doublings = min(doublings, maxDoublings)`, ``}},
 		test:    test{"store/shard", "TestErasesThatOutrunTheSweeperAreBounded"},
 	},
-	{
-		name: "costly-batch-logged-below-floor", promise: check.Available,
-		mistake: "Below store version 3, a leader logs a batch that will stall its replicas.",
-		edits:   []edit{{"node/write.go", `if !s.state.NeedsTrial(req.wire()) {`, `if true {`}},
-		test:    test{"node", "TestBelowTheFloorALeaderLogsNoBatchThatWouldStallItsReplicas"},
-	},
 }

@@ -42,14 +42,8 @@ var confirmationBugs = []bug{
 	{
 		name: "loss-without-agreement", promise: check.Saved,
 		mistake: "A node bars another on the word of an older command, which passes by the list.",
-		edits:   []edit{{"node/loss.go", `case n.cfg.StoreVersion >= memory.StrictVersion:`, `case false:`}},
+		edits:   []edit{{"node/loss.go", `case call.Loss == nil:`, "case call.Loss == nil:\nreturn nil\ncase false:"}},
 		test:    test{"io/server", "TestRefusedDeclareLostChangesNothing"},
-	},
-	{
-		name: "loss-before-the-fence-is-heard", promise: check.Saved,
-		mistake: "A node obeys the older command until it has heard of the fence.",
-		edits:   []edit{{"node/loss.go", `case n.cfg.StoreVersion >= memory.StrictVersion:`, `case n.storeFence() >= memory.StrictVersion:`}},
-		test:    test{"node", "TestANodeThatHasNotHeardOfTheFenceRefusesTheOlderCommand"},
 	},
 	{
 		name: "sources-epoch-ignored", promise: check.Gone,

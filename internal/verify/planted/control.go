@@ -43,14 +43,6 @@ var controlBugs = []bug{
 		test: test{"io/transport", "TestWhatFitsNoFrameIsAnErrorToItsCaller"},
 	},
 	{
-		name: "loss-judged-by-own-groups", promise: check.Saved,
-		mistake: "A node that is told of a loss looks only at the groups that it is in.",
-		edits: []edit{{"node/loss.go",
-			`n.knownMap(), replicas)`,
-			`new(wire.Map), replicas)`}},
-		test: test{"node", "TestBelowTheFloorANodeJudgesALossForEveryGroup"},
-	},
-	{
 		name: "loss-forgets-the-lost", promise: check.Saved,
 		mistake: "A declaration of a loss takes the nodes that were lost before it for voters.",
 		edits: []edit{{"control/loss/declare.go",

@@ -16,12 +16,6 @@ var generationBugs = []bug{
 		test:    test{"node", "TestFormerDirectoryLosesNoWrite"},
 	},
 	{
-		name: "upgrade-outranks-a-replacement", promise: check.Saved,
-		mistake: "A store from before generations gets a high rank without a rejoin.",
-		edits:   []edit{{"node/generation.go", `return n.beginGeneration(0)`, `return n.beginGeneration(n.rankAbove(own))`}},
-		test:    test{"node", "TestFormerDirectoryLosesNoWrite"},
-	},
-	{
 		name: "generation-not-passed-on", promise: check.Saved,
 		mistake: "A node knows only the generations of the peers that it has met.",
 		edits:   []edit{{"node/generation.go", `if news.Rank > g.latest[news.Node].Rank {`, `if false {`}},

@@ -81,12 +81,6 @@ var langGraphBugs = []bug{
 		test:    test{"store/shard", "TestAChangeIsRefusedBeforeTheSweeperHasReachedItsRecord"},
 	},
 	{
-		name: "old-floor-drops-the-owner-epoch", promise: check.Gone,
-		mistake: "Below store floor 3 a put is sent again without its condition.",
-		edits:   []edit{{"../client/revise.go", `earlier(r.IfEpoch, r.IfOwnerEpoch)`, `earlier(r.IfEpoch, nil)`}},
-		test:    test{"io/server", "TestRevisingPutsWorkBelowStoreFloor3"},
-	},
-	{
 		name: "row-forgets-a-lost-source", promise: check.Gone,
 		mistake: "A row counts as having all its former sources though a put has dropped one.",
 		edits:   []edit{{"store/shard/put.go", ` && lineage.Includes(live.Lineage())`, ``}},
