@@ -54,7 +54,7 @@ func TestVersion3ImportsTheSameBytes(t *testing.T) {
 			}
 			get := on(wire.Get, path)
 			get.WithEmbeddings = true
-			sum.Write(codec.Append(codec.Append(nil, resp), b.send(b.request("ana", get))))
+			sum.Write(codec.Append(codec.Append(nil, resp), withoutHints(b.send(b.request("ana", get)))))
 			b.wait(3 * time.Second)
 		}
 		sum.Write(fmt.Append(nil, b.dump()))
@@ -62,4 +62,17 @@ func TestVersion3ImportsTheSameBytes(t *testing.T) {
 	if got, want := fmt.Sprintf("%.8x", sum.Sum(nil)), "12ec5cf00061dd9a"; got != want || len(verdicts) != 5 {
 		t.Errorf("the hash is %s, want %s; the verdicts were %v", got, want, verdicts)
 	}
+}
+
+// withoutHints returns a get's response as a reader of store version 3 got it.
+func withoutHints(resp *wire.Response) *wire.Response {
+	for i := range resp.Results {
+		found := records(resp.Results[i])
+		resp.Results[i].Records = wire.Records{}
+		for _, record := range found {
+			record.Derived, record.First = false, 0
+			resp.Results[i].Records.Add(&record)
+		}
+	}
+	return resp
 }
