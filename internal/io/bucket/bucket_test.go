@@ -14,11 +14,13 @@ import (
 )
 
 func TestBadLocationsAreRefused(t *testing.T) {
-	t.Setenv("AWS_ACCESS_KEY_ID", "")
+	onlyCredentials(t)
 	for location, want := range map[string]string{
-		"backups":                            "absolute path",
-		"gs://backups":                       "absolute path",
-		"s3:///prefix":                       "is written",
+		"backups":                    "absolute path",
+		"gs://backups":               "absolute path",
+		"s3:///prefix":               "is written",
+		"s3://b?region=xx-nowhere-1": "would go to s3.us-east-1",
+		"s3://b?endpoint=https://s3.xx-nowhere-1.amazonaws.com": "would go to s3.us-east-1",
 		"s3://b?secret=1":                    "no other parameters",
 		"s3://b?endpoint=127.0.0.1:1":        "is a URL",
 		"s3://b?endpoint=http://127.0.0.1:1": "AWS_ACCESS_KEY_ID",

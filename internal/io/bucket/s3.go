@@ -8,14 +8,11 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
-	"os"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/lanternway/lethe/internal/backup"
 )
@@ -32,44 +29,25 @@ const (
 	tries       = 2
 )
 
-// openS3 reads s3://BUCKET/PREFIX?endpoint=URL&region=NAME. Credentials come from
-// the environment alone: nothing is looked up, and nothing is asked for them.
 func openS3(location string) (*s3, error) {
-	const form = "s3://BUCKET/PREFIX?endpoint=URL&region=NAME"
-	u, err := url.Parse(location)
-	if err != nil || u.Host == "" {
-		return nil, errors.New("an S3 target is written " + form)
+	l, err := parseS3(location)
+	if err != nil {
+		return nil, err
 	}
-	query := u.Query()
-	region := cmp.Or(query.Get("region"), "us-east-1")
-	endpoint, err := url.Parse(cmp.Or(query.Get("endpoint"), "https://s3."+region+".amazonaws.com"))
-	query.Del("region")
-	query.Del("endpoint")
-	switch {
-	case len(query) > 0:
-		return nil, errors.New("an S3 target has no other parameters than in " + form)
-	case err != nil || endpoint.Host == "" || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "":
-		return nil, errors.New("the endpoint of an S3 target is a URL without a path, such as https://s3.example.com:8333")
+	creds, err := credentialsFromEnvironment()
+	if err != nil {
+		return nil, err
 	}
-	id, secret := os.Getenv("AWS_ACCESS_KEY_ID"), os.Getenv("AWS_SECRET_ACCESS_KEY")
-	if id == "" || secret == "" {
-		return nil, errors.New("AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY are not set; every node needs them for an S3 target, and so do backup list and verify")
-	}
-	transport, err := minio.DefaultTransport(endpoint.Scheme == "https")
+	transport, err := minio.DefaultTransport(l.endpoint.Scheme == "https")
 	if err != nil {
 		return nil, fmt.Errorf("the S3 target: %w", err)
 	}
-	options := minio.Options{
-		Creds:  credentials.NewStaticV4(id, secret, os.Getenv("AWS_SESSION_TOKEN")),
-		Secure: endpoint.Scheme == "https", Region: region, MaxRetries: tries, Transport: storeOnly{transport},
-	}
-	client, err := minio.NewCore(endpoint.Host, new(options))
-	options.MaxRetries = 1
-	once, onceErr := minio.New(endpoint.Host, &options)
+	client, err := l.newClient(minio.Options{Creds: creds, MaxRetries: tries, Transport: storeOnly{transport}})
+	once, onceErr := l.newClient(minio.Options{Creds: creds, MaxRetries: 1, Transport: storeOnly{transport}})
 	if err := cmp.Or(err, onceErr); err != nil {
-		return nil, fmt.Errorf("the S3 target: %w", err)
+		return nil, err
 	}
-	return &s3{*client, once, u.Host, strings.TrimPrefix(strings.Trim(u.Path, "/")+"/", "/")}, nil
+	return &s3{minio.Core{Client: client}, once, l.bucket, l.prefix}, nil
 }
 
 func (s *s3) Put(name string, data []byte) error {
@@ -109,13 +87,15 @@ func (s *s3) Swap(name string, old, data []byte) error {
 	return err
 }
 
-// putIf writes if the object has the ETag, or is missing and the ETag is empty.
+// putIf writes if the object has the ETag, as the store spells it, or is missing and the ETag is empty.
 func (s *s3) putIf(name, etag string, data []byte) (minio.UploadInfo, error) {
 	var opts minio.PutObjectOptions
 	if etag == "" {
 		opts.SetMatchETagExcept("*")
 	} else {
+		// The library adds quotes, which a store that gives none does not match. Header shares the value with the options.
 		opts.SetMatchETag(etag)
+		opts.Header()["If-Match"][0] = etag
 	}
 	written, err := s.put(s.once, name, data, opts)
 	if refusal := minio.ToErrorResponse(err); refusal.StatusCode == http.StatusPreconditionFailed ||
@@ -136,7 +116,7 @@ func (s *s3) Get(names ...string) ([][]byte, error) {
 func (s *s3) get(name string) (object []byte, etag string, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, "", nil
 	} else if err != nil {
@@ -144,7 +124,7 @@ func (s *s3) get(name string) (object []byte, etag string, _ error) {
 	}
 	defer body.Close()
 	object, err = io.ReadAll(body)
-	return object, info.ETag, err
+	return object, header.Get("ETag"), err
 }
 
 func (s *s3) List(folder string) (names []string, _ error) {

@@ -51,7 +51,7 @@ func (s *s3) checkVersioning() error {
 	return ctx.Err()
 }
 
-// checkConditions tries each write that must fail, since some stores ignore the headers.
+// checkConditions tries each write that must fail, since some stores ignore the headers, and one that must pass.
 func (s *s3) checkConditions() error {
 	name := "probe-" + rand.Text()
 	refuses := func(etag string) error {
@@ -63,10 +63,23 @@ func (s *s3) checkConditions() error {
 		}
 		return errors.New("the store ignores If-Match or If-None-Match on a write, so it could not turn away a late one; use one that has conditional writes")
 	}
-	written, err := s.putIf(name, "", []byte("taken"))
-	if err != nil {
+	if _, err := s.putIf(name, "", []byte("taken")); err != nil {
 		return fmt.Errorf("a conditional write to the bucket failed: %w", err)
 	}
-	err = cmp.Or(refuses(""), refuses(strings.Repeat("0", len(written.ETag))), s.Delete(name), refuses(written.ETag))
+	if err := refuses(""); err != nil {
+		return errors.Join(err, s.Delete(name))
+	}
+	_, outdated, err := s.get(name)
+	if err == nil {
+		_, err = s.putIf(name, outdated, []byte("replaced"))
+	}
+	if errors.Is(err, backup.ErrChanged) {
+		err = errors.New("the store refuses a write whose If-Match is the ETag that it has just given; use one that has conditional writes, and no proxy that changes ETags")
+	}
+	if err == nil {
+		var current string
+		_, current, err = s.get(name)
+		err = cmp.Or(err, refuses(outdated), s.Delete(name), refuses(current))
+	}
 	return errors.Join(err, s.Delete(name))
 }

@@ -1,12 +1,18 @@
 package bucket_test
 
 import (
+	"bytes"
 	"fmt"
+	"hash/crc32"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
+	"sync"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/io/bucket/buckettest"
 )
 
 func serve(t *testing.T, handler http.HandlerFunc) backup.Bucket {
@@ -57,5 +63,53 @@ func TestTheCheckOfASuspendedBucketListsNoEvidence(t *testing.T) {
 	}).Check()
 	if prefix := <-listed; prefix != backup.BackupsPrefix {
 		t.Errorf("it lists the versions under %q", prefix)
+	}
+}
+
+// A literalStore compares If-Match byte for byte. It spells an ETag in one form, and expects it in another.
+func literalStore(t *testing.T, gives, expects string) backup.Bucket {
+	var mu sync.Mutex
+	objects := map[string][]byte{}
+	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		mu.Lock()
+		defer mu.Unlock()
+		object, exists := objects[r.URL.Path]
+		switch match := r.Header.Get("If-Match"); {
+		case r.URL.Query().Has("versioning"):
+			fmt.Fprint(w, "<VersioningConfiguration/>")
+		case r.Method == http.MethodDelete:
+			delete(objects, r.URL.Path)
+			w.WriteHeader(http.StatusNoContent)
+		case !exists && (r.Method == http.MethodGet || match != ""):
+			w.WriteHeader(http.StatusNotFound)
+			fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
+		case r.Method == http.MethodGet:
+			w.Header().Set("ETag", fmt.Sprintf(gives, crc32.ChecksumIEEE(object)))
+			w.Header().Set("Last-Modified", "Tue, 01 Jan 2030 00:00:00 GMT")
+			_, _ = w.Write(object)
+		case exists && r.Header.Get("If-None-Match") == "*", match != "" && match != fmt.Sprintf(expects, crc32.ChecksumIEEE(object)):
+			w.WriteHeader(http.StatusPreconditionFailed)
+		default:
+			_, rest, _ := bytes.Cut(body, []byte("\r\n")) // it comes as one signed chunk
+			objects[r.URL.Path], _, _ = bytes.Cut(rest, []byte("\r\n0;chunk-signature"))
+			w.Header().Set("ETag", fmt.Sprintf(gives, crc32.ChecksumIEEE(objects[r.URL.Path])))
+		}
+	})
+}
+
+func TestAnETagGoesBackAsTheStoreSpellsIt(t *testing.T) {
+	for _, form := range []string{`"%x"`, `%x`} {
+		b := literalStore(t, form, form)
+		if err := b.Check(); err != nil {
+			t.Errorf("with ETags like %s: %v", form, err)
+		}
+		buckettest.Swaps(t, b)
+	}
+}
+
+func TestAStoreThatMatchesNoETagIsRefused(t *testing.T) {
+	if err := literalStore(t, `W/"%x"`, `"%x"`).Check(); err == nil || !strings.Contains(err.Error(), "the ETag that it has just given") {
+		t.Errorf("the check gives %v", err)
 	}
 }
