@@ -68,6 +68,8 @@ type Config struct {
 	CountElsewhere *uint64
 	// Arrivals may be nil.
 	Arrivals Arrivals
+	// Left says that a copy of the store has gone on in its place.
+	Left bool
 }
 
 // A Host is a node's world. Its methods are safe for concurrent use.

@@ -78,6 +78,9 @@ func (n *Node) openSyncer(witness Witness, view *wire.View) error {
 	})
 	belowWindow := view != nil && view.Orders.Fences.Store < n.oldestFloor()
 	s.diskBehind, s.diskCurrent = ok && !s.diskCurrent && !movedHere || leftBehind, s.diskCurrent && !voided && !belowWindow
+	if n.cfg.Left {
+		s.diskBehind, s.diskCurrent = true, false
+	}
 	// A random start, so that no other copy of the disk fits the counts to come. A
 	// current disk needs one too: a copy may share its count and lack its last writes,
 	// which were never acknowledged and now will be.

@@ -44,7 +44,10 @@ func behindFile(dir string) string { return filepath.Join(StoreDir(dir), "behind
 func advise(cfg Config, err error) error {
 	switch dir := cfg.Dir; {
 	case errors.Is(err, node.ErrBehindWitness):
-		return errors.Join(behind(cfg), WriteSynced(behindFile(dir), err.Error()))
+		if err = WriteSynced(behindFile(dir), err.Error()); err == nil {
+			err = forgetLeft(dir)
+		}
+		return errors.Join(behind(cfg), err)
 	case errors.Is(err, disk.ErrCorrupt), errors.Is(err, node.ErrDiverged):
 		return errors.Join(damaged(dir, err), WriteSynced(damageFile(dir), err.Error()))
 	case errors.Is(err, disk.ErrFull):

@@ -13,7 +13,6 @@ import (
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/io/server"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 func (d diary) must(err error) {
@@ -138,13 +137,54 @@ func TestALoneNodeRefusesItsOriginalThoughAnotherClusterRanBetween(t *testing.T)
 }
 
 func TestALoneNodeRefusesItsOriginalAfterAReboot(t *testing.T) {
-	if openbug.Reproduces(t, "serves the directory that it had left") {
-		return
-	}
 	d, p := loneNode(t)
 	original, _ := d.goOnInACopy(p)
 	d.must(p.ForgetWitness())
 	d.refusesOn(p, original)
+}
+
+func TestALoneNodeRefusesACopyThatHasBeenOvertaken(t *testing.T) {
+	for name, overtake := range map[string]func(d diary, p *dev.Process, original string){
+		"by its original": func(d diary, p *dev.Process, original string) { d.startOn(p, original) },
+		"by another copy": func(d diary, p *dev.Process, original string) {
+			d.must(os.CopyFS(original+"-other", os.DirFS(original)))
+			d.startOn(p, original+"-other")
+		},
+		"by a copy at the path that it was moved from": func(d diary, p *dev.Process, original string) {
+			d.must(os.RemoveAll(original))
+			d.must(os.CopyFS(original, os.DirFS(original+"-copy")))
+			d.startOn(p, original)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d, p := loneNode(t)
+			d.fill(diarist, "notes", 10, untilErased)
+			p.Kill()
+			original, copied := p.Dir, p.Dir+"-copy"
+			d.must(os.CopyFS(copied, os.DirFS(original)))
+			overtake(d, p, original)
+			d.fill(diarist, "notes", 20, untilErased)
+			p.Kill()
+			d.must(p.ForgetWitness())
+			d.refusesOn(p, copied)
+
+			d.must(os.Remove(filepath.Join(server.StoreDir(copied), "behind")))
+			d.startOn(p, copied) // on purpose
+			d.counts(diarist, "notes", 10)
+		})
+	}
+}
+
+func TestALoneNodeServesADirectoryThatWasRenamed(t *testing.T) {
+	d, p := loneNode(t)
+	d.fill(diarist, "notes", 10, untilErased)
+	p.Kill()
+	original, renamed := p.Dir, p.Dir+"-renamed"
+	d.must(os.Rename(original, renamed))
+	d.must(os.Symlink(renamed, original))
+	d.must(p.ForgetWitness())
+	d.startOn(p, renamed)
+	d.counts(diarist, "notes", 10)
 }
 
 func TestALoneNodeBeginsAnewOnAnEmptyDirectory(t *testing.T) {

@@ -67,6 +67,9 @@ func serve(ctx context.Context, cfg Config) error {
 	if err := makeStoreDir(cfg); err != nil {
 		return err
 	}
+	if cfg.Node.Left, err = settleHome(cfg); err != nil {
+		return err
+	}
 	counter, err := witness.Take(cfg.WitnessDir, cfg.Dir, cfg.Node.Address, cfg.Node.ID)
 	if err != nil {
 		return fmt.Errorf("cannot keep the sync counter: %w; remove that file, or choose a --witness-dir", err)
@@ -96,6 +99,9 @@ func serve(ctx context.Context, cfg Config) error {
 	stopped := make(chan error, 1)
 	go func() {
 		n, err := node.Open(cfg.Node, m, store, counter)
+		if err == nil {
+			err = forgetLeft(cfg.Dir)
+		}
 		if err != nil {
 			stopped <- err
 			return
