@@ -57,6 +57,12 @@ func (c *Client) TakeBackup(ctx context.Context) (*Backups, error) {
 	return c.backups(ctx, wire.TakeBackup, wire.BackupCall{})
 }
 
+// AdoptBackupTarget has the cluster take the directory that is now at its target's path, after a move,
+// and start a backup there. Until then it confirms no erase at a copy.
+func (c *Client) AdoptBackupTarget(ctx context.Context) (*Backups, error) {
+	return c.backups(ctx, wire.AdoptTarget, wire.BackupCall{})
+}
+
 // StopBackups deletes all backups, and then gives up the target. With targetLost
 // the caller vouches that they are gone, and the target is not asked.
 func (c *Client) StopBackups(ctx context.Context, targetLost bool) (*Backups, error) {

@@ -23,13 +23,14 @@ type BackupCmd struct {
 	Status BackupStatusCmd `cmd:"" help:"Show the cluster's target and backups."`
 	List   BackupListCmd   `cmd:"" help:"List the backups at a target. Needs no cluster."`
 	Verify BackupVerifyCmd `cmd:"" help:"Read a backup and its evidence as a restore would. Needs no cluster."`
+	Adopt  BackupAdoptCmd  `cmd:"" help:"After moving the target's directory, take the one that is now at its path."`
 	Stop   BackupStopCmd   `cmd:"" help:"Delete all backups and give up the target."`
 }
 
 // Help says what a target is.
 func (BackupCmd) Help() string {
 	return "To begin: lethe backup TARGET\n\nA target is a directory that all nodes share, or s3://BUCKET/PREFIX?endpoint=URL&region=NAME " +
-		"with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY in each node's environment."
+		"with credentials in each node's environment, such as AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
 }
 
 // locationArg is a backup target. A directory is made absolute, for the nodes.
@@ -139,6 +140,26 @@ func (c *BackupStatusCmd) Run(ctx context.Context) error {
 			return errors.New("the backup target has a problem")
 		}
 		return err
+	})
+}
+
+// BackupAdoptCmd is `lethe backup adopt`.
+type BackupAdoptCmd struct{ RemoteFlags }
+
+// Run returns once the adopted directory has a new backup.
+func (c *BackupAdoptCmd) Run(ctx context.Context) error {
+	return c.with(func(out console) error {
+		status, err := remote.Call[wire.Backups](ctx, out.Gateway, api.PathBackupsAdopt, struct{}{})
+		if err == nil {
+			status, err = follow(ctx, out, status, api.PathBackupsGet, struct{}{}, func(b *wire.Backups) bool { return !b.Adopting }, show.Backups)
+		}
+		if err == nil && status.State == wire.TargetActive {
+			status, err = awaitBackup(ctx, out, status)
+		}
+		if err != nil {
+			return err
+		}
+		return out.print(status, func(w io.Writer) { show.Backups(w, status) })
 	})
 }
 

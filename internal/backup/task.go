@@ -36,6 +36,9 @@ func Run(b Bucket, e *wire.Task, present memory.Time, nonce uint64) (result wire
 	switch e.Kind {
 	case wire.SealTask:
 		return result, seal(b, e, nonce)
+	case wire.AdoptTask:
+		result.Identity, err = identify(b)
+		return result, err
 	case wire.PruneTask:
 		return result, prune(b, e.Stream, e.Backup)
 	default:

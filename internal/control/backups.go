@@ -21,6 +21,9 @@ type backups struct {
 	Target wire.Target      `json:"target"`
 	Stream uint64           `json:"stream"`
 
+	Identified bool `json:"identified,omitzero"` // see adopt.go
+	Adopting   bool `json:"adopting,omitzero"`
+
 	Kept  []wire.Backup `json:"kept"`
 	Prune memory.Time   `json:"prune"` // the backups up to this one are being deleted
 
@@ -82,6 +85,10 @@ func (m *Machine) answerBackups(call *wire.Call) wire.Reply {
 		err = m.startRestore(call.Backup)
 	case call.Verb == wire.StopBackups:
 		m.stopBackups(call.Backup != nil && call.Backup.TargetLost)
+	case call.Verb == wire.AdoptTarget && b.Order.Stream.ID != 0:
+		if err = m.checkAdoption(); err == nil {
+			b.Adopting = true
+		}
 	case b.State != wire.TargetActive:
 		err = memory.Errorf(memory.Conflict, "the cluster has no backup target; give one, as in `lethe backup /mnt/backups`")
 	case b.Order.Take == 0 && len(b.Kept) >= maxKept:
@@ -185,7 +192,7 @@ func (m *Machine) parts() (parts []wire.Part) {
 // Task returns the work at the target that the state waits for, or nil.
 func (m *Machine) Task() *wire.Task {
 	b := &m.backups
-	e := &wire.Task{Target: b.Target, Stream: b.Stream}
+	e := &wire.Task{Target: b.Target, Stream: b.Stream, Identity: b.Order.Identity}
 	switch {
 	case m.restoring():
 		return m.restoreTask()
@@ -193,6 +200,8 @@ func (m *Machine) Task() *wire.Task {
 		return nil
 	case b.State == wire.TargetSetting:
 		e.Kind = wire.OwnTask
+	case b.Adopting:
+		e.Kind, e.Identity = wire.AdoptTask, wire.TargetIdentity{}
 	case b.State == wire.TargetStopping:
 		if !floor.Everywhere(m.shards, b.obeyed) { // one may still be writing its part
 			return nil
@@ -205,6 +214,8 @@ func (m *Machine) Task() *wire.Task {
 		e.Kind, e.Backup = wire.PruneTask, b.Prune
 	case b.Order.Take != 0 && floor.Everywhere(m.shards, b.hasPart):
 		e.Kind, e.Backup, e.Parts, e.Places = wire.SealTask, b.Order.Take, m.parts(), m.cluster.Placer()
+	case !b.Identified && m.knowsIdentities():
+		e.Kind = wire.AdoptTask
 	default:
 		return nil
 	}
@@ -218,6 +229,7 @@ func (m *Machine) Pulse() *wire.Task {
 		return nil
 	}
 	e := &wire.Task{Kind: wire.PulseTask, Target: b.Target, Stream: b.Stream, Waiting: slices.Clone(m.policies.Waiting), Ordered: m.policies.Ordered}
+	e.Identity = b.Order.Identity
 	if r := b.Restore; r != nil && r.Stream == b.Stream {
 		e.Base = r.Backup
 	}
@@ -260,6 +272,8 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 	case r.Task.Kind == wire.OwnTask:
 		b.State = wire.TargetActive
 		b.order(func(o *wire.BackupOrder) { o.Stream = wire.Stream{Location: b.Target.Location, ID: b.Stream} })
+	case r.Task.Kind == wire.AdoptTask:
+		m.adopted(r.Identity)
 	case r.Task.Kind == wire.VacateTask:
 		b.dropTarget()
 	case r.Task.Kind == wire.PruneTask:
@@ -274,7 +288,7 @@ func (m *Machine) taskDone(r *wire.TaskResult) {
 
 func (m *Machine) backupsStatus() *wire.Backups {
 	b := &m.backups
-	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}}
+	status := &wire.Backups{State: cmp.Or(b.State, wire.NoTarget), Kept: append([]wire.Backup{}, b.Kept...), WaitingFor: []string{}, Adopting: b.Adopting}
 	if b.State != "" {
 		status.Target = new(b.Target)
 	}

@@ -156,7 +156,7 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 		return m.answerMembers(call)
 	case wire.SplitShard:
 		return m.split(call.At)
-	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.StopBackups, wire.RestoreBackup:
+	case wire.GetBackups, wire.SetTarget, wire.TakeBackup, wire.AdoptTarget, wire.StopBackups, wire.RestoreBackup:
 		return m.answerBackups(call)
 	case wire.CreateKey, wire.RevokeKey, wire.GetKey, wire.ListKeys:
 		return m.answerKeys(call)

@@ -56,7 +56,7 @@ func (m *Machine) startRestore(call *wire.BackupCall) *memory.Error {
 // admitWhileRestoring keeps other changes of the rules from crossing the restore's.
 func (m *Machine) admitWhileRestoring(verb wire.Verb) *memory.Error {
 	changesRules := []wire.Verb{wire.RaiseFloor, wire.StartMigration, wire.CommitMigration, wire.RollBackMigration,
-		wire.SetPolicy, wire.DeletePolicy, wire.SetTarget, wire.TakeBackup, wire.StopBackups}
+		wire.SetPolicy, wire.DeletePolicy, wire.SetTarget, wire.TakeBackup, wire.AdoptTarget, wire.StopBackups}
 	if m.restoring() && slices.Contains(changesRules, verb) {
 		return memory.Errorf(memory.Conflict, "the cluster is being restored from a backup; wait for that to end")
 	}

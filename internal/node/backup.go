@@ -52,7 +52,7 @@ func (job *copyJob) step(began time.Duration) {
 	}
 	var e *wire.Entry
 	var done bool
-	s.node.atTarget(job.Location, func(b backup.Bucket) (err error) {
+	s.node.atTarget(job.Location, s.state.TargetIdentity(), func(b backup.Bucket) (err error) {
 		e, done, err = job.Step(b)
 		return err
 	}, func(err error, now time.Duration) {
@@ -100,7 +100,7 @@ func (job *copyJob) end(e *wire.Entry, now time.Duration, next func(time.Duratio
 // the objects go with their backup.
 func (job *copyJob) discard(now time.Duration) {
 	if s := job.shard; s.state.Outlived(job.Job) {
-		s.node.atTarget(job.Location, job.Discard, func(_ error, now time.Duration) { job.release(now) })
+		s.node.atTarget(job.Location, s.state.TargetIdentity(), job.Discard, func(_ error, now time.Duration) { job.release(now) })
 	} else {
 		job.release(now)
 	}

@@ -2,35 +2,98 @@ package node_test
 
 import (
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
-	"github.com/lanternway/lethe/internal/verify/openbug"
+	"github.com/lanternway/lethe/internal/backup/membucket"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A copy names the stream as the target does, so the node cannot tell them apart.
-func TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget(t *testing.T) {
-	if openbug.Reproduces(t, "a restore brings back") {
-		return
-	}
-	c := newCluster(t, 1)
-	c.do(put("drink", time.Hour))
-	target := c.setTarget()
-	c.until("the first backup is complete", func() bool { return c.backups()[0].Complete })
+// A directory is a target as one machine sees it.
+type directory struct {
+	membucket.Bucket
+	identity wire.TargetIdentity
+}
 
-	c.bucket = maps.Clone(target.Bucket)
+func (d directory) Identity() (wire.TargetIdentity, error) { return d.identity, nil }
+
+func (d directory) copied() directory {
+	return directory{maps.Clone(d.Bucket), wire.TargetIdentity{Inode: d.identity.Inode + 1}}
+}
+
+func newClusterWithDirectory(t *testing.T) (*cluster, directory) {
+	c, target := newCurrentCluster(t, 1, nil), directory{membucket.Bucket{}, wire.TargetIdentity{Inode: 1, Born: 1}}
+	c.bucket = target
+	c.do(put("drink", time.Hour))
+	c.call(wire.Call{Verb: wire.SetTarget, Backup: &wire.BackupCall{Target: wire.Target{Location: "/backups"}}})
+	c.until("the first backup is complete", func() bool { return len(c.backups()) > 0 && c.backups()[0].Complete })
+	return c, target
+}
+
+func (c *cluster) restorable(target backup.Bucket) uint64 {
+	tally, err := backup.Verify(target, c.restorePlan(), dawn.Add(c.now), func(wire.Tally) {})
+	if err != nil {
+		c.Fatal(err)
+	}
+	return tally.Restored
+}
+
+// A copy names the stream as the target does.
+func TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget(t *testing.T) {
+	c, target := newClusterWithDirectory(t)
+	c.bucket = target.copied()
 	c.wait(time.Minute)
-	_, confirmed := c.leader().try(wire.Op{Kind: wire.EraseOwner})
+	if c.confirms(wire.Op{Kind: wire.EraseOwner}) || !strings.Contains(c.problem(), "lethe backup adopt") {
+		t.Errorf("an erase is confirmed, or the status does not say why not: %q", c.problem())
+	}
 
 	c.bucket = target
 	c.wait(time.Minute)
-	tally, err := backup.Verify(target, c.restorePlan(), dawn.Add(c.now), func(wire.Tally) {})
-	if err != nil {
-		t.Fatal(err)
+	if restored := c.restorable(target); restored > 0 || c.problem() != "" {
+		t.Errorf("a restore brings back %d erased records, and the status has the problem %q", restored, c.problem())
 	}
-	if confirmed && tally.Restored > 0 {
-		t.Errorf("a restore brings back %d erased records, and the status has the problem %q", tally.Restored, c.problem())
+}
+
+func TestTheChildOfASplitKnowsTheTarget(t *testing.T) {
+	c, target := newClusterWithDirectory(t)
+	c.split()
+	c.wait(5 * time.Second)
+	if c.bucket = target.copied(); c.confirms(wire.Op{Kind: wire.EraseOwner}) {
+		t.Error("it confirms an erase at a copy")
+	}
+}
+
+func TestAMachineThatKnowsLessOfTheTargetUsesIt(t *testing.T) {
+	c, target := newClusterWithDirectory(t)
+	for _, seen := range []wire.TargetIdentity{{Inode: 1}, {Born: 1}, {}} {
+		if c.bucket = (directory{target.Bucket, seen}); !c.confirms(wire.Op{Kind: wire.EraseOwner}) {
+			t.Errorf("one that sees %+v confirms no erase", seen)
+		}
+	}
+}
+
+func TestAnAdoptedCopyBringsBackNothingThatItHasMissed(t *testing.T) {
+	c, original := newClusterWithDirectory(t)
+	moved := original.copied()
+	c.do(wire.Op{Kind: wire.EraseOwner})
+	c.do(put("later", time.Hour))
+
+	c.bucket = moved
+	c.call(wire.Call{Verb: wire.AdoptTarget})
+	c.until("it has a new backup", func() bool { return len(c.backups()) == 2 && c.backups()[1].Complete })
+	if c.wait(5 * time.Second); c.restorable(moved) != 1 || c.problem() != "" {
+		t.Errorf("a restore has %d records, and the problem is %q", c.restorable(moved), c.problem())
+	}
+	older := &wire.Task{Kind: wire.PlanTask, Backup: c.backups()[0].Time, Rehearsal: true}
+	if _, err := backup.Run(moved, older, dawn.Add(c.now), 1); err == nil {
+		t.Error("the older backup can be restored without the erase")
+	}
+	if !c.confirms(eraseKey("later")) {
+		t.Error("no erase is confirmed at the adopted directory")
+	}
+	if c.bucket = original; c.confirms(eraseKey("later")) {
+		t.Error("an erase is confirmed at the former directory")
 	}
 }

@@ -207,7 +207,7 @@ func (s *shardGroup) ship(now time.Duration) {
 		return
 	}
 	sh.busy, shipment.Unserved = true, s.state.Closed()
-	n.atTarget(j.Stream.Location, shipment.Ship, func(err error, now time.Duration) {
+	n.atTarget(j.Stream.Location, s.state.TargetIdentity(), shipment.Ship, func(err error, now time.Duration) {
 		rest := targetRetry
 		if shipment.AwaitsParent() && sh.failure == nil { // most likely it has only overtaken the parent's
 			rest = 0
@@ -218,7 +218,7 @@ func (s *shardGroup) ship(now time.Duration) {
 			return
 		}
 		// A mark that is left behind does no harm, and goes with the next.
-		n.atTarget(j.Stream.Location, shipment.Tidy, func(_ error, now time.Duration) {
+		n.atTarget(j.Stream.Location, s.state.TargetIdentity(), shipment.Tidy, func(_ error, now time.Duration) {
 			if sh.busy = false; len(sh.waiting) > 0 {
 				s.ship(now)
 			}

@@ -37,7 +37,7 @@ func (c *controlGroup) run(r *runner, next func() *wire.Task, every, now time.Du
 	r.busy, r.last = true, task.Kind
 	var result wire.TaskResult
 	nonce := c.node.nonce()
-	c.node.atTarget(task.Target.Location, func(b backup.Bucket) (err error) {
+	c.node.atTarget(task.Target.Location, task.Identity, func(b backup.Bucket) (err error) {
 		result, err = backup.Run(b, task, present, nonce)
 		return err
 	}, func(err error, now time.Duration) {
@@ -61,9 +61,12 @@ func (n *Node) nonce() uint64 {
 }
 
 // atTarget runs work off the loop, and then done on it.
-func (n *Node) atTarget(location string, work func(backup.Bucket) error, done func(err error, now time.Duration)) {
+func (n *Node) atTarget(location string, known wire.TargetIdentity, work func(backup.Bucket) error, done func(err error, now time.Duration)) {
 	n.host.Go(func() {
 		b, err := n.cfg.OpenTarget(location)
+		if err == nil {
+			err = backup.CheckIdentity(b, known)
+		}
 		if err == nil {
 			err = work(b)
 		}

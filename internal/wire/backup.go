@@ -12,6 +12,7 @@ const (
 	GetBackups    Verb = "backups/get"
 	SetTarget     Verb = "backups/set"     // Backup.Target
 	TakeBackup    Verb = "backups/take"    // joins the one under way, if there is one
+	AdoptTarget   Verb = "backups/adopt"   // takes the directory that is now at the location; needs store floor 5
 	StopBackups   Verb = "backups/stop"    // Backup.TargetLost
 	RestoreBackup Verb = "backups/restore" // Backup.Location, Backup.Time, Backup.Rehearsal
 )
@@ -64,6 +65,8 @@ type BackupOrder struct {
 	Closed  bool         `json:"closed,omitempty"`
 	Restore *RestorePlan `json:"restore,omitempty"` // for closed shards to load
 	Kept    Keeping      `json:"kept,omitzero"`
+	// Identity is the target's, from store floor 5.
+	Identity TargetIdentity `json:"identity,omitzero"`
 }
 
 // Keeping is what a receipt needs to know of the backups at the target.
@@ -165,6 +168,8 @@ type Task struct {
 	Since   memory.Time    `json:"-"` // Listen: a pulse after this shows a cluster alive
 	Base    memory.Time    `json:"-"` // Own and Pulse: the backup that has been restored, if any
 
+	Identity TargetIdentity `json:"-"` // that the target must not contradict
+
 	Unclaimed bool  `json:"-"` // Own: store version 2 began the restore, and took no claim
 	Rehearsal bool  `json:"-"` // Plan: it takes no claim
 	Unused    bool  `json:"-"` // Vacate: no shard was ever told of the target
@@ -184,6 +189,7 @@ const (
 	PlanTask    TaskKind = "plan"    // claims the target, and then checks that a backup can be restored
 	ListenTask  TaskKind = "listen"  // checks that the target's cluster is silent
 	ReleaseTask TaskKind = "release" // gives a claim back
+	AdoptTask   TaskKind = "adopt"   // finds out the identity of a target that the stream owns
 )
 
 // A TaskResult is how a task went.
@@ -192,6 +198,8 @@ type TaskResult struct {
 	Problem string       `json:"problem,omitempty"`
 	Plan    *RestorePlan `json:"plan,omitempty"`
 	Kept    []Backup     `json:"kept,omitempty"` // with a Plan: the backups at the target
+
+	Identity TargetIdentity `json:"identity,omitzero"` // of an Adopt
 }
 
 // Backups is the state of a cluster's backups, and the JSON of the admin API.
@@ -202,6 +210,7 @@ type Backups struct {
 	Kept       []Backup       `json:"backups"` // oldest first; only the last can be under way
 	Restore    *RestoreStatus `json:"restore"` // the latest
 	WaitingFor []string       `json:"waiting_for"`
+	Adopting   bool           `json:"adopting,omitzero"` // an AdoptTarget has yet to reach the target
 }
 
 // TargetState says whether a cluster has a backup target.

@@ -11,7 +11,7 @@ import (
 var adminChanges = []string{
 	api.PathFloorRaise, api.PathFloorWithdraw, api.PathPolicySet, api.PathPolicyDelete, api.PathKeyCreate, api.PathKeyRevoke,
 	api.PathMigrationStart, api.PathMigrationPace, api.PathMigrationCommit, api.PathMigrationRollback,
-	api.PathBackupsSet, api.PathBackupsTake, api.PathBackupsStop, api.PathBackupsRestore,
+	api.PathBackupsSet, api.PathBackupsTake, api.PathBackupsAdopt, api.PathBackupsStop, api.PathBackupsRestore,
 }
 
 // administers reports whether the request is an operator's, and may change the cluster.

@@ -11,6 +11,7 @@ const (
 	PathBackupsGet     = "/v1/admin/backups/get"
 	PathBackupsSet     = "/v1/admin/backups/set"
 	PathBackupsTake    = "/v1/admin/backups/take"
+	PathBackupsAdopt   = "/v1/admin/backups/adopt"
 	PathBackupsStop    = "/v1/admin/backups/stop"
 	PathBackupsRestore = "/v1/admin/backups/restore"
 )

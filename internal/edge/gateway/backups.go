@@ -17,6 +17,10 @@ func (c *call) takeBackup(ctx context.Context, _ *struct{}) (any, error) {
 	return c.client.TakeBackup(ctx)
 }
 
+func (c *call) adoptTarget(ctx context.Context, _ *struct{}) (any, error) {
+	return c.client.AdoptBackupTarget(ctx)
+}
+
 func (c *call) stopBackups(ctx context.Context, body *api.StopBackups) (any, error) {
 	return c.client.StopBackups(ctx, body.TargetLost)
 }

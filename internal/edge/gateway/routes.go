@@ -76,6 +76,7 @@ var routes = map[string]route{
 	api.PathBackupsGet:     post((*call).backups),
 	api.PathBackupsSet:     post((*call).setTarget),
 	api.PathBackupsTake:    post((*call).takeBackup),
+	api.PathBackupsAdopt:   post((*call).adoptTarget),
 	api.PathBackupsStop:    post((*call).stopBackups),
 	api.PathBackupsRestore: post((*call).restore),
 }

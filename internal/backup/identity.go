@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"errors"
+
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A copy of a target has the same objects, but evidence that is sent there reaches no restore from the
+// target. So the cluster remembers what no copy shares, and uses nothing that contradicts it.
+
+// An Identifier is a Bucket that may be told from its copies.
+type Identifier interface {
+	Identity() (wire.TargetIdentity, error)
+}
+
+var errCopy = errors.New("the directory is a copy of the target, not the target itself; mount the right one or, " +
+	"if the target has been moved and every node sees the new one, run `lethe backup adopt`")
+
+func identify(b Bucket) (wire.TargetIdentity, error) {
+	if target, ok := b.(Identifier); ok {
+		return target.Identity()
+	}
+	return wire.TargetIdentity{}, nil
+}
+
+// CheckIdentity comes first in each piece of work. It costs nothing if the cluster knows none.
+func CheckIdentity(b Bucket, known wire.TargetIdentity) error {
+	if known == (wire.TargetIdentity{}) {
+		return nil
+	}
+	found, err := identify(b)
+	if err == nil && found.Contradicts(known) {
+		return errCopy
+	}
+	return err
+}

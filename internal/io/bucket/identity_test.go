@@ -1,0 +1,29 @@
+package bucket_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/lanternway/lethe/internal/backup"
+)
+
+func TestADirectoryIsToldFromItsCopyButNotFromItselfRenamed(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "target")
+	known, err := takeUp(t, dir).(backup.Identifier).Identity()
+	if err != nil {
+		t.Fatal(err)
+	} else if known.Inode == 0 {
+		t.Skipf("this file system keeps no inodes: %+v", known)
+	}
+	if err := os.CopyFS(dir+"-copy", os.DirFS(dir)); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Rename(dir, dir+"-renamed"); err != nil {
+		t.Fatal(err)
+	}
+	copied, renamed := backup.CheckIdentity(open(t, dir+"-copy"), known), backup.CheckIdentity(open(t, dir+"-renamed"), known)
+	if copied == nil || renamed != nil {
+		t.Errorf("the copy gives %v, and the directory itself %v", copied, renamed)
+	}
+}
