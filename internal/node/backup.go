@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
@@ -16,6 +17,9 @@ const (
 	restoringAtOnce = 4
 )
 
+var errNeedsRoom = errors.New("its node's disk is nearly full, and its snapshot held the room that touches and renewals need; " +
+	"until the nodes have more space, no backup may finish")
+
 // A copyJob is a shard's share of a backup or a restore, under way on its leader.
 // If it fails, or the leader changes, it begins again from what the log holds.
 type copyJob struct {
@@ -28,7 +32,7 @@ type copyJob struct {
 // startCopying starts the shard's job, if it has one and the node has room.
 func (s *shardGroup) startCopying(now time.Duration) {
 	n, restoring := s.node, s.state.Closed()
-	if s.copying || now < s.copyAt || !s.state.HasJob() || n.copying >= restoringAtOnce || n.copying > 0 && !restoring {
+	if s.copying || now < s.copyAt || !s.state.HasJob() || n.copying >= restoringAtOnce || !restoring && (n.copying > 0 || n.space.cramped()) {
 		return
 	}
 	job := &copyJob{shard: s, term: s.term}
@@ -44,6 +48,10 @@ func (job *copyJob) step(began time.Duration) {
 	s := job.shard
 	if s.term != job.term || !s.state.Wants(job.Job) {
 		job.end(nil, began, job.release)
+		return
+	}
+	if job.snapshot != nil && s.node.reads.NeedsRoom.Load() {
+		job.end(job.Failed(errNeedsRoom), began, job.discard)
 		return
 	}
 	if job.snapshot == nil && s.outOfSpace(began) {

@@ -3,6 +3,7 @@ package node
 import (
 	"time"
 
+	"github.com/lanternway/lethe/internal/node/read"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -11,7 +12,8 @@ import (
 // more, it applies none as a follower, and it frees its garbage. What that does not bring back was
 // no garbage, and it then lends a part of the rest. So no lack of space stops rewrites for good.
 // Renewals may slowly take as much again, so that other rewrites do not stop them. After that
-// small ones trickle, since an open snapshot can keep the garbage for longer than a record lives.
+// small ones trickle. An open snapshot keeps the garbage, and a record may expire while its touch waits.
+// So once rewrites have had no room for a while, the node cancels its backup and its slow reads.
 const (
 	freePerLent = 8
 	// Other leaders have heard the same.
@@ -24,7 +26,8 @@ const (
 type loan struct {
 	of       uint64 // the free space before it
 	tidying  tidying
-	relieved bool // the node has not been cramped all through that
+	relieved bool          // the node has not been cramped all through that
+	roomAt   time.Duration // when it was last not cramped
 }
 
 type tidying uint8
@@ -51,11 +54,15 @@ func (sp *space) leeway() uint64 {
 }
 
 // reviewLoan follows each measurement.
-func (n *Node) reviewLoan() {
+func (n *Node) reviewLoan(now time.Duration) {
 	sp, l := &n.space, &n.space.loan
 	if !sp.full() || sp.free > l.of {
 		l.of = sp.free
 	}
+	if !sp.cramped() {
+		l.roomAt = now
+	}
+	n.reads.NeedsRoom.Store(now-l.roomAt >= read.RoomPatience)
 	l.relieved = l.relieved || !sp.cramped()
 	switch {
 	case l.tidying == notTidying && sp.cramped():

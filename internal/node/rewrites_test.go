@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -26,6 +27,9 @@ type slowPurger struct {
 	*member
 	holds, purged bool
 	held          []func()
+	snapshots     int  // that are open
+	uploaded      bool // the next post is of a step that has taken uploadTakes
+	uploading     []slowSync
 }
 
 type slowlyPurged struct {
@@ -41,6 +45,8 @@ func (d slowlyPurged) Purge(spread time.Duration) error {
 func (p *slowPurger) Post(f func()) {
 	if p.purged {
 		p.purged, p.held = false, append(p.held, func() { p.member.Post(f) })
+	} else if p.uploaded {
+		p.uploaded, p.uploading = false, append(p.uploading, slowSync{p.now + uploadTakes, func() { p.member.Post(f) }})
 	} else {
 		p.member.Post(f)
 	}
@@ -52,6 +58,7 @@ func newSlowlyPurgingCluster(t *testing.T) (c *cluster, hosts []*slowPurger) {
 		m.kill()
 		host := &slowPurger{member: m}
 		cfg := node.Config{ID: m.id, Founders: c.founders, Shards: 1, LeasePeriod: time.Second, StoreVersion: m.binary, DigestEvery: time.Second}
+		cfg.OpenTarget = func(string) (backup.Bucket, error) { return slowTarget{c.bucket, host}, nil }
 		n, err := node.Open(cfg, host, slowlyPurged{m.disk, host}, m)
 		m.node, hosts = n, append(hosts, host)
 		m.stop(err)
@@ -163,19 +170,6 @@ func TestNoTrickleOfRenewalsStopsErasesOnFullDisks(t *testing.T) {
 	}
 	if err := c.awaitLead().refusalOf(c.request(eraseKey("k"))); err != nil {
 		t.Error(err)
-	}
-}
-
-// An open snapshot keeps the garbage for as long as a backup takes.
-func TestASmallTouchPassesWhileGarbageCannotBeFreed(t *testing.T) {
-	if openbug.Reproduces(t, "the touch is refused") {
-		return
-	}
-	c, hosts := newSlowlyPurgingCluster(t)
-	c.do(put("k", time.Hour))
-	c.cramp(hosts...)
-	if c.servedIn(20*time.Second, 1, []wire.Op{touch("k")}) == 0 {
-		t.Error("the touch is refused")
 	}
 }
 

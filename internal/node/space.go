@@ -85,7 +85,7 @@ func (n *Node) spaceMeasured(free, spare uint64, now time.Duration) {
 	sp := &n.space
 	sp.free, sp.spare, sp.measuring = free, spare, false
 	n.store.SetTight(sp.full())
-	if n.reviewLoan(); sp.full() {
+	if n.reviewLoan(now); sp.full() {
 		n.noteNeed(now)
 	}
 	if n.noteSpare(n.cfg.ID, sp.report(now), now); spare >= ampleBytes {

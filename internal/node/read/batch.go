@@ -3,6 +3,7 @@ package read
 import (
 	"cmp"
 
+	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/store/shard"
@@ -27,8 +28,8 @@ func (s *Server) Complete(req *Request, state *shard.State, snapshot packed.Snap
 		}
 		resp, corrupt := state.Complete(most, from, spend, &req.Request, outcome)
 		switch {
-		case p != nil && p.late:
-			answer(wire.Refusal(errUnread), nil)
+		case p != nil && p.refusal != nil:
+			answer(wire.Refusal(memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but %s", p.refusal.Message)), nil)
 		case p != nil && p.overrun:
 			req.length = huge
 			s.offLoop(req, func(p *pace) { run(most, p) })

@@ -31,9 +31,12 @@ const firstTurn = 2 * time.Second
 // longestRead is as long as a session waits for a scan by default. A node does not hear that a caller has gone.
 const longestRead = time.Minute
 
+// RoomPatience is how long touches and renewals wait for the room that a snapshot holds.
+const RoomPatience = 2 * time.Second
+
 var (
 	errTooLong = memory.Errorf(memory.TooLarge, "the read did not end within %s; narrow its namespace, simplify its filter, or send fewer in a batch", longestRead)
-	errUnread  = memory.Errorf(memory.OutcomeUnknown, "the batch's writes were applied, but %s", errTooLong.Message)
+	errNoRoom  = memory.Errorf(memory.Unavailable, "the read was cancelled, since it kept a nearly full disk from freeing room for touches and renewals; try again, or give the nodes more space")
 )
 
 // A pace watches a read in a lane. When the read proves huge it changes lanes. If none
@@ -46,7 +49,8 @@ type pace struct {
 	req             *Request
 	began           time.Duration
 	bytes, reviewAt int
-	overrun, late   bool
+	overrun         bool
+	refusal         *memory.Error // if it has overrun for good
 }
 
 func (s *Server) newPace(req *Request, lanes *lanes, in *line) *pace {
@@ -69,7 +73,9 @@ func (p *pace) spend(bytes int) (more bool) {
 func (p *pace) review(now time.Duration) {
 	switch wide := p.server.lanes[huge]; {
 	case now > p.req.Arrived+longestRead:
-		p.overrun, p.late = true, true
+		p.overrun, p.refusal = true, errTooLong
+	case now-p.began >= RoomPatience && p.server.NeedsRoom.Load():
+		p.overrun, p.refusal = true, errNoRoom
 	case p.lanes == wide:
 		if p.overrun = now-p.began > firstTurn<<p.req.turns && wide.othersWait(p.line); p.overrun {
 			p.req.turns++

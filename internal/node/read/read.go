@@ -116,8 +116,8 @@ func (s *Shard) serve(req *Request, leads replica.Leadership, p *pace) {
 	case found.NeedsTime:
 		// Hiding an expired row is final only once the log says that it has expired.
 		req.Node.AdvanceTime(func() { s.serveLater(req, leads) })
-	case p != nil && p.late:
-		req.Node.Refuse(errTooLong)
+	case p != nil && p.refusal != nil:
+		req.Node.Refuse(p.refusal)
 	case resp == nil:
 		req.length = min(req.length+1, huge)
 		s.serveLater(req, leads)

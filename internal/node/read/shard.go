@@ -20,6 +20,8 @@ type Host interface {
 // A Server is what the reads of all of a node's shards share. It is safe for concurrent use.
 type Server struct {
 	Horizon horizon.Horizon
+	// NeedsRoom cancels slow reads, whose snapshots keep the store from freeing its garbage.
+	NeedsRoom atomic.Bool
 
 	host  Host
 	store *packed.Store
