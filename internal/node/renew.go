@@ -10,7 +10,7 @@ import (
 // renewRead answers a read once the records of its reply are renewed. It reads
 // again if one of them has expired first.
 func (s *shardGroup) renewRead(req *request, resp *wire.Response) {
-	renewal := shard.NewRenewal(req.wire(), resp)
+	renewal := shard.NewRenewal(req.wire(), resp).RememberedBy(s.reads.State(), req.Present)
 	s.onLoop(req, func(now time.Duration) {
 		s.renew(req, renewal, now, func(refusal *wire.Response) {
 			switch {
@@ -33,7 +33,7 @@ func (w *write) renewReads(confirmAt, now time.Duration, resp *wire.Response) {
 		w.answerAt(confirmAt, resp)
 		return
 	}
-	renewal := shard.NewRenewal(w.wire(), resp)
+	renewal := shard.NewRenewal(w.wire(), resp).RememberedBy(w.shard.state, w.Present)
 	w.shard.renew(w.request, renewal, now, func(refusal *wire.Response) {
 		if refusal != nil {
 			w.answer(wire.Refusal(errUnknown))
@@ -49,8 +49,11 @@ func (s *shardGroup) renew(req *request, renewal *shard.Renewal, now time.Durati
 	n, weight, kept := s.node, renewal.MostRewritten(), renewal.ReplyBytes()
 	line := &s.rewrites[renewalOf(weight)]
 	switch {
-	case weight == 0:
+	case renewal.Done():
 		done(nil)
+		return
+	case weight == 0: // it rewrites no row, and so waits for no room
+		s.renewNext(req, renewal, nil, now, done)
 		return
 	case len(line.owners) > 0 && n.waitingReplies > n.replicationBytes():
 		done(wire.Refusal(errNoTurnToRenew))

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -70,9 +69,6 @@ func TestASpareCopyOfABatchRenewsNothing(t *testing.T) {
 }
 
 func TestASpareCopyOfAReadRenewsNothing(t *testing.T) {
-	if openbug.Reproduces(t, "renewed the record again") {
-		return
-	}
 	newCluster(t, 1).sendTwice(renewing("a"))
 }
 
@@ -92,9 +88,6 @@ func TestASpareCopyOfABatchRenewsNothingThatHasMovedIntoItsPage(t *testing.T) {
 }
 
 func TestASpareCopyOfABatchRenewsNothingThoughItsPageWasEmpty(t *testing.T) {
-	if openbug.Reproduces(t, "has renewed a record that no answer showed") {
-		return
-	}
 	c, anyone := newCluster(t, 1), new(wire.Credential)
 	old := c.do(in("turns", put("old", time.Hour)))
 	batch := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: 1, Offset: 1, Renew: true}), put("log", time.Hour))
@@ -103,6 +96,34 @@ func TestASpareCopyOfABatchRenewsNothingThoughItsPageWasEmpty(t *testing.T) {
 	c.sendWith(anyone, batch)
 	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, in("turns", get("old")))))) != old.ExpiresAt {
 		t.Error("the copy has renewed a record that no answer showed")
+	}
+}
+
+func TestASpareCopyOfAReadRenewsNothingThoughItsPageWasEmpty(t *testing.T) {
+	c, anyone := newCurrentCluster(t, 3, nil), new(wire.Credential)
+	old := c.do(in("turns", put("old", time.Hour)))
+	c.wait(time.Second)
+	read := c.keyed(1, c.owner, in("turns", wire.Op{Kind: wire.List, Limit: 1, Offset: 1, Renew: true}))
+	c.sendWith(anyone, read)
+	c.do(in("turns", put("new", time.Hour)))
+	if spare := c.sendWith(anyone, read); spare.Err == nil || spare.Err.Code != memory.NotRepeatable {
+		t.Errorf("the copy gets %+v", spare)
+	}
+	if c.deadlineOf(new(c.sendWith(anyone, c.keyed(2, c.owner, in("turns", get("old")))))) != old.ExpiresAt {
+		t.Error("the copy has renewed a record that no answer showed")
+	}
+	if read.ID[1]++; c.deadlineOf(new(c.sendWith(anyone, read))) <= old.ExpiresAt {
+		t.Error("a new read has not renewed it")
+	}
+}
+
+func TestARenewalOfNothingWaitsForNoRoom(t *testing.T) {
+	c, hosts := newSlowlyPurgingCluster(t)
+	c.do(put("k", time.Hour))
+	c.crampTo(nearlyFull/16, hosts...)
+	leader := c.awaitLead()
+	if found, missing := leader.refusalOf(c.request(renewing("k"))), leader.refusalOf(c.request(renewing("none"))); found == nil || missing != nil {
+		t.Errorf("a renewal gets %v, and one that finds nothing %v", found, missing)
 	}
 }
 

@@ -29,6 +29,7 @@ type Request struct {
 
 	// Only for requests that write. They are the same in every attempt. A read that
 	// renews has a NotAfter too, which is at most RenewWithin from each attempt's send.
+	// From store version 5 it has an ID as well, which a shard heeds once it has that fence.
 	ID       memory.Hash
 	NotAfter memory.Time
 	// Fingerprint is a hash of Ops if the caller chose ID, and otherwise zero.
@@ -132,7 +133,10 @@ func (r *Request) Code(c *codec.Coder) {
 		r.codeGuard(c)
 	} else {
 		if codec.Int(c, &r.MaxReplyBytes); r.Renews() {
-			codec.Word(c, &r.NotAfter)
+			if codec.Word(c, &r.NotAfter); codec.Tail(c, r.ID != memory.Hash{}) {
+				codec.Fixed(c, r.ID[:])
+				c.Require(r.ID != memory.Hash{})
+			}
 		}
 	}
 }

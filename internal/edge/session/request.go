@@ -154,6 +154,8 @@ func (j *dataJob) route(c *Call) *group {
 		j.attempt.Validity = j.firstValidity(c)
 		if c.writes {
 			j.identify(c, routes.Hasher)
+		} else if j.attempt.Renews() {
+			j.identifyRead(c, routes.Hasher)
 		}
 	}
 	if j.inquire(c, routes) {
@@ -251,6 +253,7 @@ func (j *dataJob) refused(c *Call, f flight, response *wire.Response) {
 		j.overloadedUntil = cmp.Or(j.overloadedUntil, c.now+overloadPatience)
 	}
 	switch err := response.Err; {
+	case j.changesID(c, response):
 	case response.Settled, err.Code == memory.ExpiryRequired: // no other attempt can fare better
 		c.end(err)
 	case response.SplitChild != 0 && response.SplitChild != j.attempt.Shard:

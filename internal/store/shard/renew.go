@@ -26,7 +26,12 @@ type renewBatch struct {
 	// After the Last entry of any attempt at that Batch, a further one renews no record at all.
 	Batch memory.Hash `json:"batch,omitzero"`
 	Last  bool        `json:"last,omitzero"`
+	// Since is when a read without writes arrived, from store floor 5. Its id is in Batch, and its Last entry ends it likewise.
+	Since memory.Time `json:"since,omitzero"`
 }
+
+var errReadBefore = memory.Errorf(memory.NotRepeatable,
+	"a read with this idempotency key has been answered, and this one finds records that it did not renew; read again under a new key")
 
 var errRenewedBefore = memory.Errorf(memory.NotRepeatable,
 	"the batch had been applied before, and this read now finds records that it did not renew then; read again to renew them")
@@ -60,15 +65,18 @@ func (st *step) renew(batch *renewBatch, keys uint64, outcome *Outcome) error {
 	return st.settle(v)
 }
 
-// finishRenewal remembers a batch's last entry, and reports whether one had come before.
+// finishRenewal remembers a call's last entry, and reports whether one had come before.
+// The copy of a read then goes by the time of the attempt that ended it.
 func (st *step) finishRenewal(b *renewBatch) (before bool, _ error) {
-	if b.Once == 0 {
+	if b.Once == 0 && b.Since == 0 {
 		return false, nil
 	}
 	mark := &wire.Request{ID: st.rules.Hasher.Text(fmt.Sprintf("renewed:%s%d", b.Batch[:], int64(b.Once))), Fingerprint: 1}
 	m, err := st.recall(b.Place, mark)
 	if m == nil && err == nil && b.Last {
-		st.remember(mark, &wire.Response{Place: b.Place})
+		st.remember(mark, &wire.Response{Place: b.Place, Now: b.Since})
+	} else if m != nil && b.Since != 0 {
+		b.Once = m.response.Now
 	}
 	return m != nil, err
 }
@@ -91,14 +99,19 @@ type Renewal struct {
 	shown   map[uint64]memory.Time // each revision's deadline
 	refused map[uint64]*memory.Error
 
+	since      memory.Time // of a read that has an id
+	final      bool        // no fetch of a ranking will follow
+	unfinished bool        // the shard is to remember it, and its last entry has yet to apply
+
 	// Outrun says that a record of the reply expired before it could be renewed.
 	Outrun bool
 }
 
 // NewRenewal finds the records that a request has asked to renew. One that has no
-// deadline needs no entry.
+// deadline needs no renewal.
 func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
 	r := &Renewal{req: req, resp: resp, shown: map[uint64]memory.Time{}, refused: map[uint64]*memory.Error{}}
+	r.final = !slices.ContainsFunc(resp.Results, func(result wire.Result) bool { return result.Ranked != nil })
 	for i := range resp.Results {
 		if !req.Ops[i].Renew {
 			continue
@@ -108,6 +121,18 @@ func NewRenewal(req *wire.Request, resp *wire.Response) *Renewal {
 				r.shown[record.Revision], r.waiting = record.ExpiresAt, append(r.waiting, record.Revision)
 			}
 		})
+	}
+	return r
+}
+
+// RememberedBy has a call with an id take an entry even if it has found nothing, from store floor 5.
+// A late copy of it could otherwise renew what it finds then.
+func (r *Renewal) RememberedBy(s *State, arrived memory.Time) *Renewal {
+	if s.StoreFence() >= memory.PlainVersion && r.resp.Err == nil && r.req.Renews() {
+		if !r.req.Writes() && r.req.ID != (memory.Hash{}) {
+			r.since = arrived
+		}
+		r.unfinished = r.final && (r.since != 0 || r.req.Writes() && r.resp.Now != 0)
 	}
 	return r
 }
@@ -124,14 +149,20 @@ func (r *Renewal) MostRewritten() int {
 	return min(len(r.waiting), renewRows)*barrier.MaxInlineBytes + r.ReplyBytes()
 }
 
-// Next returns the next entry to log, or nil once all are renewed.
+// Done reports whether it needs no further entry.
+func (r *Renewal) Done() bool { return len(r.waiting) == 0 && !r.unfinished }
+
+// Next returns the next entry to log, or nil once it is done.
 func (r *Renewal) Next() *wire.Entry {
-	if len(r.waiting) == 0 {
+	if r.Done() {
 		return nil
 	}
 	batch := renewBatch{Versions: r.req.Lease.Versions, NotAfter: r.req.NotAfter, Place: r.resp.Place, Revisions: r.waiting[:min(len(r.waiting), renewRows)]}
 	if r.req.Writes() && r.resp.Now != 0 {
-		batch.Once, batch.Batch, batch.Last = r.resp.Now, r.req.ID, len(r.waiting) <= renewRows
+		batch.Once = r.resp.Now
+	}
+	if batch.Since = r.since; batch.Once != 0 || batch.Since != 0 {
+		batch.Batch, batch.Last = r.req.ID, r.final && len(r.waiting) <= renewRows
 	}
 	return wire.JSONEntry(wire.RenewEntry, batch)
 }
@@ -149,10 +180,14 @@ func (r *Renewal) Applied(results []wire.Result, now memory.Time) {
 		}
 	}
 	r.waiting = slices.Delete(r.waiting, 0, len(results))
+	r.unfinished = r.unfinished && len(r.waiting) > 0
 }
 
 // Response returns the reply with its records' new deadlines. A read fails if it would show one that was not renewed.
 func (r *Renewal) Response() *wire.Response {
+	if r.since != 0 && len(r.refused) > 0 {
+		return wire.Refusal(errReadBefore)
+	}
 	for i := range r.resp.Results {
 		if result := &r.resp.Results[i]; r.req.Ops[i].Renew && len(r.shown) > 0 {
 			var renewed wire.Records

@@ -260,3 +260,20 @@ def test_each_write_applies_once_while_a_gateway_and_a_node_die(own_cluster):
 
     with Lethe(own_cluster.endpoints, timeout=60) as lethe, ThreadPoolExecutor(8) as pool:
         list(pool.map(work, "01234567"))
+
+
+def test_a_spare_copy_of_a_read_renews_nothing(connect, proxy, lethe, owner):
+    written, held_up = lethe.put(owner, [], "k", 1, ttl=60), []
+    proxy.faults = [held_up.append]
+    shown = connect(proxy.url).get(owner, [], "k", refresh_ttl=True).memory.expires_at
+    assert held_up[0]()[0] == 200
+    assert written.expires_at < shown == lethe.get(owner, [], "k").memory.expires_at
+
+
+def test_a_read_renews_what_has_come_into_its_page_since_a_lost_reply(connect, proxy, lethe, owner):
+    written = lethe.put(owner, [], "old", 1, ttl=60)
+    lethe.put(owner, [], "new", 1, ttl=60)
+    proxy.faults = [lambda forward: (forward(), lethe.erase_key(owner, [], "new"), None)[-1]]
+    (memory,) = connect(proxy.url).list(owner, limit=1, refresh_ttl=True)
+    assert memory.key == "old"
+    assert memory.expires_at > written.expires_at

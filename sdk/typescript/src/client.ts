@@ -91,6 +91,7 @@ export class Lethe {
     const results = await this.#call("/v1/memories/batch", { ...request, operations, guard }, decode, options, {
       reads: operations.some((op) => op.get ?? op.list ?? op.search),
       writes: operations.some((op) => op.put ?? op.touch ?? op.erase),
+      renews: operations.some((op) => (op.get ?? op.list ?? op.search)?.refresh_ttl),
       scans: operations.some((op) => op.search ?? op.list?.filter),
     });
     const failure = results.find((result) => result instanceof LetheError);
@@ -142,6 +143,8 @@ export class Lethe {
     kind: Kind,
   ): Promise<T> {
     const { signal, validForMs, idempotencyKey } = options; // a spread would miss the signal of an AbortController
-    return this.#session.call(path, wire.encode(request), decode, { ...kind, signal, validForMs, idempotencyKey });
+    const body = wire.encode(request);
+    const call = { renews: !!body.refresh_ttl, ...kind, signal, validForMs, idempotencyKey };
+    return this.#session.call(path, body, decode, call);
   }
 }

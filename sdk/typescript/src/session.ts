@@ -40,6 +40,7 @@ export class BodyTooLargeError extends TooLargeError {
 export interface Kind {
   reads?: boolean;
   writes?: boolean;
+  renews?: boolean;
   scans?: boolean;
 }
 
@@ -124,6 +125,10 @@ export class Session {
         continue;
       }
 
+      if (outcome.error instanceof errors.NotRepeatableError && !writes && call.idempotencyKey === undefined) {
+        // An earlier attempt has ended this renewal, and other records have come into its page since.
+        [headers["idempotency-key"], outcome.fault] = [randomUUID(), "passing"];
+      }
       const { error, unsure, fault } = outcome;
       inDoubt ||= unsure && writes;
       // If our clock is wrong, the not-after time may be all that was refused.
@@ -147,13 +152,11 @@ export class Session {
     return first % this.#gateways.length;
   }
 
-  #headersFor({ writes, validForMs, idempotencyKey }: Call): Record<string, string> {
+  #headersFor({ writes, renews, validForMs, idempotencyKey }: Call): Record<string, string> {
     const headers = { ...this.#headers };
     if (validForMs !== undefined) headers[VALID_FOR] = wholeMs(validForMs);
-    if (writes) {
-      headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
-      headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
-    }
+    if (writes || renews) headers["idempotency-key"] = checkHeader("idempotencyKey", idempotencyKey ?? randomUUID());
+    if (writes) headers["lethe-not-after"] = this.#notAfter(this.#timeoutMs);
     return headers;
   }
 

@@ -200,3 +200,33 @@ test("a gateway that cannot serve is left", async (t) => {
     assert.equal(seen.length, 3, "each is asked once");
   }
 });
+
+test("a spare copy of a read renews nothing", async (t) => {
+  const name = { owner: newOwner(), namespace: ["a"], key: "k" };
+  await save(lethe, name.owner);
+  const read = { get: { namespace: ["a"], key: "k", refreshTtl: true } };
+  for (const renew of [
+    (client) => client.get({ ...name, refreshTtl: true }),
+    async (client) => (await client.batch({ owner: name.owner, operations: [read] }))[0],
+  ]) {
+    let heldUp;
+    const { url } = await proxy(t, endpoint, [(forward) => void (heldUp = forward)]);
+    const shown = (await renew(new Lethe(url))).memory.expiresAt;
+    await lethe.eraseOwner({ owner: newOwner() }); // so that some milliseconds pass
+    assert.equal((await heldUp())[0], 200);
+    assert.deepEqual((await lethe.get(name)).memory.expiresAt, shown);
+  }
+});
+
+test("a read renews what has come into its page since a lost reply", async (t) => {
+  const owner = newOwner();
+  const written = await save(lethe, owner, "a", "old");
+  await save(lethe, owner, "a", "new");
+  const lose = async (forward) => {
+    await forward();
+    await lethe.eraseKey({ owner, namespace: ["a"], key: "new" });
+  };
+  const { url } = await proxy(t, endpoint, [lose]);
+  const [memory] = (await new Lethe(url).list({ owner, limit: 1, refreshTtl: true })).memories;
+  assert.ok(memory.key === "old" && memory.expiresAt > written.expiresAt);
+});

@@ -19,6 +19,7 @@ def _options(ops: Sequence[Operation], valid_for: float | None, idempotency_key:
     return Options(
         reads=not all(op.writes for op in ops),
         writes=any(op.writes for op in ops),
+        renews=any(isinstance(op, Get | List | Search) and op.refresh_ttl for op in ops),
         scans=any(isinstance(op, Search) or (isinstance(op, List) and op.filter) for op in ops),
         valid_for=valid_for,
         idempotency_key=idempotency_key,

@@ -97,6 +97,7 @@ Plan = Generator[Request | float, Any, T]
 class Options:
     reads: bool = False
     writes: bool = False
+    renews: bool = False
     scans: bool = False
     valid_for: float | None = None
     idempotency_key: str | None = None
@@ -192,6 +193,9 @@ class Session:
                 # Our clock is wrong, and the not-after time may be all that was refused.
                 skew, fault = self._skew, _Fault.PASSING
                 headers["Lethe-Not-After"] = self._not_after(deadline - elapsed())
+            if error.code == "not_repeatable" and not options.writes and options.idempotency_key is None:
+                # An earlier attempt has ended this renewal, and other records have come into its page since.
+                headers["Idempotency-Key"], fault = secrets.token_hex(16), _Fault.PASSING
             if fault is _Fault.GATEWAY:
                 ruled_out.add(endpoint)
             if fault is _Fault.REQUEST or len(ruled_out) == len(self._endpoints):
@@ -213,9 +217,10 @@ class Session:
         headers = self._headers | {"Lethe-Process": self._process or f"{self._program}:{os.getpid()}"}
         if options.valid_for is not None:
             headers[_VALID_FOR] = _milliseconds(options.valid_for)
-        if options.writes:
+        if options.writes or options.renews:
             key = options.idempotency_key
             headers["Idempotency-Key"] = secrets.token_hex(16) if key is None else _check_header("idempotency_key", key)
+        if options.writes:
             headers["Lethe-Not-After"] = self._not_after(self._timeout)
         return headers
 
