@@ -84,7 +84,7 @@ func TestAHugeReadEndsWhenNobodyWaitsForIt(t *testing.T) {
 		for p.spend(1<<20) && m.now < time.Hour {
 			m.now += time.Millisecond
 		}
-		if !(p.refusal == errTooLong) || m.now.Round(time.Second) != longestRead {
+		if p.refusal != errTooLong || m.now.Round(time.Second) != longestRead {
 			t.Errorf("the read went on for %s", m.now)
 		}
 	})
