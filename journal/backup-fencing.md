@@ -40,3 +40,14 @@ The log decides the refusal, and only then is the claim given back. If the attem
 | A stop can delete `lineage`. | A paused stop would delete the next one, and the backups of the target's next use. | It lists, then checks whose the target is, and leaves `lineage`. |
 | A stop that finds the target not its own is done. | With a share unmounted, or a claim that is later given back, the backups remain. | It waits, and names `--target-lost`. |
 | Shards hear of a stop soon enough. | In 2 of 400 seeds, erases failed between the stop's end at the target and the order's arrival. | The stream that has just vacated the target may confirm. |
+
+## What the S3 library does
+
+These were read in minio-go 7.4.1, and are held by tests against mocks.
+
+| Assumed | Found | Now |
+|---|---|---|
+| An ETag goes back as it came | It strips quotes and adds them again, so a store that gives none never matches. | The header is set as it was given. Trying both forms was rejected: a store that ignores a malformed condition would write without one. |
+| The check of a bucket shows that swaps work | It tried only writes that must fail, and a store that fails all passed. | It also tries one that must pass. |
+| The endpoint is the host | For Amazon it picks the host by the region, prefers dual-stack, and takes an unknown region for `us-east-1`. | The region comes from the endpoint. A presigned URL shows the host, and a wrong one is refused. |
+| Its chain of providers would do | That ends at the metadata address, unasked. A fetch uses the store's transport, has no deadline, and holds a lock that every call takes. A failed one fails calls while the last credentials still hold. | Only a named source is used, behind a provider with a deadline that keeps the last credentials. |

@@ -30,6 +30,18 @@ func TestDisasterWithADirectory(t *testing.T) {
 	})
 }
 
+func TestAMovedTargetIsAdopted(t *testing.T) {
+	t.Parallel()
+	term, dir := newTerminal(t), filepath.Join(t.TempDir(), "backups")
+	term.expect(1, "lethe backup adopt", "no backup target")
+	term.expect(0, "lethe put -o ana -k drink --ttl 1h 1 && lethe backup "+dir)
+	term.expect(0, fmt.Sprintf("cp -a %[1]s %[1]s.new; mv %[1]s %[1]s.old && mv %[1]s.new %[1]s", dir))
+	term.expect(1, "lethe erase -o ana --all", "outcome_unknown", "lethe backup adopt")
+	term.expect(1, "lethe backup status", "a copy of the target")
+	term.expect(0, "lethe backup adopt")
+	term.expect(0, "lethe erase -o ana --all && lethe backup verify "+dir, "0 memories live")
+}
+
 // disaster backs a cluster up, loses it, and restores it into a smaller one.
 func disaster(t *testing.T, location string, cutOff func() (heal func())) {
 	term, target := newTerminal(t), "'"+location+"'"

@@ -15,7 +15,7 @@ func TestARenewingReadKeepsItsIDUntilThatIsRefused(t *testing.T) {
 	read.Ops[0].Renew = true
 	ids := func(r Request, first, want memory.Code) (memory.Hash, memory.Hash) {
 		before := len(w.attempts)
-		w.script(refusal(first))
+		w.script(refusal(first), served)
 		w.expect(r, want)
 		return w.attempts[before].ID, w.last().ID
 	}

@@ -48,7 +48,7 @@ var bugs = slices.Concat(
 	selectionBugs, pagingBugs, langGraphBugs,
 	thriftBugs, progressBugs, controlBugs, batchBugs, confirmationBugs, callingBugs, loopBugs,
 	gatewayBugs, nameBugs, sealBugs, importBugs, packedBugs, draftBugs,
-	growthBugs, windowBugs,
+	growthBugs, windowBugs, copyBugs,
 )
 
 func named(name string) (*bug, error) {

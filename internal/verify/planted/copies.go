@@ -1,0 +1,43 @@
+package main
+
+import "github.com/lanternway/lethe/internal/verify/check"
+
+// What passes for something else: a copy of a directory or of a call, a stranger's node, an expired certificate.
+var copyBugs = []bug{
+	{
+		name: "copy-of-the-target-confirms", promise: check.Gone,
+		mistake: "A node takes a copy of the backup target for the target.",
+		edits:   []edit{{"backup/identity.go", `err == nil && found.Contradicts(known)`, `false && found.Contradicts(known)`}},
+		test:    test{"node", "TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget"},
+	},
+	{
+		name: "adoption-hides-its-gap", promise: check.Gone,
+		mistake: "An adopted copy that has missed the last erases looks complete.",
+		edits:   []edit{{"store/shard/backup.go", `order.Identity != w.Identity && `, `false && `}},
+		test:    test{"node", "TestAnAdoptedCopyBringsBackNothingThatItHasMissed"},
+	},
+	{
+		name: "stale-copy-takes-over", promise: check.Saved,
+		mistake: "A lone node's copy serves although its original has gone on.",
+		edits:   []edit{{"io/server/copies.go", ` || !hasCommitsOf(copied, original)`, ``}},
+		test:    test{"io/server", "TestALoneNodeRefusesACopyThatHasBeenOvertaken"},
+	},
+	{
+		name: "empty-renewal-forgotten", promise: check.Gone,
+		mistake: "A read that found nothing to renew is not remembered, so its copy renews.",
+		edits:   []edit{{"store/shard/renew.go", ` && !r.unfinished }`, ` }`}},
+		test:    test{"node", "TestASpareCopyOfAReadRenewsNothingThoughItsPageWasEmpty"},
+	},
+	{
+		name: "backup-keeps-the-room", promise: check.Available,
+		mistake: "A backup's snapshot keeps touches from their room for as long as it runs.",
+		edits:   []edit{{"node/backup.go", `job.snapshot != nil && s.node.reads.NeedsRoom.Load()`, `false`}},
+		test:    test{"node", "TestASmallTouchPassesWhileABackupHoldsTheGarbage"},
+	},
+	{
+		name: "right-clock-doubted", promise: check.Fenced,
+		mistake: "A node that starts lets in what has expired since its last entry.",
+		edits:   []edit{{"io/certs/judge.go", `j.bundle.verifyAt(j.bundle.own, j.wall()) != nil && `, ``}},
+		test:    test{"io/certs", "TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired"},
+	},
+}

@@ -1,0 +1,35 @@
+# Telling a directory from its copy
+
+## Problem
+
+Two bugs had one cause: a copy has the same bytes as its original. A lone node served its stale original after a reboot had taken its witness
+(`TestALoneNodeRefusesItsOriginalAfterAReboot`). A node that saw a stale copy of the backup target confirmed erases there, which a restore undid
+(`TestNoEraseIsConfirmedAtAStaleCopyOfTheTarget`).
+
+## A lone node's store
+
+| Option | Outcome |
+|---|---|
+| More files beside the witness | They go with a reboot. That was version 4. |
+| Record the inode and birth time, and mark the original when they differ | The first design. It lets the copy win even if the original has gone on since, so a stale copy would lock the current store out. Overlays also change inodes by themselves. |
+| Record the path and a random name, and compare the commit logs | Chosen. It needs nothing of the file system, and says which of the two is stale. |
+
+Every start and every write changes the commit log, so equal logs mean an unchanged original. They are read once, at a copy's first start.
+The mark is written before the store is opened, when nobody knows yet whether the node is alone. So any store gets one, and a node with peers answers it by a rejoin.
+
+## A target
+
+| Option | Outcome |
+|---|---|
+| Keep the identity in a file at the target | Needs no log entry. But once a copy is adopted, both directories vouch for themselves, and a node that missed the move goes on at the old one. |
+| Demand a recent pulse at the target | Would also tell a copied bucket. But erases would then wait for the control group, which is on no path of a write. It also passes a copy that the pulse's writer sees. |
+| Keep the identity in the shards' logs | Chosen. A shard has it with no other group up. |
+
+Three details came from thinking through shared file systems. None was run on a real share.
+
+- The target's own inode will not do. A target is often a mount point, and the roots of two file systems have the same inode. An empty folder inside is used.
+- The device number differs between machines, so it is left out. NFS gives all clients the server's inode, but a birth time only on new kernels. So a part counts only if both sides have it.
+- FUSE, SMB and 9P may number inodes per mount. There a comparison would stop all erases, so inodes count only on file systems that are known to keep them.
+
+A first version of `adopt` only replaced the identity. A copy that had missed the last erases then looked complete. Each shard now logs a note at an adoption,
+which shows a restore the gap, and a new backup begins. `TestAnAdoptedCopyBringsBackNothingThatItHasMissed` holds both.

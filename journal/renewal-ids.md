@@ -1,0 +1,31 @@
+# A renewing read has an id, and snapshots give way to rewrites
+
+## A late copy of a read
+
+A read with `refresh_ttl` changes a deadline, but had no id. A copy from a paused gateway renewed again after the answer, by up to 10 s (`TestASpareCopyOfAReadRenewsNothing`).
+
+| Option | Outcome |
+|---|---|
+| Count the new lifetime from the call's start, so that copies agree | Needs no memory, but trusts the callers' clocks. A copy could still renew an older record that has moved into its page. |
+| Remember the id only if something was renewed | Free for empty reads. But a copy of an empty read renews what it finds later, which was the batches' bug. |
+| Log and remember every renewing read | Chosen. It is the rule that batches had, without its exception. |
+
+The price is one entry for a renewing read that finds nothing to renew. That entry writes no row, so it waits for no room. A read that does not renew has no id, and its frame is unchanged.
+
+A first guess was to draw a new id whenever a reply lapsed. A held-up gateway would then draw one too, and renew. So the id lasts until the shard refuses it,
+and only the process that the caller waits on draws another. A ranking does not end an id, or the fetch that follows it could renew nothing.
+
+A client does not know the store floor. It always sends the id, which a shard ignores below its fence. A node of version 4 answers `needs_floor`, and that call goes on without one.
+
+## Snapshots on full disks
+
+A backup or a slow list keeps the garbage that a touch waits for, and the record can expire meanwhile.
+
+| Option | Outcome |
+|---|---|
+| Let small touches trickle, as small renewals do | Delays the end, and leaves large ones waiting. |
+| A leader whose touch has waited tells its followers to cancel | Exact, but takes a new message. |
+| A node that has had no room for rewrites for 2 s cancels its own | Chosen. The node that holds the room knows it first, whether it leads or follows. |
+
+It may cancel a backup while no touch waits. But that snapshot has then eaten an eighth of the room that erases need, which is reason enough.
+The sending of a replica is not cancelled: a shard on full disks could then never regain its third copy.
