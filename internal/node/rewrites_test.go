@@ -43,12 +43,13 @@ func (d slowlyPurged) Purge(spread time.Duration) error {
 }
 
 func (p *slowPurger) Post(f func()) {
-	if p.purged {
-		p.purged, p.held = false, append(p.held, func() { p.member.Post(f) })
-	} else if p.uploaded {
-		p.uploaded, p.uploading = false, append(p.uploading, slowSync{p.now + uploadTakes, func() { p.member.Post(f) }})
-	} else {
-		p.member.Post(f)
+	switch post := func() { p.member.Post(f) }; {
+	case p.purged:
+		p.purged, p.held = false, append(p.held, post)
+	case p.uploaded:
+		p.uploaded, p.uploading = false, append(p.uploading, slowSync{p.now + uploadTakes, post})
+	default:
+		post()
 	}
 }
 

@@ -35,6 +35,12 @@ var copyBugs = []bug{
 		test:    test{"node", "TestASmallTouchPassesWhileABackupHoldsTheGarbage"},
 	},
 	{
+		name: "reads-outrun-their-index", promise: check.Available,
+		mistake: "A read behind a long backlog of evidence does not wait for its index, and is refused for another owner's note.",
+		edits:   []edit{{"node/read.go", ` && s.indexOverdue():`, ` && false:`}},
+		test:    test{"node", "TestAReadWaitsOnlyForItsOwnersEvidenceInALongBacklog"},
+	},
+	{
 		name: "right-clock-doubted", promise: check.Fenced,
 		mistake: "A node that starts lets in what has expired since its last entry.",
 		edits:   []edit{{"io/certs/judge.go", `j.bundle.verifyAt(j.bundle.own, j.wall()) != nil && `, ``}},
