@@ -5,7 +5,7 @@ import "testing"
 func TestOnlyASlowReadGivesWayToADiskThatNeedsRoom(t *testing.T) {
 	server := new(Server)
 	server.lanes[huge] = newTrack(1).lanes
-	p := &pace{server: server, req: new(Request)}
+	p := &pace{server: server, lanes: server.lanes[huge], req: new(Request)}
 	if p.review(2 * RoomPatience); p.overrun {
 		t.Error("a read ends although there is room")
 	}
