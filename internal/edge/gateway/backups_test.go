@@ -23,12 +23,14 @@ func testBackups(t *testing.T, c *caller) {
 	until("restore.refusal", `"this cluster has held records; restore into a new one"`)
 
 	c.refused(409, memory.Conflict, api.PathBackupsTake, `{}`)
+	c.refused(409, memory.Conflict, api.PathBackupsAdopt, `{}`)
 	c.refused(400, memory.InvalidRequest, api.PathBackupsSet, `{"location": "s3://key:secret@bucket"}`)
 	c.refused(400, memory.InvalidRequest, api.PathBackupsSet, `{"location": "/backups", "every_seconds": 60, "retention_seconds": 100}`)
 	c.ok(api.PathBackupsSet, location).has(t, "target.retention_seconds", "604800")
 	until("backups.0.complete", "true")
 	c.refused(409, memory.Conflict, api.PathBackupsSet, `{"location": "/elsewhere"}`)
 	c.ok(api.PathBackupsTake, `{}`).has(t, "backups.#.complete", "[true,false]")
+	c.ok(api.PathBackupsAdopt, `{}`).has(t, "adopting", "true")
 	c.ok(api.PathBackupsStop, `{}`)
 	until("state", `"none"`)
 }
