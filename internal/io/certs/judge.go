@@ -48,16 +48,21 @@ func (j *Judge) NotePassed(t time.Time) {
 	}
 }
 
-// verifyUndated refuses what has expired by the machine's clock, since its holder could pose as most
-// of the clocks, and turn the time back. Only a clock that rules out the node's own certificate too
-// is in doubt. A time that has surely passed must then agree with it.
+// verifyUndated refuses what has expired by the machine's clock, or by a time that has passed. Its holder
+// could otherwise pose as most of the clocks, and turn the time back. Either of the two is in doubt if it
+// rules out the node's own certificate as well, and then counts only together with the other.
 func (j *Judge) verifyUndated(c chain) error {
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if j.bundle.verifyAt(j.bundle.own, j.wall()) != nil && j.bundle.verifyFrom(c, j.passed) == nil {
-		return nil
+	b, wall := j.bundle, j.wall()
+	byClock, byStore := b.verifyFrom(c, wall), b.verifyFrom(c, j.passed)
+	switch {
+	case byClock != nil && (byStore != nil || b.verifyAt(b.own, wall) == nil):
+		return byClock
+	case b.verifyAt(b.own, j.passed) == nil:
+		return byStore
 	}
-	return j.bundle.verifyFrom(c, j.wall())
+	return nil
 }
 
 // ToNodes returns the settings for sending mail.

@@ -95,10 +95,8 @@ func TestAClockThatIsBehindDoesNotVouchForWhatTheStoreShowsExpired(t *testing.T)
 	expired := load(t, dated(t, dir, "node", now.Add(-3*time.Hour), now.Add(-time.Hour)))
 	judge := load(t, dir, "node").NewJudge(func() time.Time { return time.Unix(0, 0) }, func() (time.Time, bool) { return time.Time{}, false })
 	judge.NotePassed(now)
-	state, err := shake(t, anyServer(expired), judge.AsNode())
-	must(t, err)
-	if standing := judge.Visitor(state).Standing(); standing != access.Undated {
-		t.Errorf("its standing is %d", standing)
+	if _, err := shake(t, anyServer(expired), judge.AsNode()); !errors.Is(err, certs.ErrDates) {
+		t.Errorf("its handshake gives %v", err)
 	}
 }
 
@@ -144,7 +142,8 @@ func TestWithoutATimeAClockCountsUnlessItRulesOutTheNodeItself(t *testing.T) {
 		"by the clock alone":                   {later, now, now, true},
 		"by a wild clock alone":                {wild, now, now, false},
 		"by a wild clock and the store":        {wild, later, now, true},
-		"by the store alone":                   {now, later, now, false},
+		"by the store alone":                   {now, later, now, true},
+		"by a wild store alone":                {now, wild, now, false},
 		"by the clock and the store":           {later, later, now, true},
 		"by the clock and its own certificate": {later, time.Time{}, later, true},
 	} {

@@ -43,7 +43,7 @@ var copyBugs = []bug{
 	{
 		name: "right-clock-doubted", promise: check.Fenced,
 		mistake: "A node that starts lets in what has expired since its last entry.",
-		edits:   []edit{{"io/certs/judge.go", `j.bundle.verifyAt(j.bundle.own, j.wall()) != nil && `, ``}},
+		edits:   []edit{{"io/certs/judge.go", ` || b.verifyAt(b.own, wall) == nil`, ``}},
 		test:    test{"io/certs", "TestACertificateThatExpiredWhileTheNodeWasDownStaysExpired"},
 	},
 }
