@@ -31,5 +31,7 @@ Three details came from thinking through shared file systems. None was run on a 
 - The device number differs between machines, so it is left out. NFS gives all clients the server's inode, but a birth time only on new kernels. So a part counts only if both sides have it.
 - FUSE, SMB and 9P may number inodes per mount. There a comparison would stop all erases, so inodes count only on file systems that are known to keep them.
 
+A bucket was first left without an identity. But an object's date is one: no client that copies it can keep that. It costs each piece of work at the bucket one more GET.
+
 A first version of `adopt` only replaced the identity. A copy that had missed the last erases then looked complete. Each shard now logs a note at an adoption,
 which shows a restore the gap, and a new backup begins. `TestAnAdoptedCopyBringsBackNothingThatItHasMissed` holds both.

@@ -14,7 +14,7 @@ type Identifier interface {
 	Identity() (wire.TargetIdentity, error)
 }
 
-var errCopy = errors.New("the directory is a copy of the target, not the target itself; mount the right one or, " +
+var errCopy = errors.New("the node sees a copy of the target, not the target itself; lead it to the right one or, " +
 	"if the target has been moved and every node sees the new one, run `lethe backup adopt`")
 
 func identify(b Bucket) (wire.TargetIdentity, error) {

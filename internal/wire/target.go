@@ -1,6 +1,6 @@
 package wire
 
-// A TargetIdentity tells a directory from its copies. A part is zero if the file system does not give it,
+// A TargetIdentity tells a backup target from its copies. A part is zero if the target does not give it,
 // or need not give every machine the same.
 type TargetIdentity struct {
 	Inode uint64 `json:"inode,omitzero"`

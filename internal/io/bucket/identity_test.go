@@ -1,8 +1,10 @@
 package bucket_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/internal/backup"
@@ -25,5 +27,20 @@ func TestADirectoryIsToldFromItsCopyButNotFromItselfRenamed(t *testing.T) {
 	copied, renamed := backup.CheckIdentity(open(t, dir+"-copy"), known), backup.CheckIdentity(open(t, dir+"-renamed"), known)
 	if copied == nil || renamed != nil {
 		t.Errorf("the copy gives %v, and the directory itself %v", copied, renamed)
+	}
+}
+
+func TestABucketIsToldFromItsCopy(t *testing.T) {
+	target, copied := literalStore(t, `"%x"`, `"%x"`), literalStore(t, `"%x"`, `"%x"`)
+	known, err := target.(backup.Identifier).Identity()
+	if err != nil {
+		t.Fatal(err)
+	}
+	objects, err := target.Get("identity")
+	if err = errors.Join(err, copied.Put("identity", objects[0]), backup.CheckIdentity(target, known)); err != nil {
+		t.Fatal(err)
+	}
+	if err := backup.CheckIdentity(copied, known); err == nil || !strings.Contains(err.Error(), "a copy") {
+		t.Errorf("the copy gives %v", err)
 	}
 }

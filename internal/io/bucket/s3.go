@@ -71,14 +71,14 @@ func orSilence(err error) error {
 }
 
 func (s *s3) Swap(name string, old, data []byte) error {
-	found, etag, err := s.get(name)
+	found, header, err := s.get(name)
 	if err != nil {
 		return err
 	}
 	if !bytes.Equal(found, old) {
 		return backup.ErrChanged
 	}
-	written, err := s.putIf(name, etag, data)
+	written, err := s.putIf(name, header.Get("ETag"), data)
 	// Versioning may be switched on at any time. The first write that shows it is a
 	// placeholder's, so no row follows.
 	if err == nil && isVersion(written.VersionID) && backup.HoldsRows(name) {
@@ -113,18 +113,19 @@ func (s *s3) Get(names ...string) ([][]byte, error) {
 	})
 }
 
-func (s *s3) get(name string) (object []byte, etag string, _ error) {
+// get returns no header for a missing object.
+func (s *s3) get(name string) (object []byte, _ http.Header, _ error) {
 	ctx, cancel := context.WithTimeout(context.Background(), callTimeout)
 	defer cancel()
 	body, _, header, err := s.client.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, "", nil
+		return nil, nil, nil
 	} else if err != nil {
-		return nil, "", orSilence(err)
+		return nil, nil, orSilence(err)
 	}
 	defer body.Close()
 	object, err = io.ReadAll(body)
-	return object, header.Get("ETag"), err
+	return object, header, err
 }
 
 func (s *s3) List(folder string) (names []string, _ error) {

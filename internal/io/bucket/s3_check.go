@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/http"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -71,15 +72,15 @@ func (s *s3) checkConditions() error {
 	}
 	_, outdated, err := s.get(name)
 	if err == nil {
-		_, err = s.putIf(name, outdated, []byte("replaced"))
+		_, err = s.putIf(name, outdated.Get("ETag"), []byte("replaced"))
 	}
 	if errors.Is(err, backup.ErrChanged) {
 		err = errors.New("the store refuses a write whose If-Match is the ETag that it has just given; use one that has conditional writes, and no proxy that changes ETags")
 	}
 	if err == nil {
-		var current string
+		var current http.Header
 		_, current, err = s.get(name)
-		err = cmp.Or(err, refuses(outdated), s.Delete(name), refuses(current))
+		err = cmp.Or(err, refuses(outdated.Get("ETag")), s.Delete(name), refuses(current.Get("ETag")))
 	}
 	return errors.Join(err, s.Delete(name))
 }

@@ -9,7 +9,9 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/io/bucket/buckettest"
@@ -66,8 +68,12 @@ func TestTheCheckOfASuspendedBucketListsNoEvidence(t *testing.T) {
 	}
 }
 
+// storesFilled gives the objects of each store another date.
+var storesFilled atomic.Int64
+
 // A literalStore compares If-Match byte for byte. It spells an ETag in one form, and expects it in another.
 func literalStore(t *testing.T, gives, expects string) backup.Bucket {
+	filled := time.Unix(storesFilled.Add(1), 0).UTC()
 	var mu sync.Mutex
 	objects := map[string][]byte{}
 	return serve(t, func(w http.ResponseWriter, r *http.Request) {
@@ -86,7 +92,7 @@ func literalStore(t *testing.T, gives, expects string) backup.Bucket {
 			fmt.Fprint(w, "<Error><Code>NoSuchKey</Code></Error>")
 		case r.Method == http.MethodGet:
 			w.Header().Set("ETag", fmt.Sprintf(gives, crc32.ChecksumIEEE(object)))
-			w.Header().Set("Last-Modified", "Tue, 01 Jan 2030 00:00:00 GMT")
+			w.Header().Set("Last-Modified", filled.Format(http.TimeFormat))
 			_, _ = w.Write(object)
 		case exists && r.Header.Get("If-None-Match") == "*", match != "" && match != fmt.Sprintf(expects, crc32.ChecksumIEEE(object)):
 			w.WriteHeader(http.StatusPreconditionFailed)
