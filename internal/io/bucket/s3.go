@@ -42,8 +42,10 @@ func openS3(location string) (*s3, error) {
 	if err != nil {
 		return nil, fmt.Errorf("the S3 target: %w", err)
 	}
-	client, err := l.newClient(minio.Options{Creds: creds, MaxRetries: tries, Transport: storeOnly{transport}})
-	once, onceErr := l.newClient(minio.Options{Creds: creds, MaxRetries: 1, Transport: storeOnly{transport}})
+	options := minio.Options{Creds: creds, MaxRetries: tries, Transport: storeOnly{transport}}
+	client, err := l.newClient(options)
+	options.MaxRetries = 1
+	once, onceErr := l.newClient(options)
 	if err := cmp.Or(err, onceErr); err != nil {
 		return nil, err
 	}
