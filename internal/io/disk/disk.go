@@ -120,7 +120,7 @@ func (s *Store) pebbleOptions(opts Options) *pebble.Options {
 	logger := cmp.Or(opts.Logger, slog.Default())
 	fs := cmp.Or(opts.FS, vfs.Default)
 	if opts.BeforeWait != nil {
-		fs = waitFS{fs, opts.BeforeWait}
+		fs = &waitFS{fs, opts.BeforeWait} // Pebble compares file systems as it ingests
 	}
 	o := &pebble.Options{
 		// Named, so that a newer Pebble never writes what an older binary cannot read.

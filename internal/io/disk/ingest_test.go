@@ -13,6 +13,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/io/disk"
 )
 
 func TestIngestedKeysLieAboveEarlierCommitsAndOutliveAPowerLoss(t *testing.T) {
@@ -50,8 +51,10 @@ func TestIngestedKeysLieAboveEarlierCommitsAndOutliveAPowerLoss(t *testing.T) {
 	}
 }
 
+// The store is opened as a node does it.
 func TestIngestedKeysPassTheFilter(t *testing.T) {
-	store := open(t, vfs.NewMem())
+	store, err := disk.Open(t.TempDir(), disk.Options{CacheBytes: 4 << 20, BeforeWait: func() {}})
+	must(t, err)
 	defer store.Close()
 	key := layout.Request(1, memory.Hash{1}, memory.Hash{2})
 	get := func() []byte {

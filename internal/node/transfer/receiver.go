@@ -29,7 +29,12 @@ var limits = [...]struct {
 	forMajority: {2, 1 << 30},
 }
 
-const trickleBytesPerSecond = 1 << 20
+const (
+	maxCopies             = 5 // even if their needs change
+	trickleBytesPerSecond = 1 << 20
+	// With less room on the disk only one copy is fetched, since two might each get half.
+	roomForSeveral = 2 << 30
+)
 
 // Replicas is a Receiver's node. Only Call is used off the loop.
 type Replicas interface {
@@ -113,9 +118,6 @@ func (r *Receiver) begin(now time.Duration) {
 	}
 }
 
-// maxCopies holds even if needs change.
-const maxCopies = 5
-
 func (r *Receiver) count(counts func(*Copy) bool) (n int) {
 	for _, c := range r.copies {
 		if counts(c) {
@@ -160,12 +162,26 @@ func (r *Receiver) announce(c *Copy, at wire.LogPosition, now time.Duration) {
 
 // allow gives a copy its share of the node's rate for some time, as far as the disk has room.
 func (r *Receiver) allow(c *Copy, lasting, now time.Duration) {
-	fetching := func(other *Copy) bool { return !other.whole && !other.dropped }
-	rate := limits[c.need].bytesPerSecond / int64(max(r.count(func(other *Copy) bool { return fetching(other) && other.need == c.need }), 1))
-	if r.count(func(other *Copy) bool { return fetching(other) && other.need > c.need }) > 0 {
+	first, equals := c, int64(0)
+	for _, other := range slices.Backward(r.copies) {
+		if other.whole || other.dropped {
+			continue
+		}
+		if other.need >= first.need {
+			first = other
+		}
+		if other.need == c.need {
+			equals++
+		}
+	}
+	rate := limits[c.need].bytesPerSecond / max(equals, 1)
+	if first.need > c.need {
 		rate = trickleBytesPerSecond
 	}
 	share, room := rate*lasting.Milliseconds()/1000, r.replicas.Room(c.group)
+	if room < roomForSeveral && c != first {
+		room = 0
+	}
 
 	r.mu.Lock()
 	for _, other := range r.copies {
