@@ -89,6 +89,10 @@ type Policy struct {
 	Namespace     []string
 	MaxTTLSeconds int64
 	Version       Version // the app floor at which it switches on
+	// CurrentNames covers what the namespace shows, and never reaches back through a re-key.
+	CurrentNames bool
+	// Confirm accepts what a policy in doubt covers, and takes a label such as * as plain text.
+	Confirm bool
 }
 
 // Status reports on the whole cluster. Like all admin calls, it takes no lease
@@ -161,21 +165,31 @@ func (c *Client) RollBackMigration(ctx context.Context, name string, evict bool)
 // SetPolicy sets a namespace's policy; a repeat reports on it.
 func (c *Client) SetPolicy(ctx context.Context, p Policy) (*PolicyStatus, error) {
 	policy := wire.Policy{Namespace: memory.NewNamespace(p.Namespace...), MaxTTLSeconds: p.MaxTTLSeconds, Version: p.Version}
-	return c.changePolicy(ctx, wire.SetPolicy, &policy)
+	naming := wire.Naming{CurrentNames: p.CurrentNames, Confirm: p.Confirm}
+	if naming != (wire.Naming{}) { // which a leader of store version 4 would overlook
+		reply, err := c.control(ctx, wire.Call{Verb: wire.GetFloor, Fleet: memory.StoreFleet})
+		if err != nil {
+			return nil, err
+		}
+		if f := reply.Floor; f.Floor < memory.PlainVersion && (f.State != wire.Fencing || f.Target < memory.PlainVersion) {
+			return nil, wire.ErrNamingNeedsFloor
+		}
+	}
+	return c.changePolicy(ctx, wire.Call{Verb: wire.SetPolicy, Policy: &policy, Naming: naming})
 }
 
 // DeletePolicy removes a namespace's policy; a repeat reports on it. What the
 // policy has hidden stays hidden.
 func (c *Client) DeletePolicy(ctx context.Context, namespace []string) (*PolicyStatus, error) {
-	return c.changePolicy(ctx, wire.DeletePolicy, &wire.Policy{Namespace: memory.NewNamespace(namespace...)})
+	return c.changePolicy(ctx, wire.Call{Verb: wire.DeletePolicy, Policy: &wire.Policy{Namespace: memory.NewNamespace(namespace...)}})
 }
 
-func (c *Client) changePolicy(ctx context.Context, verb wire.Verb, policy *wire.Policy) (*PolicyStatus, error) {
+func (c *Client) changePolicy(ctx context.Context, call wire.Call) (*PolicyStatus, error) {
 	// JSON would quietly turn invalid UTF-8 into some other namespace.
-	if err := policy.Namespace.Check(); err != nil {
+	if err := call.Policy.Namespace.Check(); err != nil {
 		return nil, err
 	}
-	reply, err := c.control(ctx, wire.Call{Verb: verb, Policy: policy})
+	reply, err := c.control(ctx, call)
 	return reply.Policy, err
 }
 

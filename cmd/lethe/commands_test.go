@@ -78,6 +78,9 @@ func TestRaiseNamesItsHoldoutAndLocksNoOneOut(t *testing.T) {
 		term.expect(0, `lethe policy delete a`)
 	})
 	term.expect(0, `lethe policy`, "No policies.")
+	term.expect(1, `lethe policy set a/{id} --max-ttl 1h --version 1 --current-names`, `"{id}" as plain text`)
+	term.expect(0, `lethe policy set a/{id} --max-ttl 1h --version 1 --current-names --confirm --wait`, "active")
+	term.expect(0, `lethe policy delete a/{id} --wait`)
 
 	term.expect(0, `lethe floor raise 2 --evict --wait --json > raised.json`)
 	term.expect(0, `lethe get -o ana -k 1`, "1\n")

@@ -93,6 +93,9 @@ type PolicySetCmd struct {
 	PolicyFlags
 	MaxTTL  secondsFlag    `required:"" placeholder:"30d" help:"The longest that a memory lives after its last write."`
 	Version memory.Version `required:"" placeholder:"N" help:"The app floor at which the policy switches on."`
+
+	CurrentNames bool `help:"Cover what the namespace shows now, and nothing that earlier re-keys took out of it."`
+	Confirm      bool `help:"Keep what a policy in doubt covers, or take a label such as * as plain text."`
 }
 
 // Run sets a policy, or reports on it.
@@ -102,6 +105,7 @@ func (c *PolicySetCmd) Run(ctx context.Context) error {
 	}
 	return c.change(ctx, api.PathPolicySet, &api.SetPolicy{
 		Policy: api.Policy{Namespace: c.Namespace.labels}, MaxTTLSeconds: int64(c.MaxTTL), Version: c.Version,
+		CurrentNames: c.CurrentNames, Confirm: c.Confirm,
 	}, watchSet)
 }
 

@@ -96,7 +96,7 @@ func (p *pulse) addPolicy(plan *wire.RestorePlan, policy wire.Policy) {
 		}
 	}
 	if bound := p.Ordered.BindingOf(ns); bound != nil && plan.Policies.BindingOf(ns) == nil && capOf(plan.Policies.Active, ns) == 0 {
-		plan.Policies.Bindings = append(slices.Clip(plan.Policies.Bindings), wire.Binding{Namespace: ns, Commits: min(bound.Commits, commits), Proved: bound.Proved})
+		plan.Policies.Bindings = append(slices.Clip(plan.Policies.Bindings), wire.Binding{Namespace: ns, Commits: min(bound.Commits, commits), Proved: bound.Proved, Follows: bound.Follows})
 	}
 }
 

@@ -11,21 +11,23 @@ import (
 // This file has the leader's checks of names. They see only the applied state, so they allow
 // for either end of the open migration, and no other call that BearsOnNames may be under way.
 
-// BearsOnNames reports whether a call depends on CheckNames, or could make its answer false.
+// BearsOnNames reports whether a call depends on these checks, or could make its answer false.
 func BearsOnNames(verb wire.Verb) bool {
 	return verb == wire.StartMigration || verb == wire.SetPolicy || verb == wire.DeletePolicy
 }
 
-// CheckNames refuses, before it is logged, a call that the log would accept and may get wrong.
+// CheckNames refuses, before it is logged, a re-key that the log would accept and may get wrong.
 func (m *Machine) CheckNames(call *wire.Call) *memory.Error {
-	switch {
-	case m.binary < memory.StrictVersion || !BearsOnNames(call.Verb) || m.check(call) != nil || m.recall(call.ID) != nil:
-	case call.Verb == wire.StartMigration:
-		return m.checkStart(call)
-	case call.Verb == wire.SetPolicy:
-		return m.checkPolicy(call.Policy)
+	if call.Verb != wire.StartMigration || !m.isNew(call) {
+		return nil
 	}
-	return nil
+	return m.checkStart(call)
+}
+
+// isNew is false for a call that the log refuses whatever its names, or has answered before.
+// Store version 2, which tests play, checked none.
+func (m *Machine) isNew(call *wire.Call) bool {
+	return m.binary >= memory.StrictVersion && m.check(call) == nil && m.recall(call.ID) == nil
 }
 
 func (m *Machine) checkStart(call *wire.Call) *memory.Error {
@@ -56,7 +58,7 @@ func (m *Machine) checkStart(call *wire.Call) *memory.Error {
 		case m.policies.Ordered.BindingOf(ns) != nil:
 		case after.Forgets(ns, m.commits()):
 			return errUnbound(ns, memory.StrictVersion)
-		case slices.Contains(m.policies.Waiting, p) && !m.bindsAlike(before, after, ns):
+		case slices.Contains(m.policies.Waiting, p) && !after.KeepsPolicy(before, ns):
 			return errUnbound(ns, memory.MendedVersion)
 		}
 	}
@@ -68,42 +70,66 @@ func errUnbound(ns memory.Namespace, floor memory.Version) *memory.Error {
 		"delete it and set it again at store floor %d or above, or once the migration has ended on the namespaces that have them then", ns, floor)
 }
 
-// bindsAlike reports whether a policy that waits means the same if it is bound only after one more commit.
-func (m *Machine) bindsAlike(before, after *rekey.History, ns memory.Namespace) bool {
-	return after.KeepsPolicy(before, ns) && (m.mended() || after.CensusAgrees(ns))
+// admitPolicy returns the call with what its namespace means, where the log can be told.
+func (m *Machine) admitPolicy(call wire.Call) (*wire.Call, *memory.Error) {
+	if call.Naming != (wire.Naming{}) && (call.Verb != wire.SetPolicy || !m.bindsPlainly()) {
+		return nil, wire.ErrNamingNeedsFloor
+	}
+	if call.Binding = nil; call.Verb != wire.SetPolicy {
+		return m.Admit(&call)
+	}
+	if call.Migration = nil; !m.isNew(&call) {
+		return &call, nil
+	}
+	p, ps := call.Policy, &m.policies
+	ns, waits := p.Namespace, p.Version > m.floors.App.Version
+	old, active := ps.Ordered.BindingOf(ns), slices.ContainsFunc(ps.Ordered.Active, in(ns))
+	switch label := ns.Wildcard(); {
+	case label != "" && old == nil && !active && !call.Naming.Confirm:
+		return nil, invalid("a policy takes %q as plain text, and not as a pattern, so this one would cap nothing else; "+
+			"set it on the parent namespace or on each one, or give --confirm if that really is the label", label)
+	case old != nil && (!call.Naming.CurrentNames || old.Follows == wire.FollowsNone):
+		return &call, nil // it means what it did
+	case active && call.Naming == (wire.Naming{Confirm: true}) && slices.Contains(ps.Ordered.Active, *p):
+		return &call, nil // one of store version 2, which stays as it is
+	case active && waits && m.bindsPlainly():
+		return nil, memory.Errorf(memory.Conflict, "this would change what the policy covers ahead of app floor %d; set it for the current floor first", p.Version)
+	case call.Naming.CurrentNames:
+		call.Binding = &wire.Binding{Namespace: ns, Commits: m.commits(), Follows: wire.FollowsNone}
+		if old != nil {
+			call.Binding.Commits = old.Commits // it keeps what it has followed since
+		}
+		return &call, nil
+	}
+	return &call, m.decide(&call, active && waits)
 }
 
-func (m *Machine) checkPolicy(p *wire.Policy) *memory.Error {
-	ns, ps := p.Namespace, &m.policies
-	known := slices.ContainsFunc(ps.Waiting, in(ns)) || slices.ContainsFunc(ps.Ordered.Active, in(ns))
-	waits := p.Version > m.floors.App.Version
-	if ps.Ordered.BindingOf(ns) != nil || m.bindsAtOnce(ns) || known && !waits && !m.seals() {
-		return nil // it means what it did, or the log sees to it
-	}
-	before := m.history()
-	after := before
-	if g := m.latest(); g != nil && g.mayYetCommit() {
-		after = m.history(g.Order.Migration)
-	}
+// decide applies the rule for namespaces to a policy that has no meaning yet.
+func (m *Machine) decide(call *wire.Call, bindsLate bool) *memory.Error {
+	ns, history := call.Policy.Namespace, m.history()
+	follows, ok := history.Follows(ns)
 	switch {
-	case !before.VouchesForPolicy(ns):
-		return errPolicyInDoubt
-	case !m.strict() && !known && before.Overcovers(ns):
-		return errPolicyNeedsFloor(memory.StrictVersion, "would also cover records that a migration has taken out of the namespace")
-	case !m.strict() && !known && (before.Forgets(ns, 0) || after.Forgets(ns, 0)):
-		return errPolicyNeedsFloor(memory.StrictVersion, "would miss records that a migration has taken out of the namespace")
-	case !m.mended() && (!before.CensusAgrees(ns) || after != before && !after.CensusAgrees(ns)):
-		return errPolicyNeedsFloor(memory.MendedVersion, "might not cover what its namespace means after so many migrations")
-	case waits && !m.bindsAlike(before, after, ns):
-		return memory.Errorf(memory.Conflict, "while it waits for its floor, this policy might not follow its records through migration %q; "+
-			"set it for the current floor, or on the namespaces that have them once that has ended", m.latest().Order.Name)
+	case !ok:
+		return memory.Errorf(memory.Conflict, "after %s, this namespace may mean more than one set of records; set the policy on the namespaces that have them now, "+
+			"with --current-names from store floor %d on", history.Blame(ns), memory.PlainVersion)
+	case m.bindsPlainly():
+		call.Binding = &wire.Binding{Namespace: ns, Commits: m.commits(), Follows: wire.Follows(wire.JSON(follows))}
+	case !history.Upholds(ns, &wire.Binding{Commits: m.commits(), Proved: true}) || !history.VouchesForPolicy(ns):
+		return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this policy might not cover what its namespace means; "+
+			"set it on narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`", memory.PlainVersion)
+	case bindsLate:
+		return m.checkLateBinding(ns)
 	}
 	return nil
 }
 
-func errPolicyNeedsFloor(floor memory.Version, harm string) *memory.Error {
-	return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this policy %[2]s; "+
-		"set it on narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`", floor, harm)
+// checkLateBinding is for a policy of store version 2, which version 4 binds only once its replacement is ordered.
+func (m *Machine) checkLateBinding(ns memory.Namespace) *memory.Error {
+	if g := m.latest(); g != nil && g.mayYetCommit() && !m.history(g.Order.Migration).KeepsPolicy(m.history(), ns) {
+		return memory.Errorf(memory.Conflict, "while it waits for its floor, this policy might not follow its records through migration %q; "+
+			"set it for the current floor, or on the namespaces that have them once that has ended", g.Order.Name)
+	}
+	return nil
 }
 
 // mayYetCommit holds even while a rollback is being audited, since a gap undoes that.

@@ -45,6 +45,12 @@ func (m *Machine) advanceFloor(f *floor.Floor) {
 	if f.Drained() && m.obstacles(f) == nil {
 		f.BeginFence(m.leases.Now)
 		m.saveFloor(f)
+		if f.Fleet == memory.StoreFleet && f.Version < memory.PlainVersion && m.bindsPlainly() {
+			m.noteDoubts()
+		}
+	}
+	if m.awaitsDoubts(f.Fleet) {
+		return
 	}
 	raise := f.Raise
 	if proof := f.Finish(m.shards, m.leases.Now, m.time); proof != nil {
@@ -123,7 +129,7 @@ func (m *Machine) floorStatus(f *floor.Floor) *wire.FloorStatus {
 		Fleet: f.Fleet, State: f.State(), Floor: f.Version, Target: f.Target(), Evict: f.Raise.Evict, Holdouts: m.holders(f.Shuts),
 	}
 	if f.State() == wire.Fencing {
-		status.WaitingFor = m.waitForShards(f.Fenced, fmt.Sprint("fence at version ", f.Target()))
+		status.WaitingFor = append(m.waitForShards(f.Fenced, fmt.Sprint("fence at version ", f.Target())), m.waitForDoubts(f.Fleet)...)
 		return status
 	}
 	status.WaitingFor = append(waitForLeases(status.Holdouts, f.Fleet, "upgrade or stop it, or raise with evict"), m.obstacles(f)...)

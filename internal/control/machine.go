@@ -163,7 +163,7 @@ func (m *Machine) answer(call *wire.Call) wire.Reply {
 	case wire.ListAudit:
 		return m.listAudit(call.After)
 	case wire.SetPolicy:
-		return m.setPolicy(*call.Policy)
+		return m.setPolicy(call)
 	case wire.DeletePolicy:
 		return m.deletePolicy(call.Policy.Namespace)
 	}

@@ -48,23 +48,6 @@ func TestAMigrationIsNotedAsVettedFromFloor4On(t *testing.T) {
 	}
 }
 
-func TestBelowTheFloorWrongNamesAreRefusedBeforeTheLog(t *testing.T) {
-	c := foundAt(t, memory.DerivedVersion)
-	c.migrate(moving("notes/facts", "facts", 1), wire.CommitMigration)
-	reuse, onLive := moving("drafts", "notes/facts", 1), policy(wire.SetPolicy, 60, 1)
-	onRetired := policy(wire.SetPolicy, 60, 1)
-	onRetired.Policy.Namespace = memory.NewNamespace("notes", "facts")
-	want(t, "the reuse", c.CheckNames(&reuse).Code, memory.Conflict)
-	want(t, "a policy on the live name", c.CheckNames(&onLive).Code, memory.NeedsFloor)
-	want(t, "a policy on the retired name", c.CheckNames(&onRetired), nil)
-
-	// What a leader of version 2 has logged applies as it does there.
-	c.ok(onLive)
-	c.ok(reuse)
-	want(t, "a change of that policy", c.CheckNames(&onLive), nil)
-	want(t, "the bindings", len(c.View().Orders.Policies.Bindings), 0)
-}
-
 func TestAPolicyKeepsItsMeaningUntilItIsDeleted(t *testing.T) {
 	c := foundAt(t, memory.StrictVersion)
 	commits := func() int { return c.View().Orders.Policies.BindingOf(memory.NewNamespace("notes")).Commits }
@@ -155,13 +138,7 @@ func TestNoRekeyTakesAnUnboundPolicyOffItsRecords(t *testing.T) {
 	forget.Verb = wire.DeletePolicy
 	c.ok(forget)
 	c.migrate(c.admitted(undo), wire.CommitMigration)
-	c.refusedByLeader(policyOn("chat/facts", 1), memory.NeedsFloor, "would miss")
-}
-
-func TestBelowFloor3ANamespaceInsideItsPredecessorTakesAPolicy(t *testing.T) {
-	c := foundAt(t, memory.DerivedVersion)
-	c.migrate(moving("notes", "notes/v1", 1), wire.CommitMigration)
-	c.admitted(policyOn("notes/v1/drafts", 1))
+	c.refusedByLeader(policyOn("chat/facts", 1), memory.Conflict, "talk to chat")
 }
 
 func TestAPolicyThatWaitsMeansWhatItDidWhenItWasSet(t *testing.T) {
@@ -183,26 +160,6 @@ func TestBelowFloor4NoRekeyOutrunsAPolicyThatWaits(t *testing.T) {
 	c.refusedByLeader(moving("chat/facts", "facts", 1), memory.Conflict, `policy on ["chat"]`)
 	c.migrate(c.admitted(moving("notes", "archive", 1)), wire.CommitMigration) // which it follows, whenever it is bound
 	c.migrate(c.admitted(moving("turns", "turns/v2", 1)), wire.CommitMigration)
-
-	c.ok(c.admitted(moving("users/prefs", "prefs", 1)))
-	c.refusedByLeader(policyOn("users", 2), memory.Conflict, "users/prefs to prefs")
-	c.admitted(policyOn("users", 1))
-}
-
-// Store version 3 takes chat for retired here, and would cap what has been in it.
-func TestAPolicyThatVersion3WouldGetWrongNeedsFloor4(t *testing.T) {
-	for floor := memory.StrictVersion; floor <= memory.MendedVersion; floor++ {
-		c := foundAt(t, floor)
-		all, turns := moving("x", "v2", 1), moving("{r}/turns", "chat/{r}", 1)
-		all.Migration.From.Namespace, turns.Migration.Name = &[]string{}, "turns"
-		c.migrate(all, wire.CommitMigration)
-		c.migrate(turns, wire.CommitMigration)
-		if floor == memory.StrictVersion {
-			c.refusedByLeader(policyOn("chat", 1), memory.NeedsFloor, "store 4")
-		} else {
-			c.ok(c.admitted(policyOn("chat", 1)))
-		}
-	}
 }
 
 func TestTheStatusShowsADeleteUntilEveryShardHasIt(t *testing.T) {

@@ -17,6 +17,8 @@ type policies struct {
 	Ordered wire.Policies `json:"ordered"` // shared with Views, so never changed in place
 	// Unlogged is the ordered changes that some shard has yet to report.
 	Unlogged []policyChange `json:"unlogged"`
+	// InDoubt is the policies of older store versions that nobody has confirmed.
+	InDoubt []memory.Namespace `json:"in_doubt,omitempty"`
 }
 
 type policyChange struct {
@@ -31,13 +33,18 @@ func in(ns memory.Namespace) func(wire.Policy) bool {
 	return func(p wire.Policy) bool { return p.Namespace == ns }
 }
 
-func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
-	ps := &m.policies
+func (m *Machine) setPolicy(call *wire.Call) wire.Reply {
+	ps, p := &m.policies, *call.Policy
 	known := slices.ContainsFunc(ps.Waiting, in(p.Namespace)) || slices.ContainsFunc(ps.Ordered.Active, in(p.Namespace))
 	if !known && len(ps.Waiting)+len(ps.Ordered.Active) >= maxPolicies {
 		return refuse(memory.Errorf(memory.TooLarge, "there are %d policies, which is the limit; delete one, or cover several namespaces by their parent", maxPolicies))
 	}
-	if m.mended() && ps.Ordered.BindingOf(p.Namespace) == nil {
+	rebound := m.bindsPlainly() && m.rebind(call)
+	if call.Naming.Confirm && known && ps.Ordered.BindingOf(p.Namespace) == nil {
+		m.save(layout.ControlPolicies.Key(), ps) // one of store version 2 stays as it is
+		return wire.Reply{Policy: m.policyStatus(p, wire.PolicyActive)}
+	}
+	if m.mended() && ps.Ordered.BindingOf(p.Namespace) == nil { // as in store version 4
 		if !m.history().VouchesForPolicy(p.Namespace) {
 			return refuse(errPolicyInDoubt)
 		}
@@ -47,7 +54,7 @@ func (m *Machine) setPolicy(p wire.Policy) wire.Reply {
 	}
 	again, active := slices.Contains(ps.Waiting, p), slices.Contains(ps.Ordered.Active, p)
 	owesEvidence := m.dropWaiting(p.Namespace) && !again
-	if !active || m.strict() && ps.Ordered.BindingOf(p.Namespace) == nil {
+	if !active || rebound || m.strict() && ps.Ordered.BindingOf(p.Namespace) == nil {
 		ps.Waiting = append(ps.Waiting, p)
 	}
 	if owesEvidence && active {
@@ -67,7 +74,8 @@ func (m *Machine) deletePolicy(ns memory.Namespace) wire.Reply {
 	if m.dropWaiting(ns) || slices.ContainsFunc(ps.Ordered.Active, in(ns)) {
 		m.orderPolicy(ns)
 	}
-	ps.Ordered.Bindings = slices.DeleteFunc(slices.Clone(ps.Ordered.Bindings), func(b wire.Binding) bool { return b.Namespace == ns })
+	ps.unbind(ns)
+	ps.settle(ns)
 	m.save(layout.ControlPolicies.Key(), ps)
 	return wire.Reply{Policy: m.policyStatus(wire.Policy{Namespace: ns}, wire.PolicyDeleted)}
 }
@@ -131,7 +139,7 @@ func (m *Machine) deleting() []wire.PolicyStatus {
 
 // policyStatus reports the given state, unless the change is still on its way.
 func (m *Machine) policyStatus(p wire.Policy, state wire.PolicyState) *wire.PolicyStatus {
-	status := &wire.PolicyStatus{Policy: p, State: wire.PolicyWaiting, WaitingFor: []string{}}
+	status := &wire.PolicyStatus{Policy: p, State: wire.PolicyWaiting, WaitingFor: []string{}, InDoubt: slices.Contains(m.policies.InDoubt, p.Namespace)}
 	early := p.Version > m.floors.App.Version
 	at := slices.IndexFunc(m.policies.Unlogged, func(c policyChange) bool { return c.Namespace == p.Namespace && (early || !c.OfWaiting) })
 	if at >= 0 {

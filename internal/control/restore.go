@@ -186,6 +186,9 @@ func (m *Machine) inherit(plan *wire.RestorePlan) {
 		}
 	}
 	m.changeMap(func(next *wire.Map) { next.Places, next.OwnerRenames = &plan.Places, ownerRenames })
+	if m.bindsPlainly() {
+		m.noteDoubts()
+	}
 }
 
 func (m *Machine) open() {

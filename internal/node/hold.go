@@ -48,6 +48,7 @@ func (w *write) held(e *wire.Entry, now time.Duration) bool {
 		return true
 	}
 	if h.proof == nil || h.proof.Refusal == nil {
+		e.Aim = s.state.Aim(h.proof)
 		return false
 	}
 	if e.Body = shard.RefusedBody(req.wire(), h.proof.Refusal); e.Body == nil {

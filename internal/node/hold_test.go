@@ -22,20 +22,17 @@ func (c *cluster) reach(state wire.MigrationState, call wire.Call) {
 	c.until("the migration is "+string(state), func() bool { return c.call(call).Migration.State == state })
 }
 
-// atFloor2 returns a cluster of version 3 whose log still goes by store version 2's
-// rule, in which chat/facts has moved to facts and awaits its commit.
-func atFloor2(t *testing.T) *cluster {
-	c := newClusterAt(t, 2, 2, 2)
-	for _, m := range c.members {
-		m.kill()
-		m.binary = memory.StrictVersion
-		m.start()
-	}
-	c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"chat", "facts"}, []string{"facts"}))})
+// afterARollback returns a cluster in which an erase of the empty facts is refused while the owner has notes.
+func afterARollback(t *testing.T) *cluster {
+	c := newCluster(t, 3)
+	toFacts := moving([]string{"notes"}, []string{"facts"})
+	toFacts.Version, toFacts.From.Key, toFacts.To.Key = 2, new("{id}"), new("note:{id}")
+	c.rollBack(toFacts)
 	return c
 }
 
 var (
+	eraseFacts  = inFacts(wire.Op{Kind: wire.EraseNamespace})
 	commitFacts = wire.Call{Verb: wire.CommitMigration, Name: "facts"}
 	eraseChat   = wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("chat")}
 )
@@ -63,37 +60,43 @@ func (m *member) begin(frame []byte) (await func() memory.Code) {
 }
 
 func TestAnEraseIsProvedAgainstThePutsAheadOfIt(t *testing.T) {
-	c := atFloor2(t)
-	c.reach(wire.Committed, commitFacts)
+	c := afterARollback(t)
 	leader := c.awaitLead()
-	saved, erased := leader.begin(c.request(inFacts(put("home", time.Hour)))), leader.begin(c.request(eraseChat))
-	if saved, erased := saved(), erased(); saved != "" || erased != memory.NeedsFloor {
+	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
+		return from == leader.id && letter.Group == c.target
+	}
+	saved := leader.begin(c.request(in("notes", put("home", time.Hour))))
+	c.wait(20 * time.Millisecond) // it is logged, and cannot commit
+	erased := leader.begin(c.request(eraseFacts))
+	c.wait(20 * time.Millisecond)
+	c.loses = nil
+	if saved, erased := saved(), erased(); saved != "" || erased != memory.Conflict {
 		t.Errorf("the put got %q, and the erase behind it %q", saved, erased)
 	}
-	if found := c.do(inFacts(get("home"))); found.Records.Len() != 1 {
+	if found := c.do(in("notes", get("home"))); found.Records.Len() != 1 {
 		t.Error("the acknowledged put is gone")
 	}
 }
 
 func TestNoPutOvertakesAnEraseThatIsBeingProved(t *testing.T) {
-	c := atFloor2(t)
-	c.reach(wire.Committed, commitFacts)
-	leader, erase := c.awaitLead(), c.request(eraseChat)
-	erased, saved := leader.begin(erase), leader.begin(c.request(inFacts(put("home", time.Hour))))
+	c := afterARollback(t)
+	leader, erase := c.awaitLead(), c.request(eraseFacts)
+	erased, saved := leader.begin(erase), leader.begin(c.request(in("notes", put("home", time.Hour))))
 	if erased, saved := erased(), saved(); erased != "" || saved != "" {
 		t.Errorf("the erase got %q, and the put behind it %q", erased, saved)
 	}
 	if repeated := leader.begin(erase)(); repeated != "" {
 		t.Errorf("a repeat of the erase got %q", repeated)
 	}
-	if found := c.do(inFacts(get("home"))); found.Records.Len() != 1 {
+	if found := c.do(in("notes", get("home"))); found.Records.Len() != 1 {
 		t.Error("the acknowledged put is gone")
 	}
 }
 
 // While the migration is open, chat shows the fact. Once its commit applies, it does not.
 func TestAnEraseIsProvedAgainstTheOrdersAheadOfIt(t *testing.T) {
-	c := atFloor2(t)
+	c := newCluster(t, 3)
+	c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: new(moving([]string{"chat", "facts"}, []string{"facts"}))})
 	c.do(inFacts(put("home", time.Hour)))
 	leader := c.awaitLead()
 	logged := false
@@ -107,7 +110,7 @@ func TestAnEraseIsProvedAgainstTheOrdersAheadOfIt(t *testing.T) {
 	erased := leader.begin(c.request(eraseChat))
 	c.wait(50 * time.Millisecond)
 	c.loses = nil
-	if got := erased(); got != memory.NeedsFloor {
+	if got := erased(); got != "" {
 		t.Errorf("the erase behind the commit got %q", got)
 	}
 	if found := c.do(inFacts(get("home"))); found.Records.Len() != 1 {
@@ -163,24 +166,6 @@ func TestARefusedEraseNamesARecordOnlyToAKeyThatMayRead(t *testing.T) {
 	}
 }
 
-func TestAnEraseThatNeededAFloorStaysRefused(t *testing.T) {
-	c := atFloor2(t)
-	c.reach(wire.Committed, commitFacts)
-	c.do(inFacts(put("home", time.Hour)))
-	erase := c.request(eraseChat)
-	if got := c.awaitLead().begin(erase)(); got != memory.NeedsFloor {
-		t.Fatalf("the erase got %q", got)
-	}
-	c.do(inFacts(wire.Op{Kind: wire.EraseKey, Key: "home"}))
-	c.do(in("chat", put("later", time.Hour)))
-	if got := c.awaitLead().begin(erase)(); got != memory.NeedsFloor {
-		t.Errorf("its repeat got %q", got)
-	}
-	if got := c.codeOf(c.owner, eraseChat); got != "" {
-		t.Errorf("a new erase got %q", got)
-	}
-}
-
 // Once the namespace holds a record, a new erase of it would pass.
 func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
 	for _, version := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
@@ -198,7 +183,7 @@ func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
 		c.rollBack(toFacts)
 
 		erase := c.keyed(1, c.owner, inFacts(wire.Op{Kind: wire.EraseNamespace}))
-		if err := c.sendWith(new(wire.Credential), erase).Err; err == nil || err.Code != memory.Conflict || !strings.Contains(err.Message, "a rollback") {
+		if err := c.sendWith(new(wire.Credential), erase).Err; err == nil || err.Code != memory.Conflict || !strings.Contains(err.Message, `now in ["notes"]`) {
 			t.Fatalf("at floor %d the erase got %v", version, err)
 		}
 		c.do(inFacts(put("trip", time.Hour)))
@@ -217,5 +202,31 @@ func TestARepeatOfARefusedEraseIsRefused(t *testing.T) {
 		if got := c.codeOf(c.owner, erase.Ops...); got != "" {
 			t.Errorf("at floor %d a new erase got %q", version, got)
 		}
+	}
+}
+
+// Store version 4 takes chat for retired here.
+func TestAnEraseThatNeededAFloorStaysRefused(t *testing.T) {
+	c := newClusterAt(t, 4, 4, 4)
+	c.upgrade()
+	for _, m := range []wire.Migration{moving([]string{}, []string{"v2"}), moving([]string{"{r}", "turns"}, []string{"chat", "{r}"})} {
+		c.reach(wire.Moved, wire.Call{Verb: wire.StartMigration, Migration: &m})
+		c.reach(wire.Committed, wire.Call{Verb: wire.CommitMigration, Name: m.Name})
+	}
+	erase := c.keyed(1, c.owner, eraseChat)
+	refused := func(attempt string) {
+		if err := c.sendWith(new(wire.Credential), erase).Err; err == nil || err.Code != memory.NeedsFloor {
+			t.Fatalf("%s got %v", attempt, err)
+		}
+	}
+	refused("the erase")
+	c.until("the floor is 5", func() bool {
+		reply := c.call(wire.Call{Verb: wire.GetStatus})
+		return !slices.ContainsFunc(reply.Status.Nodes, func(n wire.NodeStatus) bool { return n.StoreVersion < memory.PlainVersion }) &&
+			c.call(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion}).Floor.State == wire.Raised
+	})
+	refused("its repeat")
+	if got := c.codeOf(c.owner, eraseChat); got != "" {
+		t.Errorf("a new erase got %q", got)
 	}
 }

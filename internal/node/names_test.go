@@ -64,25 +64,3 @@ func TestAConfinedKeyErasesNoOtherTenant(t *testing.T) {
 		t.Errorf("an unconfined key's erase got %q", got)
 	}
 }
-
-func TestBelowTheFloorAnEraseThatWouldReachTooFarIsNotLogged(t *testing.T) {
-	c := newClusterAt(t, 2, 2, 2)
-	c.rollBack(wire.Migration{Name: "prefs", Version: 2, From: wire.Pattern{Namespace: &[]string{"notes"}}, To: wire.Pattern{Namespace: &[]string{"prefs", "notes"}}})
-	diary := put("diary", time.Hour)
-	diary.Namespace = memory.NewNamespace("notes")
-	c.do(diary)
-	for _, m := range c.members {
-		m.kill()
-		m.binary = memory.StrictVersion
-		m.start()
-	}
-	c.do(get("any"))
-
-	erase := wire.Op{Kind: wire.EraseNamespace, Namespace: memory.NewNamespace("prefs")}
-	if got := c.answer(new(wire.Credential), c.owner, erase); got != memory.NeedsFloor {
-		t.Errorf("the erase that would destroy the diary got %q", got)
-	}
-	if got := c.answer(new(wire.Credential), "without a diary", erase); got != "" {
-		t.Errorf("another owner's got %q", got)
-	}
-}

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 
 	"github.com/lanternway/lethe/internal/base/codec"
+	"github.com/lanternway/lethe/internal/base/memory"
 )
 
 // From store version 5 on, a leader works out what a name means, and logs its answer.
@@ -46,3 +47,17 @@ type Naming struct {
 	// Confirm accepts what a policy in doubt covers, and takes a label such as * as plain text.
 	Confirm bool `json:"confirm,omitzero"`
 }
+
+// ErrNamingNeedsFloor refuses a Naming that the cluster cannot store yet.
+var ErrNamingNeedsFloor = memory.Errorf(memory.NeedsFloor, "--current-names and --confirm are for setting a policy, once the raise to store floor %[1]d has reached its fence; "+
+	"run `lethe floor raise --fleet store %[1]d`", memory.PlainVersion)
+
+// SetLayout has the Result of a scan say how far the shard's migrations had come. A read has no other use for a Revision.
+func (r *Result) SetLayout(renames int, open bool) {
+	if r.Revision = 2 * uint64(renames); open {
+		r.Revision--
+	}
+}
+
+// Layout is the same for two scans of an owner only if values had the same fields in both. It is zero if the shard does not say.
+func (r *Result) Layout() uint64 { return r.Revision }

@@ -113,6 +113,9 @@ func Policies(w io.Writer, policies []wire.PolicyStatus) {
 	}
 	var rows [][]any
 	for _, p := range policies {
+		if p.InDoubt {
+			p.State += ", in doubt"
+		}
 		rows = append(rows, []any{Namespace(p.Namespace.Labels()), lifetime(p.MaxTTLSeconds), p.Version, p.State})
 	}
 	table(w, "POLICY ON\tMAX LIFETIME\tFROM FLOOR\tSTATE", rows)

@@ -67,6 +67,8 @@ type SetPolicy struct {
 	Policy
 	MaxTTLSeconds int64          `json:"max_ttl_seconds"`
 	Version       memory.Version `json:"version"`
+	CurrentNames  bool           `json:"current_names,omitzero"`
+	Confirm       bool           `json:"confirm,omitzero"`
 }
 
 func (f *Fleet) check() *memory.Error {

@@ -13,7 +13,7 @@ export interface Status {
   shards: Shard[];
   leases: Holder[];
   migrations: Migration[];
-  policies: { namespace: string[]; max_ttl_seconds: number; version: number; state: string }[];
+  policies: { namespace: string[]; max_ttl_seconds: number; version: number; state: string; in_doubt?: boolean }[];
 }
 
 export interface Raise {

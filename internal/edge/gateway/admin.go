@@ -63,7 +63,9 @@ func (c *call) locate(ctx context.Context, row *client.RowRef) (any, error) {
 }
 
 func (c *call) setPolicy(ctx context.Context, body *api.SetPolicy) (any, error) {
-	return c.client.SetPolicy(ctx, client.Policy{Namespace: body.Namespace, MaxTTLSeconds: body.MaxTTLSeconds, Version: body.Version})
+	return c.client.SetPolicy(ctx, client.Policy{
+		Namespace: body.Namespace, MaxTTLSeconds: body.MaxTTLSeconds, Version: body.Version, CurrentNames: body.CurrentNames, Confirm: body.Confirm,
+	})
 }
 
 func (c *call) deletePolicy(ctx context.Context, body *api.Policy) (any, error) {

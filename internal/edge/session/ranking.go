@@ -45,7 +45,9 @@ func newRanking(ops []wire.Op, response *wire.Response) *ranking {
 				op.Only = append(op.Only, found.revision)
 			}
 		}
-		op.Offset, op.Cursor = 0, nil
+		if op.Offset, op.Cursor = 0, nil; result.Layout() != 0 {
+			op.Filter = nil // what it has found still matches, if the follow-up has the same layout
+		}
 	}
 	return r
 }
@@ -57,6 +59,8 @@ func (r *ranking) refreshed(followUp *wire.Response) *wire.Response {
 	answer.Validity, answer.Results = followUp.Validity, slices.Clone(r.Results)
 	for i, fetched := range followUp.Results {
 		switch result := &answer.Results[i]; {
+		case result.Layout() != 0 && result.Layout() != fetched.Layout():
+			return nil
 		case isRanked(*result):
 			if fetched.Records.Len() != len(result.Ranked) {
 				return nil

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,4 +54,21 @@ func TestALapsedReplyShowsTheDeadlinesOfItsFollowUp(t *testing.T) {
 			equal(w, "score", got.Score, test.score)
 		})
 	}
+}
+
+func TestAFetchHasNoFilterAndCountsOnlyInTheLayoutOfItsScan(t *testing.T) {
+	w := newWorld(t)
+	w.data = func(a attempt) outcome {
+		result := wire.Result{Ranked: []uint64{1}}
+		if op := a.Ops[0]; op.Only != nil {
+			equal(w, "the fetch's filter", string(op.Filter), "")
+			result = wire.Result{}
+			result.Records.Add(&memory.Record{Revision: 1, Value: fmt.Append(nil, len(w.attempts))})
+		}
+		result.SetLayout(1, len(w.attempts) == 1) // the re-key ends after the first scan
+		return answer(a, result)
+	}
+	req := request(wire.List)
+	req.Ops[0].Filter = []byte(`{"text": "tea"}`)
+	equal(w, "the attempt that is shown", valueOf(w.expect(req, "")), "4")
 }

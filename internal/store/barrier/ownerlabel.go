@@ -28,7 +28,7 @@ func (p *compiledPolicy) spell(names *Names, h *rekey.History) (all []spelling) 
 				owners = append(owners, twin.Owner)
 			}
 		}
-		all = append(all, spelling{owners, h.Reach(stored, true), p.cover(names, h, stored)})
+		all = append(all, spelling{owners, h.Reach(stored, true), p.cover(names, h, stored, at+1)})
 	}
 	return all
 }

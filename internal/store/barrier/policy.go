@@ -12,9 +12,10 @@ type Policy struct {
 	Namespace     memory.Namespace `json:"namespace"`
 	MaxTTLSeconds int64            `json:"max_ttl_seconds"`
 	// One that was set at store version 3 is Bound: see wire.Binding.
-	Bound   bool `json:"bound,omitzero"`
-	Commits int  `json:"commits,omitzero"`
-	Proved  bool `json:"proved,omitzero"`
+	Bound   bool         `json:"bound,omitzero"`
+	Commits int          `json:"commits,omitzero"`
+	Proved  bool         `json:"proved,omitzero"`
+	Follows wire.Follows `json:"follows,omitzero"`
 	// Since is when it came to cover the records that it does now, or zero, as below store floor 4.
 	Since memory.Time `json:"since,omitzero"`
 }
@@ -36,7 +37,7 @@ func PoliciesOf(ordered wire.Policies) (active []Policy) {
 	for _, p := range ordered.Active {
 		policy := Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds}
 		if binding := ordered.BindingOf(p.Namespace); binding != nil {
-			policy.Bound, policy.Commits, policy.Proved = true, binding.Commits, binding.Proved
+			policy.Bound, policy.Commits, policy.Proved, policy.Follows = true, binding.Commits, binding.Proved, binding.Follows
 		}
 		active = append(active, policy)
 	}
@@ -49,7 +50,7 @@ func OrderOf(revision uint64, active []Policy) wire.Policies {
 	for _, p := range active {
 		ordered.Active = append(ordered.Active, wire.Policy{Namespace: p.Namespace, MaxTTLSeconds: p.MaxTTLSeconds})
 		if p.Bound {
-			ordered.Bindings = append(ordered.Bindings, wire.Binding{Namespace: p.Namespace, Commits: p.Commits, Proved: p.Proved})
+			ordered.Bindings = append(ordered.Bindings, wire.Binding{Namespace: p.Namespace, Commits: p.Commits, Proved: p.Proved, Follows: p.Follows})
 		}
 	}
 	return ordered
@@ -95,7 +96,7 @@ type endedPolicy struct {
 func (p Policy) compile(names *Names, h *rekey.History) compiledPolicy {
 	compiled := compiledPolicy{Policy: p, scope: h.Reach(p.Namespace, true)}
 	if p.Bound {
-		cover := compiled.cover(names, h, p.Namespace)
+		cover := compiled.cover(names, h, p.Namespace, 0)
 		compiled.has, compiled.spellings = cover.Has, compiled.spell(names, h)
 	} else {
 		compiled.has = func(live memory.Name) bool { return hadNameIn(h.Lasting(), p.Namespace, live) }
@@ -103,30 +104,12 @@ func (p Policy) compile(names *Names, h *rekey.History) compiledPolicy {
 	return compiled
 }
 
-// A binding is all that a namespace's retirements depend on, since no commit is taken back.
-type binding struct {
-	ns      memory.Namespace
-	commits int
-	proved  bool
-}
-
-// cover takes one of the histories that the names have had.
-func (p *compiledPolicy) cover(names *Names, h *rekey.History, ns memory.Namespace) rekey.Cover {
-	key := binding{ns, min(p.Commits, len(h.Lasting().Past())), p.Proved}
-	retirements, known := names.retirements.Load(key)
-	if !known {
-		if p.Proved {
-			retirements = h.Retirements(ns, key.commits)
-		} else {
-			retirements = h.RetirementsByCensus(ns, key.commits)
-		}
-		names.retirements.Store(key, retirements)
+// cover is that of one spelling. It takes one of the histories that the names have had.
+func (p *compiledPolicy) cover(names *Names, h *rekey.History, ns memory.Namespace, spelling int) rekey.Cover {
+	if p.Follows == "" {
+		return p.coverInVersion4(names, h, ns)
 	}
-	past := retirements.(rekey.Retirements)
-	if !p.Proved && key.commits > 0 {
-		p.censuses = append(p.censuses, Census{ns, key.commits, past.ForAll})
-	}
-	return h.Cover(ns, p.Commits, past)
+	return h.Cover(ns, p.Commits, p.Follows.Steps(spelling))
 }
 
 func (p *compiledPolicy) covers(row *Row) bool {

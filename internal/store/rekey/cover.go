@@ -3,6 +3,7 @@ package rekey
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -17,6 +18,10 @@ type Cover struct {
 	// Where the namespace was retired for only some owners, what has left it gets a closer look.
 	perhaps *trail
 	indeed  func(memory.Name) bool
+	// An area overlooks that a bare prefix, as the key m: when {k} goes to m:{k}, has no twin. So a name with
+	// a part that ends as some prefix does is taken back through every step. Older policies lack this.
+	prefixEnds string
+	stepwise   *trail
 }
 
 // A trail is a set of names. The first of its rules that has a name decides.
@@ -35,8 +40,29 @@ type rule struct {
 }
 
 // Cover returns that of a policy which was set after a number of commits. It follows
-// every later migration that is not rolled back, and the Retirements of its namespace.
-func (h *History) Cover(ns memory.Namespace, commits int, past Retirements) Cover {
+// every later migration that is not rolled back, and some earlier ones.
+func (h *History) Cover(ns memory.Namespace, commits int, earlier []int) Cover {
+	c := h.CoverInVersion4(ns, commits, Retirements{ForAll: earlier})
+	c.stepwise = new(trail)
+	for i, s := range h.Lasting().Past() {
+		if c.stepwise = (&trail{step: s.Mapping, before: c.stepwise}); s.namespaces && (i >= commits || slices.Contains(earlier, i)) {
+			c.stepwise.left = &ns
+		}
+		names, _ := s.to.area()
+		for _, part := range append(names.labels, names.owner, names.key) {
+			if end := part.text[max(0, len(part.text)-1):]; !part.whole && !strings.Contains(c.prefixEnds, end) {
+				c.prefixEnds += end
+			}
+		}
+	}
+	if c.followed.step != nil {
+		c.followed = c.stepwise
+	}
+	return c
+}
+
+// CoverInVersion4 is Cover for a policy of store version 3 or 4, so its answers must not change.
+func (h *History) CoverInVersion4(ns memory.Namespace, commits int, past Retirements) Cover {
 	c := Cover{own: ns, followed: h.follow(ns, commits, past.ForAll), open: h.Open()}
 	if past.forSome != nil {
 		c.perhaps, c.indeed = h.follow(ns, math.MaxInt, past.forSome), h.retiredWith(ns, commits, past.forSome)
@@ -64,7 +90,26 @@ func (c *Cover) Has(live memory.Name) bool {
 			live = twin
 		}
 	}
-	return c.own.Covers(live.Namespace) || c.followed.has(live) || c.perhaps != nil && c.perhaps.has(live) && c.indeed(live)
+	switch {
+	case c.own.Covers(live.Namespace):
+		return true
+	case c.mayBeBare(live):
+		return c.stepwise.has(live)
+	}
+	return c.followed.has(live) || c.perhaps != nil && c.perhaps.has(live) && c.indeed(live)
+}
+
+func (c *Cover) mayBeBare(n memory.Name) bool {
+	if c.prefixEnds == "" {
+		return false
+	}
+	ends := func(text string) bool { return text != "" && strings.IndexByte(c.prefixEnds, text[len(text)-1]) >= 0 }
+	for label := range n.Namespace.All() {
+		if ends(label) {
+			return true
+		}
+	}
+	return ends(n.Key) || ends(n.Owner)
 }
 
 func (t *trail) has(n memory.Name) bool {

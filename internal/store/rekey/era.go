@@ -3,6 +3,7 @@ package rekey
 import (
 	"iter"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -86,49 +87,6 @@ func (h *History) EverShown(n memory.Name) iter.Seq2[Era, memory.Namespace] {
 	}
 }
 
-// A Meaning is what an erase of a namespace is aimed at: the records that a read
-// of it showed in an era.
-type Meaning struct {
-	Era Era // the present, or the last in which a Retired namespace was live
-	// Retired says that no name in the namespace is live, as far as the caller knows.
-	Retired bool
-	// Mixed says that its own records have left, while others may have come.
-	Mixed bool
-	// Reused says that it was retired from different records at different times.
-	Reused bool
-	// Withdrawn are the eras that a live namespace means to releases whose migrations
-	// into it were rolled back.
-	Withdrawn []Era
-}
-
-// Namespace returns what one of a live owner's namespaces means to a caller at an
-// app version.
-func (h *History) Namespace(owner string, ns memory.Namespace, caller memory.Version) Meaning {
-	present := Meaning{Era: h.Era()}
-	if !h.renamesRows() {
-		return present
-	}
-	rows, anyKey := newCensus(h.rowsOf(owner)), memory.Name{Owner: owner, Namespace: ns, Key: anyText}
-	tenants, step, last := rows.tenants(anyKey, caller)
-	if len(tenants) == 0 {
-		return Meaning{Era: openEra(step), Retired: true, Reused: rows.ambiguous(last)}
-	}
-	here := func(n memory.Name) bool { return n.Namespace == ns && rows.live(n, len(h.rows)) }
-	elsewhere := func(held holder) bool { return !ns.Covers(held.current.Namespace) }
-	present.Mixed = !slices.ContainsFunc(tenants, here) && slices.ContainsFunc(rows.holders(anyKey), elsewhere)
-	for i, s := range h.rows {
-		if !s.rolledBack() || s.version == caller {
-			continue
-		}
-		if _, arrives := rows.newNameIn(i, anyKey); arrives {
-			if theirs, step, _ := rows.tenants(anyKey, s.version); len(theirs) == 0 && step == i {
-				present.Withdrawn = append(present.Withdrawn, openEra(i))
-			}
-		}
-	}
-	return present
-}
-
 // newNameIn returns the most general name that step i brings into a namespace or below.
 func (c chain) newNameIn(i int, anyKey memory.Name) (memory.Name, bool) {
 	s := c.steps[i]
@@ -146,24 +104,19 @@ func (c chain) newNameIn(i int, anyKey memory.Name) (memory.Name, bool) {
 	return name, side == New
 }
 
-// Strays reports whether a record outside a Meaning might have a retired name in
-// its namespace, by which store version 2 would reach it.
-func (h *History) Strays(ns memory.Namespace, m Meaning) bool {
-	if !h.renamesRows() {
-		return false
-	}
-	for i, s := range h.rows {
-		if m.Era != openEra(i) && s.takesOut(ns) {
-			return true
-		}
-	}
-	return false
-}
-
 // takesOut reports whether the step may retire a name in a namespace for one outside.
 func (s step) takesOut(ns memory.Namespace) bool {
 	var b bindings
 	retired, successor := s.sides()
 	_, overlaps := retired.matchLabels(ns, &b)
 	return s.namespaces && overlaps && !ns.Covers(successor.renderLabels(ns, retired, &b))
+}
+
+// knownPart cuts a namespace off at the first label that stands for any text.
+func knownPart(ns memory.Namespace) memory.Namespace {
+	labels := ns.Labels()
+	if i := slices.IndexFunc(labels, func(label string) bool { return strings.Contains(label, anyText) }); i >= 0 {
+		labels = labels[:i]
+	}
+	return memory.NewNamespace(labels...)
 }

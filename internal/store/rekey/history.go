@@ -16,6 +16,7 @@ const (
 	Live    Status = iota // in use, as both names of an open migration are
 	Retired               // out of use; its record goes by another name
 	Gone                  // out of use, and no record that had it can still live
+	InDoubt               // of a namespace: shown to be neither Live nor Retired
 )
 
 // A History is the migrations that have been active. It is immutable, and a nil

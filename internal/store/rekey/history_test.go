@@ -123,8 +123,8 @@ func TestANameThatARollbackLeftBringsANamespaceBack(t *testing.T) {
 	if _, status := h.Resolve(name("x a m:k")); status != rekey.Live {
 		t.Fatalf("the name has status %d", status)
 	}
-	if moved, retired := h.RetiredNamespace("x", namespace("a"), 1); retired {
-		t.Errorf("its namespace is retired to %v", moved)
+	if m := h.Meaning("x", namespace("a"), 1); m.Status == rekey.Retired {
+		t.Errorf("its namespace is retired: %+v", m)
 	}
 }
 

@@ -221,7 +221,8 @@ func (m *model) checkProbes() {
 		if m.history.Root(current.Owner) != root || client.Root(n.Owner) != root {
 			m.Fatalf("%v, which reaches %v, has more than one place", n, current)
 		}
-		if moved, retired := m.history.RetiredNamespace(current.Owner, n.Namespace, 1); retired && (isLive(m.history, under(current.Owner, n)) || n.Namespace.Covers(moved)) {
+		if moved, retired := m.history.RetiredNamespace(current.Owner, n.Namespace, 1); retired && m.history.Meaning(current.Owner, n.Namespace, 1).Status != rekey.InDoubt &&
+			(isLive(m.history, under(current.Owner, n)) || moved != n.Namespace && n.Namespace.Covers(moved)) {
 			m.Fatalf("the namespace of %v has not been retired to %v", n, moved)
 		}
 

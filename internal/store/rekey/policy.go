@@ -6,8 +6,75 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// This file has the questions that decide whether a policy is taken on. They count an
-// open migration as committed.
+// A policy is for all owners. So it asks what its namespace means twice: for those whom the first
+// re-key that touches it selects, and for the others. It counts no re-key that was rolled back.
+
+// Follows returns the commits that a new policy reaches back through, because they have retired its
+// namespace, counted as in Lasting().Past(). There is a list for each of the namespace's spellings.
+// The history must have no migration open.
+func (h *History) Follows(ns memory.Namespace) (follows [][]int, ok bool) {
+	for _, ns := range spellings(ns) {
+		steps, ok := h.follows(ns)
+		if !ok {
+			return nil, false
+		}
+		follows = append(follows, steps)
+	}
+	return follows, true
+}
+
+func (h *History) follows(ns memory.Namespace) (steps []int, ok bool) {
+	lasting := h.committed()
+	if !slices.ContainsFunc(lasting.rows, func(s step) bool { return s.takesOut(ns) }) {
+		return nil, true
+	}
+	var selector *step
+	if at := slices.IndexFunc(h.rows, func(s step) bool { return s.touches(ns) && s.singlesOut() }); at >= 0 {
+		selector = &h.rows[at]
+	}
+	for _, selected := range []bool{false, true} {
+		status, by := h.proofFor(selector, selected, true).standing(ns)
+		if status == Live {
+			// Neither the others' step may take what is in use here, nor a rollback have emptied it.
+			if status, _ = h.proofFor(selector, selected, false).standing(ns); steps == nil && status == Live {
+				continue
+			}
+		}
+		if by < 0 {
+			return nil, false
+		}
+		if steps = append(steps, by+lasting.rows[by].ownerStage); steps[len(steps)-1] > steps[0] {
+			return nil, false // it was in use again after the others' step
+		}
+	}
+	slices.Sort(steps)
+	return slices.Compact(steps), true
+}
+
+// singlesOut reports whether the step treats some owners otherwise than others.
+func (s step) singlesOut() bool { return s.from.owner != nil && (!s.fits(anyText) || s.bindsOwner()) }
+
+// proofFor returns one about all the owners whom a step selects, or about all the others. The step may be nil.
+func (h *History) proofFor(selector *step, selected, lasting bool) *proof {
+	var c chain
+	var unsure []bool
+	for _, s := range h.rows {
+		if lasting && s.rolledBack() {
+			continue
+		}
+		owner := s.from.example().Owner
+		alike := selector != nil && s.ownerStage == selector.ownerStage && owner == selector.from.example().Owner
+		if alike && !selected {
+			owner = anyText
+		}
+		unsure = append(unsure, s.singlesOut() && (!alike || s.bindsOwner() && s.fits(owner)))
+		s.ownerStage = len(c.steps)
+		c.steps, c.owners = append(c.steps, s), append(c.owners, owner)
+	}
+	p := newProof(c, anyText)
+	p.unsure, p.work = func(i int) bool { return unsure[i] }, p.work/8 // each selector doubles the search
+	return p
+}
 
 // spellings returns a policy's namespace, and those that it also covers for one owner each.
 func spellings(ns memory.Namespace) []memory.Namespace {
@@ -18,105 +85,4 @@ func spellings(ns memory.Namespace) []memory.Namespace {
 		}
 	}
 	return all
-}
-
-func (h *History) committed() *History { return h.asOf(len(h.Lasting().Past())) }
-
-// VouchesForPolicy reports whether a new policy's Retirements are proved for every owner.
-func (h *History) VouchesForPolicy(ns memory.Namespace) bool {
-	lasting := h.committed()
-	for _, ns := range spellings(ns) {
-		q, p, bearings := lasting.inquire(ns), lasting.proofForUnselected(), lasting.bearings(ns)
-		for i, b := range bearings {
-			k := lasting.amongRows(i)
-			if b == undecided && (q.settle(q.selectedBy(k), k, q.examples) == undecided || q.work < 0) ||
-				b == retiring && p.selects(k, p.owner) && p.mayKeepTwinless(ns, k) {
-				return false
-			}
-		}
-		// Policies forget rollbacks, and so can take a retired namespace for live.
-		if slices.Contains(bearings, outlived) && h.proofForUnselected().mayLive(areaOf(ns), len(h.rows)) == nil && p.liveAt(ns, len(p.steps)) {
-			return false
-		}
-	}
-	return true
-}
-
-// proofForUnselected is about an owner whom no migration singles out.
-func (h *History) proofForUnselected() *proof { return newProof(chain{steps: h.rows}, anyText) }
-
-// maxCensus bounds the work, in steps that names take, for the census of a new policy.
-const maxCensus = 1 << 16
-
-// CensusAgrees reports whether RetirementsByCensus is right too, and finds that out cheaply.
-func (h *History) CensusAgrees(ns memory.Namespace) bool {
-	h, work := h.committed(), maxCensus
-	for _, ns := range spellings(ns) {
-		counted := countRetirements(h.all, ns, &work)
-		for i, b := range h.bearings(ns) {
-			if b == undecided || b != aside && slices.Contains(counted, i) != (b == retiring) {
-				return false
-			}
-		}
-	}
-	return work >= 0
-}
-
-// KeepsPolicy reports whether a new policy covers just what one from a shorter history does.
-func (h *History) KeepsPolicy(shorter *History, ns memory.Namespace) bool {
-	for _, ns := range spellings(ns) {
-		then := shorter.committed().bearings(ns)
-		for i, b := range h.committed().bearings(ns) {
-			if followed := i >= len(then) || then[i] >= retiring; b == undecided || b == outlived && followed {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// Overcovers reports whether store version 2's policy on a namespace may cover records
-// that have left it while it stayed live.
-func (h *History) Overcovers(ns memory.Namespace) bool {
-	return slices.ContainsFunc(h.committed().bearings(ns), func(b bearing) bool { return b == outlived || b == undecided }) && escapes(h.Lasting().Past(), ns, ns)
-}
-
-// Forgets reports whether store version 2's policy on a namespace may lose records at a step
-// after the first commits. It knows those that have left by their retired names, and a step
-// that moves anything to such a name claims it.
-func (h *History) Forgets(ns memory.Namespace, commits int) bool {
-	steps := h.Lasting().Past()
-	for i := commits; i < len(steps); i++ {
-		s, claimed := steps[i], steps[i].to.renderLabels(memory.Namespace{}, &pattern{}, new(bindings))
-		if !ns.Covers(claimed) {
-			claimed = ns
-		}
-		// A new key claims a name only in a namespace that other keys have stayed in.
-		leftSomeKeys := func(earlier step) bool {
-			return earlier.takesOut(ns) && earlier.from.key != nil && earlier.mayLoseTo(s.Mapping)
-		}
-		_, overlaps := s.to.matchLabels(ns, new(bindings))
-		if overlaps && !s.owners && (s.namespaces || slices.ContainsFunc(steps[:i], leftSomeKeys)) && escapes(steps[:i+1], claimed, ns) {
-			return escapes(steps, ns, ns) // or all are back, under names that it knows
-		}
-	}
-	return false
-}
-
-// escapes reports whether a record that has been in a part of a namespace may be outside the whole after some steps.
-func escapes(steps []step, part, ns memory.Namespace) bool {
-	own, followed := areaOf(ns), new(trail)
-	left := func(ns memory.Namespace) bool {
-		return slices.ContainsFunc(steps, func(s step) bool { return s.takesOut(ns) })
-	}
-	for _, s := range steps {
-		var leaving *memory.Namespace
-		if s.movesOut(part) {
-			leaving = &part
-		}
-		if followed = followed.through(s.Mapping, leaving); followed.step != nil {
-			return left(part) && left(ns)
-		}
-	}
-	return slices.ContainsFunc(followed.rules, func(r rule) bool { return r.covered && !own.includes(&r.area) })
 }

@@ -176,3 +176,39 @@ func (c chain) holders(n memory.Name) (holders []holder) {
 	add(n)
 	return holders
 }
+
+// Revives returns the migration that emptied a namespace into which m may bring names,
+// unless m repeats or undoes one. That keeps erases possible, and names without a twin out.
+func (h *History) Revives(m *Mapping) (migration string, revives bool) {
+	if !h.renamesRows() || !m.namespaces || slices.ContainsFunc(h.rows, m.reverses) {
+		return "", false
+	}
+	next := len(h.rows)
+	for _, s := range slices.Backward(h.rows) {
+		retired, _ := s.sides()
+		if !s.namespaces || retired.excludes(&m.to) || retired.owner.excludes(m.to.owner) {
+			continue
+		}
+		p := newProof(chain{steps: append(slices.Clip(h.rows), step{Mapping: m})}, retired.example().Owner)
+		p.unsure = func(i int) bool { return i == next }
+		emptied, _ := retired.rows()
+		if emptied.key = (stem{}); p.mayLive(emptied, next) == nil && (p.arrivals(emptied, next) != nil || m.leadsInto(emptied, p.owner)) {
+			return s.name, true
+		}
+	}
+	return "", false
+}
+
+// reverses reports whether m undoes a step that was committed, or repeats one that was rolled back.
+func (m *Mapping) reverses(s step) bool {
+	retired, successor := s.sides()
+	return m.to.example() == retired.example() && m.from.example() == successor.example()
+}
+
+// leadsInto reports whether m gives a name in an area to any outside it, live or not.
+// One without a twin may be live where a proof sees none.
+func (m *Mapping) leadsInto(a area, owner string) bool {
+	p := newProof(chain{steps: []step{{Mapping: m}}}, owner)
+	p.unsure, p.ignored = func(int) bool { return true }, &a
+	return p.arrivals(a, 0) != nil
+}

@@ -124,7 +124,7 @@ func TestACoverFollowsItsRecords(t *testing.T) {
 				}
 			}
 			covered, renames = after, append(slices.Clip(renames), next)
-			cover := historyOf(t, renames).Cover(own, 0, rekey.Retirements{})
+			cover := historyOf(t, renames).Cover(own, 0, nil)
 			for name, was := range covered {
 				if want := was || own.Covers(name.Namespace); cover.Has(name) != want {
 					t.Fatalf("seed %d: after %s, the policy on %s covering %s is not %v", seed, wire.JSON(renames), own, name, want)

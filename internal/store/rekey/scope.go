@@ -82,88 +82,27 @@ func withImage(reach []memory.Namespace, prefix memory.Namespace, source, target
 	return append(slices.DeleteFunc(reach, image.Covers), image)
 }
 
-// RetiredNamespace reports whether every key that a caller at this version can
-// expect directly in ns is retired and has moved out of ns, and if so where to.
-// It reports false when in doubt of that, and if it finds a live name below ns.
+// RetiredNamespace reports whether a namespace is not live for a caller, and where its keys have gone.
+// That is the namespace itself if it cannot tell.
 func (h *History) RetiredNamespace(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
-	return h.retiredNamespace(owner, ns, caller, true)
-}
-
-// RetiredNamespaceInVersion2 takes a namespace for live once a later step's new names have
-// covered it, though none may have come, and overlooks the names below it. That decides how
-// batches of store version 2 apply.
-func (h *History) RetiredNamespaceInVersion2(owner string, ns memory.Namespace, caller memory.Version) (current memory.Namespace, retired bool) {
-	return h.retiredNamespace(owner, ns, caller, false)
-}
-
-func (h *History) retiredNamespace(owner string, ns memory.Namespace, caller memory.Version, proves bool) (current memory.Namespace, retired bool) {
-	if !h.renamesRows() {
-		return ns, false
-	}
 	owner, status := h.ResolveOwner(owner)
-	rows := h.rowsOf(owner)
-	anyKey := memory.Name{Owner: owner, Namespace: ns, Key: anyText}
-	expected, until, vacated := rows.vacated(anyKey, caller)
-	if status == Gone || !vacated || until < len(h.rows) && (!proves || !rows.deserted(anyKey)) {
+	m := h.Meaning(owner, ns, caller)
+	if status == Gone || m.Status == Live || m.Status == InDoubt && h.rowsOf(owner).live(anyKeyIn(owner, ns), len(h.rows)) {
 		return ns, false
 	}
-	moved, status := rows.resolve(expected, until)
-	moved, live := rows.follow(moved, until, len(h.rows))
-	if current = knownPart(moved.Namespace); status != Retired || !live || ns.Covers(current) {
-		return ns, false
-	}
-	// A name below it keeps a namespace live, except for the release whose keys were rolled back.
-	if proves && expected == anyKey && newProof(rows, owner).liveAt(ns, len(h.rows)) {
-		return ns, false
-	}
-	return current, true
+	return h.successor(owner, ns, m), true
 }
 
-// vacated reports whether a step has retired every key that the caller expects in a namespace.
-// It returns the most general such name, and the stage until which no step can have brought any in.
-func (c chain) vacated(anyKey memory.Name, caller memory.Version) (expected memory.Name, until int, _ bool) {
-	until = len(c.steps)
-	for i, s := range slices.Backward(c.steps) {
-		if !s.namespaces {
-			continue
-		}
-		var b bindings
-		inNew := s.to.matchScope(c.asOf(i, anyKey), &b)
-		if inNew && !s.rolledBack() {
-			until = i
-			continue
-		}
-		if expected = anyKey; inNew && caller == s.version && s.to.key != nil {
-			// Other keys may be in use there, but the release that was rolled back
-			// looks for its own, and must not be told that there are none.
-			for v := range variable(maxVariables) {
-				b.bind(v, anyText)
-			}
-			expected.Key = s.to.key.render(&b)
-		}
-		if side, _, _ := c.pair(i, expected); side == Old && s.committed() || side == New && s.rolledBack() {
-			return expected, until, true
+func (h *History) successor(owner string, ns memory.Namespace, m Meaning) memory.Namespace {
+	rows, key := h.rowsOf(owner), anyKeyIn(owner, ns)
+	if m.Withdrawn {
+		key, _ = rows.newNameIn(int(m.Era/2), key)
+	}
+	current, _ := rows.resolve(key, len(h.rows))
+	for _, held := range append(rows.holders(key), holder{current: current}) {
+		if to := knownPart(held.current.Namespace); !ns.Covers(to) && rows.live(held.current, len(h.rows)) {
+			return to
 		}
 	}
-	return anyKey, until, false
-}
-
-// deserted reports whether no key in a namespace is live. It follows the namespace back through
-// the steps that leave keys alone. Where one that changes them may have brought some in, it is in doubt.
-func (c chain) deserted(anyKey memory.Name) bool {
-	for i, s := range slices.Backward(c.steps) {
-		side, twin, _ := c.pair(i, anyKey)
-		switch {
-		case !s.namespaces:
-		case s.to.key != nil && s.to.matchScope(c.asOf(i, anyKey), new(bindings)):
-			if !s.rolledBack() {
-				return false
-			}
-		case side == Old && s.committed(), side == New && s.rolledBack():
-			return true
-		case side == New:
-			anyKey = twin
-		}
-	}
-	return false
+	return ns
 }

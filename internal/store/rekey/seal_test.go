@@ -99,8 +99,8 @@ func TestSealingChangesNoNamesMeaning(t *testing.T) {
 		}
 		meanings := func(h *rekey.History, n memory.Name) string {
 			current, status := h.Resolve(n)
-			cover := h.Cover(memory.NewNamespace("a"), 0, rekey.Retirements{})
-			said := fmt.Sprintln(current, status, h.Root(n.Owner), h.FormerRoots(n.Owner), h.Namespace(n.Owner, n.Namespace, 1).Era)
+			cover := h.Cover(memory.NewNamespace("a"), 0, nil)
+			said := fmt.Sprintln(current, status, h.Root(n.Owner), h.FormerRoots(n.Owner), h.Meaning(n.Owner, n.Namespace, 1).Era)
 			if status == rekey.Live {
 				said += fmt.Sprintln(h.Aliases(n), h.Origin(n), cover.Has(n))
 			}

@@ -40,6 +40,7 @@ type step struct {
 	index            uint64
 	meter            meter
 	fresh            *wire.Fresh
+	aim              *wire.Aim
 	trial, misjudged bool // it is only being tried, and has a line that version 3 could get wrong
 }
 
@@ -47,7 +48,7 @@ type step struct {
 // because a refused request resets it. After an error the replica must stop,
 // and the batch must not be committed.
 func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outcome, error) {
-	st := step{State: s.At(e.Time), work: *s.work, batch: b, index: index, fresh: e.Fresh}
+	st := step{State: s.At(e.Time), work: *s.work, batch: b, index: index, fresh: e.Fresh, aim: e.Aim}
 	outcome, err := st.apply(e)
 	if err != nil {
 		return nil, Outcome{}, fmt.Errorf("shard %d cannot apply entry %d: %w", s.id, index, err)

@@ -1,31 +1,36 @@
 package shard
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/store/barrier"
-	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// This file says what a Proof must settle. A live name that shows a record means just
-// what it shows, so every record can be erased. The words of these refusals are not
-// logged, so they may hold names.
+// This file says what a Proof must settle about re-keys. A name that shows a record means just
+// what it shows, so every record can be erased. The words of these refusals are not logged,
+// so they may hold names.
 
 // doubtMeaning returns the ways in which migrations may have made an erase wrong.
-func (s *State) doubtMeaning(req *wire.Request, op *wire.Op) []doubt {
-	switch _, status := s.names().ResolveOwner(req.Owner); {
-	case (!s.strict() || s.importsKnownFrom() != 0) && s.names().SharedOwner(req.Owner):
-		return []doubt{{refusal: func(record) *memory.Error { return errReused }}}
+func (s *State) doubtMeaning(p *Proof, op *wire.Op) []doubt {
+	names, req := s.names(), p.req
+	owner, status := names.ResolveOwner(req.Owner)
+	switch {
+	case names.AmbiguousOwner(req.Owner), s.importsKnownFrom() != 0 && names.SharedOwner(req.Owner):
+		return refuseWith(errReused)
 	case status == rekey.Gone || op.Kind == wire.EraseOwner:
 		return nil
-	case op.Kind == wire.EraseKey:
-		return s.doubtKey(req, nameOf(req, op))
+	case op.Kind == wire.EraseNamespace:
+		return s.doubtNamespace(p, owner, op.Namespace)
+	case names.Ambiguous(memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}):
+		return refuseWith(errReused)
 	}
-	return s.doubtNamespace(req, op.Namespace)
+	return s.doubtKey(req, nameOf(req, op))
+}
+
+func refuseWith(refusal *memory.Error) []doubt {
+	return []doubt{{stands: true, refusal: func(record) *memory.Error { return refusal }}}
 }
 
 func (s *State) doubtKey(req *wire.Request, name memory.Name) []doubt {
@@ -33,7 +38,7 @@ func (s *State) doubtKey(req *wire.Request, name memory.Name) []doubt {
 	if proved && others == nil {
 		return nil
 	}
-	d := doubt{refusal: s.errInDoubt(req)}
+	d := doubt{stands: !proved, refusal: s.errInDoubt(req, name.Namespace)}
 	if s.checkName(name) == nil {
 		d.unless = s.searchNamed(name)
 	}
@@ -43,76 +48,39 @@ func (s *State) doubtKey(req *wire.Request, name memory.Name) []doubt {
 	return []doubt{d}
 }
 
-func (s *State) doubtNamespace(req *wire.Request, ns memory.Namespace) (doubts []doubt) {
-	names, m := s.names(), s.meaning(req, ns)
-	eras, proved := names.Vouches(req.Owner, ns, m, req.Lease.Versions.App)
-	if !proved {
-		return []doubt{{refusal: s.errInDoubt(req)}}
+// doubtNamespace also aims the erase.
+func (s *State) doubtNamespace(p *Proof, owner string, ns memory.Namespace) []doubt {
+	names, caller, now := s.names(), p.req.Lease.Versions.App, s.names().Era()
+	m := names.Meaning(owner, ns, caller)
+	p.era = m.Era
+	former := names.FormerEras(owner, ns, m, caller)
+	d := doubt{against: s.searchLeft(ns, m.Era, former...), refusal: s.errInDoubt(p.req, ns)}
+	outdated := names.Outdated(p.req.Owner, ns, m)
+	if outdated || m.Status == rekey.InDoubt {
+		d.against, d.stands = s.searchMoved(ns, m.Era), true
 	}
-	aim := names.Exactly(s.time, m.Era)
-	if eras != nil {
-		var others []erase.Moment
-		for _, era := range eras {
-			others = append(others, names.Exactly(s.time, era))
-		}
-		d := doubt{against: s.searchLeft(ns, aim, others...), refusal: s.errInDoubt(req)}
-		if s.checkOwner(req.Owner) == nil && !m.Retired {
-			d.unless = s.searchShown(ns, m.Era)
-		}
-		doubts = append(doubts, d)
-	}
-	for _, era := range m.Withdrawn {
-		doubts = append(doubts, doubt{unless: s.searchShown(ns, m.Era), against: s.searchShown(ns, era), refusal: func(record) *memory.Error { return errWithdrawn }})
-	}
-	if old := names.Moment(s.time); !s.strict() {
-		if names.Strays(ns, m) {
-			doubts = append(doubts, doubt{against: s.searchLeft(ns, aim, old), refusal: errOldRule("also destroy")})
-		}
-		if m.Retired {
-			doubts = append(doubts, doubt{against: s.searchLeft(ns, old, aim), refusal: errOldRule("miss")})
-		}
-	}
-	return doubts
-}
-
-// doubtSize gives the true cause where the log of store version 3 would give up its own
-// search for what a rollback has left, and refuse as if it had found something.
-func (s *State) doubtSize(o *barrier.Owner, req *wire.Request, op *wire.Op) []doubt {
-	if s.StoreFence() != memory.StrictVersion || op.Kind != wire.EraseNamespace {
+	switch {
+	case outdated:
+	case m.Withdrawn:
+		return []doubt{{against: s.searchCovered(ns, now), refusal: func(record) *memory.Error { return errPartlyRetired }}, d}
+	case m.Status != rekey.Live:
+		d.unless, d.cleared = s.searchCovered(ns, now), func() { p.era = now }
+	case former != nil:
+		d.unless = s.searchShown(ns, now)
+	default:
 		return nil
 	}
-	m := s.meaning(req, op.Namespace)
-	if !slices.ContainsFunc(m.Withdrawn, func(era rekey.Era) bool { _, sure := o.HoldsFurther(op.Namespace, era); return !sure }) {
-		return nil
-	}
-	return []doubt{{unless: s.searchShown(op.Namespace, m.Era), refusal: func(record) *memory.Error { return errTooManyToSearch }}}
+	return []doubt{d}
 }
 
-// Clients would take needs_floor for floor 2, and send a batch again in its terms.
-var errTooManyToSearch = memory.Errorf(memory.Conflict, "the namespace is empty, and below store floor %[1]d this owner has too many records to show that a rollback "+
-	"has left none of it elsewhere; nothing was erased. Erase by key, or run `lethe floor raise --fleet store %[1]d`", memory.MendedVersion)
-
-// doubtSpelling is checkOwnerLabel for records that are gone, and have left others
-// that were derived from them.
-func (s *State) doubtSpelling(req *wire.Request, op *wire.Op) (doubts []doubt) {
-	for at, label := range op.Namespace.Labels() {
-		if label != req.Owner || op.Namespace.HasOwnerLabel() {
-			continue
-		}
-		d := doubt{refusal: func(record) *memory.Error { return errOwnerLabel(at) }}
-		stored := op.Namespace.WithOwnerLabel(at)
-		if op.Kind == wire.EraseKey {
-			given, _ := s.names().Resolve(nameOf(req, op))
-			meant, _ := s.names().Resolve(memory.Name{Owner: req.Owner, Namespace: stored, Key: op.Key})
-			d.unless, d.against = s.searchNamed(given), s.searchReached(meant)
-		} else {
-			aim := s.names().Exactly(s.time, s.meaning(req, stored).Era)
-			d.unless = s.searchShown(op.Namespace, s.meaning(req, op.Namespace).Era)
-			d.against = s.searchIn(stored, func(r record) bool { return s.covers(aim, stored, r) })
-		}
-		doubts = append(doubts, d)
+// checkVersion4 refuses an erase that the log would aim otherwise than the proof, since it cannot be told yet.
+func (s *State) checkVersion4(p *Proof) *memory.Error {
+	op := &p.req.Ops[0]
+	if _, owner := s.names().ResolveOwner(p.req.Owner); s.logsAims() || op.Kind != wire.EraseNamespace || owner == rekey.Gone || s.meaningInVersion4(p.req, op.Namespace).Era == p.era {
+		return nil
 	}
-	return doubts
+	return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase might not cover what its namespace means; nothing was erased. "+
+		"Erase by key or by narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`", memory.PlainVersion)
 }
 
 // searchNamed is for the record with a live name.
@@ -140,42 +108,50 @@ func (s *State) searchShown(ns memory.Namespace, era rekey.Era) rowSearch {
 	return rowSearch{among: []rows{storedUnder(scope)}, fits: func(r record) bool { return s.names().Shows(era, ns, r[0]) }}
 }
 
-// searchLeft is for a record that an erase of a namespace would leave, though one with
-// any of some other aims would cover it.
-func (s *State) searchLeft(ns memory.Namespace, aim erase.Moment, others ...erase.Moment) rowSearch {
-	return s.searchIn(ns, func(r record) bool {
-		return !s.covers(aim, ns, r) && slices.ContainsFunc(others, func(other erase.Moment) bool { return s.covers(other, ns, r) })
-	})
+// searchCovered is searchShown, and also for what is derived from such a record.
+func (s *State) searchCovered(ns memory.Namespace, era rekey.Era) rowSearch {
+	found := s.searchShown(ns, era)
+	found.among = append(found.among, derivedFrom(memory.Source{Namespace: ns}))
+	found.fits = func(r record) bool { return s.covers(era, ns, r) }
+	return found
 }
 
-// searchIn looks at all that a namespace has ever shown, and at what is derived from that.
-func (s *State) searchIn(ns memory.Namespace, fits func(record) bool) rowSearch {
-	return rowSearch{among: []rows{storedUnder(s.names().Reach(ns, true)), derivedFrom(memory.Source{Namespace: ns})}, fits: fits}
+// searchLeft is for a record that an erase of a namespace would leave, though one aimed
+// at any of some other eras would cover it.
+func (s *State) searchLeft(ns memory.Namespace, aim rekey.Era, others ...rekey.Era) rowSearch {
+	if others == nil {
+		return rowSearch{}
+	}
+	found := s.searchCovered(ns, others[0])
+	found.fits = func(r record) bool {
+		return !s.covers(aim, ns, r) && slices.ContainsFunc(others, func(other rekey.Era) bool { return s.covers(other, ns, r) })
+	}
+	return found
 }
 
-func (s *State) covers(aim erase.Moment, ns memory.Namespace, r record) bool {
-	return slices.ContainsFunc(r, func(name memory.Name) bool { return s.names().Covers(aim, ns, name) })
+// searchMoved is for a record that a commit has taken out of a namespace, and that it did not show in an era.
+func (s *State) searchMoved(ns memory.Namespace, era rekey.Era) rowSearch {
+	return rowSearch{among: []rows{storedUnder(s.names().Reach(ns, true))}, fits: func(r record) bool {
+		for _, shown := range s.names().Lasting().Shown(r[0]) {
+			if ns.Covers(shown) {
+				return !s.names().Shows(era, ns, r[0])
+			}
+		}
+		return false
+	}}
 }
 
-func (s *State) errInDoubt(req *wire.Request) func(record) *memory.Error {
-	const problem = "after the migrations so far, this name may mean more than one set of records; nothing was erased. "
+func (s *State) covers(era rekey.Era, ns memory.Namespace, r record) bool {
+	return slices.ContainsFunc(r, func(name memory.Name) bool { return s.names().Shows(era, ns, name) })
+}
+
+func (s *State) errInDoubt(req *wire.Request, ns memory.Namespace) func(record) *memory.Error {
 	return func(found record) *memory.Error {
+		const problem = "after %s, this name may mean more than one set of records; nothing was erased. "
 		owner, _ := s.names().ResolveOwner(req.Owner)
 		if found == nil {
-			return memory.Errorf(memory.Conflict, problem+"List the records of %q, and erase those that you mean by the names that the list shows", owner)
+			return memory.Errorf(memory.Conflict, problem+"List the records of %q, and erase those that you mean by the names that the list shows", s.names().Blame(ns), owner)
 		}
-		return memory.Errorf(memory.Conflict, problem+"Some that it may mean are now in %s of %q; erase what you mean by its current name", found[0].Namespace, owner)
-	}
-}
-
-func errOldRule(harm string) func(record) *memory.Error {
-	return func(found record) *memory.Error {
-		where := ""
-		if found != nil {
-			where = fmt.Sprint(", some of them to ", found[0].Namespace)
-		}
-		return memory.Errorf(memory.NeedsFloor, "below store floor %[1]d, this erase would %[2]s records that a migration has taken out of the namespace%[3]s; "+
-			"nothing was erased. Erase by key or by narrower, current namespaces, or run `lethe floor raise --fleet store %[1]d`",
-			memory.StrictVersion, harm, where)
+		return memory.Errorf(memory.Conflict, problem+"Some that it may mean are now in %s of %q; erase what you mean by its current name", s.names().Blame(ns), found[0].Namespace, owner)
 	}
 }

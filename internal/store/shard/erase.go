@@ -30,7 +30,7 @@ func (w *writing) erase(op *wire.Op) {
 		o.EraseOwner()
 		w.forgetFormerOwners()
 	case wire.EraseNamespace:
-		at := w.aim(name.Namespace)
+		at := w.aimed(name.Namespace)
 		scope := record(erase.NamespaceScope(o.Hasher, o.Place(), name.Namespace, at))
 		o.EraseNamespace(name.Namespace, at)
 		w.noteErase(scope, w.eraseDerived(memory.Source{Namespace: name.Namespace}, at))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/control/access"
 	"github.com/lanternway/lethe/internal/store/packed"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -15,13 +14,18 @@ func TestTheFetchAfterAScanDoesNotFilterAgain(t *testing.T) {
 	newBench(t).expectCheapFetch()
 }
 
-func TestTheFetchAfterAScanDoesNotFilterAgainThoughFieldsWereOnceReKeyed(t *testing.T) {
-	if openbug.Reproduces(t, "the fetch has filtered again") {
-		return
-	}
+// A session then leaves the filter out of its fetch, and compares the two.
+func TestAScanTellsItsLayoutOnceFieldsWereReKeyed(t *testing.T) {
 	b := newBench(t)
-	b.run(notesToEpisodic, wire.Check, wire.Move, wire.Commit)
-	b.expectCheapFetch()
+	layoutOf := func(op wire.Op) uint64 { return new(b.ok("ada", op)).Layout() }
+	layouts := []uint64{layoutOf(list("", 1))}
+	for _, phases := range [][]wire.Phase{{wire.Check, wire.Move}, {wire.Commit}} {
+		b.run(notesToEpisodic, phases...)
+		layouts = append(layouts, layoutOf(list("", 1)))
+	}
+	if fetch := (wire.Op{Kind: wire.Search, Query: "x", Limit: 1, Only: []uint64{1}}); !slices.Equal(layouts, []uint64{0, 1, 2}) || layoutOf(fetch) != 2 {
+		t.Errorf("the scans have the layouts %v, and the fetch %d", layouts, layoutOf(fetch))
+	}
 }
 
 func TestTheFetchAfterAScanShowsNothingThatAReKeyOfFieldsHasUnmatched(t *testing.T) {

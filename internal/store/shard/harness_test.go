@@ -110,7 +110,11 @@ func (r *replica) do(present memory.Time, req *wire.Request, slow func() bool) (
 	if r.state.WantsLook(req) {
 		e.Fresh = r.state.Look(snapshot, req)
 	}
+	refusal := r.aim(present, req, e)
 	outcome := r.apply(present, e)
+	if meant := shard.StandsFor(outcome.Response.Err); meant != outcome.Response.Err && refusal != nil {
+		outcome.Response.Err = refusal
+	}
 	if resp = outcome.Response; resp.Err == nil && req.Reads() {
 		resp = must(before.Complete(wire.MaxRecordsBytes, snapshot, nil, req, &outcome))
 	}

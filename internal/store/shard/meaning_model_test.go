@@ -46,7 +46,7 @@ func (w *world) bind(policies []wire.Policy) (bindings []wire.Binding) {
 
 func (m *model) caps(p wire.Policy, r memory.Record) bool {
 	if binding := (&wire.Policies{Bindings: m.bindings}).BindingOf(p.Namespace); binding != nil {
-		cover := m.history.Cover(p.Namespace, binding.Commits, m.history.RetirementsByCensus(p.Namespace, binding.Commits))
+		cover := m.history.CoverInVersion4(p.Namespace, binding.Commits, m.history.RetirementsByCensus(p.Namespace, binding.Commits))
 		return cover.Has(r.Name)
 	}
 	return within(m.history.Lasting(), r, p.Namespace)
@@ -57,7 +57,7 @@ func (m *model) meant(owner string, ns memory.Namespace, version memory.Version)
 	if m.fence < memory.StrictVersion || ns.IsRoot() {
 		return func(n memory.Name) bool { return within(m.history, memory.Record{Name: n}, ns) }
 	}
-	if meaning := m.history.Namespace(owner, ns, version); meaning.Retired {
+	if meaning := m.history.MeaningInVersion4(owner, ns, version); meaning.Retired {
 		return func(n memory.Name) bool { return m.history.Shows(meaning.Era, ns, n) }
 	}
 	return func(n memory.Name) bool { return m.shows(ns, n) }
@@ -83,7 +83,7 @@ func (m *model) isAmbiguous(kind wire.OpKind, name memory.Name, version memory.V
 	}
 	stored := m.key(memory.Name{Owner: owner, Key: "any"}).Owner
 	shown := slices.ContainsFunc(m.sorted(), func(r memory.Record) bool { return r.Owner == stored && m.shows(name.Namespace, r.Name) })
-	meaning := m.history.Namespace(owner, name.Namespace, version)
+	meaning := m.history.MeaningInVersion4(owner, name.Namespace, version)
 	// The releases that were rolled back may mean other records by it.
 	otherwise := slices.ContainsFunc(m.renames, func(r wire.Rename) bool {
 		covers := m.meant(owner, name.Namespace, r.Version)

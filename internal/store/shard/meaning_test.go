@@ -164,12 +164,6 @@ func TestVersion2ErasesKeepTheirMeaning(t *testing.T) {
 	b := newBenchAt(t, memory.DerivedVersion)
 	b.committed(moving("chat/facts", "facts"))
 	b.keep("ana", "facts/1")
-	b.keep("bo", "chat/1")
-	for owner, want := range map[string]bool{"ana": true, "bo": false} {
-		if refusal := b.prove(b.request(owner, eraseNamespace("chat"))); (refusal != nil) != want {
-			t.Errorf("before it is logged, the erase for %s gets %v", owner, refusal)
-		}
-	}
 	b.ok("ana", eraseNamespace("chat")) // as a leader of version 2 logs it
 	b.fenceStore(memory.StrictVersion)
 	b.reload()

@@ -10,7 +10,12 @@ import (
 )
 
 func TestAnEraseThatSpellsOutTheOwnerLabelIsRefused(t *testing.T) {
-	b := newBenchAt(t, memory.StrictVersion)
+	for floor := memory.StrictVersion; floor <= memory.StoreVersion; floor++ {
+		newBenchAt(t, floor).eraseBySpelling()
+	}
+}
+
+func (b *bench) eraseBySpelling() {
 	b.ok("ana", put("memories/{owner}/turns/1", `{}`, ttl(time.Minute)), put("memories/{owner}/notes/a", `{}`, forever))
 	b.ok("ana", deriving("facts/a", source("memories/{owner}/turns/1")))
 	b.wait(2 * time.Minute)
@@ -20,11 +25,11 @@ func TestAnEraseThatSpellsOutTheOwnerLabelIsRefused(t *testing.T) {
 	} {
 		refusal := b.refused(memory.InvalidRequest, b.request("ana", op)).Err.Message
 		if !strings.Contains(refusal, "{owner}") || strings.Contains(refusal, "ana") {
-			t.Errorf("the refusal must give the way out, and no name: %s", refusal)
+			b.Errorf("the refusal must give the way out, and no name: %s", refusal)
 		}
 	}
 	if epoch := b.ok("ana", eraseNamespace("memories/{owner}")).Epoch; epoch != 1 {
-		t.Errorf("the first erase that applied made epoch %d", epoch)
+		b.Errorf("the first erase that applied made epoch %d", epoch)
 	}
 	b.holds("ana")
 }

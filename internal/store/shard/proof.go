@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -28,17 +29,19 @@ type Proof struct {
 	req    *wire.Request
 	basis  basis
 	begun  bool
+	first  bool // it is not about a repeat
 	doubts []doubt
+	era    rekey.Era // at which an erase of a namespace is aimed
 	copies *copySearch
 }
 
 // A basis is all in a State that decides what an erase covers.
 type basis struct {
-	names  erase.Moment
-	strict bool
+	names erase.Moment
+	fence memory.Version
 }
 
-func (s *State) basis() basis { return basis{s.names().Moment(0), s.strict()} }
+func (s *State) basis() basis { return basis{s.names().Moment(0), s.StoreFence()} }
 
 // proofSlice is how many rows one call of Prove looks at.
 const proofSlice = 512
@@ -52,10 +55,10 @@ func (s *State) MayRename(kind wire.EntryKind) bool {
 
 // NewProof returns one that has yet to be made, or nil if the request needs none.
 func (s *State) NewProof(req *wire.Request) *Proof {
-	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !spellsOwner(req) && !MaySearchCopies(req) {
+	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !mayBeMisspelled(req) && !MaySearchCopies(req) {
 		return nil
 	}
-	return &Proof{req: req, basis: s.basis()}
+	return &Proof{req: req, basis: s.basis(), era: s.names().Era()}
 }
 
 // Stands reports whether names still mean what they did when the proof began.
@@ -63,16 +66,16 @@ func (p *Proof) Stands(s *State) bool { return s.Founded() && p.basis == s.basis
 
 // Prove makes the next slice of a proof that Stands. The reader goes with the State.
 func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
-	o := barrier.Read(r, &s.rules.barrier, s.time, s.time).Owner(s.Place(p.req.Owner))
+	now := max(s.time, present) // by which records have run out when the entry applies
+	o := barrier.Read(r, &s.rules.barrier, now, now).Owner(s.Place(p.req.Owner))
 	// A repeat gets its first result from the log, which must still know it by then.
-	if !p.begun && s.work.Windows.find(r, o.Place(), p.req.ID, max(s.time, present).Add(notAfterSlack)) == nil {
-		p.raiseDoubts(s, o)
-		p.copies = s.newCopySearch(r, o, p.req, max(s.time, present))
+	if !p.begun && s.work.Windows.find(r, o.Place(), p.req.ID, now.Add(notAfterSlack)) == nil {
+		p.raiseDoubts(s)
+		p.first = true
+		p.copies = s.newCopySearch(r, o, p.req, now)
 	}
 	p.begun = true
 	if p.copies != nil && p.Refusal == nil {
-		now := max(s.time, present) // by which copies have run out when the entry applies
-		o = barrier.Read(r, &s.rules.barrier, now, now).Owner(o.Place())
 		var done bool
 		if done, p.Refusal = p.copies.slice(r, o, len(p.req.Ops)); done {
 			p.copies = nil
@@ -89,11 +92,13 @@ func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 			p.doubts = p.doubts[1:]
 		}
 	}
-	p.Done = p.Refusal != nil || len(p.doubts) == 0
+	if p.Done = p.Refusal != nil || len(p.doubts) == 0; p.Done && p.first && p.Refusal == nil {
+		p.Refusal = s.checkVersion4(p)
+	}
 	return o.Err()
 }
 
-func (p *Proof) raiseDoubts(s *State, o *barrier.Owner) {
+func (p *Proof) raiseDoubts(s *State) {
 	var puts []record
 	for i := range p.req.Ops {
 		op := &p.req.Ops[i]
@@ -105,13 +110,7 @@ func (p *Proof) raiseDoubts(s *State, o *barrier.Owner) {
 			}
 			continue
 		}
-		if !s.strict() { // from then on the log sees to these
-			if refusal := cmp.Or(s.checkMeaning(o, p.req, op), s.checkOwnerLabel(o, p.req, op)); refusal != nil {
-				p.Refusal = wire.InOp(refusal, i, len(p.req.Ops))
-				return
-			}
-		}
-		for _, d := range slices.Concat(s.doubtMeaning(p.req, op), s.doubtSize(o, p.req, op), s.doubtSpelling(p.req, op)) {
+		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtWildcard(p.req, op)) {
 			d.op, d.unless.puts, d.against.puts = i, puts, puts
 			p.doubts = append(p.doubts, d)
 		}
@@ -122,16 +121,21 @@ func (p *Proof) raiseDoubts(s *State, o *barrier.Owner) {
 type doubt struct {
 	op      int
 	unless  rowSearch // for a record that clears the erase
-	against rowSearch // for one that refuses it; without any, the doubt itself does
+	cleared func()    // is called if there is one, unless it is nil
+	against rowSearch // for one that refuses it
+	stands  bool      // it is refused even without that one
 	refusal func(found record) *memory.Error
 }
 
 func (d *doubt) settle(o *barrier.Owner, budget *int, blind bool) (settled bool, _ *memory.Error) {
 	if found, done := d.unless.next(o, budget); found != nil || !done {
+		if found != nil && d.cleared != nil {
+			d.cleared()
+		}
 		return done, nil
 	}
 	found, done := d.against.next(o, budget)
-	if found == nil && d.against.fits != nil {
+	if found == nil && (!done || !d.stands) {
 		return done, nil
 	}
 	if blind {

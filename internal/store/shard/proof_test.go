@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/packed"
+	"github.com/lanternway/lethe/internal/store/shard"
 	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -19,18 +21,36 @@ func (b *bench) prove(req *wire.Request) *memory.Error {
 }
 
 func (b *bench) proveInSlices(req *wire.Request) (_ *memory.Error, slices int) {
-	p := b.state.NewProof(req)
+	p, slices := b.proof(b.now, req)
 	if p == nil {
 		return nil, 0
 	}
-	for ; !p.Done; slices++ {
-		b.view(func(r packed.Reader) {
-			if err := b.state.Prove(r, p, b.now); err != nil {
-				b.Fatal(err)
+	return p.Refusal, slices
+}
+
+func (r *replica) proof(present memory.Time, req *wire.Request) (p *shard.Proof, slices int) {
+	for p = r.state.NewProof(req); p != nil && !p.Done; slices++ {
+		r.view(func(rows packed.Reader) {
+			if err := r.state.Prove(rows, p, present); err != nil {
+				r.Fatal(err)
 			}
 		})
 	}
-	return p.Refusal, slices
+	return p, slices
+}
+
+// aim makes an erase's entry what a leader logs from store floor 5 on, and returns its refusal.
+func (r *replica) aim(present memory.Time, req *wire.Request, e *wire.Entry) *memory.Error {
+	if !req.Erases() || r.state.StoreFence() < memory.PlainVersion {
+		return nil
+	}
+	p, _ := r.proof(present, req)
+	if p != nil && p.Refusal != nil {
+		e.Body, e.Fresh = shard.RefusedBody(req, p.Refusal), nil
+		return p.Refusal
+	}
+	e.Aim = r.state.Aim(p)
+	return nil
 }
 
 // asLeader answers a request by its proof, and then by the log.
@@ -95,7 +115,7 @@ func TestAnEraseThatTheLogWouldGetWrongIsRefused(t *testing.T) {
 		{3, "chat/facts/1 notes/facts/1", "chat>chat/v2 notes#{i}<chat#note:{i}",
 			eraseNamespace("chat/facts"), eraseNamespace("chat/v2/facts"), `["chat", "v2", "facts"]`, "notes/facts/1"},
 		{3, "chat/1 turns/1", "/>v2 {r}/turns>chat/{r}",
-			eraseNamespace("chat"), eraseNamespace("chat/v2"), "List", "v2/chat/1"},
+			eraseNamespace("chat"), eraseNamespace("chat/v2"), "store 5", "v2/chat/1"},
 		{3, "chat/facts/1 drafts/facts/1", "chat/facts>facts chat>talk talk>chat drafts<chat",
 			on(wire.EraseKey, "chat/facts/1"), on(wire.EraseKey, "facts/1"), `["facts"]`, "drafts/facts/1"},
 		{2, "chat/facts/1 other/1", "chat>chat/v2 chat>talk talk>chat",
@@ -105,6 +125,7 @@ func TestAnEraseThatTheLogWouldGetWrongIsRefused(t *testing.T) {
 			b := newBenchAt(t, story.floor)
 			b.keep("ana", strings.Fields(story.saved)...)
 			b.rekey(story.rekeys)
+			b.fenceStore(memory.MendedVersion)
 			if err := b.prove(b.request("ana", story.erase)); err == nil || !strings.Contains(err.Message, story.words) {
 				t.Errorf("got %v, want a refusal that leads to %s", err, story.words)
 			}
@@ -119,8 +140,10 @@ func TestAnEraseByARetiredOwnerMissesNothingThatItShowed(t *testing.T) {
 	b.keep("trial:ana", "chat/facts/1", "chat/2")
 	b.rekey("trial:{i}@>paid:{i}@ chat/facts>facts")
 	b.leadsTo(memory.Conflict, `["facts"] of "paid:ana"`, "trial:ana", eraseNamespace("chat"))
+	b.holds("paid:ana", "chat/2", "facts/1")
 	b.leadsTo("", "", "paid:ana", eraseNamespace("facts"))
-	b.leadsTo("", "", "trial:ana", eraseNamespace("chat"))
+	b.leadsTo(memory.Conflict, `"chat/facts>facts"`, "trial:ana", eraseNamespace("chat"))
+	b.leadsTo("", "", "paid:ana", eraseNamespace("chat"))
 	b.holds("paid:ana")
 }
 
@@ -131,18 +154,6 @@ func TestAKeyThatCameBackToItsOwnRecordIsInNoDoubt(t *testing.T) {
 		b.rekey("notes>archive trial:{i}@>paid:{i}@ " + undo)
 		b.leadsTo("", "", "trial:ana", on(wire.EraseKey, "notes/1"))
 		b.holds("paid:ana")
-	}
-}
-
-func TestANamespaceThatCameBackToItsOwnRecordsIsInNoDoubt(t *testing.T) {
-	for _, away := range []string{"trial:{i}@>paid:{i}@ notes>archive ", "notes>archive trial:{i}@>paid:{i}@ ", "notes>archive archive<notes trial:{i}@>paid:{i}@ "} {
-		for _, undo := range []string{"archive>notes", "archive<notes"} {
-			b := newBenchAt(t, memory.MendedVersion)
-			b.keep("trial:ana", "notes/1", "other/1")
-			b.rekey(away + undo)
-			b.leadsTo("", "", "trial:ana", eraseNamespace("notes"))
-			b.holds("paid:ana", "other/1")
-		}
 	}
 }
 
@@ -162,7 +173,7 @@ func TestAWithdrawnOwnersNameThatNobodyElseHadIsInNoDoubtAtFloor2(t *testing.T) 
 	b := newBenchAt(t, memory.DerivedVersion)
 	b.keep("ana", "notes/1", "notes/2")
 	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
-	b.leadsTo("", "", "r3:ana", on(wire.EraseKey, "notes/1"))
+	b.fenceStore(memory.StoreVersion).leadsTo("", "", "r3:ana", on(wire.EraseKey, "notes/1"))
 	b.holds("r2:ana", "notes/2")
 }
 
@@ -172,7 +183,7 @@ func TestAWithdrawnOwnersNameThatAnotherHadIsInDoubtAtFloor2(t *testing.T) {
 	b.keep("ana", "notes/1", "notes/2")
 	b.keep("r3:ana", "notes/1")
 	b.rekey("{i}@>r2:{i}@ r2:{i}@<r3:{i}@")
-	b.leadsTo(memory.Conflict, "different records", "r3:ana", on(wire.EraseKey, "notes/1"))
+	b.fenceStore(memory.StoreVersion).leadsTo(memory.Conflict, "different records", "r3:ana", on(wire.EraseKey, "notes/1"))
 }
 
 func TestAnOwnersNameThatPassedOnAtFloor4IsInNoDoubtAfterAnUpgrade(t *testing.T) {
@@ -269,9 +280,6 @@ func TestABatchAppliesAsInVersion2ThoughItListsANamespaceThatIsLiveOnlyBelow(t *
 }
 
 func TestANamespaceStaysRetiredForListsThoughItsParentComesBackWithItsKeys(t *testing.T) {
-	if openbug.Reproduces(t, "got <nil>, want") {
-		return
-	}
 	b := newBenchAt(t, memory.MendedVersion)
 	b.rekey("b/b>x b#{i}>z#n:{i} z#n:{i}>b#{i}")
 	b.refused(memory.NameRetired, b.request("ana", list("b/b", 10)))
@@ -284,17 +292,6 @@ func TestABatchAppliesAsInVersion2ThoughItListsANamespaceWhoseParentCameBack(t *
 	b.holds("ana", "other/1")
 }
 
-func TestARetiredNamespaceCanBeErasedThoughItsParentCameBack(t *testing.T) {
-	if openbug.Reproduces(t, "it has belonged to different records") {
-		return
-	}
-	b := newBenchAt(t, memory.MendedVersion)
-	b.keep("ana", "b/b/1")
-	b.rekey("b/b>x b>z z>b")
-	b.leadsTo("", "", "ana", eraseNamespace("b/b"))
-	b.holds("ana")
-}
-
 func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
 	b := newBenchAt(t, memory.StrictVersion)
 	b.keep("trial:ana", "chat/facts/1", "chat/2")
@@ -302,45 +299,17 @@ func TestAnOwnersNameThatCameBackBrieflyMeansNoLessThanItDid(t *testing.T) {
 	b.leadsTo(memory.Conflict, `["facts"] of "paid:ana"`, "trial:ana", eraseNamespace("chat"))
 }
 
-func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
-	b := newBenchAt(t, memory.DerivedVersion)
-	b.rekey("chat/facts>facts")
-	b.keep("ana", "facts/oldest")
-	b.fill("ana", "chat", 3000, forever)
-	b.leadsTo(memory.NeedsFloor, `["facts"]`, "ana", eraseNamespace("chat"))
-	b.leadsTo("", "", "ana", on(wire.EraseKey, "facts/oldest"))
-	if refusal, slices := b.proveInSlices(b.request("ana", eraseNamespace("chat"))); refusal != nil || slices < 5 {
-		t.Errorf("got %v after %d slices", refusal, slices)
-	}
-}
-
 func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSize(t *testing.T) {
-	for _, floor := range []memory.Version{memory.DerivedVersion, memory.MendedVersion} {
+	for _, floor := range []memory.Version{memory.MendedVersion, memory.PlainVersion} {
 		newBenchAt(t, floor).eraseWhatARollbackLeft()
 	}
-}
-
-func TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSizeAtFloor3(t *testing.T) {
-	if openbug.Reproduces(t, "has too many records") {
-		return
-	}
-	newBenchAt(t, memory.StrictVersion).eraseWhatARollbackLeft()
-}
-
-func TestAnEraseThatFloor3CannotApplyIsToldWhichFloorCan(t *testing.T) {
-	b := newBenchAt(t, memory.StrictVersion)
-	b.fill("ana", "notes", 1500, forever)
-	b.rekey("notes#n:{i}<episodic#note:{i}")
-	// Not needs_floor, which a client takes for floor 2, and answers by sending a batch again without its conditions.
-	b.leadsTo(memory.Conflict, "store 4", "ana", eraseNamespace("episodic"))
-	b.fenceStore(memory.MendedVersion).leadsTo("", "", "ana", eraseNamespace("episodic"))
 }
 
 func (b *bench) eraseWhatARollbackLeft() {
 	b.keep("ana", "notes/n:oldest")
 	b.fill("ana", "notes", 1500, forever)
 	b.rekey("notes#n:{i}<episodic#note:{i}")
-	b.leadsTo(memory.Conflict, "rollback", "ana", eraseNamespace("episodic"))
+	b.leadsTo(memory.Conflict, `["notes"]`, "ana", eraseNamespace("episodic"))
 	b.leadsTo("", "", "ana", on(wire.EraseKey, "notes/n:oldest"))
 	b.leadsTo("", "", "ana", eraseNamespace("episodic"))
 }
@@ -380,4 +349,92 @@ func TestAnEraseThatSpellsOutTheOwnerLabelMissesNothingDerived(t *testing.T) {
 			b.holds("ana")
 		})
 	}
+}
+
+func TestARetiredOwnersNamespaceIsInDoubtOnceALaterRekeyHasTouchedIt(t *testing.T) {
+	for _, away := range []string{"trial:{i}@>paid:{i}@ notes>archive ", "notes>archive trial:{i}@>paid:{i}@ ", "notes>archive archive<notes trial:{i}@>paid:{i}@ "} {
+		for undo, current := range map[string]string{"archive>notes": "notes", "archive<notes": "archive"} {
+			b := newBench(t)
+			b.keep("trial:ana", "notes/1", "other/1")
+			b.rekey(away + undo)
+			b.leadsTo(memory.Conflict, undo, "trial:ana", eraseNamespace("notes"))
+			b.holds("paid:ana", "other/1", current+"/1")
+			b.leadsTo("", "", "paid:ana", eraseNamespace("notes"))
+			b.holds("paid:ana", "other/1")
+		}
+	}
+}
+
+func TestAnEraseByTheOldNamesOfAnOwnerAndOfANamespaceWorks(t *testing.T) {
+	for _, story := range []string{"trial:{i}@>paid:{i}@ notes>archive", "notes>archive trial:{i}@>paid:{i}@ archive>attic"} {
+		b := newBench(t)
+		b.keep("trial:ana", "notes/1", "other/1")
+		b.rekey(story)
+		b.leadsTo("", "", "trial:ana", eraseNamespace("notes"))
+		b.holds("paid:ana", "other/1")
+	}
+}
+
+func TestARetiredNamespaceIsInDoubtOnceItsParentCameBack(t *testing.T) {
+	b := newBench(t)
+	b.keep("ana", "b/b/1")
+	b.rekey("b/b>x b>z z>b")
+	b.leadsTo(memory.Conflict, `"z>b"`, "ana", eraseNamespace("b/b"))
+	b.holds("ana", "x/1")
+	b.leadsTo("", "", "ana", eraseNamespace("x"))
+	b.holds("ana")
+}
+
+func TestAProofSearchesAnOwnerOfAnySizeInSlices(t *testing.T) {
+	b := newBench(t)
+	b.keep("ana", "notes/n:oldest")
+	b.fill("ana", "notes", 3000, forever)
+	b.rekey("notes#n:{i}<episodic#note:{i}")
+	b.leadsTo(memory.Conflict, `["notes"]`, "ana", eraseNamespace("episodic"))
+	b.leadsTo("", "", "ana", on(wire.EraseKey, "notes/n:oldest"))
+	if refusal, slices := b.proveInSlices(b.request("ana", eraseNamespace("episodic"))); refusal != nil || slices < 5 {
+		t.Errorf("got %v after %d slices", refusal, slices)
+	}
+}
+
+// Store version 4 takes chat for retired here.
+func TestAnEraseThatVersion4WouldAimOtherwiseWaitsForFloor5(t *testing.T) {
+	b := newBenchAt(t, memory.MendedVersion)
+	b.keep("ana", "chat/1", "turns/1")
+	b.rekey("/>v2 {r}/turns>chat/{r}")
+	b.leadsTo(memory.NeedsFloor, "store 5", "ana", eraseNamespace("chat"))
+	b.fenceStore(memory.PlainVersion).leadsTo("", "", "ana", eraseNamespace("chat"))
+	b.holds("ana", "v2/chat/1")
+}
+
+func TestAnEraseThatARekeyOvertakesIsProvedAnew(t *testing.T) {
+	b := newBench(t)
+	b.keep("ana", "notes/1")
+	b.rekey("x>y")
+	req := b.request("ana", eraseNamespace("notes"))
+	e := writeEntry(req)
+	if refusal := b.aim(b.now, req, e); refusal != nil {
+		t.Fatal(refusal)
+	}
+	b.rekey("notes>archive")
+	var logged wire.Entry
+	must(0, codec.Decode(codec.Append(nil, e), &logged))
+	if resp := b.apply(b.tick(), &logged).Response; resp.Err == nil || resp.Err.Code != memory.Unavailable || resp.Settled {
+		t.Fatalf("the stale entry gets %+v", resp)
+	}
+	b.holds("ana", "archive/1")
+	if err := b.send(req).Err; err != nil {
+		t.Fatal(err)
+	}
+	b.holds("ana")
+}
+
+func TestAListOfANamespaceInDoubtIsRefusedOnlyIfItHasNoRecord(t *testing.T) {
+	b := newBench(t)
+	b.rekey("a/v/v>b a/v#{k}>a#m:{k}")
+	b.keep("ana", "a/v/m:m:k")
+	filtered := list("a/v", 10)
+	filtered.Filter = []byte(`{"n": 1}`)
+	b.ok("ana", filtered)
+	b.refused(memory.NameRetired, b.request("bo", filtered))
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/store/search"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -47,9 +48,12 @@ func (r *reading) scan(op *wire.Op, result *wire.Result) (err *memory.Error) {
 	if s.filter, err = parse(op.Filter); err != nil {
 		return err
 	}
-	// What a scan has found still matches, unless a re-key has renamed its fields since.
-	if op.Only != nil && !r.rehearsal && !slices.ContainsFunc(r.rules.Renames, renamesFields) {
+	// What a scan has found still matches, unless a re-key has renamed its fields since. A caller
+	// who is told the layout sees to that, and sends no filter with the fetch.
+	if renamed := slices.ContainsFunc(r.rules.Renames, renamesFields); !renamed && op.Only != nil && !r.rehearsal {
 		s.filter = nil
+	} else if renamed && r.StoreFence() >= memory.PlainVersion {
+		result.SetLayout(len(r.rules.Renames), r.names().Open() != nil)
 	}
 	switch op.Kind {
 	case wire.List:
@@ -89,14 +93,30 @@ func (r *reading) retiredScope(op *wire.Op) *memory.Error {
 	if !r.strict() && r.req.Writes() {
 		isRetired = r.names().RetiredNamespaceInVersion2
 	}
-	if current, retired := isRetired(r.req.Owner, scope, r.req.Lease.Versions.App); retired {
-		return errRetiredScope(current)
+	if current, retired := isRetired(r.req.Owner, scope, r.req.Lease.Versions.App); retired && !r.provesLive(scope) {
+		return r.errRetiredScope(scope, current)
 	}
 	return nil
 }
 
-func errRetiredScope(current memory.Namespace) *memory.Error {
-	return memory.Errorf(memory.NameRetired, "a migration has retired this namespace; use %s", current)
+// provesLive reports whether the owner has a record in a namespace that the patterns do not show to be live.
+func (r *reading) provesLive(ns memory.Namespace) bool {
+	if !r.strict() && r.req.Writes() || r.names().Meaning(r.req.Owner, ns, r.req.Lease.Versions.App).Withdrawn {
+		return false
+	}
+	holds, _ := r.owner.Holds(ns, r.names().Era())
+	return holds
+}
+
+func (r *reading) errRetiredScope(ns, current memory.Namespace) *memory.Error {
+	problem := "a migration has retired this namespace"
+	if r.strict() && r.names().Meaning(r.req.Owner, ns, r.req.Lease.Versions.App).Status == rekey.InDoubt {
+		problem = "after " + r.names().Blame(ns) + ", this namespace seems to be out of use"
+	}
+	if current == ns {
+		return memory.Errorf(memory.NameRetired, "%s; list the owner's namespaces to find its records", problem)
+	}
+	return memory.Errorf(memory.NameRetired, "%s; use %s", problem, current)
 }
 
 // tooSlow reports whether the Result should name its records, not hold them.

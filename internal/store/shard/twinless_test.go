@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 )
 
 // A re-key leaves a new name without a twin alone, so that name keeps its namespace live.
@@ -17,7 +16,7 @@ func TestAnEraseOfANamespaceThatIsLiveByANameWithoutATwinTakesNoOther(t *testing
 		{intoARetiredNamespace, "app/v2", "app/v2/v2/m:k", "old/keep"},
 		{"a/v/v>b a/v#{k}>a#m:{k}", "a/v", "a/v/m:m:k", "a/m:keep"},
 	} {
-		b := newBenchAt(t, memory.MendedVersion)
+		b := newBench(t)
 		b.keep("ana", c.erased+"/keep")
 		b.rekey(c.story)
 		b.keep("bo", c.live)
@@ -31,7 +30,7 @@ func TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin(t *testing.T) {
 		{intoARetiredNamespace, "app/v2", "app/v2/v2", "m:k"},
 		{"/>v a/v#{k}>a#m:{k} #{k}<#m:{k} v/a#m:{k}>b/v#m:{k}", "b", "b/v", "m:m:k"},
 	} {
-		for floor := memory.DerivedVersion; floor <= memory.MendedVersion; floor++ {
+		for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
 			b := newBenchAt(t, floor)
 			b.rekey(c.story)
 			derived := put("v/sum/m:m:1", `{}`, forever)
@@ -45,15 +44,16 @@ func TestAnEraseMissesNothingThatWasDerivedFromANameWithoutATwin(t *testing.T) {
 }
 
 func TestAnEraseTakesNoOtherNamespaceThoughARollbackLeftNamesWithoutATwin(t *testing.T) {
-	if openbug.Reproduces(t, "ana holds []") {
-		return
-	}
-	b := newBenchAt(t, memory.MendedVersion)
+	b := newBench(t)
 	b.rekey("a#m:{k}>a/v/v#m:{k} a<a/v")
 	b.keep("ana", "a/v/v/m:1")
 	b.rekey("a#m:{k}>b#{k}")
 	b.keep("bo", "a/v/v/k")
 	b.holds("ana", "b/v/v/1")
-	_ = b.asLeader("ana", eraseNamespace("a/v")) // it may be refused
+	b.leadsTo(memory.Conflict, `"a<a/v"`, "ana", eraseNamespace("a/v"))
 	b.holds("ana", "b/v/v/1")
+	b.leadsTo("", "", "ana", eraseNamespace("b/v/v"))
+	b.leadsTo("", "", "bo", eraseNamespace("a/v")) // which a record of his shows to be live
+	b.holds("ana")
+	b.holds("bo")
 }

@@ -118,7 +118,7 @@ func (s *selection) checkWalk() *memory.Error {
 		case ownerRetired:
 			return memory.Errorf(memory.NameRetired, "a migration retired this owner's name after the previous page; start again")
 		case retired:
-			return errRetiredScope(current)
+			return s.errRetiredScope(s.scope, current)
 		}
 		wasRetired = retired || ownerRetired
 	}

@@ -21,6 +21,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 	if err != nil || screened.Response != nil {
 		return screened, err
 	}
+	if refusal := st.checkAim(); refusal != nil {
+		return Outcome{Response: wire.Refusal(refusal)}, nil
+	}
 
 	st.startMeter(req)
 	v := st.edit()

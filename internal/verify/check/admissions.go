@@ -13,13 +13,12 @@ import (
 // The causes, as they are counted.
 const (
 	NameReused     Case = "re-keys refused for giving a retired name to other records"
-	PolicyStranded Case = "re-keys and policies refused since the policy would not follow its records"
-	OldRuleWrong   Case = "policies refused since store version 2 would cap other records"
-	CensusInDoubt  Case = "policies and re-keys refused since store version 3 could misjudge a namespace"
+	PolicyStranded Case = "re-keys refused since an older policy would not follow its records"
+	PolicyInDoubt  Case = "policies refused since their namespace is in doubt for some owners"
 	ReusedBefore   Case = "policies and re-keys refused where store version 2 had reused a name"
 )
 
-var nameRefusals = []Case{EraseRefused, NameReused, PolicyStranded, OldRuleWrong, CensusInDoubt, ReusedBefore}
+var nameRefusals = []Case{EraseRefused, NameReused, PolicyStranded, PolicyInDoubt, ReusedBefore}
 
 // checkAdmissions demands a cause for each such refusal.
 func (j *judge) checkAdmissions() {
@@ -48,26 +47,18 @@ func (j *judge) mayBeBelow(floor memory.Version, at Time) bool {
 }
 
 func (j *judge) causeForPolicy(step *Step) Case {
-	p, needsFloor := step.Call.Policy, step.Reply.Err.Code == memory.NeedsFloor
-	if !j.mayBeBelow(memory.MendedVersion, step.Start) {
-		if needsFloor {
-			return ""
-		}
-		return j.reusedAt(p.Namespace, step)
+	ns := step.Call.Policy.Namespace
+	if step.Call.Naming.CurrentNames || step.Reply.Err.Code == memory.NeedsFloor && !j.mayBeBelow(memory.PlainVersion, step.Start) {
+		return ""
 	}
 	committed, open := j.commitsDuring(step)
-	for n := len(committed); n <= len(committed)+len(open); n++ {
-		past := slices.Concat(committed, open)[:n]
-		switch m := j.model(past); {
-		case needsFloor && j.mayBeBelow(memory.StrictVersion, step.Start) && m.oldRuleErrs(p.Namespace):
-			return OldRuleWrong
-		case needsFloor && m.mayDefeatCensus(p.Namespace):
-			return CensusInDoubt
-		case !needsFloor && n > len(committed) && step.Start <= j.floors.raised(p.Version) && m.lastTakesAPart(p.Namespace):
-			return PolicyStranded
+	ended := slices.DeleteFunc(slices.Clone(j.active), func(m *migration) bool { return m.ended.earliest > step.End })
+	for _, past := range [][]*migration{committed, slices.Concat(committed, open), ended} {
+		if m := j.model(past); m.leavesInDoubt(ns) {
+			return PolicyInDoubt
 		}
 	}
-	return j.reusedAt(p.Namespace, step)
+	return j.reusedAt(ns, step)
 }
 
 func (j *judge) causeForRekey(step *Step) Case {
@@ -91,8 +82,6 @@ func (j *judge) causeForRekey(step *Step) Case {
 		case p.binding.surely < step.Start:
 		case waits && m.lastTakesAPart(p.Namespace), m.lastClaims(p.Namespace):
 			return PolicyStranded
-		case waits && j.mayBeBelow(memory.MendedVersion, step.Start) && m.mayDefeatCensus(p.Namespace):
-			return CensusInDoubt
 		}
 	}
 	return j.reusedAt(next.to.probe().Namespace, step)
@@ -151,14 +140,6 @@ func (m model) anyLine(ns memory.Namespace, holds func(*owner, *record) bool) bo
 	})
 }
 
-// oldRuleErrs reports whether a record has left a namespace that has been live since, or that version 2 no longer knows it by.
-func (m model) oldRuleErrs(ns memory.Namespace) bool {
-	return m.anyLine(ns, func(o *owner, r *record) bool {
-		left := o.wasIn(ns, r, 0, m.end()) && !o.wasIn(ns, r, m.end(), m.end())
-		return left && (!o.follows(ns, r, m.end(), m.end()) || !anyWithin(o.namesOf(r, m.end()).lasting, ns))
-	})
-}
-
 // lastTakesAPart reports whether a policy covers other records if it is set after the last migration, and not before.
 func (m model) lastTakesAPart(ns memory.Namespace) bool {
 	return m.anyLine(ns, func(o *owner, r *record) bool {
@@ -173,24 +154,29 @@ func (m model) lastClaims(ns memory.Namespace) bool {
 	})
 }
 
-// longHistory is a number of commits below which no census of a namespace takes long.
-const longHistory = 12
-
-// mayDefeatCensus reports whether version 3's example owners may not do for a namespace that rows have been moved out of.
-// They do unless a migration on the way to or from it selects owners, and is not alone; or the history is long.
-func (m model) mayDefeatCensus(ns memory.Namespace) bool {
+// leavesInDoubt reports whether a commit has taken records out of a namespace, and that is in doubt for some owner.
+// It may also be if a migration on the way to or from it selects owners, and is not alone.
+func (m model) leavesInDoubt(ns memory.Namespace) bool {
 	left, selecting, ways, linked := false, false, []memory.Namespace{ns}, map[*migration]bool{}
 	for i := 0; i < len(ways); i++ {
 		for _, other := range m[0].active {
 			from, to := other.from.probe().Namespace, other.to.probe().Namespace
-			if from != to && !linked[other] && (areNear(from, ways[i]) || areNear(to, ways[i])) {
-				linked[other], ways, selecting = true, append(ways, from, to), selecting || other.from.owner != nil
-				left = left || from != ns && from.Covers(ns) || ns.Covers(from) && !ns.Covers(to)
+			if !linked[other] && (areNear(from, ways[i]) || areNear(to, ways[i])) && !other.renamesOwners() {
+				if linked[other], selecting = true, selecting || other.from.owner != nil; from != to {
+					ways = append(ways, from, to)
+				}
+				left = left || other.outcome == wire.Committed && crosses(&other.from, &other.to, ns)
 			}
 		}
 	}
-	renamed := slices.ContainsFunc(m[0].active, (*migration).renamesOwners)
-	return left && selecting && (len(linked) > 1 || renamed) || len(linked) > 0 && renamed && len(m[0].active) > longHistory
+	inDoubt := func(o *owner) bool {
+		last := m.end()
+		for last > 0 && !o.isLive(ns, last) {
+			last--
+		}
+		return o.inDoubt(ns, m.end()) || o.wasUndone(last) && len(o.touching(ns, m.end())) > 1
+	}
+	return left && (selecting && len(linked) > 1 || slices.ContainsFunc(m, inDoubt))
 }
 
 // lastReuses reports whether the last migration gives retired names to other records, or moves any into

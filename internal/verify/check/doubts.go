@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
@@ -20,7 +21,7 @@ func (o *owner) excuseDoubts(calls []*Call) {
 				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
 				if standing > retired || reused && (standing == retired || o.leavesFormerHolder(call, &op, e)) ||
 					op.Kind == wire.EraseKey && o.passedOnSinceRetired(scopeOf(call, &op), e) ||
-					op.Kind == wire.EraseNamespace && (o.isLive(op.Namespace, e) && o.withdrawnFromAny(op.Namespace, e) || o.changedSinceRetired(call, op.Namespace, e)) {
+					op.Kind == wire.EraseNamespace && (o.isLive(op.Namespace, e) && o.withdrawnFromAny(op.Namespace, e) || o.inDoubt(op.Namespace, e) || o.outdated(call, op.Namespace, e)) {
 					return true
 				}
 			}
@@ -93,29 +94,63 @@ func (o *owner) passedOnSinceRetired(s scope, e era) bool {
 	return false
 }
 
-// changedSinceRetired reports whether a call's owner's name is retired, and a namespace has changed
-// since both were last live: other names have come into it, or a record that was in it has left.
-func (o *owner) changedSinceRetired(call *Call, ns memory.Namespace, e era) bool {
-	if slices.Contains(o.called[e], call.Owner) {
+// inDoubt reports whether a namespace is neither live, nor was retired whole by one migration since which none has led into it.
+func (o *owner) inDoubt(ns memory.Namespace, e era) bool {
+	if o.isLive(ns, e) {
 		return false
 	}
-	then, aimed := e, o.lastLive(ns, e, call.Version)
-	for then > 0 && (!slices.Contains(o.called[then], call.Owner) || !o.isLive(ns, then)) {
-		then--
+	last, touching := e, o.touching(ns, e)
+	for !o.isLive(ns, last) {
+		last--
 	}
-	inSince := func(r *record) bool { return o.wasIn(ns, r, then, e) }
-	return slices.ContainsFunc(o.lines(ns), func(r *record) bool { return inSince(r) && !o.wasIn(ns, r, then, then) }) ||
-		slices.ContainsFunc(o.putBy(call.End), func(r *record) bool { return inSince(r) && !o.wasIn(ns, r, aimed, aimed) })
+	m := o.migrationOf(last)
+	_, kept := m.sides()
+	_, side := o.twin(memory.Name{Namespace: ns, Key: probeText}, last)
+	ledInto := slices.ContainsFunc(touching, func(open era) bool {
+		return open > last && crosses(&o.migrationOf(open).to, &o.migrationOf(open).from, ns)
+	})
+	return ledInto || side == neither || (side == oldSide) != (m.outcome == wire.Committed) ||
+		mayMeet(kept.probe().Namespace, ns) && (m.outcome == wire.Committed || len(touching) > 1)
 }
 
-// wasIn reports whether a read of a namespace would have shown a record in any of some eras.
-func (o *owner) wasIn(ns memory.Namespace, r *record, first, last era) bool {
-	for e := first; e <= last; e++ {
-		if anyFaceWithin(o.namesOf(r, e).live, ns) {
-			return true
+// outdated reports whether a call's owner's name is retired, and a migration has touched a namespace since it first was.
+// The commit that has retired the namespace does not count.
+func (o *owner) outdated(call *Call, ns memory.Namespace, e era) bool {
+	called := func(e era) bool { return slices.Contains(o.called[e], call.Owner) }
+	if called(e) {
+		return false
+	}
+	retired := era(1)
+	for retired < e && (called(retired) || !called(retired-1)) {
+		retired++
+	}
+	return slices.ContainsFunc(o.touching(ns, e), func(open era) bool {
+		return open > retired && (open == e || open != o.lastLive(ns, e, call.Version) || o.wasUndone(open))
+	})
+}
+
+// touching returns the eras, up to one, of the migrations that may take the owner's records into a namespace or out of it.
+func (o *owner) touching(ns memory.Namespace, e era) (open []era) {
+	for at := openEra(0); at <= e; at += 2 {
+		m := o.migrationOf(at)
+		if _, side := o.twin(m.from.probe(), at); side == oldSide && (crosses(&m.to, &m.from, ns) || (at == e || !o.wasUndone(at)) && crosses(&m.from, &m.to, ns)) {
+			open = append(open, at)
 		}
 	}
-	return false
+	return open
+}
+
+// crosses reports whether a name that fits one pattern may lie in a namespace while its twin does not.
+func crosses(inside, outside *pattern, ns memory.Namespace) bool {
+	in, out := inside.probe().Namespace, outside.probe().Namespace
+	return in != out && mayMeet(in, ns) && (!ns.Covers(in) || !ns.Covers(out))
+}
+
+// mayMeet reports whether a pattern's probe may stand for a namespace in, above or below another.
+func mayMeet(probe, ns memory.Namespace) bool {
+	a, b := probe.Labels(), ns.Labels()
+	n := min(len(a), len(b))
+	return slices.EqualFunc(a[:n], b[:n], func(a, b string) bool { return a == b || strings.Contains(a, probeText) })
 }
 
 // lines returns records that need not exist: one for each way through the migrations of

@@ -11,12 +11,12 @@ var nameBugs = []bug{
 	{
 		name: "retired-namespace-stays-put", promise: check.Gone,
 		mistake: "An erase of a retired namespace covers only what is stored there now.",
-		edits:   []edit{{"store/shard/meaning.go", `Exactly(w.time, w.meaning(w.req, ns).Era)`, `Exactly(w.time, w.names().Era())`}},
+		edits:   []edit{{"store/shard/aim.go", `rekey.Era(w.aim.Era)`, `max(rekey.Era(w.aim.Era), w.names().Era())`}},
 	},
 	{
 		name: "dead-names-keep-a-namespace-live", promise: check.Gone,
 		mistake: "The new form of a retired name counts as in use, so an erase of its namespace covers nothing.",
-		edits:   []edit{{"store/rekey/census.go", `if c.live(source, i) {`, `if true {`}},
+		edits:   []edit{{"store/rekey/frozen_census.go", `if c.live(source, i) {`, `if true {`}},
 		test:    test{"store/shard", "TestNamesThatNoRecordCanHaveKeepNoNamespaceLive"},
 	},
 	{
@@ -43,19 +43,19 @@ var nameBugs = []bug{
 	{
 		name: "ambiguous-erase-acknowledged", promise: check.Gone,
 		mistake: "An erase by a name that store version 2 reused picks one of its meanings.",
-		edits:   []edit{{"store/shard/meaning.go", `w.checkMeaning(w.owner, w.req, op), `, ``}},
+		edits:   []edit{{"store/shard/aim.go", `w.checkMeaning(w.owner, w.req, op), `, ``}},
 		test:    test{"store/shard", "TestANameThatVersion2ReusedIsLiveOrRefused"},
 	},
 	{
 		name: "withdrawn-namespace-erased-in-vain", promise: check.Gone,
 		mistake: "An erase of a namespace that a rollback has emptied is acknowledged, and covers nothing.",
-		edits:   []edit{{"store/shard/meaning.go", ` && m.Withdrawn == nil {`, ` {`}},
-		test:    test{"store/shard", "TestAnEmptyNamespaceThatARollbackLeftIsNotErasedInVain"},
+		edits:   []edit{{"store/rekey/erasure.go", `(withdrawn || h.rows`, `(withdrawn && false || h.rows`}},
+		test:    test{"store/shard", "TestANamespaceThatARollbackLeftIsNotRefusedForItsOwnersSize"},
 	},
 	{
 		name: "proof-forgets-an-earlier-meaning", promise: check.Gone,
 		mistake: "A leader logs an erase although a record that its name once meant would be left.",
-		edits:   []edit{{"store/shard/doubts.go", `if eras != nil {`, `if false {`}},
+		edits:   []edit{{"store/shard/doubts.go", `if others == nil {`, `if true {`}},
 		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
 	},
 	{
@@ -67,7 +67,7 @@ var nameBugs = []bug{
 	{
 		name: "proof-skips-derived-records", promise: check.Saved,
 		mistake: "An erase's proof looks at no record that is only derived from its namespace.",
-		edits:   []edit{{"store/shard/doubts.go", `, derivedFrom(memory.Source{Namespace: ns})}`, `}`}},
+		edits:   []edit{{"store/shard/doubts.go", `found.among = append(found.among, derivedFrom(memory.Source{Namespace: ns}))`, ``}},
 		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
 	},
 	{
@@ -87,8 +87,8 @@ var nameBugs = []bug{
 	},
 	{
 		name: "policy-proved-for-some-owners", promise: check.Gone,
-		mistake: "A policy's proof leaves out the owners whom a later re-key selects too.",
-		edits:   []edit{{"store/rekey/cases.go", `return []string{q.everyone.owners[i], anyText}`, `return []string{anyText}`}},
+		mistake: "A policy's proof leaves out the owners whom a re-key selects.",
+		edits:   []edit{{"store/rekey/policy.go", `[]bool{false, true}`, `[]bool{false}`}},
 		test:    test{"store/shard", "TestErasesAndPoliciesMeanWhatTheDocsSay"},
 	},
 	{
@@ -100,7 +100,31 @@ var nameBugs = []bug{
 	{
 		name: "policy-stays-behind", promise: check.Gone,
 		mistake: "A policy loses the records that a migration takes out of its namespace.",
-		edits:   []edit{{"store/rekey/cover.go", `(i >= commits || slices.Contains(`, `(i < commits && slices.Contains(`}},
+		edits:   []edit{{"store/rekey/cover.go", `(i >= commits || slices.Contains(steps`, `(i < commits && slices.Contains(steps`}},
+	},
+	{
+		name: "twinless-names-taken-for-retired", promise: check.Saved,
+		mistake: "A namespace counts as retired although the re-key's new names lie in it too.",
+		edits:   []edit{{"store/rekey/meaning.go", `return !s.toRows.meets(&own),`, `return true,`}},
+		test:    test{"store/rekey", "TestNoShortNameContradictsWhatANamespaceMeans"},
+	},
+	{
+		name: "stale-aim-applies", promise: check.Gone,
+		mistake: "An erase applies as its leader aimed it, although a re-key has come between.",
+		edits:   []edit{{"store/shard/aim.go", `st.aim != nil && (`, `false && (`}},
+		test:    test{"store/shard", "TestAnEraseThatARekeyOvertakesIsProvedAnew"},
+	},
+	{
+		name: "pattern-erased-in-vain", promise: check.Gone,
+		mistake: "An erase of chats/*/turns gets a receipt, and covers nothing.",
+		edits:   []edit{{"store/shard/spelling.go", `if wildcard == "" {`, `if wildcard != "?" {`}},
+		test:    test{"store/shard", "TestAnEraseByAPatternIsRefused"},
+	},
+	{
+		name: "raise-overlooks-a-policy-in-doubt", promise: check.Saved,
+		mistake: "The store floor rises to 5 although a stored policy may cap other records than it means.",
+		edits:   []edit{{"control/floors.go", `if m.awaitsDoubts(f.Fleet) {`, `if false {`}},
+		test:    test{"control", "TestTheRaiseToFloor5WaitsForEachPolicyInDoubt"},
 	},
 	{
 		name: "confined-key-follows-a-name", promise: check.Saved,

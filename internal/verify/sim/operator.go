@@ -169,6 +169,21 @@ func (w *world) raise(fleet memory.Fleet, version memory.Version) {
 			}
 			return
 		}
+		if reply.Err == nil && fleet == memory.StoreFleet && reply.Floor.State == wire.Fencing {
+			w.confirmPolicies()
+		}
+	}
+}
+
+// confirmPolicies answers for those that the raise to store floor 5 finds in doubt.
+func (w *world) confirmPolicies() {
+	listed := w.must(wire.Call{Verb: wire.GetStatus}).Status.Policies
+	for _, p := range slices.Backward(listed) { // one that waits comes last, and must not be replaced
+		if p.InDoubt {
+			w.must(wire.Call{Verb: wire.SetPolicy, Policy: &p.Policy, Naming: wire.Naming{Confirm: true}})
+			w.count("policies in doubt that were confirmed")
+			return
+		}
 	}
 }
 

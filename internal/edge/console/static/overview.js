@@ -106,7 +106,7 @@ function migrations({ migrations, policies }) {
           namespace(p.namespace),
           duration(p.max_ttl_seconds),
           `v${p.version}`,
-          badge(p.state === "active" ? "go" : "idle", p.state),
+          p.in_doubt ? badge("wait", `${p.state}, in doubt`) : badge(p.state === "active" ? "go" : "idle", p.state),
         ]),
       ),
   );

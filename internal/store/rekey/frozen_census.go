@@ -3,7 +3,6 @@ package rekey
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 )
@@ -12,7 +11,7 @@ import (
 // step brings, or a history of moves to and fro would take exponential time.
 //
 // It reasons from examples, and is sometimes wrong. Yet it decides how entries of store
-// version 3 apply, so its answers must not change. Leaders check them against a proof.
+// versions 3 and 4 apply, so its answers must not change.
 type census struct {
 	chain
 	brought map[arrivalAt][]memory.Name
@@ -99,11 +98,45 @@ func (c census) arrivals(i int, ns memory.Namespace, general memory.Name) (names
 	return names
 }
 
-// knownPart cuts a namespace off at the first label that stands for any text.
-func knownPart(ns memory.Namespace) memory.Namespace {
-	labels := ns.Labels()
-	if i := slices.IndexFunc(labels, func(label string) bool { return strings.Contains(label, anyText) }); i >= 0 {
-		labels = labels[:i]
+// A Version4Meaning is what an erase of a namespace is aimed at: the records that a read
+// of it showed in an era.
+type Version4Meaning struct {
+	Era Era // the present, or the last in which a Retired namespace was live
+	// Retired says that no name in the namespace is live, as far as the caller knows.
+	Retired bool
+	// Mixed says that its own records have left, while others may have come.
+	Mixed bool
+	// Reused says that it was retired from different records at different times.
+	Reused bool
+	// Withdrawn are the eras that a live namespace means to releases whose migrations
+	// into it were rolled back.
+	Withdrawn []Era
+}
+
+// MeaningInVersion4 returns what one of a live owner's namespaces means to a caller at an
+// app version, as the entries of store versions 3 and 4 apply.
+func (h *History) MeaningInVersion4(owner string, ns memory.Namespace, caller memory.Version) Version4Meaning {
+	present := Version4Meaning{Era: h.Era()}
+	if !h.renamesRows() {
+		return present
 	}
-	return memory.NewNamespace(labels...)
+	rows, anyKey := newCensus(h.rowsOf(owner)), memory.Name{Owner: owner, Namespace: ns, Key: anyText}
+	tenants, step, last := rows.tenants(anyKey, caller)
+	if len(tenants) == 0 {
+		return Version4Meaning{Era: openEra(step), Retired: true, Reused: rows.ambiguous(last)}
+	}
+	here := func(n memory.Name) bool { return n.Namespace == ns && rows.live(n, len(h.rows)) }
+	elsewhere := func(held holder) bool { return !ns.Covers(held.current.Namespace) }
+	present.Mixed = !slices.ContainsFunc(tenants, here) && slices.ContainsFunc(rows.holders(anyKey), elsewhere)
+	for i, s := range h.rows {
+		if !s.rolledBack() || s.version == caller {
+			continue
+		}
+		if _, arrives := rows.newNameIn(i, anyKey); arrives {
+			if theirs, step, _ := rows.tenants(anyKey, s.version); len(theirs) == 0 && step == i {
+				present.Withdrawn = append(present.Withdrawn, openEra(i))
+			}
+		}
+	}
+	return present
 }

@@ -176,3 +176,13 @@ func countRetirements(steps []step, ns memory.Namespace, work *int) (retirements
 	}
 	return retirements
 }
+
+// leftAlone reports whether no step after this one can have brought a name into a namespace.
+func (p *proof) leftAlone(ns memory.Namespace, step int) bool {
+	for i := step + 1; i < len(p.steps); i++ {
+		if p.arrivals(areaOf(ns), i) != nil {
+			return false
+		}
+	}
+	return true
+}

@@ -1,21 +1,12 @@
 package shard
 
 import (
-	"slices"
-
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// spellsOwner reports whether a request erases by a namespace that has its owner's name as a label.
-func spellsOwner(req *wire.Request) bool {
-	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
-		return op.Kind.Erases() && slices.Contains(op.Namespace.Labels(), req.Owner)
-	})
-}
-
-// checkOwnerLabel refuses an erase that spells out the owner's name where that
+// checkOwnerLabel is doubtOwnerLabel as store versions 3 and 4 apply it. It refuses an erase that spells out the owner's name where that
 // owner's records have memory.OwnerLabel. It would miss them, and still get a
 // receipt. The refusal is remembered, so it holds no name.
 func (s *State) checkOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.Op) *memory.Error {
@@ -35,7 +26,7 @@ func errOwnerLabel(at int) *memory.Error {
 // An erase that finds a record under the name as it is given goes ahead, unless it
 // is of a namespace that has records under both spellings.
 func (s *State) missesOwnerLabel(o *barrier.Owner, req *wire.Request, op *wire.Op, at int) bool {
-	holds := func(ns memory.Namespace) (found, sure bool) { return o.Holds(ns, s.meaning(req, ns).Era) }
+	holds := func(ns memory.Namespace) (found, sure bool) { return o.Holds(ns, s.meaningInVersion4(req, ns).Era) }
 	stored := op.Namespace.WithOwnerLabel(at)
 	if op.Kind == wire.EraseKey {
 		current, _ := s.names().Resolve(nameOf(req, op))

@@ -1,22 +1,16 @@
 package shard
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
-	"github.com/lanternway/lethe/internal/store/erase"
 	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A name means one thing. An erase of a live name covers what a read of it shows, and
-// one of a retired name what a read showed when it was last live. An erase whose name
-// could mean more than that is refused. These refusals are remembered, so they hold no name.
-//
-// Store version 2 refused none, and an erase of a namespace covered every record that
-// had ever had a name in it or below.
+// This file applies the erases of store versions 3 and 4, so its answers must not change.
+// Its refusals are remembered, so they hold no name.
 
 var (
 	errReused = memory.Errorf(memory.Conflict, "migrations have retired this name, and it has belonged to different records "+
@@ -27,10 +21,10 @@ var (
 		"under their earlier names; nothing was erased. Erase those by key, or by their current namespace")
 )
 
-// meaning returns what one of the namespaces of a request's owner stands for.
-func (s *State) meaning(req *wire.Request, ns memory.Namespace) rekey.Meaning {
+// meaningInVersion4 returns what one of the namespaces of a request's owner stands for.
+func (s *State) meaningInVersion4(req *wire.Request, ns memory.Namespace) rekey.Version4Meaning {
 	owner, _ := s.names().ResolveOwner(req.Owner)
-	return s.names().Namespace(owner, ns, req.Lease.Versions.App)
+	return s.names().MeaningInVersion4(owner, ns, req.Lease.Versions.App)
 }
 
 // checkMeaning refuses an erase by a name that could mean two things.
@@ -47,7 +41,7 @@ func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *
 		}
 		return nil
 	}
-	m := s.meaning(req, op.Namespace)
+	m := s.meaningInVersion4(req, op.Namespace)
 	if !m.Retired && !m.Mixed && m.Withdrawn == nil {
 		return nil
 	}
@@ -65,20 +59,4 @@ func (s *State) checkMeaning(o *barrier.Owner, req *wire.Request, op *wire.Op) *
 		return errWithdrawn
 	}
 	return nil
-}
-
-// checkErase is checkMeaning and checkOwnerLabel as the log applies them.
-func (w *writing) checkErase(op *wire.Op) *memory.Error {
-	if !w.strict() {
-		return nil
-	}
-	return cmp.Or(w.checkMeaning(w.owner, w.req, op), w.checkOwnerLabel(w.owner, w.req, op))
-}
-
-// aim returns the moment by which an erase of a namespace chooses its records.
-func (w *writing) aim(ns memory.Namespace) erase.Moment {
-	if !w.strict() {
-		return w.names().Moment(w.time)
-	}
-	return w.names().Exactly(w.time, w.meaning(w.req, ns).Era)
 }

@@ -1,0 +1,98 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/barrier"
+	"github.com/lanternway/lethe/internal/store/rekey"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// An erase takes its name as plain text. This file has the two ways in which its caller may not:
+// by spelling out the owner where LangGraph's store has memory.OwnerLabel, and by a wildcard.
+// Such an erase would miss its records and still get a receipt, so a Proof refuses it.
+
+// mayBeMisspelled reports whether a request has an erase of either kind.
+func mayBeMisspelled(req *wire.Request) bool {
+	return slices.ContainsFunc(req.Ops, func(op wire.Op) bool {
+		return op.Kind.Erases() && (slices.Contains(op.Namespace.Labels(), req.Owner) || wildcardIn(&op) != "")
+	})
+}
+
+func (s *State) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt) {
+	for at, label := range op.Namespace.Labels() {
+		if label != req.Owner || op.Namespace.HasOwnerLabel() {
+			continue
+		}
+		refusal := func(record) *memory.Error { return errOwnerLabel(at) }
+		stored, given := op.Namespace.WithOwnerLabel(at), s.searchGiven(req, op)
+		// The records that were meant may have expired, and left others derived from them.
+		above, meant := memory.NewNamespace(stored.Labels()[:at+1]...), s.searchCovered(stored, s.eraOf(req, stored))
+		if op.Kind == wire.EraseKey {
+			current, _ := s.names().Resolve(memory.Name{Owner: req.Owner, Namespace: stored, Key: op.Key})
+			meant = s.searchReached(current)
+		} else {
+			doubts = append(doubts, doubt{against: s.searchShown(stored, s.eraOf(req, stored)), refusal: refusal})
+		}
+		for _, against := range []rowSearch{s.searchShown(above, s.eraOf(req, above)), s.searchShown(stored, s.eraOf(req, stored)), meant} {
+			doubts = append(doubts, doubt{unless: given, against: against, refusal: refusal})
+		}
+	}
+	return doubts
+}
+
+// doubtWildcard refuses an erase that covers nothing as text, and something as a pattern.
+func (s *State) doubtWildcard(req *wire.Request, op *wire.Op) []doubt {
+	wildcard := wildcardIn(op)
+	if wildcard == "" {
+		return nil
+	}
+	var labels []func(string) bool
+	for _, label := range op.Namespace.Labels() {
+		labels = append(labels, memory.AsPattern(label))
+	}
+	key := memory.AsPattern(op.Key)
+	fits := func(name memory.Name) bool {
+		has := name.Namespace.Labels()
+		if len(has) < len(labels) || op.Kind == wire.EraseKey && (len(has) > len(labels) || !key(name.Key)) {
+			return false
+		}
+		return slices.EqualFunc(labels, has[:len(labels)], func(fits func(string) bool, label string) bool {
+			return fits(label) || label == memory.OwnerLabel && fits(req.Owner) || label == name.Owner && fits(memory.OwnerLabel)
+		})
+	}
+	everFit := func(live memory.Name) bool { return slices.ContainsFunc(s.names().Aliases(live), fits) }
+	d := doubt{against: rowSearch{among: []rows{storedUnder(barrier.Anywhere)}, fits: func(r record) bool { return slices.ContainsFunc(r, everFit) }}}
+	if d.unless = s.searchCovered(op.Namespace, s.eraOf(req, op.Namespace)); op.Kind == wire.EraseKey {
+		current, _ := s.names().Resolve(nameOf(req, op))
+		d.unless = s.searchReached(current)
+	}
+	d.refusal = func(record) *memory.Error {
+		return memory.Errorf(memory.InvalidRequest, "an erase takes %q as plain text, and no memory has that name, though some fit it as a pattern; "+
+			"nothing was erased. List the namespaces or keys that fit and erase each, or erase their parent", wildcard)
+	}
+	return []doubt{d}
+}
+
+// wildcardIn returns the first label or key of an erase that looks like a pattern, or nothing.
+func wildcardIn(op *wire.Op) string {
+	if label := op.Namespace.Wildcard(); label != "" || !memory.HasWildcard(op.Key) {
+		return label
+	}
+	return op.Key
+}
+
+// searchGiven is for a record that has an erase's name as it is given.
+func (s *State) searchGiven(req *wire.Request, op *wire.Op) rowSearch {
+	if op.Kind == wire.EraseKey {
+		current, _ := s.names().Resolve(nameOf(req, op))
+		return s.searchNamed(current)
+	}
+	return s.searchShown(op.Namespace, s.eraOf(req, op.Namespace))
+}
+
+func (s *State) eraOf(req *wire.Request, ns memory.Namespace) rekey.Era {
+	owner, _ := s.names().ResolveOwner(req.Owner)
+	return s.names().Meaning(owner, ns, req.Lease.Versions.App).Era
+}

@@ -1,0 +1,39 @@
+package shard_test
+
+import (
+	"testing"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestAnEraseByAPatternIsRefused(t *testing.T) {
+	for floor := memory.MendedVersion; floor <= memory.StoreVersion; floor++ {
+		b := newBenchAt(t, floor)
+		b.keep("ana", "chats/c1/turns/1", "memories/acme/{owner}/a", "notes/n1/1")
+		b.ok("ana", wire.Op{Kind: wire.Put, Key: "fact", Value: []byte("1"), Lifetime: forever, Ancestors: []memory.Source{source("expired/e1/1")}})
+		b.rekey("notes>archive")
+		for _, c := range []struct {
+			erase wire.Op
+			words string
+		}{
+			{eraseNamespace("chats/*/turns"), `"*"`}, {eraseNamespace("chats/{id}/turns"), `"{id}"`}, {eraseNamespace("chats/c*"), `"c*"`},
+			{eraseNamespace("memories/*/{owner}"), `"*"`}, {eraseNamespace("memories/*/ana"), `"*"`},
+			{eraseNamespace("notes/*"), `"*"`}, {eraseNamespace("expired/*"), `"*"`},
+			{on(wire.EraseKey, "chats/*/turns/1"), `"*"`}, {on(wire.EraseKey, "chats/c1/turns/{id}"), `"{id}"`},
+		} {
+			b.leadsTo(memory.InvalidRequest, c.words, "ana", c.erase)
+		}
+		b.holds("ana", "fact", "archive/n1/1", "memories/acme/{owner}/a", "chats/c1/turns/1")
+	}
+}
+
+func TestALabelThatReallyIsAWildcardStaysErasable(t *testing.T) {
+	b := newBench(t)
+	b.keep("ana", "chats/c1/turns/1", "chats/*/turns/1", "chats/{id}/turns/1", "chats/c1/turns/*")
+	for _, op := range []wire.Op{eraseNamespace("chats/*/turns"), on(wire.EraseKey, "chats/{id}/turns/1"), on(wire.EraseKey, "chats/c1/turns/*")} {
+		b.leadsTo("", "", "ana", op)
+	}
+	b.leadsTo("", "", "ana", eraseNamespace("chats/*/drafts")) // neither reading covers anything
+	b.holds("ana", "chats/c1/turns/1")
+}

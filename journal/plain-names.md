@@ -1,0 +1,61 @@
+# Names: live, retired by one re-key, or refused
+
+## The problem
+
+Store version 4 worked out what a namespace meant while it applied an erase or a policy, from example names (the *census*). The census was sometimes wrong, so
+a leader first tried to prove its answer, and refused what it could not prove. Each hole in that proof had been patched by another case. Four were left, all from one cause:
+a re-key leaves alone a new name that has no twin, as `a/v/v` when `a` goes to `a/v`. The proof took such a namespace for retired, and an erase of it
+followed its former memories elsewhere and destroyed them. Four more tests showed false refusals.
+
+Since the census was part of applying, no mistake in it could ever be mended: the leader could only refuse.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Teach the proof about names without a twin | Tried in version 4 (`mayKeepTwinless`). It closed one story and left three. |
+| Decide liveness exactly | Patterns with text after variables make that a problem of word equations. Not tried. |
+| Refuse every erase by a retired name | Simple, but an old release's erase must still reach its memories. |
+| **Answer only where one real name or one pattern shows it, and log the answer** | Chosen. `rekey/meaning.go` is the whole rule. |
+
+## What each part gains
+
+Measured by `go test ./internal/store/shard -run TestErasesAndPoliciesMeanWhatTheDocsSay -v`, which plays 100 random histories of each kind on a real shard.
+
+
+- **The rule** removes the three stories that destroyed memories, and the empty list of a retired namespace.
+- **A memory proves its namespace live.** Patterns alone leave some live namespaces in doubt. With the owner's rows, no namespace that shows a memory is refused, which the oracle now demands.
+- **Logging the answer** lets the leader's answer differ from the census. After `/` went to `v2` and `{r}/turns` to `chat/{r}`, version 4 takes `chat` for retired. At floor 4 that erase can only be refused; at floor 5 it works.
+- **`--current-names`** gives every refused policy a way that works.
+
+## What was kept, against the first sketch
+
+The first sketch looked only at the last re-key that touched a namespace. Two things had to stay.
+
+- **Earlier meanings.** After `notes` went to `archive`, and `drafts` to `notes` was rolled back, the last re-key says that `notes` means `drafts`. An erase would take those and leave `archive`.
+  To refuse every name that was retired twice would refuse each repeat of a rolled-back re-key. So the leader still searches the owner's rows for a memory of an earlier meaning.
+- **The release that was rolled back.** Its `episodic` is live for everyone else. Its erase would have got a receipt and covered nothing.
+
+## The raise to floor 5
+
+A stored policy in doubt must be named, and wait for the operator. There were three places to wait.
+
+| Where | Why not, or why |
+|---|---|
+| The leader refuses the raise | A leader of version 4 would log it all the same, and a confirmation could not be stored below the floor. |
+| Before the fence | A replica of version 4 would begin the fence where one of version 5 does not. |
+| **After the fence, before the floor rises** | No older binary is left, so the list can be stored and `--current-names` applied. The price is that the raise can no longer be withdrawn. |
+
+## Wildcards
+
+An erase of `chats/*/turns` could be refused always, refused unless a memory has that very name, or refused only if it covers nothing as text and something as a pattern.
+The first makes a label `*` unerasable. The second fails the repeat of a right erase, and LangGraph's delete of an absent item. The third gives a receipt only where both readings agree, or the text was found.
+A policy has no rows to look at, so it is refused unless it is confirmed.
+
+## What failed, and wrong guesses
+
+- The test against every short name was meant for the new rule, but found an old fault. A policy's cover is kept as areas of names, and the area `m:...` has the bare key `m:`, which no old key maps to. So a policy
+  that followed `{k}` to `m:{k}` capped a stranger. From floor 5, a name with a part that ends as some prefix does is taken back through each re-key.
+- At first, floor 4 demanded that version 4 follow exactly the same re-keys. That refused a policy from the docs: version 4 also "follows" later re-keys that find the namespace empty. Those are now left out of the comparison.
+- The check for a spelled-out owner moved from applying to the proof, and at once refused an erase for a memory that had expired. The proof had read at the logged time, and now reads at the present.
+- The fetch after a slow scan seemed to need a new field on the wire. But the session can drop the filter itself, and compare the layouts that the two replies state.
