@@ -25,9 +25,10 @@ LangGraph documents it as "no expiry". Its batching wrapper sends it in a `PutOp
 | Keep "until erased", and warn | The default is still defeated |
 | Always the default | A documented `put(ttl=None)` would lose its item later, in silence |
 | Always refuse | No graph behind the wrapper could save, nor any bare `PutOp` |
-| The default for a `PutOp`, a refusal for `put` | Chosen. A `PutOp` has `None` without anybody writing it. |
+| The default for a `PutOp`, a refusal for `put` | Built in `84c2d3a1`, and undone. The released docs say that a bare `PutOp` is kept, so its item would have expired with no error. |
+| Refuse until `ttl_none` says which | Chosen. Nothing is lost or kept in silence, and either kind of user changes one line. |
 
-A bare `PutOp` that relied on being kept now expires, which the changelog warns of. TypeScript tells `undefined` from `null`, and needed no change.
+TypeScript tells `undefined` from `null`, and needed no change.
 
 ## Embeddings of two sizes
 

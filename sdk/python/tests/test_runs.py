@@ -46,6 +46,7 @@ def store(request):
         Lethe(request.getfixturevalue(getattr(request, "param", "endpoint")), version=2),
         owner="memories/{owner}",
         ttl={"default_ttl": 5},
+        ttl_none="default",
     ) as store:
         yield store
 
@@ -185,7 +186,7 @@ def test_neither_a_wrong_clock_nor_a_delay_moves_a_runs_start(other, proxy, owne
 
     now = time.time
     monkeypatch.setattr(time, "time", lambda: now() + skew)
-    with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}) as store:
+    with LetheStore(proxy.url, owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
         with pytest.raises(StaleEpochError):
             run(lambda: other.erase_owner(owner))
         other.erase_owner(owner)
@@ -538,7 +539,7 @@ def test_a_run_cannot_save_after_an_erase_of_a_namespace_that_it_read(endpoint, 
         store.client.erase_namespace(owner, erased.split("/"))
         elsewhere(store.delete, home, "absent")
 
-    with LetheStore(endpoint, owner="memories/{owner}", ttl={"default_ttl": 5}) as store:
+    with LetheStore(endpoint, owner="memories/{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
         store.batch([PutOp((*home, "read", str(i % namespaces)), str(i), {}) for i in range(items)])
         with pytest.raises(StaleEpochError) if refused else contextlib.nullcontext():
             chain(read, erase, lambda: store.put(home, "summary", {}), store=store).invoke({})
@@ -777,7 +778,7 @@ def test_below_floor_5_a_put_outlasts_a_lost_refusal_of_its_guard(proxy, owner, 
         proxy.faults.append(lambda forward: forward() and None)
         store.put((owner,), "k", {})
 
-    with LetheStore(Lethe(proxy.url, version=2), owner="{owner}", ttl={"default_ttl": 5}) as store:
+    with LetheStore(Lethe(proxy.url, version=2), owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
         chain(lambda: store.search((owner,)), save).invoke({})
         assert keys(store, (owner,)) == ["k"]
 
@@ -790,7 +791,7 @@ def moving(request, tmp_path_factory):
     with request.param(tmp_path_factory.mktemp("lethe")) as cluster:
         names = '--from={"namespace": ["{{owner}}", "old"]}', '--to={"namespace": ["{{owner}}", "new"]}'
         migrate(cluster.endpoints[0], "start", "move", "--version=4", *names)
-        with LetheStore(cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}) as store:
+        with LetheStore(cluster.endpoints[0], owner="{owner}", ttl={"default_ttl": 5}, ttl_none="default") as store:
             yield store, request.param is not dev_of_release_4
 
 
@@ -952,7 +953,9 @@ def test_no_summary_outlives_its_user_while_a_gateway_and_a_node_die(own_cluster
     """A user is erased and comes back, again and again, beside runs that read, delete and save."""
     if saves_to != "ana":
         rename(own_cluster.endpoints[0], "one", "ana", saves_to)
-    store = LetheStore(Lethe(own_cluster.endpoints, timeout=60), owner="{owner}", ttl={"default_ttl": 10})
+    store = LetheStore(
+        Lethe(own_cluster.endpoints, timeout=60), owner="{owner}", ttl={"default_ttl": 10}, ttl_none="default"
+    )
     victims = {10: own_cluster.pids("gateway")[0], 20: own_cluster.pids("node")[0]}
     erases = SimpleNamespace(begun=0, ended=0)
     done, saves, refusals = threading.Event(), threading.Semaphore(0), []

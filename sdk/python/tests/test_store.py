@@ -23,7 +23,7 @@ from lethe.langgraph import LetheStore
 @pytest.fixture
 def open_store(other):
     return lambda **options: LetheStore(
-        other, **{"owner": ["memories/{owner}", "{owner}"], "ttl": {"default_ttl": 5}} | options
+        other, **{"owner": ["memories/{owner}", "{owner}"], "ttl": {"default_ttl": 5}, "ttl_none": "default"} | options
     )
 
 
@@ -110,20 +110,27 @@ def test_lifetimes(open_store, store, other, owner):
     open_store(ttl=None).put((owner,), "none", {}, ttl=None)
     open_store(ttl={"default_ttl": math.inf}).put((owner,), "inf", {})
     store.batch([PutOp((owner,), "op", {}, ttl=None)])
+    store.put((owner,), "not given", {}, ttl=None)
+    open_store(ttl_none="until_erased").put((owner,), "meant", {}, ttl=None)
+    open_store(ttl_none="until_erased").batch([PutOp((owner,), "meant op", {})])
     lifetimes = {m.key: m.expires_at and m.expires_at - m.updated_at for m in other.list(owner)}
-    kept = dict.fromkeys(["none", "inf"])
+    kept = dict.fromkeys(["none", "inf", "meant", "meant op"])
     assert lifetimes == {
         "default": timedelta(minutes=5),
         "op": timedelta(minutes=5),
+        "not given": timedelta(minutes=5),
         "given": timedelta(seconds=30),
         **kept,
     }
     with pytest.raises(ExpiryRequiredError, match="default_ttl"):
         open_store(ttl=None).put((owner,), "k", {})
-    with pytest.raises(ExpiryRequiredError, match=r"math\.inf"):
-        store.put((owner,), "k", {}, ttl=None)
-    with pytest.raises(ExpiryRequiredError, match=r"math\.inf"):
-        asyncio.run(store.aput((owner,), "k", {}, ttl=None))
+    untold = open_store(ttl_none=None)
+    with pytest.raises(ExpiryRequiredError, match="ttl_none"):
+        untold.put((owner,), "k", {}, ttl=None)
+    with pytest.raises(ExpiryRequiredError, match="ttl_none"):
+        asyncio.run(untold.aput((owner,), "k", {}, ttl=None))
+    with pytest.raises(ExpiryRequiredError, match="ttl_none"):
+        untold.batch([PutOp((owner,), "k", {})])
 
 
 def test_a_put_through_langgraphs_batching_wrapper_gets_the_default_ttl(store, other, owner):

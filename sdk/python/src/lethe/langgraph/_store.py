@@ -52,6 +52,7 @@ class LetheStore(BaseStore):
         *,
         owner: str | Sequence[str],
         ttl: TTLConfig | None = None,
+        ttl_none: Literal["default", "until_erased"] | None = None,
         index: IndexConfig | None = None,
         fuse: bool = False,
         scan_owners: int = 0,
@@ -63,11 +64,15 @@ class LetheStore(BaseStore):
             owner: Where a namespace names its user, such as "memories/{owner}". Of several, the first that fits wins.
             ttl: default_ttl is in minutes, and math.inf means "until erased". Without it each put needs a ttl.
                 refresh_on_read is false unless set.
+            ttl_none: What a ttl of None means beside a finite default_ttl. Without it such a put is refused.
             index: Embeds items and queries. Without it a query is a text search.
             fuse: With an index, ranks by text and embedding together. Scores are then not cosines.
             scan_owners: Lets a prefix that names no owner read every owner, if the cluster has at most this many.
         """
         check_options(ttl or {}, index or {})
+        if ttl_none not in (None, "default", "until_erased"):
+            raise ValueError(f'ttl_none must be "default" or "until_erased", not {ttl_none!r}')
+        self._ttl_none = ttl_none
         self.client = client if isinstance(client, Lethe) else Lethe(client)
         # Refreshing keeps what is in use; the gain was not measured. It is off because a read is then a logged write,
         # and a memory that is read never expires (journal/paging-and-renewal.md). Turn it on to count lifetimes from
@@ -128,11 +133,15 @@ class LetheStore(BaseStore):
 
     def _for_none(self) -> float:
         """LangGraph's documents mean "no expiry" by it, and some of its hosts "not given". Neither is a safe guess."""
-        if self.ttl_config.get("default_ttl") not in (None, math.inf):
-            raise ExpiryRequiredError(
-                'ttl=None could mean the default_ttl or "until erased"; leave it out, or give minutes or math.inf'
-            )
-        return math.inf
+        default = self.ttl_config.get("default_ttl")
+        if default is None or default == math.inf or self._ttl_none == "until_erased":
+            return math.inf
+        if self._ttl_none == "default":
+            return default
+        raise ExpiryRequiredError(
+            'a ttl of None could mean the default_ttl or "until erased"; give minutes or math.inf, or tell the store:'
+            ' ttl_none="default", as behind a LangGraph server, or ttl_none="until_erased"'
+        )
 
     def setup(self) -> Awaitable[None]:
         """Does nothing, awaited or not, for code that was written for a store with tables to create."""
@@ -174,12 +183,12 @@ class LetheStore(BaseStore):
                 " the item; change the label, or save it with store.client"
             )
         # A PutOp has None unless it is given a ttl, also when it comes from a wrapper that does not know the default.
-        minutes = self.ttl_config.get("default_ttl") if op.ttl is None else op.ttl
-        if minutes is None:
+        if op.ttl is None and self.ttl_config.get("default_ttl") is None:
             raise ExpiryRequiredError(
                 'every item needs a lifetime: give the put a ttl, or the store ttl={"default_ttl": minutes};'
                 ' math.inf means "until erased"'
             )
+        minutes = self._for_none() if op.ttl is None else op.ttl
         vectors = [documents[text] for text in self._fields(op) if text in documents]
         return owner, Put(
             namespace,
