@@ -1,6 +1,6 @@
 # LangGraph's store beside erases
 
-`BaseStore` has no place for an owner, an epoch or a source. Three wrong answers came of that.
+`BaseStore` has no place for an owner, an epoch or a source. Three wrong answers came of that. [The guard has since moved into the shard](run-guard.md).
 
 ## A run saved its summary of a user who had been erased
 

@@ -48,12 +48,22 @@ Two errors are left, and both fall on the safe side:
   for 20 ms, and the SDK looks up to three times.
 - A former leader may have stamped the erase with a clock that was 1 s behind. A leader therefore counts such an erase as 1 s later, but no later than its own takeover.
 
+Eight Python threads each made 100 runs that erased their owner and then put, and 100 that began at once after an erase, on three nodes of one busy machine:
+
+| | Saved after an erase | Refused though it began later |
+|---|---|---|
+| Without the 20 ms | 0 of 800 | 4 of 800 |
+| With them | 0 of 800 | 0 of 800 |
+| With them, while a node and a gateway are killed | 0 of 800 | 1 of 800, at the change of leader |
+
+My first trial erased owners who had just been read. Those erases wait for the reads to lapse, which hid the difference: it refused none of 800 without the 20 ms, and one with them.
+
 An erase of a namespace does not count from the start. A run that clears a namespace and fills it again has read nothing of it, and must work.
 
 ## Store floor 4
 
 Plain `if_epoch` was the first idea. It counts every delete, so the SDK would have to step past the run's own, and wait for those under way. It also lets a copy of an expired item be saved without its sources.
-The conditions of version 3 need neither, and took fewer lines: `if_owner_epoch`, `based_on`, `if_sources_epoch`, and `if_revision` for a derived item, each sent once and never retried.
+The conditions of version 3 have neither fault: `if_owner_epoch`, `based_on`, `if_sources_epoch`, and `if_revision` for a derived item, each sent once and never retried.
 Plain `if_epoch` remains for a run that has read more than `based_on` can name.
 
 ## A batch's reads
@@ -77,5 +87,19 @@ Either way the store would guess whether two calls are one piece of work, and a 
 
 ## What it gained
 
-The former Python tests were run once against the new store, as an independent check. At floor 5, eight tests of open bugs got the right answer or the rule's refusal.
+The former Python tests were run once against the new store, as an independent check. At floor 5, nine tests of open bugs got the right answer or the rule's refusal.
 Those that failed otherwise did so by a refusal of the new rule, by counting requests, or by waiting for a retry that no longer happens.
+The released Python package passed its own tests of runs against the new binary at floor 5, without those for floor 2 and one large matrix: 172, and 18 that are expected to fail.
+
+`TestNoRunBringsBackWhatWentWithASource` follows content through 12,000 random steps, and knows nothing of the rule. It catches two of the four bugs that are planted here; the others have stories.
+
+`go test ./internal/store/shard -run '^$' -bench Guard` times a put whose guard has missed a delete, so that every read is looked up. One run on a busy AMD EPYC machine:
+
+| Reads | No re-key | One open |
+|---|---|---|
+| 0 | 0.04 ms | 0.03 ms |
+| 20 | 0.06 ms | 0.14 ms |
+| 1,000 | 1.7 ms | 5.2 ms |
+| 8,000 | 14 ms | 44 ms |
+
+That work is on the node's loop, so the limit is 8,192 reads and not the 16,384 that I began with.

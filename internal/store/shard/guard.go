@@ -51,6 +51,8 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 		return nil, errOwnerErased
 	case guard.Partial && w.hasRenamedRows():
 		return nil, errPartialGuard
+	case (len(guard.Reads)+len(guard.Deletes))*(1+len(w.names().Past())/8) > maxLooks: // each is followed through every re-key
+		return nil, errLongGuard
 	}
 	deletedAt := map[memory.Source]uint64{}
 	for _, deleted := range guard.Deletes {
@@ -67,7 +69,11 @@ func (w *writing) beginGuard() (*guarding, *memory.Error) {
 		if w.hasLookedTooLong() {
 			return nil, errLongGuard
 		}
-		if origin, known := w.originOf(read.Source); known && read.Epoch >= deletedAt[origin] {
+		origin, known := w.originOf(read.Source)
+		if !known && read.Derived {
+			return nil, errSourceUnknown // any put may be its copy
+		}
+		if known && read.Epoch >= deletedAt[origin] {
 			g.reads[origin] = append(g.reads[origin], read)
 			g.traced[read.Revision] = g.traced[read.Revision] || len(read.Ancestors) > 0
 		}

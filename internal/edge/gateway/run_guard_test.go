@@ -1,0 +1,57 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/cli/dev"
+	"github.com/lanternway/lethe/internal/cli/dev/devtest"
+	"github.com/lanternway/lethe/internal/edge/api"
+)
+
+func TestAGuardHoldsABatchToItsReads(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	c.ok(api.PathPut, `{"owner": "ana", "key": "turn", "value": 1, "ttl_seconds": 600}`)
+	c.ok(api.PathPut, `{"owner": "ana", "key": "fact", "value": 1, "ttl_seconds": 600, "derived_from": [{"key": "turn"}]}`)
+	found := c.ok(api.PathGet, `{"owner": "ana", "key": "fact"}`)
+	guarded := func(more string) string {
+		return fmt.Sprintf(`{"owner": "ana", "guard": {"owner_id": %s, "epoch": 0, %s}, "operations": [{"put": {"key": "fact", "value": 2, "ttl_seconds": 600}}]}`,
+			found.Get("owner_id").Raw, more)
+	}
+	const read = `"reads": [{"key": "fact", "epoch": 0, "revision": 2, "derived": true, "ancestors": [{"key": "turn"}]}]`
+	c.ok(api.PathBatch, guarded(read))
+	c.ok(api.PathErase, `{"owner": "ana", "scope": "key", "namespace": [], "key": "turn"}`)
+	c.refused(409, memory.StaleEpoch, api.PathBatch, guarded(read))
+	c.ok(api.PathErase, `{"owner": "ana", "scope": "key", "namespace": [], "key": "fact"}`)
+	c.ok(api.PathBatch, guarded(read+`, "deletes": [{"key": "fact", "epoch": 2}]`))
+
+	for _, bad := range []string{
+		guarded(`"reads": [{"key": "", "epoch": 0, "revision": 1}]`),
+		guarded(`"reads": [{"key": "fact", "epoch": 0, "revision": 1, "ancestors": [{"key": "turn"}]}]`),
+		`{"owner": "ana", "guard": {"epoch": 0}, "operations": [{"put": {"key": "k", "value": 2, "ttl_seconds": 600}}]}`,
+	} {
+		c.refused(400, memory.InvalidRequest, api.PathBatch, bad)
+	}
+}
+
+func TestEveryReadTellsHowLongAgoItsOwnerWasErased(t *testing.T) {
+	t.Parallel()
+	c := serve(t, Options{Nodes: devtest.Start(t, dev.Config{Nodes: 1}).Addresses()})
+	before := time.Now()
+	c.ok(api.PathErase, `{"owner": "ana", "scope": "owner"}`)
+	for path, body := range map[string]string{
+		api.PathGet: `{"owner": %q, "key": "k"}`, api.PathSearch: `{"owner": %q, "query": "tea"}`,
+		api.PathList: `{"owner": %q}`, api.PathNamespaces: `{"owner": %q}`,
+	} {
+		ago := c.ok(path, fmt.Sprintf(body, "ana")).Get("owner_erased_seconds_ago").Float()
+		if ago < ownerEraseMargin.Seconds()/2 || ago > time.Since(before).Seconds() {
+			t.Errorf("%s says %f s", path, ago)
+		}
+		if never := c.ok(path, fmt.Sprintf(body, "bea")); never.Get("owner_erased_seconds_ago").Exists() {
+			t.Errorf("%s says of another owner: %s", path, never.Raw)
+		}
+	}
+}
