@@ -75,6 +75,23 @@ func TestAFollowerPassesCallsOn(t *testing.T) {
 	}
 }
 
+func TestAReleasedClientsLeaseIsPassedOnDuringAnUpgrade(t *testing.T) {
+	c := newClusterAt(t, oldestFloor, oldestFloor, oldestFloor)
+	_, follower := c.controlRoles()
+	follower.restartOn(memory.StoreVersion)
+	c.wait(5 * time.Second)
+	grant := grantOf(1)
+	grant.Lease.Versions.Store = oldestFloor
+	if reply := follower.passOn(nil, grant); reply.Lease == nil {
+		t.Errorf("beside a released leader it gets %+v", reply.Err)
+	}
+	c.upgrade()
+	_, follower = c.controlRoles()
+	if reply := follower.passOn(nil, grant); reply.Lease == nil {
+		t.Errorf("after the upgrade it gets %+v", reply.Err)
+	}
+}
+
 func TestTheLeaderJudgesThePassedCallsKey(t *testing.T) {
 	c := newCurrentCluster(t, 3, longLeases)
 	leader, follower := c.controlRoles()

@@ -70,7 +70,7 @@ func asMeant(value gjson.Result, schema *jsonschema.Schema) []byte {
 	}
 	var parts [][]byte
 	switch {
-	case value.Type == gjson.Null, value.Raw == `""`, value.Type == gjson.Number && value.Num == 0 && schema.Type != "string":
+	case value.Type == gjson.Null, value.Raw == `""`, value.Type == gjson.Number && value.Num == 0 && (schema.Type == "number" || schema.Type == "integer"):
 		return nil
 	case value.IsObject():
 		for name, member := range value.ForEach {

@@ -264,6 +264,8 @@ func TestArgumentsAreReadAsTheModelMeantThem(t *testing.T) {
 	for arguments, cause := range map[string]string{
 		`{}`:                                        "key is missing",
 		`{"key": "k", "namespace": "pets"}`:         "must be a list",
+		`{"key": "k", "namespace": "0"}`:            "must be a list",
+		`{"key": "k", "namespace": 0}`:              "must be a list",
 		`{"key": "k", "namespace": ["a", null]}`:    "must be a string",
 		`{"key": "k", "namespace": "[\"\ud800\"]"}`: "namespace",
 	} {

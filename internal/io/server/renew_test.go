@@ -84,10 +84,15 @@ func TestARenewalKeepsTheRecordsOwnLifetime(t *testing.T) {
 	}
 
 	d.limit(time.Hour, kept.Namespace...)
-	before := list()
+	before, began := list(), d.Now()
 	d.ok(remote.Call[any](ctx, gateway, api.PathList, &api.List{Selection: api.Selection{Owner: diarist, Namespace: kept.Namespace, RefreshTTL: true}}))
-	for key, m := range list() {
-		if !m.ExpiresAt.After(before[key].ExpiresAt) || time.Until(m.ExpiresAt) > time.Hour+time.Second {
+	renewed := list()
+	renewedAt := renewed["day"].ExpiresAt.Add(-time.Hour)
+	if renewedAt.Before(began.Add(-time.Second)) || renewedAt.After(d.Now().Add(time.Second)) {
+		t.Errorf("a renewal at %v counts from %v", began, renewedAt)
+	}
+	for key, m := range renewed {
+		if !m.ExpiresAt.After(before[key].ExpiresAt) || m.ExpiresAt.Sub(renewedAt) != time.Hour {
 			t.Errorf("under the policy, a renewal took %+v to %+v", before[key], m)
 		}
 	}
@@ -100,7 +105,7 @@ func TestARenewalKeepsTheRecordsOwnLifetime(t *testing.T) {
 		return err
 	})
 	after := list()
-	if m := after["day"]; !after["kept"].UntilErased || !after["far"].ExpiresAt.Equal(far.Lifetime.ExpiresAt) || time.Until(m.ExpiresAt).Round(time.Hour) != day.Lifetime.TTL {
+	if m := after["day"]; !after["kept"].UntilErased || !after["far"].ExpiresAt.Equal(far.Lifetime.ExpiresAt) || m.ExpiresAt.Sub(renewedAt) != day.Lifetime.TTL {
 		t.Errorf("without the policy, the records are %+v", after)
 	}
 }
