@@ -30,6 +30,27 @@ groups:
         annotations:
           summary: Some owners cannot be read or written.
           description: Bring back most of the nodes of each shard that lethe status names.
+      - alert: LetheShardsExposed
+        expr: max by (job) (lethe_cluster_exposed_shards) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Some shards have a replica that is not current, so one more fault would stop them.
+          description: lethe status names the node that is down or behind. Stop no other until then.
+      - alert: LetheNodeSlow
+        expr: avg_over_time(lethe_node_slow[5m]) > 0.25
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A node's disk, processor or network is much slower than its peers', and it gives up its shards.
+          description: The label resource says which. Repair the machine, or drain the node.
+      - alert: LetheNodeBehind
+        expr: lethe_node_shards_behind > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A node does not catch up with its leaders, and imports and re-keys wait for it.
+          description: Give it more processor time or a faster disk, or drain it.
       - alert: LetheReplicaLagging
         expr: lethe_node_replica_lag_entries > 5000
         for: 10m

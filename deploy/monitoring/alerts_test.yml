@@ -8,6 +8,9 @@ tests:
       - {series: 'lethe_node_responsive{job="lethe-well"}', values: 1x30}
       - {series: 'lethe_cluster_shards{job="lethe-well", state="leaderless"}', values: 0x30}
       - {series: 'lethe_cluster_shards{job="lethe-well", state="settled"}', values: 12x30}
+      - {series: 'lethe_cluster_exposed_shards{job="lethe-well"}', values: 0x20 3x5 0x5}
+      - {series: 'lethe_node_slow{job="lethe-well", resource="disk"}', values: 0x25 1 0x4}
+      - {series: 'lethe_node_shards_behind{job="lethe-well"}', values: 0x26 2x3}
       - {series: 'lethe_node_replica_lag_entries{job="lethe-well"}', values: 4000x30}
       - {series: 'lethe_node_replicas{job="lethe-well", state="rejoining"}', values: 0x30}
       - {series: 'lethe_node_replicas{job="lethe-well", state="leading"}', values: 4x30}
@@ -39,6 +42,9 @@ tests:
       - {series: 'lethe_node_responsive{job="lethe-ill"}', values: 0x30}
       - {series: 'lethe_cluster_shards{job="lethe-ill", state="leaderless"}', values: 1x30}
       - {series: 'lethe_cluster_shards{job="lethe-ill", state="settled"}', values: 12x30}
+      - {series: 'lethe_cluster_exposed_shards{job="lethe-ill"}', values: 3x30}
+      - {series: 'lethe_node_slow{job="lethe-ill", resource="disk"}', values: 1x30}
+      - {series: 'lethe_node_shards_behind{job="lethe-ill"}', values: 2x30}
       - {series: 'lethe_node_replica_lag_entries{job="lethe-ill"}', values: 6000x30}
       - {series: 'lethe_node_replicas{job="lethe-ill", state="rejoining"}', values: 1x30}
       - {series: 'lethe_node_replicas{job="lethe-ill", state="leading"}', values: 4x30}
@@ -72,6 +78,9 @@ tests:
           - {labels: '{job="lethe-ill", alertname="LetheNodeStalled"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheNoControlLeader"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheShardWithoutLeader"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheShardsExposed"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheNodeSlow"}', value: 1}
+          - {labels: '{job="lethe-ill", alertname="LetheNodeBehind"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheReplicaLagging"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheReplicaRejoining"}', value: 1}
           - {labels: '{job="lethe-ill", alertname="LetheClockOffset"}', value: 1}

@@ -84,13 +84,15 @@ func (n *Node) answerBeat(from wire.NodeID, beat *wire.Beat, now time.Duration) 
 	if n.syncer.stalled {
 		n.send(from, wire.StalledTopic, 0, &wire.Stalled{})
 	}
-	n.tellLag(from, now)
+	if n.tellLag(from, now); n.speaksPlain(from) {
+		n.send(from, wire.WaitsTopic, 0, &n.health.waits)
+	}
 	n.send(from, wire.BeatBackTopic, 0, back)
 }
 
 func (n *Node) beatAnswered(from wire.NodeID, back *wire.BeatBack, now time.Duration) {
 	p := n.peer(from)
-	p.beatPending, p.heardAt = false, now
+	p.beatPending, p.heardAt, p.health.lastTrip = false, now, now-back.SentAt
 	n.clock.Observe(from, back.Wall, back.SentAt, now)
 	for _, support := range back.Supports {
 		if g := n.group(support.Group); g != nil {

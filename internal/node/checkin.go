@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
@@ -57,8 +56,8 @@ func (n *Node) checkInIfDue(now time.Duration) {
 
 	in, report := n.describe(now)
 	report.Unbriefed = to != n.cfg.ID && now-c.heardAt > patience
-	if to == n.cfg.ID || n.peer(to).binary >= memory.PlainVersion {
-		report.Behind = n.shardsBehind(now)
+	if n.speaksPlain(to) {
+		report.Slow, report.Behind = n.health.slowPart(now), n.shardsBehind(now)
 	}
 	bare := report
 	bare.Leads = slices.Clone(report.Leads)

@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sort"
 	"testing"
 	"time"
 
@@ -31,7 +32,7 @@ type cluster struct {
 	drag      time.Duration // passes whenever a node reads its clock
 	queue     []func()
 	syncTakes time.Duration
-	syncs     []slowSync // under way, oldest first
+	delayed   []delay // soonest first
 	random    *rand.ChaCha8
 	founders  []wire.Member
 	members   []*member
@@ -53,7 +54,7 @@ type cluster struct {
 	configure   func(*node.Config)                                  // at each node's start; may be nil
 }
 
-type slowSync struct {
+type delay struct {
 	endsAt time.Duration
 	end    func()
 }
@@ -75,6 +76,8 @@ type member struct {
 	// A slow member takes mail at once, but works it off in one turn for each turnEvery.
 	turnEvery, turnAt time.Duration
 	stalls            func() bool // whether a sync that begins now will never end; may be nil
+	// These are added to its syncs, and to the mail that it sends or gets.
+	syncDelay, mailDelay time.Duration
 }
 
 // newCluster starts nodes of the newest store version.
@@ -178,7 +181,12 @@ func (m *member) Send(to wire.NodeID, address string, frame []byte) {
 		if m.sees != nil {
 			m.sees(frame)
 		}
-		peer.Go(func() { peer.node.HandleAs(peer.standing, frame, nil) })
+		disk := peer.disk
+		m.after(m.mailDelay+peer.mailDelay, func() {
+			if peer.disk == disk {
+				peer.Go(func() { peer.node.HandleAs(peer.standing, frame, nil) })
+			}
+		})
 	}
 }
 
@@ -215,13 +223,17 @@ func (m *member) Sync(then func(error)) {
 	}
 	m.Go(func() {
 		err := m.disk.Sync()
-		end := func() { m.Post(func() { then(err) }) }
-		if m.syncTakes == 0 {
-			end()
-		} else {
-			m.syncs = append(m.syncs, slowSync{m.now + m.syncTakes, end})
-		}
+		m.after(m.syncTakes+m.syncDelay, func() { m.Post(func() { then(err) }) })
 	})
+}
+
+func (c *cluster) after(d time.Duration, f func()) {
+	if d == 0 {
+		f()
+		return
+	}
+	i := sort.Search(len(c.delayed), func(i int) bool { return c.delayed[i].endsAt > c.now+d })
+	c.delayed = slices.Insert(c.delayed, i, delay{c.now + d, f})
 }
 
 func (m *member) Go(f func()) {
@@ -237,8 +249,8 @@ func (m *member) Go(f func()) {
 func (c *cluster) until(what string, holds func() bool) {
 	c.Helper()
 	for deadline := c.now + time.Minute; ; c.now += node.TickEvery {
-		for ; len(c.syncs) > 0 && c.syncs[0].endsAt <= c.now; c.syncs = c.syncs[1:] {
-			c.syncs[0].end()
+		for ; len(c.delayed) > 0 && c.delayed[0].endsAt <= c.now; c.delayed = c.delayed[1:] {
+			c.delayed[0].end()
 		}
 		for len(c.queue) > 0 {
 			next := c.queue[0]

@@ -242,6 +242,7 @@ func (c *controlGroup) query(call *wire.Call, now time.Duration) wire.Reply {
 		}
 		for i := range status.Shards {
 			id := status.Shards[i].ID
+			status.Shards[i].NotCurrent = c.notCurrent(&status.Shards[i], now)
 			if leader := c.leaders[id]; up(leader) && slices.Contains(c.leading[leader], id) {
 				status.Shards[i].Leader = leader
 			}

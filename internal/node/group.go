@@ -116,7 +116,6 @@ func (g *group) tick(now time.Duration) {
 	g.touch()
 	g.replica.Answering, g.replica.Timeless = g.answersBatches(), g.node.clock.Present(now) == 0
 	g.node.stop(g.replica.Tick(now))
-	g.noteStrain(now)
 	g.preventReplay()
 	g.tickSnapshots(now)
 	if g.replica.Ready() {

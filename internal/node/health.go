@@ -1,15 +1,221 @@
 package node
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/raft/replica"
 	"github.com/lanternway/lethe/internal/wire"
 )
+
+// A node is sick while one of its waits is long, and also sickTimes as long as at most of its peers.
+// So where all are slow none is sick, and no shard moves in vain. A sick node gives up its shards.
+// It takes them back one at a time, after a probation that grows with each relapse.
+const (
+	sickTimes = 4
+
+	firstProbation   = 10 * time.Second
+	probationGrows   = 4
+	longestProbation = 5 * time.Minute
+	relapseWithin    = 10 * time.Minute // of a probation's end
+	takesBackEvery   = 500 * time.Millisecond
+
+	unknown     time.Duration = -1
+	longestTrip               = time.Second // so that a silence is soon forgotten
+)
+
+var signs = [wire.Signs]struct {
+	long     time.Duration
+	averaged time.Duration // over about so long
+	lasts    time.Duration // before it counts
+	of       wire.Resource
+}{
+	wire.SyncSign:  {100 * time.Millisecond, time.Second, 700 * time.Millisecond, wire.Disk},
+	wire.TripSign:  {30 * time.Millisecond, 2 * time.Second, 3 * time.Second, wire.Network},
+	wire.ApplySign: {250 * time.Millisecond, time.Second, 5 * time.Second, wire.Disk}, // its reads, or write-back
+	wire.LagSign:   {long: replica.NearTime},
+}
+
+type health struct {
+	waits     wire.Waits
+	longSince [wire.Signs]time.Duration // or zero
+	sickBy    [wire.Signs]bool
+	judgedAt  time.Duration
+
+	dueAt time.Duration // of the tick whose mail has yet to leave, or zero
+	late  time.Duration // such mail is, on average
+
+	state     replica.Health
+	slow      wire.Resource
+	slowUntil time.Duration
+	probation time.Duration
+	wellAt    time.Duration // when that ends
+}
+
+// peerHealth is what a node knows of another's.
+type peerHealth struct {
+	waits          wire.Waits
+	toldAt         time.Duration
+	lastTrip, trip time.Duration
+}
+
+func average(old, sample, step, over time.Duration) time.Duration {
+	if old == unknown || sample == unknown || step >= over {
+		return sample
+	}
+	return old + (sample-old)*(step/time.Millisecond)/(over/time.Millisecond)
+}
+
+// judgeHealth runs at each tick, and tells the replicas.
+func (n *Node) judgeHealth(now time.Duration) {
+	h := &n.health
+	step := min(now-h.judgedAt, calmTickEvery)
+	if h.judgedAt = now; !n.rest.resting {
+		h.dueAt = min(n.beatAt+TickEvery, now)
+	}
+	n.noteStall()
+	latest := wire.Waits{wire.SyncSign: n.syncWait(now), wire.ApplySign: n.overdue(true, now), wire.LagSign: n.overdue(false, now)}
+	h.waits[wire.TripSign], latest[wire.TripSign] = n.trips(step, now)
+	for sign := range wire.Signs {
+		if sign != wire.TripSign {
+			h.waits[sign] = average(h.waits[sign], latest[sign], step, signs[sign].averaged)
+		}
+		usual := n.usualWait(sign, now)
+		if h.waits[sign] < signs[sign].long || usual == unknown || h.waits[sign] < sickTimes*usual {
+			h.longSince[sign], h.sickBy[sign] = 0, false
+			continue
+		}
+		// An average stays high for a while after a stall that is over.
+		h.longSince[sign] = cmp.Or(h.longSince[sign], now)
+		h.sickBy[sign] = h.sickBy[sign] || now-h.longSince[sign] >= signs[sign].lasts && latest[sign] >= signs[sign].long
+	}
+	was := h.state
+	if h.conclude(now); h.state != was && max(h.state, was) > replica.Recovering {
+		n.cfg.Logger.Warn("the node has become slower than its peers, or has recovered", "sick", h.state > replica.Recovering, "slow", h.slowPart(now),
+			"sync", h.waits[wire.SyncSign], "heartbeat", h.waits[wire.TripSign], "apply", h.waits[wire.ApplySign], "lag", h.waits[wire.LagSign])
+	}
+	n.tellReplicas(now)
+}
+
+// trips returns the round trip to the median peer: on average, and just now.
+func (n *Node) trips(step, now time.Duration) (usual, latest time.Duration) {
+	var averages []time.Duration
+	var samples []time.Duration
+	for _, id := range n.peers.neighbours {
+		p := n.peer(id)
+		sample := p.health.lastTrip
+		if p.beatPending {
+			sample = max(sample, now-p.askedAt)
+		}
+		sample = min(sample, longestTrip)
+		p.health.trip = average(p.health.trip, sample, step, signs[wire.TripSign].averaged)
+		averages, samples = append(averages, p.health.trip), append(samples, sample)
+	}
+	if averages == nil {
+		return unknown, unknown
+	}
+	slices.Sort(averages)
+	slices.Sort(samples)
+	middle := (len(averages) - 1) / 2 // of two peers, one may be the slow one
+	return averages[middle], samples[middle]
+}
+
+// usualWait returns what most of the peers that know do not exceed.
+func (n *Node) usualWait(sign wire.Sign, now time.Duration) time.Duration {
+	waits := make([]time.Duration, 0, 16)
+	for _, id := range n.peers.neighbours {
+		if p := &n.peer(id).health; p.toldAt != 0 && now-p.toldAt <= silentAfter && p.waits[sign] >= 0 {
+			waits = append(waits, p.waits[sign])
+		}
+	}
+	if len(waits) == 0 {
+		return unknown
+	}
+	slices.Sort(waits)
+	return waits[len(waits)/2]
+}
+
+func (h *health) conclude(now time.Duration) {
+	cause, excess := wire.Signs, 0.0
+	for sign := range wire.Signs {
+		// Whatever else is slow also makes a node lag.
+		if by := float64(h.waits[sign]) / float64(signs[sign].long); h.sickBy[sign] && by > excess && (sign != wire.LagSign || excess == 0) {
+			cause, excess = sign, by
+		}
+	}
+	if cause == wire.Signs {
+		if h.state = replica.Recovering; now >= h.wellAt {
+			h.state = replica.Well
+		}
+		return
+	}
+	switch {
+	case h.probation == 0 || now > h.wellAt+relapseWithin:
+		h.probation = firstProbation
+	case h.state == replica.Well:
+		h.probation = min(probationGrows*h.probation, longestProbation)
+	}
+	if h.state, h.wellAt = replica.Overworked, now+h.probation; cause == wire.SyncSign {
+		h.state = replica.SlowDisk
+	}
+	if cause != wire.LagSign {
+		h.slow, h.slowUntil = signs[cause].of, now+firstProbation
+	}
+	if cause == wire.TripSign && sickTimes*h.late > h.waits[cause] {
+		h.slow = wire.Processor
+	}
+}
+
+func (h *health) slowPart(now time.Duration) wire.Resource {
+	if now >= h.slowUntil {
+		return ""
+	}
+	return h.slow
+}
+
+// mailLeft tells a slow processor from a slow network, since both make for long round trips.
+func (h *health) mailLeft(now time.Duration) {
+	if h.dueAt != 0 {
+		h.late, h.dueAt = average(h.late, min(now-h.dueAt, longestTrip), replica.BeatEvery, signs[wire.TripSign].averaged), 0
+	}
+}
+
+func (n *Node) tellReplicas(now time.Duration) {
+	h := &n.health
+	backAt := h.wellAt
+	for _, g := range n.groups {
+		r := g.replica
+		if r.Health, r.Syncing = h.state, n.syncingFor(now); h.probation == 0 || r.Preferred != n.cfg.ID {
+			continue
+		}
+		if now < backAt {
+			r.Health = max(r.Health, replica.Recovering)
+		}
+		backAt += takesBackEvery
+	}
+}
+
+// speaksPlain reports whether both this node and a peer know the words of store version 5.
+func (n *Node) speaksPlain(id wire.NodeID) bool {
+	return n.cfg.StoreVersion >= memory.PlainVersion && (id == n.cfg.ID || n.peer(id).binary >= memory.PlainVersion)
+}
+
+// overdue returns the longest wait to apply among the shards that the node leads, or among the others.
+func (n *Node) overdue(leading bool, now time.Duration) (worst time.Duration) {
+	for _, g := range n.groups {
+		if g.id != wire.ControlGroup && g.replica.Leading() == leading {
+			worst = max(worst, g.replica.Overdue(now))
+		}
+	}
+	return worst
+}
 
 // shardsBehind returns those whose leader could not do without another voter.
 func (n *Node) shardsBehind(now time.Duration) (behind []wire.GroupID) {
 	for _, g := range n.groups {
-		if r := g.replica; g.id != wire.ControlGroup && r.Votes(n.cfg.ID) && r.Leader(now) != 0 && !r.KeepsUp(now) {
+		if g.id != wire.ControlGroup && !g.replica.Leading() && g.replica.Overdue(now) >= replica.NearTime {
 			behind = append(behind, g.id)
 		}
 	}
@@ -21,6 +227,16 @@ func (c *controlGroup) ailing(now time.Duration) (nodes []wire.NodeID) {
 	for _, m := range c.state.View().Map.Members {
 		if c.up(m.ID, now) && c.reports[m.ID].Ails() {
 			nodes = append(nodes, m.ID)
+		}
+	}
+	return nodes
+}
+
+// notCurrent returns the replicas of a shard that could not make up its majority now.
+func (c *controlGroup) notCurrent(shard *wire.ShardStatus, now time.Duration) (nodes []wire.NodeID) {
+	for _, id := range shard.Replicas {
+		if report := c.reports[id]; !c.up(id, now) || report.DiskStalled || slices.Contains(report.Behind, shard.ID) {
+			nodes = append(nodes, id)
 		}
 	}
 	return nodes

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -24,21 +23,11 @@ const (
 	plainLag = time.Second
 )
 
-// lag returns how far the node is behind in its worst shard.
-func (n *Node) lag(now time.Duration) (worst time.Duration) {
-	for _, g := range n.groups {
-		if g.id != wire.ControlGroup {
-			worst = max(worst, g.replica.Overdue(now))
-		}
-	}
-	return worst
-}
-
 // tellLag answers a heartbeat. It says nothing if the disk is stalled or full, since waiting would not help.
 func (n *Node) tellLag(to wire.NodeID, now time.Duration) {
-	switch lag := n.lag(now); {
+	switch lag := n.overdue(false, now); {
 	case lag <= toleratedLag || n.syncer.stalled || n.space.full():
-	case n.peer(to).binary >= memory.PlainVersion:
+	case n.speaksPlain(to):
 		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{By: lag})
 	case lag >= plainLag:
 		n.send(to, wire.LaggingTopic, 0, &wire.Lagging{})

@@ -118,6 +118,7 @@ type Node struct {
 
 	identity       identity
 	syncer         syncer
+	health         health
 	peers          peers
 	thrift         replica.Thrift
 	budget         *replica.Budget
@@ -205,9 +206,9 @@ func (n *Node) Tick() {
 		if now < n.beatAt {
 			return
 		}
+		n.judgeHealth(now)
 		n.beatAt = now + replica.BeatEvery - TickEvery/2
 		n.keepTime(now)
-		n.noteStall(now)
 		for _, g := range n.groups {
 			g.tick(now)
 		}

@@ -46,6 +46,7 @@ type peer struct {
 	seenAt      time.Duration // or did not
 	stalledAt   time.Duration // when it last said that its disk has stalled
 	drag        drag
+	health      peerHealth
 	hailedAt    time.Duration
 	doubtedAt   time.Duration
 	doubter     doubter
@@ -119,6 +120,7 @@ func (n *Node) sendLetter(to wire.NodeID, letter wire.Letter) {
 }
 
 func (n *Node) flushMail(now time.Duration) {
+	n.health.mailLeft(now)
 	n.beatForReads(now)
 	n.callOut(now)
 	for _, p := range n.peers.withMail {
@@ -189,6 +191,9 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		n.peer(from).stalledAt = now
 	case wire.LaggingTopic:
 		decoded(letter, func(said *wire.Lagging) { n.peer(from).drag.note(said, now) })
+	case wire.WaitsTopic:
+		p := &n.peer(from).health
+		decoded(letter, func(waits *wire.Waits) { p.waits, p.toldAt = *waits, now })
 	case wire.SpareTopic:
 		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
 	case wire.CheckInTopic:

@@ -49,8 +49,6 @@ const (
 	longestQueue = time.Second
 	// While the node has little room for requests, what is left is for erases and the like.
 	longestCrowdedQueue = 100 * time.Millisecond
-	// Clients hold writes back by themselves once they take 375 ms, so a queue may stand below longestQueue.
-	strainingQueue = 250 * time.Millisecond
 	// A shorter one than this is no backlog, however long it stands.
 	leastQueueBytes = 64 << 10
 )
@@ -64,11 +62,4 @@ func (g *group) backlogged(now time.Duration) bool {
 // queuesFor leaves a stalled disk aside, since the node then hands over.
 func (g *group) queuesFor(long, now time.Duration) bool {
 	return len(g.proposals) > 0 && now-g.proposals[0].at-g.node.syncingFor(now) > long && g.replica.Unapplied() > leastQueueBytes
-}
-
-// noteStrain may hand the shard over. An older binary would hand it straight back.
-func (g *group) noteStrain(now time.Duration) {
-	if g.id != wire.ControlGroup && (g.backlogged(now) || g.queuesFor(strainingQueue, now)) && g.node.storeFence() >= memory.MendedVersion {
-		g.replica.Backlogged(now)
-	}
 }

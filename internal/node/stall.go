@@ -25,11 +25,19 @@ func (n *Node) peerStalled(id wire.NodeID, now time.Duration) bool {
 	return at != 0 && now-at < upFor
 }
 
-// noteStall tells the replicas how the disk is, and the operator when that changes.
-func (n *Node) noteStall(now time.Duration) {
-	for _, g := range n.groups {
-		g.replica.Syncing = n.syncingFor(now)
+// syncWait returns how long syncs take now, unless there has been none for a while.
+func (n *Node) syncWait(now time.Duration) time.Duration {
+	switch s := &n.syncer; {
+	case now-s.endedAt < silentAfter:
+		return max(s.took, n.syncingFor(now))
+	case s.running:
+		return n.syncingFor(now)
 	}
+	return unknown
+}
+
+// noteStall tells the operator.
+func (n *Node) noteStall() {
 	was := n.syncer.stalled
 	if n.syncer.stalled = n.DiskStalled(); n.syncer.stalled != was {
 		n.cfg.Logger.Warn("the disk's syncs have stalled, or resumed", "stalled", !was)

@@ -45,6 +45,8 @@ type syncer struct {
 	current []func() // waiting for the sync that runs
 	beganAt atomic.Pointer[time.Duration]
 	stalled bool // at the last tick
+
+	took, endedAt time.Duration // the last sync
 }
 
 func storedSyncCount(r kv.Reader) (count uint64, ok bool) {
@@ -164,10 +166,10 @@ func (n *Node) syncIfNeeded() {
 	s.running, s.needed = true, false
 	s.current, s.next = s.next, nil
 	s.beganAt.Store(new(n.host.Elapsed()))
-	n.host.Sync(func(err error) { n.run(func(time.Duration) { n.synced(err) }) })
+	n.host.Sync(func(err error) { n.run(func(now time.Duration) { n.synced(err, now) }) })
 }
 
-func (n *Node) synced(err error) {
+func (n *Node) synced(err error, now time.Duration) {
 	if n.stop(err); err != nil {
 		return
 	}
@@ -175,6 +177,7 @@ func (n *Node) synced(err error) {
 	s.witness.Store(s.count)
 	waiting := s.current
 	s.running, s.current = false, nil
+	s.took, s.endedAt = n.syncingFor(now), now
 	s.beganAt.Store(nil)
 	for _, f := range waiting {
 		f()

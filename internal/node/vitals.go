@@ -33,6 +33,9 @@ type Vitals struct {
 
 	Obstacle string // why the node is not ready, if it is not
 
+	Slow         wire.Resource // than at its peers, now or lately
+	ShardsBehind int
+
 	SpareBytes uint64 // that its disk can take before it counts as full
 
 	ReplicaLag  uint64        // in log entries; the control group counts too
@@ -52,6 +55,7 @@ func (n *Node) Vitals(done func(*Vitals)) {
 	n.post(func(now time.Duration) {
 		v := &Vitals{Present: n.clock.Present(now), Replicas: len(n.groups), PurgeWithin: n.cfg.PurgeWithin, Obstacle: n.obstacle(now)}
 		v.SpareBytes, v.SnapshotsInstalled = n.space.spare, n.installs
+		v.Slow, v.ShardsBehind = n.health.slowPart(now), len(n.shardsBehind(now))
 		v.ClockOffset = n.host.Wall().Sub(n.clock.Present(n.host.Elapsed()))
 		n.stop(n.loadJSON(layout.NodeLastPurge.Key(), &v.LastPurge))
 		for _, g := range n.groups {

@@ -72,6 +72,7 @@ const (
 	OfferTopic                          // Offer
 	CopyingTopic                        // Copying
 	ApprovalTopic                       // Approval
+	WaitsTopic                          // Waits
 )
 
 // A Letter is one message in a Mail.

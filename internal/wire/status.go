@@ -76,6 +76,8 @@ type ShardStatus struct {
 	Converting    bool            `json:"converting"`     // it still has rows in the layout of store version 2, and is rewriting them
 	UnpurgedSince *memory.Time    `json:"unpurged_since"` // no erase that awaits its purge is older; null if none does
 	Leader        NodeID          `json:"leader"`         // filled in by the node that answers; 0 if it knows none
+	// NotCurrent are the replicas that are down, stalled or behind. It is filled in likewise.
+	NotCurrent []NodeID `json:"not_current,omitempty"`
 }
 
 // A Holder is a live lease, or a storage node that holds up the store floor.

@@ -14,7 +14,7 @@ const (
 	WouldYouVote                      // that one to another voter
 	WouldVote
 	WouldWin
-	// Strained is no part of a poll. A follower adds it to its answer to a claim, and older binaries ignore it.
+	// Strained is no part of a poll. A follower that would rather not lead adds it to its answer to a claim.
 	Strained
 )
 

@@ -67,6 +67,10 @@ func nodeState(n wire.NodeStatus) string {
 		return "drained"
 	case n.Up && n.Draining:
 		return "draining"
+	case n.Up && (n.DiskStalled || n.Slow != ""):
+		return "slow"
+	case n.Up && len(n.Behind) > 0:
+		return "behind"
 	case n.Up:
 		return "up"
 	}

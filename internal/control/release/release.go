@@ -26,6 +26,7 @@ func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	j.clocks()
 	j.shards()
 	j.nodes()
+	j.health()
 	j.bars()
 	j.links()
 	for _, fleet := range memory.Fleets {
@@ -102,6 +103,31 @@ func (j *judge) nodes() {
 	if len(down) > 0 {
 		j.find(wire.Wait, about(down, "Node %s is down.", "%d nodes are down: %s."),
 			"Stop no other node until every replica is back, or has been rebuilt elsewhere.")
+	}
+}
+
+func (j *judge) health() {
+	var slow []string
+	var behind []wire.NodeID
+	shards := map[wire.GroupID]bool{}
+	for _, node := range j.Nodes {
+		if node.Slow != "" && !node.DiskStalled && node.Groups > 0 {
+			slow = append(slow, fmt.Sprintf("%s of node %d", node.Slow, node.ID))
+		}
+		if len(node.Behind) > 0 {
+			behind = append(behind, node.ID)
+		}
+		for _, id := range node.Behind {
+			shards[id] = true
+		}
+	}
+	if len(slow) > 0 {
+		j.find(wire.Wait, about(slow, "The %s is much slower than its peers'.", "%d nodes are much slower than their peers: the %s."),
+			"Such a node gives up its shards. Stop no other until it has recovered, or has been drained.")
+	}
+	if len(behind) > 0 {
+		j.find(wire.Wait, about(behind, "Node %s is behind", "%d nodes are behind (%s)")+", so "+count(len(shards), "shard has", "shards have")+" a replica that is not current.",
+			"Imports and re-keys slow down meanwhile. Stop no other node until that has ended.")
 	}
 }
 

@@ -48,6 +48,8 @@ func TestJudge(t *testing.T) {
 		"holdouts":          {[]change{leases(2, 2, 2, 2, 2), raise}, wire.Wait, "5 processes: p0, p1, p2 and 2 more."},
 		"fencing":           {[]change{raise}, wire.Wait, "waits for shard 1"},
 		"node down":         {[]change{leases(3), down}, wire.Wait, "Node 2 is down."},
+		"slow node":         {[]change{func(s *wire.Status) { s.Nodes[1].Slow = wire.Network }}, wire.Wait, "The network of node 2 is much slower"},
+		"node behind":       {[]change{func(s *wire.Status) { s.Nodes[1].Behind = []wire.GroupID{7, 8} }}, wire.Wait, "Node 2 is behind, so 2 shards have"},
 		"empty node down":   {[]change{down, func(s *wire.Status) { s.Nodes[1].Groups = 0 }}, wire.Go, ""},
 		"no leader":         {[]change{raise, func(s *wire.Status) { s.Shards[0].Leader = 0 }}, wire.Stop, "Shard 7 has no leader."},
 		"preparing":         {[]change{migration(wire.Preparing, 3)}, wire.Wait, "is preparing"},

@@ -16,6 +16,7 @@ var (
 	releaseSignal  = newGauge("lethe_cluster_release", "1 for the answer to whether the release can go on.", "signal")
 	nodes          = newGauge("lethe_cluster_nodes", "Storage nodes. One that is down and holds nothing is retired.", "state")
 	shards         = newGauge("lethe_cluster_shards", "Shards.", "state")
+	exposed        = newGauge("lethe_cluster_exposed_shards", "Shards with a replica that is down, stalled or behind. One more fault would stop them.")
 	purgeLag       = newGauge("lethe_cluster_purge_lag_seconds", "No erase whose bytes may still be on a disk is older than this.")
 	converting     = newGauge("lethe_cluster_converting_shards", "Shards that are still rewriting rows of store version 2.")
 	leases         = newGauge("lethe_cluster_leases", `Leases, by app version. Those beyond the oldest eight versions are "newer".`, "version")
@@ -35,14 +36,16 @@ func (s scrape) cluster(status *wire.Status, present memory.Time) {
 	s.setAll(shards, shardStates(status.Shards))
 	s.setAll(leases, leaseVersions(status.Leases))
 
-	oldest, unconverted := present, 0.0
+	oldest, unconverted, lacking := present, 0.0, 0.0
 	for _, shard := range status.Shards {
+		lacking += oneIf(len(shard.NotCurrent) > 0)
 		unconverted += oneIf(shard.Converting)
 		if shard.UnpurgedSince != nil {
 			oldest = min(oldest, *shard.UnpurgedSince)
 		}
 	}
 	s.set(purgeLag, present.Sub(oldest).Seconds())
+	s.set(exposed, lacking)
 	s.set(converting, unconverted)
 
 	for _, fleet := range memory.Fleets {

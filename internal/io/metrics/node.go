@@ -28,6 +28,8 @@ var (
 	clockOffset = newGauge("lethe_node_clock_offset_seconds", "How far this machine's clock is ahead of the agreed time.")
 	replicas    = newGauge("lethe_node_replicas", "Replicas on this node, the control group's included.", "state")
 	replicaLag  = newGauge("lethe_node_replica_lag_entries", "Applied log entries that a voter lacks, in the worst group that this node leads.")
+	slow        = newGauge("lethe_node_slow", "1 if this is much slower here than at the node's peers, or was in the last 10 s. The node then gives up its shards.", "resource")
+	behind      = newGauge("lethe_node_shards_behind", "Shards in which this node is over 2 s behind their leader.")
 	expiryLag   = newGauge("lethe_node_expiry_lag_seconds", "Time since no expired or erased row awaited deletion, in the worst shard that this node leads.")
 	evidenceLag = newGauge("lethe_node_evidence_lag_seconds", "Time for which erases have waited for the backup target, in the worst shard that this node leads.")
 	diskSpare   = newGauge("lethe_node_disk_spare_bytes", "Free space beyond what erases and purges need. At 0 the node takes no new shard, and a majority of such nodes no puts.")
@@ -110,6 +112,10 @@ func (m *Node) Collect(out chan<- prometheus.Metric) {
 	s.set(replicas, float64(v.Replicas-v.Leading-v.Rejoining), "following")
 	out <- prometheus.MustNewConstMetric(installs, prometheus.CounterValue, float64(v.SnapshotsInstalled))
 	s.set(replicaLag, float64(v.ReplicaLag))
+	s.set(behind, float64(v.ShardsBehind))
+	for _, resource := range []wire.Resource{wire.Disk, wire.Processor, wire.Network} {
+		s.set(slow, oneIf(v.Slow == resource), string(resource))
+	}
 	s.set(evidenceLag, v.EvidenceLag.Seconds())
 	s.set(diskSpare, float64(v.SpareBytes))
 	s.set(purgeWithin, v.PurgeWithin.Seconds())

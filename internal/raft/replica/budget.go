@@ -20,8 +20,6 @@ type Budget struct {
 
 	line    []*Replica // leaders with a follower that may lack stored entries
 	windows map[wire.NodeID]*window
-
-	strain strain
 }
 
 // NewBudget returns a Budget whose every bound is in proportion to bytes.

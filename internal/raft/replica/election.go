@@ -41,8 +41,11 @@ func (r *Replica) forgetPromises(now time.Duration) {
 func (r *Replica) promise(to wire.NodeID, now time.Duration) {
 	until := now + promiseFor
 	r.election = election{promisedTo: to, promisedUntil: until, campaignAt: until}
-	if r.Preferred != r.Self {
+	if r.Preferred != r.Self || r.Health != Well {
 		r.election.campaignAt += BeatEvery + r.env.Jitter(campaignSpread)
+	}
+	if r.sick() {
+		r.election.campaignAt += campaignSpread + BeatEvery // after any other
 	}
 }
 
@@ -62,7 +65,7 @@ func (r *Replica) Support(from wire.NodeID, claim wire.Claim, now time.Duration)
 		Promised: claim.InTouch && claim.Term == status.GetTerm(),
 		CanLead:  r.wouldTakeOver(now),
 	}
-	if r.strained(now) {
+	if r.Health != Well {
 		r.sendStraw(from, wire.Strained)
 	}
 	if support.Promised {
@@ -96,10 +99,10 @@ func (r *Replica) canLead() bool {
 	return r.rejoin == nil && !r.leaving && !r.installing && r.diskKeepsUp()
 }
 
-// wouldTakeOver is stricter. A voter without a time may have the only log that can win, so it
+// wouldTakeOver is stricter. A voter that is sick or has no time may have the only log that can win, so it
 // campaigns, and then hands over. A learner's answer only lets it become a voter.
 func (r *Replica) wouldTakeOver(now time.Duration) bool {
-	return r.canLead() && !r.behind && r.appliesInTime(now) && (!r.Timeless || !r.Votes(r.Self))
+	return r.canLead() && !r.behind && r.appliesInTime(now) && (!r.Timeless && !r.sick() || !r.Votes(r.Self))
 }
 
 // Leader returns who leads as far as this replica knows, or zero.

@@ -40,9 +40,9 @@ func (r *Replica) KeepsUp(now time.Duration) bool {
 		(r.leader != nil || r.appliesInTime(now))
 }
 
-// nearTime is how far a follower may be behind its leader in applying. A count of entries
+// NearTime is how far a follower may be behind its leader in applying. A count of entries
 // says little, since one may be a thousand times the work of another.
-const nearTime = 2 * time.Second
+const NearTime = 2 * time.Second
 
 // A chase measures that, by the leader's claims.
 type chase struct {
@@ -80,12 +80,13 @@ func (c *chase) reach(applied uint64) {
 
 func (r *Replica) appliesInTime(now time.Duration) bool {
 	r.chase.reach(r.log.Applied())
-	return now-r.chase.reachedAt < nearTime
+	return now-r.chase.reachedAt < NearTime
 }
 
-// Overdue returns for how long a voter that follows a leader has lacked something that the leader has applied.
+// Overdue returns for how long a voter has left something unapplied: what its leader has applied, or,
+// if it leads, what is committed.
 func (r *Replica) Overdue(now time.Duration) time.Duration {
-	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || r.leader != nil || !r.Votes(r.Self) || r.Leader(now) == 0 {
+	if r.chase.reach(r.log.Applied()); len(r.chase.goals) == 0 || !r.Votes(r.Self) || r.Leader(now) == 0 {
 		return 0
 	}
 	return now - r.chase.goals[0].setAt

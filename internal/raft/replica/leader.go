@@ -229,6 +229,7 @@ func (r *Replica) releasePromise(of wire.NodeID) {
 func (r *Replica) tickLeader(now time.Duration) {
 	l := r.leader
 	r.sendAllHeld(now)
+	r.chase.follow(r.raft.BasicStatus().GetCommit(), r.log.Applied(), now)
 	l.appliedLately = [...]uint64{l.appliedLately[1], l.appliedLately[2], r.log.Applied()}
 	if l.inTouch = now-l.majority(func(f *follower) time.Duration { return f.heardAt }) < outOfTouchAfter; !l.inTouch {
 		r.oweLog()
@@ -241,17 +242,17 @@ func (r *Replica) tickLeader(now time.Duration) {
 	switch {
 	case r.leaving:
 		r.handOver(now)
-	case r.diskStalled():
-		r.giveWay(now)
-	case r.Timeless:
+	case r.Timeless && !r.diskIsSlow():
 		r.offer(now, func(f *follower) bool { return now-f.wellSince >= timedFor })
+	case r.sick():
+		r.giveWay(now)
 	case r.Preferred != r.Self:
 		wait := settleFor
 		if r.Answering {
 			wait += answersFor
 		}
 		r.offer(now, func(f *follower) bool {
-			return f.id == r.Preferred && now-f.wellSince >= wait && (!f.strained(now) || r.strained(now))
+			return f.id == r.Preferred && now-f.wellSince >= wait && f.willing(now)
 		})
 	}
 }

@@ -72,7 +72,8 @@ type Replica struct {
 	Preferred wire.NodeID   // as the leader
 	Answering bool          // some request that a change of leader would spoil
 	Syncing   time.Duration // how long the node's running sync has taken
-	Timeless  bool          // the node has no agreed time, and so can serve nothing
+	Health    Health
+	Timeless  bool // the node has no agreed time, and so can serve nothing
 
 	env   Env
 	store kv.Store

@@ -14,6 +14,8 @@ function nodeState(n) {
   if (n.lost) return { tone: n.groups ? "stop" : "idle", text: n.draining && !n.groups ? "removed" : "lost" };
   if (!n.up) return { tone: n.groups ? "stop" : "idle", text: "down" };
   if (n.draining) return n.groups ? { tone: "busy", text: "draining" } : { tone: "idle", text: "drained" };
+  if (n.slow || n.disk_stalled) return { tone: "wait", text: "slow" };
+  if (n.behind) return { tone: "wait", text: "behind" };
   return { tone: "go", text: "up" };
 }
 

@@ -6,9 +6,24 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// A leader whose disk hangs still hears and answers, so nothing would replace it, though
-// it can apply no write. It hands over instead. But it cannot vote, and a successor that
-// fails to win would end the reads that it still serves. So there is a straw poll first:
+// Health is how a replica's node compares with its peers.
+type Health uint8
+
+// The states, from best to worst.
+const (
+	Well Health = iota
+	// A node that is Recovering is handed a group only in need.
+	Recovering
+	// An Overworked one gives its groups away. Leading may be what slows it, so they go only to nodes
+	// that are well, or back to the preferred one. Otherwise a hot shard would go round for ever.
+	Overworked
+	// One with a SlowDisk gives them to any node that can lead.
+	SlowDisk
+)
+
+// A sick leader still hears and answers, so nothing would replace it. It hands over instead. But it
+// may be too slow to vote, and a successor that fails to win would end the reads that it still
+// serves. So there is a straw poll first:
 //
 //  1. The leader asks each follower that could lead whether it would win.
 //  2. That one asks the other voters, which answer once they have synced, as for a vote.
@@ -16,7 +31,7 @@ import (
 const (
 	// A replica whose sync has taken slowSync does not offer to lead.
 	slowSync = time.Second
-	// StalledSync is when a leader gives way.
+	// StalledSync is when a leader gives way, whatever its Health.
 	StalledSync = 3 * time.Second
 	// An answer in a straw poll counts for this long.
 	strawLasts = time.Second
@@ -24,7 +39,11 @@ const (
 
 func (r *Replica) diskKeepsUp() bool { return r.Syncing < slowSync }
 
-func (r *Replica) diskStalled() bool { return r.Syncing >= StalledSync }
+func (r *Replica) diskIsSlow() bool { return r.Health == SlowDisk || r.Syncing >= StalledSync }
+
+func (r *Replica) sick() bool { return r.Health == Overworked || r.diskIsSlow() }
+
+func (f *follower) willing(now time.Duration) bool { return now >= f.strainedUntil }
 
 // offer is a transfer that can wait. It may need this replica's vote, and so waits while a sync is overdue.
 func (r *Replica) offer(now time.Duration, suitable func(*follower) bool) {
@@ -33,15 +52,19 @@ func (r *Replica) offer(now time.Duration, suitable func(*follower) bool) {
 	}
 }
 
-// giveWay runs at each tick of a leader whose disk has stalled.
+// giveWay runs at each tick of a sick leader.
 func (r *Replica) giveWay(now time.Duration) {
 	l := r.leader
+	suits := func(f *follower) bool {
+		return r.diskIsSlow() || now-f.wellSince >= settleFor && (f.willing(now) || f.id == r.Preferred)
+	}
 	for i := range l.followers {
-		if f := &l.followers[i]; f.votes && r.fit(f, now) {
+		if f := &l.followers[i]; f.votes && suits(f) && r.fit(f, now) {
 			r.sendStraw(f.id, wire.WouldYouWin)
 		}
 	}
-	r.transfer(now, func(f *follower) bool { return now < f.winsUntil })
+	r.transfer(now, func(f *follower) bool { return now < f.winsUntil && suits(f) && f.willing(now) })
+	r.transfer(now, func(f *follower) bool { return now < f.winsUntil && suits(f) })
 }
 
 func (r *Replica) sendStraw(to wire.NodeID, step wire.StrawStep) {

@@ -1,0 +1,145 @@
+package node_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/node"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+var ailments = map[wire.Resource]func(*member){
+	wire.Disk:      func(m *member) { m.syncDelay = 250 * time.Millisecond },
+	wire.Processor: func(m *member) { m.turnEvery = 125 * time.Millisecond },
+	wire.Network:   func(m *member) { m.mailDelay = 50 * time.Millisecond },
+}
+
+func (m *member) cure() { m.syncDelay, m.turnEvery, m.mailDelay = 0, 0, 0 }
+
+// newClusterOfShards has twelve shards, of which each node leads four.
+func newClusterOfShards(t *testing.T) *cluster {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.Shards, cfg.LogEntries, cfg.DigestEvery = 12, 0, time.Hour })
+	c.wait(5 * time.Second)
+	c.aimAt(1)
+	return c
+}
+
+// busy keeps a few puts coming.
+func (c *cluster) busy(d time.Duration) {
+	for end := c.now + d; c.now < end; c.wait(100 * time.Millisecond) {
+		frame := c.request(put("k", time.Hour))
+		for _, m := range c.members {
+			m.submit(frame)
+		}
+	}
+}
+
+// terms grows with each election.
+func (m *member) terms() (sum uint64) {
+	for _, g := range ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{}).Groups {
+		sum += g.Term
+	}
+	return sum
+}
+
+func TestASickNodeGivesUpItsShardsAndTakesThemBackSlowly(t *testing.T) {
+	for resource, befall := range ailments {
+		t.Run(string(resource), func(t *testing.T) {
+			c := newClusterOfShards(t)
+			sick := c.members[0]
+			led := sick.vitals().Leading
+			befall(sick)
+			if c.busy(8 * time.Second); led < 4 || sick.vitals().Leading > 0 {
+				t.Fatalf("it leads %d of its %d groups", sick.vitals().Leading, led)
+			}
+			if release := c.status().Release; release.Signal != wire.Wait || !strings.Contains(fmt.Sprint(release), string(resource)+" of node 1") {
+				t.Errorf("the status says %v", release)
+			}
+
+			terms := sick.terms()
+			c.busy(20 * time.Second)
+			sick.cure()
+			if c.busy(10 * time.Second); sick.terms() != terms {
+				t.Error("there has been an election since")
+			}
+			for leads, end := 0, c.now+15*time.Second; leads < led; {
+				c.busy(200 * time.Millisecond)
+				before := leads
+				if leads = sick.vitals().Leading; leads > before+1 || c.now > end {
+					t.Fatalf("it has gone from %d groups to %d", before, leads)
+				}
+			}
+			c.wait(time.Second)
+			if release := c.status().Release; release.Signal != wire.Go {
+				t.Errorf("in the end the status says %v", release)
+			}
+		})
+	}
+}
+
+func TestNoLeaderChangesWhereAllAreSlow(t *testing.T) {
+	for resource, befall := range ailments {
+		t.Run(string(resource), func(t *testing.T) {
+			c := newClusterOfShards(t)
+			terms := c.members[0].terms()
+			for _, m := range c.members {
+				befall(m)
+			}
+			if c.busy(time.Minute); c.members[0].terms() != terms || c.status().Release.Signal != wire.Go {
+				t.Errorf("there have been %d elections, and the status says %v", c.members[0].terms()-terms, c.status().Release)
+			}
+		})
+	}
+}
+
+func TestOneSlowSyncChangesNoLeader(t *testing.T) {
+	c := newClusterOfShards(t)
+	m, terms := c.members[0], c.members[0].terms()
+	m.syncDelay = 700 * time.Millisecond
+	c.busy(100 * time.Millisecond)
+	m.cure()
+	if c.busy(10 * time.Second); m.terms() != terms {
+		t.Error("there has been an election")
+	}
+}
+
+func TestAShardThatSlowsAnyLeaderChangesHandsEverMoreSeldom(t *testing.T) {
+	c := newSmallCluster(t)
+	elections := func(d time.Duration) uint64 {
+		term := c.members[0].shard().Term
+		for end := c.now + d; c.now < end; c.busy(500 * time.Millisecond) {
+			for _, m := range c.members {
+				if m.cure(); m.shard().Serving {
+					ailments[wire.Processor](m)
+				}
+			}
+		}
+		return c.members[0].shard().Term - term
+	}
+	if first, later := elections(5*time.Minute), elections(4*time.Minute); first < 2 || first > 20 || later > 4 {
+		t.Errorf("there have been %d elections at first, and %d later", first, later)
+	}
+}
+
+func TestANodeThatIsBehindInOneShardLeadsNoOther(t *testing.T) {
+	c := newClusterOfShards(t)
+	behind := c.members[c.leader().id%3]
+	c.strand(behind)
+	c.wait(5 * time.Second)
+	status := c.status()
+	if behind.vitals().Leading > 0 || status.Release.Signal != wire.Wait {
+		t.Errorf("it leads %d groups, and the status says %v", behind.vitals().Leading, status.Release)
+	}
+	for _, shard := range status.Shards {
+		if got, want := fmt.Sprint(shard.NotCurrent), fmt.Sprint([]wire.NodeID{behind.id}); (got == want) != (shard.ID == c.target) {
+			t.Errorf("in shard %d, nodes %s are not current", shard.ID, got)
+		}
+	}
+	c.loses = nil
+	if c.wait(10 * time.Second); behind.vitals().Leading > 0 || c.status().Release.Signal != wire.Go {
+		t.Errorf("just after it has caught up it leads %d groups, and the status says %v", behind.vitals().Leading, c.status().Release)
+	}
+	c.until("it leads again", func() bool { return behind.vitals().Leading >= 4 })
+}

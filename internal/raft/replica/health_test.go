@@ -1,0 +1,82 @@
+package replica_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternway/lethe/internal/raft/replica"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+func TestASickLeaderGivesWayOnlyToAFollowerThatSuits(t *testing.T) {
+	const well, recovering, overworked, slowDisk = replica.Well, replica.Recovering, replica.Overworked, replica.SlowDisk
+	for name, test := range map[string]struct {
+		health [3]replica.Health
+		leads  wire.NodeID
+	}{
+		"a recovering leader stays":       {[...]replica.Health{recovering, well, well}, 1},
+		"the well one is chosen":          {[...]replica.Health{overworked, recovering, well}, 3},
+		"also for a slow disk":            {[...]replica.Health{slowDisk, recovering, well}, 3},
+		"work is not passed round":        {[...]replica.Health{overworked, recovering, recovering}, 1},
+		"any is better than a slow disk":  {[...]replica.Health{slowDisk, overworked, recovering}, 3},
+		"but not one that is sick itself": {[...]replica.Health{slowDisk, overworked, slowDisk}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := newGroup(t)
+			g.run(5 * time.Second)
+			g.members[2].Health, g.members[3].Health = test.health[1], test.health[2]
+			g.run(replica.BeatEvery)
+			g.members[1].Health = test.health[0]
+			g.run(time.Second)
+			g.wantServing(test.leads)
+			term := g.members[1].Term()
+			if g.run(time.Minute); g.members[1].Term() != term {
+				t.Error("there has been another election")
+			}
+		})
+	}
+}
+
+func TestThePreferredLeaderGetsItsGroupBackOnceItIsWellOrItsSuccessorIsNot(t *testing.T) {
+	for _, change := range []struct {
+		id     wire.NodeID
+		health replica.Health
+	}{{1, replica.Well}, {2, replica.Overworked}} {
+		g := newGroup(t)
+		g.members[1].Health, g.members[3].Health = replica.Overworked, replica.Recovering
+		g.run(5 * time.Second)
+		g.members[1].Health = replica.Recovering
+		g.run(time.Minute)
+		g.wantServing(2)
+		g.members[change.id].Health = change.health
+		g.run(4 * time.Second)
+		g.wantServing(1)
+	}
+}
+
+func TestASickFollowerLetsAnotherCampaignFirst(t *testing.T) {
+	for sick := wire.NodeID(2); sick <= 3; sick++ {
+		g := newGroup(t)
+		g.members[sick].Health = replica.Overworked
+		g.run(time.Second)
+		g.isolate(1)
+		g.run(3 * time.Second)
+		g.wantServing(5 - sick)
+	}
+}
+
+func TestNoGroupIsHandedToAReplicaThatHasOnlyReceivedItsLog(t *testing.T) {
+	g := newGroup(t)
+	g.members[2].slowReads = true
+	g.write(1, "unapplied")
+	for _, m := range g.running() {
+		m.Preferred = 2
+	}
+	term := g.members[1].Term()
+	if g.run(time.Minute); g.members[2].Log().Last() != g.members[1].Log().Last() || g.members[1].Term() != term {
+		t.Fatalf("node 2 has the log up to %v, and the term has gone from %d to %d", g.members[2].Log().Last(), term, g.members[1].Term())
+	}
+	g.members[2].slowReads = false
+	g.run(5 * time.Second)
+	g.wantServing(2)
+}
