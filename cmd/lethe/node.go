@@ -59,7 +59,7 @@ type NodeRunCmd struct {
 	// read p99 then stayed within 10 ms only up to 596-1,418 turns/s, against 4,032-8,025 with leases (journal/leader-leases.md).
 	// Turn it on where a machine's clock can stand still or run far too slowly while the node goes on.
 	QuorumReads bool          `help:"Confirm every read with a quorum rather than a leader lease."`
-	LogEntries  uint32        `placeholder:"N" help:"Log entries that each group keeps for replicas that lag (default: 20000)."`
+	LogEntries  uint32        `placeholder:"N" help:"The most log entries that a group keeps for replicas that lag (default: as many as are cheaper than a snapshot)."`
 	DigestEvery time.Duration `placeholder:"DURATION" help:"How often replicas compare their state (default: 1h)."`
 	WitnessDir  string        `placeholder:"DIR" help:"Where the sync counter is kept, outside --dir (default: /dev/shm, or the temporary directory)."`
 	// Gives alerts and probes; that gain was not measured. It is off because the port takes no key, and counting takes 1.1 to 1.2%

@@ -35,7 +35,7 @@ type group struct {
 
 	snapshots  snapshots
 	digests    digests
-	trimMark   trimMark
+	trimming   trimming
 	conversion conversion
 }
 

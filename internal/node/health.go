@@ -59,6 +59,16 @@ type peerHealth struct {
 	waits          wire.Waits
 	toldAt         time.Duration
 	lastTrip, trip time.Duration
+	doubtedUntil   time.Duration
+}
+
+// mayLag reports whether the peer has lately been silent, or behind in some shard.
+func (p *peerHealth) mayLag(now time.Duration) bool { return now < p.doubtedUntil }
+
+func (p *peer) doubtIfAstray(now time.Duration) {
+	if now-p.heardAt > silentAfter || p.health.waits[wire.LagSign] > toleratedLag || p.drag.value(now) > 0 {
+		p.health.doubtedUntil = now + lagShowsWithin
+	}
 }
 
 func average(old, sample, step, over time.Duration) time.Duration {
@@ -76,6 +86,9 @@ func (n *Node) judgeHealth(now time.Duration) {
 		h.dueAt = min(n.beatAt+TickEvery, now)
 	}
 	n.noteStall()
+	for _, id := range n.peers.neighbours {
+		n.peer(id).doubtIfAstray(now)
+	}
 	latest := wire.Waits{wire.SyncSign: n.syncWait(now), wire.ApplySign: n.overdue(true, now), wire.LagSign: n.overdue(false, now)}
 	h.waits[wire.TripSign], latest[wire.TripSign] = n.trips(step, now)
 	for sign := range wire.Signs {

@@ -47,7 +47,7 @@ type Config struct {
 	LeasePeriod  time.Duration // at founding
 	StoreVersion memory.Version
 	QuorumReads  bool          // confirm every read with a quorum, not a leader lease
-	LogEntries   int           // applied entries that a group keeps; 0 is 20,000
+	LogEntries   int           // applied entries that a group keeps at most; 0 goes by what its replicas lack
 	DigestEvery  time.Duration // how often replicas compare their state; 0 is an hour
 	CacheBytes   int64         // for the owners' tails and caches; 0 is 128 MiB
 	PageBytes    int           // of packed rows; 0 is 16 KiB
@@ -94,13 +94,14 @@ type Host interface {
 // A Node is one storage node. Handle is safe for concurrent use; its other
 // methods belong to the loop.
 type Node struct {
-	cfg       Config
-	host      Host
-	keys      kv.Store // for all but the shards' state
-	store     *packed.Store
-	random    *rand.Rand
-	startedAt time.Duration
-	leaveBy   time.Duration // in a planned stop, when it waits for batches no longer
+	cfg           Config
+	host          Host
+	keys          kv.Store // for all but the shards' state
+	store         *packed.Store
+	random        *rand.Rand
+	startedAt     time.Duration
+	keepsLongLogs bool          // see trim.go
+	leaveBy       time.Duration // in a planned stop, when it waits for batches no longer
 
 	// What reads use, off the loop.
 	view     atomic.Pointer[wire.View]
@@ -152,7 +153,8 @@ type Node struct {
 
 // Open loads a node from its store, which may be empty or an old copy.
 func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) {
-	cfg.LogEntries = cmp.Or(cfg.LogEntries, 20_000)
+	keepsLongLogs := cfg.LogEntries == 0
+	cfg.LogEntries = cmp.Or(cfg.LogEntries, shortLogEntries)
 	cfg.DigestEvery = cmp.Or(cfg.DigestEvery, time.Hour)
 	cfg.ShardBytes = cmp.Or(cfg.ShardBytes, 512<<20)
 	cfg.PurgeWithin = cmp.Or(cfg.PurgeWithin, 24*time.Hour)
@@ -166,6 +168,7 @@ func Open(cfg Config, host Host, keys kv.Store, witness Witness) (*Node, error) 
 	var seed [32]byte
 	host.Random(seed[:])
 	n := &Node{cfg: cfg, host: host, keys: keys, store: store, random: rand.New(rand.NewChaCha8(seed)), startedAt: host.Elapsed()}
+	n.keepsLongLogs = keepsLongLogs
 	n.reads = read.NewServer(host, store, cfg.CacheBytes, cfg.Cores)
 	n.load.fit(cfg.CacheBytes)
 	n.openSpace()
@@ -213,6 +216,7 @@ func (n *Node) Tick() {
 			g.tick(now)
 		}
 		n.transfers.tick(now)
+		n.boundLongLogs()
 		n.dropReplicas(now)
 		n.beatAll(now)
 		n.measureIfDue(now)

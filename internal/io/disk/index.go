@@ -176,6 +176,19 @@ func (e *entries) firstOf(group wire.GroupID) (at position, found bool) {
 	return at, found
 }
 
+// bytesBetween adds up the entries that lie in a part of the commit log. It may miss some that were rewritten.
+func (e *entries) bytesBetween(start, end position) (bytes int) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, l := range e.logs {
+		i := sort.Search(len(l.slots), func(i int) bool { return l.slots[i].at >= start })
+		for ; i < len(l.slots) && l.slots[i].at < end; i++ {
+			bytes += int(l.slots[i].size)
+		}
+	}
+	return bytes
+}
+
 func (e *entries) anyBefore(end position) bool {
 	e.mu.Lock()
 	defer e.mu.Unlock()

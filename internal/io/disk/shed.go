@@ -12,14 +12,16 @@ import (
 // then wait for Pebble's next flush, but no more than maxWaitingFiles of them.
 //
 // The log of tails is as long as write-back's round, and would otherwise take every row
-// into Pebble a second time. So more files are kept for it.
+// into Pebble a second time. So more files are kept for it, and likewise for the long logs of groups
+// in which a replica lags. A few entries of idle groups are cheaper to copy.
 //
 // A file can go only once its entries have been copied, so the log shrinks as the disk fills.
 const (
 	keptFiles       = 16
 	maxKeptFiles    = 40
 	maxWaitingFiles = 6
-	freePerLogged   = 4 // bytes of free space, for each that the log keeps
+	worthKeepingAt  = 32 // a file of which one part in so many is live
+	freePerLogged   = 4  // bytes of free space, for each that the log keeps
 	// Past this many, shedding has fallen behind, and writes wait for it.
 	maxFiles = maxKeptFiles + maxWaitingFiles + 2
 )
@@ -48,6 +50,11 @@ func (s *Store) filesToKeep(files []logFile) int {
 	kept := keptFiles
 	for found && kept < min(len(files), maxKeptFiles) && files[len(files)-kept].start >= oldest {
 		kept++
+	}
+	for i := max(len(files)-maxKeptFiles, 0); i < len(files)-kept; i++ {
+		if s.entries.bytesBetween(files[i].start, files[i+1].start) > int(s.log.fileBytes/worthKeepingAt) {
+			return len(files) - i
+		}
 	}
 	return kept
 }

@@ -11,23 +11,27 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-func TestMoreFilesAreKeptOnlyForTheLogOfTails(t *testing.T) {
+func TestMoreFilesAreKeptOnlyForTailsAndLongLogs(t *testing.T) {
+	const few, many = 100, 100 << 10
 	for _, c := range []struct {
 		group       wire.GroupID
+		live        int // bytes in each file
 		written     int // files
 		least, most int
-	}{{1, 30, 16, 22}, {layout.TailLog, 30, 30, 32}, {layout.TailLog, 60, 40, 46}} {
+	}{{1, few, 30, 16, 22}, {1, many, 30, 30, 32}, {1, many, 60, 40, 46}, {layout.TailLog, few, 30, 30, 32}, {layout.TailLog, many, 60, 40, 46}} {
 		fs := vfs.NewMem()
 		store := open(t, fs)
 		for index := range uint64(c.written) {
 			b := store.Batch()
-			b.AppendEntry(c.group, index, make([]byte, 300<<10)) // more than a file
+			b.AppendEntry(c.group, index, make([]byte, c.live))
+			b.AppendEntry(2, index, make([]byte, 300<<10)) // more than a file
+			b.DropEntries(2, index, index+1)
 			must(t, b.Commit())
 			must(t, store.Sync())
 		}
 		must(t, disk.ShedOldFiles(store))
 		if files := len(logFiles(t, fs)); files < c.least || files > c.most {
-			t.Errorf("of %d files with the entries of log %d, %d are left", c.written, c.group, files)
+			t.Errorf("of %d files with %d bytes of log %d, %d are left", c.written, c.live, c.group, files)
 		}
 		must(t, store.Close())
 	}

@@ -20,8 +20,11 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// maxBytes bounds the applied entries that a log keeps, whatever their number.
-const maxBytes = 32 << 20
+// A Length measures a part of a log.
+type Length struct{ Entries, Bytes int }
+
+// Exceeds reports whether it passes a limit in either measure.
+func (l Length) Exceeds(limit Length) bool { return l.Entries > limit.Entries || l.Bytes > limit.Bytes }
 
 // Header is what a replica must remember besides its entries.
 type Header struct {
@@ -155,6 +158,9 @@ func (l *Log) Last() wire.LogPosition { return l.Position(l.base.Index + uint64(
 // Applied returns the index of the last entry that is in the state.
 func (l *Log) Applied() uint64 { return l.applied }
 
+// Base returns the index of the last entry that has been trimmed.
+func (l *Log) Base() uint64 { return l.base.Index }
+
 // Len returns the number of entries kept.
 func (l *Log) Len() int { return len(l.slots) }
 
@@ -230,10 +236,10 @@ func (l *Log) DropFirst() error {
 
 // Trim cuts the applied entries to half of the limits once they pass them.
 // Those after the index atMost stay, and do not count.
-func (l *Log) Trim(maxEntries int, atMost uint64) error {
+func (l *Log) Trim(limit Length, atMost uint64) error {
 	applied := l.slots[:max(min(l.applied, atMost), l.base.Index)-l.base.Index]
 	over := func(kept []slot, share int) bool {
-		return len(kept) > maxEntries/share || len(kept) > 0 && kept[len(kept)-1].end-kept[0].end > maxBytes/share
+		return len(kept) > limit.Entries/share || len(kept) > 0 && kept[len(kept)-1].end-kept[0].end > limit.Bytes/share
 	}
 	if !over(applied, 1) {
 		return nil
@@ -313,7 +319,7 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		return nil, raft.ErrCompacted
 	}
 	end := lo + 1
-	for end < hi && uint64(l.at(end).end-l.at(lo).end) < maxSize {
+	for end < hi && uint64(l.at(end).end-l.end(lo-1)) <= maxSize {
 		end++
 	}
 	entries := make([]*raftpb.Entry, 0, end-lo)

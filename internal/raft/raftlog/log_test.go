@@ -53,7 +53,7 @@ func TestLogMatchesAModel(t *testing.T) {
 				}
 			},
 			"trim": func(t *rapid.T) {
-				if must(l.Trim(4, l.Applied())); uint64(l.Len()) > 4+last()-l.Applied() {
+				if must(l.Trim(raftlog.Length{Entries: 4, Bytes: 1 << 20}, l.Applied())); uint64(l.Len()) > 4+last()-l.Applied() {
 					t.Fatalf("%d entries are kept", l.Len())
 				}
 			},

@@ -16,7 +16,7 @@ func (r *Replica) Lag() (entries uint64) {
 	applied := r.log.Applied()
 	r.raft.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
 		// A voter that has not answered in this term may lack all that the log still has.
-		if has := cmp.Or(progress.Match, r.log.Last().Index-uint64(r.log.Len())); !progress.IsLearner && has < applied {
+		if has := cmp.Or(progress.Match, r.log.Base()); !progress.IsLearner && has < applied {
 			entries = max(entries, applied-has)
 		}
 	})

@@ -8,8 +8,9 @@ var progressBugs = []bug{
 	{
 		name: "log-limit-overtakes-a-copy", promise: check.Available,
 		mistake: "A leader keeps its log to the usual length during a copy, so a slow newcomer needs one snapshot after another.",
-		edits:   []edit{{"node/trim.go", `log.Trim(limit, g.trimLimit())`, `log.Trim(limit, log.Applied())`}},
-		test:    slowCopy,
+		edits: []edit{{"node/trim.go", `return log.Trim(short, g.trimLimit())`, `return log.Trim(short, log.Applied())`},
+			{"node/trim.go", `min(g.replica.Log().Applied(), g.trimLimit())`, `g.replica.Log().Applied()`}},
+		test: slowCopy,
 	},
 	{
 		name: "purge-overtakes-a-copy", promise: check.Available,
@@ -40,6 +41,24 @@ var progressBugs = []bug{
 		mistake: "Single puts and erases wait for a slow follower, as bulk work does.",
 		edits:   []edit{{"node/laggards.go", `!wire.Bulk(req.Ops) || `, ``}},
 		test:    test{"node", "TestOneSlowFollowerHoldsUpNoForegroundWrite"},
+	},
+	{
+		name: "laggard-loses-the-log", promise: check.Available,
+		mistake: "A log stays short beside a voter that is briefly away, which then needs a snapshot.",
+		edits:   []edit{{"node/trim.go", `min(g.trimLimit(), g.spareThrough(now))`, `g.trimLimit()`}},
+		test:    test{"node", "TestAVoterThatWasAwayCatchesUpFromTheLog"},
+	},
+	{
+		name: "sick-node-leads-on", promise: check.Available,
+		mistake: "A node with a slow link or processor keeps its shards.",
+		edits:   []edit{{"raft/replica/health.go", `r.Health == Overworked || `, ``}},
+		test:    test{"node", "TestASickNodeGivesUpItsShardsAndTakesThemBackSlowly"},
+	},
+	{
+		name: "all-are-sick", promise: check.Available,
+		mistake: "A node judges its waits without its peers', so a slow cluster changes leaders in vain.",
+		edits:   []edit{{"node/health.go", ` || h.waits[sign] < sickTimes*usual`, ``}},
+		test:    test{"node", "TestNoLeaderChangesWhereAllAreSlow"},
 	},
 	{
 		name: "rekey-starves", promise: check.Available,
