@@ -44,8 +44,8 @@ type health struct {
 	sickBy    [wire.Signs]bool
 	judgedAt  time.Duration
 
-	dueAt time.Duration // of the tick whose mail has yet to leave, or zero
-	late  time.Duration // such mail is, on average
+	dueAt          time.Duration // of the tick whose mail has yet to leave, or zero
+	late, lastLate time.Duration // such mail is: on average, and last time
 
 	state     replica.Health
 	slow      wire.Resource
@@ -82,15 +82,17 @@ func average(old, sample, step, over time.Duration) time.Duration {
 func (n *Node) judgeHealth(now time.Duration) {
 	h := &n.health
 	step := min(now-h.judgedAt, calmTickEvery)
-	if h.judgedAt = now; !n.rest.resting {
-		h.dueAt = min(n.beatAt+TickEvery, now)
+	if h.judgedAt, h.dueAt = now, min(n.beatAt+TickEvery, now); n.rest.resting {
+		h.dueAt = now // it may have put the tick off
 	}
 	n.noteStall()
 	for _, id := range n.peers.neighbours {
 		n.peer(id).doubtIfAstray(now)
 	}
 	latest := wire.Waits{wire.SyncSign: n.syncWait(now), wire.ApplySign: n.overdue(true, now), wire.LagSign: n.overdue(false, now)}
-	h.waits[wire.TripSign], latest[wire.TripSign] = n.trips(step, now)
+	trip, lastTrip := n.trips(step, now)
+	// A node that leads nothing sends few heartbeats, but each of its ticks shows as much.
+	h.waits[wire.TripSign], latest[wire.TripSign] = max(trip, h.late), max(lastTrip, h.lastLate)
 	for sign := range wire.Signs {
 		if sign != wire.TripSign {
 			h.waits[sign] = average(h.waits[sign], latest[sign], step, signs[sign].averaged)
@@ -173,11 +175,12 @@ func (h *health) conclude(now time.Duration) {
 	if h.state, h.wellAt = replica.Overworked, now+h.probation; cause == wire.SyncSign {
 		h.state = replica.SlowDisk
 	}
-	if cause != wire.LagSign {
+	switch {
+	case cause == wire.TripSign && sickTimes*h.late > h.waits[cause]:
+		h.slow, h.slowUntil = wire.Processor, now+firstProbation
+	case cause == wire.LagSign || cause == wire.TripSign && h.sickBy[wire.LagSign]: // heartbeats queue behind what it lacks
+	default:
 		h.slow, h.slowUntil = signs[cause].of, now+firstProbation
-	}
-	if cause == wire.TripSign && sickTimes*h.late > h.waits[cause] {
-		h.slow = wire.Processor
 	}
 }
 
@@ -191,7 +194,8 @@ func (h *health) slowPart(now time.Duration) wire.Resource {
 // mailLeft tells a slow processor from a slow network, since both make for long round trips.
 func (h *health) mailLeft(now time.Duration) {
 	if h.dueAt != 0 {
-		h.late, h.dueAt = average(h.late, min(now-h.dueAt, longestTrip), replica.BeatEvery, signs[wire.TripSign].averaged), 0
+		h.lastLate, h.dueAt = min(now-h.dueAt, longestTrip), 0
+		h.late = average(h.late, h.lastLate, replica.BeatEvery, signs[wire.TripSign].averaged)
 	}
 }
 
@@ -215,10 +219,10 @@ func (n *Node) speaksPlain(id wire.NodeID) bool {
 	return n.cfg.StoreVersion >= memory.PlainVersion && (id == n.cfg.ID || n.peer(id).binary >= memory.PlainVersion)
 }
 
-// overdue returns the longest wait to apply among the shards that the node leads, or among the others.
-func (n *Node) overdue(leading bool, now time.Duration) (worst time.Duration) {
+// overdue returns the longest wait to apply among the shards that the node serves, or among the others.
+func (n *Node) overdue(serving bool, now time.Duration) (worst time.Duration) {
 	for _, g := range n.groups {
-		if g.id != wire.ControlGroup && g.replica.Leading() == leading {
+		if g.id != wire.ControlGroup && g.replica.Ready() == serving {
 			worst = max(worst, g.replica.Overdue(now))
 		}
 	}
@@ -228,7 +232,7 @@ func (n *Node) overdue(leading bool, now time.Duration) (worst time.Duration) {
 // shardsBehind returns those whose leader could not do without another voter.
 func (n *Node) shardsBehind(now time.Duration) (behind []wire.GroupID) {
 	for _, g := range n.groups {
-		if g.id != wire.ControlGroup && !g.replica.Leading() && g.replica.Overdue(now) >= replica.NearTime {
+		if g.id != wire.ControlGroup && !g.replica.Ready() && g.replica.Overdue(now) >= replica.NearTime {
 			behind = append(behind, g.id)
 		}
 	}

@@ -121,6 +121,6 @@ func (s *shardGroup) defersRewrite(e *wire.Entry) bool {
 	if s.replica.Withholds() && sp.loansGone() < last && s.node.host.Elapsed() < sp.neededTil {
 		return false
 	}
-	return s.term == 0 && sp.cramped() &&
+	return !s.replica.Ready() && sp.cramped() &&
 		(e.Kind == wire.RenewEntry || e.Kind == wire.MigrateEntry || e.Kind == wire.SweepEntry && s.state.Reviewing() || touchWeight(e) > 0)
 }

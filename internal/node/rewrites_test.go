@@ -208,22 +208,28 @@ func TestErasesGoOnThoughANeededFollowerHasNoRoomForItsTouches(t *testing.T) {
 }
 
 func TestAFollowerWithNoRoomForItsTouchesAppliesNoneOnceItsLeaderDies(t *testing.T) {
-	if openbug.Reproduces(t, "has applied them all") {
-		return
-	}
 	for full := 1; full <= 2; full++ { // either may win the election
-		c, hosts := newSlowlyPurgingCluster(t)
-		c.do(put("k", time.Hour))
-		leader := c.awaitLead()
-		c.crampTo(nearlyFull/4, hosts[full])
-		c.servedIn(time.Second, 100, []wire.Op{touch("k")})
-		touched := leader.shard().Applied
-		if c.wait(5 * time.Second); hosts[full].shard().Applied >= touched {
-			t.Fatal("it has put none off")
-		}
-		leader.kill()
-		if c.wait(10 * time.Second); hosts[full].shard().Applied >= touched {
-			t.Errorf("node %d has applied them all, and node %d leads", hosts[full].id, c.leader().id)
+		for _, mustWin := range []bool{false, true} {
+			c, hosts := newSlowlyPurgingCluster(t)
+			c.do(put("k", time.Hour))
+			leader := c.awaitLead()
+			c.crampTo(nearlyFull/4, hosts[full])
+			c.servedIn(time.Second, 100, []wire.Op{touch("k")})
+			touched := leader.shard().Applied
+			if c.wait(5 * time.Second); hosts[full].shard().Applied >= touched {
+				t.Fatal("it has put none off")
+			}
+			if mustWin { // it has the longest log
+				c.severed = func(_, to wire.NodeID) bool { return to == hosts[3-full].id }
+				leader.submit(c.request(eraseKey("other")))
+				c.wait(200 * time.Millisecond)
+			}
+			leader.kill()
+			c.severed = nil
+			if c.wait(10 * time.Second); hosts[full].shard().Applied >= touched {
+				t.Errorf("node %d has applied them all, and node %d leads", hosts[full].id, c.leader().id)
+			}
+			c.expect("k", 1)
 		}
 	}
 }

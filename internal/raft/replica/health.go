@@ -21,9 +21,9 @@ const (
 	SlowDisk
 )
 
-// A sick leader still hears and answers, so nothing would replace it. It hands over instead. But it
-// may be too slow to vote, and a successor that fails to win would end the reads that it still
-// serves. So there is a straw poll first:
+// A sick leader still hears and answers, so nothing would replace it. It hands over instead. But with
+// a slow disk it may not vote in time, and a successor that fails to win would end the reads that it
+// still serves. So there is then a straw poll first:
 //
 //  1. The leader asks each follower that could lead whether it would win.
 //  2. That one asks the other voters, which answer once they have synced, as for a vote.
@@ -55,16 +55,15 @@ func (r *Replica) offer(now time.Duration, suitable func(*follower) bool) {
 // giveWay runs at each tick of a sick leader.
 func (r *Replica) giveWay(now time.Duration) {
 	l := r.leader
-	suits := func(f *follower) bool {
-		return r.diskIsSlow() || now-f.wellSince >= settleFor && (f.willing(now) || f.id == r.Preferred)
-	}
+	polls := r.diskIsSlow() || !r.diskKeepsUp()
 	for i := range l.followers {
-		if f := &l.followers[i]; f.votes && suits(f) && r.fit(f, now) {
+		if f := &l.followers[i]; polls && f.votes && r.fit(f, now) {
 			r.sendStraw(f.id, wire.WouldYouWin)
 		}
 	}
-	r.transfer(now, func(f *follower) bool { return now < f.winsUntil && suits(f) && f.willing(now) })
-	r.transfer(now, func(f *follower) bool { return now < f.winsUntil && suits(f) })
+	wins := func(f *follower) bool { return !polls || now < f.winsUntil }
+	r.transfer(now, func(f *follower) bool { return wins(f) && f.willing(now) })
+	r.transfer(now, func(f *follower) bool { return wins(f) && (f.id == r.Preferred || r.diskIsSlow()) })
 }
 
 func (r *Replica) sendStraw(to wire.NodeID, step wire.StrawStep) {
