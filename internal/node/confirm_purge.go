@@ -7,13 +7,15 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+const longestPurgeAskGap = 5 * time.Second
+
 // askAboutPurges has a leader ask the nodes that owe its shard a confirmation.
 func (s *shardGroup) askAboutPurges(now time.Duration) {
 	n := s.node
 	if now < s.askAboutPurgesAt || !s.state.Founded() {
 		return
 	}
-	s.askAboutPurgesAt = now + min(n.cfg.PurgeWithin/100, 5*time.Second)
+	s.askAboutPurgesAt = now + min(n.cfg.PurgeWithin/100, longestPurgeAskGap)
 	ask := &wire.PurgeAsk{Range: s.state.Range(), Roster: s.replica.Version}
 	for _, id := range s.state.OwedPurges() {
 		switch member := n.view.Load().Map.Member(id); {
@@ -23,18 +25,46 @@ func (s *shardGroup) askAboutPurges(now time.Duration) {
 			s.confirmPurge(id, &wire.PurgeClaim{Destroyed: true}, now)
 		default:
 			s.Send(id, wire.PurgeAskTopic, ask)
+			s.askBeside(id, ask, now)
 		}
+	}
+}
+
+// askBeside goes round a link that may be cut, by one of the other voters.
+func (s *shardGroup) askBeside(holder wire.NodeID, ask *wire.PurgeAsk, now time.Duration) {
+	n := s.node
+	others := slices.DeleteFunc(s.replica.Peers(), func(id wire.NodeID) bool { return id == holder })
+	if len(others) > 0 && now-n.peer(holder).mailAt > 2*longestPurgeAskGap && n.storeFence() >= memory.PlainVersion {
+		s.Send(others[n.random.IntN(len(others))], wire.RelayedPurgeTopic, &wire.RelayedPurge{Leader: n.cfg.ID, Holder: holder, Ask: *ask})
+	}
+}
+
+func (n *Node) takeRelayedPurge(from wire.NodeID, id wire.GroupID, r *wire.RelayedPurge, now time.Duration) {
+	switch {
+	case r.Leader == n.cfg.ID:
+		if r.Answered && !n.isLost(r.Holder) {
+			n.purgeClaimed(r.Holder, id, &r.Claim, now)
+		}
+	case r.Holder == n.cfg.ID:
+		n.answerPurgeAsk(id, &r.Ask, func(claim *wire.PurgeClaim) {
+			r.Answered, r.Claim = true, *claim
+			n.send(from, wire.RelayedPurgeTopic, id, r)
+		})
+	case r.Answered && from == r.Holder:
+		n.send(r.Leader, wire.RelayedPurgeTopic, id, r)
+	case !r.Answered && from == r.Leader:
+		n.send(r.Holder, wire.RelayedPurgeTopic, id, r)
 	}
 }
 
 // answerPurgeAsk also hurries a node that has given up all its shards. Its pass is
 // cheap, and it may be about to be removed.
-func (n *Node) answerPurgeAsk(to wire.NodeID, id wire.GroupID, ask *wire.PurgeAsk) {
+func (n *Node) answerPurgeAsk(id wire.GroupID, ask *wire.PurgeAsk, answer func(*wire.PurgeClaim)) {
 	claim := n.purgeClaim(id, ask)
 	if claim.Absent == 0 {
-		n.send(to, wire.PurgeClaimTopic, id, claim)
+		answer(claim)
 	} else { // it rests on the view, which is saved without a sync
-		n.afterSync(true, func() { n.send(to, wire.PurgeClaimTopic, id, claim) })
+		n.afterSync(true, func() { answer(claim) })
 	}
 	if p := &n.purger; len(*n.shards.Load()) == 0 && p.dueAt != 0 {
 		p.dueAt = 1

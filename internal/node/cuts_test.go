@@ -112,9 +112,6 @@ func TestAShardThatACutNodeLeavesGetsALeaderThatReachesIt(t *testing.T) {
 }
 
 func TestADrainEndsThoughTheNodeIsCutFromAShardsLeader(t *testing.T) {
-	if openbug.Reproduces(t, "is in 0 groups, and owes") {
-		return
-	}
 	drainBesideACut(t, 3, 1)
 	drainBesideACut(t, 3, 2)
 }

@@ -82,8 +82,10 @@ func average(old, sample, step, over time.Duration) time.Duration {
 func (n *Node) judgeHealth(now time.Duration) {
 	h := &n.health
 	step := min(now-h.judgedAt, calmTickEvery)
-	if h.judgedAt, h.dueAt = now, min(n.beatAt+TickEvery, now); n.rest.resting {
-		h.dueAt = now // it may have put the tick off
+	if h.judgedAt = now; h.dueAt == 0 {
+		if h.dueAt = min(n.beatAt+TickEvery, now); n.rest.resting {
+			h.dueAt = now // it may have put the tick off
+		}
 	}
 	n.noteStall()
 	for _, id := range n.peers.neighbours {
@@ -107,7 +109,7 @@ func (n *Node) judgeHealth(now time.Duration) {
 		h.sickBy[sign] = h.sickBy[sign] || now-h.longSince[sign] >= signs[sign].lasts && latest[sign] >= signs[sign].long
 	}
 	was := h.state
-	if h.conclude(now); h.state != was && max(h.state, was) > replica.Recovering {
+	if h.conclude(now); (h.state > replica.Recovering) != (was > replica.Recovering) {
 		n.cfg.Logger.Warn("the node has become slower than its peers, or has recovered", "sick", h.state > replica.Recovering, "slow", h.slowPart(now),
 			"sync", h.waits[wire.SyncSign], "heartbeat", h.waits[wire.TripSign], "apply", h.waits[wire.ApplySign], "lag", h.waits[wire.LagSign])
 	}
@@ -195,7 +197,7 @@ func (h *health) slowPart(now time.Duration) wire.Resource {
 func (h *health) mailLeft(now time.Duration) {
 	if h.dueAt != 0 {
 		h.lastLate, h.dueAt = min(now-h.dueAt, longestTrip), 0
-		h.late = average(h.late, h.lastLate, replica.BeatEvery, signs[wire.TripSign].averaged)
+		h.late = average(h.late, h.lastLate, min(replica.BeatEvery+h.lastLate, calmTickEvery), signs[wire.TripSign].averaged)
 	}
 }
 

@@ -13,7 +13,15 @@ import (
 const (
 	pacedBatch       = 64
 	unthrottledBatch = 256
+	growthStep       = 0.25 // of the usual size
 )
+
+type mover struct {
+	roundRobin
+	// Of the last batch:
+	phase  wire.Phase
+	growth float64
+}
 
 // moveRows paces the open migration.
 func (n *Node) moveRows(now time.Duration) {
@@ -43,8 +51,17 @@ func (n *Node) moveRows(now time.Duration) {
 		if order.Phase == wire.Restore && s.outOfLeeway(otherRewrite, now) { // a batch is small, and the node logs one at a time
 			return false
 		}
-		e := s.state.NextMigrate(batch)
-		return e != nil && n.mover.admits(s, now) && s.chore(e, now, &n.mover.busy, func(result *applied) { n.batchMoved(result, rate, now) })
+		// A batch grows slowly, so that a follower can say that it lags before it gets one that stops it for long.
+		growth := n.mover.growth + growthStep
+		if s.drag(now) > 0 || n.mover.phase != order.Phase {
+			growth = 1
+		}
+		rows := min(batch, int(growth*float64(usual)))
+		e := s.state.NextMigrate(rows)
+		return e != nil && n.mover.admits(s, now) && s.chore(e, now, &n.mover.busy, func(result *applied) {
+			n.mover.growth, n.mover.phase = float64(rows)/float64(usual), order.Phase
+			n.batchMoved(result, rate, now)
+		})
 	})
 }
 

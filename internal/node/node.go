@@ -130,7 +130,7 @@ type Node struct {
 	deltas         deltas
 	rest           rest
 	gauges         gauges
-	mover          roundRobin
+	mover          mover
 	sweeper        roundRobin
 	transfers      transfers
 	purger         purger

@@ -211,8 +211,10 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		decoded(letter, n.takePassedReply)
 	case wire.PurgeAskTopic:
 		decoded(letter, func(ask *wire.PurgeAsk) {
-			n.answerPurgeAsk(from, letter.Group, ask)
+			n.answerPurgeAsk(letter.Group, ask, func(claim *wire.PurgeClaim) { n.send(from, wire.PurgeClaimTopic, letter.Group, claim) })
 		})
+	case wire.RelayedPurgeTopic:
+		decoded(letter, func(r *wire.RelayedPurge) { n.takeRelayedPurge(from, letter.Group, r, now) })
 	case wire.PurgeClaimTopic:
 		decoded(letter, func(claim *wire.PurgeClaim) { n.purgeClaimed(from, letter.Group, claim, now) })
 	case wire.BarredTopic:

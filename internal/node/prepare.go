@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -20,6 +21,9 @@ const (
 	// read at the disk at a time.
 	aheadEntries = 16
 	aheadBytes   = 64 << 10
+	// Each round of those takes a turn of the loop. No caller waits for a follower's, so its rounds are
+	// longer, in as many tasks. It can then catch up however long the turns of a busy node are.
+	followerAhead = 16
 	// After this long the loop waits too, so that a node whose disk hangs loses its leases.
 	maxPreparation = 10 * replica.BeatEvery
 )
@@ -119,7 +123,7 @@ func (s *shardGroup) prepare(index uint64, e *wire.Entry, reads bool) (ready boo
 	if p.result = s.node.draft(s.state, s.node.store.DraftInMemory(), index, e); p.result.index == index {
 		return true
 	}
-	s.draftOffLoop(index, e, true)
+	s.draftOffLoop(index, e)
 	if e.Kind == wire.WriteEntry && touchWeight(e) == 0 {
 		s.readAhead(index + 1)
 	}
@@ -128,38 +132,60 @@ func (s *shardGroup) prepare(index uint64, e *wire.Entry, reads bool) (ready boo
 
 // readAhead drafts writes only for what that leaves in the caches.
 func (s *shardGroup) readAhead(first uint64) {
-	log := s.replica.Log()
-	end := min(first+aheadEntries, log.Last().Index+1)
+	n, p, log, times := s.node, &s.preparation, s.replica.Log(), uint64(1)
+	if !s.replica.Ready() {
+		times = followerAhead
+	}
+	end := min(first+times*aheadEntries, log.Last().Index+1)
 	if first == end {
 		return
 	}
-	entries, _ := log.Entries(first, end, aheadBytes) // they follow the applied one, so the log has them
+	type write struct {
+		index uint64
+		*wire.Entry
+	}
+	var cold []write
+	entries, _ := log.Entries(first, end, times*aheadBytes) // they follow the applied one, so the log has them
 	for _, raw := range entries {
 		e, reads := readsRows(raw)
 		if !reads || e.Kind != wire.WriteEntry || raw.GetType() != raftpb.EntryNormal || len(e.Body) > aheadBytes || touchWeight(e) > 0 {
-			return
+			break
 		}
-		result := s.node.draft(s.state, s.node.store.DraftInMemory(), raw.GetIndex(), e)
+		result := n.draft(s.state, n.store.DraftInMemory(), raw.GetIndex(), e)
 		if result.batch == nil {
-			s.draftOffLoop(raw.GetIndex(), e, false)
+			cold, p.warmThrough = append(cold, write{raw.GetIndex(), e}), raw.GetIndex()
 		}
 		result.abandon()
 	}
+	state := s.state
+	for part := range slices.Chunk(cold, (len(cold)-1)/aheadEntries+1) {
+		p.tasks++
+		n.host.Go(func() {
+			for _, w := range part {
+				result := n.draft(state, n.store.DraftOffLoop(), w.index, w.Entry)
+				result.abandon()
+			}
+			n.post(func(time.Duration) { s.endTask() })
+		})
+	}
 }
 
-func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry, isNext bool) {
+func (s *shardGroup) endTask() {
+	if s.preparation.tasks--; s.preparation.tasks == 0 {
+		s.touch()
+	}
+}
+
+func (s *shardGroup) draftOffLoop(index uint64, e *wire.Entry) {
 	n, p, state, weight := s.node, &s.preparation, s.state, touchWeight(e)
 	p.tasks, p.warmThrough = p.tasks+1, index
 	end := func(result evaluation) {
-		if isNext && s.state == state {
+		if s.state == state {
 			p.result = result
 		} else {
 			result.abandon()
 		}
-		if p.tasks--; p.tasks == 0 {
-			s.touch()
-		}
-		if weight > 0 {
+		if s.endTask(); weight > 0 {
 			n.timers.add(0, func(time.Duration) { n.endDraft(weight) }) // once it has applied
 		}
 	}

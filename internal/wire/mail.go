@@ -73,6 +73,7 @@ const (
 	CopyingTopic                        // Copying
 	ApprovalTopic                       // Approval
 	WaitsTopic                          // Waits
+	RelayedPurgeTopic                   // RelayedPurge
 )
 
 // A Letter is one message in a Mail.

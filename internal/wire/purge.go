@@ -37,6 +37,23 @@ func (p *PurgeClaim) Code(c *codec.Coder) {
 	codec.Word(c, &p.Absent)
 }
 
+// A RelayedPurge is a PurgeAsk, or the claim that answers it, on its way through a third node. It is of store version 5.
+type RelayedPurge struct {
+	Leader, Holder NodeID
+	Ask            PurgeAsk
+	Answered       bool
+	Claim          PurgeClaim
+}
+
+// Code is the binary form.
+func (r *RelayedPurge) Code(c *codec.Coder) {
+	codec.Uint(c, &r.Leader)
+	codec.Uint(c, &r.Holder)
+	codec.Bool(c, &r.Answered)
+	r.Claim.Code(c)
+	r.Ask.Code(c) // it may have a tail
+}
+
 // A Purge is how far the bytes of one erase have left the disks.
 type Purge struct {
 	At       memory.Time // when the last replica confirmed, or zero
