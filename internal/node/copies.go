@@ -76,7 +76,7 @@ func (g *group) renewOffer(o *offer) {
 // repeatOffer reports false, and tells Raft, if the offer has come to an end.
 func (g *group) repeatOffer(o *offer, now time.Duration) bool {
 	has, heardAt, follows := g.replica.Follower(o.to)
-	if !follows || o.message.GetTerm() != g.replica.Term() || has >= g.logBase() || now-heardAt > giveUpAfter || g.node.peerStalled(o.to, now) {
+	if !follows || o.message.GetTerm() != g.replica.Term() || has >= g.replica.Log().Base() || now-heardAt > giveUpAfter || g.node.peerStalled(o.to, now) {
 		g.replica.SnapshotSent(o.to, false) // Raft asks again after its next heartbeat
 		return false
 	}
@@ -90,14 +90,11 @@ func (g *group) repeatOffer(o *offer, now time.Duration) bool {
 	return true
 }
 
-// logBase returns the last entry that the log no longer has.
-func (g *group) logBase() uint64 { return g.replica.Log().Last().Index - uint64(g.replica.Log().Len()) }
-
 // hasWorkingMajority reports whether a leader can commit with the voters that answer and need no snapshot.
 func (g *group) hasWorkingMajority(now time.Duration) bool {
 	working := 0
 	for _, id := range g.replica.Voters {
-		if has, heardAt, _ := g.replica.Follower(id); id == g.node.cfg.ID || has >= g.logBase() && now-heardAt < silentAfter/2 {
+		if has, heardAt, _ := g.replica.Follower(id); id == g.node.cfg.ID || has >= g.replica.Log().Base() && now-heardAt < silentAfter/2 {
 			working++
 		}
 	}
@@ -176,7 +173,7 @@ func (g *group) noteCopying(from wire.NodeID, copying *wire.Copying, now time.Du
 		if o != nil && o.Transfer == copying.Transfer {
 			g.offerDeclined(o, copying.Stage, now)
 		}
-	case at.Index < g.logBase() || o != nil && (at.Index > log.Last().Index || log.Position(at.Index) != at):
+	case at.Index < g.replica.Log().Base() || o != nil && (at.Index > log.Last().Index || log.Position(at.Index) != at):
 		if o != nil {
 			g.Send(from, wire.ApprovalTopic, &wire.Approval{Transfer: copying.Transfer})
 		}

@@ -24,7 +24,8 @@ type group struct {
 	machine machine
 	listed  *wire.Shard // its entry in the map, if it has one yet
 	dirty   bool
-	applied int // entries, and rows in batches, since the last advance ended
+	lagging bool // as the last advance began
+	applied int  // entries, and rows in batches, since the last advance ended
 
 	term       uint64        // in which this node leads, or zero
 	tookOver   time.Duration // when it last began to
@@ -129,7 +130,7 @@ func (g *group) tick(now time.Duration) {
 }
 
 func (g *group) advance(now time.Duration) {
-	g.dirty = false
+	g.dirty, g.lagging = false, g.catchesUp(now)
 	if g.node.stop(g.replica.Advance(now)); g.node.err != nil {
 		return
 	}
@@ -227,6 +228,9 @@ func (g *group) Apply(raw *raftpb.Entry, mark func(kv.Batch)) error {
 	}
 	if err != nil {
 		return err
+	}
+	if g.lagging {
+		g.node.catchingUp.applied += 1 + result.Rows + len(e.Body)/usualRowBytes
 	}
 	if g.applied += 1 + result.Rows; e.Kind == wire.DigestEntry {
 		g.startDigest(raw.GetIndex())

@@ -22,8 +22,7 @@ const (
 	relapseWithin    = 10 * time.Minute // of a probation's end
 	takesBackEvery   = 500 * time.Millisecond
 
-	unknown     time.Duration = -1
-	longestTrip               = time.Second // so that a silence is soon forgotten
+	unknown time.Duration = -1
 )
 
 var signs = [wire.Signs]struct {
@@ -32,10 +31,11 @@ var signs = [wire.Signs]struct {
 	lasts    time.Duration // before it counts
 	of       wire.Resource
 }{
-	wire.SyncSign:  {100 * time.Millisecond, time.Second, 700 * time.Millisecond, wire.Disk},
-	wire.TripSign:  {30 * time.Millisecond, 2 * time.Second, 3 * time.Second, wire.Network},
-	wire.ApplySign: {250 * time.Millisecond, time.Second, 5 * time.Second, wire.Disk}, // its reads, or write-back
-	wire.LagSign:   {long: replica.NearTime},
+	wire.SyncSign:   {100 * time.Millisecond, time.Second, 700 * time.Millisecond, wire.Disk},
+	wire.TripSign:   {30 * time.Millisecond, 2 * time.Second, 3 * time.Second, wire.Network},
+	wire.HiccupSign: {long: 3 * hiccup, of: wire.Network},
+	wire.ApplySign:  {250 * time.Millisecond, time.Second, 5 * time.Second, wire.Disk}, // its reads, or write-back
+	wire.LagSign:    {long: replica.NearTime},
 }
 
 type health struct {
@@ -52,23 +52,6 @@ type health struct {
 	slowUntil time.Duration
 	probation time.Duration
 	wellAt    time.Duration // when that ends
-}
-
-// peerHealth is what a node knows of another's.
-type peerHealth struct {
-	waits          wire.Waits
-	toldAt         time.Duration
-	lastTrip, trip time.Duration
-	doubtedUntil   time.Duration
-}
-
-// mayLag reports whether the peer has lately been silent, or behind in some shard.
-func (p *peerHealth) mayLag(now time.Duration) bool { return now < p.doubtedUntil }
-
-func (p *peer) doubtIfAstray(now time.Duration) {
-	if now-p.heardAt > silentAfter || p.health.waits[wire.LagSign] > toleratedLag || p.drag.value(now) > 0 {
-		p.health.doubtedUntil = now + lagShowsWithin
-	}
 }
 
 func average(old, sample, step, over time.Duration) time.Duration {
@@ -88,19 +71,21 @@ func (n *Node) judgeHealth(now time.Duration) {
 		}
 	}
 	n.noteStall()
-	for _, id := range n.peers.neighbours {
-		n.peer(id).doubtIfAstray(now)
+	link, lastTrip := n.watchPeers(step, now)
+	latest := wire.Waits{
+		wire.SyncSign: n.syncWait(now), wire.TripSign: max(lastTrip, h.lastLate), wire.HiccupSign: link.Hiccups,
+		wire.ApplySign: n.overdue(true, now), wire.LagSign: n.overdue(false, now),
 	}
-	latest := wire.Waits{wire.SyncSign: n.syncWait(now), wire.ApplySign: n.overdue(true, now), wire.LagSign: n.overdue(false, now)}
-	trip, lastTrip := n.trips(step, now)
 	// A node that leads nothing sends few heartbeats, but each of its ticks shows as much.
-	h.waits[wire.TripSign], latest[wire.TripSign] = max(trip, h.late), max(lastTrip, h.lastLate)
+	h.waits[wire.TripSign] = max(link.Trip, h.late)
+	lingers := false
 	for sign := range wire.Signs {
 		if sign != wire.TripSign {
 			h.waits[sign] = average(h.waits[sign], latest[sign], step, signs[sign].averaged)
 		}
 		usual := n.usualWait(sign, now)
-		if h.waits[sign] < signs[sign].long || usual == unknown || h.waits[sign] < sickTimes*usual {
+		worse := usual != unknown && h.waits[sign] >= sickTimes*usual
+		if lingers = lingers || worse && h.waits[sign] >= signs[sign].long/2; !worse || h.waits[sign] < signs[sign].long {
 			h.longSince[sign], h.sickBy[sign] = 0, false
 			continue
 		}
@@ -109,42 +94,22 @@ func (n *Node) judgeHealth(now time.Duration) {
 		h.sickBy[sign] = h.sickBy[sign] || now-h.longSince[sign] >= signs[sign].lasts && latest[sign] >= signs[sign].long
 	}
 	was := h.state
+	if lingers && was != replica.Well { // with its shards gone, what ails it shows less
+		h.wellAt = now + h.probation
+	}
 	if h.conclude(now); (h.state > replica.Recovering) != (was > replica.Recovering) {
 		n.cfg.Logger.Warn("the node has become slower than its peers, or has recovered", "sick", h.state > replica.Recovering, "slow", h.slowPart(now),
-			"sync", h.waits[wire.SyncSign], "heartbeat", h.waits[wire.TripSign], "apply", h.waits[wire.ApplySign], "lag", h.waits[wire.LagSign])
+			"sync", h.waits[wire.SyncSign], "heartbeat", h.waits[wire.TripSign], "hiccups", h.waits[wire.HiccupSign], "apply", h.waits[wire.ApplySign], "lag", h.waits[wire.LagSign])
 	}
 	n.tellReplicas(now)
-}
-
-// trips returns the round trip to the median peer: on average, and just now.
-func (n *Node) trips(step, now time.Duration) (usual, latest time.Duration) {
-	var averages []time.Duration
-	var samples []time.Duration
-	for _, id := range n.peers.neighbours {
-		p := n.peer(id)
-		sample := p.health.lastTrip
-		if p.beatPending {
-			sample = max(sample, now-p.askedAt)
-		}
-		sample = min(sample, longestTrip)
-		p.health.trip = average(p.health.trip, sample, step, signs[wire.TripSign].averaged)
-		averages, samples = append(averages, p.health.trip), append(samples, sample)
-	}
-	if averages == nil {
-		return unknown, unknown
-	}
-	slices.Sort(averages)
-	slices.Sort(samples)
-	middle := (len(averages) - 1) / 2 // of two peers, one may be the slow one
-	return averages[middle], samples[middle]
 }
 
 // usualWait returns what most of the peers that know do not exceed.
 func (n *Node) usualWait(sign wire.Sign, now time.Duration) time.Duration {
 	waits := make([]time.Duration, 0, 16)
 	for _, id := range n.peers.neighbours {
-		if p := &n.peer(id).health; p.toldAt != 0 && now-p.toldAt <= silentAfter && p.waits[sign] >= 0 {
-			waits = append(waits, p.waits[sign])
+		if p := &n.peer(id).health; p.fresh(now) && p.said.Waits[sign] >= 0 {
+			waits = append(waits, p.said.Waits[sign])
 		}
 	}
 	if len(waits) == 0 {
@@ -177,10 +142,10 @@ func (h *health) conclude(now time.Duration) {
 	if h.state, h.wellAt = replica.Overworked, now+h.probation; cause == wire.SyncSign {
 		h.state = replica.SlowDisk
 	}
-	switch {
-	case cause == wire.TripSign && sickTimes*h.late > h.waits[cause]:
+	switch network := signs[cause].of == wire.Network; {
+	case network && sickTimes*h.late > h.waits[wire.TripSign]:
 		h.slow, h.slowUntil = wire.Processor, now+firstProbation
-	case cause == wire.LagSign || cause == wire.TripSign && h.sickBy[wire.LagSign]: // heartbeats queue behind what it lacks
+	case cause == wire.LagSign || network && h.sickBy[wire.LagSign]: // heartbeats queue behind what it lacks
 	default:
 		h.slow, h.slowUntil = signs[cause].of, now+firstProbation
 	}

@@ -94,6 +94,19 @@ func TestNoLeaderChangesWhereAllAreSlow(t *testing.T) {
 	}
 }
 
+func TestANodeWhoseLinkKeepsStoppingGivesUpItsShards(t *testing.T) {
+	c := newClusterOfShards(t)
+	m := c.members[0]
+	for stops := 1; stops <= 6; stops++ {
+		c.severed = func(from, to wire.NodeID) bool { return from == m.id || to == m.id }
+		c.busy(200 * time.Millisecond)
+		c.severed = nil
+		if c.busy(4 * time.Second); stops <= 3 && m.vitals().Leading < 4 || stops == 6 && m.vitals().Leading > 0 {
+			t.Fatalf("after %d stops it leads %d groups", stops, m.vitals().Leading)
+		}
+	}
+}
+
 func TestOneSlowSyncChangesNoLeader(t *testing.T) {
 	c := newClusterOfShards(t)
 	m, terms := c.members[0], c.members[0].terms()

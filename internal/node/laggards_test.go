@@ -130,6 +130,44 @@ func TestALaggardSlowsABulkWriteOnlyWhileWaitingCanHelp(t *testing.T) {
 	}
 }
 
+func TestShardsThatCatchUpTakeTurns(t *testing.T) {
+	const shards, batches = 12, 6
+	c := newClusterOfShards(t)
+	back := c.members[2]
+	back.kill()
+	c.wait(3 * time.Second)
+	for shard := range wire.GroupID(shards) {
+		c.aimAt(shard + 1)
+		for range batches {
+			c.leader().exchange(c.request(heavyBatch()...))
+		}
+	}
+	applied := func(m *member) (sum uint64) {
+		for _, g := range ask[wire.NodeReply](m, wire.NodeFrame, wire.NodeCall{}).Groups {
+			if g.Group != wire.ControlGroup {
+				sum += g.Applied
+			}
+		}
+		return sum
+	}
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		return to == back.id && letter.Topic == wire.RaftTopic && len(letter.Body) > 1000
+	}
+	back.start()
+	c.wait(2 * time.Second)
+	c.loses, back.turnEvery = nil, 100*time.Millisecond
+	before := applied(back)
+	c.until("it has caught up", func() bool {
+		now := applied(back)
+		println(now - before)
+		if now-before > 400 {
+			t.Fatalf("it has applied %d entries in one turn", now-before)
+		}
+		before = now
+		return now >= applied(c.members[0])
+	})
+}
+
 func TestAFullFollowerDoesNotAskLeadersToWait(t *testing.T) {
 	c := newClusterWithNotes(t, 1)
 	full := c.members[2]

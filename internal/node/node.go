@@ -120,6 +120,7 @@ type Node struct {
 	identity       identity
 	syncer         syncer
 	health         health
+	catchingUp     catchingUp
 	peers          peers
 	thrift         replica.Thrift
 	budget         *replica.Budget
@@ -231,6 +232,7 @@ func (n *Node) Tick() {
 // and starts a sync. An error means that the node has stopped for good.
 func (n *Node) Flush() error {
 	n.run(func(now time.Duration) {
+		n.beginTurn()
 		for more := true; more && n.err == nil; more = len(n.dirty) > 0 {
 			for i := 0; i < len(n.dirty) && n.err == nil; i++ {
 				n.dirty[i].advance(now)

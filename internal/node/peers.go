@@ -191,9 +191,9 @@ func (n *Node) open(from wire.NodeID, letter wire.Letter, now time.Duration) {
 		n.peer(from).stalledAt = now
 	case wire.LaggingTopic:
 		decoded(letter, func(said *wire.Lagging) { n.peer(from).drag.note(said, now) })
-	case wire.WaitsTopic:
+	case wire.HealthTopic:
 		p := &n.peer(from).health
-		decoded(letter, func(waits *wire.Waits) { p.waits, p.toldAt = *waits, now })
+		decoded(letter, func(said *wire.Health) { p.said, p.toldAt = *said, now })
 	case wire.SpareTopic:
 		decoded(letter, func(spare *wire.Spare) { n.noteSpare(from, spare, now) })
 	case wire.CheckInTopic:

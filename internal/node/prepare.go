@@ -92,6 +92,9 @@ func (g *group) Prepare(raw *raftpb.Entry) bool {
 	if !isShard {
 		return true
 	}
+	if g.waitsInLine() {
+		return false
+	}
 	p := &s.preparation
 	e, reads := readsRows(raw)
 	deferred := reads && p.tasks == 0 && p.result.index != raw.GetIndex() && s.defersRewrite(e) // until a later tick

@@ -30,7 +30,7 @@ func TestAnIdleLeaderBeatsSeldomAndKeepsItsLease(t *testing.T) {
 	beats, lose := 0, false
 	c.loses = func(from, _ wire.NodeID, letter wire.Letter) bool {
 		if letter.Topic != wire.BeatTopic || from != leader.id {
-			return letter.Topic == wire.WaitsTopic // or it would find itself sick, and hand over
+			return letter.Topic == wire.HealthTopic // or it would find itself sick, and hand over
 		}
 		beats++
 		return lose && beats/2%4 != 0

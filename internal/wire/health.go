@@ -11,19 +11,33 @@ type Sign uint8
 
 // The signs.
 const (
-	SyncSign  Sign = iota // for the disk
-	TripSign              // for the answer to a heartbeat
-	ApplySign             // of a committed entry, in a shard that the node leads
-	LagSign               // of an entry that the leader has applied, in a shard that it follows
+	SyncSign   Sign = iota // for the disk
+	TripSign               // for the answer to a heartbeat
+	HiccupSign             // for the few answers that take far longer, as on a link that loses packets; a fading sum
+	ApplySign              // of a committed entry, in a shard that the node leads
+	LagSign                // of an entry that the leader has applied, in a shard that it follows
 	Signs
 )
 
-// Waits come with the answer to a heartbeat, from store version 5. Each is what the sender has lately seen, or negative if it does not know.
+// Waits are what a node has lately seen. Each is negative if it does not know.
 type Waits [Signs]time.Duration
 
+// Health comes with the answer to a heartbeat, from store version 5.
+type Health struct {
+	Waits Waits
+	// Link is what the sender's own heartbeats show of the receiver. A node that runs only now and
+	// then does not see that: it sends its heartbeats while it runs, and has their answers at once.
+	Link Link
+}
+
+// A Link is the TripSign and the HiccupSign between two nodes.
+type Link struct{ Trip, Hiccups time.Duration }
+
 // Code is the binary form.
-func (w *Waits) Code(c *codec.Coder) {
-	for i := range w {
-		codec.Int(c, &w[i])
+func (h *Health) Code(c *codec.Coder) {
+	for i := range h.Waits {
+		codec.Int(c, &h.Waits[i])
 	}
+	codec.Int(c, &h.Link.Trip)
+	codec.Int(c, &h.Link.Hiccups)
 }

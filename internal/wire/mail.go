@@ -72,7 +72,7 @@ const (
 	OfferTopic                          // Offer
 	CopyingTopic                        // Copying
 	ApprovalTopic                       // Approval
-	WaitsTopic                          // Waits
+	HealthTopic                         // Health
 	RelayedPurgeTopic                   // RelayedPurge
 )
 

@@ -93,3 +93,20 @@ func TestLogMatchesAModel(t *testing.T) {
 		})
 	})
 }
+
+func TestEntriesKeepWithinTheSizeThatIsAskedFor(t *testing.T) {
+	store := memkv.New()
+	l, err := raftlog.Open(store, 7, wire.Roster{Voters: []wire.NodeID{1}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	b := store.Batch()
+	for index := range uint64(4) {
+		l.Append(b, []*raftpb.Entry{{Term: new(uint64(1)), Index: new(index + 1), Data: make([]byte, 1000)}})
+	}
+	for size, want := range map[uint64]int{0: 1, 1999: 1, 2000: 2, 3500: 3, math.MaxUint64: 4} {
+		if entries, err := l.Entries(1, 5, size); err != nil || len(entries) != want {
+			t.Errorf("%d bytes give %d entries, want %d: %v", size, len(entries), want, err)
+		}
+	}
+}

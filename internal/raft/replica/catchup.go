@@ -16,6 +16,11 @@ import (
 // until its turn. The groups take turns, one append each, in one window for each peer.
 const (
 	maxAppendBytes = 1 << 20
+	// A small entry may be much work, and Advance can stop only between steps of this size.
+	applyStepBytes = 4 << 10
+	// This compiles only while a read for applying is smaller than one for an append, since
+	// pacedLog knows those by their size, and Raft takes an empty answer only for them.
+	_ = uint(maxAppendBytes - applyStepBytes - 1)
 	// An append that is not acknowledged holds up the other groups for no longer than this.
 	portionLasts = time.Second
 )

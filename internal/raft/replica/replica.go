@@ -141,13 +141,12 @@ func (r *Replica) startRaft() (err error) {
 		DisableProposalForwarding: true,
 		// Only a leader with work to do ticks, so these pace its probes and end a
 		// transfer that hangs.
-		HeartbeatTick:    1,
-		ElectionTick:     int(promiseFor / BeatEvery),
-		MaxSizePerMsg:    maxAppendBytes,
-		MaxInflightMsgs:  512,
-		MaxInflightBytes: 8 << 20,
-		// A small entry may be much work, and Advance can stop only between these steps.
-		MaxCommittedSizePerReady: 4 << 10,
+		HeartbeatTick:            1,
+		ElectionTick:             int(promiseFor / BeatEvery),
+		MaxSizePerMsg:            maxAppendBytes,
+		MaxInflightMsgs:          512,
+		MaxInflightBytes:         8 << 20,
+		MaxCommittedSizePerReady: applyStepBytes,
 		Logger:                   quiet,
 	})
 	return err

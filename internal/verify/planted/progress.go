@@ -57,8 +57,14 @@ var progressBugs = []bug{
 	{
 		name: "all-are-sick", promise: check.Available,
 		mistake: "A node judges its waits without its peers', so a slow cluster changes leaders in vain.",
-		edits:   []edit{{"node/health.go", ` || h.waits[sign] < sickTimes*usual`, ``}},
+		edits:   []edit{{"node/health.go", ` && h.waits[sign] >= sickTimes*usual`, ``}},
 		test:    test{"node", "TestNoLeaderChangesWhereAllAreSlow"},
+	},
+	{
+		name: "catching-up-holds-the-loop", promise: check.Available,
+		mistake: "A node that is behind in many shards applies a batch of each in every turn, while its other shards wait.",
+		edits:   []edit{{"node/prepare.go", `g.waitsInLine()`, `false`}},
+		test:    test{"node", "TestShardsThatCatchUpTakeTurns"},
 	},
 	{
 		name: "rekey-starves", promise: check.Available,
