@@ -43,5 +43,5 @@ func (n *Node) beginTurn() {
 		return
 	}
 	others := slices.DeleteFunc(n.dirty, func(g *group) bool { return slices.Contains(c.line, g) })
-	n.dirty, c.line = append(c.line, others...), nil
+	n.dirty, c.line = slices.Concat(c.line, others), nil
 }

@@ -32,7 +32,7 @@ var signs = [wire.Signs]struct {
 	of       wire.Resource
 }{
 	wire.SyncSign:   {100 * time.Millisecond, time.Second, 700 * time.Millisecond, wire.Disk},
-	wire.TripSign:   {30 * time.Millisecond, 2 * time.Second, 3 * time.Second, wire.Network},
+	wire.TripSign:   {20 * time.Millisecond, 2 * time.Second, 3 * time.Second, wire.Network},
 	wire.HiccupSign: {long: 3 * hiccup, of: wire.Network},
 	wire.ApplySign:  {250 * time.Millisecond, time.Second, 5 * time.Second, wire.Disk}, // its reads, or write-back
 	wire.LagSign:    {long: replica.NearTime},
@@ -58,7 +58,7 @@ func average(old, sample, step, over time.Duration) time.Duration {
 	if old == unknown || sample == unknown || step >= over {
 		return sample
 	}
-	return old + (sample-old)*(step/time.Millisecond)/(over/time.Millisecond)
+	return old + time.Duration(int64(sample-old)*step.Milliseconds()/over.Milliseconds())
 }
 
 // judgeHealth runs at each tick, and tells the replicas.

@@ -159,8 +159,7 @@ func TestShardsThatCatchUpTakeTurns(t *testing.T) {
 	before := applied(back)
 	c.until("it has caught up", func() bool {
 		now := applied(back)
-		println(now - before)
-		if now-before > 400 {
+		if now-before > shards*2/3 {
 			t.Fatalf("it has applied %d entries in one turn", now-before)
 		}
 		before = now
