@@ -71,9 +71,9 @@ func (n *Node) judgeHealth(now time.Duration) {
 		}
 	}
 	n.noteStall()
-	link, lastTrip := n.watchPeers(step, now)
+	link := n.watchPeers(step, now)
 	latest := wire.Waits{
-		wire.SyncSign: n.syncWait(now), wire.TripSign: max(lastTrip, h.lastLate), wire.HiccupSign: link.Hiccups,
+		wire.SyncSign: n.syncWait(now), wire.TripSign: max(link.Latest, h.lastLate), wire.HiccupSign: link.Hiccups,
 		wire.ApplySign: n.overdue(true, now), wire.LagSign: n.overdue(false, now),
 	}
 	// A node that leads nothing sends few heartbeats, but each of its ticks shows as much.

@@ -107,6 +107,25 @@ func TestANodeWhoseLinkKeepsStoppingGivesUpItsShards(t *testing.T) {
 	}
 }
 
+func TestNoRestartOrCutMakesANodeSlow(t *testing.T) {
+	c := newClusterOfShards(t)
+	m := c.members[1]
+	for _, away := range []time.Duration{700 * time.Millisecond, 1500 * time.Millisecond, 15 * time.Second} {
+		for _, restarts := range []bool{true, false} {
+			c.severed = func(from, to wire.NodeID) bool { return from == m.id || to == m.id }
+			if c.busy(away); restarts {
+				m.kill()
+				m.start()
+			}
+			c.severed = nil
+			if c.busy(8 * time.Second); m.vitals().Slow != "" || m.vitals().Leading < 4 {
+				t.Fatalf("after %v away its %q is slow, and it leads %d groups", away, m.vitals().Slow, m.vitals().Leading)
+			}
+			c.wait(10 * time.Second)
+		}
+	}
+}
+
 func TestOneSlowSyncChangesNoLeader(t *testing.T) {
 	c := newClusterOfShards(t)
 	m, terms := c.members[0], c.members[0].terms()

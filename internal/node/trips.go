@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	longestTrip = time.Second // so that a silence is soon forgotten
+	// A link that takes this long is not slow but down, and its average begins anew.
+	longestTrip = time.Second
 	// TCP repairs most losses at once, so they hardly show in an average. The rest stop the link for 200 ms.
 	// Each time that a heartbeat is later than usual by hiccup counts as that much, however long it lasts.
 	hiccup      = 80 * time.Millisecond
@@ -34,38 +35,36 @@ func (p *peerHealth) fresh(now time.Duration) bool {
 // mayLag reports whether the peer has lately been silent, or behind in some shard.
 func (p *peerHealth) mayLag(now time.Duration) bool { return now < p.doubtedUntil }
 
-// watch runs at each tick, and returns what a round trip takes just now. Catching up is cause enough for hiccups.
-func (p *peer) watch(weLag bool, step, now time.Duration) (trip time.Duration) {
-	h := &p.health
+// watch runs at each tick. Catching up is cause enough for hiccups.
+func (p *peer) watch(weLag bool, step, now time.Duration) {
+	h, l := &p.health, &p.health.link
 	if now-p.heardAt > silentAfter || h.said.Waits[wire.LagSign] > toleratedLag || p.drag.value(now) > 0 {
 		h.doubtedUntil = now + lagShowsWithin
 	}
-	if trip = h.lastTrip; p.beatPending {
-		trip = max(trip, now-p.askedAt)
+	if l.Latest = h.lastTrip; p.beatPending {
+		l.Latest = max(l.Latest, now-p.askedAt)
 	}
-	trip = min(trip, longestTrip)
-	late := trip > h.link.Trip+hiccup
-	if h.link.Hiccups = average(h.link.Hiccups, 0, step, hiccupsFade); late && !h.inHiccup && !weLag && !h.mayLag(now) {
-		h.link.Hiccups = min(h.link.Hiccups+hiccup, mostHiccups)
+	late := l.Latest > l.Trip+hiccup
+	if l.Hiccups = average(l.Hiccups, 0, step, hiccupsFade); late && !h.inHiccup && !weLag && !h.mayLag(now) {
+		l.Hiccups = min(l.Hiccups+hiccup, mostHiccups)
 	}
-	h.inHiccup, h.link.Trip = late, average(h.link.Trip, trip, step, signs[wire.TripSign].averaged)
-	return trip
+	if h.inHiccup, l.Trip = late, average(l.Trip, l.Latest, step, signs[wire.TripSign].averaged); l.Latest >= longestTrip {
+		l.Trip = 0
+	}
 }
 
-// watchPeers returns the link to the median peer, by the worse account of its two ends, and what a trip takes just now.
-func (n *Node) watchPeers(step, now time.Duration) (median wire.Link, latest time.Duration) {
-	var trips, hiccups, samples []time.Duration
+// watchPeers returns the link to the median peer, by the worse account of its two ends.
+func (n *Node) watchPeers(step, now time.Duration) wire.Link {
+	var trips, hiccups, latest []time.Duration
 	for _, id := range n.peers.neighbours {
 		p := n.peer(id)
-		sample := p.watch(n.health.waits[wire.LagSign] > toleratedLag, step, now)
-		var theirs wire.Link
-		if p.health.fresh(now) {
-			theirs = p.health.said.Link
+		p.watch(n.health.waits[wire.LagSign] > toleratedLag, step, now)
+		if ours, theirs := p.health.link, p.health.said.Link; p.health.fresh(now) {
+			trips, hiccups = append(trips, max(ours.Trip, theirs.Trip)), append(hiccups, max(ours.Hiccups, theirs.Hiccups))
+			latest = append(latest, max(ours.Latest, theirs.Latest))
 		}
-		trips, hiccups = append(trips, max(p.health.link.Trip, theirs.Trip)), append(hiccups, max(p.health.link.Hiccups, theirs.Hiccups))
-		samples = append(samples, max(sample, theirs.Trip))
 	}
-	return wire.Link{Trip: lowMedian(trips), Hiccups: lowMedian(hiccups)}, lowMedian(samples)
+	return wire.Link{Trip: lowMedian(trips), Hiccups: lowMedian(hiccups), Latest: lowMedian(latest)}
 }
 
 // lowMedian takes the better of two, since the other peer may be the slow one.

@@ -31,7 +31,10 @@ type Health struct {
 }
 
 // A Link is the TripSign and the HiccupSign between two nodes.
-type Link struct{ Trip, Hiccups time.Duration }
+type Link struct {
+	Trip, Hiccups time.Duration
+	Latest        time.Duration // of the trips
+}
 
 // Code is the binary form.
 func (h *Health) Code(c *codec.Coder) {
@@ -40,4 +43,5 @@ func (h *Health) Code(c *codec.Coder) {
 	}
 	codec.Int(c, &h.Link.Trip)
 	codec.Int(c, &h.Link.Hiccups)
+	codec.Int(c, &h.Link.Latest)
 }

@@ -44,6 +44,9 @@ export interface StorageNode {
   control: boolean;
   control_leader: boolean;
   up: boolean;
+  disk_stalled?: boolean;
+  slow?: string;
+  behind?: number[];
 }
 
 export interface Shard {
