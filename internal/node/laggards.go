@@ -57,9 +57,9 @@ func (d *drag) value(now time.Duration) time.Duration {
 }
 
 // drag returns the greatest of the voters that answer.
-func (s *shardGroup) drag(now time.Duration) (wait time.Duration) {
-	n := s.node
-	for _, id := range s.replica.Voters {
+func (g *group) drag(now time.Duration) (wait time.Duration) {
+	n := g.node
+	for _, id := range g.replica.Voters {
 		if id != n.cfg.ID && now-n.peer(id).heardAt <= silentAfter {
 			wait = max(wait, n.peer(id).drag.value(now))
 		}

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/node"
-	"github.com/lanternway/lethe/internal/verify/openbug"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -203,12 +202,12 @@ func TestALaggardSlowsAConversionButNoErase(t *testing.T) {
 }
 
 // refusedBesideSlowFollowers counts the refusals that 500 owners get, who put 60 times a second in all.
-func refusedBesideSlowFollowers(t *testing.T, rekey bool) (refused int) {
+func refusedBesideSlowFollowers(t *testing.T, turns time.Duration, rekey bool) (refused int) {
 	c := newClusterWithNotes(t, 2000)
 	if rekey {
 		c.call(moveNotes)
 	}
-	c.members[1].turnEvery, c.members[2].turnEvery = 200*time.Millisecond, 200*time.Millisecond
+	c.members[1].turnEvery, c.members[2].turnEvery = turns, turns
 	var answers []*wire.Response
 	for range 100 {
 		for range 6 {
@@ -226,10 +225,12 @@ func refusedBesideSlowFollowers(t *testing.T, rekey bool) (refused int) {
 }
 
 func TestARekeysBacklogRefusesNoQuietOwner(t *testing.T) {
-	if openbug.Reproduces(t, "beside a re-key, and 0 without") {
-		return
+	if refused := refusedBesideSlowFollowers(t, 200*time.Millisecond, false); refused > 0 {
+		t.Fatalf("%d of 600 puts are refused without a re-key", refused)
 	}
-	if with, without := refusedBesideSlowFollowers(t, true), refusedBesideSlowFollowers(t, false); with+without > 0 {
-		t.Fatalf("%d of 600 puts are refused beside a re-key, and %d without", with, without)
+	for _, turns := range []time.Duration{125 * time.Millisecond, 175 * time.Millisecond, 200 * time.Millisecond, 225 * time.Millisecond, 250 * time.Millisecond} {
+		if refused := refusedBesideSlowFollowers(t, turns, true); refused > 0 {
+			t.Errorf("with turns of %v, %d of 600 puts are refused beside a re-key", turns, refused)
+		}
 	}
 }

@@ -47,6 +47,8 @@ func (n *Node) maySendSnapshot(to wire.NodeID) bool {
 // replica of a majority is the slow one, it shows as a queue in the leader's own log.
 const (
 	longestQueue = time.Second
+	// A re-key that has just slowed down for a laggard is the likely cause of a queue, which then drains by itself.
+	longestQueueBesideMoves = 3 * time.Second
 	// While the node has little room for requests, what is left is for erases and the like.
 	longestCrowdedQueue = 100 * time.Millisecond
 	// A shorter one than this is no backlog, however long it stands.
@@ -56,7 +58,11 @@ const (
 var errBacklog = memory.Errorf(memory.Overloaded, "the shard's replicas are behind in applying its writes; try again shortly")
 
 func (g *group) backlogged(now time.Duration) bool {
-	return g.queuesFor(longestQueue, now) || g.queuesFor(longestCrowdedQueue, now) && g.node.load.crowded()
+	long := longestQueue
+	if m := &g.node.mover; (m.busy || m.admittedAt != 0 && now-m.admittedAt < longestQueueBesideMoves) && g.drag(now) > 0 {
+		long = longestQueueBesideMoves
+	}
+	return g.queuesFor(long, now) || g.queuesFor(longestCrowdedQueue, now) && g.node.load.crowded()
 }
 
 // queuesFor leaves a stalled disk aside, since the node then hands over.

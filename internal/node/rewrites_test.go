@@ -29,7 +29,7 @@ type slowPurger struct {
 	held          []func()
 	snapshots     int  // that are open
 	uploaded      bool // the next post is of a step that has taken uploadTakes
-	uploading     []slowSync
+	uploading     []delay
 }
 
 type slowlyPurged struct {
@@ -47,7 +47,7 @@ func (p *slowPurger) Post(f func()) {
 	case p.purged:
 		p.purged, p.held = false, append(p.held, post)
 	case p.uploaded:
-		p.uploaded, p.uploading = false, append(p.uploading, slowSync{p.now + uploadTakes, post})
+		p.uploaded, p.uploading = false, append(p.uploading, delay{p.now + uploadTakes, post})
 	default:
 		post()
 	}
