@@ -106,7 +106,12 @@ func TestNoShortNameContradictsWhatANamespaceMeans(t *testing.T) {
 				}
 			case m.Status == rekey.Retired && last == end && isNested(renames[m.Era/2]):
 				// Doubled names are live there. A shard looks for a record with one.
-			case m.Status == rekey.Live && last != end, m.Status == rekey.Retired && last > int(m.Era/2):
+			case m.Status == rekey.Live && last != end:
+				// Its names may all have been in some re-key's way, but no record may have left it.
+				if n, left := miscapped(new(stages[0].Cover(ns, 0, nil)), stages, names["acme:ana"], ns); left {
+					t.Errorf("after%s, %s is taken for live, and has gone to %s", story, space, n)
+				}
+			case m.Status == rekey.Retired && last > int(m.Era/2):
 				t.Errorf("after%s, %s means %+v, and was last live at stage %d", story, space, m, last)
 			}
 

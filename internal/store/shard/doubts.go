@@ -59,10 +59,10 @@ func (s *State) doubtNamespace(p *Proof, owner string, ns memory.Namespace) []do
 	if outdated || m.Status == rekey.InDoubt {
 		d.against, d.stands = s.searchMoved(ns, m.Era), true
 	}
-	switch {
-	case outdated:
-	case m.Withdrawn:
+	switch current := owner == p.req.Owner; {
+	case !outdated && m.Status == rekey.Retired && (m.Withdrawn || !current):
 		return []doubt{{against: s.searchCovered(ns, now), refusal: func(record) *memory.Error { return errPartlyRetired }}, d}
+	case !current: // a record proves only a name live that it has now
 	case m.Status != rekey.Live:
 		d.unless, d.cleared = s.searchCovered(ns, now), func() { p.era = now }
 	case former != nil:
