@@ -24,12 +24,8 @@ type slowFetch struct {
 
 const fetchedRows = 20
 
-func startSlowFetch(t *testing.T, configure func(*node.Config)) *slowFetch {
-	c := newCurrentCluster(t, 3, func(cfg *node.Config) {
-		if cfg.CacheBytes, cfg.DigestEvery = 128<<10, time.Hour; configure != nil {
-			configure(cfg)
-		}
-	})
+func startSlowFetch(t *testing.T) *slowFetch {
+	c := newCurrentCluster(t, 3, func(cfg *node.Config) { cfg.CacheBytes, cfg.DigestEvery = 128<<10, time.Hour })
 	c.wait(5 * time.Second)
 	f := &slowFetch{cluster: c, source: c.awaitLead(), transfers: map[uint64]bool{}}
 	f.other, f.receiver = c.members[f.source.id%3], c.members[(f.source.id+1)%3]
@@ -67,7 +63,7 @@ func (f *slowFetch) finish(spare *member) {
 }
 
 func TestACopyOutlivesItsLeadersTerm(t *testing.T) {
-	f := startSlowFetch(t, nil)
+	f := startSlowFetch(t)
 	for range 4 * f.logEntries { // more than a log keeps
 		f.do(put("k", time.Hour))
 		f.wait(50 * time.Millisecond)
@@ -82,8 +78,26 @@ func TestACopyOutlivesItsLeadersTerm(t *testing.T) {
 	}
 }
 
+func TestAnOfferIsUrgentOnceItsGroupCannotCommit(t *testing.T) {
+	f, urgent := startSlowFetch(t), false
+	f.loses = func(_, _ wire.NodeID, letter wire.Letter) bool {
+		var offer wire.Offer
+		if letter.Topic == wire.OfferTopic && letter.Group == f.target && codec.Decode(letter.Body, &offer) == nil {
+			urgent = offer.Urgent
+		}
+		return false
+	}
+	if f.wait(2 * time.Second); urgent {
+		t.Error("it is urgent beside a majority")
+	}
+	f.other.kill()
+	if f.wait(2 * time.Second); !urgent {
+		t.Error("it is not urgent")
+	}
+}
+
 func TestACopyWhoseSenderHasRestartedBeginsAnew(t *testing.T) {
-	f := startSlowFetch(t, nil)
+	f := startSlowFetch(t)
 	f.source.kill()
 	f.source.start()
 	f.finish(f.other)
@@ -92,9 +106,20 @@ func TestACopyWhoseSenderHasRestartedBeginsAnew(t *testing.T) {
 	}
 }
 
+func TestACopyWhoseReceiverHasRestartedBeginsAnewSoon(t *testing.T) {
+	f := startSlowFetch(t)
+	f.receiver.kill()
+	f.receiver.start()
+	f.losesFetch = nil
+	if f.wait(4 * time.Second); f.receiver.shard().Snapshots == 0 {
+		t.Error("it waits for its sender to give the first one up")
+	}
+	f.finish(f.other)
+}
+
 // The receiver takes no other copy, so only the end of the first can remove what it has written.
 func TestACopyThatStandsStillIsRemovedAtBothEnds(t *testing.T) {
-	f := startSlowFetch(t, nil)
+	f := startSlowFetch(t)
 	staged := func() (bytes int64) {
 		sizes, _ := f.receiver.disk.ListSegments()
 		for _, size := range sizes {
@@ -123,7 +148,7 @@ func (m *member) fetch(transfer uint64, from []byte) wire.BlockAnswer {
 }
 
 func TestOnlyANodeWithTheOfferGetsABlock(t *testing.T) {
-	f := startSlowFetch(t, nil)
+	f := startSlowFetch(t)
 	for transfer := range f.transfers {
 		if answer := f.source.fetch(transfer+1, nil); answer != wire.NotOnOffer {
 			t.Errorf("another number gets %d", answer)

@@ -10,12 +10,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// Blocks grow while they come quickly, and shrink on a slow link.
-const (
-	quickFetch    = 200 * time.Millisecond
-	slowFetch     = time.Second
-	askAgainAfter = 2 * time.Second
-)
+// Mail may queue behind a block on a slow link. So blocks begin at a quarter of their size, and
+// grow only while they come quickly.
+const quickFetch, slowFetch = 50 * time.Millisecond, 200 * time.Millisecond
 
 // A Copy is one group's state on its way in. It fetches one block while it writes the one before.
 type Copy struct {
@@ -113,7 +110,7 @@ func (c *Copy) take(block *wire.Block, now time.Duration) {
 	if took := now - c.askedAt; took < quickFetch {
 		c.size = min(2*c.size, c.receiver.blockBytes)
 	} else if took > slowFetch {
-		c.size = max(c.size/2, leastBlockBytes)
+		c.size = max(c.size/2, c.receiver.blockBytes/4)
 	}
 	c.label, c.next, c.fetched, c.unwritten = block.Label, block.Next, block.Next == nil, block
 	c.blocks, c.bytes, c.credit = c.blocks+1, c.bytes+uint64(len(block.Data)), c.credit-int64(len(block.Data))

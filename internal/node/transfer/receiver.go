@@ -74,7 +74,7 @@ func NewReceiver(host Host, replicas Replicas, store *packed.Store, cacheBytes i
 }
 
 // copyBytes is the memory of one copy, which the cache does without: two blocks, and the Arrival's.
-func (r *Receiver) copyBytes() int64 { return 10 * int64(r.blockBytes) }
+func (r *Receiver) copyBytes() int64 { return 12 * int64(r.blockBytes) }
 
 // Offered takes an offer that a replica wants, as a move's newcomer or as a voter.
 func (r *Receiver) Offered(group wire.GroupID, from wire.NodeID, said *wire.Offer, newcomer bool, now time.Duration) {
@@ -111,7 +111,7 @@ func (r *Receiver) begin(now time.Duration) {
 			return
 		}
 		c := &Copy{receiver: r, offer: o, arrival: r.store.Arrive(o.group, r.blockBytes)}
-		c.size, c.movedAt = max(r.blockBytes/4, leastBlockBytes), now
+		c.size, c.movedAt = r.blockBytes/4, now
 		r.offers, r.copies = r.offers[1:], append(r.copies, c)
 		r.store.Lend(r.copyBytes())
 		r.allow(c, leastTick, now)
@@ -188,9 +188,7 @@ func (r *Receiver) allow(c *Copy, lasting, now time.Duration) {
 		room -= min(other.bytes, room)
 	}
 	c.credit, c.resting = min(min(c.credit, 0)+share, int64(min(room, math.MaxInt64))), false
-	if c.asking && now-c.askedAt > askAgainAfter {
-		c.asking, c.size = false, max(c.size/4, leastBlockBytes)
-	}
+	c.asking = c.asking && now-c.askedAt < askAgainAfter
 	r.mu.Unlock()
 	c.pump()
 }

@@ -125,6 +125,7 @@ func (s *Sender) claim(fetch *wire.Fetch, now time.Duration) (*source, wire.Bloc
 	case src.busy:
 		return nil, wire.AskAgain
 	case order < 0: // it is late, or its Receiver has begun anew, and should have a newer state
+		src.ended = now-src.askedAt > askAgainAfter
 		return nil, wire.NotOnOffer
 	case order > 0 && src.state == nil: // a repeat has reached the end, and its Receiver took a shorter answer
 		return nil, wire.NotOnOffer

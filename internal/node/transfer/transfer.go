@@ -27,9 +27,10 @@ const (
 	RepeatEvery = 500 * time.Millisecond
 	// A Receiver gives up a copy that has stood still for patience. A Sender waits twice as long.
 	patience = 5 * time.Second
-
-	leastBlockBytes = 1 << 10
+	// A Fetch that has had no answer for this long is made again.
+	askAgainAfter = 2 * time.Second
 )
 
-// blockBytes returns the size of a node's largest block.
-func blockBytes(cacheBytes int64) int { return int(min(max(cacheBytes/128, leastBlockBytes), 1<<20)) }
+// blockBytes returns the size of a node's largest block. With its last piece, one as a rule stays
+// within the 1 MiB that a connection reads without copying it again.
+func blockBytes(cacheBytes int64) int { return int(min(max(cacheBytes/128, 2<<10), 896<<10)) }

@@ -48,7 +48,7 @@ type arrivingOwner struct {
 	recent  []entry
 }
 
-// Arrive begins to take a group's state. It holds up to eight times writeBytes in memory.
+// Arrive begins to take a group's state. If blocks have writeBytes too, it holds up to about ten of them in memory.
 func (s *Store) Arrive(group wire.GroupID, writeBytes int) *Arrival {
 	a := &Arrival{store: s, group: group, writeBytes: writeBytes}
 	limit := s.segmentLimit(int64(s.weights.of(wire.Everywhere)))
