@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,17 +47,30 @@ func newNetwork(nodes []*dev.Process) (*network, error) {
 				n.close()
 				return nil, err
 			}
-			n.relays = append(n.relays, transport.Serve(listener, func(frame []byte, _ func([]byte)) { n.carry(from.ID, to, frame) }))
+			n.relays = append(n.relays, transport.Serve(listener, func(frame []byte, reply func([]byte)) { n.relay(from.ID, to, frame, reply) }))
 			from.Argv = append(from.Argv, fmt.Sprintf("--via=%d=%s", to.ID, listener.Addr()))
 		}
 	}
 	return n, nil
 }
 
-func (n *network) carry(from wire.NodeID, to *dev.Process, frame []byte) {
-	deliver := func() { n.onward.Send(to.Address, frame) }
+// relay passes on mail, or the fetch of a snapshot's block and its answer.
+func (n *network) relay(from wire.NodeID, to *dev.Process, frame []byte, reply func([]byte)) {
+	if len(frame) == 0 || wire.Kind(frame[0]) != wire.FetchFrame {
+		n.carry(from, to.ID, func() { n.onward.Send(to.Address, frame) })
+		return
+	}
+	var answered sync.Once
+	n.carry(from, to.ID, func() {
+		n.onward.Call(to.Address, frame, func(block []byte, _ error) { // no block is a failure too
+			n.carry(to.ID, from, func() { answered.Do(func() { reply(block) }) })
+		})
+	})
+}
+
+func (n *network) carry(from, to wire.NodeID, deliver func()) {
 	w := n.weather.Load()
-	if w == nil || !w.on(from, to.ID) {
+	if w == nil || !w.on(from, to) {
 		deliver()
 		return
 	}
