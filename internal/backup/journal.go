@@ -30,6 +30,9 @@ type Note struct {
 	// Renames, beside it, counts this cluster's re-keys if none of them gave the copy its name.
 	Renames uint64 `json:"renames,omitzero"`
 
+	// Marks are those that an order has brought. Like an Era, they concern the whole shard.
+	Marks wire.Marks `json:"marks,omitempty"`
+
 	Era *Era `json:"era,omitzero"`
 }
 

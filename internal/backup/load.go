@@ -129,7 +129,7 @@ func (l *Loader) openPart(part wire.Part) error {
 				return err
 			}
 			p.eras = append(p.eras, e)
-		} else if l.wants(note.Place) {
+		} else if note.Marks == nil && l.wants(note.Place) {
 			p.notes[note.Place] = append(p.notes[note.Place], note)
 		}
 	}

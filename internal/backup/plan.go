@@ -41,6 +41,7 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 	}
 
 	plan := &wire.RestorePlan{Target: s.Target, Backup: backup, Rows: wire.BackupOf(backup, s.Parts).Rows, After: s.last.stream, Claim: claim, Places: s.Places}
+	plan.Marked = true
 	logged, beforePulse := revisions{}, uint64(0)
 	for _, part := range s.Parts {
 		idx, notes, err := s.open(part)
@@ -57,7 +58,9 @@ func newPlan(b Bucket, backup memory.Time, claim uint64, last pulse) (*wire.Rest
 			}
 		}
 		addTerms(plan, part, idx.Rules, notes)
+		plan.Marks, plan.Marked = plan.Marks.With(idx.Rules.Marks...), plan.Marked && idx.Rules.Fences.Store >= memory.PlainVersion
 		for _, note := range withFirstEra(part, idx.Rules, notes) {
+			plan.Marks = plan.Marks.With(note.Marks...)
 			if plan.Time = max(plan.Time, note.Time); note.Era != nil {
 				takeFurthest(&plan.Rules, note.Era.Rules)
 				if logged[note.Era.Policies.Revision] = note.Era.Policies.Active; note.Time.Add(wire.ClockSlack) < last.Time {

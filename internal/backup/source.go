@@ -166,7 +166,7 @@ func (s *source) open(part wire.Part) (index, []Note, error) {
 	}
 	notes, err := s.own.family(idx.After)
 	for _, note := range s.later {
-		if note.Era != nil || part.Range.Contains(note.Place) {
+		if note.Era != nil || note.Marks != nil || part.Range.Contains(note.Place) {
 			notes = append(notes, note)
 		}
 	}

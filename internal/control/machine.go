@@ -36,6 +36,7 @@ type Machine struct {
 	migrations []*migration      // oldest first; only the last can be unfinished
 	policies   policies
 	backups    backups
+	marks      wire.MarksOrder
 	keys       wire.Keys
 	trail      []wire.AuditEntry // oldest first
 	calls      []remembered
@@ -184,6 +185,7 @@ func (m *Machine) advance() {
 	m.advanceMigration()
 	m.advancePolicies()
 	m.advanceBackups()
+	m.advanceMarks()
 }
 
 // publish makes a new View if the map or the orders have changed.
@@ -206,6 +208,7 @@ func (m *Machine) draftView() *wire.View {
 		Keys:     m.keys.Revision,
 		Policies: m.policies.Ordered,
 		Backup:   m.backups.Order,
+		Marks:    m.marks,
 	}}
 	if m.keys.Revision > 0 {
 		view.Keys = new(m.keys)
@@ -217,7 +220,7 @@ func (m *Machine) draftView() *wire.View {
 }
 
 func sameOrders(a, b *wire.Orders) bool {
-	if a.Fences != b.Fences || a.Keys != b.Keys || a.Policies.Revision != b.Policies.Revision || a.Backup.Step != b.Backup.Step {
+	if a.Fences != b.Fences || a.Keys != b.Keys || a.Policies.Revision != b.Policies.Revision || a.Backup.Step != b.Backup.Step || a.Marks.Revision != b.Marks.Revision {
 		return false
 	}
 	x, y := a.Migration, b.Migration

@@ -110,7 +110,7 @@ func (m *Machine) merge(known, heard wire.ShardReport) wire.ShardReport {
 			*known.Fences.Of(fleet) = fence
 		}
 	}
-	known.Policies, known.Keys = max(known.Policies, heard.Policies), max(known.Keys, heard.Keys)
+	known.Policies, known.Keys, known.Marks = max(known.Policies, heard.Policies), max(known.Keys, heard.Keys), max(known.Marks, heard.Marks)
 	return known
 }
 

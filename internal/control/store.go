@@ -45,6 +45,7 @@ func Load(r kv.Reader, binary memory.Version) (*Machine, error) {
 	each(l, layout.ControlMigrations.Span(), func(g *migration) { m.migrations = append(m.migrations, g) })
 	each(l, layout.ControlPolicies.Span(), func(p *policies) { m.policies = *p })
 	each(l, layout.ControlBackups.Span(), func(b *backups) { m.backups = *b })
+	each(l, layout.ControlMarks.Span(), func(order *wire.MarksOrder) { m.marks = *order })
 	each(l, layout.ControlCalls.Span(), func(c *remembered) { m.calls = append(m.calls, *c) })
 	each(l, layout.APIKeys(), func(k *wire.Key) { m.keys.Live = append(m.keys.Live, *k) })
 	each(l, layout.ControlKeysRevision.Span(), func(revision *uint64) { m.keys.Revision = *revision })

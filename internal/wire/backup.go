@@ -93,6 +93,7 @@ type Rules struct {
 	Policies Policies        `json:"policies"`
 	Renames  []Rename        `json:"renames,omitempty"`
 	Terms    PolicyTerms     `json:"policy_terms,omitempty"` // only in a plan, and in a backup of a restored cluster
+	Marks    Marks           `json:"marks,omitempty"`        // only in a plan and in a backup
 }
 
 // A RestorePlan is a backup whose evidence is complete, and the rules that its
@@ -107,6 +108,7 @@ type RestorePlan struct {
 	Time   memory.Time   `json:"time"` // at which rows are judged; later than all evidence
 	Rules
 	Waiting []Policy `json:"waiting,omitempty"` // set as of the last pulse, and logged by no shard
+	Marked  bool     `json:"marked,omitzero"`   // the Marks cover every import, as the backup is from store floor 5 or later
 }
 
 // Allows reports whether the lost cluster's floor had reached a policy.

@@ -30,6 +30,8 @@ const (
 	RosterEntry                         // RosterChange, as JSON; package replica handles it
 	BackupEntry                         // a step of a backup or a restore; package shard owns the body
 	RenewEntry                          // the records that a read has found; package shard owns the body
+	MarksEntry                          // MarksOrder, as JSON
+	SurveyEntry                         // none: one batch of the search for imports from below store floor 5
 )
 
 // An Entry is the data of one Raft entry. Its effect depends only on the log.

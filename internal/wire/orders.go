@@ -11,6 +11,7 @@ type Orders struct {
 	Policies  Policies        `json:"policies"`
 	Migration *MigrationOrder `json:"migration,omitempty"` // the latest, finished or not
 	Backup    BackupOrder     `json:"backup,omitzero"`
+	Marks     MarksOrder      `json:"marks,omitzero"`
 }
 
 // Policies is the whole set of lifetime policies in force.
@@ -148,6 +149,9 @@ type ShardReport struct {
 	Holders   []NodeID               `json:"holders,omitempty"`  // whose files may hold its rows
 	Unpurged  memory.Time            `json:"unpurged,omitempty"` // no erase that awaits its purge is older
 	Converted bool                   `json:"converted,omitzero"` // all its rows are in the layout of store version 3
+
+	Marks       uint64 `json:"marks,omitzero"`         // the MarksOrder.Revision that the backup target has
+	WantedMarks Marks  `json:"wanted_marks,omitempty"` // that no order has brought yet
 }
 
 // A Fence is the lowest version that a shard serves, and the entry that said so.

@@ -56,7 +56,7 @@ func (s *State) Apply(b packed.Batch, index uint64, e *wire.Entry) (*State, Outc
 	if !st.Founded() {
 		return s, outcome, nil
 	}
-	if err := st.noteUpgrade(s); err != nil {
+	if err := cmp.Or(st.noteUpgrade(s), st.beginSurvey(s)); err != nil {
 		return nil, Outcome{}, err
 	}
 	st.noteRules(s)
@@ -98,6 +98,10 @@ func (st *step) apply(e *wire.Entry) (outcome Outcome, err error) {
 		err = order(e, st.Founded(), st.noteHolders)
 	case wire.PurgeEntry:
 		err = order(e, st.Founded(), func(claim *wire.PurgeClaim) error { return st.confirmPurge(claim, &outcome) })
+	case wire.MarksEntry:
+		err = order(e, st.Founded(), st.setMarks)
+	case wire.SurveyEntry:
+		err = st.survey()
 	case wire.BackupEntry:
 		err = st.applyBackup(e.Body)
 	default:

@@ -140,7 +140,7 @@ func (st *step) beginRestore(plan *wire.RestorePlan) error {
 			st.work.Migration = migrate.Run{Progress: wire.Progress{Seq: order.Seq, Step: order.Step, Done: true}, Phase: order.Phase}
 		}
 	})
-	return errors.Join(err, st.fence(&plan.Fences))
+	return errors.Join(err, st.fence(&plan.Fences), st.restoreMarks(plan))
 }
 
 // Shipped returns the entry which says that the target has the journal up to a note.
@@ -185,7 +185,7 @@ func (s *State) NewJob(r packed.Reader, nonce uint64) *Job {
 	}
 	job.Location, job.after = j.Stream.Location, j.Last.Note
 	ordered := s.rules.ordered()
-	ordered.Terms = w.terms()
+	ordered.Terms, ordered.Marks = w.terms(), s.marksForBackup()
 	job.writer = backup.NewWriter(w.Take, r, &s.rules.barrier, ordered, s.time, &j.Journal, nonce)
 	return job
 }

@@ -17,6 +17,7 @@ type journal struct {
 	Era       uint64 `json:"era"`
 	Shortened uint64 `json:"shortened"`
 	Part      uint64 `json:"part"`
+	Marks     uint64 `json:"marks,omitzero"`
 	// Held is what is reported of the rules until the target has their Era.
 	Held *heldRules `json:"held,omitzero"`
 }
@@ -82,6 +83,7 @@ func (st *step) splitJournal(child *step, kept wire.Range) {
 	j.Append(st.batch, backup.Note{Time: st.time, Era: &backup.Era{Range: kept, Rules: st.rules.ordered(), Child: child.id}})
 	splitChild.Journal = backup.Journal{Stream: j.Stream, Last: backup.Position{Shard: child.id}, Parent: j.Last}
 	splitChild.Era, splitChild.Shortened, splitChild.Part = 1, 1, 1
+	splitChild.Marks = min(splitChild.Marks, 1)
 	if splitChild.Held != nil {
 		splitChild.Held = new(*splitChild.Held)
 		splitChild.Held.Migration.Counts = wire.Counts{}

@@ -23,6 +23,10 @@ func (s *State) NextOrder(orders *wire.Orders) *wire.Entry {
 		return wire.JSONEntry(wire.PolicyEntry, orders.Policies)
 	case orders.Migration != nil && s.work.Migration.Accepts(orders.Migration):
 		return wire.JSONEntry(wire.MigrationEntry, orders.Migration)
+	case orders.Marks.Revision > s.rules.Marks.Revision:
+		return wire.JSONEntry(wire.MarksEntry, orders.Marks)
+	case s.work.Survey.Began != 0:
+		return &wire.Entry{Kind: wire.SurveyEntry}
 	}
 	return nil
 }

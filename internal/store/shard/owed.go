@@ -86,6 +86,7 @@ func (o *Owed) add(number uint64, note backup.Note, s *State) {
 			added := slices.DeleteFunc(barrier.PoliciesOf(note.Era.Policies), func(p barrier.Policy) bool { return slices.Contains(o.policies, p) })
 			o.policies, o.lastEra = append(o.policies, added...), number
 		}
+	case note.Marks != nil:
 	case !note.Derived:
 		o.scopes[note.Scope] = number
 	case note.Epoch != 0: // which may have taken any of the owner's records with it

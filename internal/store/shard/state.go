@@ -54,6 +54,8 @@ type rules struct {
 	SplitChild     *SplitChild                 `json:"heir,omitempty"`
 	RevisionBase   uint64                      `json:"revision_base,omitempty"`
 	StrictSince    memory.Time                 `json:"strict_since,omitzero"` // when it was upgraded to store version 3
+	Marks          wire.MarksOrder             `json:"marks,omitzero"`
+	WantedMarks    wire.Marks                  `json:"wanted_marks,omitempty"`
 
 	// These are no earlier than the last change of owners' names. The first is set from store
 	// version 4 on. Until then each replica goes by what it has seen since its start.
@@ -79,6 +81,7 @@ type work struct {
 	Windows    windows              `json:"request_windows"`
 	Journal    journal              `json:"journal,omitzero"`
 	Copying    copying              `json:"copying,omitzero"`
+	Survey     survey               `json:"survey,omitzero"`
 	Swept      memory.Time          `json:"swept"`       // when a sweep last left nothing to do
 	FirstErase memory.Time          `json:"first_erase"` // since all were last purged
 	LastErase  memory.Time          `json:"last_erase"`
@@ -189,6 +192,7 @@ func (s *State) Report() wire.ShardReport {
 		report.Range, report.Fences, report.Policies = s.rules.Range, s.rules.Fences, s.rules.PolicyRevision
 		report.Keys, report.Converted = s.rules.Keys, s.strict() && !s.work.Converting
 		report.Holders, report.Unpurged = s.rules.Holders.Nodes(), s.unpurged()
+		s.reportMarks(&report)
 	}
 	s.work.Journal.holdBack(&report)
 	return report

@@ -21,6 +21,7 @@ const (
 	ControlBackups      ControlValue = 'k' // : the backups
 	ControlLeases       ControlList  = 'l' // lease id: lease.Lease
 	controlMapPart                   = 'm' // the map; see Map
+	ControlMarks        ControlValue = 'n' // : wire.MarksOrder
 	ControlProofs       ControlList  = 'p' // position: wire.DrainProof
 	ControlCalls        ControlList  = 'r' // call id: its remembered outcome
 	ControlReports      ControlList  = 's' // shard id: wire.ShardReport

@@ -1,0 +1,105 @@
+package shard
+
+import (
+	"github.com/lanternway/lethe/internal/backup"
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// A shard that lacks a mark asks for it in its report. The control group orders it for all shards,
+// and calls it settled once they have reported it, which they do when the backup target has it.
+
+// knownMarks are all that count against a line.
+func (r *rules) knownMarks() wire.Marks { return r.Marks.All().With(r.WantedMarks...) }
+
+func (st *step) wantMarks(marks ...wire.Mark) error {
+	if wire.Marks(marks).Beyond(st.rules.knownMarks()) == nil {
+		return nil
+	}
+	return st.amend(func(r *rules) { r.WantedMarks = r.WantedMarks.With(marks...).Beyond(r.Marks.All()) })
+}
+
+func (st *step) setMarks(order *wire.MarksOrder) error {
+	if order.Revision <= st.rules.Marks.Revision {
+		return nil
+	}
+	if j, news := &st.work.Journal, order.All().Beyond(st.rules.Marks.All()); j.On() && news != nil {
+		j.Append(st.batch, backup.Note{Time: st.time, Marks: news})
+		j.Marks = j.Last.Note
+	}
+	return st.amend(func(r *rules) { r.Marks, r.WantedMarks = *order, r.WantedMarks.Beyond(order.All()) })
+}
+
+// reportMarks holds up the round until the survey has found all that it must add.
+func (s *State) reportMarks(report *wire.ShardReport) {
+	if j := &s.work.Journal; s.work.Survey.Began == 0 && j.Marks <= j.Shipped {
+		report.Marks = s.rules.Marks.Revision
+	}
+	report.WantedMarks = s.rules.WantedMarks
+}
+
+// marksForBackup stand for all that the shard has taken so far.
+func (s *State) marksForBackup() wire.Marks {
+	if began := s.work.Survey.Began; began != 0 {
+		return s.rules.knownMarks().With(unknownImports(began))
+	}
+	return s.rules.knownMarks()
+}
+
+// restoreMarks follows the start of a restore. Below store floor 5 an import left nothing at the target.
+func (st *step) restoreMarks(plan *wire.RestorePlan) error {
+	if plan.Marked || st.StoreFence() < memory.PlainVersion {
+		return st.wantMarks(plan.Marks...)
+	}
+	return st.wantMarks(plan.Marks.With(unknownImports(st.time))...)
+}
+
+// unknownImports stands for imports from anywhere, up to a time on this cluster's clock.
+func unknownImports(until memory.Time) wire.Mark { return wire.Mark{Until: until.Add(clockError)} }
+
+// A survey goes through a shard's owners as the store floor rises to 5, and
+// asks for marks on every cluster that they have had lines from.
+type survey struct {
+	Began memory.Time `json:"began"` // zero unless it is under way
+	From  memory.Hash `json:"from"`
+}
+
+const surveyedPerEntry = 512
+
+// beginSurvey follows every entry.
+func (st *step) beginSurvey(before *State) error {
+	if !before.Founded() || before.StoreFence() >= memory.PlainVersion || st.StoreFence() < memory.PlainVersion || st.work.Copying.Plan != nil {
+		return nil
+	}
+	if restoredAt := memory.Time(st.rules.RevisionBase); restoredAt != 0 {
+		if err := st.wantMarks(unknownImports(restoredAt)); err != nil {
+			return err
+		}
+	}
+	st.work.Survey = survey{Began: st.time}
+	return st.survey()
+}
+
+func (st *step) survey() error {
+	run, seen := st.work.Survey, 0
+	if run.Began == 0 {
+		return nil
+	}
+	var found wire.Marks
+	v := st.edit()
+	st.work.Survey = survey{}
+	for o := range v.Owners(run.From) {
+		if seen++; seen > surveyedPerEntry {
+			st.work.Survey = survey{Began: run.Began, From: o.Place()}
+			break
+		}
+		imports := importsOf(st.batch, o)
+		for _, cluster := range imports.From {
+			found = found.With(wire.Mark{Cluster: cluster, Until: imports.Last.Add(clockError)})
+		}
+	}
+	if err := v.Err(); err != nil {
+		return err
+	}
+	return st.wantMarks(found...)
+}
