@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
+	"fmt"
 	"slices"
 	"time"
 
@@ -33,6 +33,12 @@ type Line struct {
 	Origin                                      Origin
 	CreatedAt, UpdatedAt, RenewedAt, ExportedAt time.Time
 	Renewal                                     time.Duration
+
+	// File names the file of a line from below store floor 5: the same text for all its lines, and another
+	// for any other export. Without it, the lines of each Import count as a file of their own.
+	File string
+	// SameNames is your word that whatever of this export has been in this cluster had the same name here.
+	SameNames bool
 }
 
 // An Origin says which record of which cluster a Line was read from.
@@ -62,7 +68,7 @@ type LineResult struct {
 
 // Import saves those of an owner's lines that revive nothing and undo no later
 // write, in order and atomically. A line that no put could save fails them all, and so
-// does one that cannot be judged: with ErrConflict. Below store floor 3 all get ErrNeedsFloor.
+// does one that cannot be judged: with ErrConflict. Another cluster's lines need store floor 5.
 func (c *Client) Import(ctx context.Context, owner string, lines []Line, options ...CallOption) ([]LineResult, error) {
 	if c.link.session.Map() == nil {
 		if err := c.Ping(ctx); err != nil {
@@ -89,7 +95,7 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 	if err != nil {
 		return nil, err
 	}
-	ops, formers := make([]wire.Op, len(lines)), 0
+	ops := make([]wire.Op, len(lines))
 	for i, line := range lines {
 		its, err := line.fill(&ops[i])
 		if its != "" && its != owner {
@@ -102,35 +108,58 @@ func (c *Client) importBy(ctx context.Context, known *wire.Map, owner string, li
 			Record: line.Origin.Record, Revision: line.Origin.Revision, Trail: line.Origin.Trail, Renewal: line.Renewal, Former: former, FormerPlaces: len(places),
 			CreatedAt: instant(line.CreatedAt), UpdatedAt: instant(line.UpdatedAt), RenewedAt: instant(line.RenewedAt), ExportedAt: instant(line.ExportedAt),
 		}
-		if err := ops[i].Line.CheckFormerOwners(); err != nil {
-			return nil, wire.InOp(err, i, len(lines))
-		}
-		if formers += len(ops[i].Line.FormerOwners); formers > memory.MaxFormerOwnersInBatch {
-			return nil, memory.Errorf(ErrTooLarge, "the lines have more than %d former_owners, counting repeats; send fewer lines at once", memory.MaxFormerOwnersInBatch)
-		}
 	}
-	if err := c.giveNotice(ctx, wire.Notices(known.Placer(), owner, names.Root(owner), names.OtherNames(owner), ops), options); err != nil {
-		return nil, err
+	nameFiles(wire.ClusterHash(known.Placer()), owner, lines, ops)
+	results, err := c.sendLines(ctx, owner, ops, options)
+	if errors.Is(err, ErrNeedsFloor) {
+		return c.recallLines(ctx, owner, ops, options, err)
 	}
-	return c.sendLines(ctx, owner, ops, options)
+	return results, err
 }
 
-var errNoNotice = memory.Errorf(ErrConflict, "the other cluster has renamed the owner, and below store floor %[1]d this one cannot tie their names together; "+
-	"re-key it as the other was, or upgrade and run `lethe floor raise --fleet store %[1]d`", memory.MendedVersion)
-
-// giveNotice does not fail in doubt, since no line has been sent yet.
-func (c *Client) giveNotice(ctx context.Context, notices map[string][]wire.Op, options []CallOption) error {
-	for _, former := range slices.Sorted(maps.Keys(notices)) {
-		switch _, err := c.sendLines(ctx, former, notices[former], append(slices.Clip(options), IdempotencyKey(""))); {
-		case errors.Is(err, ErrNeedsFloor):
-			return errNoNotice
-		case errors.Is(err, ErrOutcomeUnknown):
-			return memory.Errorf(ErrUnavailable, "the owner's former name could not be looked up, or that waits for the backup target; try again")
-		case err != nil:
-			return err
+// nameFiles gives each of another cluster's lines its series.
+func nameFiles(here memory.Hash, owner string, lines []Line, ops []wire.Op) {
+	var unnamed []*wire.Line
+	sum, firstNamed := []byte("lines "), true
+	for i := range ops {
+		op, line := &ops[i], ops[i].Line
+		if !line.Mirrors(here, memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}) {
+			continue
+		}
+		if line.SameNames = lines[i].SameNames; lines[i].File != "" {
+			line.File = memory.Hasher{}.Text("file " + lines[i].File)
+		} else if line.Layout == (memory.Hash{}) {
+			unnamed, firstNamed = append(unnamed, line), firstNamed && line.IsFirstNamed(op.Derives())
+			sum = fmt.Append(sum, line.Record, line.Revision, int64(line.ExportedAt), ";")
 		}
 	}
-	return nil
+	if firstNamed { // their names agree in all files, so they share a series and wait for no mark each
+		sum = []byte("first names")
+	}
+	file := memory.Hasher{}.Text(string(sum))
+	for _, line := range unnamed {
+		line.File = file
+	}
+}
+
+// recallLines returns the result of a first attempt that a process of store version 4 has made, or else
+// the refusal. It asks in that version's form, and too late for anything but a repeat to be answered.
+func (c *Client) recallLines(ctx context.Context, owner string, ops []wire.Op, options []CallOption, refusal error) ([]LineResult, error) {
+	var asked session.Request
+	for _, option := range options {
+		option(&asked)
+	}
+	for i := range ops {
+		ops[i].Line = ops[i].Line.WithoutFile()
+	}
+	if asked.IdempotencyKey == "" || (&wire.Request{Ops: ops}).Needs() > memory.MendedVersion {
+		return nil, refusal
+	}
+	results, err := c.sendLines(ctx, owner, ops, append(slices.Clip(options), NotAfter(time.Unix(1, 0))))
+	if errors.Is(err, ErrConflict) {
+		return nil, refusal
+	}
+	return results, err
 }
 
 func (c *Client) sendLines(ctx context.Context, owner string, ops []wire.Op, options []CallOption) ([]LineResult, error) {

@@ -14,7 +14,9 @@ import (
 
 // ImportCmd is `lethe import`.
 type ImportCmd struct {
-	File string `arg:"" help:"JSON Lines of put bodies, or - for standard input."`
+	File      string `arg:"" help:"JSON Lines of put bodies, or - for standard input."`
+	Name      string `name:"file" placeholder:"NAME" help:"Names an export from below store floor 5, so that its parts or edited copies count as one file. The default is a hash of its bytes."`
+	SameNames bool   `help:"Give your word that whatever of this export has been in this cluster had the same name here."`
 	RemoteFlags
 }
 
@@ -25,10 +27,15 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 		return err
 	}
 	defer input.Close()
+	if c.Name == "" {
+		if c.Name, err = transfer.NameOf(input); err != nil {
+			return err
+		}
+	}
 	return c.with(func(out console) error {
 		var ticker show.Ticker
 		importer := transfer.Importer{
-			Gateway: out.Gateway,
+			Gateway: out.Gateway, File: c.Name, SameNames: c.SameNames,
 			Refused: func(line int, why *memory.Error) {
 				fmt.Fprintf(os.Stderr, "line %d: %s\n", line, show.Safe(why.Error()))
 			},
@@ -39,6 +46,9 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 			},
 		}
 		counts, err := importer.Run(ctx, input)
+		if (err != nil || counts.Refused > 0) && importer.NeedsName() {
+			fmt.Fprintf(os.Stderr, "To go on with this export from a pipe, in parts or edited, give --file %s.\n", show.Safe(importer.File))
+		}
 		if err != nil {
 			if counts.Imported > 0 {
 				fmt.Fprintf(os.Stderr, "At least %s got in. The file can be imported again.\n", show.Count(counts.Imported, "memory", "memories"))

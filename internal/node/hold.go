@@ -12,7 +12,7 @@ import (
 // A leader logs an erase only with a shard.Proof, which must still be true when the entry
 // applies. So the erase waits for the entries ahead of it that could make it false, and
 // the owner's other writes wait for the erase to be logged. Orders never wait: a proof
-// that they overtake is made again. An import that is proved before it is logged waits likewise.
+// that they overtake is made again.
 
 // A hold is one erase's turn with its owner.
 type hold struct {
@@ -28,7 +28,7 @@ type hold struct {
 // held reports whether a write cannot be logged now. It then begins again later, or is answered.
 func (w *write) held(e *wire.Entry, now time.Duration) bool {
 	s, req := w.shard, w.request
-	proves := req.Erases() || s.searchesCopies(req)
+	proves := req.Erases()
 	if len(s.holds) == 0 && !proves {
 		return false
 	}
@@ -60,17 +60,6 @@ func (w *write) held(e *wire.Entry, now time.Duration) bool {
 	return true
 }
 
-// searchesCopies reports whether a request is an import that needs a proof.
-func (s *shardGroup) searchesCopies(req *request) bool {
-	if !shard.MaySearchCopies(req.wire()) {
-		return false
-	}
-	b := s.node.store.Batch()
-	many := shard.SearchesCopies(b, s.state.Place(req.Owner), req.wire())
-	s.node.stop(discard(b, nil))
-	return many
-}
-
 // awaitProof takes an erase one step toward its proof, and reports false once none is left.
 func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 	req := h.by
@@ -80,9 +69,6 @@ func (s *shardGroup) awaitProof(h *hold, now time.Duration) (waiting bool) {
 		return true
 	}
 	ofOwner := func(p *proposal) bool { return p.request != nil && s.state.Place(p.request.Owner) == h.place }
-	if !req.Erases() && s.awaitLast(ofOwner, resume) {
-		return true
-	}
 	if h.proof == nil || h.term != s.term || !h.proof.Stands(s.state) {
 		if h.proof, h.term = s.state.NewProof(req.wire()), s.term; h.proof == nil {
 			return false

@@ -198,7 +198,7 @@ func TestADeadlineWaitsForEvidenceUnderItsOtherName(t *testing.T) {
 func TestAnImportsDeadlineWaitsForEvidence(t *testing.T) {
 	line := func(c *cluster, ttl time.Duration) wire.Op {
 		op, written := put("k", ttl), dawn.Add(c.now-10*time.Second)
-		op.Value, op.Line = []byte("2"), &wire.Line{Record: memory.Hash{1}, Revision: 1, CreatedAt: written, UpdatedAt: written, ExportedAt: written}
+		op.Value, op.Line = []byte("2"), &wire.Line{Record: memory.Hash{1}, File: memory.Hash{1}, Revision: 1, CreatedAt: written, UpdatedAt: written, ExportedAt: written}
 		return op
 	}
 	for name, ttl := range map[string]time.Duration{"a line that shortens": time.Minute, "a line that has expired": time.Second} {
@@ -207,8 +207,11 @@ func TestAnImportsDeadlineWaitsForEvidence(t *testing.T) {
 			target := c.setTarget()
 			c.do(put("k", time.Hour))
 			c.wait(30 * time.Second)
-			target.down = true
 			op := line(c, ttl)
+			other := op
+			other.Key = "other"
+			c.do(other) // which waits for the file's mark
+			target.down = true
 			if first, again, later := c.confirms(op), c.confirms(op), c.confirms(put("k", time.Hour)); first || again || later {
 				t.Errorf("acknowledged: the line %t, the same line again %t, a later put %t", first, again, later)
 			}

@@ -23,30 +23,47 @@ type Line struct {
 	Former       Traces
 	FormerPlaces int
 
-	// GoesTo makes it one of Notices, which saves nothing. It is the place that the line itself is for.
+	// File stands for the file of a line that has no Layout. SameNames is the operator's word that
+	// whatever of it has been here had the same name. Both need store floor 5.
+	File      memory.Hash
+	SameNames bool
+
+	// GoesTo makes it a notice, which store version 4 sent to an owner's former names. It saves nothing.
 	GoesTo memory.Hash
 }
 
 // Copies reports whether the line is a copy of an earlier write.
 func (l *Line) Copies() bool { return l.Record != memory.Hash{} || l.UpdatedAt != 0 }
 
+// IsNotice reports whether the line has GoesTo.
+func (l *Line) IsNotice() bool { return l.GoesTo != memory.Hash{} }
+
+func (l *Line) isPlain() bool {
+	return l.Layout != memory.Hash{} || l.File != memory.Hash{} || l.SameNames || l.Pedigree != nil && l.Pedigree.Imported
+}
+
 func (l *Line) isMended() bool { return l.Pedigree != nil || len(l.FormerOwners) > 0 || l.IsNotice() }
 
-// InVersion3 returns the line as that store version would have exported it.
-func (l *Line) InVersion3() *Line {
-	older := new(*l)
-	older.Pedigree, older.FormerOwners = nil, nil
-	return older
+// WithoutFile returns a copy that lacks it.
+func (l *Line) WithoutFile() *Line {
+	bare := new(*l)
+	bare.File = memory.Hash{}
+	return bare
 }
 
 // Code is the binary form.
 func (l *Line) Code(c *codec.Coder) {
 	codec.Fixed(c, l.Record[:])
 	codec.Uint(c, &l.Revision)
-	notice := l.IsNotice()
-	if l.CodeWith(c, &notice); notice {
+	notice, filed := l.IsNotice(), l.File != memory.Hash{} || l.SameNames
+	if l.CodeWith(c, &notice, &filed); notice {
 		codec.Fixed(c, l.GoesTo[:])
 		c.Require(l.IsNotice())
+	}
+	if filed {
+		codec.Fixed(c, l.File[:])
+		codec.Bool(c, &l.SameNames)
+		c.Require(l.File != memory.Hash{} || l.SameNames)
 	}
 	codec.Int(c, &l.CreatedAt)
 	codec.Int(c, &l.UpdatedAt)
@@ -66,19 +83,18 @@ func (l *Line) check() *memory.Error {
 		return memory.Errorf(memory.InvalidRequest, "a line with created_at, renewed_at or exported_at needs updated_at too")
 	case len(l.Clusters) > memory.MaxTrailClusters:
 		return memory.Errorf(memory.InvalidRequest, "origin has %d clusters; the limit is %d", len(l.Clusters), memory.MaxTrailClusters)
-	case l.Pedigree != nil && (l.UpdatedAt == 0 || l.Pedigree.WrittenAt <= 0 || l.Pedigree.Record == memory.Hash{} ||
+	case l.Pedigree != nil && (l.UpdatedAt == 0 || l.Pedigree.WrittenAt <= 0 || l.Pedigree.Record == memory.Hash{} && l.Layout == memory.Hash{} ||
 		len(l.Pedigree.Been) == 0 || len(l.Pedigree.Been) > memory.MaxTrailClusters):
 		return memory.Errorf(memory.InvalidRequest, "origin's pedigree is not one that an export gave, or the line lacks updated_at; keep both as they were")
 	case l.CreatedAt > l.UpdatedAt:
 		return memory.Errorf(memory.InvalidRequest, "created_at is later than updated_at")
 	default:
-		return l.CheckFormerOwners()
+		return l.checkFormerOwners()
 	}
 	return nil
 }
 
-// CheckFormerOwners refuses those that no notices can be sent for.
-func (l *Line) CheckFormerOwners() *memory.Error {
+func (l *Line) checkFormerOwners() *memory.Error {
 	if !memory.FormerOwnersFit(l.FormerOwners) {
 		return memory.Errorf(memory.InvalidRequest, "origin has more than %d former_owners, or %d bytes of them; remove those that were never imported here",
 			memory.MaxFormerOwners, memory.MaxFormerOwnerBytes)

@@ -99,10 +99,12 @@ func (r *Request) Needs() memory.Version {
 	needs := memory.Version(1)
 	for i := range r.Ops {
 		switch op := &r.Ops[i]; {
+		case op.Line != nil && op.Line.isPlain():
+			return memory.PlainVersion
 		case op.Line != nil && op.Line.isMended():
-			return memory.MendedVersion
+			needs = memory.MendedVersion
 		case op.Line != nil, op.revises(), op.Renew, op.walks() && (op.Kind != List || r.Writes()):
-			needs = memory.StrictVersion
+			needs = max(needs, memory.StrictVersion)
 		case op.Derives():
 			needs = max(needs, memory.DerivedVersion)
 		}

@@ -35,22 +35,27 @@ type Trail struct {
 	// Pedigree is nil if the content was written below store floor 4, and may have been touched there.
 	Pedigree *Pedigree `json:"pedigree,omitzero"`
 	// FormerOwners are the other names that re-keys have given its owner, in any cluster that has held it.
-	// They need store floor 4.
+	// Only an export at store floor 4 has them.
 	FormerOwners []string `json:"former_owners,omitzero"`
+	// Layout stands for the exporter and the re-keys whose names the copy has. It needs store floor 5.
+	Layout Hash `json:"layout,omitzero"`
 }
 
 // A Pedigree says which put made a record's content. Touches, renewals, re-keys and
 // imports keep it. The zero Pedigree is that of content whose put is not known.
 type Pedigree struct {
-	// Record stands for the record that the put went to, under any name. That record's
-	// own row leaves it zero, until a line moves its deadline.
-	Record    Hash `json:"record"`
 	WrittenAt Time `json:"written_at"`
 	// Been are the clusters that have held the content, the latest first. A row leaves out its own.
 	Been []Hash `json:"been"`
-	// Rekeyed is set once a cluster has exported the content under a name that a re-key gave it.
+	// Rekeyed says that a re-key has given the content the name that it is exported under. From
+	// store version 5 on it is also set if one has touched its owner or its ancestors.
 	Rekeyed bool `json:"rekeyed,omitzero"`
-	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. No row has it.
+	// Imported marks a row that a line has written, from store version 5 on. No line has it.
+	Imported bool `json:"-"`
+
+	// Only store version 4 sets these. Record stands for the record that the put went to, under any name.
+	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any.
+	Record    Hash `json:"record,omitzero"`
 	Ancestors Hash `json:"ancestors,omitzero"`
 }
 
@@ -59,7 +64,7 @@ func (p *Pedigree) Code(c *codec.Coder) {
 	codec.Int(c, &p.WrittenAt)
 	copied := p.Record != Hash{} || len(p.Been) > 0
 	summed := p.Ancestors != Hash{}
-	if codec.Bools(c, &copied, &summed, &p.Rekeyed); copied {
+	if codec.Bools(c, &copied, &summed, &p.Rekeyed, &p.Imported); copied {
 		codec.Fixed(c, p.Record[:])
 		CodeClusters(c, &p.Been)
 	}
@@ -77,11 +82,10 @@ func (l *OwnerList) Code(c *codec.Coder) {
 	c.Require(len(*l) > 0)
 }
 
-// Limits on former owners. Each costs an import one request, and a notice for each line.
+// Limits on the former owners of a line, or of an owner.
 const (
-	MaxFormerOwners        = 1000      // of a line or an owner
-	MaxFormerOwnerBytes    = 256 << 10 // their names together
-	MaxFormerOwnersInBatch = 64_000    // counting repeats
+	MaxFormerOwners     = 1000
+	MaxFormerOwnerBytes = 256 << 10 // their names together
 )
 
 // FormerOwnersFit reports whether one line may have them all.
@@ -100,17 +104,17 @@ const MaxTrailClusters = 16
 var AnyCluster Hash
 
 // Code is the binary form.
-func (t *Trail) Code(c *codec.Coder) { t.CodeWith(c, new(bool)) }
+func (t *Trail) Code(c *codec.Coder) { t.CodeWith(c, new(bool), new(bool)) }
 
-// CodeWith also codes a flag of store version 4.
-func (t *Trail) CodeWith(c *codec.Coder, flag *bool) {
+// CodeWith also codes a flag of store version 4, and one of version 5.
+func (t *Trail) CodeWith(c *codec.Coder, flag4, flag5 *bool) {
 	codec.Fixed(c, t.First[:])
 	const withPedigree, withMore = 1 << 6, 1 << 5 // in the count, which store version 3 then refuses
-	count, renamed := uint64(len(t.Clusters)), len(t.FormerOwners) > 0
+	count, renamed, withLayout := uint64(len(t.Clusters)), len(t.FormerOwners) > 0, t.Layout != Hash{}
 	if t.Pedigree != nil {
 		count |= withPedigree
 	}
-	if renamed || *flag {
+	if renamed || *flag4 || withLayout || *flag5 {
 		count |= withMore
 	}
 	codec.Uint(c, &count)
@@ -121,10 +125,13 @@ func (t *Trail) CodeWith(c *codec.Coder, flag *bool) {
 		t.Pedigree.Code(c)
 	}
 	if count&withMore != 0 {
-		if codec.Bools(c, &renamed, flag); renamed {
+		if codec.Bools(c, &renamed, flag4, &withLayout, flag5); renamed {
 			(*OwnerList)(&t.FormerOwners).Code(c)
 		}
-		c.Require(renamed || *flag)
+		if withLayout {
+			codec.Fixed(c, t.Layout[:])
+		}
+		c.Require((renamed || *flag4 || withLayout || *flag5) && withLayout == (t.Layout != Hash{}))
 	}
 }
 

@@ -29,7 +29,6 @@ func TestAnImportThroughAGatewayTwoDaysAhead(t *testing.T) {
 		fmt.Fprintf(&file, `{"owner": "ana", "key": %q, "value": 1, "expires_at": %q}`+"\n", key, now.Add(left).Format(time.RFC3339))
 	}
 	from.imports(file.String(), Imported{Imported: 1, Expired: 1})
-	to.belowFloor().imports(strings.ReplaceAll(file.String(), "ana", "bo"), Imported{Imported: 1, Expired: 1})
 	to.imports(from.export(), Imported{Imported: 1})
 	if got := to.contents("ana"); len(got) != 1 || got[0].Key != "live" || got[0].ExpiresAt.Unix() != now.Add(time.Hour).Unix() {
 		t.Errorf("ana has %+v", got)

@@ -28,6 +28,8 @@ type Exporter struct {
 	gotAgain     bool        // a line of this owner's has been made or left out by a get, which tells no layout
 }
 
+var errOldCluster = errors.New("the cluster is below store floor 3; upgrade it, or export with its own lethe binary")
+
 var errOtherLayout = errors.New("a re-key has changed the names that it sees, and one file must not mix two layouts; export anew")
 
 // checkLayout passes a page that has none, which is from an older node or gateway.

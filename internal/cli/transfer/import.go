@@ -1,11 +1,18 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"hash/maphash"
 	"io"
+	"math"
+	"os"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
@@ -35,12 +42,17 @@ func (c Imported) Lines() int {
 // each owner's lines apply in the order of the file.
 type Importer struct {
 	Gateway *remote.Gateway
+	// File names an export from below store floor 5. It is drawn at random if it is empty.
+	File      string
+	SameNames bool // as in client.Line
 	// Neither callback runs beside another call of either.
 	Refused  func(line int, why *memory.Error)
 	Progress func(Imported)
 
-	mu     sync.Mutex
-	counts Imported
+	cluster   string
+	needsName atomic.Bool
+	mu        sync.Mutex
+	counts    Imported
 }
 
 const (
@@ -56,14 +68,32 @@ func weight(line *api.Line) int64 { return int64(line.Size) + 400 }
 // ErrEmpty means that the input had no line, as when the program that fed it failed.
 var ErrEmpty = errors.New("the input has no lines, so nothing was imported; check the file, or the command that writes it")
 
+// NameOf returns a File for an input by a hash of its bytes, or none for one that can be read only once.
+func NameOf(input io.Reader) (string, error) {
+	file, ok := input.(*os.File)
+	if !ok {
+		return "", nil
+	}
+	if info, err := file.Stat(); err != nil || !info.Mode().IsRegular() {
+		return "", err
+	}
+	sum := sha256.New()
+	_, err := io.Copy(sum, io.NewSectionReader(file, 0, math.MaxInt64))
+	return hex.EncodeToString(sum.Sum(nil)[:16]), err
+}
+
+// NeedsName reports whether any line has gone by File.
+func (im *Importer) NeedsName() bool { return im.needsName.Load() }
+
 // Run imports to the end of the input, passing over lines that are refused. It
 // stops early only if the input or the cluster fails.
 func (im *Importer) Run(ctx context.Context, input io.Reader) (Imported, error) {
 	// This fails at once on a wrong endpoint, where a batch would be retried.
-	_, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil)
+	nodes, err := remote.Call[api.Nodes](ctx, im.Gateway, api.PathNodes, nil)
 	if err != nil {
 		return Imported{}, err
 	}
+	im.cluster, im.File = nodes.Cluster, cmp.Or(im.File, rand.Text())
 	group, ctx := errgroup.WithContext(ctx)
 	window := semaphore.NewWeighted(windowBytes)
 	var queues [lanes]chan *api.Line

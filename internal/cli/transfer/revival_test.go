@@ -4,12 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
-	"slices"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -63,7 +64,7 @@ func exportOfVersion2(t *testing.T) string {
 func inBothForms(t *testing.T, test func(to *site, file string)) {
 	t.Parallel()
 	t.Run("version 2", func(t *testing.T) { test(newSite(t), exportOfVersion2(t)) })
-	t.Run("version 3", func(t *testing.T) {
+	t.Run("this version", func(t *testing.T) {
 		from := newSite(t)
 		from.imports(exportOfVersion2(t), Imported{Imported: 3})
 		from.must(from.EraseKey(t.Context(), client.EraseKeyRequest{Owner: "ana", Key: "gone"}))
@@ -155,7 +156,11 @@ func TestAnErasedOwnersLinesStayOutOfTheNextHolderOfTheName(t *testing.T) {
 		s.renameOwners("ana", "acme:ana")
 
 		s.imports(own, Imported{Erased: 2, Unchanged: 1})
-		s.imports(foreign, Imported{Erased: 2, Unchanged: 1})
+		if strings.Contains(file, "updated_at") {
+			s.imports(foreign, Imported{Erased: 2, Unchanged: 1})
+		} else {
+			s.imports(foreign, Imported{Refused: 2, Unchanged: 1})
+		}
 		if all := s.contents("acme:ana"); len(all) != 1 || string(all[0].Value) != `"hers"` {
 			s.t.Errorf("the owner has %+v", all)
 		}
@@ -210,28 +215,6 @@ func TestAnEmptyImportFails(t *testing.T) {
 	}
 }
 
-// belowFloor returns the site as an importer sees it below store floor 3.
-func (s *site) belowFloor() *site {
-	return s.through(func(w http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path == api.PathImport {
-			w.Header().Set("Content-Type", "application/json")
-			w.WriteHeader(http.StatusConflict)
-			_, _ = w.Write(api.Append(nil, api.Failure{Error: memory.Errorf(memory.NeedsFloor, "raise it")}))
-		}
-		return r.URL.Path == api.PathImport
-	}, nil)
-}
-
-func TestBelowTheFloorOnlyNewWritesAreSaved(t *testing.T) {
-	t.Parallel()
-	s := newSite(t).belowFloor()
-	expired := `{"owner": "cy", "key": "x", "value": 1, "expires_at": "2001-01-01T00:00:00Z"}`
-	refused := s.load(strings.NewReader(exportOfVersion2(t)+lines("cy", 2)+expired), Imported{Imported: 2, Expired: 1, Refused: 3})
-	if refused[1] != memory.NeedsFloor || s.keys("ana") != nil || !slices.Equal(s.keys("cy"), []string{"1", "0"}) {
-		t.Errorf("refused %v; ana has %q", refused, s.keys("ana"))
-	}
-}
-
 func TestAnImportWaitsForTheIndexOfManyErases(t *testing.T) {
 	t.Parallel()
 	s := newSite(t)
@@ -264,19 +247,53 @@ func TestAnErasedCopyStaysOutThoughItsSourceRenamesTheOwners(t *testing.T) {
 	fresh.imports(older, Imported{Refused: 1})
 }
 
-func TestLinesWithManyFormerOwnersAreSentInParts(t *testing.T) {
+func TestAnOldFileComesInPartsUnderOneNameOrOnTheOperatorsWord(t *testing.T) {
 	t.Parallel()
-	a, b, ctx := newSite(t), newSite(t), devtest.Context(t)
-	formers := strings.Repeat(`"cy",`, memory.MaxFormerOwners-1) + `"di"`
-	lines := slices.Repeat([]client.Line{{
-		PutRequest: client.PutRequest{Key: "1", Value: []byte(`1`), Lifetime: client.Lifetime{UntilErased: true}},
-		Origin:     client.Origin{Trail: client.Trail{FormerOwners: slices.Repeat([]string{"cy"}, memory.MaxFormerOwners)}},
-	}}, 65)
-	if _, err := b.Import(ctx, "ana", lines); !errors.Is(err, client.ErrTooLarge) {
-		t.Errorf("one request with them all got %v", err)
+	s, parts := newSite(t), strings.SplitAfter(exportOfVersion2(t), "\n")
+	s.file = "monday"
+	s.imports(parts[0], Imported{Imported: 1})
+	s.imports(parts[1], Imported{Imported: 1})
+	s.file = ""
+	if refused := s.load(strings.NewReader(parts[2]), Imported{Refused: 1}); refused[1] != memory.Conflict {
+		t.Errorf("refused %v", refused)
 	}
-	for i := range lines {
-		a.must(a.Put(ctx, client.PutRequest{Owner: "ana", Key: fmt.Sprint(i), Value: []byte(`1`), Lifetime: client.Lifetime{UntilErased: true}}))
+	s.sameNames = true
+	s.imports(exportOfVersion2(t), Imported{Imported: 1, Unchanged: 2})
+}
+
+func TestAFileIsNamedByItsBytes(t *testing.T) {
+	nameOf := func(text string) string {
+		path := filepath.Join(t.TempDir(), "file")
+		err := os.WriteFile(path, []byte(text), 0o600)
+		file, _ := os.Open(path)
+		defer file.Close()
+		name, failure := NameOf(file)
+		if rest, _ := io.ReadAll(file); errors.Join(err, failure) != nil || string(rest) != text {
+			t.Fatalf("%v, %v, and %q is left to read", err, failure, rest)
+		}
+		return name
 	}
-	b.imports(strings.ReplaceAll(a.export(), `"clusters":`, `"former_owners":[`+formers+`],"clusters":`), Imported{Imported: len(lines)})
+	if first, again, other := nameOf("1"), nameOf("1"), nameOf("2"); first != again || first == other {
+		t.Errorf("the names are %q, %q and %q", first, again, other)
+	}
+}
+
+func TestAnExportShowsAPolicysDeadlineAndMovesWithoutIt(t *testing.T) {
+	t.Parallel()
+	from, to, ctx := newSite(t), newSite(t), devtest.Context(t)
+	from.imports(lines("ana", 2), Imported{Imported: 2})
+	from.must(from.SetPolicy(ctx, client.Policy{Namespace: []string{"n1"}, MaxTTLSeconds: 600, Version: 1}))
+	devtest.Eventually(t, func() error {
+		if from.contents("ana")[0].UntilErased {
+			return errors.New("the policy is not in force")
+		}
+		return nil
+	})
+	file := from.export()
+	if want := fmt.Sprintf(`"capped_at":%q`, from.contents("ana")[0].ExpiresAt.Format(time.RFC3339Nano)); strings.Count(file, "capped_at") != 1 || !strings.Contains(file, want) {
+		t.Errorf("the export lacks %s, or has another:\n%s", want, file)
+	}
+	if to.imports(file, Imported{Imported: 2}); !to.contents("ana")[0].UntilErased {
+		t.Error("the copy has the policy's deadline")
+	}
 }

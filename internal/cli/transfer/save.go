@@ -57,7 +57,7 @@ func nextBatch(lines []*api.Line, most int) []*api.Line {
 func aboutLine(code memory.Code) bool {
 	return slices.Contains([]memory.Code{
 		memory.InvalidRequest, memory.ExpiryRequired, memory.TooLarge, memory.RevisionMismatch, memory.StaleEpoch,
-		memory.NameRetired, memory.RecentlyErased, memory.NeedsFloor, memory.Conflict, memory.NotFound,
+		memory.NameRetired, memory.RecentlyErased, memory.Conflict, memory.NotFound,
 	}, code)
 }
 
@@ -67,11 +67,13 @@ func (im *Importer) send(ctx context.Context, lines []*api.Line) ([]wire.Verdict
 	for _, line := range lines {
 		body.Lines = append(body.Lines, line.Put)
 		body.Lines[len(body.Lines)-1].Owner = ""
+		if origin := line.Put.Origin; origin != nil && (len(origin.Clusters) == 0 || origin.Clusters[0].String() != im.cluster) {
+			body.File, body.SameNames = im.File, im.SameNames
+			im.needsName.CompareAndSwap(false, origin.Layout == memory.Hash{})
+		}
 	}
 	var reply api.Results[api.Judged]
-	if err := im.post(ctx, api.PathImport, body, &reply); isBelowFloor(err) {
-		return im.sendAsPuts(ctx, body, err)
-	} else if err != nil {
+	if err := im.post(ctx, api.PathImport, body, &reply); err != nil {
 		return nil, err
 	}
 	verdicts := make([]wire.Verdict, len(reply.Results))

@@ -25,6 +25,10 @@ type site struct {
 	t       *testing.T
 	cluster *dev.Cluster
 	gateway *remote.Gateway
+
+	// For its imports.
+	file      string
+	sameNames bool
 }
 
 func newSite(t *testing.T) *site { return newSiteWith(t, dev.Config{}) }
@@ -36,7 +40,7 @@ func newSiteWith(t *testing.T, cfg dev.Config) *site {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &site{devtest.Dial(t, cluster, client.Options{}), t, cluster, gateway}
+	return &site{Client: devtest.Dial(t, cluster, client.Options{}), t: t, cluster: cluster, gateway: gateway}
 }
 
 func (s *site) must(_ any, err error) {
@@ -49,7 +53,7 @@ func (s *site) must(_ any, err error) {
 func (s *site) load(input io.Reader, want Imported) (refused map[int]memory.Code) {
 	s.t.Helper()
 	refused = map[int]memory.Code{}
-	im := Importer{Gateway: s.gateway, Refused: func(line int, why *memory.Error) { refused[line] = why.Code }, Progress: func(Imported) {}}
+	im := Importer{Gateway: s.gateway, File: s.file, SameNames: s.sameNames, Refused: func(line int, why *memory.Error) { refused[line] = why.Code }, Progress: func(Imported) {}}
 	if got, err := im.Run(devtest.Context(s.t), input); err != nil || got != want {
 		s.t.Fatalf("got %+v, %v; want %+v. Refused: %v", got, err, want, refused)
 	}

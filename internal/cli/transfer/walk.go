@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/remote"
 	"github.com/lanternway/lethe/internal/edge/api"
 	"github.com/lanternway/lethe/internal/wire"
@@ -24,14 +23,6 @@ import (
 // faster. It then finds the rest by a plain walk.
 const maxDescents = 4
 
-var errOutrun = memory.Errorf(memory.NeedsFloor, "an owner is written to faster than it is exported, and below store floor 3 "+
-	"that could leave out live memories; pause the writers, or upgrade and run `lethe floor raise --fleet store 3`")
-
-// voidsCursors reports whether a walk below store floor 3 has met a rewrite, or a node of an older version.
-func voidsCursors(err error) bool {
-	return errors.Is(err, memory.NeedsFloor) || says(err, memory.InvalidRequest, "cursor is not one")
-}
-
 // A mark is where a page begins.
 type mark struct {
 	cursor string
@@ -45,8 +36,6 @@ type exportPage struct {
 	older      *mark
 	lines      []line
 	validUntil time.Duration
-	// It is from below store floor 3, where older nodes pass over what is rewritten before the next.
-	mayMiss bool
 }
 
 // walk writes all of an owner's memories that are live throughout.
@@ -55,10 +44,7 @@ func (e *Exporter) walk(ctx context.Context, owner string) error {
 	for marks, descents := []mark{head}, 0; descents <= maxDescents; {
 		at := marks[len(marks)-1]
 		page, err := e.read(ctx, owner, at.cursor, func(page *api.Page) exportPage { return e.inPlace(page, at, written) })
-		if voidsCursors(err) && at != head {
-			marks, descents = marks[:1], descents+1
-			continue
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		if page.older != nil {
@@ -87,13 +73,11 @@ func (e *Exporter) writeRest(ctx context.Context, owner string, written uint64) 
 				}
 			}
 			if page.Cursor != nil {
-				out.older, out.mayMiss = &mark{cursor: *page.Cursor}, page.Memories[0].ForExport == nil
+				out.older = &mark{cursor: *page.Cursor}
 			}
 			return out
 		})
-		if page.mayMiss {
-			return errOutrun
-		} else if err != nil {
+		if err != nil {
 			return err
 		}
 		rest, at = append(rest, page.lines...), page.older
@@ -131,6 +115,9 @@ func (e *Exporter) read(ctx context.Context, owner, cursor string, prepare func(
 			var page api.Page
 			if err := json.Unmarshal(reply, &page); err != nil {
 				return err
+			}
+			if len(page.Memories) > 0 && page.Memories[0].ForExport == nil {
+				return errOldCluster
 			}
 			out = prepare(&page)
 			return e.checkLayout(&page)

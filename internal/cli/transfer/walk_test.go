@@ -9,13 +9,11 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync/atomic"
 	"testing"
 
 	"github.com/tidwall/gjson"
 
 	"github.com/lanternway/lethe/client"
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
 	"github.com/lanternway/lethe/internal/edge/api"
 )
@@ -57,33 +55,15 @@ func TestAnExportThatWritersOutrunIsStillOldestFirst(t *testing.T) {
 	}
 }
 
-func TestBelowTheFloorAnExportFailsBesideFasterWriters(t *testing.T) {
+func TestAnExportOfAClusterBelowFloor3IsRefused(t *testing.T) {
 	t.Parallel()
 	s := newSite(t).through(nil, func(r *http.Response) error {
 		body, err := io.ReadAll(r.Body)
 		r.Body = io.NopCloser(bytes.NewReader(bytes.ReplaceAll(body, []byte(`"for_export"`), []byte(`"not_at_two"`))))
 		return err
 	})
-	if _, _, err := s.exportBesideFasterWriters(); !errors.Is(err, memory.NeedsFloor) {
+	if _, _, err := s.exportBesideFasterWriters(); !errors.Is(err, errOldCluster) {
 		t.Fatalf("got %v", err)
-	}
-}
-
-func TestAnExportStartsAgainWhenAnOlderNodeRefusesItsCursor(t *testing.T) {
-	t.Parallel()
-	var refused atomic.Bool
-	s := newSite(t).through(func(w http.ResponseWriter, r *http.Request) bool {
-		body, _ := io.ReadAll(r.Body)
-		if r.Body = io.NopCloser(bytes.NewReader(body)); !bytes.Contains(body, []byte(`"cursor":"`)) || refused.Swap(true) {
-			return false
-		}
-		w.Header().Set("Content-Type", "application/json")
-		w.WriteHeader(http.StatusBadRequest)
-		_, _ = w.Write(api.Append(nil, api.Failure{Error: memory.Errorf(memory.InvalidRequest, "cursor is not one that this kind of list returned; start again without it")}))
-		return true
-	}, nil)
-	if keys, _, err := s.exportBesideFasterWriters(); err != nil || keys != records || !refused.Load() {
-		t.Fatalf("it holds %d of %d records: %v", keys, records, err)
 	}
 }
 

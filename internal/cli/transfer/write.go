@@ -19,7 +19,7 @@ type line struct {
 }
 
 func (e *Exporter) lineOf(m *api.Memory, epoch uint64) line {
-	text := api.AppendLine(nil, api.LineOf(e.cluster, m, epoch))
+	text := api.AppendLine(nil, api.LineOf(e.cluster, m))
 	if e.Escape != nil {
 		text = []byte(e.Escape(string(text)))
 	}

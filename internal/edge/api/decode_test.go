@@ -144,7 +144,7 @@ func FuzzDecode(f *testing.F) {
 
 func TestOriginHoldsForOneNameInOneCluster(t *testing.T) {
 	name := Name{"ana", []string{"a"}, "k"}
-	origin := LineOf("here", &Memory{Name: name, Revision: 7}, 0).Origin
+	origin := LineOf("here", &Memory{Name: name, Revision: 7, ForExport: new(ForExport)}).Origin
 	is := func(cluster string, name Name) bool { return origin.Record == recordID(cluster, name) }
 	if !is("here", name) || is("there", name) || is("here", Name{"bo", name.Namespace, name.Key}) || origin.Record == (memory.Hash{}) {
 		t.Errorf("%+v", origin)

@@ -61,21 +61,21 @@ type ForExport struct {
 	memory.Trail
 }
 
-// LineOf returns the line of a memory that was listed with its embeddings, at an
-// epoch, in the cluster that Nodes names.
-func LineOf(cluster string, m *Memory, epoch uint64) *Put {
+// LineOf returns the line of a memory that was listed with its embeddings, in the cluster that Nodes names.
+func LineOf(cluster string, m *Memory) *Put {
 	line := &Put{
 		Name: m.Name, Value: m.Value, Index: m.Index, Embedding: m.Embedding, MoreEmbeddings: m.MoreEmbeddings, Ancestors: m.Ancestors,
 		Provenance: Provenance{Origin: &Origin{Record: recordID(cluster, m.Name), Revision: m.Revision}},
 	}
-	if own := m.ForExport; own == nil { // below store floor 3, where older binaries must read the file
-		line.ExpiresAt, line.IfEpoch = m.ExpiresAt, &epoch
-	} else {
-		line.ExpiresAt, line.CreatedAt, line.UpdatedAt, line.RenewedAt, line.ExportedAt = own.ExpiresAt, &m.CreatedAt, &m.UpdatedAt, own.RenewedAt, &own.ReadAt
-		line.Origin.Trail = own.Trail
-		if own.RenewalSeconds > 0 && own.ExpiresAt != nil && own.RenewalSeconds != own.ExpiresAt.Sub(m.UpdatedAt).Seconds() {
-			line.RenewalSeconds = &own.RenewalSeconds
-		}
+	own := m.ForExport
+	line.ExpiresAt, line.CreatedAt, line.UpdatedAt, line.RenewedAt, line.ExportedAt = own.ExpiresAt, &m.CreatedAt, &m.UpdatedAt, own.RenewedAt, &own.ReadAt
+	line.Origin.Trail = own.Trail
+	if own.RenewalSeconds > 0 && own.ExpiresAt != nil && own.RenewalSeconds != own.ExpiresAt.Sub(m.UpdatedAt).Seconds() {
+		line.RenewalSeconds = &own.RenewalSeconds
+	}
+	// A line without a layout is from store floor 4, and must be one that that version reads.
+	if own.Layout != (memory.Hash{}) && m.ExpiresAt != nil && (own.ExpiresAt == nil || m.ExpiresAt.Before(*own.ExpiresAt)) {
+		line.CappedAt = m.ExpiresAt
 	}
 	line.KeepUntilErased = line.ExpiresAt == nil
 	return line
@@ -85,6 +85,9 @@ func LineOf(cluster string, m *Memory, epoch uint64) *Put {
 type Import struct {
 	Owner string `json:"owner"`
 	Lines []Put  `json:"lines"`
+	// As in client.Line.
+	File      string `json:"file,omitzero"`
+	SameNames bool   `json:"same_names,omitzero"`
 }
 
 func (im *Import) check() *memory.Error {

@@ -62,6 +62,8 @@ type Put struct {
 	IfOwnerID      *memory.Hash `json:"if_owner_id,omitzero"`
 	BasedOn        []Basis      `json:"based_on,omitzero"`
 	Provenance
+	// CappedAt is the deadline that a policy gave an exported memory, if that was before its own. An import ignores it.
+	CappedAt       *time.Time  `json:"capped_at,omitzero"`
 	DerivedFrom    []Source    `json:"derived_from,omitzero"`
 	Ancestors      []Source    `json:"ancestors,omitzero"`
 	Embedding      []float32   `json:"embedding,omitzero"`

@@ -10,7 +10,7 @@ import (
 )
 
 func (c *call) importLines(ctx context.Context, body *api.Import) (*api.Results[api.Judged], error) {
-	results, err := c.sendLines(ctx, body.Owner, body.Lines)
+	results, err := c.sendLines(ctx, body)
 	reply := &api.Results[api.Judged]{Results: make([]api.Judged, len(results))}
 	for i, result := range results {
 		reply.Results[i] = api.Judged{Verdict: result.Verdict, Revision: result.Revision}
@@ -18,19 +18,21 @@ func (c *call) importLines(ctx context.Context, body *api.Import) (*api.Results[
 	return reply, err
 }
 
-func (c *call) sendLines(ctx context.Context, owner string, puts []api.Put) ([]client.LineResult, error) {
+func (c *call) sendLines(ctx context.Context, body *api.Import) ([]client.LineResult, error) {
+	puts := body.Lines
 	operations := make([]api.Operation, len(puts))
 	for i := range puts {
 		operations[i].Put = &puts[i]
 	}
-	return embedded(ctx, c, func() ([]client.LineResult, error) { return c.sendEmbeddedLines(ctx, owner, puts) }, operations...)
+	return embedded(ctx, c, func() ([]client.LineResult, error) { return c.sendEmbeddedLines(ctx, body) }, operations...)
 }
 
-func (c *call) sendEmbeddedLines(ctx context.Context, owner string, puts []api.Put) ([]client.LineResult, error) {
+func (c *call) sendEmbeddedLines(ctx context.Context, body *api.Import) ([]client.LineResult, error) {
+	owner, puts := body.Owner, body.Lines
 	lines := make([]client.Line, len(puts))
 	for i, p := range puts {
 		lines[i] = client.Line{
-			PutRequest: c.putRequest(owner, &p), Renewal: p.Renewal(),
+			PutRequest: c.putRequest(owner, &p), Renewal: p.Renewal(), File: body.File, SameNames: body.SameNames,
 			CreatedAt: orZero(p.CreatedAt), UpdatedAt: orZero(p.UpdatedAt), RenewedAt: orZero(p.RenewedAt), ExportedAt: orZero(p.ExportedAt),
 		}
 		if p.Origin != nil {
@@ -42,7 +44,7 @@ func (c *call) sendEmbeddedLines(ctx context.Context, owner string, puts []api.P
 
 // putCopy is a put of a line of an export, which is judged as in an import.
 func (c *call) putCopy(ctx context.Context, owner string, p api.Put) (*api.Written, error) {
-	results, err := c.sendLines(ctx, owner, []api.Put{p})
+	results, err := c.sendLines(ctx, &api.Import{Owner: owner, Lines: []api.Put{p}})
 	switch {
 	case err != nil:
 		return nil, err

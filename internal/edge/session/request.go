@@ -195,6 +195,9 @@ func (j *dataJob) identifyByKey(hasher memory.Hasher) {
 		if j.ComputedEmbeddings {
 			op.Embedding = nil
 		}
+		if op.Line != nil { // a first attempt at store floor 4 had no File
+			op.Line = op.Line.WithoutFile()
+		}
 		ops = codec.Append(ops, &op)
 	}
 	digest := hasher.Text(string(ops))

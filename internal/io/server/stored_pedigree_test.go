@@ -24,7 +24,7 @@ func (d diary) importCopy(path string, expiresAt, renewedAt time.Time, want clie
 	put.Lifetime = client.Lifetime{ExpiresAt: expiresAt}
 	record := wire.RecordID(elsewhere.String(), memory.Name{Owner: mover, Namespace: memory.NewNamespace(put.Namespace...), Key: put.Key})
 	trail := client.Trail{Pedigree: &memory.Pedigree{Record: record, WrittenAt: memory.TimeOf(movedAt), Been: []memory.Hash{elsewhere}}}
-	line := client.Line{PutRequest: put, Origin: client.Origin{Record: record, Revision: 1, Trail: trail}, UpdatedAt: movedAt, RenewedAt: renewedAt}
+	line := client.Line{PutRequest: put, Origin: client.Origin{Record: record, Revision: 1, Trail: trail}, UpdatedAt: movedAt, RenewedAt: renewedAt, SameNames: true}
 	if results, err := d.Import(d.Context(), mover, []client.Line{line}); err != nil || results[0].Verdict != want {
 		d.Fatalf("the line of %s got %+v, %v; want %s", path, results, err, want)
 	}

@@ -251,14 +251,18 @@ func (d diary) readDirectory(version memory.Version) {
 
 	if version >= memory.StrictVersion {
 		d.readVersion3()
-		d.importCopy("copies/new", movedAt.Add(century), time.Time{}, client.LineSaved) // a later version's line
 	}
 	if version >= memory.MendedVersion {
-		d.readPedigrees()
 		d.readProvedPolicy()
 	}
 
 	d.raise(memory.StoreFleet, memory.StoreVersion)
+	if version >= memory.StrictVersion {
+		d.readImports()
+	}
+	if version >= memory.MendedVersion {
+		d.readPedigrees()
+	}
 	if got, err := d.Get(ctx, renewLasting); err != nil || got.Memory.Revision != lasting.Revision || time.Until(got.Memory.ExpiresAt).Round(time.Hour) != century {
 		d.Fatalf("a read that renews got %+v, %v", got.Memory, err)
 	}

@@ -73,6 +73,16 @@ func (d diary) limit(lifetime time.Duration, namespace ...string) {
 	})
 }
 
+// readImports finds the evidence of the lines, and a mark on their source, which they do not name.
+func (d diary) readImports() {
+	d.importLines(client.LineUnchanged, client.LineErased, client.LineChanged)
+	rekeyed := client.Line{PutRequest: noteOf("renamed", "copies/erased"), Origin: client.Origin{Record: [16]byte{2}, Revision: 7}}
+	if _, err := d.Import(d.Context(), "renamed", []client.Line{rekeyed}); !errors.Is(err, client.ErrConflict) {
+		d.Fatalf("the erased copy got %v under another name", err)
+	}
+	d.importCopy("copies/new", movedAt.Add(century), time.Time{}, client.LineSaved) // a later version's line
+}
+
 // importLines sends the same three lines of another cluster's export each time.
 func (d diary) importLines(want ...client.Verdict) {
 	d.Helper()
@@ -164,7 +174,6 @@ func (d diary) readVersion3() {
 		d.Fatalf("a put from before the owner's erase got %v", err)
 	}
 
-	d.importLines(client.LineUnchanged, client.LineErased, client.LineChanged)
 	d.ownerHolds(importer, "copies/kept")
 
 	status, err := d.Status(ctx)

@@ -35,13 +35,12 @@ type Outcome struct {
 // A step is one entry being applied. It changes its own copy of the state.
 type step struct {
 	*State
-	work             work // replaces the State's if it has changed
-	batch            packed.Batch
-	index            uint64
-	meter            meter
-	fresh            *wire.Fresh
-	aim              *wire.Aim
-	trial, misjudged bool // it is only being tried, and has a line that version 3 could get wrong
+	work  work // replaces the State's if it has changed
+	batch packed.Batch
+	index uint64
+	meter meter
+	fresh *wire.Fresh
+	aim   *wire.Aim
 }
 
 // Apply applies the entry at this index of the log. The batch must be empty,

@@ -89,13 +89,15 @@ func (k *kept) work(steps int) (err error) {
 	return err
 }
 
-func (k *kept) backUp() memory.Time {
+func (k *kept) backUp() memory.Time { return k.backUpAs(hasher) }
+
+func (k *kept) backUpAs(places memory.Hasher) memory.Time {
 	at := k.tick()
 	k.orderBackup(func(o *wire.BackupOrder) { o.Take = at })
 	must(0, k.work(math.MaxInt))
 	k.ship()
 	k.task(wire.Task{
-		Kind: wire.SealTask, Stream: k.orders.Backup.Stream.ID, Backup: at, Places: hasher, Parts: []wire.Part{k.state.Report().Backup.Part},
+		Kind: wire.SealTask, Stream: k.orders.Backup.Stream.ID, Backup: at, Places: places, Parts: []wire.Part{k.state.Report().Backup.Part},
 	})
 	return at
 }

@@ -17,7 +17,7 @@ import (
 func TestVersion3ImportsTheSameBytes(t *testing.T) {
 	sum, verdicts := sha256.New(), map[string]int{}
 	for seed := range uint64(60) {
-		rng, b, label := rand.New(rand.NewPCG(seed, 3)), newImporter(t), "notes"
+		rng, b, label := rand.New(rand.NewPCG(seed, 3)), newImporterAt(t, memory.StrictVersion), "notes"
 		var lines []wire.Op
 		for step := range uint64(100) {
 			path := fmt.Sprint(label, "/", rng.IntN(3))

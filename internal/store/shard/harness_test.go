@@ -232,6 +232,9 @@ func (b *bench) request(owner string, ops ...wire.Op) *wire.Request {
 
 func (b *bench) send(req *wire.Request) *wire.Response {
 	resp, _ := b.do(b.tick(), req, nil)
+	if resp.Err != nil && resp.Err.Code == memory.Unavailable && req.Imports() && b.settleMarks() {
+		return b.send(req)
+	}
 	return resp
 }
 

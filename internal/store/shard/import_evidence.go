@@ -30,13 +30,6 @@ func (im *importing) isErased(c *candidate, written memory.Time) bool {
 	}))
 }
 
-// mayBeErased is isErased for an erase of any names.
-func (im *importing) mayBeErased(c *candidate, written memory.Time) bool {
-	line := new(*c.Line)
-	line.UpdatedAt = written
-	return erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time) >= im.coveredFrom(line, im.imports.First != 0, im.imports.First)
-}
-
 // coveredFrom returns the time of the earliest erase that covers a line from
 // elsewhere. Any erase since the export does. So does any since the line was
 // written, from the owner's first import on: it may have met an earlier copy.
@@ -45,6 +38,8 @@ func (im *importing) coveredFrom(line *wire.Line, hasImports bool, firstImport m
 	written := earliestWrite(line.UpdatedAt)
 	switch {
 	case written <= im.importsKnownFrom(), im.hasBeenHere(line):
+		return written
+	case im.rules.RevisionBase != 0 && im.StoreFence() >= memory.PlainVersion: // a restore may have lost the import of what it was made of
 		return written
 	case hasImports:
 		return min(max(written, firstImport), cmp.Or(line.ExportedAt, line.UpdatedAt, memory.UntilErased))
@@ -61,12 +56,12 @@ func (s *State) importsKnownFrom() memory.Time {
 	return max(s.rules.StrictSince, memory.Time(s.rules.RevisionBase))
 }
 
-// mayHaveBeenHidden reports whether a policy had run out for a line in the time that a
-// restore has lost. Nothing tells whether its record was here then.
-func (im *importing) mayHaveBeenHidden(c *candidate) bool {
+// mayHaveBeenHidden reports whether a policy had run out for a line that was last written or
+// renewed at some time, in the time that a restore has lost. Nothing tells whether its record was here then.
+func (im *importing) mayHaveBeenHidden(c *candidate, refreshed memory.Time) bool {
 	var scopes []memory.Hash
 	return slices.ContainsFunc(im.work.Copying.terms(), func(term wire.PolicyTerm) bool {
-		if !term.Outlasted(max(c.Line.UpdatedAt, c.Line.RenewedAt)) {
+		if !term.Outlasted(refreshed) {
 			return false
 		}
 		if scopes == nil {
@@ -139,4 +134,27 @@ func load(r kv.Reader, o *barrier.Owner, key []byte, into interface{ Code(*codec
 		o.Corrupt(0, "has evidence of an import that cannot be decoded")
 	}
 	return stored != nil
+}
+
+// mayHaveExported reports whether the line's owner may have had records from this cluster.
+// A source that is not known ran store version 2, so it was no cluster that was founded later.
+func (im *importing) mayHaveExported(c *candidate) bool {
+	clusters := c.Line.Clusters
+	return len(clusters) > 0 && !isRenamedInFile(c, clusters[0]) &&
+		(slices.Contains(clusters[1:], wire.ClusterHash(im.rules.Hasher)) || im.hasBeenHere(c.Line) && im.importsKnownFrom() != 0)
+}
+
+// isRenamedInFile reports whether a line has another name than its exporter gave it. It is then a new memory.
+func isRenamedInFile(c *candidate, exporter memory.Hash) bool {
+	return c.Line.Record != wire.RecordID(exporter.String(), c.names[0])
+}
+
+// noteLine keeps the evidence of a line that has applied.
+func (im *importing) noteLine(line *wire.Line, c *candidate, imported *erase.Imported) {
+	place := im.owner.Place()
+	im.batch.Set(layout.Imported(place, im.scope(c.Namespace, c.Key)), codec.Append(nil, imported))
+	if im.noteClusters(line) || im.imports.Last != im.time {
+		im.imports.First, im.imports.Last = cmp.Or(im.imports.First, im.time), im.time
+		im.batch.Set(layout.Imports(place), codec.Append(nil, &im.imports))
+	}
 }

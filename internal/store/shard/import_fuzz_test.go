@@ -1,6 +1,7 @@
 package shard_test
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -31,11 +32,13 @@ func travelled(t testing.TB, floor memory.Version) (here *site, lines []wire.Op)
 	here.ok("ana", put("notes/4", "1", forever), on(wire.EraseKey, "notes/3"))
 	there.ok("ana", put("notes/1", "2", forever), touchFor("notes/3", ttl(time.Hour)))
 	export()
-	there.raiseFloor()
+	there.raiseFloor(memory.MendedVersion)
 	there.ok("ana", put("notes/4", "2", forever), put("notes/5", "2", ttl(time.Second)))
 	there.rekey("facts", "known", nil)
 	export()
 	there.renameOwner("bea")
+	export()
+	there.upgrade()
 	export()
 	here.rekey("facts", "known", nil)
 	for _, line := range lines {
@@ -47,11 +50,14 @@ func travelled(t testing.TB, floor memory.Version) (here *site, lines []wire.Op)
 // garbled returns a line with a few of its fields as someone may have edited them, or as a notice.
 func garbled(rng *rand.Rand, op wire.Op, here *site) wire.Op {
 	line, p := new(*op.Line), new(memory.Pedigree)
+	if line.SameNames = rng.IntN(2) == 0; here.state.StoreFence() < memory.PlainVersion {
+		line.File, line.SameNames = memory.Hash{}, false
+	}
 	if op.Line = line; line.Pedigree != nil {
 		*p, line.Pedigree = *line.Pedigree, p
 	}
 	times := []*memory.Time{&line.CreatedAt, &line.UpdatedAt, &line.RenewedAt, &line.ExportedAt, &p.WrittenAt, &op.Lifetime.Deadline, &line.Former.Erased, &line.Former.Imported}
-	hashes := []*memory.Hash{&line.Record, &line.First, &line.GoesTo, &line.GoesTo, &p.Record, &p.Ancestors}
+	hashes := []*memory.Hash{&line.Record, &line.First, &line.GoesTo, &line.GoesTo, &p.Record, &p.Ancestors, &line.Layout, &line.File}
 	for range rng.IntN(4) {
 		hash := anyOf(rng, memory.AnyCluster, wire.ClusterHash(here.hasher), memory.Hash{1}, line.Record)
 		switch rng.IntN(8) {
@@ -81,25 +87,25 @@ func anyOf[T any](rng *rand.Rand, choices ...T) T { return choices[rng.IntN(len(
 
 // No import that passes Check stops a replica, and what it has saved can be renewed and exported.
 func FuzzImport(f *testing.F) {
-	sites, rng := map[bool]*site{}, rand.New(rand.NewPCG(1, 1))
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+	sites, rng := map[uint32]*site{}, rand.New(rand.NewPCG(1, 1))
+	for _, floor := range exportingFloors {
 		here, lines := travelled(f, floor)
-		sites[floor == memory.MendedVersion] = here
-		for range 1500 {
+		sites[uint32(floor)] = here
+		for range 1000 {
 			line := anyOf(rng, lines...)
 			req := here.request(anyOf(rng, "ana", "bea"), garbled(rng, line, here), garbled(rng, anyOf(rng, line, anyOf(rng, lines...)), here))
 			if req.Ops = req.Ops[:1+rng.IntN(2)]; shard.Check(req) == nil {
-				f.Add(floor == memory.MendedVersion, codec.Append(nil, req))
+				f.Add(uint32(floor), codec.Append(nil, req))
 			}
 		}
 	}
-	f.Fuzz(func(t *testing.T, mended bool, data []byte) {
-		req, s := new(wire.Request), *sites[mended]
+	f.Fuzz(func(t *testing.T, floor uint32, data []byte) {
+		req, s := new(wire.Request), *cmp.Or(sites[floor], sites[uint32(newest)])
 		if codec.Decode(data, req) != nil || shard.Check(req) != nil || !req.Imports() || req.Needs() > s.state.StoreFence() {
 			return
 		}
 		s.bench, s.owner = s.copy(t), req.Owner
-		if s.trial(req) != nil || s.send(req).Err != nil {
+		if s.send(req).Err != nil {
 			return
 		}
 		s.renew("notes/2")

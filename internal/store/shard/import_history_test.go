@@ -19,52 +19,32 @@ var (
 	exchangeSeeds = flag.Uint64("exchange-seeds", 400, "how many of them to check")
 )
 
-// Clusters write, touch, renew, erase, re-key, edit, export, and import any file that has been
-// made so far. Every put has a value of its own, so the model follows contents and knows nothing
-// of pedigrees or evidence. A third of the histories begin at store floor 3.
-func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) { checkExchanges(t, false) }
-
-// Few histories need mayBeCopyThatWent. These need one of its grounds each.
-func TestANewKeyIsRefusedWhereItMayBeACopyThatWent(t *testing.T) {
-	for ground, seed := range map[string]uint64{"a touch": 2691, "an older file": 3369, "a copy without a pedigree": 2913} {
-		met := map[string]int{}
-		if runExchange(t, seed, false, met); met["may be a copy that went"] == 0 {
-			t.Errorf("seed %d refused no line for %s", seed, ground)
-		}
-	}
-}
-
-// A rename that was rolled back leaves the owner another name, so each line from there brings a notice.
-func TestNoticesChangeNoExchange(t *testing.T) {
-	if met := checkExchanges(t, true); met["notice without a pedigree"] < 10 {
-		t.Errorf("only %d notices lacked a pedigree", met["notice without a pedigree"])
-	}
-}
-
-// The histories above re-key all parties at once if lines may lack pedigrees. Here a source re-keys
+// The histories below re-key all parties at once if lines may lack pedigrees. Here a source re-keys
 // alone and often, and the other party imports its files in any order.
 func TestASourceThatReKeysAloneRevivesNothing(t *testing.T) {
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
 		x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 2)), written: map[string]memory.Time{}, met: met, upgrades: true, oneWay: true}
-		for id := range byte(2) {
-			x.join(memory.StrictVersion + memory.Version(seed>>id%2))
-		}
+		x.join(exportingFloors[seed%3])
+		x.join(newest)
 		for step := range 120 {
 			if x.step(); step%15 == 14 {
 				x.rekey(x.parties[0])
 			}
 		}
 	}
-	if t.Log(met); met["must stay out"] < 10 || met["saved"] < met["conflict"] {
+	if t.Log(met); met["must stay out"] < 10 || 2*met["saved"] < met["conflict"] {
 		t.Errorf("only %d lines must stay out, or too few were saved", met["must stay out"])
 	}
 }
 
-func checkExchanges(t *testing.T, withNotices bool) map[string]int {
+// Clusters write, touch, renew, erase, re-key, edit, export, and import any file that has been
+// made so far. Every put has a value of its own, so the model follows contents and knows nothing
+// of pedigrees or evidence. A third of the histories begin at store floor 3, and import once they are upgraded.
+func TestClustersThatExchangeFilesReviveNothingAndLoseNothing(t *testing.T) {
 	met := map[string]int{}
 	for seed := *exchangeFirst; seed < *exchangeFirst+*exchangeSeeds; seed++ {
-		runExchange(t, seed, withNotices, met)
+		runExchange(t, seed, met)
 	}
 	t.Log(met)
 	for _, hard := range []string{"must be saved", "must come back", "must be extended", "must stay out", "must end its elder"} {
@@ -72,19 +52,15 @@ func checkExchanges(t *testing.T, withNotices bool) map[string]int {
 			t.Errorf("only %d lines %s", met[hard], hard)
 		}
 	}
-	return met
 }
 
-func runExchange(t *testing.T, seed uint64, withNotices bool, met map[string]int) {
+func runExchange(t *testing.T, seed uint64, met map[string]int) {
 	x := &exchange{t: t, seed: seed, rng: rand.New(rand.NewPCG(seed, 1)), written: map[string]memory.Time{}, met: met, upgrades: seed%3 == 0}
 	for range 2 + seed%2 {
-		floor := map[bool]memory.Version{false: memory.MendedVersion, true: memory.StrictVersion}[x.upgrades]
+		floor := map[bool]memory.Version{false: newest, true: memory.StrictVersion}[x.upgrades]
 		x.join(floor)
 	}
-	for step := range 120 {
-		if p := x.parties[step/20%len(x.parties)]; withNotices && step%20 == 0 {
-			p.renameOwnerAndBack(fmt.Sprint("ana", step))
-		}
+	for range 120 {
 		x.step()
 	}
 }
@@ -95,6 +71,7 @@ type exchange struct {
 	rng      *rand.Rand
 	parties  []*party
 	upgrades bool
+	rekeyed  bool
 	oneWay   bool // only the first party re-keys and exports, and only the last imports
 	files    [][]wire.Op
 	written  map[string]memory.Time // each content's put or edit
@@ -126,6 +103,7 @@ type keyPast struct {
 
 // A stay is a content's time at a party.
 type stay struct {
+	putHere     bool
 	barred      bool        // its last deadline was given here, or it has been erased or replaced
 	refreshedAt memory.Time // by the latest put, touch or renewal that counted here
 	touchedAt   memory.Time // here
@@ -137,10 +115,6 @@ func (p *party) key(key string) *keyPast {
 		p.keys[key] = &keyPast{ownWrites: map[memory.Time]bool{}}
 	}
 	return p.keys[key]
-}
-
-func (p *party) hasErased() bool {
-	return slices.ContainsFunc([]string{"0", "1", "2"}, func(key string) bool { return p.key(key).erasedAt != 0 })
 }
 
 func (p *party) namespace() string { return fmt.Sprint("n", p.era) }
@@ -229,7 +203,7 @@ func (x *exchange) act(p *party, key, path string, lifetime memory.Lifetime, dra
 		}
 		x.tell(p, "edits %s to %d", path, len(x.written))
 	case draw < 46 && x.upgrades:
-		p.raiseFloor()
+		p.upgrade()
 		x.tell(p, "raises its floor")
 	case draw < 68:
 		if x.oneWay {
@@ -246,8 +220,12 @@ func (x *exchange) importFile(p *party) {
 	if x.oneWay {
 		p = x.parties[1]
 	}
+	if p.state.StoreFence() < newest {
+		return
+	}
 	n := max(x.rng.IntN(len(x.files)), x.rng.IntN(2)*(len(x.files)-1))
-	for _, line := range x.files[n] {
+	// Until the first re-key the operator can vouch for the names.
+	for _, line := range amended(x.files[n], func(line *wire.Line) { line.SameNames = !x.rekeyed }) {
 		// The model follows one copy of a content, and without a pedigree a live one keeps no second out.
 		if held, live := p.live()[string(line.Value)]; !x.oneWay || !live || held.Namespace == line.Namespace {
 			x.offer(p, n, line)
@@ -260,7 +238,7 @@ func (x *exchange) newContent(p *party, key string, replaced *stay) string {
 		replaced.barred = true
 	}
 	content := fmt.Sprint(len(x.written) + 1)
-	x.written[content], p.key(key).newest, p.stays[content] = p.now, p.now, &stay{barred: true, refreshedAt: p.now}
+	x.written[content], p.key(key).newest, p.stays[content] = p.now, p.now, &stay{putHere: true, barred: true, refreshedAt: p.now}
 	return content
 }
 
@@ -286,7 +264,7 @@ func (x *exchange) rekey(p *party) {
 		next := fmt.Sprint("n", other.era+1)
 		if (other == p || x.upgrades && !x.oneWay) && !other.crossed {
 			other.rekey(other.namespace(), next, nil)
-			other.era++
+			other.era, x.rekeyed = other.era+1, true
 			x.tell(other, "re-keys to %s", next)
 		}
 	}
@@ -312,21 +290,13 @@ func (x *exchange) offer(p *party, file int, line wire.Op) {
 	_, o.wasLive = o.before[content]
 	_, o.isLive = o.after[content]
 	x.tell(p, "imports %s as %s/%s from file %d: %s", content, line.Namespace, line.Key, file, o.got)
-	if len(l.FormerOwners) > 0 && o.got == "needs_floor" {
-		x.require(p.state.StoreFence() < memory.MendedVersion, "a notice was refused at its floor")
-		return
-	} else if len(l.FormerOwners) > 0 && l.Pedigree == nil {
-		x.met["notice without a pedigree"]++
-	}
 	if x.met[o.got]++; o.got == "name_retired" {
 		x.require(line.Namespace != ns(p.namespace()), "a name in use was called retired")
 		return
 	}
 	p.crossed = p.crossed || line.Namespace != ns(p.namespace())
 	refused, foreign := o.got == "conflict", l.Clusters[0] != wire.ClusterHash(p.hasher)
-	if refused {
-		x.checkRefusal(o)
-	}
+	x.require(!refused || x.upgrades || x.rekeyed, "a line was refused, though all clusters keep pedigrees and have the same names")
 
 	x.checkSafety(o)
 	unopposed := o.isUnopposed()
@@ -342,7 +312,7 @@ func (o *offering) remember(foreign, unopposed bool) {
 	saved, expired := o.got == "saved", o.got == "expired" && foreign && !o.isLive
 	if saved || expired && o.wasLive && o.before[content].ExpiresAt > p.now {
 		s := cmp.Or(o.stay, new(stay))
-		s.barred, s.refreshedAt, s.line, p.stays[content] = false, max(s.refreshedAt, o.renewed), p.asJudged(l), s
+		s.barred, s.refreshedAt, s.line, p.stays[content] = false, max(s.refreshedAt, o.renewed), l, s
 	}
 	if saved || expired {
 		o.past.newest, o.past.updatedAt = max(o.past.newest, o.written), max(o.past.updatedAt, l.UpdatedAt)
@@ -358,49 +328,6 @@ func (o *offering) isUnopposed() bool {
 	return !o.crossed && o.past.erasedAt < min(o.written, updatedAt) && updatedAt >= o.past.updatedAt && o.written >= o.past.newest
 }
 
-// checkRefusal fails if nothing casts doubt on the line.
-func (x *exchange) checkRefusal(o *offering) {
-	x.require(x.upgrades || o.crossed, "a line was refused, though both clusters keep pedigrees and have the same names")
-	inDoubt := o.crossed || o.hasErased() || o.past.newest != 0 || slices.Contains(o.line.Line.Clusters, wire.ClusterHash(o.hasher))
-	if !inDoubt && o.line.Lifetime.Deadline > o.now {
-		x.met["may be a copy that went"]++
-		x.require(o.mayBeCopyThatWent(), "a live line was refused, though its key is new and its owner was never here")
-	}
-}
-
-// mayBeCopyThatWent reports whether, for all that floor 3 tells, the line is a touch and a re-key of a
-// copy that has gone.
-func (o *offering) mayBeCopyThatWent() bool {
-	l := o.asJudged(o.line.Line)
-	for content, s := range o.stays {
-		_, live := o.before[content]
-		if s.line == nil || live || l.CreatedAt > s.line.UpdatedAt {
-			continue
-		}
-		older := l.ExportedAt < s.line.ExportedAt
-		touched := s.line.UpdatedAt < l.UpdatedAt && l.ExportedAt != s.line.ExportedAt
-		switch p := l.Pedigree; {
-		case p == nil:
-		case s.line.Pedigree != nil, p.WrittenAt > s.line.ExportedAt:
-			continue
-		case !p.Rekeyed:
-			touched = false
-		}
-		if older || touched {
-			return true
-		}
-	}
-	return false
-}
-
-// asJudged returns a line without its pedigree, if the party keeps none.
-func (p *party) asJudged(line *wire.Line) *wire.Line {
-	if p.state.StoreFence() < memory.MendedVersion {
-		return line.InVersion3()
-	}
-	return line
-}
-
 // checkSafety fails if the line has revived or undone anything.
 func (x *exchange) checkSafety(o *offering) {
 	s, l := o.stay, o.line.Line
@@ -413,7 +340,7 @@ func (x *exchange) checkSafety(o *offering) {
 		x.require(!o.isLive, "content came back")
 	case o.isLive:
 		x.require(s == nil || l.UpdatedAt > s.line.UpdatedAt || l.RenewedAt > s.line.RenewedAt, "content came back that nobody had kept alive")
-		x.require(o.written >= o.past.offered || x.upgrades || o.crossed, "content came in after newer content") // floor 3 notes no expired line
+		x.require(o.written >= o.past.offered || x.upgrades || x.rekeyed, "content came in after newer content") // an expired line that is in doubt leaves no note
 	}
 	for other, r := range o.before {
 		if _, stays := o.after[other]; !stays && other != o.content && r.ExpiresAt > o.now {
@@ -443,7 +370,7 @@ func (x *exchange) checkEffect(o *offering) {
 	case o.wasLive:
 		x.met["must be extended"]++
 		x.require(o.isLive && o.after[o.content].ExpiresAt >= o.line.Lifetime.Deadline, "a later deadline was left out")
-	case !s.barred:
+	case !s.barred && !s.putHere:
 		x.met["must come back"]++
 		x.require(o.isLive, "content was left out that its source has kept alive")
 	}

@@ -9,88 +9,74 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// atBothFloors runs a story between two clusters. At floor 3 the lines that version 3
-// would get wrong are refused, so each import gives the result for floor 4 and for floor 3.
-func atBothFloors(t *testing.T, story func(a, b *site, or func(at4, at3 string) string)) {
-	for _, floor := range []memory.Version{memory.StrictVersion, memory.MendedVersion} {
+// These stories are about lines that keep their names.
+
+const newest = memory.StoreVersion
+
+var exportingFloors = []memory.Version{memory.StrictVersion, memory.MendedVersion, newest}
+
+// fromEachFloor has a source at each floor export to a cluster at the newest. Where the
+// result depends on a pedigree, it is given with one and then without.
+func fromEachFloor(t *testing.T, story func(a, b *site, or func(with, without string) string)) {
+	for _, floor := range exportingFloors {
 		t.Run(fmt.Sprint("floor ", floor), func(t *testing.T) {
-			story(newSite(t, 1, floor), newSite(t, 2, floor), func(at4, at3 string) string {
-				return map[memory.Version]string{memory.MendedVersion: at4, memory.StrictVersion: at3}[floor]
+			story(newSite(t, 1, floor), newSite(t, 2, newest), func(with, without string) string {
+				return map[bool]string{true: with, false: without}[floor >= memory.MendedVersion]
 			})
 		})
 	}
 }
 
+func factFrom(path, source string) wire.Op {
+	fact := put(path, "2", forever)
+	from := on(wire.Get, source)
+	fact.Sources = []memory.Source{{Namespace: from.Namespace, Key: from.Key}}
+	return fact
+}
+
 func TestAnErasedMemoryStaysOutThoughItsCopyIsTouchedOrReKeyed(t *testing.T) {
-	atBothFloors(t, func(a, b *site, or func(string, string) string) {
+	fromEachFloor(t, func(b, a *site, or func(string, string) string) {
 		a.ok("ana", put("notes/1", "1", forever))
-		b.takes(a.file(), "saved")
+		b.takes(a.oldFile(), "saved")
 		a.ok("ana", eraseNamespace("notes"))
 		pass(time.Minute, a, b)
 		a.takes(b.file(), "erased")
 		b.ok("ana", touch("notes/1"))
 		a.takes(b.file(), or("erased", "conflict"))
 		b.rekey("notes", "archive", nil)
-		a.takes(b.file(), "conflict")
+		a.takes(b.file(), or("changed", "conflict"))
+		a.takes(vouched(b.file()), or("changed", "conflict"))
 		a.has()
 	})
 }
 
 func TestAnErasedCopyStaysOutThoughItsSourceIsTouched(t *testing.T) {
-	atBothFloors(t, func(a, b *site, or func(string, string) string) {
+	fromEachFloor(t, func(a, b *site, or func(string, string) string) {
 		a.ok("ana", put("notes/1", "1", forever))
 		b.takes(a.file(), "saved")
 		b.ok("ana", eraseNamespace("notes"))
 		pass(time.Minute, a, b)
 		a.ok("ana", touch("notes/1"))
-		b.takes(a.file(), or("erased", "conflict"))
+		b.takes(vouched(a.file()), or("erased", "conflict"))
 		b.has()
 		a.ok("ana", put("notes/1", "2", forever))
 		b.takes(a.file(), or("saved", "conflict"))
 	})
 }
 
-func TestAnErasedCopyStaysOutThoughItsSourceIsReKeyed(t *testing.T) {
-	a, b := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion)
-	a.ok("ana", put("notes/1", "1", forever))
-	b.takes(a.file(), "saved")
-	b.ok("ana", eraseNamespace("notes"))
-	a.rekey("notes", "archive", nil)
-	b.takes(a.file(), "conflict")
-	b.rekey("notes", "archive", nil)
-	b.takes(a.file(), "erased")
-}
-
-func TestWhatWasMadeOfAnErasedMemoryStaysOutThoughItsAncestorIsReKeyed(t *testing.T) {
-	a, b, c := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion), newSite(t, 3, memory.MendedVersion)
-	a.ok("ana", put("notes/1", "1", forever))
-	b.takes(a.file(), "saved")
-	fact := put("facts/1", "2", forever)
-	fact.Sources = []memory.Source{{Namespace: ns("notes"), Key: "1"}}
-	b.ok("ana", fact)
-	pass(time.Minute, a, b)
-	a.ok("ana", eraseNamespace("notes"))
-	b.rekey("notes", "archive", nil)
-	c.takes(b.file(), "saved", "saved")
-	a.takes(b.file(), "conflict", "conflict")
-	a.rekey("notes", "archive", nil)
-	a.takes(b.file(), "erased", "erased")
-}
-
 func TestALineThatHasExpiredEndsWhatItReplaces(t *testing.T) {
 	for _, replace := range []wire.Op{put("a/1", "2", ttl(time.Second)), touchFor("a/1", ttl(time.Second))} {
-		atBothFloors(t, func(a, b *site, or func(string, string) string) {
+		fromEachFloor(t, func(a, b *site, _ func(string, string) string) {
 			a.ok("ana", put("a/1", "1", forever))
 			first := a.file()
 			a.ok("ana", replace)
-			second := a.file()
+			second := inFileOf(first, a.file())
 			pass(time.Minute, a, b)
-			b.takes(append(first, second...), "saved", or("expired", "conflict"))
-			b.raiseFloor()
+			b.takes(append(first, second...), "saved", "expired")
 			b.takes(append(second, first...), "expired", "changed")
 			b.has()
 
-			c := newSite(t, 3, memory.MendedVersion)
+			c := newSite(t, 3, newest)
 			pass(0, b, c)
 			c.takes(append(second, first...), "expired", "changed")
 			second[0].Lifetime = forever
@@ -99,28 +85,49 @@ func TestALineThatHasExpiredEndsWhatItReplaces(t *testing.T) {
 	}
 }
 
-func TestAnOldLineIsNoEdit(t *testing.T) {
-	atBothFloors(t, func(a, b *site, or func(string, string) string) {
-		a.ok("ana", put("notes/1", `{"text":"card 4111"}`, forever))
-		b.takes(a.file(), "saved")
-		a.takes(edited(a.file(), `{"text":"redacted"}`), "saved")
-		a.takes(b.file(), or("changed", "conflict"))
-		b.takes(a.file(), "saved")
-		b.has(`{"text":"redacted"}`)
+func TestAReplacedValueOfVersion2StaysOutAfterItsExpiredReplacement(t *testing.T) {
+	b := newSite(t, 1, newest)
+	older, newer := ofVersion2(b.foreign("notes/1", 1)), ofVersion2(b.foreign("notes/1", 2))
+	newer.Lifetime = memory.Lifetime{Deadline: dawn}
+	b.takes([]wire.Op{newer, older}, "expired", "conflict")
+	b.has()
+}
 
-		file := a.file()
-		a.rekey("notes", "moving", map[string]string{"text": "content"})
-		a.rekey("moving", "notes", nil)
-		a.takes(file, "conflict")
-		a.has(`{"content":"redacted"}`)
-		a.takes(edited(a.file(), `{"content":"none"}`), "saved")
+func TestAReplacedValueStaysOutOfAnOlderFileAfterItsExpiredReplacement(t *testing.T) {
+	fromEachFloor(t, func(a, b *site, _ func(string, string) string) {
+		a.ok("ana", put("notes/1", "1", forever))
+		older := a.file()
+		a.ok("ana", put("notes/1", "2", ttl(time.Second)))
+		newer := a.file()
+		pass(time.Minute, a, b)
+		b.takes(newer, "expired")
+		b.takes(vouched(older), "changed")
+		b.has()
 	})
+}
+
+func TestAnOldLineIsNoEdit(t *testing.T) {
+	a, b := newSite(t, 1, newest), newSite(t, 2, newest)
+	a.ok("ana", put("notes/1", `{"text":"card 4111"}`, forever))
+	b.takes(a.file(), "saved")
+	b.takes(edited(a.file(), `{"text":"other"}`), "conflict")
+	a.takes(edited(a.file(), `{"text":"redacted"}`), "saved")
+	a.takes(b.file(), "changed")
+	b.takes(a.file(), "saved")
+	b.has(`{"text":"redacted"}`)
+
+	file := a.file()
+	a.rekey("notes", "moving", map[string]string{"text": "content"})
+	a.rekey("moving", "notes", nil)
+	a.takes(file, "conflict")
+	a.has(`{"content":"redacted"}`)
+	a.takes(edited(a.file(), `{"content":"none"}`), "saved")
 }
 
 func TestAMoveKeepsWhatRenewalKeepsAlive(t *testing.T) {
 	for name, test := range map[string]struct {
-		meanwhile func(b *site)
-		at4, at3  string
+		meanwhile     func(b *site)
+		with, without string
 	}{
 		"nothing":  {func(*site) {}, "saved", "conflict"},
 		"a touch":  {func(b *site) { b.ok("ana", touchFor("a/1", ttl(time.Second))) }, "changed", "conflict"},
@@ -133,66 +140,97 @@ func TestAMoveKeepsWhatRenewalKeepsAlive(t *testing.T) {
 		}, "conflict", "conflict"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			atBothFloors(t, func(a, b *site, or func(string, string) string) {
+			fromEachFloor(t, func(a, b *site, or func(string, string) string) {
 				a.ok("ana", put("a/1", "1", ttl(time.Hour)))
-				first := a.file()
-				b.takes(first, "saved")
+				b.takes(a.file(), "saved")
 				test.meanwhile(b)
 				for range 2 {
 					pass(40*time.Minute, a, b)
 					a.renew("a/1")
 				}
-				b.takes(a.file(), or(test.at4, test.at3))
-				a.takes(edited(first, "3"), or("saved", "conflict"))
+				b.takes(a.file(), or(test.with, test.without))
 			})
 		})
 	}
 }
 
-func TestAMoveBackKeepsWhatRenewalKeepsAlive(t *testing.T) {
-	for want, meanwhile := range map[string][]wire.Op{"saved": {list("", 1)}, "changed": {touchFor("a/1", ttl(time.Second))}} {
-		a, b := newSite(t, 1, memory.MendedVersion), newSite(t, 2, memory.MendedVersion)
-		a.ok("ana", put("a/1", "1", forever))
-		b.takes(a.file(), "saved")
-		b.ok("ana", touchFor("a/1", ttl(time.Hour)))
-		a.takes(b.file(), "saved")
-		a.ok("ana", meanwhile...)
-		for range 2 {
-			pass(40*time.Minute, a, b)
-			b.renew("a/1")
-		}
-		a.takes(b.file(), want)
+// Another cluster can move its deadline while it lives, but cannot make it anew.
+func TestWhatWasPutHereNeverComesBack(t *testing.T) {
+	a, b := newSite(t, 1, newest), newSite(t, 2, newest)
+	a.ok("ana", put("a/1", "1", forever))
+	b.takes(a.file(), "saved")
+	b.ok("ana", touchFor("a/1", ttl(time.Hour)))
+	a.takes(b.file(), "saved")
+	for range 2 {
+		pass(40*time.Minute, a, b)
+		b.renew("a/1")
 	}
+	a.takes(b.file(), "changed")
+	a.has()
 }
 
 func TestALineUnderAnotherNameIsANewMemory(t *testing.T) {
-	atBothFloors(t, func(a, b *site, or func(string, string) string) {
-		a.ok("ana", put("a/1", "1", forever), touch("a/1"))
-		b.takes(a.file(), "saved")
-		for i, file := range [][]wire.Op{a.file(), b.file()} {
-			file[0].Key = fmt.Sprint("copy ", i)
-			a.takes(append(file, file...), "saved", "unchanged")
-		}
-		b.takes(a.file(), "unchanged", or("saved", "conflict"), or("saved", "conflict"))
-	})
+	a, b := newSite(t, 1, newest), newSite(t, 2, newest)
+	a.ok("ana", put("a/1", "1", forever), touch("a/1"))
+	b.takes(a.file(), "saved")
+	for i, file := range [][]wire.Op{a.file(), b.file()} {
+		file[0].Key = fmt.Sprint("copy ", i)
+		a.takes(append(file, file...), "saved", "unchanged")
+	}
+	b.takes(a.file(), "unchanged", "saved", "saved")
 }
 
-func TestARestoreKeepsPedigrees(t *testing.T) {
-	k, a := newKeptAt(t, 1), newSite(t, 9, memory.MendedVersion)
-	b := &site{bench: k.bench, hasher: hasher, owner: "ana"}
-	b.storeVersion = memory.StoreVersion
-	b.raiseFloor()
-	a.ok("ana", put("a/kept", "1", forever), put("a/ended", "2", forever))
-	b.takes(a.file(), "saved", "saved")
-	b.ok("ana", touch("a/kept"), touchFor("a/ended", ttl(time.Second)))
-	pass(time.Minute, a, b)
-	k.backUp()
+func TestAnEarlierTouchUndoesNoRenewalUnderAPolicy(t *testing.T) {
+	for _, before := range []time.Duration{5 * time.Minute, 30 * time.Minute} { // the policy has run out for the touch, or not yet
+		a, b := newSite(t, 1, newest), newSite(t, 2, newest)
+		b.setPolicies(wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 3600})
+		pass(0, a, b)
+		a.ok("ana", put("a/1", "1", ttl(time.Hour)))
+		b.takes(a.file(), "saved")
+		pass(10*time.Minute, a, b)
+		a.ok("ana", touchFor("a/1", forever))
+		pass(40*time.Minute, a, b)
+		b.renew("a/1")
+		pass(before, a, b)
+		b.takes(a.file(), "saved")
+		pass(55*time.Minute-before, a, b)
+		b.has("1")
+		pass(10*time.Minute, a, b)
+		b.has()
+	}
+}
 
-	b.bench = k.restored().bench
-	b.storeVersion = memory.StoreVersion
+func TestALineThatAPolicyHasEndedKeepsItsElderOut(t *testing.T) {
+	a, b := newSite(t, 1, newest), newSite(t, 2, newest)
+	b.setPolicies(wire.Policy{Namespace: ns("a"), MaxTTLSeconds: 3600})
+	pass(0, a, b)
+	a.ok("ana", put("a/1", "1", forever))
+	older := a.file()
+	b.takes(older, "saved")
 	pass(time.Minute, a, b)
-	a.ok("ana", touchFor("a/kept", ttl(time.Second)), touch("a/ended"))
-	pass(time.Minute, a, b)
-	b.takes(a.file(), "changed")
-	a.takes(b.file(), "changed")
+	a.ok("ana", put("a/1", "2", forever))
+	pass(50*time.Minute, a, b)
+	b.renew("a/1")
+	pass(20*time.Minute, a, b)
+	b.takes(append(a.file(), older...), "expired", "changed")
+	b.has()
+}
+
+// A recheck takes a later revision for an overwrite only if it began no later than the one that was read.
+func TestAGetTellsACopyThatWasSavedAnewFromAnOverwrite(t *testing.T) {
+	a, b := newSite(t, 1, newest), newSite(t, 2, newest)
+	carry := func(value string) memory.Record {
+		pass(time.Minute, a, b)
+		a.ok("ana", put("notes/1", value, forever))
+		b.takes(a.file(), "saved")
+		return records(b.ok("ana", on(wire.Get, "notes/1")))[0]
+	}
+	seen := carry("1")
+	if now := carry("2"); now.First != seen.Revision {
+		t.Errorf("an overwrite of revision %d began with %d", seen.Revision, now.First)
+	}
+	b.ok("ana", touchFor("notes/1", ttl(time.Second)))
+	if now := carry("3"); now.First != now.Revision {
+		t.Errorf("a copy that was saved anew as revision %d began with %d", now.Revision, now.First)
+	}
 }

@@ -3,7 +3,6 @@ package shard_test
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,43 +12,11 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// These stories pin store version 3, and hold under the rule of version 4 as well.
-func TestOldLinesAtVersion4(t *testing.T) {
-	for _, story := range []func(*testing.T){
-		TestAnEraseKeepsOutWhatWasImportedBefore,
-		TestAnEraseKeepsOutTheRestOfAnImport,
-		TestOtherErasesKeepNothingOut,
-		TestAnEraseCoversLinesByTheirTimes,
-		TestAFastClockRevivesNothing,
-		TestAnEraseBeforeTheUpgradeMayHaveMetAnImport,
-		TestALineIsSavedOnce,
-		TestARestoreRemembersWhichLinesWereSaved,
-		TestALineStaysShortenedThoughARestoreLostItsImport,
-		TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy,
-		TestAnImportUndoesNoLaterWrite,
-		TestALineOfThisClusterIsNeverSavedAnew,
-		TestAPolicyNeitherSticksToALineNorCountsAnew,
-		TestALineBringsItsLifetimeForRenewals,
-		TestALineMeetsTheErasesOfEveryNameOfItsRecord,
-		TestAFormerHoldersEraseKeepsItsLinesOut,
-		TestALineWithoutTimesEditsOnlyItsOwnRecord,
-		TestALineWithoutOriginIsANewWrite,
-		TestNoReKeyLetsAnErasedLineIn,
-	} {
-		t.Run(storyName(story), story)
-	}
-}
-
-func importingVersion(t testing.TB) memory.Version {
-	if strings.HasPrefix(t.Name(), "TestOldLinesAtVersion4/") {
-		return memory.MendedVersion
-	}
-	return memory.StrictVersion
-}
-
 // newImporter returns a shard that was founded an hour ago.
-func newImporter(t testing.TB) *bench {
-	b := &bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: importingVersion(t)}
+func newImporter(t testing.TB) *bench { return newImporterAt(t, newest) }
+
+func newImporterAt(t testing.TB, floor memory.Version) *bench {
+	b := &bench{replica: &replica{TB: t, store: newStore(), id: 1}, now: dawn, version: 1, storeVersion: floor}
 	b.reload()
 	b.apply(dawn, wire.JSONEntry(wire.FoundEntry, wire.Founding{Range: wire.Everywhere, Hasher: hasher, Fences: memory.Versions{App: 1, Store: b.storeVersion}}))
 	b.wait(time.Hour)
@@ -63,12 +30,15 @@ func (b *bench) foreign(path string, revision uint64) wire.Op {
 		Record:   wire.RecordID("elsewhere", memory.Name{Owner: "ana", Namespace: op.Namespace, Key: op.Key}),
 		Revision: revision, UpdatedAt: b.now.Add(-time.Minute), ExportedAt: b.tick(),
 	}
+	if b.state.StoreFence() >= memory.PlainVersion {
+		op.Line.CreatedAt, op.Line.File = op.Line.UpdatedAt, memory.Hash{1}
+	}
 	return op
 }
 
 // ofVersion2 returns a line as store version 2 exported it, at epoch 1.
 func ofVersion2(op wire.Op) wire.Op {
-	op.Line, op.IfEpoch = &wire.Line{Record: op.Line.Record, Revision: op.Line.Revision}, new(uint64(1))
+	op.Line, op.IfEpoch = &wire.Line{Record: op.Line.Record, Revision: op.Line.Revision, File: op.Line.File}, new(uint64(1))
 	return op
 }
 
@@ -90,6 +60,15 @@ func (b *bench) imports(line wire.Op, want wire.Verdict) {
 	b.Helper()
 	if got := wire.Verdict(b.ok("ana", line).Report); got != want {
 		b.Fatalf("the line was %s, want %s", got, want)
+	}
+}
+
+// importsByTimes is imports for a line whose verdict rests on its times. One of store version 2 has none, and is refused.
+func (b *bench) importsByTimes(line wire.Op, want wire.Verdict) {
+	if b.Helper(); line.Line.UpdatedAt == 0 {
+		b.refused(memory.Conflict, b.request("ana", line))
+	} else {
+		b.imports(line, want)
 	}
 }
 
@@ -125,7 +104,7 @@ func TestAnEraseKeepsOutTheRestOfAnImport(t *testing.T) {
 		first, second := b.foreign("a/1", 1), b.foreign("a/2", 2)
 		b.imports(form(first), wire.LineSaved)
 		b.ok("ana", wire.Op{Kind: wire.EraseOwner})
-		b.imports(form(second), wire.LineErased)
+		b.importsByTimes(form(second), wire.LineErased)
 	})
 }
 
@@ -178,11 +157,11 @@ func TestAnEraseBeforeTheUpgradeMayHaveMetAnImport(t *testing.T) {
 	line := b.foreign("a/1", 1)
 	b.refused(memory.NeedsFloor, b.request("ana", line))
 	b.ok("ana", wire.Op{Kind: wire.EraseOwner})
-	b.orders.Fences.Store, b.storeVersion = importingVersion(t), importingVersion(t)
+	b.orders.Fences.Store, b.storeVersion = newest, newest
 	b.obey()
 	line.Line.ExportedAt = b.wait(time.Hour)
 	b.imports(line, wire.LineErased)
-	b.imports(ofVersion2(line), wire.LineErased)
+	b.importsByTimes(ofVersion2(line), wire.LineErased)
 	b.imports(b.foreign("a/1", 2), wire.LineSaved)
 }
 
@@ -209,9 +188,7 @@ func TestALineIsSavedOnce(t *testing.T) {
 
 func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 	const count = 40_000 // whose evidence fills more than one chunk
-	k := newKeptAt(t, 1)
-	k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
-	k.obey()
+	k := newKept(t)
 	var lines []wire.Op
 	for i := range count {
 		lines = append(lines, k.foreign(fmt.Sprint("a/", i), 1))
@@ -225,7 +202,6 @@ func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 	k.backUp() // which knows nothing of the policy
 
 	n := k.restored()
-	n.storeVersion = importingVersion(t)
 	for batch := range slices.Chunk(lines, wire.MaxOps) {
 		n.ok("ana", batch...)
 	}
@@ -234,9 +210,7 @@ func TestARestoreRemembersWhichLinesWereSaved(t *testing.T) {
 }
 
 func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
-	k := newKeptAt(t, 1)
-	k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
-	k.obey()
+	k := newKept(t)
 	k.wait(time.Hour)
 	k.imports(k.foreign("a/again", 1), wire.LineSaved)
 	k.backUp()
@@ -247,7 +221,7 @@ func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
 
 	n := k.restored()
 	for _, line := range shortened {
-		n.imports(line, wire.LineChanged)
+		n.refused(memory.Conflict, n.request("ana", line))
 	}
 	n.imports(lost, wire.LineSaved)
 	n.imports(n.foreign("a/new", 2), wire.LineSaved) // written since
@@ -256,9 +230,7 @@ func TestALineStaysShortenedThoughARestoreLostItsImport(t *testing.T) {
 func TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy(t *testing.T) {
 	for name, form := range map[string]func(wire.Op) wire.Op{"version 3": func(op wire.Op) wire.Op { return op }, "version 2": ofVersion2} {
 		t.Run(name, func(t *testing.T) {
-			k := newKeptAt(t, 1)
-			k.orders.Fences.Store, k.storeVersion = importingVersion(t), importingVersion(t)
-			k.obey()
+			k := newKept(t)
 			k.wait(time.Hour)
 			k.backUp()
 			hidden := []wire.Op{form(k.foreign("a/b/1", 1)), form(k.foreign("memories/{owner}/1", 2)), form(k.foreign("lasting/1", 3))}
@@ -281,11 +253,11 @@ func TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy(t *testing.T) {
 			n.backUp()
 			for _, restored := range []*kept{n.restored(), n} {
 				for _, line := range hidden {
-					restored.imports(line, wire.LineExpired)
+					restored.importsByTimes(line, wire.LineExpired)
 				}
-				for _, line := range append(spared, young) {
-					restored.imports(line, wire.LineSaved)
-				}
+				restored.imports(spared[0], wire.LineSaved)
+				restored.importsByTimes(spared[1], wire.LineSaved)
+				restored.imports(young, wire.LineSaved)
 			}
 		})
 	}
@@ -296,10 +268,10 @@ func TestAnImportUndoesNoLaterWrite(t *testing.T) {
 		older, newer, newest, other := b.foreign("a/1", 1), b.foreign("a/1", 2), b.foreign("a/1", 3), b.foreign("a/2", 4)
 		b.imports(form(older), wire.LineSaved)
 		b.imports(form(newer), wire.LineSaved)
-		b.imports(form(older), wire.LineChanged)
+		b.importsByTimes(form(older), wire.LineChanged)
 		b.ok("ana", put("a/1", `"here"`, forever), put("a/2", `"here"`, forever))
-		b.imports(form(newest), wire.LineChanged)
-		b.imports(form(other), wire.LineChanged)
+		b.importsByTimes(form(newest), wire.LineChanged)
+		b.importsByTimes(form(other), wire.LineChanged)
 	})
 }
 
@@ -338,7 +310,7 @@ func TestAPolicyNeitherSticksToALineNorCountsAnew(t *testing.T) {
 	from.imports(line, wire.LineUnchanged)
 	from.imports(old, wire.LineUnchanged)
 
-	line.Line.Record = memory.Hash{1}
+	line.Line.Record, line.Line.File = memory.Hash{1}, memory.Hash{1}
 	to.wait(5 * time.Minute)
 	to.imports(line, wire.LineSaved)
 	if here, there := from.record("a/1").ExpiresAt, to.record("a/1").ExpiresAt; here != memory.UntilErased || there != memory.UntilErased {
@@ -367,7 +339,7 @@ func TestALineBringsItsLifetimeForRenewals(t *testing.T) {
 	from.wait(time.Hour)
 	renew(from)
 	line := from.export("a/1")
-	line.Line.Record, to.now = memory.Hash{1}, line.Lifetime.Deadline.Add(-4*time.Second)
+	line.Line.Record, line.Line.File, to.now = memory.Hash{1}, memory.Hash{1}, line.Lifetime.Deadline.Add(-4*time.Second)
 	to.imports(line, wire.LineSaved)
 	renew(to)
 	renewed := to.now
@@ -384,7 +356,7 @@ func TestALineMeetsTheErasesOfEveryNameOfItsRecord(t *testing.T) {
 		b.ok("ana", on(wire.EraseKey, "notes/2"))
 		b.run(renaming("notes", "archive"), wire.Check, wire.Move, wire.Commit)
 		b.refused(memory.NameRetired, b.request("ana", form(first)))
-		b.imports(form(second), wire.LineErased)
+		b.importsByTimes(form(second), wire.LineErased)
 
 		b.ok("ana", on(wire.EraseKey, "archive/1"))
 		b.run(renaming("archive", "notes"), wire.Check, wire.Move, wire.Commit)
@@ -399,7 +371,7 @@ func TestAFormerHoldersEraseKeepsItsLinesOut(t *testing.T) {
 		b.ok("ana", wire.Op{Kind: wire.EraseOwner})
 		b.run(wire.Migration{Name: "m", Version: 1, From: wire.Pattern{Owner: new("bo")}, To: wire.Pattern{Owner: new("ana")}}, wire.Check, wire.Move, wire.Commit)
 		b.refused(memory.Conflict, b.request("ana", line))
-		b.imports(b.withTraces(line), wire.LineErased)
+		b.importsByTimes(b.withTraces(line), wire.LineErased)
 	})
 }
 

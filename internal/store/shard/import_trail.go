@@ -9,6 +9,7 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
 	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/store/rekey"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -23,16 +24,31 @@ func (r *reading) trailOf(h *hit) memory.Trail {
 		return trail
 	}
 	p := pedigreeOf(h.Live, func() memory.Hash { return trail.First })
-	trail.FormerOwners = r.formerOwnersOf(h.name.Owner)
-	if p.WrittenAt != 0 {
-		p.Record, p.Been = cmp.Or(p.Record, r.pedigreeRecord(r.owner, h.Name())), append([]memory.Hash{here}, p.Been...)
-		p.Rekeyed = p.Rekeyed || r.names().Origin(h.name) != h.name.Source()
-		if origins := h.Lineage().Ancestors; !slices.Equal(origins, r.ancestorsAs(*h)) {
-			p.Ancestors = sumOf(origins)
-		}
-		trail.Pedigree = p
+	if r.StoreFence() < memory.PlainVersion {
+		return r.trailOfVersion4(h, trail, p)
+	}
+	if trail.Layout = r.layoutOf(h); p.WrittenAt != 0 {
+		trail.Pedigree = &memory.Pedigree{WrittenAt: p.WrittenAt, Been: append([]memory.Hash{here}, p.Been...), Rekeyed: r.isRekeyed(h)}
 	}
 	return trail
+}
+
+// layoutOf is the layout of a list, unless a caller has asked by a name that an open re-key does not show to its version.
+func (r *reading) layoutOf(h *hit) memory.Hash {
+	layout := memory.Hash(r.layout())
+	if open := r.names().Open(); open != nil {
+		m, side := r.rules.Migration, open.Side(h.name)
+		if side != rekey.Neither && (side == rekey.New) != (r.req.Lease.Versions.App >= m.Version) {
+			return r.rules.Hasher.Text(layout.String() + m.Name)
+		}
+	}
+	return layout
+}
+
+// isRekeyed reports whether a re-key has touched a record's owner, its name or its ancestors.
+func (r *reading) isRekeyed(h *hit) bool {
+	return len(r.names().OtherNames(h.name.Owner)) > 0 || r.names().Origin(h.name) != h.name.Source() ||
+		!slices.Equal(h.Lineage().Ancestors, r.ancestorsAs(*h))
 }
 
 // firstOf returns the First of a record that still has the time which an import gave it, or zero.

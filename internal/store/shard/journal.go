@@ -112,7 +112,7 @@ func (w *writing) noteDeadline(replaced barrier.Live, deadline memory.Time) {
 	if o, name := w.owner, replaced.Name(); w.work.Journal.On() && deadline < replaced.OwnDeadline() {
 		scope := erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key)
 		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: scope, Deadline: deadline})
-		if p := replaced.Pedigree(); p != nil && p.Record != (memory.Hash{}) { // all that ties a copy to its other names, if a restore loses its import
+		if p := replaced.Pedigree(); p != nil && p.Record != (memory.Hash{}) && w.StoreFence() < memory.PlainVersion { // all that ties a copy to its other names, if a restore loses its import
 			w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: p.Record, Deadline: deadline})
 		}
 	}
@@ -124,19 +124,6 @@ func (w *writing) noteLineage(replaced barrier.Live, lineage barrier.Lineage) {
 	if o, name := w.owner, replaced.Name(); w.work.Journal.On() && !replaced.Lineage().Includes(lineage) {
 		scope := erase.Scope(o.Hasher, o.Place(), name.Namespace, name.Key)
 		w.notes = append(w.notes, backup.Note{Time: w.time, Place: o.Place(), Scope: scope, Derived: true})
-	}
-}
-
-// noteRekeyed notes an import that a restore would lose, and with it all that ties an erase of the copy to its other names.
-func (w *writing) noteRekeyed(name memory.Name) {
-	if !w.work.Journal.On() {
-		return
-	}
-	if len(w.notes) == 0 || !w.notes[len(w.notes)-1].Rekeyed {
-		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Rekeyed: true})
-	}
-	if w.names().Origin(name) == name.Source() {
-		w.notes[len(w.notes)-1].Renames = uint64(len(w.rules.Renames))
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 
 // A Proof is a leader's case for logging a request's erases: patterns show that they take
 // nothing which their names do not mean, and the owner's rows that they miss nothing.
-// That of an import is a copySearch.
 //
 // It is made a slice at a time, and is good only if no put or touch of that owner and no entry
 // that MayRename lies between its first slice and the request in the log.
@@ -32,7 +31,6 @@ type Proof struct {
 	first  bool // it is not about a repeat
 	doubts []doubt
 	era    rekey.Era // at which an erase of a namespace is aimed
-	copies *copySearch
 }
 
 // A basis is all in a State that decides what an erase covers.
@@ -55,7 +53,7 @@ func (s *State) MayRename(kind wire.EntryKind) bool {
 
 // NewProof returns one that has yet to be made, or nil if the request needs none.
 func (s *State) NewProof(req *wire.Request) *Proof {
-	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !mayBeMisspelled(req) && !MaySearchCopies(req) {
+	if _, refusal := s.admit(req); refusal != nil || s.binary < memory.StrictVersion || len(s.rules.Renames) == 0 && !mayBeMisspelled(req) {
 		return nil
 	}
 	return &Proof{req: req, basis: s.basis(), era: s.names().Era()}
@@ -72,17 +70,8 @@ func (s *State) Prove(r packed.Reader, p *Proof, present memory.Time) error {
 	if !p.begun && s.work.Windows.find(r, o.Place(), p.req.ID, now.Add(notAfterSlack)) == nil {
 		p.raiseDoubts(s)
 		p.first = true
-		p.copies = s.newCopySearch(r, o, p.req, now)
 	}
 	p.begun = true
-	if p.copies != nil && p.Refusal == nil {
-		var done bool
-		if done, p.Refusal = p.copies.slice(r, o, len(p.req.Ops)); done {
-			p.copies = nil
-		}
-		p.Done = p.Refusal != nil || done && len(p.doubts) == 0
-		return o.Err()
-	}
 	for budget := proofSlice; p.Refusal == nil && len(p.doubts) > 0 && budget > 0; {
 		d := &p.doubts[0]
 		switch settled, refusal := d.settle(o, &budget, p.Blind); {

@@ -18,7 +18,7 @@ var impossibleLifetimes = map[memory.Code]memory.Lifetime{
 }
 
 // RefusedBody returns the body of a WriteEntry that has the log remember a refusal of a request.
-// It is nil for an import that a Proof has refused, whose repeat is judged anew.
+// It is nil for a refusal whose repeat is judged anew.
 func RefusedBody(req *wire.Request, refusal *memory.Error) []byte {
 	lifetime, settles := impossibleLifetimes[refusal.Code]
 	if !settles || !req.Erases() {

@@ -17,6 +17,11 @@ func (s *State) Screen(b packed.Batch, req *wire.Request, e *wire.Entry) (Outcom
 		return Outcome{Response: wire.Refusal(refusal)}, nil
 	}
 	_, outcome, err := st.screen(req)
+	if err == nil && outcome.Response == nil {
+		if refusal := st.checkMirrors(req); refusal != nil {
+			outcome.Response = wire.Refusal(refusal)
+		}
+	}
 	return outcome, err
 }
 

@@ -51,6 +51,9 @@ func (st *step) write(body []byte) (Outcome, error) {
 		}
 		return Outcome{Response: refused, Rows: rows}, nil
 	}
+	if response.Err == nil && w.importing != nil && w.importing.unsettled != nil {
+		return w.awaitMarks()
+	}
 	if response.Err != nil {
 		st.batch.Reset()
 		st.remember(req, response)

@@ -11,15 +11,12 @@ var importBugs = []bug{
 	{
 		name: "import-trusts-the-files-epoch", promise: check.Saved,
 		mistake: "A line is skipped because its owner has had more erases here than where it was exported.",
-		edits:   []edit{{"store/shard/import.go", `case !op.Line.Copies():`, `case !op.Line.Copies(), im.judgeNewWrite(c) == wire.LineErased:`}},
+		edits:   []edit{{"store/shard/import.go", `if !c.Line.Copies() {`, `if !c.Line.Copies() || im.judgeNewWrite(c) == wire.LineErased {`}},
 	},
 	{
 		name: "import-saves-a-line-twice", promise: check.Gone,
 		mistake: "A line is saved again after its record has expired, which leaves no evidence.",
-		edits: []edit{
-			{"store/shard/import.go", `c.imported = im.lastImport(c.names)`, "if _, alive := im.live(c.names[0]); alive {\nc.imported = im.lastImport(c.names)\n}"},
-			{"store/shard/import_rekeyed.go", `if im.imports.First == 0 {`, `if im.imports.First == 0 || erasedAt < im.imports.First {`}, // or the search of all copies finds it
-		},
+		edits:   []edit{{"store/shard/import_name.go", `i < len(names) && im.imports.First != 0`, `i < len(names) && find(im.owner, names[0]) != nil`}},
 	},
 	{
 		name: "import-forgets-other-names", promise: check.Gone,
@@ -36,16 +33,17 @@ var importBugs = []bug{
 	{
 		name: "restore-forgets-an-ended-policy", promise: check.Gone,
 		mistake: "After a restore, a line comes in again that a policy had hidden before it was deleted.",
-		edits:   []edit{{"store/shard/import.go", ` || im.mayHaveBeenHidden(c)`, ``}},
-		test:    test{"store/shard", "TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy"},
+		edits: []edit{
+			{"store/shard/import.go", ` || im.mayHaveBeenHidden(c, max(c.Line.UpdatedAt, c.Line.RenewedAt))`, ``},
+			{"store/shard/import_name.go", `if im.mayHaveBeenHidden(`, `if false && im.mayHaveBeenHidden(`},
+		},
+		test: test{"store/shard", "TestALineStaysHiddenThoughARestoreLostItsImportAndThePolicy"},
 	},
 	{
 		name: "import-misses-its-own-record", promise: check.Gone,
 		mistake: "A record that has expired here is saved again from the export of a cluster that it was copied to.",
 		edits: []edit{
-			{"store/shard/import.go", `c.returned || id == c.Line.First`, `false`},
-			{"store/shard/import_rule.go", `p.Record == im.pedigreeRecord(im.owner, c.names[0]) || `, ``},
-			{"store/shard/import_rule.go", `case beenHere, `, `case beenHere && false, `},
+			{"store/shard/import_name.go", `case taken, im.isOurContent(c), `, `case taken, `},
 		},
 		test: test{"cli/transfer", "TestWhatComesBackThroughOtherClustersRevivesNothing"},
 	},
@@ -64,14 +62,56 @@ var importBugs = []bug{
 	{
 		name: "expired-line-ends-nothing", promise: check.Gone,
 		mistake: "A line that has expired is skipped, and the value that it replaced stays for ever.",
-		edits:   []edit{{"store/shard/import.go", `case c.latest:`, `case c.latest && !c.alive:`}},
+		edits:   []edit{{"store/shard/import.go", `verdict != wire.LineSaved && !c.latest:`, `verdict != wire.LineSaved && (!c.latest || c.alive):`}},
 		test:    test{"store/shard", "TestClustersThatExchangeFilesReviveNothingAndLoseNothing"},
 	},
 	{
 		name: "import-skips-everything", promise: check.Saved,
 		mistake: "No copy from elsewhere is ever saved, which revives nothing.",
-		edits:   []edit{{"store/shard/import_rule.go", `	case c.wasSeen():`, "\tcase true:\nreturn wire.LineChanged, nil\ncase c.wasSeen():"}},
+		edits:   []edit{{"store/shard/import_name.go", `case taken, im.isOurContent(c), `, `case taken, c.mirrored, `}},
 		test:    test{"store/shard", "TestClustersThatExchangeFilesReviveNothingAndLoseNothing"},
+	},
+	{
+		name: "import-heeds-no-mark", promise: check.Gone,
+		mistake: "A line is judged by its name alone, so an erased copy comes back once its source has re-keyed it.",
+		edits:   []edit{{"store/shard/import_mirror.go", `if !namesAgree && onPath &&`, `if false && !namesAgree && onPath &&`}},
+		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
+	},
+	{
+		name: "import-marks-only-the-exporter", promise: check.Gone,
+		mistake: "A relayed line leaves no mark on the cluster where it was put, whose own file then brings it back.",
+		edits:   []edit{{"store/shard/import_mirror.go", `range line.Path(c.Derives()) {`, `range line.Path(c.Derives())[:1] {`}},
+		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
+	},
+	{
+		name: "derived-line-counts-from-its-put", promise: check.Gone,
+		mistake: "A line that was made of an erased copy passes the marks, since it was put after them.",
+		edits:   []edit{{"store/shard/import_mirror.go", `born = min(born, line.UpdatedAt); derived {`, `born = min(born, line.UpdatedAt); false {`}},
+		test:    test{"store/shard", "TestWhatASourceMadeOfAnErasedCopyStaysOutThoughItsAncestorIsReKeyed"},
+	},
+	{
+		name: "restore-loses-marks", promise: check.Gone,
+		mistake: "A restore takes only the marks of its backup, and not those that the target got since.",
+		edits:   []edit{{"backup/plan.go", `plan.Marks.With(note.Marks...)`, `plan.Marks.With()`}},
+		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
+	},
+	{
+		name: "upgrade-sets-no-marks", promise: check.Gone,
+		mistake: "The raise to store floor 5 overlooks the imports from before it.",
+		edits:   []edit{{"store/shard/marks.go", `return st.wantMarks(found...)`, `return st.wantMarks(found[:0]...)`}},
+		test:    test{"store/shard", "TestTheRaiseToFloor5MarksEveryOwnersSources"},
+	},
+	{
+		name: "mark-settles-early", promise: check.Gone,
+		mistake: "A mark lets lines in before every shard, and the backup target, has it.",
+		edits:   []edit{{"control/marks.go", `return s.Marks >= m.marks.Revision`, `return true`}},
+		test:    test{"node", "TestNoLineIsTakenUntilTheTargetHasItsMark"},
+	},
+	{
+		name: "import-refuses-its-own-series", promise: check.Saved,
+		mistake: "A mark counts against the files of its own series, so no import is whole.",
+		edits:   []edit{{"store/shard/import_mirror.go", `mark.Series == series && series != memory.Hash{} ||`, `mark.Series == series && false ||`}},
+		test:    test{"store/shard", "TestTheMirrorRuleRevivesNothingAndDropsNothing"},
 	},
 	{
 		name: "export-keeps-a-policys-deadline", promise: check.Saved,

@@ -76,7 +76,13 @@ func (c *courier) Export(owner string) error {
 }
 
 func (c *courier) Import(owner, key string) (wire.Verdict, error) {
-	result, err := c.call(owner, c.lines[key], nil)
+	op := c.lines[key]
+	if op.Line != nil && op.Line.Mirrors(wire.ClusterHash(c.Map().Placer()), memory.Name{Owner: owner, Namespace: op.Namespace, Key: key}) {
+		// Without times it passes for another cluster's, and waits for a mark. Its owner is new, so its names agree.
+		op.Line = new(*op.Line)
+		op.Line.File, op.Line.SameNames = memory.Hasher{}.Text(owner), true
+	}
+	result, err := c.call(owner, op, nil)
 	if err != nil {
 		return "", err
 	}

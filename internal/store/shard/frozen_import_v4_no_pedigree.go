@@ -2,12 +2,13 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// Frozen, as frozen_import_v4.go says.
+//
 // A line from below store floor 4 has no pedigree. Its content was put at some time from
 // its created_at to its updated_at. It is judged by the latest, and refused if that matters.
 
@@ -50,12 +51,4 @@ func (im *importing) mayBeOlderContent(c *candidate) bool {
 	// A source that has had imports may have gone back to older content.
 	mayResume := c.hasSameSource() && len(line.Clusters) <= 1 && im.ranOut(last)
 	return im.isErased(c, earliest) || last != nil && last.UpdatedAt >= earliest && !mayResume
-}
-
-// mayHaveExported reports whether the line's owner may have had records from this cluster.
-// A source that is not known ran store version 2, so it was no cluster that was founded later.
-func (im *importing) mayHaveExported(c *candidate) bool {
-	clusters := c.Line.Clusters
-	return len(clusters) > 0 && !isRenamedInFile(c, clusters[0]) &&
-		(slices.Contains(clusters[1:], wire.ClusterHash(im.rules.Hasher)) || im.hasBeenHere(c.Line) && im.importsKnownFrom() != 0)
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/store/barrier"
@@ -10,72 +9,32 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// The rule for copies. Content comes in once: if it has never been here, is newer than
+// The files named frozen_import apply the lines that were logged below store floor 5,
+// and must keep their effect. Today's rule is in import_mirror.go.
+//
+// The rule of store version 4. Content comes in once: if it has never been here, is newer than
 // all that is known under its name, and no erase has followed its put. After that, its
 // lines can only move its deadline. A line that has expired applies like any other, and
 // so ends what it replaces. One that cannot be told from a wrong one is refused.
 
-const (
-	exportAnew = "export anew, and edit that file"
-	orForce    = "; to import it as a write of its updated_at, remove its origin"
-)
+const orForce = "; to import it as a write of its updated_at, remove its origin"
 
 var (
-	errOutdatedEdit   = memory.Errorf(memory.Conflict, "a re-key has renamed fields since the export, so this line may be no edit, but out of date; "+exportAnew)
-	errForeignEdit    = memory.Errorf(memory.Conflict, "this write is here already, and differs from the line by an edit or a re-key; to change it, "+exportAnew)
 	errOtherName      = memory.Errorf(memory.Conflict, "the memory may have been here under another name, and have been erased or have expired; re-key this cluster as the other was"+orForce)
 	errOtherAncestors = memory.Errorf(memory.Conflict, "its ancestors may have been re-keyed, and erases here would know them by other names; re-key this cluster as the other was"+orForce)
 	errUnknownEnd     = memory.Errorf(memory.Conflict, "the memory has gone from here, and since policies have changed or the cluster was upgraded or restored, more than its deadline may have ended it; "+
 		"to import it as a new write, remove its origin and its times")
 )
 
-// judge returns a copy's verdict, or refuses it.
-func (im *importing) judge(c *candidate) (wire.Verdict, *memory.Error) {
+// judgeAsVersion4 returns a copy's verdict, or refuses it.
+func (im *importing) judgeAsVersion4(c *candidate) (wire.Verdict, *memory.Error) {
 	im.identify(c)
 	c.live, c.alive = im.live(c.names[0])
 	if c.ours {
 		return im.judgeOwn(c)
 	}
 	verdict, refusal := im.judgeForeign(c)
-	switch {
-	case refusal != nil && c.alive:
-	case c.Lifetime.Deadline <= im.time:
-		c.latest, c.found = verdict == wire.LineSaved, memory.Record{}
-		return wire.LineExpired, nil
-	case verdict == wire.LineSaved && im.isCapped(c):
-		c.latest = c.alive // or else it may come once the policy has gone
-		return wire.LineExpired, nil
-	}
-	return verdict, refusal
-}
-
-// judgeOwn judges a line that this cluster exported. Its record is still here, or has died.
-func (im *importing) judgeOwn(c *candidate) (wire.Verdict, *memory.Error) {
-	verdict := wire.LineChanged
-	if c.alive && im.isSameWrite(c, c.live) {
-		verdict, c.Line.Pedigree = im.judgeEdit(c, c.live), nil
-	} else if im.isErased(c, c.Line.UpdatedAt) {
-		verdict = wire.LineErased
-	}
-	switch {
-	case c.Lifetime.Deadline <= im.time:
-		return wire.LineExpired, nil
-	case verdict != wire.LineSaved:
-	case im.hasSameBytes(c, c.live):
-		c.Line.Pedigree = im.pedigreeOf(c.live)
-	case im.mayHaveOtherFields(c):
-		return "", errOutdatedEdit
-	}
-	return verdict, nil
-}
-
-// mayHaveOtherFields reports whether a re-key may have changed the live record's value since the line's export.
-func (im *importing) mayHaveOtherFields(c *candidate) bool {
-	movedAt := c.live.MovedAt()
-	if base := im.rules.RevisionBase; c.live.Revision() <= base {
-		movedAt = max(movedAt, memory.Time(base)) // a backup does not keep it
-	}
-	return len(c.names) > 1 && movedAt > c.Line.ExportedAt && slices.ContainsFunc(im.rules.Renames, func(r wire.Rename) bool { return len(r.Fields) > 0 })
+	return im.judgeLifetime(c, verdict, refusal)
 }
 
 // judgeForeign judges any other copy, as if it had not expired.
@@ -140,11 +99,6 @@ func (im *importing) holdsContent(c *candidate) bool {
 	}
 	// If one is an edit of the other, only the order of a source's revisions can tell which.
 	return (sameWrite || c.Line.UpdatedAt == updatedAt) && !c.followsLive()
-}
-
-// isIntact reports whether the live record is as the last line left it.
-func (c *candidate) isIntact() bool {
-	return c.alive && c.imported != nil && c.live.Revision() == c.imported.SavedAs
 }
 
 // followsLast reports whether the line is a later revision of the last one's record.

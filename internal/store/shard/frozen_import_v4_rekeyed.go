@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternway/lethe/internal/backup"
 	"github.com/lanternway/lethe/internal/base/codec"
 	"github.com/lanternway/lethe/internal/base/kv"
 	"github.com/lanternway/lethe/internal/base/kv/layout"
@@ -14,13 +15,15 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// Frozen, as frozen_import_v4.go says.
+//
 // Where a line or an earlier copy lacks a pedigree, nothing ties the names together that a
 // re-key at its source has given it. But a re-key keeps the times, and they can rule it out.
 
 // An exposure is the copies that the owner has had.
 type exposure struct {
 	copies  []exposedCopy
-	tooMany bool // to look through in one entry, though an erase may have met one; without one, see copySearch
+	tooMany bool // to look through in one entry, though an erase may have met one
 }
 
 type exposedCopy struct {
@@ -174,4 +177,24 @@ func (im *importing) hasUnknownAncestors(c *candidate) bool {
 		_, alive := im.live(name)
 		return !alive && (im.looks > maxLooks || im.lastImport(im.namesOf(name)) == nil)
 	})
+}
+
+// mayBeErased is isErased for an erase of any names.
+func (im *importing) mayBeErased(c *candidate, written memory.Time) bool {
+	line := new(*c.Line)
+	line.UpdatedAt = written
+	return erase.TimeOf(im.batch, im.owner.Place(), im.epoch, im.time) >= im.coveredFrom(line, im.imports.First != 0, im.imports.First)
+}
+
+// noteRekeyed notes an import that a restore would lose, and with it all that ties an erase of the copy to its other names.
+func (w *writing) noteRekeyed(name memory.Name) {
+	if !w.work.Journal.On() {
+		return
+	}
+	if len(w.notes) == 0 || !w.notes[len(w.notes)-1].Rekeyed {
+		w.notes = append(w.notes, backup.Note{Time: w.time, Place: w.owner.Place(), Rekeyed: true})
+	}
+	if w.names().Origin(name) == name.Source() {
+		w.notes[len(w.notes)-1].Renames = uint64(len(w.rules.Renames))
+	}
 }

@@ -12,6 +12,8 @@ import (
 	"github.com/lanternway/lethe/internal/store/rekey"
 )
 
+// Frozen, as frozen_import_v4.go says.
+//
 // Any record may be made of a copy, which another cluster may have erased under a former name
 // of its owner. So the names that lines bring are kept once for the owner, and go out with each
 // of their records. They are sealed, since they outlast the records, and go with the owner's erase.

@@ -11,6 +11,8 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// Frozen, as frozen_import_v4.go says.
+//
 // An owner of another cluster comes in under one name, so that all evidence of their copies
 // lies at one place. A notice is refused if they have come under this name. Otherwise it
 // closes this name to them.

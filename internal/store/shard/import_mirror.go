@@ -1,0 +1,139 @@
+package shard
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/erase"
+	"github.com/lanternway/lethe/internal/wire"
+)
+
+// The mirror rule. Judging a copy by its name is right until its source changes names. So the cluster
+// keeps a mark of how far it has mirrored each series of files. A line that would bring in content is
+// refused if it was born no later than the mark of another series on its path.
+//
+// Whatever has been here came in some series, and was born by that one's mark. So a line that passes is
+// new, or has the name that it had here. A first import meets no mark, and is whole.
+
+// markStep is what marks are rounded up to, so that an import from a running export seldom waits for one.
+const markStep = memory.Time(time.Minute / time.Microsecond)
+
+const orSameNames = "; if it can only have had this name here, say so with --same-names (same_names)"
+
+var (
+	errMadeOfOurs = memory.Errorf(memory.Conflict, "the line may be derived from this cluster's own memories, which may have had other names here and have been erased"+orSameNames)
+	errUnsettled  = memory.Errorf(memory.Unavailable, "the import waits until every shard, and any backup target, has noted its source; try again, and see `lethe status` if that lasts")
+)
+
+// judgeCopy judges a copy that this cluster did not export, as if it had not expired.
+func (im *importing) judgeCopy(c *candidate) (wire.Verdict, *memory.Error) {
+	c.mirrored = c.Line.Mirrors(wire.ClusterHash(im.rules.Hasher), c.names[0])
+	verdict, refusal := im.judgeByName(c)
+	if verdict == wire.LineSaved && c.bringsContent() && c.mirrored && !c.Line.SameNames {
+		if refusal := im.checkMarks(c); refusal != nil {
+			return "", refusal
+		}
+	}
+	return verdict, refusal
+}
+
+func (c *candidate) bringsContent() bool { return c.Kind == wire.Put }
+
+// checkMarks refuses content that may have been here under another name.
+func (im *importing) checkMarks(c *candidate) *memory.Error {
+	line, derived := c.Line, c.Derives()
+	born, _ := line.PutBetween(im.time)
+	if born = min(born, line.UpdatedAt); derived { // an edit is as old as the write that it changes
+		born = 0
+	}
+	if derived && im.mayHaveExported(c) {
+		return errMadeOfOurs
+	}
+	series, path, firstNamed := line.Series(), line.Path(derived), line.IsFirstNamed(derived)
+	for _, mark := range slices.Concat(im.rules.Marks.All(), im.rules.WantedMarks) {
+		namesAgree := mark.Series == series && series != memory.Hash{} || mark.FirstNamed && firstNamed
+		onPath := mark.Cluster == memory.AnyCluster || slices.Contains(path, memory.AnyCluster) || slices.Contains(path, mark.Cluster)
+		if !namesAgree && onPath && born <= mark.Until {
+			return errOtherSeries(mark)
+		}
+	}
+	return nil
+}
+
+func errOtherSeries(mark wire.Mark) *memory.Error {
+	taken := fmt.Sprintf("has taken files of another series (%s) from its source", mark.Series)
+	if mark.Series == (memory.Hash{}) {
+		taken = "may have taken files from its source whose names are not known, as before store floor 5"
+	}
+	return memory.Errorf(memory.Conflict, "the memory may have been here under another name, since this cluster %s, up to %s"+orSameNames, taken, mark.Until)
+}
+
+// take applies a copy that is saved or that ends its elder, and keeps the evidence.
+func (im *importing) take(line *wire.Line, c *candidate, result *wire.Result) *memory.Error {
+	fate := erase.LeftAlone
+	if c.bringsContent() {
+		c.Line.Pedigree = im.pedigreeToStore(c)
+		im.needMarks(line, c)
+	} else if !c.isIntact() || c.imported.Fate == erase.Rewritten {
+		fate = erase.Rewritten
+	}
+	if c.latest {
+		if im.end(c) == erase.TooLate {
+			fate = erase.TooLate
+		}
+	} else if err := im.put(&c.Op, result); err != nil {
+		return err
+	}
+	im.noteLine(line, c, &erase.Imported{
+		Record: line.Record, Revision: line.Revision, UpdatedAt: line.UpdatedAt, ExportedAt: line.ExportedAt,
+		SavedAs: result.Revision, First: firstRecord(line), Dated: im.dateOf(line),
+		Sequel: erase.Sequel{Fate: fate, WrittenAt: c.Line.Pedigree.WrittenAt, RenewedAt: line.RenewedAt, Policies: im.rules.PolicyRevision},
+	})
+	return nil
+}
+
+func (im *importing) pedigreeToStore(c *candidate) *memory.Pedigree {
+	stored, here := &memory.Pedigree{Imported: true}, wire.ClusterHash(im.rules.Hasher)
+	if p := c.Line.Pedigree; p != nil && c.mirrored {
+		stored.Been = slices.DeleteFunc(slices.Clone(p.Been), func(cluster memory.Hash) bool { return cluster == here })
+	}
+	if len(stored.Been) == memory.MaxTrailClusters {
+		stored.Been = []memory.Hash{memory.AnyCluster}
+	}
+	stored.WrittenAt = knownPut(c.Line)
+	return stored
+}
+
+// needMarks notes the marks that must be settled before the line may stay.
+func (im *importing) needMarks(line *wire.Line, c *candidate) {
+	if !c.mirrored {
+		return
+	}
+	until := max(cmp.Or(line.ExportedAt, im.time.Add(clockError)), line.UpdatedAt, writtenAt(line))
+	for _, cluster := range line.Path(c.Derives()) {
+		mark := wire.Mark{Series: line.Series(), Cluster: cluster, FirstNamed: line.IsFirstNamed(c.Derives()), Until: until}
+		if !im.rules.Marks.Settled.Cover(mark) {
+			mark.Until += markStep - until%markStep
+			im.unsettled = im.unsettled.With(mark)
+		}
+	}
+}
+
+// awaitMarks undoes a request that lacks marks, and asks for them. Its refusal is not remembered.
+func (w *writing) awaitMarks() (Outcome, error) {
+	w.batch.Reset()
+	return Outcome{Response: wire.Refusal(errUnsettled)}, w.wantMarks(w.importing.unsettled...)
+}
+
+// checkMirrors is the leader's refusal of another cluster's lines below store floor 5.
+func (s *State) checkMirrors(req *wire.Request) *memory.Error {
+	for i := range req.Ops {
+		if op := &req.Ops[i]; op.Line != nil && (op.Line.IsNotice() || op.Line.Mirrors(wire.ClusterHash(s.rules.Hasher), nameOf(req, op))) {
+			return s.CheckNeeds(memory.PlainVersion)
+		}
+	}
+	return nil
+}
