@@ -61,6 +61,7 @@ func (g *group) sendSnapshot(m *raftpb.Message) {
 		g.sendChunks(m, now)
 		return
 	}
+	g.doubtReceiver(to, now) // it has not taken a copy that was approved
 	o := &offer{to: to, message: m}
 	g.renewOffer(o)
 	if g.repeatOffer(o, now) {
@@ -73,10 +74,15 @@ func (g *group) renewOffer(o *offer) {
 	o.Offer, o.opened = wire.Offer{Transfer: g.node.random.Uint64(), Index: label.At.Index, Range: label.Range}, false
 }
 
+// stands reports whether the replica still leads in the offer's term, and its log is not enough.
+func (g *group) stands(o *offer) bool {
+	has, _, follows := g.replica.Follower(o.to)
+	return follows && o.message.GetTerm() == g.replica.Term() && has < g.replica.Log().Base()
+}
+
 // repeatOffer reports false, and tells Raft, if the offer has come to an end.
 func (g *group) repeatOffer(o *offer, now time.Duration) bool {
-	has, heardAt, follows := g.replica.Follower(o.to)
-	if !follows || o.message.GetTerm() != g.replica.Term() || has >= g.replica.Log().Base() || now-heardAt > giveUpAfter || g.node.peerStalled(o.to, now) {
+	if _, heardAt, _ := g.replica.Follower(o.to); !g.stands(o) || now-heardAt > giveUpAfter || g.node.peerStalled(o.to, now) {
 		g.replica.SnapshotSent(o.to, false) // Raft asks again after its next heartbeat
 		return false
 	}
@@ -135,8 +141,8 @@ func (n *Node) handleFetch(standing access.Standing, body []byte, reply func([]b
 }
 
 func (t *transfers) unopened(id wire.GroupID, number uint64) *offer {
-	if g := t.node.group(id); g != nil && g.snapshots.incoming == nil {
-		return g.findOffer(func(o *offer) bool { return o.Transfer == number && !o.opened })
+	if g := t.node.group(id); g != nil {
+		return g.findOffer(func(o *offer) bool { return o.Transfer == number && !o.opened && g.stands(o) })
 	}
 	return nil
 }
@@ -164,7 +170,7 @@ func (t *transfers) Open(id wire.GroupID, number uint64) (*packed.Departure, wir
 // noteCopying takes a member's report, at the leader or at one that may become it.
 func (g *group) noteCopying(from wire.NodeID, copying *wire.Copying, now time.Duration) {
 	log, at := g.replica.Log(), copying.At
-	o := g.findOffer(func(o *offer) bool { return o.to == from && o.message.GetTerm() == g.replica.Term() })
+	o := g.findOffer(func(o *offer) bool { return o.to == from && g.stands(o) })
 	if copying.Stage != wire.CopyFetching {
 		g.node.transfers.sender.End(copying.Transfer)
 	}
@@ -173,7 +179,7 @@ func (g *group) noteCopying(from wire.NodeID, copying *wire.Copying, now time.Du
 		if o != nil && o.Transfer == copying.Transfer {
 			g.offerDeclined(o, copying.Stage, now)
 		}
-	case at.Index < g.replica.Log().Base() || o != nil && (at.Index > log.Last().Index || log.Position(at.Index) != at):
+	case at.Index < log.Base() || o != nil && (at.Index > log.Last().Index || log.Position(at.Index) != at):
 		if o != nil {
 			g.Send(from, wire.ApprovalTopic, &wire.Approval{Transfer: copying.Transfer})
 		}

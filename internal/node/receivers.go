@@ -31,11 +31,27 @@ func (g *group) keepLogFor(id wire.NodeID, index uint64, now time.Duration) {
 	g.snapshots.receivers = append(g.snapshots.receivers, receiver{id: id, has: index, heardAt: now, leastLack: math.MaxInt})
 }
 
-// keepLogForCopy lasts until the receiver has stopped reporting for some time. Followers
-// call it too, since one of them may lead when the copy is whole.
+func (g *group) receiver(id wire.NodeID) *receiver {
+	if i := slices.IndexFunc(g.snapshots.receivers, func(r receiver) bool { return r.id == id }); i >= 0 {
+		return &g.snapshots.receivers[i]
+	}
+	return nil
+}
+
+// keepLogForCopy lasts until the receiver has stopped reporting for some time, unless its copy
+// is approved. Followers call it too, since one of them may lead when the copy is whole.
 func (g *group) keepLogForCopy(id wire.NodeID, index uint64, now time.Duration) {
-	g.keepLogFor(id, index, now)
-	g.snapshots.receivers[len(g.snapshots.receivers)-1].dueAt = now + g.node.receiverPatience()
+	if r := g.receiver(id); r == nil || r.dueAt != 0 || r.has < index {
+		g.keepLogFor(id, index, now)
+		g.doubtReceiver(id, now)
+	}
+}
+
+// doubtReceiver has it report again, or lose its claim on the log.
+func (g *group) doubtReceiver(id wire.NodeID, now time.Duration) {
+	if r := g.receiver(id); r != nil && r.dueAt == 0 {
+		r.dueAt = now + g.node.receiverPatience()
+	}
 }
 
 func (n *Node) receiverPatience() time.Duration { return max(giveUpAfter, n.followersNeed()) }

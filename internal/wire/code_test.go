@@ -69,6 +69,13 @@ func messages() []codec.Codable {
 		&wire.Answer{Round: 1, Term: 2, Last: wire.LogPosition{Term: 3, Index: 4}, Match: wire.LogPosition{Term: 5, Index: 6}},
 		&wire.Answer{Roster: wire.Roster{Version: 1, Voters: []wire.NodeID{2, 3}, Learner: 4, JoinedAt: 5}, Steady: true},
 		&wire.Chunk{Transfer: 1, Seq: 2, Range: wire.Range{First: 5, Last: 6}, Split: wire.LogPosition{Term: 7, Index: 8}, Pairs: []byte{3}, Message: []byte{4}},
+		&wire.Offer{Transfer: 1, Index: 2, Range: wire.Range{First: 3, Last: 4}, Urgent: true},
+		&wire.Fetch{Group: 1, Transfer: 2, From: []byte{3}, Bytes: 4},
+		&wire.Block{Answer: wire.BlockFollows, Data: []byte{1}, Next: []byte{2}, Label: wire.Label{
+			At: wire.LogPosition{Term: 3, Index: 4}, Range: wire.Range{First: 5, Last: 6}, Split: wire.LogPosition{Term: 7, Index: 8},
+		}},
+		&wire.Copying{Transfer: 1, Stage: wire.CopyWhole, At: wire.LogPosition{Term: 2, Index: 3}},
+		&wire.Approval{Transfer: 1, Message: []byte{2}},
 		&wire.Digest{Index: 1, Sum: memory.Hash{2}},
 		&wire.CheckIn{View: 1, Leading: []wire.GroupID{2, 3}, Report: []byte{4}, Loads: []wire.ShardLoad{{Shard: 2, Bytes: 5, Requests: 6, BytesCut: 7, RequestsCut: 8}}},
 		&wire.Briefing{Leader: 1, Tick: 2, View: []byte{3}},

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,6 +20,8 @@ import (
 type ingester struct {
 	options *pebble.Options
 	tables  atomic.Uint64
+	// With several in its queue of memtables, Pebble would hold all commits until a flush.
+	handing sync.Mutex
 }
 
 const ingestPrefix = "ingest-"
@@ -31,9 +34,12 @@ func (s *Store) Ingest(pairs iter.Seq2[[]byte, []byte]) error {
 	s.drain() // or an earlier delete would come out on top
 	return s.await(func() error {
 		paths, err := s.writeTables(pairs)
-		if err == nil {
-			err = s.db.Ingest(context.Background(), paths)
+		if err != nil {
+			return err
 		}
+		s.ingester.handing.Lock()
+		defer s.ingester.handing.Unlock()
+		err = s.db.Ingest(context.Background(), paths)
 		if s.filter.forget(); err != nil {
 			return err
 		}

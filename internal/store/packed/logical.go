@@ -10,8 +10,8 @@ import (
 	"github.com/lanternway/lethe/internal/base/memory"
 )
 
-// Replicas pack their rows differently, so snapshots and state hashes are of a shard's
-// logical state: its keys, and a pair for each row that has not lapsed. The pair's key is
+// Replicas pack their rows differently, so state hashes, and snapshots below store floor 5, are of
+// a shard's logical state: its keys, and a pair for each row that has not lapsed. The pair's key is
 // a layout.PackedRow, and its value is when the row lapses, followed by its bytes.
 
 // Logical returns a snapshot whose scans of layout.PackedRows yield those pairs, as of a logged time.

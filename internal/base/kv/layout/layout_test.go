@@ -186,3 +186,10 @@ func TestTheKeyThatVersion4Added(t *testing.T) {
 		t.Errorf("the key is %q", key)
 	}
 }
+
+func TestTheKeyOfAnArrival(t *testing.T) {
+	key := layout.Arrival(group)
+	if got := hex.EncodeToString(key); got != "61490000000000001112" || !layout.Arrivals().Contains(key) {
+		t.Errorf("it is %s", got)
+	}
+}
