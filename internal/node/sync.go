@@ -110,6 +110,7 @@ func (n *Node) startSyncer() error {
 		return err
 	}
 	n.cfg.Logger.Info("node opened", "disk_known_current", n.syncer.diskCurrent, "groups", len(n.groups))
+	n.warnIfBelowWindow()
 	if err := cmp.Or(n.saveSyncCount(), n.keys.Sync()); err != nil {
 		return err
 	}

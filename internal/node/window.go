@@ -21,7 +21,13 @@ func (n *Node) belowWindow() bool { return n.view.Load() != nil && n.storeFence(
 
 func (n *Node) errBelowWindow() *memory.Error {
 	return memory.Errorf(memory.Unavailable, "store version %d serves once the store floor is %d; the floor rises by itself "+
-		"when every node runs this version or is declared lost, and `lethe node status` shows whom the nodes wait for", n.cfg.StoreVersion, n.oldestFloor())
+		"when every node runs this version or is declared lost, and `lethe status` or `lethe node status` names the others", n.cfg.StoreVersion, n.oldestFloor())
+}
+
+func (n *Node) warnIfBelowWindow() {
+	if n.belowWindow() {
+		n.cfg.Logger.Warn(n.errBelowWindow().Message, "store_floor", n.storeFence())
+	}
 }
 
 // checkPeersBinary stops a node that was started in a cluster that it cannot serve, so that
@@ -33,7 +39,7 @@ func (n *Node) checkPeersBinary(mail *wire.Mail) error {
 		return nil
 	}
 	return fmt.Errorf("node %d runs store version %d, and the store floor is below %d, where this binary of version %d cannot serve beside it; "+
-		"go back to the earlier binary and raise the floor to %[3]d first, or stop all nodes and then start them on this one",
+		"stop all nodes and then start them on this one, or roll to version %[3]d and raise the floor to %[3]d first",
 		mail.From, theirs, oldest, n.cfg.StoreVersion)
 }
 
@@ -49,8 +55,12 @@ func (s *shardGroup) takeBelowWindow(req *request, now time.Duration) {
 	}
 }
 
-// besideUpgrade are the operator's calls that the upgrade itself may need.
-var besideUpgrade = []wire.Verb{wire.JoinNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed}
+// besideUpgrade are the operator's calls that the upgrade itself may need. Its raise ends only once
+// the backup target has the fence, and that target may be lost.
+var besideUpgrade = []wire.Verb{
+	wire.JoinNode, wire.DrainNode, wire.UndrainNode, wire.RemoveNode, wire.DeclareDestroyed,
+	wire.CreateKey, wire.RevokeKey, wire.SetTarget, wire.StopBackups,
+}
 
 // awaitsWindow reports whether a call must wait, since an older version's rules would decide it.
 func (c *controlGroup) awaitsWindow(call *wire.Call) bool {

@@ -145,6 +145,19 @@ func TestBelowItsWindowAClusterWaitsForEveryMember(t *testing.T) {
 	c.expectOldRecords()
 }
 
+func TestALostBackupTargetHoldsUpNoUpgrade(t *testing.T) {
+	c := newOldCluster(t, 3)
+	c.setTarget().down = true
+	c.upgrade()
+	c.expectOldRecords()
+	if c.wait(10 * time.Second); c.storeFloor().State != wire.Fencing {
+		t.Fatalf("without its evidence the raise is %s", c.storeFloor().State)
+	}
+	c.call(wire.Call{Verb: wire.StopBackups, Backup: &wire.BackupCall{TargetLost: true}})
+	c.until("the floor has risen", func() bool { return c.storeFloor().Floor == oldestFloor })
+	c.do(eraseKey("kept"))
+}
+
 func TestALostNodeHoldsUpNoUpgrade(t *testing.T) {
 	c := newOldCluster(t, 2)
 	for _, m := range c.members {

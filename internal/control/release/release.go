@@ -23,6 +23,7 @@ func Judge(s *wire.Status, backups *wire.Backups) wire.Release {
 	if backups.Restore.Running() {
 		j.find(wire.Stop, "A restore is under way, and the cluster serves nothing.", "Follow it with `lethe backup status`.")
 	}
+	j.window()
 	j.clocks()
 	j.shards()
 	j.nodes()
@@ -52,6 +53,24 @@ type judge struct {
 
 func (j *judge) find(signal wire.Signal, fact, advice string) {
 	j.findings = append(j.findings, wire.Finding{Signal: signal, Fact: fact, Advice: advice})
+}
+
+// window is for a floor at which the newest binary serves nothing.
+func (j *judge) window() {
+	versions := j.versions(memory.StoreFleet)
+	if len(versions) == 0 || j.Floors.Store >= slices.Max(versions).OldestFloor() {
+		return
+	}
+	newest, old := slices.Max(versions), []wire.NodeID{}
+	for _, node := range j.Nodes {
+		if !node.Lost && node.StoreVersion < newest {
+			old = append(old, node.ID)
+		}
+	}
+	if len(old) > 0 {
+		j.find(wire.Stop, fmt.Sprintf("Store version %d serves nothing at store floor %d, which rises by itself once every node runs it. ", newest, j.Floors.Store)+
+			about(old, "Node %s does not.", "%d nodes do not: %s."), "Start each on that binary, or `lethe node declare-lost` it.")
+	}
 }
 
 func (j *judge) clocks() {

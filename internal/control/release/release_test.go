@@ -45,6 +45,7 @@ func TestJudge(t *testing.T) {
 		"rolling":           {[]change{leases(3, 2, 3)}, wire.Go, "2 of 3 leases are at app version 3"},
 		"rolled":            {[]change{leases(3, 3)}, wire.Go, "`lethe floor raise 3`"},
 		"nodes upgraded":    {[]change{func(s *wire.Status) { s.Nodes[0].StoreVersion, s.Nodes[1].StoreVersion = 2, 2 }}, wire.Go, "raise 2 --fleet store"},
+		"below the window":  {[]change{func(s *wire.Status) { s.Nodes[0].StoreVersion, s.Nodes[1].Groups = 5, 0 }, down}, wire.Stop, "Node 2 does not."},
 		"holdouts":          {[]change{leases(2, 2, 2, 2, 2), raise}, wire.Wait, "5 processes: p0, p1, p2 and 2 more."},
 		"fencing":           {[]change{raise}, wire.Wait, "waits for shard 1"},
 		"node down":         {[]change{leases(3), down}, wire.Wait, "Node 2 is down."},

@@ -220,13 +220,14 @@ func TestRenewalsAreFewWhileTheControlGroupIsDown(t *testing.T) {
 }
 
 func TestASessionTakesNoLeaseBelowItsWindow(t *testing.T) {
-	w, floor := newWorld(t), memory.StoreVersion.OldestFloor()-1
+	w, oldest := newWorld(t), memory.StoreVersion.OldestFloor()
+	floor := wire.FloorStatus{Floor: oldest - 1, Target: oldest, State: wire.Draining}
 	w.session.config.Versions.Store = memory.StoreVersion
 	w.control = func(_ string, call *wire.Call) *outcome {
 		if call.Verb != wire.GetFloor {
 			return nil
 		}
-		return &outcome{reply: wire.Reply{Floor: &wire.FloorStatus{Floor: floor}}}
+		return &outcome{reply: wire.Reply{Floor: &floor}}
 	}
 	if err := w.expect(request(wire.Get), memory.Unavailable).Err(); !strings.Contains(err.Message, "upgrade the nodes first") {
 		t.Errorf("the get got %v", err)
@@ -234,6 +235,6 @@ func TestASessionTakesNoLeaseBelowItsWindow(t *testing.T) {
 	if most := int(DefaultTimeout/renewalGap) + 2; w.lastLease != 0 || len(w.attempts) > 0 || len(w.calls) > most {
 		t.Errorf("it has taken %d leases, and made %d attempts and %d calls", w.lastLease, len(w.attempts), len(w.calls))
 	}
-	floor++
+	floor.State = wire.Fencing
 	w.expect(request(wire.Get), "")
 }

@@ -21,8 +21,10 @@ func (s *Session) askFloor(l *lease, now time.Duration) (next time.Duration) {
 	l.busy, l.askedAt = true, now
 	var reply wire.Reply
 	s.run(s.Control(&wire.Call{Verb: wire.GetFloor, Fleet: memory.StoreFleet}, &reply, nil), func(err *memory.Error) {
-		if reply.Floor != nil {
-			s.storeFloor = max(s.storeFloor, reply.Floor.Floor)
+		if f := reply.Floor; f != nil && f.State == wire.Fencing { // which cannot be undone, but may wait long for a backup target
+			s.storeFloor = f.Target
+		} else if f != nil {
+			s.storeFloor = f.Floor
 		}
 		l.settle(wire.GrantLease, nil, err)
 		s.announce()
@@ -36,5 +38,5 @@ func (s *Session) whyNoLease() *memory.Error {
 	}
 	own := s.config.Versions.Store
 	return memory.Errorf(memory.Unavailable, "this process has store version %d, and the cluster's store floor is %d; "+
-		"upgrade the nodes first, so that it reaches %d", own, s.storeFloor, own.OldestFloor())
+		"upgrade the nodes first, so that it reaches %d; `lethe status` says what that waits for", own, s.storeFloor, own.OldestFloor())
 }

@@ -12,13 +12,11 @@ import (
 
 // The causes, as they are counted.
 const (
-	NameReused     Case = "re-keys refused for giving a retired name to other records"
-	PolicyStranded Case = "re-keys refused since an older policy would not follow its records"
-	PolicyInDoubt  Case = "policies refused since their namespace is in doubt for some owners"
-	ReusedBefore   Case = "policies and re-keys refused where store version 2 had reused a name"
+	NameReused    Case = "re-keys refused for giving a retired name to other records"
+	PolicyInDoubt Case = "policies refused since their namespace is in doubt for some owners"
 )
 
-var nameRefusals = []Case{EraseRefused, NameReused, PolicyStranded, PolicyInDoubt, ReusedBefore}
+var nameRefusals = []Case{EraseRefused, NameReused, PolicyInDoubt}
 
 // checkAdmissions demands a cause for each such refusal.
 func (j *judge) checkAdmissions() {
@@ -58,7 +56,7 @@ func (j *judge) causeForPolicy(step *Step) Case {
 			return PolicyInDoubt
 		}
 	}
-	return j.reusedAt(ns, step)
+	return ""
 }
 
 func (j *judge) causeForRekey(step *Step) Case {
@@ -70,31 +68,6 @@ func (j *judge) causeForRekey(step *Step) Case {
 	earlier := slices.DeleteFunc(slices.Clone(j.active), func(m *migration) bool { return m.ended.earliest > step.End })
 	if j.model(append(earlier, next)).lastReuses() {
 		return NameReused
-	}
-	committed, _ := j.commitsDuring(step)
-	m := j.model(append(committed, next))
-	for _, p := range j.policies {
-		if p.calls[0].Start > step.End || p.ended.latest < step.Start {
-			continue
-		}
-		waits := step.Start <= j.floors.raised(p.Version) && j.mayBeBelow(memory.MendedVersion, p.calls[0].Start)
-		switch {
-		case p.binding.surely < step.Start:
-		case waits && m.lastTakesAPart(p.Namespace), m.lastClaims(p.Namespace):
-			return PolicyStranded
-		}
-	}
-	return j.reusedAt(next.to.probe().Namespace, step)
-}
-
-// reusedAt returns ReusedBefore if a migration has put records in, above or below a namespace
-// that no later version would have, and otherwise nothing.
-func (j *judge) reusedAt(ns memory.Namespace, step *Step) Case {
-	for i, m := range j.active {
-		if m.began.earliest <= step.End && j.mayBeBelow(memory.StrictVersion, m.began.earliest) && !m.renamesOwners() &&
-			areNear(m.to.probe().Namespace, ns) && j.model(j.active[:i+1]).lastReuses() {
-			return ReusedBefore
-		}
 	}
 	return ""
 }
@@ -132,27 +105,6 @@ func (j *judge) model(migrations []*migration) (m model) {
 }
 
 func (m model) end() era { return era(len(m[0].eraBegins) - 1) }
-
-// anyLine reports whether something holds for a record that may be there after all the migrations.
-func (m model) anyLine(ns memory.Namespace, holds func(*owner, *record) bool) bool {
-	return slices.ContainsFunc(m, func(o *owner) bool {
-		return slices.ContainsFunc(o.lines(ns), func(r *record) bool { return len(o.namesOf(r, m.end()).live) > 0 && holds(o, r) })
-	})
-}
-
-// lastTakesAPart reports whether a policy covers other records if it is set after the last migration, and not before.
-func (m model) lastTakesAPart(ns memory.Namespace) bool {
-	return m.anyLine(ns, func(o *owner, r *record) bool {
-		return o.follows(ns, r, m.end().before(), m.end()) != o.follows(ns, r, m.end(), m.end())
-	})
-}
-
-// lastClaims reports whether the last migration takes the names by which version 2 knows a record that has left a namespace.
-func (m model) lastClaims(ns memory.Namespace) bool {
-	return m.anyLine(ns, func(o *owner, r *record) bool {
-		return anyWithin(o.namesOf(r, m.end().before()).lasting, ns) && !anyWithin(o.namesOf(r, m.end()).lasting, ns)
-	})
-}
 
 // leavesInDoubt reports whether a commit has taken records out of a namespace, and that is in doubt for some owner.
 // It may also be if a migration on the way to or from it selects owners, and is not alone.

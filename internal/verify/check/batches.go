@@ -12,7 +12,7 @@ import (
 // checkOwnWrites refuses a read that came after a write of its batch to what it reads.
 func (h *hearing) checkOwnWrites() {
 	own := h.own
-	if own == nil || own.outcome != acknowledged || h.mayMeetOldBinary(h.Call) {
+	if own == nil || own.outcome != acknowledged {
 		return
 	}
 	if after := own.position != 0 && h.position >= own.position || h.epoch > own.maxEpoch; !after {
@@ -40,7 +40,6 @@ func (o *owner) checkFailedRead(call *Call, i int, own *request) {
 }
 
 // excuseRepeats allows a call to lose reads if another may have applied its batch.
-// A client below store version 3 is then told outcome_unknown.
 func (o *owner) excuseRepeats(calls []*Call) {
 	byID := map[string][]*Call{}
 	for _, call := range calls {
@@ -50,8 +49,7 @@ func (o *owner) excuseRepeats(calls []*Call) {
 	}
 	for _, attempts := range byID {
 		for _, call := range attempts {
-			old := call.StoreVersion != 0 && call.StoreVersion < memory.StrictVersion || o.mayMeetOldBinary(call)
-			if (call.lostReads() || old && call.Err == memory.OutcomeUnknown) && slices.ContainsFunc(attempts, call.mayRepeat) {
+			if call.lostReads() && slices.ContainsFunc(attempts, call.mayRepeat) {
 				o.excused[call] = true
 			}
 		}
@@ -65,10 +63,6 @@ func (c *Call) mayRepeat(other *Call) bool {
 		return other.Start < c.Start
 	}
 	return other.Err == "" && other.Start <= c.End
-}
-
-func (j *judge) mayMeetOldBinary(call *Call) bool {
-	return j.OldBinaries && call.Start < j.storeFloors.raised(memory.StrictVersion)
 }
 
 func (c *Call) lostReads() bool {

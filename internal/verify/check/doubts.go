@@ -13,13 +13,12 @@ import (
 
 // excuseDoubts excuses and counts those among an owner's calls.
 func (o *owner) excuseDoubts(calls []*Call) {
-	reused := o.reused(func(*migration) bool { return true }) != nil
 	for _, call := range calls {
 		during := o.erasOf(call.Start, call.End)
 		doubtful := func(op Op) bool {
 			for e := during.first; op.Kind.Erases() && e <= during.last; e++ {
 				standing := o.rowMeaning(memory.Name{Namespace: op.Namespace, Key: cmp.Or(op.Key, probeText)}, e).standing
-				if standing > retired || reused && (standing == retired || o.leavesFormerHolder(call, &op, e)) ||
+				if standing > retired ||
 					op.Kind == wire.EraseKey && o.passedOnSinceRetired(scopeOf(call, &op), e) ||
 					op.Kind == wire.EraseNamespace && (o.isLive(op.Namespace, e) && o.withdrawnFromAny(op.Namespace, e) || o.inDoubt(op.Namespace, e) || o.outdated(call, op.Namespace, e)) {
 					return true
@@ -32,31 +31,6 @@ func (o *owner) excuseDoubts(calls []*Call) {
 			o.count(EraseRefused)
 		}
 	}
-}
-
-// leavesFormerHolder reports whether an erase by a live name may find no record there, and
-// would leave one that had the name before it was retired and given to others.
-func (o *owner) leavesFormerHolder(call *Call, op *Op, e era) bool {
-	row := memory.Name{Namespace: op.Namespace, Key: op.Key}
-	shows := func(r *record, e era) bool {
-		return slices.ContainsFunc(o.namesOf(r, e).live, func(f face) bool {
-			return row.Namespace == f.Namespace && row.Key == f.Key || row.Key == "" && row.Namespace.Covers(f.Namespace)
-		})
-	}
-	formerly := func(r *record) bool {
-		for at := e - 1; at >= 0 && !shows(r, e); at-- {
-			if shows(r, at) {
-				return row.Key != "" || !o.isLive(row.Namespace, at+1)
-			}
-		}
-		return false
-	}
-	found := slices.ContainsFunc(o.requests, func(r *request) bool {
-		return slices.ContainsFunc(r.writes, func(w *write) bool {
-			return w.record != nil && w.end < call.Start && w.lastSeen != nil && w.lastSeen.Start > call.End && shows(w.record, e)
-		})
-	})
-	return op.Kind != wire.EraseOwner && !found && slices.ContainsFunc(o.putBy(call.End), formerly)
 }
 
 // putBy returns the records that a put may have saved by some time, or named as its sources.

@@ -66,11 +66,6 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 		{"a/b>c a>d d>a", "a/b", wire.EraseNamespace, "o", "a/b", 1},
 		{"a/b>c a>d", "a/b", wire.EraseNamespace, "o", "a/b", 0},
 		{"a<a/b", "a", wire.EraseNamespace, "o", "a/b", 0},
-		// Only store version 2 lets b be used again.
-		{"a<b c>b", "a", wire.EraseKey, "o", "b", 1},
-		{"a<b c>b", "a", wire.EraseNamespace, "o", "b", 1},
-		{"a<b c>b", "d", wire.EraseKey, "o", "b", 0},
-		{"a<b c>b", "a", wire.EraseKey, "o", "a", 0},
 		{"a<b a>b", "a", wire.EraseKey, "o", "b", 0},
 	} {
 		put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, path(c.saved).Labels()...)
@@ -79,7 +74,7 @@ func TestAnEraseIsExcusedItsConflictOnlyIfItsNameIsInDoubt(t *testing.T) {
 			erase.Ops[0].Key = ""
 		}
 		history := check.History{Steps: script(told(c.story)...), Calls: []check.Call{put, erase}}
-		report := check.Judge(&history, check.Options{StoreFloor: memory.DerivedVersion, MinServed: 1})
+		report := check.Judge(&history, check.Options{MinServed: 1})
 		if report.Hard[check.EraseRefused] != c.excused || report.Broken[check.Available] != 1-c.excused {
 			t.Errorf("%+v: %d refusals are excused, and %v is broken", c, report.Hard[check.EraseRefused], report.Broken)
 		}
@@ -91,23 +86,9 @@ func TestARetiredOwnersNameAloneExcusesNoBatchThatErasesAndRevises(t *testing.T)
 		ops := []check.Op{{Kind: wire.Put, Key: "k", IfSourcesEpoch: new(uint64)}, {Kind: wire.EraseKey, Namespace: path(ns), Key: "k"}}
 		batch := check.Call{Version: 1, Owner: "o", Start: 20_000 * ms, End: 20_001 * ms, Ops: ops, Err: memory.Conflict}
 		history := check.History{Steps: script(told("a<c {id}@>new:{id}@ a>c c>c/d")...), Calls: []check.Call{batch}}
-		if report := check.Judge(&history, check.Options{StoreFloor: memory.MendedVersion}); (report.Broken[check.Linearizable] == 0) != inDoubt {
+		if report := check.Judge(&history, check.Options{}); (report.Broken[check.Linearizable] == 0) != inDoubt {
 			t.Errorf("with an erase in %s, the violations are %v", ns, report.Violations)
 		}
-	}
-}
-
-func TestAReusedNameThatShowsARecordIsExcusedNoConflict(t *testing.T) {
-	former := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
-	put := callOn(wire.Put, 9000*ms, 9001*ms, check.Result{Revision: 2, ExpiresAt: check.Never}, "b")
-	put.Ops[0].Value = "2"
-	erase := callOn(wire.EraseKey, 9100*ms, 9101*ms, check.Result{}, "b")
-	erase.Results, erase.Err = nil, memory.Conflict
-	row := check.RowOf(memory.Name{Owner: "o", Namespace: path("b"), Key: "k"}, []byte("2"), 2, memory.Time(check.Never))
-	get := callOn(wire.Get, 9200*ms, 9201*ms, check.Result{Rows: []check.Row{row}}, "b")
-	history := check.History{Steps: script(told("a<b c>b")...), Calls: []check.Call{former, put, erase, get}}
-	if report := check.Judge(&history, check.Options{StoreFloor: memory.DerivedVersion}); report.Broken[check.Available] != 1 {
-		t.Errorf("a record cannot be erased by its current key, and %v is broken", report.Broken)
 	}
 }
 
@@ -129,7 +110,7 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 		return append(before, refused(memory.Conflict, wire.Call{Verb: wire.StartMigration, Migration: &wire.Migration{Name: "next", From: sketch(from), To: sketch(to)}}))
 	}
 	beside := func(open string, steps []check.Step) []check.Step { return append(told(open)[:1], steps...) }
-	active, waiting := setting("a", 1, wire.PolicyActive), setting("a", 5, wire.PolicyWaiting)
+	waiting := setting("a", 5, wire.PolicyWaiting)
 	for i, c := range []struct {
 		floor memory.Version
 		story string
@@ -150,13 +131,7 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 		{5, "a/b>c a>d d>a", policy(memory.NeedsFloor, "a/b", 1), ""},
 		{5, "u{id}@a>b v{id}@a>c", policy(memory.Conflict, "a", 1), check.PolicyInDoubt},
 
-		{3, "", rekey("a/b", "c", waiting), check.PolicyStranded},
 		{4, "", rekey("a/b", "c", waiting), ""},
-		{3, "", rekey("a/b", "c", active), ""},
-		{3, "", rekey("a", "c", waiting), ""},
-		{2, "", slices.Concat([]check.Step{active}, told("a/b>c a>d"), rekey("d", "a")), check.PolicyStranded},
-		{3, "", slices.Concat([]check.Step{active}, told("a/b>c a>d"), rekey("d", "a")), ""},
-		{2, "", slices.Concat([]check.Step{active}, told("a>d"), rekey("d", "a")), ""},
 
 		{4, "a>b", rekey("c", "a"), check.NameReused},
 		{4, "a<b", rekey("c", "b/c"), check.NameReused},
@@ -166,46 +141,10 @@ func TestAPolicyOrARekeyIsRefusedOnlyForACause(t *testing.T) {
 		{4, "ana@>bo@", rekey("cy@", "ana@"), check.NameReused},
 		{4, "ana@>bo@", rekey("bo@", "ana@"), ""},
 		{4, "ana@>bo@", rekey("cy@", "di@"), ""},
-
-		{2, "a>b c>a", policy(memory.Conflict, "a", 1), check.ReusedBefore},
-		{2, "a>b c>a", policy(memory.Conflict, "b", 1), ""},
 	} {
 		report := check.Judge(&check.History{Steps: script(slices.Concat(told(c.story), c.then)...)}, check.Options{StoreFloor: c.floor})
 		if excused := report.Broken[check.Available] == 0; excused != (c.cause != "") || excused && report.Hard[c.cause] != 1 {
 			t.Errorf("case %d, after %q at floor %d: want the cause %q, and got %v", i, c.story, c.floor, c.cause, report.Hard)
-		}
-	}
-}
-
-// A policy that was set on a at store floor 2 lets go of what has left only if it is then set again at floor 3.
-func TestAPolicyOfVersion2IsBoundWhenItIsSetAgain(t *testing.T) {
-	set, raised := []check.Step{setting("a", 1, wire.PolicyActive)}, []check.Step{
-		{Call: wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: 3}, Reply: wire.Reply{Err: &memory.Error{Code: memory.OutcomeUnknown}}},
-		{Call: wire.Call{Verb: wire.GetStatus}, Reply: wire.Reply{Status: &wire.Status{Floors: memory.Versions{App: 1, Store: 3}}}},
-	}
-	changed := []check.Step{setting("a", 1, wire.PolicyActive)}
-	changed[0].Call.Policy.MaxTTLSeconds = 2
-	for name, c := range map[string]struct {
-		steps  []check.Step
-		capped bool
-	}{
-		"never":                     {slices.Concat(set, raised, told("a/b>c")), true},
-		"never, and after the move": {slices.Concat(told("a/b>c"), set, raised), true},
-		"before the move":           {slices.Concat(set, raised, changed, told("a/b>c")), true},
-		"after the move":            {slices.Concat(set, raised, told("a/b>c"), changed), false},
-	} {
-		for _, capped := range []bool{false, true} {
-			put := callOn(wire.Put, 20_000*ms, 20_001*ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "c")
-			get := callOn(wire.Get, 40_000*ms, 40_001*ms, check.Result{}, "c")
-			if capped {
-				put.Results[0].ExpiresAt = 21_500 * ms
-			} else {
-				get.Results[0].Rows = []check.Row{check.RowOf(memory.Name{Owner: "o", Namespace: path("c"), Key: "k"}, []byte("1"), 1, memory.Time(check.Never))}
-			}
-			history := check.History{Steps: script(c.steps...), Calls: []check.Call{put, get}}
-			if err := check.Judge(&history, check.Options{StoreFloor: memory.DerivedVersion}).Wrong(); (err == nil) != (capped == c.capped) {
-				t.Errorf("set again %s, and capped %v: got %v", name, capped, err)
-			}
 		}
 	}
 }

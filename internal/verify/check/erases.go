@@ -49,7 +49,7 @@ func (o *owner) placeErases() {
 	for _, w := range o.erases {
 		k := aim{scope: w.scope(), eras: o.erasOf(w.start, w.end)}
 		if w.op.Kind == wire.EraseNamespace {
-			k.rules, k.version = o.rulesDuring(w.start, w.end), w.call.Version
+			k.version = w.call.Version
 		}
 		if erasures[k] == nil {
 			keys, erasures[k] = append(keys, k), &erasure{}

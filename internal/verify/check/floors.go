@@ -211,3 +211,17 @@ func (j *judge) checkFence(call *Call) {
 		j.violate(call.End, []Promise{Fenced}, "a process was served after the floor rose above it at %s", j.clock(raised)).cite(call)
 	}
 }
+
+// checkNeedsFloor holds a call with a guard to the store floor. No other may be refused for that.
+func (j *judge) checkNeedsFloor(call *Call) {
+	switch {
+	case call.Guarded && call.Err == "" && call.End < j.storeFloors.asked(memory.PlainVersion):
+		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
+	case call.Err != memory.NeedsFloor:
+	case call.Guarded && call.Start <= j.storeFloors.raised(memory.PlainVersion):
+		j.excused[call] = true
+		j.test(Fenced, NeededFloor)
+	default:
+		j.violate(call.End, []Promise{Linearizable}, "a call got needs_floor, though the floor allowed it").cite(call)
+	}
+}

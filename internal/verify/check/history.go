@@ -43,6 +43,8 @@ type Call struct {
 	Owner string `json:"owner"`
 	ID    string `json:"id,omitempty"` // the idempotency key, if the caller chose one
 	Ops   []Op   `json:"ops"`
+	// Guarded says that it has a guard, whose only effect is to need store floor 5.
+	Guarded bool `json:"guarded,omitempty"`
 
 	Start Time `json:"start"`
 	// End is when the caller had the reply. If the reply can lapse, it is an

@@ -16,11 +16,8 @@ type Options struct {
 	MinServed float64
 	// Recovery is how long after its end a fault still excuses failures. The default is 5 s.
 	Recovery time.Duration
-	// StoreFloor is the one at the history's start. The default is 1.
+	// StoreFloor is the one at the history's start. The default is the oldest at which this binary serves.
 	StoreFloor memory.Version
-	// OldBinaries says that released binaries lead shards until the store floor is 3.
-	// Theirs answer the reads of a repeated batch from after its writes.
-	OldBinaries bool
 }
 
 // A judge holds what the admin steps say, which is the same for all owners.
@@ -57,6 +54,7 @@ func Judge(h *History, opts Options) *Report {
 
 func newJudge(h *History, opts Options) *judge {
 	opts.MinServed, opts.Recovery = cmp.Or(opts.MinServed, 0.99), cmp.Or(opts.Recovery, 5*time.Second)
+	opts.StoreFloor = cmp.Or(opts.StoreFloor, memory.StoreVersion.OldestFloor())
 	j := &judge{History: h, Options: opts, origin: Never, layouts: map[layout]*layout{}, excused: map[*Call]bool{}}
 	j.report.Add(&Report{Calls: len(h.Calls)})
 	for i := range h.Calls {

@@ -76,13 +76,14 @@ const (
 	takesDeadSources  flaw = "accepts a source that is dead"
 	putKeepsSources   flaw = "a put keeps the sources of what it replaces"
 	losesSources      flaw = "finds no source"
-	neverDerives      flaw = "wants a floor that it has"
-	derivesTooSoon    flaw = "takes sources below their floor"
+	neverGuards       flaw = "wants a floor that it has"
+	guardsTooSoon     flaw = "takes guards below their floor"
+	walksSkipRewrites flaw = "leaves out of a walk what is rewritten"
 )
 
 // withSources are the stores whose workload derives records.
 var withSources = []flaw{
-	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverDerives, derivesTooSoon,
+	soundWithSources, notTransitive, onlyKeysSpread, touchDropsSources, takesDeadSources, putKeepsSources, losesSources, neverGuards, guardsTooSoon,
 }
 
 func TestSoundStorePasses(t *testing.T) {
@@ -97,8 +98,7 @@ func TestSoundStorePasses(t *testing.T) {
 			total.Add(report)
 		}
 	}
-	total.Add(walkTale(2, 1).judge(3)) // that store is of version 2
-	total.Add(renewalTale(18_000*ms, 16_000*ms, true).judge(3))
+	total.Add(renewalTale(18_000*ms, 16_000*ms, true).judge())
 	t.Log(&total)
 	if err := total.Err(slices.DeleteFunc(slices.Clone(check.Cases), func(c check.Case) bool { return c == check.RollbackRefused })...); err != nil {
 		t.Fatal(err)
@@ -117,9 +117,9 @@ func TestFlawedStoresFail(t *testing.T) {
 		check.Linearizable: {
 			readsFromOldLeader, repeatsApplyAgain, repeatsReadAgain, halfBatches, deniesWrites, ignoresIfRevision, failsConditions, eraseResetsRevisions,
 			eraseReachesTooFar, listsOldestFirst, listsSkipOne, listsBothNames, ignoresFilters, searchesOnlyNewest, oneValueLayout,
-			servesRetiredNames, putKeepsSources, losesSources, neverDerives,
+			walksSkipRewrites, servesRetiredNames, putKeepsSources, losesSources, neverGuards,
 		},
-		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites, derivesTooSoon},
+		check.Fenced:         {fenceSkipsReads, fenceSkipsWrites, guardsTooSoon},
 		check.ProvenRollback: {rollbackRestoresErased, rollbackRestoresOld, rollbackDropsNew},
 		check.Available:      {refusesAll, refusesReads},
 	} {

@@ -10,9 +10,6 @@ import (
 // An erase that covers a record covers every version that was derived from it, at
 // any remove. What a version came from is settled when it is written.
 
-// derivingVersion is the store version that brought that rule.
-const derivingVersion = 2
-
 // A lineage is the records that a version surely came from, and all that it may have.
 type lineage struct {
 	traced       bool
@@ -129,67 +126,4 @@ func (o *owner) mayLackSource(w *write) bool {
 	return slices.ContainsFunc(w.parents, func(meant []*record) bool {
 		return len(meant) != 1 || w.follows(meant[0]) || o.mayBeAbsent(w, meant[0])
 	})
-}
-
-// needs returns the store version that brought what a call uses, or zero for the first.
-func (c *Call) needs() memory.Version {
-	switch {
-	case c.renews(), slices.ContainsFunc(c.Ops, func(op Op) bool { return op.revises() }):
-		return renewingVersion
-	case slices.ContainsFunc(c.Ops, func(op Op) bool { return op.derives() }):
-		return derivingVersion
-	}
-	return 0
-}
-
-func (c *Call) erasesAndRevises() bool {
-	return slices.ContainsFunc(c.Ops, func(op Op) bool { return op.Kind.Erases() }) &&
-		slices.ContainsFunc(c.Ops, func(op Op) bool { return op.IfSourcesEpoch != nil })
-}
-
-// revisesItsOwnPut reports whether a batch erases, puts a record, and then puts it with if_sources_epoch, where the first
-// put had none or a later one. Either name of a migration counts. Below store floor 4 every such batch is refused.
-func (j *judge) revisesItsOwnPut(c *Call) bool {
-	erased, saved, during := false, map[memory.Name][]*uint64{}, j.erasOf(c.Start, c.End)
-	for _, op := range c.Ops {
-		isLaxer := func(epoch *uint64) bool { return epoch == nil || *epoch > *op.IfSourcesEpoch }
-		switch name := (memory.Name{Owner: c.Owner, Namespace: op.Namespace, Key: op.Key}); {
-		case op.Kind.Erases():
-			erased = true
-		case op.IfSourcesEpoch != nil && slices.ContainsFunc(saved[name], isLaxer):
-			return true
-		case op.Kind == wire.Put && erased:
-			saved[name] = append(saved[name], op.IfSourcesEpoch)
-			for e := during.first; e <= during.last; e++ {
-				if e.isOpen() {
-					if twin, side := j.migrationOf(e).twin(name); side != neither {
-						saved[twin] = append(saved[twin], op.IfSourcesEpoch)
-					}
-				}
-			}
-		}
-	}
-	return false
-}
-
-// checkNeedsFloor holds a call that names sources, or renews, to the store floor.
-func (j *judge) checkNeedsFloor(call *Call) {
-	needs := call.needs()
-	switch {
-	case needs != 0 && call.Err == "" && call.End < j.storeFloors.asked(needs):
-		j.violate(call.End, []Promise{Fenced}, "a call was served below the store floor that allows it").cite(call)
-	case call.Err == memory.Conflict && j.revisesItsOwnPut(call) && call.Start <= j.storeFloors.raised(memory.MendedVersion):
-		j.excused[call] = true
-	case call.Err != memory.NeedsFloor:
-	case needs != 0 && call.Start <= j.storeFloors.raised(needs):
-		j.excused[call] = true
-		j.test(Fenced, NeededFloor)
-	case j.mayPassOver(call):
-		j.excused[call] = true
-	case j.mayOverreach(call):
-		j.excused[call] = true
-		j.count(EraseRefused)
-	default:
-		j.violate(call.End, []Promise{Linearizable}, "a call got needs_floor, though the floor allowed it").cite(call)
-	}
 }

@@ -8,10 +8,9 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// From store version 3 on, a namespace covers what a read of it shows or, once it is
-// retired, what one showed last. Before, it covered every name that a record had had.
+// A namespace covers what a read of it shows or, once it is retired, what one showed last.
 
-// The hard cases that only a history with store version 3's names can have.
+// The hard cases of names.
 const (
 	EraseSparesMoved Case = "erases that spared a record which had left the namespace"
 	EraseRefused     Case = "erases refused for what their name might mean"
@@ -19,18 +18,6 @@ const (
 
 // NameCases lists them.
 var NameCases = []Case{EraseSparesMoved, EraseRefused}
-
-// rules says which of the two can have been in force.
-type rules struct{ old, strict bool }
-
-func (j *judge) rulesDuring(start, end Time) rules {
-	return rules{start <= j.storeFloors.raised(memory.StrictVersion), end >= j.storeFloors.asked(memory.StrictVersion)}
-}
-
-// verdict says whether a record may be covered, and whether it must be.
-func (in rules) verdict(old, strict bool) (maybe, surely bool) {
-	return in.old && old || in.strict && strict, (old || !in.old) && (strict || !in.strict)
-}
 
 // probeText stands for any text in a name that is tried out.
 const probeText = "\x00probe"
@@ -113,7 +100,6 @@ func anyFaceWithin(faces []face, ns memory.Namespace) bool {
 type aim struct {
 	scope
 	eras
-	rules
 	version memory.Version // the caller's
 }
 
@@ -127,16 +113,14 @@ func (o *owner) reach(a aim) func(*record) (maybe, surely bool) {
 	return func(r *record) (some, all bool) {
 		all = true
 		for e := a.first; e <= a.last; e++ {
-			maybe := o.reaches(a.scope, r, e)
-			surely := maybe
+			covered := o.reaches(a.scope, r, e)
 			if byNamespace {
-				strict := len(o.namesOf(r, e).live) > 0 && anyFaceWithin(o.namesOf(r, shown[e-a.first]).live, a.namespace)
-				if maybe && !strict && !a.old {
+				wasThere := covered
+				if covered = len(o.namesOf(r, e).live) > 0 && anyFaceWithin(o.namesOf(r, shown[e-a.first]).live, a.namespace); wasThere && !covered {
 					o.count(EraseSparesMoved)
 				}
-				maybe, surely = a.verdict(maybe, strict)
 			}
-			some, all = some || maybe, all && surely
+			some, all = some || covered, all && covered
 		}
 		return some, all
 	}
@@ -161,35 +145,29 @@ func (o *owner) follows(ns memory.Namespace, r *record, set, e era) bool {
 	return false
 }
 
-// A binding is when a policy got its meaning by the rule of store version 3, if it did.
+// A binding is when a policy got its meaning.
 type binding struct {
 	moment
 	fixed  bool // no later call can change the moment
-	surely Time // by when the store must have fixed it, or Never
+	surely bool // some call has surely made it
 }
 
-var unbound = binding{moment: moment{Never, math.MinInt64}, surely: Never}
+var unbound = binding{moment: moment{Never, math.MinInt64}}
 
-// bind notes the calls for one of a namespace's policies. The first that takes effect from
-// store floor 3 on binds it, and one that was made from then on must mean what it did then.
+// bind notes the calls for one of a namespace's policies. The first that takes effect binds it.
 func (j *judge) bind(b binding, p *policy) binding {
-	asked, raised := j.storeFloors.asked(memory.StrictVersion), j.storeFloors.raised(memory.StrictVersion)
 	for _, call := range p.calls {
-		ordered := moment{max(call.Start, j.floors.asked(p.Version)), Never}
+		ordered := Never
 		if call.Reply.Policy != nil {
-			ordered.latest = max(call.End, j.floors.raised(p.Version))
+			ordered = max(call.End, j.floors.raised(p.Version))
 		}
-		if asked == Never || ordered.latest < asked {
-			continue
+		if b.earliest = min(b.earliest, call.Start); !b.surely && !b.fixed {
+			b.latest = max(b.latest, ordered)
 		}
-		if b.earliest = min(b.earliest, max(call.Start, asked)); b.surely == Never && !b.fixed {
-			b.latest = max(b.latest, ordered.latest)
+		if ordered <= p.ended.earliest {
+			b.latest, b.surely = min(b.latest, ordered), b.surely || ordered != Never
 		}
-		if ordered.earliest > raised && ordered.latest <= p.ended.earliest {
-			b.surely = min(b.surely, ordered.latest)
-			b.latest = min(b.latest, ordered.latest)
-		}
-		if call.Start > raised && call.Reply.Policy != nil && p.asked > raised {
+		if call.Reply.Policy != nil {
 			b.latest, b.fixed = min(b.latest, call.End), true
 		}
 	}
@@ -198,12 +176,8 @@ func (j *judge) bind(b binding, p *policy) binding {
 
 // caps reports whether a policy may cover a record in an era, and whether it must.
 func (o *owner) caps(p *policy, r *record, e era) (maybe, surely bool) {
-	bound := p.binding
-	old, set := anyWithin(o.namesOf(r, e).lasting, p.Namespace), o.erasOf(bound.earliest, bound.latest)
-	in := rules{o.mayBeBelow(memory.StrictVersion, p.began.earliest), bound.earliest != Never}
-	maybe, _ = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.first, e))
-	_, surely = in.verdict(old, in.strict && o.follows(p.Namespace, r, set.last, e))
-	return maybe, surely
+	set := o.erasOf(p.binding.earliest, p.binding.latest)
+	return o.follows(p.Namespace, r, set.first, e), o.follows(p.Namespace, r, set.last, e)
 }
 
 // sides returns the pattern that a migration has retired, and the one that it has kept.
@@ -262,11 +236,10 @@ func (o *owner) pastNames(m *migration, open era) (names []memory.Name) {
 	return names
 }
 
-// checkMeanings demands that no name was given a second meaning from store version 3
-// on, and excuses the erases that were refused because a name had one.
+// checkMeanings demands that no name was given a second meaning, and
+// excuses the erases that were refused because a name had one.
 func (o *owner) checkMeanings(calls []*Call) {
-	strict := func(m *migration) bool { return m.wasActive && !o.rulesDuring(m.began.earliest, Never).old }
-	if m := o.reused(strict); m != nil {
+	if m := o.reused(func(m *migration) bool { return m.wasActive }); m != nil {
 		o.violate(m.began.latest, []Promise{Gone}, "migration %q gave retired names to other records", m.Name)
 	}
 	o.excuseDoubts(calls)
@@ -282,7 +255,7 @@ func (o *owner) checkMeanings(calls []*Call) {
 func (o *owner) missedBy(erase *write) *write {
 	ns, during := erase.op.Namespace, o.erasOf(erase.start, erase.end)
 	e := during.first
-	if erase.op.Kind != wire.EraseNamespace || erase.call.Err != "" || during.last != e || o.rulesDuring(erase.start, erase.end).old ||
+	if erase.op.Kind != wire.EraseNamespace || erase.call.Err != "" || during.last != e ||
 		o.lastLive(ns, e, erase.call.Version) != e || !o.withdrawnFromAny(ns, e) {
 		return nil
 	}
@@ -302,11 +275,4 @@ func (o *owner) missedBy(erase *write) *write {
 		}
 	}
 	return missed
-}
-
-// mayOverreach reports whether a call erases a namespace after a migration has ended,
-// and perhaps by the old rule.
-func (j *judge) mayOverreach(call *Call) bool {
-	return slices.ContainsFunc(call.Ops, func(op Op) bool { return op.Kind == wire.EraseNamespace }) &&
-		j.erasOf(call.Start, call.End).last > 1 && j.rulesDuring(call.Start, call.End).old
 }

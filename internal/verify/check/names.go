@@ -138,15 +138,14 @@ type face struct {
 
 // names is what one record is called in one era.
 type names struct {
-	live    []face        // the old before the new
-	rows    []memory.Name // all that reach it, live or retired
-	lasting []memory.Name // the same, had no migration that was rolled back ever begun
+	live []face        // the old before the new
+	rows []memory.Name // all that reach it, live or retired
 }
 
 func (o *owner) namesOf(r *record, e era) *names {
 	if r.names == nil {
 		r.names = make([]*names, len(o.eraBegins))
-		r.names[0] = &names{[]face{newFace(o.called[0][0], r.origin, nil)}, []memory.Name{r.origin}, []memory.Name{r.origin}}
+		r.names[0] = &names{[]face{newFace(o.called[0][0], r.origin, nil)}, []memory.Name{r.origin}}
 	}
 	if r.names[e] == nil {
 		r.names[e] = o.rename(o.namesOf(r, e.before()), e)
@@ -171,23 +170,20 @@ func (o *owner) rename(were *names, e era) *names {
 			return side == newSide && o.isClaimed(row, twin, e)
 		})
 	}
-	are := &names{were.live, unclaimed(were.rows), unclaimed(were.lasting)}
+	are := &names{were.live, unclaimed(were.rows)}
 	switch twin, side := o.twin(memory.Name{Namespace: old.Namespace, Key: old.Key}, e); {
 	case side == newSide:
 		return &names{} // the migration would have been refused if the record were there
 	case side == oldSide || len(owners) > 1:
 		are.live = []face{old, newFace(owners[len(owners)-1], twin, o.layoutAfter(old.layout, m))}
 		if side == oldSide {
-			are.rows, are.lasting = append(are.rows, twin), append(are.lasting, twin)
+			are.rows = append(are.rows, twin)
 		}
 		if !e.isOpen() && m.outcome == wire.Committed {
 			are.live = are.live[1:]
 		} else if !e.isOpen() {
 			are.live = are.live[:1]
 		}
-	}
-	if !e.isOpen() && m.outcome != wire.Committed {
-		are.lasting = were.lasting
 	}
 	return are
 }

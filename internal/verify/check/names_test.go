@@ -40,7 +40,7 @@ func TestErasesByRetiredNames(t *testing.T) {
 	put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
 	erased := check.Result{Epoch: 1}
 	kept := func(labels ...string) check.Result {
-		name := memory.Name{Owner: "o", Namespace: memory.NewNamespace(labels...), Key: "k"}
+		name := memory.Name{Owner: "o", Namespace: memory.NewNamespace(labels...), Key: "x:k"}
 		return check.Result{Epoch: 1, Rows: []check.Row{check.RowOf(name, []byte("1"), 1, memory.Time(check.Never))}}
 	}
 
@@ -49,27 +49,16 @@ func TestErasesByRetiredNames(t *testing.T) {
 		release("below", pattern("{id}", "a"), pattern("{id}", "a", "b"), wire.RolledBack),
 		release("keys", pattern("{id}", "a"), pattern("x:{id}", "a"), wire.Committed),
 		release("away", pattern("x:{id}", "a"), pattern("{id}", "c"), wire.Committed),
-		release("back", pattern("{id}", "c"), pattern("{id}", "a"), wire.Committed),
+		release("back", pattern("{id}", "c"), pattern("x:{id}", "a"), wire.Committed),
 	)...)
-	erase := callOn(wire.EraseKey, 9000*ms, 9001*ms, erased, "a", "b")
-	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, erased, "a")}}, "", "")
-	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, callOn(wire.Get, 9100*ms, 9101*ms, kept("a"), "a")}}, check.Gone, "erased")
-
-	// The last migration claims the name a k, for a record that cannot exist.
-	claimed := script(slices.Concat(
-		release("first", pattern("{id}", "a"), pattern("{id}", "b"), wire.Committed),
-		release("second", pattern("{id}", "c"), pattern("{id}", "d"), wire.Committed),
-		release("claim", pattern("{id}", "c"), pattern("{id}", "a"), wire.RolledBack),
-	)...)
-	get := callOn(wire.Get, 9100*ms, 9101*ms, kept("b"), "b")
-	eraseInBatch := func(end check.Time) check.Call {
-		batch, other := callOn(wire.EraseKey, 4500*ms, end, erased, "a"), put.Ops[0]
-		other.Namespace, other.Value = memory.NewNamespace("other"), "2"
-		batch.Ops, batch.Results = append(batch.Ops, other), append(batch.Results, check.Result{Epoch: 1, Revision: 2, ExpiresAt: check.Never})
-		return batch
+	get := func(result check.Result) check.Call {
+		call := callOn(wire.Get, 19_100*ms, 19_101*ms, result, "a")
+		call.Ops[0].Key = "x:k"
+		return call
 	}
-	expect(t, check.History{Steps: claimed, Calls: []check.Call{put, eraseInBatch(5500 * ms), get}}, "", "")
-	expect(t, check.History{Steps: claimed, Calls: []check.Call{put, eraseInBatch(4600 * ms), get}}, check.Gone, "erased")
+	erase := callOn(wire.EraseKey, 19_000*ms, 19_001*ms, erased, "a", "b")
+	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, get(erased)}}, "", "")
+	expect(t, check.History{Steps: roundTrip, Calls: []check.Call{put, erase, get(kept("a"))}}, check.Gone, "erased")
 }
 
 func TestARollbackThatBroughtNoLiveNameLeavesANamespaceItsRecords(t *testing.T) {
@@ -84,7 +73,7 @@ func TestARollbackThatBroughtNoLiveNameLeavesANamespaceItsRecords(t *testing.T) 
 	row := check.RowOf(memory.Name{Owner: "o", Namespace: memory.NewNamespace("c"), Key: "k"}, []byte("1"), 1, memory.Time(check.Never))
 	reading := func(rows ...check.Row) *check.Report {
 		get := callOn(wire.Get, 9100*ms, 9101*ms, check.Result{Epoch: 1, Rows: rows}, "c")
-		return check.Judge(&check.History{Steps: steps, Calls: []check.Call{put, erase, get}}, check.Options{StoreFloor: memory.StrictVersion})
+		return check.Judge(&check.History{Steps: steps, Calls: []check.Call{put, erase, get}}, check.Options{})
 	}
 	if err := reading().Wrong(); err != nil {
 		t.Errorf("a false alarm: %v", err)
@@ -155,27 +144,11 @@ func TestAWalkMayEndAtANameThatIsLiveAgain(t *testing.T) {
 	expect(t, from(9000*ms), check.Linearizable, "name_retired")
 }
 
-func TestAnEraseIsExcusedItsConflictOnlyIfItsNameHasTwoMeanings(t *testing.T) {
-	earlier := slices.Concat(
-		release("keys", pattern("{id}", "a"), pattern("r:{id}", "a"), wire.Committed),
-		release("away", pattern("{id}", "a"), pattern("{id}", "b"), wire.Committed),
-	)
-	reuse := release("reuse", pattern("{id}", "c"), pattern("r:{id}", "a"), wire.RolledBack)
-	erase := callOn(wire.EraseKey, 9000*ms, 9001*ms, check.Result{}, "a")
-	erase.Ops[0].Key, erase.Results, erase.Err = "r:k", nil, memory.Conflict
-	for excused, steps := range [][]check.Step{earlier, slices.Concat(earlier, reuse)} {
-		report := check.Judge(&check.History{Steps: script(slices.Clone(steps)...), Calls: []check.Call{erase}}, check.Options{StoreFloor: memory.DerivedVersion, MinServed: 1})
-		if report.Hard[check.EraseRefused] != excused || report.Broken[check.Available] != 1-excused {
-			t.Errorf("after %d steps, %d refusals are excused, and %v is broken", len(steps), report.Hard[check.EraseRefused], report.Broken)
-		}
-	}
-}
-
 func TestANamespaceThatCameBackHasTakenNoKeysAlong(t *testing.T) {
 	reuses := func(releases ...[]check.Step) bool {
 		put := callOn(wire.Put, 0, ms, check.Result{Revision: 1, ExpiresAt: check.Never}, "a")
 		history := &check.History{Steps: script(slices.Concat(releases...)...), Calls: []check.Call{put}}
-		return check.Judge(history, check.Options{StoreFloor: memory.StrictVersion}).Broken[check.Gone] > 0
+		return check.Judge(history, check.Options{}).Broken[check.Gone] > 0
 	}
 	away := release("away", pattern("{id}", "a"), pattern("{id}", "c"), wire.Committed)
 	if reuses(away,

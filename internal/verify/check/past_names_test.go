@@ -21,7 +21,7 @@ func TestANameThatALiveRecordHasHadIsNotGivenOut(t *testing.T) {
 			release("x", pattern("{id}", "a"), pattern("x:{id}", "a"), wire.Committed),
 			release("y", pattern("x:{id}", "a"), pattern("y:{id}", "a"), wire.Committed),
 		)...)}
-		got := fmt.Sprint(check.Judge(history, check.Options{StoreFloor: memory.StrictVersion}).Violations)
+		got := fmt.Sprint(check.Judge(history, check.Options{}).Violations)
 		if strings.Contains(got, "gave retired names") != reused {
 			t.Errorf("beside the key %s the violations are %s", key, got)
 		}

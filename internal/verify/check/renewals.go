@@ -12,9 +12,6 @@ import (
 // record in its scope. So all such reads widen a version's window, and those that
 // returned it narrow it again.
 
-// renewingVersion is the store version that brought that rule.
-const renewingVersion = 3
-
 // An attempt renews nothing later than this after its send: 2 s by its sender's idea of
 // the cluster's time, which may be wrong, as may the clock that stamps the entry.
 const renewsWithin = 2*second + 2*clockError

@@ -97,3 +97,8 @@ func (o *owner) kindMayBeLost(e, w *write) bool {
 		return (f.Kind == Restored || damaged) && e.asked <= f.Start && f.Start <= w.end
 	})
 }
+
+func (c *Call) erasesAndRevises() bool {
+	return slices.ContainsFunc(c.Ops, func(op Op) bool { return op.Kind.Erases() }) &&
+		slices.ContainsFunc(c.Ops, func(op Op) bool { return op.IfSourcesEpoch != nil })
+}

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
-	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/verify/check"
@@ -39,12 +38,13 @@ type event struct {
 func record(seed uint64, calls int, f flaw, cfg workload.Config) *check.History {
 	cfg.Seed = seed
 	r := &run{
-		store: &store{flaw: f, owners: map[string]*owner{}, outcomes: map[string]outcome{}, policies: map[memory.Namespace]time.Duration{}},
+		store: &store{flaw: f, owners: map[string]*owner{}, outcomes: map[string]outcome{}, policies: map[memory.Namespace]policy{}},
 		rng:   rand.New(rand.NewPCG(seed, 1)), world: workload.New(cfg), version: 1, clock: 1_800_000_000_000 * ms, left: calls,
 	}
 	for i := range 6 {
 		p := r.world.Process(fmt.Sprint("p", i), 1)
 		p.Derives = slices.Contains(withSources, f)
+		p.Guards = p.Derives
 		r.call(p)
 	}
 	if slices.Contains(withSources, f) {
@@ -188,9 +188,9 @@ func (r *run) release() {
 }
 
 func (r *run) raiseStoreFloor() {
-	r.step(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: 2}, func() wire.Reply {
-		reply := raised(2)
-		r.derives, reply.Floor.Fleet, reply.Floor.Proof.Fleet = true, memory.StoreFleet, memory.StoreFleet
+	r.step(wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet, Version: memory.PlainVersion}, func() wire.Reply {
+		reply := raised(memory.PlainVersion)
+		r.guards, reply.Floor.Fleet, reply.Floor.Proof.Fleet = true, memory.StoreFleet, memory.StoreFleet
 		return reply
 	}, func() {})
 }
@@ -216,7 +216,9 @@ func (r *run) policy() {
 	}
 	policy := r.world.DrawPolicy(&r.releases, r.rng, 1)
 	r.step(wire.Call{Verb: wire.SetPolicy, Policy: &policy}, func() wire.Reply {
-		r.policies[policy.Namespace] = time.Duration(policy.MaxTTLSeconds) * time.Second
+		if !r.setPolicy(policy) {
+			return wire.Reply{Err: &memory.Error{Code: memory.InvalidRequest}} // the causes have tests of their own
+		}
 		return wire.Reply{Policy: &wire.PolicyStatus{State: wire.PolicyActive}}
 	}, func() {
 		r.after(8000*ms, func() {

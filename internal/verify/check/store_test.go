@@ -22,10 +22,11 @@ type store struct {
 	owners   map[string]*owner // by root
 	outcomes map[string]outcome
 	floor    memory.Version
-	derives  bool // its store floor allows sources
+	guards   bool   // its store floor allows them
+	walks    []walk // by cursor
 	renames  []wire.Rename
 	names    *rekey.History
-	policies map[memory.Namespace]time.Duration
+	policies map[memory.Namespace]policy
 	now      memory.Time
 }
 
@@ -33,6 +34,12 @@ type owner struct {
 	epoch, revision uint64
 	rows            []memory.Record // oldest first, under their old names until a commit
 	quarantine      []memory.Record // as they were when the open migration began
+}
+
+type policy struct {
+	limit   time.Duration
+	commits int
+	earlier []int // that it follows
 }
 
 type outcome struct {
@@ -61,14 +68,14 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 	if s.flaw == refusesAll || s.flaw == refusesReads && !writes {
 		return nil, memory.Unavailable
 	}
-	if (&wire.Request{Ops: call.Ops}).Needs() > 1 && (!s.derives && s.flaw != derivesTooSoon || s.flaw == neverDerives) {
+	if call.Guarded && (!s.guards && s.flaw != guardsTooSoon || s.flaw == neverGuards) {
 		return nil, memory.NeedsFloor
 	}
 	o := s.owner(call.Owner)
 	s.expire(o)
 	results := make([]check.Result, len(call.Ops))
 	for i, op := range call.Ops {
-		if err := s.admit(call.Owner, op); err != nil {
+		if err := s.admit(call.Owner, op, version); err != nil {
 			return nil, err
 		}
 		if !op.Kind.Writes() {
@@ -80,7 +87,7 @@ func (s *store) do(call *workload.Call, version memory.Version) ([]check.Result,
 		before := o.clone()
 		first = outcome{results: make([]check.Result, len(call.Ops))}
 		for i := 0; i < len(call.Ops) && first.err == nil; i++ {
-			first.results[i], first.err = s.write(o, before.epoch, call.Owner, call.Ops[i])
+			first.results[i], first.err = s.write(o, before.epoch, call.Owner, call.Ops[i], version)
 		}
 		if first.err != nil && s.flaw != halfBatches {
 			*o = *before
@@ -104,7 +111,7 @@ func (s *store) complete(results []check.Result, ops []wire.Op, written []check.
 	}
 }
 
-func (s *store) admit(owner string, op wire.Op) error {
+func (s *store) admit(owner string, op wire.Op, version memory.Version) error {
 	name := memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}
 	_, status := s.names.Resolve(name)
 	if op.Key == "" {
@@ -119,6 +126,8 @@ func (s *store) admit(owner string, op wire.Op) error {
 		return memory.NameRetired
 	case op.Kind == wire.Put && op.Lifetime == memory.Lifetime{} && s.flaw != needsNoExpiry:
 		return memory.ExpiryRequired
+	case op.Kind == wire.EraseNamespace && s.inDoubt(name, version):
+		return memory.Conflict
 	}
 	if open := s.names.Open(); open != nil && op.Kind == wire.Put && open.Side(name) == rekey.New {
 		if _, ok := open.Value(op.Value, rekey.Old); !ok {
@@ -130,9 +139,9 @@ func (s *store) admit(owner string, op wire.Op) error {
 
 func (s *store) deadline(row memory.Record) memory.Time {
 	deadline := row.ExpiresAt
-	for ns, limit := range s.policies {
-		if slices.ContainsFunc(s.names.Lasting().Aliases(row.Name), func(n memory.Name) bool { return ns.Covers(n.Namespace) }) {
-			deadline = min(deadline, row.UpdatedAt.Add(limit))
+	for ns, p := range s.policies {
+		if cover := s.names.Cover(ns, p.commits, p.earlier); cover.Has(row.Name) {
+			deadline = min(deadline, row.UpdatedAt.Add(p.limit))
 		}
 	}
 	return deadline
@@ -195,8 +204,7 @@ func (s *store) scan(o *owner, owner string, op wire.Op, version memory.Version)
 			}
 		}
 		literal := bytes.Trim(op.Filter, "{}")
-		if fits(row) && !s.isExpired(row) && (bytes.Contains(row.Value, literal) || s.flaw == ignoresFilters) &&
-			(op.Cursor == nil || row.Revision < binary.BigEndian.Uint64(op.Cursor)) {
+		if fits(row) && !s.isExpired(row) && (bytes.Contains(row.Value, literal) || s.flaw == ignoresFilters) {
 			found = append(found, row)
 		}
 	}
@@ -228,16 +236,46 @@ func (s *store) read(o *owner, owner string, op wire.Op, version memory.Version)
 		if s.flaw == listsSkipOne && len(found) > 3 {
 			found = slices.Delete(found, 2, 3)
 		}
-		if len(found) > op.Limit {
-			found = found[:op.Limit]
-			result.Cursor = binary.BigEndian.AppendUint64(nil, found[op.Limit-1].Revision)
-		}
+		found, result.Cursor = s.page(o, found, op)
 	default:
 	}
 	for _, row := range found {
 		result.Rows = append(result.Rows, check.RowOf(row.Name, row.Value, row.Revision, s.deadline(row)))
 	}
 	return result
+}
+
+// A walk is what is still to come of a list.
+type walk struct {
+	top, below uint64
+	owed       []memory.Source
+}
+
+// page shows last the records that were rewritten before their turn.
+func (s *store) page(o *owner, all []memory.Record, op wire.Op) (page []memory.Record, cursor []byte) {
+	w := walk{top: o.revision, below: math.MaxUint64}
+	if op.Cursor != nil {
+		w = s.walks[binary.BigEndian.Uint64(op.Cursor)]
+	}
+	var rewritten []memory.Record
+	for _, row := range all {
+		if row.Revision < w.below {
+			page = append(page, row)
+		} else if row.Revision > w.top && slices.Contains(w.owed, s.names.Origin(row.Name)) && s.flaw != walksSkipRewrites {
+			rewritten = append(rewritten, row)
+		}
+	}
+	if page = append(page, rewritten...); len(page) <= op.Limit {
+		return page, nil
+	}
+	if w.below, w.owed = page[op.Limit-1].Revision, nil; w.below > w.top {
+		w.below = 0
+	}
+	for _, row := range page[op.Limit:] {
+		w.owed = append(w.owed, s.names.Origin(row.Name))
+	}
+	s.walks = append(s.walks, w)
+	return page[:op.Limit], binary.BigEndian.AppendUint64(nil, uint64(len(s.walks)-1))
 }
 
 func cosine(a, b memory.Vector) float64 {
@@ -248,11 +286,11 @@ func cosine(a, b memory.Vector) float64 {
 	return dot / math.Sqrt(squares)
 }
 
-func (s *store) write(o *owner, epoch uint64, owner string, op wire.Op) (check.Result, error) {
+func (s *store) write(o *owner, epoch uint64, owner string, op wire.Op, version memory.Version) (check.Result, error) {
 	asked := memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key}
 	row, _ := s.flip(memory.Record{Name: asked, Value: op.Value, Embedding: op.Embedding, Unindexed: op.Unindexed}, rekey.Old)
 	if op.Kind.Erases() {
-		s.erase(o, asked, op.Kind)
+		s.erase(o, asked, op.Kind, version)
 	}
 	if !op.Kind.Writes() || op.Kind.Erases() {
 		return check.Result{Epoch: o.epoch}, nil
@@ -289,7 +327,20 @@ func (s *store) write(o *owner, epoch uint64, owner string, op wire.Op) (check.R
 	return result, nil
 }
 
-func (s *store) erase(o *owner, asked memory.Name, kind wire.OpKind) {
+func (s *store) meaning(asked memory.Name, version memory.Version) rekey.Meaning {
+	owner, _ := s.names.ResolveOwner(asked.Owner)
+	return s.names.Meaning(owner, asked.Namespace, version)
+}
+
+// inDoubt is also true of an empty namespace that a rollback has taken records out of.
+func (s *store) inDoubt(asked memory.Name, version memory.Version) bool {
+	m := s.meaning(asked, version)
+	owner, _ := s.names.ResolveOwner(asked.Owner)
+	empty := len(s.scan(s.owner(owner), owner, wire.Op{Kind: wire.List, Namespace: asked.Namespace}, version)) == 0
+	return m.Status == rekey.InDoubt || m.Status == rekey.Live && empty && len(s.names.FormerEras(owner, asked.Namespace, m, version)) > 0
+}
+
+func (s *store) erase(o *owner, asked memory.Name, kind wire.OpKind, version memory.Version) {
 	o.epoch++
 	if kind == wire.EraseOwner && s.flaw == eraseResetsRevisions {
 		o.revision = 0
@@ -308,7 +359,7 @@ func (s *store) erase(o *owner, asked memory.Name, kind wire.OpKind) {
 		case kind == wire.EraseKey:
 			return status != rekey.Gone && (row.Name == current || twin.Name == current)
 		}
-		return slices.ContainsFunc(s.names.Aliases(row.Name), func(n memory.Name) bool { return asked.Namespace.Covers(n.Namespace) })
+		return kind == wire.EraseOwner || s.names.Shows(s.meaning(asked, version).Era, asked.Namespace, row.Name)
 	}
 	o.rows = slices.DeleteFunc(o.rows, func(row memory.Record) bool {
 		return covers(row) || slices.ContainsFunc(row.Ancestors, func(origin memory.Source) bool {
@@ -334,6 +385,20 @@ func (s *store) trace(o *owner, owner string, sources []memory.Source) (ancestor
 	return slices.Compact(ancestors), true
 }
 
+// setPolicy reports false for a namespace that is in doubt.
+func (s *store) setPolicy(p wire.Policy) bool {
+	ended := slices.DeleteFunc(slices.Clone(s.renames), func(r wire.Rename) bool { return r.State == wire.BothNames })
+	past, err := rekey.NewHistory(ended)
+	if err != nil {
+		panic(err)
+	}
+	follows, ok := past.Follows(p.Namespace)
+	if ok {
+		s.policies[p.Namespace] = policy{time.Duration(p.MaxTTLSeconds) * time.Second, len(past.Lasting().Past()), follows[0]}
+	}
+	return ok
+}
+
 func (s *store) setNames() {
 	var err error
 	if s.names, err = rekey.NewHistory(s.renames); err != nil {
@@ -341,15 +406,19 @@ func (s *store) setNames() {
 	}
 }
 
-// open activates a migration, unless it collides.
+// open activates a migration, unless it collides or reuses a name.
 func (s *store) open(m wire.Migration) bool {
 	mapping, err := rekey.Compile(m)
 	if err != nil {
 		panic(err)
 	}
+	_, reuses := s.names.Reuses(mapping)
+	if _, revives := s.names.Revives(mapping); reuses || revives {
+		return false
+	}
 	for _, o := range s.owners {
 		s.expire(o)
-		if slices.ContainsFunc(o.rows, func(r memory.Record) bool { return mapping.Side(r.Name) == rekey.New }) {
+		if slices.ContainsFunc(o.rows, func(r memory.Record) bool { return mapping.Side(r.Name) == rekey.New || s.names.Takes(mapping, r.Name) }) {
 			return false
 		}
 		o.quarantine = slices.Clone(o.rows)

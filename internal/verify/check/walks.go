@@ -12,53 +12,6 @@ import (
 // It shows every record that was live from its first page to its last. One that was
 // rewritten meanwhile may come after all the others, also if it was shown before.
 
-// walkingVersion is the store version that brought that rule.
-const walkingVersion = 3
-
-// mayPassOver reports whether a call is a later page of a walk that may have begun below that
-// floor, and a write since the page before may have taken a record out of its way. Such a page is refused.
-func (j *judge) mayPassOver(call *Call) bool {
-	return slices.ContainsFunc(j.pagesBefore(call), func(before *Call) bool { return j.mayBePlain(before) && j.mayBeDisturbed(before, call) })
-}
-
-// mayBePlain reports whether a page's walk may have begun below that floor.
-func (j *judge) mayBePlain(page *Call) bool {
-	return page.Start <= j.storeFloors.raised(walkingVersion) || slices.ContainsFunc(j.pagesBefore(page), j.mayBePlain)
-}
-
-// mayBeDisturbed reports whether a record of the list may have been rewritten between two pages, although
-// it was put before the first and that did not show it. After a re-key, any record of the owner counts.
-func (j *judge) mayBeDisturbed(before, page *Call) bool {
-	era := j.erasOf(page.Start, page.End).last
-	owner, older, rewritten := j.firstOwner(page.Owner, era), map[uint64]bool{}, map[uint64]bool{}
-	for i := range j.Calls {
-		call := &j.Calls[i]
-		if call.Start > page.End || call.Err != "" && call.Err != memory.OutcomeUnknown || j.firstOwner(call.Owner, era) != owner {
-			continue
-		}
-		for _, op := range call.Ops {
-			if op.Kind != wire.Put && op.Kind != wire.Touch || era == 0 && !page.Ops[0].Namespace.Covers(op.Namespace) {
-				continue
-			}
-			var name uint64
-			if era == 0 {
-				name = hashName(memory.Name{Owner: owner, Namespace: op.Namespace, Key: op.Key})
-			}
-			older[name] = older[name] || call.Start <= before.End
-			rewritten[name] = rewritten[name] || call.End >= before.Start || call.Err != ""
-		}
-	}
-	for name := range older {
-		shown := slices.ContainsFunc(before.Results, func(r Result) bool {
-			return bytes.Equal(r.Cursor, page.Ops[0].Cursor) && slices.ContainsFunc(r.Rows, func(row Row) bool { return row.Name == name })
-		})
-		if older[name] && rewritten[name] && !shown {
-			return true
-		}
-	}
-	return false
-}
-
 // pagesBefore returns the calls that can have handed one its cursor.
 func (j *judge) pagesBefore(call *Call) (pages []*Call) {
 	cursor := call.Ops[0].Cursor
@@ -118,8 +71,7 @@ func (h *hearing) countInPlace() (inPlace int, ordered bool) {
 // and no earlier page has shown it.
 func (h *hearing) mayBeOwed(v *write) bool {
 	first := h.firstPage
-	if h.before == nil || first == nil || first.End < h.storeFloors.asked(walkingVersion) ||
-		v.revision < h.op.After || v.position <= first.position {
+	if h.before == nil || first == nil || v.revision < h.op.After || v.position <= first.position {
 		return false
 	}
 	for page := h.before; page != nil; page = page.before {
@@ -133,7 +85,7 @@ func (h *hearing) mayBeOwed(v *write) bool {
 
 // checkWalk judges a walk as a whole, at its last page.
 func (h *hearing) checkWalk() {
-	if h.before == nil || h.firstPage == nil || h.firstPage.Start <= h.storeFloors.raised(walkingVersion) {
+	if h.before == nil || h.firstPage == nil {
 		return
 	}
 	var pages []*read

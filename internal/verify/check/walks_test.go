@@ -41,8 +41,8 @@ func (h *tale) get(at check.Time, renew bool, rows ...check.Row) {
 	h.call(check.Op{Kind: wire.Get, Key: "a", Renew: renew}, check.Result{Rows: rows})
 }
 
-func (h *tale) judge(floor memory.Version) *check.Report {
-	return check.Judge(&h.History, check.Options{StoreFloor: floor})
+func (h *tale) judge() *check.Report {
+	return check.Judge(&h.History, check.Options{})
 }
 
 // walkTale rewrites a and d after the first page. Last picks the second from a, a again, b, c, d again and a new e.
@@ -89,29 +89,22 @@ func renewalTale(shown, again check.Time, found bool) *tale {
 func TestWalksAndRenewalsAreJudged(t *testing.T) {
 	for name, test := range map[string]struct {
 		*tale
-		floor memory.Version
 		words string
 	}{
-		"a rewritten record comes last":      {walkTale(2, 1), 3, ""},
-		"it is left out":                     {walkTale(2), 3, "live throughout"},
-		"it is left out by version 2":        {walkTale(2), 2, ""},
-		"it stands in for one in its place":  {walkTale(1, 4), 3, "missing"},
-		"one that was not rewritten repeats": {walkTale(2, 3), 3, "repeats"},
-		"one that is new comes last":         {walkTale(2, 5), 3, "order"},
-		"one comes last in version 2":        {walkTale(2, 1), 2, "order"},
-		"version 2 refuses to pass over one": {refusalTale("a"), 2, ""},
-		"version 3 refuses to":               {refusalTale("a"), 3, "needs_floor"},
-		"it refuses without a write":         {refusalTale(), 2, "needs_floor"},
-		"it refuses for a new or shown one":  {refusalTale("e", "d"), 2, "needs_floor"},
-		"renewed":                            {renewalTale(18_000*ms, 16_000*ms, true), 3, ""},
-		"renewed, and gone in time":          {renewalTale(18_000*ms, 18_000*ms, false), 3, ""},
-		"not renewed":                        {renewalTale(10_000*ms, 9000*ms, true), 3, "a read that renews"},
-		"the renewal is lost":                {renewalTale(18_000*ms, 14_000*ms, false), 3, "missing"},
-		"renewed for too long":               {renewalTale(60_000*ms, 9000*ms, true), 3, "returned with"},
-		"shown after its new deadline":       {renewalTale(18_000*ms, 20_500*ms, true), 3, "after the deadline"},
-		"renewed too soon":                   {renewalTale(18_000*ms, 9000*ms, true), 2, "below the store floor"},
+		"a rewritten record comes last":      {walkTale(2, 1), ""},
+		"it is left out":                     {walkTale(2), "live throughout"},
+		"it stands in for one in its place":  {walkTale(1, 4), "missing"},
+		"one that was not rewritten repeats": {walkTale(2, 3), "repeats"},
+		"one that is new comes last":         {walkTale(2, 5), "order"},
+		"it is refused":                      {refusalTale("a"), "needs_floor"},
+		"renewed":                            {renewalTale(18_000*ms, 16_000*ms, true), ""},
+		"renewed, and gone in time":          {renewalTale(18_000*ms, 18_000*ms, false), ""},
+		"not renewed":                        {renewalTale(10_000*ms, 9000*ms, true), "a read that renews"},
+		"the renewal is lost":                {renewalTale(18_000*ms, 14_000*ms, false), "missing"},
+		"renewed for too long":               {renewalTale(60_000*ms, 9000*ms, true), "returned with"},
+		"shown after its new deadline":       {renewalTale(18_000*ms, 20_500*ms, true), "after the deadline"},
 	} {
-		report := test.judge(test.floor)
+		report := test.judge()
 		if got := fmt.Sprint(report.Violations); !strings.Contains(got, test.words) || test.words == "" && report.Wrong() != nil {
 			t.Errorf("%s: the verdict is %s, want %q", name, got, test.words)
 		}

@@ -31,6 +31,9 @@ func (d direct) close() { d.client.Close() }
 
 func (d direct) send(ctx context.Context, call *workload.Call, stamp func()) ([]check.Result, error) {
 	options := []client.CallOption{client.IdempotencyKey(call.ID)}
+	if call.Guarded {
+		options = append(options, client.Guarded(new(client.Guard)))
+	}
 	for {
 		results, validity, err := d.once(ctx, call, options)
 		if err != nil {

@@ -137,7 +137,7 @@ func (d *drill) round(ctx context.Context, play func(context.Context) error) err
 	err = cmp.Or(context.Cause(ctx), err)
 
 	history := d.ledger.close()
-	verdict := check.Judge(history, check.Options{Recovery: recovery, StoreFloor: d.storeFloor, OldBinaries: d.storeFloor < memory.StrictVersion})
+	verdict := check.Judge(history, check.Options{Recovery: recovery, StoreFloor: d.storeFloor})
 	d.report.judged.Add(verdict)
 	err = errors.Join(err, d.report.addIncidents(d.incidents.all, outagesOf(history)))
 	if verdict.Wrong() != nil {

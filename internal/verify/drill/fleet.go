@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +18,7 @@ type fleet struct {
 	// staffing is held while slots change hands.
 	staffing sync.Mutex
 	slots    []*member
-	binary   string      // of the workers to come
-	upgraded atomic.Bool // the store floor has risen to this binary's version
+	binary   string // of the workers to come
 
 	mu       sync.Mutex
 	hired    int
@@ -34,7 +32,7 @@ func (d *drill) assign(version memory.Version, gateway string) assignment {
 	job := assignment{
 		Name: d.fleet.newName("app"), Version: version, Clock: d.clock, Nodes: d.addresses, Gateway: gateway,
 		Rate: float64(d.Rate) / float64(d.Processes), Workload: d.world.Config, Input: d.world.Input,
-		Derives: true, Renews: d.storeFloor >= memory.StrictVersion || d.fleet.upgraded.Load(), binary: d.fleet.binary,
+		binary: d.fleet.binary,
 	}
 	if job.binary == d.OldBinary {
 		job.storeVersion = d.storeFloor

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/verify/check"
 )
 
@@ -39,7 +37,7 @@ func outagesOf(h *check.History) (o outages) {
 		}
 		key := demand{call.Owner, slices.ContainsFunc(call.Ops, func(op check.Op) bool { return op.Kind.Writes() })}
 		calls[key] = append(calls[key], during)
-		if unserved(call.Err) && !isRefusedRepeat(call, h) {
+		if unserved(call.Err) {
 			o.failed = append(o.failed, during)
 		} else {
 			served[key] = append(served[key], call.End)
@@ -49,22 +47,6 @@ func outagesOf(h *check.History) (o outages) {
 		o.waits = append(o.waits, waits(calls[key], served[key])...)
 	}
 	return o
-}
-
-// isRefusedRepeat reports whether a call repeats a batch of reads and writes that had
-// succeeded, from a client of store version 2. That gets outcome_unknown in place of
-// not_repeatable, which is an answer, and needs no fault. A call that timed out got none.
-func isRefusedRepeat(call *check.Call, h *check.History) bool {
-	old := call.StoreVersion != 0 && call.StoreVersion < memory.StrictVersion
-	if !old || call.Err != memory.OutcomeUnknown || call.ID == "" || between(call.Start, call.End) >= session.DefaultTimeout {
-		return false
-	}
-	writes := func(op check.Op) bool { return op.Kind.Writes() }
-	reads := func(op check.Op) bool { return !writes(op) }
-	return slices.ContainsFunc(call.Ops, reads) && slices.ContainsFunc(call.Ops, writes) &&
-		slices.ContainsFunc(h.Calls, func(first check.Call) bool {
-			return first.ID == call.ID && first.Owner == call.Owner && first.Err == "" && first.End <= call.Start
-		})
 }
 
 // waits cuts each call short where any call is next served, and joins those that

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/verify/workload"
 	"github.com/lanternway/lethe/internal/wire"
@@ -99,36 +98,6 @@ func TestOutages(t *testing.T) {
 	}{{span{0, 50}, 0, 0}, {span{110, 120}, 70 * time.Microsecond, 1}, {span{290, 600}, 10 * time.Microsecond, 0}} {
 		if longest, failed := o.during(want.span); longest != want.longest || failed != want.failed {
 			t.Errorf("during %v: %v unserved and %d failed, want %v and %d", want.span, longest, failed, want.longest, want.failed)
-		}
-	}
-}
-
-func TestOnlyARepeatThatAnOldClientIsRefusedCountsAsServed(t *testing.T) {
-	for name, tc := range map[string]struct {
-		change func(first, repeat *check.Call)
-		failed int
-	}{
-		"a refused repeat":       {func(_, _ *check.Call) {}, 0},
-		"another error":          {func(_, c *check.Call) { c.Err = memory.Unavailable }, 1},
-		"another id":             {func(_, c *check.Call) { c.ID = "y" }, 1},
-		"no id":                  {func(first, c *check.Call) { first.ID, c.ID = "", "" }, 1},
-		"only writes":            {func(_, c *check.Call) { c.Ops = c.Ops[1:] }, 1},
-		"only reads":             {func(_, c *check.Call) { c.Ops = c.Ops[:1] }, 1},
-		"the first was in doubt": {func(first, _ *check.Call) { first.Err = memory.OutcomeUnknown }, 2},
-		"the first ended later":  {func(first, _ *check.Call) { first.End = 50 }, 1},
-		"a new client":           {func(_, c *check.Call) { c.StoreVersion = 0 }, 1},
-		"it timed out":           {func(_, c *check.Call) { c.End += check.Time(session.DefaultTimeout.Microseconds()) }, 1},
-		"a first put with sources": {func(_, c *check.Call) {
-			c.ID, c.Ops = "y", []check.Op{{Kind: wire.Put, Sources: []memory.Source{{Key: "k"}}}}
-		}, 1},
-	} {
-		first := check.Call{StoreVersion: 2, Owner: "a", ID: "x", Ops: []check.Op{{Kind: wire.List}, {Kind: wire.EraseKey}}, Start: 10, End: 20}
-		repeat, raise := first, check.Step{Start: check.Never - 1, Call: wire.Call{Verb: wire.RaiseFloor, Fleet: memory.StoreFleet}}
-		repeat.Start, repeat.End, repeat.Err = 30, 40, memory.OutcomeUnknown
-		tc.change(&first, &repeat)
-		o := outagesOf(&check.History{Calls: []check.Call{first, repeat}, Steps: []check.Step{raise}})
-		if len(o.failed) != tc.failed {
-			t.Errorf("%s: %d calls failed, want %d", name, len(o.failed), tc.failed)
 		}
 	}
 }

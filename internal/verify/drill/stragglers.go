@@ -26,7 +26,7 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := inOrder(ctx, u.deriveSome, u.renewTooSoon, beat); err != nil {
+	if err := inOrder(ctx, u.deriveSome, u.guardTooSoon, beat); err != nil {
 		return err
 	}
 	rekey, err := u.openRekey(ctx)
@@ -47,9 +47,8 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 	}
 	settled()
 	u.say("The store floor is %d.", memory.StoreVersion)
-	u.fleet.upgraded.Store(true)
-	convert := func(ctx context.Context) error { return u.convert(ctx, rekey) }
-	if err := inOrder(ctx, convert, u.deriveSome, u.renewSome, u.forgetSource); err != nil {
+	crash := func(ctx context.Context) error { return u.crashAndRollBack(ctx, rekey) }
+	if err := inOrder(ctx, crash, u.deriveSome, u.guardSome, u.forgetSource); err != nil {
 		return err
 	}
 
@@ -80,7 +79,7 @@ func (u *upgrade) leaveBehind(ctx context.Context) error {
 func (u *upgrade) hireStragglers(ctx context.Context) (callers []*member, _ error) {
 	for _, gateway := range []string{"", u.oldGateway.URL()} {
 		job := u.assign(u.version, gateway)
-		job.binary, job.storeVersion, job.Derives = u.OldBinary, u.storeFloor, false
+		job.binary, job.storeVersion = u.OldBinary, u.storeFloor
 		m, err := u.hire(job)
 		if err != nil {
 			return nil, err
@@ -101,24 +100,21 @@ func (d *drill) deriveSome(ctx context.Context) error {
 	})
 }
 
-// renewAll draws a list that renews what one owner has.
-func (c *clerk) renewAll(owner int) draw {
+// guarded draws a call that needs store version 5.
+func (c *clerk) guarded(owner int) draw {
 	return func(p *workload.Process) *workload.Call {
 		call := p.ReadBack(c.names, owner)
-		call.Ops[0].Renew = true
+		call.Ops, call.Guarded = []wire.Op{{Kind: wire.EraseKey, Key: "never put"}}, true
 		return call
 	}
 }
 
-// renewTooSoon asks each shard for a renewal while it may still have an old replica.
-func (u *upgrade) renewTooSoon(ctx context.Context) error {
-	if u.storeFloor >= memory.StrictVersion {
-		return nil
-	}
+// guardTooSoon sends each shard such a call while it may still have an old replica.
+func (u *upgrade) guardTooSoon(ctx context.Context) error {
 	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
-		switch _, _, err := c.insist(ctx, c.renewAll(owner)); {
+		switch _, _, err := c.insist(ctx, c.guarded(owner)); {
 		case err == nil:
-			return fmt.Errorf("a read renewed records below store floor %d", memory.StrictVersion)
+			return fmt.Errorf("a write with a guard applied below store floor %d", memory.PlainVersion)
 		case errors.Is(err, memory.NeedsFloor):
 			return nil
 		default:
@@ -126,19 +122,18 @@ func (u *upgrade) renewTooSoon(ctx context.Context) error {
 		}
 	})
 	if err == nil {
-		u.say("A read that renews is refused with needs_floor, for each of %s.", count(u.world.Owners, "owner"))
+		u.say("A write with a guard is refused with needs_floor, for each of %s.", count(u.world.Owners, "owner"))
 	}
 	return err
 }
 
-// renewSome asks again. It is the checker that judges the new deadlines.
-func (u *upgrade) renewSome(ctx context.Context) error {
+func (u *upgrade) guardSome(ctx context.Context) error {
 	err := u.withClerk(ctx, u.world.Owners, func(ctx context.Context, c *clerk, owner int) error {
-		_, _, err := c.insist(ctx, c.renewAll(owner))
+		_, _, err := c.insist(ctx, c.guarded(owner))
 		return err
 	})
 	if err == nil {
-		u.say("Reads renew what they find.")
+		u.say("Writes with a guard are served.")
 	}
 	return err
 }
@@ -220,9 +215,6 @@ func (u *upgrade) refuseOldBinary(ctx context.Context) error {
 	u.heading("6. The old binary is tried on an upgraded directory")
 	node := u.cluster.Nodes[0]
 	if err := node.Stop(); err != nil {
-		return err
-	}
-	if err := u.inspect(node, nothingKeyed); err != nil {
 		return err
 	}
 	node.Argv[0] = u.OldBinary

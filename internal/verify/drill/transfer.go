@@ -20,7 +20,7 @@ import (
 // is played, until the function that it returns is called.
 func (d *drill) runTransfers(ctx context.Context) (stop func()) {
 	gateway, err := remote.New(remote.Options{Endpoint: d.gateway, Process: "courier"})
-	if err != nil || d.cluster == nil || d.storeFloor < memory.StrictVersion {
+	if err != nil || d.cluster == nil {
 		return func() {}
 	}
 	ctx, cancel := context.WithCancel(ctx)

@@ -131,11 +131,6 @@ func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) er
 		if err := node.Stop(); err != nil {
 			return err
 		}
-		if binary == u.OldBinary && u.storeFloor < memory.StrictVersion {
-			if err := u.inspect(node, nothingPacked); err != nil {
-				return err
-			}
-		}
 	}
 	node.Argv[0] = binary
 	if err := cmp.Or(node.Start(), u.whole(ctx)); err != nil {
@@ -143,13 +138,6 @@ func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) er
 	}
 	if planned && strings.Contains(node.Output(), "disk_known_current=false") {
 		return fmt.Errorf("%s had to rejoin after a planned stop; see %s", node.Name, node.LogPath)
-	}
-	// A leader of store version 1 hashes no idle shard, so give each one entries to apply.
-	stir := &wire.Policy{Namespace: memory.NewNamespace("upgrade drill"), MaxTTLSeconds: 3600, Version: 1}
-	for _, verb := range []wire.Verb{wire.SetPolicy, wire.DeletePolicy} {
-		if _, err := u.pursue(ctx, wire.Call{Verb: verb, Policy: stir}, func(r wire.Reply) bool { return r.Policy.State != wire.PolicyWaiting }); err != nil {
-			return err
-		}
 	}
 	return await(ctx, node.Name+" to compare its state", func() error {
 		state, err := node.State(ctx)
@@ -188,9 +176,8 @@ func (d *drill) learnStoreFloor(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if d.storeFloor = status.Floors.Store; d.OldBinary != "" && (d.storeFloor < memory.DerivedVersion || d.storeFloor >= memory.StoreVersion) {
-		return errors.Join(errUnfit, fmt.Errorf("--old-binary has store version %d; give one of version %d to %d",
-			d.storeFloor, memory.DerivedVersion, memory.StoreVersion-1))
+	if d.storeFloor = status.Floors.Store; d.OldBinary != "" && d.storeFloor != memory.StoreVersion.OldestFloor() {
+		return errors.Join(errUnfit, fmt.Errorf("--old-binary has store version %d; only version %d can run beside this one", d.storeFloor, memory.StoreVersion.OldestFloor()))
 	}
 	return nil
 }

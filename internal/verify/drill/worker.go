@@ -36,8 +36,6 @@ type assignment struct {
 	Rate     float64 // calls a second
 	Workload workload.Config
 	Input    []workload.Record
-	Derives  bool
-	Renews   bool
 
 	binary       string
 	storeVersion memory.Version // of the old binary, if it runs that; its gateway is rolled with it
@@ -85,7 +83,7 @@ func Work(ctx context.Context, in io.Reader, out io.Writer) error {
 	job.Workload.Input = job.Input
 	w := &worker{out: json.NewEncoder(out)}
 	w.clock, w.route, w.process = job.Clock, route, workload.New(job.Workload).Process(job.Name, job.Version)
-	w.process.Derives, w.process.Renews = job.Derives, job.Renews
+	w.process.Derives, w.process.Renews = true, true
 	w.record = func(serial int, call check.Call) { w.tell(news{Serial: serial, Call: &call}) }
 
 	employed, dismiss := context.WithCancel(ctx)

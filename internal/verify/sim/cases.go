@@ -44,7 +44,7 @@ func required() []Case {
 		shardSplit, splitInRekey, splitBesideLaggard, splitReplayed, splitFollowed, parentProbed,
 		purgeSearched, patternsSearched, purgeHeldUp, receiptForged,
 		lateCopySent,
-		adriftClient, raiseWithdrawn, storeFloorRaised, "re-keys committed", "re-keys rolled_back",
+		adriftClient, raiseWithdrawn, storeFloorRaised, upgradedOffline, "re-keys committed", "re-keys rolled_back",
 		reuseRefused, strangerRefused, strangerCollided,
 		"leases released in a drain", "leases lapsed in a drain", "leases evicted in a drain",
 	}

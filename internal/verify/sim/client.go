@@ -113,8 +113,7 @@ func (w *world) newApp(version memory.Version, gateway *client) *app {
 		a.client = w.newClient("client", version)
 	}
 	a.Process = w.records.Process(w.newName("app"), version)
-	a.Derives = a.client.versions.Store >= memory.DerivedVersion
-	a.Renews = a.client.versions.Store >= memory.StrictVersion
+	a.Derives, a.Renews, a.Guards = true, true, a.client.versions.Store >= memory.PlainVersion
 	w.tracef(a.Name, "starts at version %d on %s", version, a.client.name)
 	return a
 }
@@ -189,7 +188,7 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 		hold(reply)
 		return nil
 	}
-	if a.shared {
+	if request.Guard = call.Guard(); a.shared {
 		request.Version, request.Caller = a.Version, a.Name
 	}
 	ended := a.client.await(func(wake func()) *session.Call { return a.client.Start(request, wake) })
@@ -208,7 +207,9 @@ func (w *world) performHolding(a *app, call *workload.Call, validity time.Durati
 			w.sighted(ended.Reply().Response)
 		}
 	}
-	event.StoreVersion = a.client.versions.Store
+	if version := a.client.versions.Store; version >= w.StoreFloor { // or else it loads a cluster from below the window
+		event.StoreVersion = version
+	}
 	w.traceCall(event, ended.Err())
 	return ended.Err() == nil
 }

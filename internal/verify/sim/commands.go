@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/control/loss"
-	"github.com/lanternway/lethe/internal/edge/session"
 	"github.com/lanternway/lethe/internal/node"
 	"github.com/lanternway/lethe/internal/verify/check"
 	"github.com/lanternway/lethe/internal/wire"
@@ -77,7 +76,7 @@ func (w *world) runDeclareLost(lost *machine) {
 			}
 		})
 		switch {
-		case errors.Is(err, memory.BelowFloor) && !fewKeepVotes(survey), errors.Is(err, memory.Conflict) && !anyHears(survey, lost.id):
+		case errors.Is(err, memory.BelowFloor), errors.Is(err, memory.Conflict) && !anyHears(survey):
 			w.fail("declare-lost %s was refused without cause: %w", lost.name, err)
 		case told && err != nil && !errors.Is(err, memory.OutcomeUnknown):
 			w.fail("declare-lost told nodes to bar %s, and was refused: %w", lost.name, err)
@@ -95,8 +94,6 @@ func (w *world) runDeclareLost(lost *machine) {
 				w.boot(lost)
 			}
 			return
-		case errors.Is(err, memory.BelowFloor):
-			w.upgradeVoters()
 		case !stopped && lost.held == 0 && (errors.Is(err, memory.Conflict) || told):
 			stopped = true
 			lost.held++
@@ -109,42 +106,8 @@ func (w *world) runDeclareLost(lost *machine) {
 	}
 }
 
-// fewKeepVotes reports whether the nodes of store version 2 are needed for a majority of the holders.
-func fewKeepVotes(survey []loss.Answer) bool {
-	newest, keeps, holds := new(wire.Map), map[wire.NodeID]bool{}, map[wire.NodeID]bool{}
-	for _, a := range survey {
-		if a.Reply != nil {
-			if keeps[a.Node.ID] = a.Reply.Loss != nil; a.Reply.Map != nil && a.Reply.Map.Version > newest.Version {
-				newest = a.Reply.Map
-			}
-		}
-	}
-	for _, a := range survey {
-		holds[a.Node.ID] = newest.Version == 0
-	}
-	for group := range newest.Groups {
-		for _, id := range group.Replicas {
-			holds[id] = true
-		}
-	}
-	margin := 0
-	for id, holder := range holds {
-		if holder && keeps[id] {
-			margin++
-		} else if holder {
-			margin--
-		}
-	}
-	return margin <= 0
-}
-
-func anyHears(survey []loss.Answer, id wire.NodeID) bool {
-	return slices.ContainsFunc(survey, func(a loss.Answer) bool {
-		if a.Reply != nil && a.Reply.Hears == nil {
-			return slices.ContainsFunc(a.Reply.Groups, func(g wire.GroupState) bool { return g.Leader == id })
-		}
-		return a.Reply != nil && *a.Reply.Hears
-	})
+func anyHears(survey []loss.Answer) bool {
+	return slices.ContainsFunc(survey, func(a loss.Answer) bool { return a.Reply != nil && *a.Reply.Hears })
 }
 
 // declareOneMore aims at a node that a group cannot spare beside the lost one. If
@@ -183,20 +146,6 @@ func (w *world) barredAnywhere(lost, but *machine) bool {
 	return slices.ContainsFunc(w.machines, func(m *machine) bool { return m != but && slices.Contains(m.bars, lost.id) })
 }
 
-// upgradeVoters restarts the nodes that keep no list on the newest binary.
-func (w *world) upgradeVoters() {
-	for _, m := range w.machines {
-		if m.binary < memory.StrictVersion && m != w.lost {
-			m.binary = memory.StoreVersion
-			w.during(plannedRestart, func() bool {
-				w.kill(m, true)
-				w.boot(m)
-				return true
-			})
-		}
-	}
-}
-
 // declare runs the command once, as an operator who cannot reach its subject.
 func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) bool, afterStep func([]loss.Answer)) error {
 	var members []wire.Member
@@ -211,7 +160,7 @@ func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) 
 			if answers[i] = (loss.Answer{Node: member, Err: memory.Unavailable}); member.ID != subject.id && reaches(w.machines[member.ID-1], call) {
 				waiting++
 				w.after(nil, 0, func() {
-					answers[i].Reply, _ = w.askAboutLoss(w.machines[member.ID-1], call)
+					answers[i].Reply = w.askAboutLoss(w.machines[member.ID-1], call)
 					waiting--
 				})
 			}
@@ -234,19 +183,11 @@ func (w *world) declare(subject *machine, reaches func(*machine, wire.NodeCall) 
 	return err
 }
 
-// askAboutLoss notes whom the node bars. One that keeps a list must refuse the older
-// command, and no node may call the newer one too old.
-func (w *world) askAboutLoss(m *machine, call wire.NodeCall) (*wire.NodeReply, *memory.Error) {
-	keepsList := func() bool { return m.server == nil || m.server.version >= memory.StrictVersion }
-	before, reply := m.server, new(wire.NodeReply)
-	err := w.operator.await(func(wake func()) *session.Call { return w.operator.AskNode(m.name, &call, reply, wake) }).Err()
-	tooOld := call.Loss == nil && keepsList()
-	if before != nil && before == m.server && (err == nil && tooOld || err != nil && err.Code == memory.BelowFloor && !tooOld) {
-		w.fail("%s, at store version %d, answered %+v with: %v", m.name, before.version, call, err)
+// askAboutLoss notes whom the node bars.
+func (w *world) askAboutLoss(m *machine, call wire.NodeCall) *wire.NodeReply {
+	reply := w.askNode(m, call)
+	if reply != nil {
+		m.bars = reply.Lost
 	}
-	if err != nil {
-		return nil, err
-	}
-	m.bars = reply.Lost
-	return reply, nil
+	return reply
 }

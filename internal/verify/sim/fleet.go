@@ -19,6 +19,12 @@ type fleet struct {
 
 const firstOnGateway = 2
 
+func (w *world) startFleet() {
+	for i := range w.fleet.apps {
+		w.replace(i)
+	}
+}
+
 // replace starts the current release in one of the fleet's places.
 func (w *world) replace(i int) {
 	f := &w.fleet
@@ -79,13 +85,13 @@ func writes(call *check.Call) bool {
 	return slices.ContainsFunc(call.Ops, func(op check.Op) bool { return op.Kind.Writes() })
 }
 
-// upgrading reports whether the founding binary is no longer deployed.
-func (w *world) upgrading() bool { return w.oldestBinary > w.StoreFloor }
+// upgrading reports whether the previous binary is no longer deployed beside this one.
+func (w *world) upgrading() bool { return w.MixedBinaries && w.oldestBinary > w.StoreFloor }
 
 // clientBinary draws the store version of a new client.
 func (w *world) clientBinary() memory.Version {
 	if w.MixedBinaries {
 		return pick(w.dice, w.oldestBinary, memory.StoreVersion)
 	}
-	return w.StoreFloor
+	return w.oldestBinary
 }

@@ -62,7 +62,7 @@ func (w *world) outliveBackup() {
 		return
 	}
 	// A stop waits for the upgrade of an old binary, which could write all the same.
-	stop := w.oneIn(2) && !w.MixedBinaries && w.StoreFloor >= memory.StrictVersion
+	stop := w.oneIn(2) && !w.MixedBinaries
 	if stop {
 		w.stopBackups()
 		if w.now >= w.calmAt {

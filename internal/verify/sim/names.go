@@ -13,11 +13,8 @@ const (
 )
 
 // renameStranger tries to give away a name that an erase may still be aimed at.
-// No migration is open. A leader of store version 2 would allow it.
+// No migration is open.
 func (w *world) renameStranger() {
-	if w.StoreFloor < memory.StrictVersion && w.cases[storeFloorRaised] == 0 {
-		return
-	}
 	spec, heir, ok := w.records.DrawTakeover(w.releases, w.Rand, w.newName("takeover"), "audited-heir", w.fleet.version+1)
 	if !ok || w.audit(heir, wire.Op{Kind: wire.Put, Key: "k", Value: []byte("1"), Lifetime: memory.Lifetime{TTL: 24 * time.Hour}}) == nil {
 		return

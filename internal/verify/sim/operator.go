@@ -119,7 +119,7 @@ func (w *world) start(call wire.Call) bool {
 	}
 	w.changeReleases(func(r *workload.Releases) { justly = r.Refuse() })
 	// The checker demands the cause.
-	if !justly && w.StoreFloor >= memory.MendedVersion || reply.Err.Code != memory.Conflict {
+	if !justly || reply.Err.Code != memory.Conflict {
 		w.fail("%s was refused: %w", wire.JSON(call), reply.Err)
 	}
 	w.openRekey = ""

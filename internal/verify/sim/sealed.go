@@ -3,7 +3,6 @@ package sim
 import (
 	"strings"
 
-	"github.com/lanternway/lethe/internal/base/memory"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -13,7 +12,7 @@ const patternsSearched Case = "renames of one owner whose disks were searched"
 // Their records have the names too, but only a pattern has them as JSON. A cluster that
 // began at an older store version may keep them until its floor is raised, and a pass later.
 func (w *world) searchForPatterns(spec *wire.Migration) {
-	if w.StoreFloor < memory.StrictVersion || spec.To.Owner == nil || strings.HasSuffix(*spec.To.Owner, "{owner}") {
+	if spec.To.Owner == nil || strings.HasSuffix(*spec.To.Owner, "{owner}") {
 		return
 	}
 	w.count(patternsSearched)

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/lanternway/lethe/internal/base/memory"
@@ -69,6 +70,8 @@ func (p *Process) adversarial(r *Releases, now check.Time) *Call {
 		op := &call.Ops[0]
 		op.Renew = op.Kind != wire.ListNamespaces
 	}
+	puts := slices.ContainsFunc(call.Ops, func(op wire.Op) bool { return op.Kind == wire.Put })
+	call.Guarded = writes && !puts && p.Guards && p.oneIn(8)
 	if writes && p.oneIn(8) {
 		call.ID = p.unique()
 	}

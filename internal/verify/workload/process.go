@@ -21,8 +21,19 @@ type Call struct {
 	Ops   []wire.Op // more than one is a batch
 	ID    string    // the idempotency key, or empty
 
+	Guarded bool // see Guard
+
 	after uint64 // the pages before have shown the list down to this revision
 	next  *Call
+}
+
+// Guard returns nil unless the call is Guarded. Such a call has no put to guard,
+// so the only effect is that it needs store floor 5.
+func (c *Call) Guard() *wire.Guard {
+	if !c.Guarded {
+		return nil
+	}
+	return new(wire.Guard)
 }
 
 // NextPage returns the call that continues a finished list, or nil at its end.
@@ -33,8 +44,9 @@ func (c *Call) NextPage() *Call { return c.next }
 type Process struct {
 	Name    string
 	Version memory.Version // may be changed while no call is under way
-	Derives bool           // some of its puts name sources, which takes store version 2
-	Renews  bool           // some of its reads renew and some of its puts revise, which takes store version 3
+	Derives bool           // some of its puts name sources
+	Renews  bool           // some of its reads renew and some of its puts revise
+	Guards  bool           // some of its writes have a guard, which takes store version 5
 
 	world *World
 	rng   *rand.Rand
@@ -91,7 +103,7 @@ func (p *Process) ReadBack(r *Releases, owner int) *Call {
 // if the process dies, or the run ends, before Finish.
 func (p *Process) Begin(call *Call, start check.Time) check.Call {
 	event := check.Call{
-		Process: p.Name, Version: p.Version, Owner: call.Owner, ID: call.ID,
+		Process: p.Name, Version: p.Version, Owner: call.Owner, ID: call.ID, Guarded: call.Guarded,
 		Ops: make([]check.Op, len(call.Ops)), Start: start, End: check.Never, Err: memory.OutcomeUnknown,
 	}
 	for i := range call.Ops {
