@@ -78,3 +78,21 @@ func TestFetchesThatBringNoNewMapGrowRare(t *testing.T) {
 		t.Fatalf("5 s of refusals made %d fetches", fetches)
 	}
 }
+
+func TestAStrandedReadThatLapsesIsRepeatedThoughOthersAreRefused(t *testing.T) {
+	w := newWorld(t)
+	w.session.gauges.refusingTo.Store(int64(w.now + time.Hour))
+	began, lapses := w.now, 1
+	w.data = func(a attempt) outcome {
+		if w.now-began < 2*strandedAfter {
+			return refusal(memory.Unavailable)
+		}
+		if lapses--; lapses == 0 {
+			return serve(a, "lapsed").delayed(2 * a.Validity)
+		}
+		return serve(a, "fresh")
+	}
+	if w.expect(request(wire.Get), ""); lapses >= 0 {
+		t.Fatal("the read was not repeated")
+	}
+}
