@@ -46,7 +46,7 @@ func (c *ImportCmd) Run(ctx context.Context) error {
 			},
 		}
 		counts, err := importer.Run(ctx, input)
-		if (err != nil || counts.Refused > 0) && importer.NeedsName() {
+		if (err != nil || counts.Refused > 0) && counts.Imported > 0 && importer.NeedsName() {
 			fmt.Fprintf(os.Stderr, "To go on with this export from a pipe, in parts or edited, give --file %s.\n", show.Safe(importer.File))
 		}
 		if err != nil {

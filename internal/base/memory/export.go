@@ -44,6 +44,8 @@ type Trail struct {
 // A Pedigree says which put made a record's content. Touches, renewals, re-keys and
 // imports keep it. The zero Pedigree is that of content whose put is not known.
 type Pedigree struct {
+	// Record stands for the record that the put went to, under any name. Only store version 4 sets it.
+	Record    Hash `json:"record,omitzero"`
 	WrittenAt Time `json:"written_at"`
 	// Been are the clusters that have held the content, the latest first. A row leaves out its own.
 	Been []Hash `json:"been"`
@@ -52,10 +54,7 @@ type Pedigree struct {
 	Rekeyed bool `json:"rekeyed,omitzero"`
 	// Imported marks a row that a line has written, from store version 5 on. No line has it.
 	Imported bool `json:"-"`
-
-	// Only store version 4 sets these. Record stands for the record that the put went to, under any name.
-	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any.
-	Record    Hash `json:"record,omitzero"`
+	// Ancestors sums up what a line's ancestors were first called, if its exporter has re-keyed any. Only store version 4 sets it.
 	Ancestors Hash `json:"ancestors,omitzero"`
 }
 

@@ -52,14 +52,8 @@ func (s *site) through(intercept func(http.ResponseWriter, *http.Request) (answe
 	return &behind
 }
 
-// exportOfVersion2 was written by that version's binary. Its owner ana is at epoch 1.
-func exportOfVersion2(t *testing.T) string {
-	file, err := os.ReadFile("testdata/store-2.jsonl")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return string(file)
-}
+// In exportOfVersion2, ana is at epoch 1.
+func exportOfVersion2(t *testing.T) string { return releasedExport(t, 2) }
 
 func inBothForms(t *testing.T, test func(to *site, file string)) {
 	t.Parallel()

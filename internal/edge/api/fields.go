@@ -22,7 +22,7 @@ func fieldsOf(t reflect.Type) []field {
 	}
 	var fields []field
 	for f := range t.Fields() {
-		if tag, ok := f.Tag.Lookup("json"); ok {
+		if tag, ok := f.Tag.Lookup("json"); ok && tag != "-" {
 			name, option, _ := strings.Cut(tag, ",")
 			fields = append(fields, field{name, f.Index, option != ""})
 		} else if f.Anonymous {
