@@ -45,3 +45,15 @@ func (n *Node) beginTurn() {
 	others := slices.DeleteFunc(n.dirty, func(g *group) bool { return slices.Contains(c.line, g) })
 	n.dirty, c.line = slices.Concat(c.line, others), nil
 }
+
+// Preload implements replica.Env.
+func (g *group) Preload(lo, hi uint64, done func()) {
+	n := g.node
+	n.host.Go(func() {
+		err := n.keys.ReadEntries(g.id, lo, hi, func([]byte) error { return nil })
+		n.post(func(time.Duration) {
+			n.stop(err)
+			done()
+		})
+	})
+}

@@ -110,3 +110,30 @@ func TestALongLogEndsWhereItIsOfNoUse(t *testing.T) {
 		})
 	}
 }
+
+func TestALeaderSendsAReturningVoterItsEntriesInShortTurns(t *testing.T) {
+	const puts = 3000
+	c := newSmallCluster(t)
+	leader, back := c.members[0], c.members[2]
+	back.kill()
+	for range puts / 100 {
+		for range 100 {
+			c.owner = fmt.Sprint("owner", c.requests%100)
+			leader.submit(c.request(put("k", time.Hour)))
+		}
+		c.wait(100 * time.Millisecond)
+	}
+	sent := map[time.Duration]int{}
+	c.loses = func(_, to wire.NodeID, letter wire.Letter) bool {
+		if m, err := raftlog.ParseMessage(letter.Body); to == back.id && letter.Topic == wire.RaftTopic && err == nil {
+			if sent[c.now] += len(m.GetEntries()); sent[c.now] > 512 {
+				t.Fatalf("%d entries are read in one turn", sent[c.now])
+			}
+		}
+		return false
+	}
+	back.start()
+	if c.wait(2 * time.Second); back.shard().Applied < puts || back.shard().Snapshots > 0 {
+		t.Errorf("it is at %+v", back.shard())
+	}
+}

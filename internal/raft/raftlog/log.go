@@ -313,15 +313,21 @@ func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
 	return &raftpb.Snapshot{Metadata: metadata, Data: codec.Append(nil, &l.Header.Roster)}, nil
 }
 
+// EndWithin returns the end of as many entries from lo up to hi as fit a size, and of one at least.
+func (l *Log) EndWithin(lo, hi, maxSize uint64) (end uint64) {
+	end = lo + 1
+	for end < hi && uint64(l.at(end).end-l.end(lo-1)) <= maxSize {
+		end++
+	}
+	return end
+}
+
 // Entries is for Raft.
 func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if lo <= l.base.Index {
 		return nil, raft.ErrCompacted
 	}
-	end := lo + 1
-	for end < hi && uint64(l.at(end).end-l.end(lo-1)) <= maxSize {
-		end++
-	}
+	end := l.EndWithin(lo, hi, maxSize)
 	entries := make([]*raftpb.Entry, 0, end-lo)
 	for index := lo; index < end; index++ {
 		entry := l.at(index).cached

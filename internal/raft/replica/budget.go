@@ -18,8 +18,9 @@ type Budget struct {
 	unsynced int // of the appends that followers have taken
 	backlog  int // of the entries that are committed, and not yet applied
 
-	line    []*Replica // leaders with a follower that may lack stored entries
-	windows map[wire.NodeID]*window
+	line     []*Replica // leaders with a follower that may lack stored entries
+	preloads int        // under way
+	windows  map[wire.NodeID]*window
 }
 
 // NewBudget returns a Budget whose every bound is in proportion to bytes.

@@ -23,6 +23,11 @@ const (
 	_ = uint(maxAppendBytes - applyStepBytes - 1)
 	// An append that is not acknowledged holds up the other groups for no longer than this.
 	portionLasts = time.Second
+	// Each stored entry may be a read of the disk. So more than a few are first read off the loop, in
+	// parts of preloadEntries, and by only so many groups at a time. That also keeps turns short.
+	fewEntries     = 16
+	preloadEntries = 512
+	maxPreloads    = 2
 )
 
 // A pacedLog is the log as Raft sees it.
@@ -34,8 +39,11 @@ type pacedLog struct {
 // Entries tells a read for an append by its size. If it gets none, Raft sends an empty append or nothing.
 func (l pacedLog) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	r := l.replica
-	if r.Budget == nil || maxSize != maxAppendBytes || r.feeding {
+	if r.Budget == nil || maxSize != maxAppendBytes {
 		return l.Log.Entries(lo, hi, maxSize)
+	}
+	if lo < r.feedsUpTo {
+		return l.Log.Entries(lo, min(hi, r.feedsUpTo), maxSize)
 	}
 	if !r.inLine {
 		r.inLine, r.Budget.line = true, append(r.Budget.line, r)
@@ -100,8 +108,8 @@ func (r *Replica) feedStored(now time.Duration) (sent, waits bool) {
 		return false, false
 	}
 	for i := range r.leader.followers {
-		to := r.leader.followers[i].id
-		before, w := r.progress(to), r.Budget.window(to)
+		f := &r.leader.followers[i]
+		to, before, w := f.id, r.progress(f.id), r.Budget.window(f.id)
 		if before.State != tracker.StateReplicate || before.Next > r.log.Last().Index {
 			continue
 		}
@@ -109,13 +117,42 @@ func (r *Replica) feedStored(now time.Duration) (sent, waits bool) {
 			waits = true
 			continue
 		}
+		if r.feedsUpTo = r.preloaded(f, before.Next); r.feedsUpTo == 0 {
+			waits = true
+			continue
+		}
 		// Raft follows the answer to a heartbeat with one append.
-		r.feeding = true
 		_ = r.raft.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(uint64(to)), Term: new(r.leader.term)})
-		r.feeding = false
+		r.feedsUpTo = 0
 		if next := r.progress(to).Next; next > before.Next {
 			sent, w.portions = true, append(w.portions, portion{r, next - 1, r.weight(before.Next-1, next-1), now})
 		}
 	}
 	return sent, waits
+}
+
+// A preload is the entries from lo up to hi, which the kernel has cached once it is done.
+type preload struct {
+	lo, hi uint64
+	done   bool
+}
+
+// preloaded returns the end of the entries from an index on that are quick to read, or zero if they are not yet.
+func (r *Replica) preloaded(f *follower, next uint64) (hi uint64) {
+	switch last, p := r.log.Last().Index, f.preload; {
+	case next+fewEntries > r.log.Applied() || next <= r.log.Base(): // unapplied ones are in memory, as a rule
+		return last + 1
+	case p != nil && !p.done:
+	case p != nil && p.lo <= next && next < p.hi:
+		return p.hi
+	case r.Budget.preloads < maxPreloads:
+		p = &preload{lo: next, hi: r.log.EndWithin(next, min(next+preloadEntries, last+1), maxAppendBytes)}
+		f.preload = p
+		r.Budget.preloads++
+		r.env.Preload(p.lo, p.hi, func() {
+			r.Budget.preloads--
+			p.done = true
+		})
+	}
+	return 0
 }

@@ -264,3 +264,5 @@ func (m *member) Lost(id wire.NodeID) bool { return id == m.group.lost }
 func (m *member) Jitter(limit time.Duration) time.Duration {
 	return time.Duration(m.group.random.Int64N(int64(limit)))
 }
+
+func (*member) Preload(_, _ uint64, done func()) { done() }

@@ -58,6 +58,7 @@ type follower struct {
 	wellSince     time.Duration // it has been able to lead since then; never if it is not
 	winsUntil     time.Duration // by a straw poll
 	strainedUntil time.Duration // by its own word
+	preload       *preload
 	feed
 }
 

@@ -42,6 +42,8 @@ type Env interface {
 	// Apply adds a committed entry's effects to the batch and commits it.
 	// It calls mark on the batch last.
 	Apply(entry *raftpb.Entry, mark func(kv.Batch)) error
+	// Preload reads the stored entries from lo up to hi off the loop, and then calls done on it.
+	Preload(lo, hi uint64, done func())
 	// Tired reports whether enough has been applied for one call of Advance.
 	Tired() bool
 	// Install replaces the state with that of the snapshot last stepped. It calls
@@ -99,11 +101,11 @@ type Replica struct {
 	chase     chase
 
 	// Its part in the Budget.
-	taken    int // bytes of appends, since the last advance
-	backlog  int
-	withheld *raftpb.Message // the latest acknowledgement
-	inLine   bool
-	feeding  bool // Raft may read stored entries for an append
+	taken     int // bytes of appends, since the last advance
+	backlog   int
+	withheld  *raftpb.Message // the latest acknowledgement
+	inLine    bool
+	feedsUpTo uint64 // Raft may read the stored entries below this for an append
 
 	servesUntil atomic.Int64
 }
