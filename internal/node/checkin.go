@@ -58,6 +58,7 @@ func (n *Node) checkInIfDue(now time.Duration) {
 	report.Unbriefed = to != n.cfg.ID && now-c.heardAt > patience
 	if n.speaksPlain(to) {
 		report.Slow, report.Behind = n.health.slowPart(now), n.shardsBehind(now)
+		report.Recovering = now < n.health.backBy
 	}
 	bare := report
 	bare.Leads = slices.Clone(report.Leads)

@@ -52,6 +52,7 @@ type health struct {
 	slowUntil time.Duration
 	probation time.Duration
 	wellAt    time.Duration // when that ends
+	backBy    time.Duration // when it leads all its shards again
 }
 
 func average(old, sample, step, over time.Duration) time.Duration {
@@ -178,6 +179,9 @@ func (n *Node) tellReplicas(now time.Duration) {
 			r.Health = max(r.Health, replica.Recovering)
 		}
 		backAt += takesBackEvery
+	}
+	if h.probation != 0 {
+		h.backBy = backAt + replica.SettleFor
 	}
 }
 

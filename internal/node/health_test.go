@@ -173,5 +173,8 @@ func TestANodeThatIsBehindInOneShardLeadsNoOther(t *testing.T) {
 	if c.wait(10 * time.Second); behind.vitals().Leading > 0 || c.status().Release.Signal != wire.Go {
 		t.Errorf("just after it has caught up it leads %d groups, and the status says %v", behind.vitals().Leading, c.status().Release)
 	}
-	c.until("it leads again", func() bool { return behind.vitals().Leading >= 4 })
+	if !c.status().Nodes[behind.id-1].Ails() {
+		t.Error("the planner would not wait for it")
+	}
+	c.until("it leads again", func() bool { return behind.vitals().Leading >= 4 && !c.status().Nodes[behind.id-1].Ails() })
 }

@@ -81,9 +81,9 @@ func (r *roundRobin) admits(s *shardGroup, now time.Duration) bool {
 	return true
 }
 
-// Bulk writes that wait may take this part of the node's room for requests. Further ones do not wait,
-// or they would have other callers refused.
-const waitingBulkPart = 8
+// Bulk writes that wait have their own room, of this part of that for requests, so that they get no other
+// caller refused. Once it is full, further ones do not wait.
+const waitingBulkPart = 2
 
 // putsOff reports whether a write waits for a laggard. It then begins again.
 func (s *shardGroup) putsOff(req *request, now time.Duration) bool {
@@ -95,13 +95,17 @@ func (s *shardGroup) putsOff(req *request, now time.Duration) bool {
 	}
 	n := s.node
 	wait := min(s.drag(now), req.NotAfter.Sub(n.clock.Present(now))/4)
-	weight := int64(len(req.body)+len(req.Ops)*decodedOpBytes) + n.load.maxBytes/n.load.maxRequests
-	if wait <= 0 || n.waitingBulk > n.load.maxBytes/waitingBulkPart {
+	if wait <= 0 || n.waitingBulk > n.load.maxBytes/waitingBulkPart || n.load.requests.Load() > n.load.maxRequests/8 {
 		return false
 	}
-	n.waitingBulk += weight
+	setAside := func(bytes int64) {
+		n.waitingBulk += bytes
+		n.load.bytes.Add(-bytes)
+		s.held.bytes.Add(-bytes)
+	}
+	setAside(int64(req.size()))
 	n.timers.add(now+wait, func(now time.Duration) {
-		n.waitingBulk -= weight
+		setAside(-int64(req.size()))
 		s.write(req, now)
 	})
 	return true

@@ -103,6 +103,26 @@ func TestABusyFollowerKeepsUpWithBulkWrites(t *testing.T) {
 	}
 }
 
+func TestBulkWritesThatWaitTakeNoRoomFromOthers(t *testing.T) {
+	c := newSmallCluster(t)
+	leader := c.members[0]
+	c.strand(c.members[2])
+	c.wait(3 * time.Second)
+	var waiting []*wire.Response
+	for range 6 { // two fifths of its room for requests
+		waiting = append(waiting, leader.submit(c.request(heavyBatch()...)))
+		c.wait(0)
+	}
+	if _, served := leader.try(put("k", time.Hour)); !served {
+		t.Error("the same owner's put is refused")
+	}
+	for i, resp := range waiting {
+		if resp.Err != nil || resp.Results != nil {
+			t.Errorf("batch %d has not waited: %v", i, resp.Err)
+		}
+	}
+}
+
 func TestALaggardSlowsABulkWriteOnlyWhileWaitingCanHelp(t *testing.T) {
 	for name, test := range map[string]struct {
 		befall      func(*member)

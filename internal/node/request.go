@@ -144,12 +144,14 @@ func (req *request) answer(resp *wire.Response) {
 
 func (req *request) refuse(err *memory.Error) { req.answer(wire.Refusal(err)) }
 
+func (req *request) size() int { return len(req.body) + len(req.Ops)*decodedOpBytes }
+
 // hold counts a request that will be answered later, or refuses it.
 func (n *Node) hold(req *request) bool {
 	if !req.held {
 		reply := req.exchange.Later()
 		req.exchange = nil
-		if req.reply, req.held = n.load.admitTo(&req.shard.held, req.Owner, len(req.body)+len(req.Ops)*decodedOpBytes, reply); !req.held {
+		if req.reply, req.held = n.load.admitTo(&req.shard.held, req.Owner, req.size(), reply); !req.held {
 			req.refuse(errOverloaded)
 		}
 	}

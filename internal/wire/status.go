@@ -51,10 +51,14 @@ type Troubles struct {
 	Slow Resource `json:"slow,omitempty"`
 	// Behind are the shards in which it votes, and has yet to catch up.
 	Behind []GroupID `json:"behind,omitempty"`
+	// Recovering is set from when it is slow or behind until it has taken its shards back.
+	Recovering bool `json:"recovering,omitempty"`
 }
 
 // Ails reports whether the node should be given no more work.
-func (t Troubles) Ails() bool { return t.DiskStalled || t.Slow != "" || len(t.Behind) > 0 }
+func (t Troubles) Ails() bool {
+	return t.DiskStalled || t.Slow != "" || len(t.Behind) > 0 || t.Recovering
+}
 
 // A Resource is one of the things that a node needs in order to serve.
 type Resource string

@@ -100,7 +100,7 @@ func (r *Replica) TakeStraw(from wire.NodeID, straw *wire.Straw, now time.Durati
 		}
 	case wire.Strained:
 		if r.leader != nil && r.leader.follower(from) != nil {
-			r.leader.follower(from).strainedUntil = now + settleFor
+			r.leader.follower(from).strainedUntil = now + SettleFor
 		}
 	case wire.WouldWin:
 		if r.leader != nil && r.leader.follower(from) != nil {

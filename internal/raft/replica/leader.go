@@ -19,8 +19,8 @@ const (
 	// A leader that has heard from no majority for outOfTouchAfter stops asking
 	// for promises, so that those who can hear each other elect another.
 	outOfTouchAfter = promiseFor
-	// The preferred leader gets its group back once it has been well for settleFor.
-	settleFor = 3 * time.Second
+	// SettleFor is how long the preferred leader must have been well to get its group back.
+	SettleFor = 3 * time.Second
 	// A leader without a time gives way to a follower that has had one for timedFor.
 	// Nodes that start together get theirs less far apart.
 	timedFor = time.Second
@@ -248,7 +248,7 @@ func (r *Replica) tickLeader(now time.Duration) {
 	case r.sick():
 		r.giveWay(now)
 	case r.Preferred != r.Self:
-		wait := settleFor
+		wait := SettleFor
 		if r.Answering {
 			wait += answersFor
 		}
