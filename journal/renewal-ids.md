@@ -11,6 +11,7 @@ A read with `refresh_ttl` changes a deadline, but had no id. A copy from a pause
 | Log and remember every renewing read | Chosen. It is the rule that batches had, without its exception. |
 
 The price is one entry for a renewing read that finds nothing to renew. That entry writes no row, so it waits for no room. A read that does not renew has no id, and its frame is unchanged.
+On three local nodes of a busy machine, the medians of 1,000 gets in a row were, in three rounds: 28 to 96 µs without renewal, 617 to 790 µs with one, and 779 to 809 µs for a renewing get of a missing key.
 
 A first guess was to draw a new id whenever a reply lapsed. A held-up gateway would then draw one too, and renew. So the id lasts until the shard refuses it,
 and only the process that the caller waits on draws another. A ranking does not end an id, or the fetch that follows it could renew nothing.
