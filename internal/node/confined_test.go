@@ -239,14 +239,14 @@ func (c *cluster) raiseFloorWith(key *wire.Credential, floor memory.Version) {
 }
 
 // withAKeyToGuess has acme write under idempotency key 1, at a store floor.
-func withAKeyToGuess(t *testing.T, floor memory.Version) (c *cluster, admin, globex *wire.Credential) {
-	c = withAReusedName(t)
-	admin, globex = c.confine("globex:")
+func withAKeyToGuess(t *testing.T, floor memory.Version) (*cluster, *wire.Credential) {
+	c := withAReusedName(t)
+	admin, globex := c.confine("globex:")
 	c.raiseFloorWith(admin, floor)
 	if err := c.putWith(admin, 1, "acme:bo"); err != nil {
 		t.Fatal(err)
 	}
-	return c, admin, globex
+	return c, globex
 }
 
 func (c *cluster) putWith(key *wire.Credential, id byte, owner string) *memory.Error {
@@ -255,7 +255,7 @@ func (c *cluster) putWith(key *wire.Credential, id byte, owner string) *memory.E
 
 func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
 	for _, floor := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
-		c, _, globex := withAKeyToGuess(t, floor)
+		c, globex := withAKeyToGuess(t, floor)
 		if err := c.putWith(globex, 1, "globex:bo"); err != nil {
 			t.Errorf("at floor %d the key can tell which idempotency key the other tenant has used: %v", floor, err)
 		}
@@ -263,7 +263,7 @@ func TestAWriteConfirmsNoIdempotencyKeyOfAFormerHolder(t *testing.T) {
 }
 
 func TestAConfinedKeyWritesForANewOwnerUnderAReusedPrefix(t *testing.T) {
-	c, _, globex := withAKeyToGuess(t, memory.MendedVersion)
+	c, globex := withAKeyToGuess(t, memory.MendedVersion)
 	if err := c.putWith(globex, 2, "globex:new"); err != nil {
 		t.Error(err)
 	}

@@ -57,7 +57,7 @@ func (m *member) forceLoss(id wire.NodeID) *memory.Error {
 }
 
 func TestANodeThatOnlyTheOperatorCannotReachIsNotLost(t *testing.T) {
-	for _, version := range []memory.Version{memory.StrictVersion, memory.StoreVersion} {
+	for _, version := range []memory.Version{memory.MendedVersion, memory.StoreVersion} {
 		c := newClusterAt(t, version, version, version)
 		c.wait(5 * time.Second)
 		subject := c.leader()

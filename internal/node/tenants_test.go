@@ -107,12 +107,6 @@ func TestQuestionsToTheControlGroupHoldUpNoPut(t *testing.T) {
 	}
 }
 
-func megabytePut(key int) wire.Op {
-	large := put(fmt.Sprint(key), time.Hour)
-	large.Value = []byte(`{"text":"` + strings.Repeat("x", 1_000_000) + `"}`)
-	return large
-}
-
 func TestOneKeysCallsForTheStatusAreBounded(t *testing.T) {
 	c := newCurrentCluster(t, 3, longLeases)
 	admin, _ := c.makeKeys(0)

@@ -73,7 +73,7 @@ func (d *Declaration) nextList(promised []Answer) ([]wire.NodeID, *memory.Error)
 	case d.alive == nil:
 		return slices.Compact(slices.Sorted(slices.Values(append(d.listed.Nodes, d.id)))), d.check()
 	case slices.Contains(d.listed.Nodes, d.id):
-		return nil, memory.Errorf(memory.Conflict, "to withdraw it, every node must answer, run store version %d or later, and not have barred it", memory.MendedVersion)
+		return nil, memory.Errorf(memory.Conflict, "to withdraw it, every node must answer, and not have barred it")
 	}
 	return d.listed.Nodes, nil
 }

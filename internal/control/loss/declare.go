@@ -64,35 +64,24 @@ func Survey(nodes []wire.Member, id wire.NodeID, ask Ask) (*Declaration, error) 
 	return d, nil
 }
 
-// checkVoters wants a majority whose votes are kept. Two declarations could both win
-// those of store version 2.
 func (d *Declaration) checkVoters(answers []Answer) *memory.Error {
-	var voting int
-	var old []wire.NodeID
+	voting := 0
 	for _, a := range answers {
 		if a.Reply != nil && d.electors[a.Node.ID] {
-			if voting++; a.Reply.Loss == nil {
-				old = append(old, a.Node.ID)
-			}
+			voting++
 		}
 	}
-	switch {
-	case voting < d.majority():
+	if voting < d.majority() {
 		return memory.Errorf(memory.Unavailable,
 			"only %d of the %d nodes that hold replicas answer, and it takes a majority to declare one lost; start more of them", voting, len(d.electors))
-	case voting-len(old) < d.majority():
-		return memory.Errorf(memory.BelowFloor,
-			"nodes %v are too old to keep a record of their vote, and the others are no majority; restart them on this lethe binary first", old)
 	}
 	return nil
 }
 
-// checkSilence refuses a node that only the operator cannot reach. An older node shows
-// that it hears another only by following it.
+// checkSilence refuses a node that only the operator cannot reach.
 func (d *Declaration) checkSilence(answers []Answer) *memory.Error {
-	follows := func(g wire.GroupState) bool { return g.Leader == d.id }
 	for _, a := range answers {
-		if r := a.Reply; r != nil && (r.Hears != nil && *r.Hears || r.Hears == nil && slices.ContainsFunc(r.Groups, follows)) {
+		if a.Reply != nil && *a.Reply.Hears {
 			return StillHeard(d.id, a.Node.ID)
 		}
 	}
@@ -107,9 +96,7 @@ func StillHeard(id, by wire.NodeID) *memory.Error {
 // allKeepLists reports whether the cluster has shut out the binaries that keep no
 // list. Until then an older command may have left no trace of its declaration.
 func allKeepLists(answers []Answer) bool {
-	fenced := func(a Answer) bool { return a.Reply != nil && a.Reply.StoreFence >= memory.StrictVersion }
-	old := func(a Answer) bool { return a.Reply != nil && a.Reply.Loss == nil }
-	return slices.ContainsFunc(answers, fenced) && !slices.ContainsFunc(answers, old)
+	return slices.ContainsFunc(answers, func(a Answer) bool { return a.Reply != nil && a.Reply.StoreFence >= memory.StrictVersion })
 }
 
 // checkWithoutLists takes every silent node for the subject of an unfinished declaration.
@@ -137,6 +124,8 @@ func (d *Declaration) meet(answers []Answer) error {
 			return a.Err
 		case a.Reply == nil:
 			continue
+		case a.Reply.Hears == nil:
+			return memory.Errorf(memory.BelowFloor, "node %d runs a store version before %d; start it on this lethe binary, or use the command of its own", a.Node.ID, memory.MendedVersion)
 		case a.Node.ID == d.id:
 			d.alive = memory.Errorf(memory.Conflict, "node %d is not lost: it answers at %s", d.id, a.Node.Address)
 		}

@@ -18,8 +18,7 @@ type cluster struct {
 	votes  map[wire.NodeID]wire.LossVote
 	barred map[wire.NodeID][]wire.NodeID
 	fence  memory.Version
-	old    []wire.NodeID // they keep no list
-	mended bool          // the others are of store version 4
+	old    []wire.NodeID // they run a store version before 4
 }
 
 func newCluster() *cluster {
@@ -27,12 +26,12 @@ func newCluster() *cluster {
 	for _, id := range m.Control {
 		m.Members = append(m.Members, wire.Member{ID: id})
 	}
-	return &cluster{m, map[wire.NodeID]wire.LossVote{}, map[wire.NodeID][]wire.NodeID{}, memory.StrictVersion, nil, false}
+	return &cluster{m, map[wire.NodeID]wire.LossVote{}, map[wire.NodeID][]wire.NodeID{}, memory.StoreVersion, nil}
 }
 
 func (c *cluster) answer(id wire.NodeID, call wire.NodeCall) *wire.NodeReply {
 	if lost := call.DeclareLost; lost != 0 {
-		if c.mended && !loss.Obeys(c.votes[id], lost, call.Loss) {
+		if !loss.Obeys(c.votes[id], lost, call.Loss) {
 			return nil
 		}
 		c.barred[id] = append(c.barred[id], lost)
@@ -44,11 +43,7 @@ func (c *cluster) answer(id wire.NodeID, call wire.NodeCall) *wire.NodeReply {
 		delete(c.votes, id)
 		return &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id]}
 	}
-	reply := &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id], StoreFence: c.fence, Loss: &vote, Granted: granted}
-	if c.mended {
-		reply.Hears = new(false)
-	}
-	return reply
+	return &wire.NodeReply{Node: id, Map: c.Map, Lost: c.barred[id], StoreFence: c.fence, Loss: &vote, Granted: granted, Hears: new(false)}
 }
 
 // declare runs a command, whose calls go through send.
@@ -135,14 +130,9 @@ func TestBelowTheFloorAnUnfinishedDeclarationStillCounts(t *testing.T) {
 		t.Errorf("got %v, with %v barred and the votes %v", err, c.barred, c.votes)
 	}
 	// One that has barred its node may go on, and a silent node that every group can spare is no obstacle.
-	c.answer(1, wire.NodeCall{DeclareLost: 4, Loss: &wire.LossCall{}})
+	c.barred[1] = []wire.NodeID{4}
 	if err := c.declare(4, c.without(4, 5)); !errors.Is(err, memory.OutcomeUnknown) || len(c.barred[2]) == 0 {
 		t.Errorf("the repeat got %v", err)
-	}
-	c = newCluster()
-	c.fence, c.old = 2, []wire.NodeID{5}
-	if err := c.declare(4, c.without(4)); err != nil || !c.anyBarred(4) {
-		t.Errorf("beside one old node, got %v", err)
 	}
 	c = newCluster()
 	c.fence = 2
@@ -151,21 +141,10 @@ func TestBelowTheFloorAnUnfinishedDeclarationStillCounts(t *testing.T) {
 	}
 }
 
-// The fence has reached some shards, but an older command can still have gone through that node.
-func TestBesideAnOldNodeASilentOneCountsAsLost(t *testing.T) {
-	for _, old := range [][]wire.NodeID{nil, {6}} {
-		c := newCluster()
-		c.Members, c.old = append(c.Members, wire.Member{ID: 6}), old
-		if err := c.declare(5, c.without(4, 5)); errors.Is(err, memory.Unavailable) != (old != nil) || c.anyBarred(5) != (old == nil) {
-			t.Errorf("with the old nodes %v: got %v, and the nodes bar %v", old, err, c.barred)
-		}
-	}
-}
-
 // Each operator reaches the node that the other declares.
-func TestVotesThatAreNotKeptDoNotCount(t *testing.T) {
+func TestNoLossIsDeclaredBesideAnOldNode(t *testing.T) {
 	for _, fence := range []memory.Version{2, memory.StrictVersion} {
-		for _, old := range [][]wire.NodeID{{1, 2, 3, 4, 5}, {1, 2, 3}, {1, 2}} {
+		for _, old := range [][]wire.NodeID{{1, 2, 3, 4, 5}, {1, 2, 3}, {1, 2}, {5}} {
 			c := newCluster()
 			c.fence, c.old = fence, old
 			var second error
@@ -186,7 +165,6 @@ func TestVotesThatAreNotKeptDoNotCount(t *testing.T) {
 // A later declaration may not reach the one node that has barred it.
 func TestANodeThatIsBarredAfterTheSurveyStaysListed(t *testing.T) {
 	c := newCluster()
-	c.mended = true
 	var late wire.NodeCall
 	_ = c.declare(4, func(to wire.NodeID, call wire.NodeCall) *wire.NodeReply {
 		if call.DeclareLost != 0 {
@@ -208,18 +186,13 @@ func TestANodeThatIsBarredAfterTheSurveyStaysListed(t *testing.T) {
 
 // Operators declare nodes 4 and 5 at once, and the shard can spare only one. Their
 // calls take turns at random, and some are lost, repeated or arrive much later.
+//
+// A declaration may take the other's node off the list, if only its own subject can have barred that.
+// So the one that is lost may still bar the one that stays, but no survivor does.
 func TestRivalDeclarationsNeverEndAMajority(t *testing.T) {
-	t.Run("store version 3", func(t *testing.T) { raceRivals(t, false, (*cluster).anyBarred) })
-	// A declaration may take the other's node off the list, if only its own subject can have barred that.
-	// So the one that is lost may still bar the one that stays, but no survivor does.
-	t.Run("store version 4", func(t *testing.T) { raceRivals(t, true, (*cluster).barredByAThird) })
-}
-
-func raceRivals(t *testing.T, mended bool, barred func(*cluster, wire.NodeID) bool) {
 	outcomes := map[memory.Code]int{}
 	for seed := range uint64(20_000) {
 		c, dice := newCluster(), rand.New(rand.NewPCG(seed, 0))
-		c.mended = mended
 		var late []func()
 		results := map[wire.NodeID]error{}
 		operator := func(id wire.NodeID) func() (struct{}, bool) {
@@ -259,7 +232,7 @@ func raceRivals(t *testing.T, mended bool, barred func(*cluster, wire.NodeID) bo
 			}
 		}
 		_, _ = c.declare(4, c.without(4, 5)), c.declare(5, c.without(4, 5))
-		if barred(c, 4) == barred(c, 5) {
+		if c.barredByAThird(4) == c.barredByAThird(5) {
 			t.Fatalf("seed %d: after %v and two repeats, the nodes bar %v", seed, results, c.barred)
 		}
 	}

@@ -73,7 +73,7 @@ func TestAConversionChangesNoAnswerAndLeavesNoKeyedRow(t *testing.T) {
 	if packs := b.dump(layout.Roots(wire.Everywhere), layout.SegmentParts()); len(packs) > 0 || b.state.Converting() {
 		t.Fatal("a shard below the fence has begun to pack rows")
 	}
-	b.atVersion3()
+	b.fenceStore(memory.StrictVersion)
 	want, steps := b.shown(), 0
 	for more := true; more; steps++ {
 		if more = b.convertSome(); !slices.Equal(b.shown(), want) {
@@ -110,7 +110,7 @@ func TestAConversionChangesNoAnswerAndLeavesNoKeyedRow(t *testing.T) {
 func TestAConversionBesideWritesAndARollbackSurvivesAnyPowerLoss(t *testing.T) {
 	b := beforeConversion(t)
 	disk := b.recordCrashes()
-	b.atVersion3()
+	b.fenceStore(memory.StrictVersion)
 	for step := 0; b.convertSome(); step++ {
 		owner := converted[step%len(converted)]
 		b.ok(owner, put(fmt.Sprint("plain/", step%5), `3`, forever), on(wire.EraseKey, fmt.Sprint("plain/", 5+step%7)))
@@ -139,7 +139,7 @@ func TestASplitHandsOnAConversion(t *testing.T) {
 	for steps := range 14 {
 		b := beforeConversion(t)
 		b.finish()
-		b.atVersion3()
+		b.fenceStore(memory.StrictVersion)
 		for range steps {
 			b.convertSome()
 		}

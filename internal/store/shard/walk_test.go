@@ -10,13 +10,6 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
-// atVersion3 raises the shard's fence, and has the bench's requests keep up.
-func (b *bench) atVersion3() *bench {
-	b.storeVersion, b.orders.Fences.Store = memory.StrictVersion, memory.StrictVersion
-	b.obey()
-	return b
-}
-
 func touch(path string) wire.Op {
 	op := on(wire.Touch, path)
 	op.Lifetime = forever

@@ -33,22 +33,6 @@ func (o *owner) excuseDoubts(calls []*Call) {
 	}
 }
 
-// putBy returns the records that a put may have saved by some time, or named as its sources.
-func (o *owner) putBy(t Time) (records []*record) {
-	for _, r := range o.requests {
-		for _, w := range r.writes {
-			if w.op.Kind != wire.Put || r.asked > t {
-				continue
-			}
-			for _, target := range w.targets {
-				records = append(records, target.record)
-			}
-			records = append(records, slices.Concat(w.parents...)...)
-		}
-	}
-	return records
-}
-
 // passedOnSinceRetired reports whether a migration has given out a key since its owner's name was last live,
 // and another record may have had that key.
 func (o *owner) passedOnSinceRetired(s scope, e era) bool {
@@ -125,24 +109,4 @@ func mayMeet(probe, ns memory.Namespace) bool {
 	a, b := probe.Labels(), ns.Labels()
 	n := min(len(a), len(b))
 	return slices.EqualFunc(a[:n], b[:n], func(a, b string) bool { return a == b || strings.Contains(a, probeText) })
-}
-
-// lines returns records that need not exist: one for each way through the migrations of
-// the names that any of them has moved, or found in a namespace.
-func (o *owner) lines(ns memory.Namespace) (lines []*record) {
-	keys, seen := []string{probeText}, map[memory.Name]bool{}
-	for i, m := range o.active {
-		from, to := m.from.probe(), m.to.probe()
-		if !slices.Contains(keys, to.Key) {
-			keys = append(keys, to.Key)
-		}
-		for _, place := range []memory.Namespace{ns, from.Namespace, to.Namespace} {
-			for _, key := range append(slices.Clip(keys), from.Key) {
-				if found := o.rowMeaning(memory.Name{Namespace: place, Key: key}, openEra(i)); found.standing == live && !seen[found.origin] {
-					seen[found.origin], lines = true, append(lines, &record{origin: found.origin})
-				}
-			}
-		}
-	}
-	return lines
 }

@@ -9,10 +9,6 @@ import (
 // A put of something that was read and changed may keep the record's sources, and
 // may be refused by some erases only.
 
-func (op *Op) revises() bool {
-	return op.KeepSources || op.IfOwnerEpoch != nil || op.IfSourcesEpoch != nil
-}
-
 // surelyLive reports whether nothing can have ended a version before a write, at an epoch.
 // It does not ask mayBeGone, which would use up a loose write on what nobody has seen.
 func (o *owner) surelyLive(v, w *write, epoch uint64) bool {

@@ -14,10 +14,8 @@ import (
 func (w *world) runTransfers() {
 	for ; w.now < w.calmAt; w.sleep(w.between(pollEvery, 10*pollEvery)) {
 		c := &courier{client: w.newClient("courier", w.fleet.version), lines: map[string]wire.Op{}}
-		if c.versions.Store >= memory.StrictVersion {
-			p := w.records.Process(c.name, c.versions.App)
-			w.transfers.Add(check.JudgeTransfer(p.Transfer(w.releases, w.newName("audited")+".", c)))
-		}
+		p := w.records.Process(c.name, c.versions.App)
+		w.transfers.Add(check.JudgeTransfer(p.Transfer(w.releases, w.newName("audited")+".", c)))
 		c.Close(func() { c.dead = true })
 	}
 }
