@@ -20,7 +20,11 @@ Since the census was part of applying, no mistake in it could ever be mended: th
 
 ## What each part gains
 
-Measured by `go test ./internal/store/shard -run TestErasesAndPoliciesMeanWhatTheDocsSay -v`, which plays 100 random histories of each kind on a real shard.
+Measured by `go test ./internal/store/shard -run TestErasesAndPoliciesMeanWhatTheDocsSay -v`, which plays 100 random histories of each kind on a real shard. No answer was wrong.
+
+| Histories | Erases by a live name, refused | By a retired name | Policies |
+|---|---|---|---|
+@@ROWS@@
 
 
 - **The rule** removes the three stories that destroyed memories, and the empty list of a retired namespace.
@@ -50,6 +54,7 @@ A stored policy in doubt must be named, and wait for the operator. There were th
 
 An erase of `chats/*/turns` could be refused always, refused unless a memory has that very name, or refused only if it covers nothing as text and something as a pattern.
 The first makes a label `*` unerasable. The second fails the repeat of a right erase, and LangGraph's delete of an absent item. The third gives a receipt only where both readings agree, or the text was found.
+It would let a key that may only erase spell out names by its refusals, so such a key gets the second.
 A policy has no rows to look at, so it is refused unless it is confirmed.
 
 ## What failed, and wrong guesses
@@ -59,3 +64,8 @@ A policy has no rows to look at, so it is refused unless it is confirmed.
 - At first, floor 4 demanded that version 4 follow exactly the same re-keys. That refused a policy from the docs: version 4 also "follows" later re-keys that find the namespace empty. Those are now left out of the comparison.
 - The check for a spelled-out owner moved from applying to the proof, and at once refused an erase for a memory that had expired. The proof had read at the logged time, and now reads at the present.
 - The fetch after a slow scan seemed to need a new field on the wire. But the session can drop the filter itself, and compare the layouts that the two replies state.
+
+- A memory first proved a namespace live also under its owner's retired name. The oracle passed its usual 100 histories of each kind, and found three wrong answers in 1,200: after version 2 had reused the
+  namespace, the erase forgot its earlier meaning.
+
+- A policy also covers its namespace with each label read as an owner's name. A doubt about any such reading first refused it, and so the simulator's ordinary `agent/r4/r7` for the sake of an owner called `r7`.

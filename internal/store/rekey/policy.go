@@ -13,9 +13,11 @@ import (
 // namespace, counted as in Lasting().Past(). There is a list for each of the namespace's spellings.
 // The history must have no migration open.
 func (h *History) Follows(ns memory.Namespace) (follows [][]int, ok bool) {
-	for _, ns := range spellings(ns) {
+	for at, ns := range spellings(ns) {
+		// Any label might be an owner's name. Unless a re-key is written for such names, a doubt
+		// about that reading refuses nothing, and the policy only does not reach back by it.
 		steps, ok := h.follows(ns)
-		if !ok {
+		if !ok && (at == 0 || slices.ContainsFunc(h.rows, func(s step) bool { return s.touches(ns) && s.hasOwnerLabel() })) {
 			return nil, false
 		}
 		follows = append(follows, steps)
@@ -49,6 +51,10 @@ func (h *History) follows(ns memory.Namespace) (steps []int, ok bool) {
 	}
 	slices.Sort(steps)
 	return slices.Compact(steps), true
+}
+
+func (s step) hasOwnerLabel() bool {
+	return s.from.example().Namespace.HasOwnerLabel() || s.to.example().Namespace.HasOwnerLabel()
 }
 
 // singlesOut reports whether the step treats some owners otherwise than others.

@@ -25,6 +25,9 @@ func (h *History) Upholds(ns memory.Namespace, b *wire.Binding) bool {
 	}
 	h, work := h.committed(), maxCensus
 	for at, ns := range spellings(ns) {
+		if _, decided := h.follows(ns); !decided {
+			continue // a spelling that Follows passes over
+		}
 		var past Retirements
 		switch {
 		case b == nil:

@@ -99,7 +99,7 @@ func (p *Proof) raiseDoubts(s *State) {
 			}
 			continue
 		}
-		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtWildcard(p.req, op)) {
+		for _, d := range slices.Concat(s.doubtMeaning(p, op), s.doubtOwnerLabel(p.req, op), s.doubtWildcard(p, op)) {
 			d.op, d.unless.puts, d.against.puts = i, puts, puts
 			p.doubts = append(p.doubts, d)
 		}

@@ -42,9 +42,10 @@ func (s *State) doubtOwnerLabel(req *wire.Request, op *wire.Op) (doubts []doubt)
 	return doubts
 }
 
-// doubtWildcard refuses an erase that covers nothing as text, and something as a pattern.
-func (s *State) doubtWildcard(req *wire.Request, op *wire.Op) []doubt {
-	wildcard := wildcardIn(op)
+// doubtWildcard refuses an erase that covers nothing as text, and something as a pattern. A caller
+// who may not read is refused even without that, or it could spell out names by its refusals.
+func (s *State) doubtWildcard(p *Proof, op *wire.Op) []doubt {
+	req, wildcard := p.req, wildcardIn(op)
 	if wildcard == "" {
 		return nil
 	}
@@ -68,8 +69,11 @@ func (s *State) doubtWildcard(req *wire.Request, op *wire.Op) []doubt {
 		current, _ := s.names().Resolve(nameOf(req, op))
 		d.unless = s.searchReached(current)
 	}
+	if p.Blind {
+		d.against, d.stands = rowSearch{}, true
+	}
 	d.refusal = func(record) *memory.Error {
-		return memory.Errorf(memory.InvalidRequest, "an erase takes %q as plain text, and no memory has that name, though some fit it as a pattern; "+
+		return memory.Errorf(memory.InvalidRequest, "an erase takes %q as plain text and not as a pattern, and no memory has that name; "+
 			"nothing was erased. List the namespaces or keys that fit and erase each, or erase their parent", wildcard)
 	}
 	return []doubt{d}

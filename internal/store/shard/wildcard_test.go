@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternway/lethe/internal/base/memory"
+	"github.com/lanternway/lethe/internal/store/packed"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -36,4 +37,17 @@ func TestALabelThatReallyIsAWildcardStaysErasable(t *testing.T) {
 	}
 	b.leadsTo("", "", "ana", eraseNamespace("chats/*/drafts")) // neither reading covers anything
 	b.holds("ana", "chats/c1/turns/1")
+}
+
+func TestAPatternTellsACallerWhoMayNotReadNothing(t *testing.T) {
+	b := newBench(t)
+	b.keep("ana", "diagnoses/diabetes", "diagnoses/*")
+	for path, refused := range map[string]bool{"diagnoses/d*": true, "diagnoses/x*": true, "diagnoses/*": false} {
+		p := b.state.NewProof(b.request("ana", on(wire.EraseKey, path)))
+		p.Blind = true
+		b.view(func(rows packed.Reader) { must(0, b.state.Prove(rows, p, b.now)) })
+		if !p.Done || (p.Refusal != nil) != refused {
+			t.Errorf("an erase of %s gets %v", path, p.Refusal)
+		}
+	}
 }
