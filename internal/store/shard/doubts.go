@@ -55,22 +55,18 @@ func (s *State) doubtNamespace(p *Proof, owner string, ns memory.Namespace) []do
 	p.era = m.Era
 	former := names.FormerEras(owner, ns, m, caller)
 	d := doubt{against: s.searchLeft(ns, m.Era, former...), refusal: s.errInDoubt(p.req, ns)}
-	outdated := names.Outdated(p.req.Owner, ns, m)
-	if outdated || m.Status == rekey.InDoubt {
+	if m.Status == rekey.InDoubt || names.Outdated(p.req.Owner, ns, m) {
 		d.against, d.stands = s.searchMoved(ns, m.Era), true
-	}
-	switch current := owner == p.req.Owner; {
-	case !outdated && m.Status == rekey.Retired && (m.Withdrawn || !current):
-		return []doubt{{against: s.searchCovered(ns, now), refusal: func(record) *memory.Error { return errPartlyRetired }}, d}
-	case !current: // a record proves only a name live that it has now
-	case m.Status != rekey.Live:
-		d.unless, d.cleared = s.searchCovered(ns, now), func() { p.era = now }
-	case former != nil:
-		d.unless = s.searchShown(ns, now)
-	default:
+	} else if m.Status == rekey.Live && former == nil {
 		return nil
 	}
-	return []doubt{d}
+	if owner == p.req.Owner && !m.Withdrawn { // a record that it shows proves it live
+		d.unless, d.cleared = s.searchShown(ns, now), func() { p.era = now }
+	}
+	if m.Status != rekey.Retired {
+		return []doubt{d}
+	}
+	return []doubt{d, {unless: d.unless, against: s.searchCovered(ns, now), refusal: func(record) *memory.Error { return errPartlyRetired }}}
 }
 
 // checkVersion4 refuses an erase that the log would aim otherwise than the proof, since it cannot be told yet.

@@ -221,6 +221,9 @@ func (j *judge) checkNeedsFloor(call *Call) {
 	case call.Guarded && call.Start <= j.storeFloors.raised(memory.PlainVersion):
 		j.excused[call] = true
 		j.test(Fenced, NeededFloor)
+	case j.version4MayMisjudge(call):
+		j.excused[call] = true
+		j.count(EraseRefused)
 	default:
 		j.violate(call.End, []Promise{Linearizable}, "a call got needs_floor, though the floor allowed it").cite(call)
 	}
