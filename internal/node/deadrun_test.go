@@ -12,14 +12,20 @@ import (
 	"github.com/lanternway/lethe/internal/wire"
 )
 
+// embedded makes a row that a read must step over once it is dead. One without an embedding just lapses.
+func embedded(op wire.Op) wire.Op {
+	op.Embedding = memory.VectorOf([]float32{1})
+	return op
+}
+
 // The rows expire just after a sweep's turn, so the next is 4 s away.
 func TestRunOfDeadRowsHoldsUpNobodyAndGoes(t *testing.T) {
-	c := newClusterAt(t, 2, 2, 2)
+	c := newCluster(t, 3)
 	c.do(put("kept", time.Hour))
 	const turn = memory.Time(4_000_000)
 	deadline := (dawn.Add(c.now)/turn+3)*turn + 1
 	for i := range 1500 {
-		op := put(fmt.Sprint(i), 0)
+		op := embedded(put(fmt.Sprint(i), 0))
 		op.Lifetime.Deadline = deadline
 		c.do(op)
 	}
@@ -53,7 +59,7 @@ func TestDeadRunIsCrossedOnce(t *testing.T) {
 		if i%1400 == 0 {
 			c.do(put(fmt.Sprint("kept", i), time.Hour))
 		}
-		c.do(put(fmt.Sprint(i), time.Minute))
+		c.do(embedded(put(fmt.Sprint(i), time.Minute)))
 	}
 	c.now += time.Minute
 	c.do(put("newest", time.Hour))

@@ -36,7 +36,7 @@ func claims(letter wire.Letter, group wire.GroupID) bool {
 }
 
 func TestCandidateThatCrashesLeadsNoTermTwice(t *testing.T) {
-	c := newCluster(t, 3)
+	c := newClusterAt(t, 1, 1, 1)
 	c.digestEvery = time.Hour
 	c.keepLogs()
 	one, two := c.awaitLead(), c.members[1]

@@ -139,6 +139,13 @@ func (u *upgrade) swap(ctx context.Context, node *dev.Process, binary string) er
 	if planned && strings.Contains(node.Output(), "disk_known_current=false") {
 		return fmt.Errorf("%s had to rejoin after a planned stop; see %s", node.Name, node.LogPath)
 	}
+	// An idle shard is not hashed again, so give each one entries to apply.
+	stir := &wire.Policy{Namespace: memory.NewNamespace("upgrade drill"), MaxTTLSeconds: 3600, Version: 1}
+	for _, verb := range []wire.Verb{wire.SetPolicy, wire.DeletePolicy} {
+		if _, err := u.pursue(ctx, wire.Call{Verb: verb, Policy: stir}, func(r wire.Reply) bool { return r.Policy.State != wire.PolicyWaiting }); err != nil {
+			return err
+		}
+	}
 	return await(ctx, node.Name+" to compare its state", func() error {
 		state, err := node.State(ctx)
 		if err != nil {

@@ -5,13 +5,14 @@ import (
 	"context"
 
 	"github.com/lanternway/lethe/internal/verify/check"
+	"github.com/lanternway/lethe/internal/verify/workload"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
 // openRekey starts one so slow that it is still moving rows when the floor rises.
 func (u *upgrade) openRekey(ctx context.Context) (*wire.MigrationStatus, error) {
 	u.newest++
-	rekey, err := u.startRekey(ctx, u.newest, max(u.world.Records()/50, 1))
+	rekey, err := u.startRekey(ctx, u.newest, max(u.world.Records()/50, 1), workload.Keys, workload.Namespaces, workload.Everything)
 	if err == nil {
 		u.say("A re-key of %s to %s is %s.", inWords(rekey.From), inWords(rekey.To), rekey.State)
 	}
