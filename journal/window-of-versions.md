@@ -35,8 +35,8 @@ The rule is `version - 1`, and not the number 4. So the next release needs no ne
   and calls on nodes, keys and the target pass below it.
 - **That `lethe node status` shows whom a cluster waits for.** A member that holds nothing is in no group, so every group had a leader, and the status said that the release could go on. It now names that member.
 - **That the simulator could drop the old floors altogether.** It would have lost its deaths during a conversion, which floor 4 still runs. Some seeds now load at floor 1, 2 or 3, and restart on this version.
-- **That only a handful of tests depended on an old floor.** The harnesses began at version 1, so most of the node's tests had never run on packed rows. At the newest floor two had to stay behind:
-  a run of 1,500 dead rows does not make a list leave its connection's goroutine there, and 2,750 puts that arrive in bursts take 330 syncs, where the test allows 275.
+- **That only a handful of tests depended on an old floor.** The harnesses began at version 1, so most of the node's tests had never run on packed rows. Two planted bugs then survived at the newest floor.
+  One needed rows with embeddings, since others just lapse. The other's test stays at floor 4. The tests of shared syncs stay at floor 2: on packed rows 2,750 puts in bursts take 330 syncs, and they allow 275.
 
 ## What it removed
 

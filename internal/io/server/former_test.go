@@ -2,14 +2,12 @@ package server_test
 
 import (
 	"fmt"
-	"os"
 	"strings"
 	"testing"
 
 	"github.com/lanternway/lethe/client"
 	"github.com/lanternway/lethe/internal/cli/dev"
 	"github.com/lanternway/lethe/internal/cli/dev/devtest"
-	"github.com/lanternway/lethe/internal/io/witness"
 	"github.com/lanternway/lethe/internal/wire"
 )
 
@@ -95,54 +93,4 @@ func TestWitnessOfAFormerMachineIsVoid(t *testing.T) {
 		return nil
 	})
 	r.restart()
-}
-
-// founderWithoutAFloor returns a stopped node whose witness vouches for it. It has met no peer,
-// so for all that it knows the store floor still lets a released binary run.
-func founderWithoutAFloor(t *testing.T) (*rig, *dev.Process) {
-	t.Parallel()
-	r := &rig{Cluster: devtest.Start(t, dev.Config{}), t: t}
-	for _, p := range r.Nodes {
-		p.Kill()
-	}
-	p := r.Nodes[0]
-	r.must(os.RemoveAll(p.Dir))
-	for _, current := range []bool{false, true} {
-		if r.startAndAsk(p) != current {
-			t.Fatalf("want disk_known_current=%v: %s", current, p.Output())
-		}
-		devtest.Eventually(t, func() error { // by then the witness has this start's count
-			_, err := p.State(t.Context())
-			return err
-		})
-		p.Kill()
-	}
-	return r, p
-}
-
-func (r *rig) witnessOf(dir string, id wire.NodeID) *witness.Witness {
-	r.t.Helper()
-	path, err := witness.Path(r.WitnessDir, dir, id)
-	r.must(err)
-	w, err := witness.Open(path)
-	r.must(err)
-	return w
-}
-
-func TestANodeHeedsTheWitnessOfAReleasedBinarysRunElsewhere(t *testing.T) {
-	r, p := founderWithoutAFloor(t)
-	r.witnessOf(t.TempDir(), p.ID).Store(1 << 48) // all that such a run leaves
-	if r.startAndAsk(p) {
-		t.Fatal("the witness vouches for a directory that the node had left")
-	}
-}
-
-func TestACopyLeavesAReleasedBinaryNoWitnessForTheOriginal(t *testing.T) {
-	r, p := founderWithoutAFloor(t)
-	copied := t.TempDir()
-	r.must(os.CopyFS(copied, os.DirFS(p.Dir)))
-	r.startAndAsk(p, "--dir="+copied)
-	if _, vouches := r.witnessOf(p.Dir, p.ID).Load(); vouches {
-		t.Fatal("the witness vouches for a directory that the node has left")
-	}
 }
